@@ -1,0 +1,163 @@
+package coset
+
+import (
+	"encoding/hex"
+	"fmt"
+	"time"
+)
+
+// Metadata holds name-value pairs of an object. It is sealed inside the coded
+// payload, so it is as secret as the contents.
+type Metadata map[string]string
+
+// VersionID identifies one version of an object. It is random, not derived from
+// the contents, and repair does not change it. The zero value names no version.
+type VersionID [16]byte
+
+// UploadID identifies a multipart upload.
+type UploadID [16]byte
+
+// PartID identifies one stored part. Sending a part again gives a new PartID.
+type PartID [16]byte
+
+// String returns the ID as 32 hexadecimal digits.
+func (id VersionID) String() string { return hex.EncodeToString(id[:]) }
+
+// String returns the ID as 32 hexadecimal digits.
+func (id UploadID) String() string { return hex.EncodeToString(id[:]) }
+
+// String returns the ID as 32 hexadecimal digits.
+func (id PartID) String() string { return hex.EncodeToString(id[:]) }
+
+// ParseID parses the String form of a VersionID, UploadID or PartID.
+func ParseID[ID VersionID | UploadID | PartID](text string) (ID, error) {
+	var id [16]byte
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != len(id) {
+		return ID(id), fmt.Errorf("ID %q is not 32 hexadecimal digits: %w", text, ErrInvalid)
+	}
+	copy(id[:], decoded)
+	return ID(id), nil
+}
+
+// ObjectInfo is what the catalog records about one version of an object.
+type ObjectInfo struct {
+	Bucket     string
+	Key        string
+	Version    VersionID
+	Size       int64 // in bytes
+	ModifiedAt time.Time
+	PartCount  int // 0 unless the version was assembled from parts
+}
+
+// BucketInfo describes a bucket.
+type BucketInfo struct {
+	Name      string
+	CreatedAt time.Time
+	WriteOnce bool
+}
+
+// BucketOptions configures a new bucket.
+type BucketOptions struct {
+	// WriteOnce makes the bucket refuse to overwrite an existing key.
+	WriteOnce bool
+}
+
+// Conditions makes a write depend on the current version of its key. They are
+// evaluated atomically with the commit; a mismatch gives ErrPrecondition.
+type Conditions struct {
+	// IfMatch, unless zero, requires that it is the current version.
+	IfMatch VersionID
+	// IfNoneMatch requires that the key does not exist.
+	IfNoneMatch bool
+}
+
+// PutOptions configures Put.
+type PutOptions struct {
+	Conditions
+	Metadata Metadata
+	// GetTrailingMetadata, if set, is called after the reader has returned
+	// io.EOF. Its entries, such as checksums, are added to Metadata.
+	GetTrailingMetadata func() Metadata
+}
+
+// ListOptions selects one page of a listing.
+type ListOptions struct {
+	Prefix string
+	// Delimiter, if set, rolls up keys that contain it after Prefix into Prefixes.
+	Delimiter string
+	// StartAfter excludes keys and rolled-up prefixes that sort at or before it.
+	StartAfter string
+	// Limit is the most objects plus prefixes in the page: 1 to MaxPageSize, or 0 for MaxPageSize.
+	Limit int
+}
+
+// ListPage is one page of a listing, in byte order.
+type ListPage struct {
+	Objects   []ObjectInfo
+	Prefixes  []string
+	Truncated bool
+	// NextStartAfter is the StartAfter of the next page if Truncated is set.
+	NextStartAfter string
+}
+
+// Deletion names one key for DeleteObjects.
+type Deletion struct {
+	Key string
+	// IfMatch, unless zero, requires that it is the current version.
+	IfMatch VersionID
+}
+
+// Upload identifies a multipart upload. Any client with a grant can continue it.
+type Upload struct {
+	Bucket string
+	Key    string
+	ID     UploadID
+}
+
+// UploadInfo describes an unfinished multipart upload.
+type UploadInfo struct {
+	Upload
+	CreatedAt time.Time
+}
+
+// ListUploadsOptions selects one page of unfinished uploads.
+type ListUploadsOptions struct {
+	Prefix string
+	// StartAfterKey and StartAfterID name the last upload of the previous page.
+	// With a zero StartAfterID, all uploads of StartAfterKey are excluded.
+	StartAfterKey string
+	StartAfterID  UploadID
+	// Limit is the most uploads in the page: 1 to MaxPageSize, or 0 for MaxPageSize.
+	Limit int
+}
+
+// UploadPage is one page of uploads, ordered by key and then ID.
+type UploadPage struct {
+	Uploads   []UploadInfo
+	Truncated bool
+}
+
+// PartInfo describes a stored part. CompleteUpload uses only Number and ID.
+type PartInfo struct {
+	Number     int
+	ID         PartID
+	Size       int64 // in bytes
+	ModifiedAt time.Time
+}
+
+// PartPage is one page of parts, ordered by number.
+type PartPage struct {
+	Parts     []PartInfo
+	Truncated bool
+}
+
+// CompleteOptions configures CompleteUpload.
+type CompleteOptions struct {
+	Conditions
+	// Metadata is added to the metadata that CreateUpload stored.
+	Metadata Metadata
+	// MinPartSize is the least size in bytes of every part but the last. A
+	// smaller part gives ErrPartTooSmall.
+	MinPartSize int64
+}
