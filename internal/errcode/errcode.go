@@ -1,0 +1,97 @@
+// Package errcode defines the error categories that cross RPCs and decide retries and exit codes.
+package errcode
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code is an error category. The numeric values are part of the wire format.
+type Code uint8
+
+// The error categories. The sentinels below describe them.
+const (
+	OK Code = iota
+	Internal
+	NotFound
+	BucketNotFound
+	UploadNotFound
+	Unavailable
+	Overloaded
+	Permission
+	Invalid
+	Precondition
+	Exists
+	NotEmpty
+	Quota
+	NoSpace
+	Corrupt
+	Stale
+	OutcomeUnknown
+	Config
+	InvalidPart
+	WriteOnce
+	NotLeader
+)
+
+// Sentinels for errors.Is. Each matches every error of its code.
+var (
+	ErrInternal       = New(Internal, "internal error")
+	ErrNotFound       = New(NotFound, "not found")
+	ErrBucketNotFound = New(BucketNotFound, "bucket not found")
+	ErrUploadNotFound = New(UploadNotFound, "upload not found")
+	ErrUnavailable    = New(Unavailable, "temporarily unavailable")
+	ErrOverloaded     = New(Overloaded, "overloaded")
+	ErrPermission     = New(Permission, "permission denied")
+	ErrInvalid        = New(Invalid, "invalid argument")
+	ErrPrecondition   = New(Precondition, "precondition failed")
+	ErrExists         = New(Exists, "already exists")
+	ErrNotEmpty       = New(NotEmpty, "not empty")
+	ErrQuota          = New(Quota, "quota exceeded")
+	ErrNoSpace        = New(NoSpace, "no space left")
+	ErrCorrupt        = New(Corrupt, "corrupt data")
+	ErrStale          = New(Stale, "stale cluster state")
+	ErrOutcomeUnknown = New(OutcomeUnknown, "outcome unknown")
+	ErrConfig         = New(Config, "invalid configuration")
+	ErrInvalidPart    = New(InvalidPart, "invalid part")
+	ErrWriteOnce      = New(WriteOnce, "bucket is write-once")
+	ErrNotLeader      = New(NotLeader, "not the catalog leader")
+)
+
+type codedError struct {
+	code Code
+	error
+}
+
+// New returns an error of the given code. The format may wrap a cause with %w.
+func New(code Code, format string, arguments ...any) error {
+	return &codedError{code, fmt.Errorf(format, arguments...)}
+}
+
+func (e *codedError) Unwrap() error { return e.error }
+
+func (e *codedError) Is(target error) bool {
+	coded, ok := target.(*codedError)
+	return ok && coded.code == e.code
+}
+
+// GetCode returns the outermost code in the chain of err: OK for nil, Internal for an error without a code.
+func GetCode(err error) Code {
+	if err == nil {
+		return OK
+	}
+	if coded, ok := errors.AsType[*codedError](err); ok {
+		return coded.code
+	}
+	return Internal
+}
+
+// IsRetryable reports whether a request that failed with err may succeed later, unchanged.
+func IsRetryable(err error) bool {
+	switch GetCode(err) {
+	case Unavailable, Overloaded, Stale, NotLeader, OutcomeUnknown:
+		return true
+	default:
+		return false
+	}
+}
