@@ -125,7 +125,7 @@ func (r *Reader) Close() error                               { return errPending
 func (c *Client) CreateUpload(ctx context.Context, bucket, key string, metadata Metadata) (Upload, error) {
 	return Upload{}, errPending
 }
-func (c *Client) PutPart(ctx context.Context, upload Upload, number int, data io.Reader) (PartInfo, error) {
+func (c *Client) PutPart(ctx context.Context, upload Upload, number int, data io.Reader, options PartOptions) (PartInfo, error) {
 	return PartInfo{}, errPending
 }
 func (c *Client) ListParts(ctx context.Context, upload Upload, startAfter, limit int) (PartPage, error) {
@@ -140,3 +140,13 @@ func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part
 	return ObjectInfo{}, errPending
 }
 func (c *Client) AbortUpload(ctx context.Context, upload Upload) error { return errPending }
+
+func (c *Client) GetStatistics() Statistics { return Statistics{} }
+func (c *Client) ReadUploadMetadata(ctx context.Context, upload Upload) (Metadata, error) {
+	return nil, errPending
+}
+
+// ReadPartMetadata takes a PartInfo returned by ListParts, PutPart or Object.ListParts.
+func (c *Client) ReadPartMetadata(ctx context.Context, part PartInfo) (Metadata, error) {
+	return nil, errPending
+}

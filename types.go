@@ -79,6 +79,31 @@ type PutOptions struct {
 	// GetTrailingMetadata, if set, is called after the reader has returned
 	// io.EOF. Its entries, such as checksums, are added to Metadata.
 	GetTrailingMetadata func() Metadata
+	// SizeHint is the expected size in bytes, or 0 if unknown. It only sizes buffers.
+	SizeHint int64
+}
+
+// PartOptions configures PutPart. Its fields mean the same as in PutOptions.
+type PartOptions struct {
+	Metadata            Metadata
+	GetTrailingMetadata func() Metadata
+	SizeHint            int64
+}
+
+// Statistics counts the work of a Client since Open.
+type Statistics struct {
+	// FetchedBytes and SentBytes count share bytes received from and sent to servers.
+	FetchedBytes, SentBytes int64
+	// HedgeCount counts the times that a read requested further shares because some were late.
+	HedgeCount int64
+	// RecoveryCount counts the times that a read decoded around shares that failed authentication.
+	RecoveryCount int64
+	// RetryCount counts the segments that were encoded again after a failed attempt.
+	RetryCount int64
+	// DegradedCount counts the segments that were committed below the full dimension.
+	DegradedCount int64
+	// BufferedBytes is the memory that transfers hold now, and PeakBufferedBytes its maximum.
+	BufferedBytes, PeakBufferedBytes int64
 }
 
 // ListOptions selects one page of a listing.
