@@ -1,0 +1,3 @@
+package gf64
+
+func listAssemblyKernels() []kernel { return nil }
