@@ -1,0 +1,208 @@
+package topology
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/mrlrc"
+)
+
+const (
+	// MaxGroupCount is the largest number of groups in a cluster.
+	MaxGroupCount = 1024
+	// TrunkGuaranteeGroupCount is the smallest cluster that can keep dealers out of helping and target groups.
+	TrunkGuaranteeGroupCount = 20
+	// VotersPerZone is the number of catalog voters in each zone.
+	VotersPerZone = 2
+	// ExtraLossCount is the number of servers, beyond one group, whose loss an acknowledged write survives.
+	ExtraLossCount = 2
+)
+
+// Config is the cluster configuration that the CA signs. It is immutable once published; a change is a new Config
+// with a higher Serial.
+type Config struct {
+	ClusterID string
+	Serial    uint64
+
+	// Shape, Dimension and RandomCount are the code parameters. They never change.
+	Shape       mrlrc.Shape
+	Dimension   int
+	RandomCount int
+	// TrunkGuarantee requires the dealers of a global repair to be in distinct groups without a helper or target.
+	TrunkGuarantee bool
+
+	// Groups is sorted by ID.
+	Groups []Group
+	// InitialVoters are the members that bootstrap the catalog.
+	InitialVoters []ServerID
+
+	// Authorities holds the DER certificates of the trusted CAs: two during a rotation, otherwise one.
+	Authorities [][]byte
+	// Revocations maps a subject, such as server/g03s07 or client/lab1, to its highest revoked certificate serial.
+	Revocations map[string]uint64
+
+	Timing Timing
+}
+
+// Group is a local group: one server for each slot, all in one zone.
+type Group struct {
+	ID   GroupID
+	Zone int
+	// Addresses holds each slot's host:port.
+	Addresses []string
+}
+
+// Timing holds the cluster-wide durations. None of them affects safety.
+type Timing struct {
+	// GracePeriod is how long a group may be down before its placements move.
+	GracePeriod time.Duration
+	// Retention is how long a superseded or deleted version stays readable for reads in progress.
+	Retention time.Duration
+	// UploadWindow is how long an upload epoch stays open, and so the longest time to write one segment.
+	UploadWindow time.Duration
+	// UploadExpiry is the age at which an unfinished multipart upload is aborted.
+	UploadExpiry time.Duration
+	// SweepInterval is the time between two comparisons of all of a server's shares with the catalog.
+	SweepInterval time.Duration
+	// ScrubInterval is the time between the starts of two checks of all of a server's shares.
+	ScrubInterval time.Duration
+}
+
+// NewConfig returns a Config with the default code and timing for groups, sorted by ID, and selects the initial voters.
+// The caller sets ClusterID and Authorities.
+func NewConfig(groups []Group) *Config {
+	config := &Config{
+		Serial:         1,
+		Shape:          mrlrc.Shape{ZoneCount: 5, GroupSize: 15},
+		Dimension:      54,
+		RandomCount:    12,
+		TrunkGuarantee: len(groups) >= TrunkGuaranteeGroupCount,
+		Groups:         slices.SortedFunc(slices.Values(groups), func(a, b Group) int { return cmp.Compare(a.ID, b.ID) }),
+		Timing: Timing{
+			GracePeriod:   15 * time.Minute,
+			Retention:     5 * time.Minute,
+			UploadWindow:  24 * time.Hour,
+			UploadExpiry:  7 * 24 * time.Hour,
+			SweepInterval: 6 * time.Hour,
+			ScrubInterval: 14 * 24 * time.Hour,
+		},
+	}
+	config.InitialVoters = config.SelectInitialVoters()
+	return config
+}
+
+// SelectInitialVoters returns VotersPerZone servers of each zone, in different groups where possible. It takes the
+// highest slots, because the lowest coordinate their groups.
+func (c *Config) SelectInitialVoters() []ServerID {
+	var voters []ServerID
+	for zone := range c.Shape.ZoneCount {
+		groups := c.ListZoneGroups(zone)
+		for index := 0; index < VotersPerZone && len(groups) > 0; index++ {
+			voters = append(voters, ServerID{Group: groups[index%len(groups)], Slot: uint8(c.Shape.GroupSize - 1 - index)})
+		}
+	}
+	return voters
+}
+
+// Validate checks the code parameters and that every zone has complete groups with distinct addresses.
+func (c *Config) Validate() error {
+	if _, err := c.GetCode(c.Dimension); err != nil {
+		return errcode.New(errcode.Config, "code parameters: %v", err)
+	}
+	if len(c.Groups) > MaxGroupCount {
+		return errcode.New(errcode.Config, "%d groups exceed the limit of %d", len(c.Groups), MaxGroupCount)
+	}
+	owners := make(map[string]ServerID, c.CountServers())
+	for index, group := range c.Groups {
+		if index > 0 && c.Groups[index-1].ID >= group.ID {
+			return errcode.New(errcode.Config, "group %s is repeated or out of order", group.ID)
+		}
+		if group.Zone < 0 || group.Zone >= c.Shape.ZoneCount {
+			return errcode.New(errcode.Config, "group %s is in zone %d; zones are 0 to %d", group.ID, group.Zone, c.Shape.ZoneCount-1)
+		}
+		if len(group.Addresses) != c.Shape.GroupSize {
+			return errcode.New(errcode.Config, "group %s has %d servers; expected %d", group.ID, len(group.Addresses), c.Shape.GroupSize)
+		}
+		for slot, address := range group.Addresses {
+			server := ServerID{Group: group.ID, Slot: uint8(slot)}
+			if _, _, err := net.SplitHostPort(address); err != nil {
+				return errcode.New(errcode.Config, "server %s needs an address of the form host:port: %w", server, err)
+			}
+			if owner, isRepeated := owners[address]; isRepeated {
+				return errcode.New(errcode.Config, "servers %s and %s both have the address %s", owner, server, address)
+			}
+			owners[address] = server
+		}
+	}
+	for zone := range c.Shape.ZoneCount {
+		if len(c.ListZoneGroups(zone)) == 0 {
+			return errcode.New(errcode.Config, "zone %d has no group; each of the %d zones needs one", zone, c.Shape.ZoneCount)
+		}
+	}
+	return nil
+}
+
+// FindGroup returns the group with the given ID, or nil.
+func (c *Config) FindGroup(id GroupID) *Group {
+	index, found := slices.BinarySearchFunc(c.Groups, id, func(group Group, id GroupID) int { return cmp.Compare(group.ID, id) })
+	if !found {
+		return nil
+	}
+	return &c.Groups[index]
+}
+
+// GetAddress returns the host:port of server, and whether the server exists.
+func (c *Config) GetAddress(server ServerID) (string, bool) {
+	group := c.FindGroup(server.Group)
+	if group == nil || int(server.Slot) >= len(group.Addresses) {
+		return "", false
+	}
+	return group.Addresses[server.Slot], true
+}
+
+// GetShareIndex returns zone*GroupSize+slot for server, and whether the server exists.
+func (c *Config) GetShareIndex(server ServerID) (int, bool) {
+	group := c.FindGroup(server.Group)
+	if group == nil || int(server.Slot) >= c.Shape.GroupSize {
+		return 0, false
+	}
+	return group.Zone*c.Shape.GroupSize + int(server.Slot), true
+}
+
+// ListZoneGroups returns the groups of zone in ascending order.
+func (c *Config) ListZoneGroups(zone int) []GroupID {
+	var groups []GroupID
+	for _, group := range c.Groups {
+		if group.Zone == zone {
+			groups = append(groups, group.ID)
+		}
+	}
+	return groups
+}
+
+// ListGroupServers returns the servers of group by slot.
+func (c *Config) ListGroupServers(group GroupID) []ServerID {
+	servers := make([]ServerID, c.Shape.GroupSize)
+	for slot := range servers {
+		servers[slot] = ServerID{Group: group, Slot: uint8(slot)}
+	}
+	return servers
+}
+
+// ListServers returns every server in ascending order.
+func (c *Config) ListServers() []ServerID {
+	servers := make([]ServerID, 0, c.CountServers())
+	for _, group := range c.Groups {
+		servers = append(servers, c.ListGroupServers(group.ID)...)
+	}
+	return servers
+}
+
+// CountServers returns the number of servers in the cluster.
+func (c *Config) CountServers() int { return len(c.Groups) * c.Shape.GroupSize }
+
+// CountShares returns the number of share indexes.
+func (c *Config) CountShares() int { return c.Shape.ZoneCount * c.Shape.GroupSize }

@@ -1,0 +1,101 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/mrlrc"
+)
+
+// Map is the catalog's dynamic view of the cluster. It is not signed: it decides availability, never secrecy.
+// A published Map is immutable.
+type Map struct {
+	// Version grows with every change.
+	Version uint64
+	// ConfigSerial is the serial of the newest signed Config that the catalog stores.
+	ConfigSerial uint64
+	// UploadEpoch is the epoch for new segments. Epochs below FirstOpenEpoch are closed.
+	UploadEpoch, FirstOpenEpoch uint64
+	// Groups is sorted by ID.
+	Groups []GroupStatus
+	// Placements is sorted by ID. LastPlacementID is the highest ID ever allocated.
+	Placements      []Placement
+	LastPlacementID PlacementID
+	// Voters are the members of the catalog's Raft cluster.
+	Voters []ServerID
+	Repair RepairLimits
+}
+
+// GroupState is the operator's intent for a group.
+type GroupState uint8
+
+// The group states.
+const (
+	// GroupActive holds placements, which move away if the group stays down beyond the grace period.
+	GroupActive GroupState = iota
+	// GroupMaintenance keeps its placements however long it is down.
+	GroupMaintenance
+	// GroupDraining moves all its placements to the other groups of its zone.
+	GroupDraining
+)
+
+// GroupStatus is the state of a group and of its servers, by slot.
+type GroupStatus struct {
+	ID      GroupID
+	State   GroupState
+	Servers []ServerStatus
+}
+
+// ServerStatus is the liveness and the registered disk of a server.
+type ServerStatus struct {
+	_    struct{} `cbor:",toarray"`
+	Up   bool
+	Disk DiskID
+	// Full is set while the server refuses client writes for lack of space.
+	Full bool
+}
+
+// RepairLimits are the operator's live settings for repair.
+type RepairLimits struct {
+	Paused bool
+	// BytesPerSecond limits the rebuilt bytes of each target group. Zero means no fixed limit.
+	BytesPerSecond int64
+}
+
+// FindGroup returns the status of the group with the given ID, or nil.
+func (m *Map) FindGroup(id GroupID) *GroupStatus {
+	index, found := slices.BinarySearchFunc(m.Groups, id, func(group GroupStatus, id GroupID) int { return cmp.Compare(group.ID, id) })
+	if !found {
+		return nil
+	}
+	return &m.Groups[index]
+}
+
+// GetServer returns the status of server. An unknown server is down.
+func (m *Map) GetServer(server ServerID) ServerStatus {
+	group := m.FindGroup(server.Group)
+	if group == nil || int(server.Slot) >= len(group.Servers) {
+		return ServerStatus{}
+	}
+	return group.Servers[server.Slot]
+}
+
+// FindPlacement returns the placement with the given ID, or nil.
+func (m *Map) FindPlacement(id PlacementID) *Placement {
+	index, found := slices.BinarySearchFunc(m.Placements, id, func(placement Placement, id PlacementID) int { return cmp.Compare(placement.ID, id) })
+	if !found {
+		return nil
+	}
+	return &m.Placements[index]
+}
+
+// GetLiveShares returns the share indexes of placement whose servers are up.
+func (m *Map) GetLiveShares(config *Config, placement *Placement) mrlrc.ShareSet {
+	var live mrlrc.ShareSet
+	for index, server := range placement.ListServers(config) {
+		if m.GetServer(server).Up {
+			live.Add(index)
+		}
+	}
+	return live
+}
