@@ -1,0 +1,79 @@
+// Package cli implements the coset command line.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/buildinfo"
+)
+
+func newRootCommand() *cobra.Command {
+	flags := new(sharedFlags)
+	root := &cobra.Command{
+		Use:           "coset",
+		Short:         "Store files so that they survive machine loss and stay secret from the servers",
+		Version:       buildinfo.GetVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	flags.register(root)
+	root.AddCommand(
+		newAdminCommand(flags),
+		newVersionCommand(),
+	)
+	return root
+}
+
+func newAdminCommand(flags *sharedFlags) *cobra.Command {
+	admin := &cobra.Command{Use: "admin", Short: "Operate a running cluster, with an administrator's grant"}
+	_ = flags
+	admin.AddCommand()
+	return admin
+}
+
+// RunCommand runs the command line in arguments, without the program name, and returns the exit code.
+func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(append([]string{}, arguments...))
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	root.InitDefaultCompletionCmd()
+	hasStarted := false
+	trackStart(root, &hasStarted)
+
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintf(stderr, "coset: %v\n", err)
+	if !hasStarted {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		return exitUsage
+	}
+	return getExitCode(err)
+}
+
+// trackStart sets hasStarted when a command's own code begins, so that all earlier
+// errors count as usage errors. It also makes a missing or unknown subcommand one.
+func trackStart(command *cobra.Command, hasStarted *bool) {
+	for _, child := range command.Commands() {
+		trackStart(child, hasStarted)
+	}
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if run != nil {
+			*hasStarted = true
+			return run(command, arguments)
+		}
+		if len(arguments) > 0 {
+			return fmt.Errorf("unknown command %q for %q", arguments[0], command.CommandPath())
+		}
+		command.PrintErr(command.UsageString(), "\n")
+		return fmt.Errorf("%q needs a command", command.CommandPath())
+	}
+}

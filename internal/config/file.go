@@ -1,0 +1,95 @@
+// Package config reads the TOML configuration files of servers and clients.
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/BurntSushi/toml"
+	"github.com/dustin/go-humanize"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// Default names of the credential files, in the directory of the configuration file.
+const (
+	CertificateFileName  = "certificate.pem"
+	KeyFileName          = "key.pem"
+	SignedConfigFileName = "cluster.signed"
+)
+
+// MaxFileSize limits a configuration file, in bytes.
+const MaxFileSize = 1 << 20
+
+// Common holds the settings that servers and clients share. After loading, every path is absolute.
+type Common struct {
+	CertificateFile  string `toml:"certificate_file"`
+	KeyFile          string `toml:"key_file"`
+	SignedConfigFile string `toml:"signed_config_file"`
+	// EntropyDevice replaces the kernel's generator if it is not empty.
+	EntropyDevice string `toml:"entropy_device"`
+	// NetworkFaultFile is the partition table of a local cluster, and empty in production.
+	NetworkFaultFile string `toml:"network_fault_file"`
+	// MemoryLimit bounds the buffers of transfers in progress. Zero selects the default.
+	MemoryLimit ByteSize `toml:"memory_limit"`
+}
+
+func (c *Common) resolvePaths(directory string) {
+	c.CertificateFile = cmp.Or(c.CertificateFile, CertificateFileName)
+	c.KeyFile = cmp.Or(c.KeyFile, KeyFileName)
+	c.SignedConfigFile = cmp.Or(c.SignedConfigFile, SignedConfigFileName)
+	resolvePaths(directory, &c.CertificateFile, &c.KeyFile, &c.SignedConfigFile, &c.EntropyDevice, &c.NetworkFaultFile)
+}
+
+// resolvePaths makes each non-empty relative path relative to directory.
+func resolvePaths(directory string, paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+}
+
+// decodeFile decodes the file into settings and returns the file's absolute directory.
+func decodeFile(path string, settings any) (string, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", errcode.New(errcode.Config, "read the configuration file: %w", err)
+	}
+	if !info.Mode().IsRegular() || info.Size() > MaxFileSize {
+		return "", errcode.New(errcode.Config, "configuration %s is not a regular file of at most %d bytes", path, MaxFileSize)
+	}
+	metadata, err := toml.DecodeFile(path, settings)
+	if err != nil {
+		return "", errcode.New(errcode.Config, "configuration file %s: %w", path, err)
+	}
+	if unknown := metadata.Undecoded(); len(unknown) > 0 {
+		return "", errcode.New(errcode.Config, "configuration file %s: unknown setting %q; check its spelling, and that server and client files are not swapped", path, unknown[0])
+	}
+	return filepath.Abs(filepath.Dir(path))
+}
+
+// ByteSize is a number of bytes, written as 4096, "10GB" or "10 GiB". It is also a command-line flag value.
+type ByteSize int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *ByteSize) UnmarshalText(text []byte) error { return s.Set(string(text)) }
+
+// Set implements pflag.Value.
+func (s *ByteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size such as 4096, 10GB or 10 GiB", text)
+	}
+	*s = ByteSize(size)
+	return nil
+}
+
+// Type implements pflag.Value.
+func (s *ByteSize) Type() string { return "size" }
+
+// String returns the size in binary units, rounded.
+func (s *ByteSize) String() string { return humanize.IBytes(uint64(*s)) }

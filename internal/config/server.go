@@ -1,0 +1,73 @@
+package config
+
+import (
+	"log/slog"
+	"net"
+	"path/filepath"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+// BootstrapFileName is the empty file, in the data directory of each initial
+// voter, that permits it to bootstrap the catalog once.
+const BootstrapFileName = "catalog-bootstrap"
+
+// Server is the configuration file of `coset server`.
+type Server struct {
+	Common
+	// ListenAddress is the host:port for clients and other servers.
+	ListenAddress string `toml:"listen_address"`
+	// DataDirectory holds all mutable state.
+	DataDirectory string `toml:"data_directory"`
+	// MetricsAddress is the host:port of the HTTP metrics endpoint. Empty disables it.
+	MetricsAddress string `toml:"metrics_address"`
+	// PIDFile, if not empty, is locked while the server runs.
+	PIDFile  string     `toml:"pid_file"`
+	LogLevel slog.Level `toml:"log_level"`
+
+	// Credentials, if not nil, replaces the credential files. In-process clusters set it.
+	Credentials *identity.Credentials `toml:"-"`
+}
+
+// LoadServer reads and validates a server's configuration file. Errors match errcode.ErrConfig.
+func LoadServer(path string) (Server, error) {
+	server := Server{DataDirectory: "data"}
+	directory, err := decodeFile(path, &server)
+	if err != nil {
+		return Server{}, err
+	}
+	server.resolvePaths(directory)
+	resolvePaths(directory, &server.DataDirectory, &server.PIDFile)
+	if _, _, err := net.SplitHostPort(server.ListenAddress); err != nil {
+		return Server{}, errcode.New(errcode.Config, "configuration file %s: listen_address must be HOST:PORT or :PORT, not %q", path, server.ListenAddress)
+	}
+	if server.DataDirectory == "" {
+		return Server{}, errcode.New(errcode.Config, "configuration file %s: data_directory is empty", path)
+	}
+	return server, nil
+}
+
+// LoadCredentials reads the server's credentials. They store newer cluster configurations in DataDirectory.
+func (s Server) LoadCredentials() (*identity.Credentials, error) {
+	if s.Credentials != nil {
+		return s.Credentials, nil
+	}
+	return s.loadCredentials(identity.Server, filepath.Join(s.DataDirectory, SignedConfigFileName))
+}
+
+func (c Common) loadCredentials(kind identity.Kind, storedConfigFile string) (*identity.Credentials, error) {
+	credentials, err := identity.LoadCredentials(identity.Files{
+		Certificate:  c.CertificateFile,
+		Key:          c.KeyFile,
+		SignedConfig: c.SignedConfigFile,
+		StoredConfig: storedConfigFile,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if self := credentials.GetSelf(); self.Kind != kind {
+		return nil, errcode.New(errcode.Config, "%s is the certificate of %s; expected a %s certificate", c.CertificateFile, self.GetSubject(), kind)
+	}
+	return credentials, nil
+}

@@ -1,0 +1,113 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+)
+
+const (
+	// authorityLifetime is long because a CA is retired by rotation, not by expiry.
+	authorityLifetime = 30 * 365 * 24 * time.Hour
+	// clockSkewAllowance backdates certificates, for machines whose clocks are behind.
+	clockSkewAllowance = 24 * time.Hour
+)
+
+// Authority is a CA with its private key. It exists only on the operator's machine.
+type Authority struct {
+	key ed25519.PrivateKey
+	// chain[0] is the self-signed certificate. The others are cross-certificates,
+	// newest first: each certifies one CA under its predecessor, so that a peer
+	// that knows only an earlier CA can verify this one.
+	chain []*x509.Certificate
+}
+
+// CreateAuthority makes a CA and returns its certificate file and key file in PEM.
+// For a rotation, predecessor is the current CA; otherwise it is nil.
+func CreateAuthority(predecessor *Authority) (certificatePEM, keyPEM []byte, err error) {
+	key, keyPEM, err := GenerateKey()
+	if err != nil {
+		return nil, nil, err
+	}
+	publicKey := key.Public().(ed25519.PublicKey)
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: fmt.Sprintf("Coset CA %x", []byte(publicKey[:8]))},
+		NotBefore:             time.Now().Add(-clockSkewAllowance),
+		NotAfter:              time.Now().Add(authorityLifetime),
+		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+	}
+	selfSigned, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
+	if err != nil {
+		return nil, nil, err
+	}
+	chain := [][]byte{selfSigned}
+	if predecessor != nil {
+		crossSigned, err := x509.CreateCertificate(rand.Reader, template, predecessor.chain[0], publicKey, predecessor.key)
+		if err != nil {
+			return nil, nil, err
+		}
+		chain = append(append(chain, crossSigned), predecessor.listCrossCertificates()...)
+	}
+	return encodeBlocks(certificateBlockType, chain...), keyPEM, nil
+}
+
+// ParseAuthority parses the files that CreateAuthority returns.
+func ParseAuthority(certificatePEM, keyPEM []byte) (*Authority, error) {
+	chain, err := ParseCertificates(certificatePEM)
+	if err != nil {
+		return nil, err
+	}
+	key, err := ParseKey(keyPEM)
+	if err != nil {
+		return nil, err
+	}
+	if !key.Public().(ed25519.PublicKey).Equal(chain[0].PublicKey) {
+		return nil, errors.New("the CA key does not match the CA certificate")
+	}
+	return &Authority{key: key, chain: chain}, nil
+}
+
+// GetCertificate returns the self-signed certificate in DER, as the cluster configuration lists it.
+func (a *Authority) GetCertificate() []byte { return a.chain[0].Raw }
+
+// IssueCertificate returns a PEM certificate file that binds publicKey to the
+// claims of peer, its Serial and NotAfter included.
+func (a *Authority) IssueCertificate(peer Peer, publicKey ed25519.PublicKey) ([]byte, error) {
+	template := &x509.Certificate{
+		SerialNumber: new(big.Int).SetUint64(peer.Serial),
+		Subject:      pkix.Name{CommonName: peer.Name},
+		NotBefore:    time.Now().Add(-clockSkewAllowance),
+		NotAfter:     peer.NotAfter,
+		KeyUsage:     x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	template.URIs = append(template.URIs, peer.encodeClaims())
+	if peer.IsServer() {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	leaf, err := x509.CreateCertificate(rand.Reader, template, a.chain[0], publicKey, a.key)
+	if err != nil {
+		return nil, err
+	}
+	return encodeBlocks(certificateBlockType, append([][]byte{leaf}, a.listCrossCertificates()...)...), nil
+}
+
+// HasIssued reports whether this CA signed the certificate.
+func (a *Authority) HasIssued(certificate *x509.Certificate) bool {
+	return certificate.CheckSignatureFrom(a.chain[0]) == nil
+}
+
+func (a *Authority) listCrossCertificates() [][]byte {
+	var encoded [][]byte
+	for _, certificate := range a.chain[1:min(len(a.chain), maxChainLength)] {
+		encoded = append(encoded, certificate.Raw)
+	}
+	return encoded
+}

@@ -1,0 +1,150 @@
+package identity
+
+import (
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// Credentials holds the certificate and key of one process, and the newest
+// verified cluster configuration. It is safe for concurrent use.
+type Credentials struct {
+	keyPair atomic.Pointer[keyPair]
+	trust   atomic.Pointer[trustState]
+	// applyMutex serializes changes of trust, with their writes to disk.
+	applyMutex sync.Mutex
+	// source is nil for credentials that are not backed by files.
+	source *fileSource
+}
+
+type keyPair struct {
+	certificate tls.Certificate
+	self        *Peer
+}
+
+// NewCredentials returns credentials that exist only in memory. signedConfig is
+// the trust anchor. The certificate must be valid under it.
+func NewCredentials(certificatePEM, keyPEM, signedConfig []byte) (*Credentials, error) {
+	state, err := parseTrustState(signedConfig)
+	if err != nil {
+		return nil, err
+	}
+	credentials := new(Credentials)
+	credentials.trust.Store(state)
+	if err := credentials.ReplaceCertificate(certificatePEM, keyPEM); err != nil {
+		return nil, err
+	}
+	return credentials, nil
+}
+
+// ReplaceCertificate makes new connections use another certificate of the same
+// subject and share index. After an error, the previous certificate stays in use.
+func (c *Credentials) ReplaceCertificate(certificatePEM, keyPEM []byte) error {
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	if err != nil {
+		return errcode.New(errcode.Config, "invalid certificate or key: %v", err)
+	}
+	chain, err := parseCertificateList(certificate.Certificate)
+	if err != nil {
+		return errcode.New(errcode.Config, "invalid certificate: %v", err)
+	}
+	self, err := c.GetPeer(tls.ConnectionState{PeerCertificates: chain})
+	if err != nil {
+		return err
+	}
+	if previous := c.keyPair.Load(); previous != nil && (previous.self.GetSubject() != self.GetSubject() || previous.self.Zone != self.Zone) {
+		return errcode.New(errcode.Config, "the new certificate is for %s in zone %d, but this process is %s in zone %d",
+			self.GetSubject(), self.Zone, previous.self.GetSubject(), previous.self.Zone)
+	}
+	c.keyPair.Store(&keyPair{certificate: certificate, self: self})
+	return nil
+}
+
+// GetSelf returns the claims of this process's current certificate.
+func (c *Credentials) GetSelf() *Peer { return c.getKeyPair().self }
+
+// GetConfig returns the current cluster configuration. Callers must not modify it.
+func (c *Credentials) GetConfig() *topology.Config { return c.trust.Load().config }
+
+// GetSignedConfig returns the signed form of the current cluster configuration. Callers must not modify it.
+func (c *Credentials) GetSignedConfig() []byte { return c.trust.Load().signed }
+
+// VerifySignedConfig returns the configuration in signed if a currently trusted
+// CA vouches for it. It does not compare serials.
+func (c *Credentials) VerifySignedConfig(signed []byte) (*topology.Config, error) {
+	next, err := c.verifyTrustState(signed)
+	if err != nil {
+		return nil, err
+	}
+	return next.config, nil
+}
+
+// ApplySignedConfig verifies signed and makes it current if its serial is higher
+// than the current one. The current serial is no error; a lower one is
+// errcode.ErrStale. File-backed credentials store the configuration.
+func (c *Credentials) ApplySignedConfig(signed []byte) error {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	next, err := c.verifyTrustState(signed)
+	if err != nil {
+		return err
+	}
+	currentSerial := c.GetConfig().Serial
+	if next.config.Serial < currentSerial {
+		return errcode.New(errcode.Stale, "configuration serial %d is lower than the current serial %d", next.config.Serial, currentSerial)
+	}
+	if next.config.Serial == currentSerial {
+		return nil
+	}
+	// A revocation takes effect even if the disk is full.
+	c.trust.Store(next)
+	if c.source == nil {
+		return nil
+	}
+	// A client's directory may be read-only: it then fetches the configuration in every run.
+	if err := c.source.storeConfig(signed); err != nil && c.keyPair.Load().self.IsServer() {
+		return fmt.Errorf("store configuration serial %d: %w", next.config.Serial, err)
+	}
+	return nil
+}
+
+func (c *Credentials) verifyTrustState(signed []byte) (*trustState, error) {
+	next, err := parseTrustState(signed)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.trust.Load().verifySigner(next); err != nil {
+		return nil, errcode.New(errcode.Permission, "configuration serial %d is not trusted: %v", next.config.Serial, err)
+	}
+	return next, nil
+}
+
+// GetPeer verifies the certificate of a connection's peer and returns its claims.
+// Errors match errcode.ErrPermission.
+func (c *Credentials) GetPeer(connection tls.ConnectionState) (*Peer, error) {
+	state := c.trust.Load()
+	peer, err := state.verifyPeer(connection.PeerCertificates)
+	if err != nil {
+		return nil, err
+	}
+	if err := state.checkPeer(peer); err != nil {
+		return nil, err
+	}
+	return peer, nil
+}
+
+// CheckPeer returns errcode.ErrPermission if the peer's certificate has expired,
+// is revoked, or is from a retired CA. It is cheap enough for every request.
+// After an error, close the connection: the peer may have a renewed certificate.
+func (c *Credentials) CheckPeer(peer *Peer) error { return c.trust.Load().checkPeer(peer) }
+
+func (c *Credentials) getKeyPair() *keyPair {
+	if c.source != nil {
+		c.source.reloadIfDue(c)
+	}
+	return c.keyPair.Load()
+}

@@ -1,0 +1,77 @@
+package identity
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// Permission is a set of operations on a bucket.
+type Permission uint8
+
+// The permissions. Admin includes Read and Write; Write does not include Read.
+const (
+	Read Permission = 1 << iota
+	Write
+	Admin
+)
+
+const (
+	// AllBuckets is the bucket name of a grant that covers every bucket.
+	AllBuckets = "*"
+	// MaxGrantCount is the largest number of buckets that one certificate names.
+	MaxGrantCount = 256
+)
+
+var (
+	// permissionNames[i] names the permission 1<<i.
+	permissionNames    = []string{"read", "write", "admin"}
+	grantBucketPattern = regexp.MustCompile(`^(\*|[a-z0-9][a-z0-9._-]{0,62})$`)
+)
+
+// Grants maps a bucket name, or AllBuckets, to the permissions on it.
+type Grants map[string]Permission
+
+func (g Grants) allows(bucket string, permission Permission) bool {
+	return (g[bucket]|g[AllBuckets])&(permission|Admin) != 0
+}
+
+// ParseGrants parses a list such as "genomes:read+write,reference:read".
+// Commas, semicolons or spaces separate the grants. Letter case is ignored.
+func ParseGrants(text string) (Grants, error) {
+	isSeparator := func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }
+	grants := Grants{}
+	for _, field := range strings.FieldsFunc(strings.ToLower(text), isSeparator) {
+		bucket, names, _ := strings.Cut(field, ":")
+		for name := range strings.SplitSeq(names, "+") {
+			index := slices.Index(permissionNames, name)
+			if index < 0 || !grantBucketPattern.MatchString(bucket) {
+				return nil, errcode.New(errcode.Invalid, "grant %q is invalid: expected BUCKET:read, BUCKET:write, BUCKET:read+write or BUCKET:admin, with * for all buckets", field)
+			}
+			grants[bucket] |= 1 << index
+		}
+	}
+	if len(grants) > MaxGrantCount {
+		return nil, errcode.New(errcode.Invalid, "grants name %d buckets, and the limit is %d", len(grants), MaxGrantCount)
+	}
+	return grants, nil
+}
+
+// String returns the grants in the syntax of ParseGrants, sorted by bucket.
+func (g Grants) String() string {
+	var fields []string
+	for _, bucket := range slices.Sorted(maps.Keys(g)) {
+		var names []string
+		for index, name := range permissionNames {
+			if g[bucket]&(1<<index) != 0 {
+				names = append(names, name)
+			}
+		}
+		fields = append(fields, bucket+":"+strings.Join(names, "+"))
+	}
+	return strings.Join(fields, ",")
+}

@@ -1,0 +1,137 @@
+// Package identity implements the cluster's certificate authority (CA), the
+// certificates of servers and clients, the CA-signed cluster configuration,
+// revocation, and the mutual TLS settings that are derived from them.
+package identity
+
+import (
+	"crypto/x509"
+	"fmt"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// Kind distinguishes the certificates of servers from those of clients.
+type Kind uint8
+
+// The kinds of certificate. The zero value is invalid.
+const (
+	Server Kind = iota + 1
+	Client
+)
+
+// String returns "server" or "client".
+func (k Kind) String() string {
+	if k == Server {
+		return "server"
+	}
+	return "client"
+}
+
+const claimsScheme = "coset"
+
+var clientNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
+
+// Peer holds the claims of a certificate. A Peer that Credentials returns is
+// verified and shared between connections: callers must not modify it.
+type Peer struct {
+	Kind Kind
+	// Name is the lab name of a client, or the ID of a server ("g03s07").
+	Name string
+	// Server and Zone are set for servers only. The share index is (Zone, Server.Slot).
+	Server topology.ServerID
+	Zone   int
+	// Grants is set for clients only.
+	Grants Grants
+	// Serial increases with every certificate that the CA issues.
+	Serial   uint64
+	NotAfter time.Time
+
+	// authorityKeys are the public keys of the CAs in the verified chains.
+	authorityKeys []string
+}
+
+// NewServerPeer returns the claims of a server.
+func NewServerPeer(server topology.ServerID, zone int) Peer {
+	return Peer{Kind: Server, Name: server.String(), Server: server, Zone: zone}
+}
+
+// NewClientPeer returns the claims of a client.
+func NewClientPeer(name string, grants Grants) Peer {
+	return Peer{Kind: Client, Name: name, Grants: grants}
+}
+
+// IsServer reports whether the peer is a server. Servers have no grants.
+func (p *Peer) IsServer() bool { return p.Kind == Server }
+
+// CanRead reports whether the peer may read and list the bucket.
+func (p *Peer) CanRead(bucket string) bool { return p.Grants.allows(bucket, Read) }
+
+// CanWrite reports whether the peer may write and delete objects in the bucket.
+func (p *Peer) CanWrite(bucket string) bool { return p.Grants.allows(bucket, Write) }
+
+// CanAdminister reports whether the peer may create and delete the bucket.
+func (p *Peer) CanAdminister(bucket string) bool { return p.Grants.allows(bucket, Admin) }
+
+// IsAdministrator reports whether the peer has the admin grant on all buckets,
+// which cluster-wide operations require.
+func (p *Peer) IsAdministrator() bool { return p.CanAdminister(AllBuckets) }
+
+// GetSubject returns the key of the peer in the configuration's revocations:
+// "server/g03s07" or "client/NAME".
+func (p *Peer) GetSubject() string { return p.Kind.String() + "/" + p.Name }
+
+// ValidateClientName returns an error unless name is a valid lab name.
+func ValidateClientName(name string) error {
+	if !clientNamePattern.MatchString(name) {
+		return errcode.New(errcode.Invalid, "client name %q is invalid: use 1 to 64 lowercase letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// encodeClaims returns the subject alternative name that carries the claims:
+//
+//	coset://server/g03s07?zone=3
+//	coset://client/NAME?grants=BUCKET:read+write,BUCKET:admin
+func (p *Peer) encodeClaims() *url.URL {
+	query := url.Values{"grants": {p.Grants.String()}}
+	if p.IsServer() {
+		query = url.Values{"zone": {strconv.Itoa(p.Zone)}}
+	}
+	return &url.URL{Scheme: claimsScheme, Host: p.Kind.String(), Path: "/" + p.Name, RawQuery: query.Encode()}
+}
+
+// ParseClaims returns the claims of a certificate. It does not verify the certificate.
+func ParseClaims(certificate *x509.Certificate) (*Peer, error) {
+	if len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != claimsScheme || !certificate.SerialNumber.IsUint64() {
+		return nil, fmt.Errorf("certificate %q is not a Coset server or client certificate", certificate.Subject.CommonName)
+	}
+	claims := certificate.URIs[0]
+	peer := &Peer{
+		Name:     strings.TrimPrefix(claims.Path, "/"),
+		Serial:   certificate.SerialNumber.Uint64(),
+		NotAfter: certificate.NotAfter,
+	}
+	var err error
+	switch claims.Host {
+	case Server.String():
+		peer.Kind = Server
+		if peer.Server, err = topology.ParseServerID(peer.Name); err == nil {
+			peer.Zone, err = strconv.Atoi(claims.Query().Get("zone"))
+		}
+	case Client.String():
+		peer.Kind = Client
+		peer.Grants, err = ParseGrants(claims.Query().Get("grants"))
+	default:
+		err = fmt.Errorf("unknown kind %q", claims.Host)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("certificate %q has invalid claims: %w", certificate.Subject.CommonName, err)
+	}
+	return peer, nil
+}

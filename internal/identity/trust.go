@@ -1,0 +1,133 @@
+package identity
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// maxChainLength limits a certificate and its cross-certificates. A peer that
+	// has missed more CA rotations than that needs a new configuration file.
+	maxChainLength = 4
+	// peerCacheSize limits the verified certificates that a process remembers.
+	peerCacheSize = 2048
+)
+
+// trustState is one version of the cluster configuration, and what is derived from it. It is immutable.
+type trustState struct {
+	signed            []byte
+	config            *topology.Config
+	authorities       []*x509.Certificate
+	crossCertificates []*x509.Certificate
+	// peers caches chain verification by the SHA-256 hash of the leaf certificate.
+	peers *lru.Cache[[sha256.Size]byte, *Peer]
+}
+
+func newTrustState(signed []byte, config *topology.Config, authorities, crossCertificates []*x509.Certificate) *trustState {
+	peers, _ := lru.New[[sha256.Size]byte, *Peer](peerCacheSize) // Fails only for a size below 1.
+	return &trustState{signed: signed, config: config, authorities: authorities, crossCertificates: crossCertificates, peers: peers}
+}
+
+// verifyChain returns the public keys of the CAs through which certificate is trusted.
+func (s *trustState) verifyChain(certificate *x509.Certificate, intermediates []*x509.Certificate) ([]string, error) {
+	if len(intermediates) >= maxChainLength {
+		return nil, fmt.Errorf("the certificate chain has %d entries, and the limit is %d", len(intermediates)+1, maxChainLength)
+	}
+	chains, err := certificate.Verify(x509.VerifyOptions{
+		Roots:         newCertificatePool(s.authorities),
+		Intermediates: newCertificatePool(intermediates),
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
+	})
+	if err != nil {
+		return nil, err
+	}
+	var keys []string
+	for _, chain := range chains {
+		for _, authority := range chain[1:] {
+			keys = append(keys, string(authority.RawSubjectPublicKeyInfo))
+		}
+	}
+	return keys, nil
+}
+
+func newCertificatePool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
+}
+
+// verifySigner returns an error unless a CA of s signed next, or cross-certified its signer.
+func (s *trustState) verifySigner(next *trustState) error {
+	signerKey := string(next.authorities[0].RawSubjectPublicKeyInfo)
+	if s.hasAuthority(signerKey) {
+		return nil
+	}
+	crossCertificates := next.crossCertificates
+	if len(crossCertificates) == 0 || !crossCertificates[0].IsCA || string(crossCertificates[0].RawSubjectPublicKeyInfo) != signerKey {
+		return errors.New("its signer is not a CA of this cluster")
+	}
+	_, err := s.verifyChain(crossCertificates[0], crossCertificates[1:])
+	return err
+}
+
+func (s *trustState) hasAuthority(key string) bool {
+	return slices.ContainsFunc(s.authorities, func(authority *x509.Certificate) bool {
+		return string(authority.RawSubjectPublicKeyInfo) == key
+	})
+}
+
+// verifyPeer returns the claims of a certificate chain that a trusted CA
+// issued. It does not check revocation.
+func (s *trustState) verifyPeer(chain []*x509.Certificate) (*Peer, error) {
+	if len(chain) == 0 {
+		return nil, errcode.New(errcode.Permission, "the peer presented no certificate")
+	}
+	hash := sha256.Sum256(chain[0].Raw)
+	if peer, ok := s.peers.Get(hash); ok {
+		return peer, nil
+	}
+	peer, err := ParseClaims(chain[0])
+	if err != nil {
+		return nil, errcode.New(errcode.Permission, "%v", err)
+	}
+	if err := checkExpiry(peer); err != nil {
+		return nil, err
+	}
+	if peer.authorityKeys, err = s.verifyChain(chain[0], chain[1:]); err != nil {
+		return nil, errcode.New(errcode.Permission, "the certificate of %s is not valid under this cluster's CA: %v", peer.GetSubject(), err)
+	}
+	s.peers.Add(hash, peer)
+	return peer, nil
+}
+
+func (s *trustState) checkPeer(peer *Peer) error {
+	if err := checkExpiry(peer); err != nil {
+		return err
+	}
+	if len(s.config.Revocations) > 0 && peer.Serial <= s.config.Revocations[peer.GetSubject()] {
+		return errcode.New(errcode.Permission, "the certificate of %s is revoked: ask the cluster's operator for a new one", peer.GetSubject())
+	}
+	if !slices.ContainsFunc(peer.authorityKeys, s.hasAuthority) {
+		return errcode.New(errcode.Permission, "the certificate of %s is from a retired CA: ask the cluster's operator to renew it", peer.GetSubject())
+	}
+	return nil
+}
+
+func checkExpiry(peer *Peer) error {
+	if time.Now().After(peer.NotAfter) {
+		return errcode.New(errcode.Permission, "the certificate of %s expired at %s: ask the cluster's operator to renew it",
+			peer.GetSubject(), peer.NotAfter.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
