@@ -1,0 +1,85 @@
+// Package segment implements the share format: it seals a payload with AES-256-GCM under a fresh
+// key, coset-codes the ciphertext and the key, and fingerprints every block. See docs/formats.md.
+package segment
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// ID identifies a segment. It is the hash of the segment's Descriptor.
+type ID [sha256.Size]byte
+
+// String returns the ID in hexadecimal.
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// ParseID parses the result of ID.String.
+func ParseID(text string) (ID, error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != len(ID{}) {
+		return ID{}, errcode.New(errcode.Invalid, "segment ID %.80q is not %d hexadecimal digits", text, 2*len(ID{}))
+	}
+	return ID(decoded), nil
+}
+
+// Descriptor is the public description of a segment. Nothing in it depends on the payload.
+type Descriptor struct {
+	_ struct{} `cbor:",toarray"`
+	// Writer is the name in the certificate of the client that wrote the segment.
+	Writer string
+	Bucket string
+	// Dimension is the k of the segment's code.
+	Dimension   int
+	UploadEpoch uint64
+	// Nonce is random, and new for every encoding attempt.
+	Nonce [16]byte
+}
+
+// ComputeID returns the ID of the segment. The label in the hash is the version of the share format.
+func (d Descriptor) ComputeID() ID {
+	input := appendString(make([]byte, 0, 256), "coset segment ID v1")
+	input = appendString(input, d.Writer)
+	input = appendString(input, d.Bucket)
+	input = binary.LittleEndian.AppendUint64(input, uint64(d.Dimension))
+	input = binary.LittleEndian.AppendUint64(input, d.UploadEpoch)
+	return sha256.Sum256(append(input, d.Nonce[:]...))
+}
+
+// Role is the purpose of a segment within a version or an upload.
+type Role uint8
+
+const (
+	// RoleObject is the head segment of a version.
+	RoleObject Role = iota
+	// RolePart is one part of a multipart upload.
+	RolePart
+	// RoleUploadMetadata holds the metadata of a multipart upload in progress.
+	RoleUploadMetadata
+)
+
+// Binding is the context in which a segment is valid. The GCM tags cover it together with the
+// segment ID, so a segment does not decode under any other binding.
+type Binding struct {
+	// Key is the object key, that is, the name of the file within its bucket.
+	Key        string
+	Upload     [16]byte
+	PartNumber int
+	Role       Role
+}
+
+// computeDigest returns the additional authenticated data of every chunk. The ID covers the bucket.
+func (b Binding) computeDigest(id ID) [sha256.Size]byte {
+	input := appendString(make([]byte, 0, 256), "coset segment binding v1")
+	input = append(input, id[:]...)
+	input = appendString(input, b.Key)
+	input = append(input, b.Upload[:]...)
+	input = binary.LittleEndian.AppendUint64(input, uint64(b.PartNumber))
+	return sha256.Sum256(append(input, byte(b.Role)))
+}
+
+func appendString(input []byte, text string) []byte {
+	return append(binary.LittleEndian.AppendUint64(input, uint64(len(text))), text...)
+}
