@@ -1,0 +1,218 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// sessionCacheSize is the number of servers whose TLS session a Client can resume.
+const sessionCacheSize = 256
+
+// DialFunc opens a TCP connection to a server. If the result wraps another connection, its method
+// NetConn() net.Conn lets the transport set socket options.
+type DialFunc = func(ctx context.Context, server topology.ServerID, address string) (net.Conn, error)
+
+// ClientOptions configures a Client. Only Credentials is required.
+type ClientOptions struct {
+	Credentials *identity.Credentials
+	Dial        DialFunc
+	Tap         Tap
+	// StallTimeout ends a dial, or a connection whose server owes a response and answers no ping.
+	// The default is 8 seconds.
+	StallTimeout time.Duration
+	// IdleTimeout closes an unused connection. The default is 30 seconds for a server and 5 minutes for a lab client.
+	IdleTimeout time.Duration
+	// BackgroundDialRate limits the dials per second that only Background messages wait for. The default is 200.
+	BackgroundDialRate int
+}
+
+// Client calls servers. It connects on first use and reconnects after a failure. It is safe for concurrent use.
+//
+// A failure of the connection gives errcode.ErrUnavailable, or errcode.ErrPermission if the server
+// refuses the client's certificate. The Client never repeats a request.
+type Client struct {
+	meter
+	options         ClientOptions
+	ctx             context.Context
+	cancel          context.CancelFunc
+	sessionCache    tls.ClientSessionCache
+	backgroundDials *rate.Limiter
+	remotes         sync.Map // topology.ServerID to *remote
+}
+
+// NewClient returns a Client, which the caller must close.
+func NewClient(options ClientOptions) *Client {
+	if options.Dial == nil {
+		options.Dial = dialTCP
+	}
+	idleTimeout := 5 * time.Minute
+	if options.Credentials.GetSelf().IsServer() {
+		idleTimeout = 30 * time.Second
+	}
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, idleTimeout)
+	options.StallTimeout = cmp.Or(options.StallTimeout, 8*time.Second)
+	options.BackgroundDialRate = cmp.Or(options.BackgroundDialRate, 200)
+	client := &Client{
+		meter:           meter{tap: options.Tap},
+		options:         options,
+		sessionCache:    tls.NewLRUClientSessionCache(sessionCacheSize),
+		backgroundDials: rate.NewLimiter(rate.Limit(options.BackgroundDialRate), options.BackgroundDialRate/4+1),
+	}
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	go runHealthChecks(client.ctx, options.StallTimeout, func() { client.visitConnections((*clientConnection).checkHealth) })
+	return client
+}
+
+func dialTCP(ctx context.Context, _ topology.ServerID, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Call is one asynchronous request.
+type Call struct {
+	// Request's slices are borrowed until the call is done. The transport does not modify them.
+	Request Message
+	// Tag is for the caller, for example a share index.
+	Tag int
+
+	// Go sets these fields.
+	Server   topology.ServerID
+	Response Response
+	Err      error
+
+	done      chan<- *Call
+	message   outgoingMessage
+	startTime time.Duration
+	stopWatch func() bool
+}
+
+// finish delivers the call. It does not block, even if the channel is full.
+func (c *Call) finish(response Response, err error) {
+	c.Response, c.Err = response, err
+	select {
+	case c.done <- c:
+	default:
+		go func() { c.done <- c }()
+	}
+}
+
+// Go starts call and returns at once, whatever the state of the server. It delivers call on done exactly
+// once, with Response or Err set; done should have room for it. When ctx ends, the call is delivered
+// with ctx.Err() and the handler's context is cancelled. A delivered Call may be used again.
+func (c *Client) Go(ctx context.Context, server topology.ServerID, call *Call, done chan<- *Call) {
+	call.Server, call.done = server, done
+	err := cmp.Or(ctx.Err(), call.Request.validate())
+	if err == nil {
+		err = c.useConnection(server, call.Request.Priority, func(connection *clientConnection) error {
+			return connection.startCallLocked(ctx, call)
+		})
+	}
+	if err != nil {
+		call.finish(Response{}, notSentError{err})
+	}
+}
+
+// Call sends request to server and waits for the response or the end of ctx.
+func (c *Client) Call(ctx context.Context, server topology.ServerID, request Message) (Response, error) {
+	done := make(chan *Call, 1)
+	c.Go(ctx, server, &Call{Request: request}, done)
+	call := <-done
+	return call.Response, call.Err
+}
+
+// Send queues a message that has no response, and returns at once. The message is lost if the connection
+// fails or the server is overloaded. The caller must never modify the message's slices afterwards.
+func (c *Client) Send(server topology.ServerID, message Message) error {
+	err := message.validate()
+	if err == nil {
+		err = c.useConnection(server, message.Priority, func(connection *clientConnection) error {
+			return connection.sendOneWayLocked(&message)
+		})
+	}
+	if err != nil {
+		return notSentError{err}
+	}
+	return nil
+}
+
+// Connect waits until there is a connection to server, whose certificate has been verified.
+func (c *Client) Connect(ctx context.Context, server topology.ServerID, priority Priority) error {
+	var connection *clientConnection
+	if err := c.useConnection(server, priority, func(current *clientConnection) error {
+		connection = current
+		return nil
+	}); err != nil {
+		return err
+	}
+	select {
+	case <-connection.dialDone:
+		return connection.dialErr
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// useConnection calls use with the connection to server, under the remote's mutex.
+func (c *Client) useConnection(server topology.ServerID, priority Priority, use func(*clientConnection) error) error {
+	value, isKnown := c.remotes.Load(server)
+	if !isKnown {
+		if _, err := c.getAddress(server); err != nil {
+			return err
+		}
+		value, _ = c.remotes.LoadOrStore(server, &remote{client: c, server: server})
+	}
+	remote := value.(*remote)
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	connection, err := remote.getConnectionLocked(priority)
+	if err != nil {
+		return err
+	}
+	return use(connection)
+}
+
+func (c *Client) getAddress(server topology.ServerID) (string, error) {
+	address, isKnown := c.options.Credentials.GetConfig().GetAddress(server)
+	if !isKnown {
+		return "", errcode.New(errcode.Unavailable, "server %s is not in the cluster configuration", server)
+	}
+	return address, nil
+}
+
+// GetLoad returns what this Client knows about server. It sends nothing.
+func (c *Client) GetLoad(server topology.ServerID) Load {
+	if value, isKnown := c.remotes.Load(server); isKnown {
+		return value.(*remote).getLoad()
+	}
+	return Load{}
+}
+
+func (c *Client) visitConnections(visit func(*clientConnection)) {
+	for _, value := range c.remotes.Range {
+		remote := value.(*remote)
+		remote.mutex.Lock()
+		connection := remote.connection
+		remote.mutex.Unlock()
+		if connection != nil {
+			visit(connection)
+		}
+	}
+}
+
+var errClientClosed = errcode.New(errcode.Unavailable, "client is closed")
+
+// Close closes every connection and fails every pending call.
+func (c *Client) Close() {
+	c.cancel()
+	c.visitConnections(func(connection *clientConnection) { connection.close(errClientClosed) })
+}

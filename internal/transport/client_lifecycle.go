@@ -1,0 +1,154 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+// alertTimeout is how long a failed connection stays open so that its TLS alert can be read.
+const alertTimeout = 250 * time.Millisecond
+
+var errStalled = errors.New("no answer to pings")
+
+// connect dials, and then leaves the connection to its read loop.
+func (c *clientConnection) connect() {
+	defer close(c.dialDone)
+	c.waitForDialPermit()
+	conn, peer, err := c.dial()
+	if err != nil {
+		c.dialErr = c.newUnavailableError(err)
+		c.close(c.dialErr)
+		return
+	}
+	socket := conn.NetConn().(*socket)
+	c.remote.mutex.Lock()
+	defer c.remote.mutex.Unlock()
+	if c.isClosed {
+		c.dialErr = errClientClosed
+		_ = socket.Close()
+		return
+	}
+	c.socket, c.peer, c.remote.failure = socket, peer, nil
+	for _, message := range slices.Concat(c.sender.queues[:]...) {
+		c.recordRequest(message)
+	}
+	c.startFlush(c.sender.start(conn, socket))
+	// A new goroutine does not keep the large stack of the handshake.
+	go func() {
+		receiver := receiver{plaintext: conn, handler: c, isBulkExpected: &socket.isBulkExpected}
+		c.close(c.newUnavailableError(receiver.run()))
+	}()
+}
+
+// waitForDialPermit delays a dial that only Background messages wait for.
+func (c *clientConnection) waitForDialPermit() {
+	c.remote.mutex.Lock()
+	isUrgent := c.isUrgent
+	c.remote.mutex.Unlock()
+	if isUrgent {
+		return
+	}
+	select {
+	case <-time.After(c.remote.client.backgroundDials.Reserve().Delay()):
+	case <-c.urgent:
+	case <-c.remote.client.ctx.Done():
+	}
+}
+
+func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
+	client, server := c.remote.client, c.remote.server
+	address, err := client.getAddress(server)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(client.ctx, client.options.StallTimeout)
+	defer cancel()
+	rawConn, err := client.options.Dial(ctx, server, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	config := configureTLS(client.options.Credentials.NewClientTLSConfig(server))
+	config.ClientSessionCache = client.sessionCache
+	conn := tls.Client(newSocket(rawConn), config)
+	peer, err := authenticatePeer(ctx, conn, client.options.Credentials)
+	if err == nil && (!peer.IsServer() || peer.Server != server) {
+		err = fmt.Errorf("address %s presents the certificate of %s", address, peer.Name)
+	}
+	if err != nil {
+		_ = rawConn.Close()
+		return nil, nil, err
+	}
+	return conn, peer, nil
+}
+
+// newUnavailableError gives a connection failure its code. It does not wrap err, so that a dial's
+// timeout is not mistaken for the caller's.
+func (c *clientConnection) newUnavailableError(err error) error {
+	// crypto/tls reports a received alert as a net.OpError, and exports no type for the alert itself.
+	if failure, isNetwork := errors.AsType[*net.OpError](err); isNetwork && failure.Op == "remote error" &&
+		strings.Contains(failure.Err.Error(), "certificate") {
+		return errcode.New(errcode.Permission, "server %s refused this certificate (%v): check that it is neither revoked nor expired",
+			c.remote.server, failure.Err)
+	}
+	return errcode.New(errcode.Unavailable, "server %s: %v", c.remote.server, err)
+}
+
+// close fails every pending call with err. Only the first call has an effect.
+func (c *clientConnection) close(err error) {
+	c.remote.mutex.Lock()
+	defer c.remote.mutex.Unlock()
+	c.closeLocked(err, c.peer == nil || errors.Is(err, errcode.ErrPermission))
+}
+
+// closeLocked closes the connection. If isFailure is true, the next dial is delayed.
+func (c *clientConnection) closeLocked(err error, isFailure bool) {
+	if c.isClosed {
+		return
+	}
+	c.isClosed, c.remote.connection = true, nil
+	if isFailure {
+		c.remote.recordFailureLocked(err)
+	}
+	c.sender.close()
+	if c.socket == nil {
+		err = notSentError{err}
+	} else {
+		// Close waits for the read loop to leave its system call.
+		go c.socket.Close() //nolint:errcheck // Nothing can be done about it.
+	}
+	for callID := range c.calls {
+		c.takeCallLocked(callID).finish(Response{}, err)
+	}
+}
+
+// checkHealth pings a server that owes a sign of life, and closes a stalled, idle or revoked connection.
+func (c *clientConnection) checkHealth() {
+	c.remote.mutex.Lock()
+	defer c.remote.mutex.Unlock()
+	if c.peer == nil {
+		return
+	}
+	options := &c.remote.client.options
+	isWaiting := c.waitStart != 0 || c.isUnconfirmed || c.isPingPending
+	stalledCount := c.stall.observe(c.socket.readCount.Load(), isWaiting)
+	idleCount := c.idle.observe(c.useCount, len(c.calls) == 0)
+	switch err := c.checkPeer(); {
+	case err != nil:
+		c.closeLocked(err, true)
+	case stalledCount >= stallCheckCount:
+		c.closeLocked(c.newUnavailableError(errStalled), true)
+	case stalledCount > 0:
+		c.sendPingLocked()
+	case !isWaiting && time.Duration(idleCount)*options.StallTimeout/stallCheckCount >= options.IdleTimeout:
+		c.closeLocked(errClientClosed, false)
+	}
+}

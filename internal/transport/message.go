@@ -1,0 +1,84 @@
+// Package transport carries remote procedure calls over mutual TLS 1.3.
+//
+// A Client keeps one connection per server and multiplexes every call over it. Messages that are
+// queued at the same time share TLS records and system calls. Large messages are cut into chunks,
+// so that a message of a higher priority passes them. docs/formats.md describes the wire format.
+package transport
+
+import (
+	"errors"
+
+	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// Size limits of one request or response, in bytes.
+const (
+	MaxHeaderSize = 8 << 20
+	MaxBodySize   = 8 << 20
+)
+
+// Method identifies a handler. Its high byte is the method range, which names the protocol.
+type Method uint16
+
+// The first method of each method range.
+const (
+	ShareMethods      Method = 0x100
+	CatalogMethods    Method = 0x200
+	ConsensusMethods  Method = 0x300
+	RepairMethods     Method = 0x400
+	MembershipMethods Method = 0x500
+)
+
+// Priority orders the messages of one connection. Messages of one priority are sent in the order
+// in which they were queued. A response has the priority of its request.
+type Priority uint8
+
+const (
+	// Interactive is for small messages whose latency matters.
+	Interactive Priority = iota
+	// Bulk is for large transfers that a user waits for.
+	Bulk
+	// Background is for repair. It gets one chunk in eight while other traffic is queued.
+	Background
+
+	priorityCount = 3
+)
+
+// Message is a request. The transport treats Header and Body as opaque bytes.
+type Message struct {
+	Method   Method
+	Priority Priority
+	Header   []byte
+	Body     []byte
+}
+
+// Response is a handler's result. Whoever receives a Response owns Body, which is nil when empty.
+type Response struct {
+	Header []byte
+	Body   *buffer.Buffer
+}
+
+// ErrNotSent matches, with errors.Is, a failure to connect or to queue a message. The server has not
+// seen such a message. After any other transport failure it may have executed the request.
+var ErrNotSent = errors.New("request was not sent")
+
+type notSentError struct{ error }
+
+func (e notSentError) Unwrap() error        { return e.error }
+func (e notSentError) Is(target error) bool { return target == ErrNotSent }
+
+func (m *Message) validate() error {
+	if m.Priority >= priorityCount {
+		return errcode.New(errcode.Invalid, "priority %d is not defined", m.Priority)
+	}
+	return validateSizes(len(m.Header), len(m.Body))
+}
+
+func validateSizes(headerSize, bodySize int) error {
+	if headerSize < 0 || headerSize > MaxHeaderSize || bodySize < 0 || bodySize > MaxBodySize {
+		return errcode.New(errcode.Invalid, "message with a %d-byte header and a %d-byte body exceeds the limits of %d and %d bytes",
+			headerSize, bodySize, MaxHeaderSize, MaxBodySize)
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	minimumBackoff = 25 * time.Millisecond
+	maximumBackoff = time.Second
+	// latencySmoothing is the reciprocal of the weight of a new sample in Load.Latency.
+	latencySmoothing = 8
+)
+
+// Load describes a server as one Client sees it.
+type Load struct {
+	// PendingCallCount and PendingBytes describe the requests that have no response yet.
+	PendingCallCount int
+	PendingBytes     int
+	// Latency is a moving average over Interactive calls; zero if none has finished.
+	Latency time.Duration
+	// Silence is how long the server has owed a response and completed none. A cancelled call does not
+	// reset it, so it keeps growing for a paused server. It is zero if nothing is owed.
+	Silence time.Duration
+	// IsConnected is true if a call needs no handshake.
+	IsConnected bool
+	// IsDown is true if the last dial failed or the last connection stalled, and no dial has succeeded since.
+	IsDown bool
+}
+
+// remote is a Client's state for one server. It outlives connections.
+type remote struct {
+	client *Client
+	server topology.ServerID
+
+	// mutex guards the fields below and those of connection. It is locked before the sender's mutexes.
+	mutex      sync.Mutex
+	connection *clientConnection // nil, or open
+	latency    time.Duration
+	// Until retryTime, calls fail with failure, without a dial.
+	failure   error
+	backoff   time.Duration
+	retryTime time.Duration
+}
+
+func (r *remote) getConnectionLocked(priority Priority) (*clientConnection, error) {
+	if r.connection == nil {
+		if r.client.ctx.Err() != nil {
+			return nil, errClientClosed
+		}
+		if getMonotonicTime() < r.retryTime {
+			return nil, r.failure
+		}
+		r.connection = newClientConnection(r)
+		go r.connection.connect()
+	}
+	r.connection.markUsedLocked(priority)
+	return r.connection, nil
+}
+
+func (r *remote) recordFailureLocked(err error) {
+	r.failure = err
+	r.backoff = min(max(2*r.backoff, minimumBackoff), maximumBackoff)
+	r.retryTime = getMonotonicTime() + r.backoff/2 + rand.N(r.backoff/2)
+}
+
+func (r *remote) recordLatencyLocked(sample time.Duration) {
+	if r.latency == 0 {
+		r.latency = sample
+	}
+	r.latency += (sample - r.latency) / latencySmoothing
+}
+
+func (r *remote) getLoad() Load {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	load := Load{Latency: r.latency, IsDown: r.failure != nil}
+	if connection := r.connection; connection != nil {
+		load.PendingCallCount, load.PendingBytes = len(connection.calls), connection.pendingBytes
+		load.IsConnected = connection.peer != nil
+		if connection.waitStart != 0 {
+			load.Silence = getMonotonicTime() - connection.waitStart
+		}
+	}
+	return load
+}

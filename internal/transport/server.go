@@ -1,0 +1,228 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+const (
+	// acceptRetryDelay is the pause after a failed accept, such as one for lack of file descriptors.
+	acceptRetryDelay = 50 * time.Millisecond
+	// evictionSampleCount is the number of idle connections among which the least recently used is evicted.
+	evictionSampleCount = 16
+)
+
+// ServerOptions configures a Server. Only Credentials is required.
+type ServerOptions struct {
+	Credentials *identity.Credentials
+	Tap         Tap
+	Logger      *slog.Logger
+	// MaxConnectionCount limits open connections. At the limit a new connection replaces an idle one,
+	// or is closed if there is none. The default is 16,384.
+	MaxConnectionCount int
+	// MaxRequestMemory limits the bytes held by requests and unsent responses; one connection may use a
+	// quarter. Further requests get errcode.ErrOverloaded. The default is 512 MiB.
+	MaxRequestMemory int64
+	// StallTimeout ends a handshake, or a connection whose peer stops in the middle of a message or
+	// stops reading. The default is 20 seconds.
+	StallTimeout time.Duration
+	// IdleTimeout closes a connection that carries nothing. The default is 10 minutes.
+	IdleTimeout time.Duration
+}
+
+// Handler serves one request. The transport has authenticated request.Peer; the handler must authorize it.
+// ctx is cancelled when the caller cancels or disconnects, and when the handler returns. The transport
+// releases the response's Body. The caller receives the code and the text of an error.
+type Handler func(ctx context.Context, request *Request) (Response, error)
+
+type route struct {
+	handler  Handler
+	isInline bool
+}
+
+// ServerStats describes a Server's load.
+type ServerStats struct {
+	ConnectionCount int
+	// RequestMemory is the part of MaxRequestMemory that is in use.
+	RequestMemory int64
+	// RefusalCount counts the requests refused with errcode.ErrOverloaded.
+	RefusalCount int64
+	// HandshakeCount counts successful handshakes, of which ResumptionCount resumed a session.
+	HandshakeCount  int64
+	ResumptionCount int64
+}
+
+// Server accepts connections and runs handlers. It is safe for concurrent use.
+type Server struct {
+	meter
+	options   ServerOptions
+	tlsConfig *tls.Config
+	ctx       context.Context
+	cancel    context.CancelFunc
+	routes    atomic.Pointer[map[Method]route] // replaced, never modified
+
+	requestMemory, refusalCount, handshakeCount, resumptionCount atomic.Int64
+
+	mutex       sync.Mutex
+	listeners []net.Listener
+	connections map[*serverConnection]struct{}
+	// running counts read loops and handlers.
+	running sync.WaitGroup
+}
+
+// NewServer returns a Server, which the caller must close.
+func NewServer(options ServerOptions) *Server {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, 16384)
+	options.MaxRequestMemory = cmp.Or(options.MaxRequestMemory, 512<<20)
+	options.StallTimeout = cmp.Or(options.StallTimeout, 20*time.Second)
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, 10*time.Minute)
+	server := &Server{
+		meter:       meter{tap: options.Tap},
+		options:     options,
+		tlsConfig:   configureTLS(options.Credentials.NewServerTLSConfig()),
+		connections: make(map[*serverConnection]struct{}),
+	}
+	server.routes.Store(&map[Method]route{})
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	go runHealthChecks(server.ctx, options.StallTimeout, func() {
+		for _, connection := range server.listConnections() {
+			connection.checkHealth()
+		}
+	})
+	return server
+}
+
+// Handle registers handler, which runs in its own goroutine for each request. It panics if method has one.
+func (s *Server) Handle(method Method, handler Handler) {
+	s.addRoute(method, route{handler: handler})
+}
+
+// HandleInline registers a handler that runs on the connection's read loop. It sees the messages of one
+// connection and priority in the order in which they were sent. It must not block.
+func (s *Server) HandleInline(method Method, handler Handler) {
+	s.addRoute(method, route{handler: handler, isInline: true})
+}
+
+func (s *Server) addRoute(method Method, added route) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	routes := maps.Clone(*s.routes.Load())
+	if _, exists := routes[method]; exists {
+		panic(fmt.Sprintf("transport: method %#x is registered twice", method))
+	}
+	routes[method] = added
+	s.routes.Store(&routes)
+}
+
+// Serve accepts connections until the Server is closed, and then returns nil. It closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	if !s.addListener(listener) {
+		return nil
+	}
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.addConnection(conn)
+		case s.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.options.Logger.Warn("accept failed", "error", err)
+			s.evictIdleConnection()
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) addListener(listener net.Listener) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.listeners = append(s.listeners, listener)
+	return s.ctx.Err() == nil
+}
+
+func (s *Server) addConnection(conn net.Conn) {
+	hasRoom := s.GetStats().ConnectionCount < s.options.MaxConnectionCount || s.evictIdleConnection()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !hasRoom || s.ctx.Err() != nil {
+		_ = conn.Close()
+		return
+	}
+	connection := newServerConnection(s, conn)
+	s.connections[connection] = struct{}{}
+	s.running.Go(connection.serve)
+}
+
+// evictIdleConnection closes a connection that has no request in progress, and reports whether there was one.
+func (s *Server) evictIdleConnection() bool {
+	var oldest *serverConnection
+	sampleCount := 0
+	s.mutex.Lock()
+	for connection := range s.connections {
+		if connection.requestMemory.Load() != 0 {
+			continue
+		}
+		if oldest == nil || connection.lastUseTime.Load() < oldest.lastUseTime.Load() {
+			oldest = connection
+		}
+		if sampleCount++; sampleCount == evictionSampleCount {
+			break
+		}
+	}
+	s.mutex.Unlock()
+	if oldest != nil {
+		oldest.close()
+	}
+	return oldest != nil
+}
+
+func (s *Server) listConnections() []*serverConnection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.connections))
+}
+
+// GetStats returns the current load.
+func (s *Server) GetStats() ServerStats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return ServerStats{
+		ConnectionCount: len(s.connections),
+		RequestMemory:   s.requestMemory.Load(),
+		RefusalCount:    s.refusalCount.Load(),
+		HandshakeCount:  s.handshakeCount.Load(),
+		ResumptionCount: s.resumptionCount.Load(),
+	}
+}
+
+// Close closes the listeners and connections, cancels every handler and waits until they have returned.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	listeners := s.listeners
+	s.mutex.Unlock()
+	for _, listener := range listeners {
+		_ = listener.Close()
+	}
+	for _, connection := range s.listConnections() {
+		connection.close()
+	}
+	s.running.Wait()
+}

@@ -1,0 +1,254 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+const (
+	// requestOverhead is the memory charged for a request beyond its payload: a goroutine and a small response.
+	requestOverhead = 32 << 10
+	// maxRefusalQueueSize is the queue size in bytes, beyond the connection's request memory, at which
+	// a peer that sends requests and reads no refusals is disconnected.
+	maxRefusalQueueSize = 8 << 20
+)
+
+var errOverloaded = errcode.New(errcode.Overloaded, "server has no memory for more requests: retry later")
+
+// serverConnection is one accepted connection.
+type serverConnection struct {
+	server   *Server
+	socket   *socket
+	sender   sender
+	receiver receiver
+	ctx      context.Context
+	cancel   context.CancelFunc
+	// peer is set once, by the handshake.
+	peer          atomic.Pointer[identity.Peer]
+	requestMemory atomic.Int64
+	lastUseTime   atomic.Int64
+
+	mutex    sync.Mutex
+	requests map[uint64]*Request // by call ID, while their handlers run
+
+	// The health check owns these fields.
+	readStall, writeStall, idle stallDetector
+}
+
+func newServerConnection(server *Server, conn net.Conn) *serverConnection {
+	connection := &serverConnection{server: server, socket: newSocket(conn), requests: make(map[uint64]*Request)}
+	connection.ctx, connection.cancel = context.WithCancel(context.Background())
+	connection.lastUseTime.Store(int64(getMonotonicTime()))
+	return connection
+}
+
+// serve runs the handshake, and then leaves the connection to its read loop.
+func (c *serverConnection) serve() {
+	conn := tls.Server(c.socket, c.server.tlsConfig)
+	ctx, cancel := context.WithTimeout(c.ctx, c.server.options.StallTimeout)
+	defer cancel()
+	peer, err := authenticatePeer(ctx, conn, c.server.options.Credentials)
+	if err != nil {
+		c.server.options.Logger.Debug("handshake failed", "address", c.socket.RemoteAddr(), "error", err)
+		// Closing a socket with unread bytes resets the connection, which can discard the TLS alert.
+		_ = c.socket.SetReadDeadline(time.Now().Add(alertTimeout))
+		_, _ = io.CopyN(io.Discard, c.socket, batchSize)
+		c.close()
+		return
+	}
+	c.server.handshakeCount.Add(1)
+	if conn.ConnectionState().DidResume {
+		c.server.resumptionCount.Add(1)
+	}
+	c.receiver.plaintext, c.receiver.handler, c.receiver.isBulkExpected = conn, c, &c.socket.isBulkExpected
+	c.peer.Store(peer)
+	if c.sender.start(conn, c.socket) {
+		c.flush()
+	}
+	// A new goroutine does not keep the large stack of the handshake.
+	c.server.running.Go(func() {
+		if err := c.receiver.run(); errors.Is(err, errProtocol) {
+			c.server.options.Logger.Warn("closing connection", "peer", peer.Name, "error", err)
+		}
+		c.close()
+	})
+}
+
+func (c *serverConnection) close() {
+	c.cancel()
+	_ = c.socket.Close()
+	c.sender.close()
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	delete(c.server.connections, c)
+}
+
+func (c *serverConnection) flush() {
+	if c.sender.flush() != nil {
+		c.close()
+	}
+}
+
+func (c *serverConnection) checkPeer() error {
+	return c.server.options.Credentials.CheckPeer(c.peer.Load())
+}
+
+func (c *serverConnection) recordMessage(event TapEvent) {
+	event.Self, event.Peer = c.server.options.Credentials.GetSelf(), c.peer.Load()
+	c.server.recordMessage(event)
+}
+
+// reserveMemory charges size bytes to the connection and the server. Bulk and Background requests may use
+// 6/8 of either limit and lab clients 7/8, so that Raft and heartbeats still pass under overload.
+func (c *serverConnection) reserveMemory(size int64, priority Priority) error {
+	limit := c.server.options.MaxRequestMemory
+	if priority != Interactive {
+		limit = limit / 8 * 6
+	} else if !c.peer.Load().IsServer() {
+		limit = limit / 8 * 7
+	}
+	connectionSize, serverSize := c.requestMemory.Add(size), c.server.requestMemory.Add(size)
+	if connectionSize > limit/4 || serverSize > limit {
+		c.releaseMemory(size)
+		c.server.refusalCount.Add(1)
+		return errOverloaded
+	}
+	return nil
+}
+
+func (c *serverConnection) releaseMemory(size int64) {
+	c.requestMemory.Add(-size)
+	c.server.requestMemory.Add(-size)
+}
+
+func getRequestSize(frame *frameHeader) int64 { return int64(requestOverhead + frame.getPayloadSize()) }
+
+func (c *serverConnection) admitMessage(frame *frameHeader) (bool, error) {
+	if frame.kind != kindRequest && frame.kind != kindOneWay {
+		return false, fmt.Errorf("%w: client sent a frame of kind %d", errProtocol, frame.kind)
+	}
+	c.lastUseTime.Store(int64(getMonotonicTime()))
+	err := c.reserveMemory(getRequestSize(frame), frame.priority)
+	if err == nil || frame.kind == kindOneWay {
+		return err == nil, nil
+	}
+	if queuedSize := c.sender.getQueuedSize(); int64(queuedSize) > c.requestMemory.Load()+maxRefusalQueueSize {
+		return false, fmt.Errorf("%w: peer has not read %d bytes of responses", errProtocol, queuedSize)
+	}
+	code, text := encodeError(err)
+	refusal := new(outgoingMessage)
+	refusal.reset(frameHeader{kind: kindError, priority: Interactive, method: code, callID: frame.callID}, text, nil)
+	if c.sender.enqueue(refusal) {
+		go c.flush()
+	}
+	return false, nil
+}
+
+func (c *serverConnection) abortMessage(frame *frameHeader) { c.releaseMemory(getRequestSize(frame)) }
+
+func (c *serverConnection) handleControl(frame *frameHeader) {
+	switch frame.kind {
+	case kindPing:
+		if c.sender.enqueueControl(frameHeader{kind: kindPong}) {
+			go c.flush()
+		}
+	case kindCancel:
+		if request := c.takeRequest(frame.callID); request != nil {
+			request.cancel()
+		}
+	}
+}
+
+func (c *serverConnection) takeRequest(callID uint64) *Request {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	request := c.requests[callID]
+	delete(c.requests, callID)
+	return request
+}
+
+func (c *serverConnection) handleMessage(frame *frameHeader, header []byte, body *buffer.Buffer) error {
+	request := &Request{
+		Peer: c.peer.Load(), Priority: frame.priority, Header: header, Body: body.GetBytes(),
+		connection: c, frame: *frame, body: body, reservedSize: getRequestSize(frame),
+	}
+	c.recordMessage(TapEvent{Method: frame.method, Header: header, Body: request.Body})
+	route, isKnown := (*c.server.routes.Load())[frame.method]
+	if !isKnown {
+		route.handler = refuseUnknownMethod
+	}
+	if route.isInline {
+		if response, err := c.runHandler(c.ctx, route.handler, request); c.queueReply(request, response, err) {
+			go c.flush()
+		}
+		return nil
+	}
+	var ctx context.Context
+	ctx, request.cancel = context.WithCancel(c.ctx)
+	c.mutex.Lock()
+	c.requests[frame.callID] = request
+	c.mutex.Unlock()
+	c.server.running.Go(func() { c.serveRequest(ctx, route.handler, request) })
+	return nil
+}
+
+func refuseUnknownMethod(_ context.Context, request *Request) (Response, error) {
+	return Response{}, errcode.New(errcode.Unavailable, "server does not serve method %#x", request.frame.method)
+}
+
+func (c *serverConnection) serveRequest(ctx context.Context, handler Handler, request *Request) {
+	response, err := c.runHandler(ctx, handler, request)
+	isCancelled := c.takeRequest(request.frame.callID) == nil
+	request.cancel()
+	if isCancelled {
+		response.Body.Release()
+		request.releasePayload()
+	} else if c.queueReply(request, response, err) {
+		c.flush()
+	}
+}
+
+func (c *serverConnection) runHandler(ctx context.Context, handler Handler, request *Request) (Response, error) {
+	if err := c.checkPeer(); err != nil {
+		return Response{}, err
+	}
+	return handler(ctx, request)
+}
+
+// queueReply queues a handler's result, and reports whether the caller must run flush.
+func (c *serverConnection) queueReply(request *Request, response Response, err error) bool {
+	if request.frame.kind == kindOneWay {
+		response.Body.Release()
+		request.releasePayload()
+		return false
+	}
+	request.prepareReply(response, err)
+	return c.sender.enqueue(&request.reply)
+}
+
+// checkHealth closes a stalled, idle or revoked connection.
+func (c *serverConnection) checkHealth() {
+	if c.peer.Load() == nil {
+		return
+	}
+	options, readCount := &c.server.options, c.socket.readCount.Load()
+	// A live client pings while it waits for a response, so silence also ends a connection with running handlers.
+	idleCount := c.idle.observe(readCount, true)
+	if c.readStall.observe(readCount, c.receiver.openCount.Load() > 0) >= stallCheckCount ||
+		c.writeStall.observe(c.socket.writeCount.Load(), c.sender.isBusy()) >= stallCheckCount ||
+		time.Duration(idleCount)*options.StallTimeout/stallCheckCount >= options.IdleTimeout ||
+		c.checkPeer() != nil {
+		c.close()
+	}
+}

@@ -1,0 +1,144 @@
+package transport
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tinmoor/coset/internal/buffer"
+)
+
+const (
+	// batchSize is the plaintext size after which a batch of frames is written to the socket.
+	batchSize = 256 << 10
+	// socketBufferSize holds the TLS records of a batch, which ends with a whole chunk.
+	socketBufferSize = 384 << 10
+	// maxUnsentSize limits the bytes that wait in the kernel, where no message can pass another.
+	maxUnsentSize = 256 << 10
+)
+
+// socket sits below crypto/tls, which otherwise makes one system call per 16 KiB record.
+// It holds a buffer only while a transfer is in progress.
+type socket struct {
+	net.Conn
+
+	// The fields of the read side belong to the read loop.
+	// isBulkExpected is true while the peer owes the rest of a large message.
+	isBulkExpected bool
+	input          *buffer.Buffer
+	inputOffset    int
+
+	batch recordBatch
+
+	// readCount and writeCount count completed system calls; the health checks compare them over time.
+	readCount  atomic.Uint64
+	writeCount atomic.Uint64
+}
+
+func newSocket(conn net.Conn) *socket {
+	for inner := conn; ; {
+		if tcpConn, isTCP := inner.(*net.TCPConn); isTCP {
+			limitUnsentBytes(tcpConn)
+		}
+		wrapper, isWrapper := inner.(interface{ NetConn() net.Conn })
+		if !isWrapper {
+			return &socket{Conn: conn}
+		}
+		inner = wrapper.NetConn()
+	}
+}
+
+func (s *socket) Read(destination []byte) (int, error) {
+	if s.input == nil {
+		if !s.isBulkExpected {
+			return s.readFromKernel(destination)
+		}
+		input := buffer.Get(socketBufferSize)
+		size, err := s.readFromKernel(input.Bytes)
+		if size == 0 {
+			input.Release()
+			return 0, err
+		}
+		input.Bytes = input.Bytes[:size]
+		s.input, s.inputOffset = input, 0
+	}
+	size := copy(destination, s.input.Bytes[s.inputOffset:])
+	s.inputOffset += size
+	if s.inputOffset == len(s.input.Bytes) {
+		s.input.Release()
+		s.input = nil
+	}
+	return size, nil
+}
+
+func (s *socket) readFromKernel(destination []byte) (int, error) {
+	size, err := s.Conn.Read(destination)
+	s.readCount.Add(1)
+	return size, err
+}
+
+// Write sends records directly during the handshake. Afterwards it only collects them for flush.
+func (s *socket) Write(records []byte) (int, error) {
+	if !s.batch.isEnabled {
+		return s.Conn.Write(records)
+	}
+	return s.batch.append(records)
+}
+
+// flush writes the collected records. One goroutine at a time may call it.
+func (s *socket) flush() error {
+	records := s.batch.take()
+	if records == nil {
+		return nil
+	}
+	defer records.Release()
+	_, err := s.Conn.Write(records.Bytes)
+	s.writeCount.Add(1)
+	return err
+}
+
+// recordBatch collects TLS records. It has a mutex because crypto/tls also writes from its read
+// path (alerts and key updates); those records leave with the next batch.
+type recordBatch struct {
+	isEnabled bool // set once, after the handshake
+	mutex     sync.Mutex
+	records   *buffer.Buffer
+}
+
+// reserve makes room for size more bytes.
+func (b *recordBatch) reserve(size int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.growLocked(size)
+}
+
+func (b *recordBatch) growLocked(size int) {
+	existing := b.records.GetBytes()
+	if cap(existing)-len(existing) >= size {
+		return
+	}
+	grown := buffer.Get(len(existing) + size)
+	grown.Bytes = append(grown.Bytes[:0], existing...)
+	b.records.Release()
+	b.records = grown
+}
+
+func (b *recordBatch) append(records []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.records.GetBytes()) > socketBufferSize {
+		return 0, fmt.Errorf("%w: more than %d bytes of TLS records are waiting", errProtocol, socketBufferSize)
+	}
+	b.growLocked(len(records))
+	b.records.Bytes = append(b.records.Bytes, records...)
+	return len(records), nil
+}
+
+func (b *recordBatch) take() *buffer.Buffer {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	records := b.records
+	b.records = nil
+	return records
+}
