@@ -84,6 +84,9 @@ type Call struct {
 	Request Message
 	// Tag is for the caller, for example a share index.
 	Tag int
+	// OnDone, if set, is called in place of the delivery on Go's channel. It usually runs on a read loop,
+	// so it must not block. It is never called from within Go, and it may call Go.
+	OnDone func(*Call)
 
 	// Go sets these fields.
 	Server   topology.ServerID
@@ -99,6 +102,10 @@ type Call struct {
 // finish delivers the call. It does not block, even if the channel is full.
 func (c *Call) finish(response Response, err error) {
 	c.Response, c.Err = response, err
+	if c.OnDone != nil {
+		c.OnDone(c)
+		return
+	}
 	select {
 	case c.done <- c:
 	default:
@@ -117,7 +124,9 @@ func (c *Client) Go(ctx context.Context, server topology.ServerID, call *Call, d
 			return connection.startCallLocked(ctx, call)
 		})
 	}
-	if err != nil {
+	if err != nil && call.OnDone != nil {
+		go call.finish(Response{}, notSentError{err})
+	} else if err != nil {
 		call.finish(Response{}, notSentError{err})
 	}
 }

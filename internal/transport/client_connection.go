@@ -41,9 +41,9 @@ type clientConnection struct {
 	isPingPending bool
 	// isUnconfirmed is true if a one-way message was queued since the last sign of life.
 	isUnconfirmed bool
-	useCount  uint64
-	stall     stallDetector
-	idle      stallDetector
+	useCount      uint64
+	stall         stallDetector
+	idle          stallDetector
 }
 
 func newClientConnection(remote *remote) *clientConnection {

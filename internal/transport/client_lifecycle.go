@@ -119,15 +119,21 @@ func (c *clientConnection) closeLocked(err error, isFailure bool) {
 		c.remote.recordFailureLocked(err)
 	}
 	c.sender.close()
-	if c.socket == nil {
-		err = notSentError{err}
-	} else {
-		// Close waits for the read loop to leave its system call.
-		go c.socket.Close() //nolint:errcheck // Nothing can be done about it.
-	}
+	var calls []*Call
 	for callID := range c.calls {
-		c.takeCallLocked(callID).finish(Response{}, err)
+		calls = append(calls, c.takeCallLocked(callID))
 	}
+	// Neither Call.OnDone nor Close, which waits for a system call in progress, may run under the mutex.
+	go func() {
+		if c.socket == nil {
+			err = notSentError{err}
+		} else {
+			_ = c.socket.Close()
+		}
+		for _, call := range calls {
+			call.finish(Response{}, err)
+		}
+	}()
 }
 
 // checkHealth pings a server that owes a sign of life, and closes a stalled, idle or revoked connection.

@@ -16,9 +16,8 @@ type Endpoint[In, Out any] struct {
 }
 
 // NewMessage encodes request, for use with Client.Go or with a body.
-func (e Endpoint[In, Out]) NewMessage(request *In, body []byte) (Message, error) {
-	header, err := codec.Marshal(request)
-	return Message{Method: e.Method, Priority: e.Priority, Header: header, Body: body}, err
+func (e Endpoint[In, Out]) NewMessage(request *In, body []byte) Message {
+	return Message{Method: e.Method, Priority: e.Priority, Header: codec.Marshal(request), Body: body}
 }
 
 // DecodeRequest decodes a request header. Malformed input gives errcode.ErrInvalid.
@@ -41,11 +40,7 @@ func (e Endpoint[In, Out]) DecodeResponse(header []byte) (*Out, error) {
 
 // Call sends request to server and waits for the response.
 func (e Endpoint[In, Out]) Call(ctx context.Context, client *Client, server topology.ServerID, request *In) (*Out, error) {
-	message, err := e.NewMessage(request, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.Call(ctx, server, message)
+	response, err := client.Call(ctx, server, e.NewMessage(request, nil))
 	if err != nil {
 		return nil, err
 	}
@@ -55,11 +50,7 @@ func (e Endpoint[In, Out]) Call(ctx context.Context, client *Client, server topo
 
 // Send queues request as a one-way message; see Client.Send.
 func (e Endpoint[In, Out]) Send(client *Client, server topology.ServerID, request *In) error {
-	message, err := e.NewMessage(request, nil)
-	if err != nil {
-		return err
-	}
-	return client.Send(server, message)
+	return client.Send(server, e.NewMessage(request, nil))
 }
 
 // Handle registers handler, which must authorize the peer itself; see Server.Handle.
@@ -73,7 +64,6 @@ func (e Endpoint[In, Out]) Handle(server *Server, handler func(context.Context, 
 		if err != nil {
 			return Response{}, err
 		}
-		header, err := codec.Marshal(output)
-		return Response{Header: header}, err
+		return Response{Header: codec.Marshal(output)}, nil
 	})
 }

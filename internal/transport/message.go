@@ -39,7 +39,7 @@ const (
 	Interactive Priority = iota
 	// Bulk is for large transfers that a user waits for.
 	Bulk
-	// Background is for repair. It gets one chunk in eight while other traffic is queued.
+	// Background is for repair. Like Bulk, it gets one chunk in eight while higher priorities are queued.
 	Background
 
 	priorityCount = 3

@@ -43,7 +43,7 @@ type ServerOptions struct {
 }
 
 // Handler serves one request. The transport has authenticated request.Peer; the handler must authorize it.
-// ctx is cancelled when the caller cancels or disconnects, and when the handler returns. The transport
+// ctx is cancelled when the caller cancels or disconnects, and must not outlive the handler. The transport
 // releases the response's Body. The caller receives the code and the text of an error.
 type Handler func(ctx context.Context, request *Request) (Response, error)
 
@@ -76,7 +76,7 @@ type Server struct {
 	requestMemory, refusalCount, handshakeCount, resumptionCount atomic.Int64
 
 	mutex       sync.Mutex
-	listeners []net.Listener
+	listeners   []net.Listener
 	connections map[*serverConnection]struct{}
 	// running counts read loops and handlers.
 	running sync.WaitGroup

@@ -86,8 +86,8 @@ func (c *serverConnection) serve() {
 }
 
 func (c *serverConnection) close() {
-	c.cancel()
 	_ = c.socket.Close()
+	c.cancel()
 	c.sender.close()
 	c.server.mutex.Lock()
 	defer c.server.mutex.Unlock()
