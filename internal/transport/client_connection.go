@@ -110,7 +110,7 @@ func (c *clientConnection) enqueueLocked(kind frameKind, message *Message, outgo
 // checkPeer reports a revoked or expired server as unavailable, because the caller's own permission is not in question.
 func (c *clientConnection) checkPeer() error {
 	if err := c.remote.client.options.Credentials.CheckPeer(c.peer); err != nil {
-		return c.newUnavailableError(err)
+		return c.classifyError(err)
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func (c *clientConnection) connect() {
 	c.waitForDialPermit()
 	conn, peer, err := c.dial()
 	if err != nil {
-		c.dialErr = c.newUnavailableError(err)
+		c.dialErr = c.classifyError(err)
 		c.close(c.dialErr)
 		return
 	}
@@ -45,7 +45,7 @@ func (c *clientConnection) connect() {
 	// A new goroutine does not keep the large stack of the handshake.
 	go func() {
 		receiver := receiver{plaintext: conn, handler: c, isBulkExpected: &socket.isBulkExpected}
-		c.close(c.newUnavailableError(receiver.run()))
+		c.close(c.classifyError(receiver.run()))
 	}()
 }
 
@@ -78,11 +78,11 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	}
 	config := configureTLS(client.options.Credentials.NewClientTLSConfig(server))
 	config.ClientSessionCache = client.sessionCache
+	// The name is only the key of the session cache. A session keeps the certificate that it began with,
+	// so a renewed certificate needs another key.
+	config.ServerName = fmt.Sprintf("%s.%d", server, client.options.Credentials.GetSelf().Serial)
 	conn := tls.Client(newSocket(rawConn), config)
 	peer, err := authenticatePeer(ctx, conn, client.options.Credentials)
-	if err == nil && (!peer.IsServer() || peer.Server != server) {
-		err = fmt.Errorf("address %s presents the certificate of %s", address, peer.Name)
-	}
 	if err != nil {
 		_ = rawConn.Close()
 		return nil, nil, err
@@ -90,9 +90,13 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	return conn, peer, nil
 }
 
-// newUnavailableError gives a connection failure its code. It does not wrap err, so that a dial's
+// classifyError gives a connection failure its code. It does not wrap err, so that a dial's
 // timeout is not mistaken for the caller's.
-func (c *clientConnection) newUnavailableError(err error) error {
+func (c *clientConnection) classifyError(err error) error {
+	credentials := c.remote.client.options.Credentials
+	if ownErr := credentials.CheckPeer(credentials.GetSelf()); ownErr != nil {
+		return ownErr
+	}
 	// crypto/tls reports a received alert as a net.OpError, and exports no type for the alert itself.
 	if failure, isNetwork := errors.AsType[*net.OpError](err); isNetwork && failure.Op == "remote error" &&
 		strings.Contains(failure.Err.Error(), "certificate") {
@@ -151,7 +155,7 @@ func (c *clientConnection) checkHealth() {
 	case err != nil:
 		c.closeLocked(err, true)
 	case stalledCount >= stallCheckCount:
-		c.closeLocked(c.newUnavailableError(errStalled), true)
+		c.closeLocked(c.classifyError(errStalled), true)
 	case stalledCount > 0:
 		c.sendPingLocked()
 	case !isWaiting && time.Duration(idleCount)*options.StallTimeout/stallCheckCount >= options.IdleTimeout:

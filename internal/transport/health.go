@@ -49,6 +49,7 @@ func getMonotonicTime() time.Duration { return time.Since(processStart) + 1 }
 func configureTLS(config *tls.Config) *tls.Config {
 	config.NextProtos = []string{protocolName}
 	config.DynamicRecordSizingDisabled = true
+	config.SessionTicketsDisabled = false
 	return config
 }
 

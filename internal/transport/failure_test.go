@@ -1,0 +1,222 @@
+package transport_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+func TestClientReconnectsWithBackoff(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	var dialCount atomic.Int32
+	client := f.newClient(transport.ClientOptions{Dial: func(ctx context.Context, server topology.ServerID, address string) (net.Conn, error) {
+		dialCount.Add(1)
+		return f.Dial(ctx, server, address)
+	}})
+	require.NoError(t, client.Connect(t.Context(), serverID, transport.Interactive))
+	require.True(t, client.GetLoad(serverID).IsConnected)
+	f.server.Close()
+	for range 1000 {
+		require.ErrorIs(t, callEcho(client), errcode.ErrUnavailable)
+	}
+	require.ErrorIs(t, callEcho(client), transport.ErrNotSent)
+	require.Less(t, dialCount.Load(), int32(100))
+	require.True(t, client.GetLoad(serverID).IsDown)
+
+	f.startServer(transport.ServerOptions{})
+	waitUntil(t, func() bool { return callEcho(client) == nil })
+	require.False(t, client.GetLoad(serverID).IsDown)
+}
+
+func TestUnresponsiveServerNeverBlocksCaller(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	client, link := f.newPausableClient(t, transport.ClientOptions{StallTimeout: time.Hour})
+	link.writeLimit.Store(1)
+	ctx, cancel := context.WithCancel(t.Context())
+	done := startCalls(ctx, client, 100, transport.Message{Method: echoMethod, Body: make([]byte, 1<<20)})
+	cancel()
+	for range 100 {
+		require.ErrorIs(t, (<-done).Err, context.Canceled)
+	}
+	require.Positive(t, client.GetLoad(serverID).Silence)
+
+	var err error
+	for range 100 {
+		err = client.Send(serverID, transport.Message{Method: echoMethod, Body: make([]byte, 1<<20)})
+	}
+	require.ErrorIs(t, err, errcode.ErrOverloaded)
+}
+
+func TestStalledConnectionFailsCalls(t *testing.T) {
+	client, link := newFixture(t, transport.ServerOptions{}).newPausableClient(t, transport.ClientOptions{StallTimeout: shortStallTimeout})
+	link.writeLimit.Store(1)
+	require.ErrorIs(t, callEcho(client), errcode.ErrUnavailable)
+	require.True(t, client.GetLoad(serverID).IsDown)
+}
+
+func TestStalledHandshakeFailsCalls(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	f.Listen(serverID)
+	err := callEcho(f.newClient(transport.ClientOptions{StallTimeout: shortStallTimeout}))
+	require.ErrorIs(t, err, transport.ErrNotSent)
+	require.NotErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestSlowHandlerIsNotAStall(t *testing.T) {
+	client := newFixture(t, transport.ServerOptions{}).newClient(transport.ClientOptions{StallTimeout: time.Second})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := client.Call(ctx, serverID, transport.Message{Method: blockMethod})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestIdleConnectionIsSilentThenClosedThenResumed(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	client, link := f.newPausableClient(t, transport.ClientOptions{StallTimeout: shortStallTimeout, IdleTimeout: shortStallTimeout})
+	writeCount := link.writeCount.Load()
+	f.waitForConnectionCount(t, 0)
+	require.Equal(t, writeCount, link.writeCount.Load())
+	require.NoError(t, callEcho(client))
+	require.EqualValues(t, 1, f.server.GetStats().ResumptionCount)
+}
+
+func TestRevokedClientIsRefused(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{StallTimeout: shortStallTimeout})
+	client := f.newClient(transport.ClientOptions{})
+	require.NoError(t, callEcho(client))
+	require.NoError(t, f.serverCredentials.ApplySignedConfig(f.cluster.RevokePeer(f.clientCredentials.GetSelf())))
+	require.Error(t, callEcho(client), "open connection")
+	f.waitForConnectionCount(t, 0)
+	waitUntil(t, func() bool { return !client.GetLoad(serverID).IsConnected })
+	require.ErrorIs(t, callEcho(client), errcode.ErrPermission, "resumed session")
+	require.ErrorIs(t, callEcho(f.newClient(transport.ClientOptions{})), errcode.ErrPermission, "new session")
+	require.EqualValues(t, 1, f.server.GetStats().HandshakeCount)
+
+	require.NoError(t, f.clientCredentials.ReplaceCertificate(f.cluster.IssueKeyPair(identity.NewClientPeer("lab1", nil))))
+	waitUntil(t, func() bool { return callEcho(client) == nil })
+}
+
+func TestResponseIsWithheldAfterRevocation(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	f.server.Handle(customMethod, func(_ context.Context, request *transport.Request) (transport.Response, error) {
+		return transport.Response{Header: []byte("share")}, f.serverCredentials.ApplySignedConfig(f.cluster.RevokePeer(request.Peer))
+	})
+	response, err := f.newClient(transport.ClientOptions{}).Call(t.Context(), serverID, transport.Message{Method: customMethod})
+	require.ErrorIs(t, err, errcode.ErrPermission)
+	require.Empty(t, response.Header)
+}
+
+func TestNothingIsSentToRevokedServer(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	client := f.newClient(transport.ClientOptions{})
+	require.NoError(t, callEcho(client))
+	require.NoError(t, f.clientCredentials.ApplySignedConfig(f.cluster.RevokePeer(f.serverCredentials.GetSelf())))
+	require.ErrorIs(t, callEcho(client), errcode.ErrUnavailable)
+	f.waitForConnectionCount(t, 0)
+	require.ErrorIs(t, callEcho(client), transport.ErrNotSent)
+	require.EqualValues(t, 1, f.server.GetTraffic(echoMethod, transport.ClientLink).ReceivedMessages)
+}
+
+func TestCertificatesMustMatchClusterAndServer(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	misrouted := f.newClient(transport.ClientOptions{Dial: func(ctx context.Context, _ topology.ServerID, address string) (net.Conn, error) {
+		return f.Dial(ctx, serverID, address)
+	}})
+	require.ErrorContains(t, misrouted.Connect(t.Context(), topology.ServerID{Group: 1, Slot: 3}, transport.Interactive), "g01s02")
+	foreign := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewAdministratorCredentials()
+	require.ErrorIs(t, callEcho(f.newClient(transport.ClientOptions{Credentials: foreign})), transport.ErrNotSent)
+}
+
+func TestOverloadIsRefusedAndServersKeepReserve(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{MaxRequestMemory: 16 << 20})
+	ctx, cancel := context.WithCancel(t.Context())
+	for range 6 {
+		done := startCalls(ctx, f.newClient(transport.ClientOptions{}), 200, transport.Message{Method: blockMethod})
+		require.ErrorIs(t, (<-done).Err, errcode.ErrOverloaded)
+	}
+	f.waitForBlockedCount(t, 448) // 7/8 of 16 MiB, at 32 KiB per request
+	client := f.newClient(transport.ClientOptions{})
+	_, err := client.Call(t.Context(), serverID, transport.Message{Method: echoMethod, Body: make([]byte, 2<<20)})
+	require.ErrorIs(t, err, errcode.ErrOverloaded)
+	require.NoError(t, callEcho(f.newClient(transport.ClientOptions{Credentials: f.cluster.NewServerCredentials(topology.ServerID{})})))
+
+	cancel()
+	f.waitForFreeMemory(t)
+	require.NoError(t, callEcho(client))
+}
+
+func TestClientThatStopsReadingIsBoundedAndClosed(t *testing.T) {
+	const memoryLimit = 64 << 20
+	f := newFixture(t, transport.ServerOptions{MaxRequestMemory: memoryLimit, StallTimeout: time.Second})
+	f.server.Handle(customMethod, func(_ context.Context, request *transport.Request) (transport.Response, error) {
+		body, err := request.AllocateBody(4 << 20)
+		return transport.Response{Body: body}, err
+	})
+	client, link := f.newPausableClient(t, transport.ClientOptions{StallTimeout: time.Hour})
+	link.readMutex.Lock()
+	defer link.readMutex.Unlock()
+	startCalls(t.Context(), client, 100, transport.Message{Method: customMethod})
+	waitUntil(t, func() bool { return f.server.GetStats().RefusalCount > 90 })
+	f.waitForConnectionCount(t, 0)
+	f.waitForFreeMemory(t)
+}
+
+func TestClientThatStopsInMessageIsClosed(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{StallTimeout: time.Second})
+	client, link := f.newPausableClient(t, transport.ClientOptions{StallTimeout: time.Hour})
+	link.writeLimit.Store(link.writeCount.Load() + 1)
+	startCalls(t.Context(), client, 1, transport.Message{Method: echoMethod, Body: make([]byte, 4<<20)})
+	waitUntil(t, func() bool { return f.server.GetStats().RequestMemory > 4<<20 })
+	f.waitForConnectionCount(t, 0)
+	f.waitForFreeMemory(t)
+}
+
+func TestConnectionLimitEvictsOnlyIdleConnections(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{MaxConnectionCount: 2})
+	startCalls(t.Context(), f.newClient(transport.ClientOptions{}), 1, transport.Message{Method: blockMethod})
+	f.waitForBlockedCount(t, 1)
+	var client *transport.Client
+	for range 5 {
+		client = f.newClient(transport.ClientOptions{})
+		require.NoError(t, callEcho(client))
+		require.Equal(t, 2, f.server.GetStats().ConnectionCount)
+	}
+	startCalls(t.Context(), client, 1, transport.Message{Method: blockMethod})
+	f.waitForBlockedCount(t, 2)
+	require.ErrorIs(t, callEcho(f.newClient(transport.ClientOptions{})), errcode.ErrUnavailable)
+}
+
+func TestProtocolViolationsCloseConnection(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	oversized := []byte{1, 0, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0x7f}
+	for _, protocols := range [][]string{{"coset/1"}, {"coset/0"}, nil} {
+		rawConn, err := f.Dial(t.Context(), serverID, "")
+		require.NoError(t, err)
+		require.NoError(t, rawConn.SetDeadline(time.Now().Add(testTimeout)))
+		config := f.clientCredentials.NewClientTLSConfig(serverID)
+		config.NextProtos = protocols
+		conn := tls.Client(rawConn, config)
+		_, _ = conn.Write(oversized)
+		data, err := io.ReadAll(conn)
+		require.Empty(t, data)
+		if failure, isNetwork := errors.AsType[net.Error](err); isNetwork {
+			require.False(t, failure.Timeout())
+		}
+		require.NoError(t, rawConn.Close())
+	}
+	require.EqualValues(t, 1, f.server.GetStats().HandshakeCount)
+	f.waitForFreeMemory(t)
+}

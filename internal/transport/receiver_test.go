@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/buffer"
+)
+
+// countingHandler admits the messages with an even call ID.
+type countingHandler struct {
+	test      *testing.T
+	openCount int
+}
+
+func (h *countingHandler) admitMessage(frame *frameHeader) (bool, error) {
+	require.NoError(h.test, validateSizes(frame.headerSize, frame.bodySize))
+	if frame.callID%2 != 0 {
+		return false, nil
+	}
+	h.openCount++
+	require.LessOrEqual(h.test, h.openCount, priorityCount)
+	return true, nil
+}
+
+func (h *countingHandler) handleMessage(frame *frameHeader, header []byte, body *buffer.Buffer) error {
+	require.Len(h.test, header, frame.headerSize)
+	require.Len(h.test, body.GetBytes(), frame.bodySize)
+	body.Release()
+	h.openCount--
+	return nil
+}
+
+func (h *countingHandler) abortMessage(*frameHeader)  { h.openCount-- }
+func (h *countingHandler) handleControl(*frameHeader) {}
+
+func FuzzReceiver(f *testing.F) {
+	small := frameHeader{kind: kindRequest, method: ShareMethods, callID: 2, headerSize: 1, bodySize: 2}
+	f.Add(append(small.appendTo(nil), 1, 2, 3))
+	large := frameHeader{kind: kindRequest, priority: Bulk, callID: 4, bodySize: chunkSize + 1}
+	for _, kind := range []frameKind{kindContinuation, kindCancel, kindRequest, kindPing} {
+		next := frameHeader{kind: kind, priority: Bulk, callID: 4}
+		f.Add(append(next.appendTo(append(large.appendTo(nil), make([]byte, chunkSize)...)), 7))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		handler := &countingHandler{test: t}
+		receiver := receiver{plaintext: bytes.NewReader(input), handler: handler, isBulkExpected: new(bool)}
+		require.Error(t, receiver.run())
+		require.Zero(t, handler.openCount, "every admitted message is handled or aborted")
+		require.False(t, *receiver.isBulkExpected)
+		if len(input) >= frameHeaderSize {
+			if frame, err := parseFrameHeader((*[frameHeaderSize]byte)(input)); err == nil {
+				require.Equal(t, input[:frameHeaderSize], frame.appendTo(nil))
+			}
+		}
+	})
+}
