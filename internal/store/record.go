@@ -1,0 +1,106 @@
+package store
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"unique"
+
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/segment"
+)
+
+// A record starts at a multiple of recordAlignment in its log. Integers are little-endian.
+//
+//	offset  size  field
+//	0       4     recordMagic
+//	4       4     CRC-32C of the rest of the header and the descriptor, seeded with the log's salt
+//	8       8     share length
+//	16      8     file number of a large share, otherwise 0
+//	24      8     descriptor length
+//	32            descriptor (CBOR), then zeros up to the alignment
+//	              the share, unless it has a file
+//
+// The checksum omits the share, which its fingerprints cover. The salt keeps a record image inside a share from being
+// taken for a record when the scan resynchronizes.
+const (
+	recordMagic         = 0x72687363
+	recordAlignment     = 8
+	recordHeaderSize    = 32
+	maxDescriptorLength = 992
+	// maxInlineLength is the length of the largest share that is stored in its record.
+	maxInlineLength = 256 << 10
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// record is a decoded record header. The log and the record offset of its entry are set when it has a location.
+type record struct {
+	id    segment.ID
+	entry entry
+}
+
+func alignRecordLength(length int) int { return (length + recordAlignment - 1) &^ (recordAlignment - 1) }
+
+func newRecord(id segment.ID, descriptor *segment.Descriptor, shareLength int64, fileNumber uint64) record {
+	return record{id: id, entry: entry{
+		shareLength: shareLength,
+		fileNumber:  fileNumber,
+		owner:       unique.Make(owner{descriptor.Writer, descriptor.Bucket, descriptor.Dimension}),
+		uploadEpoch: descriptor.UploadEpoch,
+		nonce:       descriptor.Nonce,
+	}}
+}
+
+// appendRecord appends the encoding of a record without its checksum, which setRecordChecksum adds.
+func appendRecord(destination []byte, entry *entry, descriptor, inlineShare []byte) []byte {
+	destination = binary.LittleEndian.AppendUint64(destination, recordMagic)
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(entry.shareLength))
+	destination = binary.LittleEndian.AppendUint64(destination, entry.fileNumber)
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(len(descriptor)))
+	destination = append(destination, descriptor...)
+	destination = append(destination, make([]byte, alignRecordLength(len(descriptor))-len(descriptor))...)
+	return append(destination, inlineShare...)
+}
+
+func computeRecordChecksum(encoded []byte, salt uint32) uint32 {
+	return crc32.Update(salt, checksumTable, encoded[8:recordHeaderSize+binary.LittleEndian.Uint64(encoded[24:])])
+}
+
+func setRecordChecksum(encoded []byte, salt uint32) {
+	binary.LittleEndian.PutUint32(encoded[4:], computeRecordChecksum(encoded, salt))
+}
+
+// decodeRecord decodes the header and descriptor at the start of encoded, and reports whether they are valid.
+func decodeRecord(encoded []byte, salt uint32) (record, bool) {
+	if len(encoded) < recordHeaderSize || binary.LittleEndian.Uint32(encoded) != recordMagic {
+		return record{}, false
+	}
+	shareLength := binary.LittleEndian.Uint64(encoded[8:])
+	fileNumber := binary.LittleEndian.Uint64(encoded[16:])
+	descriptorLength := binary.LittleEndian.Uint64(encoded[24:])
+	if descriptorLength > uint64(min(maxDescriptorLength, len(encoded)-recordHeaderSize)) ||
+		shareLength > MaxShareLength || shareLength%recordAlignment != 0 || (fileNumber == 0 && shareLength > maxInlineLength) ||
+		binary.LittleEndian.Uint32(encoded[4:]) != computeRecordChecksum(encoded, salt) {
+		return record{}, false
+	}
+	var descriptor segment.Descriptor
+	if codec.Unmarshal(encoded[recordHeaderSize:][:descriptorLength], &descriptor) != nil {
+		return record{}, false
+	}
+	decoded := newRecord(descriptor.ComputeID(), &descriptor, int64(shareLength), fileNumber)
+	decoded.entry.recordLength = uint32(recordHeaderSize + alignRecordLength(int(descriptorLength)) + decoded.entry.getInlineLength())
+	return decoded, true
+}
+
+// getInlineLength returns the number of share bytes in the record.
+func (e *entry) getInlineLength() int {
+	if e.fileNumber != 0 {
+		return 0
+	}
+	return int(e.shareLength)
+}
+
+// getInlineOffset returns the log offset of the share bytes in the record.
+func (e *entry) getInlineOffset() int64 {
+	return int64(e.recordOffset) + int64(e.recordLength) - int64(e.getInlineLength())
+}
