@@ -40,6 +40,18 @@ func (g Grants) allows(bucket string, permission Permission) bool {
 	return (g[bucket]|g[AllBuckets])&(permission|Admin) != 0
 }
 
+// Includes reports whether g allows everything that other allows.
+func (g Grants) Includes(other Grants) bool {
+	for bucket, permissions := range other {
+		for _, permission := range []Permission{Read, Write, Admin} {
+			if permissions&permission != 0 && !g.allows(bucket, permission) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // ParseGrants parses a list such as "genomes:read+write,reference:read".
 // Commas, semicolons or spaces separate the grants. Letter case is ignored.
 func ParseGrants(text string) (Grants, error) {

@@ -86,6 +86,12 @@ func (p *Peer) IsAdministrator() bool { return p.CanAdminister(AllBuckets) }
 // "server/g03s07" or "client/NAME".
 func (p *Peer) GetSubject() string { return p.Kind.String() + "/" + p.Name }
 
+// IsRevoked reports whether config revokes the peer's certificate.
+func (p *Peer) IsRevoked(config *topology.Config) bool {
+	highestSerial, exists := config.Revocations[p.GetSubject()]
+	return exists && p.Serial <= highestSerial
+}
+
 // ValidateClientName returns an error unless name is a valid lab name.
 func ValidateClientName(name string) error {
 	if !clientNamePattern.MatchString(name) {

@@ -115,7 +115,7 @@ func (s *trustState) checkPeer(peer *Peer) error {
 	if err := checkExpiry(peer); err != nil {
 		return err
 	}
-	if len(s.config.Revocations) > 0 && peer.Serial <= s.config.Revocations[peer.GetSubject()] {
+	if peer.IsRevoked(s.config) {
 		return errcode.New(errcode.Permission, "the certificate of %s is revoked: ask the cluster's operator for a new one", peer.GetSubject())
 	}
 	if !slices.ContainsFunc(peer.authorityKeys, s.hasAuthority) {

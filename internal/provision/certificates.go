@@ -1,0 +1,118 @@
+package provision
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+const clientSettings = `# The credential files are beside this file.
+# zone = 0    # The zone in which this client runs.
+`
+
+// EnrolClients issues the first certificate of each lab, or a new one after a revocation.
+func (i *Issuer) EnrolClients(entries []ClientEntry) error {
+	isListed := map[string]bool{}
+	for _, entry := range entries {
+		if isListed[entry.Name] {
+			return errcode.New(errcode.Config, "client %s is listed twice; give it one row with all its grants", entry.Name)
+		}
+		isListed[entry.Name] = true
+		if record, err := i.FindRecord(entry.Name); err == nil && !record.IsRevoked {
+			return errcode.New(errcode.Exists, "client %s is already enrolled; use 'coset cluster renew' or 'coset cluster set-grants', or revoke it first", entry.Name)
+		}
+		if err := i.refuseRevokedKey(entry.Name); err != nil {
+			return err
+		}
+		files, err := i.issueBundle(identity.NewClientPeer(entry.Name, entry.Grants), nil)
+		if err != nil {
+			return err
+		}
+		files[ClientConfigFileName] = []byte(clientSettings)
+	}
+	return nil
+}
+
+// refuseRevokedKey returns an error if the signing request for name has the key of
+// its previous certificate. Certificates are public, so that would undo the revocation.
+func (i *Issuer) refuseRevokedKey(name string) error {
+	record, err := i.FindRecord(name)
+	if errors.Is(err, errcode.ErrNotFound) || i.options.RequestDirectory == "" {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	publicKey, err := readSigningRequest(i.options.RequestDirectory, name)
+	if err == nil && publicKey.Equal(record.publicKey) {
+		return errcode.New(errcode.Config, "the signing request of %s has the key of its revoked certificate; delete key.pem on its machine and make a new request", name)
+	}
+	return err
+}
+
+// RenewCertificate issues a new certificate with the same claims. The previous one stays valid until it expires.
+func (i *Issuer) RenewCertificate(record Record) error {
+	if record.IsRevoked {
+		return errcode.New(errcode.Precondition, "%s is revoked; use 'coset cluster enrol' for a client or 'coset cluster replace-server' for a server", record.GetSubject())
+	}
+	_, err := i.issueBundle(record.Peer, record.publicKey)
+	return err
+}
+
+// SetGrants issues a certificate with other grants for a lab's key. If that withdraws
+// a permission, it also revokes the lab's earlier certificates.
+func (i *Issuer) SetGrants(entry ClientEntry) error {
+	record, err := i.FindRecord(entry.Name)
+	if err != nil {
+		return err
+	}
+	if !entry.Grants.Includes(record.Grants) {
+		i.revokeSubject(record.Peer)
+	}
+	record.Grants = entry.Grants
+	return i.RenewCertificate(record)
+}
+
+// RevokeCertificates revokes every certificate issued so far to a server ID or lab name.
+func (i *Issuer) RevokeCertificates(name string) error {
+	record, err := i.FindRecord(name)
+	if err == nil {
+		i.revokeSubject(record.Peer)
+	}
+	return err
+}
+
+func (i *Issuer) revokeSubject(peer identity.Peer) {
+	next := i.editConfig()
+	if next.Revocations == nil {
+		next.Revocations = map[string]uint64{}
+	}
+	next.Revocations[peer.GetSubject()] = i.allocateSerial()
+}
+
+// BeginRotation creates a new CA, which signs from now on. The previous CA stays trusted.
+func (i *Issuer) BeginRotation() error {
+	if len(i.config.Authorities) > 1 {
+		return errcode.New(errcode.Precondition, "a CA rotation is in progress; renew all certificates and run 'coset cluster rotate-ca finish'")
+	}
+	return i.createAuthority()
+}
+
+// FinishRotation retires the previous CA. It refuses while a valid certificate depends on it.
+func (i *Issuer) FinishRotation() error {
+	if len(i.config.Authorities) == 1 {
+		return errcode.New(errcode.Precondition, "no CA rotation is in progress; start one with 'coset cluster rotate-ca begin'")
+	}
+	records, err := i.ListRecords(identity.Server, identity.Client)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		if !record.IsFromCurrentCA && !record.IsRevoked && time.Now().Before(record.NotAfter) {
+			return errcode.New(errcode.Precondition, "%s has no certificate from the new CA; run 'coset cluster renew --all' and install the results, or revoke it", record.GetSubject())
+		}
+	}
+	i.editConfig().Authorities = i.config.Authorities[:1]
+	return nil
+}

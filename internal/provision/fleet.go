@@ -1,0 +1,147 @@
+package provision
+
+import (
+	"cmp"
+	"crypto/rand"
+	"path/filepath"
+	"slices"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// AdministratorName is the client that InitCluster enrols with the admin grant on all buckets.
+const AdministratorName = "admin"
+
+// ClusterPlan describes a new cluster.
+type ClusterPlan struct {
+	Servers []ServerEntry
+	// Timing overrides the defaults with its non-zero fields.
+	Timing topology.Timing
+	// ServerSettings go into the server.toml of these servers and of later ones.
+	ServerSettings map[string]any
+}
+
+// InitCluster prepares a new CA in outputDirectory/ca, the first configuration, all
+// servers and the administrator. outputDirectory must be empty or absent.
+func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Issuer, error) {
+	if err := requireEmptyDirectory(outputDirectory); err != nil {
+		return nil, err
+	}
+	groups, err := buildGroups(plan.Servers, topology.NewConfig(nil).Shape)
+	if err != nil {
+		return nil, err
+	}
+	issuer := &Issuer{
+		directory:       filepath.Join(outputDirectory, AuthorityDirectoryName),
+		options:         options,
+		config:          topology.NewConfig(groups),
+		serverSettings:  plan.ServerSettings,
+		pendingFiles:    map[string][]byte{},
+		isConfigChanged: true,
+	}
+	issuer.config.ClusterID = rand.Text()
+	issuer.SetTiming(plan.Timing)
+	if err := issuer.config.Validate(); err != nil {
+		return nil, err
+	}
+	if err := issuer.createAuthority(); err != nil {
+		return nil, err
+	}
+	if issuer.pendingFiles[serverSettingsFileName], err = toml.Marshal(plan.ServerSettings); err != nil {
+		return nil, err
+	}
+	for _, entry := range plan.Servers {
+		files, err := issuer.issueServerBundle(entry)
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(issuer.config.InitialVoters, entry.ID) {
+			files[filepath.Join("data", config.BootstrapFileName)] = nil
+		}
+	}
+	administrator := ClientEntry{Name: AdministratorName, Grants: identity.Grants{identity.AllBuckets: identity.Admin}}
+	return issuer, issuer.EnrolClients([]ClientEntry{administrator})
+}
+
+// SetTiming replaces the configuration's durations with the non-zero ones of timing.
+func (i *Issuer) SetTiming(timing topology.Timing) {
+	current := &i.editConfig().Timing
+	current.GracePeriod = cmp.Or(timing.GracePeriod, current.GracePeriod)
+	current.Retention = cmp.Or(timing.Retention, current.Retention)
+	current.UploadWindow = cmp.Or(timing.UploadWindow, current.UploadWindow)
+	current.UploadExpiry = cmp.Or(timing.UploadExpiry, current.UploadExpiry)
+	current.SweepInterval = cmp.Or(timing.SweepInterval, current.SweepInterval)
+	current.ScrubInterval = cmp.Or(timing.ScrubInterval, current.ScrubInterval)
+}
+
+// AddGroups adds the complete groups in entries. The number of a removed group can
+// return only in the same zone, because a server's share index never changes.
+func (i *Issuer) AddGroups(entries []ServerEntry) error {
+	groups, err := buildGroups(entries, i.config.Shape)
+	if err != nil {
+		return err
+	}
+	for _, group := range groups {
+		if i.config.FindGroup(group.ID) != nil {
+			return errcode.New(errcode.Config, "group %s is already in the cluster; list only the new groups in the inventory", group.ID)
+		}
+		if record, err := i.FindRecord(topology.ServerID{Group: group.ID}.String()); err == nil && record.Zone != group.Zone {
+			return errcode.New(errcode.Config, "group %s was in zone %d before; give the group in zone %d an unused number", group.ID, record.Zone, group.Zone)
+		}
+	}
+	next := i.editConfig()
+	next.Groups = append(next.Groups, groups...)
+	slices.SortFunc(next.Groups, func(a, b topology.Group) int { return cmp.Compare(a.ID, b.ID) })
+	next.TrunkGuarantee = next.TrunkGuarantee || len(next.Groups) >= topology.TrunkGuaranteeGroupCount
+	if err := next.Validate(); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if _, err := i.issueServerBundle(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RemoveGroup removes a group and revokes its servers. It cannot know whether
+// the group still holds shares: the cluster checks that when the configuration is applied.
+func (i *Issuer) RemoveGroup(id topology.GroupID) error {
+	if i.config.FindGroup(id) == nil {
+		return errcode.New(errcode.NotFound, "group %s is not in the cluster", id)
+	}
+	if i.config.TrunkGuarantee && len(i.config.Groups) <= topology.TrunkGuaranteeGroupCount {
+		return errcode.New(errcode.Precondition, "the trunk guarantee needs %d groups; add a group before removing %s", topology.TrunkGuaranteeGroupCount, id)
+	}
+	for _, server := range i.config.ListGroupServers(id) {
+		i.revokeSubject(identity.NewServerPeer(server, 0))
+	}
+	i.config.Groups = slices.DeleteFunc(i.config.Groups, func(group topology.Group) bool { return group.ID == id })
+	return i.config.Validate()
+}
+
+// ReplaceServer revokes a server's certificates and issues one for a new key. An
+// empty entry.Address keeps the address. entry.Zone is ignored.
+func (i *Issuer) ReplaceServer(entry ServerEntry) error {
+	address, exists := i.config.GetAddress(entry.ID)
+	if !exists {
+		return errcode.New(errcode.NotFound, "server %s is not in the cluster", entry.ID)
+	}
+	group := i.editConfig().FindGroup(entry.ID.Group)
+	entry.Zone, entry.Address = group.Zone, cmp.Or(entry.Address, address)
+	group.Addresses[entry.ID.Slot] = entry.Address
+	if err := i.config.Validate(); err != nil {
+		return err
+	}
+	i.revokeSubject(identity.NewServerPeer(entry.ID, entry.Zone))
+	if err := i.refuseRevokedKey(entry.ID.String()); err != nil {
+		return err
+	}
+	_, err := i.issueServerBundle(entry)
+	return err
+}

@@ -1,0 +1,128 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+var hostNamePattern = regexp.MustCompile(`^[a-z0-9_][a-z0-9._-]{0,252}$`)
+
+// ServerEntry is one row of a server inventory.
+type ServerEntry struct {
+	ID      topology.ServerID
+	Zone    int
+	Address string
+	// ListenAddress and MetricsAddress are optional.
+	ListenAddress, MetricsAddress string
+}
+
+// ClientEntry is one row of a client inventory.
+type ClientEntry struct {
+	Name   string
+	Grants identity.Grants
+}
+
+// ReadServerInventory reads a CSV file with the columns address, zone, group and
+// slot, and optionally listen_address and metrics_address.
+func ReadServerInventory(path string) ([]ServerEntry, error) {
+	var entries []ServerEntry
+	err := readTable(path, []string{"address", "zone", "group", "slot"}, func(row tableRow) error {
+		address, addressErr := ParseAddress(row["address"])
+		zone, zoneErr := parseIndex(row, "zone", 256)
+		group, groupErr := parseIndex(row, "group", topology.MaxGroupCount)
+		slot, slotErr := parseIndex(row, "slot", 256)
+		entries = append(entries, ServerEntry{
+			ID:             topology.ServerID{Group: topology.GroupID(group), Slot: uint8(slot)},
+			Zone:           zone,
+			Address:        address,
+			ListenAddress:  row["listen_address"],
+			MetricsAddress: row["metrics_address"],
+		})
+		return errors.Join(addressErr, zoneErr, groupErr, slotErr)
+	})
+	return entries, err
+}
+
+// ReadClientInventory reads a CSV file with the columns name and grants.
+func ReadClientInventory(path string) ([]ClientEntry, error) {
+	var entries []ClientEntry
+	err := readTable(path, []string{"name", "grants"}, func(row tableRow) error {
+		entry, err := ParseClientEntry(row["name"], row["grants"])
+		entries = append(entries, entry)
+		return err
+	})
+	return entries, err
+}
+
+// ParseClientEntry validates a lab name and its grants. Letter case is ignored.
+func ParseClientEntry(name, grants string) (ClientEntry, error) {
+	entry := ClientEntry{Name: strings.ToLower(name)}
+	if err := identity.ValidateClientName(entry.Name); err != nil {
+		return entry, err
+	}
+	if _, err := topology.ParseServerID(name); err == nil {
+		return entry, errcode.New(errcode.Invalid, "client name %q has the form of a server name", name)
+	}
+	var err error
+	if entry.Grants, err = identity.ParseGrants(grants); err == nil && len(entry.Grants) == 0 {
+		err = errcode.New(errcode.Invalid, "client %s has no grants; expected a list such as genomes:read+write", entry.Name)
+	}
+	return entry, err
+}
+
+// ParseAddress validates HOST:PORT and returns it in lowercase.
+func ParseAddress(address string) (string, error) {
+	host, portText, splitErr := net.SplitHostPort(strings.ToLower(address))
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	_, ipErr := netip.ParseAddr(host)
+	if splitErr != nil || portErr != nil || port == 0 || ipErr != nil && !hostNamePattern.MatchString(host) {
+		return "", errcode.New(errcode.Invalid, "address %q is not HOST:PORT with a port from 1 to 65535", address)
+	}
+	return net.JoinHostPort(host, strconv.FormatUint(port, 10)), nil
+}
+
+// parseIndex parses a number below limit, optionally prefixed with the column's first letter, as in g03.
+func parseIndex(row tableRow, column string, limit int) (int, error) {
+	index, err := strconv.Atoi(strings.TrimPrefix(strings.ToLower(row[column]), column[:1]))
+	if err != nil || index < 0 || index >= limit {
+		return 0, fmt.Errorf("%s is %q; expected a whole number such as 3 or %s3, from 0 and below %d", column, row[column], column[:1], limit)
+	}
+	return index, nil
+}
+
+// buildGroups returns the groups of entries, each of which must be complete and in one zone.
+func buildGroups(entries []ServerEntry, shape mrlrc.Shape) ([]topology.Group, error) {
+	var groups []topology.Group
+	for _, entry := range slices.SortedFunc(slices.Values(entries), func(a, b ServerEntry) int { return a.ID.Compare(b.ID) }) {
+		if len(groups) == 0 || groups[len(groups)-1].ID != entry.ID.Group {
+			groups = append(groups, topology.Group{ID: entry.ID.Group, Zone: entry.Zone, Addresses: make([]string, shape.GroupSize)})
+		}
+		group := &groups[len(groups)-1]
+		switch {
+		case int(entry.ID.Slot) >= shape.GroupSize:
+			return nil, errcode.New(errcode.Config, "the inventory has server %s; slots are 0 to %d", entry.ID, shape.GroupSize-1)
+		case group.Zone != entry.Zone:
+			return nil, errcode.New(errcode.Config, "the inventory has group %s in zones %d and %d; a group is in one zone, and group numbers are cluster-wide", group.ID, group.Zone, entry.Zone)
+		case group.Addresses[entry.ID.Slot] != "":
+			return nil, errcode.New(errcode.Config, "the inventory lists server %s twice", entry.ID)
+		}
+		group.Addresses[entry.ID.Slot] = entry.Address
+	}
+	for _, group := range groups {
+		if slot := slices.Index(group.Addresses, ""); slot >= 0 {
+			return nil, errcode.New(errcode.Config, "the inventory lacks slot %d of group %s; each group needs slots 0 to %d", slot, group.ID, shape.GroupSize-1)
+		}
+	}
+	return groups, nil
+}

@@ -1,0 +1,203 @@
+// Package provision creates and changes a cluster's CA, signed configuration
+// and certificates. It works on files only, so the CA's machine can stay offline.
+package provision
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+	"github.com/gofrs/flock"
+
+	"github.com/tinmoor/coset/internal/atomicfile"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// The CA directory:
+//
+//	cluster.signed              the newest signed configuration; names the current CA
+//	ca-ID.pem, ca-ID-key.pem    each CA's certificates and private key
+//	last-serial                 the highest certificate serial used
+//	server-settings.toml        settings copied into every new server.toml
+//	issued/KIND/NAME.pem        each subject's newest certificate
+const (
+	// AuthorityDirectoryName is the CA directory inside the output directory of InitCluster.
+	AuthorityDirectoryName = "ca"
+
+	serialFileName         = "last-serial"
+	serverSettingsFileName = "server-settings.toml"
+	issuedDirectoryName    = "issued"
+	lockFileName           = "lock"
+)
+
+// DefaultLifetime is the validity of a new certificate.
+const DefaultLifetime = 365 * 24 * time.Hour
+
+// Options apply to the certificates that an Issuer makes.
+type Options struct {
+	// RequestDirectory holds the signing request NAME.csr of each subject. If it
+	// is empty, a new subject gets a generated key, and a renewal keeps its key.
+	RequestDirectory string
+	// Lifetime defaults to DefaultLifetime.
+	Lifetime time.Duration
+}
+
+// Issuer is an open CA directory. Its operations collect changes in memory, and
+// Commit writes them: to make a dry run, call Close without Commit.
+type Issuer struct {
+	directory string
+	options   Options
+	lock      *flock.Flock
+
+	authority      *identity.Authority
+	config         *topology.Config
+	signed         []byte
+	lastSerial     uint64
+	serverSettings map[string]any
+
+	// pendingFiles maps names in the CA directory to the contents that Commit writes.
+	pendingFiles    map[string][]byte
+	bundles         []bundle
+	isConfigChanged bool
+}
+
+// OpenIssuer opens and locks a CA directory.
+func OpenIssuer(directory string, options Options) (*Issuer, error) {
+	if _, err := os.Stat(filepath.Join(directory, serialFileName)); err != nil {
+		return nil, errcode.New(errcode.Config, "%s is not a CA directory made by 'coset cluster init': %w", directory, err)
+	}
+	issuer := &Issuer{directory: directory, options: options, lock: flock.New(filepath.Join(directory, lockFileName)), pendingFiles: map[string][]byte{}}
+	if isLocked, err := issuer.lock.TryLock(); err != nil {
+		return nil, err
+	} else if !isLocked {
+		return nil, errcode.New(errcode.Unavailable, "another command is using the CA directory %s; retry when it ends", directory)
+	}
+	if err := issuer.load(); err != nil {
+		return nil, errors.Join(errcode.New(errcode.Config, "CA directory %s: %w", directory, err), issuer.Close())
+	}
+	return issuer, nil
+}
+
+func (i *Issuer) load() (err error) {
+	if i.signed, i.config, err = ReadSignedConfig(filepath.Join(i.directory, config.SignedConfigFileName)); err != nil {
+		return err
+	}
+	certificateName, keyName := getAuthorityFileNames(i.config.Authorities[0])
+	certificatePEM, certificateErr := os.ReadFile(filepath.Join(i.directory, certificateName))
+	keyPEM, keyErr := os.ReadFile(filepath.Join(i.directory, keyName))
+	serial, serialErr := os.ReadFile(filepath.Join(i.directory, serialFileName))
+	if err := errors.Join(certificateErr, keyErr, serialErr); err != nil {
+		return err
+	}
+	if i.authority, err = identity.ParseAuthority(certificatePEM, keyPEM); err != nil {
+		return err
+	}
+	if i.lastSerial, err = strconv.ParseUint(strings.TrimSpace(string(serial)), 10, 64); err != nil {
+		return err
+	}
+	if _, err = toml.DecodeFile(filepath.Join(i.directory, serverSettingsFileName), &i.serverSettings); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// ReadSignedConfig reads a signed configuration from a trusted local file.
+func ReadSignedConfig(path string) ([]byte, *topology.Config, error) {
+	signed, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, errcode.New(errcode.Config, "read the signed configuration: %w", err)
+	}
+	parsed, err := identity.ParseSignedConfig(signed)
+	if err != nil {
+		return nil, nil, errcode.New(errcode.Config, "%s: %w", path, err)
+	}
+	return signed, parsed, nil
+}
+
+// Close releases the CA directory and discards uncommitted changes.
+func (i *Issuer) Close() error {
+	if i.lock == nil {
+		return nil
+	}
+	return i.lock.Close()
+}
+
+// GetConfig returns the configuration with the pending changes.
+func (i *Issuer) GetConfig() *topology.Config { return i.config }
+
+// IsConfigChanged reports whether Commit signs a new configuration.
+func (i *Issuer) IsConfigChanged() bool { return i.isConfigChanged }
+
+// CountCertificates returns the number of certificates that Commit writes.
+func (i *Issuer) CountCertificates() int { return len(i.bundles) }
+
+// Commit writes the changes to the CA directory, and each new certificate with its
+// files to outputDirectory/servers/NAME or outputDirectory/clients/NAME.
+func (i *Issuer) Commit(outputDirectory string) (err error) {
+	if i.isConfigChanged {
+		if i.signed, err = i.authority.SignConfig(i.config); err != nil {
+			return err
+		}
+	}
+	// The serial is durable before any certificate that uses it, so that a later revocation covers them.
+	i.pendingFiles[serialFileName] = fmt.Appendf(nil, "%d\n", i.lastSerial)
+	if err := writeFiles(i.directory, i.pendingFiles); err != nil {
+		return err
+	}
+	if err := i.writeBundles(outputDirectory); err != nil || !i.isConfigChanged {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(i.directory, config.SignedConfigFileName), i.signed, 0o644)
+}
+
+// editConfig returns the configuration for modification, and raises its serial once.
+func (i *Issuer) editConfig() *topology.Config {
+	if !i.isConfigChanged {
+		i.isConfigChanged = true
+		i.config.Serial++
+	}
+	return i.config
+}
+
+// allocateSerial returns a serial above all earlier ones. It follows the clock, so
+// that it also exceeds those that a CA directory restored from a backup has forgotten.
+func (i *Issuer) allocateSerial() uint64 {
+	i.lastSerial = max(i.lastSerial+1, uint64(time.Now().UnixMicro()))
+	return i.lastSerial
+}
+
+// createAuthority makes a new CA the signer, and keeps the present one trusted.
+func (i *Issuer) createAuthority() error {
+	certificatePEM, keyPEM, err := identity.CreateAuthority(i.authority)
+	if err != nil {
+		return err
+	}
+	if i.authority, err = identity.ParseAuthority(certificatePEM, keyPEM); err != nil {
+		return err
+	}
+	certificateName, keyName := getAuthorityFileNames(i.authority.GetCertificate())
+	i.pendingFiles[certificateName], i.pendingFiles[keyName] = certificatePEM, keyPEM
+	i.editConfig().Authorities = append([][]byte{i.authority.GetCertificate()}, i.config.Authorities...)
+	return nil
+}
+
+// GetAuthorityID returns a short name for the CA with the given DER certificate.
+func GetAuthorityID(certificate []byte) string {
+	hash := sha256.Sum256(certificate)
+	return fmt.Sprintf("%x", hash[:8])
+}
+
+func getAuthorityFileNames(certificate []byte) (certificateName, keyName string) {
+	prefix := "ca-" + GetAuthorityID(certificate)
+	return prefix + ".pem", prefix + "-" + config.KeyFileName
+}

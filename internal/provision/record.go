@@ -1,0 +1,98 @@
+package provision
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const recordExtension = ".pem"
+
+// Record describes the newest certificate of one subject.
+type Record struct {
+	identity.Peer
+	IsRevoked bool
+	// IsFromCurrentCA is false for a certificate that a CA rotation has yet to renew.
+	IsFromCurrentCA bool
+
+	publicKey ed25519.PublicKey
+}
+
+// ParseSubject classifies a name as a server ID or a lab name, and normalizes it.
+func ParseSubject(name string) (identity.Kind, string, error) {
+	if server, err := topology.ParseServerID(name); err == nil {
+		return identity.Server, server.String(), nil
+	}
+	name = strings.ToLower(name)
+	return identity.Client, name, identity.ValidateClientName(name)
+}
+
+func getRecordName(subject string) string {
+	return filepath.Join(issuedDirectoryName, subject+recordExtension)
+}
+
+// FindRecord returns the record of a server ID or lab name, or errcode.ErrNotFound.
+func (i *Issuer) FindRecord(name string) (Record, error) {
+	kind, name, err := ParseSubject(name)
+	if err != nil {
+		return Record{}, err
+	}
+	peer := identity.Peer{Kind: kind, Name: name}
+	record, err := i.readRecord(filepath.Join(i.directory, getRecordName(peer.GetSubject())))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Record{}, errcode.New(errcode.NotFound, "this CA has issued no certificate to %s; 'coset cluster certificates' lists the names", peer.GetSubject())
+	}
+	return record, err
+}
+
+// ListRecords returns the committed records of the given kinds, sorted by name within a kind.
+func (i *Issuer) ListRecords(kinds ...identity.Kind) ([]Record, error) {
+	var records []Record
+	for _, kind := range kinds {
+		directory := filepath.Join(i.directory, issuedDirectoryName, kind.String())
+		entries, err := os.ReadDir(directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if filepath.Ext(entry.Name()) != recordExtension {
+				continue
+			}
+			record, err := i.readRecord(filepath.Join(directory, entry.Name()))
+			if err != nil {
+				return nil, err
+			}
+			records = append(records, record)
+		}
+	}
+	return records, nil
+}
+
+func (i *Issuer) readRecord(path string) (Record, error) {
+	certificatePEM, err := os.ReadFile(path)
+	if err != nil {
+		return Record{}, err
+	}
+	chain, err := identity.ParseCertificates(certificatePEM)
+	if err != nil {
+		return Record{}, errcode.New(errcode.Config, "%s: %w", path, err)
+	}
+	peer, err := identity.ParseClaims(chain[0])
+	if err != nil {
+		return Record{}, errcode.New(errcode.Config, "%s: %w", path, err)
+	}
+	publicKey, _ := chain[0].PublicKey.(ed25519.PublicKey)
+	return Record{
+		Peer:            *peer,
+		IsRevoked:       peer.IsRevoked(i.config),
+		IsFromCurrentCA: i.authority.HasIssued(chain[0]),
+		publicKey:       publicKey,
+	}, nil
+}

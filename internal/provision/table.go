@@ -1,0 +1,95 @@
+package provision
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// Limits of an inventory file.
+const (
+	MaxInventorySize     = 64 << 20
+	MaxInventoryRowCount = 100_000
+)
+
+// tableRow maps lowercase column names to trimmed values.
+type tableRow map[string]string
+
+// readTable calls visit for each non-blank row of a CSV file whose first
+// non-blank row names the columns. Other columns than requiredColumns are allowed.
+func readTable(path string, requiredColumns []string, visit func(tableRow) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return errcode.New(errcode.Config, "read the inventory: %w", err)
+	}
+	defer file.Close()
+	limited := &io.LimitedReader{R: file, N: MaxInventorySize + 1}
+	reader := csv.NewReader(transform.NewReader(limited, unicode.BOMOverride(transform.Nop)))
+	reader.FieldsPerRecord = -1
+	reader.TrimLeadingSpace = true
+
+	var columns []string
+	for rowCount := 0; ; {
+		record, err := reader.Read()
+		switch {
+		case limited.N == 0 || rowCount > MaxInventoryRowCount:
+			return errcode.New(errcode.Config, "inventory %s exceeds the limit of %d bytes or %d rows", path, MaxInventorySize, MaxInventoryRowCount)
+		case errors.Is(err, io.EOF) && rowCount == 0:
+			return errcode.New(errcode.Config, "inventory %s has no rows; expected the header %s and one row per entry", path, strings.Join(requiredColumns, ","))
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return errcode.New(errcode.Config, "inventory %s: %w", path, err)
+		case strings.TrimSpace(strings.Join(record, "")) == "":
+			continue
+		case columns == nil:
+			columns, err = parseHeader(record, requiredColumns)
+		default:
+			rowCount++
+			err = visitRecord(columns, record, visit)
+		}
+		if err != nil {
+			line, _ := reader.FieldPos(0)
+			return errcode.New(errcode.Config, "inventory %s, line %d: %w", path, line, err)
+		}
+	}
+}
+
+func parseHeader(record, requiredColumns []string) ([]string, error) {
+	columns := make([]string, len(record))
+	for index, field := range record {
+		name := strings.Join(strings.Fields(strings.ToLower(field)), "_")
+		if name != "" && slices.Contains(columns, name) {
+			return nil, fmt.Errorf("the column %q appears twice", name)
+		}
+		columns[index] = name
+	}
+	for _, name := range requiredColumns {
+		if !slices.Contains(columns, name) {
+			return nil, fmt.Errorf("the header has no column %q; the first row must name the columns, separated by commas: %s", name, strings.Join(requiredColumns, ","))
+		}
+	}
+	return columns, nil
+}
+
+func visitRecord(columns, record []string, visit func(tableRow) error) error {
+	row := tableRow{}
+	for index, field := range record {
+		field = strings.TrimSpace(field)
+		if index < len(columns) && columns[index] != "" {
+			row[columns[index]] = field
+		} else if field != "" && index > 0 {
+			return fmt.Errorf("the value %q has no column; quote a value that contains a comma", field)
+		}
+	}
+	return visit(row)
+}
