@@ -1,0 +1,154 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tinmoor/coset/internal/codec"
+)
+
+// maxRetentionFactor bounds, as a multiple of RetainedEntryCount, the log that is kept for a member after a snapshot.
+const maxRetentionFactor = 100
+
+var errSuperseded = errors.New("a snapshot has superseded the entries")
+
+// runApplier applies committed entries. Its writes need no fsync: they follow the entries in the same write-ahead
+// log, and after a crash the entries are applied again.
+func (n *node) runApplier() error {
+	for {
+		messages := n.takeQueue(&n.applyQueue, n.wakeApplier)
+		if messages == nil {
+			return nil
+		}
+		if err := n.applyMessages(messages); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *node) applyMessages(messages []*raftpb.Message) error {
+	n.applyMutex.Lock()
+	defer n.applyMutex.Unlock()
+	var applied appliedRecord
+	var restoredIndex uint64
+	if err := n.withLock(func() error { applied, restoredIndex = n.log.applied, n.restoredIndex; return nil }); err != nil {
+		return err
+	}
+	var entries []*raftpb.Entry
+	for _, message := range messages {
+		if message.GetEntries()[0].GetIndex() > restoredIndex {
+			entries = append(entries, message.GetEntries()...)
+		}
+	}
+	applied, results, err := n.applyEntries(applied, entries)
+	if err != nil && !errors.Is(err, errSuperseded) {
+		return err
+	}
+	var truncation logPosition
+	err = n.withLock(func() error {
+		n.log.applied = applied
+		n.conflicts.removeThrough(applied.Position.Index)
+		n.completeProposalsLocked(results)
+		n.deliverResponsesLocked(messages)
+		n.broadcastChangeLocked()
+		truncation = n.planTruncationLocked()
+		return nil
+	})
+	if err != nil || truncation.Index == 0 {
+		return err
+	}
+	return n.truncateLog(truncation)
+}
+
+// applyEntries applies entries in one batch. After an error it returns previous.
+func (n *node) applyEntries(previous appliedRecord, entries []*raftpb.Entry) (appliedRecord, []proposalResult, error) {
+	if len(entries) == 0 {
+		return previous, nil, nil
+	}
+	batch := n.database.NewIndexedBatch()
+	applied := previous
+	var results []proposalResult
+	for _, entry := range entries {
+		if entry.GetIndex() != applied.Position.Index+1 {
+			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", entry.GetIndex(), applied.Position.Index))
+		}
+		applied.Position = getEntryPosition(entry)
+		if id, command, ok := decodeProposal(entry); ok {
+			value, err := n.options.StateMachine.Apply(batch, entry.GetIndex(), command)
+			if err != nil {
+				return previous, nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+			}
+			results = append(results, proposalResult{id, value})
+		} else if entry.GetType() == raftpb.EntryConfChangeV2 {
+			if err := n.applyMembershipChange(entry, &applied); err != nil {
+				return previous, nil, err
+			}
+		}
+	}
+	if err := batch.Set(appliedKey, codec.Marshal(applied), nil); err != nil {
+		return previous, nil, err
+	}
+	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		return previous, nil, err
+	}
+	n.options.StateMachine.Publish()
+	return applied, results, nil
+}
+
+func (n *node) applyMembershipChange(entry *raftpb.Entry, applied *appliedRecord) error {
+	change := new(raftpb.ConfChangeV2)
+	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+		return fmt.Errorf("decode membership change at index %d: %w", entry.GetIndex(), err)
+	}
+	return n.withLock(func() error {
+		if entry.GetIndex() <= n.restoredIndex {
+			return errSuperseded
+		}
+		applied.Membership = makeMembership(entry.GetIndex(), n.raw.ApplyConfChange(change))
+		n.learnMembershipLocked(applied.Membership)
+		return nil
+	})
+}
+
+// planTruncationLocked advances the start of the log once a tenth of the retained length can go, and returns the new
+// start. It returns the zero position if nothing is to be deleted.
+func (n *node) planTruncationLocked() logPosition {
+	retainedCount, appliedIndex := n.options.RetainedEntryCount, n.log.applied.Position.Index
+	if appliedIndex < n.log.truncated.Index+retainedCount+retainedCount/10+1 || n.restoredIndex > appliedIndex {
+		return logPosition{}
+	}
+	index := appliedIndex - retainedCount
+	for member, snapshotIndex := range n.snapshotIndexes {
+		progress, isMember := n.getProgressLocked(member)
+		if neededIndex := max(snapshotIndex, progress.Match); isMember && neededIndex+maxRetentionFactor*retainedCount > appliedIndex {
+			index = min(index, neededIndex)
+		}
+		if !isMember || progress.Match+retainedCount/2 > appliedIndex {
+			delete(n.snapshotIndexes, member)
+		}
+	}
+	if index <= n.log.truncated.Index+retainedCount/10 {
+		return logPosition{}
+	}
+	term, err := n.log.Term(index)
+	if err != nil {
+		panic(fmt.Sprintf("consensus: term of applied entry %d: %v", index, err))
+	}
+	n.log.truncated = logPosition{term, index}
+	return n.log.truncated
+}
+
+func (n *node) truncateLog(position logPosition) error {
+	batch := n.database.NewBatch()
+	err := errors.Join(
+		batch.DeleteRange(makeLogKey(0), makeLogKey(position.Index+1), nil),
+		batch.Set(truncatedKey, codec.Marshal(position), nil))
+	if err != nil {
+		return err
+	}
+	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+}

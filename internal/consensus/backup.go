@@ -1,0 +1,193 @@
+package consensus
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// A backup and a restore file are sequences of frames, each a 4-byte big-endian length and that many bytes:
+//
+//	backupMagic, backupHeader, chunks, an empty frame, the SHA-256 of all earlier bytes
+const (
+	backupMagic  = "coset catalog backup"
+	maxFrameSize = 16 << 20
+)
+
+type backupHeader struct {
+	FormatVersion int
+	Position      logPosition
+	// ClusterID and Voters are set in a restore file only.
+	ClusterID uint64
+	Voters    []topology.ServerID
+}
+
+// Backup writes a consistent copy of the state that includes every command committed before the call. Any member
+// can serve it while the cluster runs. It ends early if ctx ends.
+func (h *Host) Backup(ctx context.Context, destination io.Writer) error {
+	return h.ReadLinearizable(ctx, func(reader pebble.Reader) error {
+		var applied appliedRecord
+		if err := readRecord(reader, appliedKey, &applied); err != nil {
+			return err
+		}
+		header := backupHeader{FormatVersion: formatVersion, Position: applied.Position}
+		return writeBackup(destination, header, func(writeChunk func([]byte) error) error {
+			return scanChunks(reader, func(chunk []byte) error {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				return writeChunk(chunk)
+			})
+		})
+	})
+}
+
+// VerifyBackup checks the format and the checksum of a backup, and returns the log index of its state.
+func VerifyBackup(backup io.Reader) (appliedIndex uint64, err error) {
+	reader, header, err := openBackup(backup)
+	if err != nil {
+		return 0, err
+	}
+	return header.Position.Index, reader.readChunks(func([]byte) error { return nil })
+}
+
+// WriteRestoreFile turns a backup into the first state of a new Raft cluster with the given voters and a new cluster
+// ID. Each voter needs a copy of the same output as RestoreFileName, in a data directory without a catalog database.
+// After an error the output is incomplete, and no server accepts it.
+func WriteRestoreFile(destination io.Writer, backup io.Reader, voters []topology.ServerID) error {
+	for index, voter := range voters {
+		if slices.Index(voters, voter) != index {
+			return errcode.New(errcode.Invalid, "catalog voter %s is listed twice", voter)
+		}
+	}
+	if len(voters) == 0 || len(voters) > maxMemberCount/2 {
+		return errcode.New(errcode.Invalid, "a catalog needs 1 to %d voters, not %d", maxMemberCount/2, len(voters))
+	}
+	reader, header, err := openBackup(backup)
+	if err != nil {
+		return err
+	}
+	header.ClusterID, header.Voters = rand.Uint64()|1<<63, voters
+	return writeBackup(destination, header, reader.readChunks)
+}
+
+// restoreFromFile writes the first state of a restored voter, unless an earlier start has.
+func (n *node) restoreFromFile(path string) error {
+	file, err := n.options.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	reader, header, err := openBackup(file)
+	if err != nil {
+		return err
+	}
+	if header.ClusterID == 0 {
+		return errcode.New(errcode.Config, "%s is a plain backup; convert it with the restore command", path)
+	}
+	state, err := readStoredState(n.database)
+	switch {
+	case err != nil || state.identity.ClusterID == header.ClusterID:
+		return classifyDamage(err)
+	case state.identity.Member != 0:
+		return errcode.New(errcode.Config, "both %s and the database %s exist; remove one of them", path, n.directory)
+	}
+	return n.createState(header.ClusterID, header.Voters, header.Position, func(builder *tableBuilder) error {
+		return reader.readChunks(builder.addChunk)
+	})
+}
+
+func writeBackup(destination io.Writer, header backupHeader, forEachChunk func(func([]byte) error) error) error {
+	checksum := sha256.New()
+	buffered := bufio.NewWriter(destination)
+	writer := io.MultiWriter(buffered, checksum)
+	writeFrame := func(frame []byte) error {
+		if err := binary.Write(writer, binary.BigEndian, uint32(len(frame))); err != nil {
+			return err
+		}
+		_, err := writer.Write(frame)
+		return err
+	}
+	if err := errors.Join(writeFrame([]byte(backupMagic)), writeFrame(codec.Marshal(header))); err != nil {
+		return err
+	}
+	if err := forEachChunk(writeFrame); err != nil {
+		return err
+	}
+	return errors.Join(writeFrame(nil), writeFrame(checksum.Sum(nil)), buffered.Flush())
+}
+
+type backupReader struct {
+	source   io.Reader
+	checksum hash.Hash
+	frame    []byte
+}
+
+func openBackup(source io.Reader) (reader *backupReader, header backupHeader, err error) {
+	checksum := sha256.New()
+	reader = &backupReader{source: io.TeeReader(bufio.NewReader(source), checksum), checksum: checksum}
+	if err := reader.readFrame(); err != nil || string(reader.frame) != backupMagic {
+		return nil, header, errors.Join(errcode.New(errcode.Invalid, "the input is not a catalog backup"), err)
+	}
+	if err := reader.readFrame(); err != nil {
+		return nil, header, err
+	}
+	if err := codec.Unmarshal(reader.frame, &header); err != nil {
+		return nil, header, err
+	}
+	if header.FormatVersion != formatVersion {
+		return nil, header, errcode.New(errcode.Invalid, "the catalog backup has format version %d, but this program reads version %d", header.FormatVersion, formatVersion)
+	}
+	return reader, header, nil
+}
+
+func (r *backupReader) readFrame() error {
+	var size uint32
+	err := binary.Read(r.source, binary.BigEndian, &size)
+	if err == nil && size > maxFrameSize {
+		return errcode.New(errcode.Invalid, "the catalog backup has a frame of %d bytes; the limit is %d", size, maxFrameSize)
+	}
+	if err == nil {
+		r.frame = slices.Grow(r.frame[:0], int(size))[:size]
+		_, err = io.ReadFull(r.source, r.frame)
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errcode.New(errcode.Invalid, "the catalog backup is truncated")
+	}
+	return err
+}
+
+// readChunks passes each chunk to visit, which must not retain it, and verifies the checksum after the last one.
+func (r *backupReader) readChunks(visit func([]byte) error) error {
+	for {
+		if err := r.readFrame(); err != nil {
+			return err
+		}
+		if len(r.frame) == 0 {
+			break
+		}
+		if err := visit(r.frame); err != nil {
+			return err
+		}
+	}
+	expected := r.checksum.Sum(nil)
+	if err := r.readFrame(); err != nil {
+		return err
+	}
+	if !slices.Equal(r.frame, expected) {
+		return errcode.New(errcode.Invalid, "the catalog backup does not match its checksum")
+	}
+	return nil
+}

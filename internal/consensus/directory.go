@@ -1,0 +1,209 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	databaseDirectoryName = "catalog"
+	// damagedDirectoryName keeps the last database that could not be used, for the operator.
+	damagedDirectoryName = "catalog-damaged"
+	removedDirectoryName = "catalog-removed"
+	// stagingDirectoryName, inside the database directory, holds a snapshot during its transfer.
+	stagingDirectoryName = "staging"
+
+	bootstrapClusterID = 1
+)
+
+func (h *Host) getPath(name string) string {
+	return h.options.FS.PathJoin(h.options.DataDirectory, name)
+}
+
+func (h *Host) hasFile(name string) (bool, error) {
+	_, err := h.options.FS.Stat(h.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// openStoredNode returns the member that this server starts with, or nil.
+func (h *Host) openStoredNode() (*node, error) {
+	hasDatabase, databaseErr := h.hasFile(databaseDirectoryName)
+	hasBootstrapFile, bootstrapErr := h.hasFile(BootstrapFileName)
+	hasRestoreFile, restoreErr := h.hasFile(RestoreFileName)
+	if err := errors.Join(databaseErr, bootstrapErr, restoreErr, h.options.FS.RemoveAll(h.getPath(removedDirectoryName))); err != nil {
+		return nil, err
+	}
+	var initialize func(*node) error
+	switch {
+	case hasRestoreFile:
+		initialize = func(n *node) error { return n.restoreFromFile(h.getPath(RestoreFileName)) }
+	case hasBootstrapFile:
+		initialize = (*node).bootstrap
+	case !hasDatabase:
+		return nil, nil
+	}
+	n, err := h.openNode(initialize)
+	if errors.Is(err, errcode.ErrCorrupt) {
+		if err := h.setDatabaseAside(err); err != nil || initialize == nil {
+			return nil, err
+		}
+		n, err = h.openNode(initialize)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !n.hasStateLocked() {
+		return nil, errors.Join(n.close(errRemoved), h.deleteDatabase())
+	}
+	if initialize != nil {
+		// The files must be gone before the member votes, or the loss of its database would start it afresh.
+		fs := h.options.FS
+		err := errors.Join(fs.RemoveAll(h.getPath(BootstrapFileName)), fs.RemoveAll(h.getPath(RestoreFileName)), syncDirectory(fs, h.options.DataDirectory))
+		if err != nil {
+			return nil, errors.Join(err, n.close(err))
+		}
+	}
+	return n, nil
+}
+
+// openNode opens or creates the database, calls initialize unless it is nil, and loads the state. It returns
+// errcode.ErrCorrupt if the files are damaged.
+func (h *Host) openNode(initialize func(*node) error) (*node, error) {
+	n := newNode(&h.options, h.getPath(databaseDirectoryName))
+	err := <-startGuarded(func() error {
+		if err := n.openDatabase(); err != nil {
+			return err
+		}
+		if initialize != nil {
+			if err := initialize(n); err != nil {
+				return err
+			}
+		}
+		return n.loadState()
+	})
+	if err != nil {
+		return nil, errors.Join(err, n.close(err))
+	}
+	if owner := n.identity.Member.GetServer(); n.hasStateLocked() && owner != h.options.Self {
+		err := errcode.New(errcode.Config, "the database belongs to server %s, not %s", owner, h.options.Self)
+		return nil, errors.Join(err, n.close(err))
+	}
+	return n, nil
+}
+
+func (n *node) openDatabase() (err error) {
+	fs := n.options.FS
+	if err := fs.MkdirAll(n.directory, 0o700); err != nil {
+		return err
+	}
+	// A lock that another process holds must not be mistaken for damage below.
+	lock, err := pebble.LockDirectory(n.directory, fs)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(lock.Close(), syncDirectory(fs, n.options.DataDirectory), fs.RemoveAll(fs.PathJoin(n.directory, stagingDirectoryName))); err != nil {
+		return err
+	}
+	n.database, err = pebble.Open(n.directory, n.databaseOptions)
+	return classifyDamage(err)
+}
+
+// classifyDamage marks an error from reading the database as corruption unless the disk or the configuration caused it.
+func classifyDamage(err error) error {
+	if err == nil || isDiskError(err) || errors.Is(err, errcode.ErrConfig) {
+		return err
+	}
+	return errcode.New(errcode.Corrupt, "%w", err)
+}
+
+func (n *node) loadState() (err error) {
+	if n.log, err = openLogStore(n.database); err != nil {
+		return classifyDamage(err)
+	}
+	n.identity, n.gate.membership = n.log.identity, n.log.applied.Membership
+	if !n.hasStateLocked() {
+		return nil
+	}
+	err = n.log.scanEntries(n.log.applied.Position.Index+1, n.log.last.Index+1, func(entry *raftpb.Entry) bool {
+		n.conflicts.addEntries(n.findConflicts(entry))
+		return true
+	})
+	if err != nil {
+		return classifyDamage(err)
+	}
+	if err = n.options.StateMachine.Load(n.database); pebble.IsCorruptionError(err) {
+		return classifyDamage(err)
+	}
+	return err
+}
+
+// bootstrap writes the first state of an initial voter, unless an earlier start has.
+func (n *node) bootstrap() error {
+	state, err := readStoredState(n.database)
+	if err != nil || state.identity.Member != 0 {
+		return classifyDamage(err)
+	}
+	return n.createState(bootstrapClusterID, n.options.InitialVoters, logPosition{Term: 1, Index: 1}, func(*tableBuilder) error { return nil })
+}
+
+// createState starts a Raft cluster whose log is truncated at position, so every later member gets a snapshot.
+// Every voter must do so with equal arguments.
+func (n *node) createState(clusterID uint64, voters []topology.ServerID, position logPosition, fill func(*tableBuilder) error) error {
+	var members []quorum.MemberID
+	for _, voter := range voters {
+		members = append(members, quorum.NewMemberID(voter, clusterID))
+	}
+	state := storedState{
+		applied:   appliedRecord{position, quorum.Membership{Index: position.Index, Voters: convertIDs[quorum.MemberID](members)}},
+		hardState: hardStateRecord{Term: position.Term, Commit: position.Index},
+		identity:  identityRecord{formatVersion, clusterID, quorum.NewMemberID(n.options.Self, clusterID)},
+		truncated: position,
+	}
+	if !state.applied.Membership.HasMember(state.identity.Member) {
+		return errcode.New(errcode.Config, "%s has a bootstrap or restore file, but the voters are %v; remove the file", n.options.Self, voters)
+	}
+	builder, err := n.newTableBuilder()
+	if err != nil {
+		return err
+	}
+	defer builder.discard()
+	if err := fill(builder); err != nil {
+		return err
+	}
+	return builder.ingest(n.database, state)
+}
+
+// moveDatabase renames the database directory, so that a crash never leaves a part of it in use.
+func (h *Host) moveDatabase(name string) error {
+	fs := h.options.FS
+	if err := fs.RemoveAll(h.getPath(name)); err != nil {
+		return err
+	}
+	if err := fs.Rename(h.getPath(databaseDirectoryName), h.getPath(name)); err != nil {
+		return err
+	}
+	return syncDirectory(fs, h.options.DataDirectory)
+}
+
+func (h *Host) deleteDatabase() error {
+	if err := h.moveDatabase(removedDirectoryName); err != nil {
+		return fmt.Errorf("delete the catalog database: %w", err)
+	}
+	return h.options.FS.RemoveAll(h.getPath(removedDirectoryName))
+}
+
+func (h *Host) setDatabaseAside(cause error) error {
+	h.options.Logger.Error("the catalog database is damaged; the server rejoins without it", "error", cause, "moved_to", h.getPath(damagedDirectoryName))
+	return h.moveDatabase(damagedDirectoryName)
+}

@@ -1,0 +1,121 @@
+// Package quorum holds what the clients of the catalog share with its voters: member IDs, memberships and the rule
+// that accepts a leaderless read. It does not import the storage engine. docs/consensus.md has the proof.
+package quorum
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// MemberID is a Raft node ID. Its low 24 bits name the server, so a certificate authenticates it. The other bits are
+// the incarnation, which changes whenever the server joins without its earlier state.
+type MemberID uint64
+
+// IncarnationBitCount is the width of the incarnation. The top bit stays zero because Raft reserves the largest IDs.
+const IncarnationBitCount = 39
+
+// NewMemberID returns the ID of one incarnation of server. Only the low IncarnationBitCount bits of incarnation count.
+func NewMemberID(server topology.ServerID, incarnation uint64) MemberID {
+	incarnation = max(incarnation&(1<<IncarnationBitCount-1), 1)
+	return MemberID(incarnation<<24 | uint64(server.Group)<<8 | uint64(server.Slot))
+}
+
+// GetServer returns the server that runs the member.
+func (id MemberID) GetServer() topology.ServerID {
+	return topology.ServerID{Group: topology.GroupID(id >> 8), Slot: uint8(id)}
+}
+
+func (id MemberID) String() string { return fmt.Sprintf("%s#%x", id.GetServer(), uint64(id>>24)) }
+
+// ListServers returns the distinct servers of members, in order of first appearance.
+func ListServers(members []MemberID) []topology.ServerID {
+	servers := make([]topology.ServerID, 0, len(members))
+	for _, member := range members {
+		if server := member.GetServer(); !slices.Contains(servers, server) {
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
+
+// Membership is a Raft configuration. Its slices are sorted and never modified.
+type Membership struct {
+	// Index is the log index of the entry that made this membership.
+	Index  uint64
+	Voters []MemberID
+	// OutgoingVoters are the previous voters during joint consensus, and empty otherwise.
+	OutgoingVoters []MemberID
+	Learners       []MemberID
+}
+
+// IsJoint reports whether decisions need a quorum of both Voters and OutgoingVoters.
+func (m Membership) IsJoint() bool { return len(m.OutgoingVoters) > 0 }
+
+// ListMembers returns every voter and learner once.
+func (m Membership) ListMembers() []MemberID {
+	members := slices.Concat(m.Voters, m.OutgoingVoters, m.Learners)
+	slices.Sort(members)
+	return slices.Compact(members)
+}
+
+// HasMember reports whether id is a voter or a learner.
+func (m Membership) HasMember(id MemberID) bool {
+	return slices.Contains(m.Voters, id) || slices.Contains(m.OutgoingVoters, id) || slices.Contains(m.Learners, id)
+}
+
+// HasQuorum reports whether members include a majority of the voters and, if joint, of the outgoing voters.
+func (m Membership) HasQuorum(members []MemberID) bool {
+	return hasMajority(m.Voters, members) && (!m.IsJoint() || hasMajority(m.OutgoingVoters, members))
+}
+
+func hasMajority(voters, members []MemberID) bool {
+	count := 0
+	for _, voter := range voters {
+		if slices.Contains(members, voter) {
+			count++
+		}
+	}
+	return count > len(voters)/2
+}
+
+// Stamp accompanies one voter's answer to a leaderless read. It states that the voter has passed the restart gate,
+// that Voters is its whole non-joint membership, and that the answer reflects the log up to AppliedIndex, which covers
+// every entry that changes the key or the membership and was in the voter's log when the request arrived.
+type Stamp struct {
+	_            struct{} `cbor:",toarray"`
+	Member       MemberID
+	AppliedIndex uint64
+	Voters       []MemberID
+}
+
+// Tally collects the answers to one leaderless read. The zero value is ready to use.
+type Tally[Answer any] struct {
+	stamps  []Stamp
+	answers []Answer
+}
+
+// Add records the answer of server, which must have been requested after the read began. Once a majority of one set
+// of voters has answered, it returns their answer with the highest applied index, which is linearizable.
+// The caller must ask only servers that it knows as voters, and at least minVoterCount voters must make up the set.
+func (t *Tally[Answer]) Add(server topology.ServerID, stamp Stamp, answer Answer, minVoterCount int) (newest Answer, accepted bool) {
+	if stamp.Member.GetServer() != server || len(stamp.Voters) < minVoterCount || len(ListServers(stamp.Voters)) != len(stamp.Voters) {
+		return newest, false
+	}
+	t.stamps, t.answers = append(t.stamps, stamp), append(t.answers, answer)
+	members := make([]MemberID, 0, len(t.stamps))
+	newestIndex := len(t.stamps) - 1
+	for index, other := range t.stamps {
+		if slices.Equal(other.Voters, stamp.Voters) {
+			members = append(members, other.Member)
+			if other.AppliedIndex > t.stamps[newestIndex].AppliedIndex {
+				newestIndex = index
+			}
+		}
+	}
+	if !hasMajority(stamp.Voters, members) {
+		return newest, false
+	}
+	return t.answers[newestIndex], true
+}

@@ -1,0 +1,151 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// formatVersion covers the records below, the log entries and the backup stream.
+const formatVersion = 1
+
+// The database holds Raft's records under the prefix 0x00 and the state machine's keys after them:
+//
+//	00 'a'               appliedRecord
+//	00 'h'               hardStateRecord
+//	00 'i'               identityRecord; a database without it holds no state
+//	00 'l' index(8, BE)  raftpb.Entry
+//	00 't'               logPosition of the last truncated entry
+var (
+	appliedKey    = []byte{0, 'a'}
+	hardStateKey  = []byte{0, 'h'}
+	identityKey   = []byte{0, 'i'}
+	truncatedKey  = []byte{0, 't'}
+	stateStartKey = []byte{0x01}
+	stateEndKey   = []byte{0xff}
+)
+
+func makeLogKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 10), 0, 'l'), index)
+}
+
+type identityRecord struct {
+	FormatVersion int
+	ClusterID     uint64
+	Member        quorum.MemberID
+}
+
+type hardStateRecord struct {
+	Term, Vote, Commit uint64
+}
+
+type appliedRecord struct {
+	Position   logPosition
+	Membership quorum.Membership
+}
+
+// logPosition identifies a log entry.
+type logPosition struct {
+	Term, Index uint64
+}
+
+func getEntryPosition(entry *raftpb.Entry) logPosition {
+	return logPosition{entry.GetTerm(), entry.GetIndex()}
+}
+
+// isBefore reports whether a log that ends at p is less up to date than one that ends at other (Raft, section 5.4.1).
+func (p logPosition) isBefore(other logPosition) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+// storedState is the set of Raft records of one member.
+type storedState struct {
+	applied   appliedRecord
+	hardState hardStateRecord
+	identity  identityRecord
+	truncated logPosition
+}
+
+type keyedRecord struct {
+	key    []byte
+	record any
+}
+
+// listRecords returns pointers to the records, in key order.
+func (s *storedState) listRecords() []keyedRecord {
+	return []keyedRecord{{appliedKey, &s.applied}, {hardStateKey, &s.hardState}, {identityKey, &s.identity}, {truncatedKey, &s.truncated}}
+}
+
+// readStoredState returns the zero state if the database has no identity record.
+func readStoredState(reader pebble.Reader) (state storedState, err error) {
+	if err := readRecord(reader, identityKey, &state.identity); errors.Is(err, pebble.ErrNotFound) {
+		return state, nil
+	} else if err != nil {
+		return state, err
+	}
+	if version := state.identity.FormatVersion; version != formatVersion {
+		return state, errcode.New(errcode.Config, "catalog database has format version %d, but this program reads version %d", version, formatVersion)
+	}
+	for _, item := range state.listRecords() {
+		if err := readRecord(reader, item.key, item.record); err != nil {
+			return state, err
+		}
+	}
+	// The commit index is written only together with entries, so it can be behind the applied index.
+	state.hardState.Commit = max(state.hardState.Commit, state.applied.Position.Index)
+	return state, nil
+}
+
+func readRecord(reader pebble.Reader, key []byte, record any) error {
+	value, closer, err := reader.Get(key)
+	if err != nil {
+		return fmt.Errorf("read Raft record %q: %w", key, err)
+	}
+	defer closer.Close()
+	return codec.Unmarshal(value, record)
+}
+
+func (a appliedRecord) makeSnapshot() *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index:     new(a.Position.Index),
+		Term:      new(a.Position.Term),
+		ConfState: makeConfState(a.Membership),
+	}}
+}
+
+// makeConfState converts a membership. Every joint configuration of this package is left automatically.
+func makeConfState(membership quorum.Membership) *raftpb.ConfState {
+	return &raftpb.ConfState{
+		Voters:         convertIDs[uint64](membership.Voters),
+		VotersOutgoing: convertIDs[uint64](membership.OutgoingVoters),
+		Learners:       convertIDs[uint64](membership.Learners),
+		AutoLeave:      new(membership.IsJoint()),
+	}
+}
+
+func makeMembership(index uint64, state *raftpb.ConfState) quorum.Membership {
+	return quorum.Membership{
+		Index:          index,
+		Voters:         convertIDs[quorum.MemberID](state.GetVoters()),
+		OutgoingVoters: convertIDs[quorum.MemberID](state.GetVotersOutgoing()),
+		Learners:       convertIDs[quorum.MemberID](state.GetLearners()),
+	}
+}
+
+// convertIDs returns a sorted copy of ids with another element type.
+func convertIDs[To, From ~uint64](ids []From) []To {
+	var converted []To
+	for _, id := range ids {
+		converted = append(converted, To(id))
+	}
+	slices.Sort(converted)
+	return converted
+}

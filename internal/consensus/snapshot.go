@@ -1,0 +1,218 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+// snapshotTimeoutFactor is the timeout of one snapshot request, in election timeouts.
+const snapshotTimeoutFactor = 120
+
+// snapshotRequest carries one chunk of a snapshot. Sequence 0 starts a transfer, and a request without a chunk ends it.
+type snapshotRequest struct {
+	ClusterID  uint64
+	From, To   quorum.MemberID
+	Term       uint64
+	TransferID uint64
+	Sequence   int
+	Applied    appliedRecord
+	Chunk      []byte
+}
+
+// incomingSnapshot is a transfer in progress.
+type incomingSnapshot struct {
+	transferID   uint64
+	nextSequence int
+	applied      appliedRecord
+	builder      *tableBuilder
+	installed    chan struct{}
+}
+
+// startSnapshotLocked streams the state in the background, in place of Raft's MsgSnap.
+func (n *node) startSnapshotLocked(message *raftpb.Message) {
+	member := quorum.MemberID(message.GetTo())
+	n.snapshotIndexes[member] = message.GetSnapshot().GetMetadata().GetIndex()
+	n.spawnLocked(func() error {
+		status := raft.SnapshotFinish
+		if err := n.sendSnapshot(member, message.GetTerm()); err != nil {
+			n.logger.Warn("catalog snapshot transfer failed", "member", member, "error", err)
+			status = raft.SnapshotFailure
+			_ = n.sleep(n.getElectionTimeout()) // Raft retries as soon as it has the report.
+		}
+		return n.withLock(func() error {
+			if n.term == message.GetTerm() {
+				n.raw.ReportSnapshot(uint64(member), status)
+			}
+			if status == raft.SnapshotFailure {
+				delete(n.snapshotIndexes, member)
+			}
+			return nil
+		})
+	})
+}
+
+// takeSnapshot returns a view of the database that includes every membership change that Raft has applied.
+func (n *node) takeSnapshot() *pebble.Snapshot {
+	n.applyMutex.Lock()
+	defer n.applyMutex.Unlock()
+	return n.database.NewSnapshot()
+}
+
+// sendSnapshot reads the next chunk while the previous one is in transit, so it holds three chunks at most.
+func (n *node) sendSnapshot(member quorum.MemberID, term uint64) error {
+	snapshot := n.takeSnapshot()
+	defer snapshot.Close()
+	request := snapshotRequest{ClusterID: n.identity.ClusterID, From: n.identity.Member, To: member, Term: term, TransferID: rand.Uint64()}
+	if err := readRecord(snapshot, appliedKey, &request.Applied); err != nil {
+		return err
+	}
+	sendChunk := func(chunk []byte) error {
+		ctx, cancel := context.WithTimeout(n.ctx, snapshotTimeoutFactor*n.getElectionTimeout())
+		defer cancel()
+		request.Chunk = chunk
+		_, err := snapshotEndpoint.Call(ctx, n.options.Client, member.GetServer(), &request)
+		request.Sequence++
+		return err
+	}
+	var inTransit errgroup.Group
+	err := scanChunks(snapshot, func(chunk []byte) error {
+		if err := inTransit.Wait(); err != nil {
+			return err
+		}
+		inTransit.Go(func() error { return sendChunk(chunk) })
+		return nil
+	})
+	if sendErr := inTransit.Wait(); sendErr != nil {
+		return sendErr
+	}
+	if err != nil {
+		return err
+	}
+	return sendChunk(nil)
+}
+
+func (h *Host) handleSnapshot(_ context.Context, peer *identity.Peer, request *snapshotRequest) (*struct{}, error) {
+	n, err := h.getNode()
+	if err != nil {
+		return nil, err
+	}
+	message := &raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(uint64(request.From)), To: new(uint64(request.To)), Term: new(request.Term),
+		Snapshot: request.Applied.makeSnapshot(),
+	}
+	err = n.withLock(func() error {
+		if err := n.checkSenderLocked(peer, request.ClusterID, message); err != nil {
+			return err
+		}
+		if request.Term < max(n.term, 1) || !n.admitMessageLocked(message) {
+			return errcode.New(errcode.Stale, "%s refuses a catalog snapshot of term %d", n.options.Self, request.Term)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &struct{}{}, n.useDatabase(func() error { return n.receiveChunk(request, message) })
+}
+
+func (n *node) receiveChunk(request *snapshotRequest, message *raftpb.Message) error {
+	n.transferMutex.Lock()
+	defer n.transferMutex.Unlock()
+	if n.ctx.Err() != nil {
+		return n.getStopError() // The appender may still use the files of the previous transfer.
+	}
+	if request.Sequence == 0 {
+		n.discardTransfer()
+		builder, err := n.newTableBuilder()
+		if err != nil {
+			return err
+		}
+		n.transfer = &incomingSnapshot{transferID: request.TransferID, applied: request.Applied, builder: builder, installed: make(chan struct{})}
+	}
+	transfer := n.transfer
+	if transfer == nil || transfer.transferID != request.TransferID || transfer.nextSequence != request.Sequence {
+		return errcode.New(errcode.Stale, "%s does not expect chunk %d of this catalog snapshot", n.options.Self, request.Sequence)
+	}
+	transfer.nextSequence++
+	if len(request.Chunk) > 0 {
+		err := transfer.builder.addChunk(request.Chunk)
+		if err != nil {
+			n.discardTransfer()
+		}
+		return err
+	}
+	if err := n.offerSnapshot(transfer, message); err != nil {
+		return err
+	}
+	n.discardTransfer()
+	return nil
+}
+
+func (n *node) discardTransfer() {
+	if n.transfer != nil {
+		n.transfer.builder.discard()
+		n.transfer = nil
+	}
+}
+
+// offerSnapshot passes a complete snapshot to Raft and, if Raft accepts it, waits until the appender has installed it.
+func (n *node) offerSnapshot(transfer *incomingSnapshot, message *raftpb.Message) error {
+	var outgoing []*raftpb.Message
+	var isAccepted bool
+	message.Snapshot = transfer.applied.makeSnapshot()
+	err := n.withLock(func() error {
+		previousIndex := n.restoredIndex
+		if err := n.raw.Step(message); err != nil {
+			return err
+		}
+		// The applier must see restoredIndex change together with Raft's membership.
+		outgoing = n.processReadyLocked()
+		if isAccepted = n.restoredIndex != previousIndex; isAccepted {
+			n.staged = transfer
+		}
+		return nil
+	})
+	n.sendMessages(outgoing)
+	if err != nil || !isAccepted {
+		return err
+	}
+	return n.waitForChannel(n.ctx, transfer.installed)
+}
+
+// installSnapshot runs on the appender.
+func (n *node) installSnapshot(hardState hardStateRecord) error {
+	n.applyMutex.Lock()
+	defer n.applyMutex.Unlock()
+	var transfer *incomingSnapshot
+	if err := n.withLock(func() error { transfer, n.staged = n.staged, nil; return nil }); err != nil {
+		return err
+	}
+	position := transfer.applied.Position
+	hardState.Commit = position.Index // Later entries of the same message are not durable yet.
+	state := storedState{applied: transfer.applied, hardState: hardState, identity: n.identity, truncated: position}
+	if err := transfer.builder.ingest(n.database, state); err != nil {
+		return err
+	}
+	if err := n.options.StateMachine.Load(n.database); err != nil {
+		return errors.Join(errors.New("load the state of a snapshot"), err)
+	}
+	n.logger.Info("catalog snapshot installed", "member", n.identity.Member, "index", position.Index)
+	return n.withLock(func() error {
+		n.log.recordSnapshot(state)
+		n.conflicts.removeThrough(position.Index)
+		n.learnMembershipLocked(state.applied.Membership)
+		n.broadcastChangeLocked()
+		close(transfer.installed)
+		return nil
+	})
+}
