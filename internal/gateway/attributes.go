@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+type objectAttributes struct {
+	ETag         string                           `xml:",omitempty"`
+	Checksum     *struct{ Elements []xmlElement } `xml:",omitempty"`
+	ObjectParts  *objectParts                     `xml:",omitempty"`
+	StorageClass string                           `xml:",omitempty"`
+	ObjectSize   *int64                           `xml:",omitempty"`
+}
+
+type objectParts struct {
+	partPage
+	PartsCount int
+}
+
+func (g *Gateway) getObjectAttributes(r *request) error {
+	object, err := g.client.OpenObject(r.Context(), r.bucket, r.key)
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	metadata, err := g.readObjectMetadata(r.Context(), object)
+	if err != nil {
+		return err
+	}
+	info, value := object.GetInfo(), findChecksum(metadata)
+	var result objectAttributes
+	for name := range strings.SplitSeq(strings.Join(r.Header.Values("X-Amz-Object-Attributes"), ","), ",") {
+		switch strings.TrimSpace(name) {
+		case "ETag":
+			result.ETag = strings.Trim(formatETag(info.Version), `"`)
+		case "Checksum":
+			if value.Algorithm != nil {
+				result.Checksum = &struct{ Elements []xmlElement }{formatObjectChecksum(value)}
+			}
+		case "ObjectParts":
+			if result.ObjectParts, err = g.describeObjectParts(r, object.ListParts(), value.Algorithm); err != nil {
+				return err
+			}
+		case "StorageClass":
+			result.StorageClass = storageClass
+		case "ObjectSize":
+			result.ObjectSize = &info.Size
+		default:
+			return s3error.InvalidArgument.Errorf("x-amz-object-attributes must list ETag, Checksum, ObjectParts, StorageClass or ObjectSize.")
+		}
+	}
+	r.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
+	return r.writeResult("GetObjectAttributesResponse", result)
+}
+
+func (g *Gateway) describeObjectParts(r *request, parts []coset.PartInfo, algorithm *checksum.Algorithm) (*objectParts, error) {
+	page, err := parsePartPage(r.Header.Get("X-Amz-Part-Number-Marker"), r.Header.Get("X-Amz-Max-Parts"))
+	if err != nil || len(parts) == 0 {
+		return nil, err
+	}
+	partCount := len(parts)
+	for len(parts) > 0 && parts[0].Number <= page.PartNumberMarker {
+		parts = parts[1:]
+	}
+	page.IsTruncated = len(parts) > page.MaxParts
+	err = g.fillPartPage(r.Context(), &page, parts[:min(len(parts), page.MaxParts)], algorithm)
+	return &objectParts{page, partCount}, err
+}

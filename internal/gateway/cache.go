@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/expirable"
+
+	"github.com/tinmoor/coset"
+)
+
+const (
+	// readCacheLifetime bounds how long plaintext stays cached after a read.
+	readCacheLifetime = 10 * time.Second
+	// uploadCacheLifetime covers most multipart uploads. A miss costs one read of sealed metadata.
+	uploadCacheLifetime = time.Hour
+	uploadCacheSize     = 4096
+	partCacheSize       = 2 * coset.MaxPartNumber
+)
+
+// caches holds immutable data under random IDs, so no entry can become stale.
+type caches struct {
+	// metadata and firstBlocks serve the repeated reads of a region query: header, index and end marker.
+	metadata    cache[versionKey, coset.Metadata]
+	firstBlocks cache[blockKey, []byte]
+	// uploads and parts let CompleteMultipartUpload verify checksums without reading each part's metadata.
+	uploads cache[coset.Upload, uploadChecksum]
+	parts   cache[coset.PartID, coset.Metadata]
+}
+
+type versionKey struct {
+	bucket, key string
+	version     coset.VersionID
+}
+
+type blockKey struct {
+	versionKey
+	offset, length int64
+}
+
+func getVersionKey(info coset.ObjectInfo) versionKey {
+	return versionKey{info.Bucket, info.Key, info.Version}
+}
+
+func newCaches(options Options) *caches {
+	if options.DisableCache {
+		return &caches{}
+	}
+	entryCount := int(options.MemoryLimit / 16 / firstBlockSize)
+	return &caches{
+		metadata:    newCache[versionKey, coset.Metadata](entryCount, readCacheLifetime),
+		firstBlocks: newCache[blockKey, []byte](entryCount, readCacheLifetime),
+		uploads:     newCache[coset.Upload, uploadChecksum](uploadCacheSize, uploadCacheLifetime),
+		parts:       newCache[coset.PartID, coset.Metadata](partCacheSize, uploadCacheLifetime),
+	}
+}
+
+// cache is a bounded map whose entries expire. Callers must not modify its values. The zero cache stores nothing.
+type cache[Key comparable, Value any] struct {
+	entries *expirable.LRU[Key, Value]
+}
+
+func newCache[Key comparable, Value any](entryCount int, lifetime time.Duration) cache[Key, Value] {
+	return cache[Key, Value]{expirable.NewLRU[Key, Value](entryCount, nil, lifetime)}
+}
+
+func (c cache[Key, Value]) get(key Key) (value Value, ok bool) {
+	if c.entries == nil {
+		return value, false
+	}
+	return c.entries.Get(key)
+}
+
+func (c cache[Key, Value]) add(key Key, value Value) {
+	if c.entries != nil {
+		c.entries.Add(key, value)
+	}
+}
+
+func (c cache[Key, Value]) getOrLoad(key Key, load func() (Value, error)) (Value, error) {
+	if value, ok := c.get(key); ok {
+		return value, nil
+	}
+	value, err := load()
+	if err == nil {
+		c.add(key, value)
+	}
+	return value, err
+}

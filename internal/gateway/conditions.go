@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+var errPreconditionFailed = s3error.PreconditionFailed.Errorf("A precondition of the request does not hold.")
+
+// matchesETagList reports whether list, the value of If-Match or If-None-Match, is "*" or contains the ETag of version.
+func matchesETagList(list string, version coset.VersionID) bool {
+	for element := range strings.SplitSeq(list, ",") {
+		element = strings.TrimSpace(element)
+		if element == "*" || parseETag[coset.VersionID](strings.TrimPrefix(element, "W/")) == version {
+			return true
+		}
+	}
+	return false
+}
+
+// evaluateReadConditions applies the four conditional headers, whose names start with prefix, in
+// the order of RFC 9110, section 13.2.2. It returns the status 200, 304 or 412.
+func evaluateReadConditions(header http.Header, prefix string, info coset.ObjectInfo) int {
+	modifiedAt := info.ModifiedAt.Truncate(time.Second)
+	if list := header.Get(prefix + "If-Match"); list != "" {
+		if !matchesETagList(list, info.Version) {
+			return http.StatusPreconditionFailed
+		}
+	} else if since, err := http.ParseTime(header.Get(prefix + "If-Unmodified-Since")); err == nil && modifiedAt.After(since) {
+		return http.StatusPreconditionFailed
+	}
+	if list := header.Get(prefix + "If-None-Match"); list != "" {
+		if matchesETagList(list, info.Version) {
+			return http.StatusNotModified
+		}
+	} else if since, err := http.ParseTime(header.Get(prefix + "If-Modified-Since")); err == nil && !modifiedAt.After(since) {
+		return http.StatusNotModified
+	}
+	return http.StatusOK
+}
+
+// writeConditions is a write's If-Match and If-None-Match, reduced to a compare-and-swap that the catalog evaluates at the commit.
+type writeConditions struct {
+	coset.Conditions
+	// isStricter is set if the compare-and-swap can fail although the headers still hold.
+	isStricter bool
+}
+
+// resolveWriteConditions evaluates the headers against the current version, so that a failing write
+// is refused before its body is sent, and returns the condition that this version is still current.
+func (g *Gateway) resolveWriteConditions(r *request) (writeConditions, error) {
+	ifMatch, ifNoneMatch := r.Header.Get("If-Match"), r.Header.Get("If-None-Match")
+	if ifMatch == "" && ifNoneMatch == "" {
+		return writeConditions{}, nil
+	}
+	info, err := g.client.Stat(r.Context(), r.bucket, r.key)
+	switch {
+	case errors.Is(err, coset.ErrNotFound) && ifMatch == "":
+		return writeConditions{coset.Conditions{IfNoneMatch: true}, ifNoneMatch != "*"}, nil
+	case err != nil:
+		return writeConditions{}, err
+	case ifMatch != "" && !matchesETagList(ifMatch, info.Version) || matchesETagList(ifNoneMatch, info.Version):
+		return writeConditions{}, errPreconditionFailed
+	default:
+		return writeConditions{coset.Conditions{IfMatch: info.Version}, parseETag[coset.VersionID](ifMatch) != info.Version}, nil
+	}
+}
+
+// convertError returns the error to report for a write that ended with err.
+func (c writeConditions) convertError(err error) error {
+	if c.isStricter && (errors.Is(err, coset.ErrPrecondition) || errors.Is(err, coset.ErrNotFound)) {
+		return s3error.ConditionalRequestConflict.Errorf("The key changed during the conditional request. Send it again.")
+	}
+	return err
+}

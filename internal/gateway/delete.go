@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"encoding/xml"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+const maxDeleteCount = 1000
+
+// deleteTarget is a key to delete, with the optional conditions on its current version.
+type deleteTarget struct {
+	Key              string
+	VersionID        string `xml:"VersionId"`
+	ETag             string
+	Size             string
+	LastModifiedTime string
+}
+
+type deleteDocument struct {
+	XMLName xml.Name       `xml:"Delete"`
+	Objects []deleteTarget `xml:"Object"`
+	Quiet   bool
+}
+
+type deleteOutcome struct {
+	Key       xmlText
+	VersionID string `xml:"VersionId,omitempty"`
+	Code      string `xml:",omitempty"`
+	Message   string `xml:",omitempty"`
+}
+
+func (g *Gateway) deleteObject(r *request) error {
+	results, err := g.deleteTargets(r, []deleteTarget{{
+		Key:              r.key,
+		ETag:             r.Header.Get("If-Match"),
+		Size:             r.Header.Get("X-Amz-If-Match-Size"),
+		LastModifiedTime: r.Header.Get("X-Amz-If-Match-Last-Modified-Time"),
+	}})
+	if err != nil {
+		return err
+	}
+	if results[0] == nil {
+		r.writeStatus(http.StatusNoContent)
+	}
+	return results[0]
+}
+
+func parseDeleteDocument(body []byte) (document deleteDocument, err error) {
+	if err := parseXML(body, &document); err != nil {
+		return document, err
+	}
+	if len(document.Objects) == 0 || len(document.Objects) > maxDeleteCount {
+		return document, s3error.MalformedXML.Errorf("The request lists %d objects; it must list 1 to %d.", len(document.Objects), maxDeleteCount)
+	}
+	for _, target := range document.Objects {
+		if target.Key == "" || len(target.Key) > coset.MaxKeyLength {
+			return document, s3error.MalformedXML.Errorf("Every object needs a key of 1 to %d bytes.", coset.MaxKeyLength)
+		}
+	}
+	return document, nil
+}
+
+func (g *Gateway) deleteObjects(r *request) error {
+	body, err := r.readDocument(r.Header)
+	if err != nil {
+		return err
+	}
+	document, err := parseDeleteDocument(body)
+	if err != nil {
+		return err
+	}
+	results, err := g.deleteTargets(r, document.Objects)
+	if err != nil {
+		return err
+	}
+	var response struct{ Deleted, Error []deleteOutcome }
+	for i, target := range document.Objects {
+		outcome := deleteOutcome{Key: xmlText(target.Key), VersionID: target.VersionID}
+		if results[i] != nil {
+			s3Error := convertError(results[i])
+			outcome.Code, outcome.Message = s3Error.Code.Name, s3Error.Message
+			response.Error = append(response.Error, outcome)
+		} else if !document.Quiet {
+			response.Deleted = append(response.Deleted, outcome)
+		}
+	}
+	return r.writeResult("DeleteResult", response)
+}
+
+// deleteTargets deletes the targets in one catalog request and returns a result for each. An absent key counts as deleted.
+func (g *Gateway) deleteTargets(r *request, targets []deleteTarget) ([]error, error) {
+	results := make([]error, len(targets))
+	var deletions []coset.Deletion
+	var targetIndexes []int
+	for i, target := range targets {
+		var deletion coset.Deletion
+		if deletion, results[i] = g.resolveDeletion(r, target); results[i] == nil {
+			deletions, targetIndexes = append(deletions, deletion), append(targetIndexes, i)
+		}
+	}
+	if len(deletions) > 0 {
+		deletionResults, err := g.client.DeleteObjects(r.Context(), r.bucket, deletions)
+		if err != nil {
+			return nil, err
+		}
+		for i, result := range deletionResults {
+			results[targetIndexes[i]] = result
+		}
+	}
+	for i, result := range results {
+		if errors.Is(result, coset.ErrNotFound) {
+			results[i] = nil
+		}
+	}
+	return results, nil
+}
+
+// resolveDeletion evaluates the conditions of target and returns a deletion of the version for which they hold.
+func (g *Gateway) resolveDeletion(r *request, target deleteTarget) (coset.Deletion, error) {
+	deletion := coset.Deletion{Key: target.Key}
+	if err := checkVersionID(target.VersionID); err != nil {
+		return deletion, err
+	}
+	if (target.ETag == "" || target.ETag == "*") && target.Size == "" && target.LastModifiedTime == "" {
+		return deletion, nil
+	}
+	info, err := g.client.Stat(r.Context(), r.bucket, target.Key)
+	if err != nil {
+		return deletion, err
+	}
+	if target.ETag != "" && !matchesETagList(target.ETag, info.Version) ||
+		target.Size != "" && target.Size != strconv.FormatInt(info.Size, 10) ||
+		target.LastModifiedTime != "" && !matchesTime(target.LastModifiedTime, info.ModifiedAt) {
+		return deletion, errPreconditionFailed
+	}
+	deletion.IfMatch = info.Version
+	return deletion, nil
+}
+
+// matchesTime reports whether text, an HTTP date or an RFC 3339 time, is in the same second as value.
+func matchesTime(text string, value time.Time) bool {
+	parsed, err := http.ParseTime(text)
+	if err != nil {
+		parsed, err = time.Parse(time.RFC3339, text)
+	}
+	return err == nil && parsed.Unix() == value.Unix()
+}

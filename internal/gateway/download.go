@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"io"
+	"time"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/buffer"
+)
+
+const (
+	// firstBlockSize is how much of a response is read before its status is sent, and then cached.
+	firstBlockSize = 64 << 10
+
+	// The first largeBlockDownloadCount concurrent downloads use large blocks, which need fewer system calls.
+	// Further ones use small blocks, because a stalled download keeps its block.
+	largeBlockSize          = 256 << 10
+	smallBlockSize          = 16 << 10
+	largeBlockDownloadCount = 64
+
+	// stallTimeout is how long a write to the client may block before its download is suspended.
+	stallTimeout = time.Second
+)
+
+// download streams a range of a pinned version to the client.
+//
+// While the client does not read, the download is suspended: it gives up its read-ahead and its
+// reservation, and later continues from the same version. So idle responses, which htslib leaves
+// open, cannot starve other requests, and none has to be cut off.
+type download struct {
+	gateway    *Gateway
+	request    *request
+	object     *coset.Object
+	remaining  byteRange     // not yet read from the cluster or the cache
+	reader     *coset.Reader // at remaining.offset; nil while suspended
+	firstBlock []byte
+}
+
+func (d *download) getFirstBlockKey() blockKey {
+	return blockKey{getVersionKey(d.object.GetInfo()), d.remaining.offset, min(d.remaining.length, firstBlockSize)}
+}
+
+// start begins to fetch the range, unless its first block is cached. It does not wait for data.
+func (d *download) start() error {
+	if d.remaining.length == 0 {
+		return nil
+	}
+	if block, ok := d.gateway.caches.firstBlocks.get(d.getFirstBlockKey()); ok {
+		d.firstBlock = block
+		d.advance(len(block))
+		return nil
+	}
+	return d.openReader()
+}
+
+func (d *download) readFirstBlock() error {
+	if d.reader == nil {
+		return nil
+	}
+	key := d.getFirstBlockKey()
+	d.firstBlock = make([]byte, key.length)
+	if err := d.readBlock(d.firstBlock); err != nil {
+		return err
+	}
+	d.gateway.caches.firstBlocks.add(key, d.firstBlock)
+	return nil
+}
+
+// writeBlocks sends the first block and the rest of the range.
+func (d *download) writeBlocks() error {
+	if err := d.writeBlock(d.firstBlock); err != nil || d.remaining.length == 0 {
+		return err
+	}
+	d.firstBlock = nil
+	blockSize := largeBlockSize
+	if d.gateway.downloadCount.Add(1) > largeBlockDownloadCount {
+		blockSize = smallBlockSize
+	}
+	defer d.gateway.downloadCount.Add(-1)
+	storage := buffer.Get(blockSize)
+	defer storage.Release()
+	for d.remaining.length > 0 {
+		if d.reader == nil {
+			if err := d.openReader(); err != nil {
+				return err
+			}
+		}
+		block := storage.Bytes[:min(int64(blockSize), d.remaining.length)]
+		if err := d.readBlock(block); err != nil {
+			return err
+		}
+		if err := d.writeBlock(block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *download) readBlock(block []byte) error {
+	if _, err := io.ReadFull(d.reader, block); err != nil {
+		return err
+	}
+	d.advance(len(block))
+	return nil
+}
+
+func (d *download) advance(byteCount int) {
+	d.remaining.offset += int64(byteCount)
+	d.remaining.length -= int64(byteCount)
+}
+
+// writeBlock suspends the download if the write blocks for stallTimeout. The timer's goroutine may
+// use d meanwhile, because this goroutine does not until the timer has stopped or finished.
+func (d *download) writeBlock(block []byte) error {
+	if len(block) == 0 {
+		return nil
+	}
+	suspended := make(chan struct{})
+	timer := time.AfterFunc(stallTimeout, func() {
+		d.closeReader()
+		d.request.reservation.release()
+		close(suspended)
+	})
+	err := d.request.writeBody(block)
+	if !timer.Stop() {
+		<-suspended
+	}
+	return err
+}
+
+func (d *download) openReader() (err error) {
+	ctx := d.request.Context()
+	if err := d.request.reservation.resize(ctx, d.remaining.length); err != nil {
+		return err
+	}
+	d.reader, err = d.object.NewRangeReader(ctx, d.remaining.offset, d.remaining.length)
+	return err
+}
+
+func (d *download) closeReader() {
+	if d.reader != nil {
+		_ = d.reader.Close()
+		d.reader = nil
+	}
+}

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+// errorCodes maps the client's errors to S3's. The first match counts.
+var errorCodes = []struct {
+	cause error
+	code  s3error.Code
+}{
+	{coset.ErrOutcomeUnknown, s3error.ServiceUnavailable},
+	{coset.ErrUnavailable, s3error.ServiceUnavailable},
+	{coset.ErrOverloaded, s3error.SlowDown},
+	{coset.ErrCorrupt, s3error.InternalError},
+	{coset.ErrBucketNotFound, s3error.NoSuchBucket},
+	{coset.ErrUploadNotFound, s3error.NoSuchUpload},
+	{coset.ErrNotFound, s3error.NoSuchKey},
+	{coset.ErrPermission, s3error.AccessDenied},
+	{coset.ErrWriteOnce, s3error.AccessDenied},
+	{coset.ErrPrecondition, s3error.PreconditionFailed},
+	{coset.ErrExists, s3error.BucketAlreadyExists},
+	{coset.ErrNotEmpty, s3error.BucketNotEmpty},
+	{coset.ErrQuota, s3error.QuotaExceeded},
+	{coset.ErrNoSpace, s3error.InsufficientStorage},
+	{coset.ErrPartTooSmall, s3error.EntityTooSmall},
+	{coset.ErrInvalidPart, s3error.InvalidPart},
+	{coset.ErrInvalid, s3error.InvalidArgument},
+	{context.Canceled, s3error.ServiceUnavailable},
+	{context.DeadlineExceeded, s3error.ServiceUnavailable},
+}
+
+func convertError(err error) *s3error.Error {
+	if s3Error, ok := errors.AsType[*s3error.Error](err); ok {
+		return s3Error
+	}
+	for _, entry := range errorCodes {
+		if errors.Is(err, entry.cause) {
+			return &s3error.Error{Code: entry.code, Message: err.Error()}
+		}
+	}
+	return &s3error.Error{Code: s3error.InternalError, Message: err.Error()}
+}
+
+func (r *request) writeError(err error) {
+	s3Error := convertError(err)
+	_ = r.writeXML(s3Error.Code.Status, "Error", struct {
+		Code       string
+		Message    string
+		BucketName string `xml:",omitempty"`
+		Key        string `xml:",omitempty"`
+		RequestID  string `xml:"RequestId"`
+	}{s3Error.Code.Name, s3Error.Message, r.bucket, r.key, r.id})
+}
+
+// logFailure logs no header and no query: they hold checksums, metadata and signatures.
+func (g *Gateway) logFailure(r *request, err error) {
+	level := slog.LevelDebug
+	if code := convertError(err).Code; code.Status >= http.StatusInternalServerError && code != s3error.NotImplemented {
+		level = slog.LevelWarn
+	}
+	g.options.Logger.Log(r.Context(), level, "request failed",
+		"operation", r.operation, "bucket", r.bucket, "key", r.key, "request_id", r.id, "error", err)
+}
+
+// recordRefusedUpload logs and counts a failed upload request of htslib, which exits 0 after most
+// error responses. It reports whether the connection must be reset: on the last request of an
+// upload, that is the only signal that makes samtools exit 1.
+func (g *Gateway) recordRefusedUpload(r *request, err error) (mustReset bool) {
+	if r.Method == http.MethodGet || r.Method == http.MethodHead || !strings.HasPrefix(r.UserAgent(), "htslib/") {
+		return false
+	}
+	if err != nil {
+		g.metrics.refusedUploads.Inc()
+		g.options.Logger.Error("refused an upload request of htslib: the program may exit 0 with nothing stored",
+			"operation", r.operation, "bucket", r.bucket, "key", r.key, "error", err)
+	}
+	// htslib aborts an upload only after a failure.
+	return r.operation == "AbortMultipartUpload" || r.operation == "CompleteMultipartUpload" && err != nil
+}

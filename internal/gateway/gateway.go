@@ -1,0 +1,136 @@
+// Package gateway serves the S3 protocol on top of a coset.Client.
+//
+// The gateway sees plaintext, so it runs on a lab's machine and writes nothing to disk. It has no
+// state of its own: any number of gateways can serve one cluster, and any of them can continue a
+// multipart upload. Its caches hold only immutable data under random IDs, and every read starts
+// with a linearizable lookup of the current version.
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/signature"
+)
+
+// Defaults and limits of Options.
+const (
+	DefaultMemoryLimit  = 512_000_000
+	MinMemoryLimit      = 64_000_000
+	DefaultMD5SizeLimit = 16 << 20
+	DefaultMinPartSize  = 5 << 20
+)
+
+// Options configures a Gateway. A zero field selects its default; Credentials is required.
+type Options struct {
+	Credentials signature.Credentials
+	// MemoryLimit is the budget in bytes of the gateway and its client together.
+	// The client must be opened with GetClientMemoryLimit(MemoryLimit).
+	MemoryLimit int64
+	// MD5SizeLimit is the size in bytes up to which an object gets an MD5 that its uploader did not send.
+	// The MD5 lets rclone and s3cmd compare contents, but limits an upload to the speed of MD5.
+	MD5SizeLimit int64
+	// MinPartSize is the least size in bytes of every part of a multipart object but the last.
+	MinPartSize int64
+	// DisableCache makes every read fetch from the servers. Benchmarks and fault tests set it.
+	DisableCache bool
+	Logger       *slog.Logger
+}
+
+// Gateway is an http.Handler for path-style S3 requests.
+type Gateway struct {
+	client  *coset.Client
+	options Options
+	caches  *caches
+	metrics *metrics
+
+	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
+	readBudget, writeBudget *semaphore.Weighted
+	downloadCount           atomic.Int64
+}
+
+// GetClientMemoryLimit returns the part of a gateway's memory limit that belongs to its client's transfers.
+func GetClientMemoryLimit(memoryLimit int64) int64 {
+	return cmp.Or(memoryLimit, DefaultMemoryLimit) / 4
+}
+
+// New returns a gateway that serves the buckets of client. The caller keeps ownership of client.
+func New(client *coset.Client, options Options) (*Gateway, error) {
+	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
+	options.MD5SizeLimit = cmp.Or(options.MD5SizeLimit, DefaultMD5SizeLimit)
+	options.MinPartSize = cmp.Or(options.MinPartSize, DefaultMinPartSize)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	return &Gateway{
+		client:      client,
+		options:     options,
+		caches:      newCaches(options),
+		metrics:     newMetrics(client),
+		readBudget:  semaphore.NewWeighted(options.MemoryLimit / 6),
+		writeBudget: semaphore.NewWeighted(options.MemoryLimit / 6),
+	}, nil
+}
+
+// Validate returns an error that wraps coset.ErrConfig if New would reject the options.
+func (o Options) Validate() error {
+	if o.Credentials.AccessKey == "" || o.Credentials.SecretKey == "" {
+		return fmt.Errorf("%w: the gateway needs an access key and a secret key: set COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, "+
+			"or access_key and secret_key in the [gateway] table of the configuration", coset.ErrConfig)
+	}
+	if o.MemoryLimit != 0 && o.MemoryLimit < MinMemoryLimit {
+		return fmt.Errorf("%w: the gateway's memory limit is %d bytes and must be at least %d", coset.ErrConfig, o.MemoryLimit, MinMemoryLimit)
+	}
+	return nil
+}
+
+// ServeHTTP handles one S3 request.
+func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	startedAt := time.Now()
+	r := newRequest(writer, httpRequest)
+	defer func() {
+		r.reservation.release()
+		g.metrics.recordRequest(r, time.Since(startedAt))
+	}()
+	err := g.serveRequest(r)
+	if err != nil && r.Context().Err() == nil && !errors.Is(err, errClientGone) {
+		g.logFailure(r, err)
+	}
+	isUploadLost := g.recordRefusedUpload(r, err)
+	switch {
+	case isUploadLost || err != nil && r.status != 0:
+		r.resetConnection()
+	case err != nil:
+		r.writeError(err)
+	}
+}
+
+func (g *Gateway) serveRequest(r *request) error {
+	if err := r.parseTarget(); err != nil {
+		return err
+	}
+	if err := r.authenticate(g.options.Credentials); err != nil {
+		return err
+	}
+	selected, err := findRoute(r)
+	if err != nil {
+		return err
+	}
+	r.operation = selected.operation
+	if err := r.validate(); err != nil {
+		return err
+	}
+	if err := g.admitRequest(r); err != nil {
+		return err
+	}
+	return selected.handle(g, r)
+}

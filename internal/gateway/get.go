@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+// selection is what a GetObject or HeadObject request asks for.
+type selection struct {
+	byteRange
+	isPartial bool
+	part      *coset.PartInfo // set if the request names a part of a multipart object
+}
+
+// getObject serves GetObject and HeadObject. The whole response comes from the version that OpenObject pins.
+func (g *Gateway) getObject(r *request) error {
+	object, err := g.client.OpenObject(r.Context(), r.bucket, r.key)
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	info := object.GetInfo()
+	switch evaluateReadConditions(r.Header, "", info) {
+	case http.StatusPreconditionFailed:
+		return errPreconditionFailed
+	case http.StatusNotModified:
+		r.setVersionHeaders(info)
+		r.writeStatus(http.StatusNotModified)
+		return nil
+	}
+	selected, err := r.selectBytes(object)
+	if err != nil {
+		if s3error.GetCode(err) == s3error.InvalidRange {
+			r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
+		}
+		return err
+	}
+	body := &download{gateway: g, request: r, object: object}
+	defer body.closeReader()
+	if r.Method == http.MethodGet {
+		body.remaining = selected.byteRange
+	}
+	// The first block and the metadata are fetched in the same round trip, and before the status
+	// is sent, so that a refused read gets an error status.
+	if err := body.start(); err != nil {
+		return err
+	}
+	metadata, err := g.readObjectMetadata(r.Context(), object)
+	if err != nil {
+		return err
+	}
+	if err := body.readFirstBlock(); err != nil {
+		return err
+	}
+	if err := g.setRequestedChecksum(r, selected, metadata); err != nil {
+		return err
+	}
+	r.setMetadataHeaders(metadata)
+	r.writeObjectStatus(info, selected)
+	return body.writeBlocks()
+}
+
+func (g *Gateway) readObjectMetadata(ctx context.Context, object *coset.Object) (coset.Metadata, error) {
+	return g.caches.metadata.getOrLoad(getVersionKey(object.GetInfo()), func() (coset.Metadata, error) {
+		return object.ReadMetadata(ctx)
+	})
+}
+
+func (r *request) selectBytes(object *coset.Object) (selection, error) {
+	info := object.GetInfo()
+	rangeText := r.Header.Get("Range")
+	if r.query.Has("partNumber") {
+		if rangeText != "" {
+			return selection{}, s3error.InvalidRequest.Errorf("A request cannot have both Range and partNumber.")
+		}
+		return r.selectPart(object)
+	}
+	// A date in If-Range is not a strong validator, so only the ETag keeps the range.
+	if ifRange := r.Header.Get("If-Range"); rangeText == "" || ifRange != "" && parseETag[coset.VersionID](ifRange) != info.Version {
+		return selection{byteRange: byteRange{0, info.Size}}, nil
+	}
+	selected, err := parseRange(rangeText, info.Size)
+	return selection{byteRange: selected, isPartial: true}, err
+}
+
+// selectPart selects a part by its position. An object that was not assembled from parts is its own first part.
+func (r *request) selectPart(object *coset.Object) (selection, error) {
+	number, err := r.parsePartNumber()
+	if err != nil {
+		return selection{}, err
+	}
+	parts := object.ListParts()
+	if number > max(1, len(parts)) {
+		return selection{}, s3error.InvalidPart.Errorf("The object has no part %d.", number)
+	}
+	selected := selection{byteRange: byteRange{0, object.GetInfo().Size}}
+	if len(parts) > 0 {
+		for _, part := range parts[:number-1] {
+			selected.offset += part.Size
+		}
+		selected.part = &parts[number-1]
+		selected.length = selected.part.Size
+	}
+	selected.isPartial = selected.length > 0
+	return selected, nil
+}
+
+// setRequestedChecksum returns the stored checksum if the client asked for it and it covers exactly the selected bytes.
+func (g *Gateway) setRequestedChecksum(r *request, selected selection, metadata coset.Metadata) error {
+	value := findChecksum(metadata)
+	if value.Algorithm == nil || r.Header.Get("X-Amz-Checksum-Mode") != "ENABLED" || r.Header.Get("Range") != "" {
+		return nil
+	}
+	checksumType := value.GetType()
+	if selected.part != nil {
+		partMetadata, err := g.readPartMetadata(r.Context(), []coset.PartInfo{*selected.part})
+		if err != nil {
+			return err
+		}
+		value = getStoredChecksum(partMetadata[0], value.Algorithm)
+	}
+	r.setChecksumHeader(value)
+	r.setHeader("x-amz-checksum-type", checksumType)
+	return nil
+}
+
+// getStoredChecksum returns the checksum of algorithm in metadata, or the zero Value.
+func getStoredChecksum(metadata coset.Metadata, algorithm *checksum.Algorithm) checksum.Value {
+	if algorithm == nil || metadata[algorithm.GetHeaderName()] == "" {
+		return checksum.Value{}
+	}
+	return checksum.Value{Algorithm: algorithm, Text: metadata[algorithm.GetHeaderName()]}
+}
+
+func (r *request) setVersionHeaders(info coset.ObjectInfo) {
+	r.setHeader("ETag", formatETag(info.Version))
+	r.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
+}
+
+func (r *request) writeObjectStatus(info coset.ObjectInfo, selected selection) {
+	r.setVersionHeaders(info)
+	r.setEncryptionHint()
+	r.setHeader("Accept-Ranges", "bytes")
+	r.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
+	if selected.part != nil {
+		r.setHeader("x-amz-mp-parts-count", strconv.Itoa(info.PartCount))
+	}
+	status := http.StatusOK
+	if selected.isPartial {
+		r.setHeader("Content-Range", selected.formatContentRange(info.Size))
+		status = http.StatusPartialContent
+	}
+	r.writeStatus(status)
+}

@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/xml"
+	"net/http"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+// The gateway stores each entry of sealed metadata under the lower-case name of its header.
+const (
+	userMetadataPrefix = "x-amz-meta-"
+	contentMD5Name     = "content-md5"
+	rcloneMD5Name      = userMetadataPrefix + "md5chksum"
+	s3cmdAttributeName = userMetadataPrefix + "s3cmd-attrs"
+
+	// maxMetadataSize bounds the names and values of user metadata and content headers together, in bytes.
+	maxMetadataSize = 16 << 10
+)
+
+// contentHeaderNames are the standard headers that are stored with an object.
+var contentHeaderNames = []string{"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
+
+// parseMetadata returns the content headers and user metadata of a request.
+func parseMetadata(header http.Header) (coset.Metadata, error) {
+	metadata := coset.Metadata{}
+	size := 0
+	for name, values := range header {
+		name, value := strings.ToLower(name), strings.Join(values, ",")
+		if name == "content-encoding" {
+			value = removeChunkedEncoding(value)
+		}
+		if !strings.HasPrefix(name, userMetadataPrefix) && (value == "" || !slices.Contains(contentHeaderNames, name)) {
+			continue
+		}
+		if !utf8.ValidString(value) || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return nil, s3error.InvalidArgument.Errorf("Metadata must be UTF-8 and valid in an HTTP header.")
+		}
+		metadata[name] = value
+		size += len(name) + len(value)
+	}
+	if size > maxMetadataSize {
+		return nil, s3error.MetadataTooLarge.Errorf("The metadata has %d bytes; the limit is %d.", size, maxMetadataSize)
+	}
+	return metadata, nil
+}
+
+// removeChunkedEncoding removes aws-chunked, which describes the request and not the object, from a Content-Encoding.
+func removeChunkedEncoding(value string) string {
+	encodings := slices.DeleteFunc(strings.Split(value, ","), func(encoding string) bool {
+		return strings.TrimSpace(encoding) == "aws-chunked"
+	})
+	return strings.TrimSpace(strings.Join(encodings, ","))
+}
+
+// setMetadataHeaders returns the content headers and user metadata of an object to the client.
+// Entries that the Go library stored under other names appear as user metadata.
+func (r *request) setMetadataHeaders(metadata coset.Metadata) {
+	r.setHeader("Content-Type", "binary/octet-stream")
+	for name, value := range metadata {
+		switch name = strings.ToLower(name); {
+		case slices.Contains(contentHeaderNames, name):
+			r.setHeader(http.CanonicalHeaderKey(name), value)
+		case !isChecksumName(name):
+			r.setHeader(userMetadataPrefix+strings.TrimPrefix(name, userMetadataPrefix), value)
+		}
+	}
+	for _, name := range contentHeaderNames {
+		if value := r.query.Get("response-" + name); value != "" {
+			r.setHeader(http.CanonicalHeaderKey(name), value)
+		}
+	}
+	r.setMD5Header(metadata)
+}
+
+// setMD5Header gives rclone and s3cmd the object's MD5 in the user metadata where each looks for it
+// when the ETag is not an MD5. Other clients get exactly the metadata that was stored.
+func (r *request) setMD5Header(metadata coset.Metadata) {
+	digest := findMD5(metadata)
+	switch {
+	case digest == nil:
+	case strings.HasPrefix(r.UserAgent(), "rclone/") && metadata[rcloneMD5Name] == "":
+		r.setHeader(rcloneMD5Name, base64.StdEncoding.EncodeToString(digest))
+	case r.isFromS3cmd() && metadata[s3cmdAttributeName] == "":
+		r.setHeader(s3cmdAttributeName, "md5:"+hex.EncodeToString(digest))
+	}
+}
+
+// isFromS3cmd recognizes s3cmd, which is the only common client that sends no User-Agent.
+func (r *request) isFromS3cmd() bool {
+	return r.UserAgent() == "" || strings.HasPrefix(r.UserAgent(), "s3cmd")
+}
+
+// findMD5 returns the MD5 that the gateway, rclone or s3cmd stored, or nil.
+func findMD5(metadata coset.Metadata) []byte {
+	const digestSize = 16
+	for _, name := range []string{contentMD5Name, rcloneMD5Name} {
+		if digest, err := base64.StdEncoding.DecodeString(metadata[name]); err == nil && len(digest) == digestSize {
+			return digest
+		}
+	}
+	for attribute := range strings.SplitSeq(metadata[s3cmdAttributeName], "/") {
+		digits, ok := strings.CutPrefix(attribute, "md5:")
+		if digest, err := hex.DecodeString(digits); ok && err == nil && len(digest) == digestSize {
+			return digest
+		}
+	}
+	return nil
+}
+
+func isChecksumName(name string) bool {
+	return name == contentMD5Name || strings.HasPrefix(name, checksum.HeaderPrefix)
+}
+
+// collectChecksums returns metadata with the checksums that reader has computed for algorithms.
+func collectChecksums(reader *checksum.Reader, algorithms ...*checksum.Algorithm) coset.Metadata {
+	metadata := coset.Metadata{}
+	for _, algorithm := range algorithms {
+		if algorithm != nil {
+			metadata[algorithm.GetHeaderName()] = reader.GetValue(algorithm).Text
+		}
+	}
+	return metadata
+}
+
+// findChecksum returns the checksum in the metadata of an object, which has at most one.
+func findChecksum(metadata coset.Metadata) checksum.Value {
+	for name, text := range metadata {
+		if suffix, ok := strings.CutPrefix(name, checksum.HeaderPrefix); ok {
+			if algorithm, err := checksum.ParseAlgorithm(suffix); err == nil {
+				return checksum.Value{Algorithm: algorithm, Text: text}
+			}
+		}
+	}
+	return checksum.Value{}
+}
+
+func (r *request) setChecksumHeader(value checksum.Value) {
+	if value.Algorithm != nil {
+		r.setHeader(value.Algorithm.GetHeaderName(), value.Text)
+	}
+}
+
+// xmlElement is an element whose name is not fixed, such as ChecksumCRC32.
+type xmlElement struct {
+	XMLName xml.Name
+	Text    string `xml:",chardata"`
+}
+
+const checksumElementPrefix = "Checksum"
+
+// formatPartChecksum returns the XML element of a checksum, or none for the zero Value.
+func formatPartChecksum(value checksum.Value) []xmlElement {
+	if value.Algorithm == nil || value.Text == "" {
+		return nil
+	}
+	return []xmlElement{{xml.Name{Local: checksumElementPrefix + value.Algorithm.Name}, value.Text}}
+}
+
+// formatObjectChecksum is formatPartChecksum followed by the checksum's type.
+func formatObjectChecksum(value checksum.Value) []xmlElement {
+	if value.Algorithm == nil {
+		return nil
+	}
+	return append(formatPartChecksum(value), xmlElement{xml.Name{Local: "ChecksumType"}, value.GetType()})
+}

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tinmoor/coset"
+)
+
+type metrics struct {
+	registry       *prometheus.Registry
+	requests       *prometheus.CounterVec
+	durations      *prometheus.HistogramVec
+	refusedUploads prometheus.Counter
+}
+
+func newMetrics(client *coset.Client) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	factory := promauto.With(registry)
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "coset_gateway_fetched_bytes_total", Help: "Share bytes received from servers.",
+	}, func() float64 { return float64(client.GetStatistics().FetchedBytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "coset_gateway_buffered_bytes", Help: "Memory that running transfers hold.",
+	}, func() float64 { return float64(client.GetStatistics().BufferedBytes) })
+	return &metrics{
+		registry: registry,
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "coset_gateway_requests_total", Help: "Finished requests. The status is 0 if the connection ended first.",
+		}, []string{"operation", "status"}),
+		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "coset_gateway_request_duration_seconds", Help: "Time from a request's header to the end of its response.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
+		}, []string{"operation"}),
+		refusedUploads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "coset_gateway_refused_htslib_uploads_total", Help: "Failed upload requests of htslib programs, which may have exited 0.",
+		}),
+	}
+}
+
+func (m *metrics) recordRequest(r *request, duration time.Duration) {
+	m.requests.WithLabelValues(r.operation, strconv.Itoa(r.status)).Inc()
+	m.durations.WithLabelValues(r.operation).Observe(duration.Seconds())
+}
+
+// NewMetricsHandler returns a handler that serves the gateway's metrics in Prometheus format.
+func (g *Gateway) NewMetricsHandler() http.Handler {
+	return promhttp.HandlerFor(g.metrics.registry, promhttp.HandlerOpts{})
+}

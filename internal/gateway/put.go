@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/checksum"
+)
+
+// earlyCheckSize is the body size in bytes from which a lookup of the bucket is cheap next to the upload that it may save.
+const earlyCheckSize = 1 << 20
+
+func (g *Gateway) putObject(r *request) error {
+	if r.hasCopySource() {
+		return g.copyObject(r)
+	}
+	metadata, err := parseMetadata(r.Header)
+	if err != nil {
+		return err
+	}
+	body, algorithm, err := r.openData()
+	if err != nil {
+		return err
+	}
+	if length := body.GetDeclaredLength(); length >= 0 && length <= g.options.MD5SizeLimit {
+		body.AddAlgorithm(checksum.MD5)
+	}
+	info, err := g.storeObject(r, body, metadata, algorithm)
+	if err != nil {
+		return err
+	}
+	r.setHeader("ETag", formatETag(info.Version))
+	r.setChecksumHeader(body.GetValue(algorithm))
+	r.writeStatus(http.StatusOK)
+	return nil
+}
+
+// storeObject writes data under the request's key and conditions. It adds the checksum of algorithm,
+// and the MD5 if data computes it, to metadata. Nothing is stored unless data ends with io.EOF.
+func (g *Gateway) storeObject(r *request, data *checksum.Reader, metadata coset.Metadata, algorithm *checksum.Algorithm) (coset.ObjectInfo, error) {
+	length := data.GetDeclaredLength()
+	if length < 0 || length >= earlyCheckSize {
+		if _, err := g.client.StatBucket(r.Context(), r.bucket); err != nil {
+			return coset.ObjectInfo{}, err
+		}
+	}
+	conditions, err := g.resolveWriteConditions(r)
+	if err != nil {
+		return coset.ObjectInfo{}, err
+	}
+	data.AddAlgorithm(algorithm)
+	info, err := g.client.Put(r.Context(), r.bucket, r.key, data, coset.PutOptions{
+		Conditions: conditions.Conditions,
+		Metadata:   metadata,
+		SizeHint:   max(0, length),
+		GetTrailingMetadata: func() coset.Metadata {
+			checksums := collectChecksums(data, algorithm)
+			if value := data.GetValue(checksum.MD5); value.Algorithm != nil {
+				checksums[contentMD5Name] = value.Text
+			}
+			return checksums
+		},
+	})
+	r.setEncryptionHint()
+	return info, conditions.convertError(err)
+}

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/signature"
+)
+
+// request is one S3 request and its response.
+type request struct {
+	*http.Request
+	writer http.ResponseWriter
+	id     string
+	status int // of the response; 0 until its header is written
+
+	bucket, key string
+	query       url.Values
+	operation   string
+	verified    *signature.Verified
+	reservation reservation
+}
+
+// unsupportedHeaders maps the prefixes of headers that ask for an unsupported feature to the values that are accepted anyway.
+var unsupportedHeaders = map[string][]string{
+	"X-Amz-Acl":                        {"private", "bucket-owner-full-control", "bucket-owner-read"},
+	"X-Amz-Grant-":                     nil,
+	"X-Amz-Storage-Class":              {"STANDARD"},
+	"X-Amz-Tagging":                    {"COPY", "REPLACE"}, // the values of x-amz-tagging-directive
+	"X-Amz-Object-Lock-":               {"OFF"},
+	"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
+	"X-Amz-Server-Side-Encryption-Cus": nil,
+	"X-Amz-Server-Side-Encryption-Aws": nil,
+	"X-Amz-Copy-Source-Server-Side-":   nil,
+	"X-Amz-Website-Redirect-Location":  nil,
+	"X-Amz-Write-Offset-Bytes":         nil,
+}
+
+func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request {
+	r := &request{Request: httpRequest, writer: writer, id: rand.Text(), operation: "Unknown"}
+	r.setHeader("x-amz-request-id", r.id)
+	return r
+}
+
+// parseTarget splits the URL into bucket, key and query. The key is taken as written, without path cleaning.
+func (r *request) parseTarget() (err error) {
+	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	if r.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return s3error.InvalidURI.Errorf("The query string is malformed.")
+	}
+	if !utf8.ValidString(r.URL.Path) {
+		return s3error.InvalidURI.Errorf("The path is not UTF-8. htslib sends every non-ASCII byte as %%FF: use an ASCII key or a presigned URL.")
+	}
+	for name, values := range r.query {
+		if !utf8.ValidString(name + "=" + strings.Join(values, ",")) {
+			return s3error.InvalidArgument.Errorf("A query parameter is not UTF-8.")
+		}
+	}
+	if r.Method == http.MethodOptions {
+		return s3error.BadRequest.Errorf("CORS is not supported.")
+	}
+	return nil
+}
+
+// authenticate verifies the signature, then moves x-amz-* parameters, which presigners use instead of headers, to the header.
+func (r *request) authenticate(credentials signature.Credentials) (err error) {
+	if r.verified, err = signature.VerifyRequest(r.Request, r.query, credentials, time.Now()); err != nil {
+		return err
+	}
+	for name, values := range r.query {
+		if headerName := http.CanonicalHeaderKey(name); strings.HasPrefix(headerName, "X-Amz-") {
+			r.Header[headerName] = values
+			delete(r.query, name)
+		}
+	}
+	return nil
+}
+
+// validate rejects names that cannot exist and headers that must not be ignored.
+func (r *request) validate() error {
+	if len(r.key) > coset.MaxKeyLength {
+		return s3error.KeyTooLong.Errorf("The key has %d bytes; the limit is %d.", len(r.key), coset.MaxKeyLength)
+	}
+	if r.operation != "ListBuckets" && !isValidBucketName(r.bucket) {
+		if r.operation == "CreateBucket" {
+			return s3error.InvalidBucketName.Errorf("A bucket name has 3 to 63 lower-case letters, digits, dots and hyphens, in the form of a DNS name.")
+		}
+		return coset.ErrBucketNotFound
+	}
+	if err := checkVersionID(r.query.Get("versionId")); err != nil {
+		return err
+	}
+	for name, values := range r.Header {
+		for prefix, acceptedValues := range unsupportedHeaders {
+			if strings.HasPrefix(name, prefix) && values[0] != "" && !slices.Contains(acceptedValues, values[0]) {
+				return s3error.NotImplemented.Errorf("The header %s asks for a feature that the gateway does not have.", strings.ToLower(name))
+			}
+		}
+	}
+	return nil
+}
+
+// checkVersionID accepts the version IDs that name the current version in a bucket without versioning.
+func checkVersionID(versionID string) error {
+	if versionID != "" && versionID != nullVersionID {
+		return s3error.NoSuchVersion.Errorf("Versioning is not supported; the only version ID is %q.", nullVersionID)
+	}
+	return nil
+}
+
+// parseCount parses the value text of the parameter name as a non-negative integer and caps it at limit. The default is limit.
+func parseCount(name, text string, limit int) (int, error) {
+	if text == "" {
+		return limit, nil
+	}
+	count, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, s3error.InvalidArgument.Errorf("%s must be a non-negative integer.", name)
+	}
+	return int(min(count, uint64(limit))), nil
+}
+
+// parsePartNumber returns the parameter partNumber.
+func (r *request) parsePartNumber() (int, error) {
+	number, err := strconv.Atoi(r.query.Get("partNumber"))
+	if err != nil || number < 1 || number > coset.MaxPartNumber {
+		return 0, s3error.InvalidArgument.Errorf("partNumber must be an integer from 1 to %d.", coset.MaxPartNumber)
+	}
+	return number, nil
+}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tinmoor/coset"
+)
+
+const (
+	xmlNamespace  = "http://s3.amazonaws.com/doc/2006-03-01/"
+	nullVersionID = "null"
+	storageClass  = "STANDARD"
+	region        = "us-east-1"
+
+	// writeTimeout is how long a client may leave a response unread. It is long because htslib
+	// keeps a response open while its own output is blocked, and never retries.
+	writeTimeout = 30 * time.Minute
+)
+
+// errClientGone marks a failure to write the response.
+var errClientGone = errors.New("the client stopped reading the response")
+
+// setHeader sets a response header with exactly the given spelling. Header.Set would send "Etag",
+// which htslib does not recognize, and would capitalize the names of user metadata.
+func (r *request) setHeader(name, value string) { r.writer.Header()[name] = []string{value} }
+
+func (r *request) writeStatus(status int) {
+	r.status = status
+	r.writer.WriteHeader(status)
+}
+
+func (r *request) writeBody(data []byte) error {
+	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	if _, err := r.writer.Write(data); err != nil {
+		return fmt.Errorf("%w: %w", errClientGone, err)
+	}
+	return nil
+}
+
+// writeResult sends document as the element rootName with the status 200.
+func (r *request) writeResult(rootName string, document any) error {
+	return r.writeXML(http.StatusOK, rootName, document, xml.Attr{Name: xml.Name{Local: "xmlns"}, Value: xmlNamespace})
+}
+
+func (r *request) writeXML(status int, rootName string, document any, attributes ...xml.Attr) error {
+	body := bytes.NewBufferString(xml.Header)
+	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: xml.Name{Local: rootName}, Attr: attributes}); err != nil {
+		return err
+	}
+	r.setHeader("Content-Type", "application/xml")
+	r.setHeader("Content-Length", strconv.Itoa(body.Len()))
+	r.writeStatus(status)
+	return r.writeBody(body.Bytes())
+}
+
+// formatETag returns the quoted ETag of a random ID. The suffix tells clients that it is not an MD5.
+func formatETag(id fmt.Stringer) string { return `"` + id.String() + `-1"` }
+
+// parseETag is the inverse of formatETag. The quotes are optional. It returns the zero ID for any other text.
+func parseETag[ID coset.VersionID | coset.PartID](text string) ID {
+	digits, ok := strings.CutSuffix(strings.Trim(strings.TrimSpace(text), `"`), "-1")
+	id, err := coset.ParseID[ID](digits)
+	if !ok || err != nil {
+		return ID{}
+	}
+	return id
+}
+
+// setEncryptionHint tells SDKs not to compare the ETag with an MD5. No key management service is involved.
+func (r *request) setEncryptionHint() { r.setHeader("x-amz-server-side-encryption", "aws:kms") }
+
+// formatTime returns the XML form of a time. It has whole seconds, like Last-Modified.
+func formatTime(value time.Time) string { return value.UTC().Format("2006-01-02T15:04:05") + ".000Z" }
+
+// xmlText is user text in a response. encoding/xml would replace the characters that XML 1.0 lacks,
+// and so name another key; like S3, xmlText sends them as character references.
+type xmlText string
+
+func (text xmlText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
+	var escaped strings.Builder
+	escaped.Grow(len(text))
+	for _, character := range text {
+		switch {
+		case character == '&':
+			escaped.WriteString("&amp;")
+		case character == '<':
+			escaped.WriteString("&lt;")
+		case character == '>':
+			escaped.WriteString("&gt;")
+		case character < ' ' || character == 0xFFFE || character == 0xFFFF:
+			fmt.Fprintf(&escaped, "&#x%X;", character)
+		default:
+			escaped.WriteRune(character)
+		}
+	}
+	return encoder.EncodeElement(struct {
+		Content string `xml:",innerxml"`
+	}{escaped.String()}, start)
+}

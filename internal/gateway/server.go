@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset"
+)
+
+const (
+	maxConnectionCount = 16384
+	maxHeaderSize      = 32 << 10
+	headerTimeout      = time.Minute
+	idleTimeout        = 5 * time.Minute
+	shutdownTimeout    = 10 * time.Second
+)
+
+type connectionKey struct{}
+
+// Listen opens the gateway's TCP listener, with TLS unless tlsConfig is nil.
+// Without TLS it accepts only a loopback address, because the connections carry plaintext.
+func Listen(address string, tlsConfig *tls.Config) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: listen address: %w", coset.ErrConfig, err)
+	}
+	if tlsConfig == nil && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("%w: listen address %q is not a loopback address, so it needs TLS: pass --tls-certificate and --tls-key",
+			coset.ErrConfig, address)
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, err
+	}
+	if tlsConfig != nil {
+		return tls.NewListener(listener, tlsConfig), nil
+	}
+	return listener, nil
+}
+
+// Serve handles connections from listener until ctx ends, then gives running requests shutdownTimeout to finish.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	var connectionCount atomic.Int64
+	var protocols http.Protocols
+	protocols.SetHTTP1(true) // resetConnection must not affect other requests
+	server := &http.Server{
+		Handler:           g,
+		Protocols:         &protocols,
+		MaxHeaderBytes:    maxHeaderSize,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				connectionCount.Add(-1)
+			} else if state == http.StateNew && connectionCount.Add(1) > maxConnectionCount {
+				closeWithReset(connection)
+			}
+		},
+	}
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- server.Serve(listener) }()
+	select {
+	case err := <-serveErrors:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownCtx) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+// resetConnection ends the request with a TCP reset, which no client takes for the end of a response. It does not return.
+func (r *request) resetConnection() {
+	r.status = 0
+	if connection, ok := r.Context().Value(connectionKey{}).(net.Conn); ok {
+		closeWithReset(connection)
+	}
+	panic(http.ErrAbortHandler)
+}
+
+func closeWithReset(connection net.Conn) {
+	if tlsConnection, ok := connection.(*tls.Conn); ok {
+		connection = tlsConnection.NetConn()
+	}
+	if tcpConnection, ok := connection.(*net.TCPConn); ok {
+		_ = tcpConnection.SetLinger(0)
+	}
+	_ = connection.Close()
+}

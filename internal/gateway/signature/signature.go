@@ -1,0 +1,104 @@
+// Package signature verifies AWS Signature Version 4 in headers, presigned URLs and aws-chunked bodies.
+//
+// Key derivation, signing and URI encoding come from minio-go. This package builds the strings to
+// sign from the server's side, where the client has chosen the signed headers.
+package signature
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"github.com/minio/minio-go/v7/pkg/signer"
+
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+// Credentials is the key pair that S3 clients sign with.
+type Credentials struct {
+	AccessKey string
+	SecretKey string
+}
+
+// Verified is the state of a request whose headers have a valid signature. Its body is not verified yet.
+type Verified struct {
+	authorization
+	secretKey string
+}
+
+// VerifyRequest checks the signature of request, whose parsed query is query, at the time now.
+// It accepts any signing region. Every error is an *s3error.Error.
+func VerifyRequest(request *http.Request, query url.Values, credentials Credentials, now time.Time) (*Verified, error) {
+	parsed, err := parseAuthorization(request.Header, query)
+	if err != nil {
+		return nil, err
+	}
+	if parsed.accessKey != credentials.AccessKey {
+		return nil, s3error.InvalidAccessKeyID.Errorf("The access key is not the gateway's access key.")
+	}
+	if err := parsed.checkTime(now); err != nil {
+		return nil, err
+	}
+	verified := &Verified{parsed, credentials.SecretKey}
+	// Some clients sign the path as they sent it instead of in its canonical encoding. Both name the same key.
+	if !verified.matchesRequest(request, s3utils.EncodePath(request.URL.Path), query) &&
+		!verified.matchesRequest(request, request.URL.EscapedPath(), query) {
+		return nil, s3error.SignatureDoesNotMatch.Errorf("The signature does not match. Check the secret key.")
+	}
+	// An unsigned header such as x-amz-copy-source would change what a presigned URL permits.
+	for name := range request.Header {
+		name = strings.ToLower(name)
+		if strings.HasPrefix(name, "x-amz-") && name != "x-amz-content-sha256" && !slices.Contains(parsed.signedHeaders, name) {
+			return nil, s3error.AccessDenied.Errorf("The request has an x-amz-* header that is not signed.")
+		}
+	}
+	return verified, nil
+}
+
+func (v *Verified) matchesRequest(request *http.Request, encodedPath string, query url.Values) bool {
+	if v.isPresigned {
+		query = maps.Clone(query)
+		query.Del("X-Amz-Signature")
+	}
+	lines := make([]string, 0, len(v.signedHeaders)+6)
+	lines = append(lines, request.Method, encodedPath, s3utils.QueryEncode(query))
+	for _, name := range v.signedHeaders {
+		lines = append(lines, name+":"+getCanonicalHeaderValue(request, name))
+	}
+	lines = append(lines, "", strings.Join(v.signedHeaders, ";"), v.payloadHash)
+	return v.matchesSignature(v.signature, algorithm, hashText(strings.Join(lines, "\n")))
+}
+
+func getCanonicalHeaderValue(request *http.Request, name string) string {
+	var value string
+	switch name { // net/http moves these two out of the header map
+	case "host":
+		value = request.Host
+	case "transfer-encoding":
+		value = strings.Join(request.TransferEncoding, ",")
+	default:
+		value = strings.Join(request.Header.Values(name), ",")
+	}
+	return strings.Join(strings.FieldsFunc(value, func(r rune) bool { return r == ' ' || r == '\t' }), " ")
+}
+
+// matchesSignature reports whether signature signs the label, the request's time and scope, and lines.
+func (v *Verified) matchesSignature(signature, label string, lines ...string) bool {
+	scope := v.signedAt.Format(dateLayout) + "/" + v.region + "/s3/aws4_request"
+	stringToSign := label + "\n" + v.signedAt.Format(timeLayout) + "\n" + scope + "\n" + strings.Join(lines, "\n")
+	// Despite its name, this function signs any string with the derived key.
+	expected := signer.PostPresignSignatureV4(stringToSign, v.signedAt, v.secretKey, v.region)
+	return subtle.ConstantTimeCompare([]byte(signature), []byte(expected)) == 1
+}
+
+func hashText(text string) string {
+	digest := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(digest[:])
+}

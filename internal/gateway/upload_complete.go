@@ -1,0 +1,198 @@
+package gateway
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+// completion is the parsed body of CompleteMultipartUpload.
+type completion struct {
+	parts []coset.PartInfo // only Number and ID are set
+	// checksums holds, by index in parts, the checksums that the client listed.
+	checksums map[int][]checksum.Value
+}
+
+func parseCompletion(body []byte) (completion, error) {
+	var document struct {
+		XMLName xml.Name `xml:"CompleteMultipartUpload"`
+		Parts   []struct {
+			PartNumber int
+			ETag       string
+			Others     []xmlElement `xml:",any"`
+		} `xml:"Part"`
+	}
+	if err := parseXML(body, &document); err != nil {
+		return completion{}, err
+	}
+	if len(document.Parts) == 0 || len(document.Parts) > coset.MaxPartNumber {
+		return completion{}, s3error.MalformedXML.Errorf("The request lists %d parts; it must list 1 to %d.", len(document.Parts), coset.MaxPartNumber)
+	}
+	result := completion{checksums: map[int][]checksum.Value{}}
+	for _, part := range document.Parts {
+		// A part that was sent twice may be listed twice in a row. The later entry counts.
+		index := len(result.parts)
+		if index > 0 && part.PartNumber == result.parts[index-1].Number {
+			index--
+			delete(result.checksums, index)
+		} else if index > 0 && part.PartNumber < result.parts[index-1].Number {
+			return completion{}, s3error.InvalidPartOrder.Errorf("The parts must be listed in ascending order.")
+		}
+		if part.PartNumber < 1 || part.PartNumber > coset.MaxPartNumber {
+			return completion{}, s3error.InvalidPart.Errorf("PartNumber must be from 1 to %d.", coset.MaxPartNumber)
+		}
+		result.parts = append(result.parts[:index], coset.PartInfo{Number: part.PartNumber, ID: parseETag[coset.PartID](part.ETag)})
+		for _, element := range part.Others {
+			if name, ok := strings.CutPrefix(element.XMLName.Local, checksumElementPrefix); ok && element.Text != "" {
+				algorithm, err := checksum.ParseAlgorithm(name)
+				if err != nil {
+					return completion{}, err
+				}
+				result.checksums[index] = append(result.checksums[index], checksum.Value{Algorithm: algorithm, Text: element.Text})
+			}
+		}
+	}
+	return result, nil
+}
+
+// completeUpload sends its status only after the commit: htslib takes any 200 for success.
+func (g *Gateway) completeUpload(r *request) error {
+	upload, err := r.parseUpload()
+	if err != nil {
+		return err
+	}
+	// The checksum headers of this operation describe the object, not the body.
+	body, err := r.readDocument(nil)
+	if err != nil {
+		return err
+	}
+	listed, err := parseCompletion(body)
+	if err != nil {
+		return err
+	}
+	var conditions writeConditions
+	value, err := g.verifyCompletion(r, upload, listed)
+	if err == nil {
+		conditions, err = g.resolveWriteConditions(r)
+	}
+	// An upload that has ended can no longer commit, so the call below then succeeds only as a repetition.
+	if err != nil && !g.hasUploadEnded(r.Context(), upload, err) {
+		return err
+	}
+	options := coset.CompleteOptions{Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize}
+	if value.Algorithm != nil {
+		options.Metadata = coset.Metadata{value.Algorithm.GetHeaderName(): value.Text}
+	}
+	info, err := g.client.CompleteUpload(r.Context(), upload, listed.parts, options)
+	if err != nil {
+		return conditions.convertError(err)
+	}
+	r.setEncryptionHint()
+	return r.writeResult("CompleteMultipartUploadResult", struct {
+		Location string
+		Bucket   string
+		Key      xmlText
+		ETag     string
+		Checksum []xmlElement
+	}{s3utils.EncodePath("/" + r.bucket + "/" + r.key), r.bucket, xmlText(r.key), formatETag(info.Version), formatObjectChecksum(value)})
+}
+
+// hasUploadEnded reports whether upload was completed or aborted, given the error of a check before its completion.
+func (g *Gateway) hasUploadEnded(ctx context.Context, upload coset.Upload, err error) bool {
+	if s3error.GetCode(err) == s3error.PreconditionFailed {
+		_, err = g.client.ListParts(ctx, upload, 0, 1)
+	}
+	return errors.Is(err, coset.ErrUploadNotFound)
+}
+
+// verifyCompletion compares every checksum and the size in the request with the stored parts,
+// and returns the object's checksum, if it has one. It reads no part's contents.
+func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed completion) (checksum.Value, error) {
+	sentValues, err := checksum.ParseHeaders(r.Header)
+	if err != nil {
+		return checksum.Value{}, err
+	}
+	settings, err := g.readUploadChecksum(r.Context(), upload)
+	if err != nil {
+		return checksum.Value{}, err
+	}
+	if settings.algorithm == nil && len(sentValues) > 0 {
+		if settings, err = parseUploadChecksum(sentValues[0].Algorithm.Name, sentValues[0].GetType()); err != nil {
+			return checksum.Value{}, err
+		}
+	}
+	sizeText := r.Header.Get("X-Amz-Mp-Object-Size")
+	if settings.algorithm == nil && len(listed.checksums) == 0 && sizeText == "" {
+		return checksum.Value{}, nil
+	}
+	parts, size, err := g.verifyListedParts(r.Context(), upload, listed, settings.algorithm)
+	if err != nil {
+		return checksum.Value{}, err
+	}
+	if sizeText != "" && sizeText != strconv.FormatInt(size, 10) {
+		return checksum.Value{}, s3error.InvalidRequest.Errorf("x-amz-mp-object-size differs from the size of the parts, %d bytes.", size)
+	}
+	if settings.algorithm == nil {
+		return checksum.Value{}, nil
+	}
+	value, err := settings.algorithm.CombineParts(settings.checksumType, parts)
+	for _, sent := range sentValues {
+		if err == nil && (sent.Algorithm != value.Algorithm || !value.Matches(sent.Text)) {
+			return checksum.Value{}, s3error.BadDigest.Errorf("The %s checksum of the object differs from the one in the request.", sent.Algorithm.Name)
+		}
+	}
+	return value, err
+}
+
+// verifyListedParts checks the listed checksums of the parts. It returns each part's checksum of algorithm, and their total size.
+func (g *Gateway) verifyListedParts(ctx context.Context, upload coset.Upload, listed completion, algorithm *checksum.Algorithm) ([]checksum.Part, int64, error) {
+	parts, err := g.findStoredParts(ctx, upload, listed.parts)
+	if err != nil {
+		return nil, 0, err
+	}
+	metadata, err := g.readPartMetadata(ctx, parts)
+	if err != nil {
+		return nil, 0, err
+	}
+	checksums := make([]checksum.Part, len(parts))
+	var size int64
+	for i, part := range parts {
+		for _, sent := range listed.checksums[i] {
+			if getStoredChecksum(metadata[i], sent.Algorithm) != sent {
+				return nil, 0, s3error.InvalidPart.Errorf("Part %d was not uploaded with the listed %s checksum.", part.Number, sent.Algorithm.Name)
+			}
+		}
+		checksums[i] = checksum.Part{Text: getStoredChecksum(metadata[i], algorithm).Text, Size: part.Size}
+		size += part.Size
+	}
+	return checksums, size, nil
+}
+
+// findStoredParts returns the catalog's record of each listed part.
+func (g *Gateway) findStoredParts(ctx context.Context, upload coset.Upload, listed []coset.PartInfo) ([]coset.PartInfo, error) {
+	found := make([]coset.PartInfo, len(listed))
+	var page coset.PartPage
+	for i, part := range listed {
+		if len(page.Parts) == 0 || page.Parts[len(page.Parts)-1].Number < part.Number {
+			var err error
+			if page, err = g.client.ListParts(ctx, upload, part.Number-1, coset.MaxPageSize); err != nil {
+				return nil, err
+			}
+		}
+		index, ok := slices.BinarySearchFunc(page.Parts, part.Number, func(stored coset.PartInfo, number int) int { return stored.Number - number })
+		if !ok || page.Parts[index].ID != part.ID {
+			return nil, s3error.InvalidPart.Errorf("Part %d was not uploaded, or has another ETag.", part.Number)
+		}
+		found[i] = page.Parts[index]
+	}
+	return found, nil
+}
