@@ -1,0 +1,52 @@
+package catalog
+
+// AuditAction names what an audit record's caller did.
+type AuditAction string
+
+// The audited actions. Only successful ones are recorded.
+const (
+	AuditRead              AuditAction = "read"
+	AuditWrite             AuditAction = "write"
+	AuditDelete            AuditAction = "delete"
+	AuditCreateUpload      AuditAction = "create-upload"
+	AuditAbortUpload       AuditAction = "abort-upload"
+	AuditCreateBucket      AuditAction = "create-bucket"
+	AuditDeleteBucket      AuditAction = "delete-bucket"
+	AuditApplyConfig       AuditAction = "apply-config"
+	AuditSetGroupState     AuditAction = "set-group-state"
+	AuditSetRepairLimits   AuditAction = "set-repair-limits"
+	AuditSetQuota          AuditAction = "set-quota"
+	AuditBackup            AuditAction = "backup"
+	AuditRestore           AuditAction = "restore"
+	AuditReleaseLostShares AuditAction = "release-lost-shares"
+)
+
+// AuditRecord is one entry of the audit log.
+type AuditRecord struct {
+	_        struct{} `cbor:",toarray"`
+	Sequence uint64
+	Time     Timestamp
+	Caller   string
+	Action   AuditAction
+	Bucket   string
+	Key      string
+	// Detail is the version ID of a read, write or delete, or the parameters of another action.
+	Detail string
+}
+
+// AuditQuery selects audit records. An empty field matches every record.
+type AuditQuery struct {
+	AfterSequence uint64
+	Since         Timestamp
+	Caller        string
+	Action        AuditAction
+	Bucket        string
+	KeyPrefix     string
+}
+
+// AuditPage holds the matching records among the next MaxSegmentBatchSize. It may be empty and truncated.
+type AuditPage struct {
+	Records           []AuditRecord
+	IsTruncated       bool
+	NextAfterSequence uint64
+}

@@ -1,0 +1,258 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+const (
+	// hedgeDelay is how long a call waits for an attempt before it also tries another server.
+	hedgeDelay = 150 * time.Millisecond
+	// attemptTimeout ends an attempt, so that its server can be tried again.
+	attemptTimeout = 10 * time.Second
+	// backgroundRefreshTimeout bounds a fetch of the map that has no caller's context.
+	backgroundRefreshTimeout = 3 * time.Second
+	// The pause between two rounds over the servers doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+	// suspectSilence is how long a server may leave calls unanswered before others are preferred.
+	suspectSilence = 100 * time.Millisecond
+	// fallbackServerCount is the number of random servers that each round asks for the map after the voters.
+	fallbackServerCount = 4
+)
+
+// route says which servers can execute a request.
+type route int
+
+const (
+	toLeader route = iota
+	toAnyVoter
+	toAnyServer
+)
+
+// call is one idempotent request, sent to one server after another until one executes it. It never
+// waits for a silent server: after hedgeDelay it tries the next, and takes whichever answers first.
+type call[Request, Value any] struct {
+	client   *Client
+	endpoint transport.Endpoint[Request, Reply[Value]]
+	request  *Request
+	route    route
+	// checkReply, if set, may reject an executed request. The call then tries again.
+	checkReply func(*Reply[Value]) error
+
+	candidates []topology.ServerID // the servers that this round has not tried
+	pending    []topology.ServerID // the servers with an attempt in flight
+	results    chan attemptResult[Value]
+	// isAmbiguous is set once an attempt has failed in a way that does not exclude its execution.
+	isAmbiguous bool
+	lastErr     error
+}
+
+type attemptResult[Value any] struct {
+	server topology.ServerID
+	reply  *Reply[Value]
+	err    error
+}
+
+func newCall[Request, Value any](client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request, route route) *call[Request, Value] {
+	return &call[Request, Value]{client: client, endpoint: endpoint, request: request, route: route, results: make(chan attemptResult[Value])}
+}
+
+// run returns when no attempt is in flight any more, so isAmbiguous is then final.
+func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer c.waitForPendingAttempts()
+	defer cancel()
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+	retryDelay := minRetryDelay
+	c.candidates = c.client.listCandidates(c.route)
+	for ctx.Err() == nil {
+		isRoundOver := !c.startAttempt(ctx)
+		if isRoundOver {
+			timer.Reset(retryDelay/2 + rand.N(retryDelay))
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		} else {
+			timer.Reset(hedgeDelay)
+		}
+		select {
+		case result := <-c.results:
+			if isFinal, err := c.handleResult(result); isFinal {
+				return result.reply, err
+			}
+		case <-timer.C:
+			if isRoundOver {
+				c.startRound()
+			}
+		case <-ctx.Done():
+		}
+	}
+	return nil, addContextError(ctx, newUnreachableError(c.lastErr))
+}
+
+func (c *call[Request, Value]) startRound() {
+	if c.route != toAnyServer && c.client.leader.Load() == nil {
+		// The voters may have been replaced since the map was fetched.
+		c.client.startRefresh()
+	}
+	c.candidates = c.client.listCandidates(c.route)
+}
+
+// startAttempt sends the request to the next candidate, and reports whether there was one.
+func (c *call[Request, Value]) startAttempt(ctx context.Context) bool {
+	c.candidates = slices.DeleteFunc(c.candidates, func(server topology.ServerID) bool { return slices.Contains(c.pending, server) })
+	if len(c.candidates) == 0 {
+		return false
+	}
+	index := 0
+	if leader := c.client.leader.Load(); leader != nil && c.route == toLeader {
+		index = max(0, slices.Index(c.candidates, *leader))
+	}
+	server := c.candidates[index]
+	c.candidates = slices.Delete(c.candidates, index, index+1)
+	c.pending = append(c.pending, server)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		reply, err := c.endpoint.Call(ctx, c.client.transport, server, c.request)
+		c.results <- attemptResult[Value]{server, reply, err}
+	}()
+	return true
+}
+
+// handleResult reports whether result ends the call, and with which error.
+func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFinal bool, err error) {
+	c.finishAttempt(result)
+	if result.err != nil {
+		if isRefusal(result.err) && !errors.Is(result.err, transport.ErrNotSent) {
+			return true, result.err
+		}
+		if leader := c.client.leader.Load(); leader != nil && *leader == result.server && errcode.GetCode(result.err) != errcode.Overloaded {
+			c.client.leader.CompareAndSwap(leader, nil)
+		}
+		// One server's certificate may be bad. If a whole round fails with nothing else, the client's is.
+		isRejected := errcode.GetCode(result.err) == errcode.Permission
+		if !isRejected || c.lastErr == nil || errcode.GetCode(c.lastErr) == errcode.Permission {
+			c.lastErr = result.err
+			return isRejected && len(c.candidates) == 0 && len(c.pending) == 0, result.err
+		}
+		return false, nil
+	}
+	reply := result.reply
+	if c.route != toAnyServer {
+		c.client.observeMapVersion(reply.MapVersion)
+	}
+	c.observeLeader(reply.Leader)
+	switch {
+	case reply.Value == nil:
+		c.lastErr = errcode.New(errcode.NotLeader, "%s cannot serve the request now", result.server)
+		return false, nil
+	case c.checkReply != nil:
+		c.lastErr = c.checkReply(reply)
+		if c.lastErr != nil && c.route == toLeader {
+			c.candidates = nil
+		}
+		return c.lastErr == nil, nil
+	default:
+		return true, nil
+	}
+}
+
+func (c *call[Request, Value]) observeLeader(leader *topology.ServerID) {
+	if leader == nil {
+		return
+	}
+	c.client.leader.Store(leader)
+	if c.route == toLeader && slices.Contains(c.pending, *leader) {
+		// The other voters would only name the same leader.
+		c.candidates = c.candidates[:0]
+	}
+}
+
+func (c *call[Request, Value]) finishAttempt(result attemptResult[Value]) {
+	c.pending = slices.DeleteFunc(c.pending, func(server topology.ServerID) bool { return server == result.server })
+	if err := result.err; err != nil && !errors.Is(err, transport.ErrNotSent) && !isRefusal(err) && errcode.GetCode(err) != errcode.Overloaded {
+		c.isAmbiguous = true
+	}
+}
+
+func (c *call[Request, Value]) waitForPendingAttempts() {
+	for len(c.pending) > 0 {
+		result := <-c.results
+		c.finishAttempt(result)
+		c.isAmbiguous = c.isAmbiguous || result.err == nil && result.reply.Value != nil
+	}
+}
+
+// isRefusal reports whether err is a handler's answer that every other server would repeat.
+func isRefusal(err error) bool {
+	switch errcode.GetCode(err) {
+	case errcode.NotFound, errcode.BucketNotFound, errcode.UploadNotFound, errcode.Permission, errcode.Invalid:
+		return true
+	default:
+		return false
+	}
+}
+
+// listVoters returns the voters, the most promising first.
+func (c *Client) listVoters() []topology.ServerID {
+	clusterMap := c.GetCachedMap()
+	voters := c.credentials.GetConfig().InitialVoters
+	if clusterMap != nil && len(clusterMap.Voters) > 0 {
+		voters = clusterMap.Voters
+	}
+	preferred := make([]topology.ServerID, 0, len(voters))
+	var suspects []topology.ServerID
+	for index := range voters {
+		voter := voters[(index+c.voterOffset)%len(voters)]
+		if load := c.transport.GetLoad(voter); load.IsDown || load.Silence > suspectSilence || clusterMap != nil && !clusterMap.GetServer(voter).Up {
+			suspects = append(suspects, voter)
+		} else {
+			preferred = append(preferred, voter)
+		}
+	}
+	return append(preferred, suspects...)
+}
+
+func (c *Client) listCandidates(route route) []topology.ServerID {
+	candidates := c.listVoters()
+	addCandidate := func(server topology.ServerID) {
+		if !slices.Contains(candidates, server) {
+			candidates = append(candidates, server)
+		}
+	}
+	if leader := c.leader.Load(); leader != nil {
+		addCandidate(*leader)
+	}
+	if route == toAnyServer {
+		config := c.credentials.GetConfig()
+		for _, voter := range config.InitialVoters {
+			addCandidate(voter)
+		}
+		for range fallbackServerCount {
+			group := config.Groups[rand.IntN(len(config.Groups))]
+			addCandidate(topology.ServerID{Group: group.ID, Slot: uint8(rand.IntN(len(group.Addresses)))})
+		}
+	}
+	return candidates
+}
+
+func newUnreachableError(cause error) error {
+	return errcode.New(errcode.Unavailable, "the catalog did not answer (%v); check that most of its voters are running and reachable",
+		cmp.Or(cause, errors.New("no reply")))
+}
+
+func addContextError(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); cause != nil && !errors.Is(err, cause) {
+		return errcode.New(errcode.Unavailable, "%v: %w", err, cause)
+	}
+	return err
+}

@@ -1,0 +1,100 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// ListPlacementSegments returns the index entries of a placement with a sequence above afterSequence,
+// linearizably. A limit of 0 means MaxSegmentBatchSize. A removed placement has no entries.
+// The caller must be a server or an administrator.
+func (c *Client) ListPlacementSegments(ctx context.Context, placement topology.PlacementID, afterSequence uint64, limit int) (*IndexPage, error) {
+	return query(ctx, c, IndexEndpoint, &IndexRequest{Placement: placement, AfterSequence: afterSequence, Limit: limit})
+}
+
+// MoveSegments switches segments to the successor of their placement. It fails with errcode.ErrStale
+// if request.To is not that successor. The caller must be a server of request.To.
+func (c *Client) MoveSegments(ctx context.Context, request MoveRequest) (*MoveResponse, error) {
+	result, err := c.mutate(ctx, &Mutation{Move: &request})
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(result.Move, &MoveResponse{}), nil
+}
+
+// ListDeadSegments returns the statements after cursor in the dead log of the caller's group.
+// The log starts at cursor 0.
+func (c *Client) ListDeadSegments(ctx context.Context, group topology.GroupID, cursor uint64) (*DeadLogPage, error) {
+	return query(ctx, c, DeadLogEndpoint, &DeadLogRequest{Group: group, Cursor: cursor})
+}
+
+// ClassifyShares returns one statement for each of up to MaxSegmentBatchSize shares in the caller's group.
+func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, shares []ShareReference) ([]Statement, error) {
+	return queryBatch(ctx, c, ClassifyEndpoint, &ClassifyRequest{Group: group, Shares: shares}, len(shares))
+}
+
+// ReportGroup sends the state of the caller's group to the leader. A group that does not report for
+// GroupSilenceTimeout is marked down.
+func (c *Client) ReportGroup(ctx context.Context, report GroupReport) (*GroupUpdate, error) {
+	return callLeader(ctx, c, ReportGroupEndpoint, &report)
+}
+
+// GetStatus returns the leader's view of the cluster.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return callLeader(ctx, c, StatusEndpoint, &Empty{})
+}
+
+// ApplyConfig stores a CA-signed configuration with a higher serial, which every server and client
+// then fetches. A group may be removed only once it is in no placement and has no voter.
+func (c *Client) ApplyConfig(ctx context.Context, signed []byte) error {
+	_, err := c.mutate(ctx, &Mutation{ApplyConfig: &ApplyConfigRequest{Signed: signed}})
+	return err
+}
+
+// SetGroupState starts or ends the maintenance or the drain of a group.
+func (c *Client) SetGroupState(ctx context.Context, group topology.GroupID, state topology.GroupState) error {
+	_, err := c.mutate(ctx, &Mutation{SetGroupState: &GroupStateRequest{Group: group, State: state}})
+	return err
+}
+
+// SetRepairLimits replaces the repair limits in the map.
+func (c *Client) SetRepairLimits(ctx context.Context, limits topology.RepairLimits) error {
+	_, err := c.mutate(ctx, &Mutation{SetRepairLimits: &limits})
+	return err
+}
+
+// SetQuota limits the file bytes of a lab's current versions and unfinished uploads. 0 removes the limit.
+func (c *Client) SetQuota(ctx context.Context, lab string, quotaBytes int64) error {
+	_, err := c.mutate(ctx, &Mutation{SetQuota: &QuotaRequest{Lab: lab, QuotaBytes: quotaBytes}})
+	return err
+}
+
+// ListUsage returns the usage of every lab to an administrator, and the caller's own to anyone else.
+func (c *Client) ListUsage(ctx context.Context) ([]Usage, error) {
+	return collectPages(func(startAfter string) (*Page[Usage], error) {
+		return query(ctx, c, UsageEndpoint, &UsageRequest{StartAfter: startAfter})
+	})
+}
+
+// ListAuditRecords returns one page of the audit log. The caller must administer request.Bucket, or
+// the cluster if it is empty.
+func (c *Client) ListAuditRecords(ctx context.Context, request AuditQuery) (*AuditPage, error) {
+	return query(ctx, c, AuditEndpoint, &request)
+}
+
+func collectPages[Item any](fetchPage func(startAfter string) (*Page[Item], error)) ([]Item, error) {
+	var items []Item
+	for startAfter := ""; ; {
+		page, err := fetchPage(startAfter)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, page.Items...)
+		if !page.IsTruncated {
+			return items, nil
+		}
+		startAfter = page.NextStartAfter
+	}
+}

@@ -1,0 +1,123 @@
+package catalog
+
+import (
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// Reply is the envelope of every response.
+type Reply[Value any] struct {
+	_ struct{} `cbor:",toarray"`
+	// Value is nil if the server did not execute the request, because it is not a serving voter or
+	// not the leader.
+	Value *Value
+	// Leader is the leader as far as the server knows, or nil.
+	Leader *topology.ServerID
+	// MapVersion is the version of the server's map.
+	MapVersion uint64
+}
+
+// Empty is a request or value without fields.
+type Empty struct{}
+
+// MapRequest asks any server for a newer map and configuration.
+type MapRequest struct {
+	KnownVersion      uint64
+	KnownConfigSerial uint64
+}
+
+// MapResponse holds what is newer than the MapRequest's versions.
+type MapResponse struct {
+	Map          *topology.Map `cbor:",omitempty"`
+	SignedConfig []byte        `cbor:",omitempty"`
+}
+
+// LookupRequest asks for the current version of a key.
+type LookupRequest struct {
+	_      struct{} `cbor:",toarray"`
+	Bucket string
+	Key    string
+}
+
+// StampedLookupRequest is one voter's part of a leaderless lookup.
+type StampedLookupRequest struct {
+	_      struct{} `cbor:",toarray"`
+	Bucket string
+	Key    string
+	// IncludesVersion asks for the version's segments, and so records a read in the audit log.
+	IncludesVersion bool
+}
+
+// StampedLookupResponse is one voter's answer, which is valid only together with a quorum of others.
+type StampedLookupResponse struct {
+	_         struct{} `cbor:",toarray"`
+	Stamp     quorum.Stamp
+	Code      errcode.Code // OK, NotFound or BucketNotFound
+	VersionID Tag
+	Version   *Version
+}
+
+// BucketsRequest selects a page of the buckets that the caller has a grant for.
+type BucketsRequest struct {
+	StartAfter string
+}
+
+// UsageRequest selects a page of labs. A caller who is not an administrator gets only its own usage.
+type UsageRequest struct {
+	StartAfter string
+}
+
+// Page is a page of buckets or labs, in order of name.
+type Page[Item any] struct {
+	Items          []Item
+	IsTruncated    bool
+	NextStartAfter string
+}
+
+// IndexRequest selects a page of the per-placement index.
+type IndexRequest struct {
+	Placement     topology.PlacementID
+	AfterSequence uint64
+	Limit         int // 0 means MaxSegmentBatchSize
+}
+
+// DeadLogRequest selects the statements after Cursor in a group's dead log.
+type DeadLogRequest struct {
+	Group  topology.GroupID
+	Cursor uint64
+}
+
+// ClassifyRequest asks for the fates of shares that a server of Group stores.
+type ClassifyRequest struct {
+	Group  topology.GroupID
+	Shares []ShareReference
+}
+
+func newEndpoint[Request, Value any](method transport.Method, priority transport.Priority) transport.Endpoint[Request, Reply[Value]] {
+	return transport.Endpoint[Request, Reply[Value]]{Method: method, Priority: priority}
+}
+
+// The catalog's RPCs. The method numbers are part of the wire format.
+var (
+	MapEndpoint           = newEndpoint[MapRequest, MapResponse](0x200, transport.Interactive)
+	MutateEndpoint        = newEndpoint[Mutation, MutationResult](0x201, transport.Interactive)
+	LookupEndpoint        = newEndpoint[LookupRequest, Version](0x202, transport.Interactive)
+	StampedLookupEndpoint = newEndpoint[StampedLookupRequest, StampedLookupResponse](0x203, transport.Interactive)
+	ListEndpoint          = newEndpoint[ListRequest, ListResponse](0x204, transport.Interactive)
+	BucketEndpoint        = newEndpoint[BucketReference, Bucket](0x205, transport.Interactive)
+	BucketsEndpoint       = newEndpoint[BucketsRequest, Page[Bucket]](0x206, transport.Interactive)
+	UploadEndpoint        = newEndpoint[UploadReference, Upload](0x207, transport.Interactive)
+	UploadsEndpoint       = newEndpoint[ListUploadsRequest, ListUploadsResponse](0x208, transport.Interactive)
+	PartsEndpoint         = newEndpoint[ListPartsRequest, ListPartsResponse](0x209, transport.Interactive)
+	SegmentsEndpoint      = newEndpoint[[]segment.ID, []topology.PlacementID](0x20a, transport.Interactive)
+	IndexEndpoint         = newEndpoint[IndexRequest, IndexPage](0x20b, transport.Interactive)
+	DeadLogEndpoint       = newEndpoint[DeadLogRequest, DeadLogPage](0x20c, transport.Interactive)
+	ClassifyEndpoint      = newEndpoint[ClassifyRequest, []Statement](0x20d, transport.Interactive)
+	ReportGroupEndpoint   = newEndpoint[GroupReport, GroupUpdate](0x20e, transport.Interactive)
+	StatusEndpoint        = newEndpoint[Empty, Status](0x20f, transport.Interactive)
+	UsageEndpoint         = newEndpoint[UsageRequest, Page[Usage]](0x210, transport.Interactive)
+	AuditEndpoint         = newEndpoint[AuditQuery, AuditPage](0x211, transport.Interactive)
+)

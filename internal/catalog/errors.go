@@ -1,0 +1,16 @@
+package catalog
+
+import "github.com/tinmoor/coset/internal/errcode"
+
+// NewLookupError returns the error for a missing key (errcode.NotFound) or, for any other code, a
+// missing bucket.
+func NewLookupError(code errcode.Code, bucket, key string) error {
+	if code == errcode.NotFound {
+		return errcode.New(code, "key %q does not exist in bucket %q", key, bucket)
+	}
+	return errcode.New(errcode.BucketNotFound, "bucket %q does not exist", bucket)
+}
+
+func newLengthError(actual, expected int) error {
+	return errcode.New(errcode.Internal, "the catalog's reply has %d elements; expected %d", actual, expected)
+}

@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// RequestID makes a mutation idempotent. The catalog stores the result under the ID until
+// UploadEpoch closes, and refuses the ID from then on.
+type RequestID struct {
+	_           struct{} `cbor:",toarray"`
+	UploadEpoch uint64
+	Nonce       [16]byte
+}
+
+// Mutation is a request to change the catalog. Exactly one pointer is set.
+type Mutation struct {
+	// RequestID is ignored if the mutation registers a segment. The segment's epoch and tag take its
+	// role, so the stored result is also the tombstone that prevents a second registration.
+	RequestID       RequestID              `cbor:"1,keyasint"`
+	Commit          *CommitRequest         `cbor:"2,keyasint,omitempty"`
+	Delete          *DeleteRequest         `cbor:"3,keyasint,omitempty"`
+	CreateBucket    *CreateBucketRequest   `cbor:"4,keyasint,omitempty"`
+	DeleteBucket    *BucketReference       `cbor:"5,keyasint,omitempty"`
+	CreateUpload    *CreateUploadRequest   `cbor:"6,keyasint,omitempty"`
+	RegisterPart    *RegisterPartRequest   `cbor:"7,keyasint,omitempty"`
+	CompleteUpload  *CompleteUploadRequest `cbor:"8,keyasint,omitempty"`
+	AbortUpload     *UploadReference       `cbor:"9,keyasint,omitempty"`
+	ExtendRetention *VersionReference      `cbor:"10,keyasint,omitempty"`
+	Move            *MoveRequest           `cbor:"11,keyasint,omitempty"`
+	ApplyConfig     *ApplyConfigRequest    `cbor:"12,keyasint,omitempty"`
+	SetGroupState   *GroupStateRequest     `cbor:"13,keyasint,omitempty"`
+	SetRepairLimits *topology.RepairLimits `cbor:"14,keyasint,omitempty"`
+	SetQuota        *QuotaRequest          `cbor:"15,keyasint,omitempty"`
+	// RecordReads adds the lookups that a voter has answered to the audit log.
+	RecordReads *[]AuditRecord `cbor:"16,keyasint,omitempty"`
+	// ReleaseLostShares ends the protection of the shares that a restore left unregistered.
+	ReleaseLostShares *Empty `cbor:"17,keyasint,omitempty"`
+}
+
+// GetWrittenSegment returns the segment that the mutation registers, or nil.
+func (m *Mutation) GetWrittenSegment() *WrittenSegment {
+	switch {
+	case m.Commit != nil:
+		return &m.Commit.Head
+	case m.CreateUpload != nil:
+		return &m.CreateUpload.Metadata
+	case m.RegisterPart != nil:
+		return &m.RegisterPart.Part
+	case m.CompleteUpload != nil:
+		return &m.CompleteUpload.Head
+	default:
+		return nil
+	}
+}
+
+// CreateBucketRequest creates a bucket.
+type CreateBucketRequest struct {
+	Name        string
+	IsWriteOnce bool
+}
+
+// BucketReference names a bucket.
+type BucketReference struct {
+	Name string
+}
+
+// VersionReference names a version by the descriptor of its head segment.
+type VersionReference struct {
+	Head SegmentRecord
+}
+
+// ApplyConfigRequest stores a CA-signed configuration with a higher serial.
+type ApplyConfigRequest struct {
+	Signed []byte
+}
+
+// GroupStateRequest sets the operator's intent for a group.
+type GroupStateRequest struct {
+	Group topology.GroupID
+	State topology.GroupState
+}
+
+// QuotaRequest sets a lab's quota, in file bytes. 0 removes it.
+type QuotaRequest struct {
+	Lab        string
+	QuotaBytes int64
+}
+
+// MutationResult is the result of a Mutation, successful or not.
+type MutationResult struct {
+	Code    errcode.Code `cbor:"1,keyasint,omitempty"`
+	Message string       `cbor:"2,keyasint,omitempty"`
+	// IsProvisional means that the result is a refusal that was not stored, so another attempt with the
+	// same request ID may have succeeded or may still succeed.
+	IsProvisional bool            `cbor:"3,keyasint,omitempty"`
+	Time          Timestamp       `cbor:"4,keyasint,omitempty"`
+	Version       *VersionSummary `cbor:"5,keyasint,omitempty"`
+	Deletes       []DeleteOutcome `cbor:"6,keyasint,omitempty"`
+	Move          *MoveResponse   `cbor:"7,keyasint,omitempty"`
+}
+
+// GetError returns the result's error, or nil for a success.
+func (r *MutationResult) GetError() error {
+	if r.Code == errcode.OK {
+		return nil
+	}
+	return errcode.New(r.Code, "%s", r.Message)
+}

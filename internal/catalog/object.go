@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// Tag identifies a version or a part, and is its S3 ETag. It is the first half of a segment ID,
+// so it is random and independent of the file's contents.
+type Tag = [16]byte
+
+// GetTag returns the tag of the part, or of the version whose head segment, has the given ID.
+func GetTag(id segment.ID) Tag {
+	return Tag(id[:len(Tag{})])
+}
+
+// Timestamp is a wall-clock time in nanoseconds since the Unix epoch. It is only displayed;
+// no order or expiry depends on it.
+type Timestamp int64
+
+// ToTime converts the timestamp to a time in UTC.
+func (t Timestamp) ToTime() time.Time {
+	return time.Unix(0, int64(t)).UTC()
+}
+
+// SegmentRecord is what a reader needs to locate and decode a segment.
+type SegmentRecord struct {
+	_             struct{} `cbor:",toarray"`
+	Descriptor    segment.Descriptor
+	Placement     topology.PlacementID
+	DataLength    int64 // file bytes
+	TrailerLength int64 // sealed metadata bytes that follow the file bytes
+	PartNumber    int   // 0 unless the segment is a part
+	Upload        UploadID
+}
+
+// WrittenSegment is a segment whose shares were written and that is not registered yet.
+type WrittenSegment struct {
+	Record SegmentRecord
+	// Acknowledgements holds, by share index, the disk that stored the share durably, or 0.
+	Acknowledgements []topology.DiskID
+}
+
+// VersionSummary describes a version without its segments.
+type VersionSummary struct {
+	ID         Tag
+	Size       int64
+	ModifiedAt Timestamp
+	PartCount  int // 0 unless the version was written by a multipart upload
+}
+
+// Version is an immutable list of segments.
+type Version struct {
+	VersionSummary
+	Head  SegmentRecord
+	Parts []SegmentRecord // in ascending order of part number
+}
+
+// Condition restricts a mutation to certain current versions. The zero value always holds.
+// A condition that does not hold yields errcode.ErrPrecondition, except that IfMatch and IfExists
+// on a missing key make a commit fail with errcode.ErrNotFound.
+type Condition struct {
+	IfMatch     *Tag `cbor:",omitempty"` // the current version must have this ID
+	IfExists    bool `cbor:",omitempty"` // the key must exist
+	IfNoneMatch bool `cbor:",omitempty"` // the key must not exist
+}
+
+// CommitRequest registers Head and makes it the current version of Key in its descriptor's bucket.
+type CommitRequest struct {
+	Key       string
+	Head      WrittenSegment
+	Condition Condition
+}
+
+// DeleteTarget is one key of a DeleteRequest.
+type DeleteTarget struct {
+	Key     string
+	IfMatch *Tag `cbor:",omitempty"`
+}
+
+// DeleteRequest deletes up to MaxDeleteCount keys of one bucket.
+type DeleteRequest struct {
+	Bucket  string
+	Targets []DeleteTarget
+}
+
+// DeleteOutcome is the result for one DeleteTarget.
+type DeleteOutcome uint8
+
+// The results of deleting a key.
+const (
+	DeleteSucceeded DeleteOutcome = iota
+	DeleteKeyNotFound
+	DeletePreconditionFailed
+)
+
+// ListRequest selects a page of the keys of a bucket, in byte order.
+type ListRequest struct {
+	Bucket string
+	Prefix string
+	// Delimiter, if not empty, folds the keys that contain it after Prefix into common prefixes.
+	Delimiter string
+	// StartAfter excludes the keys and common prefixes that are not greater than it.
+	StartAfter string
+	// Limit bounds the number of objects plus common prefixes. 0 means MaxListLimit.
+	Limit int
+}
+
+// ListedObject is a key and its current version.
+type ListedObject struct {
+	Key string
+	VersionSummary
+}
+
+// ListResponse is one page of a listing.
+type ListResponse struct {
+	Objects        []ListedObject
+	CommonPrefixes []string
+	IsTruncated    bool
+	NextStartAfter string // StartAfter of the next page, if IsTruncated
+}
+
+// Bucket is a namespace of keys.
+type Bucket struct {
+	Name      string
+	CreatedAt Timestamp
+	// IsWriteOnce makes a commit to an existing key fail with errcode.ErrWriteOnce. So does a
+	// delete, unless the caller may administer the bucket.
+	IsWriteOnce  bool
+	ObjectCount  int64
+	LogicalBytes int64
+}

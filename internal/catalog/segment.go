@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// IndexEntry is an entry of the per-placement index, which lists every segment whose shares must
+// exist: current versions, parts of uploads, and superseded versions during their retention.
+type IndexEntry struct {
+	_ struct{} `cbor:",toarray"`
+	// Sequence grows with every segment that is registered at, or moved to, the placement.
+	Sequence    uint64
+	ID          segment.ID
+	Descriptor  segment.Descriptor
+	ShareLength int64
+	// MissingCount is the number of shares that were not acknowledged when the entry was added.
+	MissingCount int
+}
+
+// IndexPage is a page of the per-placement index, in ascending order of sequence.
+type IndexPage struct {
+	Entries     []IndexEntry
+	IsTruncated bool
+	// Totals covers the whole placement.
+	Totals PlacementTotals
+}
+
+// PlacementTotals counts the entries of one placement's index.
+type PlacementTotals struct {
+	SegmentCount int64
+	ShareBytes   int64  // sum of the segments' share lengths: what each server of the placement stores
+	LastSequence uint64 // highest sequence assigned so far
+	// SegmentCounts holds the number of segments by dimension.
+	SegmentCounts map[int]int64
+}
+
+// MoveRequest switches up to MaxSegmentBatchSize segments from a placement to its successor.
+type MoveRequest struct {
+	From, To topology.PlacementID
+	// Acknowledgements holds, by share index, the disk of To that holds the shares of all Segments, or 0.
+	// In a group that From lacks, a share counts only if it was written with To as its origin: an
+	// older copy may be the subject of a statement that is still in transit.
+	Acknowledgements []topology.DiskID
+	Segments         []segment.ID
+}
+
+// MoveResponse counts the results of a MoveRequest.
+type MoveResponse struct {
+	MovedCount int
+	// AbsentCount counts the segments that are dead or no longer at From.
+	AbsentCount int
+	// Refused lists the segments for whose dimension the acknowledgements do not satisfy the write rule.
+	Refused []segment.ID
+}
+
+// Fate is the catalog's statement about the shares of one segment in one group.
+type Fate uint8
+
+// The statements about a share.
+const (
+	// FateUnknown means that the segment is not registered but may still be. Keep the share.
+	FateUnknown Fate = iota
+	// FateLive means that the segment is at, or is moving to, a placement with the group.
+	FateLive
+	// FateDead means that the segment is not registered and never will be.
+	FateDead
+	// FateMovedAway means that the segment is at a placement without the group.
+	FateMovedAway
+)
+
+// Statement is the fate of a segment's shares in one group.
+type Statement struct {
+	_    struct{} `cbor:",toarray"`
+	ID   segment.ID
+	Fate Fate
+	// Placement is, for FateMovedAway, where the segment was at the time of the statement.
+	// A segment only ever moves to placements with higher IDs.
+	Placement topology.PlacementID
+}
+
+// PermitsDeletion reports whether a share that was last written for the placement origin may be
+// deleted. It stays correct however late the statement arrives.
+func (s Statement) PermitsDeletion(origin topology.PlacementID) bool {
+	return s.Fate == FateDead || s.Fate == FateMovedAway && origin <= s.Placement
+}
+
+// DeadLogPage is a page of a group's dead log.
+type DeadLogPage struct {
+	Statements  []Statement
+	NextCursor  uint64
+	IsTruncated bool
+	// WasTrimmed means that statements after the request's cursor were discarded. The server must
+	// pass all its shares to ClassifyShares.
+	WasTrimmed bool
+}
+
+// ShareReference names a stored share. UploadEpoch must come from the segment's descriptor.
+type ShareReference struct {
+	_           struct{} `cbor:",toarray"`
+	ID          segment.ID
+	UploadEpoch uint64
+}

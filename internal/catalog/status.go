@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// GroupReportInterval is the longest time between two reports of a group.
+	GroupReportInterval = time.Second
+	// GroupSilenceTimeout is the time without a report after which a group's servers are marked down.
+	GroupSilenceTimeout = 4 * time.Second
+)
+
+// MemberReport is a coordinator's knowledge of one server of its group.
+type MemberReport struct {
+	Up          bool
+	Full        bool            // the server refuses client writes for lack of space
+	DiskID      topology.DiskID // 0 if unknown
+	BootID      uint64
+	StoredBytes int64
+	ShareCount  int64
+	FreeBytes   int64
+	TotalBytes  int64
+	// Clock is the server's wall clock, extrapolated to the time at which the report is sent.
+	Clock   Timestamp
+	Version string
+	// CertificateExpiresAt is the end of the validity of the server's certificate.
+	CertificateExpiresAt Timestamp
+	// ScrubbedAt is the start of the server's last complete scrub, or 0.
+	ScrubbedAt Timestamp
+}
+
+// RepairProgress is the state of one group's repair.
+type RepairProgress struct {
+	// IsSurveyComplete means that the counts below cover all placements of the group.
+	IsSurveyComplete bool
+	// DegradedSegmentCount counts the segments that lack a share in the group or wait to move to it.
+	DegradedSegmentCount int64
+	RemainingBytes       int64
+	// MinimumMargin is the lowest rank - k among the degraded segments, if there are any.
+	MinimumMargin  int
+	RebuiltShares  int64
+	RebuiltBytes   int64
+	BytesPerSecond int64
+	StallReason    string
+}
+
+// GroupReport is what a group's coordinator sends to the catalog leader periodically, and at once
+// when a member's liveness or disk changes.
+type GroupReport struct {
+	Group   topology.GroupID
+	Members []MemberReport // by slot
+	Repair  RepairProgress
+}
+
+// GroupUpdate is the leader's reply to a GroupReport. It lets an idle group avoid all other calls.
+type GroupUpdate struct {
+	MapVersion uint64
+	// DeadLogCursor is the cursor at the end of the group's dead log.
+	DeadLogCursor uint64
+	// Placements holds the totals of the group's placements and of those that move to them.
+	Placements map[topology.PlacementID]PlacementTotals
+}
+
+// GroupStatus is the last report of a group.
+type GroupStatus struct {
+	GroupReport
+	Age        time.Duration
+	ReceivedAt Timestamp // the leader's wall clock; its difference from a member's Clock is the skew
+}
+
+// Totals counts the catalog's contents.
+type Totals struct {
+	BucketCount  int64
+	ObjectCount  int64
+	LogicalBytes int64 // file bytes of current versions
+	UploadCount  int64 // unfinished uploads
+	UploadBytes  int64 // file bytes of the parts of unfinished uploads
+}
+
+// Status is the catalog leader's view of the cluster.
+type Status struct {
+	Leader     topology.ServerID
+	Map        *topology.Map
+	Totals     Totals
+	Placements map[topology.PlacementID]PlacementTotals
+	// Groups has the groups that reported to this leader, in ascending order.
+	Groups []GroupStatus
+}
+
+// Usage is the quota and the consumption of one lab, in file bytes.
+type Usage struct {
+	Lab         string
+	QuotaBytes  int64 // 0 means unlimited
+	ObjectCount int64
+	ObjectBytes int64
+	UploadCount int64
+	UploadBytes int64
+}

@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// UploadID identifies a multipart upload. The client draws it at random.
+type UploadID = [16]byte
+
+// UploadReference names a multipart upload. A request fails with errcode.ErrUploadNotFound unless
+// all three fields match.
+type UploadReference struct {
+	Bucket string
+	Key    string
+	ID     UploadID
+}
+
+// Upload is a multipart upload.
+type Upload struct {
+	UploadReference
+	Writer    string
+	CreatedAt Timestamp
+	// Metadata is the segment that holds the upload's sealed metadata, until the upload completes.
+	Metadata SegmentRecord
+	// Completion is set once the upload has completed. Only GetUpload returns such uploads.
+	Completion *Completion `cbor:",omitempty"`
+}
+
+// Completion records how an upload completed, so that a repeated completion succeeds.
+type Completion struct {
+	Version   VersionSummary
+	PartsHash [sha256.Size]byte // HashPartReferences of the selected parts
+}
+
+// Part is a registered part of an upload. Its tag is GetTag of its segment's ID.
+type Part struct {
+	Segment    SegmentRecord
+	ModifiedAt Timestamp
+}
+
+// PartReference selects a part for a version.
+type PartReference struct {
+	_      struct{} `cbor:",toarray"`
+	Number int
+	Tag    Tag
+}
+
+// HashPartReferences returns the hash that identifies a selection of parts.
+func HashPartReferences(parts []PartReference) [sha256.Size]byte {
+	var encoded []byte
+	for _, part := range parts {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(part.Number))
+		encoded = append(encoded, part.Tag[:]...)
+	}
+	return sha256.Sum256(encoded)
+}
+
+// CreateUploadRequest starts the upload Metadata.Record.Upload in the descriptor's bucket.
+type CreateUploadRequest struct {
+	Key      string
+	Metadata WrittenSegment
+}
+
+// RegisterPartRequest adds part Part.Record.PartNumber to the upload Part.Record.Upload.
+// It replaces an earlier part with the same number.
+type RegisterPartRequest struct {
+	Key  string
+	Part WrittenSegment
+}
+
+// CompleteUploadRequest makes Head and Parts the current version of the upload's key. Head has no
+// data. The parts that are not selected are freed.
+type CompleteUploadRequest struct {
+	Upload    UploadReference
+	Head      WrittenSegment
+	Parts     []PartReference // in ascending order of part number
+	Condition Condition
+}
+
+// ListPartsRequest selects a page of the parts of an unfinished upload.
+type ListPartsRequest struct {
+	Upload          UploadReference
+	AfterPartNumber int
+	Limit           int // 0 means MaxListLimit
+}
+
+// ListPartsResponse is one page of parts, in ascending order of part number.
+type ListPartsResponse struct {
+	Parts       []Part
+	IsTruncated bool
+}
+
+// ListUploadsRequest selects a page of unfinished uploads, ordered by key and then by ID.
+type ListUploadsRequest struct {
+	ListRequest
+	// AfterUpload, if set, also includes the uploads of the key StartAfter with a greater ID.
+	AfterUpload *UploadID `cbor:",omitempty"`
+}
+
+// ListUploadsResponse is one page of unfinished uploads.
+type ListUploadsResponse struct {
+	Uploads         []Upload
+	CommonPrefixes  []string
+	IsTruncated     bool
+	NextStartAfter  string
+	NextAfterUpload *UploadID `cbor:",omitempty"`
+}

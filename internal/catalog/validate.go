@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// Validate returns errcode.ErrInvalid unless the mutation is well formed and within the limits.
+// It checks everything that does not depend on the catalog's state.
+func (m *Mutation) Validate(config *topology.Config) error {
+	if count := m.countOperations(); count != 1 {
+		return newInvalidError("a mutation has %d operations that this release knows; expected 1", count)
+	}
+	switch {
+	case m.Commit != nil:
+		return cmp.Or(ValidateKey(m.Commit.Key), m.Commit.Head.validate(config, 0))
+	case m.CreateUpload != nil:
+		return cmp.Or(ValidateKey(m.CreateUpload.Key), m.CreateUpload.Metadata.validateWithoutData(config))
+	case m.RegisterPart != nil:
+		part := &m.RegisterPart.Part
+		return cmp.Or(ValidateKey(m.RegisterPart.Key), checkRange("part number", part.Record.PartNumber, 1, MaxPartCount),
+			part.validate(config, part.Record.PartNumber))
+	case m.CompleteUpload != nil:
+		return m.CompleteUpload.validate(config)
+	case m.AbortUpload != nil:
+		return m.AbortUpload.Validate()
+	case m.Delete != nil:
+		return m.Delete.validate()
+	case m.CreateBucket != nil:
+		return ValidateBucketName(m.CreateBucket.Name)
+	case m.DeleteBucket != nil:
+		return ValidateBucketName(m.DeleteBucket.Name)
+	case m.Move != nil:
+		return cmp.Or(CheckBatchSize(len(m.Move.Segments)), checkAcknowledgementCount(config, m.Move.Acknowledgements))
+	case m.SetGroupState != nil:
+		return checkRange("group state", m.SetGroupState.State, topology.GroupActive, topology.GroupDraining)
+	case m.SetRepairLimits != nil:
+		return checkRange("repair limit in bytes per second", m.SetRepairLimits.BytesPerSecond, 0, 1<<62)
+	case m.SetQuota != nil:
+		return cmp.Or(identity.ValidateClientName(m.SetQuota.Lab), checkRange("quota in bytes", m.SetQuota.QuotaBytes, 0, 1<<62))
+	case m.RecordReads != nil:
+		return CheckBatchSize(len(*m.RecordReads))
+	default:
+		return nil
+	}
+}
+
+func (m *Mutation) countOperations() int {
+	count := 0
+	fields := reflect.ValueOf(m).Elem()
+	for index := range fields.NumField() {
+		if field := fields.Field(index); field.Kind() == reflect.Pointer && !field.IsNil() {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *WrittenSegment) validate(config *topology.Config, expectedPartNumber int) error {
+	record := &w.Record
+	if !slices.Contains(config.ListDimensions(), record.Descriptor.Dimension) {
+		return newInvalidError("dimension %d is not one of %v", record.Descriptor.Dimension, config.ListDimensions())
+	}
+	return cmp.Or(
+		ValidateBucketName(record.Descriptor.Bucket),
+		checkRange("data length", record.DataLength, 0, MaxDataLength),
+		checkRange("trailer length", record.TrailerLength, 0, MaxTrailerLength),
+		checkRange("part number", record.PartNumber, expectedPartNumber, expectedPartNumber),
+		checkAcknowledgementCount(config, w.Acknowledgements))
+}
+
+func (w *WrittenSegment) validateWithoutData(config *topology.Config) error {
+	return cmp.Or(w.validate(config, 0), checkRange("data length of a metadata segment", w.Record.DataLength, 0, 0))
+}
+
+func (r *CompleteUploadRequest) validate(config *topology.Config) error {
+	if bucket := r.Head.Record.Descriptor.Bucket; bucket != r.Upload.Bucket {
+		return newInvalidError("the head segment is for bucket %.80q, but the upload is in %.80q", bucket, r.Upload.Bucket)
+	}
+	for index := 1; index < len(r.Parts); index++ {
+		if r.Parts[index].Number <= r.Parts[index-1].Number {
+			return newInvalidError("part %d follows part %d; part numbers must ascend", r.Parts[index].Number, r.Parts[index-1].Number)
+		}
+	}
+	return cmp.Or(r.Upload.Validate(), r.Head.validateWithoutData(config), checkRange("part count", len(r.Parts), 1, MaxPartCount))
+}
+
+// Validate returns errcode.ErrInvalid unless the bucket name and the key are valid.
+func (r *UploadReference) Validate() error {
+	return cmp.Or(ValidateBucketName(r.Bucket), ValidateKey(r.Key))
+}
+
+func (r *DeleteRequest) validate() error {
+	for _, target := range r.Targets {
+		if err := ValidateKey(target.Key); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(ValidateBucketName(r.Bucket), checkRange("key count", len(r.Targets), 0, MaxDeleteCount))
+}
+
+// Validate returns errcode.ErrInvalid unless the request is within the limits. A Limit above
+// MaxListLimit is valid and means MaxListLimit.
+func (r *ListRequest) Validate() error {
+	longest := max(len(r.Prefix), len(r.Delimiter), len(r.StartAfter))
+	return cmp.Or(ValidateBucketName(r.Bucket), checkRange("length of the prefix, delimiter or start key", longest, 0, 2*MaxKeyLength))
+}
+
+// CheckBatchSize returns errcode.ErrInvalid if size exceeds MaxSegmentBatchSize.
+func CheckBatchSize(size int) error {
+	return checkRange("batch size", size, 0, MaxSegmentBatchSize)
+}
+
+func checkAcknowledgementCount(config *topology.Config, acknowledgements []topology.DiskID) error {
+	return checkRange("acknowledgement count", len(acknowledgements), config.CountShares(), config.CountShares())
+}
+
+func checkRange[Number cmp.Ordered](name string, value, minimum, maximum Number) error {
+	if value < minimum || value > maximum {
+		return newInvalidError("%s is %v; it must be between %v and %v", name, value, minimum, maximum)
+	}
+	return nil
+}
+
+func newInvalidError(format string, arguments ...any) error {
+	return errcode.New(errcode.Invalid, format, arguments...)
+}
