@@ -2,7 +2,6 @@ package mrlrc
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -10,7 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/gf64"
 )
 
-// matrixCacheSize bounds the repair matrices that one Code keeps, about 14 KB each by default.
+// matrixCacheSize bounds the repair matrices kept per dimension, about 14 KB each by default.
 const matrixCacheSize = 64
 
 // Code is the nested coset code C(randomCount) inside C(dimension), in systematic form.
@@ -70,22 +69,35 @@ func GetCode(shape Shape, dimension, randomCount int) (*Code, error) {
 }
 
 func (c *Code) buildTables() *codeTables {
-	tables := &codeTables{systematicForm: c.shape.buildSystematicForm(c.dimension), publicWord: c.buildPublicWord()}
-	var parityRows, cosetRows []uint64
-	for _, index := range c.globalParities {
-		parityRows = append(parityRows, tables.systematicForm[index]...)
+	var tables codeTables
+	// Only the coset matrix depends on randomCount. Sharing the rest with the key code lets a read
+	// use one decoding matrix for both the key and the rows.
+	if keyCode := c.GetKeyCode(); keyCode != c {
+		tables = *keyCode.getTables()
+	} else {
+		tables.systematicForm = c.shape.buildSystematicForm(c.dimension)
+		var parityRows []uint64
+		for _, index := range c.globalParities {
+			parityRows = append(parityRows, tables.systematicForm[index]...)
+		}
+		tables.parityMatrix = gf64.NewMatrix(len(c.globalParities), c.dimension, parityRows)
+		tables.publicWord = c.buildPublicWord()
+		// lru.New fails only for a size below 1.
+		tables.repairMatrices, _ = lru.New[[2]ShareSet, *gf64.Matrix](matrixCacheSize)
 	}
+	tables.cosetMatrix = c.buildCosetMatrix()
+	return &tables
+}
+
+func (c *Code) buildCosetMatrix() *gf64.Matrix {
 	subcodeForm := c.shape.buildSystematicForm(c.randomCount)
+	coefficients := make([]uint64, c.GetDataCount()*c.dimension)
 	for position, index := range c.information[c.randomCount:] {
-		identityRow := make([]uint64, c.GetDataCount())
-		identityRow[position] = 1
-		cosetRows = append(cosetRows, slices.Concat(identityRow, subcodeForm[index])...)
+		row := coefficients[position*c.dimension:]
+		row[position] = 1
+		copy(row[c.GetDataCount():], subcodeForm[index])
 	}
-	tables.parityMatrix = gf64.NewMatrix(len(c.globalParities), c.dimension, parityRows)
-	tables.cosetMatrix = gf64.NewMatrix(c.GetDataCount(), c.dimension, cosetRows)
-	// lru.New fails only for a size below 1.
-	tables.repairMatrices, _ = lru.New[[2]ShareSet, *gf64.Matrix](matrixCacheSize)
-	return tables
+	return gf64.NewMatrix(c.GetDataCount(), c.dimension, coefficients)
 }
 
 func (c *Code) buildPublicWord() []uint64 {
