@@ -23,6 +23,7 @@ func newRootCommand() *cobra.Command {
 	flags.register(root)
 	root.AddCommand(
 		newAdminCommand(flags),
+		newGatewayCommand(flags),
 		newVersionCommand(),
 	)
 	return root

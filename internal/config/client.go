@@ -12,7 +12,17 @@ const NoZone = -1
 type Client struct {
 	Common
 	// Zone is where the client runs, or NoZone.
-	Zone int `toml:"zone"`
+	Zone    int     `toml:"zone"`
+	Gateway Gateway `toml:"gateway"`
+}
+
+// Gateway holds the settings that only the S3 gateway reads.
+type Gateway struct {
+	AccessKey string `toml:"access_key"`
+	SecretKey string `toml:"secret_key"`
+	// TLSCertificateFile and TLSKeyFile are what S3 clients see. They are unrelated to the cluster's CA.
+	TLSCertificateFile string `toml:"tls_certificate_file"`
+	TLSKeyFile         string `toml:"tls_key_file"`
 }
 
 // LoadClient reads and validates a client's configuration file. Errors match errcode.ErrConfig.
@@ -23,6 +33,7 @@ func LoadClient(path string) (Client, error) {
 		return Client{}, err
 	}
 	client.resolvePaths(directory)
+	resolvePaths(directory, &client.Gateway.TLSCertificateFile, &client.Gateway.TLSKeyFile)
 	if client.Zone < NoZone {
 		return Client{}, errcode.New(errcode.Config, "configuration file %s: zone is %d; zones count from 0", path, client.Zone)
 	}

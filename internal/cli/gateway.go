@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/gateway"
+	"github.com/tinmoor/coset/internal/gateway/signature"
+)
+
+type gatewayFlags struct {
+	listenAddress, metricsAddress string
+	certificateFile, keyFile      string
+	memoryLimit, md5SizeLimit     config.ByteSize
+	disableCache, isVerbose       bool
+}
+
+func newGatewayCommand(shared *sharedFlags) *cobra.Command {
+	flags := gatewayFlags{md5SizeLimit: gateway.DefaultMD5SizeLimit}
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Serve the S3 protocol to a lab's own tools",
+		Long: "Serve the S3 protocol in the foreground, and print the settings for each client.\n\n" +
+			"The gateway sees plaintext: run it on a lab's machine, never on a storage server. S3 clients sign\n" +
+			"with COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, or with access_key and secret_key from the\n" +
+			"[gateway] table of the configuration.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runGateway(command, shared, flags) },
+	}
+	set := command.Flags()
+	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:9000", "`HOST:PORT` of the S3 endpoint; any but a loopback address needs TLS")
+	set.StringVar(&flags.certificateFile, "tls-certificate", "", "PEM `FILE` with the endpoint's certificate chain")
+	set.StringVar(&flags.keyFile, "tls-key", "", "PEM `FILE` with the endpoint's private key")
+	set.StringVar(&flags.metricsAddress, "metrics-listen", "", "`HOST:PORT` that serves Prometheus metrics at /metrics")
+	set.Var(&flags.memoryLimit, "memory-limit", "memory budget (default: memory_limit of the configuration, or 512MB)")
+	set.Lookup("memory-limit").DefValue = "0"
+	set.Var(&flags.md5SizeLimit, "md5-size-limit", "compute an MD5, for rclone and s3cmd, of objects up to this size")
+	set.BoolVar(&flags.disableCache, "no-cache", false, "cache no data and no metadata in memory")
+	set.BoolVar(&flags.isVerbose, "verbose", false, "also log requests that fail through the client's fault")
+	return command
+}
+
+func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags) error {
+	ctx := command.Context()
+	settings, err := shared.loadClientConfig()
+	if err != nil {
+		return err
+	}
+	options := flags.getOptions(command, settings)
+	if err := options.Validate(); err != nil {
+		return err
+	}
+	tlsConfig, err := flags.loadTLSConfig(settings.Gateway)
+	if err != nil {
+		return err
+	}
+	listener, err := gateway.Listen(flags.listenAddress, tlsConfig)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	// The remaining fifth covers the executable's pages and the collector's overshoot.
+	debug.SetMemoryLimit(options.MemoryLimit / 5 * 4)
+	configPath, _ := shared.getConfigPath()
+	clientOptions := coset.Options{Timeout: shared.timeout, MemoryLimit: gateway.GetClientMemoryLimit(options.MemoryLimit)}
+	if settings.Zone != config.NoZone {
+		clientOptions.Zone = &settings.Zone
+	}
+	client, err := coset.Open(ctx, configPath, clientOptions)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	endpoint, err := gateway.New(client, options)
+	if err != nil {
+		return err
+	}
+	if err := serveGatewayMetrics(ctx, endpoint, flags.metricsAddress); err != nil {
+		return err
+	}
+	clientSettings := gateway.ClientSettings{
+		Address: getPublicAddress(flags.listenAddress, listener), UsesTLS: tlsConfig != nil, AccessKey: options.Credentials.AccessKey,
+	}
+	if err := clientSettings.WriteScript(command.OutOrStdout()); err != nil {
+		return err
+	}
+	return endpoint.Serve(ctx, listener)
+}
+
+func (f gatewayFlags) getOptions(command *cobra.Command, settings config.Client) gateway.Options {
+	level := slog.LevelInfo
+	if f.isVerbose {
+		level = slog.LevelDebug
+	}
+	return gateway.Options{
+		Credentials: signature.Credentials{
+			AccessKey: cmp.Or(os.Getenv("COSET_S3_ACCESS_KEY"), settings.Gateway.AccessKey),
+			SecretKey: cmp.Or(os.Getenv("COSET_S3_SECRET_KEY"), settings.Gateway.SecretKey),
+		},
+		MemoryLimit:  int64(cmp.Or(f.memoryLimit, settings.MemoryLimit, gateway.DefaultMemoryLimit)),
+		MD5SizeLimit: int64(cmp.Or(f.md5SizeLimit, -1)), // in Options, 0 selects the default
+		DisableCache: f.disableCache,
+		Logger:       slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})),
+	}
+}
+
+// loadTLSConfig returns nil if neither a certificate nor a key is configured.
+func (f gatewayFlags) loadTLSConfig(settings config.Gateway) (*tls.Config, error) {
+	certificateFile, keyFile := cmp.Or(f.certificateFile, settings.TLSCertificateFile), cmp.Or(f.keyFile, settings.TLSKeyFile)
+	if certificateFile == "" && keyFile == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	if err != nil {
+		return nil, errcode.New(errcode.Config, "load --tls-certificate %q and --tls-key %q: %w", certificateFile, keyFile, err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
+}
+
+// getPublicAddress returns the address that S3 clients use: the given host, or this machine's name
+// for a wildcard, with the port that listener has.
+func getPublicAddress(listenAddress string, listener net.Listener) string {
+	host, _, _ := net.SplitHostPort(listenAddress)
+	bound := listener.Addr().(*net.TCPAddr)
+	if bound.IP.IsUnspecified() {
+		host, _ = os.Hostname()
+	}
+	return net.JoinHostPort(host, strconv.Itoa(bound.Port))
+}
+
+// serveGatewayMetrics serves /metrics at address until ctx ends. An empty address disables it.
+func serveGatewayMetrics(ctx context.Context, endpoint *gateway.Gateway, address string) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return errcode.New(errcode.Config, "--metrics-listen: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", endpoint.NewMetricsHandler())
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go func() { _ = server.Serve(listener) }()
+	return nil
+}
