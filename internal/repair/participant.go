@@ -1,0 +1,179 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+const (
+	// DefaultMemoryLimit is the default of Options.MemoryLimit.
+	DefaultMemoryLimit = 512 << 20
+	// maxJobCount limits the jobs that one server takes part in at a time.
+	maxJobCount = 256
+	// startTimeout ends a prepared job that its coordinator does not run.
+	startTimeout = 20 * time.Second
+)
+
+// Options configures a Participant.
+type Options struct {
+	Credentials *identity.Credentials
+	Server      *transport.Server
+	Client      *transport.Client
+	Store       *store.Store
+	Entropy     entropy.Source
+	Logger      *slog.Logger
+	// MemoryLimit limits the buffers of all jobs, in bytes. Further jobs get errcode.ErrOverloaded.
+	MemoryLimit int
+}
+
+// Participant performs one server's roles in repair jobs: dealer, helper, processing node and target.
+// It has no goroutine of its own; closing Options.Server ends its work.
+type Participant struct {
+	options Options
+
+	mutex         sync.Mutex
+	attempts      map[JobID]*attempt
+	reservedBytes int
+}
+
+// NewParticipant registers the repair methods with options.Server.
+func NewParticipant(options Options) *Participant {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
+	p := &Participant{options: options, attempts: map[JobID]*attempt{}}
+	PrepareEndpoint.Handle(options.Server, p.handlePrepare)
+	RunEndpoint.Handle(options.Server, p.handleRun)
+	AbortEndpoint.Handle(options.Server, p.handleAbort)
+	options.Server.HandleInline(DeliverEndpoint.Method, p.handleDelivery)
+	return p
+}
+
+// GetUsage returns the number of prepared or running jobs and the bytes reserved for them.
+func (p *Participant) GetUsage() (jobCount, reservedBytes int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.attempts), p.reservedBytes
+}
+
+func requireServer(peer *identity.Peer) error {
+	if !peer.IsServer() {
+		return errcode.New(errcode.Permission, "only servers take part in repair; %s is a client", peer.Name)
+	}
+	return nil
+}
+
+func (p *Participant) handlePrepare(_ context.Context, peer *identity.Peer, job *Job) (*empty, error) {
+	if err := requireServer(peer); err != nil {
+		return nil, err
+	}
+	a, err := newAttempt(p, peer.Server, job)
+	if err != nil {
+		return nil, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.attempts[a.id] != nil {
+		return nil, errcode.New(errcode.Exists, "repair job %s is already prepared", a.id)
+	}
+	if len(p.attempts) >= maxJobCount || a.reservedBytes > p.options.MemoryLimit-p.reservedBytes {
+		return nil, errcode.New(errcode.Overloaded, "repair job needs %d bytes; %d jobs hold %d of %d bytes",
+			a.reservedBytes, len(p.attempts), p.reservedBytes, p.options.MemoryLimit)
+	}
+	p.attempts[a.id] = a
+	p.reservedBytes += a.reservedBytes
+	a.expiry = time.AfterFunc(startTimeout, func() { p.abortAttempt(a) })
+	return &empty{}, nil
+}
+
+func (p *Participant) findAttempt(peer *identity.Peer, id JobID) (*attempt, error) {
+	if err := requireServer(peer); err != nil {
+		return nil, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if a := p.attempts[id]; a != nil {
+		return a, nil
+	}
+	return nil, errcode.New(errcode.NotFound, "repair job %s is not prepared, or has ended", id)
+}
+
+func (p *Participant) findCoordinatedAttempt(peer *identity.Peer, id JobID) (*attempt, error) {
+	a, err := p.findAttempt(peer, id)
+	if err == nil && a.coordinator != peer.Server {
+		return nil, errcode.New(errcode.Permission, "repair job %s belongs to %s, not to %s", id, a.coordinator, peer.Name)
+	}
+	return a, err
+}
+
+func (p *Participant) handleRun(ctx context.Context, peer *identity.Peer, request *JobReference) (*Outcome, error) {
+	a, err := p.findCoordinatedAttempt(peer, request.Job)
+	if err != nil {
+		return nil, err
+	}
+	if a.isClaimed.Swap(true) {
+		return nil, errcode.New(errcode.Exists, "repair job %s has already started", a.id)
+	}
+	defer p.removeAttempt(a)
+	ctx, cancel := context.WithTimeoutCause(ctx, MaxJobDuration, errcode.New(errcode.Unavailable, "repair job %s exceeded %s", a.id, MaxJobDuration))
+	defer cancel()
+	outcome, err := a.run(ctx)
+	if err != nil && ctx.Err() == nil {
+		p.options.Logger.Debug("repair job failed", "job", a.id.String(), "coordinator", a.coordinator.String(), "error", err)
+	}
+	if failure, isUnreachable := errors.AsType[*unreachableError](err); isUnreachable {
+		return &Outcome{Unreachable: &failure.server, Failure: failure.Error()}, nil
+	}
+	return outcome, err
+}
+
+func (p *Participant) handleAbort(_ context.Context, peer *identity.Peer, request *JobReference) (*empty, error) {
+	a, err := p.findCoordinatedAttempt(peer, request.Job)
+	if err != nil {
+		return nil, err
+	}
+	p.abortAttempt(a)
+	return &empty{}, nil
+}
+
+// abortAttempt ends an attempt that has not started. One that runs ends with its request.
+func (p *Participant) abortAttempt(a *attempt) {
+	if !a.isClaimed.Swap(true) {
+		p.removeAttempt(a)
+	}
+}
+
+func (p *Participant) removeAttempt(a *attempt) {
+	for _, inbox := range a.inboxes {
+		inbox.erase()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	a.expiry.Stop()
+	delete(p.attempts, a.id)
+	p.reservedBytes -= a.reservedBytes
+}
+
+func (p *Participant) handleDelivery(_ context.Context, request *transport.Request) (transport.Response, error) {
+	delivery, err := DeliverEndpoint.DecodeRequest(request.Header)
+	if err != nil {
+		return transport.Response{}, err
+	}
+	a, err := p.findAttempt(request.Peer, delivery.Job)
+	if err != nil {
+		return transport.Response{}, err
+	}
+	if delivery.Kind >= kindCount {
+		return transport.Response{}, errcode.New(errcode.Invalid, "repair message kind %d is not defined", delivery.Kind)
+	}
+	return transport.Response{}, a.inboxes[delivery.Kind].deliver(mailboxKey{request.Peer.Server, delivery.Position}, request.TakeBody())
+}

@@ -1,0 +1,137 @@
+// Package repair rebuilds shares without revealing them: deal, extract, blind, aggregate, unblind.
+// One protocol serves local repair, global repair and moves. See docs/repair.md.
+//
+// A coordinator builds a Job and calls RunJob. Every server runs a Participant, which trusts the
+// signed configuration, the certificates and its own store, and nothing that a coordinator says.
+package repair
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// Limits of one job. A participant rejects a plan that exceeds one.
+const (
+	// MaxItemCount is the largest number of share ranges.
+	MaxItemCount = 2048
+	// MaxJobBytes is the largest sum of the ranges' lengths: what each target rebuilds.
+	MaxJobBytes = 4 << 20
+	// MaxDealerCount is the largest number of dealers.
+	MaxDealerCount = 128
+	// MaxJobDuration is the time from Prepare after which a participant abandons a job.
+	MaxJobDuration = 2 * time.Minute
+)
+
+// JobID is the hash of a Plan. Pads are valid only under the JobID for which they were dealt.
+type JobID [sha256.Size]byte
+
+// String returns an abbreviation for logs.
+func (id JobID) String() string { return hex.EncodeToString(id[:6]) }
+
+// Plan names the participants of one attempt. A retry needs a new Plan.
+type Plan struct {
+	Dimension int
+	// Helpers hold shares that determine those of Targets. No share index occurs twice in the two lists.
+	Helpers, Targets []topology.ServerID
+	// Processors holds the processing node of each helping group, which is one of its helpers.
+	Processors []topology.ServerID
+	// Dealers deal the pads for data blocks. The helpers deal those for key blocks.
+	Dealers []topology.ServerID
+	// IsForwarded makes each processing node pass its sum to the next of Processors, and only the last to the targets.
+	IsForwarded bool
+
+	// NewJob sets the fields below.
+	Nonce [16]byte
+	// ItemsHash binds the items, which dealers do not receive.
+	ItemsHash [sha256.Size]byte
+	// KeyBytes and DataBytes are the lengths of the items' key blocks and data blocks in one share index.
+	KeyBytes, DataBytes int
+}
+
+// ComputeID returns the hash of the plan.
+func (p *Plan) ComputeID() JobID { return computeHash("coset repair plan v1", p) }
+
+// ListParticipants returns every server with a role, once, in ascending order.
+func (p *Plan) ListParticipants() []topology.ServerID {
+	servers := slices.Concat(p.Helpers, p.Targets, p.Dealers)
+	slices.SortFunc(servers, topology.ServerID.Compare)
+	return slices.Compact(servers)
+}
+
+// Item is a block-aligned byte range of a segment's shares.
+type Item struct {
+	_                           struct{} `cbor:",toarray"`
+	ID                          segment.ID
+	ShareLength, Offset, Length int64
+}
+
+// getKeyBytes returns the length of the part of the range that is the key block.
+func (i *Item) getKeyBytes() int {
+	if i.Offset == 0 {
+		return segment.KeyBlockSize
+	}
+	return 0
+}
+
+// Job is a plan and the ranges that it rebuilds.
+type Job struct {
+	Plan Plan
+	// Items goes to helpers and targets.
+	Items []Item `cbor:",omitempty"`
+	// Descriptors holds the descriptor of each item. It goes to targets.
+	Descriptors []segment.Descriptor `cbor:",omitempty"`
+}
+
+// NewJob completes plan with a fresh nonce and the hash and lengths of items. descriptors holds the
+// descriptor of each item. NewJob validates nothing: the participants do.
+func NewJob(plan Plan, items []Item, descriptors []segment.Descriptor) *Job {
+	rand.Read(plan.Nonce[:])
+	plan.ItemsHash = computeItemsHash(items)
+	plan.KeyBytes, plan.DataBytes = sumItemBytes(items)
+	return &Job{Plan: plan, Items: items, Descriptors: descriptors}
+}
+
+func sumItemBytes(items []Item) (keyBytes, dataBytes int) {
+	for i := range items {
+		keyBytes += items[i].getKeyBytes()
+		dataBytes += int(items[i].Length) - items[i].getKeyBytes()
+	}
+	return keyBytes, dataBytes
+}
+
+func computeItemsHash(items []Item) [sha256.Size]byte {
+	return computeHash("coset repair items v1", items)
+}
+
+func computeHash(label string, value any) [sha256.Size]byte {
+	return sha256.Sum256(append([]byte(label), codec.Marshal(value)...))
+}
+
+// SelectProcessors returns one of helpers for each of their groups, in the order of the groups'
+// first helpers. Consecutive values of rotation select consecutive helpers of each group.
+func SelectProcessors(helpers []topology.ServerID, rotation int) []topology.ServerID {
+	var processors []topology.ServerID
+	for _, helper := range helpers {
+		if findProcessor(processors, helper.Group) < 0 {
+			members := listGroupMembers(helpers, helper.Group)
+			processors = append(processors, members[rotation%len(members)])
+		}
+	}
+	return processors
+}
+
+// findProcessor returns the position in processors of the one in group, or -1.
+func findProcessor(processors []topology.ServerID, group topology.GroupID) int {
+	return slices.IndexFunc(processors, func(server topology.ServerID) bool { return server.Group == group })
+}
+
+func listGroupMembers(servers []topology.ServerID, group topology.GroupID) []topology.ServerID {
+	return slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return server.Group != group })
+}

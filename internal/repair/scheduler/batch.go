@@ -1,0 +1,159 @@
+package scheduler
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// maxJobBytes and minJobBytes bound the data bytes per share index of one job.
+	maxJobBytes = 2 << 20
+	minJobBytes = 16 << 10
+	// maxBatchBytes ends a batch, per share index. One segment may exceed it.
+	maxBatchBytes = 256 << 20
+)
+
+// batch is a set of segments with one dimension, the same targets and common holders that determine them.
+type batch struct {
+	code    *mrlrc.Code
+	targets mrlrc.ShareSet
+	// members and others are the possible helpers in this group and in the source placement. They share no index
+	// with each other or with targets.
+	members, others mrlrc.ShareSet
+	margin          int
+	entries         []*catalog.IndexEntry
+	shareBytes      int64
+}
+
+// buildBatches groups losses, lowest margin first. The error describes a loss that cannot be repaired now.
+func buildBatches(config *topology.Config, losses []loss, avoidsLocalRepair bool) ([]*batch, error) {
+	var batches []*batch
+	var failure error
+	byMargin := slices.Clone(losses)
+	slices.SortStableFunc(byMargin, func(a, b loss) int { return cmp.Compare(a.margin, b.margin) })
+	for _, loss := range byMargin {
+		if loss.targets.IsEmpty() {
+			continue
+		}
+		single, err := newBatch(config, loss, avoidsLocalRepair)
+		if err != nil {
+			failure = err
+		} else if !slices.ContainsFunc(batches, func(existing *batch) bool { return existing.tryMerge(single) }) {
+			batches = append(batches, single)
+		}
+	}
+	return batches, failure
+}
+
+func newBatch(config *topology.Config, loss loss, avoidsLocalRepair bool) (*batch, error) {
+	code, err := config.GetCode(loss.entry.Descriptor.Dimension)
+	if err == nil {
+		err = segment.ValidateShareLength(loss.entry.ShareLength)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("segment %s: %w", loss.entry.ID, err)
+	}
+	b := &batch{code: code, members: loss.members, margin: loss.margin, entries: []*catalog.IndexEntry{loss.entry}, shareBytes: loss.entry.ShareLength}
+	if avoidsLocalRepair && code.CanDetermine(loss.others.Subtract(loss.targets), loss.targets) {
+		b.members = mrlrc.ShareSet{}
+	}
+	// In a move, a server of the old group may help for every index that is not a target. If the other zones do not
+	// suffice, the targets are therefore rebuilt in several rounds.
+	for targets := loss.targets.ListIndexes(); len(targets) > 0; targets = targets[:len(targets)-1] {
+		b.targets = mrlrc.NewShareSet(targets...)
+		b.others = loss.others.Subtract(b.targets).Subtract(b.members)
+		if code.CanDetermine(b.members.Union(b.others), b.targets) {
+			return b, nil
+		}
+	}
+	return nil, fmt.Errorf("segment %s has shares of rank %d on the servers that answer, and needs %d",
+		loss.entry.ID, code.GetDimension()+loss.margin, code.GetDimension())
+}
+
+// tryMerge adds the entries of other if one set of helpers serves both batches, and reports whether it did.
+func (b *batch) tryMerge(other *batch) bool {
+	if b.code != other.code || b.targets != other.targets || b.margin != other.margin || b.others.IsEmpty() != other.others.IsEmpty() ||
+		len(b.entries) >= repair.MaxItemCount || b.shareBytes >= maxBatchBytes {
+		return false
+	}
+	members, others := b.members.Intersect(other.members), b.others.Intersect(other.others)
+	if (members != b.members || others != b.others) && !b.code.CanDetermine(members.Union(others), b.targets) {
+		return false
+	}
+	b.members, b.others = members, others
+	b.entries, b.shareBytes = append(b.entries, other.entries...), b.shareBytes+other.shareBytes
+	return true
+}
+
+// selectEntries returns a batch with the same holders for a part of b's entries.
+func (b *batch) selectEntries(entries []*catalog.IndexEntry) *batch {
+	part := *b
+	part.entries, part.shareBytes = entries, 0
+	for _, entry := range entries {
+		part.shareBytes += entry.ShareLength
+	}
+	return &part
+}
+
+// jobRanges is the work of one job.
+type jobRanges struct {
+	items       []repair.Item
+	descriptors []segment.Descriptor
+	byteCount   int64
+}
+
+func (r *jobRanges) addRange(entry *catalog.IndexEntry, offset, length int64) {
+	r.items = append(r.items, repair.Item{ID: entry.ID, ShareLength: entry.ShareLength, Offset: offset, Length: length})
+	r.descriptors = append(r.descriptors, entry.Descriptor)
+	r.byteCount += length
+}
+
+// splitJobs yields the batch's jobs. A tiny batch is one job. Otherwise the key blocks come first, in one job, because
+// every helper deals for them to every other. The data blocks follow in equal jobs, as many as make the processing node's
+// role visit each of a group's helpers equally often.
+func (b *batch) splitJobs(yield func(*jobRanges) bool) {
+	dataBytes := b.shareBytes - int64(len(b.entries))*segment.KeyBlockSize
+	current := &jobRanges{}
+	if dataBytes < 2*minJobBytes {
+		for _, entry := range b.entries {
+			current.addRange(entry, 0, entry.ShareLength)
+		}
+		yield(current)
+		return
+	}
+	for _, entry := range b.entries {
+		current.addRange(entry, 0, segment.KeyBlockSize)
+	}
+	if !yield(current) {
+		return
+	}
+	rotationLength := int64(b.code.GetShape().GroupSize - 1)
+	jobCount := min(dataBytes/minJobBytes, divideRoundingUp(dataBytes, rotationLength*maxJobBytes)*rotationLength)
+	jobBytes := divideRoundingUp(dataBytes, jobCount)
+	current = &jobRanges{}
+	for _, entry := range b.entries {
+		for offset := int64(segment.KeyBlockSize); offset < entry.ShareLength; {
+			length := min(entry.ShareLength-offset, divideRoundingUp(jobBytes-current.byteCount, segment.BlockSize)*segment.BlockSize)
+			current.addRange(entry, offset, length)
+			offset += length
+			if current.byteCount >= jobBytes {
+				if !yield(current) {
+					return
+				}
+				current = &jobRanges{}
+			}
+		}
+	}
+	if current.byteCount > 0 {
+		yield(current)
+	}
+}
+
+func divideRoundingUp(dividend, divisor int64) int64 { return (dividend + divisor - 1) / divisor }

@@ -1,0 +1,183 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/repair"
+)
+
+const (
+	// globalFailureCount is the number of failed rounds after which other groups repair even a single loss.
+	globalFailureCount = 3
+	// maxAttemptCount is the number of plans for one job, after which its batch is probed again.
+	maxAttemptCount = 10
+	// attemptDelay, doubled after each failure up to maxAttemptDelay, separates two attempts.
+	attemptDelay    = 10 * time.Millisecond
+	maxAttemptDelay = time.Second
+	// roundDuration is the time after which a round starts no further batch, so that more urgent spans get a turn.
+	roundDuration = 15 * time.Second
+)
+
+var errPaused = errors.New("repair is paused")
+
+// repairSpan runs one round on a claimed span, releases it, and reports whether the round made progress.
+func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bool {
+	entries, coveredSequence, err := s.listEntries(ctx, task, claimed.firstSequence-1, claimed.lastSequence)
+	if err == nil && coveredSequence != claimed.lastSequence {
+		err = errcode.New(errcode.Unavailable, "the catalog returned a short page of placement %d", task.source.ID)
+	}
+	if err != nil {
+		s.releaseSpan(task, []span{claimed}, err)
+		return false
+	}
+	avoidsLocalRepair := claimed.failureCount >= globalFailureCount
+	current := s.assessEntries(ctx, task, entries, avoidsLocalRepair)
+	s.updateClaim(task, current.losses)
+	batches, failure := buildBatches(s.options.Credentials.GetConfig(), current.losses, avoidsLocalRepair)
+	missingCount, lossCount := countMissingShares(current.losses), len(current.losses)
+	if len(batches) > 0 {
+		failure = cmp.Or(s.runBatches(ctx, task, batches), failure)
+		current = s.assessEntries(ctx, task, entries, false)
+	}
+	hasRebuilt := current.failure == nil && countMissingShares(current.losses) < missingCount
+	if task.isMove() {
+		current.losses, err = s.moveSegments(ctx, task, current.losses, claimed.failureCount >= stuckFailureCount)
+		failure = cmp.Or(failure, err)
+	}
+	failure = cmp.Or(failure, current.failure)
+	if hasRebuilt || len(current.losses) < lossCount || len(current.losses) == 0 || errors.Is(failure, errPaused) {
+		s.releaseSpan(task, summarizeLosses(current.losses), nil)
+		return true
+	}
+	failure = cmp.Or(failure, errors.New("rebuilt shares are not stored"))
+	if ctx.Err() == nil && claimed.failureCount <= stuckFailureCount {
+		s.options.Logger.Warn("repair made no progress", "placement", task.source.ID, "segment_count", len(current.losses), "error", failure)
+	}
+	s.releaseSpan(task, summarizeLosses(current.losses), failure)
+	return false
+}
+
+func countMissingShares(losses []loss) int {
+	count := 0
+	for _, loss := range losses {
+		count += loss.targets.Count()
+	}
+	return count
+}
+
+// runBatches runs batches in order until the round ends or a queued span has a lower margin. It returns the first failure.
+func (s *Scheduler) runBatches(ctx context.Context, task *task, batches []*batch) error {
+	start := time.Now()
+	var failure error
+	hasSuccess := false
+	for _, batch := range batches {
+		if hasSuccess && (time.Since(start) > roundDuration || s.getLowestQueuedMargin(batch.margin) < batch.margin) {
+			break
+		}
+		err := s.runBatch(ctx, task, batch)
+		if errors.Is(err, errPaused) || ctx.Err() != nil {
+			return err
+		}
+		failure, hasSuccess = cmp.Or(failure, err), hasSuccess || err == nil
+		if err != nil && !errors.Is(err, errcode.ErrInvalid) && !errors.Is(err, repair.ErrMismatch) {
+			// The holders have changed, so the remaining batches need a new probe too.
+			break
+		}
+	}
+	return failure
+}
+
+func (s *Scheduler) runBatch(ctx context.Context, task *task, batch *batch) error {
+	start := time.Now()
+	err := s.runJobs(ctx, task, batch)
+	if half := len(batch.entries) / 2; half > 0 && errors.Is(err, errcode.ErrInvalid) {
+		// A helper disagrees with the index about some segment, which must not block the others.
+		return cmp.Or(s.runBatch(ctx, task, batch.selectEntries(batch.entries[:half])), s.runBatch(ctx, task, batch.selectEntries(batch.entries[half:])))
+	}
+	if err == nil {
+		s.recordBatch(task, batch)
+		s.options.Logger.Info("rebuilt shares", "placement", task.source.ID, "segment_count", len(batch.entries),
+			"targets", batch.targets.String(), "share_bytes", batch.shareBytes, "duration", time.Since(start))
+	}
+	return err
+}
+
+func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error {
+	jobs, jobContext := errgroup.WithContext(ctx)
+	for ranges := range batch.splitJobs {
+		rebuiltBytes := ranges.byteCount * int64(batch.targets.Count())
+		if err := s.acquireJobSlot(jobContext, rebuiltBytes); err != nil {
+			return cmp.Or(jobs.Wait(), err)
+		}
+		jobs.Go(func() error {
+			defer func() { <-s.jobSlots }()
+			err := s.runJob(jobContext, task, batch, ranges)
+			if err == nil {
+				s.recordJob(task, rebuiltBytes)
+			}
+			return err
+		})
+	}
+	return jobs.Wait()
+}
+
+func (s *Scheduler) acquireJobSlot(ctx context.Context, rebuiltBytes int64) error {
+	if err := s.throttle.wait(ctx, rebuiltBytes, s.getLimits); err != nil {
+		return err
+	}
+	select {
+	case s.jobSlots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// runJob rebuilds ranges. Every attempt has a new plan, which avoids the servers that failed before.
+func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges) error {
+	for attemptCount := 1; ; attemptCount++ {
+		job, err := s.planJob(task, batch, ranges)
+		if err != nil {
+			return err
+		}
+		err = repair.RunJob(ctx, s.options.Client, job)
+		if err == nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+		s.options.Logger.Debug("repair job failed", "placement", task.source.ID, "attempt_count", attemptCount, "error", err)
+		if !s.handleJobFailure(task, batch, job, err) || attemptCount == maxAttemptCount {
+			return err
+		}
+		delay := min(maxAttemptDelay, attemptDelay<<attemptCount)
+		if err := sleep(ctx, delay/2+rand.N(delay/2)); err != nil {
+			return err
+		}
+	}
+}
+
+// handleJobFailure records what err says about the participants, and reports whether another plan may succeed without a new probe.
+func (s *Scheduler) handleJobFailure(task *task, batch *batch, job *repair.Job, err error) bool {
+	failure, _ := errors.AsType[*repair.JobError](err)
+	hasOtherHelpers := !batch.others.IsEmpty()
+	switch {
+	case errors.Is(err, errcode.ErrOverloaded):
+		return true
+	case errors.Is(err, repair.ErrMismatch):
+		if hasOtherHelpers {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			task.variation = rand.Uint64()
+		}
+		return hasOtherHelpers
+	}
+	s.suspects.add(failure.Server)
+	return hasOtherHelpers && errors.Is(err, errcode.ErrUnavailable) && !slices.Contains(job.Plan.Targets, failure.Server)
+}

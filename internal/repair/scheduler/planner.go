@@ -1,0 +1,163 @@
+package scheduler
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// suspicionDuration is how long a server that failed a job is the last choice for a role.
+	suspicionDuration = 30 * time.Second
+	// messageCostBytes is the number of bytes whose transfer costs as much as one more message.
+	messageCostBytes = 24 << 10
+	// maxDealerCount limits the connections of a job.
+	maxDealerCount = 35
+)
+
+// suspects remembers when each server last failed a job.
+type suspects struct {
+	mutex    sync.Mutex
+	failedAt map[topology.ServerID]time.Time
+}
+
+func (s *suspects) add(server topology.ServerID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failedAt == nil {
+		s.failedAt = map[topology.ServerID]time.Time{}
+	}
+	s.failedAt[server] = time.Now()
+}
+
+// sortLast moves the suspects among servers to the end, the most recent last.
+func (s *suspects) sortLast(servers []topology.ServerID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for server, failedAt := range s.failedAt {
+		if time.Since(failedAt) > suspicionDuration {
+			delete(s.failedAt, server)
+		}
+	}
+	if len(s.failedAt) > 0 {
+		slices.SortStableFunc(servers, func(a, b topology.ServerID) int { return s.failedAt[a].Compare(s.failedAt[b]) })
+	}
+}
+
+// planJob selects the participants of one attempt. Apart from the processing nodes they are the same for all of
+// a task's jobs until one fails, so that connections are reused.
+func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges) (*repair.Job, error) {
+	s.mutex.Lock()
+	task.rotation++
+	rotation, variation := task.rotation, task.variation
+	s.mutex.Unlock()
+	config := s.options.Credentials.GetConfig()
+	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: s.options.IsForwarded}
+	for index := range batch.targets.All() {
+		plan.Targets = append(plan.Targets, task.destination.GetServer(config, index))
+	}
+	plan.Helpers = s.selectHelpers(config, task, batch, variation)
+	plan.Processors = repair.SelectProcessors(plan.Helpers, rotation)
+	// A forwarded value ends its path in the targets' group, if that helps.
+	slices.Reverse(plan.Processors)
+	job := repair.NewJob(plan, ranges.items, ranges.descriptors)
+	if job.Plan.DataBytes == 0 {
+		return job, nil
+	}
+	var err error
+	job.Plan.Dealers, err = s.selectDealers(config, task, &job.Plan, variation)
+	return job, err
+}
+
+// selectHelpers prefers this group, then whole groups, so that few masked values cross groups.
+func (s *Scheduler) selectHelpers(config *topology.Config, task *task, batch *batch, variation uint64) []topology.ServerID {
+	shape := config.Shape
+	var candidates []topology.ServerID
+	for index := range batch.members.All() {
+		candidates = append(candidates, task.destination.GetServer(config, index))
+	}
+	for zoneStep := range shape.ZoneCount {
+		for slotStep := range shape.GroupSize {
+			index := shape.GetIndex((task.ordinal+zoneStep)%shape.ZoneCount, (task.ordinal+slotStep)%shape.GroupSize)
+			if batch.others.Has(index) {
+				candidates = append(candidates, task.source.GetServer(config, index))
+			}
+		}
+	}
+	shuffleServers(candidates, variation)
+	s.suspects.sortLast(candidates)
+	preference := make([]int, len(candidates))
+	for position, server := range candidates {
+		preference[position], _ = config.GetShareIndex(server)
+	}
+	// A batch's holders always determine its targets.
+	selected, _ := batch.code.SelectHelpers(preference, batch.targets)
+	var helpers []topology.ServerID
+	for position, server := range candidates {
+		if selected.Has(preference[position]) {
+			helpers = append(helpers, server)
+		}
+	}
+	return helpers
+}
+
+func (s *Scheduler) selectDealers(config *topology.Config, task *task, plan *repair.Plan, variation uint64) ([]topology.ServerID, error) {
+	rule := repair.NewDealerRule(config, plan)
+	candidates := config.ListGroupServers(s.group)
+	if !rule.IsLocal {
+		candidates = s.listGlobalDealers(config, task)
+	}
+	shuffleServers(candidates, variation)
+	s.suspects.sortLast(candidates)
+	dealerCount := getDealerCount(config.RandomCount, plan.DataBytes)
+	var dealers []topology.ServerID
+	for _, candidate := range candidates {
+		if len(dealers) < dealerCount && rule.Admit(candidate) {
+			dealers = append(dealers, candidate)
+		}
+	}
+	if len(dealers) <= config.RandomCount {
+		return nil, fmt.Errorf("%d dealers are up and %d are needed, because %s", len(dealers), config.RandomCount+1, rule)
+	}
+	return dealers, nil
+}
+
+// listGlobalDealers returns the live servers, one of each group before a second of any. The placements of one
+// group start at different slots, so that a server deals for at most one of them.
+func (s *Scheduler) listGlobalDealers(config *topology.Config, task *task) []topology.ServerID {
+	clusterMap := s.options.Catalog.GetCachedMap()
+	groupCount, groupSize := len(config.Groups), config.Shape.GroupSize
+	candidates := make([]topology.ServerID, 0, config.CountServers())
+	for slotStep := range groupSize {
+		for groupStep := range groupCount {
+			server := topology.ServerID{
+				Group: config.Groups[(task.ordinal*groupCount/topology.PlacementsPerGroup+groupStep)%groupCount].ID,
+				Slot:  uint8((task.ordinal + slotStep) % groupSize),
+			}
+			if clusterMap.GetServer(server).Up {
+				candidates = append(candidates, server)
+			}
+		}
+	}
+	return candidates
+}
+
+// getDealerCount minimizes a receiver's cost N * (messageCostBytes + dataBytes/(N-threshold)) over the dealer count N.
+func getDealerCount(threshold, dataBytes int) int {
+	padCount := int(math.Round(math.Sqrt(float64(threshold*dataBytes) / messageCostBytes)))
+	return threshold + cmp.Or(min(padCount, max(maxDealerCount-threshold, 1)), 1)
+}
+
+// shuffleServers permutes servers as a function of variation, unless that is 0.
+func shuffleServers(servers []topology.ServerID, variation uint64) {
+	if variation != 0 {
+		rand.New(rand.NewPCG(variation, 0)).Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
+	}
+}

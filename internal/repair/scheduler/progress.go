@@ -1,0 +1,132 @@
+package scheduler
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// rateWindow is the time constant of the reported rate.
+const rateWindow = 3 * time.Second
+
+// counters holds the totals since the server started.
+type counters struct {
+	rebuiltShares, rebuiltBytes int64
+	bytesPerSecond              float64
+	sampledBytes                int64
+	sampledAt                   time.Time
+}
+
+func (c *counters) sampleRate(now time.Time) {
+	if elapsed := now.Sub(c.sampledAt).Seconds(); elapsed > 0 {
+		weight := 1 - math.Exp(-elapsed/rateWindow.Seconds())
+		c.bytesPerSecond += weight * (float64(c.rebuiltBytes-c.sampledBytes)/elapsed - c.bytesPerSecond)
+		c.sampledBytes, c.sampledAt = c.rebuiltBytes, now
+	}
+}
+
+// updateClaim replaces the counts of the task's claimed span with those of a new probe.
+func (s *Scheduler) updateClaim(task *task, losses []loss) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	task.claimed.segmentCount, task.claimed.remainingBytes = 0, 0
+	for _, probed := range summarizeLosses(losses) {
+		task.claimed.segmentCount, task.claimed.remainingBytes, task.claimed.margin = probed.segmentCount, probed.remainingBytes, probed.margin
+	}
+}
+
+func (s *Scheduler) recordJob(task *task, rebuiltBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.counters.rebuiltBytes += rebuiltBytes
+	task.claimed.remainingBytes = max(0, task.claimed.remainingBytes-rebuiltBytes)
+}
+
+func (s *Scheduler) recordBatch(task *task, batch *batch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.counters.rebuiltShares += int64(len(batch.entries) * batch.targets.Count())
+	if !task.isMove() {
+		task.claimed.segmentCount -= int64(len(batch.entries))
+	}
+}
+
+// GetProgress returns the state of the group's repair, for its report to the catalog.
+func (s *Scheduler) GetProgress() catalog.RepairProgress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	progress := catalog.RepairProgress{
+		IsSurveyComplete: s.tasks != nil, RebuiltShares: s.counters.rebuiltShares, RebuiltBytes: s.counters.rebuiltBytes,
+	}
+	var downMembers []topology.ServerID
+	for slot, member := range s.members {
+		if !member.Up {
+			downMembers = append(downMembers, topology.ServerID{Group: s.group, Slot: uint8(slot)})
+		}
+	}
+	margin := math.MaxInt
+	for _, task := range s.tasks {
+		total := task.summarizeSpans()
+		if total.segmentCount > 0 {
+			margin = min(margin, total.margin)
+		}
+		if total.failure != nil {
+			progress.StallReason = total.failure.Error()
+		}
+		if totals := s.totals[task.source.ID]; len(downMembers) > 0 && totals.SegmentCount > 0 {
+			total.segmentCount = totals.SegmentCount
+			total.remainingBytes += int64(len(downMembers)) * totals.ShareBytes
+			margin = min(margin, s.estimateMargin(task, totals))
+		}
+		progress.IsSurveyComplete = progress.IsSurveyComplete && task.isSurveyComplete
+		progress.DegradedSegmentCount += total.segmentCount
+		progress.RemainingBytes += total.remainingBytes
+	}
+	if progress.DegradedSegmentCount == 0 {
+		progress.StallReason = ""
+		return progress
+	}
+	progress.MinimumMargin, progress.BytesPerSecond = margin, int64(s.counters.bytesPerSecond)
+	if s.getLimits().Paused {
+		progress.StallReason = errPaused.Error()
+	} else if s.countQueuedTasks() == 0 {
+		progress.StallReason = fmt.Sprintf("waiting for %v to start", downMembers)
+	}
+	return progress
+}
+
+// summarizeSpans sums the task's claimed and queued spans. A queued span that repeats the claimed one counts once.
+func (t *task) summarizeSpans() span {
+	total := span{margin: math.MaxInt}
+	addSpan := func(added *span) {
+		total.segmentCount += added.segmentCount
+		total.remainingBytes += added.remainingBytes
+		total.margin = min(total.margin, added.margin)
+		if added.failureCount >= stuckFailureCount {
+			total.failure = added.failure
+		}
+	}
+	if t.claimed != nil {
+		addSpan(t.claimed)
+	}
+	for _, queued := range t.spans {
+		if t.claimed == nil || queued.firstSequence > t.claimed.lastSequence || queued.lastSequence < t.claimed.firstSequence {
+			addSpan(queued)
+		}
+	}
+	return total
+}
+
+// estimateMargin returns the lowest margin of the task's segments if every live server holds its share.
+func (s *Scheduler) estimateMargin(task *task, totals catalog.PlacementTotals) int {
+	config, dimension := s.options.Credentials.GetConfig(), 0
+	for candidate, count := range totals.SegmentCounts {
+		if count > 0 {
+			dimension = max(dimension, candidate)
+		}
+	}
+	return config.Shape.GetRank(s.options.Catalog.GetCachedMap().GetLiveShares(config, &task.source)) - dimension
+}

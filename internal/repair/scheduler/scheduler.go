@@ -1,0 +1,170 @@
+// Package scheduler drives the repair of one group from its coordinator.
+//
+// A survey follows the index of each of the group's placements and queues the spans of sequence numbers that need work.
+// Workers take the span with the lowest margin, probe it again, run the jobs that its losses call for, and queue what
+// remains. The queue holds no segment IDs, so memory does not grow with the number of degraded segments.
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+const (
+	// workerCount is the number of placements that a group repairs at once.
+	workerCount = 2
+	// jobConcurrency is the number of jobs that a group runs at once.
+	jobConcurrency = 4
+	// roleCheckInterval is the longest time for which a coordinator works on without checking that it still is one.
+	roleCheckInterval = 2 * time.Second
+	// pollInterval is the time between two checks of a condition that delays queued work.
+	pollInterval = 100 * time.Millisecond
+)
+
+// Catalog is the part of *catalog.Client that a Scheduler uses.
+type Catalog interface {
+	GetCachedMap() *topology.Map
+	ListPlacementSegments(ctx context.Context, placement topology.PlacementID, afterSequence uint64, limit int) (*catalog.IndexPage, error)
+	MoveSegments(ctx context.Context, request catalog.MoveRequest) (*catalog.MoveResponse, error)
+}
+
+// Options configures a Scheduler.
+type Options struct {
+	Credentials  *identity.Credentials
+	Client       *transport.Client
+	Catalog      Catalog
+	Logger       *slog.Logger
+	GetGroupView func() membership.View
+	// IsForwarded selects forwarded aggregation for global repairs. See "Aggregation" in docs/repair.md.
+	IsForwarded bool
+}
+
+// Scheduler runs on every server, and works only while the server is its group's coordinator.
+type Scheduler struct {
+	options  Options
+	group    topology.GroupID
+	zone     int
+	updates  chan struct{}
+	jobSlots chan struct{}
+	suspects suspects
+	throttle throttle
+
+	// mutex guards the fields below and the mutable fields of every task.
+	mutex   sync.Mutex
+	totals  map[topology.PlacementID]catalog.PlacementTotals
+	members []membership.Member
+	tasks   map[taskKey]*task
+	// No job starts before holdEnd, so that servers that return together are rebuilt together.
+	holdStart, holdEnd time.Time
+	activeWorkerCount  int
+	counters           counters
+}
+
+// New returns a Scheduler. The caller runs Run and passes it the catalog's replies with ObserveGroupUpdate.
+func New(options Options) *Scheduler {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	self := options.Credentials.GetSelf()
+	return &Scheduler{
+		options: options, group: self.Server.Group, zone: self.Zone,
+		updates: make(chan struct{}, 1), jobSlots: make(chan struct{}, jobConcurrency),
+	}
+}
+
+// ObserveGroupUpdate passes on the catalog's reply to a group report, after the cached map has reached its version.
+// It does not block. These calls are the scheduler's clock: an idle one sends nothing.
+func (s *Scheduler) ObserveGroupUpdate(update *catalog.GroupUpdate) {
+	s.mutex.Lock()
+	s.totals = update.Placements
+	s.mutex.Unlock()
+	select {
+	case s.updates <- struct{}{}:
+	default:
+	}
+}
+
+// Run schedules repairs until ctx ends.
+func (s *Scheduler) Run(ctx context.Context) {
+	for {
+		select {
+		case <-s.updates:
+			s.coordinateGroup(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// coordinateGroup works until the server stops being the coordinator, and then forgets its state.
+func (s *Scheduler) coordinateGroup(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer func() {
+		cancel()
+		workers.Wait()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.tasks, s.members = nil, nil
+	}()
+	for view := s.options.GetGroupView(); view.IsCoordinator; view = s.options.GetGroupView() {
+		for _, task := range s.refreshTasks(view) {
+			s.surveyTask(ctx, task)
+		}
+		s.startWorkers(ctx, &workers)
+		select {
+		case <-s.updates:
+		case <-time.After(roleCheckInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Scheduler) startWorkers(ctx context.Context, workers *sync.WaitGroup) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; s.activeWorkerCount < min(workerCount, s.countQueuedTasks()); s.activeWorkerCount++ {
+		workers.Go(func() { s.runWorker(ctx) })
+	}
+}
+
+// runWorker repairs spans until none is queued.
+func (s *Scheduler) runWorker(ctx context.Context) {
+	for {
+		s.mutex.Lock()
+		if ctx.Err() != nil || s.activeWorkerCount > s.countQueuedTasks() {
+			s.activeWorkerCount--
+			s.mutex.Unlock()
+			return
+		}
+		task, claimed := s.claimSpan()
+		s.mutex.Unlock()
+		if task == nil || !s.repairSpan(ctx, task, claimed) {
+			_ = sleep(ctx, pollInterval)
+		}
+	}
+}
+
+func (s *Scheduler) getLimits() topology.RepairLimits {
+	if clusterMap := s.options.Catalog.GetCachedMap(); clusterMap != nil {
+		return clusterMap.Repair
+	}
+	return topology.RepairLimits{}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

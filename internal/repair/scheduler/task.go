@@ -1,0 +1,149 @@
+package scheduler
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// stragglerDelay is how long after its commit a segment is left alone, because its last shares may be in transit.
+	stragglerDelay = 900 * time.Millisecond
+	// arrivalDelay delays jobs after a member starts while others are still down. maxArrivalDelay limits the sum.
+	arrivalDelay    = 4 * time.Second
+	maxArrivalDelay = 10 * time.Second
+)
+
+type taskKey struct{ source, destination topology.PlacementID }
+
+// task is the work of this group for the segments in the index of source. If destination differs, they move to it.
+type task struct {
+	source, destination topology.Placement
+	// ordinal is the position of source among the placements of its group in this zone. It spreads the dealers.
+	ordinal int
+
+	// The survey has covered the sequences up to cursor, and may cover those up to settledSequence.
+	cursor, settledSequence uint64
+	// observedSequence becomes settledSequence once it is stragglerDelay old.
+	observedSequence uint64
+	observedAt       time.Time
+	// needsRestart makes the survey start again from sequence 0.
+	needsRestart, isSurveyComplete bool
+	// spans holds the queued work, by spanIndex.
+	spans map[uint64]*span
+	// claimed is the span that a worker repairs, or nil. It is not in spans.
+	claimed *span
+	// rotation counts the jobs, and selects their processing nodes.
+	rotation int
+	// variation changes the helpers and dealers after a fingerprint mismatch.
+	variation uint64
+}
+
+func (t *task) isMove() bool { return t.source.ID != t.destination.ID }
+
+// refreshTasks brings the tasks up to date with the map, the index totals and view, and returns them.
+func (s *Scheduler) refreshTasks(view membership.View) []*task {
+	config, clusterMap := s.options.Credentials.GetConfig(), s.options.Catalog.GetCachedMap()
+	if clusterMap == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	needsRestart := s.observeMembers(view.Members, now)
+	s.counters.sampleRate(now)
+	tasks := map[taskKey]*task{}
+	ordinals := map[topology.GroupID]int{}
+	for _, source := range clusterMap.Placements {
+		if source.Validate(config) != nil {
+			continue
+		}
+		ordinals[source.Groups[s.zone]]++
+		destination := s.findDestination(config, clusterMap, &source)
+		if destination == nil {
+			continue
+		}
+		key := taskKey{source.ID, destination.ID}
+		current := s.tasks[key]
+		if current == nil {
+			current = &task{source: source, destination: *destination, ordinal: ordinals[source.Groups[s.zone]], spans: map[uint64]*span{}, needsRestart: true}
+		}
+		if needsRestart {
+			current.needsRestart, current.isSurveyComplete = true, false
+		}
+		current.observeSequence(s.totals[source.ID].LastSequence, now)
+		tasks[key] = current
+	}
+	s.tasks = tasks
+	return slices.SortedFunc(maps.Values(tasks), func(a, b *task) int { return cmp.Compare(a.source.ID, b.source.ID) })
+}
+
+// findDestination returns the placement for which this group must hold the segments of source, or nil.
+func (s *Scheduler) findDestination(config *topology.Config, clusterMap *topology.Map, source *topology.Placement) *topology.Placement {
+	successor := clusterMap.FindPlacement(source.Successor)
+	if successor != nil && successor.Validate(config) != nil {
+		successor = nil
+	}
+	switch {
+	case successor != nil && !successor.HasGroup(s.group):
+		return nil
+	case source.HasGroup(s.group):
+		return source
+	default:
+		return successor
+	}
+}
+
+func (t *task) observeSequence(lastSequence uint64, now time.Time) {
+	if lastSequence < t.observedSequence {
+		// The catalog was restored from a backup.
+		t.settledSequence, t.needsRestart = lastSequence, true
+		t.observedSequence = lastSequence
+	}
+	if t.observedAt.IsZero() {
+		t.observedSequence = lastSequence
+	}
+	if now.Sub(t.observedAt) >= stragglerDelay {
+		t.settledSequence, t.observedSequence, t.observedAt = t.observedSequence, lastSequence, now
+	}
+}
+
+// observeMembers records members, and reports whether one may have lost shares since the last call.
+func (s *Scheduler) observeMembers(members []membership.Member, now time.Time) (mayLackShares bool) {
+	hasArrival, hasDownMember := false, false
+	for slot, member := range members {
+		var previous membership.Member
+		if slot < len(s.members) {
+			previous = s.members[slot]
+		}
+		hasDownMember = hasDownMember || !member.Up
+		hasArrival = hasArrival || member.Up && (!previous.Up || member.BootID != previous.BootID)
+		mayLackShares = mayLackShares || member.Up && member != previous
+	}
+	s.members = slices.Clone(members)
+	switch {
+	case !hasDownMember:
+		s.holdEnd = time.Time{}
+	case hasArrival:
+		if now.Sub(s.holdStart) > 2*maxArrivalDelay {
+			s.holdStart = now
+		}
+		s.holdEnd = now.Add(min(arrivalDelay, maxArrivalDelay-now.Sub(s.holdStart)))
+	}
+	return mayLackShares
+}
+
+// listLiveMembers returns the members that are up.
+func (s *Scheduler) listLiveMembers() []topology.ServerID {
+	var servers []topology.ServerID
+	for slot, member := range s.options.GetGroupView().Members {
+		if member.Up {
+			servers = append(servers, topology.ServerID{Group: s.group, Slot: uint8(slot)})
+		}
+	}
+	return servers
+}

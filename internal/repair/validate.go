@@ -1,0 +1,201 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/gf64"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// validPlan is a Plan that satisfies the rules of the secrecy proof under the signed configuration,
+// with the values that a participant derives from the two.
+type validPlan struct {
+	*Plan
+	code                         *mrlrc.Code
+	helperIndexes, targetIndexes mrlrc.ShareSet
+	// helpers, targets and receivers (their union) are in ascending order of share index.
+	helpers, targets, receivers []topology.ServerID
+	// padCount is the number of pads that one symbol from every dealer yields.
+	padCount int
+	// dealtBytes is the length of a dealer's message: padCount of these cover DataBytes.
+	dealtBytes int
+}
+
+func newPlanError(format string, arguments ...any) error {
+	return errcode.New(errcode.Invalid, "invalid repair plan: "+format, arguments...)
+}
+
+func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
+	code, err := config.GetCode(plan.Dimension)
+	if err != nil {
+		return nil, err
+	}
+	valid := &validPlan{Plan: plan, code: code}
+	if err := valid.resolveIndexes(config); err != nil {
+		return nil, err
+	}
+	if !code.CanDetermine(valid.helperIndexes, valid.targetIndexes) {
+		return nil, newPlanError("helpers %v do not determine targets %v", valid.helperIndexes, valid.targetIndexes)
+	}
+	if err := validateProcessors(plan); err != nil {
+		return nil, err
+	}
+	if min(plan.KeyBytes, plan.DataBytes) < 0 || plan.KeyBytes > MaxItemCount*segment.KeyBlockSize || plan.DataBytes > MaxJobBytes-plan.KeyBytes ||
+		plan.KeyBytes%segment.KeyBlockSize != 0 || plan.DataBytes%gf64.SymbolSize != 0 || plan.KeyBytes+plan.DataBytes == 0 {
+		return nil, newPlanError("%d key bytes and %d data bytes; expected whole blocks, 1 to %d bytes in all", plan.KeyBytes, plan.DataBytes, MaxJobBytes)
+	}
+	if plan.DataBytes == 0 {
+		if len(plan.Dealers) > 0 {
+			return nil, newPlanError("%d dealers but no data block", len(plan.Dealers))
+		}
+		return valid, nil
+	}
+	if err := validateDealers(config, plan); err != nil {
+		return nil, err
+	}
+	valid.padCount = len(plan.Dealers) - config.RandomCount
+	valid.dealtBytes = (plan.DataBytes/gf64.SymbolSize + valid.padCount - 1) / valid.padCount * gf64.SymbolSize
+	return valid, nil
+}
+
+// resolveIndexes rejects a repeated share index: two servers with one index would blind with the same pad symbol.
+func (p *validPlan) resolveIndexes(config *topology.Config) error {
+	if len(p.Helpers) == 0 || len(p.Targets) == 0 {
+		return newPlanError("%d helpers and %d targets; expected at least one of each", len(p.Helpers), len(p.Targets))
+	}
+	var indexes mrlrc.ShareSet
+	servers := make([]topology.ServerID, config.CountShares())
+	for position, server := range slices.Concat(p.Helpers, p.Targets) {
+		index, exists := config.GetShareIndex(server)
+		if !exists {
+			return newPlanError("server %s is not in configuration %d", server, config.Serial)
+		}
+		if indexes.Has(index) {
+			return newPlanError("%s and %s both have share index %d", servers[index], server, index)
+		}
+		indexes.Add(index)
+		servers[index] = server
+		if position < len(p.Helpers) {
+			p.helperIndexes.Add(index)
+		}
+	}
+	p.targetIndexes = indexes.Subtract(p.helperIndexes)
+	for index := range indexes.All() {
+		p.receivers = append(p.receivers, servers[index])
+		if p.helperIndexes.Has(index) {
+			p.helpers = append(p.helpers, servers[index])
+		} else {
+			p.targets = append(p.targets, servers[index])
+		}
+	}
+	return nil
+}
+
+func validateProcessors(plan *Plan) error {
+	for position, processor := range plan.Processors {
+		if !slices.Contains(plan.Helpers, processor) || findProcessor(plan.Processors, processor.Group) != position {
+			return newPlanError("processing node %s is not a helper, or not the only one of its group", processor)
+		}
+	}
+	for _, helper := range plan.Helpers {
+		if findProcessor(plan.Processors, helper.Group) < 0 {
+			return newPlanError("helping group %s has no processing node", helper.Group)
+		}
+	}
+	return nil
+}
+
+func validateDealers(config *topology.Config, plan *Plan) error {
+	if len(plan.Dealers) <= config.RandomCount || len(plan.Dealers) > MaxDealerCount {
+		return newPlanError("%d dealers; expected %d to %d", len(plan.Dealers), config.RandomCount+1, MaxDealerCount)
+	}
+	rule := NewDealerRule(config, plan)
+	for _, dealer := range plan.Dealers {
+		if _, exists := config.GetShareIndex(dealer); !exists {
+			return newPlanError("dealer %s is not in configuration %d", dealer, config.Serial)
+		}
+		if !rule.Admit(dealer) {
+			return newPlanError("dealer %s breaks the rule that %s", dealer, rule)
+		}
+	}
+	return nil
+}
+
+// DealerRule decides which servers may deal for a plan's helpers and targets.
+type DealerRule struct {
+	// IsLocal means that all helpers and targets are in one group.
+	IsLocal           bool
+	hasTrunkGuarantee bool
+	usedGroups        map[topology.GroupID]bool
+	dealers           map[topology.ServerID]bool
+}
+
+// NewDealerRule returns the rule for the helpers and targets of plan, with no dealer admitted yet.
+func NewDealerRule(config *topology.Config, plan *Plan) *DealerRule {
+	groups := map[topology.GroupID]bool{}
+	for _, server := range slices.Concat(plan.Helpers, plan.Targets) {
+		groups[server.Group] = true
+	}
+	return &DealerRule{IsLocal: len(groups) == 1, hasTrunkGuarantee: config.TrunkGuarantee, usedGroups: groups, dealers: map[topology.ServerID]bool{}}
+}
+
+// Admit adds dealer to the admitted ones if the rule allows it, and reports whether it does.
+func (r *DealerRule) Admit(dealer topology.ServerID) bool {
+	switch {
+	case r.dealers[dealer], r.IsLocal && !r.usedGroups[dealer.Group]:
+		return false
+	case !r.IsLocal && r.hasTrunkGuarantee:
+		if r.usedGroups[dealer.Group] {
+			return false
+		}
+		r.usedGroups[dealer.Group] = true
+	}
+	r.dealers[dealer] = true
+	return true
+}
+
+// String states the rule.
+func (r *DealerRule) String() string {
+	switch {
+	case r.IsLocal:
+		return "the dealers of a local repair are distinct servers of its group"
+	case r.hasTrunkGuarantee:
+		return "the dealers of a global repair are in distinct groups without a helper or target"
+	default:
+		return "dealers are distinct servers"
+	}
+}
+
+// validateItems checks that items are the plan's, and that every key block falls under the key pad.
+func validateItems(plan *Plan, items []Item) error {
+	if len(items) > MaxItemCount || computeItemsHash(items) != plan.ItemsHash {
+		return newPlanError("the %d items exceed the limit of %d or do not match their hash", len(items), MaxItemCount)
+	}
+	for _, item := range items {
+		end := item.Offset + item.Length
+		if item.Offset < 0 || item.Length <= 0 || item.Length > MaxJobBytes || end < 0 || end > item.ShareLength ||
+			end < segment.KeyBlockSize || item.Length%gf64.SymbolSize != 0 ||
+			!segment.IsBlockStart(item.Offset) || end != item.ShareLength && !segment.IsBlockStart(end) {
+			return newPlanError("offset %d and length %d are not whole blocks of a share of %d bytes", item.Offset, item.Length, item.ShareLength)
+		}
+	}
+	if keyBytes, dataBytes := sumItemBytes(items); keyBytes != plan.KeyBytes || dataBytes != plan.DataBytes {
+		return newPlanError("the items have %d key bytes and %d data bytes; expected %d and %d", keyBytes, dataBytes, plan.KeyBytes, plan.DataBytes)
+	}
+	return nil
+}
+
+func validateDescriptors(job *Job) error {
+	if len(job.Descriptors) != len(job.Items) {
+		return newPlanError("%d descriptors for %d items", len(job.Descriptors), len(job.Items))
+	}
+	for position, descriptor := range job.Descriptors {
+		if descriptor.Dimension != job.Plan.Dimension || descriptor.ComputeID() != job.Items[position].ID {
+			return newPlanError("descriptor %d does not match its item and dimension %d", position, job.Plan.Dimension)
+		}
+	}
+	return nil
+}
