@@ -24,6 +24,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newAdminCommand(flags),
 		newGatewayCommand(flags),
+		newClusterCommand(),
+		newDevCommand(),
 		newVersionCommand(),
 	)
 	return root

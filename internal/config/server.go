@@ -5,6 +5,8 @@ import (
 	"net"
 	"path/filepath"
 
+	"github.com/BurntSushi/toml"
+
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -46,6 +48,16 @@ func LoadServer(path string) (Server, error) {
 		return Server{}, errcode.New(errcode.Config, "configuration file %s: data_directory is empty", path)
 	}
 	return server, nil
+}
+
+// ReadServerSettings reads part of a server's configuration file. It checks the names and types of the settings.
+func ReadServerSettings(path string) (map[string]any, error) {
+	if _, err := decodeFile(path, new(Server)); err != nil {
+		return nil, err
+	}
+	var settings map[string]any
+	_, err := toml.DecodeFile(path, &settings)
+	return settings, err
 }
 
 // LoadCredentials reads the server's credentials. They store newer cluster configurations in DataDirectory.

@@ -139,9 +139,16 @@ func writeFiles(directory string, files map[string][]byte) error {
 	return nil
 }
 
-func requireEmptyDirectory(directory string) error {
-	if entries, err := os.ReadDir(directory); err == nil && len(entries) > 0 {
-		return errcode.New(errcode.Invalid, "directory %s is not empty; name a new or empty directory", directory)
+// refuseExistingCluster returns an error if InitCluster would overwrite files in outputDirectory.
+func refuseExistingCluster(outputDirectory string) error {
+	for _, directory := range []string{
+		filepath.Join(outputDirectory, AuthorityDirectoryName),
+		GetBundleDirectory(outputDirectory, identity.Server, ""),
+		GetBundleDirectory(outputDirectory, identity.Client, ""),
+	} {
+		if entries, err := os.ReadDir(directory); err == nil && len(entries) > 0 {
+			return errcode.New(errcode.Invalid, "%s exists and is not empty; name another directory for a new cluster", directory)
+		}
 	}
 	return nil
 }

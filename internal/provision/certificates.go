@@ -2,7 +2,6 @@ package provision
 
 import (
 	"errors"
-	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -74,13 +73,16 @@ func (i *Issuer) SetGrants(entry ClientEntry) error {
 	return i.RenewCertificate(record)
 }
 
-// RevokeCertificates revokes every certificate issued so far to a server ID or lab name.
-func (i *Issuer) RevokeCertificates(name string) error {
-	record, err := i.FindRecord(name)
-	if err == nil {
+// RevokeCertificates revokes every certificate issued so far to the given server IDs and lab names.
+func (i *Issuer) RevokeCertificates(names []string) error {
+	for _, name := range names {
+		record, err := i.FindRecord(name)
+		if err != nil {
+			return err
+		}
 		i.revokeSubject(record.Peer)
 	}
-	return err
+	return nil
 }
 
 func (i *Issuer) revokeSubject(peer identity.Peer) {
@@ -104,12 +106,12 @@ func (i *Issuer) FinishRotation() error {
 	if len(i.config.Authorities) == 1 {
 		return errcode.New(errcode.Precondition, "no CA rotation is in progress; start one with 'coset cluster rotate-ca begin'")
 	}
-	records, err := i.ListRecords(identity.Server, identity.Client)
+	records, err := i.ListRecords(nil)
 	if err != nil {
 		return err
 	}
 	for _, record := range records {
-		if !record.IsFromCurrentCA && !record.IsRevoked && time.Now().Before(record.NotAfter) {
+		if record.GetState() == statePreviousCA {
 			return errcode.New(errcode.Precondition, "%s has no certificate from the new CA; run 'coset cluster renew --all' and install the results, or revoke it", record.GetSubject())
 		}
 	}

@@ -27,9 +27,9 @@ type ClusterPlan struct {
 }
 
 // InitCluster prepares a new CA in outputDirectory/ca, the first configuration, all
-// servers and the administrator. outputDirectory must be empty or absent.
+// servers and the administrator. It refuses to overwrite another cluster.
 func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Issuer, error) {
-	if err := requireEmptyDirectory(outputDirectory); err != nil {
+	if err := refuseExistingCluster(outputDirectory); err != nil {
 		return nil, err
 	}
 	groups, err := buildGroups(plan.Servers, topology.NewConfig(nil).Shape)

@@ -7,13 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-const recordExtension = ".pem"
+const (
+	recordExtension = ".pem"
+	statePreviousCA = "previous-ca"
+)
 
 // Record describes the newest certificate of one subject.
 type Record struct {
@@ -23,6 +27,19 @@ type Record struct {
 	IsFromCurrentCA bool
 
 	publicKey ed25519.PublicKey
+}
+
+// GetState returns "revoked", "expired", "previous-ca" or "valid".
+func (r *Record) GetState() string {
+	switch {
+	case r.IsRevoked:
+		return "revoked"
+	case time.Now().After(r.NotAfter):
+		return "expired"
+	case !r.IsFromCurrentCA:
+		return statePreviousCA
+	}
+	return "valid"
 }
 
 // ParseSubject classifies a name as a server ID or a lab name, and normalizes it.
@@ -52,27 +69,37 @@ func (i *Issuer) FindRecord(name string) (Record, error) {
 	return record, err
 }
 
-// ListRecords returns the committed records of the given kinds, sorted by name within a kind.
-func (i *Issuer) ListRecords(kinds ...identity.Kind) ([]Record, error) {
-	var records []Record
-	for _, kind := range kinds {
-		directory := filepath.Join(i.directory, issuedDirectoryName, kind.String())
-		entries, err := os.ReadDir(directory)
+// ListRecords returns the committed records of names. Without names, it returns all, servers first.
+func (i *Issuer) ListRecords(names []string) (records []Record, err error) {
+	if len(names) == 0 {
+		if names, err = i.listNames(); err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range names {
+		record, err := i.FindRecord(name)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+func (i *Issuer) listNames() ([]string, error) {
+	var names []string
+	for _, kind := range []identity.Kind{identity.Server, identity.Client} {
+		entries, err := os.ReadDir(filepath.Join(i.directory, issuedDirectoryName, kind.String()))
 		if err != nil {
 			return nil, err
 		}
 		for _, entry := range entries {
-			if filepath.Ext(entry.Name()) != recordExtension {
-				continue
+			if name, isRecord := strings.CutSuffix(entry.Name(), recordExtension); isRecord {
+				names = append(names, name)
 			}
-			record, err := i.readRecord(filepath.Join(directory, entry.Name()))
-			if err != nil {
-				return nil, err
-			}
-			records = append(records, record)
 		}
 	}
-	return records, nil
+	return names, nil
 }
 
 func (i *Issuer) readRecord(path string) (Record, error) {

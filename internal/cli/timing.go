@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// registerTimingFlags adds a flag for each duration. The present values are the defaults.
+func registerTimingFlags(command *cobra.Command, timing *topology.Timing) {
+	flags := command.Flags()
+	flags.Var((*positiveDuration)(&timing.GracePeriod), "grace-period", "how long a group may be down before its placements move")
+	flags.Var((*positiveDuration)(&timing.Retention), "retention", "how long a superseded or deleted version stays readable for reads in progress")
+	flags.Var((*positiveDuration)(&timing.UploadWindow), "upload-window", "longest time to write one segment")
+	flags.Var((*positiveDuration)(&timing.UploadExpiry), "upload-expiry", "age at which an unfinished multipart upload is aborted")
+	flags.Var((*positiveDuration)(&timing.SweepInterval), "sweep-interval", "time between two comparisons of a server's shares with the catalog")
+	flags.Var((*positiveDuration)(&timing.ScrubInterval), "scrub-interval", "time between two checks of all of a server's shares")
+}
+
+// positiveDuration is a flag value that refuses zero and negative durations.
+type positiveDuration time.Duration
+
+func (d *positiveDuration) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration <= 0 {
+		return errors.New("expected a positive duration such as 90s, 15m or 24h")
+	}
+	*d = positiveDuration(duration)
+	return nil
+}
+
+func (d *positiveDuration) String() string { return time.Duration(*d).String() }
+
+func (d *positiveDuration) Type() string { return "duration" }

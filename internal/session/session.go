@@ -1,0 +1,34 @@
+// Package session connects a client configuration to its cluster.
+package session
+
+import (
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/netfault"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// Session holds a client's credentials and its connections to the servers.
+type Session struct {
+	Credentials *identity.Credentials
+	Transport   *transport.Client
+	Catalog     *catalog.Client
+}
+
+// Open loads the credentials. Connections are made on first use. The caller must call Close.
+func Open(client config.Client) (*Session, error) {
+	credentials, err := client.LoadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	dial, err := netfault.NewDial(client.NetworkFaultFile, netfault.NewClientEndpoint(client.Zone))
+	if err != nil {
+		return nil, err
+	}
+	connections := transport.NewClient(transport.ClientOptions{Credentials: credentials, Dial: dial})
+	return &Session{Credentials: credentials, Transport: connections, Catalog: catalog.NewClient(connections, credentials)}, nil
+}
+
+// Close closes the connections.
+func (s *Session) Close() { s.Transport.Close() }
