@@ -137,7 +137,7 @@ func (r *chunkReader) readTrailer() error {
 		if !ok || r.trailer == nil {
 			return s3error.MalformedTrailer.Errorf("The body has unexpected bytes after its last chunk.")
 		}
-		name, value = strings.ToLower(name), strings.TrimSpace(value)
+		name, value = strings.ToLower(name), strings.Trim(value, " \t")
 		if name == "x-amz-trailer-signature" {
 			signature = value
 		} else {
