@@ -64,6 +64,8 @@ gather:
 	VPXORQ Z2, Z2, Z2
 	VPXORQ Z3, Z3, Z3
 	MOVQ   AX, BX
+	CMPQ   BX, DI
+	JAE    columnTermDone
 
 columnTerm:
 	VMOVDQU64  (BX), Z0
@@ -75,11 +77,13 @@ columnTerm:
 	ADDQ       $0x00000080, BX
 	CMPQ       BX, DI
 	JB         columnTerm
-	MOVQ       packedRows_base+0(FP), BX
-	MOVQ       outputs_base+24(FP), SI
-	MOVQ       addends_base+48(FP), R8
-	MOVQ       outputs_len+32(FP), R9
-	MOVQ       addends_len+56(FP), R10
+
+columnTermDone:
+	MOVQ packedRows_base+0(FP), BX
+	MOVQ outputs_base+24(FP), SI
+	MOVQ addends_base+48(FP), R8
+	MOVQ outputs_len+32(FP), R9
+	MOVQ addends_len+56(FP), R10
 
 row:
 	VMOVDQU64    Z2, Z0
@@ -87,6 +91,61 @@ row:
 	VPBROADCASTQ (BX), Z8
 	MOVQ         AX, R11
 	ADDQ         $0x08, BX
+	LEAQ         -640(DI), R12
+	CMPQ         R11, R12
+	JAE          pairsDone
+
+pairs:
+	VPBROADCASTQ (BX), Z9
+	VPBROADCASTQ 8(BX), Z10
+	VPXORQ       64(R11), Z9, Z9
+	VPXORQ       (R11), Z10, Z10
+	VPCLMULQDQ   $0x00, Z9, Z10, Z11
+	VPCLMULQDQ   $0x11, Z9, Z10, Z9
+	VPBROADCASTQ 16(BX), Z10
+	VPBROADCASTQ 24(BX), Z12
+	VPXORQ       192(R11), Z10, Z10
+	VPXORQ       128(R11), Z12, Z12
+	VPCLMULQDQ   $0x00, Z10, Z12, Z13
+	VPCLMULQDQ   $0x11, Z10, Z12, Z10
+	VPTERNLOGQ   $0x96, Z11, Z13, Z0
+	VPTERNLOGQ   $0x96, Z9, Z10, Z7
+	VPBROADCASTQ 32(BX), Z9
+	VPBROADCASTQ 40(BX), Z10
+	VPXORQ       320(R11), Z9, Z9
+	VPXORQ       256(R11), Z10, Z10
+	VPCLMULQDQ   $0x00, Z9, Z10, Z11
+	VPCLMULQDQ   $0x11, Z9, Z10, Z9
+	VPBROADCASTQ 48(BX), Z10
+	VPBROADCASTQ 56(BX), Z12
+	VPXORQ       448(R11), Z10, Z10
+	VPXORQ       384(R11), Z12, Z12
+	VPCLMULQDQ   $0x00, Z10, Z12, Z13
+	VPCLMULQDQ   $0x11, Z10, Z12, Z10
+	VPTERNLOGQ   $0x96, Z11, Z13, Z0
+	VPTERNLOGQ   $0x96, Z9, Z10, Z7
+	VPBROADCASTQ 64(BX), Z9
+	VPBROADCASTQ 72(BX), Z10
+	VPXORQ       576(R11), Z9, Z9
+	VPXORQ       512(R11), Z10, Z10
+	VPCLMULQDQ   $0x00, Z9, Z10, Z11
+	VPCLMULQDQ   $0x11, Z9, Z10, Z9
+	VPBROADCASTQ 80(BX), Z10
+	VPBROADCASTQ 88(BX), Z12
+	VPXORQ       704(R11), Z10, Z10
+	VPXORQ       640(R11), Z12, Z12
+	VPCLMULQDQ   $0x00, Z10, Z12, Z13
+	VPCLMULQDQ   $0x11, Z10, Z12, Z10
+	VPTERNLOGQ   $0x96, Z11, Z13, Z0
+	VPTERNLOGQ   $0x96, Z9, Z10, Z7
+	ADDQ         $0x60, BX
+	ADDQ         $0x00000300, R11
+	CMPQ         R11, R12
+	JB           pairs
+
+pairsDone:
+	CMPQ R11, DI
+	JAE  pairDone
 
 pair:
 	VPBROADCASTQ (BX), Z9
@@ -101,23 +160,25 @@ pair:
 	ADDQ         $0x00000080, R11
 	CMPQ         R11, DI
 	JB           pair
-	VPUNPCKLQDQ  Z7, Z0, Z9
-	VPUNPCKHQDQ  Z7, Z0, Z0
-	VPSRLQ       $0x3d, Z0, Z7
-	VPSRLQ       $0x3c, Z0, Z10
-	VPTERNLOGQ   $0x96, Z7, Z10, Z0
-	VPSLLQ       $0x01, Z0, Z7
-	VPSLLQ       $0x03, Z0, Z10
-	VPSLLQ       $0x04, Z0, Z11
-	VPTERNLOGQ   $0x96, Z0, Z7, Z9
-	VPTERNLOGQ   $0x96, Z10, Z11, Z9
-	VPXORQ       Z8, Z9, Z9
-	TESTQ        R10, R10
-	JZ           store
-	MOVQ         (R8), R11
-	VMOVDQU64    (R11)(CX*1), Z0
-	VPXORQ       Z0, Z9, Z9
-	ADDQ         $0x18, R8
+
+pairDone:
+	VPUNPCKLQDQ Z7, Z0, Z9
+	VPUNPCKHQDQ Z7, Z0, Z0
+	VPSRLQ      $0x3d, Z0, Z7
+	VPSRLQ      $0x3c, Z0, Z10
+	VPTERNLOGQ  $0x96, Z7, Z10, Z0
+	VPSLLQ      $0x01, Z0, Z7
+	VPSLLQ      $0x03, Z0, Z10
+	VPSLLQ      $0x04, Z0, Z11
+	VPTERNLOGQ  $0x96, Z0, Z7, Z9
+	VPTERNLOGQ  $0x96, Z10, Z11, Z9
+	VPXORQ      Z8, Z9, Z9
+	TESTQ       R10, R10
+	JZ          store
+	MOVQ        (R8), R11
+	VMOVDQU64   (R11)(CX*1), Z0
+	VPXORQ      Z0, Z9, Z9
+	ADDQ        $0x18, R8
 
 store:
 	MOVQ      (SI), R11
@@ -155,6 +216,8 @@ gatherTail:
 	VPXORQ Z5, Z5, Z5
 	VPXORQ Z6, Z6, Z6
 	MOVQ   AX, DX
+	CMPQ   DX, SI
+	JAE    columnTermTailDone
 
 columnTermTail:
 	VMOVDQU64  (DX), Z0
@@ -166,11 +229,13 @@ columnTermTail:
 	ADDQ       $0x00000080, DX
 	CMPQ       DX, SI
 	JB         columnTermTail
-	MOVQ       packedRows_base+0(FP), DX
-	MOVQ       outputs_base+24(FP), BX
-	MOVQ       addends_base+48(FP), DI
-	MOVQ       outputs_len+32(FP), R8
-	MOVQ       addends_len+56(FP), R9
+
+columnTermTailDone:
+	MOVQ packedRows_base+0(FP), DX
+	MOVQ outputs_base+24(FP), BX
+	MOVQ addends_base+48(FP), DI
+	MOVQ outputs_len+32(FP), R8
+	MOVQ addends_len+56(FP), R9
 
 rowTail:
 	VMOVDQU64    Z5, Z0
@@ -178,6 +243,61 @@ rowTail:
 	VPBROADCASTQ (DX), Z2
 	MOVQ         AX, R10
 	ADDQ         $0x08, DX
+	LEAQ         -640(SI), R11
+	CMPQ         R10, R11
+	JAE          pairsTailDone
+
+pairsTail:
+	VPBROADCASTQ (DX), Z3
+	VPBROADCASTQ 8(DX), Z4
+	VPXORQ       64(R10), Z3, Z3
+	VPXORQ       (R10), Z4, Z4
+	VPCLMULQDQ   $0x00, Z3, Z4, Z7
+	VPCLMULQDQ   $0x11, Z3, Z4, Z3
+	VPBROADCASTQ 16(DX), Z4
+	VPBROADCASTQ 24(DX), Z8
+	VPXORQ       192(R10), Z4, Z4
+	VPXORQ       128(R10), Z8, Z8
+	VPCLMULQDQ   $0x00, Z4, Z8, Z9
+	VPCLMULQDQ   $0x11, Z4, Z8, Z4
+	VPTERNLOGQ   $0x96, Z7, Z9, Z0
+	VPTERNLOGQ   $0x96, Z3, Z4, Z1
+	VPBROADCASTQ 32(DX), Z3
+	VPBROADCASTQ 40(DX), Z4
+	VPXORQ       320(R10), Z3, Z3
+	VPXORQ       256(R10), Z4, Z4
+	VPCLMULQDQ   $0x00, Z3, Z4, Z7
+	VPCLMULQDQ   $0x11, Z3, Z4, Z3
+	VPBROADCASTQ 48(DX), Z4
+	VPBROADCASTQ 56(DX), Z8
+	VPXORQ       448(R10), Z4, Z4
+	VPXORQ       384(R10), Z8, Z8
+	VPCLMULQDQ   $0x00, Z4, Z8, Z9
+	VPCLMULQDQ   $0x11, Z4, Z8, Z4
+	VPTERNLOGQ   $0x96, Z7, Z9, Z0
+	VPTERNLOGQ   $0x96, Z3, Z4, Z1
+	VPBROADCASTQ 64(DX), Z3
+	VPBROADCASTQ 72(DX), Z4
+	VPXORQ       576(R10), Z3, Z3
+	VPXORQ       512(R10), Z4, Z4
+	VPCLMULQDQ   $0x00, Z3, Z4, Z7
+	VPCLMULQDQ   $0x11, Z3, Z4, Z3
+	VPBROADCASTQ 80(DX), Z4
+	VPBROADCASTQ 88(DX), Z8
+	VPXORQ       704(R10), Z4, Z4
+	VPXORQ       640(R10), Z8, Z8
+	VPCLMULQDQ   $0x00, Z4, Z8, Z9
+	VPCLMULQDQ   $0x11, Z4, Z8, Z4
+	VPTERNLOGQ   $0x96, Z7, Z9, Z0
+	VPTERNLOGQ   $0x96, Z3, Z4, Z1
+	ADDQ         $0x60, DX
+	ADDQ         $0x00000300, R10
+	CMPQ         R10, R11
+	JB           pairsTail
+
+pairsTailDone:
+	CMPQ R10, SI
+	JAE  pairTailDone
 
 pairTail:
 	VPBROADCASTQ (DX), Z3
@@ -192,23 +312,25 @@ pairTail:
 	ADDQ         $0x00000080, R10
 	CMPQ         R10, SI
 	JB           pairTail
-	VPUNPCKLQDQ  Z1, Z0, Z3
-	VPUNPCKHQDQ  Z1, Z0, Z0
-	VPSRLQ       $0x3d, Z0, Z1
-	VPSRLQ       $0x3c, Z0, Z4
-	VPTERNLOGQ   $0x96, Z1, Z4, Z0
-	VPSLLQ       $0x01, Z0, Z1
-	VPSLLQ       $0x03, Z0, Z4
-	VPSLLQ       $0x04, Z0, Z7
-	VPTERNLOGQ   $0x96, Z0, Z1, Z3
-	VPTERNLOGQ   $0x96, Z4, Z7, Z3
-	VPXORQ       Z2, Z3, Z3
-	TESTQ        R9, R9
-	JZ           storeTail
-	MOVQ         (DI), R10
-	VMOVDQU64.Z  (R10)(CX*1), K1, Z0
-	VPXORQ       Z0, Z3, Z3
-	ADDQ         $0x18, DI
+
+pairTailDone:
+	VPUNPCKLQDQ Z1, Z0, Z3
+	VPUNPCKHQDQ Z1, Z0, Z0
+	VPSRLQ      $0x3d, Z0, Z1
+	VPSRLQ      $0x3c, Z0, Z4
+	VPTERNLOGQ  $0x96, Z1, Z4, Z0
+	VPSLLQ      $0x01, Z0, Z1
+	VPSLLQ      $0x03, Z0, Z4
+	VPSLLQ      $0x04, Z0, Z7
+	VPTERNLOGQ  $0x96, Z0, Z1, Z3
+	VPTERNLOGQ  $0x96, Z4, Z7, Z3
+	VPXORQ      Z2, Z3, Z3
+	TESTQ       R9, R9
+	JZ          storeTail
+	MOVQ        (DI), R10
+	VMOVDQU64.Z (R10)(CX*1), K1, Z0
+	VPXORQ      Z0, Z3, Z3
+	ADDQ        $0x18, DI
 
 storeTail:
 	MOVQ      (BX), R10
@@ -427,6 +549,8 @@ gather:
 	VPXOR Y0, Y0, Y0
 	VPXOR Y1, Y1, Y1
 	MOVQ  AX, BX
+	CMPQ  BX, DI
+	JAE   columnTermDone
 
 columnTerm:
 	VMOVDQU    (BX), Y2
@@ -438,11 +562,13 @@ columnTerm:
 	ADDQ       $0x00000040, BX
 	CMPQ       BX, DI
 	JB         columnTerm
-	MOVQ       packedRows_base+0(FP), BX
-	MOVQ       outputs_base+24(FP), SI
-	MOVQ       addends_base+48(FP), R8
-	MOVQ       outputs_len+32(FP), R9
-	MOVQ       addends_len+56(FP), R10
+
+columnTermDone:
+	MOVQ packedRows_base+0(FP), BX
+	MOVQ outputs_base+24(FP), SI
+	MOVQ addends_base+48(FP), R8
+	MOVQ outputs_len+32(FP), R9
+	MOVQ addends_len+56(FP), R10
 
 row:
 	VMOVDQU      Y0, Y2
@@ -450,6 +576,67 @@ row:
 	VPBROADCASTQ (BX), Y4
 	MOVQ         AX, R11
 	ADDQ         $0x08, BX
+	LEAQ         -320(DI), R12
+	CMPQ         R11, R12
+	JAE          pairsDone
+
+pairs:
+	VPBROADCASTQ (BX), Y5
+	VPBROADCASTQ 8(BX), Y6
+	VPXOR        32(R11), Y5, Y5
+	VPXOR        (R11), Y6, Y6
+	VPCLMULQDQ   $0x00, Y5, Y6, Y7
+	VPCLMULQDQ   $0x11, Y5, Y6, Y5
+	VPBROADCASTQ 16(BX), Y6
+	VPBROADCASTQ 24(BX), Y8
+	VPXOR        96(R11), Y6, Y6
+	VPXOR        64(R11), Y8, Y8
+	VPCLMULQDQ   $0x00, Y6, Y8, Y9
+	VPCLMULQDQ   $0x11, Y6, Y8, Y6
+	VPXOR        Y7, Y2, Y2
+	VPXOR        Y9, Y2, Y2
+	VPXOR        Y5, Y3, Y3
+	VPXOR        Y6, Y3, Y3
+	VPBROADCASTQ 32(BX), Y5
+	VPBROADCASTQ 40(BX), Y6
+	VPXOR        160(R11), Y5, Y5
+	VPXOR        128(R11), Y6, Y6
+	VPCLMULQDQ   $0x00, Y5, Y6, Y7
+	VPCLMULQDQ   $0x11, Y5, Y6, Y5
+	VPBROADCASTQ 48(BX), Y6
+	VPBROADCASTQ 56(BX), Y8
+	VPXOR        224(R11), Y6, Y6
+	VPXOR        192(R11), Y8, Y8
+	VPCLMULQDQ   $0x00, Y6, Y8, Y9
+	VPCLMULQDQ   $0x11, Y6, Y8, Y6
+	VPXOR        Y7, Y2, Y2
+	VPXOR        Y9, Y2, Y2
+	VPXOR        Y5, Y3, Y3
+	VPXOR        Y6, Y3, Y3
+	VPBROADCASTQ 64(BX), Y5
+	VPBROADCASTQ 72(BX), Y6
+	VPXOR        288(R11), Y5, Y5
+	VPXOR        256(R11), Y6, Y6
+	VPCLMULQDQ   $0x00, Y5, Y6, Y7
+	VPCLMULQDQ   $0x11, Y5, Y6, Y5
+	VPBROADCASTQ 80(BX), Y6
+	VPBROADCASTQ 88(BX), Y8
+	VPXOR        352(R11), Y6, Y6
+	VPXOR        320(R11), Y8, Y8
+	VPCLMULQDQ   $0x00, Y6, Y8, Y9
+	VPCLMULQDQ   $0x11, Y6, Y8, Y6
+	VPXOR        Y7, Y2, Y2
+	VPXOR        Y9, Y2, Y2
+	VPXOR        Y5, Y3, Y3
+	VPXOR        Y6, Y3, Y3
+	ADDQ         $0x60, BX
+	ADDQ         $0x00000180, R11
+	CMPQ         R11, R12
+	JB           pairs
+
+pairsDone:
+	CMPQ R11, DI
+	JAE  pairDone
 
 pair:
 	VPBROADCASTQ (BX), Y5
@@ -464,26 +651,28 @@ pair:
 	ADDQ         $0x00000040, R11
 	CMPQ         R11, DI
 	JB           pair
-	VPUNPCKLQDQ  Y3, Y2, Y5
-	VPUNPCKHQDQ  Y3, Y2, Y2
-	VPSRLQ       $0x3d, Y2, Y3
-	VPSRLQ       $0x3c, Y2, Y6
-	VPXOR        Y3, Y2, Y2
-	VPXOR        Y6, Y2, Y2
-	VPSLLQ       $0x01, Y2, Y3
-	VPSLLQ       $0x03, Y2, Y6
-	VPSLLQ       $0x04, Y2, Y7
-	VPXOR        Y2, Y5, Y5
-	VPXOR        Y3, Y5, Y5
-	VPXOR        Y6, Y5, Y5
-	VPXOR        Y7, Y5, Y5
-	VPXOR        Y4, Y5, Y5
-	TESTQ        R10, R10
-	JZ           store
-	MOVQ         (R8), R11
-	VMOVDQU      (R11)(CX*1), Y2
-	VPXOR        Y2, Y5, Y5
-	ADDQ         $0x18, R8
+
+pairDone:
+	VPUNPCKLQDQ Y3, Y2, Y5
+	VPUNPCKHQDQ Y3, Y2, Y2
+	VPSRLQ      $0x3d, Y2, Y3
+	VPSRLQ      $0x3c, Y2, Y6
+	VPXOR       Y3, Y2, Y2
+	VPXOR       Y6, Y2, Y2
+	VPSLLQ      $0x01, Y2, Y3
+	VPSLLQ      $0x03, Y2, Y6
+	VPSLLQ      $0x04, Y2, Y7
+	VPXOR       Y2, Y5, Y5
+	VPXOR       Y3, Y5, Y5
+	VPXOR       Y6, Y5, Y5
+	VPXOR       Y7, Y5, Y5
+	VPXOR       Y4, Y5, Y5
+	TESTQ       R10, R10
+	JZ          store
+	MOVQ        (R8), R11
+	VMOVDQU     (R11)(CX*1), Y2
+	VPXOR       Y2, Y5, Y5
+	ADDQ        $0x18, R8
 
 store:
 	MOVQ    (SI), R11
@@ -519,6 +708,8 @@ gatherTail:
 	VPXOR Y1, Y1, Y1
 	VPXOR Y2, Y2, Y2
 	MOVQ  AX, DX
+	CMPQ  DX, SI
+	JAE   columnTermTailDone
 
 columnTermTail:
 	VMOVDQU    (DX), Y3
@@ -530,11 +721,13 @@ columnTermTail:
 	ADDQ       $0x00000040, DX
 	CMPQ       DX, SI
 	JB         columnTermTail
-	MOVQ       packedRows_base+0(FP), DX
-	MOVQ       outputs_base+24(FP), BX
-	MOVQ       addends_base+48(FP), DI
-	MOVQ       outputs_len+32(FP), R8
-	MOVQ       addends_len+56(FP), R9
+
+columnTermTailDone:
+	MOVQ packedRows_base+0(FP), DX
+	MOVQ outputs_base+24(FP), BX
+	MOVQ addends_base+48(FP), DI
+	MOVQ outputs_len+32(FP), R8
+	MOVQ addends_len+56(FP), R9
 
 rowTail:
 	VMOVDQU      Y1, Y3
@@ -542,6 +735,67 @@ rowTail:
 	VPBROADCASTQ (DX), Y5
 	MOVQ         AX, R10
 	ADDQ         $0x08, DX
+	LEAQ         -320(SI), R11
+	CMPQ         R10, R11
+	JAE          pairsTailDone
+
+pairsTail:
+	VPBROADCASTQ (DX), Y6
+	VPBROADCASTQ 8(DX), Y7
+	VPXOR        32(R10), Y6, Y6
+	VPXOR        (R10), Y7, Y7
+	VPCLMULQDQ   $0x00, Y6, Y7, Y8
+	VPCLMULQDQ   $0x11, Y6, Y7, Y6
+	VPBROADCASTQ 16(DX), Y7
+	VPBROADCASTQ 24(DX), Y9
+	VPXOR        96(R10), Y7, Y7
+	VPXOR        64(R10), Y9, Y9
+	VPCLMULQDQ   $0x00, Y7, Y9, Y10
+	VPCLMULQDQ   $0x11, Y7, Y9, Y7
+	VPXOR        Y8, Y3, Y3
+	VPXOR        Y10, Y3, Y3
+	VPXOR        Y6, Y4, Y4
+	VPXOR        Y7, Y4, Y4
+	VPBROADCASTQ 32(DX), Y6
+	VPBROADCASTQ 40(DX), Y7
+	VPXOR        160(R10), Y6, Y6
+	VPXOR        128(R10), Y7, Y7
+	VPCLMULQDQ   $0x00, Y6, Y7, Y8
+	VPCLMULQDQ   $0x11, Y6, Y7, Y6
+	VPBROADCASTQ 48(DX), Y7
+	VPBROADCASTQ 56(DX), Y9
+	VPXOR        224(R10), Y7, Y7
+	VPXOR        192(R10), Y9, Y9
+	VPCLMULQDQ   $0x00, Y7, Y9, Y10
+	VPCLMULQDQ   $0x11, Y7, Y9, Y7
+	VPXOR        Y8, Y3, Y3
+	VPXOR        Y10, Y3, Y3
+	VPXOR        Y6, Y4, Y4
+	VPXOR        Y7, Y4, Y4
+	VPBROADCASTQ 64(DX), Y6
+	VPBROADCASTQ 72(DX), Y7
+	VPXOR        288(R10), Y6, Y6
+	VPXOR        256(R10), Y7, Y7
+	VPCLMULQDQ   $0x00, Y6, Y7, Y8
+	VPCLMULQDQ   $0x11, Y6, Y7, Y6
+	VPBROADCASTQ 80(DX), Y7
+	VPBROADCASTQ 88(DX), Y9
+	VPXOR        352(R10), Y7, Y7
+	VPXOR        320(R10), Y9, Y9
+	VPCLMULQDQ   $0x00, Y7, Y9, Y10
+	VPCLMULQDQ   $0x11, Y7, Y9, Y7
+	VPXOR        Y8, Y3, Y3
+	VPXOR        Y10, Y3, Y3
+	VPXOR        Y6, Y4, Y4
+	VPXOR        Y7, Y4, Y4
+	ADDQ         $0x60, DX
+	ADDQ         $0x00000180, R10
+	CMPQ         R10, R11
+	JB           pairsTail
+
+pairsTailDone:
+	CMPQ R10, SI
+	JAE  pairTailDone
 
 pairTail:
 	VPBROADCASTQ (DX), Y6
@@ -556,26 +810,28 @@ pairTail:
 	ADDQ         $0x00000040, R10
 	CMPQ         R10, SI
 	JB           pairTail
-	VPUNPCKLQDQ  Y4, Y3, Y6
-	VPUNPCKHQDQ  Y4, Y3, Y3
-	VPSRLQ       $0x3d, Y3, Y4
-	VPSRLQ       $0x3c, Y3, Y7
-	VPXOR        Y4, Y3, Y3
-	VPXOR        Y7, Y3, Y3
-	VPSLLQ       $0x01, Y3, Y4
-	VPSLLQ       $0x03, Y3, Y7
-	VPSLLQ       $0x04, Y3, Y8
-	VPXOR        Y3, Y6, Y6
-	VPXOR        Y4, Y6, Y6
-	VPXOR        Y7, Y6, Y6
-	VPXOR        Y8, Y6, Y6
-	VPXOR        Y5, Y6, Y6
-	TESTQ        R9, R9
-	JZ           storeTail
-	MOVQ         (DI), R10
-	VPMASKMOVQ   (R10)(CX*1), Y0, Y3
-	VPXOR        Y3, Y6, Y6
-	ADDQ         $0x18, DI
+
+pairTailDone:
+	VPUNPCKLQDQ Y4, Y3, Y6
+	VPUNPCKHQDQ Y4, Y3, Y3
+	VPSRLQ      $0x3d, Y3, Y4
+	VPSRLQ      $0x3c, Y3, Y7
+	VPXOR       Y4, Y3, Y3
+	VPXOR       Y7, Y3, Y3
+	VPSLLQ      $0x01, Y3, Y4
+	VPSLLQ      $0x03, Y3, Y7
+	VPSLLQ      $0x04, Y3, Y8
+	VPXOR       Y3, Y6, Y6
+	VPXOR       Y4, Y6, Y6
+	VPXOR       Y7, Y6, Y6
+	VPXOR       Y8, Y6, Y6
+	VPXOR       Y5, Y6, Y6
+	TESTQ       R9, R9
+	JZ          storeTail
+	MOVQ        (DI), R10
+	VPMASKMOVQ  (R10)(CX*1), Y0, Y3
+	VPXOR       Y3, Y6, Y6
+	ADDQ        $0x18, DI
 
 storeTail:
 	MOVQ       (BX), R10
@@ -792,6 +1048,8 @@ gather:
 	VPXOR X0, X0, X0
 	VPXOR X1, X1, X1
 	MOVQ  AX, BX
+	CMPQ  BX, DI
+	JAE   columnTermDone
 
 columnTerm:
 	VMOVDQU    (BX), X2
@@ -803,11 +1061,13 @@ columnTerm:
 	ADDQ       $0x00000020, BX
 	CMPQ       BX, DI
 	JB         columnTerm
-	MOVQ       packedRows_base+0(FP), BX
-	MOVQ       outputs_base+24(FP), SI
-	MOVQ       addends_base+48(FP), R8
-	MOVQ       outputs_len+32(FP), R9
-	MOVQ       addends_len+56(FP), R10
+
+columnTermDone:
+	MOVQ packedRows_base+0(FP), BX
+	MOVQ outputs_base+24(FP), SI
+	MOVQ addends_base+48(FP), R8
+	MOVQ outputs_len+32(FP), R9
+	MOVQ addends_len+56(FP), R10
 
 row:
 	VMOVDQU      X0, X2
@@ -815,6 +1075,67 @@ row:
 	VPBROADCASTQ (BX), X4
 	MOVQ         AX, R11
 	ADDQ         $0x08, BX
+	LEAQ         -160(DI), R12
+	CMPQ         R11, R12
+	JAE          pairsDone
+
+pairs:
+	VPBROADCASTQ (BX), X5
+	VPBROADCASTQ 8(BX), X6
+	VPXOR        16(R11), X5, X5
+	VPXOR        (R11), X6, X6
+	VPCLMULQDQ   $0x00, X5, X6, X7
+	VPCLMULQDQ   $0x11, X5, X6, X5
+	VPBROADCASTQ 16(BX), X6
+	VPBROADCASTQ 24(BX), X8
+	VPXOR        48(R11), X6, X6
+	VPXOR        32(R11), X8, X8
+	VPCLMULQDQ   $0x00, X6, X8, X9
+	VPCLMULQDQ   $0x11, X6, X8, X6
+	VPXOR        X7, X2, X2
+	VPXOR        X9, X2, X2
+	VPXOR        X5, X3, X3
+	VPXOR        X6, X3, X3
+	VPBROADCASTQ 32(BX), X5
+	VPBROADCASTQ 40(BX), X6
+	VPXOR        80(R11), X5, X5
+	VPXOR        64(R11), X6, X6
+	VPCLMULQDQ   $0x00, X5, X6, X7
+	VPCLMULQDQ   $0x11, X5, X6, X5
+	VPBROADCASTQ 48(BX), X6
+	VPBROADCASTQ 56(BX), X8
+	VPXOR        112(R11), X6, X6
+	VPXOR        96(R11), X8, X8
+	VPCLMULQDQ   $0x00, X6, X8, X9
+	VPCLMULQDQ   $0x11, X6, X8, X6
+	VPXOR        X7, X2, X2
+	VPXOR        X9, X2, X2
+	VPXOR        X5, X3, X3
+	VPXOR        X6, X3, X3
+	VPBROADCASTQ 64(BX), X5
+	VPBROADCASTQ 72(BX), X6
+	VPXOR        144(R11), X5, X5
+	VPXOR        128(R11), X6, X6
+	VPCLMULQDQ   $0x00, X5, X6, X7
+	VPCLMULQDQ   $0x11, X5, X6, X5
+	VPBROADCASTQ 80(BX), X6
+	VPBROADCASTQ 88(BX), X8
+	VPXOR        176(R11), X6, X6
+	VPXOR        160(R11), X8, X8
+	VPCLMULQDQ   $0x00, X6, X8, X9
+	VPCLMULQDQ   $0x11, X6, X8, X6
+	VPXOR        X7, X2, X2
+	VPXOR        X9, X2, X2
+	VPXOR        X5, X3, X3
+	VPXOR        X6, X3, X3
+	ADDQ         $0x60, BX
+	ADDQ         $0x000000c0, R11
+	CMPQ         R11, R12
+	JB           pairs
+
+pairsDone:
+	CMPQ R11, DI
+	JAE  pairDone
 
 pair:
 	VPBROADCASTQ (BX), X5
@@ -829,26 +1150,28 @@ pair:
 	ADDQ         $0x00000020, R11
 	CMPQ         R11, DI
 	JB           pair
-	VPUNPCKLQDQ  X3, X2, X5
-	VPUNPCKHQDQ  X3, X2, X2
-	VPSRLQ       $0x3d, X2, X3
-	VPSRLQ       $0x3c, X2, X6
-	VPXOR        X3, X2, X2
-	VPXOR        X6, X2, X2
-	VPSLLQ       $0x01, X2, X3
-	VPSLLQ       $0x03, X2, X6
-	VPSLLQ       $0x04, X2, X7
-	VPXOR        X2, X5, X5
-	VPXOR        X3, X5, X5
-	VPXOR        X6, X5, X5
-	VPXOR        X7, X5, X5
-	VPXOR        X4, X5, X5
-	TESTQ        R10, R10
-	JZ           store
-	MOVQ         (R8), R11
-	VMOVDQU      (R11)(CX*1), X2
-	VPXOR        X2, X5, X5
-	ADDQ         $0x18, R8
+
+pairDone:
+	VPUNPCKLQDQ X3, X2, X5
+	VPUNPCKHQDQ X3, X2, X2
+	VPSRLQ      $0x3d, X2, X3
+	VPSRLQ      $0x3c, X2, X6
+	VPXOR       X3, X2, X2
+	VPXOR       X6, X2, X2
+	VPSLLQ      $0x01, X2, X3
+	VPSLLQ      $0x03, X2, X6
+	VPSLLQ      $0x04, X2, X7
+	VPXOR       X2, X5, X5
+	VPXOR       X3, X5, X5
+	VPXOR       X6, X5, X5
+	VPXOR       X7, X5, X5
+	VPXOR       X4, X5, X5
+	TESTQ       R10, R10
+	JZ          store
+	MOVQ        (R8), R11
+	VMOVDQU     (R11)(CX*1), X2
+	VPXOR       X2, X5, X5
+	ADDQ        $0x18, R8
 
 store:
 	MOVQ    (SI), R11
@@ -884,6 +1207,8 @@ gatherTail:
 	VPXOR X1, X1, X1
 	VPXOR X2, X2, X2
 	MOVQ  AX, DX
+	CMPQ  DX, SI
+	JAE   columnTermTailDone
 
 columnTermTail:
 	VMOVDQU    (DX), X3
@@ -895,11 +1220,13 @@ columnTermTail:
 	ADDQ       $0x00000020, DX
 	CMPQ       DX, SI
 	JB         columnTermTail
-	MOVQ       packedRows_base+0(FP), DX
-	MOVQ       outputs_base+24(FP), BX
-	MOVQ       addends_base+48(FP), DI
-	MOVQ       outputs_len+32(FP), R8
-	MOVQ       addends_len+56(FP), R9
+
+columnTermTailDone:
+	MOVQ packedRows_base+0(FP), DX
+	MOVQ outputs_base+24(FP), BX
+	MOVQ addends_base+48(FP), DI
+	MOVQ outputs_len+32(FP), R8
+	MOVQ addends_len+56(FP), R9
 
 rowTail:
 	VMOVDQU      X1, X3
@@ -907,6 +1234,67 @@ rowTail:
 	VPBROADCASTQ (DX), X5
 	MOVQ         AX, R10
 	ADDQ         $0x08, DX
+	LEAQ         -160(SI), R11
+	CMPQ         R10, R11
+	JAE          pairsTailDone
+
+pairsTail:
+	VPBROADCASTQ (DX), X6
+	VPBROADCASTQ 8(DX), X7
+	VPXOR        16(R10), X6, X6
+	VPXOR        (R10), X7, X7
+	VPCLMULQDQ   $0x00, X6, X7, X8
+	VPCLMULQDQ   $0x11, X6, X7, X6
+	VPBROADCASTQ 16(DX), X7
+	VPBROADCASTQ 24(DX), X9
+	VPXOR        48(R10), X7, X7
+	VPXOR        32(R10), X9, X9
+	VPCLMULQDQ   $0x00, X7, X9, X10
+	VPCLMULQDQ   $0x11, X7, X9, X7
+	VPXOR        X8, X3, X3
+	VPXOR        X10, X3, X3
+	VPXOR        X6, X4, X4
+	VPXOR        X7, X4, X4
+	VPBROADCASTQ 32(DX), X6
+	VPBROADCASTQ 40(DX), X7
+	VPXOR        80(R10), X6, X6
+	VPXOR        64(R10), X7, X7
+	VPCLMULQDQ   $0x00, X6, X7, X8
+	VPCLMULQDQ   $0x11, X6, X7, X6
+	VPBROADCASTQ 48(DX), X7
+	VPBROADCASTQ 56(DX), X9
+	VPXOR        112(R10), X7, X7
+	VPXOR        96(R10), X9, X9
+	VPCLMULQDQ   $0x00, X7, X9, X10
+	VPCLMULQDQ   $0x11, X7, X9, X7
+	VPXOR        X8, X3, X3
+	VPXOR        X10, X3, X3
+	VPXOR        X6, X4, X4
+	VPXOR        X7, X4, X4
+	VPBROADCASTQ 64(DX), X6
+	VPBROADCASTQ 72(DX), X7
+	VPXOR        144(R10), X6, X6
+	VPXOR        128(R10), X7, X7
+	VPCLMULQDQ   $0x00, X6, X7, X8
+	VPCLMULQDQ   $0x11, X6, X7, X6
+	VPBROADCASTQ 80(DX), X7
+	VPBROADCASTQ 88(DX), X9
+	VPXOR        176(R10), X7, X7
+	VPXOR        160(R10), X9, X9
+	VPCLMULQDQ   $0x00, X7, X9, X10
+	VPCLMULQDQ   $0x11, X7, X9, X7
+	VPXOR        X8, X3, X3
+	VPXOR        X10, X3, X3
+	VPXOR        X6, X4, X4
+	VPXOR        X7, X4, X4
+	ADDQ         $0x60, DX
+	ADDQ         $0x000000c0, R10
+	CMPQ         R10, R11
+	JB           pairsTail
+
+pairsTailDone:
+	CMPQ R10, SI
+	JAE  pairTailDone
 
 pairTail:
 	VPBROADCASTQ (DX), X6
@@ -921,26 +1309,28 @@ pairTail:
 	ADDQ         $0x00000020, R10
 	CMPQ         R10, SI
 	JB           pairTail
-	VPUNPCKLQDQ  X4, X3, X6
-	VPUNPCKHQDQ  X4, X3, X3
-	VPSRLQ       $0x3d, X3, X4
-	VPSRLQ       $0x3c, X3, X7
-	VPXOR        X4, X3, X3
-	VPXOR        X7, X3, X3
-	VPSLLQ       $0x01, X3, X4
-	VPSLLQ       $0x03, X3, X7
-	VPSLLQ       $0x04, X3, X8
-	VPXOR        X3, X6, X6
-	VPXOR        X4, X6, X6
-	VPXOR        X7, X6, X6
-	VPXOR        X8, X6, X6
-	VPXOR        X5, X6, X6
-	TESTQ        R9, R9
-	JZ           storeTail
-	MOVQ         (DI), R10
-	VPMASKMOVQ   (R10)(CX*1), X0, X3
-	VPXOR        X3, X6, X6
-	ADDQ         $0x18, DI
+
+pairTailDone:
+	VPUNPCKLQDQ X4, X3, X6
+	VPUNPCKHQDQ X4, X3, X3
+	VPSRLQ      $0x3d, X3, X4
+	VPSRLQ      $0x3c, X3, X7
+	VPXOR       X4, X3, X3
+	VPXOR       X7, X3, X3
+	VPSLLQ      $0x01, X3, X4
+	VPSLLQ      $0x03, X3, X7
+	VPSLLQ      $0x04, X3, X8
+	VPXOR       X3, X6, X6
+	VPXOR       X4, X6, X6
+	VPXOR       X7, X6, X6
+	VPXOR       X8, X6, X6
+	VPXOR       X5, X6, X6
+	TESTQ       R9, R9
+	JZ          storeTail
+	MOVQ        (DI), R10
+	VPMASKMOVQ  (R10)(CX*1), X0, X3
+	VPXOR       X3, X6, X6
+	ADDQ        $0x18, DI
 
 storeTail:
 	MOVQ       (BX), R10

@@ -13,6 +13,10 @@ const maxKernelColumns = 64
 
 const sliceHeaderSize = 24
 
+// unrollCount is the number of pairs per iteration of the inner loop. The default code's coset
+// matrix has 6 pairs per row.
+const unrollCount = 6
+
 func main() {
 	ConstraintExpr("!purego")
 	generateMul()
@@ -43,6 +47,17 @@ func copyRegister(source Op) Register {
 // getBufferAddress returns the address of byte offset of the slice whose header is at header.
 func getBufferAddress(header, offset Register) Mem {
 	return Mem{Base: copyRegister(Mem{Base: header}), Index: offset, Scale: 1}
+}
+
+// generateWhileBelow emits a loop that runs body while address is below end.
+func generateWhileBelow(label string, address, end Register, body func()) {
+	CMPQ(address, end)
+	JAE(LabelRef(label + "Done"))
+	Label(label)
+	body()
+	CMPQ(address, end)
+	JB(LabelRef(label))
+	Label(label + "Done")
 }
 
 func generateMul() {
@@ -81,11 +96,10 @@ func (v vectorSet) generateApply() {
 
 		Comment("Sum x0*x1 over the pairs of inputs.")
 		columnTerm, pair := v.newZeroProducts(), copyRegister(column)
-		Label(s.label("columnTerm"))
-		v.addProducts(columnTerm, v.loadVector(Mem{Base: pair}), v.loadVector(Mem{Base: pair, Disp: v.size}))
-		ADDQ(U32(2*v.size), pair)
-		CMPQ(pair, columnEnd)
-		JB(LabelRef(s.label("columnTerm")))
+		generateWhileBelow(s.label("columnTerm"), pair, columnEnd, func() {
+			v.addProducts(columnTerm, v.loadVector(Mem{Base: pair}), v.loadVector(Mem{Base: pair, Disp: v.size}))
+			ADDQ(U32(2*v.size), pair)
+		})
 
 		row, output, addend, rowCount := loadPointer("packedRows"), loadPointer("outputs"), loadPointer("addends"), loadLength("outputs")
 		addendCount := loadLength("addends")
@@ -123,15 +137,29 @@ func (s step) multiplyRow(row, column, columnEnd Register, columnTerm products) 
 	sum := products{s.loadVector(columnTerm.even), s.loadVector(columnTerm.odd)}
 	rowTerm, pair := s.broadcast(Mem{Base: row}), copyRegister(column)
 	ADDQ(U8(8), row)
-	Label(s.label("pair"))
-	first, second := s.broadcast(Mem{Base: row}), s.broadcast(Mem{Base: row, Disp: 8})
-	s.xor(first, Mem{Base: pair, Disp: s.size})
-	s.xor(second, Mem{Base: pair})
-	s.addProducts(sum, first, second)
-	ADDQ(U8(16), row)
-	ADDQ(U32(2*s.size), pair)
-	CMPQ(pair, columnEnd)
-	JB(LabelRef(s.label("pair")))
+	addPairs := func(count int) {
+		var even, odd []Op
+		for i := range count {
+			first, second := s.broadcast(Mem{Base: row, Disp: 16 * i}), s.broadcast(Mem{Base: row, Disp: 16*i + 8})
+			s.xor(first, Mem{Base: pair, Disp: (2*i + 1) * s.size})
+			s.xor(second, Mem{Base: pair, Disp: 2 * i * s.size})
+			term := s.multiply(first, second)
+			even, odd = append(even, term.even), append(odd, term.odd)
+			// AVX-512 adds two terms in one instruction.
+			if i%2 == 1 || i == count-1 {
+				s.xor(sum.even, even...)
+				s.xor(sum.odd, odd...)
+				even, odd = nil, nil
+			}
+		}
+		ADDQ(U8(16*count), row)
+		ADDQ(U32(2*count*s.size), pair)
+	}
+	// The unrolled loop runs while at least unrollCount pairs remain.
+	unrolledEnd := GP64()
+	LEAQ(Mem{Base: columnEnd, Disp: -2 * (unrollCount - 1) * s.size}, unrolledEnd)
+	generateWhileBelow(s.label("pairs"), pair, unrolledEnd, func() { addPairs(unrollCount) })
+	generateWhileBelow(s.label("pair"), pair, columnEnd, func() { addPairs(1) })
 	result := s.reduce(sum)
 	s.xor(result, rowTerm)
 	return result
