@@ -1,0 +1,86 @@
+// Package bench generates load against an object store, verifies every byte that it reads and
+// reports latency and throughput. It holds no file data: contents are computed from the seed.
+package bench
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// Limits of a workload.
+const (
+	MaxObjectCount = 50_000_000
+	MaxObjectSize  = 1 << 40
+	// MaxOperationCount ends a run, because every operation keeps a Sample in memory.
+	MaxOperationCount = 50_000_000
+	// MaxConcurrency also limits the outstanding operations of an open loop; further ones count as failures.
+	MaxConcurrency = 1 << 16
+	MaxRate        = 1e7
+)
+
+// Dataset describes the objects of a Workload.
+type Dataset struct {
+	// Prefix starts every key. Nothing else may write under it while the Workload is in use.
+	Prefix      string `json:"prefix"`
+	ObjectCount int    `json:"object_count"`
+	// The size in bytes of each version is uniform from MinSize to MaxSize.
+	MinSize int64  `json:"min_size"`
+	MaxSize int64  `json:"max_size"`
+	Seed    uint64 `json:"seed"`
+	// Timeout is the least latency that is recorded for a failed or refused operation. The default is
+	// 30 seconds. It is not a deadline: the Store must end an operation that makes no progress.
+	Timeout time.Duration `json:"-"`
+}
+
+// Load describes one run.
+type Load struct {
+	// ReadShare is the fraction of operations that are reads. The others overwrite an object.
+	ReadShare float64 `json:"read_share"`
+	// ZipfExponent makes the probability of the object of rank r proportional to r^-ZipfExponent. 0 is uniform.
+	ZipfExponent float64 `json:"zipf_exponent"`
+	// ColdScan makes reads visit every object once before any is read again, across runs.
+	ColdScan bool `json:"cold_scan"`
+	// Rate, if positive, starts operations in an open loop with Poisson arrivals, at this many per second.
+	// Latency then counts from the scheduled arrival.
+	Rate float64 `json:"rate"`
+	// Concurrency is the number of closed-loop workers, used if Rate is 0.
+	Concurrency int `json:"concurrency"`
+	// Duration and OperationCount end the run, as does its context. Zero means no limit.
+	Duration       time.Duration `json:"-"`
+	OperationCount int           `json:"-"`
+}
+
+// Validate returns errcode.ErrInvalid if a field is out of range.
+func (d Dataset) Validate() error {
+	return cmp.Or(
+		checkRange("object count", d.ObjectCount, 1, MaxObjectCount),
+		checkRange("minimum size", d.MinSize, 0, MaxObjectSize),
+		checkRange("maximum size", d.MaxSize, d.MinSize, MaxObjectSize),
+	)
+}
+
+// Validate returns errcode.ErrInvalid if a field is out of range.
+func (l Load) Validate() error {
+	minimumConcurrency := 1
+	if l.Rate > 0 {
+		minimumConcurrency = 0
+	}
+	return cmp.Or(
+		checkRange("read share", l.ReadShare, 0, 1),
+		checkRange("Zipf exponent", l.ZipfExponent, 0, 10),
+		checkRange("rate", l.Rate, 0, MaxRate),
+		checkRange("concurrency", l.Concurrency, minimumConcurrency, MaxConcurrency),
+		checkRange("duration", l.Duration, 0, math.MaxInt64),
+		checkRange("operation count", l.OperationCount, 0, MaxOperationCount),
+	)
+}
+
+func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return errcode.New(errcode.Invalid, "%s is %v; expected %v to %v", name, value, minimum, maximum)
+}

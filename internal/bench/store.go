@@ -1,0 +1,42 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/tinmoor/coset"
+)
+
+// Store is one client of the system under test. It must be safe for concurrent use.
+type Store interface {
+	Put(ctx context.Context, key string, data *io.SectionReader) error
+	// Get returns an error that matches fs.ErrNotExist if the key does not exist.
+	Get(ctx context.Context, key string) (io.ReadCloser, error)
+}
+
+// CosetStore is a Store for one bucket of a Coset cluster.
+type CosetStore struct {
+	Client *coset.Client
+	Bucket string
+}
+
+// Put implements Store.
+func (s CosetStore) Put(ctx context.Context, key string, data *io.SectionReader) error {
+	_, err := s.Client.Put(ctx, s.Bucket, key, data, coset.PutOptions{SizeHint: data.Size()})
+	return err
+}
+
+// Get implements Store.
+func (s CosetStore) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	reader, err := s.Client.Get(ctx, s.Bucket, key)
+	if errors.Is(err, coset.ErrNotFound) {
+		return nil, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
