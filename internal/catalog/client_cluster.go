@@ -84,6 +84,19 @@ func (c *Client) ListAuditRecords(ctx context.Context, request AuditQuery) (*Aud
 	return query(ctx, c, AuditEndpoint, &request)
 }
 
+// RecordReads adds the reads that a voter has answered to the audit log.
+func (c *Client) RecordReads(ctx context.Context, records []AuditRecord) error {
+	_, err := c.mutate(ctx, &Mutation{RecordReads: &records})
+	return err
+}
+
+// ReleaseLostShares lets servers delete the shares that were written after the backup from which the
+// catalog was restored.
+func (c *Client) ReleaseLostShares(ctx context.Context) error {
+	_, err := c.mutate(ctx, &Mutation{ReleaseLostShares: &Empty{}})
+	return err
+}
+
 func collectPages[Item any](fetchPage func(startAfter string) (*Page[Item], error)) ([]Item, error) {
 	var items []Item
 	for startAfter := ""; ; {

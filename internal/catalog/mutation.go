@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"crypto/rand"
+
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -11,6 +13,13 @@ type RequestID struct {
 	_           struct{} `cbor:",toarray"`
 	UploadEpoch uint64
 	Nonce       [16]byte
+}
+
+// NewRequestID returns a random ID in the current upload epoch.
+func NewRequestID(clusterMap *topology.Map) RequestID {
+	id := RequestID{UploadEpoch: clusterMap.UploadEpoch}
+	_, _ = rand.Read(id.Nonce[:]) // crypto/rand.Read never fails.
+	return id
 }
 
 // Mutation is a request to change the catalog. Exactly one pointer is set.

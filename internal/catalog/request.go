@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/transport"
@@ -56,8 +55,7 @@ func (c *Client) mutate(ctx context.Context, mutation *Mutation) (*MutationResul
 			if err != nil {
 				return nil, err
 			}
-			mutation.RequestID.UploadEpoch = clusterMap.UploadEpoch
-			_, _ = rand.Read(mutation.RequestID.Nonce[:]) // crypto/rand.Read never fails
+			mutation.RequestID = NewRequestID(clusterMap)
 		}
 		reply, err := c.sendMutation(ctx, mutation)
 		if err != nil {

@@ -39,7 +39,7 @@ type PlacementTotals struct {
 type MoveRequest struct {
 	From, To topology.PlacementID
 	// Acknowledgements holds, by share index, the disk of To that holds the shares of all Segments, or 0.
-	// In a group that From lacks, a share counts only if it was written with To as its origin: an
+	// In a group that From lacks, a share counts only if it was written or probed for To: an
 	// older copy may be the subject of a statement that is still in transit.
 	Acknowledgements []topology.DiskID
 	Segments         []segment.ID

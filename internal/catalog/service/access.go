@@ -1,0 +1,51 @@
+package service
+
+import (
+	"cmp"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func hasAnyGrant(peer *identity.Peer, bucket string) bool {
+	return peer.CanRead(bucket) || peer.CanWrite(bucket)
+}
+
+func requireAnyGrant(peer *identity.Peer, bucket string) error {
+	return catalog.RequireGrant(hasAnyGrant(peer, bucket), peer, "read or write", bucket)
+}
+
+func requireReader(peer *identity.Peer, bucket string) error {
+	return catalog.RequireGrant(peer.CanRead(bucket), peer, "read", bucket)
+}
+
+func requireClient[Request any](peer *identity.Peer, _ *Request) error {
+	if peer.IsServer() {
+		return errcode.New(errcode.Permission, "%s is not a client", peer.GetSubject())
+	}
+	return nil
+}
+
+func requireServerOrAdministrator(peer *identity.Peer) error {
+	if peer.IsServer() {
+		return nil
+	}
+	return catalog.RequireAdministrator(peer)
+}
+
+func requireGroupMember(peer *identity.Peer, group topology.GroupID) error {
+	if !peer.IsServer() || peer.Server.Group != group {
+		return errcode.New(errcode.Permission, "%s is not a server of group %s", peer.GetSubject(), group)
+	}
+	return nil
+}
+
+func authorizeLookup(peer *identity.Peer, bucket, key string) error {
+	return cmp.Or(catalog.ValidateBucketName(bucket), catalog.ValidateKey(key), requireReader(peer, bucket))
+}
+
+func authorizeUpload(peer *identity.Peer, upload *catalog.UploadReference) error {
+	return cmp.Or(upload.Validate(), requireAnyGrant(peer, upload.Bucket))
+}

@@ -1,0 +1,177 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	stepInterval = 100 * time.Millisecond
+	// maxStepDuration is the most that one step adds to the controller's clock. A leader that was paused
+	// or starved therefore does not conclude that everyone else was silent.
+	maxStepDuration = time.Second
+	// maxTickInterval is the longest time between two ticks of the catalog time.
+	maxTickInterval = time.Second
+	// backlogDelay is the pause between two ticks while due tasks remain. It leaves the state machine
+	// to client commands for part of the time.
+	backlogDelay = 2 * time.Millisecond
+)
+
+var errLeadershipLost = errors.New("the leadership has ended")
+
+// controller makes the leader's own decisions during one term. It starts without history, so every
+// timeout counts from the start of the term at the earliest.
+type controller struct {
+	service *Service
+	initial consensus.Status
+
+	mutex sync.Mutex
+	// now is the time since the start of the term. Only run writes it.
+	now     time.Duration
+	reports map[topology.GroupID]*receivedReport
+
+	lastTickAt          time.Duration
+	hasBacklog          bool
+	offeredConfigSerial uint64
+	health              healthTracker
+	isReplacingVoter    atomic.Bool
+	replacement         sync.WaitGroup
+}
+
+func newController(service *Service, status consensus.Status) *controller {
+	return &controller{service: service, initial: status, reports: map[topology.GroupID]*receivedReport{}, health: healthTracker{}}
+}
+
+// run returns when the term or ctx ends.
+func (c *controller) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer c.replacement.Wait()
+	defer cancel()
+	// Once this command is applied, so are all those of earlier terms.
+	initialization := &state.Initialization{ClusterID: c.initial.ClusterID}
+	if c.service.machine.GetSummary() == nil {
+		initialization.SignedConfig = c.service.options.Credentials.GetSignedConfig()
+	}
+	result, err := c.service.propose(ctx, &state.Command{Initialize: initialization})
+	if err != nil {
+		return err
+	}
+	if err := result.GetError(); err != nil {
+		return err
+	}
+	c.service.controller.Store(c)
+	defer c.service.controller.Store(nil)
+	for lastStep := time.Now(); ; {
+		elapsed := time.Since(lastStep)
+		lastStep = lastStep.Add(elapsed)
+		c.mutex.Lock()
+		c.now += min(elapsed, maxStepDuration)
+		c.mutex.Unlock()
+		if err := c.runStep(ctx); err != nil && errcode.GetCode(err) != errcode.Overloaded {
+			return err
+		}
+		interval := stepInterval
+		if c.hasBacklog {
+			interval = backlogDelay
+		}
+		if !sleep(ctx, interval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *controller) runStep(ctx context.Context) error {
+	status, summary := c.service.host.GetStatus(), c.service.machine.GetSummary()
+	if !status.IsLeader || status.Term != c.initial.Term || summary == nil {
+		return errLeadershipLost
+	}
+	c.health.update(summary, c.now)
+	c.startVoterReplacement(ctx, summary, &status)
+	for _, command := range c.planCommands(summary, &status) {
+		result, err := c.service.propose(ctx, command)
+		if err != nil {
+			return err
+		}
+		if err := result.GetError(); err != nil {
+			c.service.options.Logger.Warn("the catalog refused a command of its controller", "error", err)
+		}
+		if command.Tick != nil {
+			c.hasBacklog = result.HasBacklog
+		}
+	}
+	return nil
+}
+
+func (c *controller) planCommands(summary *state.Summary, status *consensus.Status) []*state.Command {
+	var commands []*state.Command
+	if update := c.planServerUpdate(summary.Map, status); update != nil {
+		commands = append(commands, &state.Command{UpdateServers: update})
+	}
+	if change := planPlacementChange(summary, c.health, c.now); change != nil {
+		c.service.options.Logger.Info("adding a placement", "groups", change.Groups, "replaces", change.Replaces)
+		commands = append(commands, &state.Command{ChangePlacement: change})
+	}
+	if command := c.planConfigUpdate(summary); command != nil {
+		commands = append(commands, command)
+	}
+	if elapsed := c.now - c.lastTickAt; c.hasBacklog || elapsed >= min(maxTickInterval, summary.Config.Timing.Retention/8) {
+		c.lastTickAt = c.now
+		commands = append(commands, &state.Command{Tick: &elapsed})
+	}
+	return commands
+}
+
+func (c *controller) planServerUpdate(clusterMap *topology.Map, status *consensus.Status) *state.ServerUpdate {
+	update := &state.ServerUpdate{Groups: c.findSilentGroups(clusterMap)}
+	if voters := slices.SortedFunc(slices.Values(quorum.ListServers(status.Membership.Voters)), topology.ServerID.Compare); !slices.Equal(voters, clusterMap.Voters) {
+		update.Voters = voters
+	}
+	if len(update.Groups) == 0 && update.Voters == nil {
+		return nil
+	}
+	return update
+}
+
+// planConfigUpdate offers the leader's signed configuration if it is newer than the catalog's, as it
+// is after a restore from an older backup.
+func (c *controller) planConfigUpdate(summary *state.Summary) *state.Command {
+	credentials := c.service.options.Credentials
+	serial := credentials.GetConfig().Serial
+	if serial <= max(summary.Config.Serial, c.offeredConfigSerial) {
+		return nil
+	}
+	c.offeredConfigSerial = serial
+	mutation := catalog.Mutation{RequestID: catalog.NewRequestID(summary.Map), ApplyConfig: &catalog.ApplyConfigRequest{Signed: credentials.GetSignedConfig()}}
+	return &state.Command{Request: &state.Request{Mutation: mutation, Caller: credentials.GetSelf().GetSubject()}}
+}
+
+// startVoterReplacement runs at most one replacement at a time, beside the steps, because the new
+// voter may need minutes to catch up.
+func (c *controller) startVoterReplacement(ctx context.Context, summary *state.Summary, status *consensus.Status) {
+	if c.isReplacingVoter.Load() {
+		return
+	}
+	replacement := planVoterReplacement(summary, status, c.health, c.now)
+	if replacement == nil {
+		return
+	}
+	c.isReplacingVoter.Store(true)
+	c.replacement.Go(func() {
+		defer c.isReplacingVoter.Store(false)
+		if err := c.service.host.ReplaceMember(ctx, replacement.oldServer, replacement.newServer); err != nil && ctx.Err() == nil {
+			c.service.options.Logger.Warn("cannot replace a catalog voter", "old", replacement.oldServer, "new", replacement.newServer, "error", err)
+			sleep(ctx, voterRetryDelay)
+		}
+	})
+}

@@ -1,0 +1,63 @@
+package service
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+var errNotServing = errcode.New(errcode.NotLeader, "this server cannot serve the catalog now")
+
+// handle registers handler and wraps its result in a catalog.Reply. errcode.ErrNotLeader becomes a
+// reply without a value, which tells the client that nothing was executed.
+func handle[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]], handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
+	endpoint.Handle(s.options.Server, func(ctx context.Context, peer *identity.Peer, request *Request) (*catalog.Reply[Value], error) {
+		value, err := handler(ctx, peer, request)
+		if err != nil && errcode.GetCode(err) != errcode.NotLeader {
+			return nil, err
+		}
+		reply := &catalog.Reply[Value]{Value: value}
+		if leader := s.host.GetStatus().Leader; leader != 0 {
+			reply.Leader = new(leader.GetServer())
+		}
+		if clusterMap := s.getMap(); clusterMap != nil {
+			reply.MapVersion = clusterMap.Version
+		}
+		return reply, nil
+	})
+}
+
+// handleQuery registers a linearizable read. authorize also validates the request.
+func handleQuery[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
+	authorize func(*identity.Peer, *Request) error, query func(*state.View, *identity.Peer, *Request) (*Value, error)) {
+	handle(s, endpoint, func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
+		if err := authorize(peer, request); err != nil {
+			return nil, err
+		}
+		return readLinearizable(ctx, s, func(view *state.View) (*Value, error) { return query(view, peer, request) })
+	})
+}
+
+func readLinearizable[Value any](ctx context.Context, s *Service, query func(*state.View) (*Value, error)) (value *Value, err error) {
+	if err := s.checkServing(); err != nil {
+		return nil, err
+	}
+	err = s.host.ReadLinearizable(ctx, func(reader pebble.Reader) (err error) {
+		value, err = state.Read(reader, query)
+		return err
+	})
+	return value, err
+}
+
+func (s *Service) checkServing() error {
+	if status := s.host.GetStatus(); !s.isInitialized(&status) {
+		return errNotServing
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package service
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func (s *Service) registerHandlers() {
+	handle(s, catalog.MapEndpoint, s.handleMap)
+	handle(s, catalog.MutateEndpoint, s.handleMutation)
+	handle(s, catalog.LookupEndpoint, s.handleLookup)
+	handle(s, catalog.StampedLookupEndpoint, s.handleStampedLookup)
+	handle(s, catalog.ReportGroupEndpoint, s.handleGroupReport)
+	handle(s, catalog.StatusEndpoint, s.handleStatus)
+	s.registerBucketQueries()
+	s.registerUploadQueries()
+	s.registerSegmentQueries()
+}
+
+func (s *Service) handleMap(_ context.Context, _ *identity.Peer, request *catalog.MapRequest) (*catalog.MapResponse, error) {
+	clusterMap := s.getMap()
+	if clusterMap == nil {
+		return nil, errNotServing
+	}
+	response := new(catalog.MapResponse)
+	if clusterMap.Version > request.KnownVersion {
+		response.Map = clusterMap
+	}
+	if s.options.Credentials.GetConfig().Serial > request.KnownConfigSerial {
+		response.SignedConfig = s.options.Credentials.GetSignedConfig()
+	}
+	return response, nil
+}
+
+func (s *Service) handleMutation(ctx context.Context, peer *identity.Peer, mutation *catalog.Mutation) (*catalog.MutationResult, error) {
+	command, err := state.NewRequestCommand(s.options.Credentials.GetConfig(), peer, mutation)
+	if err != nil {
+		return nil, err
+	}
+	if mutation.ApplyConfig != nil {
+		if _, err := s.options.Credentials.VerifySignedConfig(mutation.ApplyConfig.Signed); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.checkServing(); err != nil {
+		return nil, err
+	}
+	result, err := s.propose(ctx, command)
+	switch errcode.GetCode(err) {
+	case errcode.OK:
+		return &result.MutationResult, nil
+	case errcode.OutcomeUnknown, errcode.Overloaded, errcode.Invalid:
+		return nil, err
+	default:
+		return nil, errNotServing
+	}
+}
+
+func (s *Service) registerBucketQueries() {
+	handleQuery(s, catalog.ListEndpoint,
+		func(peer *identity.Peer, request *catalog.ListRequest) error {
+			return cmp.Or(request.Validate(), requireReader(peer, request.Bucket))
+		},
+		func(view *state.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
+			return view.ListObjects(request)
+		})
+	handleQuery(s, catalog.BucketEndpoint,
+		func(peer *identity.Peer, request *catalog.BucketReference) error {
+			return cmp.Or(catalog.ValidateBucketName(request.Name), requireAnyGrant(peer, request.Name))
+		},
+		func(view *state.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.Bucket, error) {
+			return view.GetBucket(request.Name)
+		})
+	handleQuery(s, catalog.BucketsEndpoint, requireClient,
+		func(view *state.View, peer *identity.Peer, request *catalog.BucketsRequest) (*catalog.Page[catalog.Bucket], error) {
+			return view.ListBuckets(request.StartAfter, func(name string) bool { return hasAnyGrant(peer, name) }), nil
+		})
+	handleQuery(s, catalog.UsageEndpoint, requireClient,
+		func(view *state.View, peer *identity.Peer, request *catalog.UsageRequest) (*catalog.Page[catalog.Usage], error) {
+			if peer.IsAdministrator() {
+				return view.ListUsage(request.StartAfter), nil
+			}
+			return &catalog.Page[catalog.Usage]{Items: []catalog.Usage{*view.GetUsage(peer.Name)}}, nil
+		})
+	handleQuery(s, catalog.AuditEndpoint,
+		func(peer *identity.Peer, query *catalog.AuditQuery) error {
+			bucket := cmp.Or(query.Bucket, identity.AllBuckets)
+			return catalog.RequireGrant(peer.CanAdminister(bucket), peer, "admin", bucket)
+		},
+		func(view *state.View, _ *identity.Peer, query *catalog.AuditQuery) (*catalog.AuditPage, error) {
+			return view.ListAuditRecords(query), nil
+		})
+}
+
+func (s *Service) registerUploadQueries() {
+	handleQuery(s, catalog.UploadEndpoint, authorizeUpload,
+		func(view *state.View, _ *identity.Peer, reference *catalog.UploadReference) (*catalog.Upload, error) {
+			return view.GetUpload(reference)
+		})
+	handleQuery(s, catalog.PartsEndpoint,
+		func(peer *identity.Peer, request *catalog.ListPartsRequest) error {
+			return authorizeUpload(peer, &request.Upload)
+		},
+		func(view *state.View, _ *identity.Peer, request *catalog.ListPartsRequest) (*catalog.ListPartsResponse, error) {
+			return view.ListParts(request)
+		})
+	handleQuery(s, catalog.UploadsEndpoint,
+		func(peer *identity.Peer, request *catalog.ListUploadsRequest) error {
+			return cmp.Or(request.Validate(), requireAnyGrant(peer, request.Bucket))
+		},
+		func(view *state.View, _ *identity.Peer, request *catalog.ListUploadsRequest) (*catalog.ListUploadsResponse, error) {
+			return view.ListUploads(request)
+		})
+}
+
+func (s *Service) registerSegmentQueries() {
+	handleQuery(s, catalog.SegmentsEndpoint,
+		func(_ *identity.Peer, ids *[]segment.ID) error { return catalog.CheckBatchSize(len(*ids)) },
+		func(view *state.View, peer *identity.Peer, ids *[]segment.ID) (*[]topology.PlacementID, error) {
+			return new(view.GetSegmentPlacements(*ids, func(bucket string) bool { return peer.IsServer() || hasAnyGrant(peer, bucket) })), nil
+		})
+	handleQuery(s, catalog.IndexEndpoint,
+		func(peer *identity.Peer, _ *catalog.IndexRequest) error { return requireServerOrAdministrator(peer) },
+		func(view *state.View, _ *identity.Peer, request *catalog.IndexRequest) (*catalog.IndexPage, error) {
+			return view.ListPlacementSegments(request), nil
+		})
+	handleQuery(s, catalog.DeadLogEndpoint,
+		func(peer *identity.Peer, request *catalog.DeadLogRequest) error {
+			return requireGroupMember(peer, request.Group)
+		},
+		func(view *state.View, _ *identity.Peer, request *catalog.DeadLogRequest) (*catalog.DeadLogPage, error) {
+			return view.ListDeadSegments(request), nil
+		})
+	handleQuery(s, catalog.ClassifyEndpoint,
+		func(peer *identity.Peer, request *catalog.ClassifyRequest) error {
+			return cmp.Or(catalog.CheckBatchSize(len(request.Shares)), requireGroupMember(peer, request.Group))
+		},
+		func(view *state.View, _ *identity.Peer, request *catalog.ClassifyRequest) (*[]catalog.Statement, error) {
+			return new(view.ClassifyShares(request)), nil
+		})
+}

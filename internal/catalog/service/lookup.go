@@ -1,0 +1,71 @@
+package service
+
+import (
+	"context"
+	"encoding/hex"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request *catalog.LookupRequest) (*catalog.Version, error) {
+	if err := authorizeLookup(peer, request.Bucket, request.Key); err != nil {
+		return nil, err
+	}
+	version, err := readLinearizable(ctx, s, func(view *state.View) (*catalog.Version, error) {
+		return view.GetVersion(request.Bucket, request.Key)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return version, s.recordRead(peer, request.Key, version)
+}
+
+func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer, request *catalog.StampedLookupRequest) (*catalog.StampedLookupResponse, error) {
+	if err := authorizeLookup(peer, request.Bucket, request.Key); err != nil {
+		return nil, err
+	}
+	if err := s.checkServing(); err != nil {
+		return nil, err
+	}
+	var response *catalog.StampedLookupResponse
+	stamp, err := s.host.ReadStamped(ctx, state.ListLookupConflictKeys(request.Bucket, request.Key), func(reader pebble.Reader) (err error) {
+		response, err = state.Read(reader, func(view *state.View) (*catalog.StampedLookupResponse, error) {
+			return answerStampedLookup(view, request), nil
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.Stamp = stamp
+	if response.Version != nil {
+		err = s.recordRead(peer, request.Key, response.Version)
+	}
+	return response, err
+}
+
+// answerStampedLookup puts "not found" into the response, because that answer needs a quorum too.
+func answerStampedLookup(view *state.View, request *catalog.StampedLookupRequest) *catalog.StampedLookupResponse {
+	if !request.IncludesVersion {
+		id, err := view.GetVersionID(request.Bucket, request.Key)
+		return &catalog.StampedLookupResponse{Code: errcode.GetCode(err), VersionID: id}
+	}
+	version, err := view.GetVersion(request.Bucket, request.Key)
+	if err != nil {
+		return &catalog.StampedLookupResponse{Code: errcode.GetCode(err)}
+	}
+	return &catalog.StampedLookupResponse{VersionID: version.ID, Version: version}
+}
+
+// recordRead audits the disclosure of a version's segments, without which no share can be requested.
+func (s *Service) recordRead(peer *identity.Peer, key string, version *catalog.Version) error {
+	return s.reads.addRecord(catalog.AuditRecord{
+		Time: getWallTime(), Caller: peer.Name, Action: catalog.AuditRead,
+		Bucket: version.Head.Descriptor.Bucket, Key: key, Detail: hex.EncodeToString(version.ID[:]),
+	})
+}

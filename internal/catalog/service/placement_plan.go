@@ -1,0 +1,142 @@
+package service
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// placementPlanner decides the next change of the placements from one map. It does no I/O.
+type placementPlanner struct {
+	*state.Summary
+	health healthTracker
+	now    time.Duration
+	// receivers holds, by zone, the groups that can take a placement.
+	receivers [][]topology.GroupID
+	// writable holds the placements without a successor.
+	writable []topology.Placement
+}
+
+// planPlacementChange returns the most urgent change, or nil: first a move away from a lost or draining
+// group, then a move that balances a zone, then a new placement for a cluster that has grown.
+func planPlacementChange(summary *state.Summary, health healthTracker, now time.Duration) *state.PlacementChange {
+	p := &placementPlanner{Summary: summary, health: health, now: now, receivers: make([][]topology.GroupID, summary.Config.Shape.ZoneCount)}
+	for _, group := range p.Config.Groups {
+		if status := p.Map.FindGroup(group.ID); status.State == topology.GroupActive && health[group.ID].isIntact && !isFull(status) {
+			p.receivers[group.Zone] = append(p.receivers[group.Zone], group.ID)
+		}
+	}
+	p.writable = slices.DeleteFunc(slices.Clone(p.Map.Placements), func(placement topology.Placement) bool { return placement.Successor != 0 })
+	if change := p.planEvacuation(); change != nil {
+		return change
+	}
+	// Optional moves run one at a time, and never beside the rebuild of a group.
+	if len(p.writable) < len(p.Map.Placements) {
+		return nil
+	}
+	for zone := range p.receivers {
+		if change := p.planRebalance(zone); change != nil {
+			return change
+		}
+	}
+	return p.planAddition()
+}
+
+// isFull reports whether a group lacks the space to contribute its full rank to a write.
+func isFull(group *topology.GroupStatus) bool {
+	fullCount := 0
+	for _, server := range group.Servers {
+		if server.Full {
+			fullCount++
+		}
+	}
+	return fullCount > 1
+}
+
+func (p *placementPlanner) planEvacuation() *state.PlacementChange {
+	for _, placement := range p.writable {
+		groups := slices.Clone(placement.Groups)
+		for zone, group := range placement.Groups {
+			groupState := p.Map.FindGroup(group).State
+			isLost := groupState == topology.GroupActive && p.health.isLost(group, p.now, p.Config.Timing.GracePeriod)
+			if (isLost || groupState == topology.GroupDraining) && len(p.receivers[zone]) > 0 {
+				groups[zone] = topology.SelectGroup(p.writable, slices.Delete(slices.Clone(groups), zone, zone+1), p.receivers[zone])
+			}
+		}
+		if !slices.Equal(groups, placement.Groups) {
+			return &state.PlacementChange{Replaces: placement.ID, Groups: groups}
+		}
+	}
+	return nil
+}
+
+// planRebalance moves a placement from the zone's fullest group to its emptiest, if they differ by two.
+func (p *placementPlanner) planRebalance(zone int) *state.PlacementChange {
+	counts := map[topology.GroupID]int{}
+	for _, placement := range p.writable {
+		counts[placement.Groups[zone]]++
+	}
+	groups := slices.DeleteFunc(slices.Clone(p.receivers[zone]), p.isUnsettled)
+	if len(groups) < 2 {
+		return nil
+	}
+	slices.SortStableFunc(groups, func(a, b topology.GroupID) int { return counts[a] - counts[b] })
+	target, source := groups[0], groups[len(groups)-1]
+	if counts[source]-counts[target] < 2 {
+		return nil
+	}
+	var best *state.PlacementChange
+	for _, placement := range p.writable {
+		if placement.Groups[zone] != source || slices.ContainsFunc(placement.Groups, p.isUnsettled) {
+			continue
+		}
+		change := &state.PlacementChange{Replaces: placement.ID, Groups: slices.Clone(placement.Groups)}
+		change.Groups[zone] = target
+		if best == nil || p.countMeetings(change.Groups, zone) < p.countMeetings(best.Groups, zone) {
+			best = change
+		}
+	}
+	return best
+}
+
+func (p *placementPlanner) isUnsettled(group topology.GroupID) bool {
+	return !p.health.isSettled(group, p.now, &p.Config.Timing)
+}
+
+// countMeetings returns how often groups[zone] already shares a placement with one of the other groups.
+func (p *placementPlanner) countMeetings(groups []topology.GroupID, zone int) int {
+	count := 0
+	for _, placement := range p.writable {
+		for otherZone, partner := range groups {
+			if otherZone != zone && placement.Groups[zone] == groups[zone] && placement.Groups[otherZone] == partner {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// planAddition adds a placement while there are fewer than a new cluster of this size would have.
+// It waits until all groups have settled, so that existing data is balanced first.
+func (p *placementPlanner) planAddition() *state.PlacementChange {
+	var groups []topology.GroupID
+	largestZone := 0
+	for _, receivers := range p.receivers {
+		if len(receivers) == 0 || slices.ContainsFunc(receivers, p.isUnsettled) {
+			return nil
+		}
+		largestZone = max(largestZone, len(receivers))
+	}
+	if len(p.writable) >= largestZone*min(topology.PlacementsPerGroup, largestZone) {
+		return nil
+	}
+	for _, receivers := range p.receivers {
+		groups = append(groups, topology.SelectGroup(p.writable, groups, receivers))
+	}
+	if slices.ContainsFunc(p.writable, func(placement topology.Placement) bool { return slices.Equal(placement.Groups, groups) }) {
+		return nil
+	}
+	return &state.PlacementChange{Groups: groups}
+}

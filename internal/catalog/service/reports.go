@@ -1,0 +1,154 @@
+package service
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// maxReportTextLength bounds the strings of a report, which the leader keeps in memory.
+const maxReportTextLength = 1024
+
+// receivedReport is the last accepted report of a group.
+type receivedReport struct {
+	catalog.GroupReport
+	reporter topology.ServerID
+	// receivedAt is on the controller's clock, and wallTime on the leader's wall clock.
+	receivedAt time.Duration
+	wallTime   catalog.Timestamp
+}
+
+func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, report *catalog.GroupReport) (*catalog.GroupUpdate, error) {
+	if err := requireGroupMember(peer, report.Group); err != nil {
+		return nil, err
+	}
+	leader, summary := s.controller.Load(), s.machine.GetSummary()
+	if leader == nil || summary == nil {
+		return nil, errNotServing
+	}
+	group := summary.Map.FindGroup(report.Group)
+	if group == nil || len(report.Members) != len(group.Servers) {
+		return nil, errcode.New(errcode.Invalid, "the configuration has no group %s with %d servers", report.Group, len(report.Members))
+	}
+	if leader.acceptReport(peer.Server, report) {
+		if servers := listReportedStatuses(report, group); !slices.Equal(servers, group.Servers) {
+			update := &state.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group.ID: servers}}
+			if _, err := s.propose(ctx, &state.Command{UpdateServers: update}); err != nil {
+				return nil, errNotServing
+			}
+		}
+	}
+	return s.makeGroupUpdate(report.Group)
+}
+
+// listReportedStatuses takes disks only from servers that are up: a coordinator's knowledge of the
+// others may be older than the catalog's.
+func listReportedStatuses(report *catalog.GroupReport, group *topology.GroupStatus) []topology.ServerStatus {
+	servers := make([]topology.ServerStatus, len(report.Members))
+	for slot, member := range report.Members {
+		if member.Up {
+			servers[slot] = topology.ServerStatus{Up: true, Disk: member.DiskID, Full: member.Full}
+		}
+	}
+	return state.MergeServerStatuses(group.Servers, servers)
+}
+
+// makeGroupUpdate reads the local state without a barrier, because the update only prompts further calls.
+func (s *Service) makeGroupUpdate(group topology.GroupID) (update *catalog.GroupUpdate, err error) {
+	clusterMap := s.getMap()
+	if clusterMap == nil {
+		return nil, errNotServing
+	}
+	err = s.host.ReadLocal(func(reader pebble.Reader) (err error) {
+		update, err = state.Read(reader, func(view *state.View) (*catalog.GroupUpdate, error) {
+			return view.GetGroupUpdate(clusterMap, group), nil
+		})
+		return err
+	})
+	return update, err
+}
+
+// acceptReport stores a report, unless another coordinator of the group has just seen more servers.
+// Two coordinators on either side of a partition would otherwise change the map with every report.
+func (c *controller) acceptReport(reporter topology.ServerID, report *catalog.GroupReport) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous := c.reports[report.Group]
+	if previous != nil && previous.reporter != reporter && c.now-previous.receivedAt < catalog.GroupReportInterval*3/2 &&
+		countUpMembers(&previous.GroupReport) > countUpMembers(report) {
+		return false
+	}
+	report.Repair.StallReason = truncateText(report.Repair.StallReason)
+	for slot := range report.Members {
+		report.Members[slot].Version = truncateText(report.Members[slot].Version)
+	}
+	c.reports[report.Group] = &receivedReport{GroupReport: *report, reporter: reporter, receivedAt: c.now, wallTime: getWallTime()}
+	return true
+}
+
+func truncateText(text string) string { return text[:min(len(text), maxReportTextLength)] }
+
+func countUpMembers(report *catalog.GroupReport) int {
+	count := 0
+	for _, member := range report.Members {
+		if member.Up {
+			count++
+		}
+	}
+	return count
+}
+
+// findSilentGroups returns new statuses for the groups that have stopped reporting and are not down yet.
+func (c *controller) findSilentGroups(clusterMap *topology.Map) map[topology.GroupID][]topology.ServerStatus {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	silent := map[topology.GroupID][]topology.ServerStatus{}
+	for _, group := range clusterMap.Groups {
+		// A coordinator needs some time to find a new leader.
+		lastContact := catalog.GroupReportInterval
+		if report := c.reports[group.ID]; report != nil {
+			lastContact = report.receivedAt
+		}
+		if c.now-lastContact > catalog.GroupSilenceTimeout && countUpServers(&group) > 0 {
+			silent[group.ID] = make([]topology.ServerStatus, len(group.Servers))
+		}
+	}
+	return silent
+}
+
+func (s *Service) handleStatus(ctx context.Context, peer *identity.Peer, _ *catalog.Empty) (*catalog.Status, error) {
+	if err := requireServerOrAdministrator(peer); err != nil {
+		return nil, err
+	}
+	leader := s.controller.Load()
+	if leader == nil {
+		return nil, errNotServing
+	}
+	status, err := readLinearizable(ctx, s, func(view *state.View) (*catalog.Status, error) { return view.GetStatus(), nil })
+	if err != nil {
+		return nil, err
+	}
+	status.Leader, status.Groups = s.getSelf(), leader.listGroupStatuses(status.Map)
+	return status, nil
+}
+
+func (c *controller) listGroupStatuses(clusterMap *topology.Map) []catalog.GroupStatus {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var statuses []catalog.GroupStatus
+	for _, group := range slices.Sorted(maps.Keys(c.reports)) {
+		if report := c.reports[group]; clusterMap.FindGroup(group) != nil {
+			statuses = append(statuses, catalog.GroupStatus{GroupReport: report.GroupReport, Age: c.now - report.receivedAt, ReceivedAt: report.wallTime})
+		}
+	}
+	return statuses
+}

@@ -1,0 +1,151 @@
+// Package service serves the catalog's RPCs on top of package consensus, and runs the leader's
+// controller. Every server runs a Service; on one that is not a voter it only serves the cached map.
+package service
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// The intervals at which a server checks whether it has become the leader.
+const (
+	memberPollInterval    = 50 * time.Millisecond
+	nonMemberPollInterval = time.Second
+)
+
+// Options configures a Service. FS, Logger and OnFailure are optional.
+type Options struct {
+	Credentials *identity.Credentials
+	Server      *transport.Server
+	Client      *transport.Client
+	// Catalog is the server's own client. The Service passes its cached map on to other processes.
+	Catalog       *catalog.Client
+	FS            vfs.FS
+	DataDirectory string
+	Logger        *slog.Logger
+	// OnFailure is called once if a disk error stops this server's voter.
+	OnFailure func(error)
+}
+
+// Service is one server's part of the catalog.
+type Service struct {
+	options Options
+	host    *consensus.Host
+	machine *state.Machine
+	reads   readLog
+	// controller is set while this server leads an initialized catalog.
+	controller atomic.Pointer[controller]
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// New opens the server's voter, if it has one, and registers the catalog's handlers with options.Server.
+func New(options Options) (*Service, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	s := &Service{options: options, reads: readLog{wake: make(chan struct{}, 1)}}
+	s.machine = &state.Machine{OnConfig: s.applyConfig}
+	var err error
+	s.host, err = consensus.Open(consensus.Options{
+		Self: s.getSelf(), InitialVoters: options.Credentials.GetConfig().InitialVoters,
+		Server: options.Server, Client: options.Client, FS: options.FS, DataDirectory: options.DataDirectory,
+		StateMachine: s.machine, Logger: options.Logger, OnFailure: options.OnFailure,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.registerHandlers()
+	s.workers.Go(s.watchLeadership)
+	s.workers.Go(s.runReadLog)
+	return s, nil
+}
+
+// Close stops the controller and the voter. Call it before the transport is closed, so that the last
+// reads can reach the audit log.
+func (s *Service) Close() error {
+	s.cancel()
+	s.workers.Wait()
+	return s.host.Close()
+}
+
+// GetConsensusStatus returns this server's view of the Raft cluster.
+func (s *Service) GetConsensusStatus() consensus.Status { return s.host.GetStatus() }
+
+func (s *Service) getSelf() topology.ServerID { return s.options.Credentials.GetSelf().Server }
+
+func (s *Service) applyConfig(signed []byte) {
+	if err := s.options.Credentials.ApplySignedConfig(signed); err != nil && errcode.GetCode(err) != errcode.Stale {
+		s.options.Logger.Error("cannot apply the catalog's signed configuration", "error", err)
+	}
+}
+
+// getMap returns the newest map that this server knows, or nil.
+func (s *Service) getMap() *topology.Map {
+	cached := s.options.Catalog.GetCachedMap()
+	if summary := s.machine.GetSummary(); summary != nil && (cached == nil || summary.Map.Version >= cached.Version) {
+		return summary.Map
+	}
+	return cached
+}
+
+// isInitialized reports whether the state belongs to the current consensus cluster. A restored state
+// does not, and must not be served, until the leader has adapted it.
+func (s *Service) isInitialized(status *consensus.Status) bool {
+	summary := s.machine.GetSummary()
+	return summary != nil && summary.ClusterID == status.ClusterID
+}
+
+func (s *Service) propose(ctx context.Context, command *state.Command) (*state.Result, error) {
+	command.Time = getWallTime()
+	result, err := s.host.Propose(ctx, codec.Marshal(command))
+	if err != nil {
+		return nil, err
+	}
+	return result.(*state.Result), nil
+}
+
+func (s *Service) watchLeadership() {
+	for {
+		status, interval := s.host.GetStatus(), memberPollInterval
+		switch {
+		case status.Member == 0:
+			interval = nonMemberPollInterval
+		case status.IsLeader:
+			if err := newController(s, status).run(s.ctx); err != nil && s.ctx.Err() == nil {
+				s.options.Logger.Info("catalog controller stopped", "term", status.Term, "error", err)
+			}
+		}
+		if !sleep(s.ctx, interval) {
+			return
+		}
+	}
+}
+
+// sleep waits for duration, and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func getWallTime() catalog.Timestamp { return catalog.Timestamp(time.Now().UnixNano()) }

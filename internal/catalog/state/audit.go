@@ -1,0 +1,90 @@
+package state
+
+import (
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+const (
+	// auditCapacity is the number of records that the audit log keeps at least.
+	auditCapacity = 100_000_000
+	// auditTrimInterval is the number of records between two deletions of the oldest.
+	auditTrimInterval = 1_000_000
+	// maxAuditDisorder is how far the times of audit records may be out of sequence without a query
+	// by time missing any. Reads are recorded late, and the voters' clocks differ.
+	maxAuditDisorder = time.Hour
+	// catalogCaller is the caller of the actions that the catalog takes by itself. No lab has this name.
+	catalogCaller = "(catalog)"
+)
+
+// ListAuditRecords returns the matching records among the next catalog.MaxSegmentBatchSize.
+func (v *View) ListAuditRecords(query *catalog.AuditQuery) *catalog.AuditPage {
+	page := &catalog.AuditPage{NextAfterSequence: query.AfterSequence}
+	if query.AfterSequence == 0 && query.Since != 0 {
+		page.NextAfterSequence = v.findAuditSequenceBefore(query.Since - catalog.Timestamp(maxAuditDisorder))
+	}
+	scannedCount := 0
+	for key, record := range scanRecords[catalog.AuditRecord](v, makeNextKey(makeKey(tableAudit, page.NextAfterSequence)), makePrefixEnd(makeKey(tableAudit))) {
+		if page.IsTruncated = scannedCount == catalog.MaxSegmentBatchSize; page.IsTruncated {
+			break
+		}
+		scannedCount++
+		record.Sequence = getLastNumber(key)
+		page.NextAfterSequence = record.Sequence
+		if matchesAuditQuery(record, query) {
+			page.Records = append(page.Records, *record)
+		}
+	}
+	return page
+}
+
+// findAuditSequenceBefore returns, by binary search, the last sequence whose record is older than limit.
+func (v *View) findAuditSequenceBefore(limit catalog.Timestamp) uint64 {
+	return uint64(sort.Search(int(v.getCounters().AuditSequence), func(index int) bool {
+		var record catalog.AuditRecord
+		return v.loadRecord(makeKey(tableAudit, uint64(index+1)), &record) && record.Time >= limit
+	}))
+}
+
+func matchesAuditQuery(record *catalog.AuditRecord, query *catalog.AuditQuery) bool {
+	return record.Time >= query.Since && strings.HasPrefix(record.Key, query.KeyPrefix) &&
+		(query.Caller == "" || query.Caller == record.Caller) &&
+		(query.Action == "" || query.Action == record.Action) &&
+		(query.Bucket == "" || query.Bucket == record.Bucket)
+}
+
+// appendAudit records an action of the command's caller.
+func (t *transaction) appendAudit(action catalog.AuditAction, bucket, key, detail string) {
+	caller := catalogCaller
+	if t.request != nil {
+		caller = t.request.Caller
+	}
+	t.storeAuditRecord(catalog.AuditRecord{Time: t.counters.Time, Caller: caller, Action: action, Bucket: bucket, Key: key, Detail: detail})
+}
+
+// recordReads stores the reads that a voter reports. It accepts no other action from a server.
+func (t *transaction) recordReads(records []catalog.AuditRecord) error {
+	if !slices.Contains(t.cluster.Map.Voters, *t.request.Server) {
+		return errcode.New(errcode.Permission, "server %s is not a catalog voter", t.request.Server)
+	}
+	for _, record := range records {
+		if record.Action == catalog.AuditRead || record.Action == catalog.AuditBackup {
+			t.storeAuditRecord(record)
+		}
+	}
+	return nil
+}
+
+func (t *transaction) storeAuditRecord(record catalog.AuditRecord) {
+	t.counters.AuditSequence++
+	sequence := t.counters.AuditSequence
+	t.storeRecord(makeKey(tableAudit, sequence), &record)
+	if sequence > auditCapacity && sequence%auditTrimInterval == 0 {
+		t.deleteRange(makeKey(tableAudit), makeKey(tableAudit, sequence-auditCapacity))
+	}
+}

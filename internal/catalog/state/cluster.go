@@ -1,0 +1,153 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func (v *View) getCluster() *clusterRecord {
+	cluster := new(clusterRecord)
+	v.requireRecord(clusterKey, cluster)
+	return cluster
+}
+
+// editCluster returns a copy of the cluster record with the next map version, which the command may
+// modify, except for the elements of a placement's Groups and a group's Servers.
+func (t *transaction) editCluster() *clusterRecord {
+	if !t.isClusterEdited {
+		cluster := *t.cluster
+		cluster.Map.Version++
+		cluster.Map.Groups, cluster.Map.Placements = slices.Clone(cluster.Map.Groups), slices.Clone(cluster.Map.Placements)
+		t.cluster, t.isClusterEdited = &cluster, true
+	}
+	return t.cluster
+}
+
+func (t *transaction) initialize(initialization *Initialization) error {
+	if t.cluster != nil {
+		if t.cluster.ClusterID != initialization.ClusterID {
+			t.finishRestore(initialization.ClusterID)
+		}
+		return nil
+	}
+	config, err := identity.ParseSignedConfig(initialization.SignedConfig)
+	if err != nil {
+		return err
+	}
+	placements := topology.GeneratePlacements(config)
+	t.cluster = &clusterRecord{FormatVersion: formatVersion, ClusterID: initialization.ClusterID, Map: topology.Map{
+		UploadEpoch: 1, FirstOpenEpoch: 1, Placements: placements, LastPlacementID: placements[len(placements)-1].ID, Voters: config.InitialVoters,
+	}}
+	t.storeConfig(config, initialization.SignedConfig)
+	return nil
+}
+
+// applyConfig stores a configuration whose signer the leader has verified.
+func (t *transaction) applyConfig(signed []byte) error {
+	if slices.Equal(signed, t.signedConfig) {
+		return nil
+	}
+	config, err := identity.ParseSignedConfig(signed)
+	if err != nil {
+		return err
+	}
+	if err := t.checkConfigChange(config); err != nil {
+		return err
+	}
+	t.storeConfig(config, signed)
+	t.appendAudit(catalog.AuditApplyConfig, "", "", fmt.Sprintf("serial=%d", config.Serial))
+	return nil
+}
+
+func (t *transaction) checkConfigChange(next *topology.Config) error {
+	current := t.config
+	if next.Serial <= current.Serial {
+		return errcode.New(errcode.Precondition, "the configuration has serial %d, and the cluster already has another with serial %d", next.Serial, current.Serial)
+	}
+	if next.ClusterID != current.ClusterID || next.Shape != current.Shape || next.Dimension != current.Dimension || next.RandomCount != current.RandomCount {
+		return errcode.New(errcode.Invalid, "the cluster ID and the code parameters cannot change")
+	}
+	for _, group := range current.Groups {
+		kept := next.FindGroup(group.ID)
+		switch {
+		case kept != nil && kept.Zone != group.Zone:
+			return errcode.New(errcode.Invalid, "group %s cannot change from zone %d to zone %d", group.ID, group.Zone, kept.Zone)
+		case kept != nil:
+		case slices.ContainsFunc(t.cluster.Map.Placements, func(placement topology.Placement) bool { return placement.HasGroup(group.ID) }):
+			return errcode.New(errcode.Precondition, "group %s is still in a placement; drain it before it is removed", group.ID)
+		case slices.ContainsFunc(t.cluster.Map.Voters, func(voter topology.ServerID) bool { return voter.Group == group.ID }):
+			return errcode.New(errcode.Precondition, "group %s still has a catalog voter; drain it and wait until the voter is replaced", group.ID)
+		}
+	}
+	return nil
+}
+
+func (t *transaction) storeConfig(config *topology.Config, signed []byte) {
+	clusterMap := &t.editCluster().Map
+	groups := make([]topology.GroupStatus, len(config.Groups))
+	for index, group := range config.Groups {
+		groups[index] = *cmp.Or(clusterMap.FindGroup(group.ID), &topology.GroupStatus{ID: group.ID, Servers: make([]topology.ServerStatus, config.Shape.GroupSize)})
+	}
+	clusterMap.Groups, clusterMap.ConfigSerial = groups, config.Serial
+	t.config, t.signedConfig = config, signed
+	t.storeRecord(configKey, signed)
+}
+
+func (t *transaction) updateServers(update *ServerUpdate) {
+	if update.Voters != nil && !slices.Equal(update.Voters, t.cluster.Map.Voters) {
+		t.editCluster().Map.Voters = update.Voters
+	}
+	for index, group := range t.cluster.Map.Groups {
+		reported := update.Groups[group.ID]
+		if len(reported) != len(group.Servers) {
+			continue
+		}
+		servers := MergeServerStatuses(group.Servers, reported)
+		for slot, previous := range group.Servers {
+			if previous.Disk != 0 && previous.Disk != servers[slot].Disk {
+				t.storeRecord(makeKey(tableRetiredDisk, uint64(previous.Disk)), true)
+			}
+		}
+		if !slices.Equal(servers, group.Servers) {
+			t.editCluster().Map.Groups[index].Servers = servers
+		}
+	}
+}
+
+// MergeServerStatuses returns reported, with the current disk wherever the reported one is unknown.
+// The slices must have equal lengths.
+func MergeServerStatuses(current, reported []topology.ServerStatus) []topology.ServerStatus {
+	merged := slices.Clone(reported)
+	for slot := range merged {
+		merged[slot].Disk = cmp.Or(merged[slot].Disk, current[slot].Disk)
+	}
+	return merged
+}
+
+func (t *transaction) setGroupState(request *catalog.GroupStateRequest) error {
+	group := t.config.FindGroup(request.Group)
+	if group == nil {
+		return errcode.New(errcode.NotFound, "group %s is not in the cluster configuration", request.Group)
+	}
+	canReceive := func(other topology.GroupID) bool {
+		return other != group.ID && t.cluster.Map.FindGroup(other).State != topology.GroupDraining
+	}
+	if request.State == topology.GroupDraining && !slices.ContainsFunc(t.config.ListZoneGroups(group.Zone), canReceive) {
+		return errcode.New(errcode.Precondition, "group %s cannot be drained, because zone %d has no other group to take its placements; add one first", group.ID, group.Zone)
+	}
+	t.editCluster().Map.FindGroup(group.ID).State = request.State
+	stateName := []string{"active", "maintenance", "draining"}[request.State]
+	t.appendAudit(catalog.AuditSetGroupState, "", "", fmt.Sprintf("group=%s state=%s", group.ID, stateName))
+	return nil
+}
+
+func (t *transaction) setRepairLimits(limits topology.RepairLimits) {
+	t.editCluster().Map.Repair = limits
+	t.appendAudit(catalog.AuditSetRepairLimits, "", "", fmt.Sprintf("paused=%t bytes_per_second=%d", limits.Paused, limits.BytesPerSecond))
+}

@@ -1,0 +1,118 @@
+package state
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// Command is one entry of the replicated log. Exactly one pointer is set.
+type Command struct {
+	// ConflictKeys names the leaderless lookups whose answer the command may change.
+	ConflictKeys []string `cbor:"1,keyasint,omitempty"`
+	// Time is the leader's wall clock.
+	Time       catalog.Timestamp `cbor:"2,keyasint"`
+	Request    *Request          `cbor:"3,keyasint,omitempty"`
+	Initialize *Initialization   `cbor:"4,keyasint,omitempty"`
+	// Tick advances the catalog time and runs a bounded number of due tasks.
+	Tick            *time.Duration   `cbor:"5,keyasint,omitempty"`
+	UpdateServers   *ServerUpdate    `cbor:"6,keyasint,omitempty"`
+	ChangePlacement *PlacementChange `cbor:"7,keyasint,omitempty"`
+}
+
+// Request is a mutation that the leader has validated and authorized.
+type Request struct {
+	Mutation catalog.Mutation `cbor:"1,keyasint"`
+	// Caller is the name of a lab, or the subject of a server.
+	Caller string `cbor:"2,keyasint"`
+	// Server is set if the caller is a server.
+	Server *topology.ServerID `cbor:"3,keyasint,omitempty"`
+	// MayDeleteWriteOnce is set if the caller administers the bucket of a delete.
+	MayDeleteWriteOnce bool `cbor:"4,keyasint,omitempty"`
+	// ShareLength belongs to the segment that the mutation registers.
+	ShareLength int64 `cbor:"5,keyasint,omitempty"`
+}
+
+// Initialization is the first command of a consensus cluster, whether new or restored from a backup.
+type Initialization struct {
+	ClusterID    uint64
+	SignedConfig []byte
+}
+
+// ServerUpdate changes the liveness and disks of some groups, and the voters.
+type ServerUpdate struct {
+	// Groups holds the new statuses by slot. A disk ID of 0 keeps the registered disk.
+	Groups map[topology.GroupID][]topology.ServerStatus
+	// Voters is nil if they are unchanged.
+	Voters []topology.ServerID
+}
+
+// PlacementChange adds a placement with Groups. Unless Replaces is 0, it is that placement's successor.
+type PlacementChange struct {
+	Replaces topology.PlacementID
+	Groups   []topology.GroupID
+}
+
+// NewRequestCommand validates and authorizes a mutation of peer. It does not verify a signed configuration.
+func NewRequestCommand(config *topology.Config, peer *identity.Peer, mutation *catalog.Mutation) (*Command, error) {
+	if err := mutation.Validate(config); err != nil {
+		return nil, err
+	}
+	if err := mutation.Authorize(peer); err != nil {
+		return nil, err
+	}
+	request := &Request{Mutation: *mutation, Caller: peer.Name}
+	if peer.IsServer() {
+		request.Caller, request.Server = peer.GetSubject(), &peer.Server
+	}
+	request.MayDeleteWriteOnce = mutation.Delete != nil && peer.CanAdminister(mutation.Delete.Bucket)
+	if written := mutation.GetWrittenSegment(); written != nil {
+		code, err := config.GetCode(written.Record.Descriptor.Dimension)
+		if err != nil {
+			return nil, err
+		}
+		request.ShareLength = segment.NewLayout(code, written.Record.DataLength+written.Record.TrailerLength).GetShareLength()
+	}
+	return &Command{Request: request, ConflictKeys: listMutationConflictKeys(mutation)}, nil
+}
+
+// ListLookupConflictKeys returns the conflict keys of a lookup.
+func ListLookupConflictKeys(bucket, key string) []string {
+	return []string{bucket, makeConflictKey(bucket, key)}
+}
+
+func makeConflictKey(bucket, key string) string { return bucket + "/" + key }
+
+// listMutationConflictKeys omits moves: a reader that gets an old placement asks for the new one.
+func listMutationConflictKeys(mutation *catalog.Mutation) []string {
+	var keys []string
+	switch {
+	case mutation.Commit != nil:
+		keys = append(keys, makeConflictKey(mutation.Commit.Head.Record.Descriptor.Bucket, mutation.Commit.Key))
+	case mutation.CompleteUpload != nil:
+		keys = append(keys, makeConflictKey(mutation.CompleteUpload.Upload.Bucket, mutation.CompleteUpload.Upload.Key))
+	case mutation.Delete != nil:
+		for _, target := range mutation.Delete.Targets {
+			keys = append(keys, makeConflictKey(mutation.Delete.Bucket, target.Key))
+		}
+	case mutation.CreateBucket != nil:
+		keys = append(keys, mutation.CreateBucket.Name)
+	case mutation.DeleteBucket != nil:
+		keys = append(keys, mutation.DeleteBucket.Name)
+	}
+	return keys
+}
+
+// GetConflictKeys implements consensus.StateMachine.
+func (m *Machine) GetConflictKeys(command []byte) []string {
+	var header struct {
+		ConflictKeys []string `cbor:"1,keyasint"`
+	}
+	// A malformed command changes no answer, because Apply fails on it.
+	_ = codec.Unmarshal(command, &header)
+	return header.ConflictKeys
+}

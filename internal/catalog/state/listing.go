@@ -1,0 +1,121 @@
+package state
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/codec"
+)
+
+// listing pages through a table that is ordered by bucket and key. It seeks past each common prefix,
+// so a page costs the same however many keys the bucket or a common prefix has.
+type listing[Record any] struct {
+	request *catalog.ListRequest
+	// makeBound returns the common prefix of the database keys whose object key starts with name.
+	makeBound func(name string) []byte
+	// start is the first database key after the request's cursor.
+	start          []byte
+	getName        func(key []byte, record *Record) string
+	addRecord      func(name string, record *Record)
+	endsWithRecord bool
+
+	commonPrefixes []string
+	isTruncated    bool
+	lastName       string
+}
+
+func (l *listing[Record]) fillPage(v *View) {
+	lower := l.makeBound(l.request.Prefix)
+	upper := makePrefixEnd(lower)
+	if commonPrefix := l.findCommonPrefix(l.request.StartAfter); commonPrefix != "" {
+		l.start = makePrefixEnd(l.makeBound(commonPrefix))
+	}
+	if bytes.Compare(l.start, lower) > 0 {
+		lower = l.start
+	}
+	remainingCount := clampLimit(l.request.Limit, catalog.MaxListLimit)
+	v.useIterator(lower, upper, func(iterator *pebble.Iterator) {
+		for l.isTruncated = iterator.First(); l.isTruncated && remainingCount > 0; remainingCount-- {
+			var record Record
+			if !v.recordError(lower, codec.Unmarshal(iterator.Value(), &record)) {
+				return
+			}
+			l.lastName = l.getName(iterator.Key(), &record)
+			commonPrefix := l.findCommonPrefix(l.lastName)
+			if l.endsWithRecord = commonPrefix == ""; l.endsWithRecord {
+				l.addRecord(l.lastName, &record)
+				l.isTruncated = iterator.Next()
+			} else {
+				l.lastName, l.commonPrefixes = commonPrefix, append(l.commonPrefixes, commonPrefix)
+				l.isTruncated = iterator.SeekGE(makePrefixEnd(l.makeBound(commonPrefix)))
+			}
+		}
+	})
+	if !l.isTruncated {
+		l.lastName = ""
+	}
+}
+
+// findCommonPrefix returns the common prefix that name folds into, or "".
+func (l *listing[Record]) findCommonPrefix(name string) string {
+	suffix, hasPrefix := strings.CutPrefix(name, l.request.Prefix)
+	index := strings.Index(suffix, l.request.Delimiter)
+	if !hasPrefix || l.request.Delimiter == "" || index < 0 {
+		return ""
+	}
+	return name[:len(l.request.Prefix)+index+len(l.request.Delimiter)]
+}
+
+// ListObjects returns one page of a bucket's keys.
+func (v *View) ListObjects(request *catalog.ListRequest) (*catalog.ListResponse, error) {
+	if _, err := v.getBucketRecord(request.Bucket); err != nil {
+		return nil, err
+	}
+	response := new(catalog.ListResponse)
+	prefixLength := len(makeBucketPrefix(tableObject, request.Bucket))
+	objects := &listing[objectRecord]{
+		request:   request,
+		makeBound: func(name string) []byte { return makeObjectKey(request.Bucket, name) },
+		start:     makeNextKey(makeObjectKey(request.Bucket, request.StartAfter)),
+		getName:   func(key []byte, _ *objectRecord) string { return string(key[prefixLength:]) },
+		addRecord: func(name string, object *objectRecord) {
+			response.Objects = append(response.Objects, catalog.ListedObject{Key: name, VersionSummary: object.getSummary()})
+		},
+	}
+	objects.fillPage(v)
+	response.CommonPrefixes, response.IsTruncated, response.NextStartAfter = objects.commonPrefixes, objects.isTruncated, objects.lastName
+	return response, nil
+}
+
+// ListUploads returns one page of a bucket's unfinished uploads. It omits their metadata segments.
+func (v *View) ListUploads(request *catalog.ListUploadsRequest) (*catalog.ListUploadsResponse, error) {
+	if _, err := v.getBucketRecord(request.Bucket); err != nil {
+		return nil, err
+	}
+	cursor := &catalog.UploadReference{Bucket: request.Bucket, Key: request.StartAfter, ID: catalog.UploadID(bytes.Repeat([]byte{0xff}, len(catalog.UploadID{})))}
+	if request.AfterUpload != nil {
+		cursor.ID = *request.AfterUpload
+	}
+	response := new(catalog.ListUploadsResponse)
+	uploads := &listing[uploadRecord]{
+		request: &request.ListRequest,
+		makeBound: func(name string) []byte {
+			return appendShiftedName(makeBucketPrefix(tableUpload, request.Bucket), name)
+		},
+		start:   makeNextKey(makeUploadKey(tableUpload, cursor)),
+		getName: func(_ []byte, upload *uploadRecord) string { return upload.Upload.Key },
+		addRecord: func(_ string, upload *uploadRecord) {
+			upload.Upload.Metadata = catalog.SegmentRecord{}
+			response.Uploads = append(response.Uploads, upload.Upload)
+		},
+	}
+	uploads.fillPage(v)
+	response.CommonPrefixes, response.IsTruncated, response.NextStartAfter = uploads.commonPrefixes, uploads.isTruncated, uploads.lastName
+	if uploads.isTruncated && uploads.endsWithRecord {
+		response.NextAfterUpload = &response.Uploads[len(response.Uploads)-1].ID
+	}
+	return response, nil
+}

@@ -1,0 +1,238 @@
+// Package state is the catalog's replicated state machine: its commands, its records in Pebble and
+// the queries on them. It does no I/O of its own and never reads a clock.
+package state
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// Machine implements consensus.StateMachine. The zero value is ready for Load.
+type Machine struct {
+	// OnConfig, if set, receives each signed configuration as it is published. It must not block.
+	OnConfig func(signed []byte)
+
+	// cluster is nil before the first Initialization. A command that changes it replaces it.
+	cluster      *clusterRecord
+	config       *topology.Config
+	signedConfig []byte
+	counters     counters
+
+	published atomic.Pointer[Summary]
+}
+
+// Summary is the small part of the state that is kept in memory. It is immutable.
+type Summary struct {
+	ClusterID uint64
+	Map       *topology.Map
+	Config    *topology.Config
+}
+
+// Result is the result of a command.
+type Result struct {
+	catalog.MutationResult
+	// HasBacklog means that a tick left due work for the next one.
+	HasBacklog bool
+}
+
+// GetSummary returns the summary of the applied state, or nil if the catalog is not initialized.
+func (m *Machine) GetSummary() *Summary { return m.published.Load() }
+
+// Load implements consensus.StateMachine.
+func (m *Machine) Load(reader pebble.Reader) error {
+	m.cluster, m.config, m.signedConfig, m.counters = nil, nil, nil, counters{}
+	m.published.Store(nil)
+	view := &View{reader: reader}
+	cluster := new(clusterRecord)
+	if !view.loadRecord(clusterKey, cluster) {
+		return view.err
+	}
+	if cluster.FormatVersion > formatVersion {
+		return errcode.New(errcode.Config, "the catalog has format version %d, and this release reads up to version %d", cluster.FormatVersion, formatVersion)
+	}
+	view.requireRecord(countersKey, &m.counters)
+	view.requireRecord(configKey, &m.signedConfig)
+	if view.err != nil {
+		return view.err
+	}
+	config, err := identity.ParseSignedConfig(m.signedConfig)
+	if err != nil {
+		return fmt.Errorf("load the catalog's configuration: %w", err)
+	}
+	m.cluster, m.config = cluster, config
+	m.Publish()
+	return nil
+}
+
+// Publish implements consensus.StateMachine.
+func (m *Machine) Publish() {
+	previous := m.published.Load()
+	if m.cluster == nil || previous != nil && previous.Map == &m.cluster.Map {
+		return
+	}
+	if m.OnConfig != nil && (previous == nil || previous.Config != m.config) {
+		m.OnConfig(m.signedConfig)
+	}
+	m.published.Store(&Summary{ClusterID: m.cluster.ClusterID, Map: &m.cluster.Map, Config: m.config})
+}
+
+// Apply implements consensus.StateMachine. Its result is a *Result.
+func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, error) {
+	var command Command
+	if err := codec.Unmarshal(encoded, &command); err != nil {
+		return nil, fmt.Errorf("catalog command %d: %w", index, err)
+	}
+	t := &transaction{View: View{reader: batch}, Machine: m, batch: batch}
+	m.counters.Time = command.Time
+	if err := t.executeCommand(&command); err != nil {
+		t.setRefusal(err)
+	}
+	if t.isClusterEdited {
+		t.storeRecord(clusterKey, m.cluster)
+	}
+	if m.cluster != nil {
+		t.storeRecord(countersKey, &m.counters)
+	}
+	if t.err != nil {
+		return nil, fmt.Errorf("catalog command %d: %w", index, t.err)
+	}
+	return &t.result, nil
+}
+
+// transaction is the execution of one command. A method that returns an error has written nothing:
+// the error is the command's refusal. Storage errors go to View.err and stop the member.
+type transaction struct {
+	View
+	*Machine
+	batch           *pebble.Batch
+	request         *Request // nil for the leader's own commands
+	result          Result
+	isClusterEdited bool
+}
+
+var errUnknownOperation = errors.New("this release does not know the operation; upgrade the server")
+
+func (t *transaction) executeCommand(command *Command) error {
+	switch {
+	case command.Initialize != nil:
+		return t.initialize(command.Initialize)
+	case t.cluster == nil:
+		return t.deferRequest(errcode.Unavailable, "the catalog is not initialized")
+	case command.Request != nil:
+		t.request = command.Request
+		t.executeOnce()
+	case command.Tick != nil:
+		t.advanceClock(*command.Tick)
+	case command.UpdateServers != nil:
+		t.updateServers(command.UpdateServers)
+	case command.ChangePlacement != nil:
+		return t.changePlacement(command.ChangePlacement)
+	default:
+		t.err = errUnknownOperation
+	}
+	return nil
+}
+
+// executeOnce executes the request unless its result is already stored. Refusals are stored too, so a
+// delayed duplicate cannot succeed after the caller has been told otherwise.
+func (t *transaction) executeOnce() {
+	mutation := &t.request.Mutation
+	epoch, key := mutation.RequestID.UploadEpoch, makeResultKey(t.request.Caller, mutation.RequestID)
+	written := mutation.GetWrittenSegment()
+	if written != nil {
+		epoch = written.Record.Descriptor.UploadEpoch
+		key = makeTombstoneKey(written.Record.Descriptor.ComputeID(), epoch)
+	}
+	if clusterMap := &t.cluster.Map; epoch < clusterMap.FirstOpenEpoch || epoch > clusterMap.UploadEpoch {
+		t.setRefusal(t.deferRequest(errcode.Stale, "upload epoch %d is not open; the open epochs are %d to %d",
+			epoch, clusterMap.FirstOpenEpoch, clusterMap.UploadEpoch))
+		return
+	}
+	if t.loadRecord(key, &t.result.MutationResult) {
+		return
+	}
+	if err := t.executeMutation(mutation); err != nil {
+		t.setRefusal(err)
+	}
+	if t.result.IsProvisional {
+		return
+	}
+	t.storeRecord(key, &t.result.MutationResult)
+	if written != nil && t.result.Code != errcode.OK {
+		t.declareDead(written.Record.Descriptor.ComputeID(), written.Record.Placement)
+	}
+}
+
+func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
+	switch {
+	case mutation.Commit != nil:
+		return t.commitVersion(mutation.Commit)
+	case mutation.Delete != nil:
+		return t.deleteObjects(mutation.Delete)
+	case mutation.CreateBucket != nil:
+		return t.createBucket(mutation.CreateBucket)
+	case mutation.DeleteBucket != nil:
+		return t.deleteBucket(mutation.DeleteBucket.Name)
+	case mutation.CreateUpload != nil:
+		return t.createUpload(mutation.CreateUpload)
+	case mutation.RegisterPart != nil:
+		return t.registerPart(mutation.RegisterPart)
+	case mutation.CompleteUpload != nil:
+		return t.completeUpload(mutation.CompleteUpload)
+	case mutation.AbortUpload != nil:
+		return t.abortUpload(mutation.AbortUpload)
+	case mutation.ExtendRetention != nil:
+		return t.extendRetention(mutation.ExtendRetention.Head.Descriptor.ComputeID())
+	case mutation.Move != nil:
+		return t.moveSegments(mutation.Move)
+	case mutation.ApplyConfig != nil:
+		return t.applyConfig(mutation.ApplyConfig.Signed)
+	case mutation.SetGroupState != nil:
+		return t.setGroupState(mutation.SetGroupState)
+	case mutation.SetRepairLimits != nil:
+		t.setRepairLimits(*mutation.SetRepairLimits)
+	case mutation.SetQuota != nil:
+		t.setQuota(mutation.SetQuota)
+	case mutation.RecordReads != nil:
+		return t.recordReads(*mutation.RecordReads)
+	case mutation.ReleaseLostShares != nil:
+		t.releaseLostShares()
+	default:
+		t.err = errUnknownOperation
+	}
+	return nil
+}
+
+func (t *transaction) setRefusal(err error) {
+	t.result.Code, t.result.Message = errcode.GetCode(err), err.Error()
+}
+
+// deferRequest returns a refusal that is not stored, so that the request can be sent again.
+func (t *transaction) deferRequest(code errcode.Code, format string, arguments ...any) error {
+	t.result.IsProvisional = true
+	return errcode.New(code, format, arguments...)
+}
+
+func (t *transaction) storeRecord(key []byte, record any) {
+	t.recordError(key, t.batch.Set(key, codec.Marshal(record), nil))
+}
+
+func (t *transaction) deleteRecord(key []byte) { t.recordError(key, t.batch.Delete(key, nil)) }
+
+func (t *transaction) deleteRange(lower, upper []byte) {
+	t.recordError(lower, t.batch.DeleteRange(lower, upper, nil))
+}
+
+func (t *transaction) allocateSequence() uint64 {
+	t.counters.Sequence++
+	return t.counters.Sequence
+}

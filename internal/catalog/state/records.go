@@ -1,0 +1,114 @@
+package state
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// formatVersion is the version of the keys and records. A catalog of a newer format is refused.
+const formatVersion = 1
+
+// clusterRecord is the state that changes rarely.
+type clusterRecord struct {
+	FormatVersion int
+	// ClusterID is the consensus cluster that the state was initialized or restored for.
+	ClusterID uint64
+	Map       topology.Map
+	// EpochStartedAt is the catalog time at which Map.UploadEpoch began.
+	EpochStartedAt time.Duration
+	// ProtectedEpochs are closed epochs whose commits a restore may have lost. Their unregistered
+	// shares are not declared dead.
+	ProtectedEpochs []epochRange
+}
+
+// epochRange is the upload epochs from First up to, but not including, End.
+type epochRange struct{ First, End uint64 }
+
+// counters is the state that almost every command changes.
+type counters struct {
+	// Clock is the catalog time: the sum of the leaders' ticks. It stands still while there is no leader.
+	Clock time.Duration `cbor:"1,keyasint"`
+	// Time is the leader's wall clock at the last command.
+	Time catalog.Timestamp `cbor:"2,keyasint"`
+	// Sequence is the last number given to an index entry, a part list or a task.
+	Sequence      uint64 `cbor:"3,keyasint"`
+	AuditSequence uint64 `cbor:"4,keyasint"`
+	// QueueCursor is a lower bound of the queue's keys. It spares ticks the deleted ones.
+	QueueCursor []byte         `cbor:"5,keyasint"`
+	Totals      catalog.Totals `cbor:"6,keyasint"`
+}
+
+type bucketRecord struct {
+	catalog.Bucket
+	UploadCount int64
+}
+
+// charge is the file bytes that one lab has in a version or an upload.
+type charge struct {
+	_     struct{} `cbor:",toarray"`
+	Lab   string
+	Bytes int64
+}
+
+// objectRecord is the current version of a key. Its size does not depend on the number of parts.
+type objectRecord struct {
+	_          struct{} `cbor:",toarray"`
+	Head       segment.ID
+	Size       int64
+	ModifiedAt catalog.Timestamp
+	PartCount  int
+	PartList   uint64 // 0 if there are no parts
+	// Charges starts with the lab that the version counts for.
+	Charges []charge
+}
+
+func (r *objectRecord) getSummary() catalog.VersionSummary {
+	return catalog.VersionSummary{ID: catalog.GetTag(r.Head), Size: r.Size, ModifiedAt: r.ModifiedAt, PartCount: r.PartCount}
+}
+
+// segmentRecord exists from the registration of a segment until it is dead.
+type segmentRecord struct {
+	_           struct{} `cbor:",toarray"`
+	Record      catalog.SegmentRecord
+	Sequence    uint64 // of the segment's index entry
+	ShareLength int64
+	// ExtendedUntil is the catalog time until which a reader has asked to keep the version, or 0.
+	ExtendedUntil time.Duration
+}
+
+type indexRecord struct {
+	_            struct{} `cbor:",toarray"`
+	Descriptor   segment.Descriptor
+	ShareLength  int64
+	MissingCount int
+}
+
+type uploadRecord struct {
+	Upload   catalog.Upload
+	PartList uint64
+	Charges  []charge
+}
+
+type partRecord struct {
+	_          struct{} `cbor:",toarray"`
+	ID         segment.ID
+	ModifiedAt catalog.Timestamp
+	Charge     charge
+}
+
+// task is an entry of the queue. It either expires an upload or ends a retention.
+type task struct {
+	// Upload is the upload to expire if it still has PartList.
+	Upload *catalog.UploadReference `cbor:"1,keyasint,omitempty"`
+	// Segment dies, and with it the parts in PartList.
+	Segment  segment.ID `cbor:"2,keyasint"`
+	PartList uint64     `cbor:"3,keyasint,omitempty"`
+	// RetiredAt is the catalog time at which Segment was superseded.
+	RetiredAt time.Duration `cbor:"4,keyasint,omitempty"`
+}
+
+// deadLogBounds says that a group's dead log holds the statements with cursors in (Start, End].
+type deadLogBounds struct{ Start, End uint64 }

@@ -1,0 +1,38 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// finishRestore adapts a state that was restored from a backup to the history that was lost with the
+// voters. Servers and clients still hold numbers from that history, so every counter skips beyond
+// them. The epochs that were open in the backup, and all lost ones, become protected.
+func (t *transaction) finishRestore(clusterID uint64) {
+	// The wall clock separates two restores of one backup. The fixed gap suffices for a single restore.
+	now := uint64(max(t.counters.Time, 0))
+	skipAhead := func(counter uint64) uint64 { return max(counter+1<<40, now) }
+	cluster := t.editCluster()
+	clusterMap := &cluster.Map
+	cluster.ClusterID, cluster.EpochStartedAt = clusterID, t.counters.Clock
+	clusterMap.Version, clusterMap.UploadEpoch = skipAhead(clusterMap.Version), skipAhead(clusterMap.UploadEpoch)
+	clusterMap.LastPlacementID = max(clusterMap.LastPlacementID+1<<20, topology.PlacementID(now/uint64(time.Second)))
+	cluster.ProtectedEpochs = append(slices.Clone(cluster.ProtectedEpochs), epochRange{First: clusterMap.FirstOpenEpoch, End: clusterMap.UploadEpoch})
+	t.closeEpochsBelow(clusterMap.UploadEpoch)
+	t.counters.Sequence = skipAhead(t.counters.Sequence)
+	for _, group := range clusterMap.Groups {
+		cursor := skipAhead(t.GetDeadLogCursor(group.ID))
+		t.trimDeadLog(group.ID, cursor)
+		t.storeRecord(makeKey(tableDeadLogBounds, uint64(group.ID)), &deadLogBounds{Start: cursor, End: cursor})
+	}
+	t.appendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.counters.Totals.ObjectCount))
+}
+
+func (t *transaction) releaseLostShares() {
+	t.editCluster().ProtectedEpochs = nil
+	t.appendAudit(catalog.AuditReleaseLostShares, "", "", "")
+}

@@ -1,0 +1,108 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// A dead log keeps between deadLogCapacity and twice as many statements. A server that falls further
+// behind classifies all its shares instead.
+const deadLogCapacity = 1 << 18
+
+// ListDeadSegments returns one page of a group's dead log.
+func (v *View) ListDeadSegments(request *catalog.DeadLogRequest) *catalog.DeadLogPage {
+	bounds := v.getDeadLogBounds(request.Group)
+	page := &catalog.DeadLogPage{NextCursor: request.Cursor}
+	if page.WasTrimmed = request.Cursor < bounds.Start || request.Cursor > bounds.End; page.WasTrimmed {
+		page.NextCursor = bounds.Start
+	}
+	for key, statement := range scanAfter[catalog.Statement](v, tableDeadLog, uint64(request.Group), page.NextCursor) {
+		if page.IsTruncated = len(page.Statements) == catalog.MaxSegmentBatchSize; page.IsTruncated {
+			break
+		}
+		page.Statements, page.NextCursor = append(page.Statements, *statement), getLastNumber(key)
+	}
+	return page
+}
+
+// GetDeadLogCursor returns the cursor at the end of a group's dead log.
+func (v *View) GetDeadLogCursor(group topology.GroupID) uint64 { return v.getDeadLogBounds(group).End }
+
+func (v *View) getDeadLogBounds(group topology.GroupID) deadLogBounds {
+	var bounds deadLogBounds
+	v.loadRecord(makeKey(tableDeadLogBounds, uint64(group)), &bounds)
+	return bounds
+}
+
+// ClassifyShares returns the fate of each share in a group.
+func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statement {
+	cluster := v.getCluster()
+	statements := make([]catalog.Statement, len(request.Shares))
+	for index, share := range request.Shares {
+		statement := &statements[index]
+		statement.ID = share.ID
+		switch record := v.findSegment(share.ID); {
+		case record == nil && v.isRegistrationExcluded(cluster, share):
+			statement.Fate = catalog.FateDead
+		case record == nil:
+			statement.Fate = catalog.FateUnknown
+		case slices.Contains(listHoldingGroups(&cluster.Map, record.Record.Placement), request.Group):
+			statement.Fate = catalog.FateLive
+		default:
+			statement.Fate, statement.Placement = catalog.FateMovedAway, record.Record.Placement
+		}
+	}
+	return statements
+}
+
+// isRegistrationExcluded reports whether a segment that is not registered never will be: its epoch has
+// closed, or it has a tombstone.
+func (v *View) isRegistrationExcluded(cluster *clusterRecord, share catalog.ShareReference) bool {
+	if share.UploadEpoch >= cluster.Map.FirstOpenEpoch {
+		return v.loadRecord(makeTombstoneKey(share.ID, share.UploadEpoch), new(catalog.MutationResult))
+	}
+	return !slices.ContainsFunc(cluster.ProtectedEpochs, func(epochs epochRange) bool {
+		return epochs.First <= share.UploadEpoch && share.UploadEpoch < epochs.End
+	})
+}
+
+// listHoldingGroups returns the groups of a placement and of its successor.
+func listHoldingGroups(clusterMap *topology.Map, id topology.PlacementID) []topology.GroupID {
+	placement := clusterMap.FindPlacement(id)
+	if placement == nil {
+		return nil
+	}
+	successor := clusterMap.FindPlacement(placement.Successor)
+	if successor == nil {
+		return placement.Groups
+	}
+	groups := slices.Concat(placement.Groups, successor.Groups)
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// declareDead tells the groups that may hold shares of a segment that it will never be registered again.
+func (t *transaction) declareDead(id segment.ID, placement topology.PlacementID) {
+	for _, group := range listHoldingGroups(&t.cluster.Map, placement) {
+		t.appendStatement(group, catalog.Statement{ID: id, Fate: catalog.FateDead})
+	}
+}
+
+func (t *transaction) appendStatement(group topology.GroupID, statement catalog.Statement) {
+	bounds := t.getDeadLogBounds(group)
+	bounds.End++
+	t.storeRecord(makeKey(tableDeadLog, uint64(group), bounds.End), &statement)
+	if bounds.End-bounds.Start >= 2*deadLogCapacity {
+		bounds.Start += deadLogCapacity
+		t.trimDeadLog(group, bounds.Start)
+	}
+	t.storeRecord(makeKey(tableDeadLogBounds, uint64(group)), &bounds)
+}
+
+// trimDeadLog deletes the statements up to and including the cursor start.
+func (t *transaction) trimDeadLog(group topology.GroupID, start uint64) {
+	t.deleteRange(makeKey(tableDeadLog, uint64(group)), makeKey(tableDeadLog, uint64(group), start+1))
+}
