@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"io"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -63,6 +65,19 @@ func (f *sharedFlags) loadClientConfig() (config.Client, error) {
 		client.Zone = f.zone
 	}
 	return client, err
+}
+
+// openClient opens the client library with --config, --timeout and --zone.
+func (f *sharedFlags) openClient(ctx context.Context) (*coset.Client, error) {
+	path, err := f.getConfigPath()
+	if err != nil {
+		return nil, err
+	}
+	options := coset.Options{Timeout: f.timeout}
+	if f.zone != config.NoZone {
+		options.Zone = &f.zone
+	}
+	return coset.Open(ctx, path, options)
 }
 
 // printJSON writes value as one indented JSON document.

@@ -24,6 +24,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newAdminCommand(flags),
 		newGatewayCommand(flags),
+		newBenchCommand(flags),
 		newClusterCommand(),
 		newDevCommand(),
 		newVersionCommand(),

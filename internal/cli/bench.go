@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+const maxBenchClientCount = 10_000
+
+// benchReport is the settings of coset bench and, after the run, its last line of output.
+type benchReport struct {
+	Bucket      string        `json:"bucket"`
+	ClientCount int           `json:"client_count"`
+	Dataset     bench.Dataset `json:"dataset"`
+	Load        bench.Load    `json:"load"`
+	Populate    *bench.Result `json:"populate"`
+	*bench.Result
+}
+
+func newBenchCommand(flags *sharedFlags) *cobra.Command {
+	var report benchReport
+	var sizeRange string
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Generate load, verify every byte and report latency and throughput",
+		Long: `Writes --objects objects, then reads and overwrites them for --duration.
+Every read is checked against the versions that it may return. A failed or refused operation counts
+with the latency of --timeout. The last line of the output is JSON. The objects stay in the bucket.`,
+		Example: "  coset bench --objects 5000 --size 1KB-40KB --rate 266 --zipf 1 --duration 30s",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			minimum, maximum, isRange := strings.Cut(sizeRange, "-")
+			if !isRange {
+				maximum = minimum
+			}
+			if err := cmp.Or((*config.ByteSize)(&report.Dataset.MinSize).Set(minimum), (*config.ByteSize)(&report.Dataset.MaxSize).Set(maximum)); err != nil {
+				return errcode.New(errcode.Invalid, "--size: %v", err)
+			}
+			if report.ClientCount < 1 || report.ClientCount > maxBenchClientCount {
+				return errcode.New(errcode.Invalid, "--clients is %d; expected 1 to %d", report.ClientCount, maxBenchClientCount)
+			}
+			if report.Load.OperationCount > 0 && !command.Flags().Changed("duration") {
+				report.Load.Duration = 0
+			}
+			report.Dataset.Prefix = cmp.Or(report.Dataset.Prefix, "bench/"+rand.Text()[:8]+"/")
+			report.Dataset.Timeout = flags.timeout
+			return runBench(command.Context(), flags, &report, command.OutOrStdout())
+		},
+	}
+	options := command.Flags()
+	options.StringVar(&report.Bucket, "bucket", "genomes", "bucket `NAME`")
+	options.StringVar(&report.Dataset.Prefix, "prefix", "", "`PREFIX` of the keys (default bench/RANDOM/)")
+	options.IntVar(&report.Dataset.ObjectCount, "objects", 1000, "number of objects")
+	options.StringVar(&sizeRange, "size", "4KB", "object `SIZE`, or a range such as 1KB-40KB")
+	options.Uint64Var(&report.Dataset.Seed, "seed", 1, "seed of the contents, sizes, keys and arrivals")
+	options.Float64Var(&report.Load.ReadShare, "read-share", 0.87, "fraction of operations that are reads")
+	options.Float64Var(&report.Load.ZipfExponent, "zipf", 1, "Zipf exponent of key popularity; 0 is uniform")
+	options.BoolVar(&report.Load.ColdScan, "cold-scan", false, "read every object once before any is read again")
+	options.Float64Var(&report.Load.Rate, "rate", 0, "operations per second in an open loop; 0 selects a closed loop")
+	options.IntVar(&report.Load.Concurrency, "concurrency", 16, "workers of the closed loop and of the initial writes")
+	options.DurationVar(&report.Load.Duration, "duration", 10*time.Second, "length of the run; 0 runs until interrupted")
+	options.IntVar(&report.Load.OperationCount, "operations", 0, "end the run after this many operations")
+	options.IntVar(&report.ClientCount, "clients", 1, "number of independent clients, each with its own connections")
+	return command
+}
+
+func runBench(ctx context.Context, flags *sharedFlags, report *benchReport, output io.Writer) error {
+	if err := cmp.Or(report.Dataset.Validate(), report.Load.Validate()); err != nil {
+		return err
+	}
+	var stores []bench.Store
+	for range report.ClientCount {
+		client, err := flags.openClient(ctx)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		stores = append(stores, bench.CosetStore{Client: client, Bucket: report.Bucket})
+	}
+	workload, err := bench.NewWorkload(report.Dataset, stores...)
+	if err != nil {
+		return err
+	}
+	if report.Populate, err = workload.Populate(ctx, report.Load.Concurrency); err != nil {
+		return err
+	}
+	printOperations(output, "initial writes", report.Populate.Writes)
+	if report.Result, err = workload.Run(ctx, report.Load); err != nil {
+		return err
+	}
+	printOperations(output, "reads", report.Reads)
+	printOperations(output, "writes", report.Writes)
+	return cmp.Or(json.NewEncoder(output).Encode(report), report.GetError())
+}
+
+func printOperations(output io.Writer, name string, operations bench.Operations) {
+	if operations.Count == 0 {
+		return
+	}
+	fmt.Fprintf(output, "%-14s %8d operations, %d failed, %.0f/s, %s/s, p50 %.1f ms, p99 %.1f ms, max %.1f ms\n",
+		name, operations.Count, operations.FailureCount, operations.PerSecond, humanize.Bytes(uint64(operations.MegabytesPerSecond*1e6)),
+		operations.Latency.P50, operations.Latency.P99, operations.Latency.Max)
+}
