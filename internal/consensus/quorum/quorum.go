@@ -100,7 +100,8 @@ type Tally[Answer any] struct {
 // of voters has answered, it returns their answer with the highest applied index, which is linearizable.
 // The caller must ask only servers that it knows as voters, and at least minVoterCount voters must make up the set.
 func (t *Tally[Answer]) Add(server topology.ServerID, stamp Stamp, answer Answer, minVoterCount int) (newest Answer, accepted bool) {
-	if stamp.Member.GetServer() != server || len(stamp.Voters) < minVoterCount || len(ListServers(stamp.Voters)) != len(stamp.Voters) {
+	if stamp.Member.GetServer() != server || !slices.Contains(stamp.Voters, stamp.Member) ||
+		len(stamp.Voters) < minVoterCount || len(ListServers(stamp.Voters)) != len(stamp.Voters) {
 		return newest, false
 	}
 	t.stamps, t.answers = append(t.stamps, stamp), append(t.answers, answer)

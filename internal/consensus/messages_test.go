@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+func TestMessagesNeedTheCertificateOfAMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	const forgedTerm = 1 << 30
+	target, other, outsider := c.getStatus(0), c.getStatus(1).Member, c.servers[10]
+	labClient := c.network.NewClient(transport.ClientOptions{Credentials: c.identities.NewAdministratorCredentials()})
+	sendHeartbeat := func(client *transport.Client, clusterID uint64, sender quorum.MemberID) {
+		message := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(sender)), To: new(uint64(target.Member)), Term: new(uint64(forgedTerm))}
+		_, err := client.Call(context.Background(), c.servers[0].id, transport.Message{Method: methodRaft, Header: encodeMessage(clusterID, message)})
+		require.NoError(t, err)
+	}
+	sendHeartbeat(outsider.client, target.ClusterID, other)
+	sendHeartbeat(outsider.client, target.ClusterID, quorum.NewMemberID(outsider.id, 1))
+	sendHeartbeat(labClient, target.ClusterID, other)
+	sendHeartbeat(c.servers[1].client, target.ClusterID+1, other)
+	c.write("key", "value")
+	c.waitUntilHealthy()
+	require.Less(t, c.getStatus(0).Term, uint64(forgedTerm))
+	_, err := probeEndpoint.Call(context.Background(), labClient, c.servers[0].id, &probeRequest{})
+	require.ErrorIs(t, err, errcode.ErrPermission)
+
+	sendHeartbeat(c.servers[1].client, target.ClusterID, other)
+	c.waitUntil("the member's own message is accepted", func() bool { return c.getStatus(0).Term >= forgedTerm })
+}
+
+func TestGateFiltersMessages(t *testing.T) {
+	newMessage := func(messageType raftpb.MessageType, logTerm, index, commit uint64) *raftpb.Message {
+		return &raftpb.Message{Type: messageType.Enum(), Term: new(uint64(5)), LogTerm: &logTerm, Index: &index, Commit: &commit}
+	}
+	// The log ends with entry 10 of term 3, and the leader of term 5 has overwritten that entry.
+	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem()}, "")
+	n.log = &logStore{last: logPosition{3, 10}}
+	n.term, n.gate.floor = 5, logPosition{4, 12}
+	require.False(t, n.admitMessageLocked(newMessage(raftpb.MsgVote, 4, 11, 0)))
+	require.False(t, n.admitMessageLocked(newMessage(raftpb.MsgPreVote, 3, 99, 0)))
+	require.True(t, n.admitMessageLocked(newMessage(raftpb.MsgVote, 4, 12, 0)))
+
+	heartbeat := newMessage(raftpb.MsgHeartbeat, 0, 0, 10)
+	require.True(t, n.admitMessageLocked(heartbeat))
+	require.Zero(t, heartbeat.GetCommit(), "an unverified entry must not be committed")
+	require.True(t, n.admitMessageLocked(newMessage(raftpb.MsgApp, 5, 11, 10)))
+	require.False(t, n.admitMessageLocked(newMessage(raftpb.MsgApp, 5, 10, 10)))
+	require.True(t, n.isRolledBackLocked())
+	n.term = 6
+	require.False(t, n.isRolledBackLocked(), "a new leader has no match index yet")
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	f.Add(encodeMessage(1, &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(uint64(1)), Term: new(uint64(1)), Entries: []*raftpb.Entry{{Index: new(uint64(1))}}}))
+	f.Fuzz(func(t *testing.T, header []byte) {
+		if _, message, err := decodeMessage(header); err == nil {
+			require.Contains(t, peerMessageTypes, message.GetType())
+		}
+	})
+}
+
+func FuzzReadBackup(f *testing.F) {
+	var seed bytes.Buffer
+	chunk := appendField(appendField(nil, []byte("key")), []byte("value"))
+	require.NoError(f, writeBackup(&seed, backupHeader{FormatVersion: formatVersion}, func(write func([]byte) error) error { return write(chunk) }))
+	f.Add(seed.Bytes())
+	f.Fuzz(func(t *testing.T, backup []byte) {
+		builder, err := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem()}, "catalog").newTableBuilder()
+		require.NoError(t, err)
+		defer builder.discard()
+		reader, _, err := openBackup(bytes.NewReader(backup))
+		if err == nil {
+			err = reader.readChunks(builder.addChunk)
+		}
+		if err != nil {
+			require.ErrorIs(t, err, errcode.ErrInvalid)
+		}
+	})
+}

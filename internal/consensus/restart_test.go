@@ -1,0 +1,228 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+func TestFirstBootNeedsAQuorumOfBootstrapFiles(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "")
+	c.start(0, 1, 2, 3, 4, 10, 11, 12, 13)
+	c.requireNoService()
+	require.False(t, c.getStatus(0).IsGateOpen)
+	require.Zero(t, c.getStatus(10).Member)
+	c.start(5)
+	c.write("key", "value")
+	c.start(6, 7, 8, 9)
+	c.waitUntilHealthy()
+	c.requireLocalValue(9, "key", "value")
+	hasFile, err := c.getHost(9).hasFile(BootstrapFileName)
+	require.NoError(t, err)
+	require.False(t, hasFile)
+}
+
+func TestColdStartWithAZonePlusTwoVotersDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	followers := c.listFollowers()
+	c.crash(followers[:4]...)
+	c.write("key", "on six voters")
+	c.crash(listIndexes(0, voterCount-1)...)
+	// Only two of these six voters hold the write.
+	c.start(followers[:6]...)
+	c.requireValue("key", "on six voters")
+	c.write("key", "later")
+}
+
+func TestOneOfSixVotersRestarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	followers := c.listFollowers()
+	c.crash(followers[:5]...)
+	c.start(followers[4])
+	c.write("key", "value")
+	c.requireValue("key", "value")
+}
+
+func TestEmptyDisksNeverBootstrap(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.crash(listIndexes(0, voterCount-1)...)
+	c.wipe(0, 1, 2, 3, 4, 5)
+	c.start(listIndexes(0, voterCount-1)...)
+	c.requireNoService()
+}
+
+func TestWipedVotersRejoinUnderNewIDs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	before := c.getStatus(0).Membership
+	wiped := append(c.listFollowers()[:3], c.waitForLeader())
+	c.crash(wiped...)
+	c.wipe(wiped...)
+	c.start(wiped...)
+	c.waitUntilHealthy()
+	for _, index := range wiped {
+		require.False(t, before.HasMember(c.getStatus(index).Member))
+		c.requireLocalValue(index, "first", "1")
+	}
+}
+
+// The leader's heartbeat carries a commit index past the rolled-back log, on which the library panics.
+func TestVoterRolledBackUnderOneLeaderRejoins(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "")
+	c.options.TickInterval = 5 * testTickInterval // A change of leader would make the rejoin unnecessary.
+	c.start(listIndexes(0, voterCount-1)...)
+	c.write("key", "old")
+	c.waitUntilHealthy()
+	follower := c.listFollowers()[0]
+	oldDisk, oldMember := c.copyDisk(follower), c.getStatus(follower).Member
+	c.write("key", "new")
+	c.waitUntilHealthy()
+	c.crash(follower)
+	c.servers[follower].disk = oldDisk
+	c.start(follower)
+	c.waitUntilHealthy()
+	require.NotEqual(t, oldMember, c.getStatus(follower).Member)
+	c.requireLocalValue(follower, "key", "new")
+}
+
+// Six voters lack a committed write: four missed it and two were rolled back. They form a quorum, and only the gate
+// keeps them from answering reads and electing one of their own.
+func TestGateHoldsBackAQuorumOfOldLogs(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "")
+	c.options.TickInterval = 5 * testTickInterval // The seventh voter must answer within the cold-start wait.
+	c.start(listIndexes(0, voterCount-1)...)
+	c.write("key", "old")
+	c.waitUntilHealthy()
+	followers := c.listFollowers()
+	oldDisks := []vfs.FS{c.copyDisk(followers[4]), c.copyDisk(followers[5])}
+	c.crash(followers[:4]...)
+	c.write("key", "new")
+	c.crash(listIndexes(0, voterCount-1)...)
+	c.servers[followers[4]].disk, c.servers[followers[5]].disk = oldDisks[0], oldDisks[1]
+	c.start(followers[6])
+	c.start(followers[:6]...)
+	c.requireValue("key", "new")
+}
+
+func TestVoterRolledBackToItsBootstrapFile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "")
+	firstDisk := c.copyDisk(0)
+	c.start(listIndexes(0, voterCount-1)...)
+	c.write("key", "value")
+	c.crash(listIndexes(0, voterCount-1)...)
+	c.servers[0].disk = firstDisk
+	c.start(0)
+	c.requireNoService()
+	c.start(listIndexes(1, voterCount-1)...)
+	c.requireValue("key", "value")
+	c.waitUntilHealthy()
+}
+
+// A floor that came from a voter that died must not block elections for good.
+func TestFloorOfADeadVoterIsRenewed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	followers, leader := c.listFollowers(), c.waitForLeader()
+	c.crash(followers...)
+	_, err := c.getHost(leader).Propose(context.Background(), []byte("key=uncommitted"))
+	require.Error(t, err)
+	c.servers[leader].client.Close() // It answers probes, and cannot campaign.
+	c.start(followers...)
+	c.waitUntil("the voters have their floors", func() bool {
+		return !slices.ContainsFunc(followers, func(index int) bool { return c.getStatus(index).Term == 0 })
+	})
+	c.crash(leader)
+	c.requireValue("key", "")
+}
+
+func TestDamagedDatabaseIsSetAside(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.crash(3)
+	names, err := c.servers[3].disk.List(testDataDirectory + "/catalog")
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST") || strings.HasSuffix(name, ".sst") {
+			c.writeFile(3, "catalog/"+name, []byte("not what Pebble wrote"))
+		}
+	}
+	c.start(3)
+	c.waitUntilHealthy()
+	c.requireLocalValue(3, "first", "1")
+	hasFile, err := c.getHost(3).hasFile(damagedDirectoryName)
+	require.NoError(t, err)
+	require.True(t, hasFile)
+}
+
+func TestFailingFsyncStopsTheMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	followers := c.listFollowers()
+	c.crash(followers[:4]...)
+	failing := c.servers[followers[4]]
+	failing.failsSyncs.Store(true)
+	_, err := c.getHost(c.waitForLeader()).Propose(context.Background(), []byte("key=on five disks"))
+	require.Error(t, err)
+	c.waitUntil("the failure is reported", func() bool { return failing.failure.Load() != nil })
+	require.ErrorIs(t, *failing.failure.Load(), syscall.EIO)
+	failing.failsSyncs.Store(false)
+	require.ErrorIs(t, failing.host.Load().ReadLocal(newValueReader("key", new(string))), errcode.ErrUnavailable)
+	c.crash(followers[4])
+	c.start(followers[:5]...)
+	c.waitUntilHealthy()
+}
+
+// Each round cuts the power at a later disk operation of a voter's first start.
+func TestPowerLossAtEachOperationOfTheFirstStart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "")
+	server := c.servers[0]
+	firstDisk := c.copyDisk(0).(*vfs.MemFS)
+	for crashIndex := int64(1); ; crashIndex++ {
+		disk := firstDisk.CrashClone(vfs.CrashCloneCfg{})
+		server.disk = disk
+		var operationCount atomic.Int64
+		var survivor atomic.Pointer[vfs.MemFS]
+		require.NoError(t, c.openHost(0, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operationCount.Add(1) == crashIndex {
+				survivor.Store(disk.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			return nil
+		})))
+		expected := c.getStatus(0)
+		c.crash(0)
+		if survivor.Load() == nil {
+			require.Greater(t, crashIndex, int64(20))
+			return
+		}
+		server.disk = survivor.Load()
+		c.start(0)
+		require.Equal(t, expected, c.getStatus(0), "power loss before operation %d", crashIndex)
+		c.crash(0)
+	}
+}
+
+func TestDatabaseOfAnotherServerIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "")
+	c.start(0)
+	c.crash(0)
+	c.servers[1].disk = c.copyDisk(0)
+	require.ErrorIs(t, c.openHost(1, errorfs.Any()), errcode.ErrConfig)
+}
