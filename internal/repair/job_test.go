@@ -1,0 +1,225 @@
+package repair_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+const shareLength = segment.KeyBlockSize + 2*segment.BlockSize + 16
+
+func getServer(group, slot int) topology.ServerID {
+	return topology.ServerID{Group: topology.GroupID(group), Slot: uint8(slot)}
+}
+
+// newLocalPlan rebuilds slot 0 of group 0.
+func newLocalPlan(config *topology.Config) repair.Plan {
+	members := config.ListGroupServers(0)
+	return repair.Plan{
+		Dimension: config.Dimension, Helpers: members[1:], Targets: members[:1],
+		Processors: repair.SelectProcessors(members[1:], 1), Dealers: slices.Clone(members),
+	}
+}
+
+// newGlobalPlan rebuilds group 0 from groups 1 to 4. The dealers are in the last groups.
+func newGlobalPlan(config *topology.Config) repair.Plan {
+	plan := repair.Plan{Dimension: config.Dimension, Targets: config.ListGroupServers(0)}
+	for group := range topology.GroupID(4) {
+		plan.Helpers = append(plan.Helpers, config.ListGroupServers(group + 1)[1:]...)
+	}
+	plan.Helpers = plan.Helpers[:config.Dimension]
+	plan.Processors = repair.SelectProcessors(plan.Helpers, 1)
+	for position, groupCount := 0, len(config.Groups); position < config.RandomCount+3; position++ {
+		plan.Dealers = append(plan.Dealers, getServer(groupCount-1-position%groupCount, position/groupCount))
+	}
+	return plan
+}
+
+func newWholeShareJob(plan repair.Plan, segments ...*repairtest.Segment) *repair.Job {
+	var items []repair.Item
+	var descriptors []segment.Descriptor
+	for _, written := range segments {
+		items = append(items, repair.Item{ID: written.ID, ShareLength: written.GetShareLength(), Length: written.GetShareLength()})
+		descriptors = append(descriptors, written.Descriptor)
+	}
+	return repair.NewJob(plan, items, descriptors)
+}
+
+func runJob(t *testing.T, fleet *repairtest.Fleet, job *repair.Job) error {
+	return repair.RunJob(t.Context(), fleet.Nodes[getServer(0, 0)].Client, job)
+}
+
+func requireFailure(t *testing.T, fleet *repairtest.Fleet, job *repair.Job, expected error) topology.ServerID {
+	t.Helper()
+	err := runJob(t, fleet, job)
+	require.ErrorIs(t, err, expected)
+	fleet.WaitUntilIdle()
+	for _, target := range job.Plan.Targets {
+		require.Zero(t, fleet.Nodes[target].Store.GetUsage().ShareCount)
+	}
+	failure, _ := errors.AsType[*repair.JobError](err)
+	return failure.Server
+}
+
+func TestDefaultCodeRebuildsServerAndGroup(t *testing.T) {
+	fleet := repairtest.NewFleet(t, identitytest.NewConfig(5), repairtest.Options{})
+	for _, plan := range []repair.Plan{newLocalPlan(fleet.Config), newGlobalPlan(fleet.Config)} {
+		require.Zero(t, fleet.CountRepairBytes(transport.CrossGroupLink))
+		written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
+		require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
+		require.NoError(t, fleet.CheckShares(plan.Targets, written))
+	}
+	require.Positive(t, fleet.CountRepairBytes(transport.CrossGroupLink))
+}
+
+func TestGlobalJobRebuildsShares(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(20), repairtest.Options{})
+	for _, isForwarded := range []bool{false, true} {
+		for _, dimension := range fleet.Config.ListDimensions() {
+			t.Run(fmt.Sprintf("forwarded=%t/k=%d", isForwarded, dimension), func(t *testing.T) {
+				plan := newGlobalPlan(fleet.Config)
+				plan.IsForwarded, plan.Dimension = isForwarded, dimension
+				var segments []*repairtest.Segment
+				for _, length := range []int{segment.KeyBlockSize + 16, segment.KeyBlockSize + segment.BlockSize, shareLength} {
+					segments = append(segments, fleet.WriteSegment(dimension, length, plan.Helpers))
+				}
+				require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, segments...)))
+				require.NoError(t, fleet.CheckShares(plan.Targets, segments...))
+				fleet.WaitUntilIdle()
+			})
+		}
+	}
+}
+
+func TestShareSpansJobs(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
+	plan := newLocalPlan(fleet.Config)
+	written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
+	end := int64(shareLength)
+	for _, offset := range []int64{segment.GetRowOffset(1), segment.KeyBlockSize, 0} {
+		require.Error(t, fleet.CheckShares(plan.Targets, written))
+		if offset == 0 {
+			plan.Dealers = nil
+		}
+		item := repair.Item{ID: written.ID, ShareLength: shareLength, Offset: offset, Length: end - offset}
+		require.NoError(t, runJob(t, fleet, repair.NewJob(plan, []repair.Item{item}, []segment.Descriptor{written.Descriptor})))
+		end = offset
+	}
+	require.NoError(t, fleet.CheckShares(plan.Targets, written))
+}
+
+// A replayed job has the same ID, so only fresh draws keep its pads apart from the first run's.
+func TestNoSymbolIsSentTwiceOrUnblinded(t *testing.T) {
+	var mutex sync.Mutex
+	var bodies [][]byte
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{Tap: func(event transport.TapEvent) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if event.IsOutgoing {
+			bodies = append(bodies, bytes.Clone(event.Body))
+		}
+	}})
+	plan := newGlobalPlan(fleet.Config)
+	written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
+	job := newWholeShareJob(plan, written)
+	for range 2 {
+		require.NoError(t, runJob(t, fleet, job))
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	symbols := slices.Concat(append(bodies, written.Shares...)...)
+	require.Greater(t, len(symbols), 2*len(written.Shares)*shareLength)
+	isSeen := map[string]bool{}
+	for symbol := range slices.Chunk(symbols, 8) {
+		require.False(t, isSeen[string(symbol)])
+		isSeen[string(symbol)] = true
+	}
+}
+
+func TestFaultyHelperAbortsJob(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
+	plan := newGlobalPlan(fleet.Config)
+	helper := plan.Helpers[0]
+	written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
+
+	fleet.CorruptShare(helper, written)
+	requireFailure(t, fleet, newWholeShareJob(plan, written), repair.ErrMismatch)
+
+	fleet.Nodes[helper].SkipsVerification = false
+	require.Error(t, runJob(t, fleet, newWholeShareJob(plan, written)))
+	fleet.WaitUntilIdle()
+	require.EqualValues(t, 1, fleet.Nodes[helper].Store.GetUsage().DamageCount)
+
+	require.Equal(t, helper, requireFailure(t, fleet, newWholeShareJob(plan, written), errcode.ErrNotFound))
+}
+
+type sourceFunc func([]byte) error
+
+func (f sourceFunc) Fill(data []byte) error { return f(data) }
+
+func newFleetWithDealerSource(t *testing.T, source entropy.Source) (*repairtest.Fleet, *repair.Job) {
+	config := repairtest.NewSmallConfig(20)
+	plan := newGlobalPlan(config)
+	fleet := repairtest.NewFleet(t, config, repairtest.Options{AdjustParticipant: func(server topology.ServerID, options *repair.Options) {
+		if server == plan.Dealers[0] {
+			options.Entropy = source
+		}
+	}})
+	return fleet, newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers))
+}
+
+func TestEntropyFailureAbortsJob(t *testing.T) {
+	fleet, job := newFleetWithDealerSource(t, sourceFunc(func([]byte) error { return errcode.ErrInternal }))
+	require.Equal(t, job.Plan.Dealers[0], requireFailure(t, fleet, job, errcode.ErrInternal))
+}
+
+func TestProcessorCrashAbortsJob(t *testing.T) {
+	var stopProcessor func()
+	source := entropy.New(nil)
+	fleet, job := newFleetWithDealerSource(t, sourceFunc(func(data []byte) error {
+		stopProcessor()
+		return source.Fill(data)
+	}))
+	stopProcessor = fleet.Nodes[job.Plan.Processors[0]].Server.Close
+	requireFailure(t, fleet, job, errcode.ErrUnavailable)
+}
+
+func TestCancellationAbortsJob(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	hasReturned := make(chan struct{})
+	fleet, job := newFleetWithDealerSource(t, sourceFunc(func([]byte) error {
+		cancel()
+		<-hasReturned
+		return errcode.ErrInternal
+	}))
+	require.ErrorIs(t, repair.RunJob(ctx, fleet.Nodes[getServer(0, 0)].Client, job), context.Canceled)
+	close(hasReturned)
+	fleet.WaitUntilIdle()
+}
+
+func TestRefusedJobHoldsNoParticipant(t *testing.T) {
+	fullServer := getServer(1, 1)
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{AdjustParticipant: func(server topology.ServerID, options *repair.Options) {
+		if server == fullServer {
+			options.MemoryLimit = shareLength
+		}
+	}})
+	plan := newGlobalPlan(fleet.Config)
+	job := newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers))
+	require.Equal(t, fullServer, requireFailure(t, fleet, job, errcode.ErrOverloaded))
+}

@@ -1,0 +1,194 @@
+// Package repairtest runs repair participants with real stores and connections in one process, without a catalog.
+package repairtest
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/shareapi"
+	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/transport/transporttest"
+)
+
+// NewSmallConfig returns a configuration with 5 zones, groups of 5, dimension 14 and 2 random symbols.
+func NewSmallConfig(groupCount int) *topology.Config {
+	config := identitytest.NewConfig(groupCount)
+	config.Shape.GroupSize, config.Dimension, config.RandomCount = 5, 14, 2
+	for index := range config.Groups {
+		config.Groups[index].Addresses = config.Groups[index].Addresses[:config.Shape.GroupSize]
+	}
+	config.InitialVoters = config.SelectInitialVoters()
+	return config
+}
+
+// Options configures a Fleet. All fields are optional.
+type Options struct {
+	Tap transport.Tap
+	// AdjustParticipant may change a server's options before it starts.
+	AdjustParticipant func(topology.ServerID, *repair.Options)
+}
+
+// Node is one server of a Fleet.
+type Node struct {
+	Credentials *identity.Credentials
+	Server      *transport.Server
+	Client      *transport.Client
+	Store       *store.Store
+	Participant *repair.Participant
+	// SkipsVerification makes the store return corrupt shares, as a lying server would. Set it while no job runs.
+	SkipsVerification bool
+}
+
+// Fleet holds a Node for every server of a configuration.
+type Fleet struct {
+	Config   *topology.Config
+	Identity *identitytest.Cluster
+	Network  *transporttest.Network
+	Nodes    map[topology.ServerID]*Node
+	test     testing.TB
+}
+
+// NewFleet starts the servers of config. They stop when the test ends.
+func NewFleet(test testing.TB, config *topology.Config, options Options) *Fleet {
+	fleet := &Fleet{
+		Config: config, Identity: identitytest.NewCluster(test, config), Network: transporttest.NewNetwork(test),
+		Nodes: map[topology.ServerID]*Node{}, test: test,
+	}
+	for _, server := range config.ListServers() {
+		fleet.Nodes[server] = fleet.startNode(server, options)
+	}
+	return fleet
+}
+
+func (f *Fleet) startNode(server topology.ServerID, options Options) *Node {
+	node := &Node{Credentials: f.Identity.NewServerCredentials(server)}
+	shareIndex, _ := f.Config.GetShareIndex(server)
+	var err error
+	node.Store, err = store.Open(store.Options{FS: vfs.NewMem(), Directory: "shares", Logger: slog.New(slog.DiscardHandler),
+		VerifyBlocks: func(id segment.ID, dimension int, offset int64, data []byte) error {
+			code, err := f.Config.GetCode(dimension)
+			if err != nil || node.SkipsVerification {
+				return err
+			}
+			return segment.VerifyBlocks(code, id, shareIndex, offset, data)
+		}})
+	require.NoError(f.test, err)
+	node.Server = f.Network.StartServer(transport.ServerOptions{Credentials: node.Credentials, Tap: options.Tap})
+	node.Client = f.Network.NewClient(transport.ClientOptions{Credentials: node.Credentials, Tap: options.Tap})
+	participantOptions := repair.Options{Credentials: node.Credentials, Server: node.Server, Client: node.Client, Store: node.Store, Entropy: entropy.New(nil)}
+	if options.AdjustParticipant != nil {
+		options.AdjustParticipant(server, &participantOptions)
+	}
+	node.Participant = repair.NewParticipant(participantOptions)
+	shareapi.Probe.Handle(node.Server, node.handleProbe)
+	return node
+}
+
+func (n *Node) handleProbe(_ context.Context, _ *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
+	response := &shareapi.ProbeResponse{Disk: n.Store.GetDiskID(), Stored: make([]byte, len(request.Segments)/8+1)}
+	for position, id := range request.Segments {
+		if _, isStored := n.Store.Stat(id); isStored {
+			response.Stored[position/8] |= 1 << (position % 8)
+		}
+	}
+	return response, nil
+}
+
+// Segment is a random codeword with valid fingerprints.
+type Segment struct {
+	ID         segment.ID
+	Descriptor segment.Descriptor
+	// Shares is indexed by share index.
+	Shares [][]byte
+}
+
+// GetShareLength returns the length of each share.
+func (s *Segment) GetShareLength() int64 { return int64(len(s.Shares[0])) }
+
+// WriteSegment creates a segment and stores its shares on holders.
+func (f *Fleet) WriteSegment(dimension, shareLength int, holders []topology.ServerID) *Segment {
+	code, err := f.Config.GetCode(dimension)
+	require.NoError(f.test, err)
+	written := &Segment{Descriptor: segment.Descriptor{Writer: "lab", Bucket: "genomes", Dimension: dimension}}
+	rand.Read(written.Descriptor.Nonce[:])
+	written.ID = written.Descriptor.ComputeID()
+	for range f.Config.CountShares() {
+		written.Shares = append(written.Shares, make([]byte, shareLength))
+	}
+	require.NoError(f.test, code.NewSampler(f.Config.Shape.GetAllShares()).Sample(written.Shares, entropy.New(nil)))
+	for index, share := range written.Shares {
+		require.NoError(f.test, segment.WriteFingerprints(code, written.ID, index, 0, share))
+	}
+	for _, server := range holders {
+		index, _ := f.Config.GetShareIndex(server)
+		_, err := f.Nodes[server].Store.Write(written.Descriptor, store.FromClient, 0, written.Shares[index], int64(shareLength))
+		require.NoError(f.test, err)
+	}
+	return written
+}
+
+// CorruptShare replaces the share on server with one whose last bit is flipped, and makes the server skip verification.
+func (f *Fleet) CorruptShare(server topology.ServerID, written *Segment) {
+	node := f.Nodes[server]
+	node.SkipsVerification = true
+	index, _ := f.Config.GetShareIndex(server)
+	share := bytes.Clone(written.Shares[index])
+	share[len(share)-1] ^= 1
+	require.NoError(f.test, node.Store.Delete(written.ID))
+	_, err := node.Store.Write(written.Descriptor, store.FromClient, 0, share, int64(len(share)))
+	require.NoError(f.test, err)
+}
+
+// CheckShares returns an error unless each of servers holds its exact share of each of segments.
+func (f *Fleet) CheckShares(servers []topology.ServerID, segments ...*Segment) error {
+	for _, server := range servers {
+		index, _ := f.Config.GetShareIndex(server)
+		for _, expected := range segments {
+			share := make([]byte, expected.GetShareLength())
+			if err := f.Nodes[server].Store.ReadAt(expected.ID, share, 0); err != nil {
+				return fmt.Errorf("%s: %w", server, err)
+			}
+			if !bytes.Equal(share, expected.Shares[index]) {
+				return fmt.Errorf("%s holds a wrong share of segment %s", server, expected.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// CountRepairBytes returns the repair bytes that all servers have sent on one class of links.
+func (f *Fleet) CountRepairBytes(link transport.LinkClass) int64 {
+	var total int64
+	for _, node := range f.Nodes {
+		total += node.Client.GetTraffic(transport.RepairMethods, link).SentBytes + node.Server.GetTraffic(transport.RepairMethods, link).SentBytes
+	}
+	return total
+}
+
+// WaitUntilIdle fails the test unless every server ends all its jobs and frees their memory.
+func (f *Fleet) WaitUntilIdle() {
+	for server, node := range f.Nodes {
+		isIdle := func() bool {
+			jobCount, reservedBytes := node.Participant.GetUsage()
+			return jobCount == 0 && reservedBytes == 0
+		}
+		if !isIdle() {
+			require.Eventually(f.test, isIdle, 10*time.Second, time.Millisecond, "%s still holds a job", server)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package repair_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+func TestHelperRejectsForgedPlan(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(20), repairtest.Options{})
+	config := fleet.Config
+	written := fleet.WriteSegment(config.Dimension, shareLength, config.ListServers())
+	changeItem := func(job *repair.Job, change func(*repair.Item)) {
+		change(&job.Items[0])
+		*job = *repair.NewJob(job.Plan, job.Items, job.Descriptors)
+	}
+	useLocalPlan := func(job *repair.Job) { *job = *newWholeShareJob(newLocalPlan(config), written) }
+	for _, test := range []struct {
+		name, expected string
+		forge          func(*repair.Job)
+	}{
+		{"too few dealers", "2 dealers", func(j *repair.Job) { j.Plan.Dealers = j.Plan.Dealers[:config.RandomCount] }},
+		{"repeated dealer", "distinct groups", func(j *repair.Job) { j.Plan.Dealers[1] = j.Plan.Dealers[0] }},
+		{"two dealers in one group", "distinct groups", func(j *repair.Job) { j.Plan.Dealers[1] = getServer(19, 4) }},
+		{"dealer in a helping group", "distinct groups", func(j *repair.Job) { j.Plan.Dealers[0] = getServer(1, 0) }},
+		{"dealer in the target group", "distinct groups", func(j *repair.Job) { j.Plan.Dealers[0] = getServer(0, 0) }},
+		{"unknown dealer", "not in configuration", func(j *repair.Job) { j.Plan.Dealers[0] = getServer(20, 0) }},
+		{"local dealer in another group", "of its group", func(j *repair.Job) { useLocalPlan(j); j.Plan.Dealers[0] = getServer(9, 0) }},
+		{"repeated local dealer", "of its group", func(j *repair.Job) { useLocalPlan(j); j.Plan.Dealers[0] = j.Plan.Dealers[1] }},
+		{"repeated helper", "both have share index", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, j.Plan.Helpers[0]) }},
+		{"helper index in two groups", "both have share index", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, getServer(6, 1)) }},
+		{"target with a helper's index", "both have share index", func(j *repair.Job) { j.Plan.Targets[0] = getServer(6, 1) }},
+		{"unknown target", "not in configuration", func(j *repair.Job) { j.Plan.Targets[0] = getServer(0, 5) }},
+		{"no target", "at least one", func(j *repair.Job) { j.Plan.Targets = nil }},
+		{"too few helpers", "do not determine", func(j *repair.Job) { j.Plan.Helpers = j.Plan.Helpers[:config.Dimension-1] }},
+		{"processing node that is no helper", "not a helper", func(j *repair.Job) { j.Plan.Processors[0] = getServer(9, 0) }},
+		{"two processing nodes in a group", "only one", func(j *repair.Job) { j.Plan.Processors = append(j.Plan.Processors, j.Plan.Helpers[0]) }},
+		{"group without a processing node", "no processing node", func(j *repair.Job) { j.Plan.Processors = j.Plan.Processors[1:] }},
+		{"dimension outside the configuration", "signed configuration", func(j *repair.Job) { j.Plan.Dimension = 3 }},
+		{"dimension below the share's", "has dimension 14", func(j *repair.Job) { j.Plan.Dimension = config.ListDimensions()[1] }},
+		{"key block under the data pad", "key bytes", func(j *repair.Job) { j.Plan.DataBytes += j.Plan.KeyBytes; j.Plan.KeyBytes = 0 }},
+		{"negative length", "key bytes", func(j *repair.Job) { j.Plan.DataBytes = -8 }},
+		{"oversized job", "key bytes", func(j *repair.Job) { j.Plan.DataBytes = repair.MaxJobBytes }},
+		{"items of another plan", "their hash", func(j *repair.Job) { j.Items[0].ID[0]++ }},
+		{"range inside the key block", "whole blocks", func(j *repair.Job) { changeItem(j, func(i *repair.Item) { i.Offset, i.Length = 8, i.Length-8 }) }},
+		{"range past the share", "whole blocks", func(j *repair.Job) { changeItem(j, func(i *repair.Item) { i.Offset = segment.KeyBlockSize }) }},
+		{"other share length", "and length", func(j *repair.Job) { changeItem(j, func(i *repair.Item) { i.ShareLength += 8; i.Length += 8 }) }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			job := newWholeShareJob(newGlobalPlan(config), written)
+			test.forge(job)
+			_, err := repair.PrepareEndpoint.Call(t.Context(), fleet.Nodes[getServer(0, 0)].Client, job.Plan.Helpers[0], job)
+			require.ErrorIs(t, err, errcode.ErrInvalid)
+			require.ErrorContains(t, err, test.expected)
+		})
+	}
+}
+
+func TestTargetRejectsForeignDescriptor(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
+	plan := newLocalPlan(fleet.Config)
+	job := newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers))
+	job.Descriptors[0].Bucket = "other"
+	require.Equal(t, plan.Targets[0], requireFailure(t, fleet, job, errcode.ErrInvalid))
+}
+
+func TestMailboxAcceptsOneExactMessage(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
+	plan := newLocalPlan(fleet.Config)
+	job := newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers))
+	coordinator, target, processor := fleet.Nodes[getServer(0, 1)].Client, plan.Targets[0], fleet.Nodes[plan.Processors[0]].Client
+	_, err := repair.PrepareEndpoint.Call(t.Context(), coordinator, target, job)
+	require.NoError(t, err)
+	_, err = repair.PrepareEndpoint.Call(t.Context(), coordinator, target, job)
+	require.ErrorIs(t, err, errcode.ErrExists)
+
+	deliver := func(client *transport.Client, delivery repair.Delivery, length int) error {
+		_, err := client.Call(t.Context(), target, repair.DeliverEndpoint.NewMessage(&delivery, make([]byte, length)))
+		return err
+	}
+	id := job.Plan.ComputeID()
+	aggregate := repair.Delivery{Job: id, Kind: repair.KindAggregate}
+	require.ErrorIs(t, deliver(processor, repair.Delivery{Kind: repair.KindAggregate}, shareLength), errcode.ErrNotFound)
+	require.ErrorIs(t, deliver(processor, repair.Delivery{Job: id, Kind: 9}, shareLength), errcode.ErrInvalid)
+	require.ErrorIs(t, deliver(processor, repair.Delivery{Job: id, Kind: repair.KindBlindedShare}, shareLength), errcode.ErrInvalid)
+	require.ErrorIs(t, deliver(processor, aggregate, shareLength-8), errcode.ErrInvalid)
+	require.ErrorIs(t, deliver(coordinator, aggregate, shareLength), errcode.ErrInvalid)
+	require.NoError(t, deliver(processor, aggregate, shareLength))
+	require.ErrorIs(t, deliver(processor, aggregate, shareLength), errcode.ErrInvalid)
+
+	reference := &repair.JobReference{Job: id}
+	_, err = repair.RunEndpoint.Call(t.Context(), processor, target, reference)
+	require.ErrorIs(t, err, errcode.ErrPermission)
+	_, err = repair.AbortEndpoint.Call(t.Context(), coordinator, target, reference)
+	require.NoError(t, err)
+	_, err = repair.RunEndpoint.Call(t.Context(), coordinator, target, reference)
+	require.ErrorIs(t, err, errcode.ErrNotFound)
+}
+
+func TestClientCannotRunJob(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
+	plan := newLocalPlan(fleet.Config)
+	job := newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers))
+	client := fleet.Network.NewClient(transport.ClientOptions{Credentials: fleet.Identity.NewAdministratorCredentials()})
+	require.ErrorIs(t, repair.RunJob(t.Context(), client, job), errcode.ErrPermission)
+}
+
+func TestProcessorsRotate(t *testing.T) {
+	config := repairtest.NewSmallConfig(5)
+	helpers := newGlobalPlan(config).Helpers
+	selected := map[topology.ServerID]bool{}
+	for rotation := range config.Shape.GroupSize - 1 {
+		processors := repair.SelectProcessors(helpers, rotation)
+		require.Len(t, processors, 4)
+		for _, processor := range processors {
+			selected[processor] = true
+		}
+	}
+	require.Len(t, selected, len(helpers))
+}

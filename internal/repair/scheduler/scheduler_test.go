@@ -1,0 +1,209 @@
+package scheduler_test
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+const (
+	dimension   = 14
+	smallLength = segment.KeyBlockSize + 64
+	largeLength = segment.KeyBlockSize + 100*segment.BlockSize + 24
+)
+
+func TestSingleLossStaysInGroup(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	first := f.writeSegment(dimension, largeLength, getServer(0, 2))
+	f.startScheduler(0)
+	f.waitForShares(0, first)
+
+	// The survey follows the index, and starts again after a member reports damage.
+	second := f.writeSegment(dimension, smallLength, getServer(0, 0))
+	f.waitForShares(0, second)
+	require.NoError(t, f.Nodes[getServer(0, 4)].Store.Delete(first.ID))
+	f.update(func() { f.members[4].DamageCount++ })
+	progress := f.waitForShares(0, first, second)
+
+	require.EqualValues(t, 3, progress.RebuiltShares)
+	require.EqualValues(t, 2*largeLength+smallLength, progress.RebuiltBytes)
+	require.Zero(t, f.CountRepairBytes(transport.CrossGroupLink))
+	require.Zero(t, f.Nodes[getServer(0, 0)].Client.GetTraffic(transport.ShareMethods, transport.CrossGroupLink).SentBytes)
+}
+
+func TestIdleSchedulerSendsNothing(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	written := f.writeSegment(dimension, smallLength)
+	f.startScheduler(0)
+	f.waitForShares(0, written)
+	time.Sleep(200 * time.Millisecond)
+	f.update(func() { require.Equal(t, 1, f.listCount) })
+}
+
+func TestGroupIsRebuiltLowestMarginFirst(t *testing.T) {
+	var mutex sync.Mutex
+	var order []segment.ID
+	f := newFixture(t, 20, repairtest.Options{Tap: func(event transport.TapEvent) {
+		if event.Method == repair.PrepareEndpoint.Method && !event.IsResponse && !event.IsOutgoing && event.Self.Server == getServer(0, 1) {
+			job, _ := repair.PrepareEndpoint.DecodeRequest(event.Header)
+			mutex.Lock()
+			defer mutex.Unlock()
+			order = append(order, job.Items[0].ID)
+		}
+	}})
+	group := f.Config.ListGroupServers(0)
+	reduced := f.writeSegment(f.Config.ListDimensions()[1], smallLength, group...)
+	usual := f.writeSegment(dimension, largeLength, group...)
+	f.lastSequence += catalog.MaxSegmentBatchSize
+	endangered := f.writeSegment(dimension, smallLength, append(group, getServer(1, 0), getServer(1, 1), getServer(1, 2))...)
+	f.updateMap(func(m *topology.Map) { m.Repair.Paused = true })
+	f.startScheduler(0)
+
+	progress := f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.StallReason != "" })
+	require.Equal(t, catalog.RepairProgress{
+		IsSurveyComplete: true, DegradedSegmentCount: 3, RemainingBytes: 5 * (2*smallLength + largeLength), StallReason: "repair is paused",
+	}, progress)
+	require.Zero(t, f.CountRepairBytes(transport.CrossGroupLink))
+
+	f.updateMap(func(m *topology.Map) { m.Repair.Paused = false })
+	f.waitForShares(0, reduced, usual, endangered)
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Equal(t, []segment.ID{endangered.ID, usual.ID, reduced.ID}, slices.Compact(order))
+}
+
+func TestRateLimitChangesLive(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	written := f.writeSegment(dimension, largeLength, getServer(0, 2))
+	f.updateMap(func(m *topology.Map) { m.Repair.BytesPerSecond = 1 })
+	f.startScheduler(0)
+	f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.RebuiltBytes > 0 })
+	time.Sleep(200 * time.Millisecond)
+	require.Less(t, f.scheduler.GetProgress().RebuiltBytes, int64(largeLength/2))
+	f.updateMap(func(m *topology.Map) { m.Repair.BytesPerSecond = 0 })
+	f.waitForShares(0, written)
+}
+
+func TestUnrecoverableSegmentIsReportedAndRetried(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	group := f.Config.ListGroupServers(0)
+	blocked := f.writeSegment(dimension, smallLength, append(group, f.Config.ListGroupServers(1)[1:]...)...)
+	other := f.writeSegment(dimension, smallLength, group...)
+	f.startScheduler(0)
+	progress := f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.StallReason != "" })
+	require.Contains(t, progress.StallReason, "rank 13")
+	require.Equal(t, -1, progress.MinimumMargin)
+	require.NoError(t, f.CheckShares(group, other))
+
+	_, err := f.Nodes[getServer(1, 1)].Store.Write(blocked.Descriptor, store.FromClient, 0, blocked.Shares[6], smallLength)
+	require.NoError(t, err)
+	f.waitForShares(0, blocked)
+}
+
+func TestWrongIndexEntryDoesNotBlockOthers(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	var segments []*repairtest.Segment
+	for range 5 {
+		segments = append(segments, f.writeSegment(dimension, smallLength, getServer(0, 2)))
+	}
+	f.entries[0].ShareLength += 8
+	f.startScheduler(0)
+	f.waitForProgress(func(progress catalog.RepairProgress) bool {
+		return strings.Contains(progress.StallReason, "and length")
+	})
+	require.NoError(t, f.CheckShares(f.Config.ListGroupServers(0), segments[1:]...))
+}
+
+func TestRepairAvoidsFaultyHelper(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostCount int
+		helper    topology.ServerID
+		isLying   bool
+	}{
+		"corrupt member":       {1, getServer(0, 4), false},
+		"lying member":         {1, getServer(0, 4), true},
+		"corrupt other helper": {5, getServer(1, 2), false},
+		"lying other helper":   {5, getServer(1, 2), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 5, repairtest.Options{})
+			lost := f.Config.ListGroupServers(0)[:test.lostCount]
+			written := f.writeSegment(dimension, smallLength, lost...)
+			f.CorruptShare(test.helper, written)
+			f.Nodes[test.helper].SkipsVerification = test.isLying
+			f.startScheduler(0)
+			f.waitForProgress(func(catalog.RepairProgress) bool { return f.CheckShares(lost, written) == nil })
+		})
+	}
+}
+
+func TestRepairAvoidsDeadServersThatTheMapCallsUp(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	written := f.writeSegment(dimension, largeLength, f.Config.ListGroupServers(0)...)
+	f.Nodes[getServer(1, 1)].Server.Close()
+	f.Nodes[getServer(1, 2)].Server.Close()
+	f.startScheduler(0)
+	f.waitForShares(0, written)
+}
+
+func TestDownMemberIsRebuiltWhenItStarts(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	written := f.writeSegment(dimension, smallLength, getServer(0, 3))
+	f.members[3].Up = false
+	f.startScheduler(0)
+	progress := f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.DegradedSegmentCount == 1 })
+	require.Contains(t, progress.StallReason, "g00s03")
+	f.update(func() { f.members[3].Up = true })
+	f.waitForShares(0, written)
+}
+
+func TestMove(t *testing.T) {
+	for name, test := range map[string]struct {
+		lost        []topology.GroupID
+		isCompleted bool
+	}{
+		"old group is lost":  {[]topology.GroupID{0}, true},
+		"old group is up":    {nil, true},
+		"other zone is lost": {[]topology.GroupID{1}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10, repairtest.Options{})
+			var lost []topology.ServerID
+			for _, group := range test.lost {
+				lost = f.Config.ListGroupServers(group)
+			}
+			written := f.writeSegment(dimension, largeLength, lost...)
+			f.clusterMap.Placements[0].Successor = 2
+			f.clusterMap.Placements = append(f.clusterMap.Placements, topology.Placement{ID: 2, Groups: []topology.GroupID{5, 1, 2, 3, 4}})
+			f.startScheduler(5)
+			if !test.isCompleted {
+				f.waitForProgress(func(progress catalog.RepairProgress) bool {
+					return strings.Contains(progress.StallReason, "write rule")
+				})
+				require.NoError(t, f.CheckShares(f.Config.ListGroupServers(5), written))
+				f.update(func() { require.Empty(t, f.moves) })
+				return
+			}
+			f.waitForShares(5, written)
+			var disks []topology.DiskID
+			for _, server := range f.clusterMap.Placements[1].ListServers(f.Config) {
+				disks = append(disks, f.Nodes[server].Store.GetDiskID())
+			}
+			f.update(func() {
+				require.Equal(t, []catalog.MoveRequest{{From: 1, To: 2, Acknowledgements: disks, Segments: []segment.ID{written.ID}}}, f.moves)
+			})
+		})
+	}
+}
