@@ -12,6 +12,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -130,7 +131,7 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 }
 
 func (s *Scheduler) acquireJobSlot(ctx context.Context, rebuiltBytes int64) error {
-	if err := s.throttle.wait(ctx, rebuiltBytes, s.getLimits); err != nil {
+	if err := s.throttle.admitJob(ctx, rebuiltBytes, s.getLimits); err != nil {
 		return err
 	}
 	select {
@@ -157,7 +158,7 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 			return err
 		}
 		delay := min(maxAttemptDelay, attemptDelay<<attemptCount)
-		if err := sleep(ctx, delay/2+rand.N(delay/2)); err != nil {
+		if err := wait.Sleep(ctx, delay/2+rand.N(delay/2)); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -85,10 +86,7 @@ func (s *Scheduler) ObserveGroupUpdate(update *catalog.GroupUpdate) {
 	s.mutex.Lock()
 	s.totals = update.Placements
 	s.mutex.Unlock()
-	select {
-	case s.updates <- struct{}{}:
-	default:
-	}
+	wait.SendSignal(s.updates)
 }
 
 // Run schedules repairs until ctx ends.
@@ -119,10 +117,7 @@ func (s *Scheduler) coordinateGroup(ctx context.Context) {
 			s.surveyTask(ctx, task)
 		}
 		s.startWorkers(ctx, &workers)
-		select {
-		case <-s.updates:
-		case <-time.After(roleCheckInterval):
-		case <-ctx.Done():
+		if wait.SleepUntilSignal(ctx, roleCheckInterval, s.updates) != nil {
 			return
 		}
 	}
@@ -148,7 +143,7 @@ func (s *Scheduler) runWorker(ctx context.Context) {
 		task, claimed := s.claimSpan()
 		s.mutex.Unlock()
 		if task == nil || !s.repairSpan(ctx, task, claimed) {
-			_ = sleep(ctx, pollInterval)
+			_ = wait.Sleep(ctx, pollInterval)
 		}
 	}
 }
@@ -158,13 +153,4 @@ func (s *Scheduler) getLimits() topology.RepairLimits {
 		return clusterMap.Repair
 	}
 	return topology.RepairLimits{}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // throttle applies the operator's limits. It reads them while it waits, so a change takes effect at once.
@@ -16,8 +17,8 @@ type throttle struct {
 	updatedAt time.Time
 }
 
-// wait returns when the earlier jobs are within the limit, and adds rebuiltBytes to them. It returns errPaused during a pause.
-func (t *throttle) wait(ctx context.Context, rebuiltBytes int64, getLimits func() topology.RepairLimits) error {
+// admitJob returns when the earlier jobs are within the limit, and adds rebuiltBytes to them. It returns errPaused during a pause.
+func (t *throttle) admitJob(ctx context.Context, rebuiltBytes int64, getLimits func() topology.RepairLimits) error {
 	for {
 		limits := getLimits()
 		if limits.Paused {
@@ -27,7 +28,7 @@ func (t *throttle) wait(ctx context.Context, rebuiltBytes int64, getLimits func(
 		if delay == 0 {
 			return nil
 		}
-		if err := sleep(ctx, min(delay, pollInterval)); err != nil {
+		if err := wait.Sleep(ctx, min(delay, pollInterval)); err != nil {
 			return err
 		}
 	}
