@@ -19,7 +19,7 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 	for line, expected := range map[string]string{
 		"":                                    "needs a command",
 		"stauts":                              "unknown command",
-		"dev strat":                           "unknown command",
+		"dev begin":                           "unknown command",
 		"version --verbose":                   "unknown flag",
 		"version --timeout 0s":                "must be positive",
 		"version --zone -3":                   "zones count from 0",

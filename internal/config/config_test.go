@@ -42,7 +42,7 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 	for contents, expected := range map[string]string{
 		"":                        "listen_address",
 		`listen_address = "7400"`: "HOST:PORT",
-		`listen_adress = ":7400"`: `unknown setting "listen_adress"`,
+		`listen_port = ":7400"`:   `unknown setting "listen_port"`,
 		`memory_limit = "lots"`:   "not a size",
 		"\nlisten_address :7400":  "line 2",
 		strings.Repeat("#", config.MaxFileSize+1): "at most",

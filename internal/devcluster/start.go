@@ -75,8 +75,11 @@ func (c *Cluster) startServer(ctx context.Context, server topology.ServerID, pro
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start server %s: %w", server, err)
 	}
-	exited := make(chan error, 1)
-	go func() { exited <- command.Wait() }()
+	exited := make(chan struct{})
+	go func() {
+		_ = command.Wait() // ProcessState has the outcome.
+		close(exited)
+	}()
 	return waitUntil(ctx, startTimeout, "server "+server.String()+" accepts connections", func() (bool, error) {
 		select {
 		case <-exited:
