@@ -69,11 +69,16 @@ func (f *sharedFlags) loadClientConfig() (config.Client, error) {
 
 // openClient opens the client library with --config, --timeout and --zone.
 func (f *sharedFlags) openClient(ctx context.Context) (*coset.Client, error) {
+	return f.openClientWithOptions(ctx, coset.Options{})
+}
+
+// openClientWithOptions is openClient for a command that sets further options.
+func (f *sharedFlags) openClientWithOptions(ctx context.Context, options coset.Options) (*coset.Client, error) {
 	path, err := f.getConfigPath()
 	if err != nil {
 		return nil, err
 	}
-	options := coset.Options{Timeout: f.timeout}
+	options.Timeout = f.timeout
 	if f.zone != config.NoZone {
 		options.Zone = &f.zone
 	}

@@ -74,12 +74,7 @@ func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags)
 	defer listener.Close()
 	// The remaining fifth covers the executable's pages and the collector's overshoot.
 	debug.SetMemoryLimit(options.MemoryLimit / 5 * 4)
-	configPath, _ := shared.getConfigPath()
-	clientOptions := coset.Options{Timeout: shared.timeout, MemoryLimit: gateway.GetClientMemoryLimit(options.MemoryLimit)}
-	if settings.Zone != config.NoZone {
-		clientOptions.Zone = &settings.Zone
-	}
-	client, err := coset.Open(ctx, configPath, clientOptions)
+	client, err := shared.openClientWithOptions(ctx, coset.Options{MemoryLimit: gateway.GetClientMemoryLimit(options.MemoryLimit)})
 	if err != nil {
 		return err
 	}
