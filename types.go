@@ -52,9 +52,11 @@ type ObjectInfo struct {
 
 // BucketInfo describes a bucket.
 type BucketInfo struct {
-	Name      string
-	CreatedAt time.Time
-	WriteOnce bool
+	Name        string
+	CreatedAt   time.Time
+	WriteOnce   bool
+	ObjectCount int64
+	Size        int64 // of all current versions, in bytes
 }
 
 // BucketOptions configures a new bucket.
@@ -169,6 +171,9 @@ type PartInfo struct {
 	ID         PartID
 	Size       int64 // in bytes
 	ModifiedAt time.Time
+
+	// source locates the part for ReadPartMetadata.
+	source *partSource
 }
 
 // PartPage is one page of parts, ordered by number.

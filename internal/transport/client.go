@@ -206,6 +206,21 @@ func (c *Client) GetLoad(server topology.ServerID) Load {
 	return Load{}
 }
 
+// Ping asks a connected server for a sign of life, which resets its Load.Silence. That tells a server
+// with a slow handler from a frozen one. Ping returns at once and never dials.
+func (c *Client) Ping(server topology.ServerID) {
+	value, isKnown := c.remotes.Load(server)
+	if !isKnown {
+		return
+	}
+	remote := value.(*remote)
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	if connection := remote.connection; connection != nil && connection.peer != nil {
+		connection.sendPingLocked()
+	}
+}
+
 func (c *Client) visitConnections(visit func(*clientConnection)) {
 	for _, value := range c.remotes.Range {
 		remote := value.(*remote)

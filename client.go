@@ -1,0 +1,107 @@
+package coset
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/transfer"
+)
+
+// The defaults of Options.
+const (
+	DefaultTimeout     = 30 * time.Second
+	DefaultMemoryLimit = 128 << 20
+)
+
+// Options configures a Client. A zero field selects the configuration file's value, or the default.
+type Options struct {
+	// Zone is where the client runs. Reads prefer the shares in that zone.
+	Zone *int
+	// Timeout is how long an operation retries without progress.
+	Timeout time.Duration
+	// MemoryLimit bounds the buffers of all transfers together, in bytes. When it is reached, each
+	// further transfer proceeds slowly with less than 1 MB of its own, so none waits for another.
+	MemoryLimit int64
+	// Entropy replaces crypto/rand as the source of keys and random symbols. Secrecy depends on it.
+	Entropy io.Reader
+}
+
+// Client is a connection to one cluster. It is safe for concurrent use.
+type Client struct {
+	engine *transfer.Engine
+	// knownBuckets holds the names of buckets that existed when last written to.
+	knownBuckets sync.Map
+}
+
+// Open reads the client configuration file at configPath. It contacts no server, so it succeeds while
+// the cluster is down. The caller must close the Client.
+func Open(ctx context.Context, configPath string, options Options) (*Client, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if options.Timeout < 0 || options.MemoryLimit < 0 || options.Zone != nil && *options.Zone < 0 {
+		return nil, errcode.New(errcode.Invalid, "the options Timeout, MemoryLimit and Zone must not be negative")
+	}
+	settings, err := config.LoadClient(configPath)
+	if err != nil {
+		return nil, err
+	}
+	if options.Zone != nil {
+		settings.Zone = *options.Zone
+	}
+	source := entropy.New(options.Entropy)
+	if options.Entropy == nil {
+		if source, err = entropy.Open(settings.EntropyDevice); err != nil {
+			return nil, errcode.New(errcode.Config, "configuration file %s: %w", configPath, err)
+		}
+	}
+	connections, err := session.Open(settings)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{engine: transfer.NewEngine(transfer.Options{
+		Session:     connections,
+		Entropy:     source,
+		Zone:        settings.Zone,
+		Timeout:     cmp.Or(options.Timeout, DefaultTimeout),
+		MemoryLimit: cmp.Or(options.MemoryLimit, int64(settings.MemoryLimit), DefaultMemoryLimit),
+	})}, nil
+}
+
+// Close waits briefly for the last shares of acknowledged writes, which saves the cluster from
+// repairing them, and closes every connection. End all operations first.
+func (c *Client) Close() error {
+	c.engine.Drain()
+	c.engine.Close()
+	return nil
+}
+
+// GetMemoryLimit returns the effective Options.MemoryLimit, in bytes.
+func (c *Client) GetMemoryLimit() int64 { return c.engine.MemoryLimit }
+
+// GetStatistics returns the client's counters.
+func (c *Client) GetStatistics() Statistics { return Statistics(c.engine.GetStatistics()) }
+
+// callCatalog runs one catalog request under the client's timeout.
+func callCatalog[Request, Result any](ctx context.Context, c *Client, call func(context.Context, Request) (Result, error), request Request) (Result, error) {
+	timeoutContext, cancel := context.WithTimeoutCause(ctx, c.engine.Timeout, transfer.ErrTimeout)
+	defer cancel()
+	result, err := call(timeoutContext, request)
+	if err != nil && ctx.Err() != nil && errcode.GetCode(err) != errcode.OutcomeUnknown {
+		err = ctx.Err()
+	}
+	return result, err
+}
+
+// runCatalog is callCatalog for a request without a result.
+func runCatalog[Request any](ctx context.Context, c *Client, call func(context.Context, Request) error, request Request) error {
+	_, err := callCatalog(ctx, c, func(ctx context.Context, request Request) (struct{}, error) { return struct{}{}, call(ctx, request) }, request)
+	return err
+}

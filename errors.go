@@ -1,0 +1,47 @@
+package coset
+
+import "github.com/tinmoor/coset/internal/errcode"
+
+// The categories of error, for errors.Is. A cancelled or expired context gives the context's error.
+var (
+	// ErrNotFound means that the key does not exist.
+	ErrNotFound = errcode.ErrNotFound
+	// ErrBucketNotFound means that the bucket does not exist.
+	ErrBucketNotFound = errcode.ErrBucketNotFound
+	// ErrUploadNotFound means that the multipart upload does not exist, or has been aborted.
+	ErrUploadNotFound = errcode.ErrUploadNotFound
+	// ErrUnavailable means that too few servers answered within the timeout. Nothing was changed, and a retry may succeed.
+	ErrUnavailable = errcode.ErrUnavailable
+	// ErrOverloaded means that the cluster refused the request for now. Nothing was changed, and a retry may succeed.
+	ErrOverloaded = errcode.ErrOverloaded
+	// ErrOutcomeUnknown means that a change may or may not take effect. Read the key, or repeat the change.
+	ErrOutcomeUnknown = errcode.ErrOutcomeUnknown
+	// ErrPermission means that the client's certificate lacks the grant, has expired or is revoked.
+	ErrPermission = errcode.ErrPermission
+	// ErrInvalid means that an argument is malformed or exceeds a limit.
+	ErrInvalid = errcode.ErrInvalid
+	// ErrConfig means that the configuration file or the credentials are invalid.
+	ErrConfig = errcode.ErrConfig
+	// ErrPrecondition means that the current version does not meet the Conditions.
+	ErrPrecondition = errcode.ErrPrecondition
+	// ErrExists means that the bucket already exists.
+	ErrExists = errcode.ErrExists
+	// ErrNotEmpty means that the bucket still has objects.
+	ErrNotEmpty = errcode.ErrNotEmpty
+	// ErrWriteOnce means that a write-once bucket refuses to overwrite or delete the key.
+	ErrWriteOnce = errcode.ErrWriteOnce
+	// ErrQuota means that the write would exceed the lab's quota.
+	ErrQuota = errcode.ErrQuota
+	// ErrNoSpace means that too many servers are full.
+	ErrNoSpace = errcode.ErrNoSpace
+	// ErrCorrupt means that no authentic data could be decoded: too many shares, or the catalog's record, are wrong.
+	ErrCorrupt = errcode.ErrCorrupt
+	// ErrInvalidPart means that CompleteUpload names a part that the upload does not have.
+	ErrInvalidPart = errcode.ErrInvalidPart
+	// ErrPartTooSmall means that a part is below CompleteOptions.MinPartSize.
+	ErrPartTooSmall error = partTooSmallError{}
+)
+
+type partTooSmallError struct{}
+
+func (partTooSmallError) Error() string { return "part is too small" }

@@ -1,0 +1,129 @@
+// Package transfer streams segments to and from the servers of a placement.
+//
+// A write encodes batches of rows on all cores and is ready to commit as soon as the write rule
+// holds. A read fetches shares of rank k for each batch, replaces those that fail or are late, and
+// yields only authenticated bytes. Neither uses a goroutine per server.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// bulkMessageSize is the share length above which a message yields to small requests and can
+	// be withdrawn. Smaller messages cost less than their cancellation.
+	bulkMessageSize = 8 << 10
+
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+
+	// Drain waits at most drainTimeout, and not for a server that is silent for drainSilence.
+	drainTimeout = 3 * time.Second
+	drainSilence = 200 * time.Millisecond
+)
+
+// ErrTimeout is the cause of a context that ends because Options.Timeout has passed. Unlike
+// context.DeadlineExceeded, it cannot be mistaken for the end of the caller's context.
+var ErrTimeout = errors.New("timed out")
+
+// Options configures an Engine. Every field is required.
+type Options struct {
+	*session.Session
+	Entropy entropy.Source
+	// Zone is where the client runs, or negative if that is unknown.
+	Zone int
+	// Timeout is how long a transfer retries without progress.
+	Timeout time.Duration
+	// MemoryLimit bounds the buffers of all transfers together, in bytes.
+	MemoryLimit int64
+}
+
+// Statistics counts the work of an Engine. Package coset documents the fields.
+type Statistics struct {
+	FetchedBytes, SentBytes          int64
+	HedgeCount                       int64
+	RecoveryCount                    int64
+	RetryCount                       int64
+	DegradedCount                    int64
+	BufferedBytes, PeakBufferedBytes int64
+}
+
+// Engine holds what the transfers of one client share. It is safe for concurrent use.
+type Engine struct {
+	Options
+	budget     budget
+	health     health
+	hedgeRatio hedgeRatio
+	// mapRefreshTime is when a write last asked for a newer map.
+	mapRefreshTime atomic.Int64
+	// backgroundCount counts the batches and reports that a server has yet to answer.
+	backgroundCount atomic.Int64
+
+	fetchedBytes, sentBytes                              atomic.Int64
+	hedgeCount, recoveryCount, retryCount, degradedCount atomic.Int64
+}
+
+// NewEngine returns an Engine. It does no I/O.
+func NewEngine(options Options) *Engine {
+	engine := &Engine{Options: options}
+	engine.budget.limitBytes = options.MemoryLimit
+	return engine
+}
+
+// GetStatistics returns the current counters.
+func (e *Engine) GetStatistics() Statistics {
+	return Statistics{
+		FetchedBytes: e.fetchedBytes.Load(), SentBytes: e.sentBytes.Load(),
+		HedgeCount: e.hedgeCount.Load(), RecoveryCount: e.recoveryCount.Load(),
+		RetryCount: e.retryCount.Load(), DegradedCount: e.degradedCount.Load(),
+		BufferedBytes: e.budget.usedBytes.Load(), PeakBufferedBytes: e.budget.peakBytes.Load(),
+	}
+}
+
+// Drain waits briefly for the shares of finished writes that are still in flight, each of which
+// would otherwise need a repair.
+func (e *Engine) Drain() {
+	deadline := getMonotonicTime() + drainTimeout
+	for delay := time.Millisecond / 4; e.backgroundCount.Load() > 0 && getMonotonicTime() < deadline; delay += delay / 4 {
+		isAnyResponsive := false
+		for _, server := range e.Credentials.GetConfig().ListServers() {
+			if load := e.Transport.GetLoad(server); load.PendingCallCount > 0 && load.Silence < drainSilence {
+				isAnyResponsive = true
+				if load.Silence > drainSilence/8 {
+					e.Transport.Ping(server)
+				}
+			}
+		}
+		if !isAnyResponsive {
+			return
+		}
+		time.Sleep(min(delay, drainSilence/8))
+	}
+}
+
+var processStart = time.Now()
+
+// getMonotonicTime returns a positive time that fits in an atomic integer.
+func getMonotonicTime() time.Duration { return time.Since(processStart) + 1 }
+
+// getRetryDelay returns the jittered exponential backoff after failureCount earlier failures.
+func getRetryDelay(failureCount int) time.Duration {
+	delay := min(minRetryDelay<<min(failureCount, 10), maxRetryDelay)
+	return delay/2 + rand.N(delay/2)
+}
+
+// waitBeforeRetry waits for the backoff of attempt. The first retry is immediate.
+func waitBeforeRetry(ctx context.Context, attempt int) error {
+	if attempt == 0 {
+		return ctx.Err()
+	}
+	return wait.Sleep(ctx, getRetryDelay(attempt-1))
+}

@@ -1,0 +1,147 @@
+package transfer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+const (
+	// A server is a suspect for reads once it has been silent for suspectSilence plus
+	// suspectLatencyFactor times its usual latency.
+	suspectSilence       = 20 * time.Millisecond
+	suspectLatencyFactor = 4
+	// frozenSilence is the silence after which writes do without a server. It is longer than
+	// suspectSilence because a wrong guess costs a repair or a lower dimension.
+	frozenSilence = 750 * time.Millisecond
+
+	// The times for which a server is avoided after a refusal and after a wrong share.
+	refusalPenalty    = time.Second
+	wrongSharePenalty = time.Minute
+)
+
+// health records the servers that answered late or wrongly. The transport knows the silent and the
+// unreachable ones. Every entry expires, so no server is avoided for good.
+type health struct {
+	readPenalties, writePenalties penalties
+}
+
+// penalties maps a server to the time until which it is avoided.
+type penalties struct {
+	endTimes sync.Map // topology.ServerID to time.Duration
+	// lastEndTime makes a lookup free while no penalty is in force.
+	lastEndTime atomic.Int64
+}
+
+func (p *penalties) add(server topology.ServerID, duration time.Duration) {
+	endTime := getMonotonicTime() + duration
+	if p.has(server, endTime) {
+		return
+	}
+	p.endTimes.Store(server, endTime)
+	raiseMaximum(&p.lastEndTime, int64(endTime))
+}
+
+func (p *penalties) has(server topology.ServerID, now time.Duration) bool {
+	if int64(now) >= p.lastEndTime.Load() {
+		return false
+	}
+	endTime, exists := p.endTimes.Load(server)
+	return exists && now < endTime.(time.Duration)
+}
+
+var cancelledContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// getLoad returns the transport's view of server. For an unreachable one it starts a dial, subject
+// to the transport's backoff, because an avoided server gets no call that would show its return.
+func (e *Engine) getLoad(server topology.ServerID) transport.Load {
+	load := e.Transport.GetLoad(server)
+	if load.IsDown {
+		_ = e.Transport.Connect(cancelledContext, server, transport.Interactive)
+	}
+	return load
+}
+
+// classifyServers returns the share indexes that a read should avoid, and those that are probably down.
+func (e *Engine) classifyServers(servers []topology.ServerID) (suspects, down mrlrc.ShareSet) {
+	now, clusterMap := getMonotonicTime(), e.Catalog.GetCachedMap()
+	for index, server := range servers {
+		load := e.getLoad(server)
+		switch {
+		case load.IsDown || load.Silence > frozenSilence || clusterMap != nil && !clusterMap.GetServer(server).Up:
+			down.Add(index)
+		case load.Silence > suspectSilence+suspectLatencyFactor*load.Latency || e.health.readPenalties.has(server, now):
+			suspects.Add(index)
+		}
+	}
+	return suspects, down
+}
+
+// appendPreference appends the candidates in the order in which a read should request them: the
+// client's own zone, then the shares that decode most cheaply, then the other healthy ones, then
+// the rest of a group of which much has failed, then suspects, and last the servers that are down.
+func appendPreference(order []int, code *mrlrc.Code, zone int, candidates, suspects, down mrlrc.ShareSet) []int {
+	shape := code.GetShape()
+	unhealthy := suspects.Union(down)
+	healthy := shape.GetAllShares().Subtract(unhealthy)
+	trusted := healthy
+	var nearby mrlrc.ShareSet
+	for otherZone := range shape.ZoneCount {
+		members := shape.GetZoneShares(otherZone)
+		if 2*members.Intersect(unhealthy).Count() > shape.GroupSize {
+			trusted = trusted.Subtract(members)
+		} else if otherZone == zone {
+			nearby = members.Intersect(healthy)
+		}
+	}
+	cheapest := trusted.Intersect(code.GetInformationSet())
+	for _, tier := range [...]mrlrc.ShareSet{nearby, cheapest, trusted, healthy, suspects.Subtract(down), down} {
+		order = slices.AppendSeq(order, tier.Intersect(candidates).All())
+		candidates = candidates.Subtract(tier)
+	}
+	return order
+}
+
+// failureTally keeps the most frequent kind of error among the servers of one placement.
+type failureTally struct {
+	counts  [32]uint8
+	leading error
+	server  topology.ServerID
+}
+
+func (t *failureTally) record(server topology.ServerID, err error) {
+	code := int(errcode.GetCode(err)) % len(t.counts)
+	t.counts[code]++
+	if t.leading == nil || int(t.counts[code]) > t.countLeading() {
+		t.leading, t.server = err, server
+	}
+}
+
+func (t *failureTally) countLeading() int {
+	return int(t.counts[int(errcode.GetCode(t.leading))%len(t.counts)])
+}
+
+// explain returns the error of an operation that too few servers completed. It is final only if
+// more servers than one group gave the same final answer, so that no single group can deny access.
+func (t *failureTally) explain(shape mrlrc.Shape, summary string) error {
+	if t.leading == nil {
+		return errcode.New(errcode.Unavailable, "%s", summary)
+	}
+	code := errcode.GetCode(t.leading)
+	isFinal := code == errcode.Permission || code == errcode.NoSpace || code == errcode.Invalid
+	if !isFinal || t.countLeading() <= shape.GroupSize {
+		code = errcode.Unavailable
+	}
+	return errcode.New(code, "%s (server %s: %v)", summary, t.server, t.leading)
+}

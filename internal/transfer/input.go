@@ -1,0 +1,139 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/tinmoor/coset/internal/buffer"
+)
+
+const (
+	// A stream's first guaranteedReplayBytes are always kept for a retry, and up to maxReplayBytes
+	// while the budget has room.
+	guaranteedReplayBytes = 192 << 10
+	maxReplayBytes        = 16 << 20
+)
+
+// input is the source of a write. It can start again for a retry: by seeking if the reader allows
+// it, otherwise from a copy in memory of a short stream.
+type input struct {
+	reader io.Reader
+	budget *budget
+	// sizeHint is the expected number of bytes, or -1.
+	sizeHint int64
+
+	seeker      io.Seeker // nil if reader cannot seek
+	startOffset int64
+
+	// copies holds everything read since the last rewind, unless isCopyDropped is set.
+	copies        []*buffer.Buffer
+	copiedBytes   int64
+	isCopyDropped bool
+	isAtEnd       bool
+	// hasFailed is set after an error of the reader, which is final whatever its kind.
+	hasFailed bool
+}
+
+func newInput(reader io.Reader, sizeHint int64, budget *budget) (*input, error) {
+	in := &input{reader: reader, budget: budget, sizeHint: -1}
+	if sizeHint > 0 {
+		in.sizeHint = sizeHint
+	}
+	seeker, isSeeker := reader.(io.Seeker)
+	// Devices accept Seek but do not repeat their bytes.
+	if file, isFile := reader.(fs.File); isSeeker && isFile {
+		info, err := file.Stat()
+		isSeeker = err == nil && info.Mode().IsRegular()
+	}
+	if !isSeeker {
+		return in, nil
+	}
+	startOffset, err := seeker.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return in, nil
+	}
+	in.seeker, in.startOffset = seeker, startOffset
+	if endOffset, err := seeker.Seek(0, io.SeekEnd); err == nil {
+		in.sizeHint = max(0, endOffset-startOffset)
+	}
+	return in, in.rewind()
+}
+
+// fill reads until destination is full or the input ends, and sets isAtEnd in the second case.
+// Unlike io.ReadFull, it does not confuse a reader's own io.ErrUnexpectedEOF with the end.
+func (in *input) fill(destination []byte) (int, error) {
+	length := 0
+	for length < len(destination) && !in.isAtEnd {
+		count, err := in.reader.Read(destination[length:])
+		length += count
+		if err == io.EOF {
+			in.isAtEnd = true
+		} else if err != nil {
+			in.hasFailed = true
+			return 0, fmt.Errorf("read input: %w", err)
+		}
+	}
+	if in.seeker == nil && !in.isCopyDropped && length > 0 {
+		in.keepCopy(destination[:length])
+	}
+	return length, nil
+}
+
+func (in *input) keepCopy(data []byte) {
+	size := int64(len(data))
+	if len(in.copies) == 0 && size <= guaranteedReplayBytes {
+		in.budget.reserve(size)
+	} else if in.copiedBytes+size > min(maxReplayBytes, in.budget.getWindow()/2) || !in.budget.tryReserve(size) {
+		in.releaseCopies()
+		in.isCopyDropped = true
+		return
+	}
+	chunk := buffer.Get(len(data))
+	copy(chunk.Bytes, data)
+	in.copies = append(in.copies, chunk)
+	in.copiedBytes += size
+}
+
+func (in *input) releaseCopies() {
+	for _, chunk := range in.copies {
+		chunk.Release()
+	}
+	in.budget.release(in.copiedBytes)
+	in.copies, in.copiedBytes = nil, 0
+}
+
+func (in *input) canRewind() bool { return in.seeker != nil || !in.isCopyDropped }
+
+// rewind makes the input start again.
+func (in *input) rewind() error {
+	if !in.canRewind() {
+		return errors.New("the input stream cannot be read again")
+	}
+	if in.seeker != nil {
+		in.isAtEnd = false
+		if _, err := in.seeker.Seek(in.startOffset, io.SeekStart); err != nil {
+			return fmt.Errorf("seek input to offset %d: %w", in.startOffset, err)
+		}
+		return nil
+	}
+	consumed := make([]byte, 0, in.copiedBytes)
+	for _, chunk := range in.copies {
+		consumed = append(consumed, chunk.Bytes...)
+	}
+	in.restart(bytes.NewReader(consumed))
+	return nil
+}
+
+// restart makes a stream start again, given a reader of all the bytes read since the last start.
+func (in *input) restart(consumed io.Reader) {
+	if in.isAtEnd {
+		in.reader = consumed
+	} else {
+		in.reader = io.MultiReader(consumed, in.reader)
+	}
+	in.releaseCopies()
+	in.isCopyDropped, in.isAtEnd = false, false
+}

@@ -1,0 +1,50 @@
+package coset
+
+import (
+	"cmp"
+	"maps"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// Limits on input. An argument that exceeds one gives ErrInvalid.
+const (
+	// MaxKeyLength is the longest key, in bytes of UTF-8.
+	MaxKeyLength = catalog.MaxKeyLength
+	// MaxMetadataSize bounds the summed lengths of all names and values, in bytes.
+	MaxMetadataSize = 32 << 10
+	// MaxPageSize is the most entries in one page of a listing.
+	MaxPageSize = catalog.MaxListLimit
+	// MaxPartNumber is the highest part number. Part numbers start at 1.
+	MaxPartNumber = catalog.MaxPartCount
+)
+
+func validateName(bucket, key string) error {
+	return cmp.Or(catalog.ValidateBucketName(bucket), catalog.ValidateKey(key))
+}
+
+func validatePage(bucket string, limit int) error {
+	if limit < 0 || limit > MaxPageSize {
+		return errcode.New(errcode.Invalid, "page limit is %d; expected 0 to %d", limit, MaxPageSize)
+	}
+	return catalog.ValidateBucketName(bucket)
+}
+
+// mergeMetadata returns base with the entries of additions, and checks its size. It modifies neither.
+func mergeMetadata(base, additions Metadata) (Metadata, error) {
+	merged := base
+	if len(additions) > 0 {
+		merged = make(Metadata, len(base)+len(additions))
+		maps.Copy(merged, base)
+		maps.Copy(merged, additions)
+	}
+	size := 0
+	for name, value := range merged {
+		size += len(name) + len(value)
+	}
+	if size > MaxMetadataSize {
+		return nil, errcode.New(errcode.Invalid, "metadata of %d bytes exceeds the limit of %d", size, MaxMetadataSize)
+	}
+	return merged, nil
+}

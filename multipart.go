@@ -1,0 +1,148 @@
+package coset
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"io"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/transfer"
+)
+
+type partSource struct {
+	upload Upload
+	record catalog.SegmentRecord
+}
+
+func (u Upload) toCatalog() catalog.UploadReference {
+	return catalog.UploadReference{Bucket: u.Bucket, Key: u.Key, ID: u.ID}
+}
+
+func (u Upload) newBinding(role segment.Role, partNumber int) segment.Binding {
+	return segment.Binding{Key: u.Key, Upload: u.ID, PartNumber: partNumber, Role: role}
+}
+
+// newPartInfo derives the PartID from the part's segment ID, number and lengths. The PartID that PutPart
+// returns therefore keeps the catalog from misstating any of them to CompleteUpload.
+func newPartInfo(upload Upload, part catalog.Part) PartInfo {
+	return PartInfo{
+		Number: part.Segment.PartNumber, ID: PartID(transfer.HashParts(part.Segment)), Size: part.Segment.DataLength,
+		ModifiedAt: part.ModifiedAt.ToTime(), source: &partSource{upload, part.Segment},
+	}
+}
+
+// CreateUpload starts a multipart upload, whose parts may be sent in any order and by several clients.
+// An upload that is neither completed nor aborted expires.
+func (c *Client) CreateUpload(ctx context.Context, bucket, key string, metadata Metadata) (Upload, error) {
+	upload := Upload{Bucket: bucket, Key: key}
+	rand.Read(upload.ID[:])
+	err := c.writeSegment(ctx, transfer.WriteRequest{
+		Bucket: bucket, Binding: upload.newBinding(segment.RoleUploadMetadata, 0), Input: bytes.NewReader(nil),
+		Commit: func(ctx context.Context, written catalog.WrittenSegment) error {
+			return c.engine.Catalog.CreateUpload(ctx, catalog.CreateUploadRequest{Key: key, Metadata: written})
+		},
+	}, transfer.Trailer{Metadata: metadata}, nil)
+	if err != nil {
+		return Upload{}, err
+	}
+	return upload, nil
+}
+
+// PutPart stores data as the part with the given number, as durably as Put. It replaces an earlier
+// part with that number.
+func (c *Client) PutPart(ctx context.Context, upload Upload, number int, data io.Reader, options PartOptions) (PartInfo, error) {
+	if number < 1 || number > MaxPartNumber {
+		return PartInfo{}, errcode.New(errcode.Invalid, "part number is %d; expected 1 to %d", number, MaxPartNumber)
+	}
+	var part *catalog.Part
+	err := c.writeSegment(ctx, transfer.WriteRequest{
+		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RolePart, number), Input: data, SizeHint: options.SizeHint,
+		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
+			part, err = c.engine.Catalog.RegisterPart(ctx, catalog.RegisterPartRequest{Key: upload.Key, Part: written})
+			return err
+		},
+	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata)
+	if err != nil {
+		return PartInfo{}, err
+	}
+	return newPartInfo(upload, *part), nil
+}
+
+// AbortUpload frees the parts of an unfinished upload.
+func (c *Client) AbortUpload(ctx context.Context, upload Upload) error {
+	if err := validateName(upload.Bucket, upload.Key); err != nil {
+		return err
+	}
+	return runCatalog(ctx, c, c.engine.Catalog.AbortUpload, upload.toCatalog())
+}
+
+// ListParts returns at most limit parts with a number above startAfter. A limit of 0 means MaxPageSize.
+func (c *Client) ListParts(ctx context.Context, upload Upload, startAfter, limit int) (PartPage, error) {
+	if err := validatePage(upload.Bucket, limit); err != nil {
+		return PartPage{}, err
+	}
+	response, err := callCatalog(ctx, c, c.engine.Catalog.ListParts, catalog.ListPartsRequest{Upload: upload.toCatalog(), AfterPartNumber: startAfter, Limit: limit})
+	if err != nil {
+		return PartPage{}, err
+	}
+	parts := convertSlice(response.Parts, func(part catalog.Part) PartInfo { return newPartInfo(upload, part) })
+	return PartPage{Parts: parts, Truncated: response.IsTruncated}, nil
+}
+
+// ListUploads returns one page of the unfinished uploads of bucket.
+func (c *Client) ListUploads(ctx context.Context, bucket string, options ListUploadsOptions) (UploadPage, error) {
+	if err := validatePage(bucket, options.Limit); err != nil {
+		return UploadPage{}, err
+	}
+	response, err := callCatalog(ctx, c, c.engine.Catalog.ListUploads, catalog.ListUploadsRequest{
+		ListRequest: catalog.ListRequest{Bucket: bucket, Prefix: options.Prefix, StartAfter: options.StartAfterKey, Limit: options.Limit},
+		AfterUpload: toOptionalTag(options.StartAfterID),
+	})
+	if err != nil {
+		return UploadPage{}, err
+	}
+	uploads := convertSlice(response.Uploads, func(upload catalog.Upload) UploadInfo {
+		return UploadInfo{Upload: Upload{Bucket: bucket, Key: upload.Key, ID: upload.ID}, CreatedAt: upload.CreatedAt.ToTime()}
+	})
+	return UploadPage{Uploads: uploads, Truncated: response.IsTruncated}, nil
+}
+
+func (c *Client) getUpload(ctx context.Context, upload Upload) (*catalog.Upload, error) {
+	if err := validateName(upload.Bucket, upload.Key); err != nil {
+		return nil, err
+	}
+	return callCatalog(ctx, c, c.engine.Catalog.GetUpload, upload.toCatalog())
+}
+
+// ReadUploadMetadata returns the metadata that CreateUpload stored for an unfinished upload.
+func (c *Client) ReadUploadMetadata(ctx context.Context, upload Upload) (Metadata, error) {
+	record, err := c.getUpload(ctx, upload)
+	if err != nil {
+		return nil, err
+	}
+	if record.Completion != nil {
+		return nil, errcode.New(errcode.UploadNotFound, "upload %s is already complete", upload.ID)
+	}
+	return c.readSegmentMetadata(ctx, upload.Bucket, upload.newBinding(segment.RoleUploadMetadata, 0), record.Metadata)
+}
+
+// ReadPartMetadata returns the metadata of a part that PutPart, ListParts or Object.ListParts returned.
+func (c *Client) ReadPartMetadata(ctx context.Context, part PartInfo) (Metadata, error) {
+	if part.source == nil {
+		return nil, errcode.New(errcode.Invalid, "part %d was not returned by PutPart or ListParts", part.Number)
+	}
+	upload := part.source.upload
+	return c.readSegmentMetadata(ctx, upload.Bucket, upload.newBinding(segment.RolePart, part.Number), part.source.record)
+}
+
+func (c *Client) readSegmentMetadata(ctx context.Context, bucket string, binding segment.Binding, record catalog.SegmentRecord) (Metadata, error) {
+	version, err := c.engine.OpenSegment(bucket, binding, record)
+	if err != nil {
+		return nil, err
+	}
+	trailer, err := version.ReadTrailer(ctx)
+	return trailer.Metadata, err
+}

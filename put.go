@@ -1,0 +1,86 @@
+package coset
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/transfer"
+)
+
+// Put reads data to its end and makes it the current version of key. When it returns nil, the version
+// survives the loss of any group plus two servers. After any error but ErrOutcomeUnknown, including an
+// error of data, the key is unchanged.
+//
+// The length need not be known, and memory does not grow with it. If data is an io.Seeker, a retry
+// seeks back to where it started. Otherwise a retry replays what was read, from memory or from the
+// servers that accepted it; the latter needs the bucket's read grant.
+func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, options PutOptions) (ObjectInfo, error) {
+	var summary *catalog.VersionSummary
+	err := c.writeSegment(ctx, transfer.WriteRequest{
+		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: data, SizeHint: options.SizeHint,
+		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
+			summary, err = c.engine.Catalog.Commit(ctx, catalog.CommitRequest{Key: key, Head: written, Condition: options.toCatalog()})
+			return err
+		},
+	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata)
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	return newObjectInfo(bucket, key, *summary), nil
+}
+
+func (c Conditions) toCatalog() catalog.Condition {
+	return catalog.Condition{IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch}
+}
+
+func toOptionalTag[ID VersionID | UploadID](id ID) *catalog.Tag {
+	if id == (ID{}) {
+		return nil
+	}
+	tag := catalog.Tag(id)
+	return &tag
+}
+
+// writeSegment checks a write before it sends any share, and seals trailer and the trailing metadata after the data.
+func (c *Client) writeSegment(ctx context.Context, request transfer.WriteRequest, trailer transfer.Trailer, getTrailingMetadata func() Metadata) error {
+	if _, err := mergeMetadata(trailer.Metadata, nil); err != nil {
+		return err
+	}
+	if err := c.checkWritable(ctx, request.Bucket, request.Binding.Key); err != nil {
+		return err
+	}
+	request.GetTrailer = sync.OnceValues(func() (_ transfer.Trailer, err error) {
+		if getTrailingMetadata != nil {
+			trailer.Metadata, err = mergeMetadata(trailer.Metadata, getTrailingMetadata())
+		}
+		return trailer, err
+	})
+	err := c.engine.WriteSegment(ctx, request)
+	if errors.Is(err, ErrBucketNotFound) {
+		c.knownBuckets.Delete(request.Bucket)
+	}
+	return err
+}
+
+// checkWritable refuses early what the servers and the commit would refuse after the upload.
+func (c *Client) checkWritable(ctx context.Context, bucket, key string) error {
+	if err := validateName(bucket, key); err != nil {
+		return err
+	}
+	if self := c.engine.Credentials.GetSelf(); !self.CanWrite(bucket) {
+		return errcode.New(errcode.Permission, "client %q has no write grant for bucket %q; ask an administrator for one", self.Name, bucket)
+	}
+	if _, isKnown := c.knownBuckets.Load(bucket); isKnown {
+		return nil
+	}
+	if _, err := c.StatBucket(ctx, bucket); err != nil {
+		return err
+	}
+	c.knownBuckets.Store(bucket, nil)
+	return nil
+}
