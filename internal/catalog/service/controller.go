@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -85,8 +86,8 @@ func (c *controller) run(ctx context.Context) error {
 		if c.hasBacklog {
 			interval = backlogDelay
 		}
-		if !sleep(ctx, interval) {
-			return ctx.Err()
+		if err := wait.Sleep(ctx, interval); err != nil {
+			return err
 		}
 	}
 }
@@ -171,7 +172,7 @@ func (c *controller) startVoterReplacement(ctx context.Context, summary *state.S
 		defer c.isReplacingVoter.Store(false)
 		if err := c.service.host.ReplaceMember(ctx, replacement.oldServer, replacement.newServer); err != nil && ctx.Err() == nil {
 			c.service.options.Logger.Warn("cannot replace a catalog voter", "old", replacement.oldServer, "new", replacement.newServer, "error", err)
-			sleep(ctx, voterRetryDelay)
+			_ = wait.Sleep(ctx, voterRetryDelay)
 		}
 	})
 }

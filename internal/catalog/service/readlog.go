@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -34,15 +35,8 @@ func (l *readLog) addRecord(record catalog.AuditRecord) error {
 		return errcode.New(errcode.Overloaded, "%d reads wait for the audit log", len(l.pending))
 	}
 	l.pending = append(l.pending, record)
-	l.wakeSender()
+	wait.SendSignal(l.wake)
 	return nil
-}
-
-func (l *readLog) wakeSender() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
 }
 
 func (l *readLog) getBatch() []catalog.AuditRecord {
@@ -61,8 +55,8 @@ func (s *Service) runReadLog() {
 	for s.ctx.Err() == nil {
 		select {
 		case <-s.reads.wake:
-			if sleep(s.ctx, readLogDelay) && !s.flushReads(s.ctx) {
-				s.reads.wakeSender()
+			if wait.Sleep(s.ctx, readLogDelay) == nil && !s.flushReads(s.ctx) {
+				wait.SendSignal(s.reads.wake)
 			}
 		case <-s.ctx.Done():
 		}

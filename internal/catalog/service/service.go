@@ -20,6 +20,7 @@ import (
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // The intervals at which a server checks whether it has become the leader.
@@ -132,19 +133,9 @@ func (s *Service) watchLeadership() {
 				s.options.Logger.Info("catalog controller stopped", "term", status.Term, "error", err)
 			}
 		}
-		if !sleep(s.ctx, interval) {
+		if wait.Sleep(s.ctx, interval) != nil {
 			return
 		}
-	}
-}
-
-// sleep waits for duration, and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 
