@@ -22,6 +22,12 @@ func newRootCommand() *cobra.Command {
 	}
 	flags.register(root)
 	root.AddCommand(
+		newPutCommand(flags),
+		newGetCommand(flags),
+		newListCommand(flags),
+		newStatCommand(flags),
+		newRemoveCommand(flags),
+		newBucketCommand(flags),
 		newAdminCommand(flags),
 		newGatewayCommand(flags),
 		newBenchCommand(flags),

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset"
+)
+
+func newBucketCommand(flags *sharedFlags) *cobra.Command {
+	var options coset.BucketOptions
+	create := &cobra.Command{
+		Use:   "create [--write-once] NAME",
+		Short: "Create a bucket",
+		Args:  cobra.ExactArgs(1),
+		RunE: flags.withClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
+			return client.CreateBucket(command.Context(), arguments[0], options)
+		}),
+	}
+	create.Flags().BoolVar(&options.WriteOnce, "write-once", false, "refuse overwrites, and deletes by anyone but an administrator")
+	remove := &cobra.Command{
+		Use:   "delete NAME",
+		Short: "Delete an empty bucket",
+		Args:  cobra.ExactArgs(1),
+		RunE: flags.withClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
+			return client.DeleteBucket(command.Context(), arguments[0])
+		}),
+	}
+	bucket := &cobra.Command{Use: "bucket", Short: "Create and delete buckets"}
+	bucket.AddCommand(create, remove)
+	return bucket
+}

@@ -1,0 +1,207 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+type getCommand struct {
+	isRecursive bool
+	byteRange   byteRange
+	client      *coset.Client
+}
+
+// byteRange is the value of --range. A negative length means to the end.
+type byteRange struct {
+	isSet          bool
+	offset, length int64
+}
+
+func (r *byteRange) String() string { return "" }
+func (r *byteRange) Type() string   { return "range" }
+
+func (r *byteRange) Set(text string) error {
+	firstText, lastText, hasDash := strings.Cut(text, "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 63)
+	last, lastErr := strconv.ParseUint(lastText, 10, 63)
+	if !hasDash || firstErr != nil || lastText != "" && (lastErr != nil || last < first) {
+		return errors.New("expected FIRST-LAST or FIRST-, with byte offsets from 0 and FIRST at most LAST")
+	}
+	*r = byteRange{isSet: true, offset: int64(first), length: -1}
+	if lastText != "" {
+		r.length = int64(last - first + 1)
+	}
+	return nil
+}
+
+func newGetCommand(flags *sharedFlags) *cobra.Command {
+	get := new(getCommand)
+	command := &cobra.Command{
+		Use:   "get [-r] [--range FIRST-LAST] BUCKET/KEY FILE",
+		Short: "Fetch an object, a range of it or a tree of objects",
+		Long: "Write the current version of KEY to FILE, which appears only when it is complete and verified.\n" +
+			"FILE - writes standard output. If FILE is a directory, the key's last element is appended.\n" +
+			"With -r, each key under KEY/ is written below the directory FILE.",
+		Args: cobra.ExactArgs(2),
+		RunE: flags.withClient(get.run),
+	}
+	command.Flags().BoolVarP(&get.isRecursive, "recursive", "r", false, "fetch every key under KEY/")
+	command.Flags().Var(&get.byteRange, "range", "fetch only the bytes `FIRST-LAST`, inclusive")
+	command.MarkFlagsMutuallyExclusive("recursive", "range")
+	return command
+}
+
+func (g *getCommand) run(command *cobra.Command, client *coset.Client, arguments []string) error {
+	g.client = client
+	source, destination := parseRemotePath(arguments[0]), arguments[1]
+	if destination == "" || g.isRecursive && destination == standardStream {
+		return errcode.New(errcode.Invalid, "%q is not a valid destination; name a file, or with -r a directory", destination)
+	}
+	if g.isRecursive {
+		return g.getTree(command, source, destination)
+	}
+	return g.getObject(command, source, destination)
+}
+
+func (g *getCommand) getObject(command *cobra.Command, source remotePath, destination string) error {
+	if err := source.requireKey(); err != nil {
+		return err
+	}
+	reader, size, err := g.openReader(command.Context(), source)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	progress := startProgress(command.ErrOrStderr(), source.String(), size)
+	defer progress.stop()
+	write := newDownload(source, reader, progress)
+	if destination == standardStream {
+		return write(command.OutOrStdout())
+	}
+	if info, err := os.Stat(destination); err == nil && info.IsDir() {
+		name, err := localizeKey(source, path.Base(source.key))
+		if err != nil {
+			return err
+		}
+		return replaceFileIn(destination, name, write)
+	}
+	return writeOutputFile(destination, write)
+}
+
+// openReader returns the reader of the selected bytes and their number.
+func (g *getCommand) openReader(ctx context.Context, source remotePath) (*coset.Reader, int64, error) {
+	if !g.byteRange.isSet {
+		reader, err := g.client.Get(ctx, source.bucket, source.key)
+		if err != nil {
+			return nil, 0, err
+		}
+		return reader, reader.GetInfo().Size, nil
+	}
+	reader, err := g.client.GetRange(ctx, source.bucket, source.key, g.byteRange.offset, g.byteRange.length)
+	if err != nil {
+		return nil, 0, err
+	}
+	size := reader.GetInfo().Size - g.byteRange.offset
+	if size == 0 {
+		reader.Close()
+		return nil, 0, errcode.New(errcode.Invalid, "offset %d is outside the object, whose size is %[1]d bytes", g.byteRange.offset)
+	}
+	if g.byteRange.length >= 0 {
+		size = min(size, g.byteRange.length)
+	}
+	return reader, size, nil
+}
+
+func newDownload(source remotePath, reader *coset.Reader, progress *progress) func(io.Writer) error {
+	return func(output io.Writer) error {
+		if _, err := reader.WriteTo(progressWriter{output, progress}); err != nil {
+			return fmt.Errorf("get %s: %w", source, err)
+		}
+		return nil
+	}
+}
+
+// localizeKey converts part of a key to a path that stays below the destination directory.
+func localizeKey(source remotePath, relativeKey string) (string, error) {
+	name, err := filepath.Localize(relativeKey)
+	if err != nil || name == "." {
+		return "", errcode.New(errcode.Invalid, "%s is not a safe file name and was not fetched; get it without -r and name the file", source)
+	}
+	return name, nil
+}
+
+func (g *getCommand) getTree(command *cobra.Command, source remotePath, directory string) error {
+	prefix := source.getDirectoryPrefix()
+	page, err := g.client.List(command.Context(), source.bucket, coset.ListOptions{Prefix: prefix, Limit: 1})
+	switch {
+	case err != nil:
+		return err
+	case len(page.Objects) == 0 && prefix != source.key:
+		return g.getObject(command, source, directory)
+	case len(page.Objects) == 0 && prefix != "":
+		return errcode.New(errcode.NotFound, "no key starts with %s", source)
+	}
+	if err := os.MkdirAll(directory, 0o777); err != nil {
+		return err
+	}
+	// The root also keeps a symbolic link below the directory from redirecting a write.
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	progress := startProgress(command.ErrOrStderr(), source.String(), unknownSize)
+	defer progress.stop()
+	tree := newTreeTransfer(command.Context(), command.ErrOrStderr())
+	for object, err := range g.client.ListAll(tree.ctx, source.bucket, prefix) {
+		if err == nil {
+			err = tree.startFile(object.Size, func(ctx context.Context) error {
+				return g.getTreeEntry(ctx, root, object, strings.TrimPrefix(object.Key, prefix), progress)
+			})
+		}
+		if err != nil {
+			return tree.finish(err)
+		}
+	}
+	return tree.finish(nil)
+}
+
+func (g *getCommand) getTreeEntry(ctx context.Context, root *os.Root, object coset.ObjectInfo, relativeKey string, progress *progress) error {
+	source := remotePath{object.Bucket, object.Key}
+	// S3 tools mark a directory with an empty object whose key ends in a slash.
+	isDirectory := object.Size == 0 && strings.HasSuffix(object.Key, "/")
+	if isDirectory {
+		if relativeKey == "" {
+			return nil
+		}
+		relativeKey = strings.TrimSuffix(relativeKey, "/")
+	}
+	name, err := localizeKey(source, relativeKey)
+	if err != nil {
+		return err
+	}
+	if isDirectory {
+		return root.MkdirAll(name, 0o777)
+	}
+	reader, _, err := g.openReader(ctx, source)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if err := root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+		return err
+	}
+	return replaceFile(root, name, newDownload(source, reader, progress))
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset"
+)
+
+type objectDocument struct {
+	Bucket     string         `json:"bucket"`
+	Size       int64          `json:"size"`
+	ModifiedAt time.Time      `json:"modified_at"`
+	Version    string         `json:"version"`
+	PartCount  int            `json:"part_count"`
+	Metadata   coset.Metadata `json:"metadata,omitempty"`
+	Key        string         `json:"key"`
+}
+
+type bucketDocument struct {
+	CreatedAt   time.Time `json:"created_at"`
+	ObjectCount int64     `json:"object_count"`
+	Size        int64     `json:"size"`
+	WriteOnce   bool      `json:"write_once"`
+	Name        string    `json:"name"`
+}
+
+func newObjectDocument(info coset.ObjectInfo) objectDocument {
+	return objectDocument{Bucket: info.Bucket, Key: info.Key, Size: info.Size, ModifiedAt: info.ModifiedAt, Version: info.Version.String(), PartCount: info.PartCount}
+}
+
+func (d objectDocument) String() string { return formatListLine(d.ModifiedAt, d.Size, d.Key) }
+func (d bucketDocument) String() string { return formatListLine(d.CreatedAt, d.Size, d.Name) }
+
+func formatListLine(timestamp time.Time, size int64, name string) string {
+	return fmt.Sprintf("%s %13d %s", timestamp.Format(time.RFC3339), size, quoteKey(name))
+}
+
+func newListCommand(flags *sharedFlags) *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "ls [--json] [BUCKET[/PREFIX]]",
+		Short: "List the buckets, or the keys that start with a prefix",
+		Long:  "Print one line per bucket or key: the time in UTC, the size in bytes and the name.",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: flags.withClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
+			if len(arguments) == 1 {
+				path := parseRemotePath(arguments[0])
+				return printListing(command.OutOrStdout(), isJSON, client.ListAll(command.Context(), path.bucket, path.key), newObjectDocument)
+			}
+			buckets, err := client.ListBuckets(command.Context())
+			if err != nil {
+				return err
+			}
+			entries := func(yield func(coset.BucketInfo, error) bool) {
+				for index := 0; index < len(buckets) && yield(buckets[index], nil); index++ {
+				}
+			}
+			return printListing(command.OutOrStdout(), isJSON, entries, func(b coset.BucketInfo) bucketDocument {
+				return bucketDocument{Name: b.Name, CreatedAt: b.CreatedAt, ObjectCount: b.ObjectCount, Size: b.Size, WriteOnce: b.WriteOnce}
+			})
+		}),
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print a JSON array, with one element per line")
+	return command
+}
+
+// printListing streams entries, so that memory does not grow with their number.
+func printListing[Entry any, Document fmt.Stringer](output io.Writer, isJSON bool, entries iter.Seq2[Entry, error], convert func(Entry) Document) error {
+	buffered := bufio.NewWriter(output)
+	separator, ending := "[", "[]\n"
+	for entry, err := range entries {
+		if err != nil {
+			return cmp.Or(buffered.Flush(), err)
+		}
+		if isJSON {
+			// The documents contain only values that JSON can encode.
+			encoded, _ := json.Marshal(convert(entry))
+			_, err = fmt.Fprintf(buffered, "%s%s", separator, encoded)
+			separator, ending = ",\n", "]\n"
+		} else {
+			_, err = fmt.Fprintln(buffered, convert(entry))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if isJSON {
+		fmt.Fprint(buffered, ending)
+	}
+	return buffered.Flush()
+}
+
+func newStatCommand(flags *sharedFlags) *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "stat [--json] BUCKET/KEY",
+		Short: "Print the verified size, version and metadata of an object",
+		Args:  cobra.ExactArgs(1),
+		RunE: flags.withClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
+			path := parseRemotePath(arguments[0])
+			if err := path.requireKey(); err != nil {
+				return err
+			}
+			object, err := client.OpenObject(command.Context(), path.bucket, path.key)
+			if err != nil {
+				return err
+			}
+			defer object.Close()
+			document := newObjectDocument(object.GetInfo())
+			if document.Metadata, err = object.ReadMetadata(command.Context()); err != nil {
+				return fmt.Errorf("read the metadata of %s: %w", path, err)
+			}
+			if isJSON {
+				return printJSON(command.OutOrStdout(), document)
+			}
+			text := fmt.Sprintf("bucket:   %s\nkey:      %s\nsize:     %d\nmodified: %s\nversion:  %s\nparts:    %d\n",
+				document.Bucket, quoteKey(document.Key), document.Size, document.ModifiedAt.Format(time.RFC3339), document.Version, document.PartCount)
+			for _, name := range slices.Sorted(maps.Keys(document.Metadata)) {
+				text += fmt.Sprintf("metadata: %s=%s\n", quoteKey(name), quoteKey(document.Metadata[name]))
+			}
+			_, err = io.WriteString(command.OutOrStdout(), text)
+			return err
+		}),
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}

@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// standardStream is the FILE argument for standard input or output.
+const standardStream = "-"
+
+type putCommand struct {
+	isRecursive bool
+	ifMatch     string
+	options     coset.PutOptions
+	client      *coset.Client
+}
+
+func newPutCommand(flags *sharedFlags) *cobra.Command {
+	put := new(putCommand)
+	command := &cobra.Command{
+		Use:   "put [-r] FILE BUCKET/KEY",
+		Short: "Store a file, a directory tree or standard input",
+		Long: "Store FILE as the current version of KEY. FILE - reads standard input. If KEY is empty or ends in /,\n" +
+			"the file's name is appended. With -r, each file below the directory FILE is stored under KEY/.",
+		Args: cobra.ExactArgs(2),
+		RunE: flags.withClient(put.run),
+	}
+	set := command.Flags()
+	set.BoolVarP(&put.isRecursive, "recursive", "r", false, "store a directory tree")
+	set.BoolVar(&put.options.IfNoneMatch, "no-overwrite", false, "fail if the key exists")
+	set.StringVar(&put.ifMatch, "if-match", "", "fail unless `VERSION` is the current version")
+	set.StringToStringVar((*map[string]string)(&put.options.Metadata), "metadata", nil, "sealed metadata as `NAME=VALUE` pairs")
+	set.Lookup("metadata").DefValue = ""
+	command.MarkFlagsMutuallyExclusive("if-match", "recursive")
+	command.MarkFlagsMutuallyExclusive("if-match", "no-overwrite")
+	return command
+}
+
+func (p *putCommand) run(command *cobra.Command, client *coset.Client, arguments []string) (err error) {
+	p.client = client
+	source, target := arguments[0], parseRemotePath(arguments[1])
+	if command.Flags().Changed("if-match") {
+		if p.options.IfMatch, err = coset.ParseID[coset.VersionID](p.ifMatch); err != nil {
+			return err
+		}
+		if p.options.IfMatch == (coset.VersionID{}) {
+			return errcode.New(errcode.Invalid, "--if-match is all zeros, which names no version")
+		}
+	}
+	if source == standardStream {
+		return p.putStandardInput(command, target)
+	}
+	info, err := os.Stat(source)
+	switch {
+	case err != nil:
+		return err
+	case info.IsDir() && p.isRecursive:
+		return p.putTree(command, source, target)
+	case info.IsDir():
+		return errcode.New(errcode.Invalid, "%q is a directory; pass -r to store the files below it", source)
+	}
+	if target.key == "" || strings.HasSuffix(target.key, "/") {
+		target.key += filepath.Base(source)
+	}
+	size := info.Size()
+	if !info.Mode().IsRegular() {
+		size = unknownSize
+	}
+	progress := startProgress(command.ErrOrStderr(), target.String(), size)
+	defer progress.stop()
+	return p.putFile(command.Context(), source, target, progress)
+}
+
+func (p *putCommand) putStandardInput(command *cobra.Command, target remotePath) error {
+	if p.isRecursive {
+		return errcode.New(errcode.Invalid, "-r needs a directory, not standard input")
+	}
+	if err := target.requireKey(); err != nil {
+		return err
+	}
+	progress := startProgress(command.ErrOrStderr(), target.String(), unknownSize)
+	defer progress.stop()
+	return p.putReader(command.Context(), command.InOrStdin(), target, progress)
+}
+
+func (p *putCommand) putFile(ctx context.Context, path string, target remotePath, progress *progress) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return p.putReader(ctx, file, target, progress)
+}
+
+func (p *putCommand) putReader(ctx context.Context, source io.Reader, target remotePath, progress *progress) error {
+	counted := progressReader{source, progress}
+	input := io.Reader(counted)
+	if file, isFile := source.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			input = progressFile{counted, file}
+		}
+	}
+	if _, err := p.client.Put(ctx, target.bucket, target.key, input, p.options); err != nil {
+		return fmt.Errorf("put %.200s: %w", target, err)
+	}
+	return nil
+}
+
+// putTree stores the regular files below directory. It follows links to files, but not to directories.
+func (p *putCommand) putTree(command *cobra.Command, directory string, target remotePath) error {
+	if _, err := p.client.StatBucket(command.Context(), target.bucket); err != nil {
+		return err
+	}
+	directory, err := filepath.EvalSymlinks(directory)
+	if err != nil {
+		return err
+	}
+	progress := startProgress(command.ErrOrStderr(), target.String(), unknownSize)
+	defer progress.stop()
+	tree := newTreeTransfer(command.Context(), command.ErrOrStderr())
+	return tree.finish(filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			return nil
+		}
+		var info fs.FileInfo
+		if err == nil {
+			info, err = os.Stat(path)
+		}
+		if err == nil && !info.Mode().IsRegular() {
+			err = errcode.New(errcode.Invalid, "%q is not a regular file, and was not stored", path)
+		}
+		if err != nil {
+			tree.recordResult(err)
+			return nil
+		}
+		relativePath, err := filepath.Rel(directory, path)
+		if err != nil {
+			return err
+		}
+		fileTarget := remotePath{target.bucket, target.getDirectoryPrefix() + filepath.ToSlash(relativePath)}
+		return tree.startFile(info.Size(), func(ctx context.Context) error { return p.putFile(ctx, path, fileTarget, progress) })
+	}))
+}

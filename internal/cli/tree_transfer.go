@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tinmoor/coset"
+)
+
+// A file takes one slot per slotBytes, so that up to slotCount small files, or slotCount/maxSlotsPerFile
+// large ones, share the client's memory budget at a time.
+const (
+	slotCount       = 128
+	slotBytes       = 256 << 10
+	maxSlotsPerFile = 32
+)
+
+// treeTransfer runs the transfers of a recursive command in parallel. A failure that concerns one file is
+// reported and the others go on. Any other failure stops them all.
+type treeTransfer struct {
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	slots       *semaphore.Weighted
+	errorOutput io.Writer
+
+	mutex                 sync.Mutex
+	fileCount, errorCount int
+	firstErr              error
+	// unknownErr is the first error that leaves the outcome of a write unknown.
+	unknownErr error
+}
+
+func newTreeTransfer(ctx context.Context, errorOutput io.Writer) *treeTransfer {
+	t := &treeTransfer{slots: semaphore.NewWeighted(slotCount), errorOutput: errorOutput}
+	t.ctx, t.cancel = context.WithCancelCause(ctx)
+	return t
+}
+
+// startFile waits for room and then runs transfer in the background. It returns an error once the command has stopped.
+func (t *treeTransfer) startFile(size int64, transfer func(context.Context) error) error {
+	weight := min(1+size/slotBytes, maxSlotsPerFile)
+	if err := t.slots.Acquire(t.ctx, weight); err != nil {
+		return err
+	}
+	go func() {
+		defer t.slots.Release(weight)
+		t.recordResult(transfer(t.ctx))
+	}()
+	return nil
+}
+
+func (t *treeTransfer) recordResult(err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.fileCount++
+	switch {
+	case err == nil:
+	case concernsOneFile(err):
+		fmt.Fprintf(t.errorOutput, "coset: %v\n", err)
+		if t.errorCount++; t.firstErr == nil {
+			t.firstErr = err
+		}
+	default:
+		t.cancel(err)
+		if t.unknownErr == nil && errors.Is(err, coset.ErrOutcomeUnknown) {
+			t.unknownErr = err
+		}
+	}
+}
+
+func concernsOneFile(err error) bool {
+	for _, target := range []error{coset.ErrInvalid, coset.ErrNotFound, coset.ErrCorrupt, coset.ErrPrecondition, coset.ErrWriteOnce} {
+		if errors.Is(err, target) {
+			return true
+		}
+	}
+	_, isPathError := errors.AsType[*fs.PathError](err)
+	_, isLinkError := errors.AsType[*os.LinkError](err)
+	return (isPathError || isLinkError) && !errors.Is(err, syscall.ENOSPC)
+}
+
+// finish waits for the transfers and returns the command's result. listErr is the result of enumerating the files.
+func (t *treeTransfer) finish(listErr error) error {
+	if listErr != nil {
+		t.cancel(listErr)
+	}
+	_ = t.slots.Acquire(context.Background(), slotCount)
+	err := context.Cause(t.ctx)
+	t.cancel(nil)
+	switch {
+	case t.unknownErr != nil && !errors.Is(err, coset.ErrOutcomeUnknown):
+		return fmt.Errorf("%w; also %w", err, t.unknownErr)
+	case err != nil:
+		return err
+	case t.errorCount > 0:
+		return fmt.Errorf("%d of %d files failed, first: %w", t.errorCount, t.fileCount, t.firstErr)
+	}
+	return nil
+}
