@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/rawtcp"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -28,7 +29,7 @@ func NewDial(path string, self Endpoint) (func(context.Context, topology.ServerI
 		if !table.waitUntilOpen(self, peer, ctx.Done()) || !table.waitUntilOpen(peer, self, ctx.Done()) {
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
 		}
-		inner, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		inner, err := rawtcp.Dial(ctx, address)
 		if err != nil {
 			return nil, err
 		}

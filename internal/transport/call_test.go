@@ -172,12 +172,20 @@ func TestQueuedRequestsShareSystemCalls(t *testing.T) {
 	client, link := newFixture(t, transport.ServerOptions{}).newPausableClient(t, transport.ClientOptions{})
 	initialCount := link.writeCount.Load()
 	link.writeMutex.Lock()
-	done := startCalls(t.Context(), client, 500, transport.Message{Method: echoMethod, Body: make([]byte, 200)})
+	done := startCalls(t.Context(), client, 500, transport.Message{Method: echoMethod, Priority: transport.Bulk, Body: make([]byte, 200)})
 	link.writeMutex.Unlock()
 	for range 500 {
 		require.NoError(t, (<-done).Err)
 	}
 	require.LessOrEqual(t, link.writeCount.Load()-initialCount, int64(2))
+}
+
+func TestHeldRequestIsSentWithoutEarlierResponses(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	client := f.newClient(transport.ClientOptions{StallTimeout: time.Hour})
+	startCalls(t.Context(), client, 10, transport.Message{Method: blockMethod})
+	f.waitForBlockedCount(t, 10)
+	require.NoError(t, callEcho(client))
 }
 
 func TestInteractiveRequestPassesBulkRequests(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/rawtcp"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -74,8 +75,7 @@ func NewClient(options ClientOptions) *Client {
 }
 
 func dialTCP(ctx context.Context, _ topology.ServerID, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1}
-	return dialer.DialContext(ctx, "tcp", address)
+	return rawtcp.Dial(ctx, address)
 }
 
 // Call is one asynchronous request.

@@ -35,6 +35,9 @@ type clientConnection struct {
 	calls        map[uint64]*Call
 	lastCallID   uint64
 	pendingBytes int
+	// interactiveCount counts the Interactive calls, held ones included.
+	interactiveCount int
+	held             heldRequests
 	// waitStart is the time since which the server has owed a sign of life; zero if it owes none.
 	waitStart time.Duration
 	// isPingPending is true between a ping and its pong.
@@ -72,6 +75,9 @@ func (c *clientConnection) startCallLocked(ctx context.Context, call *Call) erro
 	}
 	callID := c.lastCallID
 	c.calls[callID] = call
+	if call.Request.Priority == Interactive {
+		c.interactiveCount++
+	}
 	c.pendingBytes += call.message.frame.getPayloadSize()
 	call.startTime, call.stopWatch = getMonotonicTime(), nil
 	if c.waitStart == 0 {
@@ -103,7 +109,10 @@ func (c *clientConnection) enqueueLocked(kind frameKind, message *Message, outgo
 		}
 		c.recordRequest(outgoing)
 	}
-	c.startFlush(c.sender.enqueue(outgoing))
+	c.sender.enqueue(outgoing)
+	if !c.holdRequestLocked(&outgoing.frame) {
+		c.startFlush(c.claimFlushLocked())
+	}
 	return nil
 }
 
@@ -142,6 +151,9 @@ func (c *clientConnection) takeCallLocked(callID uint64) *Call {
 	call := c.calls[callID]
 	if call != nil {
 		delete(c.calls, callID)
+		if call.Request.Priority == Interactive {
+			c.interactiveCount--
+		}
 		c.pendingBytes -= call.message.frame.getPayloadSize()
 		if call.stopWatch != nil {
 			call.stopWatch()
@@ -219,6 +231,7 @@ func (c *clientConnection) handleMessage(frame *frameHeader, header []byte, body
 		}
 		// A refusal can arrive while the request is still being sent.
 		c.startFlush(c.sender.reclaim(&call.message))
+		c.sendHeldRequestsLocked()
 	}
 	c.remote.mutex.Unlock()
 	if call == nil {

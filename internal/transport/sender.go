@@ -91,25 +91,31 @@ func (s *sender) start(plaintext io.Writer, socket *socket) bool {
 }
 
 func (s *sender) claimFlushLocked() bool {
-	if s.isFlushing || s.plaintext == nil {
+	if s.isFlushing || s.plaintext == nil || (s.queuedSize == 0 && len(s.control) == 0) {
 		return false
 	}
 	s.isFlushing = true
 	return true
 }
 
-// enqueue queues message, and reports whether the caller must run flush. A closed sender drops it.
-func (s *sender) enqueue(message *outgoingMessage) bool {
+// claimFlush reports whether the caller must run flush, because none is running.
+func (s *sender) claimFlush() bool {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	return s.claimFlushLocked()
+}
+
+// enqueue queues message for the next flush. A closed sender drops it.
+func (s *sender) enqueue(message *outgoingMessage) {
 	s.queueMutex.Lock()
 	defer s.queueMutex.Unlock()
 	if s.isClosed {
 		message.release()
-		return false
+		return
 	}
 	message.isQueued = true
 	s.queues[message.frame.priority] = append(s.queues[message.frame.priority], message)
 	s.queuedSize += frameHeaderSize + message.frame.getPayloadSize()
-	return s.claimFlushLocked()
 }
 
 // enqueueControl queues a control frame ahead of all messages, and reports whether the caller must run flush.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/rawtcp"
 )
 
 const (
@@ -137,7 +138,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.addConnection(conn)
+			s.addConnection(rawtcp.Wrap(conn))
 		case s.ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):

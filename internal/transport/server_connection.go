@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -149,7 +150,7 @@ func (c *serverConnection) admitMessage(frame *frameHeader) (bool, error) {
 	code, text := encodeError(err)
 	refusal := new(outgoingMessage)
 	refusal.reset(frameHeader{kind: kindError, priority: Interactive, method: code, callID: frame.callID}, text, nil)
-	if c.sender.enqueue(refusal) {
+	if c.sender.enqueue(refusal); c.sender.claimFlush() {
 		go c.flush()
 	}
 	return false, nil
@@ -211,10 +212,15 @@ func (c *serverConnection) serveRequest(ctx context.Context, handler Handler, re
 	response, err := c.runHandler(ctx, handler, request)
 	isCancelled := c.takeRequest(request.frame.callID) == nil
 	request.cancel()
+	requestSize := request.reservedSize
 	if isCancelled {
 		response.Body.Release()
 		request.releasePayload()
 	} else if c.queueReply(request, response, err) {
+		if c.requestMemory.Load() > requestSize {
+			// Other requests are in progress. Those that are about to finish join this batch.
+			runtime.Gosched()
+		}
 		c.flush()
 	}
 }
@@ -234,7 +240,8 @@ func (c *serverConnection) queueReply(request *Request, response Response, err e
 		return false
 	}
 	request.prepareReply(response, err)
-	return c.sender.enqueue(&request.reply)
+	c.sender.enqueue(&request.reply)
+	return c.sender.claimFlush()
 }
 
 // checkHealth closes a stalled, idle or revoked connection.

@@ -5,6 +5,7 @@
 package rpccompare
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"log"
@@ -125,7 +126,9 @@ func BenchmarkFanOut(b *testing.B) {
 					for range workload.concurrency {
 						group.Go(func() (err error) {
 							for err == nil && startedCount.Add(1) <= int64(b.N) {
-								err = fanOut(b.Context(), request)
+								ctx, cancel := context.WithCancel(context.Background())
+								err = fanOut(ctx, request)
+								cancel()
 							}
 							return err
 						})

@@ -1,0 +1,21 @@
+// Package rawtcp makes TCP connections whose reads and writes do not notify the Go scheduler.
+//
+// An ordinary system call in an idle process wakes the runtime's monitor thread, which then polls for a
+// while. A server that handles one small request at a time spends more on that than on the request
+// (journal/transport.md). A call on a non-blocking socket never sleeps, so it needs no monitor.
+package rawtcp
+
+import (
+	"context"
+	"net"
+)
+
+// Dial connects to address, without TCP keep-alive probes.
+func Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return Wrap(conn), nil
+}
