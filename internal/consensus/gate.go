@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // gateState implements the restart gate. A restarted member cannot know whether its disk has been rolled back, so it
@@ -21,8 +21,10 @@ import (
 //     accepts entries, but votes only for candidates at or past the floor, does not campaign and serves no read.
 //  3. Once its own log has reached the floor, the gate is open.
 type gateState struct {
-	floor  logPosition
-	isOpen bool
+	floor logPosition
+	// committed is the highest position that another member has reported as applied. The floor never falls below it.
+	committed logPosition
+	isOpen    bool
 	// membership is the newest one that this member has applied or heard of from another member.
 	membership quorum.Membership
 	// inviters are servers that asked this one to join. They are probed in case this member has been removed.
@@ -43,6 +45,11 @@ func (n *node) checkGateLocked() error {
 		return errcode.New(errcode.Unavailable, "catalog member on %s is catching up after a restart", n.options.Self)
 	}
 	return nil
+}
+
+func (n *node) setFloorLocked(last logPosition) {
+	n.gate.floor = selectLater(last, n.gate.committed)
+	n.updateGateLocked()
 }
 
 func (n *node) updateGateLocked() {
@@ -85,7 +92,7 @@ func (n *node) passGate() error {
 		if isConclusive() || time.Now().After(coldStartTime) && answers.hasQuorum(n.identity, n.getKnownMembership(), false) {
 			return n.enterCatchUp(answers.findNewest(n.getKnownMembership()))
 		}
-		if err := n.sleep(n.options.TickInterval); err != nil {
+		if err := wait.Sleep(n.ctx, n.options.TickInterval); err != nil {
 			return err
 		}
 	}
@@ -102,9 +109,8 @@ func (n *node) enterCatchUp(term uint64, floor logPosition) error {
 		}
 	}
 	return n.withLock(func() error {
-		n.log.hardState, n.gate.floor = state, floor
-		n.leaderContactTime = time.Now()
-		n.updateGateLocked()
+		n.log.hardState, n.leaderContactTime = state, time.Now()
+		n.setFloorLocked(floor)
 		return n.startRaftLocked()
 	})
 }
@@ -157,15 +163,4 @@ func (n *node) getKnownMembership() quorum.Membership {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.gate.membership
-}
-
-var errStopped = errors.New("the member has stopped")
-
-func (n *node) sleep(duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-n.ctx.Done():
-		return errStopped
-	}
 }

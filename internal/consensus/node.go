@@ -15,6 +15,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // electionTickCount is the shortest election timeout, in ticks. The other timeouts of the package are multiples of it.
@@ -85,12 +86,7 @@ type node struct {
 // signal wakes one goroutine. Notifications that arrive while it is busy are merged.
 type signal chan struct{}
 
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s signal) notify() { wait.SendSignal(s) }
 
 var (
 	errClosed  = errors.New("the member has been closed")

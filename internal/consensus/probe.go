@@ -17,12 +17,12 @@ type probeRequest struct{}
 
 // probeResponse describes a server's Raft state. It is the zero value if the server has none.
 type probeResponse struct {
-	ClusterID    uint64
-	Member       quorum.MemberID
-	IsGateOpen   bool
-	IsRolledBack bool
-	Term         uint64
-	Last         logPosition
+	ClusterID     uint64
+	Member        quorum.MemberID
+	IsGateOpen    bool
+	IsRolledBack  bool
+	Term          uint64
+	Last, Applied logPosition
 	// Membership is the applied membership.
 	Membership quorum.Membership
 }
@@ -41,7 +41,8 @@ func (h *Host) handleProbe(_ context.Context, peer *identity.Peer, _ *probeReque
 			*response = probeResponse{
 				ClusterID: n.identity.ClusterID, Member: n.identity.Member,
 				IsGateOpen: n.checkGateLocked() == nil, IsRolledBack: n.isRolledBackLocked(),
-				Term: max(n.term, n.log.hardState.Term), Last: n.log.last, Membership: n.log.applied.Membership,
+				Term: max(n.term, n.log.hardState.Term), Last: n.log.last,
+				Applied: n.log.applied.Position, Membership: n.log.applied.Membership,
 			}
 		}
 		return nil
@@ -76,10 +77,7 @@ func (a probeAnswers) hasAllVoters(self identityRecord, membership quorum.Member
 func (a probeAnswers) findNewest(membership quorum.Membership) (term uint64, last logPosition) {
 	for _, voter := range slices.Concat(membership.Voters, membership.OutgoingVoters) {
 		if answer := a[voter]; answer != nil {
-			term = max(term, answer.Term)
-			if last.isBefore(answer.Last) {
-				last = answer.Last
-			}
+			term, last = max(term, answer.Term), selectLater(last, answer.Last)
 		}
 	}
 	return term, last
@@ -136,6 +134,7 @@ func (n *node) probeMembers(answers probeAnswers, isEnough func() bool) error {
 		if slices.Contains(quorum.ListServers(known.ListMembers()), server) {
 			n.mutex.Lock()
 			n.learnMembershipLocked(answer.Membership)
+			n.gate.committed = selectLater(n.gate.committed, answer.Applied)
 			n.mutex.Unlock()
 		}
 		return len(removalWitnesses) > 0 || !isEnough()
@@ -189,7 +188,7 @@ func (n *node) runMonitor(needsGate bool) error {
 }
 
 // probeWithoutLeader finds out whether this member has been removed or has missed a membership change. Behind the
-// gate it also renews the floor, which may be the log position of a voter that has died since.
+// gate it also renews the floor, which may be an uncommitted entry of a voter that has died since.
 func (n *node) probeWithoutLeader() error {
 	answers := probeAnswers{}
 	if err := n.probeMembers(answers, func() bool { return false }); err != nil {
@@ -197,8 +196,8 @@ func (n *node) probeWithoutLeader() error {
 	}
 	return n.withLock(func() error {
 		if !n.gate.isOpen && answers.hasQuorum(n.identity, n.gate.membership, false) {
-			_, n.gate.floor = answers.findNewest(n.gate.membership)
-			n.updateGateLocked()
+			_, last := answers.findNewest(n.gate.membership)
+			n.setFloorLocked(last)
 		}
 		return nil
 	})

@@ -66,6 +66,13 @@ func (p logPosition) isBefore(other logPosition) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
+func selectLater(a, b logPosition) logPosition {
+	if a.isBefore(b) {
+		return b
+	}
+	return a
+}
+
 // storedState is the set of Raft records of one member.
 type storedState struct {
 	applied   appliedRecord

@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -159,7 +160,7 @@ func (n *node) waitForLearner(ctx context.Context, learner quorum.MemberID) erro
 		if isCaughtUp || err != nil {
 			return err
 		}
-		if n.sleep(n.options.TickInterval/5) != nil {
+		if wait.Sleep(n.ctx, n.options.TickInterval/5) != nil {
 			return n.getStopError()
 		}
 	}

@@ -103,19 +103,32 @@ func TestVoterRolledBackUnderOneLeaderRejoins(t *testing.T) {
 // keeps them from answering reads and electing one of their own.
 func TestGateHoldsBackAQuorumOfOldLogs(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, "")
-	c.options.TickInterval = 5 * testTickInterval // The seventh voter must answer within the cold-start wait.
-	c.start(listIndexes(0, voterCount-1)...)
-	c.write("key", "old")
-	c.waitUntilHealthy()
+	c := startCluster(t)
 	followers := c.listFollowers()
-	oldDisks := []vfs.FS{c.copyDisk(followers[4]), c.copyDisk(followers[5])}
+	rolledBack, holder := followers[4:6], followers[6]
+	oldDisks := []vfs.FS{c.copyDisk(rolledBack[0]), c.copyDisk(rolledBack[1])}
 	c.crash(followers[:4]...)
 	c.write("key", "new")
-	c.crash(listIndexes(0, voterCount-1)...)
-	c.servers[followers[4]].disk, c.servers[followers[5]].disk = oldDisks[0], oldDisks[1]
-	c.start(followers[6])
-	c.start(followers[:6]...)
+	c.waitUntil("the holder has applied the write", func() bool {
+		return c.getStatus(holder).AppliedIndex == c.getStatus(c.waitForLeader()).AppliedIndex
+	})
+	c.crash(slices.DeleteFunc(listIndexes(0, voterCount-1), func(index int) bool { return index == holder })...)
+	appliedIndex := c.getStatus(holder).AppliedIndex
+	for position, index := range rolledBack {
+		c.servers[index].disk = oldDisks[position]
+		c.start(index)
+		c.waitUntil("the voter has heard from the holder", func() bool {
+			n := c.getHost(index).current.Load()
+			n.mutex.Lock()
+			defer n.mutex.Unlock()
+			return n.gate.committed.Index >= appliedIndex
+		})
+	}
+	c.crash(holder)
+	c.start(followers[:4]...)
+	c.requireNoService()
+	c.requireNoService() // Outlasts a renewal of the floor.
+	c.start(holder)
 	c.requireValue("key", "new")
 }
 

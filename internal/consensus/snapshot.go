@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // snapshotTimeoutFactor is the timeout of one snapshot request, in election timeouts.
@@ -47,7 +48,7 @@ func (n *node) startSnapshotLocked(message *raftpb.Message) {
 		if err := n.sendSnapshot(member, message.GetTerm()); err != nil {
 			n.logger.Warn("catalog snapshot transfer failed", "member", member, "error", err)
 			status = raft.SnapshotFailure
-			_ = n.sleep(n.getElectionTimeout()) // Raft retries as soon as it has the report.
+			_ = wait.Sleep(n.ctx, n.getElectionTimeout()) // Raft retries as soon as it has the report.
 		}
 		return n.withLock(func() error {
 			if n.term == message.GetTerm() {
