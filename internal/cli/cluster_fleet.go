@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -117,7 +118,7 @@ func newShowClusterCommand(flags *issuerFlags) *cobra.Command {
 				signed.CountShares(), signed.Dimension, signed.RandomCount, signed.TrunkGuarantee)
 			fmt.Fprintf(output, "timing: %+v\n", signed.Timing)
 			for _, authority := range signed.Authorities {
-				fmt.Fprintln(output, "CA", provision.GetAuthorityID(authority))
+				fmt.Fprintln(output, "CA", identity.GetAuthorityName(authority))
 			}
 			for _, subject := range slices.Sorted(maps.Keys(signed.Revocations)) {
 				fmt.Fprintf(output, "revoked %s up to serial %d\n", subject, signed.Revocations[subject])

@@ -36,7 +36,7 @@ func CreateAuthority(predecessor *Authority) (certificatePEM, keyPEM []byte, err
 	}
 	publicKey := key.Public().(ed25519.PublicKey)
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: fmt.Sprintf("Coset CA %x", []byte(publicKey[:8]))},
+		Subject:               pkix.Name{CommonName: fmt.Sprintf("coset-ca-%x", []byte(publicKey[:8]))},
 		NotBefore:             time.Now().Add(-clockSkewAllowance),
 		NotAfter:              time.Now().Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature,
@@ -99,9 +99,14 @@ func (a *Authority) IssueCertificate(peer Peer, publicKey ed25519.PublicKey) ([]
 	return encodeBlocks(certificateBlockType, append([][]byte{leaf}, a.listCrossCertificates()...)...), nil
 }
 
-// HasIssued reports whether this CA signed the certificate.
-func (a *Authority) HasIssued(certificate *x509.Certificate) bool {
-	return certificate.CheckSignatureFrom(a.chain[0]) == nil
+// GetAuthorityName returns the name of the CA with the given DER certificate, which is
+// derived from its public key. It returns "" for an invalid certificate.
+func GetAuthorityName(certificate []byte) string {
+	parsed, err := x509.ParseCertificate(certificate)
+	if err != nil {
+		return ""
+	}
+	return parsed.Subject.CommonName
 }
 
 func (a *Authority) listCrossCertificates() [][]byte {

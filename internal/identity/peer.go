@@ -51,6 +51,8 @@ type Peer struct {
 	// Serial increases with every certificate that the CA issues.
 	Serial   uint64
 	NotAfter time.Time
+	// Issuer is the name of the CA that signed the certificate, as GetAuthorityName returns it.
+	Issuer string
 
 	// authorityKeys are the public keys of the CAs in the verified chains.
 	authorityKeys []string
@@ -122,6 +124,7 @@ func ParseClaims(certificate *x509.Certificate) (*Peer, error) {
 		Name:     strings.TrimPrefix(claims.Path, "/"),
 		Serial:   certificate.SerialNumber.Uint64(),
 		NotAfter: certificate.NotAfter,
+		Issuer:   certificate.Issuer.CommonName,
 	}
 	var err error
 	switch claims.Host {

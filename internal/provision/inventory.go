@@ -1,8 +1,9 @@
 package provision
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"regexp"
@@ -39,9 +40,9 @@ func ReadServerInventory(path string) ([]ServerEntry, error) {
 	var entries []ServerEntry
 	err := readTable(path, []string{"address", "zone", "group", "slot"}, func(row tableRow) error {
 		address, addressErr := ParseAddress(row["address"])
-		zone, zoneErr := parseIndex(row, "zone", 256)
+		zone, zoneErr := parseIndex(row, "zone", math.MaxUint8)
 		group, groupErr := parseIndex(row, "group", topology.MaxGroupCount)
-		slot, slotErr := parseIndex(row, "slot", 256)
+		slot, slotErr := parseIndex(row, "slot", math.MaxUint8)
 		entries = append(entries, ServerEntry{
 			ID:             topology.ServerID{Group: topology.GroupID(group), Slot: uint8(slot)},
 			Zone:           zone,
@@ -49,7 +50,7 @@ func ReadServerInventory(path string) ([]ServerEntry, error) {
 			ListenAddress:  row["listen_address"],
 			MetricsAddress: row["metrics_address"],
 		})
-		return errors.Join(addressErr, zoneErr, groupErr, slotErr)
+		return cmp.Or(addressErr, zoneErr, groupErr, slotErr)
 	})
 	return entries, err
 }
@@ -95,8 +96,11 @@ func ParseAddress(address string) (string, error) {
 // parseIndex parses a number below limit, optionally prefixed with the column's first letter, as in g03.
 func parseIndex(row tableRow, column string, limit int) (int, error) {
 	index, err := strconv.Atoi(strings.TrimPrefix(strings.ToLower(row[column]), column[:1]))
-	if err != nil || index < 0 || index >= limit {
-		return 0, fmt.Errorf("%s is %q; expected a whole number such as 3 or %s3, from 0 and below %d", column, row[column], column[:1], limit)
+	if err != nil || index < 0 {
+		return 0, fmt.Errorf("%s is %q; expected a whole number such as 3 or %s3", column, row[column], column[:1])
+	}
+	if index >= limit {
+		return 0, fmt.Errorf("%s is %d; the limit is %d", column, index, limit-1)
 	}
 	return index, nil
 }

@@ -3,7 +3,6 @@
 package provision
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,7 +25,8 @@ import (
 // The CA directory:
 //
 //	cluster.signed              the newest signed configuration; names the current CA
-//	ca-ID.pem, ca-ID-key.pem    each CA's certificates and private key
+//	coset-ca-ID.pem             each CA's certificates
+//	coset-ca-ID-key.pem         each CA's private key
 //	last-serial                 the highest certificate serial used
 //	server-settings.toml        settings copied into every new server.toml
 //	issued/KIND/NAME.pem        each subject's newest certificate
@@ -191,13 +191,7 @@ func (i *Issuer) createAuthority() error {
 	return nil
 }
 
-// GetAuthorityID returns a short name for the CA with the given DER certificate.
-func GetAuthorityID(certificate []byte) string {
-	hash := sha256.Sum256(certificate)
-	return fmt.Sprintf("%x", hash[:8])
-}
-
 func getAuthorityFileNames(certificate []byte) (certificateName, keyName string) {
-	prefix := "ca-" + GetAuthorityID(certificate)
+	prefix := identity.GetAuthorityName(certificate)
 	return prefix + ".pem", prefix + "-" + config.KeyFileName
 }

@@ -119,7 +119,7 @@ func (i *Issuer) readRecord(path string) (Record, error) {
 	return Record{
 		Peer:            *peer,
 		IsRevoked:       peer.IsRevoked(i.config),
-		IsFromCurrentCA: i.authority.HasIssued(chain[0]),
+		IsFromCurrentCA: peer.Issuer == identity.GetAuthorityName(i.config.Authorities[0]),
 		publicKey:       publicKey,
 	}, nil
 }

@@ -67,15 +67,16 @@ func readTable(path string, requiredColumns []string, visit func(tableRow) error
 func parseHeader(record, requiredColumns []string) ([]string, error) {
 	columns := make([]string, len(record))
 	for index, field := range record {
-		name := strings.Join(strings.Fields(strings.ToLower(field)), "_")
-		if name != "" && slices.Contains(columns, name) {
-			return nil, fmt.Errorf("the column %q appears twice", name)
-		}
-		columns[index] = name
+		columns[index] = strings.Join(strings.Fields(strings.ToLower(field)), "_")
 	}
 	for _, name := range requiredColumns {
-		if !slices.Contains(columns, name) {
-			return nil, fmt.Errorf("the header has no column %q; the first row must name the columns, separated by commas: %s", name, strings.Join(requiredColumns, ","))
+		index := slices.Index(columns, name)
+		if index < 0 {
+			return nil, fmt.Errorf("the header has no column %q; the first row must name the columns (%s), separated by commas, and rows must end in LF or CRLF",
+				name, strings.Join(requiredColumns, ","))
+		}
+		if slices.Contains(columns[index+1:], name) {
+			return nil, fmt.Errorf("the column %q appears twice", name)
 		}
 	}
 	return columns, nil

@@ -1,0 +1,22 @@
+# Read by deploy/release.sh, which sets VERSION, GOARCH and STAGE.
+name: coset
+arch: ${GOARCH}
+version: ${VERSION}
+version_schema: none
+section: admin
+maintainer: Tinmoor Genomics Consortium
+description: |-
+  secret-sharing storage cluster
+  Server, client, S3 gateway and operator tool in one static binary.
+depends: [passwd]
+umask: 0o022
+scripts:
+  postinstall: deploy/debian/postinst
+  preremove: deploy/debian/prerm
+contents:
+  - {src: "${STAGE}/coset", dst: /usr/bin/coset, expand: true}
+  - {src: "${STAGE}/completions/coset.bash", dst: /usr/share/bash-completion/completions/coset, expand: true}
+  - {src: "${STAGE}/completions/coset.zsh", dst: /usr/share/zsh/vendor-completions/_coset, expand: true}
+  - {src: "${STAGE}/completions/coset.fish", dst: /usr/share/fish/vendor_completions.d/coset.fish, expand: true}
+  - {src: "${STAGE}/docs", dst: /usr/share/doc/coset/docs, type: tree, expand: true}
+  - {src: deploy/systemd/, dst: /lib/systemd/system/}
