@@ -20,6 +20,9 @@ func GetTag(id segment.ID) Tag {
 // no order or expiry depends on it.
 type Timestamp int64
 
+// NewTimestamp converts a time to a Timestamp.
+func NewTimestamp(t time.Time) Timestamp { return Timestamp(t.UnixNano()) }
+
 // ToTime converts the timestamp to a time in UTC.
 func (t Timestamp) ToTime() time.Time {
 	return time.Unix(0, int64(t)).UTC()

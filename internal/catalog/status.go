@@ -30,6 +30,9 @@ type MemberReport struct {
 	CertificateExpiresAt Timestamp
 	// ScrubbedAt is the start of the server's last complete scrub, or 0.
 	ScrubbedAt Timestamp
+	// RepairBytes counts the repair bytes that the server has sent since it started.
+	// CrossGroupRepairBytes is the part of them that went to other groups.
+	RepairBytes, CrossGroupRepairBytes int64
 }
 
 // RepairProgress is the state of one group's repair.

@@ -33,6 +33,8 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(flags),
 		newClusterCommand(),
 		newDevCommand(),
+		newServerCommand(flags),
+		newStatusCommand(flags),
 		newVersionCommand(),
 	)
 	return root
@@ -40,8 +42,9 @@ func newRootCommand() *cobra.Command {
 
 func newAdminCommand(flags *sharedFlags) *cobra.Command {
 	admin := &cobra.Command{Use: "admin", Short: "Operate a running cluster, with an administrator's grant"}
-	_ = flags
-	admin.AddCommand()
+	admin.AddCommand(
+		newWaitHealthyCommand(flags),
+	)
 	return admin
 }
 

@@ -27,6 +27,10 @@ type Server struct {
 	// PIDFile, if not empty, is locked while the server runs.
 	PIDFile  string     `toml:"pid_file"`
 	LogLevel slog.Level `toml:"log_level"`
+	// ReservedSpace is the free space below which client writes are refused. Zero selects the default.
+	ReservedSpace ByteSize `toml:"reserved_space"`
+	// ForwardedAggregation selects the forwarded shape for the global repairs that this server plans.
+	ForwardedAggregation bool `toml:"forwarded_aggregation"`
 
 	// Credentials, if not nil, replaces the credential files. In-process clusters set it.
 	Credentials *identity.Credentials `toml:"-"`

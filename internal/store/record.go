@@ -39,7 +39,9 @@ type record struct {
 	entry entry
 }
 
-func alignRecordLength(length int) int { return (length + recordAlignment - 1) &^ (recordAlignment - 1) }
+func alignRecordLength(length int) int {
+	return (length + recordAlignment - 1) &^ (recordAlignment - 1)
+}
 
 func newRecord(id segment.ID, descriptor *segment.Descriptor, shareLength int64, fileNumber uint64) record {
 	return record{id: id, entry: entry{

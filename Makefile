@@ -1,0 +1,28 @@
+export CGO_ENABLED := 0
+
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
+# Most test packages start whole clusters, so few of them run at once on a small machine.
+PACKAGE_PARALLELISM := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
+
+.PHONY: build demo test race lint bench
+
+build:
+	go build -trimpath -o bin/coset ./cmd/coset
+
+demo: build
+	go run ./test/demo -coset bin/coset
+
+test:
+	go test -p $(PACKAGE_PARALLELISM) -timeout 30m ./...
+
+race:
+	CGO_ENABLED=1 go test -race -short -p $(PACKAGE_PARALLELISM) -timeout 30m ./...
+
+$(GOLANGCI_LINT):
+	GOBIN=$(CURDIR)/bin/tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+	mv bin/tools/golangci-lint $@
+
+lint: $(GOLANGCI_LINT)
+	go vet ./...
+	$(GOLANGCI_LINT) run ./...

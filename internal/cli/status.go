@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/session"
+)
+
+// runWithSession returns a RunE that connects to the cluster of --config and calls run.
+func runWithSession(flags *sharedFlags, run func(*cobra.Command, *session.Session, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		settings, err := flags.loadClientConfig()
+		if err != nil {
+			return err
+		}
+		cluster, err := session.Open(settings)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		return run(command, cluster, arguments)
+	}
+}
+
+func newStatusCommand(flags *sharedFlags) *cobra.Command {
+	var isJSON, isCheck bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show servers, space, safety margin and repair progress",
+		Args:  cobra.NoArgs,
+		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
+			defer cancel()
+			report, err := health.FetchReport(ctx, cluster)
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				err = printJSON(command.OutOrStdout(), report)
+			} else {
+				err = printStatus(command.OutOrStdout(), report)
+			}
+			switch {
+			case err == nil && report.CatalogError != "":
+				return errcode.New(errcode.Unavailable, "the catalog does not answer; start the servers that are down: %s", report.CatalogError)
+			case err == nil && isCheck && !report.Healthy:
+				return errcode.New(errcode.Unavailable, "the cluster is degraded")
+			default:
+				return err
+			}
+		}),
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	command.Flags().BoolVar(&isCheck, "check", false, "exit with code 4 unless the cluster is healthy")
+	return command
+}
+
+func formatByteCount(count int64) string { return humanize.Bytes(uint64(max(0, count))) }
+
+func printStatus(output io.Writer, report *health.Report) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	switch {
+	case report.CatalogError != "":
+		fmt.Fprintf(table, "State:\tunavailable (no catalog quorum)\n")
+	case report.SurvivableLosses < 0:
+		fmt.Fprintf(table, "State:\tdegraded; some files are unreadable until servers return\n")
+	case report.Healthy:
+		fmt.Fprintf(table, "State:\thealthy; the worst file survives any %d more server losses\n", report.SurvivableLosses)
+	default:
+		fmt.Fprintf(table, "State:\tdegraded; the worst file survives any %d more server losses\n", report.SurvivableLosses)
+	}
+	fmt.Fprintf(table, "Servers:\t%d of %d up\n", report.ServersUp, report.ServersTotal)
+	fmt.Fprintf(table, "Space:\t%s stored, %s free of %s\n", formatByteCount(report.StoredBytes), formatByteCount(report.FreeBytes), formatByteCount(report.TotalBytes))
+	if report.CatalogError == "" {
+		fmt.Fprintf(table, "Files:\t%s (%s)\n", humanize.Comma(report.ObjectCount), formatByteCount(report.LogicalBytes))
+		fmt.Fprintf(table, "Catalog:\tleader %s, %d voters\n", report.Leader, len(report.Voters))
+		fmt.Fprintf(table, "Repair:\t%s\n", formatRepair(report))
+	}
+	for _, stall := range report.Repair.Stalls {
+		fmt.Fprintf(table, "Stalled:\t%s\n", stall)
+	}
+	var zones [][]string
+	for _, group := range report.Groups {
+		zones = append(zones, make([][]string, max(0, group.Zone+1-len(zones)))...)
+		text := fmt.Sprintf("%s %d/%d", group.ID, group.ServersUp, len(group.Servers))
+		if group.State != "" && group.State != "active" {
+			text += " (" + group.State + ")"
+		}
+		zones[group.Zone] = append(zones[group.Zone], text)
+	}
+	for zone, groups := range zones {
+		fmt.Fprintf(table, "Zone %d:\t%s\n", zone, strings.Join(groups, "  "))
+	}
+	for _, finding := range report.ListServerFindings(time.Now()) {
+		fmt.Fprintf(table, "Warning:\t%s\n", finding.Problem)
+	}
+	return table.Flush()
+}
+
+func formatRepair(report *health.Report) string {
+	repair := report.Repair
+	var parts []string
+	if repair.IsPaused {
+		parts = append(parts, "paused")
+	}
+	if !repair.IsSurveyComplete {
+		parts = append(parts, "surveying")
+	}
+	if report.DegradedSegmentCount > 0 {
+		parts = append(parts, humanize.Comma(report.DegradedSegmentCount)+" degraded segments")
+	}
+	if repair.EstimatedSeconds > 0 {
+		parts = append(parts, fmt.Sprintf("%s left at %s/s, about %s", formatByteCount(repair.RemainingBytes),
+			formatByteCount(repair.BytesPerSecond), time.Duration(repair.EstimatedSeconds)*time.Second))
+	}
+	if repair.MovingPlacementCount > 0 {
+		parts = append(parts, fmt.Sprintf("%d placements moving", repair.MovingPlacementCount))
+	}
+	if len(parts) == 0 {
+		return "idle"
+	}
+	return strings.Join(parts, "; ")
+}
+
+// waitReportInterval is the time between two progress lines of wait-healthy.
+const waitReportInterval = 5 * time.Second
+
+func newWaitHealthyCommand(flags *sharedFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "wait-healthy",
+		Short: "Wait until every live segment has all its shares",
+		Long:  "Wait until the servers answer that they hold every share of every live segment. Fails after --timeout without repair progress.",
+		Args:  cobra.NoArgs,
+		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
+			lastReport := time.Now()
+			err := health.WaitUntilHealthy(command.Context(), cluster, flags.timeout, func(report *health.Report) {
+				if time.Since(lastReport) >= waitReportInterval && report.CatalogError == "" {
+					lastReport = time.Now()
+					command.PrintErrf("%d of %d servers up; repair: %s\n", report.ServersUp, report.ServersTotal, formatRepair(report))
+				}
+			})
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), "healthy: every live segment has all its shares")
+			}
+			return err
+		}),
+	}
+}

@@ -1,0 +1,111 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	maxClockSkew          = 2 * time.Second
+	certificateWarningAge = 30 * 24 * time.Hour
+	// lowSpacePercent is the share of free space below which a disk is reported.
+	lowSpacePercent = 10
+	// maxNamedServerCount limits the servers that one finding names.
+	maxNamedServerCount = 8
+)
+
+// Finding is a problem and the next step against it.
+type Finding struct {
+	Problem string `json:"problem"`
+	Action  string `json:"action"`
+}
+
+// serverCheck finds one kind of problem. describe returns a server's name and detail, or "" if it is not affected.
+type serverCheck struct {
+	problem, action string
+	describe        func(server *ServerReport) string
+}
+
+func describeIf(isAffected bool, server *ServerReport, format string, arguments ...any) string {
+	if !isAffected {
+		return ""
+	}
+	return server.ID.String() + fmt.Sprintf(format, arguments...)
+}
+
+func (r *Report) listServerChecks(now time.Time) []serverCheck {
+	return []serverCheck{
+		{"clock skew", "synchronize the clocks; skew affects certificate checks and displayed times, never the order of versions", func(s *ServerReport) string {
+			return describeIf(math.Abs(s.ClockSkew) > maxClockSkew.Seconds(), s, " (%+.0f s)", s.ClockSkew)
+		}},
+		{"certificate expires within 30 days", "renew the certificates", func(s *ServerReport) string {
+			return describeIf(s.CertificateExpiresAt.Sub(now) < certificateWarningAge, s, " (%s)", s.CertificateExpiresAt.Format(time.DateOnly))
+		}},
+		{"disk full, writes refused", "delete files or add a group", func(s *ServerReport) string {
+			return describeIf(s.Full, s, "")
+		}},
+		{"low disk space", "add a group before the disks are full", func(s *ServerReport) string {
+			return describeIf(!s.Full && s.FreeBytes < s.TotalBytes/100*lowSpacePercent, s, " (%d%% free)", 100*s.FreeBytes/max(1, s.TotalBytes))
+		}},
+		{"corrupt shares dropped since start", "check the disk and replace the server if the count grows; repair rebuilds the shares", func(s *ServerReport) string {
+			return describeIf(s.DamageCount > 0, s, " (%d)", s.DamageCount)
+		}},
+		{"old signed configuration", "check that the server reaches the catalog; until then it lacks the newest revocations", func(s *ServerReport) string {
+			return describeIf(s.ConfigSerial < r.ConfigSerial, s, " (serial %d)", s.ConfigSerial)
+		}},
+	}
+}
+
+// ListServerFindings returns the problems of single servers, one finding for each kind.
+func (r *Report) ListServerFindings(now time.Time) (findings []Finding) {
+	var live []*ServerReport
+	var down []string
+	versionCounts := map[string]int{}
+	for _, group := range r.Groups {
+		if group.ServersUp == 0 {
+			down = append(down, group.ID+" (whole group)")
+			continue
+		}
+		for slot, server := range group.Servers {
+			if server.Up {
+				live = append(live, &group.Servers[slot])
+				versionCounts[server.Version]++
+			} else {
+				down = append(down, server.ID.String())
+			}
+		}
+	}
+	findings = appendFinding(findings, "unreachable", down, "start or replace the servers; coset status --json has each error")
+	for _, check := range r.listServerChecks(now) {
+		var affected []string
+		for _, server := range live {
+			if description := check.describe(server); description != "" {
+				affected = append(affected, description)
+			}
+		}
+		findings = appendFinding(findings, check.problem, affected, check.action)
+	}
+	if len(versionCounts) > 1 {
+		var versions []string
+		for _, version := range slices.Sorted(maps.Keys(versionCounts)) {
+			versions = append(versions, fmt.Sprintf("%s on %d servers", version, versionCounts[version]))
+		}
+		findings = appendFinding(findings, "mixed versions", versions, "finish the rolling upgrade")
+	}
+	return findings
+}
+
+func appendFinding(findings []Finding, problem string, affected []string, action string) []Finding {
+	if len(affected) == 0 {
+		return findings
+	}
+	problem += ": " + strings.Join(affected[:min(len(affected), maxNamedServerCount)], ", ")
+	if len(affected) > maxNamedServerCount {
+		problem += fmt.Sprintf(" and %d more", len(affected)-maxNamedServerCount)
+	}
+	return append(findings, Finding{problem, action})
+}

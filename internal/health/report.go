@@ -1,0 +1,184 @@
+// Package health tells an administrator the state of a cluster.
+package health
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// inspectionTimeout is how long a server may take to answer before a report shows it as down.
+	inspectionTimeout = 2 * time.Second
+	// catalogTimeout covers an election.
+	catalogTimeout = 5 * time.Second
+)
+
+// Report is the state of a cluster. Its JSON form is the output of coset status --json.
+type Report struct {
+	// Healthy means that the catalog answers, every server of every placement is up, and no segment lacks a share.
+	Healthy      bool `json:"healthy"`
+	ServersTotal int  `json:"servers_total"`
+	ServersUp    int  `json:"servers_up"`
+	// CatalogError is set if the catalog did not answer. Only the facts from the servers are filled in then.
+	CatalogError string              `json:"catalog_error,omitempty"`
+	Leader       *topology.ServerID  `json:"catalog_leader,omitempty"`
+	Voters       []topology.ServerID `json:"catalog_voters"`
+	ConfigSerial uint64              `json:"config_serial"`
+
+	ObjectCount  int64 `json:"object_count"`
+	LogicalBytes int64 `json:"logical_bytes"`
+	// StoredBytes, FreeBytes and TotalBytes are sums over the servers that are up.
+	StoredBytes int64 `json:"stored_bytes"`
+	FreeBytes   int64 `json:"free_bytes"`
+	TotalBytes  int64 `json:"total_bytes"`
+
+	SegmentCount int64 `json:"segment_count"`
+	// DegradedSegmentCount counts a segment once for each group that reports it, up to SegmentCount.
+	DegradedSegmentCount int64 `json:"degraded_segment_count"`
+	// SurvivableLosses is a lower bound on how many more servers, chosen in the worst way, the worst file can lose.
+	// It is negative if a file is unreadable now.
+	SurvivableLosses int           `json:"survivable_losses"`
+	Repair           RepairReport  `json:"repair"`
+	Groups           []GroupReport `json:"groups"`
+}
+
+// RepairReport sums the repair of all groups.
+type RepairReport struct {
+	// IsSurveyComplete is false while a group is still checking what its servers hold.
+	IsSurveyComplete bool  `json:"survey_complete"`
+	IsPaused         bool  `json:"paused"`
+	RemainingBytes   int64 `json:"remaining_bytes"`
+	BytesPerSecond   int64 `json:"bytes_per_second"`
+	// EstimatedSeconds is 0 if nothing is being rebuilt.
+	EstimatedSeconds int64 `json:"estimated_seconds"`
+	// SentBytes and CrossGroupBytes are the transports' counters, summed over the servers that are up.
+	SentBytes       int64 `json:"sent_bytes"`
+	CrossGroupBytes int64 `json:"cross_group_bytes"`
+	// MovingPlacementCount counts the placements whose segments move to other groups.
+	MovingPlacementCount int      `json:"moving_placement_count"`
+	Stalls               []string `json:"stalls"`
+}
+
+// GroupReport is the state of one group.
+type GroupReport struct {
+	ID                   string         `json:"id"`
+	Zone                 int            `json:"zone"`
+	State                string         `json:"state"`
+	ServersUp            int            `json:"servers_up"`
+	PlacementCount       int            `json:"placement_count"`
+	DegradedSegmentCount int64          `json:"degraded_segment_count"`
+	Servers              []ServerReport `json:"servers"`
+}
+
+// ServerReport is the state of one server, from the server itself.
+type ServerReport struct {
+	ID    topology.ServerID `json:"id"`
+	Up    bool              `json:"up"`
+	Error string            `json:"error,omitempty"`
+	Full  bool              `json:"full,omitempty"`
+	// IsCatchingUp is set while the server holds fewer shares than its placements have segments.
+	IsCatchingUp bool  `json:"catching_up,omitempty"`
+	ShareCount   int64 `json:"share_count"`
+	StoredBytes  int64 `json:"stored_bytes"`
+	FreeBytes    int64 `json:"free_bytes"`
+	TotalBytes   int64 `json:"total_bytes"`
+	// ClockSkew is how far the server's clock is, at least, ahead of the caller's, in seconds.
+	ClockSkew             float64   `json:"clock_skew_seconds"`
+	Version               string    `json:"version,omitempty"`
+	ConfigSerial          uint64    `json:"config_serial"`
+	CertificateExpiresAt  time.Time `json:"certificate_expires_at,omitzero"`
+	ScrubbedAt            time.Time `json:"scrubbed_at,omitzero"`
+	DamageCount           uint64    `json:"damage_count"`
+	RepairBytes           int64     `json:"repair_sent_bytes"`
+	CrossGroupRepairBytes int64     `json:"repair_cross_group_bytes"`
+
+	bootID uint64
+}
+
+// FetchReport asks the catalog and every server. It fails only if the caller is no administrator or nothing answers.
+func FetchReport(ctx context.Context, cluster *session.Session) (*Report, error) {
+	if err := requireAdministrator(cluster); err != nil {
+		return nil, err
+	}
+	catalogContext, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	status, catalogErr := cluster.Catalog.GetStatus(catalogContext)
+	if catalogErr == nil && status.Map.ConfigSerial > cluster.Credentials.GetConfig().Serial {
+		_, catalogErr = cluster.Catalog.RefreshMap(catalogContext)
+	}
+	if errors.Is(catalogErr, errcode.ErrPermission) {
+		return nil, catalogErr
+	}
+	config := cluster.Credentials.GetConfig()
+	report := newReport(config, membership.InspectServers(ctx, cluster.Transport, config.ListServers(), inspectionTimeout))
+	switch {
+	case catalogErr == nil:
+		report.addCatalogStatus(config, status)
+	case report.ServersUp > 0:
+		report.CatalogError = catalogErr.Error()
+	default:
+		return nil, errcode.New(errcode.Unavailable, "none of the %d servers answers; check that the cluster runs: %v", report.ServersTotal, catalogErr)
+	}
+	return report, nil
+}
+
+func requireAdministrator(cluster *session.Session) error {
+	if self := cluster.Credentials.GetSelf(); !self.IsAdministrator() {
+		return errcode.New(errcode.Permission, "client %s has no administrator's grant; use an administrator's configuration", self.Name)
+	}
+	return nil
+}
+
+// newReport summarizes inspections, which are in the order of config.ListServers.
+func newReport(config *topology.Config, inspections []membership.Inspection) *Report {
+	report := &Report{ServersTotal: len(inspections), ConfigSerial: config.Serial, Repair: RepairReport{Stalls: []string{}}}
+	for index, group := range config.Groups {
+		groupReport := GroupReport{ID: group.ID.String(), Zone: group.Zone}
+		for _, inspection := range inspections[index*config.Shape.GroupSize:][:config.Shape.GroupSize] {
+			server := newServerReport(inspection)
+			if server.Up {
+				groupReport.ServersUp++
+			}
+			report.StoredBytes += server.StoredBytes
+			report.FreeBytes += server.FreeBytes
+			report.TotalBytes += server.TotalBytes
+			report.Repair.SentBytes += server.RepairBytes
+			report.Repair.CrossGroupBytes += server.CrossGroupRepairBytes
+			groupReport.Servers = append(groupReport.Servers, server)
+		}
+		report.ServersUp += groupReport.ServersUp
+		report.Groups = append(report.Groups, groupReport)
+	}
+	return report
+}
+
+func newServerReport(inspection membership.Inspection) ServerReport {
+	if inspection.Err != nil {
+		return ServerReport{ID: inspection.Server, Error: inspection.Err.Error()}
+	}
+	details := inspection.Details
+	clock := details.Clock.ToTime()
+	return ServerReport{
+		ID: inspection.Server, Up: true, Full: details.Full,
+		ShareCount: details.ShareCount, StoredBytes: details.StoredBytes, FreeBytes: details.FreeBytes, TotalBytes: details.TotalBytes,
+		ClockSkew: (max(0, clock.Sub(inspection.ReceivedAt)) + min(0, clock.Sub(inspection.SentAt))).Seconds(),
+		Version:   details.Version, ConfigSerial: details.ConfigSerial,
+		CertificateExpiresAt: convertTimestamp(details.CertificateExpiresAt), ScrubbedAt: convertTimestamp(details.ScrubbedAt),
+		DamageCount: details.DamageCount, RepairBytes: details.RepairBytes, CrossGroupRepairBytes: details.CrossGroupRepairBytes,
+		bootID: details.BootID,
+	}
+}
+
+func convertTimestamp(timestamp catalog.Timestamp) time.Time {
+	if timestamp == 0 {
+		return time.Time{}
+	}
+	return timestamp.ToTime()
+}

@@ -1,0 +1,182 @@
+// Package membership detects failures inside a group and reports them to the catalog.
+//
+// The lowest live slot of a group is its coordinator. It polls the other members and sends one report for the group,
+// so the catalog leader's work grows with groups, and a server's does not grow with the cluster. A server that no lower
+// slot polls becomes a coordinator itself. Two coordinators at once only repeat each other's work.
+package membership
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	pollInterval = 500 * time.Millisecond
+	// pollTimeout is how long a member may be silent before it is reported down.
+	pollTimeout = 3 * time.Second
+	// A server becomes coordinator after takeoverTimeout plus takeoverStep per slot without a poll from a lower slot.
+	takeoverTimeout = 1500 * time.Millisecond
+	takeoverStep    = 100 * time.Millisecond
+	// fetchTimeout bounds one fetch of the map.
+	fetchTimeout = 2 * time.Second
+)
+
+// Status is what a server tells its coordinator.
+type Status struct {
+	catalog.MemberReport
+	DamageCount uint64
+}
+
+// pollRequest passes on the catalog's last reply to the coordinator.
+type pollRequest struct {
+	_                         struct{} `cbor:",toarray"`
+	MapVersion, DeadLogCursor uint64
+}
+
+var pollEndpoint = transport.Endpoint[pollRequest, Status]{Method: transport.MembershipMethods, Priority: transport.Interactive}
+
+// Options configure New.
+type Options struct {
+	Credentials *identity.Credentials
+	Server      *transport.Server
+	Client      *transport.Client
+	Catalog     *catalog.Client
+	Logger      *slog.Logger
+	// GetStatus describes this server.
+	GetStatus func() Status
+	// GetRepairProgress describes the repair that this server drives as coordinator.
+	GetRepairProgress func() catalog.RepairProgress
+	// SetDeadLogEnd receives the cursor at the end of the group's dead log.
+	SetDeadLogEnd func(cursor uint64)
+	// ObserveGroupUpdate receives each reply to this coordinator, once the cached map has reached its version.
+	ObserveGroupUpdate func(*catalog.GroupUpdate)
+}
+
+// Monitor is one server's part in its group's failure detection. It also keeps the server's map current.
+type Monitor struct {
+	options Options
+	self    topology.ServerID
+	// ready is closed after the first fetch of the map.
+	ready        chan struct{}
+	mapSignal    chan struct{}
+	reportSignal chan struct{}
+
+	mutex sync.Mutex
+	// lastPoll is when a lower slot, poller, last polled this server.
+	lastPoll time.Time
+	poller   topology.ServerID
+	// members is indexed by slot. It is nil unless this server is a coordinator.
+	members []member
+	update  pollRequest
+}
+
+// New registers the poll method with options.Server.
+func New(options Options) *Monitor {
+	m := &Monitor{
+		options:      options,
+		self:         options.Credentials.GetSelf().Server,
+		ready:        make(chan struct{}),
+		mapSignal:    make(chan struct{}, 1),
+		reportSignal: make(chan struct{}, 1),
+		lastPoll:     time.Now(),
+	}
+	pollEndpoint.Handle(options.Server, m.handlePoll)
+	return m
+}
+
+// GetReadyChannel returns a channel that is closed once the server has fetched the map and the signed configuration.
+func (m *Monitor) GetReadyChannel() <-chan struct{} { return m.ready }
+
+// Run works until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { m.followMap(ctx) })
+	for ctx.Err() == nil {
+		if delay := m.getTakeoverDelay(); delay > 0 {
+			_ = wait.Sleep(ctx, delay)
+		} else {
+			m.coordinateGroup(ctx)
+		}
+	}
+}
+
+// getTakeoverDelay returns the time until this server is a coordinator, unless a lower slot polls it first.
+func (m *Monitor) getTakeoverDelay() time.Duration {
+	if m.self.Slot == 0 {
+		return 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return takeoverTimeout + time.Duration(m.self.Slot)*takeoverStep - time.Since(m.lastPoll)
+}
+
+func (m *Monitor) handlePoll(_ context.Context, peer *identity.Peer, request *pollRequest) (*Status, error) {
+	if !peer.IsServer() || peer.Server.Group != m.self.Group {
+		return nil, errcode.New(errcode.Permission, "%s is not a server of group %s", peer.GetSubject(), m.self.Group)
+	}
+	if peer.Server.Slot < m.self.Slot {
+		m.mutex.Lock()
+		m.lastPoll, m.poller = time.Now(), peer.Server
+		m.mutex.Unlock()
+		m.applyUpdate(request)
+	}
+	status := m.options.GetStatus()
+	return &status, nil
+}
+
+func (m *Monitor) applyUpdate(update *pollRequest) {
+	if update.MapVersion == 0 {
+		return // The coordinator has not reached the catalog yet.
+	}
+	if cached := m.options.Catalog.GetCachedMap(); cached == nil || cached.Version < update.MapVersion {
+		wait.SendSignal(m.mapSignal)
+	}
+	m.options.SetDeadLogEnd(update.DeadLogCursor)
+}
+
+// followMap fetches the first map from the catalog, and each later one from the coordinator.
+func (m *Monitor) followMap(ctx context.Context) {
+	for m.fetchMap(ctx, true) != nil {
+		if wait.Sleep(ctx, pollInterval/5) != nil {
+			return
+		}
+	}
+	close(m.ready)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.mapSignal:
+		}
+		if m.fetchMap(ctx, false) != nil {
+			_ = m.fetchMap(ctx, true) // The next poll repeats the signal.
+		}
+	}
+}
+
+func (m *Monitor) fetchMap(ctx context.Context, isFromCatalog bool) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	if isFromCatalog {
+		_, err = m.options.Catalog.RefreshMap(ctx)
+	} else {
+		m.mutex.Lock()
+		poller := m.poller
+		m.mutex.Unlock()
+		_, err = m.options.Catalog.FetchMapFrom(ctx, poller)
+	}
+	if err != nil {
+		m.options.Logger.Debug("fetch the map", "error", err)
+	}
+	return err
+}

@@ -1,0 +1,213 @@
+// Package server assembles one storage server from its parts.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/service"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/maintenance"
+	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/netfault"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/scheduler"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/shareservice"
+	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// ShareDirectoryName is the share store's directory within the data directory.
+const ShareDirectoryName = "shares"
+
+// Options replace a server's environment. The zero value is that of production, without a log.
+type Options struct {
+	Logger   *slog.Logger
+	FS       vfs.FS
+	Entropy  entropy.Source
+	Tap      transport.Tap
+	Listener net.Listener
+	Dial     transport.DialFunc
+}
+
+// Server is a running storage server. Its exported parts are for tests and metrics.
+type Server struct {
+	Credentials     *identity.Credentials
+	Store           *store.Store
+	TransportServer *transport.Server
+	TransportClient *transport.Client
+	Catalog         *catalog.Client
+	CatalogService  *service.Service
+	Participant     *repair.Participant
+	Scheduler       *scheduler.Scheduler
+	Monitor         *membership.Monitor
+
+	config   config.Server
+	options  Options
+	bootID   uint64
+	scrubber *maintenance.Scrubber
+	shares   *shareservice.Service
+	space    spaceMonitor
+
+	// ctx ends at Close, or with the cause of a fatal failure.
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup
+	// closers release the parts, in reverse order, once tasks have ended.
+	closers   []func() error
+	closeOnce func() error
+}
+
+// Start opens the data directory and serves until Close. It does not wait for other servers.
+func Start(serverConfig config.Server, options Options) (*Server, error) {
+	s := &Server{config: serverConfig, options: options, bootID: rand.Uint64()}
+	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	s.closeOnce = sync.OnceValue(s.closeParts)
+	for _, step := range []func() error{s.openEnvironment, s.openStore, s.startServices} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	return s, nil
+}
+
+// openEnvironment loads the credentials and gives each unset option its default.
+func (s *Server) openEnvironment() (err error) {
+	if s.Credentials, err = s.config.LoadCredentials(); err != nil {
+		return err
+	}
+	self, options := s.Credentials.GetSelf().Server, &s.options
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("server", self)
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	if options.Entropy == nil {
+		if options.Entropy, err = entropy.Open(s.config.EntropyDevice); err != nil {
+			return err
+		}
+	}
+	if options.Dial == nil {
+		if options.Dial, err = netfault.NewDial(s.config.NetworkFaultFile, netfault.NewServerEndpoint(self)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Server) openStore() (err error) {
+	self := s.Credentials.GetSelf()
+	shareIndex := self.Zone*s.Credentials.GetConfig().Shape.GroupSize + int(self.Server.Slot)
+	s.Store, err = store.Open(store.Options{
+		FS:        s.options.FS,
+		Directory: s.options.FS.PathJoin(s.config.DataDirectory, ShareDirectoryName),
+		Logger:    s.options.Logger,
+		VerifyBlocks: func(id segment.ID, dimension int, offset int64, data []byte) error {
+			code, err := s.Credentials.GetConfig().GetCode(dimension)
+			if err != nil {
+				return err
+			}
+			return segment.VerifyBlocks(code, id, shareIndex, offset, data)
+		},
+	})
+	if err != nil {
+		return fmt.Errorf("open the share store: %w", err)
+	}
+	s.closers = append(s.closers, s.Store.Close)
+	return nil
+}
+
+func (s *Server) startServices() (err error) {
+	logger, listener := s.options.Logger, s.options.Listener
+	if listener == nil {
+		if listener, err = net.Listen("tcp", s.config.ListenAddress); err != nil {
+			return errcode.New(errcode.Config, "listen_address: %w", err)
+		}
+	}
+	s.TransportServer = transport.NewServer(transport.ServerOptions{
+		Credentials: s.Credentials, Tap: s.options.Tap, Logger: logger, MaxRequestMemory: int64(s.config.MemoryLimit),
+	})
+	s.TransportClient = transport.NewClient(transport.ClientOptions{Credentials: s.Credentials, Dial: s.options.Dial, Tap: s.options.Tap})
+	s.Catalog = catalog.NewClient(s.TransportClient, s.Credentials)
+	s.CatalogService, err = service.New(service.Options{
+		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog,
+		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Logger: logger, OnFailure: s.stop,
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("open the catalog: %w", err), listener.Close())
+	}
+
+	collector := maintenance.NewCollector(s.Credentials, s.Store, s.Catalog, logger)
+	s.scrubber = maintenance.NewScrubber(s.Credentials, s.Store, logger)
+	s.Monitor = membership.New(membership.Options{
+		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
+		GetStatus:          s.getStatus,
+		GetRepairProgress:  func() catalog.RepairProgress { return s.Scheduler.GetProgress() },
+		SetDeadLogEnd:      collector.SetDeadLogEnd,
+		ObserveGroupUpdate: func(update *catalog.GroupUpdate) { s.Scheduler.ObserveGroupUpdate(update) },
+	})
+	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
+	s.measureSpace()
+	s.shares = shareservice.New(shareservice.Options{
+		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
+		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: s.space.isFull.Load, ClaimShares: collector.ClaimShares,
+	})
+	s.Participant = repair.NewParticipant(repair.Options{
+		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store,
+		Entropy: s.options.Entropy, Logger: logger, MemoryLimit: int(s.config.MemoryLimit),
+	})
+	s.Scheduler = scheduler.New(scheduler.Options{
+		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger, GetGroupView: s.Monitor.GetView,
+		IsForwarded: s.config.ForwardedAggregation,
+	})
+
+	for _, run := range []func(context.Context){s.Monitor.Run, s.Scheduler.Run, s.scrubber.Run, collector.FollowDeadLog, collector.RunSweeps} {
+		s.tasks.Go(func() { run(s.ctx) })
+	}
+	s.tasks.Go(func() { s.stop(s.TransportServer.Serve(listener)) })
+	logger.Info("server started", "address", listener.Addr(), "share_count", s.Store.GetUsage().ShareCount)
+	return nil
+}
+
+// Wait blocks until ctx ends or the server fails, closes the server, and returns the failure, if any.
+func (s *Server) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+	case <-s.ctx.Done():
+	}
+	return s.Close()
+}
+
+// Close stops the server. It returns the fatal failure that stopped it earlier, if any. It may be called again.
+func (s *Server) Close() error { return s.closeOnce() }
+
+func (s *Server) closeParts() error {
+	s.stop(nil)
+	var errs []error
+	if cause := context.Cause(s.ctx); !errors.Is(cause, context.Canceled) {
+		errs = append(errs, cause)
+	}
+	if s.TransportServer != nil {
+		if s.CatalogService != nil {
+			errs = append(errs, s.CatalogService.Close())
+		}
+		s.TransportServer.Close()
+		s.TransportClient.Close()
+	}
+	s.tasks.Wait()
+	for _, closePart := range slices.Backward(s.closers) {
+		errs = append(errs, closePart())
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,113 @@
+// Package shareservice serves the share RPCs from a server's store, and enforces who may use them.
+package shareservice
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/shareapi"
+	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// readinessTimeout is how long a request waits for a starting server.
+const readinessTimeout = time.Second
+
+// Options configure New.
+type Options struct {
+	Credentials *identity.Credentials
+	Server      *transport.Server
+	Store       *store.Store
+	Logger      *slog.Logger
+	// Ready is closed once the server has fetched the map and the signed configuration. Until then its revocations may
+	// be those of an old disk, so it serves no client.
+	Ready <-chan struct{}
+	// GetMap returns the cached map, which is not nil once Ready is closed.
+	GetMap func() *topology.Map
+	// IsFull reports whether the remaining space is reserved for repair and deletion.
+	IsFull func() bool
+	// ClaimShares is called before a probe is answered; see maintenance.Collector.
+	ClaimShares func(topology.PlacementID, []segment.ID)
+	// ObserveRequest, if set, receives the outcome of each read and write.
+	ObserveRequest func(operation Operation, byteCount int, duration time.Duration, err error)
+}
+
+// Operation names a client request in metrics.
+type Operation string
+
+// The operations that transfer share bytes.
+const (
+	ReadOperation  Operation = "read"
+	WriteOperation Operation = "write"
+)
+
+// Service has no goroutine of its own; closing Options.Server ends its work.
+type Service struct {
+	options     Options
+	reportCount atomic.Int64
+}
+
+// New registers the share methods with options.Server.
+func New(options Options) *Service {
+	s := &Service{options: options}
+	options.Server.Handle(shareapi.Write.Method, s.wrapTransfer(WriteOperation, s.handleWrite))
+	options.Server.Handle(shareapi.Read.Method, s.wrapTransfer(ReadOperation, s.handleRead))
+	shareapi.Abort.Handle(options.Server, s.handleAbort)
+	shareapi.Probe.Handle(options.Server, s.handleProbe)
+	shareapi.ReportCorrupt.Handle(options.Server, s.handleReportCorrupt)
+	return s
+}
+
+// GetReportCount returns the number of wrong shares that clients have reported.
+func (s *Service) GetReportCount() int64 { return s.reportCount.Load() }
+
+// wrapTransfer adds the readiness check and the metrics to a handler.
+func (s *Service) wrapTransfer(operation Operation, handler transport.Handler) transport.Handler {
+	return func(ctx context.Context, request *transport.Request) (transport.Response, error) {
+		if err := s.waitUntilReady(ctx); err != nil {
+			return transport.Response{}, err
+		}
+		start := time.Now()
+		response, err := handler(ctx, request)
+		if s.options.ObserveRequest != nil {
+			s.options.ObserveRequest(operation, len(request.Body)+len(response.Body.GetBytes()), time.Since(start), err)
+		}
+		return response, err
+	}
+}
+
+func (s *Service) waitUntilReady(ctx context.Context) error {
+	select {
+	case <-s.options.Ready:
+		return nil
+	default:
+	}
+	select {
+	case <-s.options.Ready:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(readinessTimeout):
+	}
+	return errcode.New(errcode.Unavailable, "server %s has not reached the catalog since it started", s.options.Credentials.GetSelf().Name)
+}
+
+// authorizeShare returns an error unless the share is stored and the peer may read its bucket. A server has no grants.
+func (s *Service) authorizeShare(peer *identity.Peer, id segment.ID) (store.Info, error) {
+	if peer.IsServer() {
+		return store.Info{}, errcode.New(errcode.Permission, "server %s may not read shares", peer.Name)
+	}
+	info, found := s.options.Store.Stat(id)
+	if !found {
+		return info, errcode.New(errcode.NotFound, "no share of segment %s", id)
+	}
+	if !peer.CanRead(info.Descriptor.Bucket) {
+		return info, errcode.New(errcode.Permission, "client %s has no read grant for the bucket of segment %s", peer.Name, id)
+	}
+	return info, nil
+}
