@@ -129,6 +129,9 @@ func (a *attempt) run(ctx context.Context) (*Outcome, error) {
 		roles.Go(func() error { return a.dealPads(ctx, KindKeyPad, a.plan.KeyBytes) })
 	}
 	if a.isHelper {
+		if a.plan.targets[0].Group != a.self.Group {
+			a.participant.globalHelperJobCount.Add(1)
+		}
 		roles.Go(func() error { return a.blindShares(ctx) })
 	}
 	if a.processorPosition >= 0 {

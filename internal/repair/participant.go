@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/entropy"
@@ -39,7 +40,8 @@ type Options struct {
 // Participant performs one server's roles in repair jobs: dealer, helper, processing node and target.
 // It has no goroutine of its own; closing Options.Server ends its work.
 type Participant struct {
-	options Options
+	options              Options
+	globalHelperJobCount atomic.Int64
 
 	mutex         sync.Mutex
 	attempts      map[JobID]*attempt
@@ -54,15 +56,9 @@ func NewParticipant(options Options) *Participant {
 	PrepareEndpoint.Handle(options.Server, p.handlePrepare)
 	RunEndpoint.Handle(options.Server, p.handleRun)
 	AbortEndpoint.Handle(options.Server, p.handleAbort)
+	StatisticsEndpoint.Handle(options.Server, p.handleStatistics)
 	options.Server.HandleInline(DeliverEndpoint.Method, p.handleDelivery)
 	return p
-}
-
-// GetUsage returns the number of prepared or running jobs and the bytes reserved for them.
-func (p *Participant) GetUsage() (jobCount, reservedBytes int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.attempts), p.reservedBytes
 }
 
 func requireServer(peer *identity.Peer) error {

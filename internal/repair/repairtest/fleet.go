@@ -184,8 +184,8 @@ func (f *Fleet) CountRepairBytes(link transport.LinkClass) int64 {
 func (f *Fleet) WaitUntilIdle() {
 	for server, node := range f.Nodes {
 		isIdle := func() bool {
-			jobCount, reservedBytes := node.Participant.GetUsage()
-			return jobCount == 0 && reservedBytes == 0
+			statistics := node.Participant.GetStatistics()
+			return statistics.JobCount == 0 && statistics.ReservedBytes == 0
 		}
 		if !isIdle() {
 			require.Eventually(f.test, isIdle, 10*time.Second, time.Millisecond, "%s still holds a job", server)

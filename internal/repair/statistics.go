@@ -1,0 +1,50 @@
+package repair
+
+import (
+	"context"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// Statistics describes one server's part in repair.
+type Statistics struct {
+	// SameGroup and CrossGroup count the repair messages since the server started.
+	SameGroup, CrossGroup transport.Traffic
+	// GlobalHelperJobCount counts the jobs that the server has run as a helper of targets in another group.
+	GlobalHelperJobCount int64
+	// JobCount counts the prepared and running jobs, and ProcessingJobCount those in which the server is a processing node.
+	JobCount, ProcessingJobCount int
+	ReservedBytes                int
+}
+
+// StatisticsEndpoint returns a server's Statistics to an administrator.
+var StatisticsEndpoint = transport.Endpoint[struct{}, Statistics]{Method: transport.RepairMethods + 4, Priority: transport.Interactive}
+
+// GetStatistics returns the current counts.
+func (p *Participant) GetStatistics() Statistics {
+	getTraffic := func(link transport.LinkClass) transport.Traffic {
+		return p.options.Client.GetTraffic(transport.RepairMethods, link).Add(p.options.Server.GetTraffic(transport.RepairMethods, link))
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	statistics := Statistics{
+		SameGroup: getTraffic(transport.SameGroupLink), CrossGroup: getTraffic(transport.CrossGroupLink),
+		GlobalHelperJobCount: p.globalHelperJobCount.Load(), JobCount: len(p.attempts), ReservedBytes: p.reservedBytes,
+	}
+	for _, a := range p.attempts {
+		if a.processorPosition >= 0 {
+			statistics.ProcessingJobCount++
+		}
+	}
+	return statistics
+}
+
+func (p *Participant) handleStatistics(_ context.Context, peer *identity.Peer, _ *struct{}) (*Statistics, error) {
+	if !peer.IsAdministrator() {
+		return nil, errcode.New(errcode.Permission, "%s is not an administrator", peer.Name)
+	}
+	statistics := p.GetStatistics()
+	return &statistics, nil
+}

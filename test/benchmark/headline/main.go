@@ -1,0 +1,100 @@
+// Command headline measures what a lab sees while a cluster loses a group plus 2 servers and rebuilds them.
+// It starts a local cluster of real server processes, runs the selected scenarios, and prints one JSON line for each.
+// See docs/rebuild.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/internal/config"
+)
+
+type options struct {
+	executable, directory, outputDirectory string
+	groupCount, basePort, clientCount      int
+	dataset                                bench.Dataset
+	rate, readShare                        float64
+	gracePeriod, healthyDuration           time.Duration
+	isForwarded                            bool
+	scenarioNames                          []string
+}
+
+func parseOptions() (*options, error) {
+	o := &options{dataset: bench.Dataset{Prefix: "headline/"}}
+	minSize, maxSize := config.ByteSize(1000), config.ByteSize(40_000)
+	flag.StringVar(&o.executable, "executable", "bin/coset", "the coset binary")
+	flag.StringVar(&o.directory, "dir", os.TempDir(), "parent directory of the cluster, which is removed afterwards")
+	flag.StringVar(&o.outputDirectory, "output", "", "directory for one SVG plot per scenario")
+	flag.IntVar(&o.groupCount, "groups", 40, "number of groups")
+	flag.IntVar(&o.basePort, "base-port", 0, "port of the first server (default: free ports)")
+	flag.IntVar(&o.clientCount, "clients", 2, "number of independent clients")
+	flag.IntVar(&o.dataset.ObjectCount, "files", 50_000, "number of files")
+	flag.Var(&minSize, "min-size", "smallest file")
+	flag.Var(&maxSize, "max-size", "largest file")
+	flag.Uint64Var(&o.dataset.Seed, "seed", 1, "seed of the contents and the load")
+	flag.Float64Var(&o.rate, "rate", 266, "files per second")
+	flag.Float64Var(&o.readShare, "read-share", 0.87, "fraction of operations that are reads")
+	flag.DurationVar(&o.gracePeriod, "grace-period", 5*time.Second, "time from the detection of a loss to the start of its rebuild")
+	flag.DurationVar(&o.healthyDuration, "healthy-duration", 20*time.Second, "length of the measurement before the loss")
+	flag.BoolVar(&o.isForwarded, "forwarded", false, "use forwarded aggregation")
+	known := strings.Join(slices.Sorted(maps.Keys(scenarios)), ", ")
+	names := flag.String("scenarios", "zipf", "comma-separated list of "+known)
+	flag.Parse()
+	o.dataset.MinSize, o.dataset.MaxSize, o.scenarioNames = int64(minSize), int64(maxSize), strings.Split(*names, ",")
+	for _, name := range o.scenarioNames {
+		if _, isKnown := scenarios[name]; !isKnown {
+			return nil, fmt.Errorf("scenario %q is not one of %s", name, known)
+		}
+	}
+	return o, o.dataset.Validate()
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	if err := runScenarios(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runScenarios() (err error) {
+	options, err := parseOptions()
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	testbed := &testbed{options: options}
+	defer func() { err = errors.Join(err, testbed.close()) }()
+	if err := testbed.start(ctx); err != nil {
+		return err
+	}
+	var failures []error
+	for position, name := range options.scenarioNames {
+		if position > 0 {
+			if err := testbed.restoreServers(ctx); err != nil {
+				return err
+			}
+		}
+		log.Printf("scenario %s", name)
+		report, err := testbed.runScenario(ctx, name)
+		if err != nil {
+			return fmt.Errorf("scenario %s: %w", name, err)
+		}
+		log.Print(report.formatSummary())
+		failures = append(failures, report.failure, json.NewEncoder(os.Stdout).Encode(report))
+	}
+	return errors.Join(failures...)
+}

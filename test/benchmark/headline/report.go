@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tinmoor/coset/internal/bench"
+)
+
+// report holds the figures of one scenario. The window lasts from the loss to full redundancy.
+type report struct {
+	Scenario    string        `json:"scenario"`
+	ServerCount int           `json:"server_count"`
+	Dataset     bench.Dataset `json:"dataset"`
+	Rate        float64       `json:"rate"`
+
+	Healthy     consumption    `json:"healthy_consumption"`
+	Window      consumption    `json:"window_consumption"`
+	HealthyLoad *bench.Summary `json:"healthy_load,omitempty"`
+	WindowLoad  *bench.Summary `json:"window_load,omitempty"`
+
+	ReadP99Ratio      float64 `json:"read_p99_ratio,omitzero"`
+	FirstByteP99Ratio float64 `json:"first_byte_p99_ratio,omitzero"`
+	FailureCount      int     `json:"failure_count"`
+	CrashCount        int     `json:"crash_count,omitzero"`
+
+	WindowSeconds       float64 `json:"window_seconds"`
+	RebuildSeconds      float64 `json:"rebuild_seconds"`
+	ConfirmationSeconds float64 `json:"confirmation_seconds"`
+	RebuiltBytes        int64   `json:"rebuilt_bytes"`
+	// RepairCPUSeconds is the servers' CPU time in the window, less that of an equally long healthy period.
+	RepairCPUSeconds float64 `json:"repair_cpu_seconds"`
+
+	// failure is set if an operation failed or returned wrong bytes.
+	failure error
+}
+
+func (r *report) addRebuild(trial *trial) {
+	line := &trial.timeline
+	r.WindowSeconds, r.RebuildSeconds = line.end.Seconds(), (line.end - line.start).Seconds()
+	r.RebuiltBytes, r.CrashCount = line.getRebuiltBytes(), trial.crashCount
+	r.RepairCPUSeconds = r.Window.CPUSeconds - r.Healthy.CPUSeconds*r.Window.Seconds/r.Healthy.Seconds
+}
+
+func (r *report) addLatencies(result *bench.Result, trial *trial) {
+	if result == nil {
+		return
+	}
+	loss := trial.lostAt.Sub(result.StartTime)
+	healthy, window := result.SummarizeWindow(max(warmUpDuration, loss-trial.healthyDuration), loss), result.SummarizeWindow(loss, loss+trial.timeline.end)
+	r.HealthyLoad, r.WindowLoad = &healthy, &window
+	r.ReadP99Ratio = window.Reads.Latency.P99 / healthy.Reads.Latency.P99
+	r.FirstByteP99Ratio = window.Reads.FirstByte.P99 / healthy.Reads.FirstByte.P99
+	r.FailureCount, r.failure = result.Reads.FailureCount+result.Writes.FailureCount, result.GetError()
+}
+
+func (r *report) formatSummary() string {
+	rebuiltBytes, serverSeconds := float64(r.RebuiltBytes), float64(r.ServerCount)*r.Healthy.Seconds
+	summary := fmt.Sprintf("%s on %d servers:\n  rebuilt %.1f MB in %.1f s (window %.1f s, confirmed in %.1f s), %.0f CPU-s, %.0f per GB; %d crashes\n"+
+		"  per rebuilt byte %.1f bytes, %.1f across groups; busiest of %d helpers %.2f times the mean\n"+
+		"  healthy, per server: %.2f ms of CPU and %.0f bytes written per second",
+		r.Scenario, r.ServerCount, rebuiltBytes/1e6, r.RebuildSeconds, r.WindowSeconds, r.ConfirmationSeconds, r.RepairCPUSeconds,
+		r.RepairCPUSeconds/rebuiltBytes*1e9, r.CrashCount,
+		float64(r.Window.RepairBytes)/rebuiltBytes, float64(r.Window.CrossGroupBytes)/rebuiltBytes, r.Window.HelperCount, r.Window.BusiestHelperRatio,
+		r.Healthy.CPUSeconds/serverSeconds*float64(time.Second/time.Millisecond), float64(r.Healthy.WrittenBytes)/serverSeconds)
+	if r.WindowLoad == nil {
+		return summary
+	}
+	healthy, window := r.HealthyLoad, r.WindowLoad
+	return summary + fmt.Sprintf("\n  at %.0f files/s: read p50 %.2f -> %.2f ms, p99 %.2f -> %.2f ms (%.2f times), max %.0f -> %.0f ms\n"+
+		"  first-byte p99 %.2f -> %.2f ms (%.2f times); write p99 %.1f -> %.1f ms; %d failures",
+		r.Rate, healthy.Reads.Latency.P50, window.Reads.Latency.P50, healthy.Reads.Latency.P99, window.Reads.Latency.P99, r.ReadP99Ratio,
+		healthy.Reads.Latency.Max, window.Reads.Latency.Max, healthy.Reads.FirstByte.P99, window.Reads.FirstByte.P99, r.FirstByteP99Ratio,
+		healthy.Writes.Latency.P99, window.Writes.Latency.P99, r.FailureCount)
+}

@@ -1,0 +1,240 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	zipfExponent = 0.99
+	// warmUpDuration of load precedes the healthy period.
+	warmUpDuration = 3 * time.Second
+	// saturationDuration is the length of the closed loop that measures the highest rate.
+	saturationDuration = 8 * time.Second
+)
+
+// scenario describes one loss and the load during it.
+type scenario struct {
+	// losesGroup loses a whole group, and serverCount servers of other groups. These return with empty disks after the grace period.
+	losesGroup  bool
+	serverCount int
+	// losesLeader selects the group of the catalog leader. Otherwise the leader survives.
+	losesLeader bool
+	// isFrozen stops the group's processes and leaves their connections open.
+	isFrozen bool
+	// isInPlace returns the group at once with empty disks, so that nothing moves. It always applies to a zone with one group.
+	isInPlace bool
+	// killsProcessors kills and restarts a processing node every second of the rebuild.
+	killsProcessors bool
+
+	isIdle, isColdScan bool
+	// saturationShare, if not zero, sets the rate to this fraction of the measured highest rate.
+	saturationShare float64
+}
+
+var scenarios = map[string]scenario{
+	"zipf":        {losesGroup: true, serverCount: 2},
+	"cold":        {losesGroup: true, serverCount: 2, isColdScan: true},
+	"saturation":  {losesGroup: true, serverCount: 2, saturationShare: 0.7},
+	"leader":      {losesGroup: true, serverCount: 2, losesLeader: true},
+	"frozen":      {losesGroup: true, serverCount: 2, isFrozen: true},
+	"crashes":     {losesGroup: true, serverCount: 2, killsProcessors: true},
+	"in-place":    {losesGroup: true, serverCount: 2, isInPlace: true},
+	"idle-group":  {losesGroup: true, isIdle: true},
+	"idle-server": {serverCount: 1, isIdle: true},
+}
+
+// trial is one run of a scenario.
+type trial struct {
+	*testbed
+	scenario
+	group      topology.GroupID
+	servers    []topology.ServerID
+	lostAt     time.Time
+	timeline   timeline
+	crashCount int
+}
+
+func (t *testbed) runScenario(ctx context.Context, name string) (*report, error) {
+	trial := &trial{testbed: t, scenario: scenarios[name]}
+	load, err := trial.selectLoad(ctx)
+	if err != nil {
+		return nil, err
+	}
+	loadContext, stopLoad := context.WithCancel(ctx)
+	var result *bench.Result
+	var loadErr error
+	var loading sync.WaitGroup
+	defer loading.Wait()
+	defer stopLoad()
+	if !trial.isIdle {
+		loading.Go(func() { result, loadErr = t.workload.Run(loadContext, load) })
+	}
+	report := &report{Scenario: name, ServerCount: t.config.CountServers(), Dataset: t.dataset, Rate: load.Rate}
+	if err := trial.measureLoss(ctx, report); err != nil {
+		return nil, err
+	}
+	stopLoad()
+	loading.Wait()
+	if loadErr != nil {
+		return nil, loadErr
+	}
+	report.addLatencies(result, trial)
+	// The end of the window comes from the groups' reports, so the servers themselves must confirm it.
+	start := time.Now()
+	if err := t.waitUntilHealthy(ctx); err != nil {
+		return nil, err
+	}
+	report.ConfirmationSeconds = time.Since(start).Seconds()
+	return report, writePlot(t.outputDirectory, report, result, trial)
+}
+
+func (t *trial) selectLoad(ctx context.Context) (bench.Load, error) {
+	load := bench.Load{ReadShare: t.readShare, ZipfExponent: zipfExponent, ColdScan: t.isColdScan, Rate: t.rate}
+	if t.isIdle {
+		return bench.Load{}, nil
+	}
+	if t.saturationShare == 0 {
+		return load, nil
+	}
+	closedLoop := load
+	closedLoop.Rate, closedLoop.Concurrency, closedLoop.Duration = 0, t.getConcurrency(), saturationDuration
+	result, err := t.workload.Run(ctx, closedLoop)
+	if err != nil {
+		return load, err
+	}
+	highestRate := result.Reads.PerSecond + result.Writes.PerSecond
+	log.Printf("saturation is %.0f files/s", highestRate)
+	load.Rate = t.saturationShare * highestRate
+	return load, result.GetError()
+}
+
+// measureLoss waits out the healthy period, causes the loss, and returns at full redundancy.
+func (t *trial) measureLoss(ctx context.Context, report *report) error {
+	start := t.readUsage(ctx)
+	var healthy *catalog.Status
+	if err := t.watchStatus(ctx, func(status *catalog.Status) bool {
+		healthy = status
+		return time.Since(start.time) >= warmUpDuration+t.healthyDuration
+	}); err != nil {
+		return err
+	}
+	t.selectVictims(healthy)
+	before := t.readUsage(ctx)
+	if err := t.injectLoss(ctx); err != nil {
+		return err
+	}
+	faultContext, stopFaults := context.WithCancel(ctx)
+	var replaceErr, crashErr error
+	var faults sync.WaitGroup
+	faults.Go(func() { replaceErr = t.replaceServers(ctx) })
+	if t.killsProcessors {
+		faults.Go(func() { crashErr = t.crashProcessors(faultContext, healthy.Map) })
+	}
+	err := t.followRebuild(ctx, healthy)
+	stopFaults()
+	faults.Wait()
+	if err := errors.Join(err, replaceErr, crashErr); err != nil {
+		return err
+	}
+	repairingGroups := map[topology.GroupID]bool{}
+	for _, server := range t.servers {
+		repairingGroups[server.Group] = true
+	}
+	report.Healthy, report.Window = computeConsumption(start, before, nil), computeConsumption(before, t.readUsage(ctx), repairingGroups)
+	report.addRebuild(t)
+	return nil
+}
+
+// selectVictims picks the servers from groups that share a placement with the lost group.
+func (t *trial) selectVictims(status *catalog.Status) {
+	placement := status.Map.Placements[rand.N(len(status.Map.Placements))]
+	groups := slices.DeleteFunc(slices.Clone(placement.Groups), func(group topology.GroupID) bool { return group == status.Leader.Group })
+	t.group = groups[0]
+	if t.losesLeader {
+		t.group = status.Leader.Group
+		groups = slices.DeleteFunc(groups, func(group topology.GroupID) bool {
+			return t.config.FindGroup(group).Zone == t.config.FindGroup(t.group).Zone
+		})
+	}
+	t.isInPlace = t.isInPlace || len(t.config.ListZoneGroups(t.config.FindGroup(t.group).Zone)) == 1
+	for _, group := range groups[1:][:t.serverCount] {
+		t.servers = append(t.servers, topology.ServerID{Group: group, Slot: uint8(rand.N(t.config.Shape.GroupSize))})
+	}
+}
+
+func (t *trial) listServerNames() []string {
+	var names []string
+	for _, server := range t.servers {
+		names = append(names, server.String())
+	}
+	return names
+}
+
+func (t *trial) injectLoss(ctx context.Context) error {
+	targets := t.listServerNames()
+	if t.losesGroup && !t.isFrozen {
+		targets = append(targets, t.group.String())
+	}
+	log.Printf("killing %v", targets)
+	t.lostAt = time.Now()
+	if t.isFrozen {
+		log.Printf("freezing %s", t.group)
+		if err := t.cluster.Pause(ctx, t.group.String()); err != nil {
+			return err
+		}
+	}
+	return t.cluster.Kill(ctx, targets...)
+}
+
+// replaceServers starts the lost servers, and a group that is rebuilt in place, with empty disks.
+func (t *trial) replaceServers(ctx context.Context) error {
+	targets, delay := t.listServerNames(), t.gracePeriod
+	if t.losesGroup && t.isInPlace {
+		targets, delay = append(targets, t.group.String()), 0
+	}
+	if len(targets) == 0 {
+		return nil
+	}
+	if err := errors.Join(t.cluster.Kill(ctx, targets...), t.cluster.Wipe(targets...), wait.Sleep(ctx, delay)); err != nil {
+		return err
+	}
+	return t.cluster.Start(ctx, targets...)
+}
+
+// crashProcessors kills one server per second while it is the processing node of a job, and starts it again, until ctx ends.
+func (t *trial) crashProcessors(ctx context.Context, clusterMap *topology.Map) error {
+	var candidates []topology.ServerID
+	for _, placement := range clusterMap.Placements {
+		if placement.HasGroup(t.group) {
+			candidates = append(candidates, placement.ListServers(t.config)...)
+		}
+	}
+	candidates = slices.DeleteFunc(candidates, func(server topology.ServerID) bool {
+		return server.Group == t.group || slices.Contains(t.servers, server)
+	})
+	for wait.Sleep(ctx, 2*time.Millisecond) == nil {
+		server := candidates[rand.N(len(candidates))]
+		if statistics, err := t.fetchStatistics(ctx, server); err != nil || statistics.ProcessingJobCount == 0 {
+			continue
+		}
+		killedAt, restartContext := time.Now(), context.WithoutCancel(ctx)
+		if err := errors.Join(t.cluster.Kill(restartContext, server.String()), t.cluster.Start(restartContext, server.String())); err != nil {
+			return fmt.Errorf("restart the processing node %s: %w", server, err)
+		}
+		t.crashCount++
+		_ = wait.Sleep(ctx, time.Second-time.Since(killedAt))
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/devcluster"
+	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// statusInterval is the time between two requests for the cluster's status, healthy or not.
+	statusInterval = 250 * time.Millisecond
+	// settleTimeout limits every wait for the cluster to reach a state.
+	settleTimeout = 5 * time.Minute
+	// closedLoopBytes and closedLoopConcurrency limit the operations in progress in a closed loop.
+	closedLoopBytes       = 800 << 20
+	closedLoopConcurrency = 256
+)
+
+// testbed is a populated cluster with its clients.
+type testbed struct {
+	*options
+	cluster  *devcluster.Cluster
+	admin    *session.Session
+	config   *topology.Config
+	workload *bench.Workload
+	// closers run in reverse order.
+	closers []func() error
+}
+
+func (t *testbed) close() error {
+	var errs []error
+	for _, closePart := range slices.Backward(t.closers) {
+		errs = append(errs, closePart())
+	}
+	return errors.Join(errs...)
+}
+
+func (t *testbed) getConcurrency() int {
+	return int(max(1, min(closedLoopConcurrency, closedLoopBytes/(t.dataset.MaxSize+1))))
+}
+
+func (t *testbed) start(ctx context.Context) error {
+	if err := t.startCluster(ctx); err != nil {
+		return err
+	}
+	var stores []bench.Store
+	for range t.clientCount {
+		client, err := coset.Open(ctx, t.cluster.GetClientConfigPath(), coset.Options{})
+		if err != nil {
+			return err
+		}
+		t.closers = append(t.closers, client.Close)
+		stores = append(stores, bench.CosetStore{Client: client, Bucket: devcluster.Bucket})
+	}
+	var err error
+	if t.workload, err = bench.NewWorkload(t.dataset, stores...); err != nil {
+		return err
+	}
+	result, err := t.workload.Populate(ctx, t.getConcurrency())
+	if err != nil {
+		return err
+	}
+	log.Printf("wrote %d files, %.0f MB, in %.1f s", result.Writes.Count, float64(result.Writes.Bytes)/1e6, result.DurationSeconds)
+	return t.waitUntilHealthy(ctx)
+}
+
+func (t *testbed) startCluster(ctx context.Context) error {
+	directory, err := os.MkdirTemp(t.directory, "coset-headline-")
+	if err != nil {
+		return err
+	}
+	t.closers = append(t.closers, func() error { return os.RemoveAll(directory) })
+	// The timing is that of production, except for the grace period.
+	defaults := topology.NewConfig(nil)
+	defaults.Timing.GracePeriod = t.gracePeriod
+	if t.basePort == 0 {
+		var release func()
+		if t.basePort, release, err = devcluster.FindFreePorts(t.groupCount * defaults.Shape.GroupSize); err != nil {
+			return err
+		}
+		t.closers = append(t.closers, func() error { release(); return nil })
+	}
+	clusterOptions := devcluster.Options{
+		Directory: filepath.Join(directory, "cluster"), Executable: t.executable, GroupCount: t.groupCount, BasePort: t.basePort, Timing: defaults.Timing,
+	}
+	if t.isForwarded {
+		clusterOptions.ServerSettings = map[string]any{"forwarded_aggregation": true}
+	}
+	if t.cluster, err = devcluster.Provision(clusterOptions); err != nil {
+		return err
+	}
+	t.closers = append(t.closers, func() error { return t.cluster.Kill(context.WithoutCancel(ctx), devcluster.AllServers) })
+	start := time.Now()
+	if err := t.cluster.Start(ctx); err != nil {
+		return err
+	}
+	if t.admin, err = t.cluster.OpenSession(); err != nil {
+		return err
+	}
+	t.closers = append(t.closers, func() error { t.admin.Close(); return nil })
+	t.config = t.admin.Credentials.GetConfig()
+	log.Printf("started %d servers in %.1f s, in %s", t.config.CountServers(), time.Since(start).Seconds(), directory)
+	return nil
+}
+
+// waitUntilHealthy returns once the servers hold every share of every live segment.
+func (t *testbed) waitUntilHealthy(ctx context.Context) error {
+	command := exec.CommandContext(ctx, t.cluster.GetExecutable(), "admin", "wait-healthy", "--config", t.cluster.GetClientConfigPath(), "--timeout", settleTimeout.String())
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("coset admin wait-healthy: %w: %s", err, output)
+	}
+	return nil
+}
+
+// watchStatus passes the cluster's status to isDone until it returns true. It skips requests that fail, as they do during an election.
+func (t *testbed) watchStatus(ctx context.Context, isDone func(*catalog.Status) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	for {
+		requestContext, cancelRequest := context.WithTimeout(ctx, 2*time.Second)
+		status, err := t.admin.Catalog.GetStatus(requestContext)
+		cancelRequest()
+		if err == nil && isDone(status) {
+			return nil
+		}
+		if err := wait.Sleep(ctx, statusInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// restoreServers brings every server back with the disk that it had, and waits until the placements are balanced again.
+func (t *testbed) restoreServers(ctx context.Context) error {
+	if err := errors.Join(t.cluster.Resume(ctx, devcluster.AllServers), t.cluster.Start(ctx)); err != nil {
+		return err
+	}
+	err := t.watchStatus(ctx, func(status *catalog.Status) bool {
+		counts := map[topology.GroupID]int{}
+		for _, placement := range status.Map.Placements {
+			if placement.Successor != 0 {
+				return false
+			}
+			for _, group := range placement.Groups {
+				counts[group]++
+			}
+		}
+		for _, group := range t.config.Groups {
+			if slices.ContainsFunc(t.config.ListZoneGroups(group.Zone), func(other topology.GroupID) bool { return counts[other]-counts[group.ID] > 1 }) {
+				return false
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return fmt.Errorf("wait for balanced placements: %w", err)
+	}
+	return t.waitUntilHealthy(ctx)
+}

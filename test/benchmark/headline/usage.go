@@ -1,0 +1,109 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// serverUsage holds one server process's totals.
+type serverUsage struct {
+	processID  int
+	cpuSeconds float64
+	// writtenBytes counts the bytes passed to write system calls, for sockets and files.
+	writtenBytes uint64
+	repair       repair.Statistics
+}
+
+// usage holds the totals of the running servers at one time.
+type usage struct {
+	time    time.Time
+	servers map[topology.ServerID]serverUsage
+}
+
+func (t *testbed) readUsage(ctx context.Context) usage {
+	current := usage{time: time.Now(), servers: map[topology.ServerID]serverUsage{}}
+	for _, server := range t.config.ListServers() {
+		// A server that is stopped or paused has no totals.
+		if totals, err := t.readServerUsage(ctx, server); err == nil {
+			current.servers[server] = totals
+		}
+	}
+	return current
+}
+
+func (t *testbed) readServerUsage(ctx context.Context, server topology.ServerID) (totals serverUsage, err error) {
+	if totals.processID, err = t.cluster.FindProcessID(server); err != nil {
+		return totals, err
+	}
+	process, err := procfs.NewProc(totals.processID)
+	if err != nil {
+		return totals, err
+	}
+	stat, err := process.Stat()
+	if err != nil || stat.State == "T" {
+		return totals, cmp.Or(err, errcode.ErrUnavailable)
+	}
+	counters, err := process.IO()
+	if err != nil {
+		return totals, err
+	}
+	statistics, err := t.fetchStatistics(ctx, server)
+	if err != nil {
+		return totals, err
+	}
+	totals.cpuSeconds, totals.writtenBytes, totals.repair = stat.CPUTime(), counters.WChar, *statistics
+	return totals, nil
+}
+
+func (t *testbed) fetchStatistics(ctx context.Context, server topology.ServerID) (*repair.Statistics, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return repair.StatisticsEndpoint.Call(ctx, t.admin.Transport, server, &struct{}{})
+}
+
+// consumption is the difference of two usages. It lacks what a server used between the first and its being killed.
+type consumption struct {
+	Seconds      float64 `json:"seconds"`
+	CPUSeconds   float64 `json:"server_cpu_seconds"`
+	WrittenBytes uint64  `json:"written_bytes"`
+	// RepairBytes and CrossGroupBytes count the headers and bodies of repair messages, once each.
+	RepairBytes     int64 `json:"repair_bytes"`
+	CrossGroupBytes int64 `json:"cross_group_repair_bytes"`
+	// BusiestHelperRatio is the highest repair traffic, sent plus received, of a helper over the mean of all helpers.
+	BusiestHelperRatio float64 `json:"busiest_helper_ratio,omitzero"`
+	HelperCount        int     `json:"helper_count,omitzero"`
+}
+
+// computeConsumption leaves the servers of excludedGroups out of the helpers' figures.
+func computeConsumption(before, after usage, excludedGroups map[topology.GroupID]bool) consumption {
+	result := consumption{Seconds: after.time.Sub(before.time).Seconds()}
+	var helperBytes, busiestBytes int64
+	for server, last := range after.servers {
+		first := before.servers[server]
+		if first.processID != last.processID {
+			first = serverUsage{}
+		}
+		result.CPUSeconds += last.cpuSeconds - first.cpuSeconds
+		result.WrittenBytes += last.writtenBytes - first.writtenBytes
+		result.CrossGroupBytes += last.repair.CrossGroup.SentBytes - first.repair.CrossGroup.SentBytes
+		firstTraffic, lastTraffic := first.repair.SameGroup.Add(first.repair.CrossGroup), last.repair.SameGroup.Add(last.repair.CrossGroup)
+		sentBytes := lastTraffic.SentBytes - firstTraffic.SentBytes
+		result.RepairBytes += sentBytes
+		if last.repair.GlobalHelperJobCount > first.repair.GlobalHelperJobCount && !excludedGroups[server.Group] {
+			carriedBytes := sentBytes + lastTraffic.ReceivedBytes - firstTraffic.ReceivedBytes
+			helperBytes, busiestBytes = helperBytes+carriedBytes, max(busiestBytes, carriedBytes)
+			result.HelperCount++
+		}
+	}
+	if helperBytes > 0 {
+		result.BusiestHelperRatio = float64(busiestBytes) * float64(result.HelperCount) / float64(helperBytes)
+	}
+	return result
+}
