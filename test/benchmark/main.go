@@ -1,0 +1,94 @@
+//go:build linux
+
+// Command benchmark measures Coset on 75 servers side by side with MinIO on 16, at the same storage
+// overhead, with TLS and encryption at rest. It verifies every byte that it reads. It needs Linux.
+// docs/performance.md describes the method.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"time"
+)
+
+// settings holds the command line.
+type settings struct {
+	cosetExecutable, minioExecutable string
+	diskDirectory, memoryDirectory   string
+	repeatCount                      int
+	duration                         time.Duration
+}
+
+// suite is a group of measurements that share freshly started clusters.
+type suite struct {
+	name       string
+	isInMemory bool
+	run        func(context.Context, *environment) error
+}
+
+var suites = []suite{
+	{"large-tmpfs", true, measureLargeFiles},
+	{"large-disk", false, measureLargeFiles},
+	{"medium-tmpfs", true, measureMediumFiles},
+	{"small-disk", false, measureSmallFiles},
+	{"small-tmpfs", true, measureSmallFiles},
+	{"degraded-tmpfs", true, measureDegradedReads},
+	{"repair-tmpfs", true, measureRepair},
+}
+
+func main() {
+	var options settings
+	flag.StringVar(&options.cosetExecutable, "coset", "bin/coset", "the coset binary")
+	flag.StringVar(&options.minioExecutable, "minio", "minio", "the MinIO binary; empty measures Coset alone")
+	flag.StringVar(&options.diskDirectory, "disk", os.TempDir(), "a directory on the disk under test")
+	flag.StringVar(&options.memoryDirectory, "tmpfs", "/dev/shm", "a directory on tmpfs")
+	flag.IntVar(&options.repeatCount, "repeats", 3, "alternating runs of each measurement")
+	flag.DurationVar(&options.duration, "duration", 3*time.Second, "length of each run with small files")
+	pattern := flag.String("suites", "", "regular expression that selects suites by name")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := runSuites(ctx, options, *pattern)
+	stop()
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runSuites(ctx context.Context, options settings, pattern string) (err error) {
+	selector, err := regexp.Compile(pattern)
+	if err != nil {
+		return err
+	}
+	if options.cosetExecutable, err = filepath.Abs(options.cosetExecutable); err != nil {
+		return err
+	}
+	if _, err := exec.LookPath(options.minioExecutable); err != nil && options.minioExecutable != "" {
+		log.Printf("measuring Coset alone: %v; for the comparison, install the conda-forge package minio-server", err)
+		options.minioExecutable = ""
+	}
+	results := new(report)
+	defer results.print(os.Stdout)
+	for _, suite := range suites {
+		if !selector.MatchString(suite.name) {
+			continue
+		}
+		log.Printf("running %s", suite.name)
+		environment, err := newEnvironment(options, suite, results)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(suite.run(ctx, environment), environment.close()); err != nil {
+			return fmt.Errorf("suite %s: %w", suite.name, err)
+		}
+	}
+	return nil
+}
