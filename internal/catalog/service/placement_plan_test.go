@@ -1,0 +1,112 @@
+package service
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// plannedCluster applies the planner's changes to a map. Its moves complete when advance returns.
+type plannedCluster struct {
+	state.Summary
+	health healthTracker
+	now    time.Duration
+}
+
+// newPlannedCluster returns a cluster of groupCount groups that was created with initialGroupCount.
+func newPlannedCluster(initialGroupCount, groupCount int) *plannedCluster {
+	c := &plannedCluster{Summary: state.Summary{Config: identitytest.NewConfig(groupCount), Map: new(topology.Map)}, health: healthTracker{}}
+	c.Map.Placements = topology.GeneratePlacements(identitytest.NewConfig(initialGroupCount))
+	c.Map.LastPlacementID = topology.PlacementID(len(c.Map.Placements))
+	for _, group := range c.Config.Groups {
+		c.Map.Groups = append(c.Map.Groups, topology.GroupStatus{ID: group.ID})
+		c.setUpCount(group.ID, 15)
+	}
+	return c
+}
+
+func (c *plannedCluster) setUpCount(group topology.GroupID, upCount int) {
+	c.Map.FindGroup(group).Servers = append(slices.Repeat([]topology.ServerStatus{{Up: true}}, upCount), make([]topology.ServerStatus, 15-upCount)...)
+	c.health.update(&c.Summary, c.now)
+}
+
+// advance returns the changes that the planner starts together after elapsed.
+func (c *plannedCluster) advance(elapsed time.Duration) (changes []*state.PlacementChange) {
+	c.now += elapsed
+	c.health.update(&c.Summary, c.now)
+	for change := planPlacementChange(&c.Summary, c.health, c.now); change != nil; change = planPlacementChange(&c.Summary, c.health, c.now) {
+		changes = append(changes, change)
+		c.Map.LastPlacementID++
+		if replaced := c.Map.FindPlacement(change.Replaces); replaced != nil {
+			replaced.Successor = c.Map.LastPlacementID
+		}
+		c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: c.Map.LastPlacementID, Groups: change.Groups})
+	}
+	c.Map.Placements = slices.DeleteFunc(c.Map.Placements, func(placement topology.Placement) bool { return placement.Successor != 0 })
+	return changes
+}
+
+// requireBalanced runs the planner until it is idle, and checks the placements per group.
+func (c *plannedCluster) requireBalanced(t *testing.T) {
+	for round := 0; len(c.advance(time.Hour)) > 0; round++ {
+		require.Less(t, round, 500, "the planner does not converge")
+	}
+	for zone := range c.Config.Shape.ZoneCount {
+		groups := c.Config.ListZoneGroups(zone)
+		counts := make([]int, len(groups))
+		for _, placement := range c.Map.Placements {
+			counts[slices.Index(groups, placement.Groups[zone])]++
+		}
+		require.Positive(t, slices.Min(counts), "zone %d: %v", zone, counts)
+		require.LessOrEqual(t, slices.Max(counts)-slices.Min(counts), 1, "zone %d: %v", zone, counts)
+	}
+}
+
+func TestNewClusterNeedsNoChange(t *testing.T) {
+	for groupCount := 5; groupCount <= 70; groupCount++ {
+		require.Empty(t, newPlannedCluster(groupCount, groupCount).advance(time.Hour), "%d groups", groupCount)
+	}
+}
+
+func TestLostGroupMovesAfterTheGracePeriodToAllGroupsOfItsZone(t *testing.T) {
+	c := newPlannedCluster(40, 40)
+	c.setUpCount(3, 13)
+	c.setUpCount(4, 14)
+	require.Empty(t, c.advance(c.Config.Timing.GracePeriod))
+	var targets []topology.GroupID
+	for _, change := range c.advance(time.Second) {
+		targets = append(targets, change.Groups[3])
+	}
+	require.Len(t, targets, topology.PlacementsPerGroup)
+	require.Equal(t, []topology.GroupID{8, 13, 18, 23, 28, 33, 38}, slices.Compact(slices.Sorted(slices.Values(targets))))
+	require.Empty(t, c.advance(time.Hour))
+	c.setUpCount(3, 15)
+	require.Empty(t, c.advance(time.Second))
+	c.requireBalanced(t)
+}
+
+func TestNothingMovesInMaintenanceOrWithoutAnotherGroup(t *testing.T) {
+	c := newPlannedCluster(5, 5)
+	c.setUpCount(0, 0)
+	require.Empty(t, c.advance(time.Hour))
+
+	c = newPlannedCluster(10, 10)
+	c.Map.FindGroup(0).State = topology.GroupMaintenance
+	c.setUpCount(0, 0)
+	require.Empty(t, c.advance(time.Hour))
+	c.Map.FindGroup(0).State = topology.GroupActive
+	require.Empty(t, c.advance(time.Minute))
+	require.NotEmpty(t, c.advance(time.Hour))
+}
+
+func TestAddedGroupsGetPlacements(t *testing.T) {
+	for _, counts := range [][2]int{{5, 6}, {5, 10}, {10, 11}, {20, 40}, {40, 41}} {
+		newPlannedCluster(counts[0], counts[1]).requireBalanced(t)
+	}
+}

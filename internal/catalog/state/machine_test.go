@@ -1,0 +1,259 @@
+package state
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func TestCommitCountsOnlyCurrentDisks(t *testing.T) {
+	h := newHarness(t)
+	placement := h.listWritablePlacements()[0]
+	tolerated, refused := h.newSegment(1), h.newSegment(1)
+	for _, group := range placement.Groups {
+		h.replaceDisk(topology.ServerID{Group: group})
+	}
+	h.requireCode(errcode.OK, makeCommit("key", tolerated))
+	require.Equal(t, 5, h.ListPlacementSegments(&catalog.IndexRequest{Placement: placement.ID}).Entries[0].MissingCount)
+	h.replaceDisk(topology.ServerID{Group: placement.Groups[0], Slot: 1})
+	require.False(t, h.requireCode(errcode.Stale, makeCommit("key", refused)).IsProvisional)
+	require.Equal(t, catalog.FateDead, h.classifyShare(placement.Groups[0], refused.Record).Fate)
+}
+
+func TestCommitWaitsForUnregisteredDisks(t *testing.T) {
+	h := newHarness(t)
+	early, group := h.newSegment(1), h.listWritablePlacements()[0].Groups[0]
+	servers := slices.Clone(h.getMap().FindGroup(group).Servers)
+	for slot := range servers {
+		servers[slot].Disk += 1 << 40
+		early.Acknowledgements[slot] = servers[slot].Disk
+	}
+	require.True(t, h.requireCode(errcode.Unavailable, makeCommit("key", early)).IsProvisional)
+	require.Equal(t, catalog.FateUnknown, h.classifyShare(group, early.Record).Fate)
+	h.apply(&Command{UpdateServers: &ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group: servers}}})
+	h.requireCode(errcode.OK, makeCommit("key", early))
+}
+
+func TestEpochStaysOpenForTheUploadWindowAndThenRefusesCommits(t *testing.T) {
+	h := newHarness(t)
+	h.advanceClock(testUploadWindow / epochsPerWindow)
+	slow, abandoned := h.newSegment(1), h.newSegment(1)
+	for range testUploadWindow / time.Minute {
+		h.advanceClock(time.Minute)
+	}
+	require.Equal(t, catalog.FateUnknown, h.classifyShare(0, abandoned.Record).Fate)
+	h.requireCode(errcode.OK, makeCommit("slow", slow))
+	h.closeOpenEpochs()
+	require.Equal(t, catalog.FateDead, h.classifyShare(0, abandoned.Record).Fate)
+	h.requireCode(errcode.Stale, makeCommit("abandoned", abandoned))
+	require.Equal(t, catalog.FateLive, h.classifyShare(0, slow.Record).Fate)
+
+	future := h.newSegment(1)
+	future.Record.Descriptor.UploadEpoch++
+	h.requireCode(errcode.Stale, makeCommit("future", future))
+	require.Equal(t, catalog.FateUnknown, h.classifyShare(0, future.Record).Fate)
+}
+
+func TestReadersExtendRetentionUpToTheLimit(t *testing.T) {
+	h := newHarness(t)
+	head := h.commit("key", 1)
+	h.requireCode(errcode.OK, makeDelete("key"))
+	extension := catalog.Mutation{ExtendRetention: &catalog.VersionReference{Head: head}}
+	for range catalog.MaxRetention / (4 * time.Minute) {
+		h.requireCode(errcode.OK, extension)
+		h.advanceClock(4 * time.Minute)
+	}
+	h.requireCode(errcode.NotFound, extension)
+	require.Equal(t, catalog.FateDead, h.classifyShare(0, head).Fate)
+}
+
+func TestLateStatementCannotDeleteAShareThatMovedBack(t *testing.T) {
+	h := newHarness(t)
+	head := h.commit("key", 1)
+	id, away := head.Descriptor.ComputeID(), h.replacePlacement(head.Placement)
+	require.Equal(t, catalog.FateLive, h.classifyShare(away.Groups[0], head).Fate)
+	short := h.makeMove(head.Placement, away, id)
+	clear(short.Move.Acknowledgements[:2])
+	require.Len(t, h.requireCode(errcode.OK, short).Move.Refused, 1)
+	h.requireCode(errcode.OK, h.makeMove(head.Placement, away, id))
+	require.Nil(t, h.getMap().FindPlacement(head.Placement))
+
+	late := h.ListDeadSegments(&catalog.DeadLogRequest{Group: 0}).Statements[0]
+	require.Equal(t, late, h.classifyShare(0, head))
+	back := h.replacePlacement(away.ID)
+	require.True(t, late.PermitsDeletion(head.Placement))
+	require.False(t, late.PermitsDeletion(back.ID))
+	require.Equal(t, catalog.FateLive, h.classifyShare(0, head).Fate)
+}
+
+func TestRetargetedMoveRefusesTheOldTargetAndNeedsNoJobForTheSameGroups(t *testing.T) {
+	h := newHarness(t)
+	head := h.commit("key", 1)
+	away := h.replacePlacement(head.Placement)
+	late := h.newCommand(h.makeMove(head.Placement, away, head.Descriptor.ComputeID()))
+	back := h.replacePlacement(away.ID)
+	require.Equal(t, errcode.Stale, h.apply(late).Code)
+	h.advanceClock(time.Second)
+	version, err := h.GetVersion(testBucket, "key")
+	require.NoError(t, err)
+	require.Equal(t, back.ID, version.Head.Placement)
+	require.Len(t, h.getMap().Placements, len(h.listWritablePlacements()))
+}
+
+func TestUploadOfTheMostPartsCompletesRepeatedlyAndIsFreedInSteps(t *testing.T) {
+	h := newHarness(t)
+	upload := h.createUpload("key")
+	var parts []catalog.PartReference
+	for number := 1; number <= catalog.MaxPartCount; number++ {
+		part := h.newSegment(5)
+		h.requireCode(errcode.OK, makeRegisterPart(upload, number, &part))
+		parts = append(parts, makePartReference(part.Record))
+	}
+	page, err := h.ListParts(&catalog.ListPartsRequest{Upload: upload, AfterPartNumber: 8999})
+	require.NoError(t, err)
+	require.True(t, page.IsTruncated)
+	require.Equal(t, parts[8999], makePartReference(page.Parts[0].Segment))
+	makeCompletion := func(parts []catalog.PartReference) catalog.Mutation {
+		return catalog.Mutation{CompleteUpload: &catalog.CompleteUploadRequest{Upload: upload, Head: h.newSegment(0), Parts: parts}}
+	}
+	version := h.requireCode(errcode.OK, makeCompletion(parts)).Version
+	require.EqualValues(t, 5*catalog.MaxPartCount, version.Size)
+
+	newer := h.commit("key", 1)
+	require.Equal(t, version, h.requireCode(errcode.OK, makeCompletion(parts)).Version)
+	h.requireCode(errcode.UploadNotFound, makeCompletion(parts[1:]))
+	id, err := h.GetVersionID(testBucket, "key")
+	require.NoError(t, err)
+	require.Equal(t, catalog.GetTag(newer.Descriptor.ComputeID()), id)
+
+	require.True(t, h.apply(&Command{Tick: new(testRetention)}).HasBacklog)
+	h.advanceClock(0)
+	require.EqualValues(t, 1, h.GetPlacementTotals(newer.Placement).SegmentCount)
+}
+
+func TestWriteOnceBucketRefusesOverwritesAndDeletesByLabs(t *testing.T) {
+	h := newHarness(t)
+	h.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
+	h.requireCode(errcode.BucketNotFound, makeCommit("key", h.newSegment(1)))
+	h.requireCode(errcode.OK, catalog.Mutation{CreateBucket: &catalog.CreateBucketRequest{Name: testBucket, IsWriteOnce: true}})
+	h.commit("key", 1)
+	h.requireCode(errcode.WriteOnce, makeCommit("key", h.newSegment(2)))
+	h.requireCode(errcode.NotEmpty, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
+	labDelete := h.newCommand(makeDelete("key"))
+	labDelete.Request.MayDeleteWriteOnce = false
+	require.Equal(t, errcode.WriteOnce, h.apply(labDelete).Code)
+	h.requireCode(errcode.OK, makeDelete("key"))
+}
+
+func TestRestoreProtectsSharesOfLostCommits(t *testing.T) {
+	h := newHarness(t)
+	abandoned := h.newSegment(1)
+	h.closeOpenEpochs()
+	kept, lost := h.commit("kept", 1), h.newSegment(1)
+	lost.Record.Descriptor.UploadEpoch += 1000
+	before := h.getMap()
+	h.apply(&Command{Initialize: &Initialization{ClusterID: 2}})
+	require.Greater(t, h.getMap().Version, before.Version+1<<30)
+	require.Greater(t, h.getMap().LastPlacementID, before.LastPlacementID+1<<16)
+	require.True(t, h.ListDeadSegments(&catalog.DeadLogRequest{Group: 0, Cursor: 12345}).WasTrimmed)
+	h.requireCode(errcode.Stale, makeCommit("lost", lost))
+	h.closeOpenEpochs()
+	require.Equal(t, catalog.FateLive, h.classifyShare(0, kept).Fate)
+	require.Equal(t, catalog.FateDead, h.classifyShare(0, abandoned.Record).Fate)
+	require.Equal(t, catalog.FateUnknown, h.classifyShare(0, lost.Record).Fate)
+	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
+	require.Equal(t, catalog.FateDead, h.classifyShare(0, lost.Record).Fate)
+}
+
+func TestDamagedRecordIsAnErrorAndNeverAStatement(t *testing.T) {
+	h := newHarness(t)
+	id := h.commit("key", 1).Descriptor.ComputeID()
+	h.closeOpenEpochs()
+	require.NoError(t, h.database.Set(makeSegmentKey(id), []byte{0xff}, pebble.NoSync))
+	statements, err := Read(h.database, func(view *View) (*[]catalog.Statement, error) {
+		return new(view.ClassifyShares(&catalog.ClassifyRequest{Shares: []catalog.ShareReference{{ID: id, UploadEpoch: 1}}})), nil
+	})
+	require.Equal(t, errcode.Internal, errcode.GetCode(err))
+	require.Nil(t, statements)
+}
+
+func TestLoadRefusesANewerFormat(t *testing.T) {
+	h := newHarness(t)
+	require.NoError(t, h.database.Set(clusterKey, codec.Marshal(clusterRecord{FormatVersion: formatVersion + 1}), pebble.NoSync))
+	require.ErrorIs(t, new(Machine).Load(h.database), errcode.ErrConfig)
+}
+
+func TestInvalidMutationsAreRefusedBeforeTheLog(t *testing.T) {
+	h := newHarness(t)
+	peer := identity.NewClientPeer("lab", identity.Grants{identity.AllBuckets: identity.Admin})
+	changeHead := func(change func(*catalog.WrittenSegment)) catalog.Mutation {
+		head := h.newSegment(1)
+		change(&head)
+		return makeCommit("key", head)
+	}
+	for name, mutation := range map[string]catalog.Mutation{
+		"no operation":    {},
+		"two operations":  {Delete: makeDelete().Delete, SetQuota: &catalog.QuotaRequest{Lab: "lab"}},
+		"empty key":       makeCommit("", h.newSegment(1)),
+		"long key":        makeCommit(strings.Repeat("k", catalog.MaxKeyLength+1), h.newSegment(1)),
+		"key not UTF-8":   makeDelete("\xff\xff"),
+		"too many keys":   makeDelete(slices.Repeat([]string{"k"}, catalog.MaxDeleteCount+1)...),
+		"dimension":       changeHead(func(head *catalog.WrittenSegment) { head.Record.Descriptor.Dimension = 13 }),
+		"negative length": changeHead(func(head *catalog.WrittenSegment) { head.Record.DataLength = -1 }),
+		"bucket name":     changeHead(func(head *catalog.WrittenSegment) { head.Record.Descriptor.Bucket = "a/b" }),
+		"too many disks":  changeHead(func(head *catalog.WrittenSegment) { head.Acknowledgements = make([]topology.DiskID, 76) }),
+		"part number":     makeRegisterPart(catalog.UploadReference{Key: "key"}, catalog.MaxPartCount+1, new(h.newSegment(1))),
+	} {
+		_, err := NewRequestCommand(h.config, &peer, &mutation)
+		require.ErrorIs(t, err, errcode.ErrInvalid, name)
+	}
+	h.commit(strings.Repeat("é", catalog.MaxKeyLength/2), 1)
+}
+
+// FuzzMutation requires that no mutation that the leader accepts can stop the voters.
+func FuzzMutation(f *testing.F) {
+	h := newHarness(f)
+	head, upload := h.commit("key", 1), h.createUpload("key")
+	part := h.newSegment(1)
+	h.requireCode(errcode.OK, makeRegisterPart(upload, 1, &part))
+	successor := h.replacePlacement(head.Placement)
+	for _, mutation := range []catalog.Mutation{
+		makeCommit("key", h.newSegment(1)), makeDelete("key"), makeRegisterPart(upload, 1, new(h.newSegment(1))), {AbortUpload: &upload},
+		{CompleteUpload: &catalog.CompleteUploadRequest{Upload: upload, Head: h.newSegment(0), Parts: []catalog.PartReference{makePartReference(part.Record)}}},
+		h.makeMove(head.Placement, successor, head.Descriptor.ComputeID()), {ExtendRetention: &catalog.VersionReference{Head: head}},
+		{SetGroupState: &catalog.GroupStateRequest{State: topology.GroupDraining}}, {ApplyConfig: &catalog.ApplyConfigRequest{Signed: []byte{0xa0}}},
+		{RecordReads: &[]catalog.AuditRecord{{Action: catalog.AuditRead}}}, {DeleteBucket: &catalog.BucketReference{Name: testBucket}},
+	} {
+		mutation.RequestID.UploadEpoch = 1
+		f.Add(codec.Marshal(mutation))
+	}
+	peers := []identity.Peer{identity.NewClientPeer("lab", identity.Grants{identity.AllBuckets: identity.Admin}), identity.NewServerPeer(topology.ServerID{Group: 5, Slot: 13}, 0)}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var mutation catalog.Mutation
+		if codec.Unmarshal(encoded, &mutation) != nil {
+			return
+		}
+		for _, peer := range peers {
+			command, err := NewRequestCommand(h.config, &peer, &mutation)
+			if err != nil {
+				continue
+			}
+			machine, batch := &Machine{cluster: h.machine.cluster, config: h.machine.config, counters: h.machine.counters}, h.database.NewIndexedBatch()
+			for _, command := range []*Command{command, {Tick: new(testUploadExpiry)}, {Tick: new(testRetention)}} {
+				_, err := machine.Apply(batch, 0, codec.Marshal(command))
+				require.NoError(t, err)
+			}
+			require.NoError(t, batch.Close())
+		}
+	})
+}
