@@ -26,3 +26,10 @@ $(GOLANGCI_LINT):
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
+
+.PHONY: bench-speed
+bench: bench-speed
+
+# MINIO names the MinIO binary, and SUITES is a regular expression; see docs/performance.md.
+bench-speed: build
+	go run ./test/benchmark -coset bin/coset -minio "$(or $(MINIO),minio)" -suites "$(SUITES)"
