@@ -1,0 +1,1 @@
+python3 "$TESTDATA/check_boto3.py"

@@ -1,0 +1,43 @@
+# Functions for every script.
+
+run_aws() { aws --endpoint-url "$AWS_ENDPOINT_URL" "$@"; }
+
+# expect_failure TEXT COMMAND...: the command must fail and print TEXT.
+expect_failure() {
+	local expected=$1 output
+	shift
+	if output=$("$@" 2>&1); then
+		echo "expected a failure of: $*"
+		return 1
+	fi
+	grep -q -- "$expected" <<<"$output"
+}
+
+# compare_query FILE COMMAND...: the command must print the same records for the local and the stored FILE, named by "{}".
+compare_query() {
+	local file=$1
+	shift
+	"${@/\{\}/$FIXTURES/$file}" >expected.txt
+	"${@/\{\}/s3+http://genomes/$file}" >actual.txt
+	test -s expected.txt
+	cmp expected.txt actual.txt
+}
+
+compare_regions() {
+	local region
+	for region in chr1:1-100 chr1:500000-500100 chr2:250000-420000 chr2:999900-1000000; do
+		compare_query sample.bam samtools view {} $region
+		compare_query sample.cram samtools view -T "$FIXTURES/reference.fa" {} $region
+		compare_query cohort.vcf.gz tabix {} $region
+		compare_query cohort.bcf bcftools view -H {} -r $region
+	done
+}
+
+# create_tree DIRECTORY: files whose names need encoding, an empty one and a multipart one.
+create_tree() {
+	mkdir -p "$1/lane 1"
+	echo one >"$1/lane 1/a b+c.txt"
+	echo two >"$1/50% é&<x>.txt"
+	: >"$1/empty"
+	cp "$FIXTURES/large.bin" "$1/large.bin"
+}
