@@ -33,7 +33,6 @@ type treeTransfer struct {
 
 	mutex                 sync.Mutex
 	fileCount, errorCount int
-	firstErr              error
 	// unknownErr is the first error that leaves the outcome of a write unknown.
 	unknownErr error
 }
@@ -65,9 +64,7 @@ func (t *treeTransfer) recordResult(err error) {
 	case err == nil:
 	case concernsOneFile(err):
 		fmt.Fprintf(t.errorOutput, "coset: %v\n", err)
-		if t.errorCount++; t.firstErr == nil {
-			t.firstErr = err
-		}
+		t.errorCount++
 	default:
 		t.cancel(err)
 		if t.unknownErr == nil && errors.Is(err, coset.ErrOutcomeUnknown) {
@@ -101,7 +98,7 @@ func (t *treeTransfer) finish(listErr error) error {
 	case err != nil:
 		return err
 	case t.errorCount > 0:
-		return fmt.Errorf("%d of %d files failed, first: %w", t.errorCount, t.fileCount, t.firstErr)
+		return fmt.Errorf("%d of %d files failed, as listed above; the others were transferred", t.errorCount, t.fileCount)
 	}
 	return nil
 }

@@ -1,0 +1,170 @@
+package coset_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/devcluster"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/testcluster"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func lookUpHead(t *testing.T, cluster *testcluster.Cluster, key string) catalog.SegmentRecord {
+	version, err := cluster.Session.Catalog.Lookup(t.Context(), bucket, key)
+	require.NoError(t, err)
+	return version.Head
+}
+
+func TestLossOfGroupPlusTwoServers(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	client, data := openClient(t, cluster, coset.Options{}), generateData(1_500_000, 1)
+	putData(t, client, "before", data)
+	cluster.WaitUntilHealthy()
+	cluster.Stop("g01", "g00s03", "g00s04")
+	requireObjectData(t, client, "before", data)
+	// A short stream is replayed from memory, and a seekable input by seeking.
+	_, err := client.Put(t.Context(), bucket, "stream", newStream(data[:100_000]), coset.PutOptions{})
+	require.NoError(t, err)
+	putData(t, openClient(t, cluster, coset.Options{}), "file", data)
+	requireObjectData(t, client, "stream", data[:100_000])
+	requireObjectData(t, client, "file", data)
+	require.Equal(t, 39, lookUpHead(t, cluster, "file").Descriptor.Dimension)
+
+	cluster.Stop("g00s05", "g02s00", "g02s01")
+	shortTimeoutClient := openClient(t, cluster, coset.Options{Timeout: 2 * time.Second})
+	_, err = shortTimeoutClient.Put(t.Context(), bucket, "file", strings.NewReader("refused"), coset.PutOptions{})
+	require.ErrorIs(t, err, coset.ErrUnavailable)
+	requireObjectData(t, client, "file", data)
+	reader, err := shortTimeoutClient.Get(t.Context(), bucket, "before")
+	require.NoError(t, err)
+	defer reader.Close()
+	count, err := reader.WriteTo(io.Discard)
+	require.ErrorIs(t, err, coset.ErrUnavailable)
+	require.Zero(t, count)
+}
+
+func TestSilentServers(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	client, data := openClient(t, cluster, coset.Options{MemoryLimit: 4 << 20}), generateData(16_000_000, 2)
+	putData(t, client, "before", data[:2_000_000])
+	cluster.WaitUntilHealthy()
+
+	// One silent server per group, whose backlog passes the limit, costs neither a retry nor dimension.
+	require.NoError(t, cluster.Files.Partition("g00s01", "g01s02", "g02s03", "g03s04", "g04s05"))
+	putData(t, client, "stragglers", data)
+	require.Zero(t, client.GetStatistics().RetryCount)
+	require.Equal(t, 54, lookUpHead(t, cluster, "stragglers").Descriptor.Dimension)
+	requireObjectData(t, client, "stragglers", data)
+	require.NoError(t, cluster.Files.Heal())
+	cluster.WaitUntilHealthy()
+
+	// These clients learn of the silent group only by waiting for it.
+	reader, writer := openClient(t, cluster, coset.Options{}), openClient(t, cluster, coset.Options{})
+	putData(t, writer, "warm", nil)
+	requireObjectData(t, reader, "warm", nil)
+	hedgeCount := reader.GetStatistics().HedgeCount
+	require.NoError(t, cluster.Files.Partition("g03"))
+	requireObjectData(t, reader, "before", data[:2_000_000])
+	require.Greater(t, reader.GetStatistics().HedgeCount, hedgeCount)
+	putData(t, writer, "frozen", data[:100_000])
+	require.Equal(t, 40, lookUpHead(t, cluster, "frozen").Descriptor.Dimension)
+	requireObjectData(t, reader, "frozen", data[:100_000])
+}
+
+func TestLongStreamSurvivesLossOfGroup(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	// The memory limit is too small to keep a copy of the stream.
+	client, data := openClient(t, cluster, coset.Options{MemoryLimit: 2 << 20}), generateData(6_000_000, 3)
+	input := io.MultiReader(newStream(data[:3_000_000]), callbackReader(func() { cluster.Stop("g02") }), newStream(data[3_000_000:]))
+	_, err := client.Put(t.Context(), bucket, "stream", input, coset.PutOptions{Metadata: coset.Metadata{"name": "value"}})
+	require.NoError(t, err)
+	statistics := client.GetStatistics()
+	require.Positive(t, statistics.RetryCount)
+	require.Greater(t, statistics.FetchedBytes, int64(3_000_000), "the stream was not read back")
+	require.Equal(t, 40, lookUpHead(t, cluster, "stream").Descriptor.Dimension)
+	requireObjectData(t, client, "stream", data)
+
+	// Without rank k there is nothing to read back.
+	input = io.MultiReader(newStream(data[:3_000_000]), callbackReader(func() { cluster.Stop("g01", "g03") }), newStream(data[3_000_000:]))
+	_, err = client.Put(t.Context(), bucket, "stream", input, coset.PutOptions{})
+	require.ErrorIs(t, err, coset.ErrUnavailable)
+	require.ErrorContains(t, err, "cannot be read again")
+	requireBudgetReleased(t, client)
+}
+
+func TestWriteAvoidsLostGroupAndReadFollowsMove(t *testing.T) {
+	timing := devcluster.DefaultTiming
+	timing.Retention = 3 * time.Second
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 6, Timing: timing})
+	client, data := openClient(t, cluster, coset.Options{}), generateData(100_000, 4)
+	cluster.Stop("g05")
+	for index := range 8 {
+		putData(t, client, fmt.Sprint("key", index), data)
+	}
+	require.Zero(t, client.GetStatistics().DegradedCount)
+	cluster.Start("g05")
+
+	object, err := client.OpenObject(t.Context(), bucket, "key0")
+	require.NoError(t, err)
+	defer object.Close()
+	head := lookUpHead(t, cluster, "key0")
+	putData(t, client, "key0", []byte("newer"))
+	// The pinned version outlives its retention, and then moves from g00 to g05.
+	time.Sleep(3 * timing.Retention)
+	_, err = object.ReadAt(make([]byte, 1), 0)
+	require.NoError(t, err)
+	require.NoError(t, cluster.Session.Catalog.SetGroupState(t.Context(), 0, topology.GroupDraining))
+	require.Eventually(t, func() bool {
+		placements, err := cluster.Session.Catalog.GetSegments(t.Context(), []segment.ID{head.Descriptor.ComputeID()})
+		return err == nil && placements[0] > head.Placement
+	}, time.Minute, 50*time.Millisecond)
+	cluster.WaitUntilHealthy()
+	cluster.Stop("g00", "g01")
+	requireReaderData(t, io.NewSectionReader(object, 0, int64(len(data))), data)
+}
+
+func TestWrongSharesAreRecoveredAndReported(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	data := generateData(1_300_000, 5)
+	// The offsets lie in the key block, the first row, a later batch and the last row.
+	for _, offset := range []int{3, 100, 20_000, 31_000} {
+		client, key := openClient(t, cluster, coset.Options{}), fmt.Sprint("key", offset)
+		putData(t, client, key, data)
+		cluster.WaitUntilHealthy()
+		descriptor := lookUpHead(t, cluster, key).Descriptor
+		id := descriptor.ComputeID()
+		code, err := cluster.Session.Credentials.GetConfig().GetCode(descriptor.Dimension)
+		require.NoError(t, err)
+		originals := map[*store.Store][]byte{}
+		for _, server := range cluster.ResolveTargets("g00s00", "g01s05", "g02s07") {
+			shares := cluster.GetServer(server).Store
+			info, _ := shares.Stat(id)
+			share := make([]byte, info.Length)
+			require.NoError(t, shares.ReadAt(id, share, 0))
+			originals[shares] = bytes.Clone(share)
+			share[offset] ^= 1
+			require.NoError(t, segment.WriteFingerprints(code, id, int(server.Group)*15+int(server.Slot), 0, share))
+			require.NoError(t, shares.Delete(id))
+			_, err = shares.Write(descriptor, store.FromClient, 0, share, info.Length)
+			require.NoError(t, err)
+		}
+		requireObjectData(t, client, key, data)
+		require.Positive(t, client.GetStatistics().RecoveryCount)
+		for shares, original := range originals {
+			require.Eventually(t, func() bool {
+				share := make([]byte, len(original))
+				return shares.ReadAt(id, share, 0) == nil && bytes.Equal(original, share)
+			}, time.Minute, 50*time.Millisecond, "a wrong share was not repaired")
+		}
+	}
+}
