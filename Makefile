@@ -33,3 +33,9 @@ bench: bench-speed
 # MINIO names the MinIO binary, and SUITES is a regular expression; see docs/performance.md.
 bench-speed: build
 	go run ./test/benchmark -coset bin/coset -minio "$(or $(MINIO),minio)" -suites "$(SUITES)"
+
+.PHONY: release
+
+# Archives, Debian packages and checksums in dist/. VERSION overrides the version.
+release:
+	deploy/release.sh

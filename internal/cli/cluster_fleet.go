@@ -62,14 +62,17 @@ func newAddGroupsCommand(flags *issuerFlags) *cobra.Command {
 }
 
 func newRemoveGroupCommand(flags *issuerFlags) *cobra.Command {
-	return flags.newChangeCommand("remove-group GROUP", "Remove a drained group and revoke its servers", cobra.ExactArgs(1),
+	var receipt string
+	command := flags.newChangeCommand("remove-group GROUP --receipt CODE", "Remove a drained group and revoke its servers", cobra.ExactArgs(1),
 		func(issuer *provision.Issuer, arguments []string) error {
 			group, err := topology.ParseGroupID(arguments[0])
 			if err != nil {
 				return err
 			}
-			return issuer.RemoveGroup(group)
+			return issuer.RemoveGroup(group, receipt)
 		})
+	command.Flags().StringVar(&receipt, "receipt", "", "`CODE` that 'coset admin drain' printed")
+	return command
 }
 
 func newReplaceServerCommand(flags *issuerFlags) *cobra.Command {

@@ -44,6 +44,13 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 	admin := &cobra.Command{Use: "admin", Short: "Operate a running cluster, with an administrator's grant"}
 	admin.AddCommand(
 		newWaitHealthyCommand(flags),
+		newApplyConfigCommand(flags),
+		newCanStopCommand(flags),
+		newMaintenanceCommand(flags),
+		newDrainCommand(flags),
+		newRebalanceCommand(flags),
+		newRepairCommand(flags),
+		newRestartCommand(flags),
 	)
 	return admin
 }

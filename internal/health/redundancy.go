@@ -9,10 +9,6 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-var groupStateNames = map[topology.GroupState]string{
-	topology.GroupActive: "active", topology.GroupMaintenance: "maintenance", topology.GroupDraining: "draining",
-}
-
 // addCatalogStatus adds the catalog's totals, and derives the redundancy from them and from the servers' answers.
 func (r *Report) addCatalogStatus(config *topology.Config, status *catalog.Status) {
 	r.Leader, r.Voters = &status.Leader, status.Map.Voters
@@ -24,7 +20,7 @@ func (r *Report) addCatalogStatus(config *topology.Config, status *catalog.Statu
 	for index, group := range config.Groups {
 		groups[group.ID] = &r.Groups[index]
 		if groupStatus := status.Map.FindGroup(group.ID); groupStatus != nil {
-			r.Groups[index].State = groupStateNames[groupStatus.State]
+			r.Groups[index].State = groupStatus.State.String()
 		}
 	}
 	segmentCounts := map[topology.GroupID]int64{}

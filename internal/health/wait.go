@@ -125,9 +125,20 @@ func probePlacement(ctx context.Context, cluster *session.Session, placement *to
 	if err := placement.Validate(config); err != nil {
 		return err
 	}
+	return VisitIndexPages(ctx, cluster, placement.ID, func(_ []catalog.IndexEntry, request *shareapi.ProbeRequest) error {
+		if probeSegments(ctx, cluster, placement, request) == nil {
+			return nil
+		}
+		return errors.Join(wait.Sleep(ctx, stragglerDelay), probeSegments(ctx, cluster, placement, request))
+	})
+}
+
+// VisitIndexPages calls visit with each page of a placement's segments, and with the request that probes for them.
+func VisitIndexPages(ctx context.Context, cluster *session.Session, placement topology.PlacementID,
+	visit func([]catalog.IndexEntry, *shareapi.ProbeRequest) error) error {
 	for sequence := uint64(0); ; {
 		listContext, cancel := context.WithTimeout(ctx, catalogTimeout)
-		page, err := cluster.Catalog.ListPlacementSegments(listContext, placement.ID, sequence, 0)
+		page, err := cluster.Catalog.ListPlacementSegments(listContext, placement, sequence, 0)
 		cancel()
 		if err != nil || len(page.Entries) == 0 {
 			return err
@@ -136,13 +147,8 @@ func probePlacement(ctx context.Context, cluster *session.Session, placement *to
 		for _, entry := range page.Entries {
 			request.Segments, sequence = append(request.Segments, entry.ID), entry.Sequence
 		}
-		if probeSegments(ctx, cluster, placement, request) != nil {
-			if err := errors.Join(wait.Sleep(ctx, stragglerDelay), probeSegments(ctx, cluster, placement, request)); err != nil {
-				return err
-			}
-		}
-		if !page.IsTruncated {
-			return nil
+		if err := visit(page.Entries, request); err != nil || !page.IsTruncated {
+			return err
 		}
 	}
 }

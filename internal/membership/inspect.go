@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -12,7 +13,12 @@ import (
 // Details is what a server tells an administrator about itself.
 type Details struct {
 	Status
-	ConfigSerial, CertificateSerial uint64
+	ConfigSerial uint64
+	// Certificate holds the claims of the certificate that new connections get.
+	Certificate identity.Peer
+	Uptime      time.Duration
+	// IsVoting reports whether the server is a catalog member that has passed the restart gate.
+	IsVoting bool
 	// MapVersion is 0 until the server has reached the catalog, and so serves clients.
 	MapVersion uint64
 }

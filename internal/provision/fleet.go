@@ -3,6 +3,8 @@ package provision
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -109,11 +111,20 @@ func (i *Issuer) AddGroups(entries []ServerEntry) error {
 	return nil
 }
 
-// RemoveGroup removes a group and revokes its servers. It cannot know whether
-// the group still holds shares: the cluster checks that when the configuration is applied.
-func (i *Issuer) RemoveGroup(id topology.GroupID) error {
+// ComputeDrainReceipt returns the code that a finished drain prints and that RemoveGroup requires. It guards
+// against mistakes, not attackers: the offline CA cannot ask the cluster, and every later configuration inherits a removal.
+func ComputeDrainReceipt(config *topology.Config, group topology.GroupID) string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "coset drain receipt v1 %s %s", config.ClusterID, group))
+	return fmt.Sprintf("%x", hash[:4])
+}
+
+// RemoveGroup removes a drained group and revokes its servers.
+func (i *Issuer) RemoveGroup(id topology.GroupID, receipt string) error {
 	if i.config.FindGroup(id) == nil {
 		return errcode.New(errcode.NotFound, "group %s is not in the cluster", id)
+	}
+	if receipt != ComputeDrainReceipt(i.config, id) {
+		return errcode.New(errcode.Precondition, "--receipt is missing or is not that of group %s; 'coset admin drain %s' prints it when the group is empty", id, id)
 	}
 	if i.config.TrunkGuarantee && len(i.config.Groups) <= topology.TrunkGuaranteeGroupCount {
 		return errcode.New(errcode.Precondition, "the trunk guarantee needs %d groups; add a group before removing %s", topology.TrunkGuaranteeGroupCount, id)

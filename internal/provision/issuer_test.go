@@ -153,7 +153,10 @@ func TestFleetChanges(t *testing.T) {
 	entries := readServers(t, formatInventory(5, 1))
 	addGroup := func(issuer *provision.Issuer) error { return issuer.AddGroups(entries) }
 	removeGroup := func(group topology.GroupID) error {
-		return f.commitChange(provision.Options{}, func(issuer *provision.Issuer) error { return issuer.RemoveGroup(group) })
+		return f.commitChange(provision.Options{}, func(issuer *provision.Issuer) error {
+			require.ErrorContains(t, issuer.RemoveGroup(group, ""), "--receipt")
+			return issuer.RemoveGroup(group, provision.ComputeDrainReceipt(issuer.GetConfig(), group))
+		})
 	}
 	f.requireChange(addGroup)
 	settings, added := f.loadServer("g05s00")

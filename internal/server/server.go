@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,12 +57,13 @@ type Server struct {
 	Scheduler       *scheduler.Scheduler
 	Monitor         *membership.Monitor
 
-	config   config.Server
-	options  Options
-	bootID   uint64
-	scrubber *maintenance.Scrubber
-	shares   *shareservice.Service
-	space    spaceMonitor
+	config    config.Server
+	options   Options
+	bootID    uint64
+	startedAt time.Time
+	scrubber  *maintenance.Scrubber
+	shares    *shareservice.Service
+	space     spaceMonitor
 
 	// ctx ends at Close, or with the cause of a fatal failure.
 	ctx   context.Context
@@ -74,7 +76,7 @@ type Server struct {
 
 // Start opens the data directory and serves until Close. It does not wait for other servers.
 func Start(serverConfig config.Server, options Options) (*Server, error) {
-	s := &Server{config: serverConfig, options: options, bootID: rand.Uint64()}
+	s := &Server{config: serverConfig, options: options, bootID: rand.Uint64(), startedAt: time.Now()}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.closeOnce = sync.OnceValue(s.closeParts)
 	for _, step := range []func() error{s.openEnvironment, s.openStore, s.startServices} {

@@ -80,9 +80,11 @@ func (s *Server) handleInspect(_ context.Context, peer *identity.Peer, _ *struct
 		return nil, errcode.New(errcode.Permission, "%s may not inspect servers; that needs an administrator's grant", peer.GetSubject())
 	}
 	details := &membership.Details{
-		Status:            s.getStatus(),
-		ConfigSerial:      s.Credentials.GetConfig().Serial,
-		CertificateSerial: s.Credentials.GetSelf().Serial,
+		Status:       s.getStatus(),
+		ConfigSerial: s.Credentials.GetConfig().Serial,
+		Certificate:  *s.Credentials.GetSelf(),
+		Uptime:       time.Since(s.startedAt),
+		IsVoting:     s.CatalogService.GetConsensusStatus().IsGateOpen,
 	}
 	if clusterMap := s.Catalog.GetCachedMap(); clusterMap != nil {
 		details.MapVersion = clusterMap.Version

@@ -39,6 +39,18 @@ const (
 	GroupDraining
 )
 
+// String returns "active", "maintenance" or "draining".
+func (s GroupState) String() string {
+	switch s {
+	case GroupMaintenance:
+		return "maintenance"
+	case GroupDraining:
+		return "draining"
+	default:
+		return "active"
+	}
+}
+
 // GroupStatus is the state of a group and of its servers, by slot.
 type GroupStatus struct {
 	ID      GroupID

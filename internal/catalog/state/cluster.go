@@ -142,8 +142,7 @@ func (t *transaction) setGroupState(request *catalog.GroupStateRequest) error {
 		return errcode.New(errcode.Precondition, "group %s cannot be drained, because zone %d has no other group to take its placements; add one first", group.ID, group.Zone)
 	}
 	t.editCluster().Map.FindGroup(group.ID).State = request.State
-	stateName := []string{"active", "maintenance", "draining"}[request.State]
-	t.appendAudit(catalog.AuditSetGroupState, "", "", fmt.Sprintf("group=%s state=%s", group.ID, stateName))
+	t.appendAudit(catalog.AuditSetGroupState, "", "", fmt.Sprintf("group=%s state=%s", group.ID, request.State))
 	return nil
 }
 

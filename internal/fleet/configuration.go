@@ -1,0 +1,171 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// ApplyConfig prints what a signed configuration changes, stores it in the catalog, and waits
+// until every server that answers uses it. Unless isForced, it refuses a configuration
+// that would lock out this administrator, or servers that the cluster cannot do without.
+func (o *Operator) ApplyConfig(ctx context.Context, signed []byte, isForced bool) error {
+	state, err := o.fetchLiveState(ctx)
+	if err != nil {
+		return err
+	}
+	next, err := o.Session.Credentials.VerifySignedConfig(signed)
+	if err != nil {
+		return err
+	}
+	if next.Serial < state.Map.ConfigSerial {
+		return errcode.New(errcode.Precondition, "the file has configuration %d, and the cluster already has %d; apply the CA's newest cluster.signed", next.Serial, state.Map.ConfigSerial)
+	}
+	if next.Serial > state.Map.ConfigSerial {
+		if err := o.checkConfig(ctx, state, next, isForced); err != nil {
+			return err
+		}
+	}
+	if err := o.commitChange(ctx, func(ctx context.Context) error { return o.Session.Catalog.ApplyConfig(ctx, signed) }); err != nil || o.IsDryRun {
+		return err
+	}
+	if err := o.Session.Credentials.ApplySignedConfig(signed); err != nil {
+		return err
+	}
+	return o.waitForConfig(ctx, next)
+}
+
+func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *topology.Config, isForced bool) error {
+	current, err := o.fetchAppliedConfig(ctx, state)
+	if err != nil {
+		return err
+	}
+	o.printLine("Configuration %d to %d:", current.Serial, next.Serial)
+	for _, change := range listConfigChanges(current, next) {
+		o.printLine("  %s", change)
+	}
+	for _, group := range current.Groups {
+		if remainder := state.describeDrain(group.ID); next.FindGroup(group.ID) == nil && remainder != "" {
+			return errcode.New(errcode.Precondition, "%s; run 'coset admin drain %s' before the group is removed", remainder, group.ID)
+		}
+	}
+	if isForced {
+		return nil
+	}
+	if self := o.Session.Credentials.GetSelf(); self.IsRevoked(next) || !isIssuerTrusted(self, next) {
+		return errcode.New(errcode.Precondition, "configuration %d invalidates the certificate of %s, which runs this command; use a renewed or another administrator's certificate", next.Serial, self.GetSubject())
+	}
+	var revoked []topology.ServerID
+	for _, server := range next.ListServers() {
+		switch details := state.servers[server]; {
+		case details == nil:
+		case details.Certificate.IsRevoked(next):
+			revoked = append(revoked, server)
+		case !isIssuerTrusted(&details.Certificate, next):
+			return errcode.New(errcode.Precondition, "server %s still uses a certificate of the CA that configuration %d retires; install its renewed certificate.pem first", server, next.Serial)
+		}
+	}
+	if len(revoked) == 0 {
+		return nil
+	}
+	if err := o.CheckStop(ctx, revoked, 0); err != nil {
+		return fmt.Errorf("configuration %d revokes running servers (--force applies it anyway): %w", next.Serial, err)
+	}
+	return nil
+}
+
+// fetchAppliedConfig returns the leader's configuration. This client's own may be newer, after a renewal.
+func (o *Operator) fetchAppliedConfig(ctx context.Context, state *clusterState) (*topology.Config, error) {
+	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
+	defer cancel()
+	reply, err := catalog.MapEndpoint.Call(ctx, o.Session.Transport, state.Leader, &catalog.MapRequest{KnownVersion: state.Map.Version})
+	if err != nil {
+		return nil, err
+	}
+	if reply.Value == nil {
+		return nil, errcode.New(errcode.Unavailable, "the catalog leader changed; repeat the command")
+	}
+	return identity.ParseSignedConfig(reply.Value.SignedConfig)
+}
+
+func isIssuerTrusted(peer *identity.Peer, config *topology.Config) bool {
+	return slices.Contains(listAuthorityNames(config), peer.Issuer)
+}
+
+func listAuthorityNames(config *topology.Config) []string {
+	var names []string
+	for _, certificate := range config.Authorities {
+		names = append(names, identity.GetAuthorityName(certificate))
+	}
+	return names
+}
+
+func (o *Operator) waitForConfig(ctx context.Context, next *topology.Config) error {
+	pending := next.ListServers()
+	var unreachable []topology.ServerID
+	err := o.waitUntilDone(ctx, o.Timeout, func() (string, error) {
+		answers := o.inspectServers(ctx, pending)
+		pending = slices.DeleteFunc(pending, func(server topology.ServerID) bool {
+			if answers[server] == nil {
+				unreachable = append(unreachable, server)
+			}
+			return answers[server] == nil || answers[server].ConfigSerial >= next.Serial
+		})
+		if len(pending) == 0 {
+			return "", ctx.Err()
+		}
+		return fmt.Sprintf("configuration %d has not reached %s", next.Serial, formatServers(pending)), nil
+	})
+	if err != nil {
+		return err
+	}
+	o.printLine("Configuration %d is in force on %d of %d servers.", next.Serial, next.CountServers()-len(unreachable), next.CountServers())
+	if slices.SortFunc(unreachable, topology.ServerID.Compare); len(unreachable) > 0 {
+		o.printLine("No answer from %s. A server fetches the configuration when it reaches the cluster.", formatServers(unreachable))
+	}
+	return nil
+}
+
+// listConfigChanges describes each difference between two configurations in one line.
+func listConfigChanges(current, next *topology.Config) []string {
+	var changes []string
+	add := func(format string, arguments ...any) { changes = append(changes, fmt.Sprintf(format, arguments...)) }
+	for _, group := range next.Groups {
+		previous := current.FindGroup(group.ID)
+		if previous == nil {
+			add("add group %s to zone %d", group.ID, group.Zone)
+			continue
+		}
+		for slot, server := range next.ListGroupServers(group.ID) {
+			if previous.Addresses[slot] != group.Addresses[slot] {
+				add("change the address of %s from %s to %s", server, previous.Addresses[slot], group.Addresses[slot])
+			}
+		}
+	}
+	for _, group := range current.Groups {
+		if next.FindGroup(group.ID) == nil {
+			add("remove group %s", group.ID)
+		}
+	}
+	for _, subject := range slices.Sorted(maps.Keys(next.Revocations)) {
+		if next.Revocations[subject] != current.Revocations[subject] {
+			add("revoke %s", subject)
+		}
+	}
+	if names := listAuthorityNames(next); !slices.Equal(names, listAuthorityNames(current)) {
+		add("trust the CAs %v", names)
+	}
+	if current.TrunkGuarantee != next.TrunkGuarantee {
+		add("set the trunk guarantee to %t", next.TrunkGuarantee)
+	}
+	if current.Timing != next.Timing {
+		add("set the timing to %+v", next.Timing)
+	}
+	return changes
+}

@@ -1,0 +1,129 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// RestartPlan describes a rolling restart.
+type RestartPlan struct {
+	Servers []topology.ServerID
+	// MaxBatchSize limits the servers that restart together. Zero means one per group.
+	MaxBatchSize int
+	// Margin is as for CheckStop.
+	Margin int
+	// MinUptime skips servers that started more recently, which resumes an interrupted run.
+	MinUptime time.Duration
+	// RestartServer stops and starts one server. It is called concurrently.
+	RestartServer func(ctx context.Context, server topology.ServerID, address string) error
+}
+
+// RestartServers restarts servers in batches of at most one server per group and one voter. Each
+// group's parity covers that server, so no file loses rank. A batch starts once stopping it is safe,
+// and ends when its servers are back. Servers that are down are skipped.
+func (o *Operator) RestartServers(ctx context.Context, plan RestartPlan) error {
+	state, err := o.fetchLiveState(ctx)
+	if err != nil {
+		return err
+	}
+	var pending, skipped []topology.ServerID
+	for _, server := range plan.Servers {
+		if details := state.servers[server]; details != nil && details.Uptime >= plan.MinUptime {
+			pending = append(pending, server)
+		} else {
+			skipped = append(skipped, server)
+		}
+	}
+	if len(skipped) > 0 {
+		o.printLine("Skipping servers that are down or recently started: %s", formatServers(skipped))
+	}
+	totalCount := len(pending)
+	for len(pending) > 0 {
+		batch := selectBatch(pending, state.Map.Voters, plan.MaxBatchSize)
+		pending = slices.DeleteFunc(pending, func(server topology.ServerID) bool { return slices.Contains(batch, server) })
+		o.printLine("[%d/%d] %s", totalCount-len(pending), totalCount, formatServers(batch))
+		if o.IsDryRun {
+			continue
+		}
+		if state, err = o.waitUntilSafe(ctx, batch, plan.Margin); err != nil {
+			return err
+		}
+		if err := o.restartBatch(ctx, state, batch, plan); err != nil {
+			return err
+		}
+	}
+	return o.commitChange(ctx, func(context.Context) error {
+		o.printLine("Restarted %d servers.", totalCount)
+		return nil
+	})
+}
+
+// selectBatch takes the first voter of pending, and the first other server of each other group.
+func selectBatch(pending, voters []topology.ServerID, maxSize int) []topology.ServerID {
+	var batch []topology.ServerID
+	isVoter := func(server topology.ServerID) bool { return slices.Contains(voters, server) }
+	if index := slices.IndexFunc(pending, isVoter); index >= 0 {
+		batch = append(batch, pending[index])
+	}
+	for _, server := range pending {
+		isSameGroup := func(other topology.ServerID) bool { return other.Group == server.Group }
+		if (maxSize == 0 || len(batch) < maxSize) && !isVoter(server) && !slices.ContainsFunc(batch, isSameGroup) {
+			batch = append(batch, server)
+		}
+	}
+	slices.SortFunc(batch, topology.ServerID.Compare)
+	return batch
+}
+
+func (o *Operator) waitUntilSafe(ctx context.Context, batch []topology.ServerID, margin int) (state *clusterState, err error) {
+	err = o.waitUntilDone(ctx, o.Timeout, func() (string, error) {
+		if state, err = o.fetchLiveState(ctx); err != nil {
+			return "", err
+		}
+		assessment, err := o.assessStop(ctx, state, batch)
+		if err != nil || assessment.isSafe(margin) {
+			return "", err
+		}
+		return fmt.Sprintf("not safe to stop %s with a margin of %d: %s", formatServers(batch), margin, assessment), nil
+	})
+	return state, err
+}
+
+func (o *Operator) restartBatch(ctx context.Context, before *clusterState, batch []topology.ServerID, plan RestartPlan) error {
+	// A failure does not cancel the other restarts, which could leave their servers stopped.
+	var restarts errgroup.Group
+	for _, server := range batch {
+		address, _ := before.config.GetAddress(server)
+		restarts.Go(func() error {
+			if err := plan.RestartServer(ctx, server, address); err != nil {
+				return fmt.Errorf("restart %s: %w", server, err)
+			}
+			return nil
+		})
+	}
+	if err := restarts.Wait(); err != nil {
+		return err
+	}
+	return o.waitUntilDone(ctx, o.Timeout, func() (string, error) {
+		state, err := o.fetchState(ctx)
+		if err != nil {
+			return "", err
+		}
+		answers := o.inspectServers(ctx, batch)
+		absent := slices.DeleteFunc(slices.Clone(batch), func(server topology.ServerID) bool {
+			previous, current := before.servers[server], answers[server]
+			return current != nil && (previous == nil || current.BootID != previous.BootID) && current.MapVersion != 0 &&
+				state.Map.GetServer(server).Up && (current.IsVoting || !slices.Contains(state.Map.Voters, server))
+		})
+		if len(absent) == 0 {
+			return "", nil
+		}
+		return "waiting for the restart of " + formatServers(absent), nil
+	})
+}
