@@ -39,3 +39,7 @@ bench-speed: build
 # Archives, Debian packages and checksums in dist/. VERSION overrides the version.
 release:
 	deploy/release.sh
+
+.PHONY: interop
+interop:
+	COSET_INTEROP_REQUIRED=1 go test ./test/interop -count=1 -timeout 15m -v

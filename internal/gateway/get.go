@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 
@@ -20,6 +21,9 @@ type selection struct {
 // getObject serves GetObject and HeadObject. The whole response comes from the version that OpenObject pins.
 func (g *Gateway) getObject(r *request) error {
 	object, err := g.client.OpenObject(r.Context(), r.bucket, r.key)
+	if errors.Is(err, coset.ErrNotFound) {
+		r.setHeader("x-amz-delete-marker", "false")
+	}
 	if err != nil {
 		return err
 	}

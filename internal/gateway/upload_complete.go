@@ -85,7 +85,8 @@ func (g *Gateway) completeUpload(r *request) error {
 		conditions, err = g.resolveWriteConditions(r)
 	}
 	// An upload that has ended can no longer commit, so the call below then succeeds only as a repetition.
-	if err != nil && !g.hasUploadEnded(r.Context(), upload, err) {
+	isRepeated := err != nil
+	if isRepeated && !g.hasUploadEnded(r.Context(), upload, err) {
 		return err
 	}
 	options := coset.CompleteOptions{Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize}
@@ -95,6 +96,9 @@ func (g *Gateway) completeUpload(r *request) error {
 	info, err := g.client.CompleteUpload(r.Context(), upload, listed.parts, options)
 	if err != nil {
 		return conditions.convertError(err)
+	}
+	if isRepeated {
+		value = g.readCompletedChecksum(r.Context(), info)
 	}
 	r.setEncryptionHint()
 	return r.writeResult("CompleteMultipartUploadResult", struct {
@@ -112,6 +116,20 @@ func (g *Gateway) hasUploadEnded(ctx context.Context, upload coset.Upload, err e
 		_, err = g.client.ListParts(ctx, upload, 0, 1)
 	}
 	return errors.Is(err, coset.ErrUploadNotFound)
+}
+
+// readCompletedChecksum returns the checksum of a completed upload, or the zero Value if its version can no longer be read.
+func (g *Gateway) readCompletedChecksum(ctx context.Context, info coset.ObjectInfo) checksum.Value {
+	object, err := g.client.OpenObject(ctx, info.Bucket, info.Key)
+	if err != nil {
+		return checksum.Value{}
+	}
+	defer object.Close()
+	metadata, err := g.readObjectMetadata(ctx, object)
+	if err != nil || object.GetInfo().Version != info.Version {
+		return checksum.Value{}
+	}
+	return findChecksum(metadata)
 }
 
 // verifyCompletion compares every checksum and the size in the request with the stored parts,

@@ -62,7 +62,10 @@ func checkMultipartChecksums(f *fixture) {
 	f.other.requireError("InvalidPart", "POST", upload, formatCompletion(listChecksum(part1, second), part2))
 	f.other.requireError("BadDigest", "POST", upload, formatCompletion(part1, part2), name, formatCRC32(first))
 	f.other.requireError("InvalidRequest", "POST", upload, formatCompletion(part1, part2), "X-Amz-Mp-Object-Size", "1")
-	f.other.requireStatus(http.StatusOK, "POST", upload, formatCompletion(listChecksum(part1, first), part2), name, formatCRC32(whole))
+	for range 2 {
+		response := f.other.requireStatus(http.StatusOK, "POST", upload, formatCompletion(listChecksum(part1, first), part2), name, formatCRC32(whole))
+		require.Equal(f, formatCRC32(whole), response.GetElement("ChecksumCRC32"))
+	}
 	require.Equal(f, formatCRC32(whole), f.requireContents("key", whole, "X-Amz-Checksum-Mode", "ENABLED").Header.Get(name))
 	require.Empty(f, f.call("GET", "key", nil, "X-Amz-Checksum-Mode", "ENABLED", "Range", "bytes=0-9").Header.Get(name))
 }
