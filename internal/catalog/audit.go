@@ -21,6 +21,12 @@ const (
 	AuditReleaseLostShares AuditAction = "release-lost-shares"
 )
 
+// AuditActions lists every action.
+var AuditActions = []AuditAction{
+	AuditRead, AuditWrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket, AuditApplyConfig,
+	AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares,
+}
+
 // AuditRecord is one entry of the audit log.
 type AuditRecord struct {
 	_        struct{} `cbor:",toarray"`

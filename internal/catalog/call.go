@@ -27,6 +27,9 @@ const (
 	suspectSilence = 100 * time.Millisecond
 	// fallbackServerCount is the number of random servers that each round asks for the map after the voters.
 	fallbackServerCount = 4
+	// searchRoundCount is the number of failed rounds, longer than an election, after which a call stops
+	// accepting the old voters' word that the map is current. They may have missed a restore.
+	searchRoundCount = 12
 )
 
 // route says which servers can execute a request.
@@ -51,6 +54,7 @@ type call[Request, Value any] struct {
 	candidates []topology.ServerID // the servers that this round has not tried
 	pending    []topology.ServerID // the servers with an attempt in flight
 	results    chan attemptResult[Value]
+	roundCount int
 	// isAmbiguous is set once an attempt has failed in a way that does not exclude its execution.
 	isAmbiguous bool
 	lastErr     error
@@ -98,10 +102,15 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 	return nil, addContextError(ctx, newUnreachableError(c.lastErr))
 }
 
+// startRound also looks for a newer map, because the voters may have been replaced since the last.
 func (c *call[Request, Value]) startRound() {
-	if c.route != toAnyServer && c.client.leader.Load() == nil {
-		// The voters may have been replaced since the map was fetched.
-		c.client.startRefresh()
+	c.roundCount++
+	switch {
+	case c.route == toAnyServer:
+	case c.roundCount >= searchRoundCount:
+		c.client.startRefresh(c.client.getMapVersion() + 1)
+	case c.client.leader.Load() == nil:
+		c.client.startRefresh(0)
 	}
 	c.candidates = c.client.listCandidates(c.route)
 }

@@ -61,7 +61,7 @@ func (c *Client) GetMap(ctx context.Context) (*topology.Map, error) {
 	}
 	if time.Since(c.createdAt)-time.Duration(c.mapConfirmedAt.Load()) > maxMapAge {
 		select {
-		case <-c.startRefresh().done:
+		case <-c.startRefresh(0).done:
 		case <-time.After(mapRevalidationTimeout):
 		case <-ctx.Done():
 		}
@@ -72,7 +72,7 @@ func (c *Client) GetMap(ctx context.Context) (*topology.Map, error) {
 func (c *Client) waitForFirstMap(ctx context.Context) (*topology.Map, error) {
 	err := newUnreachableError(nil)
 	for c.GetCachedMap() == nil {
-		refresh := c.startRefresh()
+		refresh := c.startRefresh(0)
 		select {
 		case <-refresh.done:
 			if err = refresh.err; err != nil && !errcode.IsRetryable(err) {
@@ -178,14 +178,14 @@ func (c *Client) confirmMap() { c.mapConfirmedAt.Store(int64(time.Since(c.create
 func (c *Client) observeMapVersion(version uint64) {
 	switch cachedVersion := c.getMapVersion(); {
 	case version > cachedVersion:
-		c.startRefresh()
+		c.startRefresh(0)
 	case version == cachedVersion:
 		c.confirmMap()
 	}
 }
 
 // startRefresh returns the background refresh, and starts one if none is in progress.
-func (c *Client) startRefresh() *mapRefresh {
+func (c *Client) startRefresh(minimumVersion uint64) *mapRefresh {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.refresh != nil {
@@ -196,7 +196,7 @@ func (c *Client) startRefresh() *mapRefresh {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), backgroundRefreshTimeout)
 		defer cancel()
-		_, refresh.err = c.RefreshMap(ctx)
+		_, refresh.err = c.fetchMap(ctx, minimumVersion)
 		c.mutex.Lock()
 		c.refresh = nil
 		c.mutex.Unlock()

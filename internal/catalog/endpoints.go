@@ -120,4 +120,6 @@ var (
 	StatusEndpoint        = newEndpoint[Empty, Status](0x20f, transport.Interactive)
 	UsageEndpoint         = newEndpoint[UsageRequest, Page[Usage]](0x210, transport.Interactive)
 	AuditEndpoint         = newEndpoint[AuditQuery, AuditPage](0x211, transport.Interactive)
+	StartBackupEndpoint   = newEndpoint[Empty, BackupSession](0x212, transport.Interactive)
+	BackupChunkEndpoint   = newEndpoint[uint64, BackupChunk](0x213, transport.Bulk)
 )

@@ -43,6 +43,12 @@ func newRootCommand() *cobra.Command {
 func newAdminCommand(flags *sharedFlags) *cobra.Command {
 	admin := &cobra.Command{Use: "admin", Short: "Operate a running cluster, with an administrator's grant"}
 	admin.AddCommand(
+		newAuditLogCommand(flags),
+		newBackupCatalogCommand(flags),
+		newQuotaCommand(flags),
+		newReleaseLostSharesCommand(flags),
+		newRestoreCatalogCommand(flags),
+		newUsageCommand(flags),
 		newWaitHealthyCommand(flags),
 		newApplyConfigCommand(flags),
 		newCanStopCommand(flags),

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	databaseDirectoryName = "catalog"
+	// DatabaseDirectoryName is the member's database within the data directory.
+	DatabaseDirectoryName = "catalog"
 	// damagedDirectoryName keeps the last database that could not be used, for the operator.
 	damagedDirectoryName = "catalog-damaged"
 	removedDirectoryName = "catalog-removed"
@@ -38,7 +39,7 @@ func (h *Host) hasFile(name string) (bool, error) {
 
 // openStoredNode returns the member that this server starts with, or nil.
 func (h *Host) openStoredNode() (*node, error) {
-	hasDatabase, databaseErr := h.hasFile(databaseDirectoryName)
+	hasDatabase, databaseErr := h.hasFile(DatabaseDirectoryName)
 	hasBootstrapFile, bootstrapErr := h.hasFile(BootstrapFileName)
 	hasRestoreFile, restoreErr := h.hasFile(RestoreFileName)
 	if err := errors.Join(databaseErr, bootstrapErr, restoreErr, h.options.FS.RemoveAll(h.getPath(removedDirectoryName))); err != nil {
@@ -80,7 +81,7 @@ func (h *Host) openStoredNode() (*node, error) {
 // openNode opens or creates the database, calls initialize unless it is nil, and loads the state. It returns
 // errcode.ErrCorrupt if the files are damaged.
 func (h *Host) openNode(initialize func(*node) error) (*node, error) {
-	n := newNode(&h.options, h.getPath(databaseDirectoryName))
+	n := newNode(&h.options, h.getPath(DatabaseDirectoryName))
 	err := <-startGuarded(func() error {
 		if err := n.openDatabase(); err != nil {
 			return err
@@ -190,7 +191,7 @@ func (h *Host) moveDatabase(name string) error {
 	if err := fs.RemoveAll(h.getPath(name)); err != nil {
 		return err
 	}
-	if err := fs.Rename(h.getPath(databaseDirectoryName), h.getPath(name)); err != nil {
+	if err := fs.Rename(h.getPath(DatabaseDirectoryName), h.getPath(name)); err != nil {
 		return err
 	}
 	return syncDirectory(fs, h.options.DataDirectory)

@@ -70,7 +70,9 @@ func TestLostGroupLosesItsPlacementsAndVoterAndRegainsThem(t *testing.T) {
 	for _, server := range c.config.ListGroupServers(0) {
 		c.startServer(server, "", nil)
 	}
-	c.waitForMap(func(clusterMap *topology.Map) bool { return hasVoterInGroup(clusterMap, 0) && countPlacements(clusterMap, 0) > 0 })
+	c.waitForMap(func(clusterMap *topology.Map) bool {
+		return hasVoterInGroup(clusterMap, 0) && countPlacements(clusterMap, 0) > 0
+	})
 }
 
 func TestDrainedGroupCanBeRemovedEvenIfItHasTheLeader(t *testing.T) {

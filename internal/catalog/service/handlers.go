@@ -19,6 +19,8 @@ func (s *Service) registerHandlers() {
 	handle(s, catalog.StampedLookupEndpoint, s.handleStampedLookup)
 	handle(s, catalog.ReportGroupEndpoint, s.handleGroupReport)
 	handle(s, catalog.StatusEndpoint, s.handleStatus)
+	handle(s, catalog.StartBackupEndpoint, s.handleStartBackup)
+	handle(s, catalog.BackupChunkEndpoint, s.handleBackupChunk)
 	s.registerBucketQueries()
 	s.registerUploadQueries()
 	s.registerSegmentQueries()

@@ -49,6 +49,7 @@ type Service struct {
 	host    *consensus.Host
 	machine *state.Machine
 	reads   readLog
+	backups backupSessions
 	// controller is set while this server leads an initialized catalog.
 	controller atomic.Pointer[controller]
 
@@ -60,7 +61,7 @@ type Service struct {
 // New opens the server's voter, if it has one, and registers the catalog's handlers with options.Server.
 func New(options Options) (*Service, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	s := &Service{options: options, reads: readLog{wake: make(chan struct{}, 1)}}
+	s := &Service{options: options, reads: readLog{wake: make(chan struct{}, 1)}, backups: backupSessions{sessions: map[uint64]*backupSession{}}}
 	s.machine = &state.Machine{OnConfig: s.applyConfig}
 	var err error
 	s.host, err = consensus.Open(consensus.Options{

@@ -171,7 +171,9 @@ func TestRestoreProtectsSharesOfLostCommits(t *testing.T) {
 	require.Equal(t, catalog.FateLive, h.classifyShare(0, kept).Fate)
 	require.Equal(t, catalog.FateDead, h.classifyShare(0, abandoned.Record).Fate)
 	require.Equal(t, catalog.FateUnknown, h.classifyShare(0, lost.Record).Fate)
+	require.Equal(t, catalog.FateUnknown, h.classifyShare(5, kept).Fate, "a lost move may have filled this group")
 	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
+	require.Equal(t, catalog.FateMovedAway, h.classifyShare(5, kept).Fate)
 	require.Equal(t, catalog.FateDead, h.classifyShare(0, lost.Record).Fate)
 }
 

@@ -22,6 +22,9 @@ type clusterRecord struct {
 	// ProtectedEpochs are closed epochs whose commits a restore may have lost. Their unregistered
 	// shares are not declared dead.
 	ProtectedEpochs []epochRange
+	// ProtectedSequence covers the index entries from a restored backup. A lost move may have taken
+	// their shares to any group, so none is declared moved away.
+	ProtectedSequence uint64
 }
 
 // epochRange is the upload epochs from First up to, but not including, End.

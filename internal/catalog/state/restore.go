@@ -23,6 +23,7 @@ func (t *transaction) finishRestore(clusterID uint64) {
 	clusterMap.LastPlacementID = max(clusterMap.LastPlacementID+1<<20, topology.PlacementID(now/uint64(time.Second)))
 	cluster.ProtectedEpochs = append(slices.Clone(cluster.ProtectedEpochs), epochRange{First: clusterMap.FirstOpenEpoch, End: clusterMap.UploadEpoch})
 	t.closeEpochsBelow(clusterMap.UploadEpoch)
+	cluster.ProtectedSequence = t.counters.Sequence
 	t.counters.Sequence = skipAhead(t.counters.Sequence)
 	for _, group := range clusterMap.Groups {
 		cursor := skipAhead(t.GetDeadLogCursor(group.ID))
@@ -33,6 +34,7 @@ func (t *transaction) finishRestore(clusterID uint64) {
 }
 
 func (t *transaction) releaseLostShares() {
-	t.editCluster().ProtectedEpochs = nil
+	cluster := t.editCluster()
+	cluster.ProtectedEpochs, cluster.ProtectedSequence = nil, 0
 	t.appendAudit(catalog.AuditReleaseLostShares, "", "", "")
 }

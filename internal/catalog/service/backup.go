@@ -1,0 +1,95 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+const (
+	backupChunkSize = 4 << 20
+	// maxBackupSessionCount bounds the database snapshots that backups hold on one voter.
+	maxBackupSessionCount = 4
+	// backupIdleTimeout ends a session whose client has stopped reading.
+	backupIdleTimeout = 30 * time.Second
+)
+
+// backupSessions holds the backups that this voter is streaming.
+type backupSessions struct {
+	mutex    sync.Mutex
+	sessions map[uint64]*backupSession
+}
+
+type backupSession struct {
+	stream    *io.PipeReader
+	idleTimer *time.Timer
+	// cancel ends the session and releases its snapshot.
+	cancel context.CancelFunc
+}
+
+func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, _ *catalog.Empty) (*catalog.BackupSession, error) {
+	if err := catalog.RequireAdministrator(peer); err != nil {
+		return nil, err
+	}
+	description := &catalog.BackupSession{Voter: s.getSelf(), ID: rand.Uint64(), StartedAt: getWallTime()}
+	status, err := readLinearizable(ctx, s, func(view *state.View) (*catalog.Status, error) { return view.GetStatus(), nil })
+	if err != nil {
+		return nil, err
+	}
+	description.Totals = status.Totals
+	if err := s.openBackupSession(description.ID); err != nil {
+		return nil, err
+	}
+	return description, s.reads.addRecord(catalog.AuditRecord{Time: description.StartedAt, Caller: peer.Name, Action: catalog.AuditBackup})
+}
+
+func (s *Service) openBackupSession(id uint64) error {
+	table := &s.backups
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if len(table.sessions) >= maxBackupSessionCount {
+		return errcode.New(errcode.Overloaded, "%s is already streaming %d backups", s.getSelf(), len(table.sessions))
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	reader, writer := io.Pipe()
+	table.sessions[id] = &backupSession{stream: reader, idleTimer: time.AfterFunc(backupIdleTimeout, cancel), cancel: cancel}
+	go func() { writer.CloseWithError(s.host.Backup(ctx, writer)) }()
+	context.AfterFunc(ctx, func() {
+		reader.Close()
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		delete(table.sessions, id)
+	})
+	return nil
+}
+
+func (s *Service) handleBackupChunk(_ context.Context, peer *identity.Peer, id *uint64) (*catalog.BackupChunk, error) {
+	if err := catalog.RequireAdministrator(peer); err != nil {
+		return nil, err
+	}
+	s.backups.mutex.Lock()
+	session := s.backups.sessions[*id]
+	s.backups.mutex.Unlock()
+	if session == nil {
+		return nil, errcode.New(errcode.NotFound, "backup session %x has ended", *id)
+	}
+	session.idleTimer.Reset(backupIdleTimeout)
+	data := make([]byte, backupChunkSize)
+	length, err := io.ReadFull(session.stream, data)
+	if err == nil {
+		return &catalog.BackupChunk{Data: data}, nil
+	}
+	session.cancel()
+	if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, err
+	}
+	return &catalog.BackupChunk{Data: data[:length], IsLast: true}, nil
+}

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/session"
+)
+
+type auditDocument struct {
+	Sequence uint64              `json:"sequence"`
+	Time     time.Time           `json:"time"`
+	Caller   string              `json:"caller"`
+	Action   catalog.AuditAction `json:"action"`
+	Bucket   string              `json:"bucket,omitempty"`
+	Key      string              `json:"key,omitempty"`
+	Detail   string              `json:"detail,omitempty"`
+}
+
+func newAuditDocument(record catalog.AuditRecord) auditDocument {
+	return auditDocument{record.Sequence, record.Time.ToTime(), record.Caller, record.Action, record.Bucket, record.Key, record.Detail}
+}
+
+func (d auditDocument) String() string {
+	fields := []string{d.Caller, string(d.Action), d.Detail, d.Bucket}
+	if d.Key != "" {
+		fields[3] += "/" + d.Key
+	}
+	line := fmt.Sprintf("%d %s", d.Sequence, d.Time.Format(time.RFC3339))
+	for _, field := range fields {
+		if field != "" {
+			line += " " + quoteKey(field)
+		}
+	}
+	return line
+}
+
+func newAuditLogCommand(flags *sharedFlags) *cobra.Command {
+	var query catalog.AuditQuery
+	var since time.Duration
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "audit-log [--json] [BUCKET[/PREFIX]]",
+		Short: "Show who read, wrote or deleted what, and the administrators' actions",
+		Long: "Print one line per successful action: the sequence number, the time in UTC, the caller, the action, the version\n" +
+			"or the parameters, and the name. With a BUCKET, the admin grant on that bucket suffices.",
+		Args: cobra.MaximumNArgs(1),
+		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
+			query.Caller, query.Action = strings.ToLower(query.Caller), catalog.AuditAction(strings.ToLower(string(query.Action)))
+			if query.Action != "" && !slices.Contains(catalog.AuditActions, query.Action) {
+				return errcode.New(errcode.Invalid, "--action is %q; expected one of %v", query.Action, catalog.AuditActions)
+			}
+			if len(arguments) == 1 {
+				path := parseRemotePath(arguments[0])
+				query.Bucket, query.KeyPrefix = path.bucket, path.key
+			}
+			if since > 0 {
+				query.Since = catalog.Timestamp(time.Now().Add(-since).UnixNano())
+			}
+			return printListing(command.OutOrStdout(), isJSON, listAuditRecords(command.Context(), cluster.Catalog, query, flags.timeout), newAuditDocument)
+		}),
+	}
+	command.Flags().Var((*positiveDuration)(&since), "since", "only records of the last duration, such as 24h")
+	command.Flags().Uint64Var(&query.AfterSequence, "after", 0, "only records after this `SEQUENCE` number, for incremental export")
+	command.Flags().StringVar(&query.Caller, "lab", "", "only the actions of this lab")
+	command.Flags().StringVar((*string)(&query.Action), "action", "", "only this action, such as read, write or delete")
+	command.Flags().BoolVar(&isJSON, "json", false, "print a JSON array, with one element per line")
+	return command
+}
+
+func listAuditRecords(ctx context.Context, client *catalog.Client, query catalog.AuditQuery, pageTimeout time.Duration) iter.Seq2[catalog.AuditRecord, error] {
+	return func(yield func(catalog.AuditRecord, error) bool) {
+		for page := (&catalog.AuditPage{IsTruncated: true}); page.IsTruncated; query.AfterSequence = page.NextAfterSequence {
+			pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
+			var err error
+			page, err = client.ListAuditRecords(pageContext, query)
+			cancel()
+			if err != nil {
+				yield(catalog.AuditRecord{}, err)
+				return
+			}
+			for _, record := range page.Records {
+				if !yield(record, nil) {
+					return
+				}
+			}
+		}
+	}
+}

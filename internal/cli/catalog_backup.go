@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/atomicfile"
+	"github.com/tinmoor/coset/internal/catalog/backup"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// catalogProbeTimeout is how long restore-catalog waits for a catalog that should be gone.
+const catalogProbeTimeout = 5 * time.Second
+
+func newBackupCatalogCommand(flags *sharedFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup-catalog FILE",
+		Short: "Write a consistent backup of the running catalog",
+		Long:  "Write a consistent backup of the running catalog. It holds names, sizes and the audit log, but no file contents.",
+		Args:  cobra.ExactArgs(1),
+		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
+			var header *backup.Header
+			err := atomicfile.WriteFrom(arguments[0], 0o600, func(file io.Writer) (err error) {
+				header, err = backup.Write(command.Context(), cluster, file, flags.timeout)
+				return err
+			})
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %s.\n", arguments[0], describeBackup(header))
+			}
+			return err
+		}),
+	}
+}
+
+func describeBackup(header *backup.Header) string {
+	return fmt.Sprintf("%d objects (%s), with every commit up to %s", header.ObjectCount, formatByteCount(header.LogicalBytes), header.StartedAt.Format(time.RFC3339))
+}
+
+type restoreCommand struct {
+	voterNames  []string
+	isConfirmed bool
+}
+
+func newRestoreCatalogCommand(flags *sharedFlags) *cobra.Command {
+	restore := new(restoreCommand)
+	command := &cobra.Command{
+		Use:   "restore-catalog [--confirm] [--voters SERVER,...] BACKUP OUTPUT",
+		Short: "Prepare a new catalog from a backup, after the loss of the voters",
+		Long: "Verify BACKUP and say from when commits are missing. With --confirm, also write OUTPUT, from which each\n" +
+			"new voter starts. The command refuses while the cluster's catalog answers.",
+		Args: cobra.ExactArgs(2),
+		RunE: runWithSession(flags, restore.run),
+	}
+	command.Flags().BoolVar(&restore.isConfirmed, "confirm", false, "accept the loss of the commits after the backup")
+	command.Flags().StringSliceVar(&restore.voterNames, "voters", nil, "the new voters, 2 per zone (default: the cluster's initial voters)")
+	return command
+}
+
+func (r *restoreCommand) run(command *cobra.Command, cluster *session.Session, arguments []string) error {
+	config := cluster.Credentials.GetConfig()
+	voters, err := r.parseVoters(config)
+	if err != nil {
+		return err
+	}
+	source, err := os.Open(arguments[0])
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	var header *backup.Header
+	convert := func(destination io.Writer) (err error) {
+		header, err = backup.WriteRestoreFile(destination, source, config, voters)
+		return err
+	}
+	if !r.isConfirmed {
+		err = convert(io.Discard)
+	} else if err = requireCatalogLoss(command.Context(), cluster); err == nil {
+		err = atomicfile.WriteFrom(arguments[1], 0o600, convert)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "The backup is intact: %s.\nWrites and deletes after that time are missing from the restored catalog.\n", describeBackup(header))
+	if !r.isConfirmed {
+		return errcode.New(errcode.Invalid, "nothing was written; to accept that loss, repeat the command with --confirm")
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), `Wrote %s. Next:
+  1. Stop the new voters, and every server that still has catalog state. Move the directory %q out of their data directories.
+  2. Copy the file into the data directory of each new voter, under the name %q: %v
+  3. Start the servers. They keep the shares written after the backup until 'coset admin release-lost-shares'.
+`, arguments[1], consensus.DatabaseDirectoryName, consensus.RestoreFileName, voters)
+	return err
+}
+
+func (r *restoreCommand) parseVoters(config *topology.Config) ([]topology.ServerID, error) {
+	if len(r.voterNames) == 0 {
+		return config.InitialVoters, nil
+	}
+	voters := make([]topology.ServerID, len(r.voterNames))
+	for index, name := range r.voterNames {
+		if err := voters[index].UnmarshalText([]byte(name)); err != nil {
+			return nil, err
+		}
+	}
+	return voters, nil
+}
+
+// requireCatalogLoss guards against a second catalog beside a working one.
+func requireCatalogLoss(ctx context.Context, cluster *session.Session) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogProbeTimeout)
+	defer cancel()
+	switch status, err := cluster.Catalog.GetStatus(ctx); {
+	case err == nil:
+		return errcode.New(errcode.Precondition, "the catalog is running, with the leader %s; a restore is only for the loss of its voters", status.Leader)
+	case errcode.IsRetryable(err):
+		return nil
+	default:
+		return err
+	}
+}
+
+func newReleaseLostSharesCommand(flags *sharedFlags) *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "release-lost-shares --confirm",
+		Short: "Let servers delete the shares that were written after a restored backup",
+		Args:  cobra.NoArgs,
+		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
+			if !isConfirmed {
+				return errcode.New(errcode.Invalid, "a newer backup cannot bring these files back afterwards; to accept that, repeat the command with --confirm")
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
+			defer cancel()
+			return cluster.Catalog.ReleaseLostShares(ctx)
+		}),
+	}
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept that the shares are deleted for good")
+	return command
+}
