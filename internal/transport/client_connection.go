@@ -21,6 +21,8 @@ const (
 type clientConnection struct {
 	remote *remote
 	sender sender
+	// ownSerial is the serial of this process's certificate when the dial began.
+	ownSerial uint64
 	// dialDone is closed when the dial has ended; dialErr is its result.
 	dialDone chan struct{}
 	dialErr  error
@@ -51,10 +53,11 @@ type clientConnection struct {
 
 func newClientConnection(remote *remote) *clientConnection {
 	return &clientConnection{
-		remote:   remote,
-		dialDone: make(chan struct{}),
-		urgent:   make(chan struct{}),
-		calls:    make(map[uint64]*Call),
+		remote:    remote,
+		ownSerial: remote.client.options.Credentials.GetSelf().Serial,
+		dialDone:  make(chan struct{}),
+		urgent:    make(chan struct{}),
+		calls:     make(map[uint64]*Call),
 	}
 }
 
@@ -241,7 +244,7 @@ func (c *clientConnection) handleMessage(frame *frameHeader, header []byte, body
 	c.recordMessage(TapEvent{Method: call.Request.Method, IsResponse: true, IsError: frame.kind == kindError, Header: header, Body: body.GetBytes()})
 	if frame.kind == kindError {
 		body.Release()
-		call.finish(Response{}, decodeError(frame.method, header))
+		call.finish(Response{}, c.reviseRefusal(decodeError(frame.method, header)))
 	} else {
 		call.finish(Response{Header: header, Body: body}, nil)
 	}

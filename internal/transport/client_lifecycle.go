@@ -106,6 +106,17 @@ func (c *clientConnection) classifyError(err error) error {
 	return errcode.New(errcode.Unavailable, "server %s: %v", c.remote.server, err)
 }
 
+// reviseRefusal makes a refusal of a certificate that has since been replaced retryable, and closes the
+// connection, so that the retry presents the new certificate. It returns any other error unchanged.
+func (c *clientConnection) reviseRefusal(err error) error {
+	if errcode.GetCode(err) != errcode.Permission || c.remote.client.options.Credentials.GetSelf().Serial == c.ownSerial {
+		return err
+	}
+	err = errcode.New(errcode.Unavailable, "server %s refused a certificate that has since been replaced: %v", c.remote.server, err)
+	c.close(err)
+	return err
+}
+
 // close fails every pending call with err. Only the first call has an effect.
 func (c *clientConnection) close(err error) {
 	c.remote.mutex.Lock()

@@ -119,6 +119,17 @@ func TestResponseIsWithheldAfterRevocation(t *testing.T) {
 	require.Empty(t, response.Header)
 }
 
+func TestRefusalOfReplacedCertificateIsRetryable(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	client := f.newClient(transport.ClientOptions{})
+	require.NoError(t, callEcho(client))
+	previous := f.clientCredentials.GetSelf()
+	require.NoError(t, f.clientCredentials.ReplaceCertificate(f.cluster.IssueKeyPair(identity.NewClientPeer("lab1", nil))))
+	require.NoError(t, f.serverCredentials.ApplySignedConfig(f.cluster.RevokePeer(previous)))
+	require.NotErrorIs(t, callEcho(client), errcode.ErrPermission)
+	require.NoError(t, callEcho(client))
+}
+
 func TestNothingIsSentToRevokedServer(t *testing.T) {
 	f := newFixture(t, transport.ServerOptions{})
 	client := f.newClient(transport.ClientOptions{})
