@@ -24,7 +24,7 @@ import (
 type settings struct {
 	cosetExecutable, minioExecutable string
 	diskDirectory, memoryDirectory   string
-	repeatCount                      int
+	repeatCount, listedKeyCount      int
 	duration                         time.Duration
 }
 
@@ -43,6 +43,12 @@ var suites = []suite{
 	{"small-tmpfs", true, measureSmallFiles},
 	{"degraded-tmpfs", true, measureDegradedReads},
 	{"repair-tmpfs", true, measureRepair},
+	{"gateway-stream-tmpfs", true, measureGatewayStream},
+	{"gateway-overhead-tmpfs", true, measureGatewayOverhead},
+	{"gateway-ranges-tmpfs", true, measureGatewayRanges},
+	{"gateway-small-disk", false, measureGatewaySmallFiles},
+	{"gateway-memory-tmpfs", true, measureGatewayMemory},
+	{"gateway-listing-disk", false, measureGatewayListing},
 }
 
 func main() {
@@ -53,6 +59,7 @@ func main() {
 	flag.StringVar(&options.memoryDirectory, "tmpfs", "/dev/shm", "a directory on tmpfs")
 	flag.IntVar(&options.repeatCount, "repeats", 3, "alternating runs of each measurement")
 	flag.DurationVar(&options.duration, "duration", 3*time.Second, "length of each run with small files")
+	flag.IntVar(&options.listedKeyCount, "keys", 1_000_000, "size of the largest bucket whose listing is measured")
 	pattern := flag.String("suites", "", "regular expression that selects suites by name")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
