@@ -32,7 +32,14 @@ bench: bench-speed
 
 # MINIO names the MinIO binary, and SUITES is a regular expression; see docs/performance.md.
 bench-speed: build
-	go run ./test/benchmark -coset bin/coset -minio "$(or $(MINIO),minio)" -suites "$(SUITES)"
+	go run ./test/benchmark -coset bin/coset -minio "$(or $(MINIO),minio)" -suites "$(SUITES)" -skip-gateway
+
+.PHONY: bench-gateway
+bench: bench-gateway
+
+# KEYS is the size of the largest listed bucket; see docs/s3.md.
+bench-gateway: build
+	go run ./test/benchmark -coset bin/coset -minio "$(or $(MINIO),minio)" -suites "^gateway-($(SUITES))" -keys $(or $(KEYS),1000000)
 
 .PHONY: release
 

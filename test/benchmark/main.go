@@ -16,6 +16,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -26,6 +27,7 @@ type settings struct {
 	diskDirectory, memoryDirectory   string
 	repeatCount, listedKeyCount      int
 	duration                         time.Duration
+	skipsGateway                     bool
 }
 
 // suite is a group of measurements that share freshly started clusters.
@@ -60,6 +62,7 @@ func main() {
 	flag.IntVar(&options.repeatCount, "repeats", 3, "alternating runs of each measurement")
 	flag.DurationVar(&options.duration, "duration", 3*time.Second, "length of each run with small files")
 	flag.IntVar(&options.listedKeyCount, "keys", 1_000_000, "size of the largest bucket whose listing is measured")
+	flag.BoolVar(&options.skipsGateway, "skip-gateway", false, "leave out the suites of the S3 gateway")
 	pattern := flag.String("suites", "", "regular expression that selects suites by name")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -85,7 +88,7 @@ func runSuites(ctx context.Context, options settings, pattern string) (err error
 	results := new(report)
 	defer results.print(os.Stdout)
 	for _, suite := range suites {
-		if !selector.MatchString(suite.name) {
+		if !selector.MatchString(suite.name) || options.skipsGateway && strings.HasPrefix(suite.name, "gateway-") {
 			continue
 		}
 		log.Printf("running %s", suite.name)
