@@ -1,0 +1,220 @@
+//go:build unix
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/shareapi"
+	"github.com/tinmoor/coset/internal/survey"
+	"github.com/tinmoor/coset/test/faults/history"
+)
+
+const (
+	// Two workers use the library in each of the five zones, and two use S3.
+	workerCount = 12
+	// clientTimeout is shorter than many faults, so that refusals and unknown outcomes occur.
+	clientTimeout = 3 * time.Second
+)
+
+// campaign is one run: a cluster under the load of workerCount clients.
+type campaign struct {
+	*faultCluster
+	*workload
+	test    testing.TB
+	gateway atomic.Pointer[gatewaytest.Process]
+	// inspector is the client of the test's own goroutine.
+	inspector   *worker
+	stopWorkers func()
+	faultCounts map[string]int
+}
+
+func startCampaign(test testing.TB, built executables, variant variant, seed uint64) *campaign {
+	c := &campaign{
+		faultCluster: startCluster(test, built, variant, seed), workload: &workload{test: test, history: history.New()},
+		test: test, faultCounts: map[string]int{},
+	}
+	c.logEvent("seed %d: %+v", seed, variant)
+	c.startGateway()
+	test.Cleanup(func() { c.gateway.Load().Kill() })
+	newWorker := func(index int, client objectClient) *worker {
+		return &worker{c.workload, index, client, rand.New(rand.NewPCG(seed, uint64(1+index)))}
+	}
+	c.inspector = newWorker(workerCount, c.openClient(0, 0))
+	var clients []objectClient
+	for zone := range c.config.Shape.ZoneCount {
+		clients = append(clients, c.openClient(zone, clientTimeout))
+	}
+	clients = append(clients, s3Client{&c.gateway})
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	for index := range workerCount {
+		workers.Go(func() { newWorker(index, clients[index%len(clients)]).run(ctx) })
+	}
+	c.stopWorkers = func() { cancel(); workers.Wait() }
+	test.Cleanup(c.stopWorkers)
+	c.waitForAcknowledgement()
+	return c
+}
+
+func (c *campaign) startGateway() {
+	log, err := os.OpenFile(filepath.Join(c.GetDirectory(), "gateway.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	require.NoError(c.test, err)
+	defer log.Close()
+	process, err := gatewaytest.StartProcess(c.production, c.GetClientConfigPath(), log, "--timeout", clientTimeout.String())
+	require.NoError(c.test, err)
+	c.gateway.Store(process)
+}
+
+// logEvent writes to the test's log and to events.log, beside the servers' logs.
+func (c *campaign) logEvent(format string, arguments ...any) {
+	line := fmt.Sprintf("%s [%d checked, %d refused] %s", time.Now().Format("15:04:05.000"), c.checkedCount.Load(), c.refusedCount.Load(), fmt.Sprintf(format, arguments...))
+	fmt.Fprintln(c.test.Output(), line)
+	file, err := os.OpenFile(filepath.Join(c.GetDirectory(), "events.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	require.NoError(c.test, err)
+	defer file.Close()
+	fmt.Fprintln(file, line)
+}
+
+// runFault injects one fault. The next one may follow before the cluster has recovered.
+func (c *campaign) runFault(f fault) {
+	if f.destroysData {
+		c.logEvent("wait for full redundancy")
+		c.waitForFullRedundancy()
+	}
+	targets := f.scope.selectTargets(c.faultCluster)
+	c.logEvent("%s %v", f.name, targets)
+	f.inject(c, targets)
+	c.faultCounts[f.name]++
+	c.sleepBetween(0, time.Second)
+	if c.random.IntN(4) > 0 {
+		c.waitForAcknowledgement()
+	}
+	require.Empty(c.test, c.listStoppedServers(c.config.ListServers()), "servers have exited by themselves")
+}
+
+func (c *campaign) runNamedFaults(names ...string) {
+	faults := c.listFaults()
+	for _, name := range names {
+		index := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
+		require.GreaterOrEqual(c.test, index, 0, "fault %q does not exist in a cluster of %+v", name, c.variant)
+		c.runFault(faults[index])
+	}
+}
+
+// runRandomFaults injects every fault once, in random order, and again in other orders until isDone.
+func (c *campaign) runRandomFaults(isDone func() bool) {
+	for faults := c.listFaults(); ; {
+		for _, index := range c.random.Perm(len(faults)) {
+			if isDone() || c.test.Failed() {
+				return
+			}
+			c.runFault(faults[index])
+		}
+	}
+}
+
+func (c *campaign) countFaults() (count int) {
+	for _, faultCount := range c.faultCounts {
+		count += faultCount
+	}
+	return count
+}
+
+// finish stops the load and checks that the history is linearizable, that every key is readable, and that the cluster
+// returns to full redundancy by itself.
+func (c *campaign) finish() {
+	c.stopWorkers()
+	c.logEvent("check the history")
+	require.NoError(c.test, c.history.Check(c.GetDirectory()))
+	c.fetchStatus()
+	for _, key := range c.history.ListKeys() {
+		if err := c.inspector.readObject(c.test.Context(), key, 0, -1); err != nil {
+			c.reportViolation("%s is unreadable after the faults have ended: %v", key, err)
+			c.test.FailNow()
+		}
+	}
+	require.NoError(c.test, c.history.Check(c.GetDirectory()))
+	c.waitForFullRedundancy()
+	c.waitUntil("every share passes verification", c.verifyAllShares)
+}
+
+// verifyAllShares makes every server check every live share. A damaged share fails the test at once, because
+// scrubbing should have found it; a missing one is retried, because placements may still be rebalanced.
+func (c *campaign) verifyAllShares(ctx context.Context) error {
+	status, err := c.session.Catalog.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, placement := range status.Map.Placements {
+		for sequence, isTruncated := uint64(0), true; isTruncated; {
+			page, err := c.session.Catalog.ListPlacementSegments(ctx, placement.ID, sequence, 0)
+			if err != nil {
+				return err
+			}
+			request := &shareapi.ProbeRequest{}
+			for _, entry := range page.Entries {
+				request.Segments, sequence = append(request.Segments, entry.ID), entry.Sequence
+			}
+			isTruncated = page.IsTruncated
+			damageCount := c.countDamage(ctx)
+			request.Verify = true
+			result := survey.ProbeServers(ctx, c.session.Transport, c.config, placement.ListServers(c.config), request, 10*time.Second)
+			require.Equal(c.test, damageCount, c.countDamage(ctx), "verification found damage that scrubbing had missed")
+			for index, holders := range result.Holders {
+				if holders.Count() < c.config.CountShares() {
+					return fmt.Errorf("segment %s has %d shares", request.Segments[index], holders.Count())
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (c *campaign) countDamage(ctx context.Context) (count uint64) {
+	report, err := health.FetchReport(context.WithoutCancel(ctx), c.session)
+	require.NoError(c.test, err)
+	for _, group := range report.Groups {
+		for _, server := range group.Servers {
+			count += server.DamageCount
+		}
+	}
+	return count
+}
+
+// checkGarbageCollection deletes every key and waits until no server holds a share: not of an overwritten version, an
+// abandoned write or upload, a finished move or a rolled-back disk.
+func (c *campaign) checkGarbageCollection() {
+	client, startTime := c.inspector.client.(libraryClient), time.Now()
+	for keys := range slices.Chunk(c.history.ListKeys(), coset.MaxPageSize) {
+		var deletions []coset.Deletion
+		for _, key := range keys {
+			deletions = append(deletions, coset.Deletion{Key: key})
+		}
+		_, err := client.DeleteObjects(c.test.Context(), bucket, deletions)
+		require.NoError(c.test, err)
+	}
+	c.waitUntil("all shares are deleted", func(ctx context.Context) error {
+		time.Sleep(500 * time.Millisecond)
+		report, err := health.FetchReport(ctx, c.session)
+		if err == nil && (report.StoredBytes != 0 || report.ServersUp != c.config.CountServers()) {
+			err = fmt.Errorf("%d servers hold %d bytes", report.ServersUp, report.StoredBytes)
+		}
+		return err
+	})
+	c.logEvent("all shares were deleted after %s", time.Since(startTime).Round(time.Second))
+}

@@ -1,0 +1,141 @@
+//go:build unix
+
+// Faultnode is the production server, or a production client, with faults injected around it: in the file system, at
+// the transport's tap and in the clock. Only the fault campaign runs it.
+//
+//	faultnode server --config FILE
+//	faultnode put CONFIG BUCKET KEY SEED SIZE CRASH_MESSAGE_NUMBER
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/pidfile"
+	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/test/faults/hook"
+)
+
+func main() {
+	err := errors.New("usage: faultnode server --config FILE | put CONFIG BUCKET KEY SEED SIZE CRASH_MESSAGE_NUMBER")
+	switch {
+	case len(os.Args) == 4 && os.Args[1] == "server":
+		err = runServer(os.Args[3])
+	case len(os.Args) == 8 && os.Args[1] == "put":
+		err = runPut(os.Args[2], os.Args[3], os.Args[4], os.Args[5:])
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// node is a server whose disk is in memory, so that a crash can drop what was not synced. The data directory on the
+// real disk is read at the start and replaced at the exit.
+type node struct {
+	directory, dataDirectory string
+	disk                     *vfs.MemFS
+	settings                 atomic.Pointer[hook.Settings]
+	server                   atomic.Pointer[server.Server]
+	writeCount               atomic.Int64
+	// power is locked for good when the process starts to exit. No message and no disk operation passes it afterwards.
+	power sync.RWMutex
+}
+
+func runServer(configPath string) error {
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGUSR1)
+	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer cancel()
+	serverConfig, err := config.LoadServer(configPath)
+	if err != nil {
+		return err
+	}
+	lock, err := pidfile.Acquire(serverConfig.PIDFile)
+	if err != nil {
+		return err
+	}
+	n := &node{directory: filepath.Dir(configPath), dataDirectory: serverConfig.DataDirectory}
+	if err := errors.Join(n.loadDisk(), n.readSettings()); err != nil {
+		return err
+	}
+	go func() {
+		for range reloads {
+			if err := n.readSettings(); err != nil {
+				panic(err)
+			}
+		}
+	}()
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: serverConfig.LogLevel}))
+	running, err := server.Start(serverConfig, server.Options{Logger: logger, FS: errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Tap: n.tapMessage})
+	if err == nil {
+		n.server.Store(running)
+		err = errors.Join(lock.MarkReady(), running.Wait(ctx))
+	}
+	logger.Info("server ended", "error", err)
+	n.exit(100, 0)
+	return lock.Release()
+}
+
+func (n *node) readSettings() error {
+	settings := new(hook.Settings)
+	content, err := os.ReadFile(filepath.Join(n.directory, hook.FileName))
+	if err == nil {
+		err = json.Unmarshal(content, settings)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	n.writeCount.Store(0)
+	n.settings.Store(settings)
+	if settings.CrashesNow {
+		n.crash("on request")
+	}
+	setClockOffset(settings.ClockOffset)
+	usage := vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39, UsedBytes: 1 << 39}
+	if settings.IsDiskFull {
+		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
+	}
+	n.disk.TestingSetDiskUsage(usage)
+	if running := n.server.Load(); settings.ForgesShares && running != nil {
+		if err := forgeShares(running); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(filepath.Join(n.directory, hook.AppliedFileName), nil, 0o644)
+}
+
+// crash cuts the power. It does not return.
+func (n *node) crash(reason string) {
+	fmt.Fprintln(os.Stderr, "injected crash", reason)
+	n.exit(n.settings.Load().UnsyncedPercent, hook.CrashExitCode)
+}
+
+func (n *node) exit(unsyncedPercent, code int) {
+	n.power.Lock()
+	if err := n.saveDisk(unsyncedPercent); err != nil {
+		panic(err)
+	}
+	os.Exit(code)
+}
+
+// checkPower blocks for good once the process is exiting.
+func (n *node) checkPower() *hook.Settings {
+	n.power.RLock()
+	defer n.power.RUnlock()
+	return n.settings.Load()
+}

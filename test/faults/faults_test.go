@@ -1,0 +1,162 @@
+//go:build unix
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/netfault"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// fault is one kind of failure. Its inject function also ends it: afterwards every server runs and is reachable.
+type fault struct {
+	name   string
+	scope  scope
+	inject func(c *campaign, targets []string)
+	// isAvailable says whether the fault applies to a cluster.
+	isAvailable func(*faultCluster) bool
+	// destroysData makes the campaign first wait for full redundancy, because two such faults together exceed what
+	// a write must survive. The other faults interrupt the repair that follows.
+	destroysData bool
+}
+
+func isAnyCluster(*faultCluster) bool       { return true }
+func hasHooks(c *faultCluster) bool         { return c.HasHooks }
+func hasRealDisks(c *faultCluster) bool     { return !c.HasHooks }
+func hasSpareGroups(c *faultCluster) bool   { return c.GroupCount >= 2*c.config.Shape.ZoneCount }
+func hasJumpingClocks(c *faultCluster) bool { return c.HasHooks && c.canJumpClock }
+
+// listFaults returns every fault that applies to the cluster.
+func (c *faultCluster) listFaults() (faults []fault) {
+	add := func(name string, inject func(*campaign, []string), isAvailable func(*faultCluster) bool, destroysData bool, scopes ...scope) {
+		for _, scope := range scopes {
+			faults = append(faults, fault{name + ":" + scope.name, scope, inject, isAvailable, destroysData})
+		}
+	}
+	const keepsData, destroysData = false, true
+	add("crash", (*campaign).injectCrash, isAnyCluster, keepsData, someServers, leader, groupPlusTwo, leaderGroupPlusTwo, zonePlusTwo, twoZones, allServers)
+	add("stop", (*campaign).injectStop, isAnyCluster, keepsData, leaderGroupPlusTwo, allServers)
+	add("pause", (*campaign).injectPause, isAnyCluster, keepsData, someServers, leader, leaderGroupPlusTwo, zone, halfOfVoters, allServers)
+	add("partition", newPartition(netfault.Both), isAnyCluster, keepsData, leader, leaderGroupPlusTwo, zone, twoZones, halfOfVoters)
+	add("drop-outbound", newPartition(netfault.Outbound), isAnyCluster, keepsData, leader, zonePlusTwo)
+	add("drop-inbound", newPartition(netfault.Inbound), isAnyCluster, keepsData, leader, zonePlusTwo)
+	add("flap", (*campaign).injectFlapping, isAnyCluster, keepsData, leaderGroupPlusTwo, twoZones)
+	add("move", (*campaign).injectMove, hasSpareGroups, keepsData, groupPlusTwo, leaderGroupPlusTwo)
+	add("cold-start", (*campaign).injectColdStart, isAnyCluster, keepsData, zonePlusTwo)
+	add("gateway-crash", (*campaign).injectGatewayCrashes, isAnyCluster, keepsData, oneServer)
+	add("client-crash", (*campaign).injectClientCrashes, isAnyCluster, keepsData, oneServer)
+
+	add("wipe", (*campaign).injectWipe, isAnyCluster, destroysData, oneServer, groupPlusTwo, leaderGroupPlusTwo)
+	add("rollback", (*campaign).injectRollback, isAnyCluster, destroysData, leader, groupPlusTwo, leaderGroupPlusTwo)
+	add("cold-rollback", (*campaign).injectColdRollback, isAnyCluster, destroysData, leader)
+	add("stale-quorum", (*campaign).injectStaleQuorum, isAnyCluster, destroysData, allServers)
+	add("damage-stopped", (*campaign).injectDamageWhileStopped, isAnyCluster, destroysData, groupPlusTwo, leaderGroupPlusTwo)
+	add("damage-running", (*campaign).injectDamageWhileRunning, hasRealDisks, destroysData, groupPlusTwo)
+
+	add("crash-at-disk-operation", (*campaign).injectCrashAtDiskOperation, hasHooks, keepsData, leaderGroupPlusTwo, allServers)
+	add("fsync-failure", (*campaign).injectSyncFailure, hasHooks, keepsData, leader, zonePlusTwo, allServers)
+	add("full-disk", (*campaign).injectFullDisk, hasHooks, keepsData, leaderGroupPlusTwo, allServers)
+	add("clock-jump", (*campaign).injectClockJumps, hasJumpingClocks, keepsData, leader, zonePlusTwo, allServers)
+	add("crash-at-repair-step", (*campaign).injectCrashAtRepairStep, hasHooks, destroysData, groupPlusTwo, groupPlusTwo)
+	add("lie", (*campaign).injectLies, hasHooks, destroysData, groupPlusTwo)
+	return slices.DeleteFunc(faults, func(f fault) bool { return !f.isAvailable(c) })
+}
+
+// sleepBetween sleeps for a random time.
+func (c *faultCluster) sleepBetween(shortest, longest time.Duration) {
+	time.Sleep(shortest + time.Duration(c.random.Int64N(int64(longest-shortest))))
+}
+
+// holdFault lets a fault last. One in five outlasts the clients' timeout, the grace period and the voters' replacement.
+func (c *faultCluster) holdFault() {
+	if c.random.IntN(5) == 0 {
+		c.sleepBetween(5*time.Second, 10*time.Second)
+	} else {
+		c.sleepBetween(100*time.Millisecond, 3*time.Second)
+	}
+}
+
+func (c *campaign) injectCrash(targets []string) {
+	servers := c.resolveTargets(targets)
+	c.crashServers(servers)
+	c.holdFault()
+	c.startServers(servers)
+}
+
+func (c *campaign) injectStop(targets []string) {
+	require.NoError(c.test, c.Stop(c.test.Context(), targets...))
+	c.startServers(c.resolveTargets(targets))
+}
+
+func (c *campaign) injectPause(targets []string) {
+	require.NoError(c.test, c.Pause(c.test.Context(), targets...))
+	c.holdFault()
+	require.NoError(c.test, c.Resume(c.test.Context(), targets...))
+}
+
+func newPartition(direction netfault.Direction) func(*campaign, []string) {
+	return func(c *campaign, targets []string) {
+		require.NoError(c.test, c.PartitionOneWay(direction, targets...))
+		c.sleepBetween(time.Second, 2*time.Second)
+		c.holdFault()
+		require.NoError(c.test, c.Heal())
+	}
+}
+
+func (c *campaign) injectFlapping(targets []string) {
+	for range 6 {
+		require.NoError(c.test, c.PartitionOneWay(netfault.Direction(1+c.random.IntN(int(netfault.Both))), targets...))
+		c.sleepBetween(20*time.Millisecond, 1200*time.Millisecond)
+		require.NoError(c.test, c.Heal())
+		c.sleepBetween(20*time.Millisecond, 500*time.Millisecond)
+	}
+}
+
+// injectMove keeps a group down until its placements start to move. The group returns during or after the move.
+func (c *campaign) injectMove(targets []string) {
+	c.waitForVoters()
+	servers := c.resolveTargets(targets)
+	group, err := topology.ParseGroupID(targets[len(targets)-1])
+	require.NoError(c.test, err)
+	c.crashServers(servers)
+	returnsEarly := c.random.IntN(2) == 0
+	c.waitUntil("the placements of "+group.String()+" move", func(ctx context.Context) error {
+		status, err := c.session.Catalog.GetStatus(ctx)
+		if err == nil && slices.ContainsFunc(status.Map.Placements, func(placement topology.Placement) bool {
+			return slices.Contains(placement.Groups, group) && !(returnsEarly && placement.Successor != 0)
+		}) {
+			err = errors.New("a placement still has the group")
+		}
+		return err
+	})
+	c.startServers(servers)
+}
+
+// injectColdStart restarts everything except the targets, and requires service before they return.
+func (c *campaign) injectColdStart(targets []string) {
+	c.waitForVoters()
+	all, late := c.config.ListServers(), c.resolveTargets(targets)
+	c.crashServers(all)
+	c.startServers(excludeServers(all, late))
+	c.waitForAcknowledgement()
+	c.startServers(late)
+}
+
+// waitForAcknowledgement returns once the clients have completed further changes.
+func (c *campaign) waitForAcknowledgement() {
+	c.test.Helper()
+	// An operation in flight may have been committed earlier, and each client has one.
+	expectedCount := c.acknowledgedCount.Load() + 2*workerCount
+	c.waitUntil("writes are acknowledged", func(context.Context) error {
+		if c.acknowledgedCount.Load() < expectedCount {
+			return errors.New("too few acknowledgements")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,142 @@
+//go:build unix
+
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	longFlag     = flag.Bool("long", false, "run the campaign, the sweeps and the mutation checks")
+	seedsFlag    = flag.String("seeds", "", "comma-separated seeds of TestCampaign (default 1 to 20)")
+	durationFlag = flag.Duration("duration", 0, "time that each seed injects faults (default: until it has 50 faults and 50,000 checked operations)")
+	faultsFlag   = flag.String("faults", "", "comma-separated faults that TestCampaign injects in place of random ones")
+)
+
+const (
+	defaultSeedCount      = 20
+	faultCountPerSeed     = 50
+	operationCountPerSeed = 50_000
+)
+
+func requireLongRun(t *testing.T) {
+	if !*longFlag {
+		t.Skip("needs -long; see make faults")
+	}
+}
+
+// getVariant spreads the seeds over the server binaries, the aggregation shapes and the cluster sizes.
+func getVariant(seed uint64) variant {
+	return variant{HasHooks: seed%2 == 1, IsForwarded: seed/2%2 == 1, GroupCount: []int{20, 5, 10, 10, 10, 5, 5, 10, 10, 5, 10, 20, 10, 5, 10, 10, 5, 10, 10, 5}[seed%20]}
+}
+
+func parseSeeds(t *testing.T) (seeds []uint64) {
+	for text := range strings.FieldsFuncSeq(*seedsFlag, func(character rune) bool { return character == ',' || character == ' ' }) {
+		seed, err := strconv.ParseUint(text, 10, 64)
+		require.NoError(t, err, "-seeds")
+		seeds = append(seeds, seed)
+	}
+	for seed := uint64(1); *seedsFlag == "" && seed <= defaultSeedCount; seed++ {
+		seeds = append(seeds, seed)
+	}
+	return seeds
+}
+
+// TestShortCampaign is the seeded run of every `go test`.
+func TestShortCampaign(t *testing.T) {
+	c := startCampaign(t, buildExecutables(t, false), variant{GroupCount: 5, HasHooks: true}, 1)
+	c.runNamedFaults("partition:leader", "crash:all", "rollback:leader", "crash-at-repair-step:group+2", "pause:leader-group+2")
+	c.finish()
+}
+
+func TestCampaign(t *testing.T) {
+	requireLongRun(t)
+	built := buildExecutables(t, true)
+	var mutex sync.Mutex
+	totals := map[string]int64{}
+	t.Cleanup(func() {
+		for _, name := range slices.Sorted(maps.Keys(totals)) {
+			fmt.Fprintf(t.Output(), "%-50s %d\n", name, totals[name])
+		}
+	})
+	for _, seed := range parseSeeds(t) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startCampaign(t, built, getVariant(seed), seed)
+			if startTime := time.Now(); *faultsFlag != "" {
+				c.runNamedFaults(strings.Split(*faultsFlag, ",")...)
+			} else if *durationFlag > 0 {
+				c.runRandomFaults(func() bool { return time.Since(startTime) > *durationFlag })
+			} else {
+				c.runRandomFaults(func() bool {
+					return c.countFaults() >= max(faultCountPerSeed, len(c.listFaults())) && c.checkedCount.Load() >= operationCountPerSeed
+				})
+			}
+			c.finish()
+			c.checkGarbageCollection()
+			c.logEvent("%d faults, %d acknowledged changes, %d unknown outcomes", c.countFaults(), c.acknowledgedCount.Load(), c.unknownCount.Load())
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, count := range c.faultCounts {
+				totals["fault "+strings.Split(name, ":")[0]] += int64(count)
+			}
+			for name, count := range map[string]int64{
+				"seeds completed": 1, "faults": int64(c.countFaults()), "checked operations": c.checkedCount.Load(),
+				"acknowledged changes": c.acknowledgedCount.Load(), "unknown outcomes": c.unknownCount.Load(),
+				"refusals": c.refusedCount.Load(), "verified bytes": c.verifiedBytes.Load(),
+			} {
+				totals["total "+name] += count
+			}
+		})
+	}
+}
+
+// TestSweeps crashes at every step in turn, where the campaign draws steps at random.
+func TestSweeps(t *testing.T) {
+	requireLongRun(t)
+	built := buildExecutables(t, false)
+	for name, sweep := range map[string]func(*campaign){
+		"disk-operations": func(c *campaign) {
+			// A recovery, a vote and a few writes take fewer operations than this on every server.
+			for number := int64(1); number <= 60; number++ {
+				c.logEvent("power loss of all servers at disk operation %d", number)
+				c.crashAtDiskOperation(c.config.ListServers(), number)
+				c.waitForAcknowledgement()
+			}
+		},
+		"repair-steps": func(c *campaign) {
+			for _, step := range c.listRepairSteps() {
+				c.waitForFullRedundancy()
+				c.crashAtRepairStep(groupPlusTwo.selectTargets(c.faultCluster), step)
+			}
+		},
+		"client-messages": func(c *campaign) {
+			// The number of messages varies with the file's size, so the sweep ends after several complete puts.
+			number := 1
+			for completeCount := 0; completeCount < 10; number++ {
+				if c.crashClientAtMessage(number) {
+					completeCount++
+				}
+			}
+			c.logEvent("crashed the client at messages 1 to %d", number-1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCampaign(t, built, variant{GroupCount: 5, HasHooks: true, IsForwarded: true}, 1)
+			sweep(c)
+			c.finish()
+			c.checkGarbageCollection()
+		})
+	}
+}
