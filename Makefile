@@ -50,3 +50,12 @@ release:
 .PHONY: interop
 interop:
 	COSET_INTEROP_REQUIRED=1 go test ./test/interop -count=1 -timeout 15m -v
+
+.PHONY: faults
+
+# SEED selects seeds (7 or 7,8) and DURATION the time that each injects faults; see docs/testing.md. Without either,
+# the sweeps and the mutation checks run too. Each cluster keeps about three cores busy.
+FAULT_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )))
+faults:
+	go test ./test/faults -count=1 -timeout 0 -v -parallel $(FAULT_PARALLELISM) -run '$(if $(SEED)$(DURATION),TestCampaign,.)' \
+		-long -seeds '$(SEED)' -duration '$(or $(DURATION),0s)'

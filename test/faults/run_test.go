@@ -17,10 +17,11 @@ import (
 )
 
 var (
-	longFlag     = flag.Bool("long", false, "run the campaign, the sweeps and the mutation checks")
-	seedsFlag    = flag.String("seeds", "", "comma-separated seeds of TestCampaign (default 1 to 20)")
-	durationFlag = flag.Duration("duration", 0, "time that each seed injects faults (default: until it has 50 faults and 50,000 checked operations)")
-	faultsFlag   = flag.String("faults", "", "comma-separated faults that TestCampaign injects in place of random ones")
+	longFlag         = flag.Bool("long", false, "run the campaign, the sweeps and the mutation checks")
+	seedsFlag        = flag.String("seeds", "", "comma-separated seeds of TestCampaign (default 1 to 20)")
+	durationFlag     = flag.Duration("duration", 0, "time that each seed injects faults (default: until it has 50 faults and 50,000 checked operations)")
+	noClockJumpsFlag = flag.Bool("no-clock-jumps", false, "omit clock jumps, which need a rebuild of the standard library")
+	faultsFlag       = flag.String("faults", "", "comma-separated faults that TestCampaign injects in place of random ones")
 )
 
 const (
@@ -28,6 +29,12 @@ const (
 	faultCountPerSeed     = 50
 	operationCountPerSeed = 50_000
 )
+
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts 75 processes")
+	}
+}
 
 func requireLongRun(t *testing.T) {
 	if !*longFlag {
@@ -54,6 +61,7 @@ func parseSeeds(t *testing.T) (seeds []uint64) {
 
 // TestShortCampaign is the seeded run of every `go test`.
 func TestShortCampaign(t *testing.T) {
+	skipIfShort(t)
 	c := startCampaign(t, buildExecutables(t, false), variant{GroupCount: 5, HasHooks: true}, 1)
 	c.runNamedFaults("partition:leader", "crash:all", "rollback:leader", "crash-at-repair-step:group+2", "pause:leader-group+2")
 	c.finish()
@@ -61,7 +69,7 @@ func TestShortCampaign(t *testing.T) {
 
 func TestCampaign(t *testing.T) {
 	requireLongRun(t)
-	built := buildExecutables(t, true)
+	built := buildExecutables(t, !*noClockJumpsFlag)
 	var mutex sync.Mutex
 	totals := map[string]int64{}
 	t.Cleanup(func() {

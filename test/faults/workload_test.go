@@ -180,7 +180,7 @@ func (w *worker) recordChange(key string, callTime time.Time, event history.Even
 func (w *worker) recordRefusal(label, key string, err error) {
 	w.refusedCount.Add(1)
 	expectedCodes := []errcode.Code{errcode.Unavailable, errcode.Overloaded, errcode.OutcomeUnknown, errcode.NoSpace, errcode.Corrupt, errcode.UploadNotFound}
-	if !slices.Contains(expectedCodes, errcode.GetCode(err)) && !(label == "range" && errors.Is(err, coset.ErrInvalid)) {
+	if !slices.Contains(expectedCodes, errcode.GetCode(err)) {
 		w.reportViolation("client %d: %s of %s failed with the wrong kind of error (code %d): %v", w.index, label, key, errcode.GetCode(err), err)
 	}
 }
@@ -192,6 +192,9 @@ func (w *worker) readObject(ctx context.Context, key string, offset, length int6
 	expectedLength := info.Size
 	if length >= 0 {
 		label, expectedLength = "range", min(length, max(info.Size-offset, 0))
+	}
+	if length >= 0 && errors.Is(err, coset.ErrInvalid) {
+		return nil // The range starts past the end of a small object, whose identity the error does not give.
 	}
 	if len(data) > 0 {
 		if err := getContent(key, info.Size).CheckRange(data, offset); err != nil {

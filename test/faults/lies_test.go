@@ -1,0 +1,77 @@
+//go:build unix
+
+package faults
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/test/faults/hook"
+)
+
+// TestLies covers the lies that no checksum on a server can detect, and after which service is not promised.
+// Every read must return the written bytes or refuse, and no server may receive the share of another index.
+func TestLies(t *testing.T) {
+	skipIfShort(t)
+	c := startCluster(t, buildExecutables(t, false), variant{GroupCount: 5, HasHooks: true}, 1)
+	ctx, writer := t.Context(), c.openClient(0, 0)
+	objects := map[string][]byte{}
+	for key, size := range map[string]int64{"plain-0": 5000, "plain-1": 5000, "large-0": 900_000, "large-1": 900_000, "parts-0": 90_000, "parts-1": 90_000} {
+		data := makeBytes(key, size)
+		var err error
+		if objects[key] = data; key[:5] == "parts" {
+			_, err = writer.putParts(ctx, key, [][]byte{data[:size/2], data[size/2:]})
+		} else {
+			_, err = writer.putObject(ctx, key, data, coset.Conditions{})
+		}
+		require.NoError(t, err)
+	}
+	c.waitForFullRedundancy()
+	countRefusals := func(client libraryClient) (refusalCount int) {
+		results := make(chan bool, len(objects))
+		for key, expected := range objects {
+			go func() {
+				_, data, err := client.readObject(ctx, key, 0, -1)
+				if !bytes.HasPrefix(expected, data) || err == nil && len(data) != len(expected) {
+					t.Errorf("the read of %s returned %d wrong bytes, with the error %v", key, len(data), err)
+				}
+				results <- err != nil
+			}()
+		}
+		for range objects {
+			if <-results {
+				refusalCount++
+			}
+		}
+		return refusalCount
+	}
+
+	all := c.config.ListServers()
+	for _, lie := range []hook.CatalogLie{hook.OtherKey, hook.ShortData, hook.ShortSegment, hook.LowerDimension, hook.SwappedParts, hook.OneGroupPlacement} {
+		c.setHooks(all, hook.Settings{CatalogLie: lie})
+		client := c.openClient(0, time.Second)
+		require.Positive(t, countRefusals(client), "the lie %s had no effect", lie)
+		_, err := client.putObject(ctx, "new", objects["plain-0"], coset.Conditions{})
+		require.True(t, err != nil || lie != hook.OneGroupPlacement, "a write to a false placement succeeded")
+	}
+	c.setHooks(all, hook.Settings{})
+	require.Zero(t, countRefusals(writer))
+
+	// Two liars in the zone that the reader prefers cannot stop a read.
+	c.setHooks(c.resolveTargets([]string{"g00s00", "g00s01"}), hook.Settings{ForgesShares: true})
+	require.Zero(t, countRefusals(writer))
+	require.Positive(t, writer.GetStatistics().RecoveryCount)
+
+	// Forged helpers make a repair store wrong shares with valid fingerprints.
+	c.setHooks(c.resolveTargets([]string{"g01s02", "g01s03", "g02s04", "g02s05", "g03s06", "g03s07"}), hook.Settings{ForgesShares: true})
+	wiped := c.resolveTargets([]string{"g04"})
+	c.crashServers(wiped)
+	require.NoError(t, c.Wipe("g04"))
+	c.startServers(wiped)
+	c.waitForFullRedundancy()
+	t.Logf("%d of %d reads are refused after a repair from forged shares", countRefusals(c.openClient(4, time.Second)), len(objects))
+}

@@ -1,0 +1,47 @@
+//go:build unix
+
+package faults
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/test/faults/history"
+)
+
+// TestMutations shows that the checks can fail. Each case removes one safeguard from the source, for one build only,
+// and requires the campaign to report a broken promise.
+func TestMutations(t *testing.T) {
+	requireLongRun(t)
+	for name, mutation := range map[string]struct {
+		faults string
+		edits  []sourceEdit
+	}{
+		"share-fsync": {"crash:all,crash:all,crash:all,crash:all", []sourceEdit{
+			{"../../internal/store/append.go", "return l.file.SyncData()", "return nil"},
+		}},
+		"catalog-fsync": {"crash:all,crash:all,crash:all,crash:all", []sourceEdit{
+			{"../../internal/consensus/append.go", "pebble.Sync", "pebble.NoSync"},
+		}},
+		"linearizable-lookup": {"partition:zone,partition:two-zones", []sourceEdit{
+			{"../../internal/consensus/quorum/quorum.go", "if !hasMajority(stamp.Voters, members) {", "if len(members) == 0 {"},
+		}},
+		"restart-gate": {"stale-quorum:all", []sourceEdit{
+			{"../../internal/consensus/probe.go", "if err := n.passGate(); err != nil {", "if err := n.enterCatchUp(0, logPosition{}); err != nil {"},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), "go", "test", ".", "-count=1", "-run=TestCampaign", "-long", "-seeds=1", "-no-clock-jumps", "-faults="+mutation.faults)
+			// GOFLAGS carries the overlay to the builds of the servers and the gateway too.
+			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+writeOverlay(t, mutation.edits...), "TMPDIR="+t.TempDir(), "COSET_TEST_BINARY=")
+			output, err := command.CombinedOutput()
+			t.Logf("%s", output[:min(len(output), 4000)])
+			require.Error(t, err)
+			require.Contains(t, string(output), history.ErrViolation.Error())
+		})
+	}
+}
