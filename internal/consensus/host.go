@@ -83,6 +83,7 @@ func (h *Host) startNodeLocked(n *node, needsGate bool) {
 	h.current.Store(n)
 	_ = n.withLock(func() error {
 		n.spawnLocked(func() error { return n.runMonitor(needsGate) })
+		n.spawnLocked(n.runScrubber)
 		return nil
 	})
 	context.AfterFunc(n.ctx, func() {

@@ -1,9 +1,13 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -181,6 +185,76 @@ func TestDamagedDatabaseIsSetAside(t *testing.T) {
 	hasFile, err := c.getHost(3).hasFile(damagedDirectoryName)
 	require.NoError(t, err)
 	require.True(t, hasFile)
+}
+
+// Nothing reads the damaged block, so only scrubbing can find it.
+func TestScrubbingFindsABitFlipInATable(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	value := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // Never fails.
+	c.write("large", string(value))
+	c.waitUntilHealthy()
+	oldMember := c.getStatus(3).Member
+	require.NoError(t, c.getHost(3).current.Load().database.Compact(t.Context(), []byte{0}, stateEndKey, false))
+	c.crash(3)
+	disk := c.servers[3].disk.(*vfs.MemFS)
+	names, err := disk.List(testDataDirectory + "/catalog")
+	require.NoError(t, err)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") }) {
+		content, err := disk.UnsafeGetFileDataBuffer(testDataDirectory + "/catalog/" + name)
+		require.NoError(t, err)
+		if offset := bytes.LastIndex(content, value[:64]); offset >= 0 {
+			content[offset] ^= 1
+		}
+	}
+	c.start(3)
+	c.waitUntil("the voter rejoins", func() bool { return c.getStatus(3).IsGateOpen && c.getStatus(3).Member != oldMember })
+	c.requireLocalValue(3, "large", string(value))
+}
+
+// Each round cuts the power at a later disk operation of a voter that installs a snapshot and then appends entries.
+func TestPowerLossAtEachOperationOfASnapshotInstall(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "")
+	c.options.RetainedEntryCount = 10
+	c.start(listIndexes(0, voterCount-1)...)
+	c.write("key", "0")
+	c.waitUntilHealthy()
+	index := c.listFollowers()[0]
+	member := c.getStatus(index).Member
+	c.crash(index)
+	for sequence := range 30 {
+		c.write("key", fmt.Sprint(sequence))
+	}
+	disk := c.servers[index].disk.(*vfs.MemFS)
+	var mutex sync.Mutex
+	var survivors []*vfs.MemFS
+	random := rand.New(rand.NewPCG(1, 1))
+	require.NoError(t, c.openHost(index, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, percent := range []int{0, 50, 50, 50, 100} {
+				survivors = append(survivors, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+			}
+		}
+		return nil
+	})))
+	c.write("key", "last")
+	c.waitUntilHealthy()
+	c.crash(listIndexes(0, voterCount-1)...)
+	values := map[string]bool{}
+	for number, survivor := range survivors {
+		c.servers[index].disk = survivor
+		c.start(index)
+		require.Equal(t, member, c.getStatus(index).Member, "power loss %d", number)
+		var value string
+		require.NoError(t, c.getHost(index).ReadLocal(newValueReader("key", &value)))
+		values[value] = true
+		c.crash(index)
+	}
+	require.GreaterOrEqual(t, len(values), 2, "the power losses must span the installation")
 }
 
 func TestFailingFsyncStopsTheMember(t *testing.T) {

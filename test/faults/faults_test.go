@@ -129,7 +129,7 @@ func (c *campaign) injectMove(targets []string) {
 	c.waitUntil("the placements of "+group.String()+" move", func(ctx context.Context) error {
 		status, err := c.session.Catalog.GetStatus(ctx)
 		if err == nil && slices.ContainsFunc(status.Map.Placements, func(placement topology.Placement) bool {
-			return slices.Contains(placement.Groups, group) && !(returnsEarly && placement.Successor != 0)
+			return slices.Contains(placement.Groups, group) && (!returnsEarly || placement.Successor == 0)
 		}) {
 			err = errors.New("a placement still has the group")
 		}
