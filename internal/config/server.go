@@ -29,6 +29,9 @@ type Server struct {
 	LogLevel slog.Level `toml:"log_level"`
 	// ReservedSpace is the free space below which client writes are refused. Zero selects the default.
 	ReservedSpace ByteSize `toml:"reserved_space"`
+	// RepairNetworkRate and RepairDiskRate limit the bytes per second that repair sends, and reads or writes. Zero means no limit.
+	RepairNetworkRate ByteSize `toml:"repair_network_rate"`
+	RepairDiskRate    ByteSize `toml:"repair_disk_rate"`
 	// ForwardedAggregation selects the forwarded shape for the global repairs that this server plans.
 	ForwardedAggregation bool `toml:"forwarded_aggregation"`
 

@@ -2,17 +2,14 @@ package repair
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/transport"
 )
 
 // attempt is one server's state for one job. It runs at most once, and its pads end with it.
@@ -30,6 +27,7 @@ type attempt struct {
 	processorPosition int
 
 	inboxes       [kindCount]*inbox
+	keyPadReplies keyPadReplies
 	reservedBytes int
 	expiry        *time.Timer
 	// isClaimed is set by whoever runs or aborts the attempt first, who then removes it.
@@ -54,6 +52,7 @@ func newAttempt(participant *Participant, coordinator topology.ServerID, job *Jo
 	if err := a.validateRoles(job); err != nil {
 		return nil, err
 	}
+	a.keyPadReplies.settled = make(chan struct{})
 	a.createInboxes()
 	return a, nil
 }
@@ -88,7 +87,7 @@ func (a *attempt) createInboxes() {
 		a.reservedBytes += 2 * a.getJobBytes()
 	}
 	if a.isHelper {
-		a.reservedBytes += len(plan.receivers) * plan.KeyBytes
+		a.reservedBytes += (len(plan.receivers) + len(plan.helpers)/2) * plan.KeyBytes
 	}
 	if a.isDealer {
 		a.reservedBytes += len(plan.receivers) * plan.dealtBytes
@@ -141,46 +140,4 @@ func (a *attempt) run(ctx context.Context) (*Outcome, error) {
 		roles.Go(func() error { return a.unblindShares(ctx, outcome) })
 	}
 	return outcome, roles.Wait()
-}
-
-// unreachableError means that another participant did not accept a message.
-type unreachableError struct {
-	server topology.ServerID
-	cause  error
-}
-
-func (e *unreachableError) Error() string { return fmt.Sprintf("send to %s: %v", e.server, e.cause) }
-
-// sendSymbols sends bodies[i] to receivers[i], once, and waits until all have accepted them. The transport
-// verifies each receiver's certificate before it sends a byte.
-func (a *attempt) sendSymbols(ctx context.Context, kind Kind, receivers []topology.ServerID, bodies [][]byte) error {
-	callContext, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	done := make(chan *transport.Call, len(receivers))
-	pendingCount := 0
-	for position, receiver := range receivers {
-		delivery := Delivery{Job: a.id, Kind: kind}
-		if kind == KindPartialSum {
-			delivery.Position = position
-		}
-		if receiver == a.self {
-			body := buffer.Get(len(bodies[position]))
-			copy(body.Bytes, bodies[position])
-			if err := a.inboxes[kind].deliver(mailboxKey{a.self, delivery.Position}, body); err != nil {
-				cancel(err)
-			}
-			continue
-		}
-		a.participant.options.Client.Go(callContext, receiver, &transport.Call{Request: DeliverEndpoint.NewMessage(&delivery, bodies[position])}, done)
-		pendingCount++
-	}
-	// The transport borrows the bodies until every call is done.
-	for range pendingCount {
-		call := <-done
-		call.Response.Body.Release()
-		if call.Err != nil {
-			cancel(&unreachableError{call.Server, call.Err})
-		}
-	}
-	return context.Cause(callContext)
 }

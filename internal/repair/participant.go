@@ -33,6 +33,8 @@ type Options struct {
 	Store       *store.Store
 	Entropy     entropy.Source
 	Logger      *slog.Logger
+	// Budget paces the work. Nil means no limit.
+	Budget *Budget
 	// MemoryLimit limits the buffers of all jobs, in bytes. Further jobs get errcode.ErrOverloaded.
 	MemoryLimit int
 }
@@ -52,11 +54,13 @@ type Participant struct {
 func NewParticipant(options Options) *Participant {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
+	options.Budget = cmp.Or(options.Budget, &Budget{})
 	p := &Participant{options: options, attempts: map[JobID]*attempt{}}
 	PrepareEndpoint.Handle(options.Server, p.handlePrepare)
 	RunEndpoint.Handle(options.Server, p.handleRun)
 	AbortEndpoint.Handle(options.Server, p.handleAbort)
 	StatisticsEndpoint.Handle(options.Server, p.handleStatistics)
+	options.Server.Handle(ExchangeEndpoint.Method, p.handleExchange)
 	options.Server.HandleInline(DeliverEndpoint.Method, p.handleDelivery)
 	return p
 }
@@ -81,9 +85,13 @@ func (p *Participant) handlePrepare(_ context.Context, peer *identity.Peer, job 
 	if p.attempts[a.id] != nil {
 		return nil, errcode.New(errcode.Exists, "repair job %s is already prepared", a.id)
 	}
-	if len(p.attempts) >= maxJobCount || a.reservedBytes > p.options.MemoryLimit-p.reservedBytes {
-		return nil, errcode.New(errcode.Overloaded, "repair job needs %d bytes; %d jobs hold %d of %d bytes",
-			a.reservedBytes, len(p.attempts), p.reservedBytes, p.options.MemoryLimit)
+	limit := p.options.MemoryLimit
+	if len(p.attempts) > 0 {
+		limit = min(limit, p.options.Budget.getBacklogLimit())
+	}
+	if len(p.attempts) >= maxJobCount || a.reservedBytes > limit-p.reservedBytes {
+		return nil, errcode.New(errcode.Overloaded, "repair job needs %d bytes; %d jobs hold %d of the %d bytes that the budgets allow",
+			a.reservedBytes, len(p.attempts), p.reservedBytes, limit)
 	}
 	p.attempts[a.id] = a
 	p.reservedBytes += a.reservedBytes
@@ -149,6 +157,7 @@ func (p *Participant) abortAttempt(a *attempt) {
 }
 
 func (p *Participant) removeAttempt(a *attempt) {
+	a.keyPadReplies.publish(nil)
 	for _, inbox := range a.inboxes {
 		inbox.erase()
 	}
@@ -159,17 +168,22 @@ func (p *Participant) removeAttempt(a *attempt) {
 	p.reservedBytes -= a.reservedBytes
 }
 
-func (p *Participant) handleDelivery(_ context.Context, request *transport.Request) (transport.Response, error) {
+func (p *Participant) findDeliveryAttempt(request *transport.Request) (*attempt, *Delivery, error) {
 	delivery, err := DeliverEndpoint.DecodeRequest(request.Header)
 	if err != nil {
-		return transport.Response{}, err
-	}
-	a, err := p.findAttempt(request.Peer, delivery.Job)
-	if err != nil {
-		return transport.Response{}, err
+		return nil, nil, err
 	}
 	if delivery.Kind >= kindCount {
-		return transport.Response{}, errcode.New(errcode.Invalid, "repair message kind %d is not defined", delivery.Kind)
+		return nil, nil, errcode.New(errcode.Invalid, "repair message kind %d is not defined", delivery.Kind)
+	}
+	a, err := p.findAttempt(request.Peer, delivery.Job)
+	return a, delivery, err
+}
+
+func (p *Participant) handleDelivery(_ context.Context, request *transport.Request) (transport.Response, error) {
+	a, delivery, err := p.findDeliveryAttempt(request)
+	if err != nil {
+		return transport.Response{}, err
 	}
 	return transport.Response{}, a.inboxes[delivery.Kind].deliver(mailboxKey{request.Peer.Server, delivery.Position}, request.TakeBody())
 }

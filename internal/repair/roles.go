@@ -14,11 +14,18 @@ import (
 
 // dealPads draws uniformly random words of C(k) and sends each helper and target its own index's symbols.
 func (a *attempt) dealPads(ctx context.Context, kind Kind, length int) error {
+	indexes := a.plan.helperIndexes.Union(a.plan.targetIndexes)
+	if err := a.admitWork(ctx, kind, work{cpuSeconds: float64(a.plan.code.GetColumnRank(indexes)*length) * entropyByteCost}); err != nil {
+		return err
+	}
 	storage, words := allocateSlices(len(a.plan.receivers), length)
 	defer eraseBuffer(storage)
-	sampler := a.plan.code.NewSampler(a.plan.helperIndexes.Union(a.plan.targetIndexes))
+	sampler := a.plan.code.NewSampler(indexes)
 	if err := sampler.Sample(words, a.participant.options.Entropy); err != nil {
 		return err
+	}
+	if kind == KindKeyPad {
+		a.reserveKeyPadReplies(words)
 	}
 	return a.sendSymbols(ctx, kind, a.plan.receivers, words)
 }
@@ -54,6 +61,9 @@ func (a *attempt) extractPad(ctx context.Context) (*buffer.Buffer, error) {
 
 // blindShares sends share + pad to the group's processing node.
 func (a *attempt) blindShares(ctx context.Context) error {
+	if err := a.admitWork(ctx, KindBlindedShare, a.getDiskWork()); err != nil {
+		return err
+	}
 	shares := buffer.Get(a.getJobBytes())
 	defer shares.Release()
 	if err := a.readShares(shares.Bytes); err != nil {
@@ -131,6 +141,9 @@ func (a *attempt) unblindShares(ctx context.Context, outcome *Outcome) error {
 		gf64.Add(shares.Bytes, aggregate)
 	}
 	a.inboxes[KindAggregate].erase()
+	if err := a.admitWork(ctx, KindAggregate, a.getDiskWork()); err != nil {
+		return err
+	}
 	if err := a.storeShares(shares.Bytes); err != nil {
 		*outcome = Outcome{Failure: err.Error(), HasMismatch: errors.Is(err, errcode.ErrCorrupt)}
 	}

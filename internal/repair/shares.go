@@ -11,7 +11,7 @@ import (
 )
 
 // storeConcurrency is the number of ranges that a target writes at once. Those that complete a share have one fsync.
-const storeConcurrency = 256
+const storeConcurrency = 32
 
 // itemRange is an item's key block and data blocks in a buffer that covers the whole job. Either may be empty.
 type itemRange struct{ key, data []byte }
@@ -29,6 +29,11 @@ func (a *attempt) splitRanges(symbols []byte) iter.Seq2[int, itemRange] {
 			keys, data = keys[keyBytes:], data[dataBytes:]
 		}
 	}
+}
+
+// getDiskWork returns the cost of reading or writing the items' ranges.
+func (a *attempt) getDiskWork() work {
+	return work{cpuSeconds: float64(len(a.items))*diskRangeCost + float64(a.getJobBytes())*diskByteCost, diskBytes: a.getJobBytes()}
 }
 
 // checkStoredShares rejects a plan whose dimension or lengths differ from this helper's shares.

@@ -18,6 +18,7 @@ type validPlan struct {
 	helperIndexes, targetIndexes mrlrc.ShareSet
 	// helpers, targets and receivers (their union) are in ascending order of share index.
 	helpers, targets, receivers []topology.ServerID
+	isLocal                     bool
 	// padCount is the number of pads that one symbol from every dealer yields.
 	padCount int
 	// dealtBytes is the length of a dealer's message: padCount of these cover DataBytes.
@@ -33,7 +34,7 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	valid := &validPlan{Plan: plan, code: code}
+	valid := &validPlan{Plan: plan, code: code, isLocal: NewDealerRule(config, plan).IsLocal}
 	if err := valid.resolveIndexes(config); err != nil {
 		return nil, err
 	}

@@ -57,13 +57,14 @@ type Server struct {
 	Scheduler       *scheduler.Scheduler
 	Monitor         *membership.Monitor
 
-	config    config.Server
-	options   Options
-	bootID    uint64
-	startedAt time.Time
-	scrubber  *maintenance.Scrubber
-	shares    *shareservice.Service
-	space     spaceMonitor
+	config       config.Server
+	options      Options
+	bootID       uint64
+	startedAt    time.Time
+	scrubber     *maintenance.Scrubber
+	shares       *shareservice.Service
+	repairBudget *repair.Budget
+	space        spaceMonitor
 
 	// ctx ends at Close, or with the cause of a fatal failure.
 	ctx   context.Context
@@ -161,13 +162,19 @@ func (s *Server) startServices() (err error) {
 	})
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
 	s.measureSpace()
+	s.repairBudget = &repair.Budget{
+		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate), ReadUtilization: repair.NewUtilizationReader(),
+	}
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
 		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: s.space.isFull.Load, ClaimShares: collector.ClaimShares,
+		ObserveRequest: func(operation shareservice.Operation, _ int, duration time.Duration, _ error) {
+			s.repairBudget.ObserveClientRequest(operation == shareservice.ReadOperation, duration)
+		},
 	})
 	s.Participant = repair.NewParticipant(repair.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store,
-		Entropy: s.options.Entropy, Logger: logger, MemoryLimit: int(s.config.MemoryLimit),
+		Entropy: s.options.Entropy, Logger: logger, Budget: s.repairBudget, MemoryLimit: int(s.config.MemoryLimit),
 	})
 	s.Scheduler = scheduler.New(scheduler.Options{
 		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger, GetGroupView: s.Monitor.GetView,

@@ -9,6 +9,9 @@ import (
 // PlacementsPerGroup is the number of placements that a group of the largest zone is in.
 const PlacementsPerGroup = 8
 
+// orthogonalOrder is the number of groups per zone for which GeneratePlacements has an exact construction.
+const orthogonalOrder = 8
+
 // Placement is one group from each zone. Its groups never change.
 type Placement struct {
 	ID PlacementID
@@ -62,6 +65,9 @@ func GeneratePlacements(config *Config) []Placement {
 		zones[zone] = config.ListZoneGroups(zone)
 		largestZone = max(largestZone, len(zones[zone]))
 	}
+	if len(zones) <= orthogonalOrder && !slices.ContainsFunc(zones, func(groups []GroupID) bool { return len(groups) != orthogonalOrder }) {
+		return generateOrthogonalPlacements(zones)
+	}
 	var placements []Placement
 	for range largestZone * min(PlacementsPerGroup, largestZone) {
 		var groups []GroupID
@@ -70,6 +76,28 @@ func GeneratePlacements(config *Config) []Placement {
 		}
 		if !slices.ContainsFunc(placements, func(placement Placement) bool { return slices.Equal(placement.Groups, groups) }) {
 			placements = append(placements, Placement{ID: PlacementID(len(placements) + 1), Groups: groups})
+		}
+	}
+	return placements
+}
+
+// generateOrthogonalPlacements returns the lines offset + slope*zone over GF(8), on which any two groups meet exactly
+// once. With as many placements per group as groups per zone there is no slack, and the greedy choice repeats meetings.
+func generateOrthogonalPlacements(zones [][]GroupID) []Placement {
+	// powers holds x^0 to x^6 modulo x^3 + x + 1.
+	powers := []int{1, 2, 4, 3, 6, 7, 5}
+	var placements []Placement
+	for slope := range orthogonalOrder {
+		for offset := range orthogonalOrder {
+			placement := Placement{ID: PlacementID(len(placements) + 1)}
+			for zone, groups := range zones {
+				product := 0
+				if slope > 0 && zone > 0 {
+					product = powers[(slope+zone)%len(powers)]
+				}
+				placement.Groups = append(placement.Groups, groups[offset^product])
+			}
+			placements = append(placements, placement)
 		}
 	}
 	return placements

@@ -93,7 +93,7 @@ func TestGeneratePlacements(t *testing.T) {
 				for group, count := range placementCounts {
 					require.Equal(t, topology.PlacementsPerGroup, count, "group %s", group)
 				}
-				require.GreaterOrEqual(t, len(partners), 28, "a lost group's helpers must be spread over the other zones")
+				require.Len(t, partners, 32, "a lost group's helpers must be spread over the other zones")
 			}
 		})
 	}

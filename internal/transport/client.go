@@ -67,7 +67,7 @@ func NewClient(options ClientOptions) *Client {
 		meter:           meter{tap: options.Tap},
 		options:         options,
 		sessionCache:    tls.NewLRUClientSessionCache(sessionCacheSize),
-		backgroundDials: rate.NewLimiter(rate.Limit(options.BackgroundDialRate), options.BackgroundDialRate/4+1),
+		backgroundDials: rate.NewLimiter(rate.Limit(options.BackgroundDialRate), options.BackgroundDialRate/50+1),
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	go runHealthChecks(client.ctx, options.StallTimeout, func() { client.visitConnections((*clientConnection).checkHealth) })

@@ -15,7 +15,7 @@ import (
 const (
 	// maxJobBytes and minJobBytes bound the data bytes per share index of one job.
 	maxJobBytes = 2 << 20
-	minJobBytes = 16 << 10
+	minJobBytes = 96 << 10
 	// maxBatchBytes ends a batch, per share index. One segment may exceed it.
 	maxBatchBytes = 256 << 20
 )
@@ -115,13 +115,13 @@ func (r *jobRanges) addRange(entry *catalog.IndexEntry, offset, length int64) {
 	r.byteCount += length
 }
 
-// splitJobs yields the batch's jobs. A tiny batch is one job. Otherwise the key blocks come first, in one job, because
+// splitJobs yields the batch's jobs. A tiny batch, or a local one that fits, is one job. Otherwise the key blocks come first, in one job, because
 // every helper deals for them to every other. The data blocks follow in equal jobs, as many as make the processing node's
 // role visit each of a group's helpers equally often.
 func (b *batch) splitJobs(yield func(*jobRanges) bool) {
 	dataBytes := b.shareBytes - int64(len(b.entries))*segment.KeyBlockSize
 	current := &jobRanges{}
-	if dataBytes < 2*minJobBytes {
+	if dataBytes < 2*minJobBytes || b.others.IsEmpty() && b.shareBytes <= maxJobBytes {
 		for _, entry := range b.entries {
 			current.addRange(entry, 0, entry.ShareLength)
 		}

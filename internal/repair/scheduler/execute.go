@@ -115,11 +115,11 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 	jobs, jobContext := errgroup.WithContext(ctx)
 	for ranges := range batch.splitJobs {
 		rebuiltBytes := ranges.byteCount * int64(batch.targets.Count())
-		if err := s.acquireJobSlot(jobContext, rebuiltBytes); err != nil {
+		if err := s.admitJob(jobContext, ranges, rebuiltBytes); err != nil {
 			return cmp.Or(jobs.Wait(), err)
 		}
 		jobs.Go(func() error {
-			defer func() { <-s.jobSlots }()
+			defer s.jobBytes.Release(getJobWeight(ranges))
 			err := s.runJob(jobContext, task, batch, ranges)
 			if err == nil {
 				s.recordJob(task, rebuiltBytes)
@@ -130,20 +130,24 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 	return jobs.Wait()
 }
 
-func (s *Scheduler) acquireJobSlot(ctx context.Context, rebuiltBytes int64) error {
-	if err := s.throttle.admitJob(ctx, rebuiltBytes, s.getLimits); err != nil {
+func getJobWeight(ranges *jobRanges) int64 {
+	return max(ranges.byteCount, maxRunningBytes/maxRunningJobCount)
+}
+
+// admitJob waits for the operator's limits and acquires the job's weight.
+func (s *Scheduler) admitJob(ctx context.Context, ranges *jobRanges, rebuiltBytes int64) error {
+	if err := s.rateLimiter.Admit(ctx, 0, float64(rebuiltBytes), 0, func() float64 { return float64(s.getLimits().BytesPerSecond) }); err != nil {
 		return err
 	}
-	select {
-	case s.jobSlots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	if s.getLimits().Paused {
+		return errPaused
 	}
+	return s.jobBytes.Acquire(ctx, getJobWeight(ranges))
 }
 
 // runJob rebuilds ranges. Every attempt has a new plan, which avoids the servers that failed before.
 func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges) error {
+	start := time.Now()
 	for attemptCount := 1; ; attemptCount++ {
 		job, err := s.planJob(task, batch, ranges)
 		if err != nil {
@@ -154,10 +158,11 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 			return cmp.Or(err, ctx.Err())
 		}
 		s.options.Logger.Debug("repair job failed", "placement", task.source.ID, "attempt_count", attemptCount, "error", err)
-		if !s.handleJobFailure(task, batch, job, err) || attemptCount == maxAttemptCount {
+		isQueued := errors.Is(err, errcode.ErrOverloaded) && time.Since(start) < repair.MaxJobDuration
+		if !isQueued && (!s.handleJobFailure(task, batch, job, err) || attemptCount >= maxAttemptCount) {
 			return err
 		}
-		delay := min(maxAttemptDelay, attemptDelay<<attemptCount)
+		delay := min(maxAttemptDelay, attemptDelay<<min(attemptCount, maxAttemptCount))
 		if err := wait.Sleep(ctx, delay/2+rand.N(delay/2)); err != nil {
 			return err
 		}
@@ -168,10 +173,7 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 func (s *Scheduler) handleJobFailure(task *task, batch *batch, job *repair.Job, err error) bool {
 	failure, _ := errors.AsType[*repair.JobError](err)
 	hasOtherHelpers := !batch.others.IsEmpty()
-	switch {
-	case errors.Is(err, errcode.ErrOverloaded):
-		return true
-	case errors.Is(err, repair.ErrMismatch):
+	if errors.Is(err, repair.ErrMismatch) {
 		if hasOtherHelpers {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

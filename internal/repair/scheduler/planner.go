@@ -17,9 +17,12 @@ const (
 	// suspicionDuration is how long a server that failed a job is the last choice for a role.
 	suspicionDuration = 30 * time.Second
 	// messageCostBytes is the number of bytes whose transfer costs as much as one more message.
-	messageCostBytes = 24 << 10
+	messageCostBytes = 20 << 10
 	// maxDealerCount limits the connections of a job.
 	maxDealerCount = 35
+	// firstProcessorSlot is where the rotation of a group's processing nodes begins. It is above the slots that deal
+	// for the placements of a lost group, so in a short rebuild no server has both roles.
+	firstProcessorSlot = topology.PlacementsPerGroup + 1
 )
 
 // suspects remembers when each server last failed a job.
@@ -55,8 +58,8 @@ func (s *suspects) sortLast(servers []topology.ServerID) {
 // a task's jobs until one fails, so that connections are reused.
 func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges) (*repair.Job, error) {
 	s.mutex.Lock()
-	task.rotation++
 	rotation, variation := task.rotation, task.variation
+	task.rotation++
 	s.mutex.Unlock()
 	config := s.options.Credentials.GetConfig()
 	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: s.options.IsForwarded}
@@ -64,6 +67,10 @@ func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges) (*repai
 		plan.Targets = append(plan.Targets, task.destination.GetServer(config, index))
 	}
 	plan.Helpers = s.selectHelpers(config, task, batch, variation)
+	if batch.others.IsEmpty() {
+		// A group's placements have the same local helpers.
+		rotation += task.ordinal
+	}
 	plan.Processors = repair.SelectProcessors(plan.Helpers, rotation)
 	// A forwarded value ends its path in the targets' group, if that helps.
 	slices.Reverse(plan.Processors)
@@ -85,7 +92,7 @@ func (s *Scheduler) selectHelpers(config *topology.Config, task *task, batch *ba
 	}
 	for zoneStep := range shape.ZoneCount {
 		for slotStep := range shape.GroupSize {
-			index := shape.GetIndex((task.ordinal+zoneStep)%shape.ZoneCount, (task.ordinal+slotStep)%shape.GroupSize)
+			index := shape.GetIndex((task.ordinal+zoneStep)%shape.ZoneCount, (firstProcessorSlot+slotStep)%shape.GroupSize)
 			if batch.others.Has(index) {
 				candidates = append(candidates, task.source.GetServer(config, index))
 			}

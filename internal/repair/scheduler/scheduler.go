@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
@@ -22,9 +24,10 @@ import (
 
 const (
 	// workerCount is the number of placements that a group repairs at once.
-	workerCount = 2
-	// jobConcurrency is the number of jobs that a group runs at once.
-	jobConcurrency = 4
+	workerCount = topology.PlacementsPerGroup
+	// maxRunningBytes, per share index, and maxRunningJobCount limit the jobs that a group runs at once.
+	maxRunningBytes    = 5 * maxJobBytes
+	maxRunningJobCount = 64
 	// roleCheckInterval is the longest time for which a coordinator works on without checking that it still is one.
 	roleCheckInterval = 2 * time.Second
 	// pollInterval is the time between two checks of a condition that delays queued work.
@@ -55,9 +58,10 @@ type Scheduler struct {
 	group    topology.GroupID
 	zone     int
 	updates  chan struct{}
-	jobSlots chan struct{}
+	jobBytes *semaphore.Weighted
 	suspects suspects
-	throttle throttle
+	// rateLimiter applies the operator's limit.
+	rateLimiter wait.Limiter
 
 	// mutex guards the fields below and the mutable fields of every task.
 	mutex   sync.Mutex
@@ -76,7 +80,7 @@ func New(options Options) *Scheduler {
 	self := options.Credentials.GetSelf()
 	return &Scheduler{
 		options: options, group: self.Server.Group, zone: self.Zone,
-		updates: make(chan struct{}, 1), jobSlots: make(chan struct{}, jobConcurrency),
+		updates: make(chan struct{}, 1), jobBytes: semaphore.NewWeighted(maxRunningBytes),
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 const (
 	dimension   = 14
 	smallLength = segment.KeyBlockSize + 64
-	largeLength = segment.KeyBlockSize + 100*segment.BlockSize + 24
+	largeLength = segment.KeyBlockSize + 300*segment.BlockSize + 24
 )
 
 func TestSingleLossStaysInGroup(t *testing.T) {
@@ -86,7 +86,7 @@ func TestGroupIsRebuiltLowestMarginFirst(t *testing.T) {
 
 func TestRateLimitChangesLive(t *testing.T) {
 	f := newFixture(t, 5, repairtest.Options{})
-	written := f.writeSegment(dimension, largeLength, getServer(0, 2))
+	written := f.writeSegment(dimension, largeLength, getServer(0, 2), getServer(0, 3))
 	f.updateMap(func(m *topology.Map) { m.Repair.BytesPerSecond = 1 })
 	f.startScheduler(0)
 	f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.RebuiltBytes > 0 })

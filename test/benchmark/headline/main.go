@@ -40,7 +40,7 @@ func parseOptions() (*options, error) {
 	flag.StringVar(&o.outputDirectory, "output", "", "directory for one SVG plot per scenario")
 	flag.IntVar(&o.groupCount, "groups", 40, "number of groups")
 	flag.IntVar(&o.basePort, "base-port", 0, "port of the first server (default: free ports)")
-	flag.IntVar(&o.clientCount, "clients", 2, "number of independent clients")
+	flag.IntVar(&o.clientCount, "clients", 1, "number of independent clients")
 	flag.IntVar(&o.dataset.ObjectCount, "files", 50_000, "number of files")
 	flag.Var(&minSize, "min-size", "smallest file")
 	flag.Var(&maxSize, "max-size", "largest file")

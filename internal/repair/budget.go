@@ -1,0 +1,173 @@
+package repair
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// The estimated CPU time of repair work, in seconds, for both ends of a message. See journal/repair-pacing.md.
+const (
+	dialCost        = 1.5e-3
+	messageCost     = 250e-6
+	sentByteCost    = 2e-9
+	entropyByteCost = 3e-9
+	diskRangeCost   = 5e-6
+	diskByteCost    = 1e-9
+	// burstCost is the work that may run without a pause, because a pause has a cost too.
+	burstCost = 1e-3
+)
+
+const (
+	// clientIdleTimeout is the time without a client request after which repair has no CPU limit.
+	clientIdleTimeout = 5 * time.Second
+	// While clients are active, repair gets from minCPUShare to maxCPUShare of one core. Its share grows or shrinks
+	// by one step per adjustmentInterval, and returns to the minimum after shareResetTimeout without repair.
+	minCPUShare, maxCPUShare = 0.005, 4.0
+	growthFactor             = 1.4
+	shrinkFactor             = 0.6
+	adjustmentInterval       = 500 * time.Millisecond
+	shareResetTimeout        = time.Minute
+	// maxUtilization is the busy fraction of the machine's CPUs above which the share shrinks.
+	maxUtilization = 0.2
+	// The share also shrinks if client reads take longer than latencyFactor times their usual time plus latencySlack.
+	latencyFactor = 1.2
+	latencySlack  = time.Millisecond
+	// latencySmoothing is the reciprocal of the weight of one read in the usual time.
+	latencySmoothing = 64
+
+	// MinByteRate is the lowest network or disk budget, at which the largest job still ends in time.
+	MinByteRate = 2 << 20
+)
+
+// workClass separates kinds of work, so that none waits for another.
+type workClass int
+
+const (
+	globalWork workClass = iota
+	globalDealing
+	localWork
+	workClassCount
+)
+
+// shareFactors gives a class with few servers a larger share, so that the roles of a job take about equally long.
+var shareFactors = [workClassCount]float64{globalWork: 1, globalDealing: 2, localWork: 3}
+
+// work is one step of a role.
+type work struct {
+	cpuSeconds              float64
+	networkBytes, diskBytes int
+}
+
+// Budget admits a server's repair work against its CPU, network and disk budgets. Set the fields before the first use.
+type Budget struct {
+	// NetworkRate limits the bytes that repair sends per second, and DiskRate those that it reads and writes.
+	// Zero means no limit; any other value counts as at least MinByteRate.
+	NetworkRate, DiskRate int64
+	// ReadUtilization returns the busy fraction of the machine's CPUs since its previous call. Nil means 0.
+	ReadUtilization func() float64
+
+	cpu           [workClassCount]wait.Limiter
+	network, disk wait.Limiter
+
+	mutex                     sync.Mutex
+	cpuShare                  float64
+	adjustedAt, lastRequestAt time.Time
+	// usualLatency averages the client reads outside repair. latencySum and readCount cover those since adjustedAt.
+	usualLatency, latencySum time.Duration
+	readCount                int
+	// wasLimited means that work has waited for the CPU share since adjustedAt. An unused share does not grow.
+	wasLimited bool
+}
+
+// ObserveClientRequest records a client's request, and the time that the server took for it if it was a read.
+func (b *Budget) ObserveClientRequest(isRead bool, latency time.Duration) {
+	now := time.Now()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.lastRequestAt = now
+	switch {
+	case !isRead:
+	case b.usualLatency == 0:
+		b.usualLatency = latency
+	case now.Sub(b.adjustedAt) > 4*adjustmentInterval:
+		b.usualLatency += (latency - b.usualLatency) / latencySmoothing
+	default:
+		b.latencySum += latency
+		b.readCount++
+	}
+}
+
+// getCPUShare returns the cores that repair may use now, or 0 for no limit.
+func (b *Budget) getCPUShare() float64 {
+	now := time.Now()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if elapsed := now.Sub(b.adjustedAt); elapsed >= adjustmentInterval {
+		b.adjustShare(elapsed)
+		b.adjustedAt, b.latencySum, b.readCount = now, 0, 0
+	}
+	if now.Sub(b.lastRequestAt) > clientIdleTimeout {
+		return 0
+	}
+	return b.cpuShare
+}
+
+func (b *Budget) adjustShare(elapsed time.Duration) {
+	isMachineBusy := b.ReadUtilization != nil && b.ReadUtilization() > maxUtilization
+	areReadsSlow := b.readCount > 0 && b.latencySum/time.Duration(b.readCount) > time.Duration(latencyFactor*float64(b.usualLatency))+latencySlack
+	switch {
+	case elapsed > shareResetTimeout:
+		b.cpuShare = minCPUShare
+	case isMachineBusy || areReadsSlow:
+		b.cpuShare = max(minCPUShare, b.cpuShare*shrinkFactor)
+	case b.wasLimited:
+		b.cpuShare = min(maxCPUShare, b.cpuShare*growthFactor)
+	}
+	b.wasLimited = false
+}
+
+// admitWork returns when step may run. A random part of its CPU cost is paid in advance, so that the
+// participants of a job, which start together, do not all compute at the same moment.
+func (b *Budget) admitWork(ctx context.Context, class workClass, step work) error {
+	cost, leadingFraction, checkCount := step.cpuSeconds, rand.Float64(), 0
+	err := b.cpu[class].Admit(ctx, cost*leadingFraction, cost*(1-leadingFraction), burstCost, func() float64 {
+		if checkCount++; checkCount > 1 {
+			b.mutex.Lock()
+			b.wasLimited = true
+			b.mutex.Unlock()
+		}
+		return b.getCPUShare() * shareFactors[class]
+	})
+	if err == nil {
+		err = admitBytes(ctx, &b.network, step.networkBytes, b.NetworkRate)
+	}
+	if err == nil {
+		err = admitBytes(ctx, &b.disk, step.diskBytes, b.DiskRate)
+	}
+	return err
+}
+
+func admitBytes(ctx context.Context, limiter *wait.Limiter, byteCount int, rate int64) error {
+	if rate <= 0 || byteCount == 0 {
+		return nil
+	}
+	return limiter.Admit(ctx, 0, float64(byteCount), 0, func() float64 { return float64(max(rate, MinByteRate)) })
+}
+
+// getBacklogLimit returns the bytes of job buffers that the budgets can process in half of MaxJobDuration.
+func (b *Budget) getBacklogLimit() int {
+	bytesPerSecond := float64(DefaultMemoryLimit)
+	if share := b.getCPUShare(); share > 0 {
+		bytesPerSecond = share / sentByteCost
+	}
+	for _, rate := range []int64{b.NetworkRate, b.DiskRate} {
+		if rate > 0 {
+			bytesPerSecond = min(bytesPerSecond, float64(max(rate, MinByteRate)))
+		}
+	}
+	return int(bytesPerSecond * MaxJobDuration.Seconds() / 2)
+}

@@ -1,0 +1,48 @@
+package wait
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// rateCheckInterval is the longest time for which a Limiter sleeps without reading its rate again.
+const rateCheckInterval = 250 * time.Millisecond
+
+// Limiter spaces work so that its cost stays within a rate that may change during a wait.
+// It saves up no credit, so idle time allows no burst. The zero value is ready for use.
+type Limiter struct {
+	initialize sync.Once
+	// turn is held by the one caller that sleeps. It guards the fields below.
+	turn chan struct{}
+	// debt is the cost that the rate had not covered at updatedAt.
+	debt      float64
+	updatedAt time.Time
+}
+
+// Admit adds leadingCost to the debt, waits until the debt is at most tolerance, and then adds trailingCost, which
+// delays only later callers. getRate returns cost units per second, or 0 for no limit. Callers take turns in order.
+func (l *Limiter) Admit(ctx context.Context, leadingCost, trailingCost, tolerance float64, getRate func() float64) error {
+	l.initialize.Do(func() { l.turn = make(chan struct{}, 1) })
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for addedCost := leadingCost; ; addedCost = 0 {
+		rate, now := getRate(), time.Now()
+		if rate <= 0 {
+			l.debt = 0
+			return nil
+		}
+		l.debt, l.updatedAt = max(0, l.debt-now.Sub(l.updatedAt).Seconds()*rate)+addedCost, now
+		if l.debt <= tolerance {
+			l.debt += trailingCost
+			return nil
+		}
+		if err := Sleep(ctx, time.Duration(min(l.debt/rate, rateCheckInterval.Seconds())*float64(time.Second))); err != nil {
+			return err
+		}
+	}
+}
