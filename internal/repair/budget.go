@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -24,13 +26,16 @@ const (
 const (
 	// clientIdleTimeout is the time without a client request after which repair has no CPU limit.
 	clientIdleTimeout = 5 * time.Second
-	// While clients are active, repair gets from minCPUShare to maxCPUShare of one core. Its share grows or shrinks
-	// by one step per adjustmentInterval, and returns to the minimum after shareResetTimeout without repair.
-	minCPUShare, maxCPUShare = 0.005, 4.0
-	growthFactor             = 1.4
-	shrinkFactor             = 0.6
-	adjustmentInterval       = 500 * time.Millisecond
-	shareResetTimeout        = time.Minute
+	// defaultCPUFraction of the process's cores is the default of Budget.MinCPUShare.
+	defaultCPUFraction = 0.05
+	// lowestCPUShare is the lowest Budget.MinCPUShare, at which the largest job still ends in time.
+	lowestCPUShare = 0.005
+	// While clients are active, the CPU share grows or shrinks by one step per adjustmentInterval.
+	// It returns to the minimum after shareResetTimeout without repair.
+	growthFactor       = 1.4
+	shrinkFactor       = 0.6
+	adjustmentInterval = 500 * time.Millisecond
+	shareResetTimeout  = time.Minute
 	// maxUtilization is the busy fraction of the machine's CPUs above which the share shrinks.
 	maxUtilization = 0.2
 	// The share also shrinks if client reads take longer than latencyFactor times their usual time plus latencySlack.
@@ -64,6 +69,8 @@ type work struct {
 
 // Budget admits a server's repair work against its CPU, network and disk budgets. Set the fields before the first use.
 type Budget struct {
+	// MinCPUShare is the number of cores that repair gets however busy clients keep the server. Zero selects the default.
+	MinCPUShare float64
 	// NetworkRate limits the bytes that repair sends per second, and DiskRate those that it reads and writes.
 	// Zero means no limit; any other value counts as at least MinByteRate.
 	NetworkRate, DiskRate int64
@@ -117,6 +124,8 @@ func (b *Budget) getCPUShare() float64 {
 }
 
 func (b *Budget) adjustShare(elapsed time.Duration) {
+	coreCount := float64(runtime.GOMAXPROCS(0))
+	minCPUShare := max(lowestCPUShare, cmp.Or(b.MinCPUShare, defaultCPUFraction*coreCount))
 	isMachineBusy := b.ReadUtilization != nil && b.ReadUtilization() > maxUtilization
 	areReadsSlow := b.readCount > 0 && b.latencySum/time.Duration(b.readCount) > time.Duration(latencyFactor*float64(b.usualLatency))+latencySlack
 	switch {
@@ -125,7 +134,7 @@ func (b *Budget) adjustShare(elapsed time.Duration) {
 	case isMachineBusy || areReadsSlow:
 		b.cpuShare = max(minCPUShare, b.cpuShare*shrinkFactor)
 	case b.wasLimited:
-		b.cpuShare = min(maxCPUShare, b.cpuShare*growthFactor)
+		b.cpuShare = max(minCPUShare, min(coreCount, b.cpuShare*growthFactor))
 	}
 	b.wasLimited = false
 }

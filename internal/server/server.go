@@ -163,7 +163,8 @@ func (s *Server) startServices() (err error) {
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
 	s.measureSpace()
 	s.repairBudget = &repair.Budget{
-		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate), ReadUtilization: repair.NewUtilizationReader(),
+		MinCPUShare: s.config.RepairCPUShare, ReadUtilization: repair.NewUtilizationReader(),
+		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
 	}
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
