@@ -42,7 +42,7 @@ func (c *Credentials) NewClientTLSConfig(expected topology.ServerID) *tls.Config
 			peer, err := c.GetPeer(connection)
 			if err != nil {
 				// The fault is the server's, so the caller may use another one.
-				return errcode.New(errcode.Unavailable, "server %s: %v", expected, err)
+				return errcode.New(errcode.Unavailable, "%w", err)
 			}
 			if !peer.IsServer() || peer.Server != expected {
 				return errcode.New(errcode.Unavailable, "the address of server %s answered with the certificate of %s", expected, peer.GetSubject())

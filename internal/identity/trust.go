@@ -105,7 +105,7 @@ func (s *trustState) verifyPeer(chain []*x509.Certificate) (*Peer, error) {
 		return nil, err
 	}
 	if peer.authorityKeys, err = s.verifyChain(chain[0], chain[1:]); err != nil {
-		return nil, errcode.New(errcode.Permission, "the certificate of %s is not valid under this cluster's CA: %v", peer.GetSubject(), err)
+		return nil, errcode.New(errcode.Permission, "the certificate of %s is not valid under this cluster's CA: %w", peer.GetSubject(), err)
 	}
 	s.peers.Add(hash, peer)
 	return peer, nil

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -96,6 +97,9 @@ func (c *clientConnection) classifyError(err error) error {
 	credentials := c.remote.client.options.Credentials
 	if ownErr := credentials.CheckPeer(credentials.GetSelf()); ownErr != nil {
 		return ownErr
+	}
+	if errors.As(err, new(x509.UnknownAuthorityError)) {
+		return errcode.New(errcode.Permission, "%v; check that the credential files and the address belong to the same cluster", err)
 	}
 	// crypto/tls reports a received alert as a net.OpError, and exports no type for the alert itself.
 	if failure, isNetwork := errors.AsType[*net.OpError](err); isNetwork && failure.Op == "remote error" &&
