@@ -13,13 +13,14 @@ const (
 	minimumShift = 8
 	maximumShift = 26
 	// stepShift gives 4 size classes per power of two, so at most 20% of a buffer is unused.
-	stepShift = 2
+	stepShift  = 2
+	classCount = (maximumShift-minimumShift)<<stepShift + 1
 
 	// MaxPooledSize is the largest size that is pooled. Larger buffers are allocated on every Get.
 	MaxPooledSize = 1 << maximumShift
 )
 
-var pools [(maximumShift-minimumShift)<<stepShift + 1]sync.Pool
+var pools [classCount]sync.Pool
 
 // Buffer is a byte slice with one owner, who may reslice Bytes freely and calls Release once.
 // A Buffer that is never released is garbage collected.
@@ -36,8 +37,13 @@ func Get(size int) *Buffer {
 		return Wrap(make([]byte, size))
 	}
 	class, capacity := getSizeClass(size)
-	buffer, isPooled := pools[class].Get().(*Buffer)
-	if !isPooled {
+	var buffer *Buffer
+	if capacity >= minSharedSize {
+		buffer = freeLists[class].pop()
+	} else {
+		buffer, _ = pools[class].Get().(*Buffer)
+	}
+	if buffer == nil {
 		buffer = &Buffer{storage: make([]byte, capacity)}
 	}
 	buffer.Bytes, buffer.isReleased = buffer.storage[:size], false
@@ -67,8 +73,11 @@ func (b *Buffer) Release() {
 		panic("buffer: Release called twice")
 	}
 	b.Bytes, b.isReleased = nil, true
-	class, _ := getSizeClass(len(b.storage))
-	pools[class].Put(b)
+	if class, capacity := getSizeClass(len(b.storage)); capacity >= minSharedSize {
+		freeLists[class].push(b)
+	} else {
+		pools[class].Put(b)
+	}
 }
 
 // getSizeClass returns the index and capacity of the smallest class that holds size bytes.

@@ -1,7 +1,11 @@
 package buffer
 
 import (
+	"runtime"
+	"runtime/debug"
 	"testing"
+	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 )
@@ -42,4 +46,17 @@ func TestNilAndWrappedBuffersAreNotPooled(t *testing.T) {
 	wrapped := Wrap([]byte{1})
 	wrapped.Release()
 	require.Equal(t, []byte{1}, wrapped.GetBytes())
+}
+
+func TestLargeBuffersAreReusedAndFreedWhenIdle(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	buffer := Get(minSharedSize)
+	buffer.Release()
+	require.Same(t, buffer, Get(minSharedSize))
+	buffer.Release()
+	reference := weak.Make(buffer)
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return reference.Value() == nil
+	}, time.Minute, time.Millisecond)
 }
