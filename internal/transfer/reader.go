@@ -177,10 +177,9 @@ func (r *Reader) WriteTo(destination io.Writer) (int64, error) {
 	defer r.mutex.Unlock()
 	for total := int64(0); ; {
 		data, err := r.peekBytes()
-		if err == io.EOF {
-			return total, nil
-		} else if err != nil {
-			return total, err
+		if err != nil {
+			// At the end of the range, r.err is nil.
+			return total, r.err
 		}
 		count, err := destination.Write(data)
 		total += int64(count)
