@@ -50,7 +50,9 @@ func startCampaign(test testing.TB, built executables, variant variant, seed uin
 	}
 	c.logEvent("seed %d: %+v", seed, variant)
 	c.startGateway()
-	test.Cleanup(func() { c.gateway.Load().Kill() })
+	killGateway := func() { c.gateway.Load().Kill() }
+	test.Cleanup(killGateway)
+	runOnInterrupt(test, killGateway)
 	newWorker := func(index int, client objectClient) *worker {
 		return &worker{c.workload, index, client, rand.New(rand.NewPCG(seed, uint64(1+index)))}
 	}

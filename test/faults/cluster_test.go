@@ -84,6 +84,11 @@ func startCluster(test testing.TB, built executables, variant variant, seed uint
 		options.Executable = built.faultNode
 	}
 	c.Cluster = devclustertest.StartCluster(test, options)
+	runOnInterrupt(test, func() {
+		// Without the CA directory, a fault in progress cannot start a server again.
+		_ = os.RemoveAll(c.GetAuthorityDirectory())
+		_ = c.Stop(context.Background())
+	})
 	c.session, err = c.OpenSession()
 	require.NoError(test, err)
 	test.Cleanup(c.session.Close)
