@@ -3,14 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"runtime/debug"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/signature"
+	"github.com/tinmoor/coset/internal/httpserver"
 )
 
 type gatewayFlags struct {
@@ -63,11 +62,11 @@ func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags)
 	if err := options.Validate(); err != nil {
 		return err
 	}
-	tlsConfig, err := flags.loadTLSConfig(settings.Gateway)
+	tlsConfig, err := httpserver.LoadTLSConfig(cmp.Or(flags.certificateFile, settings.Gateway.TLSCertificateFile), cmp.Or(flags.keyFile, settings.Gateway.TLSKeyFile))
 	if err != nil {
 		return err
 	}
-	listener, err := gateway.Listen(flags.listenAddress, tlsConfig)
+	listener, err := httpserver.Listen(flags.listenAddress, tlsConfig)
 	if err != nil {
 		return err
 	}
@@ -112,19 +111,6 @@ func (f gatewayFlags) getOptions(command *cobra.Command, settings config.Client)
 	}
 }
 
-// loadTLSConfig returns nil if neither a certificate nor a key is configured.
-func (f gatewayFlags) loadTLSConfig(settings config.Gateway) (*tls.Config, error) {
-	certificateFile, keyFile := cmp.Or(f.certificateFile, settings.TLSCertificateFile), cmp.Or(f.keyFile, settings.TLSKeyFile)
-	if certificateFile == "" && keyFile == "" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
-	if err != nil {
-		return nil, errcode.New(errcode.Config, "load --tls-certificate %q and --tls-key %q: %w", certificateFile, keyFile, err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
-}
-
 // getPublicAddress returns the address that S3 clients use: the given host, or this machine's name
 // for a wildcard, with the port that listener has.
 func getPublicAddress(listenAddress string, listener net.Listener) string {
@@ -147,8 +133,6 @@ func serveGatewayMetrics(ctx context.Context, endpoint *gateway.Gateway, address
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", endpoint.NewMetricsHandler())
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = httpserver.Serve(ctx, listener, mux) }()
 	return nil
 }

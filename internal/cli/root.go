@@ -35,6 +35,8 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newServerCommand(flags),
 		newStatusCommand(flags),
+		newDoctorCommand(flags),
+		newDashboardCommand(flags),
 		newVersionCommand(),
 	)
 	return root
@@ -50,6 +52,7 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 		newRestoreCatalogCommand(flags),
 		newUsageCommand(flags),
 		newWaitHealthyCommand(flags),
+		newCheckCommand(flags),
 		newApplyConfigCommand(flags),
 		newCanStopCommand(flags),
 		newMaintenanceCommand(flags),

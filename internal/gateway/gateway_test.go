@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+	"github.com/tinmoor/coset/internal/httpserver"
 	"github.com/tinmoor/coset/internal/testcluster"
 )
 
@@ -131,7 +132,7 @@ func generateBytes(seed byte, size int) []byte {
 
 func TestListenRequiresTLSBeyondLoopback(t *testing.T) {
 	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		_, err := gateway.Listen(address, nil)
+		_, err := httpserver.Listen(address, nil)
 		require.ErrorIs(t, err, coset.ErrConfig)
 		require.ErrorContains(t, err, "needs TLS")
 	}

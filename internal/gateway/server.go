@@ -3,14 +3,11 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
-
-	"github.com/tinmoor/coset"
 )
 
 const (
@@ -22,27 +19,6 @@ const (
 )
 
 type connectionKey struct{}
-
-// Listen opens the gateway's TCP listener, with TLS unless tlsConfig is nil.
-// Without TLS it accepts only a loopback address, because the connections carry plaintext.
-func Listen(address string, tlsConfig *tls.Config) (net.Listener, error) {
-	resolved, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("%w: listen address: %w", coset.ErrConfig, err)
-	}
-	if tlsConfig == nil && !resolved.IP.IsLoopback() {
-		return nil, fmt.Errorf("%w: listen address %q is not a loopback address, so it needs TLS: pass --tls-certificate and --tls-key",
-			coset.ErrConfig, address)
-	}
-	listener, err := net.ListenTCP("tcp", resolved)
-	if err != nil {
-		return nil, err
-	}
-	if tlsConfig != nil {
-		return tls.NewListener(listener, tlsConfig), nil
-	}
-	return listener, nil
-}
 
 // Serve handles connections from listener until ctx ends, then gives running requests shutdownTimeout to finish.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {

@@ -95,7 +95,7 @@ func (r *Report) addGroup(group *GroupReport, lastReport catalog.GroupStatus, se
 		if server.Up {
 			server.IsCatchingUp = server.ShareCount < segmentCount
 			shortfall = max(shortfall, segmentCount-server.ShareCount)
-			isCurrent = isCurrent && slot < len(lastReport.Members) && lastReport.Members[slot].BootID == server.bootID
+			isCurrent = isCurrent && slot < len(lastReport.Members) && lastReport.Members[slot].BootID == server.BootID
 		}
 	}
 	if !isCurrent || !progress.IsSurveyComplete {

@@ -4,10 +4,12 @@ package health
 import (
 	"context"
 	"errors"
+	"iter"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/latency"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/topology"
@@ -99,12 +101,29 @@ type ServerReport struct {
 	RepairBytes           int64     `json:"repair_sent_bytes"`
 	CrossGroupRepairBytes int64     `json:"repair_cross_group_bytes"`
 
-	bootID uint64
+	// IsVoting is set on a catalog member that has passed the restart gate.
+	IsVoting bool `json:"voting,omitempty"`
+
+	BootID      uint64         `json:"-"`
+	ReadLatency latency.Counts `json:"-"`
+}
+
+// AllServers iterates over the servers in ascending order.
+func (r *Report) AllServers() iter.Seq[*ServerReport] {
+	return func(yield func(*ServerReport) bool) {
+		for _, group := range r.Groups {
+			for slot := range group.Servers {
+				if !yield(&group.Servers[slot]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // FetchReport asks the catalog and every server. It fails only if the caller is no administrator or nothing answers.
 func FetchReport(ctx context.Context, cluster *session.Session) (*Report, error) {
-	if err := requireAdministrator(cluster); err != nil {
+	if err := RequireAdministrator(cluster); err != nil {
 		return nil, err
 	}
 	catalogContext, cancel := context.WithTimeout(ctx, catalogTimeout)
@@ -129,7 +148,8 @@ func FetchReport(ctx context.Context, cluster *session.Session) (*Report, error)
 	return report, nil
 }
 
-func requireAdministrator(cluster *session.Session) error {
+// RequireAdministrator returns errcode.ErrPermission unless the session has an administrator's grant.
+func RequireAdministrator(cluster *session.Session) error {
 	if self := cluster.Credentials.GetSelf(); !self.IsAdministrator() {
 		return errcode.New(errcode.Permission, "client %s has no administrator's grant; use an administrator's configuration", self.Name)
 	}
@@ -172,7 +192,7 @@ func newServerReport(inspection membership.Inspection) ServerReport {
 		Version:   details.Version, ConfigSerial: details.ConfigSerial,
 		CertificateExpiresAt: convertTimestamp(details.CertificateExpiresAt), ScrubbedAt: convertTimestamp(details.ScrubbedAt),
 		DamageCount: details.DamageCount, RepairBytes: details.RepairBytes, CrossGroupRepairBytes: details.CrossGroupRepairBytes,
-		bootID: details.BootID,
+		IsVoting: details.IsVoting, BootID: details.BootID, ReadLatency: details.ReadLatency,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/latency"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -21,6 +22,8 @@ type Details struct {
 	IsVoting bool
 	// MapVersion is 0 until the server has reached the catalog, and so serves clients.
 	MapVersion uint64
+	// ReadLatency counts the share reads since the server started.
+	ReadLatency latency.Counts
 }
 
 // Inspect asks one server for its Details. It needs an administrator's grant.

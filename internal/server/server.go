@@ -80,7 +80,7 @@ func Start(serverConfig config.Server, options Options) (*Server, error) {
 	s := &Server{config: serverConfig, options: options, bootID: rand.Uint64(), startedAt: time.Now()}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.closeOnce = sync.OnceValue(s.closeParts)
-	for _, step := range []func() error{s.openEnvironment, s.openStore, s.startServices} {
+	for _, step := range []func() error{s.openEnvironment, s.openStore, s.startServices, s.startMetrics} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
@@ -169,8 +169,8 @@ func (s *Server) startServices() (err error) {
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
 		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: s.space.isFull.Load, ClaimShares: collector.ClaimShares,
-		ObserveRequest: func(operation shareservice.Operation, _ int, duration time.Duration, _ error) {
-			s.repairBudget.ObserveClientRequest(operation == shareservice.ReadOperation, duration)
+		ObserveRequest: func(isRead bool, _ int, duration time.Duration, _ error) {
+			s.repairBudget.ObserveClientRequest(isRead, duration)
 		},
 	})
 	s.Participant = repair.NewParticipant(repair.Options{

@@ -80,6 +80,7 @@ func (s *Server) handleInspect(_ context.Context, peer *identity.Peer, _ *struct
 		return nil, errcode.New(errcode.Permission, "%s may not inspect servers; that needs an administrator's grant", peer.GetSubject())
 	}
 	details := &membership.Details{
+		ReadLatency:  s.shares.Reads.Latency.GetCounts(),
 		Status:       s.getStatus(),
 		ConfigSerial: s.Credentials.GetConfig().Serial,
 		Certificate:  *s.Credentials.GetSelf(),

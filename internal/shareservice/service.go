@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/latency"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/store"
@@ -34,21 +35,20 @@ type Options struct {
 	IsFull func() bool
 	// ClaimShares is called before a probe is answered; see maintenance.Collector.
 	ClaimShares func(topology.PlacementID, []segment.ID)
-	// ObserveRequest, if set, receives the outcome of each read and write.
-	ObserveRequest func(operation Operation, byteCount int, duration time.Duration, err error)
+	// ObserveRequest receives the outcome of each read and write.
+	ObserveRequest func(isRead bool, byteCount int, duration time.Duration, err error)
 }
 
-// Operation names a client request in metrics.
-type Operation string
-
-// The operations that transfer share bytes.
-const (
-	ReadOperation  Operation = "read"
-	WriteOperation Operation = "write"
-)
+// Counters describe the reads or the writes that the service has answered.
+type Counters struct {
+	Latency      latency.Histogram
+	FailureCount atomic.Int64
+}
 
 // Service has no goroutine of its own; closing Options.Server ends its work.
 type Service struct {
+	Reads, Writes Counters
+
 	options     Options
 	reportCount atomic.Int64
 }
@@ -56,8 +56,8 @@ type Service struct {
 // New registers the share methods with options.Server.
 func New(options Options) *Service {
 	s := &Service{options: options}
-	options.Server.Handle(shareapi.Write.Method, s.wrapTransfer(WriteOperation, s.handleWrite))
-	options.Server.Handle(shareapi.Read.Method, s.wrapTransfer(ReadOperation, s.handleRead))
+	options.Server.Handle(shareapi.Write.Method, s.wrapTransfer(&s.Writes, s.handleWrite))
+	options.Server.Handle(shareapi.Read.Method, s.wrapTransfer(&s.Reads, s.handleRead))
 	shareapi.Abort.Handle(options.Server, s.handleAbort)
 	shareapi.Probe.Handle(options.Server, s.handleProbe)
 	shareapi.ReportCorrupt.Handle(options.Server, s.handleReportCorrupt)
@@ -68,15 +68,18 @@ func New(options Options) *Service {
 func (s *Service) GetReportCount() int64 { return s.reportCount.Load() }
 
 // wrapTransfer adds the readiness check and the metrics to a handler.
-func (s *Service) wrapTransfer(operation Operation, handler transport.Handler) transport.Handler {
+func (s *Service) wrapTransfer(counters *Counters, handler transport.Handler) transport.Handler {
 	return func(ctx context.Context, request *transport.Request) (transport.Response, error) {
 		if err := s.waitUntilReady(ctx); err != nil {
 			return transport.Response{}, err
 		}
 		start := time.Now()
 		response, err := handler(ctx, request)
-		if s.options.ObserveRequest != nil {
-			s.options.ObserveRequest(operation, len(request.Body)+len(response.Body.GetBytes()), time.Since(start), err)
+		duration := time.Since(start)
+		s.options.ObserveRequest(counters == &s.Reads, len(request.Body)+len(response.Body.GetBytes()), duration, err)
+		counters.Latency.Record(duration)
+		if err != nil {
+			counters.FailureCount.Add(1)
 		}
 		return response, err
 	}

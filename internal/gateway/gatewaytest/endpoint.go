@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/signature"
+	"github.com/tinmoor/coset/internal/httpserver"
 )
 
 // Credentials is the key pair of every gateway that this package starts.
@@ -38,7 +39,7 @@ func Start(test testing.TB, client *coset.Client, options gateway.Options) *Endp
 	options.Credentials = Credentials
 	handler, err := gateway.New(client, options)
 	require.NoError(test, err)
-	listener, err := gateway.Listen("127.0.0.1:0", nil)
+	listener, err := httpserver.Listen("127.0.0.1:0", nil)
 	require.NoError(test, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	serveErrors := make(chan error, 1)

@@ -1,0 +1,89 @@
+# Prometheus alert rules. They expect the servers to be scraped under the job name "coset".
+groups:
+  - name: coset
+    rules:
+      - alert: CosetServerDown
+        expr: up{job="coset"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down. Start or replace it."
+      - alert: CosetServerNotReady
+        expr: coset_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} has not reached the catalog and serves no client."
+      - alert: CosetNoCatalogLeader
+        expr: sum(coset_catalog_leader) == 0 or absent(coset_catalog_leader)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The catalog has no leader, so writes are refused."
+      - alert: CosetCatalogVotersMissing
+        expr: sum(coset_catalog_voter) < 10
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }} of 10 catalog voters are up."
+      - alert: CosetLowMargin
+        expr: min by (group) (coset_group_minimum_margin) < 3
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A file of group {{ $labels.group }} has margin {{ $value }}. Stop no more servers."
+      - alert: CosetGroupDown
+        expr: count by (group) (max_over_time(coset_ready[1h])) unless count by (group) (coset_ready)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No server of group {{ $labels.group }} answers."
+      - alert: CosetRepairStalled
+        expr: max by (group) (coset_group_repair_stalled) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The repair of group {{ $labels.group }} is stalled. coset status gives the reason."
+      - alert: CosetDiskFull
+        expr: coset_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.server }} refuses writes for lack of space."
+      - alert: CosetLowDiskSpace
+        expr: coset_disk_free_bytes / coset_disk_size_bytes < 0.15
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} has {{ $value | humanizePercentage }} free, too little to take over from a lost group."
+      - alert: CosetCorruptShares
+        expr: increase(coset_corrupt_shares_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} dropped corrupt shares. Check its disk."
+      - alert: CosetWrongSharesReported
+        expr: increase(coset_reported_shares_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A client found wrong shares on {{ $labels.server }}. Run coset admin check on the file."
+      - alert: CosetScrubOverdue
+        expr: time() - (coset_scrub_timestamp_seconds > 0) > 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} has shares that were last checked more than 30 days ago."
+      - alert: CosetCertificateExpiring
+        expr: coset_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.server }} expires within 30 days."
+      - alert: CosetOldConfiguration
+        expr: coset_config_serial < scalar(max(coset_config_serial))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} lacks the newest signed configuration and its revocations."
+      - alert: CosetOverloaded
+        expr: rate(coset_overload_refusals_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} refuses requests because of overload."

@@ -1,0 +1,57 @@
+// Package httpserver opens and serves the HTTP endpoints: S3, the dashboard and metrics.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+const requestTimeout = time.Minute
+
+// LoadTLSConfig reads a PEM certificate chain and its key. It returns nil if both paths are empty.
+func LoadTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
+	if certificateFile == "" && keyFile == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	if err != nil {
+		return nil, errcode.New(errcode.Config, "load --tls-certificate %q and --tls-key %q: %w", certificateFile, keyFile, err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
+}
+
+// Listen opens a listener for confidential traffic, with TLS unless tlsConfig is nil.
+// Without TLS it accepts only a loopback address.
+func Listen(address string, tlsConfig *tls.Config) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, errcode.New(errcode.Config, "listen address: %w", err)
+	}
+	if tlsConfig == nil && !resolved.IP.IsLoopback() {
+		return nil, errcode.New(errcode.Config, "listen address %q is not a loopback address, so it needs TLS: pass --tls-certificate and --tls-key", address)
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, err
+	}
+	if tlsConfig != nil {
+		return tls.NewListener(listener, tlsConfig), nil
+	}
+	return listener, nil
+}
+
+// Serve answers short requests on listener until ctx ends, and then returns nil.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: 5 * requestTimeout}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

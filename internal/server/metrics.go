@@ -1,0 +1,148 @@
+package server
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/httpserver"
+	"github.com/tinmoor/coset/internal/latency"
+	"github.com/tinmoor/coset/internal/shareservice"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+var (
+	protocolNames = map[transport.Method]string{
+		transport.ShareMethods: "share", transport.CatalogMethods: "catalog", transport.ConsensusMethods: "consensus",
+		transport.RepairMethods: "repair", transport.MembershipMethods: "membership",
+	}
+	linkNames = map[transport.LinkClass]string{transport.ClientLink: "client", transport.SameGroupLink: "same_group", transport.CrossGroupLink: "cross_group"}
+)
+
+// startMetrics serves /metrics, /livez and /readyz at the configured address, if there is one.
+func (s *Server) startMetrics() error {
+	if s.config.MetricsAddress == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", s.config.MetricsAddress)
+	if err != nil {
+		return errcode.New(errcode.Config, "metrics_address: %w", err)
+	}
+	self, registry := s.Credentials.GetSelf(), prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	labels := prometheus.Labels{"server": self.Server.String(), "group": self.Server.Group.String(), "zone": fmt.Sprint(self.Zone)}
+	prometheus.WrapRegistererWith(labels, prometheus.WrapRegistererWithPrefix("coset_", registry)).MustRegister(metricsCollector{s})
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
+		if s.Catalog.GetCachedMap() == nil {
+			http.Error(response, "the server has not reached the catalog", http.StatusServiceUnavailable)
+		}
+	})
+	s.tasks.Go(func() { s.stop(httpserver.Serve(s.ctx, listener, mux)) })
+	return nil
+}
+
+// metricsCollector reads the server's own counters at each scrape. No label holds a bucket, key or lab.
+type metricsCollector struct{ *Server }
+
+// Describe sends nothing, because the set of metrics depends on the server's current roles.
+func (metricsCollector) Describe(chan<- *prometheus.Desc) {}
+
+// metricSink builds constant metrics.
+type metricSink chan<- prometheus.Metric
+
+func (m metricSink) addGauge(name, help string, value float64, labels prometheus.Labels) {
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value)
+}
+
+func (m metricSink) addCounter(name, help string, value int64, labels prometheus.Labels) {
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.CounterValue, float64(value))
+}
+
+func (m metricSink) addFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	m.addGauge(name, help, value, nil)
+}
+
+func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
+	sink := metricSink(metrics)
+	c.collectStorage(sink)
+	c.collectTraffic(sink)
+	c.collectRoles(sink)
+}
+
+func (c metricsCollector) collectStorage(sink metricSink) {
+	status := c.getStatus()
+	sink.addGauge("build_info", "The release of the server.", 1, prometheus.Labels{"version": status.Version})
+	sink.addFlag("ready", "1 once the server has reached the catalog.", c.Catalog.GetCachedMap() != nil)
+	sink.addGauge("config_serial", "Serial of the signed configuration in use.", float64(c.Credentials.GetConfig().Serial), nil)
+	sink.addGauge("certificate_expiry_timestamp_seconds", "End of the certificate's validity.", time.Duration(status.CertificateExpiresAt).Seconds(), nil)
+	sink.addGauge("shares", "Stored shares.", float64(status.ShareCount), nil)
+	sink.addGauge("stored_bytes", "Bytes of stored shares.", float64(status.StoredBytes), nil)
+	sink.addGauge("disk_free_bytes", "Free bytes of the data directory's file system.", float64(status.FreeBytes), nil)
+	sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(status.TotalBytes), nil)
+	sink.addFlag("disk_full", "1 while client writes are refused for lack of space.", status.Full)
+	sink.addCounter("corrupt_shares_total", "Corrupt shares that were dropped for repair.", int64(status.DamageCount), nil)
+	sink.addCounter("reported_shares_total", "Wrong shares that clients reported.", c.shares.GetReportCount(), nil)
+	sink.addGauge("scrub_timestamp_seconds", "Start of the last complete scrub, or 0 if none has ended since the server started.",
+		time.Duration(status.ScrubbedAt).Seconds(), nil)
+}
+
+func (c metricsCollector) collectTraffic(sink metricSink) {
+	for operation, counters := range map[string]*shareservice.Counters{"read": &c.shares.Reads, "write": &c.shares.Writes} {
+		labels, counts := prometheus.Labels{"operation": operation}, counters.Latency.GetCounts()
+		buckets, total := map[float64]uint64{}, uint64(0)
+		for bucket, count := range counts[:latency.BucketCount-1] {
+			total += count
+			buckets[latency.GetUpperBound(bucket).Seconds()] = total
+		}
+		description := prometheus.NewDesc("share_request_duration_seconds", "Time that the server takes for a share request.", nil, labels)
+		sink <- prometheus.MustNewConstHistogram(description, counts.GetTotal(), counters.Latency.GetSum().Seconds(), buckets)
+		sink.addCounter("share_request_failures_total", "Share requests that were answered with an error.", counters.FailureCount.Load(), labels)
+	}
+	for methods, protocol := range protocolNames {
+		for link, linkName := range linkNames {
+			traffic, labels := c.GetTraffic(methods, link), prometheus.Labels{"protocol": protocol, "link": linkName}
+			sink.addCounter("sent_bytes_total", "Message bytes sent.", traffic.SentBytes, labels)
+			sink.addCounter("received_bytes_total", "Message bytes received.", traffic.ReceivedBytes, labels)
+		}
+	}
+	statistics := c.TransportServer.GetStats()
+	sink.addGauge("connections", "Open incoming connections.", float64(statistics.ConnectionCount), nil)
+	sink.addGauge("request_memory_bytes", "Memory held by requests and responses.", float64(statistics.RequestMemory), nil)
+	sink.addCounter("overload_refusals_total", "Requests refused because of overload.", statistics.RefusalCount, nil)
+	sink.addCounter("handshakes_total", "Incoming TLS handshakes.", statistics.HandshakeCount, nil)
+}
+
+// collectRoles adds what only a catalog member or a group's coordinator knows.
+func (c metricsCollector) collectRoles(sink metricSink) {
+	jobs := c.Participant.GetStatistics()
+	sink.addGauge("repair_jobs", "Repair jobs in which the server takes part.", float64(jobs.JobCount), nil)
+	sink.addGauge("repair_memory_bytes", "Memory reserved for repair jobs.", float64(jobs.ReservedBytes), nil)
+	consensus := c.CatalogService.GetConsensusStatus()
+	sink.addFlag("catalog_voter", "1 on a catalog member that has passed the restart gate.", consensus.IsGateOpen)
+	sink.addFlag("catalog_leader", "1 on the catalog leader.", consensus.IsLeader)
+	if !c.Monitor.GetView().IsCoordinator {
+		return
+	}
+	progress := c.Scheduler.GetProgress()
+	sink.addGauge("group_degraded_segments", "Segments that lack a share in the group.", float64(progress.DegradedSegmentCount), nil)
+	sink.addGauge("group_repair_remaining_bytes", "Share bytes that the group has yet to rebuild.", float64(progress.RemainingBytes), nil)
+	sink.addCounter("group_rebuilt_bytes_total", "Share bytes rebuilt under this coordinator.", progress.RebuiltBytes, nil)
+	sink.addFlag("group_repair_stalled", "1 while the group's repair cannot proceed.", progress.StallReason != "")
+	if progress.DegradedSegmentCount > 0 {
+		sink.addGauge("group_minimum_margin", "Lowest rank minus k among the group's degraded segments.", float64(progress.MinimumMargin), nil)
+	}
+}

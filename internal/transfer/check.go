@@ -1,0 +1,51 @@
+package transfer
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// checkRowCount is the number of rows that CheckShares fetches at a time.
+const checkRowCount = 128
+
+// SegmentCheck is the result of CheckShares for one segment.
+type SegmentCheck struct {
+	ID        segment.ID
+	Dimension int
+	// Servers holds the server of each share index.
+	Servers []topology.ServerID
+	// Failed holds the shares that a server refused, or that differ from the authenticated decode.
+	Failed mrlrc.ShareSet
+}
+
+// CheckShares fetches every row from every server that answers, parities included, authenticates it, and reports the
+// wrong shares to their servers.
+func (v *Version) CheckShares(ctx context.Context) ([]SegmentCheck, error) {
+	if _, err := v.ReadTrailer(ctx); err != nil {
+		return nil, err
+	}
+	var checks []SegmentCheck
+	for _, s := range v.segments {
+		servers, err := s.resolveServers(ctx, false, v.engine.Timeout)
+		if err != nil {
+			return nil, err
+		}
+		// Without a decoder, the first fetch includes every key block.
+		s.decoder.Store(nil)
+		for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
+			spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
+			deadline := getMonotonicTime() + v.engine.Timeout
+			err := s.tryReadSpans(ctx, servers, spans, true, func() time.Duration { return deadline })
+			spans[0].plaintext.Release()
+			if err != nil {
+				return nil, err
+			}
+		}
+		checks = append(checks, SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers, Failed: s.getFailedShares()})
+	}
+	return checks, nil
+}
