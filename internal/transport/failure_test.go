@@ -115,8 +115,18 @@ func TestResponseIsWithheldAfterRevocation(t *testing.T) {
 		return transport.Response{Header: []byte("share")}, f.serverCredentials.ApplySignedConfig(f.cluster.RevokePeer(request.Peer))
 	})
 	response, err := f.newClient(transport.ClientOptions{}).Call(t.Context(), serverID, transport.Message{Method: customMethod})
-	require.ErrorIs(t, err, errcode.ErrPermission)
+	require.ErrorIs(t, err, errcode.ErrUnavailable, "the request was executed, so the error must not be a definite refusal")
 	require.Empty(t, response.Header)
+}
+
+// A clock far in the future makes both certificates invalid for the server, as the revocations do here.
+func TestServerWithInvalidCertificateDoesNotBlameTheClient(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	client := f.newClient(transport.ClientOptions{})
+	require.NoError(t, callEcho(client))
+	f.cluster.RevokePeer(f.serverCredentials.GetSelf())
+	require.NoError(t, f.serverCredentials.ApplySignedConfig(f.cluster.RevokePeer(f.clientCredentials.GetSelf())))
+	require.ErrorContains(t, callEcho(client), "check its clock")
 }
 
 func TestRefusalOfReplacedCertificateIsRetryable(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
 
@@ -82,7 +83,8 @@ func (r *Request) admitResponse(response Response) error {
 		return err
 	}
 	if err := r.connection.checkPeer(); err != nil {
-		return err
+		// The handler has run, and errcode.ErrPermission would tell the caller that its request had no effect.
+		return errcode.New(errcode.Unavailable, "the response is withheld: %v", err)
 	}
 	if unreservedSize := headerSize + bodySize - r.allocatedSize; unreservedSize > requestOverhead {
 		return r.reserveMemory(unreservedSize)

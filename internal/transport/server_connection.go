@@ -101,8 +101,17 @@ func (c *serverConnection) flush() {
 	}
 }
 
+// checkPeer blames the peer only if the server's own certificate is valid. Otherwise its clock may be wrong.
 func (c *serverConnection) checkPeer() error {
-	return c.server.options.Credentials.CheckPeer(c.peer.Load())
+	credentials := c.server.options.Credentials
+	err := credentials.CheckPeer(c.peer.Load())
+	if err == nil {
+		return nil
+	}
+	if ownErr := credentials.CheckPeer(credentials.GetSelf()); ownErr != nil {
+		return errcode.New(errcode.Unavailable, "the server cannot check certificates; check its clock: %v", ownErr)
+	}
+	return err
 }
 
 func (c *serverConnection) recordMessage(event TapEvent) {

@@ -107,6 +107,8 @@ func (c s3Client) call(ctx context.Context, method, target string, body []byte, 
 		return response, coset.ErrPrecondition
 	case response.Status == http.StatusNotFound && (code == "NoSuchKey" || method == http.MethodHead):
 		return response, coset.ErrNotFound
+	case response.Status == http.StatusForbidden:
+		return response, errcode.New(errcode.Permission, "S3 status 403: %s", response.GetElement("Message"))
 	case code == "NoSuchUpload":
 		return response, coset.ErrUploadNotFound
 	case response.Status == http.StatusRequestedRangeNotSatisfiable:

@@ -64,11 +64,16 @@ func (c *campaign) injectClockJumps(targets []string) {
 	const year = 365 * 24 * time.Hour
 	offsets := []time.Duration{-20 * year, -time.Hour, -10 * time.Second, 10 * time.Second, time.Hour, 60 * 24 * time.Hour, 20 * year}
 	servers := c.resolveTargets(targets)
+	// If no clock is right, a client cannot tell that from the expiry of its own certificate.
+	c.expectsPermissionErrors.Store(len(servers) == c.config.CountServers())
+	defer c.expectsPermissionErrors.Store(false)
 	for range 3 {
 		c.setHooks(servers, hook.Settings{ClockOffset: offsets[c.random.IntN(len(offsets))]})
 		c.sleepBetween(500*time.Millisecond, 2*time.Second)
 	}
 	c.setHooks(servers, hook.Settings{})
+	c.waitForAcknowledgement()
+	time.Sleep(clientTimeout) // Operations that began under the fault end.
 }
 
 type repairStep struct {
@@ -85,6 +90,8 @@ func (c *faultCluster) listRepairSteps() []repairStep {
 		{"participant confirms", hook.Step{Method: prepare, IsOutgoing: true, IsResponse: true}},
 		{"coordinator starts the job", hook.Step{Method: run, IsOutgoing: true}},
 		{"participant starts", hook.Step{Method: run}},
+		{"helper sends a key pad", hook.Step{Method: repair.ExchangeEndpoint.Method, IsOutgoing: true}},
+		{"helper receives a key pad", hook.Step{Method: repair.ExchangeEndpoint.Method}},
 		{"dealer sends a pad", hook.Step{Method: deliver, IsOutgoing: true, Kind: repair.KindDataPad}},
 		{"helper or target receives a pad", hook.Step{Method: deliver, Kind: repair.KindDataPad}},
 		{"helper sends its blinded share", hook.Step{Method: deliver, IsOutgoing: true, Kind: repair.KindBlindedShare}},

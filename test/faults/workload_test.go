@@ -51,9 +51,10 @@ func makeBytes(key string, size int64) []byte {
 
 // workload is the state that all clients share.
 type workload struct {
-	test       testing.TB
-	history    *history.History
-	writeCount atomic.Int64
+	test                    testing.TB
+	history                 *history.History
+	writeCount              atomic.Int64
+	expectsPermissionErrors atomic.Bool
 
 	// checkedCount counts the operations with a definite answer. The others are counted separately.
 	checkedCount, acknowledgedCount, unknownCount, refusedCount, verifiedBytes atomic.Int64
@@ -180,6 +181,9 @@ func (w *worker) recordChange(key string, callTime time.Time, event history.Even
 func (w *worker) recordRefusal(label, key string, err error) {
 	w.refusedCount.Add(1)
 	expectedCodes := []errcode.Code{errcode.Unavailable, errcode.Overloaded, errcode.OutcomeUnknown, errcode.NoSpace, errcode.Corrupt, errcode.UploadNotFound}
+	if w.expectsPermissionErrors.Load() {
+		expectedCodes = append(expectedCodes, errcode.Permission)
+	}
 	if !slices.Contains(expectedCodes, errcode.GetCode(err)) {
 		w.reportViolation("client %d: %s of %s failed with the wrong kind of error (code %d): %v", w.index, label, key, errcode.GetCode(err), err)
 	}
