@@ -15,6 +15,7 @@ scripts:
   preremove: deploy/debian/prerm
 contents:
   - {src: "${STAGE}/coset", dst: /usr/bin/coset, expand: true}
+  - {src: deploy/coset-deploy, dst: /usr/bin/coset-deploy}
   - {src: "${STAGE}/completions/coset.bash", dst: /usr/share/bash-completion/completions/coset, expand: true}
   - {src: "${STAGE}/completions/coset.zsh", dst: /usr/share/zsh/vendor-completions/_coset, expand: true}
   - {src: "${STAGE}/completions/coset.fish", dst: /usr/share/fish/vendor_completions.d/coset.fish, expand: true}

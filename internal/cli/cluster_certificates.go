@@ -17,12 +17,12 @@ const grantsUsage = "`LIST` such as genomes:read+write,reference:read; BUCKET:ad
 func newRequestCommand(flags *issuerFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "request NAME",
-		Short: "Make a private key and a signing request in --dir, on the machine of a server or lab",
+		Short: "On the machine of a server or lab: make key.pem and NAME.csr in --dir, and print the request",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			path, err := provision.CreateRequest(flags.directory, arguments[0])
+			request, err := provision.CreateRequest(flags.directory, arguments[0])
 			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "Send %s to the cluster's operator. key.pem stays on this machine.\n", path)
+				_, err = command.OutOrStdout().Write(request)
 			}
 			return err
 		},

@@ -3,11 +3,13 @@ package cli
 import (
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/topology"
@@ -102,6 +104,35 @@ func newSetTimingCommand(flags *issuerFlags) *cobra.Command {
 			return nil
 		})
 	registerTimingFlags(command, &timing)
+	return command
+}
+
+func newHostsCommand(flags *issuerFlags) *cobra.Command {
+	var inventoryPath string
+	command := &cobra.Command{
+		Use:   "hosts {--inventory FILE | TARGET...}",
+		Short: "Print the ID and host of each server of an inventory, or of targets in the CA's configuration",
+		RunE: func(command *cobra.Command, targets []string) (err error) {
+			var entries []provision.ServerEntry
+			switch {
+			case (inventoryPath == "") == (len(targets) == 0):
+				err = errcode.New(errcode.Invalid, "give either --inventory, or targets such as g03s07, g03, z1 or all")
+			case inventoryPath != "":
+				entries, err = provision.ReadServerInventory(inventoryPath)
+			default:
+				entries, err = provision.ListTargetEntries(flags.getSignedConfigPath(), targets)
+			}
+			if err != nil {
+				return err
+			}
+			for _, entry := range entries {
+				host, _, _ := net.SplitHostPort(entry.Address)
+				fmt.Fprintln(command.OutOrStdout(), entry.ID, host)
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&inventoryPath, "inventory", "", serverInventoryUsage)
 	return command
 }
 

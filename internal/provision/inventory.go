@@ -55,6 +55,21 @@ func ReadServerInventory(path string) ([]ServerEntry, error) {
 	return entries, err
 }
 
+// ListTargetEntries returns the servers that targets name in the signed configuration at path.
+func ListTargetEntries(path string, targets []string) ([]ServerEntry, error) {
+	_, config, err := ReadSignedConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	servers, _, err := config.ResolveTargets(targets)
+	entries := make([]ServerEntry, len(servers))
+	for index, server := range servers {
+		group := config.FindGroup(server.Group)
+		entries[index] = ServerEntry{ID: server, Zone: group.Zone, Address: group.Addresses[server.Slot]}
+	}
+	return entries, err
+}
+
 // ReadClientInventory reads a CSV file with the columns name and grants.
 func ReadClientInventory(path string) ([]ClientEntry, error) {
 	var entries []ClientEntry

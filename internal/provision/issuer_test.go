@@ -104,7 +104,7 @@ func TestEnrolmentBySigningRequest(t *testing.T) {
 
 	otherRequest, err := provision.CreateRequest(labDirectory, "lab2")
 	require.NoError(t, err)
-	require.NoError(t, os.Rename(otherRequest, filepath.Join(labDirectory, "lab1.csr")))
+	require.NoError(t, os.WriteFile(filepath.Join(labDirectory, "lab1.csr"), otherRequest, 0o600))
 	require.ErrorContains(t, f.commitChange(options, enrol), `made for "lab2"`)
 
 	_, err = provision.CreateRequest(labDirectory, "Lab1")

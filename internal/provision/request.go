@@ -15,11 +15,11 @@ import (
 const requestExtension = ".csr"
 
 // CreateRequest writes the signing request NAME.csr into directory and returns its
-// path. It generates the private key there, unless the directory has one.
-func CreateRequest(directory, name string) (string, error) {
+// contents. It generates the private key there, unless the directory has one.
+func CreateRequest(directory, name string) ([]byte, error) {
 	_, name, err := ParseSubject(name)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	files := map[string][]byte{}
 	var key ed25519.PrivateKey
@@ -30,12 +30,12 @@ func CreateRequest(directory, name string) (string, error) {
 		key, err = identity.ParseKey(keyPEM)
 	}
 	if err != nil {
-		return "", errcode.New(errcode.Config, "private key in %s: %w", directory, err)
+		return nil, errcode.New(errcode.Config, "private key in %s: %w", directory, err)
 	}
 	if files[name+requestExtension], err = identity.CreateSigningRequest(name, key); err != nil {
-		return "", err
+		return nil, err
 	}
-	return filepath.Join(directory, name+requestExtension), writeFiles(directory, files)
+	return files[name+requestExtension], writeFiles(directory, files)
 }
 
 // readSigningRequest returns the key that requests a certificate for name. The
