@@ -19,6 +19,9 @@ type report struct {
 	HealthyLoad *bench.Summary `json:"healthy_load,omitempty"`
 	WindowLoad  *bench.Summary `json:"window_load,omitempty"`
 
+	// ReadP99Series holds the read p99, in ms, of each second of the window.
+	ReadP99Series []float64 `json:"read_p99_series,omitempty"`
+
 	ReadP99Ratio      float64 `json:"read_p99_ratio,omitzero"`
 	FirstByteP99Ratio float64 `json:"first_byte_p99_ratio,omitzero"`
 	FailureCount      int     `json:"failure_count"`
@@ -49,6 +52,9 @@ func (r *report) addLatencies(result *bench.Result, trial *trial) {
 	loss := trial.lostAt.Sub(result.StartTime)
 	healthy, window := result.SummarizeWindow(max(warmUpDuration, loss-trial.healthyDuration), loss), result.SummarizeWindow(loss, loss+trial.timeline.end)
 	r.HealthyLoad, r.WindowLoad = &healthy, &window
+	for start := loss; start < loss+trial.timeline.end; start += time.Second {
+		r.ReadP99Series = append(r.ReadP99Series, result.SummarizeWindow(start, start+time.Second).Reads.Latency.P99)
+	}
 	r.ReadP99Ratio = window.Reads.Latency.P99 / healthy.Reads.Latency.P99
 	r.FirstByteP99Ratio = window.Reads.FirstByte.P99 / healthy.Reads.FirstByte.P99
 	r.FailureCount, r.failure = result.Reads.FailureCount+result.Writes.FailureCount, result.GetError()
@@ -68,8 +74,8 @@ func (r *report) formatSummary() string {
 	}
 	healthy, window := r.HealthyLoad, r.WindowLoad
 	return summary + fmt.Sprintf("\n  at %.0f files/s: read p50 %.2f -> %.2f ms, p99 %.2f -> %.2f ms (%.2f times), max %.0f -> %.0f ms\n"+
-		"  first-byte p99 %.2f -> %.2f ms (%.2f times); write p99 %.1f -> %.1f ms; %d failures",
+		"  first-byte p99 %.2f -> %.2f ms (%.2f times); write p99 %.1f -> %.1f ms; %d failures\n  read p99 by second of the window: %.0f",
 		r.Rate, healthy.Reads.Latency.P50, window.Reads.Latency.P50, healthy.Reads.Latency.P99, window.Reads.Latency.P99, r.ReadP99Ratio,
 		healthy.Reads.Latency.Max, window.Reads.Latency.Max, healthy.Reads.FirstByte.P99, window.Reads.FirstByte.P99, r.FirstByteP99Ratio,
-		healthy.Writes.Latency.P99, window.Writes.Latency.P99, r.FailureCount)
+		healthy.Writes.Latency.P99, window.Writes.Latency.P99, r.FailureCount, r.ReadP99Series)
 }
