@@ -59,3 +59,10 @@ FAULT_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )
 faults:
 	go test ./test/faults -count=1 -timeout 0 -v -parallel $(FAULT_PARALLELISM) -run '$(if $(SEED)$(DURATION),TestCampaign,.)' \
 		-long -seeds '$(SEED)' -duration '$(or $(DURATION),0s)'
+
+.PHONY: bench-catalog
+bench: bench-catalog
+
+# 50 million entries need about 30 GB under TMPDIR; see docs/catalog.md.
+bench-catalog:
+	go run ./test/benchmark/catalog -large $(or $(ENTRIES),50000000)

@@ -48,17 +48,17 @@ type WrittenSegment struct {
 
 // VersionSummary describes a version without its segments.
 type VersionSummary struct {
-	ID         Tag
-	Size       int64
-	ModifiedAt Timestamp
-	PartCount  int // 0 unless the version was written by a multipart upload
+	ID         Tag       `cbor:"1,keyasint"`
+	Size       int64     `cbor:"2,keyasint"`
+	ModifiedAt Timestamp `cbor:"3,keyasint"`
+	PartCount  int       `cbor:"4,keyasint"` // 0 unless the version was written by a multipart upload
 }
 
 // Version is an immutable list of segments.
 type Version struct {
 	VersionSummary
-	Head  SegmentRecord
-	Parts []SegmentRecord // in ascending order of part number
+	Head  SegmentRecord   `cbor:"5,keyasint"`
+	Parts []SegmentRecord `cbor:"6,keyasint"` // in ascending order of part number
 }
 
 // Condition restricts a mutation to certain current versions. The zero value always holds.
@@ -113,7 +113,7 @@ type ListRequest struct {
 
 // ListedObject is a key and its current version.
 type ListedObject struct {
-	Key string
+	Key string `cbor:"5,keyasint"`
 	VersionSummary
 }
 
@@ -127,11 +127,11 @@ type ListResponse struct {
 
 // Bucket is a namespace of keys.
 type Bucket struct {
-	Name      string
-	CreatedAt Timestamp
+	Name      string    `cbor:"1,keyasint"`
+	CreatedAt Timestamp `cbor:"2,keyasint"`
 	// IsWriteOnce makes a commit to an existing key fail with errcode.ErrWriteOnce. So does a
 	// delete, unless the caller may administer the bucket.
-	IsWriteOnce  bool
-	ObjectCount  int64
-	LogicalBytes int64
+	IsWriteOnce  bool  `cbor:"3,keyasint"`
+	ObjectCount  int64 `cbor:"4,keyasint"`
+	LogicalBytes int64 `cbor:"5,keyasint"`
 }

@@ -28,11 +28,11 @@ type IndexPage struct {
 
 // PlacementTotals counts the entries of one placement's index.
 type PlacementTotals struct {
-	SegmentCount int64
-	ShareBytes   int64  // sum of the segments' share lengths: what each server of the placement stores
-	LastSequence uint64 // highest sequence assigned so far
+	SegmentCount int64  `cbor:"1,keyasint"`
+	ShareBytes   int64  `cbor:"2,keyasint"` // sum of the segments' share lengths: what each server of the placement stores
+	LastSequence uint64 `cbor:"3,keyasint"` // highest sequence assigned so far
 	// SegmentCounts holds the number of segments by dimension.
-	SegmentCounts map[int]int64
+	SegmentCounts map[int]int64 `cbor:"4,keyasint"`
 }
 
 // MoveRequest switches up to MaxSegmentBatchSize segments from a placement to its successor.

@@ -76,11 +76,11 @@ type GroupStatus struct {
 
 // Totals counts the catalog's contents.
 type Totals struct {
-	BucketCount  int64
-	ObjectCount  int64
-	LogicalBytes int64 // file bytes of current versions
-	UploadCount  int64 // unfinished uploads
-	UploadBytes  int64 // file bytes of the parts of unfinished uploads
+	BucketCount  int64 `cbor:"1,keyasint"`
+	ObjectCount  int64 `cbor:"2,keyasint"`
+	LogicalBytes int64 `cbor:"3,keyasint"` // file bytes of current versions
+	UploadCount  int64 `cbor:"4,keyasint"` // unfinished uploads
+	UploadBytes  int64 `cbor:"5,keyasint"` // file bytes of the parts of unfinished uploads
 }
 
 // Status is the catalog leader's view of the cluster.
@@ -95,10 +95,10 @@ type Status struct {
 
 // Usage is the quota and the consumption of one lab, in file bytes.
 type Usage struct {
-	Lab         string
-	QuotaBytes  int64 // 0 means unlimited
-	ObjectCount int64
-	ObjectBytes int64
-	UploadCount int64
-	UploadBytes int64
+	Lab         string `cbor:"1,keyasint"`
+	QuotaBytes  int64  `cbor:"2,keyasint"` // 0 means unlimited
+	ObjectCount int64  `cbor:"3,keyasint"`
+	ObjectBytes int64  `cbor:"4,keyasint"`
+	UploadCount int64  `cbor:"5,keyasint"`
+	UploadBytes int64  `cbor:"6,keyasint"`
 }

@@ -21,9 +21,9 @@ const (
 	memTableSize   = 16 << 20
 )
 
-// newPebbleOptions returns the options of a member's database. onFailure receives disk errors and corruption that
+// NewPebbleOptions returns the options of a member's database. onFailure receives disk errors and corruption that
 // Pebble detects in the background.
-func newPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pebble.Options {
+func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          orderedMarkerFS{fs},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,

@@ -107,7 +107,7 @@ func newNode(options *Options, directory string) *node {
 		leaderChangeTime: time.Now(), leaderContactTime: time.Now(),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	n.databaseOptions = newPebbleOptions(options.FS, options.Logger, n.fail)
+	n.databaseOptions = NewPebbleOptions(options.FS, options.Logger, n.fail)
 	return n
 }
 

@@ -59,7 +59,7 @@ func (t *transaction) commitVersion(request *catalog.CommitRequest) error {
 	if err := checkCondition(bucket, request.Key, previous, request.Condition); err != nil {
 		return err
 	}
-	object := &objectRecord{Head: head.Descriptor.ComputeID(), Size: head.DataLength, Charges: []charge{{Lab: head.Descriptor.Writer, Bytes: head.DataLength}}}
+	object := newObjectRecord(head)
 	var replacedCharges []charge
 	if previous != nil {
 		replacedCharges = previous.Charges

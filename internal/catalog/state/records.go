@@ -46,7 +46,7 @@ type counters struct {
 
 type bucketRecord struct {
 	catalog.Bucket
-	UploadCount int64
+	UploadCount int64 `cbor:"16,keyasint"`
 }
 
 // charge is the file bytes that one lab has in a version or an upload.
@@ -66,6 +66,10 @@ type objectRecord struct {
 	PartList   uint64 // 0 if there are no parts
 	// Charges starts with the lab that the version counts for.
 	Charges []charge
+}
+
+func newObjectRecord(head *catalog.SegmentRecord) *objectRecord {
+	return &objectRecord{Head: head.Descriptor.ComputeID(), Size: head.DataLength, Charges: []charge{{Lab: head.Descriptor.Writer, Bytes: head.DataLength}}}
 }
 
 func (r *objectRecord) getSummary() catalog.VersionSummary {

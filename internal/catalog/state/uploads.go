@@ -122,7 +122,8 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 	if err != nil {
 		return err
 	}
-	object := &objectRecord{Head: head.Descriptor.ComputeID(), PartList: upload.PartList, Charges: []charge{{Lab: head.Descriptor.Writer}}}
+	object := newObjectRecord(head)
+	object.PartList = upload.PartList
 	unselected, err := t.selectParts(object, request.Parts)
 	if err != nil {
 		return err

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/devcluster"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	labCount   = 9000
+	objectSize = 50_000_000
+	// multiplier scatters consecutive integers, and makes them incompressible.
+	multiplier = 0x9e3779b97f4a7c15
+)
+
+// getKey returns the 55-byte key of an entry. Consecutive entries are far apart in key order.
+func getKey(entry int) string {
+	return fmt.Sprintf("lab-%04d/sample-%016x/aligned.sorted.markdup", entry%labCount, uint64(entry)*multiplier)
+}
+
+func getDiskID(server topology.ServerID) topology.DiskID {
+	return 1<<60 + topology.DiskID(server.Group)<<8 + topology.DiskID(server.Slot)
+}
+
+// newHead returns a segment whose nonce is the entry and the salt, so that a lookup can be verified.
+func newHead(config *topology.Config, clusterMap *topology.Map, entry int, salt uint64) catalog.SegmentRecord {
+	descriptor := segment.Descriptor{Writer: "admin", Bucket: devcluster.Bucket, Dimension: config.Dimension, UploadEpoch: clusterMap.UploadEpoch}
+	binary.LittleEndian.PutUint64(descriptor.Nonce[:], uint64(entry)*multiplier)
+	binary.LittleEndian.PutUint64(descriptor.Nonce[8:], salt)
+	return catalog.SegmentRecord{Descriptor: descriptor, Placement: clusterMap.Placements[0].ID, DataLength: objectSize, TrailerLength: 128}
+}
+
+func (c *cluster) getSeedPath() string { return filepath.Join(c.directory, "seed") }
+
+// generate provisions the cluster and writes its entries, unless an earlier run has.
+func (c *cluster) generate(ctx context.Context, basePort int) (err error) {
+	if _, err := os.Stat(c.getSeedPath()); err == nil {
+		c.files, err = devcluster.Open(c.directory, "")
+		return err
+	}
+	if c.files, err = devcluster.Provision(devcluster.Options{Directory: c.directory, GroupCount: 5, BasePort: basePort, Timing: topology.Timing{GracePeriod: 5 * time.Second}}); err != nil {
+		return err
+	}
+	admin, err := c.files.OpenSession()
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	database, err := openDatabase(c.getSeedPath() + ".partial")
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(c.writeEntries(ctx, database, admin.Credentials.GetConfig(), admin.Credentials.GetSignedConfig()), database.Flush(), database.Close()); err != nil {
+		return err
+	}
+	return os.Rename(c.getSeedPath()+".partial", c.getSeedPath())
+}
+
+func (c *cluster) writeEntries(ctx context.Context, database *pebble.DB, config *topology.Config, signedConfig []byte) error {
+	update := &state.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{}}
+	for _, server := range config.ListServers() {
+		update.Groups[server.Group] = append(update.Groups[server.Group], topology.ServerStatus{Disk: getDiskID(server)})
+	}
+	creation := catalog.Mutation{RequestID: catalog.RequestID{UploadEpoch: 1}, CreateBucket: &catalog.CreateBucketRequest{Name: devcluster.Bucket}}
+	machine, batch := new(state.Machine), database.NewIndexedBatch()
+	defer batch.Close()
+	for _, command := range []state.Command{
+		{Initialize: &state.Initialization{ClusterID: 1, SignedConfig: signedConfig}},
+		{UpdateServers: update},
+		{Time: catalog.Timestamp(time.Now().UnixNano()), Request: &state.Request{Caller: "admin", Mutation: creation}},
+	} {
+		if _, err := machine.Apply(batch, 0, codec.Marshal(command)); err != nil {
+			return err
+		}
+	}
+	machine.Publish()
+	makeObject := func(entry int) *state.SyntheticObject {
+		head := newHead(config, machine.GetSummary().Map, entry, ^uint64(entry)*multiplier)
+		return &state.SyntheticObject{Number: uint64(entry + 1), Key: getKey(entry), Head: head, ShareLength: objectSize / 42}
+	}
+	for table := range state.SyntheticTableCount {
+		source := func(entry int) ([]byte, any) { return machine.MakeRecord(makeObject(entry), table) }
+		if err := ingestRecords(ctx, database, c.getSeedPath(), c.entryCount, source); err != nil {
+			return err
+		}
+		fmt.Printf("%d entries: generated table %d of %d\n", c.entryCount, table+1, state.SyntheticTableCount)
+	}
+	return cmp.Or(machine.CountSyntheticObjects(batch, makeObject(c.entryCount-1)), batch.Commit(pebble.Sync))
+}
