@@ -33,6 +33,7 @@ func TestHealthyCluster(t *testing.T) {
 		})
 	}
 	t.Run("memory limit", func(t *testing.T) { testMemoryLimit(t, cluster) })
+	t.Run("changing file", func(t *testing.T) { testChangingFile(t, openClient(t, cluster, coset.Options{})) })
 	t.Run("grants", func(t *testing.T) { testGrants(t, cluster) })
 	t.Run("stuck entropy", func(t *testing.T) {
 		healthy := io.LimitReader(rand.NewChaCha8([32]byte{}), 100_000)
@@ -51,7 +52,7 @@ func requireBudgetReleased(t *testing.T, client *coset.Client) {
 
 func testSizes(t *testing.T, client *coset.Client) {
 	// The trailer of 128 bytes ends before, at and after the end of a row and of a batch.
-	for _, size := range []int{0, 1, 4096, rowSize - 129, rowSize - 128, rowSize - 127, rowSize, 4*rowSize - 1, 4 * rowSize, 16 * rowSize, 3_000_001} {
+	for _, size := range []int{0, 1, 4096, rowSize - 129, rowSize - 128, rowSize - 127, rowSize, 4*rowSize - 1, 4 * rowSize, 64*rowSize - 1, 64 * rowSize} {
 		data := generateData(size, 1)
 		putData(t, client, "sizes", data)
 		requireObjectData(t, client, "sizes", data)
@@ -187,6 +188,31 @@ func testInputErrors(t *testing.T, client *coset.Client) {
 	require.ErrorIs(t, err, context.Canceled)
 	requireObjectData(t, client, "input", []byte("old"))
 	require.Zero(t, client.GetStatistics().RetryCount)
+}
+
+// failingReaderAt fails at and beyond an offset.
+type failingReaderAt struct {
+	offset int64
+	err    error
+}
+
+func (r failingReaderAt) ReadAt(data []byte, offset int64) (int, error) {
+	if offset+int64(len(data)) > r.offset {
+		return 0, r.err
+	}
+	clear(data)
+	return len(data), nil
+}
+
+// testChangingFile fails the workers that read an input in parallel.
+func testChangingFile(t *testing.T, client *coset.Client) {
+	for cause, message := range map[error]string{io.EOF: "became shorter", coset.ErrUnavailable: "read input"} {
+		_, err := client.Put(t.Context(), bucket, "changing", io.NewSectionReader(failingReaderAt{4_000_000, cause}, 0, 6_000_000), coset.PutOptions{})
+		require.ErrorContains(t, err, message)
+	}
+	_, err := client.Stat(t.Context(), bucket, "changing")
+	require.ErrorIs(t, err, coset.ErrNotFound)
+	requireBudgetReleased(t, client)
 }
 
 func testInvalidArguments(t *testing.T, client *coset.Client) {

@@ -104,7 +104,7 @@ func TestLongStreamSurvivesLossOfGroup(t *testing.T) {
 
 func TestWriteAvoidsLostGroupAndReadFollowsMove(t *testing.T) {
 	timing := devcluster.DefaultTiming
-	timing.Retention = 3 * time.Second
+	timing.Retention = 8 * time.Second
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 6, Timing: timing})
 	client, data := openClient(t, cluster, coset.Options{}), generateData(100_000, 4)
 	cluster.Stop("g05")
@@ -118,9 +118,14 @@ func TestWriteAvoidsLostGroupAndReadFollowsMove(t *testing.T) {
 	require.NoError(t, err)
 	defer object.Close()
 	head := lookUpHead(t, cluster, "key0")
+	unpinnedID := lookUpHead(t, cluster, "key1").Descriptor.ComputeID()
 	putData(t, client, "key0", []byte("newer"))
-	// The pinned version outlives its retention, and then moves from g00 to g05.
-	time.Sleep(3 * timing.Retention)
+	putData(t, client, "key1", []byte("newer"))
+	// The pinned version outlives one that was superseded later, and then moves from g00 to g05.
+	require.Eventually(t, func() bool {
+		placements, err := cluster.Session.Catalog.GetSegments(t.Context(), []segment.ID{unpinnedID})
+		return err == nil && placements[0] == 0
+	}, time.Minute, 50*time.Millisecond)
 	_, err = object.ReadAt(make([]byte, 1), 0)
 	require.NoError(t, err)
 	require.NoError(t, cluster.Session.Catalog.SetGroupState(t.Context(), 0, topology.GroupDraining))

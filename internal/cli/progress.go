@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"sync/atomic"
 	"time"
@@ -11,6 +13,7 @@ import (
 )
 
 const (
+	smallFileSize    = 1 << 20
 	unknownSize      = -1
 	progressInterval = 100 * time.Millisecond
 )
@@ -75,17 +78,37 @@ func (r progressReader) Read(data []byte) (int, error) {
 	return count, err
 }
 
-// progressFile is a progressReader that can seek, and then takes back what is read again.
+// progressFile counts the bytes of a file up to the highest offset read, so that a retry counts nothing twice.
 type progressFile struct {
-	progressReader
-	file *os.File
+	file      *os.File
+	progress  *progress
+	endOffset atomic.Int64
 }
 
-func (f progressFile) Seek(offset int64, whence int) (int64, error) {
-	previous, _ := f.file.Seek(0, io.SeekCurrent)
-	position, err := f.file.Seek(offset, whence)
-	if err == nil {
-		f.progress.byteCount.Add(position - previous)
+func (f *progressFile) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.file.ReadAt(data, offset)
+	if errors.Is(err, io.EOF) {
+		return count, &fs.PathError{Op: "read", Path: f.file.Name(), Err: errors.New("the file became shorter")}
 	}
-	return position, err
+	if previous, end := f.endOffset.Load(), offset+int64(count); end > previous && f.endOffset.CompareAndSwap(previous, end) {
+		f.progress.byteCount.Add(end - previous)
+	}
+	return count, err
+}
+
+// wrapInput returns a reader of source that counts its bytes. That of a large regular file can still
+// seek and be read in parallel. A small file is counted at once, since its stated size may be wrong, as in /proc.
+func (p *progress) wrapInput(source io.Reader) io.Reader {
+	if file, isFile := source.(*os.File); isFile {
+		info, statErr := file.Stat()
+		offset, seekErr := file.Seek(0, io.SeekCurrent)
+		if statErr == nil && seekErr == nil && info.Mode().IsRegular() {
+			if size := info.Size() - offset; size > smallFileSize {
+				return io.NewSectionReader(&progressFile{file: file, progress: p}, offset, size)
+			}
+			p.byteCount.Add(info.Size())
+			return file
+		}
+	}
+	return progressReader{source, p}
 }

@@ -103,14 +103,7 @@ func (p *putCommand) putFile(ctx context.Context, path string, target remotePath
 }
 
 func (p *putCommand) putReader(ctx context.Context, source io.Reader, target remotePath, progress *progress) error {
-	counted := progressReader{source, progress}
-	input := io.Reader(counted)
-	if file, isFile := source.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			input = progressFile{counted, file}
-		}
-	}
-	if _, err := p.client.Put(ctx, target.bucket, target.key, input, p.options); err != nil {
+	if _, err := p.client.Put(ctx, target.bucket, target.key, progress.wrapInput(source), p.options); err != nil {
 		return fmt.Errorf("put %.200s: %w", target, err)
 	}
 	return nil

@@ -5,8 +5,8 @@ import "sync/atomic"
 const (
 	// minBatchRows is the batch that a transfer with nothing in flight always gets.
 	minBatchRows = 4
-	// maxBatchRows gives each server messages of about 64 KiB.
-	maxBatchRows = 64
+	// maxBatchRows gives each server messages of just under 256 KiB, the most that the transport writes at once.
+	maxBatchRows = 255
 	// batchesPerWindow is the least number of batches into which a transfer divides its window.
 	batchesPerWindow = 3
 )

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"strings"
+	"sync/atomic"
 
 	"github.com/tinmoor/coset/internal/buffer"
 )
@@ -27,6 +30,11 @@ type input struct {
 
 	seeker      io.Seeker // nil if reader cannot seek
 	startOffset int64
+	// readerAt, if not nil, lets the encoding workers read the first sizeHint bytes in parallel.
+	readerAt io.ReaderAt
+	// skippedBytes counts the bytes left to them. Once isSequential is set, the rest comes from reader.
+	skippedBytes int64
+	isSequential bool
 
 	// copies holds everything read since the last rewind, unless isCopyDropped is set.
 	copies        []*buffer.Buffer
@@ -34,7 +42,7 @@ type input struct {
 	isCopyDropped bool
 	isAtEnd       bool
 	// hasFailed is set after an error of the reader, which is final whatever its kind.
-	hasFailed bool
+	hasFailed atomic.Bool
 }
 
 func newInput(reader io.Reader, sizeHint int64, budget *budget) (*input, error) {
@@ -58,13 +66,52 @@ func newInput(reader io.Reader, sizeHint int64, budget *budget) (*input, error) 
 	in.seeker, in.startOffset = seeker, startOffset
 	if endOffset, err := seeker.Seek(0, io.SeekEnd); err == nil {
 		in.sizeHint = max(0, endOffset-startOffset)
+		// Another type might embed one of these and replace only its Read.
+		switch reader.(type) {
+		case *os.File, *io.SectionReader, *bytes.Reader, *strings.Reader:
+			in.readerAt = reader.(io.ReaderAt)
+		}
 	}
 	return in, in.rewind()
+}
+
+// canReadAt reports whether the next length bytes may be skipped and read with readAt.
+func (in *input) canReadAt(length int64) bool {
+	return in.readerAt != nil && !in.isSequential && in.skippedBytes+length <= in.sizeHint
+}
+
+// skip returns the offset of the next length bytes, and passes over them.
+func (in *input) skip(length int64) int64 {
+	in.skippedBytes += length
+	return in.skippedBytes - length
+}
+
+// readAt reads skipped bytes. It is safe for concurrent use.
+func (in *input) readAt(destination []byte, offset int64) error {
+	count, err := in.readerAt.ReadAt(destination, in.startOffset+offset)
+	if count == len(destination) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("it became shorter than its initial %d bytes", in.sizeHint)
+	}
+	return in.recordFailure(err)
+}
+
+func (in *input) recordFailure(err error) error {
+	in.hasFailed.Store(true)
+	return fmt.Errorf("read input: %w", err)
 }
 
 // fill reads until destination is full or the input ends, and sets isAtEnd in the second case.
 // Unlike io.ReadFull, it does not confuse a reader's own io.ErrUnexpectedEOF with the end.
 func (in *input) fill(destination []byte) (int, error) {
+	if !in.isSequential && in.skippedBytes > 0 {
+		if _, err := in.seeker.Seek(in.startOffset+in.skippedBytes, io.SeekStart); err != nil {
+			return 0, in.recordFailure(err)
+		}
+	}
+	in.isSequential = true
 	length := 0
 	for length < len(destination) && !in.isAtEnd {
 		count, err := in.reader.Read(destination[length:])
@@ -72,8 +119,7 @@ func (in *input) fill(destination []byte) (int, error) {
 		if err == io.EOF {
 			in.isAtEnd = true
 		} else if err != nil {
-			in.hasFailed = true
-			return 0, fmt.Errorf("read input: %w", err)
+			return 0, in.recordFailure(err)
 		}
 	}
 	if in.seeker == nil && !in.isCopyDropped && length > 0 {
@@ -113,7 +159,7 @@ func (in *input) rewind() error {
 		return errors.New("the input stream cannot be read again")
 	}
 	if in.seeker != nil {
-		in.isAtEnd = false
+		in.isAtEnd, in.isSequential, in.skippedBytes = false, false, 0
 		if _, err := in.seeker.Seek(in.startOffset, io.SeekStart); err != nil {
 			return fmt.Errorf("seek input to offset %d: %w", in.startOffset, err)
 		}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -85,14 +86,20 @@ func (u *upload) satisfiesWriteRule(shares mrlrc.ShareSet) bool {
 	return shares.Count() > u.dimension && u.config.SatisfiesWriteRule(shares, u.dimension)
 }
 
-// reserveBatch waits until the window has room, and returns the number of rows that it reserved.
-func (u *upload) reserveBatch(ctx context.Context, maxRowCount int, canSpool bool) (rowCount int, err error) {
-	bytesPerRow := int64(segment.GetRowPayloadSize(u.code) + len(u.servers)*segment.BlockSize)
-	err = u.waitUntil(ctx, canSpool, func() bool {
-		rowCount = u.engine.budget.reserveRows(maxRowCount, bytesPerRow, u.heldBytes, len(u.unsettled) == 0)
-		return rowCount > 0
+// reserveBatch waits until the window has room for batch, and adds it with at most maxRowCount rows.
+func (u *upload) reserveBatch(ctx context.Context, batch *writeBatch, maxRowCount int, canSpool bool) error {
+	bytesPerRow := int64(batch.plaintextBytesPerRow + len(u.servers)*segment.BlockSize)
+	return u.waitUntil(ctx, canSpool, func() bool {
+		batch.reservedRowCount = u.engine.budget.reserveRows(maxRowCount, bytesPerRow, u.heldBytes, len(u.unsettled) == 0)
+		if batch.reservedRowCount == 0 {
+			return false
+		}
+		batch.stepCount.Store(1)
+		u.unsettled = append(u.unsettled, batch)
+		u.heldBytes += int64(batch.reservedRowCount) * bytesPerRow
+		u.activeBatchCount++
+		return true
 	})
-	return rowCount, err
 }
 
 // waitUntilStored returns nil once the durable shares satisfy the write rule.
@@ -159,25 +166,33 @@ func (u *upload) listAcknowledgements() []topology.DiskID {
 	return slices.Clone(u.disks)
 }
 
-func (u *upload) addBatch(batch *writeBatch) {
-	batch.payloadEnd = batch.firstRow*int64(segment.GetRowPayloadSize(u.code)) + int64(len(batch.plaintext.Bytes))
+// abort ends the attempt after a failure of the input or of the encoding. Nothing more is sent.
+func (u *upload) abort(err error) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if batch.firstRow == 0 && (!batch.isFinal || batch.reservedRowCount > minBatchRows) {
-		u.callContext, u.cancel = context.WithCancel(u.callContext)
-	}
-	u.unsettled = append(u.unsettled, batch)
-	u.heldBytes += batch.getReservation()
-	u.activeBatchCount++
-	u.activityTime = getMonotonicTime()
+	u.err, u.live = cmp.Or(u.err, err), mrlrc.ShareSet{}
+	wait.SendSignal(u.signal)
 }
 
-// startSending returns the servers that get the encoded batch, and frees the other shares.
-func (u *upload) startSending(batch *writeBatch, encodingErr error) (context.Context, mrlrc.ShareSet) {
+func (u *upload) getError() error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if encodingErr != nil {
-		u.err, u.live = encodingErr, mrlrc.ShareSet{}
+	return u.err
+}
+
+// startSending returns the servers that get the encoded batch, and frees its other memory.
+func (u *upload) startSending(batch *writeBatch) (context.Context, mrlrc.ShareSet) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if batch.isBulk() && u.cancel == nil {
+		u.callContext, u.cancel = context.WithCancel(u.callContext)
+	}
+	if batch.plaintextBytesPerRow > 0 {
+		u.engine.budget.release(batch.getPlaintextReservation())
+		u.heldBytes -= batch.getPlaintextReservation()
+		if !batch.isFinal {
+			wait.SendSignal(u.signal)
+		}
 	}
 	maxBacklog := max(minBacklogBytes, u.engine.budget.getWindow()/backlogDivisor)
 	for index := range u.servers {
@@ -219,13 +234,13 @@ func (u *upload) recordAcceptance(batch *writeBatch, index int, disk topology.Di
 }
 
 func (u *upload) isSettled(batch *writeBatch) bool {
-	return u.live.Subtract(batch.accepted).IsEmpty() || u.satisfiesWriteRule(batch.accepted.Intersect(u.live))
+	return batch.sendTime != 0 && u.live.Subtract(batch.accepted).IsEmpty() || u.satisfiesWriteRule(batch.accepted.Intersect(u.live))
 }
 
 func (u *upload) settleBatch(position int) {
 	batch := u.unsettled[position]
 	u.unsettled = slices.Delete(u.unsettled, position, position+1)
-	u.heldBytes -= batch.getReservation()
+	u.heldBytes -= int64(len(u.servers)) * batch.getShareReservation()
 	if !u.live.IsEmpty() {
 		u.settledLength, u.settleTime = max(u.settledLength, batch.payloadEnd), getMonotonicTime()
 	}

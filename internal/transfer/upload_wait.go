@@ -65,7 +65,8 @@ func (u *upload) dropStalledServers(canSpool bool) error {
 		}
 		u.engine.Transport.Ping(u.servers[index])
 	}
-	if idleTime > u.engine.Timeout {
+	// Without a message in flight, the attempt is waiting for its own input or encoding.
+	if idleTime > u.engine.Timeout && !waiting.IsEmpty() {
 		return u.explainShortage(u.live.Subtract(waiting))
 	}
 	// If no server answers, the client is cut off. A stream that cannot be replayed needs rank k.

@@ -2,7 +2,9 @@ package transfer
 
 import (
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/buffer"
@@ -13,19 +15,23 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// writeBatch is a run of rows of an upload, from its plaintext to the answer of the last server.
+// writeBatch is a run of rows of an upload that goes to each server as one message.
 type writeBatch struct {
-	upload           *upload
-	firstRow         int64
-	reservedRowCount int
-	plaintext        *buffer.Buffer
-	isFinal          bool
+	upload   *upload
+	firstRow int64
+	// The batch has reserved the shares of reservedRowCount rows, and plaintextBytesPerRow for each.
+	reservedRowCount, plaintextBytesPerRow int
+	// stepCount counts the chunks that are being encoded, plus one while more may follow.
+	// The goroutine that takes it to zero sends the batch.
+	stepCount atomic.Int32
 
+	// The fields below are constant once the batch is sent. batchMessages is nil before the first chunk.
 	*batchMessages
 	// messageSize is the length of each share of the batch.
 	messageSize int
 	// payloadEnd is the payload offset at which the batch ends.
 	payloadEnd int64
+	isFinal    bool
 
 	// upload.mutex guards the fields below.
 	sendTime          time.Duration
@@ -45,41 +51,80 @@ type batchMessages struct {
 var batchMessagesPool = sync.Pool{New: func() any { return new(batchMessages) }}
 
 func (b *writeBatch) getPlaintextReservation() int64 {
-	return int64(b.reservedRowCount * segment.GetRowPayloadSize(b.upload.code))
+	return int64(b.reservedRowCount * b.plaintextBytesPerRow)
 }
 
 func (b *writeBatch) getShareReservation() int64 {
 	return int64(b.reservedRowCount * segment.BlockSize)
 }
 
-func (b *writeBatch) getReservation() int64 {
-	return b.getPlaintextReservation() + int64(len(b.upload.servers))*b.getShareReservation()
+func (b *writeBatch) getShareOffset() int64 {
+	if b.firstRow == 0 {
+		return 0
+	}
+	return segment.GetRowOffset(b.firstRow)
 }
 
-// discard frees a batch that was never started.
-func (b *writeBatch) discard() {
-	b.plaintext.Release()
-	b.upload.engine.budget.release(b.getReservation())
-}
-
-func (b *writeBatch) allocateShares() {
+func (b *writeBatch) allocateShares(size int) {
 	shareCount := len(b.upload.servers)
+	b.upload.engine.backgroundCount.Add(1)
 	b.batchMessages = batchMessagesPool.Get().(*batchMessages)
 	if len(b.calls) != shareCount {
 		*b.batchMessages = batchMessages{
 			calls: make([]transport.Call, shareCount), shares: make([][]byte, shareCount), buffers: make([]*buffer.Buffer, shareCount),
 		}
 	}
-	if b.messageSize <= bulkMessageSize {
-		b.slab = buffer.Get(shareCount * b.messageSize)
+	if size <= bulkMessageSize {
+		b.slab = buffer.Get(shareCount * size)
 	}
 	for index := range shareCount {
 		if b.slab != nil {
-			b.shares[index] = b.slab.Bytes[index*b.messageSize:][:b.messageSize]
+			b.shares[index] = b.slab.Bytes[index*size:][:size]
 		} else {
-			b.buffers[index] = buffer.Get(b.messageSize)
+			b.buffers[index] = buffer.Get(size)
 			b.shares[index] = b.buffers[index].Bytes
 		}
+	}
+}
+
+// addChunk extends the batch by c, which must then call finishStep.
+func (b *writeBatch) addChunk(c chunk) {
+	code := b.upload.code
+	b.messageSize = int(segment.GetRowOffset(c.firstRow)-b.getShareOffset()) + segment.GetEncodedLength(code, c.length)
+	b.payloadEnd = c.firstRow*int64(segment.GetRowPayloadSize(code)) + int64(c.length)
+	if b.batchMessages == nil && c.isFinal {
+		b.allocateShares(b.messageSize)
+	} else if b.batchMessages == nil {
+		b.allocateShares(int(segment.GetRowOffset(b.firstRow+int64(b.reservedRowCount)) - b.getShareOffset()))
+	}
+	b.stepCount.Add(1)
+}
+
+// sliceShares returns the part of every share that starts at row.
+func (b *writeBatch) sliceShares(row int64) [][]byte {
+	shares := slices.Clone(b.shares)
+	skipBytes(shares, int(segment.GetRowOffset(row)-b.getShareOffset()))
+	return shares
+}
+
+// finishInput says that no chunk follows. After an error, the batch is freed and not sent.
+func (b *writeBatch) finishInput(isFinal bool, err error) {
+	b.isFinal = isFinal
+	if b.batchMessages == nil {
+		b.allocateShares(0)
+	}
+	if err == nil && b.firstRow == 0 {
+		err = b.upload.encoder.EncodeKey(b.shares)
+	}
+	b.finishStep(err)
+}
+
+func (b *writeBatch) finishStep(err error) {
+	if err != nil {
+		b.upload.abort(err)
+	}
+	if b.stepCount.Add(-1) == 0 {
+		b.send()
 	}
 }
 
@@ -99,41 +144,27 @@ func (b *writeBatch) releaseMessages() {
 	b.upload.engine.backgroundCount.Add(-1)
 }
 
-// encodeAndSend encodes the batch, which draws its random symbols, and queues one message per server.
-func (b *writeBatch) encodeAndSend() {
+func (b *writeBatch) isBulk() bool {
+	return b.firstRow > 0 || !b.isFinal || b.messageSize > bulkMessageSize
+}
+
+// send queues one message per server.
+func (b *writeBatch) send() {
 	u := b.upload
-	request := shareapi.WriteRequest{Descriptor: u.descriptor, Offset: segment.GetRowOffset(b.firstRow), ShareLength: shareapi.UnknownLength}
-	keyLength := 0
-	if b.firstRow == 0 {
-		keyLength, request.Offset = segment.KeyBlockSize, 0
-	}
-	b.messageSize = keyLength + segment.GetEncodedLength(u.code, len(b.plaintext.Bytes))
+	request := shareapi.WriteRequest{Descriptor: u.descriptor, Offset: b.getShareOffset(), ShareLength: shareapi.UnknownLength}
 	if b.isFinal {
 		request.ShareLength = request.Offset + int64(b.messageSize)
 	}
 	message := shareapi.Write.NewMessage(&request, nil)
-	if b.messageSize > bulkMessageSize || b.firstRow > 0 {
+	if b.isBulk() {
 		message.Priority = transport.Bulk
 	}
-	u.engine.backgroundCount.Add(1)
-	b.allocateShares()
 	onDone := b.recordResponse
 	for index, share := range b.shares {
-		message.Body = share
+		message.Body = share[:b.messageSize]
 		b.calls[index] = transport.Call{Request: message, Tag: index, OnDone: onDone}
 	}
-	var err error
-	if keyLength > 0 {
-		err = u.encoder.EncodeKey(b.shares)
-		skipBytes(b.shares, keyLength)
-	}
-	if err == nil {
-		err = u.encoder.EncodeRows(b.shares, b.plaintext.Bytes, b.firstRow, b.isFinal)
-	}
-	b.plaintext.Release()
-	u.engine.budget.release(b.getPlaintextReservation())
-
-	callContext, recipients := u.startSending(b, err)
+	callContext, recipients := u.startSending(b)
 	u.engine.sentBytes.Add(int64(recipients.Count() * b.messageSize))
 	// The messages stay allocated until the last of these calls is done.
 	calls := b.calls

@@ -8,20 +8,13 @@ import (
 	"io"
 	"time"
 
-	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
 )
 
-const (
-	// A payload of at most singleBatchRows is one batch, because each batch costs a message per server.
-	singleBatchRows = 16
-	// A longer one is cut into at least minBatchCount batches, so that encoding and sending overlap.
-	minBatchCount = 8
-	// longWriteTime is the duration after which a stream checks its placement before it commits.
-	longWriteTime = time.Second
-)
+// longWriteTime is the duration after which a stream checks its placement before it commits.
+const longWriteTime = time.Second
 
 // WriteRequest describes one segment to write.
 type WriteRequest struct {
@@ -65,7 +58,7 @@ func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
 			}
 		}
 		switch {
-		case err == nil || errors.Is(err, errcode.ErrOutcomeUnknown) || in.hasFailed:
+		case err == nil || errors.Is(err, errcode.ErrOutcomeUnknown) || in.hasFailed.Load():
 			return err
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -153,64 +146,4 @@ func (e *Engine) runAttempt(ctx context.Context, u *upload, in *input, request *
 		e.degradedCount.Add(1)
 	}
 	return nil
-}
-
-// sendPayload reads the input batch by batch and starts the encoding of each.
-func (u *upload) sendPayload(ctx context.Context, in *input, getTrailer func() (Trailer, error)) error {
-	rowSize := segment.GetRowPayloadSize(u.code)
-	for firstRow := int64(0); ; {
-		rowCount, err := u.reserveBatch(ctx, getBatchRowCount(in.sizeHint, firstRow, int64(rowSize)), !in.canRewind())
-		if err != nil {
-			return err
-		}
-		batch := &writeBatch{upload: u, firstRow: firstRow, reservedRowCount: rowCount, plaintext: buffer.Get(rowCount * rowSize)}
-		if err := u.fillBatch(batch, in, getTrailer); err != nil {
-			batch.discard()
-			return err
-		}
-		u.addBatch(batch)
-		if batch.isFinal {
-			batch.encodeAndSend()
-			return nil
-		}
-		go batch.encodeAndSend()
-		firstRow += int64(rowCount)
-	}
-}
-
-// fillBatch reads the batch's file bytes, and appends the trailer if they are the last. The trailer is
-// never empty, so a full batch is never the final one.
-func (u *upload) fillBatch(batch *writeBatch, in *input, getTrailer func() (Trailer, error)) error {
-	trailer, length := Trailer{IsTruncated: true}, 0
-	if !u.isSpooling() {
-		var err error
-		if length, err = in.fill(batch.plaintext.Bytes); err != nil {
-			return err
-		}
-		if u.record.DataLength += int64(length); u.record.DataLength > segment.MaxPayloadLength-maxTrailerLength {
-			return errcode.New(errcode.Invalid, "the input exceeds the limit of %d bytes per segment", int64(segment.MaxPayloadLength-maxTrailerLength))
-		}
-		if !in.isAtEnd {
-			return nil
-		}
-		if trailer, err = getTrailer(); err != nil {
-			return err
-		}
-	}
-	encoded, err := encodeTrailer(trailer)
-	if err != nil {
-		return err
-	}
-	u.record.TrailerLength, batch.isFinal = int64(len(encoded)), true
-	batch.plaintext.Bytes = append(batch.plaintext.Bytes[:length], encoded...)
-	return nil
-}
-
-// getBatchRowCount returns the preferred size of the batch at firstRow. sizeHint is negative if unknown.
-func getBatchRowCount(sizeHint, firstRow, rowSize int64) int {
-	expectedRowCount := sizeHint/rowSize + 1
-	if sizeHint < 0 || firstRow >= expectedRowCount {
-		return int(min(max(minBatchRows, 3*firstRow), maxBatchRows))
-	}
-	return int(min(expectedRowCount-firstRow, max(singleBatchRows, expectedRowCount/minBatchCount), maxBatchRows))
 }
