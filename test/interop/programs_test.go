@@ -41,7 +41,7 @@ func linkPrograms(t *testing.T) string {
 		if os.Getenv("COSET_INTEROP_REQUIRED") != "" {
 			report = t.Fatalf
 		}
-		report("missing programs: %s\nOn Debian or Ubuntu, run .ci/install-interop, or:\n"+
+		report("missing programs: %s\nOn Debian or Ubuntu, run .ci/install-programs, or:\n"+
 			"  apt-get install samtools bcftools tabix awscli python3-boto3 rclone s3cmd openssl", strings.Join(missing, ", "))
 	}
 	return directory
