@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,9 +20,17 @@ const (
 	admissionTimeout = time.Minute
 )
 
-// reservation is a request's part of a memory budget. Requests that do not fit wait in arrival order.
+// budget is memory that requests reserve. Those that do not fit wait in arrival order.
+type budget struct {
+	bytes       *semaphore.Weighted
+	waiterCount atomic.Int64
+}
+
+func newBudget(size int64) *budget { return &budget{bytes: semaphore.NewWeighted(size)} }
+
+// reservation is a request's part of a budget.
 type reservation struct {
-	budget *semaphore.Weighted
+	budget *budget
 	size   int64
 }
 
@@ -35,27 +44,34 @@ func (g *Gateway) admitRequest(r *request) error {
 	if transferSize < 0 || r.key == "" || r.hasCopySource() {
 		transferSize = maxBufferedSize
 	}
-	return r.reservation.resize(r.Context(), transferSize)
+	return r.reserveMemory(transferSize)
 }
 
-// resize replaces the reservation by one for a transfer of transferSize bytes.
-func (r *reservation) resize(ctx context.Context, transferSize int64) error {
-	r.release()
-	size := baseRequestSize + min(transferSize, maxBufferedSize)
-	if !r.budget.TryAcquire(size) {
-		ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
-		defer cancel()
-		if r.budget.Acquire(ctx, size) != nil {
+// reserveMemory replaces the reservation by one for a transfer of transferSize bytes.
+// A request whose response has started is never refused.
+func (r *request) reserveMemory(transferSize int64) error {
+	r.reservation.release()
+	budget, size := r.reservation.budget, baseRequestSize+min(transferSize, maxBufferedSize)
+	if !budget.bytes.TryAcquire(size) {
+		budget.waiterCount.Add(1)
+		defer budget.waiterCount.Add(-1)
+		ctx := r.Context()
+		if r.status == 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, admissionTimeout)
+			defer cancel()
+		}
+		if budget.bytes.Acquire(ctx, size) != nil {
 			return s3error.SlowDown.Errorf("The gateway had no free memory for %v. Send fewer requests at once, or raise its memory limit.", admissionTimeout)
 		}
 	}
-	r.size = size
+	r.reservation.size = size
 	return nil
 }
 
 func (r *reservation) release() {
 	if r.size > 0 {
-		r.budget.Release(r.size)
+		r.budget.bytes.Release(r.size)
 		r.size = 0
 	}
 }

@@ -18,21 +18,31 @@ const (
 	smallBlockSize          = 16 << 10
 	largeBlockDownloadCount = 64
 
+	// For the first slowStartSize bytes of a response, writes are small and block once the kernel holds
+	// maxUnsentSize unsent bytes. Otherwise it accepts megabytes of a range that htslib is about to drop,
+	// and the read-ahead grows as if they had been consumed. See journal/gateway.md.
+	slowStartSize = 2 << 20
+	maxUnsentSize = 32 << 10
+
 	// stallTimeout is how long a write to the client may block before its download is suspended.
 	stallTimeout = time.Second
+	// timeSlice is how long a download keeps its reservation while other requests wait for memory.
+	timeSlice = time.Second
 )
 
 // download streams a range of a pinned version to the client.
 //
 // While the client does not read, the download is suspended: it gives up its read-ahead and its
 // reservation, and later continues from the same version. So idle responses, which htslib leaves
-// open, cannot starve other requests, and none has to be cut off.
+// open, cannot starve other requests, and none has to be cut off. Likewise, downloads take turns
+// when more of them run than the budget admits.
 type download struct {
 	gateway    *Gateway
 	request    *request
 	object     *coset.Object
 	remaining  byteRange     // not yet read from the cluster or the cache
 	reader     *coset.Reader // at remaining.offset; nil while suspended
+	openedAt   time.Time     // of reader
 	firstBlock []byte
 }
 
@@ -79,13 +89,26 @@ func (d *download) writeBlocks() error {
 	defer d.gateway.downloadCount.Add(-1)
 	storage := buffer.Get(blockSize)
 	defer storage.Release()
-	for d.remaining.length > 0 {
+	limitUnsentBytes(d.request.getConnection(), maxUnsentSize)
+	if err := d.copyBytes(slowStartSize, storage.Bytes[:min(blockSize, maxUnsentSize)]); err != nil {
+		return err
+	}
+	limitUnsentBytes(d.request.getConnection(), 0)
+	return d.copyBytes(d.remaining.length, storage.Bytes)
+}
+
+// copyBytes sends the next byteCount bytes, or fewer if the range ends, through storage.
+func (d *download) copyBytes(byteCount int64, storage []byte) error {
+	for endOffset := d.remaining.offset + min(byteCount, d.remaining.length); d.remaining.offset < endOffset; {
+		if d.request.reservation.budget.waiterCount.Load() > 0 && time.Since(d.openedAt) > timeSlice {
+			d.closeReader()
+		}
 		if d.reader == nil {
 			if err := d.openReader(); err != nil {
 				return err
 			}
 		}
-		block := storage.Bytes[:min(int64(blockSize), d.remaining.length)]
+		block := storage[:min(int64(len(storage)), endOffset-d.remaining.offset)]
 		if err := d.readBlock(block); err != nil {
 			return err
 		}
@@ -129,11 +152,11 @@ func (d *download) writeBlock(block []byte) error {
 }
 
 func (d *download) openReader() (err error) {
-	ctx := d.request.Context()
-	if err := d.request.reservation.resize(ctx, d.remaining.length); err != nil {
+	if err := d.request.reserveMemory(d.remaining.length); err != nil {
 		return err
 	}
-	d.reader, err = d.object.NewRangeReader(ctx, d.remaining.offset, d.remaining.length)
+	d.openedAt = time.Now()
+	d.reader, err = d.object.NewRangeReader(d.request.Context(), d.remaining.offset, d.remaining.length)
 	return err
 }
 

@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 )
@@ -45,7 +43,7 @@ type Options struct {
 	Logger       *slog.Logger
 }
 
-// Gateway is an http.Handler for path-style S3 requests.
+// Gateway serves path-style S3 requests.
 type Gateway struct {
 	client  *coset.Client
 	options Options
@@ -53,7 +51,7 @@ type Gateway struct {
 	metrics *metrics
 
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
-	readBudget, writeBudget *semaphore.Weighted
+	readBudget, writeBudget *budget
 	downloadCount           atomic.Int64
 }
 
@@ -76,8 +74,8 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 		options:     options,
 		caches:      newCaches(options),
 		metrics:     newMetrics(client),
-		readBudget:  semaphore.NewWeighted(options.MemoryLimit / 6),
-		writeBudget: semaphore.NewWeighted(options.MemoryLimit / 6),
+		readBudget:  newBudget(options.MemoryLimit / 6),
+		writeBudget: newBudget(options.MemoryLimit / 6),
 	}, nil
 }
 
@@ -93,15 +91,14 @@ func (o Options) Validate() error {
 	return nil
 }
 
-// ServeHTTP handles one S3 request.
-func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Request) {
 	startedAt := time.Now()
 	r := newRequest(writer, httpRequest)
 	defer func() {
 		r.reservation.release()
 		g.metrics.recordRequest(r, time.Since(startedAt))
 	}()
-	err := g.serveRequest(r)
+	err := g.dispatchRequest(r)
 	if err != nil && r.Context().Err() == nil && !errors.Is(err, errClientGone) {
 		g.logFailure(r, err)
 	}
@@ -114,7 +111,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	}
 }
 
-func (g *Gateway) serveRequest(r *request) error {
+func (g *Gateway) dispatchRequest(r *request) error {
 	if err := r.parseTarget(); err != nil {
 		return err
 	}

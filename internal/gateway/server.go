@@ -20,26 +20,28 @@ const (
 
 type connectionKey struct{}
 
-// Serve handles connections from listener until ctx ends, then gives running requests shutdownTimeout to finish.
+// Serve handles connections from listener, a TCP listener with or without TLS, until ctx ends.
+// It then gives running requests shutdownTimeout to finish.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	var connectionCount atomic.Int64
 	var protocols http.Protocols
 	protocols.SetHTTP1(true) // resetConnection must not affect other requests
 	server := &http.Server{
-		Handler:           g,
+		Handler:           http.HandlerFunc(g.handleRequest),
 		Protocols:         &protocols,
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, connection)
+			return context.WithValue(ctx, connectionKey{}, getTCPConnection(connection))
 		},
 		ConnState: func(connection net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
+			switch {
+			case state == http.StateClosed:
 				connectionCount.Add(-1)
-			} else if state == http.StateNew && connectionCount.Add(1) > maxConnectionCount {
-				closeWithReset(connection)
+			case state == http.StateNew && connectionCount.Add(1) > maxConnectionCount:
+				closeWithReset(getTCPConnection(connection))
 			}
 		},
 	}
@@ -61,18 +63,22 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 // resetConnection ends the request with a TCP reset, which no client takes for the end of a response. It does not return.
 func (r *request) resetConnection() {
 	r.status = 0
-	if connection, ok := r.Context().Value(connectionKey{}).(net.Conn); ok {
-		closeWithReset(connection)
-	}
+	closeWithReset(r.getConnection())
 	panic(http.ErrAbortHandler)
 }
 
-func closeWithReset(connection net.Conn) {
+func (r *request) getConnection() *net.TCPConn {
+	return r.Context().Value(connectionKey{}).(*net.TCPConn)
+}
+
+func closeWithReset(connection *net.TCPConn) {
+	_ = connection.SetLinger(0)
+	_ = connection.Close()
+}
+
+func getTCPConnection(connection net.Conn) *net.TCPConn {
 	if tlsConnection, ok := connection.(*tls.Conn); ok {
 		connection = tlsConnection.NetConn()
 	}
-	if tcpConnection, ok := connection.(*net.TCPConn); ok {
-		_ = tcpConnection.SetLinger(0)
-	}
-	_ = connection.Close()
+	return connection.(*net.TCPConn)
 }
