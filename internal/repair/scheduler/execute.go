@@ -32,16 +32,13 @@ var errPaused = errors.New("repair is paused")
 // repairSpan runs one round on a claimed span, releases it, and reports whether the round made progress.
 func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bool {
 	entries, coveredSequence, err := s.listEntries(ctx, task, claimed.firstSequence-1, claimed.lastSequence)
-	if err == nil && coveredSequence != claimed.lastSequence {
-		err = errcode.New(errcode.Unavailable, "the catalog returned a short page of placement %d", task.source.ID)
-	}
 	if err != nil {
-		s.releaseSpan(task, []span{claimed}, err)
+		s.releaseSpan(task, &claimed, err)
 		return false
 	}
 	avoidsLocalRepair := claimed.failureCount >= globalFailureCount
 	current := s.assessEntries(ctx, task, entries, avoidsLocalRepair)
-	s.updateClaim(task, current.losses)
+	s.narrowClaim(task, coveredSequence, summarizeLosses(current.losses))
 	batches, failure := buildBatches(s.options.Credentials.GetConfig(), current.losses, avoidsLocalRepair)
 	missingCount, lossCount := countMissingShares(current.losses), len(current.losses)
 	if len(batches) > 0 {

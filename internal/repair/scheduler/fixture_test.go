@@ -70,6 +70,8 @@ func (f *fixture) ListPlacementSegments(_ context.Context, _ topology.PlacementI
 		f.listCount++
 		page.Entries = slices.DeleteFunc(slices.Clone(f.entries), func(entry catalog.IndexEntry) bool { return entry.Sequence <= afterSequence })
 	})
+	// Short pages make spans cover several of them.
+	limit = min(limit, 3)
 	page.IsTruncated = len(page.Entries) > limit
 	page.Entries = page.Entries[:min(limit, len(page.Entries))]
 	return page, nil
@@ -88,7 +90,8 @@ func (f *fixture) writeSegment(dimension, shareLength int, lost ...topology.Serv
 	holders := slices.DeleteFunc(f.GetCachedMap().Placements[0].ListServers(f.Config), func(server topology.ServerID) bool { return slices.Contains(lost, server) })
 	written := f.WriteSegment(dimension, shareLength, holders)
 	f.update(func() {
-		f.lastSequence++
+		// All placements draw from one counter.
+		f.lastSequence += 5000
 		f.entries = append(f.entries, catalog.IndexEntry{Sequence: f.lastSequence, ID: written.ID, Descriptor: written.Descriptor, ShareLength: int64(shareLength)})
 	})
 	return written

@@ -28,16 +28,6 @@ func (c *counters) sampleRate(now time.Time) {
 	}
 }
 
-// updateClaim replaces the counts of the task's claimed span with those of a new probe.
-func (s *Scheduler) updateClaim(task *task, losses []loss) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	task.claimed.segmentCount, task.claimed.remainingBytes = 0, 0
-	for _, probed := range summarizeLosses(losses) {
-		task.claimed.segmentCount, task.claimed.remainingBytes, task.claimed.margin = probed.segmentCount, probed.remainingBytes, probed.margin
-	}
-}
-
 func (s *Scheduler) recordJob(task *task, rebuiltBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -102,9 +92,7 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 func (t *task) summarizeSpans() span {
 	total := span{margin: math.MaxInt}
 	addSpan := func(added *span) {
-		total.segmentCount += added.segmentCount
-		total.remainingBytes += added.remainingBytes
-		total.margin = min(total.margin, added.margin)
+		total.addCounts(added)
 		if added.failureCount >= stuckFailureCount {
 			total.failure = added.failure
 		}
@@ -113,7 +101,7 @@ func (t *task) summarizeSpans() span {
 		addSpan(t.claimed)
 	}
 	for _, queued := range t.spans {
-		if t.claimed == nil || queued.firstSequence > t.claimed.lastSequence || queued.lastSequence < t.claimed.firstSequence {
+		if t.claimed == nil || !queued.overlaps(t.claimed) {
 			addSpan(queued)
 		}
 	}

@@ -3,14 +3,15 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 )
 
 const (
-	// spanLength is the number of consecutive sequence numbers that one span covers at most: one page of the index.
-	spanLength = catalog.MaxSegmentBatchSize
+	// pageLength is the number of index entries that one survey step or one round covers.
+	pageLength = catalog.MaxSegmentBatchSize
 	// stuckFailureCount is the number of rounds without progress after which a span yields to all others.
 	stuckFailureCount = 3
 	// catalogTimeout limits one catalog request.
@@ -35,52 +36,56 @@ type span struct {
 	retryAt      time.Time
 }
 
-func getSpanIndex(sequence uint64) uint64 { return sequence / spanLength }
-
-// addSpan queues added, which must lie within one span index.
-func (t *task) addSpan(added span) {
-	index := getSpanIndex(added.firstSequence)
-	queued := t.spans[index]
-	if queued == nil {
-		t.spans[index] = &added
-		return
+// summarizeLosses returns the span of losses, which are in ascending order of sequence, or nil if there are none.
+func summarizeLosses(losses []loss) *span {
+	if len(losses) == 0 {
+		return nil
 	}
-	if added.firstSequence > queued.lastSequence || added.lastSequence < queued.firstSequence {
-		queued.segmentCount += added.segmentCount
-		queued.remainingBytes += added.remainingBytes
-	} else {
-		queued.segmentCount = max(queued.segmentCount, added.segmentCount)
-		queued.remainingBytes = max(queued.remainingBytes, added.remainingBytes)
+	total := &span{firstSequence: losses[0].entry.Sequence, lastSequence: losses[len(losses)-1].entry.Sequence, margin: losses[0].margin}
+	for _, loss := range losses {
+		total.addCounts(&span{segmentCount: 1, remainingBytes: int64(loss.targets.Count()) * loss.entry.ShareLength, margin: loss.margin})
 	}
-	queued.firstSequence = min(queued.firstSequence, added.firstSequence)
-	queued.lastSequence = max(queued.lastSequence, added.lastSequence)
-	queued.margin = min(queued.margin, added.margin)
-	if added.failureCount > queued.failureCount {
-		queued.failureCount, queued.failure, queued.retryAt = added.failureCount, added.failure, added.retryAt
-	}
+	return total
 }
 
-// summarizeLosses returns one span for each span index of losses, which are in ascending order of sequence.
-func summarizeLosses(losses []loss) []span {
-	var spans []span
-	for _, loss := range losses {
-		sequence := loss.entry.Sequence
-		if len(spans) == 0 || getSpanIndex(spans[len(spans)-1].firstSequence) != getSpanIndex(sequence) {
-			spans = append(spans, span{firstSequence: sequence, margin: loss.margin})
+func (s *span) addCounts(other *span) {
+	s.segmentCount += other.segmentCount
+	s.remainingBytes += other.remainingBytes
+	s.margin = min(s.margin, other.margin)
+}
+
+func (s *span) overlaps(other *span) bool {
+	return s.firstSequence <= other.lastSequence && other.firstSequence <= s.lastSequence
+}
+
+// replaceSpans records that found, which may be nil, is all the work in (afterSequence, lastSequence].
+// Small neighbors merge, so that the segments of many survey steps form one batch.
+func (t *task) replaceSpans(afterSequence, lastSequence uint64, found *span) {
+	t.spans = slices.DeleteFunc(t.spans, func(queued *span) bool {
+		if queued.firstSequence > afterSequence {
+			queued.firstSequence = max(queued.firstSequence, lastSequence+1)
 		}
-		last := &spans[len(spans)-1]
-		last.lastSequence, last.margin = sequence, min(last.margin, loss.margin)
-		last.segmentCount++
-		last.remainingBytes += int64(loss.targets.Count()) * loss.entry.ShareLength
+		return queued.firstSequence > queued.lastSequence
+	})
+	if found == nil {
+		return
 	}
-	return spans
+	if len(t.spans) > 0 {
+		previous := t.spans[len(t.spans)-1]
+		if previous.lastSequence < found.firstSequence && previous.segmentCount+found.segmentCount <= pageLength && previous.failureCount == 0 {
+			previous.lastSequence = found.lastSequence
+			previous.addCounts(found)
+			return
+		}
+	}
+	t.spans = append(t.spans, found)
 }
 
 // listEntries returns the task's entries in (afterSequence, lastSequence], at most one page, and the sequence that they cover.
 func (s *Scheduler) listEntries(ctx context.Context, task *task, afterSequence, lastSequence uint64) ([]catalog.IndexEntry, uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	page, err := s.options.Catalog.ListPlacementSegments(ctx, task.source.ID, afterSequence, int(min(spanLength, lastSequence-afterSequence)))
+	page, err := s.options.Catalog.ListPlacementSegments(ctx, task.source.ID, afterSequence, int(min(pageLength, lastSequence-afterSequence)))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -109,11 +114,9 @@ func (s *Scheduler) surveyTask(ctx context.Context, task *task) {
 			s.options.Logger.Debug("list a placement's segments", "placement", task.source.ID, "error", err)
 			return
 		}
-		spans := summarizeLosses(s.assessEntries(ctx, task, entries, false).losses)
+		found := summarizeLosses(s.assessEntries(ctx, task, entries, false).losses)
 		s.mutex.Lock()
-		for _, span := range spans {
-			task.addSpan(span)
-		}
+		task.replaceSpans(cursor, coveredSequence, found)
 		cursor, task.cursor = coveredSequence, coveredSequence
 		s.mutex.Unlock()
 	}
@@ -150,7 +153,7 @@ func (s *Scheduler) claimSpan() (*task, span) {
 	if best == nil {
 		return nil, span{}
 	}
-	delete(owner.spans, getSpanIndex(best.firstSequence))
+	owner.spans = slices.DeleteFunc(owner.spans, func(queued *span) bool { return queued == best })
 	owner.claimed = best
 	return owner, *best
 }
@@ -176,16 +179,37 @@ func (s *Scheduler) getLowestQueuedMargin(limit int) int {
 	return limit
 }
 
-// releaseSpan ends the task's claim and queues remaining. A non-nil failure delays its next round.
-func (s *Scheduler) releaseSpan(task *task, remaining []span, failure error) {
+// narrowClaim reduces the task's claim to probed, the work in its first page, and queues the part after coveredSequence.
+func (s *Scheduler) narrowClaim(task *task, coveredSequence uint64, probed *span) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, span := range remaining {
-		if failure != nil {
-			span.failureCount, span.failure = task.claimed.failureCount+1, failure
-			span.retryAt = time.Now().Add(min(maxRetryDelay, minRetryDelay<<min(task.claimed.failureCount, 8)))
-		}
-		task.addSpan(span)
+	claimed, rest := task.claimed, *task.claimed
+	claimed.lastSequence, claimed.segmentCount, claimed.remainingBytes = coveredSequence, 0, 0
+	if probed != nil {
+		claimed.segmentCount, claimed.remainingBytes, claimed.margin = probed.segmentCount, probed.remainingBytes, probed.margin
 	}
+	if coveredSequence < rest.lastSequence {
+		rest.firstSequence = coveredSequence + 1
+		rest.segmentCount, rest.remainingBytes = max(1, rest.segmentCount-claimed.segmentCount), max(0, rest.remainingBytes-claimed.remainingBytes)
+		task.spans = append(task.spans, &rest)
+	}
+}
+
+// releaseSpan ends the task's claim and queues remaining, unless that is nil. A non-nil failure delays its next round.
+func (s *Scheduler) releaseSpan(task *task, remaining *span, failure error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	failureCount := task.claimed.failureCount
 	task.claimed = nil
+	// A survey that restarted during the round may have queued the same segments.
+	if remaining == nil || slices.ContainsFunc(task.spans, func(queued *span) bool {
+		return queued.firstSequence <= remaining.firstSequence && remaining.lastSequence <= queued.lastSequence
+	}) {
+		return
+	}
+	if failure != nil {
+		remaining.failureCount, remaining.failure = failureCount+1, failure
+		remaining.retryAt = time.Now().Add(min(maxRetryDelay, minRetryDelay<<min(failureCount, 8)))
+	}
+	task.spans = append(task.spans, remaining)
 }

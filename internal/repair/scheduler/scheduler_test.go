@@ -66,7 +66,6 @@ func TestGroupIsRebuiltLowestMarginFirst(t *testing.T) {
 	group := f.Config.ListGroupServers(0)
 	reduced := f.writeSegment(f.Config.ListDimensions()[1], smallLength, group...)
 	usual := f.writeSegment(dimension, largeLength, group...)
-	f.lastSequence += catalog.MaxSegmentBatchSize
 	endangered := f.writeSegment(dimension, smallLength, append(group, getServer(1, 0), getServer(1, 1), getServer(1, 2))...)
 	f.updateMap(func(m *topology.Map) { m.Repair.Paused = true })
 	f.startScheduler(0)

@@ -33,8 +33,8 @@ type task struct {
 	observedAt       time.Time
 	// needsRestart makes the survey start again from sequence 0.
 	needsRestart, isSurveyComplete bool
-	// spans holds the queued work, by spanIndex.
-	spans map[uint64]*span
+	// spans holds the queued work.
+	spans []*span
 	// claimed is the span that a worker repairs, or nil. It is not in spans.
 	claimed *span
 	// rotation counts the jobs, and selects their processing nodes.
@@ -70,7 +70,7 @@ func (s *Scheduler) refreshTasks(view membership.View) []*task {
 		key := taskKey{source.ID, destination.ID}
 		current := s.tasks[key]
 		if current == nil {
-			current = &task{source: source, destination: *destination, ordinal: ordinals[source.Groups[s.zone]], spans: map[uint64]*span{}, needsRestart: true}
+			current = &task{source: source, destination: *destination, ordinal: ordinals[source.Groups[s.zone]], needsRestart: true}
 		}
 		if needsRestart {
 			current.needsRestart, current.isSurveyComplete = true, false
