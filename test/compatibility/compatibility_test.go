@@ -1,0 +1,163 @@
+// Package compatibility checks that clusters stored by earlier releases still open.
+//
+// Each file in testdata is a stopped local cluster, with a CA that serves no other purpose. A fixture never changes.
+// A release that changes a format adds one: go test ./test/compatibility -run TestCreateFixture -create testdata/NAME.zip
+package compatibility
+
+import (
+	"archive/zip"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/internal/devcluster"
+	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
+	"github.com/tinmoor/coset/internal/provision"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+var createPath = flag.String("create", "", "write a new fixture to this path")
+
+const (
+	bucket       = devcluster.Bucket
+	multipartKey = "multipart"
+	degradedKey  = "written without zone 1"
+	deletedKey   = "deleted"
+	partSize     = 3000
+)
+
+var (
+	metadata = coset.Metadata{"sample": "NA12878"}
+	contents = map[string]bench.Content{
+		"empty": {Seed: 1}, "one byte": {Seed: 2, Size: 1}, "runs/é.bam": {Seed: 3, Size: 50_000},
+		multipartKey: {Seed: 4, Size: 2 * partSize}, degradedKey: {Seed: 5, Size: 4000},
+	}
+)
+
+func openClient(t *testing.T, cluster *devcluster.Cluster) *coset.Client {
+	client, err := coset.Open(t.Context(), cluster.GetClientConfigPath(), coset.Options{Timeout: 2 * time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
+	return client
+}
+
+func TestFixturesOpen(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the servers are separate processes, which the race detector does not cover")
+	}
+	paths, err := filepath.Glob("testdata/*.zip")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			cluster := startFixture(t, path)
+			client := openClient(t, cluster)
+			checkContents(t, client)
+			// Repair must accept the old shares as helpers.
+			require.NoError(t, cluster.Kill(t.Context(), "g02"))
+			require.NoError(t, cluster.Wipe("g02"))
+			require.NoError(t, cluster.Start(t.Context()))
+			devclustertest.RequireSuccess(t, cluster, "admin", "wait-healthy", "--timeout", "2m")
+			require.NoError(t, cluster.Kill(t.Context(), "g00"))
+			checkContents(t, client)
+		})
+	}
+}
+
+// startFixture gives the stored servers free ports and current certificates, and leaves their data as it is.
+func startFixture(t *testing.T, path string) *devcluster.Cluster {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, archive))
+	cluster, err := devcluster.Open(directory, devclustertest.BuildExecutable(t))
+	require.NoError(t, err)
+
+	issuer, err := provision.OpenIssuer(cluster.GetAuthorityDirectory(), provision.Options{})
+	require.NoError(t, err)
+	defer issuer.Close()
+	servers := issuer.GetConfig().ListServers()
+	basePort := devclustertest.ReservePorts(t, len(servers))
+	// An address may not be in use by another server, so the stored ones are cleared first.
+	for index, server := range servers {
+		issuer.GetConfig().FindGroup(server.Group).Addresses[server.Slot] = fmt.Sprintf("unused:%d", index)
+	}
+	for index, server := range servers {
+		require.NoError(t, issuer.ReplaceServer(provision.ServerEntry{ID: server, Address: fmt.Sprintf("127.0.0.1:%d", basePort+index)}))
+	}
+	administrator, err := issuer.FindRecord(provision.AdministratorName)
+	require.NoError(t, err)
+	require.NoError(t, issuer.RenewCertificate(administrator))
+	require.NoError(t, issuer.Commit(directory))
+	t.Cleanup(func() { require.NoError(t, cluster.Kill(context.Background(), devcluster.AllServers)) })
+	require.NoError(t, cluster.Start(t.Context()))
+	return cluster
+}
+
+func checkContents(t *testing.T, client *coset.Client) {
+	keyCount := 0
+	for info, err := range client.ListAll(t.Context(), bucket, "") {
+		require.NoError(t, err)
+		require.Contains(t, contents, info.Key)
+		object, err := client.OpenObject(t.Context(), bucket, info.Key)
+		require.NoError(t, err)
+		actualMetadata, err := object.ReadMetadata(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, metadata, actualMetadata)
+		require.NoError(t, contents[info.Key].CheckReader(io.NewSectionReader(object, 0, info.Size), 0))
+		require.NoError(t, object.Close())
+		keyCount++
+	}
+	require.Len(t, contents, keyCount)
+}
+
+func TestCreateFixture(t *testing.T) {
+	if *createPath == "" {
+		t.Skip("pass -create to write a fixture")
+	}
+	cluster := devclustertest.StartCluster(t, devcluster.Options{Timing: topology.Timing{Retention: time.Hour}})
+	client, ctx := openClient(t, cluster), t.Context()
+	putFile := func(key string, content bench.Content) {
+		_, err := client.Put(ctx, bucket, key, content.NewReader(), coset.PutOptions{Metadata: metadata})
+		require.NoError(t, err)
+	}
+	putFile(deletedKey, bench.Content{Seed: 9, Size: 100})
+	require.NoError(t, client.Delete(ctx, bucket, deletedKey))
+	for key, content := range contents {
+		putFile(key, content)
+	}
+	upload, err := client.CreateUpload(ctx, bucket, multipartKey, metadata)
+	require.NoError(t, err)
+	parts := make([]coset.PartInfo, 2)
+	for index := range parts {
+		parts[index], err = client.PutPart(ctx, upload, index+1, io.NewSectionReader(contents[multipartKey], int64(index*partSize), partSize), coset.PartOptions{})
+		require.NoError(t, err)
+	}
+	_, err = client.CompleteUpload(ctx, upload, parts, coset.CompleteOptions{Metadata: metadata})
+	require.NoError(t, err)
+	require.NoError(t, cluster.Stop(ctx, "z1"))
+	putFile(degradedKey, contents[degradedKey])
+	checkContents(t, client)
+	require.NoError(t, cluster.Stop(ctx))
+
+	logs, err := filepath.Glob(filepath.Join(cluster.GetDirectory(), "servers", "*", "*.log"))
+	require.NoError(t, err)
+	for _, path := range logs {
+		require.NoError(t, os.Remove(path))
+	}
+	file, err := os.Create(*createPath)
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(cluster.GetDirectory())), archive.Close(), file.Close()))
+}
