@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// Two workers use the library in each of the five zones, and two use S3.
-	workerCount = 12
+	// Six workers use the library in each of the five zones, and six use S3.
+	workerCount = 36
 	// clientTimeout is shorter than many faults, so that refusals and unknown outcomes occur.
 	clientTimeout = 3 * time.Second
 )

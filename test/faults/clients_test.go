@@ -35,9 +35,9 @@ type objectClient interface {
 	listObjects(ctx context.Context, prefix string) ([]coset.ObjectInfo, error)
 }
 
-// newUnfinishedError is the error of a multipart upload that was never completed, whatever became of its parts.
-func newUnfinishedError(cause error) error {
-	return errcode.New(errcode.Unavailable, "unfinished upload: %v", cause)
+// newUnsentError is the error of a write whose final request was never sent, whatever became of the earlier ones.
+func newUnsentError(cause error) error {
+	return errcode.New(errcode.Unavailable, "the write was not sent: %v", cause)
 }
 
 type libraryClient struct{ *coset.Client }
@@ -57,7 +57,7 @@ func (c libraryClient) putParts(ctx context.Context, key string, parts [][]byte)
 		infos[index], err = c.PutPart(ctx, upload, index+1, bytes.NewReader(parts[index]), coset.PartOptions{})
 	}
 	if err != nil {
-		return coset.ObjectInfo{}, newUnfinishedError(err)
+		return coset.ObjectInfo{}, newUnsentError(err)
 	}
 	return c.CompleteUpload(ctx, upload, infos, coset.CompleteOptions{})
 }
@@ -140,10 +140,12 @@ func (c s3Client) putObject(ctx context.Context, key string, data []byte, condit
 	} else if conditions.IfMatch != (coset.VersionID{}) {
 		// The ETag's suffix is not known from a version ID, so it is read first.
 		response, err := c.call(ctx, http.MethodHead, "/"+key, nil)
-		if eTag := response.Header.Get("ETag"); err == nil && strings.Contains(eTag, conditions.IfMatch.String()) {
-			headers = []string{"If-Match", eTag}
-		} else {
-			headers = []string{"If-Match", `"` + conditions.IfMatch.String() + `"`}
+		if err != nil && !errors.Is(err, coset.ErrNotFound) {
+			return coset.ObjectInfo{}, newUnsentError(err)
+		}
+		headers = []string{"If-Match", `"` + conditions.IfMatch.String() + `"`}
+		if eTag := response.Header.Get("ETag"); strings.Contains(eTag, conditions.IfMatch.String()) {
+			headers[1] = eTag
 		}
 	}
 	response, err := c.call(ctx, http.MethodPut, "/"+key, data, headers...)
@@ -161,7 +163,7 @@ func (c s3Client) putParts(ctx context.Context, key string, parts [][]byte) (cos
 		response, err = c.call(ctx, http.MethodPut, target+"&partNumber=1", data)
 	}
 	if err != nil {
-		return coset.ObjectInfo{}, newUnfinishedError(err)
+		return coset.ObjectInfo{}, newUnsentError(err)
 	}
 	body := fmt.Appendf(nil, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", response.Header.Get("ETag"))
 	if response, err = c.call(ctx, http.MethodPost, target, body); err != nil {

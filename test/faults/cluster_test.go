@@ -76,6 +76,8 @@ func startCluster(test testing.TB, built executables, variant variant, seed uint
 			require.NoError(test, os.RemoveAll(directory))
 		}
 	})
+	// The servers inherit this setting. With more threads each, hundreds of them spend their time on scheduling.
+	require.NoError(test, os.Setenv("GOMAXPROCS", "2"))
 	options := devcluster.Options{
 		Directory: directory, Executable: built.production, GroupCount: variant.GroupCount, Timing: campaignTiming,
 		ServerSettings: map[string]any{"forwarded_aggregation": variant.IsForwarded, "repair_cpu_share": 1.0},

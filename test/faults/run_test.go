@@ -44,7 +44,7 @@ func requireLongRun(t *testing.T) {
 
 // getVariant spreads the seeds over the server binaries, the aggregation shapes and the cluster sizes.
 func getVariant(seed uint64) variant {
-	return variant{HasHooks: seed%2 == 1, IsForwarded: seed/2%2 == 1, GroupCount: []int{20, 5, 10, 10, 10, 5, 5, 10, 10, 5, 10, 20, 10, 5, 10, 10, 5, 10, 10, 5}[seed%20]}
+	return variant{HasHooks: seed%2 == 1, IsForwarded: seed/2%2 == 1, GroupCount: []int{5, 5, 10, 20, 10, 10, 5, 5, 5, 5, 5, 10, 5, 10, 10, 5, 10, 5, 5, 5}[seed%20]}
 }
 
 func parseSeeds(t *testing.T) (seeds []uint64) {

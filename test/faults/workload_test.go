@@ -28,7 +28,7 @@ const (
 	keysPerGeneration   = 24
 	writesPerGeneration = 512
 	// operationInterval is the mean pause of a client between two operations.
-	operationInterval = 10 * time.Millisecond
+	operationInterval = 60 * time.Millisecond
 )
 
 func getPrefix(generation int64) string { return fmt.Sprintf("g%04d/", generation) }
@@ -86,15 +86,15 @@ func (w *worker) run(stop context.Context) {
 			key = getKey(generation, w.random.IntN(keysPerGeneration))
 		}
 		switch percent := w.random.IntN(100); {
-		case percent < 26:
+		case percent < 13:
 			w.writeObject(ctx)
-		case percent < 30:
+		case percent < 15:
 			w.deleteObject(ctx, w.selectKey(w.writeCount.Load()/writesPerGeneration))
-		case percent < 60:
+		case percent < 37:
 			_ = w.readObject(ctx, key, 0, -1) // A refusal is counted.
-		case percent < 75:
+		case percent < 45:
 			_ = w.readObject(ctx, key, w.random.Int64N(8<<10), 1+w.random.Int64N(64<<10))
-		case percent < 95:
+		case percent < 92:
 			callTime := time.Now()
 			info, err := w.client.statObject(ctx, key)
 			_ = w.recordRead(key, "stat", callTime, info, err)
