@@ -88,10 +88,12 @@ func (o *Object) ReadMetadata(ctx context.Context) (Metadata, error) {
 }
 
 // NewRangeReader starts to fetch length bytes at offset, and does not block. A negative length, or one
-// that passes the end, reads to the end. Read-ahead starts small and grows with what is consumed.
-// The caller must close the Reader.
+// that passes the end, reads to the end. The caller must close the Reader.
+//
+// A negative length suits a caller that may stop early: read-ahead then starts small and grows with
+// what is consumed.
 func (o *Object) NewRangeReader(ctx context.Context, offset, length int64) (*Reader, error) {
-	return o.newReader(ctx, offset, length, false)
+	return o.newReader(ctx, offset, length, length >= 0)
 }
 
 func (o *Object) newReader(ctx context.Context, offset, length int64, isEager bool) (*Reader, error) {
@@ -133,7 +135,7 @@ func (c *Client) Get(ctx context.Context, bucket, key string) (*Reader, error) {
 
 // GetRange reads a range of the current version of key; see Object.NewRangeReader.
 func (c *Client) GetRange(ctx context.Context, bucket, key string, offset, length int64) (*Reader, error) {
-	return c.openReader(ctx, bucket, key, offset, length, false)
+	return c.openReader(ctx, bucket, key, offset, length, length >= 0)
 }
 
 func (c *Client) openReader(ctx context.Context, bucket, key string, offset, length int64, isEager bool) (*Reader, error) {

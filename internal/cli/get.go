@@ -86,7 +86,7 @@ func (g *getCommand) getObject(command *cobra.Command, source remotePath, destin
 	defer reader.Close()
 	progress := startProgress(command.ErrOrStderr(), source.String(), size)
 	defer progress.stop()
-	write := newDownload(source, reader, progress)
+	write := newDownload(source, reader, size, progress)
 	if destination == standardStream {
 		return write(command.OutOrStdout())
 	}
@@ -124,8 +124,11 @@ func (g *getCommand) openReader(ctx context.Context, source remotePath) (*coset.
 	return reader, size, nil
 }
 
-func newDownload(source remotePath, reader *coset.Reader, progress *progress) func(io.Writer) error {
+func newDownload(source remotePath, reader *coset.Reader, size int64, progress *progress) func(io.Writer) error {
 	return func(output io.Writer) error {
+		if file, isFile := output.(preallocatingFile); isFile {
+			file.preallocate(size)
+		}
 		if _, err := reader.WriteTo(progressWriter{output, progress}); err != nil {
 			return fmt.Errorf("get %s: %w", source, err)
 		}
@@ -195,7 +198,7 @@ func (g *getCommand) getTreeEntry(ctx context.Context, root *os.Root, object cos
 	if isDirectory {
 		return root.MkdirAll(name, 0o777)
 	}
-	reader, _, err := g.openReader(ctx, source)
+	reader, size, err := g.openReader(ctx, source)
 	if err != nil {
 		return err
 	}
@@ -203,5 +206,5 @@ func (g *getCommand) getTreeEntry(ctx context.Context, root *os.Root, object cos
 	if err := root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
 		return err
 	}
-	return replaceFile(root, name, newDownload(source, reader, progress))
+	return replaceFile(root, name, newDownload(source, reader, size, progress))
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
+// preallocatingFile is a new, empty regular file whose space may be reserved before it is written.
+type preallocatingFile struct{ *os.File }
+
 // writeOutputFile calls write for the file that the user named. A device or a pipe is written
 // directly; a regular file, or the target of a link to one, is replaced atomically.
 func writeOutputFile(path string, write func(io.Writer) error) error {
@@ -52,7 +55,7 @@ func replaceFile(root *os.Root, name string, write func(io.Writer) error) error 
 	if err != nil {
 		return fmt.Errorf("create %q: %w", filepath.Join(root.Name(), name), err)
 	}
-	if err = cmp.Or(write(file), file.Close()); err == nil {
+	if err = cmp.Or(write(preallocatingFile{file}), file.Close()); err == nil {
 		err = root.Rename(temporaryName, name)
 	}
 	if err != nil {

@@ -7,8 +7,10 @@ const (
 	minBatchRows = 4
 	// maxBatchRows gives each server messages of just under 256 KiB, the most that the transport writes at once.
 	maxBatchRows = 255
-	// batchesPerWindow is the least number of batches into which a transfer divides its window.
-	batchesPerWindow = 3
+	// A transfer divides its window into batchesPerWindow batches, unless they would have fewer than
+	// efficientBatchRows: the cost per message then outweighs the overlap, which other transfers provide.
+	batchesPerWindow   = 3
+	efficientBatchRows = 48
 )
 
 // budget bounds the buffers of all transfers of one Engine.
@@ -61,15 +63,19 @@ func raiseMaximum(maximum *atomic.Int64, value int64) {
 // heldBytes, and returns its row count. It returns 0 if there is no room, unless isIdle is set.
 func (b *budget) reserveRows(maxRowCount int, bytesPerRow, heldBytes int64, isIdle bool) int {
 	window := b.getWindow()
-	rowCount := min(maxRowCount, max(minBatchRows, int(window/batchesPerWindow/bytesPerRow)))
+	windowRowCount := int(window / bytesPerRow)
+	rowCount := min(maxRowCount, max(minBatchRows, windowRowCount/batchesPerWindow, min(windowRowCount, efficientBatchRows)))
+	if isIdle {
+		rowCount = min(rowCount, int((b.limitBytes-b.usedBytes.Load())/bytesPerRow))
+	}
 	byteCount := int64(rowCount) * bytesPerRow
-	if heldBytes+byteCount <= window && b.tryReserve(byteCount) {
+	if rowCount >= min(maxRowCount, minBatchRows) && heldBytes+byteCount <= window && b.tryReserve(byteCount) {
 		return rowCount
 	}
 	if !isIdle {
 		return 0
 	}
-	rowCount = min(rowCount, minBatchRows)
+	rowCount = min(maxRowCount, minBatchRows)
 	b.reserve(int64(rowCount) * bytesPerRow)
 	return rowCount
 }

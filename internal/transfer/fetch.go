@@ -210,7 +210,7 @@ func (f *fetch) recordShare(index int, body []byte) {
 	f.bodies[index] = body
 	if f.hedgeDelay == 0 && !f.isExhaustive && 2*f.received.Count() >= f.code.GetDimension() {
 		halfTime := getMonotonicTime() - f.startTime
-		f.hedgeDelay = f.engine.hedgeRatio.getHedgeTime(halfTime)
+		f.hedgeDelay = f.engine.hedgeRatio.getHedgeTime(halfTime, f.bodyLength)
 		f.timer.Reset(f.hedgeDelay - halfTime)
 	}
 	if f.hasRank(f.received) || f.getPending().IsEmpty() {

@@ -50,6 +50,6 @@ func TestHedgeRatioStaysInRange(t *testing.T) {
 		for range 1000 {
 			ratio.record(hasHedged)
 		}
-		require.Equal(t, expected+minHedgeDelay, ratio.getHedgeTime(time.Second))
+		require.Equal(t, expected+minHedgeDelay, ratio.getHedgeTime(time.Second, 0))
 	}
 }

@@ -8,6 +8,9 @@ import (
 const (
 	// minHedgeDelay keeps scheduler noise from causing hedges when responses take microseconds.
 	minHedgeDelay = 2 * time.Millisecond
+	// hedgeDelayPerByte adds 26 ms for the largest batch. Bulk shares queue behind each other, and
+	// a share outside the information set costs decoding time.
+	hedgeDelayPerByte = 100 * time.Nanosecond
 	// fallbackHedgeDelay applies while fewer than half of the shares have arrived.
 	fallbackHedgeDelay = time.Second
 
@@ -25,9 +28,10 @@ type hedgeRatio struct {
 	thousandthsAboveMinimum atomic.Int64
 }
 
-// getHedgeTime returns the age at which a fetch hedges, given the age at which it was half done.
-func (h *hedgeRatio) getHedgeTime(halfTime time.Duration) time.Duration {
-	return halfTime*time.Duration(minHedgeRatio+h.thousandthsAboveMinimum.Load())/1000 + minHedgeDelay
+// getHedgeTime returns the age at which a fetch of shareLength hedges, given the age at which it was half done.
+func (h *hedgeRatio) getHedgeTime(halfTime time.Duration, shareLength int) time.Duration {
+	return halfTime*time.Duration(minHedgeRatio+h.thousandthsAboveMinimum.Load())/1000 +
+		minHedgeDelay + time.Duration(shareLength)*hedgeDelayPerByte
 }
 
 // record adjusts the estimate after a fetch. A lost update between concurrent fetches is harmless.

@@ -5,18 +5,20 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tinmoor/coset/internal/segment"
 )
 
 const (
-	// A range of at most singleBatchBytes is requested whole at once.
+	// An eager range of at most singleBatchBytes is one batch.
 	singleBatchBytes = 1 << 20
-	// readAheadFactor bounds the bytes requested ahead by a multiple of the bytes consumed, so that
-	// an abandoned read wastes little.
-	readAheadFactor = 4
-	// eagerReadAheadBytes is the initial read-ahead of a caller that will consume the whole range.
-	eagerReadAheadBytes = 32 << 20
+	// A reader that may be abandoned requests ahead as much as it has consumed, plus readAheadFactor
+	// times what it has consumed beyond slowStartBytes.
+	slowStartBytes  = 2 << 20
+	readAheadFactor = 8
+	// batchGrowthFactor bounds a batch by a multiple of the bytes before it, for a quick first byte.
+	batchGrowthFactor = 8
 )
 
 // Reader streams a range of a Version. Each batch of rows is fetched and decoded by its own goroutine;
@@ -29,62 +31,71 @@ type Reader struct {
 	mutex sync.Mutex
 	// The file bytes from startOffset to readOffset are consumed, and those up to nextOffset scheduled.
 	startOffset, readOffset, nextOffset, endOffset int64
-	minReadAhead                                   int64
+	isEager                                        bool
 	batches                                        []*readBatch
-	heldBytes                                      int64
-	err                                            error
+	// heldBytes is the reservation of batches, which shrinks as each is decoded.
+	heldBytes atomic.Int64
+	err       error
 }
 
 type readBatch struct {
 	span rowSpan
 	// The bytes from offset to end of the span's plaintext are in the range and not yet consumed.
 	offset, end int
-	// reservedBytes is the budget that the batch holds once it is done.
-	reservedBytes int64
-	// heldBytes is its initial reservation, which counts against the reader's window.
-	heldBytes int64
-	done      chan struct{}
-	err       error
+	// The batch holds shareBytes of the budget until it is decoded, and plaintextBytes until it is consumed.
+	shareBytes, plaintextBytes int64
+	done                       chan struct{}
+	err                        error
 }
 
 // NewReader starts reading length bytes at offset, which must lie within the version. isEager says that the
 // caller will consume all of them. The caller must close the Reader.
 func (v *Version) NewReader(ctx context.Context, offset, length int64, isEager bool) *Reader {
-	r := &Reader{version: v, startOffset: offset, readOffset: offset, nextOffset: offset, endOffset: offset + length, minReadAhead: 1}
-	if isEager || length <= singleBatchBytes {
-		r.minReadAhead = eagerReadAheadBytes
-	}
+	r := &Reader{version: v, startOffset: offset, readOffset: offset, nextOffset: offset, endOffset: offset + length, isEager: isEager}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	v.engine.budget.transferCount.Add(1)
 	r.scheduleBatches()
 	return r
 }
 
+// getBatchLimit returns the most file bytes to request next, or 0 if the read-ahead is used up.
+func (r *Reader) getBatchLimit() int64 {
+	length, consumed := r.endOffset-r.startOffset, r.readOffset-r.startOffset
+	if r.isEager && length <= singleBatchBytes {
+		return length
+	}
+	limit := min(batchGrowthFactor*(r.nextOffset-r.startOffset), max(singleBatchBytes, length/minBatchCount))
+	if !r.isEager {
+		readAhead := consumed + readAheadFactor*max(0, consumed-slowStartBytes)
+		if r.nextOffset-r.readOffset > readAhead/2 {
+			return 0
+		}
+		limit = min(limit, readAhead/2)
+	}
+	return max(1, limit)
+}
+
 func (r *Reader) scheduleBatches() {
-	readAhead := max(r.minReadAhead, readAheadFactor*(r.readOffset-r.startOffset))
-	for r.nextOffset < r.endOffset && r.nextOffset-r.readOffset < readAhead {
+	for limit := r.getBatchLimit(); limit > 0 && r.nextOffset < r.endOffset; limit = r.getBatchLimit() {
 		s, offset := r.version.locateOffset(r.nextOffset)
 		length := min(r.endOffset-r.nextOffset, s.record.DataLength-offset)
 		rowSize := s.layout.GetRowPayloadSize()
 		firstRow, rowCount := s.layout.GetRows(offset, length)
-		// The first batch of a long range is small, for a quick first byte.
-		maxRowCount := int64(maxBatchRows)
-		if r.endOffset-r.startOffset > singleBatchBytes {
-			maxRowCount = min(maxRowCount, max(minBatchRows, readAheadFactor*(r.nextOffset-r.startOffset)/rowSize))
-		}
+		_, maxRowCount := s.layout.GetRows(offset, limit)
+		maxRowCount = min(max(maxRowCount, minBatchRows), maxBatchRows)
 		shareBytesPerRow := int64(s.code.GetDimension() * segment.BlockSize)
-		rowCount = int64(r.version.engine.budget.reserveRows(int(min(rowCount, maxRowCount)), rowSize+shareBytesPerRow, r.heldBytes, len(r.batches) == 0))
+		rowCount = int64(r.version.engine.budget.reserveRows(int(min(rowCount, maxRowCount)), rowSize+shareBytesPerRow, r.heldBytes.Load(), len(r.batches) == 0))
 		if rowCount == 0 {
 			return
 		}
 		batch := &readBatch{
 			span:   rowSpan{firstRow: firstRow, rowCount: rowCount},
 			offset: int(offset - firstRow*rowSize), end: int(min(offset+length-firstRow*rowSize, rowCount*rowSize)),
-			reservedBytes: rowCount * rowSize, heldBytes: rowCount * (rowSize + shareBytesPerRow),
+			shareBytes: rowCount * shareBytesPerRow, plaintextBytes: rowCount * rowSize,
 			done: make(chan struct{}),
 		}
 		r.batches = append(r.batches, batch)
-		r.heldBytes += batch.heldBytes
+		r.heldBytes.Add(batch.shareBytes + batch.plaintextBytes)
 		r.nextOffset += int64(batch.end - batch.offset)
 		load, isOwner := r.version.claimTrailer()
 		if !isOwner {
@@ -98,7 +109,7 @@ func (r *Reader) scheduleBatches() {
 func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 	defer close(batch.done)
 	v := r.version
-	defer v.engine.budget.release(batch.heldBytes - batch.reservedBytes)
+	defer r.releaseBytes(batch.shareBytes)
 	if load != nil && s == v.head {
 		batch.err = v.readWithTrailer(r.ctx, load, &batch.span)
 		return
@@ -154,8 +165,12 @@ func (r *Reader) releaseFirstBatch() {
 	batch := r.batches[0]
 	r.batches = r.batches[1:]
 	batch.span.plaintext.Release()
-	r.version.engine.budget.release(batch.reservedBytes)
-	r.heldBytes -= batch.heldBytes
+	r.releaseBytes(batch.plaintextBytes)
+}
+
+func (r *Reader) releaseBytes(byteCount int64) {
+	r.heldBytes.Add(-byteCount)
+	r.version.engine.budget.release(byteCount)
 }
 
 // Read implements io.Reader.

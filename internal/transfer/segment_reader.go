@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/catalog"
@@ -17,6 +20,9 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
+
+// decodingChunkRows take about a millisecond to decode, far more than waking a thread.
+const decodingChunkRows = 48
 
 // openSegment reads rows of one segment. It is safe for concurrent use.
 type openSegment struct {
@@ -211,7 +217,7 @@ func (s *openSegment) tryReadSpans(ctx context.Context, servers []topology.Serve
 				return fmt.Errorf("no subset of %d shares is authentic, so the shares or the catalog's record are wrong: %w", f.received.Count(), err)
 			}
 			wrong = wrong.Union(spanWrong)
-		} else if err := decoder.DecodeRows(span.plaintext.Bytes, shares, span.firstRow); err != nil {
+		} else if err := decodeInParallel(decoder, span, shares); err != nil {
 			return err
 		}
 		_, length := s.layout.GetShareRange(span.firstRow, span.rowCount)
@@ -222,6 +228,22 @@ func (s *openSegment) tryReadSpans(ctx context.Context, servers []topology.Serve
 		s.reportWrongShares(servers, wrong)
 	}
 	return nil
+}
+
+// decodeInParallel decodes span in chunks of decodingChunkRows.
+func decodeInParallel(decoder *segment.Decoder, span *rowSpan, shares [][]byte) error {
+	if span.rowCount <= decodingChunkRows {
+		return decoder.DecodeRows(span.plaintext.Bytes, shares, span.firstRow)
+	}
+	var chunks errgroup.Group
+	row := int64(0)
+	for plaintext := range slices.Chunk(span.plaintext.Bytes, decodingChunkRows*int(decoder.GetLayout().GetRowPayloadSize())) {
+		firstRow, chunkShares := span.firstRow+row, slices.Clone(shares)
+		skipBytes(chunkShares, int(row)*segment.BlockSize)
+		chunks.Go(func() error { return decoder.DecodeRows(plaintext, chunkShares, firstRow) })
+		row += decodingChunkRows
+	}
+	return chunks.Wait()
 }
 
 func skipBytes(shares [][]byte, byteCount int) {
