@@ -156,7 +156,12 @@ func (d *download) openReader() (err error) {
 		return err
 	}
 	d.openedAt = time.Now()
-	d.reader, err = d.object.NewRangeReader(d.request.Context(), d.remaining.offset, d.remaining.length)
+	// htslib abandons ranges that reach the end of the object. A negative length keeps their read-ahead small.
+	length := d.remaining.length
+	if length > largeBlockSize && d.remaining.offset+length == d.object.GetInfo().Size {
+		length = -1
+	}
+	d.reader, err = d.object.NewRangeReader(d.request.Context(), d.remaining.offset, length)
 	return err
 }
 
