@@ -66,3 +66,13 @@ bench: bench-catalog
 # 50 million entries need about 30 GB under TMPDIR; see docs/catalog.md.
 bench-catalog:
 	go run ./test/benchmark/catalog -large $(or $(ENTRIES),50000000)
+
+.PHONY: bench-headline
+bench: bench-headline
+
+# Each line starts its own cluster under TMPDIR; see docs/rebuild.md. PLOTS names a directory for the plots.
+HEADLINE := go run ./test/benchmark/headline -output "$(PLOTS)"
+bench-headline: build
+	$(HEADLINE) -scenarios zipf,cold,leader,frozen,crashes,saturation
+	$(HEADLINE) -groups 66
+	$(HEADLINE) -files 192 -min-size 50MB -max-size 60MB -rate 10 -read-share 1 -scenarios cold,idle-group,idle-server

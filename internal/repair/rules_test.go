@@ -125,3 +125,29 @@ func TestProcessorsRotate(t *testing.T) {
 	}
 	require.Len(t, selected, len(helpers))
 }
+
+func TestKeyPadIsExchangedOnce(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
+	plan := newLocalPlan(fleet.Config)
+	job := newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers))
+	coordinator, helper := fleet.Nodes[getServer(0, 0)].Client, getServer(0, 3)
+	id := job.Plan.ComputeID()
+	// The others are only prepared, so the helper keeps running until the test ends.
+	for _, server := range plan.ListParticipants() {
+		_, err := repair.PrepareEndpoint.Call(t.Context(), coordinator, server, job)
+		require.NoError(t, err)
+	}
+	coordinator.Go(t.Context(), helper, &transport.Call{Request: repair.RunEndpoint.NewMessage(&repair.JobReference{Job: id}, nil)}, make(chan *transport.Call, 1))
+	exchange := func(caller topology.ServerID) ([]byte, error) {
+		message := repair.ExchangeEndpoint.NewMessage(&repair.Delivery{Job: id}, make([]byte, segment.KeyBlockSize))
+		response, err := fleet.Nodes[caller].Client.Call(t.Context(), helper, message)
+		return response.Body.GetBytes(), err
+	}
+	symbols, err := exchange(getServer(0, 1))
+	require.NoError(t, err)
+	require.Len(t, symbols, segment.KeyBlockSize)
+	for _, caller := range []topology.ServerID{getServer(0, 1), plan.Targets[0], getServer(1, 1)} {
+		_, err = exchange(caller)
+		require.ErrorIs(t, err, errcode.ErrNotFound)
+	}
+}

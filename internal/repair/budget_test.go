@@ -1,0 +1,52 @@
+package repair
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// measureCPUShare offers unlimited work for a minute, beside client reads of the given latency, and returns the cores
+// that the budget admits in the last 10 seconds. A latency of 0 means no client.
+func measureCPUShare(t *testing.T, budget *Budget, latency time.Duration) float64 {
+	const stepCost = 2e-3
+	admittedCost := 0.0
+	for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(stepCost * 1000 * time.Millisecond / 2) {
+		if latency > 0 {
+			budget.ObserveClientRequest(true, latency)
+		}
+		require.NoError(t, budget.admitWork(t.Context(), globalWork, work{cpuSeconds: stepCost}))
+		if time.Since(start) > 50*time.Second {
+			admittedCost += stepCost
+		}
+	}
+	return admittedCost / 10
+}
+
+func TestCPUShareFollowsClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const minShare, usualLatency = 0.02, 100 * time.Microsecond
+		utilization := 0.9
+		budget := &Budget{MinCPUShare: minShare, ReadUtilization: func() float64 { return utilization }}
+		require.InEpsilon(t, minShare, measureCPUShare(t, budget, usualLatency), 0.1, "on a busy machine")
+		require.Greater(t, measureCPUShare(t, budget, 0), 1.9, "without clients")
+		utilization = 0.05
+		require.Greater(t, measureCPUShare(t, budget, usualLatency), 0.9, "on an idle machine")
+		require.InEpsilon(t, minShare, measureCPUShare(t, budget, 5*time.Millisecond), 0.1, "while reads are slow")
+	})
+}
+
+func TestByteBudgetsApplyWithoutClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := &Budget{NetworkRate: 4 * MinByteRate, DiskRate: 1}
+		for step, expected := range map[work]time.Duration{{networkBytes: MinByteRate}: 2 * time.Second, {diskBytes: MinByteRate}: 8 * time.Second} {
+			start := time.Now()
+			for range 9 {
+				require.NoError(t, budget.admitWork(t.Context(), localWork, step))
+			}
+			require.Equal(t, expected, time.Since(start))
+		}
+	})
+}
