@@ -55,6 +55,18 @@ func (h *Host) ReadLocal(read func(pebble.Reader) error) error {
 	return n.readSnapshot(read)
 }
 
+// CompactRange drops the deleted and overwritten records from start to end, inclusive, from this member's files.
+// The state does not change.
+func (h *Host) CompactRange(start, end []byte) error {
+	n, err := h.getNode()
+	if err != nil {
+		return err
+	}
+	return n.useDatabase(func() error {
+		return <-startGuarded(func() error { return n.database.Compact(n.ctx, start, end, false) })
+	})
+}
+
 func (n *node) readSnapshot(read func(pebble.Reader) error) error {
 	return n.useDatabase(func() error {
 		snapshot := n.database.NewSnapshot()

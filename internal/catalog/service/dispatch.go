@@ -49,7 +49,10 @@ func readLinearizable[Value any](ctx context.Context, s *Service, query func(*st
 		return nil, err
 	}
 	err = s.host.ReadLinearizable(ctx, func(reader pebble.Reader) (err error) {
-		value, err = state.Read(reader, query)
+		value, err = state.Read(reader, func(view *state.View) (*Value, error) {
+			defer func() { s.requestCompaction(view.SparseRange) }()
+			return query(view)
+		})
 		return err
 	})
 	return value, err

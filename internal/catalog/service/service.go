@@ -50,6 +50,8 @@ type Service struct {
 	machine *state.Machine
 	reads   readLog
 	backups backupSessions
+	// sparseRanges holds the next range to compact.
+	sparseRanges chan *state.KeyRange
 	// controller is set while this server leads an initialized catalog.
 	controller atomic.Pointer[controller]
 
@@ -61,7 +63,10 @@ type Service struct {
 // New opens the server's voter, if it has one, and registers the catalog's handlers with options.Server.
 func New(options Options) (*Service, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	s := &Service{options: options, reads: readLog{wake: make(chan struct{}, 1)}, backups: backupSessions{sessions: map[uint64]*backupSession{}}}
+	s := &Service{
+		options: options, reads: readLog{wake: make(chan struct{}, 1)},
+		backups: backupSessions{sessions: map[uint64]*backupSession{}}, sparseRanges: make(chan *state.KeyRange, 1),
+	}
 	s.machine = &state.Machine{OnConfig: s.applyConfig}
 	var err error
 	s.host, err = consensus.Open(consensus.Options{
@@ -76,6 +81,7 @@ func New(options Options) (*Service, error) {
 	s.registerHandlers()
 	s.workers.Go(s.watchLeadership)
 	s.workers.Go(s.runReadLog)
+	go s.runCompactions() // Closing the host ends a compaction and waits for it.
 	return s, nil
 }
 

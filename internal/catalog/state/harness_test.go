@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
@@ -34,7 +36,7 @@ type replica struct {
 }
 
 func newReplica(t testing.TB) *replica {
-	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	database, err := pebble.Open("", consensus.NewPebbleOptions(vfs.NewMem(), slog.Default(), func(err error) { t.Error(err) }))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	return &replica{TB: t, database: database, machine: new(Machine)}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
 )
 
@@ -15,7 +16,16 @@ import (
 type View struct {
 	reader pebble.Reader
 	err    error
+	// SparseRange is set by a scan that stepped over more than maxScannedRecordCount records. Such a scan
+	// is slow because of deleted records, and stays so until the range is compacted.
+	SparseRange *KeyRange
 }
+
+// KeyRange is the database keys from Start to End, inclusive.
+type KeyRange struct{ Start, End []byte }
+
+// maxScannedRecordCount is several times the records that the largest page or version has.
+const maxScannedRecordCount = 3 * catalog.MaxPartCount
 
 // Read runs query on the state that reader holds.
 func Read[Value any](reader pebble.Reader, query func(*View) (*Value, error)) (*Value, error) {
@@ -61,6 +71,12 @@ func (v *View) useIterator(lower, upper []byte, use func(*pebble.Iterator)) {
 	iterator, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if v.recordError(lower, err) {
 		use(iterator)
+		if iterator.Stats().InternalStats.PointCount > maxScannedRecordCount {
+			v.SparseRange = &KeyRange{Start: lower, End: upper}
+			if iterator.Valid() {
+				v.SparseRange.End = makeNextKey(iterator.Key())
+			}
+		}
 		v.recordError(lower, iterator.Close())
 	}
 }
