@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -34,6 +36,7 @@ func TestHealthyCluster(t *testing.T) {
 	}
 	t.Run("memory limit", func(t *testing.T) { testMemoryLimit(t, cluster) })
 	t.Run("changing file", func(t *testing.T) { testChangingFile(t, openClient(t, cluster, coset.Options{})) })
+	t.Run("examples", func(t *testing.T) { testExamples(t, cluster) })
 	t.Run("grants", func(t *testing.T) { testGrants(t, cluster) })
 	t.Run("stuck entropy", func(t *testing.T) {
 		healthy := io.LimitReader(rand.NewChaCha8([32]byte{}), 100_000)
@@ -48,6 +51,22 @@ func TestHealthyCluster(t *testing.T) {
 
 func requireBudgetReleased(t *testing.T, client *coset.Client) {
 	require.Eventually(t, func() bool { return client.GetStatistics().BufferedBytes == 0 }, time.Minute, time.Millisecond)
+}
+
+func testExamples(t *testing.T, cluster *testcluster.Cluster) {
+	t.Setenv("COSET_CONFIG", cluster.GetClientConfigPath())
+	file, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	require.NoError(t, err)
+	defer file.Close()
+	defer func(stdout *os.File) { os.Stdout = stdout }(os.Stdout)
+	os.Stdout = file
+	Example()
+	ExampleClient_OpenObject()
+	ExampleConditions()
+	ExampleClient_CreateUpload()
+	output, err := os.ReadFile(file.Name())
+	require.NoError(t, err)
+	require.Equal(t, ">read1\nGATTACA\nNA12878 TTA\nsecond is refused\n7 bytes in 2 parts\n", string(output))
 }
 
 func testSizes(t *testing.T, client *coset.Client) {
