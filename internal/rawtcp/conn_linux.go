@@ -25,6 +25,8 @@ type transfer struct {
 	data  []byte
 	size  int
 	errno syscall.Errno
+	// isImmediate makes a socket that is not ready an error.
+	isImmediate bool
 	// attempt is the method value of tryTransfer.
 	attempt func(descriptor uintptr) bool
 }
@@ -51,7 +53,7 @@ func (t *transfer) tryTransfer(descriptor uintptr) bool {
 		size, _, errno := syscall.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(&t.data[0])), uintptr(min(len(t.data), maxTransferSize)))
 		if errno != syscall.EINTR {
 			t.size, t.errno = int(size), errno
-			return errno != syscall.EAGAIN
+			return errno != syscall.EAGAIN || t.isImmediate
 		}
 	}
 }
@@ -88,6 +90,15 @@ func (c *connection) Write(data []byte) (writtenSize int, err error) {
 		writtenSize += size
 	}
 	return writtenSize, err
+}
+
+func (c *connection) TryWrite(data []byte) (size int) {
+	if len(data) > 0 {
+		c.write.isImmediate = true
+		size, _ = c.write.run("write", c.rawConn.Write, data)
+		c.write.isImmediate = false
+	}
+	return size
 }
 
 // NetConn returns the underlying connection, for socket options.

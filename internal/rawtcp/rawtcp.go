@@ -10,6 +10,13 @@ import (
 	"net"
 )
 
+// TryWriter is implemented by the connections that Wrap replaces.
+type TryWriter interface {
+	// TryWrite writes as much of data as the socket takes at once, and returns that size. It counts as a Write.
+	// It leaves errors to the next Write.
+	TryWrite(data []byte) int
+}
+
 // Dial connects to address, without TCP keep-alive probes.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1}

@@ -37,9 +37,7 @@ type clientConnection struct {
 	calls        map[uint64]*Call
 	lastCallID   uint64
 	pendingBytes int
-	// interactiveCount counts the Interactive calls, held ones included.
-	interactiveCount int
-	held             heldRequests
+	holder       requestHolder
 	// waitStart is the time since which the server has owed a sign of life; zero if it owes none.
 	waitStart time.Duration
 	// isPingPending is true between a ping and its pong.
@@ -78,9 +76,6 @@ func (c *clientConnection) startCallLocked(ctx context.Context, call *Call) erro
 	}
 	callID := c.lastCallID
 	c.calls[callID] = call
-	if call.Request.Priority == Interactive {
-		c.interactiveCount++
-	}
 	c.pendingBytes += call.message.frame.getPayloadSize()
 	call.startTime, call.stopWatch = getMonotonicTime(), nil
 	if c.waitStart == 0 {
@@ -113,9 +108,7 @@ func (c *clientConnection) enqueueLocked(kind frameKind, message *Message, outgo
 		c.recordRequest(outgoing)
 	}
 	c.sender.enqueue(outgoing)
-	if !c.holdRequestLocked(&outgoing.frame) {
-		c.startFlush(c.claimFlushLocked())
-	}
+	c.flushOrHoldLocked(&outgoing.frame)
 	return nil
 }
 
@@ -150,13 +143,12 @@ func (c *clientConnection) flush() {
 }
 
 // takeCallLocked removes a pending call, whose delivery is then up to the caller. It returns nil if there is none.
-func (c *clientConnection) takeCallLocked(callID uint64) *Call {
+// responseTime is zero if the call ends without a response.
+func (c *clientConnection) takeCallLocked(callID uint64, responseTime time.Duration) *Call {
 	call := c.calls[callID]
 	if call != nil {
 		delete(c.calls, callID)
-		if call.Request.Priority == Interactive {
-			c.interactiveCount--
-		}
+		c.recordCallEndLocked(&call.message.frame, max(responseTime-call.startTime, 0))
 		c.pendingBytes -= call.message.frame.getPayloadSize()
 		if call.stopWatch != nil {
 			call.stopWatch()
@@ -167,7 +159,7 @@ func (c *clientConnection) takeCallLocked(callID uint64) *Call {
 
 func (c *clientConnection) cancelCall(callID uint64, err error) {
 	c.remote.mutex.Lock()
-	call := c.takeCallLocked(callID)
+	call := c.takeCallLocked(callID, 0)
 	if call == nil {
 		c.remote.mutex.Unlock()
 		return
@@ -184,7 +176,8 @@ func (c *clientConnection) cancelCall(callID uint64, err error) {
 func (c *clientConnection) sendPingLocked() {
 	if !c.isPingPending {
 		c.isPingPending = true
-		c.startFlush(c.sender.enqueueControl(frameHeader{kind: kindPing}))
+		c.sender.enqueueControl(frameHeader{kind: kindPing})
+		c.startFlush(c.claimFlushLocked())
 	}
 }
 
@@ -226,15 +219,11 @@ func (c *clientConnection) handleMessage(frame *frameHeader, header []byte, body
 	}
 	now := getMonotonicTime()
 	c.remote.mutex.Lock()
-	call := c.takeCallLocked(frame.callID)
+	call := c.takeCallLocked(frame.callID, now)
 	c.recordProgressLocked(now)
 	if call != nil {
-		if call.Request.Priority == Interactive {
-			c.remote.recordLatencyLocked(now - call.startTime)
-		}
 		// A refusal can arrive while the request is still being sent.
 		c.startFlush(c.sender.reclaim(&call.message))
-		c.sendHeldRequestsLocked()
 	}
 	c.remote.mutex.Unlock()
 	if call == nil {

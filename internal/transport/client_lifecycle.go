@@ -42,7 +42,8 @@ func (c *clientConnection) connect() {
 	for _, message := range slices.Concat(c.sender.queues[:]...) {
 		c.recordRequest(message)
 	}
-	c.startFlush(c.sender.start(conn, socket))
+	c.sender.start(conn, socket)
+	c.startFlush(c.claimFlushLocked())
 	// A new goroutine does not keep the large stack of the handshake.
 	go func() {
 		receiver := receiver{plaintext: conn, handler: c, isBulkExpected: &socket.isBulkExpected}
@@ -140,7 +141,7 @@ func (c *clientConnection) closeLocked(err error, isFailure bool) {
 	c.sender.close()
 	var calls []*Call
 	for callID := range c.calls {
-		calls = append(calls, c.takeCallLocked(callID))
+		calls = append(calls, c.takeCallLocked(callID, 0))
 	}
 	// Neither Call.OnDone nor Close, which waits for a system call in progress, may run under the mutex.
 	go func() {

@@ -67,11 +67,12 @@ func (r *remote) recordFailureLocked(err error) {
 	r.retryTime = getMonotonicTime() + r.backoff/2 + rand.N(r.backoff/2)
 }
 
-func (r *remote) recordLatencyLocked(sample time.Duration) {
-	if r.latency == 0 {
-		r.latency = sample
+// smoothLatency adds sample to a moving average, which is zero before the first sample.
+func smoothLatency(average, sample time.Duration) time.Duration {
+	if average == 0 {
+		return sample
 	}
-	r.latency += (sample - r.latency) / latencySmoothing
+	return average + (sample-average)/latencySmoothing
 }
 
 func (r *remote) getLoad() Load {

@@ -81,13 +81,12 @@ type sender struct {
 	isClosed   bool
 }
 
-// start attaches the established connection, and reports whether the caller must run flush.
-func (s *sender) start(plaintext io.Writer, socket *socket) bool {
+// start attaches the established connection. No flush can be claimed before.
+func (s *sender) start(plaintext io.Writer, socket *socket) {
 	s.queueMutex.Lock()
 	defer s.queueMutex.Unlock()
 	socket.batch.isEnabled = true
 	s.plaintext, s.socket = plaintext, socket
-	return s.claimFlushLocked()
 }
 
 func (s *sender) claimFlushLocked() bool {
@@ -118,15 +117,13 @@ func (s *sender) enqueue(message *outgoingMessage) {
 	s.queuedSize += frameHeaderSize + message.frame.getPayloadSize()
 }
 
-// enqueueControl queues a control frame ahead of all messages, and reports whether the caller must run flush.
-func (s *sender) enqueueControl(frame frameHeader) bool {
+// enqueueControl queues a control frame ahead of all messages.
+func (s *sender) enqueueControl(frame frameHeader) {
 	s.queueMutex.Lock()
 	defer s.queueMutex.Unlock()
-	if len(s.control) >= maxControlFrameCount {
-		return false
+	if len(s.control) < maxControlFrameCount {
+		s.control = append(s.control, frame)
 	}
-	s.control = append(s.control, frame)
-	return s.claimFlushLocked()
 }
 
 // withdraw ends the sender's use of message, and cancels it at the peer if a part was sent.
@@ -196,14 +193,36 @@ func (s *sender) close() {
 // flush writes batches until the queues are empty. After an error no later flush is started.
 func (s *sender) flush() error {
 	for {
-		hasFrames, err := s.sealBatch()
-		if err != nil || !hasFrames {
-			return err
-		}
 		if err := s.socket.flush(); err != nil {
 			return err
 		}
+		if hasFrames, err := s.sealBatch(); err != nil || !hasFrames {
+			return err
+		}
 	}
+}
+
+// tryFlush is flush for one small batch, without waiting for the peer. If it returns false, flush must follow.
+func (s *sender) tryFlush() bool {
+	if s.getQueuedSize() > chunkSize {
+		return false
+	}
+	hasFrames, err := s.sealBatch()
+	if !hasFrames {
+		return true
+	}
+	if err != nil {
+		// This makes the read loop close the connection.
+		_ = s.socket.Close()
+		return true
+	}
+	if !s.socket.tryFlush() {
+		return false
+	}
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	s.isFlushing = false
+	return !s.claimFlushLocked()
 }
 
 // sealBatch encrypts the next batch into the socket's buffer. It ends the flush if there is none.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -43,16 +42,6 @@ type ServerOptions struct {
 	IdleTimeout time.Duration
 }
 
-// Handler serves one request. The transport has authenticated request.Peer; the handler must authorize it.
-// ctx is cancelled when the caller cancels or disconnects, and must not outlive the handler. The transport
-// releases the response's Body. The caller receives the code and the text of an error.
-type Handler func(ctx context.Context, request *Request) (Response, error)
-
-type route struct {
-	handler  Handler
-	isInline bool
-}
-
 // ServerStats describes a Server's load.
 type ServerStats struct {
 	ConnectionCount int
@@ -72,7 +61,7 @@ type Server struct {
 	tlsConfig *tls.Config
 	ctx       context.Context
 	cancel    context.CancelFunc
-	routes    atomic.Pointer[map[Method]route] // replaced, never modified
+	routes    atomic.Pointer[map[Method]*route] // replaced, never modified
 
 	requestMemory, refusalCount, handshakeCount, resumptionCount atomic.Int64
 
@@ -96,7 +85,7 @@ func NewServer(options ServerOptions) *Server {
 		tlsConfig:   configureTLS(options.Credentials.NewServerTLSConfig()),
 		connections: make(map[*serverConnection]struct{}),
 	}
-	server.routes.Store(&map[Method]route{})
+	server.routes.Store(&map[Method]*route{})
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	go runHealthChecks(server.ctx, options.StallTimeout, func() {
 		for _, connection := range server.listConnections() {
@@ -104,28 +93,6 @@ func NewServer(options ServerOptions) *Server {
 		}
 	})
 	return server
-}
-
-// Handle registers handler, which runs in its own goroutine for each request. It panics if method has one.
-func (s *Server) Handle(method Method, handler Handler) {
-	s.addRoute(method, route{handler: handler})
-}
-
-// HandleInline registers a handler that runs on the connection's read loop. It sees the messages of one
-// connection and priority in the order in which they were sent. It must not block.
-func (s *Server) HandleInline(method Method, handler Handler) {
-	s.addRoute(method, route{handler: handler, isInline: true})
-}
-
-func (s *Server) addRoute(method Method, added route) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	routes := maps.Clone(*s.routes.Load())
-	if _, exists := routes[method]; exists {
-		panic(fmt.Sprintf("transport: method %#x is registered twice", method))
-	}
-	routes[method] = added
-	s.routes.Store(&routes)
 }
 
 // Serve accepts connections until the Server is closed, and then returns nil. It closes listener.

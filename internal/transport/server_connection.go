@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +42,10 @@ type serverConnection struct {
 	mutex    sync.Mutex
 	requests map[uint64]*Request // by call ID, while their handlers run
 
+	// The read loop owns these fields; see finishDispatch.
+	hasInlineReplies bool
+	claimedRoutes    []*route
+
 	// The health check owns these fields.
 	readStall, writeStall, idle stallDetector
 }
@@ -73,16 +76,16 @@ func (c *serverConnection) serve() {
 		c.server.resumptionCount.Add(1)
 	}
 	c.receiver.plaintext, c.receiver.handler, c.receiver.isBulkExpected = conn, c, &c.socket.isBulkExpected
+	c.socket.beforeRead = c.finishDispatch
 	c.peer.Store(peer)
-	if c.sender.start(conn, c.socket) {
-		c.flush()
-	}
+	c.sender.start(conn, c.socket)
 	// A new goroutine does not keep the large stack of the handshake.
 	c.server.running.Go(func() {
 		if err := c.receiver.run(); errors.Is(err, errProtocol) {
 			c.server.options.Logger.Warn("closing connection", "peer", peer.Name, "error", err)
 		}
 		c.close()
+		c.finishDispatch()
 	})
 }
 
@@ -98,6 +101,14 @@ func (c *serverConnection) close() {
 func (c *serverConnection) flush() {
 	if c.sender.flush() != nil {
 		c.close()
+	}
+}
+
+// flushWithoutBlocking writes the queued replies if they are small and the socket has room, and otherwise
+// leaves them to a goroutine.
+func (c *serverConnection) flushWithoutBlocking() {
+	if c.sender.claimFlush() && !c.sender.tryFlush() {
+		go c.flush()
 	}
 }
 
@@ -159,9 +170,8 @@ func (c *serverConnection) admitMessage(frame *frameHeader) (bool, error) {
 	code, text := encodeError(err)
 	refusal := new(outgoingMessage)
 	refusal.reset(frameHeader{kind: kindError, priority: Interactive, method: code, callID: frame.callID}, text, nil)
-	if c.sender.enqueue(refusal); c.sender.claimFlush() {
-		go c.flush()
-	}
+	c.sender.enqueue(refusal)
+	c.hasInlineReplies = true
 	return false, nil
 }
 
@@ -170,9 +180,8 @@ func (c *serverConnection) abortMessage(frame *frameHeader) { c.releaseMemory(ge
 func (c *serverConnection) handleControl(frame *frameHeader) {
 	switch frame.kind {
 	case kindPing:
-		if c.sender.enqueueControl(frameHeader{kind: kindPong}) {
-			go c.flush()
-		}
+		c.sender.enqueueControl(frameHeader{kind: kindPong})
+		c.hasInlineReplies = true
 	case kindCancel:
 		if request := c.takeRequest(frame.callID); request != nil {
 			request.cancel()
@@ -194,63 +203,8 @@ func (c *serverConnection) handleMessage(frame *frameHeader, header []byte, body
 		connection: c, frame: *frame, body: body, reservedSize: getRequestSize(frame),
 	}
 	c.recordMessage(TapEvent{Method: frame.method, Header: header, Body: request.Body})
-	route, isKnown := (*c.server.routes.Load())[frame.method]
-	if !isKnown {
-		route.handler = refuseUnknownMethod
-	}
-	if route.isInline {
-		if response, err := c.runHandler(c.ctx, route.handler, request); c.queueReply(request, response, err) {
-			go c.flush()
-		}
-		return nil
-	}
-	var ctx context.Context
-	ctx, request.cancel = context.WithCancel(c.ctx)
-	c.mutex.Lock()
-	c.requests[frame.callID] = request
-	c.mutex.Unlock()
-	c.server.running.Go(func() { c.serveRequest(ctx, route.handler, request) })
+	c.dispatchRequest(request)
 	return nil
-}
-
-func refuseUnknownMethod(_ context.Context, request *Request) (Response, error) {
-	return Response{}, errcode.New(errcode.Unavailable, "server does not serve method %#x", request.frame.method)
-}
-
-func (c *serverConnection) serveRequest(ctx context.Context, handler Handler, request *Request) {
-	response, err := c.runHandler(ctx, handler, request)
-	isCancelled := c.takeRequest(request.frame.callID) == nil
-	request.cancel()
-	requestSize := request.reservedSize
-	if isCancelled {
-		response.Body.Release()
-		request.releasePayload()
-	} else if c.queueReply(request, response, err) {
-		if c.requestMemory.Load() > requestSize {
-			// Other requests are in progress. Those that are about to finish join this batch.
-			runtime.Gosched()
-		}
-		c.flush()
-	}
-}
-
-func (c *serverConnection) runHandler(ctx context.Context, handler Handler, request *Request) (Response, error) {
-	if err := c.checkPeer(); err != nil {
-		return Response{}, err
-	}
-	return handler(ctx, request)
-}
-
-// queueReply queues a handler's result, and reports whether the caller must run flush.
-func (c *serverConnection) queueReply(request *Request, response Response, err error) bool {
-	if request.frame.kind == kindOneWay {
-		response.Body.Release()
-		request.releasePayload()
-		return false
-	}
-	request.prepareReply(response, err)
-	c.sender.enqueue(&request.reply)
-	return c.sender.claimFlush()
 }
 
 // checkHealth closes a stalled, idle or revoked connection.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/rawtcp"
 )
 
 const (
@@ -28,8 +29,12 @@ type socket struct {
 	isBulkExpected bool
 	input          *buffer.Buffer
 	inputOffset    int
+	// beforeRead, if set, is called before each read from the kernel.
+	beforeRead func()
 
 	batch recordBatch
+	// unsent holds what tryFlush could not write. It belongs to whoever runs the flush.
+	unsent *buffer.Buffer
 
 	// readCount and writeCount count completed system calls; the health checks compare them over time.
 	readCount  atomic.Uint64
@@ -73,6 +78,9 @@ func (s *socket) Read(destination []byte) (int, error) {
 }
 
 func (s *socket) readFromKernel(destination []byte) (int, error) {
+	if s.beforeRead != nil {
+		s.beforeRead()
+	}
 	size, err := s.Conn.Read(destination)
 	s.readCount.Add(1)
 	return size, err
@@ -88,7 +96,10 @@ func (s *socket) Write(records []byte) (int, error) {
 
 // flush writes the collected records. One goroutine at a time may call it.
 func (s *socket) flush() error {
-	records := s.batch.take()
+	records := s.unsent
+	if s.unsent = nil; records == nil {
+		records = s.batch.take()
+	}
 	if records == nil {
 		return nil
 	}
@@ -96,6 +107,22 @@ func (s *socket) flush() error {
 	_, err := s.Conn.Write(records.Bytes)
 	s.writeCount.Add(1)
 	return err
+}
+
+// tryFlush writes the collected records as far as the socket takes them at once, and reports whether it took all.
+func (s *socket) tryFlush() bool {
+	writer, canTry := s.Conn.(rawtcp.TryWriter)
+	if !canTry {
+		return false
+	}
+	records := s.batch.take()
+	if records.Bytes = records.Bytes[writer.TryWrite(records.Bytes):]; len(records.Bytes) > 0 {
+		s.unsent = records
+		return false
+	}
+	s.writeCount.Add(1)
+	records.Release()
+	return true
 }
 
 // recordBatch collects TLS records. It has a mutex because crypto/tls also writes from its read
