@@ -56,8 +56,8 @@ type Service struct {
 // New registers the share methods with options.Server.
 func New(options Options) *Service {
 	s := &Service{options: options}
-	options.Server.Handle(shareapi.Write.Method, s.wrapTransfer(&s.Writes, s.handleWrite))
-	options.Server.Handle(shareapi.Read.Method, s.wrapTransfer(&s.Reads, s.handleRead))
+	options.Server.Register(shareapi.Write.Method, transport.Handlers{Batch: s.handleSmallWrites, Blocking: s.wrapTransfer(&s.Writes, s.handleWrite)})
+	options.Server.Register(shareapi.Read.Method, transport.Handlers{Inline: s.handleCachedRead, Blocking: s.wrapTransfer(&s.Reads, s.handleRead)})
 	shareapi.Abort.Handle(options.Server, s.handleAbort)
 	shareapi.Probe.Handle(options.Server, s.handleProbe)
 	shareapi.ReportCorrupt.Handle(options.Server, s.handleReportCorrupt)
@@ -75,21 +75,32 @@ func (s *Service) wrapTransfer(counters *Counters, handler transport.Handler) tr
 		}
 		start := time.Now()
 		response, err := handler(ctx, request)
-		duration := time.Since(start)
-		s.options.ObserveRequest(counters == &s.Reads, len(request.Body)+len(response.Body.GetBytes()), duration, err)
-		counters.Latency.Record(duration)
-		if err != nil {
-			counters.FailureCount.Add(1)
-		}
+		s.observeRequest(counters, len(request.Body)+len(response.Body.GetBytes()), start, err)
 		return response, err
 	}
 }
 
-func (s *Service) waitUntilReady(ctx context.Context) error {
+func (s *Service) observeRequest(counters *Counters, byteCount int, start time.Time, err error) {
+	duration := time.Since(start)
+	s.options.ObserveRequest(counters == &s.Reads, byteCount, duration, err)
+	counters.Latency.Record(duration)
+	if err != nil {
+		counters.FailureCount.Add(1)
+	}
+}
+
+func (s *Service) isReady() bool {
 	select {
 	case <-s.options.Ready:
-		return nil
+		return true
 	default:
+		return false
+	}
+}
+
+func (s *Service) waitUntilReady(ctx context.Context) error {
+	if s.isReady() {
+		return nil
 	}
 	select {
 	case <-s.options.Ready:

@@ -75,6 +75,11 @@ func (s *Service) handleAbort(_ context.Context, peer *identity.Peer, request *s
 }
 
 func (s *Service) handleRead(_ context.Context, request *transport.Request) (transport.Response, error) {
+	return s.readRanges(request, transport.MaxBodySize, s.options.Store.ReadAt)
+}
+
+// readRanges serves a read with readAt. It returns transport.ErrWouldBlock for more than maxLength bytes.
+func (s *Service) readRanges(request *transport.Request, maxLength int64, readAt func(segment.ID, []byte, int64) error) (transport.Response, error) {
 	read, err := shareapi.Read.DecodeRequest(request.Header)
 	if err != nil {
 		return transport.Response{}, err
@@ -92,13 +97,16 @@ func (s *Service) handleRead(_ context.Context, request *transport.Request) (tra
 		}
 		totalLength += shareRange.Length
 	}
+	if totalLength > maxLength {
+		return transport.Response{}, transport.ErrWouldBlock
+	}
 	body, err := request.AllocateBody(int(totalLength))
 	if err != nil {
 		return transport.Response{}, err
 	}
 	remaining := body.GetBytes()
 	for _, shareRange := range read.Ranges {
-		if err := s.options.Store.ReadAt(read.Segment, remaining[:shareRange.Length], shareRange.Offset); err != nil {
+		if err := readAt(read.Segment, remaining[:shareRange.Length], shareRange.Offset); err != nil {
 			body.Release()
 			return transport.Response{}, err
 		}

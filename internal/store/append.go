@@ -31,10 +31,15 @@ func (b *batch) add(record record, descriptor, inlineShare []byte) {
 
 func (r *record) encodeDescriptor() []byte { return codec.Marshal(r.entry.getInfo().Descriptor) }
 
-// commitRecord makes a record durable and indexes it. The first caller of a batch
-// writes it. The caller must keep other writers of the same share out.
-func (s *Store) commitRecord(record record, inlineShare []byte) error {
-	descriptor := record.encodeDescriptor()
+// inlineRecord is a record with the share bytes that it ends in, if any.
+type inlineRecord struct {
+	record
+	inlineShare []byte
+}
+
+// commitRecords makes records durable and indexes them. The first caller of a batch
+// writes it. The caller must keep other writers of the same shares out.
+func (s *Store) commitRecords(records ...inlineRecord) error {
 	s.batchMutex.Lock()
 	current, isWriter := s.pendingBatch, s.pendingBatch == nil
 	var storage *[]byte
@@ -43,7 +48,9 @@ func (s *Store) commitRecord(record record, inlineShare []byte) error {
 		current = &batch{encoded: (*storage)[:0], done: make(chan struct{})}
 		s.pendingBatch = current
 	}
-	current.add(record, descriptor, inlineShare)
+	for _, added := range records {
+		current.add(added.record, added.encodeDescriptor(), added.inlineShare)
+	}
 	s.batchMutex.Unlock()
 	if !isWriter {
 		<-current.done

@@ -191,7 +191,7 @@ func (s *Store) commitStaging(record record, staging *staging, inlineShare []byt
 	if _, isStored := s.findEntry(record.id); isStored {
 		return nil
 	}
-	if err := s.commitRecord(record, inlineShare); err != nil {
+	if err := s.commitRecords(inlineRecord{record, inlineShare}); err != nil {
 		return err
 	}
 	staging.fileNumber = 0
@@ -200,17 +200,26 @@ func (s *Store) commitStaging(record record, staging *staging, inlineShare []byt
 
 // lockCommit excludes other commits of id until the returned function is called.
 func (s *Store) lockCommit(id segment.ID) (unlock func()) {
-	done := make(chan struct{})
 	for {
-		other, isHeld := s.commits.LoadOrStore(id, done)
-		if !isHeld {
-			return func() {
-				s.commits.Delete(id)
-				close(done)
-			}
+		unlock, released := s.tryLockCommit(id)
+		if unlock != nil {
+			return unlock
 		}
-		<-other.(chan struct{})
+		<-released
 	}
+}
+
+// tryLockCommit is lockCommit if no other commit of id is in progress. Otherwise it returns a nil
+// function, and a channel that is closed when that commit ends.
+func (s *Store) tryLockCommit(id segment.ID) (unlock func(), released <-chan struct{}) {
+	done := make(chan struct{})
+	if other, isHeld := s.commits.LoadOrStore(id, done); isHeld {
+		return nil, other.(chan struct{})
+	}
+	return func() {
+		s.commits.Delete(id)
+		close(done)
+	}, nil
 }
 
 // finishStaging releases a staging, and removes its file unless a record refers to it. The caller holds its mutex.

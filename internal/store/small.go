@@ -1,0 +1,62 @@
+package store
+
+import "github.com/tinmoor/coset/internal/segment"
+
+// TryReadAt is ReadAt for a small share that is in the page cache. It never waits for the disk.
+// It returns false in every other case, errors included, which ReadAt then handles.
+func (s *Store) TryReadAt(id segment.ID, destination []byte, offset int64) bool {
+	entry, found := s.findEntry(id)
+	if !found || entry.fileNumber != 0 || len(destination) == 0 || checkRange(offset, int64(len(destination)), entry.shareLength) != nil ||
+		!entry.log.mutex.TryRLock() {
+		return false
+	}
+	isRead := entry.log.file != nil && readCached(entry.log.file, destination, entry.getInlineOffset()+offset)
+	entry.log.mutex.RUnlock()
+	if !isRead || s.options.VerifyBlocks(id, entry.owner.Value().dimension, offset, destination) != nil {
+		return false
+	}
+	// A deletion may have erased the bytes during the read.
+	current, _ := s.findEntry(id)
+	return current == entry
+}
+
+// WholeShare is an argument and a result of WriteWholeShares.
+type WholeShare struct {
+	Descriptor *segment.Descriptor
+	Data       []byte
+	// IsStored is set if the share is durable. If neither it nor Err is set, the share needs Write.
+	IsStored bool
+	Err      error
+}
+
+// WriteWholeShares is Write for many small shares, with one commit.
+func (s *Store) WriteWholeShares(shares []WholeShare) {
+	var records []inlineRecord
+	var pending []*WholeShare
+	var unlocks []func()
+	for index := range shares {
+		share := &shares[index]
+		id, length := share.Descriptor.ComputeID(), int64(len(share.Data))
+		if share.Err = s.checkWrite(id, share.Descriptor.Dimension, 0, share.Data, length); share.Err != nil || length > maxInlineLength {
+			continue
+		}
+		unlock, _ := s.tryLockCommit(id)
+		if unlock == nil {
+			continue
+		}
+		unlocks = append(unlocks, unlock)
+		if _, share.IsStored = s.findEntry(id); !share.IsStored {
+			records = append(records, inlineRecord{newRecord(id, share.Descriptor, length, 0), share.Data})
+			pending = append(pending, share)
+		}
+	}
+	if len(records) > 0 {
+		err := classifyDiskError(s.commitRecords(records...))
+		for _, share := range pending {
+			share.IsStored, share.Err = err == nil, err
+		}
+	}
+	for _, unlock := range unlocks {
+		unlock()
+	}
+}
