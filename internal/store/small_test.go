@@ -1,0 +1,59 @@
+package store
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+func TestWholeSharesAreDurableAndIndependent(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store := openStore(t, fs)
+	first, second, existing, wrong := newShare(1, smallLength), newShare(2, smallLength), newShare(3, smallLength), newShare(4, smallLength)
+	existing.requireWritten(t, store)
+	shares := []WholeShare{
+		{Descriptor: &first.descriptor, Data: first.data},
+		{Descriptor: &wrong.descriptor, Data: first.data},
+		{Descriptor: &first.descriptor, Data: first.data},
+		{Descriptor: &existing.descriptor, Data: existing.data},
+		{Descriptor: &second.descriptor, Data: second.data},
+	}
+	store.WriteWholeShares(shares)
+	require.ErrorIs(t, shares[1].Err, errcode.ErrCorrupt)
+	for index, isStored := range []bool{true, false, false, true, true} {
+		require.Equal(t, isStored, shares[index].IsStored, "share %d", index)
+	}
+	require.NoError(t, shares[2].Err, "a repeated share is left to Write")
+
+	reopened := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	require.Len(t, reopened.ListIDs(), 3)
+	first.requireReadable(t, reopened)
+	second.requireReadable(t, reopened)
+}
+
+func TestCachedReadReturnsOnlyVerifiedBytes(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("cached reads need Linux")
+	}
+	options := openStore(t, vfs.NewMem()).options
+	options.FS, options.Directory = vfs.Default, t.TempDir()
+	store, err := Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	share, data := newShare(1, smallLength), make([]byte, smallLength)
+	require.False(t, store.TryReadAt(share.id, data, 0), "absent share")
+	share.requireWritten(t, store)
+	if !store.TryReadAt(share.id, data, 0) {
+		t.Skip("the file system of the temporary directory does not support RWF_NOWAIT")
+	}
+	require.Equal(t, share.data, data)
+	require.False(t, store.TryReadAt(share.id, data[:8], 0), "partial block")
+
+	entry, _ := store.findEntry(share.id)
+	flipBit(t, vfs.Default, entry.log.path, entry.getInlineOffset()+100)
+	require.False(t, store.TryReadAt(share.id, data, 0), "corrupt share")
+}
