@@ -42,7 +42,10 @@ func (e *environment) startMinIO(ctx context.Context) (*s3Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := filepath.Join(e.directory, "minio")
+	directory, err := filepath.Abs(filepath.Join(e.directory, "minio"))
+	if err != nil {
+		return nil, err
+	}
 	service := &s3Service{accessKey: "benchmark", secretKey: rand.Text(), encryption: encrypt.NewSSE()}
 	if service.tlsConfig, err = writeLoopbackCertificate(directory); err != nil {
 		return nil, err
