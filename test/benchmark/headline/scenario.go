@@ -26,7 +26,7 @@ const (
 
 // scenario describes one loss and the load during it.
 type scenario struct {
-	// losesGroup loses a whole group, and serverCount servers of other groups. These return with empty disks after the grace period.
+	// losesGroup loses a whole group, and serverCount servers of other groups. These return with empty disks when the group's move is due.
 	losesGroup  bool
 	serverCount int
 	// losesLeader selects the group of the catalog leader. Otherwise the leader survives.
@@ -200,7 +200,7 @@ func (t *trial) injectLoss(ctx context.Context) error {
 
 // replaceServers starts the lost servers, and a group that is rebuilt in place, with empty disks.
 func (t *trial) replaceServers(ctx context.Context) error {
-	targets, delay := t.listServerNames(), t.gracePeriod
+	targets, delay := t.listServerNames(), catalog.GroupSilenceTimeout+t.gracePeriod
 	if t.losesGroup && t.isInPlace {
 		targets, delay = append(targets, t.group.String()), 0
 	}
