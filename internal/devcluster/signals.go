@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -44,11 +45,28 @@ func (c *Cluster) GetProcessState(server topology.ServerID) (ProcessState, error
 	if err != nil || pid == 0 {
 		return Stopped, err
 	}
-	// The state follows the parenthesized command name.
-	if status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)); bytes.Contains(status, []byte(") T ")) {
+	if hasProcessTable() && areThreadsInStates(pid, "T") {
 		return Paused, nil
 	}
 	return Running, nil
+}
+
+// areThreadsInStates reports whether every thread of a process that /proc still lists has one of the state letters.
+func areThreadsInStates(pid int, states string) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid)) // The pattern is valid.
+	for _, path := range paths {
+		status, _ := os.ReadFile(path)
+		// The state follows the parenthesized command name.
+		if index := bytes.LastIndex(status, []byte(") ")); index >= 0 && !strings.Contains(states, string(status[index+2])) {
+			return false
+		}
+	}
+	return true
+}
+
+func hasProcessTable() bool {
+	_, err := os.Stat("/proc/self/task")
+	return err == nil
 }
 
 // Stop ends the targets (default every server) cleanly, paused ones included. It kills
@@ -92,20 +110,26 @@ func (c *Cluster) signalTargets(ctx context.Context, targets []string, expected 
 
 // signalServers signals all servers first, so that they fail together, and then waits for each.
 func (c *Cluster) signalServers(ctx context.Context, servers []topology.ServerID, expected ProcessState, signals ...os.Signal) error {
+	pids := map[topology.ServerID]int{}
 	for _, server := range servers {
+		pids[server], _ = c.FindProcessID(server) // SignalHolder reports the same error.
 		for _, signal := range signals {
 			if err := pidfile.SignalHolder(c.getPIDPath(server), signal); err != nil {
 				return fmt.Errorf("signal server %s: %w", server, err)
 			}
 		}
 	}
-	if _, err := os.Stat("/proc/self/stat"); err != nil && expected == Paused {
+	if expected == Paused && !hasProcessTable() {
 		return nil
 	}
 	for _, server := range servers {
 		err := waitUntil(ctx, signalTimeout, fmt.Sprintf("server %s is %s", server, expected), func() (bool, error) {
 			state, err := c.GetProcessState(server)
-			return state == expected || state == Stopped, err
+			if state == Stopped {
+				// An exiting process releases its lock before its sockets.
+				return areThreadsInStates(pids[server], "ZX"), err
+			}
+			return state == expected, err
 		})
 		if err != nil {
 			return err
