@@ -120,7 +120,11 @@ func (w *worker) planWrite() (key string, size int64) {
 	case permille < 100:
 		maxSize = writesPerGeneration
 	}
-	return w.selectKey(number / writesPerGeneration), w.random.Int64N(maxSize/writesPerGeneration)*writesPerGeneration + number%writesPerGeneration
+	// The loss of a write to a hot key would go unnoticed once the key is overwritten, so some keys are written once.
+	if key = w.selectKey(number / writesPerGeneration); w.random.IntN(4) == 0 {
+		key = fmt.Sprintf("once/%07d", number)
+	}
+	return key, w.random.Int64N(maxSize/writesPerGeneration)*writesPerGeneration + number%writesPerGeneration
 }
 
 func (w *worker) writeObject(ctx context.Context) {
