@@ -59,6 +59,7 @@ func (c *faultCluster) listFaults() (faults []fault) {
 	add("damage-stopped", (*campaign).injectDamageWhileStopped, isAnyCluster, destroysData, groupPlusTwo, leaderGroupPlusTwo)
 	add("damage-running", (*campaign).injectDamageWhileRunning, hasRealDisks, destroysData, groupPlusTwo)
 
+	add("power-loss", (*campaign).injectPowerLoss, hasHooks, keepsData, allServers)
 	add("crash-at-disk-operation", (*campaign).injectCrashAtDiskOperation, hasHooks, keepsData, leaderGroupPlusTwo, allServers)
 	add("fsync-failure", (*campaign).injectSyncFailure, hasHooks, keepsData, leader, zonePlusTwo, allServers)
 	add("full-disk", (*campaign).injectFullDisk, hasHooks, keepsData, leaderGroupPlusTwo, allServers)

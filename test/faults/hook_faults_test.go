@@ -19,6 +19,14 @@ import (
 	"github.com/tinmoor/coset/test/faults/hook"
 )
 
+// injectPowerLoss drops every unsynced write, where other crashes keep a random part.
+func (c *campaign) injectPowerLoss(targets []string) {
+	servers := c.resolveTargets(targets)
+	c.waitForAcknowledgement()
+	c.setHooks(servers, hook.Settings{CrashesNow: true})
+	c.startServers(servers)
+}
+
 // crashAtDiskOperation cuts the power of each server before its next disk write with the given number.
 func (c *campaign) crashAtDiskOperation(servers []topology.ServerID, number int64) {
 	c.setHooks(servers, hook.Settings{CrashOperation: number, UnsyncedPercent: c.selectUnsyncedPercent()})

@@ -20,10 +20,10 @@ func TestMutations(t *testing.T) {
 		faults string
 		edits  []sourceEdit
 	}{
-		"share-fsync": {"crash:all,crash:all,crash:all,crash:all", []sourceEdit{
+		"share-fsync": {"power-loss:all,power-loss:all", []sourceEdit{
 			{"../../internal/store/append.go", "return l.file.SyncData()", "return nil"},
 		}},
-		"catalog-fsync": {"crash:all,crash:all,crash:all,crash:all", []sourceEdit{
+		"catalog-fsync": {"power-loss:all,power-loss:all", []sourceEdit{
 			{"../../internal/consensus/append.go", "pebble.Sync", "pebble.NoSync"},
 		}},
 		"linearizable-lookup": {"partition:zone,partition:two-zones", []sourceEdit{

@@ -63,7 +63,7 @@ func parseSeeds(t *testing.T) (seeds []uint64) {
 func TestShortCampaign(t *testing.T) {
 	skipIfShort(t)
 	c := startCampaign(t, buildExecutables(t, false), variant{GroupCount: 5, HasHooks: true}, 1)
-	c.runNamedFaults("partition:leader", "crash:all", "rollback:leader", "crash-at-repair-step:group+2", "pause:leader-group+2")
+	c.runNamedFaults("partition:leader", "power-loss:all", "rollback:leader", "crash-at-repair-step:group+2", "pause:leader-group+2")
 	c.finish()
 }
 
