@@ -76,3 +76,9 @@ bench-headline: build
 	$(HEADLINE) -scenarios zipf,cold,leader,frozen,crashes,saturation
 	$(HEADLINE) -groups 66
 	$(HEADLINE) -files 192 -min-size 50MB -max-size 60MB -rate 10 -read-share 1 -scenarios cold,idle-group,idle-server
+
+.PHONY: audit
+
+# The full secrecy audit; see docs/secrecy.md. It needs 20,000 open files.
+audit:
+	go test ./test/audit -count=1 -timeout 2h -v -full

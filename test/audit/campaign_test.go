@@ -1,0 +1,279 @@
+package audit
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"text/tabwriter"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// campaign follows adversaries through the life of segments of one dimension. It counts whatever is
+// learned about any of their stripes as learned about one and the same stripe.
+type campaign struct {
+	*testbed
+	code     *mrlrc.Code
+	segments map[segment.ID]*writtenSegment
+	// batch holds the segments, all of one placement, that runRepair rebuilds.
+	batch []*writtenSegment
+	forms [secretKindCount]*stripeForms
+
+	analyses errgroup.Group
+	mutex    sync.Mutex
+	ledgers  []*ledger
+	// transcripts holds all transcripts until keepsTranscripts is cleared.
+	transcripts      []*transcript
+	keepsTranscripts bool
+	counts           map[string]int
+}
+
+func (b *testbed) newCampaign(code *mrlrc.Code, segments []*writtenSegment, draws [][]byte) *campaign {
+	c := &campaign{testbed: b, code: code, segments: map[segment.ID]*writtenSegment{}, keepsTranscripts: true, counts: map[string]int{"segments": len(segments)}}
+	c.analyses.SetLimit(runtime.GOMAXPROCS(0))
+	var err error
+	c.forms, err = recoverStripeForms(code, segments, draws)
+	require.NoError(b, err)
+	batches := map[string][]*writtenSegment{}
+	for _, s := range segments {
+		require.Equal(b, code.GetDimension(), s.descriptor.Dimension)
+		c.segments[s.id] = s
+		key := fmt.Sprint(s.groups, len(s.shares[0]))
+		if batches[key] = append(batches[key], s); len(batches[key]) > len(c.batch) {
+			c.batch = batches[key]
+		}
+	}
+	require.GreaterOrEqual(b, len(c.batch), batchSegmentCount)
+	c.batch = c.batch[:batchSegmentCount]
+	return c
+}
+
+// newEncodedCampaign stores segments of the production encoder, with randomCount random symbols per stripe.
+func (b *testbed) newEncodedCampaign(randomCount int) *campaign {
+	code, err := mrlrc.GetCode(b.config.Shape, b.config.Dimension, randomCount)
+	require.NoError(b, err)
+	segments, draws := encodeSegments(b.T, b.config, code, entropy.New(nil))
+	b.storeShares(segments, b.listHolders(segments[0]))
+	return b.newCampaign(code, segments, draws)
+}
+
+// addAdversaries starts to follow adversaries, from the first transcript on.
+func (c *campaign) addAdversaries(adversaries ...*adversary) {
+	require.NoError(c, c.analyses.Wait())
+	require.True(c, c.keepsTranscripts)
+	for _, a := range adversaries {
+		l, _ := observeAll(c.config, a, c.transcripts)
+		c.ledgers = append(c.ledgers, l)
+	}
+}
+
+func (c *campaign) addGreedyAdversary(name string, serverCount, trunkCount int) {
+	require.NoError(c, c.analyses.Wait())
+	c.addAdversaries(searchAdversary(c.config, c.forms[payloadSecret], c.transcripts, name, serverCount, trunkCount))
+}
+
+// analyseRecording ends the recorder's interval, once no job runs, and adds it to the ledgers in the background.
+func (c *campaign) analyseRecording() {
+	c.waitUntilIdle()
+	recorded, keepsTranscripts := c.takeRecording(), c.keepsTranscripts
+	c.analyses.Go(func() error {
+		transcripts, err := splitRecording(c.config, c.segments, recorded)
+		if err != nil {
+			return err
+		}
+		for _, t := range transcripts {
+			if err := t.recoverForms(c.config); err != nil {
+				return err
+			}
+			c.addTranscript(t, keepsTranscripts)
+		}
+		c.countJobs(recorded)
+		return c.checkDisks(recorded, slices.Collect(maps.Values(transcripts)))
+	})
+}
+
+func (c *campaign) addTranscript(t *transcript, isKept bool) {
+	for _, l := range c.ledgers {
+		observed := l.observeTranscript(c.config, t)
+		c.mutex.Lock()
+		l.addCombinations(observed.combinations)
+		c.mutex.Unlock()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.counts["explained vectors"] += len(t.vectors)
+	if isKept {
+		c.transcripts = append(c.transcripts, t)
+	}
+}
+
+func (c *campaign) countJobs(recorded *recording) {
+	// splitRecording has already decoded the jobs without an error.
+	jobs, _ := listJobs(recorded.messages)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, job := range jobs {
+		switch {
+		case repair.NewDealerRule(c.config, &job.Plan).IsLocal:
+			c.counts["local jobs"]++
+		case job.Plan.IsForwarded:
+			c.counts["forwarded global jobs"]++
+		default:
+			c.counts["direct global jobs"]++
+		}
+	}
+}
+
+// checkDisks fails if a server wrote a symbol that it drew, sent or received in a repair. In a correct
+// run these are all random, and none equals a symbol of a share.
+func (c *campaign) checkDisks(recorded *recording, transcripts []*transcript) error {
+	for server, writes := range recorded.diskWrites {
+		transient := map[uint64]bool{}
+		addSymbols := func(symbols []uint64) {
+			for _, symbol := range symbols {
+				transient[symbol] = true
+			}
+		}
+		addSymbols(decodeSymbols(slices.Concat(recorded.draws[server]...)))
+		for _, t := range transcripts {
+			for _, v := range t.vectors {
+				if v.sender == server || v.receiver == server {
+					addSymbols(v.symbols)
+				}
+			}
+		}
+		for written := slices.Concat(writes...); len(transient) > 0 && len(written) >= 8; written = written[1:] {
+			if symbol := binary.LittleEndian.Uint64(written); symbol != 0 && transient[symbol] {
+				return fmt.Errorf("server %s wrote a pad or a blinded symbol to its disk", server)
+			}
+		}
+	}
+	return nil
+}
+
+func newJob(plan repair.Plan, segments []*writtenSegment) *repair.Job {
+	return newJobFromOffset(plan, segments, 0)
+}
+
+// runDataJob rebuilds the data blocks of the batch alone, which needs no connections between helpers.
+func (c *campaign) runDataJob(plan repair.Plan) {
+	require.NoError(c, c.runJob(c.Context(), newJobFromOffset(plan, c.batch, segment.KeyBlockSize)))
+	c.analyseRecording()
+}
+
+func newJobFromOffset(plan repair.Plan, segments []*writtenSegment, offset int64) *repair.Job {
+	var items []repair.Item
+	var descriptors []segment.Descriptor
+	for _, s := range segments {
+		length := int64(len(s.shares[0]))
+		items = append(items, repair.Item{ID: s.id, ShareLength: length, Offset: offset, Length: length - offset})
+		descriptors = append(descriptors, s.descriptor)
+	}
+	return repair.NewJob(plan, items, descriptors)
+}
+
+func (c *campaign) runJob(ctx context.Context, job *repair.Job) error {
+	return repair.RunJob(ctx, c.getNode(job.Plan.Targets[0]).Client, job)
+}
+
+func (c *campaign) deleteShares(servers []topology.ServerID) {
+	var ids []segment.ID
+	for _, s := range c.batch {
+		ids = append(ids, s.id)
+	}
+	for _, server := range servers {
+		require.NoError(c, c.getNode(server).Store.Delete(ids...))
+	}
+}
+
+// runRepair deletes the shares of the plan's targets, rebuilds them, and checks the result.
+func (c *campaign) runRepair(plan repair.Plan) {
+	c.deleteShares(plan.Targets)
+	require.NoError(c, c.runJob(c.Context(), newJob(plan, c.batch)))
+	c.requireShares(c.batch, plan.Targets)
+	c.analyseRecording()
+}
+
+// runAbortedAttempt cancels a job after a random number of its messages with symbols, most often in its last steps.
+func (c *campaign) runAbortedAttempt(plan repair.Plan) {
+	ctx, cancel := context.WithCancel(c.Context())
+	defer cancel()
+	padMessageCount := (len(plan.Helpers) + len(plan.Dealers)) * (len(plan.Helpers) + len(plan.Targets) - 1)
+	count := padMessageCount + c.random.IntN(len(plan.Helpers)-len(plan.Processors)+1)
+	if c.random.IntN(3) == 0 {
+		count = 1 + c.random.IntN(padMessageCount)
+	}
+	c.callAfterSymbols(count, cancel)
+	if c.runJob(ctx, newJob(plan, c.batch)) != nil {
+		c.mutex.Lock()
+		c.counts["jobs that were aborted"]++
+		c.mutex.Unlock()
+	}
+	c.analyseRecording()
+}
+
+// runRepairs completes count repairs of the batch, and precedes every third by an aborted attempt.
+// The adversaries take turns as the author of the plans.
+func (c *campaign) runRepairs(count int) {
+	for i := range count {
+		author := c.ledgers[i/len(repairShapes)%len(c.ledgers)].adversary
+		shape := repairShapes[i%len(repairShapes)]
+		if i%3 == 0 {
+			c.runAbortedAttempt(c.drawPlan(shape, author))
+		}
+		c.runRepair(c.drawPlan(shape, author))
+	}
+}
+
+// measureLeakage returns the leaked dimensions of each adversary by name, and logs them.
+func (c *campaign) measureLeakage() map[string]int {
+	c.Helper()
+	require.NoError(c, c.analyses.Wait())
+	var report strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(c.counts)) {
+		fmt.Fprintf(&report, "; %d %s", c.counts[name], name)
+	}
+	table := tabwriter.NewWriter(&report, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nadversary\tsecret\tlearned rank\tleaked dimensions")
+	leakage := map[string]int{}
+	for _, l := range c.ledgers {
+		learnedRank, leakedRank := c.forms[l.target].measureLeakage(l.combinations)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\n", l.name, [...]string{payloadSecret: "payload", keySecret: "key"}[l.target], learnedRank, leakedRank)
+		leakage[l.name] = leakedRank
+	}
+	require.NoError(c, table.Flush())
+	c.Logf("k = %d%s", c.code.GetDimension(), report.String())
+	return leakage
+}
+
+// requireSecrecy fails unless every adversary has learned its own shares and nothing else.
+func (c *campaign) requireSecrecy() {
+	c.Helper()
+	for name, leakedRank := range c.measureLeakage() {
+		require.Zero(c, leakedRank, name)
+	}
+	require.Positive(c, c.counts["explained vectors"])
+	for _, l := range c.ledgers {
+		if len(l.links) == 0 {
+			learnedRank, _ := c.forms[l.target].measureLeakage(l.combinations)
+			require.Equal(c, c.code.GetColumnRank(l.listOwnShares(c.config)), learnedRank, l.name)
+		}
+	}
+}
+
+// getServer returns a server of the batch's placement.
+func (c *campaign) getServer(zone, slot int) topology.ServerID {
+	return topology.ServerID{Group: c.batch[0].groups[zone], Slot: uint8(slot)}
+}

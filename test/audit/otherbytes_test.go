@@ -1,0 +1,135 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"maps"
+	mathrand "math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/testcluster"
+)
+
+// maxRunPairCount bounds a comparison. A token that occurs at random survives with probability at most 4^-12.
+const maxRunPairCount = 12
+
+// nonces holds every result of crypto/rand that is short enough for a nonce.
+var nonces sync.Map
+
+type nonceRecorder struct{ io.Reader }
+
+func (r nonceRecorder) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if n <= 32 {
+		nonces.Store(string(p[:n]), nil)
+	}
+	return n, err
+}
+
+func TestMain(m *testing.M) {
+	rand.Reader = nonceRecorder{rand.Reader}
+	os.Exit(m.Run())
+}
+
+// comparison is the result of running one workload on two files of equal length.
+type comparison struct {
+	// suspects occurred in every run on one file and in no run on the other.
+	suspects []token
+	// unexplained lists the opaque values that are not nonces and differ between the files.
+	unexplained []string
+}
+
+// compareFiles runs workload on two files until no token distinguishes them. The client gets the same entropy
+// in every run, so a function of the key, the ciphertext or a share counts as a function of the file.
+func (b *testbed) compareFiles(workload func(client *coset.Client, contents []byte), runRepairs func([]*writtenSegment)) (result comparison) {
+	files := [2][]byte{bytes.Repeat([]byte("ACGT"), fileSize/4), b.drawBytes(fileSize)}
+	owners, opaqueValues := shareOwners{}, [2]map[string]string{{}, {}}
+	var d distinguisher
+	for pairCount := 1; pairCount <= maxRunPairCount; pairCount++ {
+		var runs [2]map[token]bool
+		for _, file := range b.random.Perm(2) {
+			b.takeRecording()
+			b.runClient(entropy.New(mathrand.NewChaCha8([32]byte{})), func(client *coset.Client) { workload(client, files[file]) })
+			written := b.takeRecording()
+			segments, err := collectSegments(b.config, b.allSegments, written.messages)
+			require.NoError(b, err)
+			indexShareSymbols(owners, segments)
+			runRepairs(segments)
+			b.waitUntilIdle()
+			runs[file] = map[token]bool{}
+			for _, recorded := range []*recording{written, b.takeRecording()} {
+				maps.Copy(runs[file], collectTokens(b.config, owners, recorded))
+				values, err := collectOpaqueValues(recorded, b.allSegments)
+				require.NoError(b, err)
+				maps.Copy(opaqueValues[file], values)
+			}
+		}
+		if suspectCount := d.addRuns(runs); suspectCount == 0 || pairCount == maxRunPairCount {
+			b.Logf("%d of %d tokens distinguish the files after %d runs on each", suspectCount, len(runs[0])+len(runs[1]), pairCount)
+			break
+		}
+	}
+	for file, values := range opaqueValues {
+		result.suspects = slices.AppendSeq(result.suspects, maps.Keys(d.suspects[file]))
+		for value, location := range values {
+			if _, isNonce := nonces.Load(value); !isNonce && opaqueValues[1-file][value] == "" {
+				result.unexplained = append(result.unexplained, fmt.Sprintf("%q in %s", value, location))
+			}
+		}
+	}
+	return result
+}
+
+func computeHash(parts ...[]byte) string {
+	hash := sha256.Sum256(slices.Concat(parts...))
+	return hex.EncodeToString(hash[:])
+}
+
+// auditOtherBytes shows that headers, catalog entries and the rest of the disks do not depend on contents or metadata.
+func (b *testbed) auditOtherBytes() {
+	result := b.compareFiles(func(client *coset.Client, contents []byte) {
+		metadata := coset.Metadata{"checksum": computeHash(contents)}
+		b.putFile(client, "compared", contents, metadata)
+		b.putMultipart(client, "compared-parts", contents, metadata)
+		b.requireContents(client, "compared", contents)
+		b.requireContents(client, "compared-parts", slices.Concat(contents, contents))
+		_, err := client.List(b.Context(), testcluster.Bucket, coset.ListOptions{Prefix: "compared"})
+		require.NoError(b, err)
+	}, func(segments []*writtenSegment) {
+		code, err := b.config.GetCode(segments[0].descriptor.Dimension)
+		require.NoError(b, err)
+		c := &campaign{testbed: b, code: code, batch: segments[:1]}
+		b.storeShares(c.batch, b.listHolders(segments[0]))
+		for _, shape := range []repairShape{localRepair, directRepair} {
+			plan := c.drawPlan(shape, &adversary{})
+			c.deleteShares(plan.Targets)
+			require.NoError(b, c.runJob(b.Context(), newJob(plan, c.batch)))
+		}
+	})
+	require.Empty(b, result.suspects)
+	require.Empty(b, result.unexplained)
+}
+
+// auditHashInCatalog is a negative control: a client that registers a hash of its file under a name.
+func (b *testbed) auditHashInCatalog() {
+	var saltedHash string
+	result := b.compareFiles(func(client *coset.Client, contents []byte) {
+		saltedHash = computeHash(b.drawBytes(16), contents)
+		b.putFile(client, computeHash(contents)[:8], nil, nil)
+		b.putFile(client, saltedHash, nil, nil)
+	}, func([]*writtenSegment) {})
+	require.True(b, slices.ContainsFunc(result.suspects, func(t token) bool { return t.isFromClient }), "the hash was not found in a request")
+	require.True(b, slices.ContainsFunc(result.suspects, func(t token) bool { return t.isDisk }), "the hash was not found on a disk")
+	require.Contains(b, fmt.Sprint(result.unexplained), saltedHash)
+}

@@ -1,0 +1,65 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/segment"
+)
+
+// auditSealing covers streams of several batches and every role of segment. It also decrypts each chunk with
+// the standard library alone, which shows that the secret of the forms is the sealed payload.
+func (b *testbed) auditSealing() {
+	large, part, metadata := b.drawBytes(1_500_000), b.drawBytes(100_000), coset.Metadata{"patient": "4711-confidential"}
+	c := b.writeFiles(54, func(client *coset.Client) {
+		b.putFiles(client, "small", 2*batchSegmentCount)
+		b.putFile(client, "empty", nil, nil)
+		b.putFile(client, "large", large, metadata)
+		b.putMultipart(client, "multipart", part, metadata)
+		b.requireContents(client, "large", large)
+		b.requireContents(client, "multipart", slices.Concat(part, part))
+	})
+	var payloads []byte
+	for _, s := range c.segments {
+		payloads = append(payloads, c.decryptSegment(s)...)
+	}
+	require.Equal(b, []int{1, 2}, []int{bytes.Count(payloads, large), bytes.Count(payloads, part)})
+	require.GreaterOrEqual(b, bytes.Count(payloads, []byte(metadata["patient"])), 5)
+	c.addAdversaries(c.listChosenAdversaries()...)
+	// One job on the large segment has many lanes, as a job of the scheduler on real files does.
+	for _, s := range c.segments {
+		if len(s.shares[0]) > 30*segment.BlockSize {
+			c.batch = []*writtenSegment{s}
+		}
+	}
+	const padCount = 8
+	author := c.ledgers[0].adversary
+	plan := c.drawPlan(directRepair, author)
+	plan.Dealers = c.orderServers(c.listHolders(c.batch[0]), author)[:c.config.RandomCount+padCount]
+	c.runDataJob(plan)
+	c.requireSecrecy()
+}
+
+// decryptSegment returns the chunks of s in clear, each followed by its garbled tag and padding. It applies
+// the counter mode of GCM as docs/formats.md specifies it, so it needs no binding.
+func (c *campaign) decryptSegment(s *writtenSegment) (payload []byte) {
+	key, err := aes.NewCipher(decodeSecret(c.code, keySecret, s.listBlocks(keySecret)[0])[0])
+	require.NoError(c, err)
+	blocks := s.listBlocks(payloadSecret)
+	for row, block := range blocks {
+		chunk := slices.Concat(decodeSecret(c.code, payloadSecret, block)...)
+		counter := append(binary.LittleEndian.AppendUint64(nil, uint64(row)), 1, 0, 0, 0, 0, 0, 0, 2)
+		if row < len(blocks)-1 {
+			counter[8], chunk = 0, chunk[:segment.GetRowPayloadSize(c.code)]
+		}
+		cipher.NewCTR(key, counter).XORKeyStream(chunk, chunk)
+		payload = append(payload, chunk...)
+	}
+	return payload
+}

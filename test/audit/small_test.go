@@ -1,0 +1,116 @@
+package audit
+
+import (
+	"math/bits"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// startSmallCampaign runs repairs on a code with 5 zones of 4 slots, dimension 9 and 2 random symbols.
+func startSmallCampaign(t *testing.T, groupCount int, hasTrunkGuarantee bool) *campaign {
+	config := identitytest.NewConfig(groupCount)
+	config.Shape.GroupSize, config.Dimension, config.RandomCount, config.TrunkGuarantee = 4, 9, 2, hasTrunkGuarantee
+	for i := range config.Groups {
+		config.Groups[i].Addresses = config.Groups[i].Addresses[:config.Shape.GroupSize]
+	}
+	config.InitialVoters = config.SelectInitialVoters()
+	c := startFleet(t, config, nil).newEncodedCampaign(config.RandomCount)
+	c.addAdversaries(&adversary{name: "no server"})
+	c.runRepairs(selectCount(10, 100))
+	require.NoError(t, c.analyses.Wait())
+	return c
+}
+
+func (c *campaign) getLeakedRank(a *adversary) int {
+	l, _ := observeAll(c.config, a, c.transcripts)
+	_, leakedRank := c.forms[a.target].measureLeakage(l.combinations)
+	return leakedRank
+}
+
+func TestSmallCodeWithEveryServerSet(t *testing.T) {
+	c := startSmallCampaign(t, 5, false)
+	servers := c.config.ListServers()
+	var counts [secretKindCount]int
+	// The short form takes every 64th set for the key.
+	keyStride := selectCount(64, 1)
+	for mask := range uint64(1) << len(servers) {
+		a, indexes := &adversary{seesBlinded: true}, mrlrc.ShareSet{mask}
+		if bits.OnesCount64(mask) != c.config.RandomCount {
+			if a.target = keySecret; !c.isLargestSetBelowDimension(indexes) {
+				continue
+			}
+		}
+		if counts[a.target]++; a.target == keySecret && counts[keySecret]%keyStride != 0 {
+			continue
+		}
+		for index := range indexes.All() {
+			a.servers = append(a.servers, servers[index])
+		}
+		require.Zero(t, c.getLeakedRank(a), "servers %v", a.servers)
+	}
+	t.Logf("no leak to %d pairs of servers (payload) or to %d maximal sets of rank k-1 (key)", counts[payloadSecret], counts[keySecret]/keyStride)
+	require.Positive(t, c.getLeakedRank(&adversary{servers: servers[:3]}), "the threshold is not tight")
+}
+
+// isLargestSetBelowDimension reports whether indexes has rank k-1 and any further share would raise it.
+func (c *campaign) isLargestSetBelowDimension(indexes mrlrc.ShareSet) bool {
+	shape := c.config.Shape
+	for zone := range shape.ZoneCount {
+		if indexes.Intersect(shape.GetZoneShares(zone)).Count() == shape.GroupSize-1 {
+			return false
+		}
+	}
+	return shape.GetRank(indexes) == c.config.Dimension-1
+}
+
+func TestSmallCodeWithTrunks(t *testing.T) {
+	c := startSmallCampaign(t, 11, true)
+	var observers []adversary
+	for _, server := range c.config.ListServers() {
+		observers = append(observers, adversary{servers: []topology.ServerID{server}})
+	}
+	for second := range c.config.Groups {
+		for first := range second {
+			observers = append(observers, adversary{trunks: []trunk{{c.config.Groups[first].ID, c.config.Groups[second].ID}}})
+		}
+	}
+	for i, first := range observers {
+		for _, second := range observers[:i] {
+			a := &adversary{servers: slices.Concat(first.servers, second.servers), trunks: slices.Concat(first.trunks, second.trunks), seesBlinded: true}
+			require.Zero(t, c.getLeakedRank(a), "servers %v, trunks %v", a.servers, a.trunks)
+		}
+	}
+	t.Logf("no leak to any of the %d pairs of servers and trunks", len(observers)*(len(observers)-1)/2)
+}
+
+// TestTrunksCanRevealDegradedKey demonstrates a stated limit. The helpers deal the key pad to each other, so
+// the 6 trunks between the 4 groups of a repair at k = 40 show all of it. The payload stays hidden from them.
+func TestTrunksCanRevealDegradedKey(t *testing.T) {
+	if !*isFull {
+		t.Skip("part of the full audit")
+	}
+	config := identitytest.NewConfig(20)
+	config.Dimension = 40
+	c := startFleet(t, config, nil).newEncodedCampaign(config.RandomCount)
+	plan := repair.Plan{Dimension: 40, Targets: config.ListGroupServers(c.batch[0].groups[3]), Helpers: c.listServers(40, func(i int) (int, int) { return i / 14, i % 14 })}
+	plan.Processors = repair.SelectProcessors(plan.Helpers, 0)
+	for _, group := range config.Groups[5:18] {
+		plan.Dealers = append(plan.Dealers, topology.ServerID{Group: group.ID})
+	}
+	var trunks []trunk
+	for second := range 4 {
+		for first := range second {
+			trunks = append(trunks, trunk{c.batch[0].groups[first], c.batch[0].groups[second]})
+		}
+	}
+	c.addAdversaries(&adversary{name: "6 trunks, key", target: keySecret, trunks: trunks}, &adversary{name: "6 trunks, payload", trunks: trunks})
+	c.runRepair(plan)
+	require.Equal(t, map[string]int{"6 trunks, key": 1, "6 trunks, payload": 0}, c.measureLeakage())
+}
