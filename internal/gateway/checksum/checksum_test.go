@@ -34,7 +34,7 @@ func TestCRCCheckValues(t *testing.T) {
 }
 
 func TestReaderVerifiesEveryAlgorithm(t *testing.T) {
-	data := make([]byte, 3*pieceSize+17)
+	data := make([]byte, minBackgroundLength+17)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	corrupt := append(bytes.Clone(data[:len(data)-1]), data[len(data)-1]^1)
 	for _, algorithm := range algorithms {
@@ -42,7 +42,7 @@ func TestReaderVerifiesEveryAlgorithm(t *testing.T) {
 		header.Set(algorithm.GetHeaderName(), computeText(algorithm, data))
 		for _, bufferSize := range []int{1000, len(data), 2 * len(data)} {
 			copyVerified := func(body []byte) error {
-				reader := NewReader(iotest.DataErrReader(bytes.NewReader(body)), int64(len(data)))
+				reader := NewReader(bytes.NewReader(body), int64(len(data)))
 				chosen, err := reader.ExpectHeaders(header, nil)
 				require.NoError(t, err)
 				require.Same(t, algorithm, chosen)

@@ -4,23 +4,12 @@ import (
 	"hash"
 	"io"
 	"net/http"
-	"sync"
 
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
-const (
-	// pieceSize is the most bytes that one read of the source returns. A piece stays in the CPU cache until it is hashed.
-	pieceSize = 128 << 10
-	// pieceQueueLength is the number of pieces by which the source may be ahead of a hash goroutine.
-	pieceQueueLength = 64
-)
-
 // Reader computes checksums of a stream. It returns io.EOF only if the stream had the declared
 // length and every expected checksum, and otherwise an error.
-//
-// A large Read fills its buffer piece by piece, while one goroutine per slow algorithm hashes the
-// pieces in place. So the stream moves at the speed of the slowest algorithm, without a copy.
 type Reader struct {
 	source         io.Reader
 	declaredLength int64
@@ -46,8 +35,13 @@ func NewReader(source io.Reader, declaredLength int64) *Reader {
 
 // AddAlgorithm makes the reader compute a checksum. A nil algorithm is ignored.
 func (r *Reader) AddAlgorithm(algorithm *Algorithm) {
-	if algorithm != nil && r.hashes[algorithm] == nil {
-		r.hashes[algorithm] = algorithm.newHash()
+	if algorithm == nil || r.hashes[algorithm] != nil {
+		return
+	}
+	r.hashes[algorithm] = algorithm.newHash()
+	// A CRC is about as fast as the copy that a background hash needs.
+	if !algorithm.IsCRC() && (r.declaredLength < 0 || r.declaredLength >= minBackgroundLength) {
+		r.hashes[algorithm] = newBackgroundHash(r.hashes[algorithm])
 	}
 }
 
@@ -67,18 +61,20 @@ func (r *Reader) GetValue(algorithm *Algorithm) Value {
 	return Value{algorithm, encodeDigest(r.hashes[algorithm].Sum(nil))}
 }
 
-// Read fills p unless the stream ends or fails. An error never comes together with data, because
-// io.ReadFull would discard it.
+// Read implements io.Reader. An error never comes together with data, because io.ReadFull would discard it.
 func (r *Reader) Read(p []byte) (int, error) {
 	if r.err != nil {
 		return 0, r.err
 	}
-	n, err := r.fillBuffer(p)
+	n, err := r.source.Read(p)
+	for _, state := range r.hashes {
+		state.Write(p[:n])
+	}
 	r.length += int64(n)
 	switch {
 	case r.declaredLength >= 0 && r.length > r.declaredLength:
 		r.err = s3error.InvalidRequest.Errorf("The body is longer than the declared %d bytes.", r.declaredLength)
-	case err == io.EOF: //nolint:errorlint // an error that wraps io.EOF is a failure of the source
+	case err == io.EOF: // an error that wraps io.EOF is a failure of the source
 		r.err = r.verifyStream()
 	default:
 		r.err = err
@@ -87,43 +83,6 @@ func (r *Reader) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	return 0, r.err
-}
-
-func (r *Reader) fillBuffer(p []byte) (n int, err error) {
-	isLarge := len(p) > pieceSize && (r.declaredLength < 0 || r.declaredLength-r.length > pieceSize)
-	var inlineHashes []hash.Hash
-	var queues []chan []byte
-	var workers sync.WaitGroup
-	for algorithm, state := range r.hashes {
-		if !isLarge || algorithm.IsCRC() {
-			inlineHashes = append(inlineHashes, state)
-			continue
-		}
-		queue := make(chan []byte, pieceQueueLength)
-		queues = append(queues, queue)
-		workers.Go(func() {
-			for piece := range queue {
-				state.Write(piece)
-			}
-		})
-	}
-	for n < len(p) && err == nil {
-		var pieceLength int
-		pieceLength, err = r.source.Read(p[n:min(len(p), n+pieceSize)])
-		piece := p[n : n+pieceLength]
-		n += pieceLength
-		for _, queue := range queues {
-			queue <- piece
-		}
-		for _, state := range inlineHashes {
-			state.Write(piece)
-		}
-	}
-	for _, queue := range queues {
-		close(queue)
-	}
-	workers.Wait()
-	return n, err
 }
 
 // verifyStream returns io.EOF if the complete stream is as declared.
