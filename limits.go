@@ -20,6 +20,10 @@ const (
 	MaxPartNumber = catalog.MaxPartCount
 )
 
+// ValidateBucketName returns ErrInvalid unless name is 3 to 63 lower-case letters, digits, dots and
+// hyphens, and starts and ends with a letter or digit.
+func ValidateBucketName(name string) error { return catalog.ValidateBucketName(name) }
+
 func validateName(bucket, key string) error {
 	return cmp.Or(catalog.ValidateBucketName(bucket), catalog.ValidateKey(key))
 }

@@ -23,10 +23,11 @@ const (
 // budget is memory that requests reserve. Those that do not fit wait in arrival order.
 type budget struct {
 	bytes       *semaphore.Weighted
+	size        int64
 	waiterCount atomic.Int64
 }
 
-func newBudget(size int64) *budget { return &budget{bytes: semaphore.NewWeighted(size)} }
+func newBudget(size int64) *budget { return &budget{bytes: semaphore.NewWeighted(size), size: size} }
 
 // reservation is a request's part of a budget.
 type reservation struct {
@@ -44,14 +45,15 @@ func (g *Gateway) admitRequest(r *request) error {
 	if transferSize < 0 || r.key == "" || r.hasCopySource() {
 		transferSize = maxBufferedSize
 	}
-	return r.reserveMemory(transferSize)
+	return r.reserveMemory(min(transferSize, maxBufferedSize))
 }
 
-// reserveMemory replaces the reservation by one for a transfer of transferSize bytes.
+// reserveMemory replaces the reservation by one for a request that buffers bufferedSize bytes.
 // A request whose response has started is never refused.
-func (r *request) reserveMemory(transferSize int64) error {
+func (r *request) reserveMemory(bufferedSize int64) error {
 	r.reservation.release()
-	budget, size := r.reservation.budget, baseRequestSize+min(transferSize, maxBufferedSize)
+	budget := r.reservation.budget
+	size := min(baseRequestSize+bufferedSize, budget.size)
 	if !budget.bytes.TryAcquire(size) {
 		budget.waiterCount.Add(1)
 		defer budget.waiterCount.Add(-1)

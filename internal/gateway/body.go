@@ -19,6 +19,8 @@ const (
 	maxBodySize = 5 << 40
 	// maxXMLSize holds 1,000 keys of the greatest length, or 10,000 parts with their checksums.
 	maxXMLSize = 4 << 20
+	// xmlExpansionFactor is the memory that decoding may need per byte of a document of many empty elements.
+	xmlExpansionFactor = 16
 )
 
 // bodyReader applies bodyTimeout to a request body and converts its errors to S3's.
@@ -74,7 +76,14 @@ func (r *request) readDocument(checksumHeader http.Header) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if reader.GetDeclaredLength() <= maxXMLSize {
+	length := reader.GetDeclaredLength()
+	if length < 0 {
+		length = maxXMLSize
+	}
+	if length <= maxXMLSize {
+		if err := r.reserveMemory(length * xmlExpansionFactor); err != nil {
+			return nil, err
+		}
 		document, err := io.ReadAll(io.LimitReader(reader, maxXMLSize+1))
 		if err != nil || len(document) <= maxXMLSize {
 			return document, err

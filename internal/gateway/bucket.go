@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/minio/minio-go/v7/pkg/s3utils"
-
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
@@ -55,8 +53,6 @@ func serveConstant(rootName string, document any) func(*Gateway, *request) error
 		return r.writeResult(rootName, document)
 	}
 }
-
-func isValidBucketName(name string) bool { return s3utils.CheckValidBucketNameStrict(name) == nil }
 
 // createBucket succeeds for a bucket that exists and that the client's grant covers: rclone sends it before every upload.
 func (g *Gateway) createBucket(r *request) error {

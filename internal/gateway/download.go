@@ -152,7 +152,7 @@ func (d *download) writeBlock(block []byte) error {
 }
 
 func (d *download) openReader() (err error) {
-	if err := d.request.reserveMemory(d.remaining.length); err != nil {
+	if err := d.request.reserveMemory(min(d.remaining.length, maxBufferedSize)); err != nil {
 		return err
 	}
 	d.openedAt = time.Now()

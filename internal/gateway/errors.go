@@ -70,11 +70,13 @@ func (g *Gateway) logFailure(r *request, err error) {
 		"operation", r.operation, "bucket", r.bucket, "key", r.key, "request_id", r.id, "error", err)
 }
 
+func (r *request) isFromHtslib() bool { return strings.HasPrefix(r.UserAgent(), "htslib/") }
+
 // recordRefusedUpload logs and counts a failed upload request of htslib, which exits 0 after most
 // error responses. It reports whether the connection must be reset: on the last request of an
 // upload, that is the only signal that makes samtools exit 1.
 func (g *Gateway) recordRefusedUpload(r *request, err error) (mustReset bool) {
-	if r.Method == http.MethodGet || r.Method == http.MethodHead || !strings.HasPrefix(r.UserAgent(), "htslib/") {
+	if r.Method == http.MethodGet || r.Method == http.MethodHead || !r.isFromHtslib() {
 		return false
 	}
 	if err != nil {

@@ -47,6 +47,7 @@ func TestGateway(t *testing.T) {
 		"refused-writes": checkRefusedWrites, "short-body": checkShortBody, "chunked": checkChunkedBodies,
 		"header-spelling": checkHeaderSpelling, "htslib-refusal": checkHtslibRefusal,
 		"abandoned-range": checkAbandonedRange, "stalled-downloads": checkStalledDownloads,
+		"slow-downloads": checkSlowDownloads, "sdk": checkSDK,
 	} {
 		t.Run(name, func(t *testing.T) { run(newFixture(t, templates, name)) })
 	}

@@ -120,6 +120,7 @@ func checkWriteOnce(f *fixture) {
 	f.putObject("key", []byte("first"))
 	f.putObject("source", []byte("second"))
 	f.requireError("AccessDenied", "PUT", "key", []byte("second"))
+	f.requireError("AccessDenied", "PUT", "key", make([]byte, 2<<20), "Expect", "100-continue")
 	f.requireError("AccessDenied", "PUT", "key", nil, "X-Amz-Copy-Source", f.bucket+"/source")
 	upload := f.createUpload("late")
 	part := f.putPart(upload, 1, []byte("second"))

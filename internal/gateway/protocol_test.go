@@ -8,8 +8,12 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/gateway"
@@ -103,9 +107,36 @@ func checkChunkedBodies(f *fixture) {
 		f.requireError(code, "PUT", "key", []byte(body), headers...)
 	}
 	f.requireError("InvalidRequest", "PUT", "key", []byte(valid), headers[2:]...)
+	f.requireError("InvalidRequest", "PUT", "key", []byte(valid), headers[2:4]...)
 	f.requireError("NoSuchKey", "GET", "key", nil)
 	f.putObject("key", []byte(valid), headers...)
 	require.Empty(f, f.requireContents("key", data).Header.Get("Content-Encoding"))
+}
+
+// checkSDK uses minio-go, which signs each chunk of a body over plain HTTP, and then the trailer if there is one.
+func checkSDK(f *fixture) {
+	client, err := minio.New(strings.TrimPrefix(f.endpoint.URL, "http://"), &minio.Options{
+		Creds:     credentials.NewStaticV4(f.endpoint.Credentials.AccessKey, f.endpoint.Credentials.SecretKey, ""),
+		Transport: f.endpoint.HTTPClient.Transport, TrailingHeaders: true,
+	})
+	require.NoError(f, err)
+	for _, options := range []minio.PutObjectOptions{{SendContentMd5: true}, {Checksum: minio.ChecksumSHA256}, {Checksum: minio.ChecksumFullObjectCRC32C}} {
+		options.PartSize = 5 << 20
+		for _, size := range []int{12, 6_000_000} {
+			data := generateBytes(1, size)
+			_, err := client.PutObject(f.Context(), f.bucket, "key", bytes.NewReader(data), int64(size), options)
+			require.NoError(f, err)
+			f.requireContents("key", data)
+		}
+	}
+	presigned, err := client.PresignedPutObject(f.Context(), f.bucket, "presigned", time.Minute)
+	require.NoError(f, err)
+	request, err := http.NewRequestWithContext(f.Context(), http.MethodPut, presigned.String(), strings.NewReader("data"))
+	require.NoError(f, err)
+	request.Header.Set("X-Amz-Content-Sha256", strings.Repeat("0", 64))
+	response, err := f.endpoint.Send(request)
+	require.NoError(f, err)
+	require.Equal(f, "XAmzContentSHA256Mismatch", response.GetElement("Code"))
 }
 
 func checkHeaderSpelling(f *fixture) {
@@ -156,6 +187,26 @@ func checkStalledDownloads(f *fixture) {
 	resumed, err := io.ReadAll(bodies[0])
 	require.NoError(f, err)
 	require.True(f, bytes.Equal(data, resumed), "a resumed download must continue its own version")
+}
+
+// checkSlowDownloads runs more downloads than the gateway admits at once, none of which stalls or ends before all have started.
+func checkSlowDownloads(f *fixture) {
+	f.putObject("key", generateBytes(1, streamSize))
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	var finishedCount atomic.Int32
+	for range 15 {
+		connection := f.sendRaw(0, "GET", "key", nil)
+		defer connection.Close()
+		body := f.openResponse(connection, http.StatusOK)
+		readers.Go(func() {
+			for err := error(nil); err == nil; time.Sleep(100 * time.Millisecond) {
+				_, err = io.CopyN(io.Discard, body, 64<<10)
+			}
+			finishedCount.Add(1)
+		})
+	}
+	require.Zero(f, finishedCount.Load())
 }
 
 // checkClusterLoss loses too many servers during a download: the client must see an error, never a short body.

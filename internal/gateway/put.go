@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
 // earlyCheckSize is the body size in bytes from which a lookup of the bucket is cheap next to the upload that it may save.
@@ -39,12 +41,10 @@ func (g *Gateway) putObject(r *request) error {
 // and the MD5 if data computes it, to metadata. Nothing is stored unless data ends with io.EOF.
 func (g *Gateway) storeObject(r *request, data *checksum.Reader, metadata coset.Metadata, algorithm *checksum.Algorithm) (coset.ObjectInfo, error) {
 	length := data.GetDeclaredLength()
-	if length < 0 || length >= earlyCheckSize {
-		if _, err := g.client.StatBucket(r.Context(), r.bucket); err != nil {
-			return coset.ObjectInfo{}, err
-		}
-	}
 	conditions, err := g.resolveWriteConditions(r)
+	if err == nil && (length < 0 || length >= earlyCheckSize) {
+		err = g.checkKeyIsWritable(r)
+	}
 	if err != nil {
 		return coset.ObjectInfo{}, err
 	}
@@ -63,4 +63,18 @@ func (g *Gateway) storeObject(r *request, data *checksum.Reader, metadata coset.
 	})
 	r.setEncryptionHint()
 	return info, conditions.convertError(err)
+}
+
+// checkKeyIsWritable refuses, before its data is sent, a write that the commit would refuse.
+func (g *Gateway) checkKeyIsWritable(r *request) error {
+	bucket, err := g.client.StatBucket(r.Context(), r.bucket)
+	if err != nil || !bucket.WriteOnce {
+		return err
+	}
+	if _, err = g.client.Stat(r.Context(), r.bucket, r.key); errors.Is(err, coset.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return s3error.AccessDenied.Errorf("The key exists and the bucket is write-once. Use another key.")
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/signature"
@@ -89,10 +91,11 @@ func (r *request) validate() error {
 	if len(r.key) > coset.MaxKeyLength {
 		return s3error.KeyTooLong.Errorf("The key has %d bytes; the limit is %d.", len(r.key), coset.MaxKeyLength)
 	}
-	if r.operation != "ListBuckets" && !isValidBucketName(r.bucket) {
-		if r.operation == "CreateBucket" {
-			return s3error.InvalidBucketName.Errorf("A bucket name has 3 to 63 lower-case letters, digits, dots and hyphens, in the form of a DNS name.")
-		}
+	// S3's rules for new buckets are stricter than Coset's.
+	if r.operation == "CreateBucket" && s3utils.CheckValidBucketNameStrict(r.bucket) != nil {
+		return s3error.InvalidBucketName.Errorf("A bucket name has 3 to 63 lower-case letters, digits, dots and hyphens, in the form of a DNS name.")
+	}
+	if r.operation != "ListBuckets" && coset.ValidateBucketName(r.bucket) != nil {
 		return coset.ErrBucketNotFound
 	}
 	if err := checkVersionID(r.query.Get("versionId")); err != nil {

@@ -105,6 +105,12 @@ func (g *Gateway) createUpload(r *request) error {
 		r.setHeader(checksumAlgorithmName, settings.algorithm.Name)
 		r.setHeader(checksumTypeName, settings.checksumType)
 	}
+	// htslib programs reliably fail only if their first request does. Other clients may expect a 412 from the completion.
+	if r.isFromHtslib() {
+		if err := g.checkKeyIsWritable(r); err != nil {
+			return err
+		}
+	}
 	upload, err := g.client.CreateUpload(r.Context(), r.bucket, r.key, metadata)
 	if err != nil {
 		return err

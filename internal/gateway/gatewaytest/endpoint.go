@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,8 @@ type Endpoint struct {
 
 // NewEndpoint returns an endpoint at url with Credentials, whose HTTP client keeps its connections open and never uses a proxy.
 func NewEndpoint(url string) *Endpoint {
-	return &Endpoint{url, Credentials, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024, DisableCompression: true}}}
+	transport := &http.Transport{MaxIdleConnsPerHost: 1024, DisableCompression: true, ExpectContinueTimeout: time.Minute}
+	return &Endpoint{url, Credentials, &http.Client{Transport: transport}}
 }
 
 // Start serves client on a loopback port in this process until the test ends.

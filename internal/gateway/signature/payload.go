@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
@@ -38,7 +39,8 @@ func (v *Verified) OpenPayload(request *http.Request, body io.Reader) (Payload, 
 	case signedChunks, signedChunksWithTrailer, unsignedChunksWithTrailer:
 		return v.openChunkedPayload(request.Header, body)
 	}
-	if request.Header.Get("X-Amz-Decoded-Content-Length") != "" {
+	isChunked := request.ContentLength != 0 && strings.Contains(request.Header.Get("Content-Encoding"), "aws-chunked")
+	if isChunked || request.Header.Get("X-Amz-Decoded-Content-Length") != "" {
 		return Payload{}, s3error.InvalidRequest.Errorf("An aws-chunked body needs a STREAMING value in x-amz-content-sha256.")
 	}
 	payload := Payload{Reader: body, Length: request.ContentLength}

@@ -5,6 +5,7 @@
 package signature
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
@@ -58,6 +59,10 @@ func VerifyRequest(request *http.Request, query url.Values, credentials Credenti
 		if strings.HasPrefix(name, "x-amz-") && name != "x-amz-content-sha256" && !slices.Contains(parsed.signedHeaders, name) {
 			return nil, s3error.AccessDenied.Errorf("The request has an x-amz-* header that is not signed.")
 		}
+	}
+	// A presigned URL usually leaves the payload unsigned, but its user may still send a hash.
+	if verified.payloadHash == unsignedPayload {
+		verified.payloadHash = cmp.Or(request.Header.Get("X-Amz-Content-Sha256"), unsignedPayload)
 	}
 	return verified, nil
 }

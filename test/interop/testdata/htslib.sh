@@ -11,10 +11,20 @@ cmp <(samtools view s3+http://htslib/region.bam) <(samtools view "$FIXTURES/samp
 bcftools view --no-version -Oz -o s3+http://htslib/written.vcf.gz "$FIXTURES/cohort.vcf.gz"
 cmp <(bcftools view -H s3+http://htslib/written.vcf.gz) <(bcftools view -H "$FIXTURES/cohort.vcf.gz")
 
-# A refused completion must fail the program and leave the old version.
+# A refused upload must fail the program and leave the old version.
 coset bucket create --write-once htslib-once
-samtools view --no-PG -b -o s3+http://htslib-once/region.bam "$FIXTURES/sample.bam" chr1:1-5000
-expect_failure '' samtools view --no-PG -b -o s3+http://htslib-once/region.bam "$FIXTURES/sample.bam" chr2:1-5000
-cmp <(samtools view s3+http://htslib-once/region.bam) <(samtools view "$FIXTURES/sample.bam" chr1:1-5000)
+echo first | coset put - htslib-once/early
+expect_failure 'Failed to open' bcftools view -Oz -o s3+http://htslib-once/early "$FIXTURES/cohort.vcf.gz"
+
+# The key is taken after the upload has started, so only its completion is refused.
+take_key_during_input() {
+	head -n 5000 "$FIXTURES/sample.sam"
+	for _ in $(seq 60); do
+		run_aws s3api list-multipart-uploads --bucket htslib-once | grep late >/dev/null && break
+	done
+	echo first | coset put - htslib-once/late
+}
+expect_failure 'error closing' samtools view -b -o s3+http://htslib-once/late - < <(take_key_during_input)
+test "$(coset get htslib-once/late -)" = first
 
 expect_failure 'No such file' samtools view s3+http://htslib/absent.bam
