@@ -26,6 +26,7 @@ var (
 	rate        = flag.Int("rate", 1000, "operations per second, of which 87% are lookups")
 	window      = flag.Duration("window", 10*time.Second, "duration of one measurement")
 	roundCount  = flag.Int("rounds", 5, "measurements of each catalog, in alternation")
+	isReplacing = flag.Bool("replace", true, "end with the replacement of a voter of the large catalog")
 	basePort    = flag.Int("base-port", 18000, "first of 150 ports")
 	voterConfig = flag.String("voter", "", "internal: run the voter with this server configuration")
 )
@@ -75,8 +76,10 @@ func runBenchmark(ctx context.Context) (err error) {
 		ratios = append(ratios, clusters[1].measure(ctx, label).P99/small.P99)
 	}
 	fmt.Printf("lookup p99, large over small, sorted: %.2f\n", slices.Sorted(slices.Values(ratios)))
-	if err := clusters[1].replaceVoter(ctx); err != nil {
-		return err
+	if *isReplacing {
+		if err := clusters[1].replaceVoter(ctx); err != nil {
+			return err
+		}
 	}
 	for _, c := range clusters {
 		if err := c.printMemory(); err != nil {
