@@ -44,7 +44,7 @@ func (m *Mutation) Validate(config *topology.Config) error {
 	case m.SetQuota != nil:
 		return cmp.Or(identity.ValidateClientName(m.SetQuota.Lab), checkRange("quota in bytes", m.SetQuota.QuotaBytes, 0, 1<<62))
 	case m.RecordReads != nil:
-		return CheckBatchSize(len(*m.RecordReads))
+		return validateAuditRecords(*m.RecordReads)
 	default:
 		return nil
 	}
@@ -109,6 +109,18 @@ func (r *DeleteRequest) validate() error {
 func (r *ListRequest) Validate() error {
 	longest := max(len(r.Prefix), len(r.Delimiter), len(r.StartAfter))
 	return cmp.Or(ValidateBucketName(r.Bucket), checkRange("length of the prefix, delimiter or start key", longest, 0, 2*MaxKeyLength))
+}
+
+// validateAuditRecords bounds the records of a voter, so that every page of the audit log fits in a reply.
+func validateAuditRecords(records []AuditRecord) error {
+	const maxTextLength = MaxKeyLength + 256
+	for _, record := range records {
+		length := len(record.Caller) + len(record.Bucket) + len(record.Key) + len(record.Detail)
+		if err := checkRange("length of an audit record", length, 0, maxTextLength); err != nil {
+			return err
+		}
+	}
+	return CheckBatchSize(len(records))
 }
 
 // CheckBatchSize returns errcode.ErrInvalid if size exceeds MaxSegmentBatchSize.

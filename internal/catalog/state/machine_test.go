@@ -210,6 +210,7 @@ func TestInvalidMutationsAreRefusedBeforeTheLog(t *testing.T) {
 		"long key":        makeCommit(strings.Repeat("k", catalog.MaxKeyLength+1), h.newSegment(1)),
 		"key not UTF-8":   makeDelete("\xff\xff"),
 		"too many keys":   makeDelete(slices.Repeat([]string{"k"}, catalog.MaxDeleteCount+1)...),
+		"audit record":    {RecordReads: &[]catalog.AuditRecord{{Detail: strings.Repeat("d", 2000)}}},
 		"dimension":       changeHead(func(head *catalog.WrittenSegment) { head.Record.Descriptor.Dimension = 13 }),
 		"negative length": changeHead(func(head *catalog.WrittenSegment) { head.Record.DataLength = -1 }),
 		"bucket name":     changeHead(func(head *catalog.WrittenSegment) { head.Record.Descriptor.Bucket = "a/b" }),
