@@ -88,6 +88,7 @@ func (g *getCommand) getObject(command *cobra.Command, source remotePath, destin
 	defer progress.stop()
 	write := newDownload(source, reader, size, progress)
 	if destination == standardStream {
+		enlargePipe(command.OutOrStdout())
 		return write(command.OutOrStdout())
 	}
 	if info, err := os.Stat(destination); err == nil && info.IsDir() {

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -48,7 +50,7 @@ func TestObjectCommands(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	t.Setenv(configVariable, cluster.GetClientConfigPath())
 	for name, test := range map[string]func(*testing.T){
-		"files": testFileCommands, "trees": testTreeCommands, "unsafe keys": testUnsafeKeys,
+		"files": testFileCommands, "trees": testTreeCommands, "unsafe keys": testUnsafeKeys, "interrupt": testInterruptedPut,
 		"bad input": func(t *testing.T) { testBadObjectInput(t, cluster.EnrolClient("reader", "genomes:read")) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -120,6 +122,18 @@ func testTreeCommands(t *testing.T) {
 	require.DirExists(t, "new/output/marker")
 	runSuccessfully(t, "rm", "-r", "genomes/tree/a")
 	require.Regexp(t, `^.* tree/ab\n.* tree/empty\n.* tree/marker/\n.* tree2\n$`, runSuccessfully(t, "ls", "genomes/tree"))
+}
+
+func testInterruptedPut(t *testing.T) {
+	input, producer := io.Pipe()
+	defer producer.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		_, _ = producer.Write([]byte("the start of a stream"))
+		cancel()
+	}()
+	require.Equal(t, exitFailure, RunCommand(ctx, []string{"put", "-", "genomes/interrupted"}, input, io.Discard, io.Discard))
+	runWithInput(t, exitNotFound, "", "stat", "genomes/interrupted")
 }
 
 func testUnsafeKeys(t *testing.T) {

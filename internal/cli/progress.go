@@ -70,9 +70,13 @@ func (w progressWriter) Write(data []byte) (int, error) {
 type progressReader struct {
 	io.Reader
 	progress *progress
+	// isReading is set while a Read is in progress.
+	isReading atomic.Bool
 }
 
-func (r progressReader) Read(data []byte) (int, error) {
+func (r *progressReader) Read(data []byte) (int, error) {
+	r.isReading.Store(true)
+	defer r.isReading.Store(false)
 	count, err := r.Reader.Read(data)
 	r.progress.byteCount.Add(int64(count))
 	return count, err
@@ -110,5 +114,6 @@ func (p *progress) wrapInput(source io.Reader) io.Reader {
 			return file
 		}
 	}
-	return progressReader{source, p}
+	enlargePipe(source)
+	return &progressReader{Reader: source, progress: p}
 }

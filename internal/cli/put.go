@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -103,10 +104,31 @@ func (p *putCommand) putFile(ctx context.Context, path string, target remotePath
 }
 
 func (p *putCommand) putReader(ctx context.Context, source io.Reader, target remotePath, progress *progress) error {
-	if _, err := p.client.Put(ctx, target.bucket, target.key, progress.wrapInput(source), p.options); err != nil {
-		return fmt.Errorf("put %.200s: %w", target, err)
+	input := progress.wrapInput(source)
+	put := func() error {
+		if _, err := p.client.Put(ctx, target.bucket, target.key, input, p.options); err != nil {
+			return fmt.Errorf("put %.200s: %w", target, err)
+		}
+		return nil
 	}
-	return nil
+	stream, isStream := input.(*progressReader)
+	if !isStream {
+		return put()
+	}
+	// Nothing interrupts a read of a pipe or a terminal. A Put that is still reading when ctx ends
+	// never commits, so the command may leave it behind.
+	result := make(chan error, 1)
+	go func() { result <- put() }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(progressInterval):
+			if ctx.Err() != nil && stream.isReading.Load() {
+				return fmt.Errorf("put %.200s: nothing was stored: %w", target, context.Cause(ctx))
+			}
+		}
+	}
 }
 
 // putTree stores the regular files below directory. It follows links to files, but not to directories.

@@ -18,9 +18,9 @@ import (
 // A file takes one slot per slotBytes, so that up to slotCount small files, or slotCount/maxSlotsPerFile
 // large ones, share the client's memory budget at a time.
 const (
-	slotCount       = 128
-	slotBytes       = 256 << 10
-	maxSlotsPerFile = 32
+	slotCount       = 512
+	slotBytes       = 64 << 10
+	maxSlotsPerFile = 128
 )
 
 // treeTransfer runs the transfers of a recursive command in parallel. A failure that concerns one file is

@@ -2,4 +2,6 @@
 
 package cli
 
+func enlargePipe(any) {}
+
 func (preallocatingFile) preallocate(int64) {}
