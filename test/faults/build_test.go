@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -12,8 +13,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 )
 
 // executables are the binaries of a campaign.
@@ -57,9 +56,17 @@ func writeOverlay(test testing.TB, edits ...sourceEdit) string {
 
 // buildExecutables builds the binaries. Clock jumps need an edited package time, and so a rebuild of most of the
 // standard library. The go command allows that edit only in a toolchain outside the module cache.
+//
+// With -binaries, the binaries stay in that directory and later runs use them, also on machines without Go.
 func buildExecutables(test testing.TB, needsClockJumps bool) executables {
-	built := executables{production: devclustertest.BuildExecutable(test), faultNode: filepath.Join(test.TempDir(), "faultnode")}
-	arguments := []string{"build", "-buildvcs=false", "-o", built.faultNode}
+	directory, err := filepath.Abs(cmp.Or(*binariesFlag, test.TempDir()))
+	require.NoError(test, err)
+	built := executables{production: filepath.Join(directory, "coset"), faultNode: filepath.Join(directory, "faultnode-clockjump"), canJumpClock: true}
+	if _, err := os.Stat(built.faultNode); err == nil {
+		return built
+	}
+	runGoCommand(test, "build", "-buildvcs=false", "-o", built.production, "../../cmd/coset")
+	arguments := []string{"build", "-buildvcs=false"}
 	root := runGoCommand(test, "env", "GOROOT")
 	built.canJumpClock = needsClockJumps && !strings.HasPrefix(root, runGoCommand(test, "env", "GOMODCACHE"))
 	if built.canJumpClock {
@@ -68,9 +75,10 @@ func buildExecutables(test testing.TB, needsClockJumps bool) executables {
 			sourceEdit{path, "\t\"errors\"\n", "\t\"errors\"\n\t\"sync/atomic\"\n"},
 			sourceEdit{path, "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n",
 				"var WallOffsetSeconds atomic.Int64\n\nfunc Now() Time {\n\tsec, nsec, mono := runtimeNow()\n\tsec += WallOffsetSeconds.Load()\n"}))
-	} else if needsClockJumps {
-		test.Logf("no clock jumps: the toolchain %s is in the module cache", root)
+	} else {
+		built.faultNode = filepath.Join(directory, "faultnode")
+		test.Log("this run has no clock jumps")
 	}
-	runGoCommand(test, append(arguments, "./faultnode")...)
+	runGoCommand(test, append(arguments, "-o", built.faultNode, "./faultnode")...)
 	return built
 }

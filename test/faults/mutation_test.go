@@ -37,7 +37,7 @@ func TestMutations(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", ".", "-count=1", "-run=TestCampaign", "-long", "-seeds=1", "-no-clock-jumps", "-faults="+mutation.faults)
 			// GOFLAGS carries the overlay to the builds of the servers and the gateway too.
-			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+writeOverlay(t, mutation.edits...), "TMPDIR="+t.TempDir(), "COSET_TEST_BINARY=")
+			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+writeOverlay(t, mutation.edits...), "TMPDIR="+t.TempDir())
 			output, err := command.CombinedOutput()
 			t.Logf("%s", output[:min(len(output), 4000)])
 			require.Error(t, err)

@@ -21,6 +21,7 @@ var (
 	seedsFlag        = flag.String("seeds", "", "comma-separated seeds of TestCampaign (default 1 to 20)")
 	durationFlag     = flag.Duration("duration", 0, "time that each seed injects faults (default: until it has 50 faults and 50,000 checked operations)")
 	noClockJumpsFlag = flag.Bool("no-clock-jumps", false, "omit clock jumps, which need a rebuild of the standard library")
+	binariesFlag     = flag.String("binaries", "", "directory that keeps the built binaries between runs")
 	faultsFlag       = flag.String("faults", "", "comma-separated faults that TestCampaign injects in place of random ones")
 )
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -62,22 +61,6 @@ type Event struct {
 	Label string
 }
 
-func (e Event) applyTo(state Value) (isLegal bool, next Value) {
-	if !e.IsChange {
-		return state == e.Value, state
-	}
-	if e.Condition == IfEqual && state != e.Expected || e.Condition == IfPresent && state == Absent {
-		return e.Outcome != Succeeded, state
-	}
-	return e.Outcome != Mismatched, e.Value
-}
-
-var model = porcupine.Model{
-	Init:              func() any { return Absent },
-	Step:              func(state, input, _ any) (bool, any) { return input.(Event).applyTo(state.(Value)) },
-	DescribeOperation: func(input, _ any) string { return fmt.Sprintf("%+v", input) },
-}
-
 // History is safe for concurrent use.
 type History struct {
 	startTime time.Time
@@ -91,9 +74,6 @@ func New() *History { return &History{startTime: time.Now(), keys: map[string][]
 // Record adds an operation that began at callTime and has just returned.
 func (h *History) Record(key string, clientIndex int, callTime time.Time, event Event) {
 	operation := porcupine.Operation{ClientId: clientIndex, Input: event, Call: int64(callTime.Sub(h.startTime)), Return: int64(time.Since(h.startTime))}
-	if event.Outcome == Unknown {
-		operation.Return = math.MaxInt64
-	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.keys[key] = append(h.keys[key], operation)
@@ -110,7 +90,7 @@ func (h *History) ListKeys() []string {
 // No Record may run concurrently.
 func (h *History) Check(directory string) error {
 	for _, key := range h.ListKeys() {
-		operations := h.keys[key]
+		operations := reduceOperations(h.keys[key])
 		switch porcupine.CheckOperationsTimeout(model, operations, checkTimeout) {
 		case porcupine.Unknown:
 			return fmt.Errorf("the check of key %s, with %d operations, did not end within %s", key, len(operations), checkTimeout)

@@ -1,0 +1,107 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// unobserved stands for the value of any write with an unknown outcome that no read returned.
+const unobserved Value = -2
+
+// registerState is the state of one key. A search over every subset of the changes with unknown outcomes would not end,
+// so those that no read identifies are only counted. Each takes effect at most once, when an operation needs it to.
+// Their conditions are ignored, which can excuse a mismatch but never a read of a value.
+type registerState struct {
+	value                               Value
+	pendingPutCount, pendingDeleteCount int
+}
+
+// applyTo returns the states in which e can leave state.
+func (e Event) applyTo(state registerState) []any {
+	switch {
+	case e.Outcome == Unknown && e.Value == Absent:
+		state.pendingDeleteCount++
+		return []any{state}
+	case e.Outcome == Unknown:
+		state.pendingPutCount++
+		return []any{state}
+	}
+	if next := e.applyDefinite(state); next != nil {
+		return next
+	}
+	var next []any
+	if state.pendingPutCount > 0 {
+		next = e.applyDefinite(registerState{unobserved, state.pendingPutCount - 1, state.pendingDeleteCount})
+	}
+	if state.pendingDeleteCount > 0 {
+		next = append(next, e.applyDefinite(registerState{Absent, state.pendingPutCount, state.pendingDeleteCount - 1})...)
+	}
+	return next
+}
+
+func (e Event) applyDefinite(state registerState) []any {
+	isMismatch := e.Condition == IfEqual && state.value != e.Expected || e.Condition == IfPresent && state.value == Absent
+	if !e.IsChange && state.value != e.Value || isMismatch != (e.Outcome == Mismatched) {
+		return nil
+	}
+	if !isMismatch {
+		state.value = e.Value
+	}
+	return []any{state}
+}
+
+var model = (&porcupine.NondeterministicModel{
+	Init:              func() []any { return []any{registerState{value: Absent}} },
+	Step:              func(state, input, _ any) []any { return input.(Event).applyTo(state.(registerState)) },
+	DescribeOperation: func(input, _ any) string { return fmt.Sprintf("%+v", input) },
+}).ToModel()
+
+// reduceOperations returns an equivalent history with fewer concurrent operations.
+//
+//   - A value other than Absent is current during one interval. If its earliest-returning and its latest-called read
+//     overlap that interval, so do all of its other reads.
+//   - A read of Absent that spans another one can take effect together with it.
+//   - A write with an unknown outcome whose value was read succeeded before the first such read returned.
+//   - Any other change with an unknown outcome becomes pending at its call.
+func reduceOperations(operations []porcupine.Operation) (reduced []porcupine.Operation) {
+	firstReads, lastReads := map[Value]porcupine.Operation{}, map[Value]porcupine.Operation{}
+	var absentReads []porcupine.Operation
+	for _, operation := range operations {
+		event := operation.Input.(Event)
+		switch {
+		case event.IsChange:
+			reduced = append(reduced, operation)
+		case event.Value == Absent:
+			absentReads = append(absentReads, operation)
+		default:
+			if first, isKnown := firstReads[event.Value]; !isKnown || operation.Return < first.Return {
+				firstReads[event.Value] = operation
+			}
+			if last, isKnown := lastReads[event.Value]; !isKnown || operation.Call > last.Call {
+				lastReads[event.Value] = operation
+			}
+		}
+	}
+	for index, operation := range reduced {
+		if event := operation.Input.(Event); event.Outcome == Unknown {
+			reduced[index].Return = operation.Call
+			if first, isRead := firstReads[event.Value]; isRead {
+				event.Outcome = Succeeded
+				reduced[index].Input, reduced[index].Return = event, max(operation.Call, first.Return)
+			}
+		}
+	}
+	for value, first := range firstReads {
+		if reduced = append(reduced, first); lastReads[value] != first {
+			reduced = append(reduced, lastReads[value])
+		}
+	}
+	for _, read := range absentReads {
+		if !slices.ContainsFunc(absentReads, func(inner porcupine.Operation) bool { return inner.Call > read.Call && inner.Return < read.Return }) {
+			reduced = append(reduced, read)
+		}
+	}
+	return reduced
+}
