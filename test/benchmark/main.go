@@ -27,6 +27,7 @@ type settings struct {
 	diskDirectory, memoryDirectory   string
 	repeatCount, listedKeyCount      int
 	duration                         time.Duration
+	treeFileCount                    int
 	skipsGateway                     bool
 }
 
@@ -43,6 +44,7 @@ var suites = []suite{
 	{"medium-tmpfs", true, measureMediumFiles},
 	{"small-disk", false, measureSmallFiles},
 	{"small-tmpfs", true, measureSmallFiles},
+	{"tree-disk", false, measureTree},
 	{"degraded-tmpfs", true, measureDegradedReads},
 	{"repair-tmpfs", true, measureRepair},
 	{"gateway-stream-tmpfs", true, measureGatewayStream},
@@ -60,6 +62,7 @@ func main() {
 	flag.StringVar(&options.diskDirectory, "disk", os.TempDir(), "a directory on the disk under test")
 	flag.StringVar(&options.memoryDirectory, "tmpfs", "/dev/shm", "a directory on tmpfs")
 	flag.IntVar(&options.repeatCount, "repeats", 3, "alternating runs of each measurement")
+	flag.IntVar(&options.treeFileCount, "files", 100_000, "number of files in the tree suite")
 	flag.DurationVar(&options.duration, "duration", 3*time.Second, "length of each run with small files")
 	flag.IntVar(&options.listedKeyCount, "keys", 1_000_000, "size of the largest bucket whose listing is measured")
 	flag.BoolVar(&options.skipsGateway, "skip-gateway", false, "leave out the suites of the S3 gateway")
