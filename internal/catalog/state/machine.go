@@ -26,6 +26,7 @@ type Machine struct {
 	config       *topology.Config
 	signedConfig []byte
 	counters     counters
+	tallies      tallyCache
 
 	published atomic.Pointer[Summary]
 }
@@ -50,6 +51,7 @@ func (m *Machine) GetSummary() *Summary { return m.published.Load() }
 // Load implements consensus.StateMachine.
 func (m *Machine) Load(reader pebble.Reader) error {
 	m.cluster, m.config, m.signedConfig, m.counters = nil, nil, nil, counters{}
+	m.tallies = tallyCache{}
 	m.published.Store(nil)
 	view := &View{reader: reader}
 	cluster := new(clusterRecord)
@@ -91,11 +93,12 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	if err := codec.Unmarshal(encoded, &command); err != nil {
 		return nil, fmt.Errorf("catalog command %d: %w", index, err)
 	}
-	t := &transaction{View: View{reader: batch}, Machine: m, batch: batch}
+	t := &transaction{View: View{reader: batch, cache: &m.tallies}, Machine: m, batch: batch}
 	m.counters.Time = command.Time
 	if err := t.executeCommand(&command); err != nil {
 		t.setRefusal(err)
 	}
+	m.tallies.flush(t.writeValue)
 	if t.isClusterEdited {
 		t.storeRecord(clusterKey, m.cluster)
 	}
@@ -223,10 +226,25 @@ func (t *transaction) deferRequest(code errcode.Code, format string, arguments .
 }
 
 func (t *transaction) storeRecord(key []byte, record any) {
-	t.recordError(key, t.batch.Set(key, codec.Marshal(record), nil))
+	if value := codec.Marshal(record); !t.cache.setValue(key, value) {
+		t.writeValue(key, value)
+	}
 }
 
-func (t *transaction) deleteRecord(key []byte) { t.recordError(key, t.batch.Delete(key, nil)) }
+func (t *transaction) deleteRecord(key []byte) {
+	if !t.cache.setValue(key, nil) {
+		t.writeValue(key, nil)
+	}
+}
+
+// writeValue deletes key if value is nil.
+func (t *transaction) writeValue(key, value []byte) {
+	if value == nil {
+		t.recordError(key, t.batch.Delete(key, nil))
+	} else {
+		t.recordError(key, t.batch.Set(key, value, nil))
+	}
+}
 
 func (t *transaction) deleteRange(lower, upper []byte) {
 	t.recordError(lower, t.batch.DeleteRange(lower, upper, nil))

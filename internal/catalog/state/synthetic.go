@@ -43,6 +43,7 @@ func (m *Machine) MakeRecord(object *SyntheticObject, table int) (key []byte, re
 // CountSyntheticObjects adds the objects from 1 to last.Number to the counters. They must differ from
 // last only in their keys and nonces.
 func (m *Machine) CountSyntheticObjects(batch *pebble.Batch, last *SyntheticObject) error {
+	m.tallies = tallyCache{} // This transaction bypasses it.
 	t := &transaction{View: View{reader: batch}, Machine: m, batch: batch}
 	bucket, err := t.getBucketRecord(last.Head.Descriptor.Bucket)
 	if err != nil {

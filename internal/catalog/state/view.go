@@ -15,6 +15,7 @@ import (
 // Read discards whatever was computed from them.
 type View struct {
 	reader pebble.Reader
+	cache  *tallyCache // set only while a command is applied
 	err    error
 	// SparseRange is set by a scan that stepped over more than maxScannedRecordCount records. Such a scan
 	// is slow because of deleted records, and stays so until the range is compacted.
@@ -48,6 +49,9 @@ func (v *View) recordError(key []byte, err error) bool {
 
 // loadRecord decodes the value of key into record, and reports whether the key exists.
 func (v *View) loadRecord(key []byte, record any) bool {
+	if cached := v.cache.findRecord(key); cached != nil {
+		return cached.value != nil && v.recordError(key, codec.Unmarshal(cached.value, record))
+	}
 	value, closer, err := v.reader.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) || !v.recordError(key, err) {
 		return false
