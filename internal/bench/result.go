@@ -75,6 +75,16 @@ func (r *Result) GetError() error {
 		r.Reads.FailureCount+r.Writes.FailureCount, len(r.Samples), r.MismatchCount, r.firstError)
 }
 
+// FormatSamples returns the samples as CSV. Start times are absolute, so that the runs of several machines can be merged.
+func (r *Result) FormatSamples() []byte {
+	text := []byte("start_unix_seconds,is_read,is_failed,bytes,first_byte_ms,latency_ms\n")
+	for _, sample := range r.Samples {
+		text = fmt.Appendf(text, "%.3f,%t,%t,%d,%.3f,%.3f\n", float64(r.StartTime.Add(sample.Start).UnixMilli())/1000,
+			sample.IsRead, sample.IsFailed, sample.Size, sample.FirstByte.Seconds()*1000, sample.Latency.Seconds()*1000)
+	}
+	return text
+}
+
 func (r *Result) summarize(duration time.Duration) {
 	slices.SortFunc(r.Samples, func(a, b Sample) int { return cmp.Compare(a.Start, b.Start) })
 	r.Summary = r.SummarizeWindow(0, duration+1)

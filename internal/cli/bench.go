@@ -7,6 +7,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +31,9 @@ type benchReport struct {
 	Load        bench.Load    `json:"load"`
 	Populate    *bench.Result `json:"populate"`
 	*bench.Result
+
+	// configPattern matches one configuration file for each client, and samplesPath receives every operation.
+	configPattern, samplesPath string
 }
 
 func newBenchCommand(flags *sharedFlags) *cobra.Command {
@@ -74,6 +80,9 @@ with the latency of --timeout. The last line of the output is JSON. The objects 
 	options.DurationVar(&report.Load.Duration, "duration", 10*time.Second, "length of the run; 0 runs until interrupted")
 	options.IntVar(&report.Load.OperationCount, "operations", 0, "end the run after this many operations")
 	options.IntVar(&report.ClientCount, "clients", 1, "number of independent clients, each with its own connections")
+	options.StringVar(&report.configPattern, "client-configs", "", "run one client for each configuration file that the glob `PATTERN` matches")
+	options.StringVar(&report.samplesPath, "samples", "", "write each operation's start time and latency to this CSV `FILE`")
+	command.MarkFlagsMutuallyExclusive("clients", "client-configs")
 	return command
 }
 
@@ -81,9 +90,18 @@ func runBench(ctx context.Context, flags *sharedFlags, report *benchReport, outp
 	if err := cmp.Or(report.Dataset.Validate(), report.Load.Validate()); err != nil {
 		return err
 	}
+	configPaths := slices.Repeat([]string{flags.configPath}, report.ClientCount)
+	if report.configPattern != "" {
+		configPaths, _ = filepath.Glob(report.configPattern) // A malformed pattern matches nothing.
+		if report.ClientCount = len(configPaths); len(configPaths) < 1 || len(configPaths) > maxBenchClientCount {
+			return errcode.New(errcode.Invalid, "--client-configs matches %d files; expected 1 to %d", len(configPaths), maxBenchClientCount)
+		}
+	}
 	var stores []bench.Store
-	for range report.ClientCount {
-		client, err := flags.openClient(ctx)
+	for _, path := range configPaths {
+		clientFlags := *flags
+		clientFlags.configPath = path
+		client, err := clientFlags.openClient(ctx)
 		if err != nil {
 			return err
 		}
@@ -103,6 +121,11 @@ func runBench(ctx context.Context, flags *sharedFlags, report *benchReport, outp
 	}
 	printOperations(output, "reads", report.Reads)
 	printOperations(output, "writes", report.Writes)
+	if report.samplesPath != "" {
+		if err := os.WriteFile(report.samplesPath, report.FormatSamples(), 0o644); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(json.NewEncoder(output).Encode(report), report.GetError())
 }
 
