@@ -6,16 +6,22 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
 const (
 	// firstBlockSize is how much of a response is read before its status is sent, and then cached.
 	firstBlockSize = 64 << 10
 
-	// The first largeBlockDownloadCount concurrent downloads use large blocks, which need fewer system calls.
-	// Further ones use small blocks, because a stalled download keeps its block.
+	// A download of at least longDownloadSize can stall for long, and keeps its connection's memory
+	// meanwhile. At most one runs per memoryPerLongDownload of the memory limit.
+	longDownloadSize      = 1 << 20
+	memoryPerLongDownload = 512_000
+
+	// The first largeBlockDownloadCount long downloads use large blocks, which need fewer system calls.
+	// Others use small blocks, because a stalled download keeps its block.
 	largeBlockSize          = 256 << 10
-	smallBlockSize          = 16 << 10
+	smallBlockSize          = 32 << 10
 	largeBlockDownloadCount = 64
 
 	// For the first slowStartSize bytes of a response, writes are small and block once the kernel holds
@@ -44,6 +50,7 @@ type download struct {
 	reader     *coset.Reader // at remaining.offset; nil while suspended
 	openedAt   time.Time     // of reader
 	firstBlock []byte
+	rank       int64 // number of long downloads, with this one, at its start; 0 for a short download
 }
 
 func (d *download) getFirstBlockKey() blockKey {
@@ -54,6 +61,12 @@ func (d *download) getFirstBlockKey() blockKey {
 func (d *download) start() error {
 	if d.remaining.length == 0 {
 		return nil
+	}
+	if d.remaining.length >= longDownloadSize {
+		d.rank = d.gateway.longDownloadCount.Add(1)
+		if limit := d.gateway.options.MemoryLimit / memoryPerLongDownload; d.rank > limit {
+			return s3error.SlowDown.Errorf("The gateway already serves %d long downloads. Send fewer at once, or raise its memory limit.", limit)
+		}
 	}
 	if block, ok := d.gateway.caches.firstBlocks.get(d.getFirstBlockKey()); ok {
 		d.firstBlock = block
@@ -82,15 +95,14 @@ func (d *download) writeBlocks() error {
 		return err
 	}
 	d.firstBlock = nil
-	blockSize := largeBlockSize
-	if d.gateway.downloadCount.Add(1) > largeBlockDownloadCount {
-		blockSize = smallBlockSize
+	blockSize := smallBlockSize
+	if d.rank > 0 && d.rank <= largeBlockDownloadCount {
+		blockSize = largeBlockSize
 	}
-	defer d.gateway.downloadCount.Add(-1)
 	storage := buffer.Get(blockSize)
 	defer storage.Release()
 	limitUnsentBytes(d.request.getConnection(), maxUnsentSize)
-	if err := d.copyBytes(slowStartSize, storage.Bytes[:min(blockSize, maxUnsentSize)]); err != nil {
+	if err := d.copyBytes(slowStartSize, storage.Bytes[:smallBlockSize]); err != nil {
 		return err
 	}
 	limitUnsentBytes(d.request.getConnection(), 0)
@@ -163,6 +175,13 @@ func (d *download) openReader() (err error) {
 	}
 	d.reader, err = d.object.NewRangeReader(d.request.Context(), d.remaining.offset, length)
 	return err
+}
+
+func (d *download) close() {
+	d.closeReader()
+	if d.rank > 0 {
+		d.gateway.longDownloadCount.Add(-1)
+	}
 }
 
 func (d *download) closeReader() {

@@ -52,7 +52,7 @@ type Gateway struct {
 
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *budget
-	downloadCount           atomic.Int64
+	longDownloadCount       atomic.Int64
 }
 
 // GetClientMemoryLimit returns the part of a gateway's memory limit that belongs to its client's transfers.

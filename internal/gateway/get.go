@@ -45,7 +45,7 @@ func (g *Gateway) getObject(r *request) error {
 		return err
 	}
 	body := &download{gateway: g, request: r, object: object}
-	defer body.closeReader()
+	defer body.close()
 	if r.Method == http.MethodGet {
 		body.remaining = selected.byteRange
 	}
