@@ -87,7 +87,7 @@ func waitForMinIO(ctx context.Context, service *s3Service) error {
 			if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 				break
 			}
-			if wait.Sleep(ctx, 200*time.Millisecond); ctx.Err() != nil {
+			if wait.Sleep(ctx, 200*time.Millisecond) != nil {
 				return fmt.Errorf("MinIO at %s is not ready: %w", address, errors.Join(err, ctx.Err()))
 			}
 		}
