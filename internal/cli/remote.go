@@ -56,8 +56,9 @@ func (f *sharedFlags) withClient(run func(*cobra.Command, *coset.Client, []strin
 			return err
 		}
 		defer client.Close()
-		previousLimit := debug.SetMemoryLimit(client.GetMemoryLimit() + runtimeMemoryBytes)
-		defer debug.SetMemoryLimit(previousLimit)
+		// The heap is mostly pooled buffers, so collect only at the limit. That also spares a short command every collection.
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(client.GetMemoryLimit() + runtimeMemoryBytes))
+		defer debug.SetGCPercent(debug.SetGCPercent(-1))
 		return run(command, client, arguments)
 	}
 }
