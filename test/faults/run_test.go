@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -22,6 +23,7 @@ var (
 	durationFlag     = flag.Duration("duration", 0, "time that each seed injects faults (default: until it has 50 faults and 50,000 checked operations)")
 	noClockJumpsFlag = flag.Bool("no-clock-jumps", false, "omit clock jumps, which need a rebuild of the standard library")
 	binariesFlag     = flag.String("binaries", "", "directory that keeps the built binaries between runs")
+	groupsFlag       = flag.Int("groups", 0, "number of groups in TestCampaign (default: 5 or 10, by seed)")
 	faultsFlag       = flag.String("faults", "", "comma-separated faults that TestCampaign injects in place of random ones")
 )
 
@@ -45,7 +47,11 @@ func requireLongRun(t *testing.T) {
 
 // getVariant spreads the seeds over the server binaries, the aggregation shapes and the cluster sizes.
 func getVariant(seed uint64) variant {
-	return variant{HasHooks: seed%2 == 1, IsForwarded: seed/2%2 == 1, GroupCount: []int{5, 5, 10, 20, 10, 10, 5, 5, 5, 5, 5, 10, 5, 10, 10, 5, 10, 5, 5, 5}[seed%20]}
+	groupCount := 5
+	if seed/4%3 == 1 {
+		groupCount = 10
+	}
+	return variant{HasHooks: seed%2 == 1, IsForwarded: seed/2%2 == 1, GroupCount: cmp.Or(*groupsFlag, groupCount)}
 }
 
 func parseSeeds(t *testing.T) (seeds []uint64) {
