@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -131,10 +132,18 @@ func (c *call[Request, Value]) startAttempt(ctx context.Context) bool {
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
-		reply, err := c.endpoint.Call(ctx, c.client.transport, server, c.request)
+		reply, err := c.sendRequest(ctx, server)
 		c.results <- attemptResult[Value]{server, reply, err}
 	}()
 	return true
+}
+
+// sendRequest connects first, so that an attempt that ends during the dial is known not to have been sent.
+func (c *call[Request, Value]) sendRequest(ctx context.Context, server topology.ServerID) (*Reply[Value], error) {
+	if err := c.client.transport.Connect(ctx, server, c.endpoint.Priority); err != nil {
+		return nil, fmt.Errorf("%w: %w", transport.ErrNotSent, err)
+	}
+	return c.endpoint.Call(ctx, c.client.transport, server, c.request)
 }
 
 // handleResult reports whether result ends the call, and with which error.

@@ -85,14 +85,17 @@ func TestSilentVotersDoNotBlockCalls(t *testing.T) {
 	}
 }
 
-func TestLostReplyIsAnUnknownOutcomeAndNoQuorumIsARefusal(t *testing.T) {
+func TestLostReplyIsAnUnknownOutcomeAndNoConnectionIsARefusal(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, nil)
 	var isMuted atomic.Bool
 	defer isMuted.Store(false)
-	client := c.newClient(c.identities.NewAdministratorCredentials(), func(_ topology.ServerID, conn net.Conn) net.Conn {
-		return mutedConn{conn, isMuted.Load}
-	})
+	newMutedClient := func() *catalog.Client {
+		return c.newClient(c.identities.NewAdministratorCredentials(), func(_ topology.ServerID, conn net.Conn) net.Conn {
+			return mutedConn{conn, isMuted.Load}
+		})
+	}
+	client := newMutedClient()
 	require.NoError(t, client.CreateBucket(c.ctx, "connects-to-leader", false))
 	isMuted.Store(true)
 	request := catalog.CommitRequest{Key: "key", Head: c.newSegment(1), Condition: catalog.Condition{IfNoneMatch: true}}
@@ -114,11 +117,11 @@ func TestLostReplyIsAnUnknownOutcomeAndNoQuorumIsARefusal(t *testing.T) {
 	c.requireSize(client, "key", 2)
 
 	request.Head = c.newSegment(3)
-	c.setDown(true, c.config.InitialVoters...)
+	isMuted.Store(true)
 	ctx, cancel = context.WithTimeout(c.ctx, 300*time.Millisecond)
 	defer cancel()
-	_, err = c.newClient(c.identities.NewAdministratorCredentials(), nil).Commit(ctx, request)
-	require.Equal(t, errcode.Unavailable, errcode.GetCode(err))
+	_, err = newMutedClient().Commit(ctx, request)
+	require.Equal(t, errcode.Unavailable, errcode.GetCode(err), "no handshake completed, so nothing was sent")
 }
 
 func TestEveryCallChecksGrants(t *testing.T) {
