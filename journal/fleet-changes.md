@@ -1,0 +1,40 @@
+# Changing a running fleet
+
+## Offline CA, online checks
+
+The CA's machine cannot ask the cluster whether a change is safe, so a change has two steps: `coset cluster` signs it, and
+`coset admin apply-config` checks it against the live servers.
+
+The first design let `remove-group` sign anything, and relied on the catalog to refuse a group that still held shares.
+That is not enough. Every later configuration inherits the removal, so an urgent revocation would be refused with it.
+And the files of a new server carry the newest signed configuration, which other processes accept from it, with or without
+the catalog. `remove-group` therefore needs a receipt that only a finished drain prints. It is a hash of public values:
+it stops a mistake, not an administrator. The other changes are still only checked when they are applied.
+
+## Is it safe to stop this?
+
+| Option | Verdict |
+|---|---|
+| Count live servers per placement | Wrong: a server with a new disk is live and holds nothing. `TestUnsafeChangesAreRefused` has this case. |
+| Subtract from the margins that the groups report | The reports lag, and a dead server is subtracted twice, so one dead server anywhere forbids stopping a group. |
+| Probe the remaining servers for every segment of the affected placements | Chosen. It is exact at the time of the probe. |
+
+The probe sends 32 bytes per segment to each server of a placement. For 2 million segments that is 4.8 GB for the whole
+fleet, and an eighth of that for one group of 40 (calculated, not measured).
+
+## Rolling restart
+
+| Batch | Batches for 600 servers | Cost while a batch is down |
+|---|---|---|
+| One server | 600 | none |
+| One group | 40 | rank falls by 14 in its placements |
+| One zone | 5 | new files get dimension 40, permanently: 2.7 stored bytes per byte |
+| One slot in every group | 15 | no rank, but slots 13 and 14 each hold 5 of the 10 initial voters, so the catalog stops |
+| One server of every group, with at most one voter | 15 | no rank, one voter |
+
+The last is the default. The local parity that repairs one loss per group also pays for the restart.
+
+## Rebalancing small clusters
+
+Placements move whole. With 5 groups there is one placement, so a sixth group gets new files and no old ones. Splitting
+a placement would fix that, and was not built: from 2 groups per zone there are placements enough to balance with.
