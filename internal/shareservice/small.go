@@ -13,11 +13,11 @@ import (
 )
 
 // maxCachedReadLength bounds the time for which one read occupies a connection's read loop.
-const maxCachedReadLength = 32 << 10
+const maxCachedReadLength = 256 << 10
 
-// handleCachedRead serves a small read from the page cache, on the read loop.
+// handleCachedRead serves a read from the page cache, on the read loop.
 func (s *Service) handleCachedRead(_ context.Context, request *transport.Request) (transport.Response, error) {
-	if request.Priority != transport.Interactive || !s.isReady() {
+	if !s.isReady() {
 		return transport.Response{}, transport.ErrWouldBlock
 	}
 	start := time.Now()

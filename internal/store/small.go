@@ -1,23 +1,33 @@
 package store
 
-import "github.com/tinmoor/coset/internal/segment"
+import (
+	"fmt"
 
-// TryReadAt is ReadAt for a small share that is in the page cache. It never waits for the disk.
+	"github.com/tinmoor/coset/internal/segment"
+)
+
+// TryReadAt is ReadAt for a range that is in the page cache. It never waits for the disk.
 // It returns false in every other case, errors included, which ReadAt then handles.
 func (s *Store) TryReadAt(id segment.ID, destination []byte, offset int64) bool {
 	entry, found := s.findEntry(id)
-	if !found || entry.fileNumber != 0 || len(destination) == 0 || checkRange(offset, int64(len(destination)), entry.shareLength) != nil ||
-		!entry.log.mutex.TryRLock() {
-		return false
-	}
-	isRead := entry.log.file != nil && readCached(entry.log.file, destination, entry.getInlineOffset()+offset)
-	entry.log.mutex.RUnlock()
-	if !isRead || s.options.VerifyBlocks(id, entry.owner.Value().dimension, offset, destination) != nil {
+	if !found || len(destination) == 0 || checkRange(offset, int64(len(destination)), entry.shareLength) != nil ||
+		!s.readCachedEntry(&entry, destination, offset) || s.options.VerifyBlocks(id, entry.owner.Value().dimension, offset, destination) != nil {
 		return false
 	}
 	// A deletion may have erased the bytes during the read.
 	current, _ := s.findEntry(id)
 	return current == entry
+}
+
+func (s *Store) readCachedEntry(entry *entry, destination []byte, offset int64) bool {
+	if entry.fileNumber != 0 {
+		return readCachedFile(s.directory, fmt.Sprintf(shareNameFormat, entry.fileNumber), destination, offset)
+	}
+	if !entry.log.mutex.TryRLock() {
+		return false
+	}
+	defer entry.log.mutex.RUnlock()
+	return entry.log.file != nil && readCached(entry.log.file.Fd(), destination, entry.getInlineOffset()+offset)
 }
 
 // WholeShare is an argument and a result of WriteWholeShares.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/segment"
 )
 
 func TestWholeSharesAreDurableAndIndependent(t *testing.T) {
@@ -52,6 +53,12 @@ func TestCachedReadReturnsOnlyVerifiedBytes(t *testing.T) {
 	}
 	require.Equal(t, share.data, data)
 	require.False(t, store.TryReadAt(share.id, data[:8], 0), "partial block")
+
+	large, block := newShare(2, largeLength), make([]byte, segment.BlockSize)
+	large.requireWritten(t, store)
+	if store.TryReadAt(large.id, block, segment.KeyBlockSize) { // It needs Linux 5.12.
+		require.Equal(t, large.data[segment.KeyBlockSize:][:segment.BlockSize], block)
+	}
 
 	entry, _ := store.findEntry(share.id)
 	flipBit(t, vfs.Default, entry.log.path, entry.getInlineOffset()+100)

@@ -17,6 +17,9 @@ const (
 	MaxBatchedBodySize = 32 << 10
 	// maxBatchCount is the largest number of requests in one call of a BatchHandler.
 	maxBatchCount = 1024
+	// maxInlineSize is the size of the inline responses to one read from the socket, after which requests
+	// that are not Interactive skip Handlers.Inline. It bounds the delay of the requests behind them.
+	maxInlineSize = 700 << 10
 	// handlerFrameSize makes a handler's stack grow to 16 KiB in one step.
 	handlerFrameSize = 10 << 10
 )
@@ -42,8 +45,8 @@ type BatchHandler func(requests []*Request, results []Result)
 // Handlers serves one method. Inline and Batch are optional: they save the thread wake-ups of a goroutine
 // per request, which cost more than a small request itself.
 type Handlers struct {
-	// Inline runs first, on the connection's read loop, and must not block. It sees the messages of one
-	// connection and priority in the order in which they were sent.
+	// Inline runs first, on the connection's read loop, and must not block. Without Blocking, it sees all
+	// messages of one connection and priority, in the order in which they were sent.
 	Inline Handler
 	// Batch receives the Interactive requests with a body of at most MaxBatchedBodySize.
 	Batch BatchHandler
@@ -96,14 +99,18 @@ func (c *serverConnection) dispatchRequest(request *Request) {
 	result := Result{Err: c.checkPeer()}
 	if result.Err == nil {
 		result.Err = ErrWouldBlock
-		if route.Inline != nil {
+		if route.Inline != nil && (route.Blocking == nil || request.Priority == Interactive || c.inlineSize < maxInlineSize) {
 			result.Response, result.Err = route.Inline(c.ctx, request)
 		}
 	}
 	switch {
 	case !errors.Is(result.Err, ErrWouldBlock) || route.Blocking == nil:
+		size := len(result.Response.Body.GetBytes())
 		c.queueReply(request, result)
-		c.hasInlineReplies = true
+		c.hasInlineReplies, c.inlineSize = true, c.inlineSize+size
+		if size > chunkSize {
+			c.flushWithoutBlocking()
+		}
 	case route.Batch != nil && request.Priority == Interactive && len(request.Body) <= MaxBatchedBodySize:
 		if route.enqueue(request) {
 			c.claimedRoutes = append(c.claimedRoutes, route)
@@ -119,7 +126,7 @@ func (c *serverConnection) finishDispatch() {
 	for _, route := range c.claimedRoutes {
 		c.server.running.Go(route.runBatches)
 	}
-	c.claimedRoutes = c.claimedRoutes[:0]
+	c.claimedRoutes, c.inlineSize = c.claimedRoutes[:0], 0
 	if c.hasInlineReplies {
 		c.hasInlineReplies = false
 		c.flushWithoutBlocking()

@@ -202,9 +202,9 @@ func (s *sender) flush() error {
 	}
 }
 
-// tryFlush is flush for one small batch, without waiting for the peer. If it returns false, flush must follow.
+// tryFlush is flush for one batch, without waiting for the peer. If it returns false, flush must follow.
 func (s *sender) tryFlush() bool {
-	if s.getQueuedSize() > chunkSize {
+	if s.getQueuedSize() > batchSize {
 		return false
 	}
 	hasFrames, err := s.sealBatch()

@@ -44,6 +44,7 @@ type serverConnection struct {
 
 	// The read loop owns these fields; see finishDispatch.
 	hasInlineReplies bool
+	inlineSize       int
 	claimedRoutes    []*route
 
 	// The health check owns these fields.
