@@ -86,7 +86,7 @@ func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
 
 // rewindInput prepares in for another attempt. It returns the reader of u's segment, if it opened one.
 func (e *Engine) rewindInput(ctx context.Context, u *upload, in *input, request *WriteRequest) (*Reader, error) {
-	if in.canRewind() || !u.isReadable() {
+	if in.canRewind() || !u.isReadable() || !e.Credentials.GetSelf().CanRead(request.Bucket) {
 		return nil, in.rewind()
 	}
 	version, err := e.OpenSegment(request.Bucket, request.Binding, u.record)
