@@ -80,8 +80,8 @@ func (l *leaderlessLookup) run(ctx context.Context) *StampedLookupResponse {
 	for _, voter := range l.unasked[:initialCount] {
 		latency = max(latency, l.client.transport.GetLoad(voter).Latency)
 	}
-	l.askVoters(ctx, 1, versionTag)
-	l.askVoters(ctx, initialCount-1, idOnlyTag)
+	l.askVoters(1, versionTag)
+	l.askVoters(initialCount-1, idOnlyTag)
 	hedgeTimer := time.NewTimer(minLookupHedgeDelay + 2*latency)
 	defer hedgeTimer.Stop()
 	for l.pendingCount > 0 {
@@ -89,15 +89,17 @@ func (l *leaderlessLookup) run(ctx context.Context) *StampedLookupResponse {
 		case call := <-l.done:
 			l.pendingCount--
 			if !l.recordAnswer(call) {
-				l.askVoters(ctx, 1, idOnlyTag)
+				l.askVoters(1, idOnlyTag)
 			}
+		case <-ctx.Done():
+			return nil
 		case <-hedgeTimer.C:
 			l.isVersionLate = true
 			if l.decision == nil {
-				l.askVoters(ctx, len(l.unasked), idOnlyTag)
+				l.askVoters(len(l.unasked), idOnlyTag)
 			}
 		}
-		if answer := l.resolveDecision(ctx); answer != nil {
+		if answer := l.resolveDecision(); answer != nil {
 			return answer
 		}
 	}
@@ -105,18 +107,19 @@ func (l *leaderlessLookup) run(ctx context.Context) *StampedLookupResponse {
 }
 
 // askVoters sends the request to up to count more voters.
-func (l *leaderlessLookup) askVoters(ctx context.Context, count, tag int) {
+func (l *leaderlessLookup) askVoters(count, tag int) {
 	count = min(max(count, 0), len(l.unasked))
-	l.sendRequests(ctx, l.unasked[:count], tag)
+	l.sendRequests(l.unasked[:count], tag)
 	l.unasked = l.unasked[count:]
 }
 
-func (l *leaderlessLookup) sendRequests(ctx context.Context, voters []topology.ServerID, tag int) {
+// sendRequests starts calls that are never cancelled, because a cancellation costs more than the answer.
+func (l *leaderlessLookup) sendRequests(voters []topology.ServerID, tag int) {
 	l.request.IncludesVersion = tag == versionTag
 	message := StampedLookupEndpoint.NewMessage(&l.request, nil)
 	for _, voter := range voters {
 		l.pendingCount++
-		l.client.transport.Go(ctx, voter, &transport.Call{Request: message, Tag: tag}, l.done)
+		l.client.transport.Go(context.Background(), voter, &transport.Call{Request: message, Tag: tag}, l.done)
 	}
 }
 
@@ -149,7 +152,7 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 
 // resolveDecision returns the quorum's answer once its segments are known. If they are late or belong
 // to another version, it requests them from the voter that gave the answer.
-func (l *leaderlessLookup) resolveDecision(ctx context.Context) *StampedLookupResponse {
+func (l *leaderlessLookup) resolveDecision() *StampedLookupResponse {
 	if l.decision == nil {
 		return nil
 	}
@@ -165,7 +168,7 @@ func (l *leaderlessLookup) resolveDecision(ctx context.Context) *StampedLookupRe
 	}
 	if l.isVersionLate && !l.hasRepeatedVersionRequest {
 		l.hasRepeatedVersionRequest = true
-		l.sendRequests(ctx, []topology.ServerID{l.decision.server}, versionTag)
+		l.sendRequests([]topology.ServerID{l.decision.server}, versionTag)
 	}
 	return nil
 }

@@ -142,15 +142,19 @@ func (c *cosetCluster) runCommand(ctx context.Context, arguments ...string) erro
 	return nil
 }
 
+func readProcessStat(processID int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
+
 // sumCPUSeconds returns the CPU time of processIDs, of this process and of its children that have exited.
 func sumCPUSeconds(processIDs []int) (seconds float64, err error) {
 	const ticksPerSecond = 100
 	for _, processID := range append([]int{os.Getpid()}, processIDs...) {
-		process, err := procfs.NewProc(processID)
-		if err != nil {
-			return 0, err
-		}
-		stat, err := process.Stat()
+		stat, err := readProcessStat(processID)
 		if err != nil {
 			return 0, err
 		}

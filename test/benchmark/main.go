@@ -45,6 +45,7 @@ var suites = []suite{
 	{"small-disk", false, measureSmallFiles},
 	{"small-tmpfs", true, measureSmallFiles},
 	{"tree-disk", false, measureTree},
+	{"connections", true, measureConnections},
 	{"degraded-tmpfs", true, measureDegradedReads},
 	{"repair-tmpfs", true, measureRepair},
 	{"gateway-stream-tmpfs", true, measureGatewayStream},
