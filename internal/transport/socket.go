@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net"
 	"sync"
@@ -28,7 +29,7 @@ type socket struct {
 	// isBulkExpected is true while the peer owes the rest of a large message.
 	isBulkExpected bool
 	input          *buffer.Buffer
-	inputOffset    int
+	records        recordScanner
 	// beforeRead, if set, is called before each read from the kernel.
 	beforeRead func()
 
@@ -54,23 +55,30 @@ func newSocket(conn net.Conn) *socket {
 	}
 }
 
+// Read returns bytes of one TLS record at a time. Given more, crypto/tls moves the surplus within its
+// buffer and doubles that buffer, which it then keeps for the life of the connection.
 func (s *socket) Read(destination []byte) (int, error) {
-	if s.input == nil {
-		if !s.isBulkExpected {
-			return s.readFromKernel(destination)
+	if s.input == nil && !s.isBulkExpected {
+		size, err := s.readFromKernel(destination)
+		recordPartSize := s.records.advance(destination[:size])
+		if recordPartSize < size {
+			s.input, err = buffer.Get(size-recordPartSize), nil
+			copy(s.input.Bytes, destination[recordPartSize:])
 		}
+		return recordPartSize, err
+	}
+	if s.input == nil {
 		input := buffer.Get(socketBufferSize)
 		size, err := s.readFromKernel(input.Bytes)
 		if size == 0 {
 			input.Release()
 			return 0, err
 		}
-		input.Bytes = input.Bytes[:size]
-		s.input, s.inputOffset = input, 0
+		s.input, input.Bytes = input, input.Bytes[:size]
 	}
-	size := copy(destination, s.input.Bytes[s.inputOffset:])
-	s.inputOffset += size
-	if s.inputOffset == len(s.input.Bytes) {
+	available := s.input.Bytes
+	size := copy(destination, available[:s.records.advance(available[:min(len(available), len(destination))])])
+	if s.input.Bytes = available[size:]; size == len(available) {
 		s.input.Release()
 		s.input = nil
 	}
@@ -168,4 +176,26 @@ func (b *recordBatch) take() *buffer.Buffer {
 	records := b.records
 	b.records = nil
 	return records
+}
+
+// recordScanner finds the boundaries of TLS records. A record has a 5-byte header that ends in the
+// big-endian length of the rest.
+type recordScanner struct {
+	header        [5]byte
+	headerSize    int
+	remainingSize int
+}
+
+// advance consumes the start of data up to the end of the current record, and returns its size.
+func (r *recordScanner) advance(data []byte) (size int) {
+	if r.remainingSize == 0 {
+		size = copy(r.header[r.headerSize:], data)
+		if r.headerSize += size; r.headerSize < len(r.header) {
+			return size
+		}
+		r.headerSize, r.remainingSize = 0, int(binary.BigEndian.Uint16(r.header[3:]))
+	}
+	bodySize := min(r.remainingSize, len(data)-size)
+	r.remainingSize -= bodySize
+	return size + bodySize
 }
