@@ -18,6 +18,9 @@ const (
 	minJobBytes = 96 << 10
 	// maxBatchBytes ends a batch, per share index. One segment may exceed it.
 	maxBatchBytes = 256 << 20
+	// smallBatchBytes is the size, per share index, below which the messages of a global job cost more than
+	// rebuilding the batch on every member of the group.
+	smallBatchBytes = 256 << 10
 )
 
 // batch is a set of segments with one dimension, the same targets and common holders that determine them.
@@ -49,7 +52,21 @@ func buildBatches(config *topology.Config, losses []loss, avoidsLocalRepair bool
 			batches = append(batches, single)
 		}
 	}
-	return batches, failure
+	return combineSmallBatches(batches), failure
+}
+
+// combineSmallBatches joins small global batches with different targets. Scattered damage gives almost every segment
+// its own set of targets, and so its own job. A target that already holds a share ignores the rebuilt one.
+func combineSmallBatches(batches []*batch) (result []*batch) {
+	var combined []*batch
+	for _, next := range batches {
+		if next.others.IsEmpty() || next.shareBytes >= smallBatchBytes {
+			result = append(result, next)
+		} else if !slices.ContainsFunc(combined, func(existing *batch) bool { return existing.tryCombine(next) }) {
+			result, combined = append(result, next), append(combined, next)
+		}
+	}
+	return result
 }
 
 func newBatch(config *topology.Config, loss loss, avoidsLocalRepair bool) (*batch, error) {
@@ -77,17 +94,22 @@ func newBatch(config *topology.Config, loss loss, avoidsLocalRepair bool) (*batc
 		loss.entry.ID, code.GetDimension()+loss.margin, code.GetDimension())
 }
 
-// tryMerge adds the entries of other if one set of helpers serves both batches, and reports whether it did.
+// tryMerge is tryCombine for batches with equal targets and margins.
 func (b *batch) tryMerge(other *batch) bool {
-	if b.code != other.code || b.targets != other.targets || b.margin != other.margin || b.others.IsEmpty() != other.others.IsEmpty() ||
-		len(b.entries) >= repair.MaxItemCount || b.shareBytes >= maxBatchBytes {
+	return b.targets == other.targets && b.margin == other.margin && b.others.IsEmpty() == other.others.IsEmpty() && b.tryCombine(other)
+}
+
+// tryCombine adds the entries and targets of other if one set of helpers serves both batches, and reports whether it did.
+func (b *batch) tryCombine(other *batch) bool {
+	if b.code != other.code || len(b.entries)+len(other.entries) > repair.MaxItemCount || b.shareBytes >= maxBatchBytes {
 		return false
 	}
-	members, others := b.members.Intersect(other.members), b.others.Intersect(other.others)
-	if (members != b.members || others != b.others) && !b.code.CanDetermine(members.Union(others), b.targets) {
+	// Neither batch's helpers include its own targets, so the common helpers include none.
+	members, others, targets := b.members.Intersect(other.members), b.others.Intersect(other.others), b.targets.Union(other.targets)
+	if (members != b.members || others != b.others || targets != b.targets) && !b.code.CanDetermine(members.Union(others), targets) {
 		return false
 	}
-	b.members, b.others = members, others
+	b.members, b.others, b.targets = members, others, targets
 	b.entries, b.shareBytes = append(b.entries, other.entries...), b.shareBytes+other.shareBytes
 	return true
 }

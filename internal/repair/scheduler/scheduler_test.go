@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,6 +82,22 @@ func TestGroupIsRebuiltLowestMarginFirst(t *testing.T) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	require.Equal(t, []segment.ID{endangered.ID, usual.ID, reduced.ID}, slices.Compact(order))
+}
+
+func TestScatteredLossesShareOneJob(t *testing.T) {
+	var jobCount atomic.Int64
+	f := newFixture(t, 5, repairtest.Options{Tap: func(event transport.TapEvent) {
+		if event.Method == repair.RunEndpoint.Method && !event.IsResponse && !event.IsOutgoing && event.Self.Server == getServer(0, 0) {
+			jobCount.Add(1)
+		}
+	}})
+	var segments []*repairtest.Segment
+	for slot := uint8(1); slot <= 3; slot++ {
+		segments = append(segments, f.writeSegment(dimension, smallLength, getServer(0, 0), getServer(0, slot)))
+	}
+	f.startScheduler(0)
+	f.waitForShares(0, segments...)
+	require.EqualValues(t, 1, jobCount.Load())
 }
 
 func TestRateLimitChangesLive(t *testing.T) {
