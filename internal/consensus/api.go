@@ -59,7 +59,8 @@ type Options struct {
 	// OnFailure, if set, is called once after a disk error has stopped the member. The Host then refuses everything
 	// until the process restarts. It must not call Close.
 	OnFailure func(error)
-	// TickInterval is the heartbeat interval, 50 ms by default. The election timeout is 10 to 20 intervals.
+	// TickInterval is the heartbeat interval, 50 ms by default. The election timeout is 10 to 20 intervals,
+	// and up to maxSlowdown times that while messages are late.
 	TickInterval time.Duration
 	// RetainedEntryCount is the number of applied entries that the log keeps for followers, 100,000 by default.
 	RetainedEntryCount uint64

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -105,7 +104,7 @@ func (n *node) checkSenderLocked(peer *identity.Peer, clusterID uint64, message 
 		// If the sender has joined since, runMonitor learns that from the known members.
 		return errcode.New(errcode.Unavailable, "%s does not know catalog member %s", n.options.Self, sender)
 	}
-	n.lastContact[sender] = time.Now()
+	n.recordContactLocked(message)
 	return nil
 }
 

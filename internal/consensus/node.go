@@ -77,8 +77,9 @@ type node struct {
 	restoredIndex uint64
 	// snapshotIndexes maps each member that is receiving a snapshot, or catching up after one, to its index.
 	snapshotIndexes map[quorum.MemberID]uint64
-	// lastContact holds the arrival time of the last message of each member.
-	lastContact map[quorum.MemberID]time.Time
+	// lastContact describes the last message of each member.
+	lastContact map[quorum.MemberID]contact
+	clock       electionClock
 	// leaderChangeTime and leaderContactTime start at the creation of the node.
 	leaderChangeTime, leaderContactTime time.Time
 }
@@ -103,7 +104,7 @@ func newNode(options *Options, directory string) *node {
 		reads:            readTable{nextID: rand.Uint64(), inFlight: map[uint64]*readBatch{}},
 		conflicts:        conflictTable{indexes: map[string]uint64{}},
 		snapshotIndexes:  map[quorum.MemberID]uint64{},
-		lastContact:      map[quorum.MemberID]time.Time{},
+		lastContact:      map[quorum.MemberID]contact{},
 		leaderChangeTime: time.Now(), leaderContactTime: time.Now(),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
@@ -252,7 +253,7 @@ func (n *node) runPump() error {
 		var outgoing []*raftpb.Message
 		err := n.withLock(func() error {
 			if isTick {
-				n.raw.Tick()
+				n.tickLocked()
 				n.retryReadsLocked()
 			}
 			n.flushProposalsLocked()

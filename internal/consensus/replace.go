@@ -216,7 +216,7 @@ func (n *node) getProgressLocked(member quorum.MemberID) (progress tracker.Progr
 }
 
 func (n *node) getSilenceLocked(member quorum.MemberID) time.Duration {
-	return min(time.Since(n.lastContact[member]), time.Since(n.leaderChangeTime))
+	return min(time.Since(n.lastContact[member].time), time.Since(n.leaderChangeTime))
 }
 
 // GetStatus returns this server's view of the Raft cluster.

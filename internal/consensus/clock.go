@@ -1,0 +1,73 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+)
+
+const (
+	// maxSlowdown bounds the factor by which late messages stretch the election timeout.
+	maxSlowdown = 6
+	// gapDecay, applied on every tick, halves the remembered gap in about 350 ticks.
+	gapDecay = 0.998
+)
+
+// electionClock stretches the election timeout to three times the longest recent gap between a live leader and its
+// follower. On an overloaded machine a leader is silent for longer than the plain timeout, and an election only adds
+// load. A leader that dies leaves no gap behind, because a gap ends with a message, so its failover is not delayed.
+type electionClock struct {
+	// peakGap is in election timeouts.
+	peakGap float64
+	credit  float64
+}
+
+// observeGap ignores a gap that no slowdown would cover: that is an outage, not jitter.
+func (c *electionClock) observeGap(gap float64) {
+	if gap < maxSlowdown {
+		c.peakGap = max(c.peakGap, gap)
+	}
+}
+
+// advance runs on every tick, and reports whether Raft's timers advance too.
+func (c *electionClock) advance() bool {
+	c.credit += 1 / min(max(3*c.peakGap, 1), maxSlowdown)
+	c.peakGap *= gapDecay
+	if c.credit < 1 {
+		return false
+	}
+	c.credit--
+	return true
+}
+
+// contact describes a message of another member.
+type contact struct {
+	time time.Time
+	// replicationTerm is the term of a message between a leader and a follower, and zero for other messages.
+	replicationTerm uint64
+}
+
+func (n *node) recordContactLocked(message *raftpb.Message) {
+	sender, current := quorum.MemberID(message.GetFrom()), contact{time: time.Now()}
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgApp, raftpb.MsgAppResp:
+		current.replicationTerm = message.GetTerm()
+		if previous := n.lastContact[sender]; previous.replicationTerm == current.replicationTerm {
+			n.clock.observeGap(float64(current.time.Sub(previous.time)) / float64(n.getElectionTimeout()))
+		}
+	}
+	n.lastContact[sender] = current
+}
+
+// tickLocked keeps the heartbeats at their full rate while the election timers run slowly.
+func (n *node) tickLocked() {
+	if n.clock.advance() {
+		n.raw.Tick()
+	} else if n.isLeader {
+		// RawNode accepts a local message only from one of its local threads.
+		_ = n.raw.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+	}
+}

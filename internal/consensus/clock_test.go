@@ -1,0 +1,30 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestElectionClockFollowsRecentGaps(t *testing.T) {
+	var clock electionClock
+	countTicksUntilTimeout := func() (tickCount int) {
+		for raftTickCount := 0; raftTickCount < electionTickCount; tickCount++ {
+			if clock.advance() {
+				raftTickCount++
+			}
+		}
+		return tickCount
+	}
+	clock.observeGap(0.3)
+	clock.observeGap(maxSlowdown + 1)
+	require.Equal(t, electionTickCount, countTicksUntilTimeout(), "neither a short gap nor an outage slows the clock")
+	clock.observeGap(1)
+	require.InDelta(t, 3*electionTickCount, countTicksUntilTimeout(), 2)
+	clock.observeGap(maxSlowdown - 1)
+	require.InDelta(t, maxSlowdown*electionTickCount, countTicksUntilTimeout(), 2)
+	for range 2000 {
+		clock.advance()
+	}
+	require.Equal(t, electionTickCount, countTicksUntilTimeout())
+}
