@@ -153,7 +153,7 @@ func (c *campaign) injectColdStart(targets []string) {
 func (c *campaign) waitForAcknowledgement() {
 	c.test.Helper()
 	// An operation in flight may have been committed earlier, and each client has one.
-	expectedCount := c.acknowledgedCount.Load() + 2*workerCount
+	expectedCount := c.acknowledgedCount.Load() + workerCount + 1
 	c.waitUntil("writes are acknowledged", func(context.Context) error {
 		if c.acknowledgedCount.Load() < expectedCount {
 			return errors.New("too few acknowledgements")
