@@ -66,6 +66,8 @@ type Engine struct {
 	mapRefreshTime atomic.Int64
 	// backgroundCount counts the batches and reports that a server has yet to answer.
 	backgroundCount atomic.Int64
+	// fetchCount counts the fetches in progress.
+	fetchCount atomic.Int64
 
 	fetchedBytes, sentBytes                              atomic.Int64
 	hedgeCount, recoveryCount, retryCount, degradedCount atomic.Int64

@@ -22,6 +22,14 @@ const (
 	maxLatePenalty    = 2 * time.Second
 )
 
+// A small fetch waits for the slowest of k servers, and a hedge comes only after milliseconds. So it requests
+// spareShareCount more shares at once, unless the client has so many fetches that throughput matters more.
+const (
+	spareShareCount    = 3
+	maxSpareBodyLength = 4 << 10
+	maxSpareFetchCount = 24
+)
+
 // fetch collects the same ranges of enough shares of one segment. Responses are recorded on the
 // transport's read loops, and the fetching goroutine wakes only to act. A fetch returns to its pool
 // once it is released and its last call is done.
@@ -45,6 +53,7 @@ type fetchState struct {
 	bodyLength int
 	// isExhaustive requests every share, and waits beyond rank k for up to fallbackHedgeDelay.
 	isExhaustive bool
+	usesSpares   bool
 	startTime    time.Duration
 	cancel       context.CancelFunc
 
@@ -94,6 +103,9 @@ func (f *fetch) run(ctx context.Context, getDeadline func() time.Duration) error
 	f.startTime = getMonotonicTime()
 	f.timer.Reset(min(fallbackHedgeDelay, f.engine.Timeout))
 	defer f.finish()
+	fetchCount := f.engine.fetchCount.Add(1)
+	defer f.engine.fetchCount.Add(-1)
+	f.usesSpares = f.bodyLength <= maxSpareBodyLength && fetchCount <= maxSpareFetchCount
 	for isOverdue := false; ; {
 		f.mutex.Lock()
 		additions, isComplete, err := f.planRequests(isOverdue)
@@ -149,6 +161,10 @@ func (f *fetch) planRequests(isOverdue bool) (additions mrlrc.ShareSet, isComple
 		f.order = slices.AppendSeq(f.order[:0], expected.All())
 		f.order = appendPreference(f.order, f.code, f.engine.Zone, unrequested, f.suspects.Union(f.late).Union(f.failed), f.down)
 		additions = shape.SelectIndependent(f.order, f.code.GetDimension()).Subtract(expected)
+		if f.usesSpares && f.requested.IsEmpty() {
+			withSpares := shape.SelectIndependent(f.order, f.code.GetDimension()+spareShareCount)
+			additions = additions.Union(withSpares.Subtract(f.suspects).Subtract(f.down))
+		}
 	}
 	if isOverdue && !additions.IsEmpty() {
 		f.engine.hedgeCount.Add(1)
