@@ -66,8 +66,11 @@ func NewClient(options ClientOptions) *Client {
 	client := &Client{
 		meter:           meter{tap: options.Tap},
 		options:         options,
-		sessionCache:    tls.NewLRUClientSessionCache(sessionCacheSize),
 		backgroundDials: rate.NewLimiter(rate.Limit(options.BackgroundDialRate), options.BackgroundDialRate/50+1),
+	}
+	// A server dials most peers once, for a rebuild, so their session tickets would only cost time and memory.
+	if !options.Credentials.GetSelf().IsServer() {
+		client.sessionCache = tls.NewLRUClientSessionCache(sessionCacheSize)
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	go runHealthChecks(client.ctx, options.StallTimeout, func() { client.visitConnections((*clientConnection).checkHealth) })

@@ -46,7 +46,7 @@ func (c *clientConnection) connect() {
 	c.startFlush(c.claimFlushLocked())
 	// A new goroutine does not keep the large stack of the handshake.
 	go func() {
-		receiver := receiver{plaintext: conn, handler: c, isBulkExpected: &socket.isBulkExpected}
+		receiver := receiver{plaintext: conn, handler: c, expectedSize: &socket.expectedSize}
 		c.close(c.classifyError(receiver.run()))
 	}()
 }

@@ -35,8 +35,8 @@ type messageHandler interface {
 type receiver struct {
 	plaintext io.Reader
 	handler   messageHandler
-	// isBulkExpected is set while at least a TLS record of payload is certain to follow.
-	isBulkExpected *bool
+	// expectedSize is a message's size while at least a TLS record of its payload is certain to follow, and otherwise 0.
+	expectedSize *int
 
 	encodedFrame [frameHeaderSize]byte
 	frame        frameHeader
@@ -107,7 +107,7 @@ func (r *receiver) readChunk(message *incomingMessage) error {
 	remainingSize := message.frame.getPayloadSize() - message.offset
 	size := min(remainingSize, chunkSize)
 	if remainingSize > recordSize {
-		*r.isBulkExpected = true
+		*r.expectedSize = message.frame.getPayloadSize()
 	}
 	if err := r.readPayload(message, size); err != nil {
 		return err
@@ -150,6 +150,6 @@ func (r *receiver) abortMessage(message *incomingMessage) {
 func (r *receiver) closeMessage(message *incomingMessage) {
 	message.header, message.body, message.isOpen = nil, nil, false
 	if r.openCount.Add(-1) == 0 {
-		*r.isBulkExpected = false
+		*r.expectedSize = 0
 	}
 }

@@ -46,10 +46,10 @@ func FuzzReceiver(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		handler := &countingHandler{test: t}
-		receiver := receiver{plaintext: bytes.NewReader(input), handler: handler, isBulkExpected: new(bool)}
+		receiver := receiver{plaintext: bytes.NewReader(input), handler: handler, expectedSize: new(int)}
 		require.Error(t, receiver.run())
 		require.Zero(t, handler.openCount, "every admitted message is handled or aborted")
-		require.False(t, *receiver.isBulkExpected)
+		require.Zero(t, *receiver.expectedSize)
 		if len(input) >= frameHeaderSize {
 			if frame, err := parseFrameHeader((*[frameHeaderSize]byte)(input)); err == nil {
 				require.Equal(t, input[:frameHeaderSize], frame.appendTo(nil))

@@ -76,7 +76,7 @@ func (c *serverConnection) serve() {
 	if conn.ConnectionState().DidResume {
 		c.server.resumptionCount.Add(1)
 	}
-	c.receiver.plaintext, c.receiver.handler, c.receiver.isBulkExpected = conn, c, &c.socket.isBulkExpected
+	c.receiver.plaintext, c.receiver.handler, c.receiver.expectedSize = conn, c, &c.socket.expectedSize
 	c.socket.beforeRead = c.finishDispatch
 	c.peer.Store(peer)
 	c.sender.start(conn, c.socket)

@@ -26,10 +26,10 @@ type socket struct {
 	net.Conn
 
 	// The fields of the read side belong to the read loop.
-	// isBulkExpected is true while the peer owes the rest of a large message.
-	isBulkExpected bool
-	input          *buffer.Buffer
-	records        recordScanner
+	// expectedSize is the size of the large message whose rest the peer owes, or 0.
+	expectedSize int
+	input        *buffer.Buffer
+	records      recordScanner
 	// beforeRead, if set, is called before each read from the kernel.
 	beforeRead func()
 
@@ -58,7 +58,7 @@ func newSocket(conn net.Conn) *socket {
 // Read returns bytes of one TLS record at a time. Given more, crypto/tls moves the surplus within its
 // buffer and doubles that buffer, which it then keeps for the life of the connection.
 func (s *socket) Read(destination []byte) (int, error) {
-	if s.input == nil && !s.isBulkExpected {
+	if s.input == nil && s.expectedSize == 0 {
 		size, err := s.readFromKernel(destination)
 		recordPartSize := s.records.advance(destination[:size])
 		if recordPartSize < size {
@@ -68,7 +68,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 		return recordPartSize, err
 	}
 	if s.input == nil {
-		input := buffer.Get(socketBufferSize)
+		input := buffer.Get(min(socketBufferSize, 2*s.expectedSize))
 		size, err := s.readFromKernel(input.Bytes)
 		if size == 0 {
 			input.Release()
