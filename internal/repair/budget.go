@@ -16,7 +16,7 @@ const (
 	dialCost        = 1.5e-3
 	messageCost     = 250e-6
 	sentByteCost    = 2e-9
-	entropyByteCost = 3e-9
+	entropyByteCost = 8e-9
 	diskRangeCost   = 5e-6
 	diskByteCost    = 1e-9
 	// burstCost is the work that may run without a pause, because a pause has a cost too.
@@ -52,14 +52,17 @@ const (
 type workClass int
 
 const (
-	globalWork workClass = iota
-	globalDealing
+	globalKeyDealing workClass = iota
+	globalDataDealing
 	localWork
+	// globalAggregation is the steps from blinding on, and coordination the start of jobs.
+	globalAggregation
+	coordination
 	workClassCount
 )
 
 // shareFactors gives a class with few servers a larger share, so that the roles of a job take about equally long.
-var shareFactors = [workClassCount]float64{globalWork: 1, globalDealing: 2, localWork: 3}
+var shareFactors = [workClassCount]float64{globalKeyDealing: 1, globalDataDealing: 2, localWork: 3, globalAggregation: 3, coordination: 16}
 
 // work is one step of a role.
 type work struct {
@@ -158,6 +161,11 @@ func (b *Budget) admitWork(ctx context.Context, class workClass, step work) erro
 		err = admitBytes(ctx, &b.disk, step.diskBytes, b.DiskRate)
 	}
 	return err
+}
+
+// AdmitCoordination returns when this server may call each of serverCount servers twice, to probe them or to run a job.
+func (b *Budget) AdmitCoordination(ctx context.Context, serverCount int) error {
+	return b.admitWork(ctx, coordination, work{cpuSeconds: float64(2*serverCount) * messageCost})
 }
 
 func admitBytes(ctx context.Context, limiter *wait.Limiter, byteCount int, rate int64) error {

@@ -17,7 +17,7 @@ func measureCPUShare(t *testing.T, budget *Budget, latency time.Duration) float6
 		if latency > 0 {
 			budget.ObserveClientRequest(true, latency)
 		}
-		require.NoError(t, budget.admitWork(t.Context(), globalWork, work{cpuSeconds: stepCost}))
+		require.NoError(t, budget.admitWork(t.Context(), globalKeyDealing, work{cpuSeconds: stepCost}))
 		if time.Since(start) > 50*time.Second {
 			admittedCost += stepCost
 		}

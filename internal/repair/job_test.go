@@ -196,6 +196,8 @@ func TestProcessorCrashAbortsJob(t *testing.T) {
 		return source.Fill(data)
 	}))
 	stopProcessor = fleet.Nodes[job.Plan.Processors[0]].Server.Close
+	// A crashed process has no state left to check.
+	delete(fleet.Nodes, job.Plan.Processors[0])
 	requireFailure(t, fleet, job, errcode.ErrUnavailable)
 }
 

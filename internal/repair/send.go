@@ -22,11 +22,14 @@ func (e *unreachableError) Error() string { return fmt.Sprintf("send to %s: %v",
 
 // admitWork waits for the server's budgets.
 func (a *attempt) admitWork(ctx context.Context, kind Kind, step work) error {
-	class := globalWork
-	if a.plan.isLocal {
+	class := globalAggregation
+	switch {
+	case a.plan.isLocal:
 		class = localWork
-	} else if kind == KindDataPad {
-		class = globalDealing
+	case kind == KindKeyPad:
+		class = globalKeyDealing
+	case kind == KindDataPad:
+		class = globalDataDealing
 	}
 	return a.participant.options.Budget.admitWork(ctx, class, step)
 }

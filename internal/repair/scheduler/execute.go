@@ -147,6 +147,9 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 	start := time.Now()
 	for attemptCount := 1; ; attemptCount++ {
 		job, err := s.planJob(task, batch, ranges)
+		if err == nil {
+			err = s.options.Budget.AdmitCoordination(ctx, len(job.Plan.ListParticipants()))
+		}
 		if err != nil {
 			return err
 		}

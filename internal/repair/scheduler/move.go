@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,7 +9,11 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
 )
+
+// moveChunkLength is the number of segments in one catalog entry. Client commits wait behind the entry while it is applied.
+const moveChunkLength = 48
 
 // moveSegments switches the segments whose shares this group now holds to the task's destination, and returns the
 // losses that remain. With acceptsMissingShares it also switches those that some member still lacks, if the write rule holds.
@@ -34,23 +39,30 @@ func (s *Scheduler) moveSegments(ctx context.Context, task *task, losses []loss,
 			failure = fmt.Errorf("placement %d holds %d shares of segment %s, too few for the write rule", task.destination.ID, holders.Count(), entry.ID)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
 	isMoved := map[segment.ID]bool{}
 	for holders, segments := range segmentsByHolders {
-		response, err := s.options.Catalog.MoveSegments(ctx, catalog.MoveRequest{
-			From: task.source.ID, To: task.destination.ID, Acknowledgements: result.ListAcknowledgements(holders), Segments: segments,
-		})
-		if err != nil {
-			failure = err
-			break
-		}
-		for _, id := range segments {
-			isMoved[id] = true
-		}
-		for _, id := range response.Refused {
-			isMoved[id], failure = false, fmt.Errorf("the catalog refused to move segment %s to placement %d", id, task.destination.ID)
-		}
+		failure = cmp.Or(s.commitMoves(ctx, task, result.ListAcknowledgements(holders), segments, isMoved), failure)
 	}
 	return slices.DeleteFunc(losses, func(loss loss) bool { return isMoved[loss.entry.ID] }), failure
+}
+
+// commitMoves sets isMoved for each of segments that the catalog switches, or no longer has at the task's source.
+func (s *Scheduler) commitMoves(ctx context.Context, task *task, acknowledgements []topology.DiskID, segments []segment.ID, isMoved map[segment.ID]bool) error {
+	var failure error
+	for chunk := range slices.Chunk(segments, moveChunkLength) {
+		requestContext, cancel := context.WithTimeout(ctx, catalogTimeout)
+		response, err := s.options.Catalog.MoveSegments(requestContext, catalog.MoveRequest{
+			From: task.source.ID, To: task.destination.ID, Acknowledgements: acknowledgements, Segments: chunk,
+		})
+		cancel()
+		if err != nil {
+			return err
+		}
+		for _, id := range chunk {
+			if isMoved[id] = !slices.Contains(response.Refused, id); !isMoved[id] {
+				failure = fmt.Errorf("the catalog refused to move segment %s to placement %d", id, task.destination.ID)
+			}
+		}
+	}
+	return failure
 }

@@ -98,8 +98,7 @@ func (s *Scheduler) selectHelpers(config *topology.Config, task *task, batch *ba
 			}
 		}
 	}
-	shuffleServers(candidates, variation)
-	s.suspects.sortLast(candidates)
+	s.orderCandidates(candidates, variation)
 	preference := make([]int, len(candidates))
 	for position, server := range candidates {
 		preference[position], _ = config.GetShareIndex(server)
@@ -121,8 +120,7 @@ func (s *Scheduler) selectDealers(config *topology.Config, task *task, plan *rep
 	if !rule.IsLocal {
 		candidates = s.listGlobalDealers(config, task)
 	}
-	shuffleServers(candidates, variation)
-	s.suspects.sortLast(candidates)
+	s.orderCandidates(candidates, variation)
 	dealerCount := getDealerCount(config.RandomCount, plan.DataBytes)
 	var dealers []topology.ServerID
 	for _, candidate := range candidates {
@@ -162,9 +160,17 @@ func getDealerCount(threshold, dataBytes int) int {
 	return threshold + cmp.Or(min(padCount, max(maxDealerCount-threshold, 1)), 1)
 }
 
-// shuffleServers permutes servers as a function of variation, unless that is 0.
-func shuffleServers(servers []topology.ServerID, variation uint64) {
+// orderCandidates permutes servers as a function of variation, unless that is 0. It then moves the catalog's voters, for
+// which every read waits, to the end, and the suspects behind them.
+func (s *Scheduler) orderCandidates(servers []topology.ServerID, variation uint64) {
 	if variation != 0 {
 		rand.New(rand.NewPCG(variation, 0)).Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
 	}
+	for _, voter := range s.options.Catalog.GetCachedMap().Voters {
+		if position := slices.Index(servers, voter); position >= 0 {
+			copy(servers[position:], servers[position+1:])
+			servers[len(servers)-1] = voter
+		}
+	}
+	s.suspects.sortLast(servers)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
@@ -48,6 +49,8 @@ type Options struct {
 	Catalog      Catalog
 	Logger       *slog.Logger
 	GetGroupView func() membership.View
+	// Budget paces the start of jobs. Nil means no limit.
+	Budget *repair.Budget
 	// IsForwarded selects forwarded aggregation for global repairs. See "Aggregation" in docs/repair.md.
 	IsForwarded bool
 }
@@ -77,6 +80,7 @@ type Scheduler struct {
 // New returns a Scheduler. The caller runs Run and passes it the catalog's replies with ObserveGroupUpdate.
 func New(options Options) *Scheduler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Budget = cmp.Or(options.Budget, &repair.Budget{})
 	self := options.Credentials.GetSelf()
 	return &Scheduler{
 		options: options, group: self.Server.Group, zone: self.Zone,
