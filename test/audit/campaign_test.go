@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -161,80 +160,6 @@ func (c *campaign) checkDisks(recorded *recording, transcripts []*transcript) er
 		}
 	}
 	return nil
-}
-
-func newJob(plan repair.Plan, segments []*writtenSegment) *repair.Job {
-	return newJobFromOffset(plan, segments, 0)
-}
-
-// runDataJob rebuilds the data blocks of the batch alone, which needs no connections between helpers.
-func (c *campaign) runDataJob(plan repair.Plan) {
-	require.NoError(c, c.runJob(c.Context(), newJobFromOffset(plan, c.batch, segment.KeyBlockSize)))
-	c.analyseRecording()
-}
-
-func newJobFromOffset(plan repair.Plan, segments []*writtenSegment, offset int64) *repair.Job {
-	var items []repair.Item
-	var descriptors []segment.Descriptor
-	for _, s := range segments {
-		length := int64(len(s.shares[0]))
-		items = append(items, repair.Item{ID: s.id, ShareLength: length, Offset: offset, Length: length - offset})
-		descriptors = append(descriptors, s.descriptor)
-	}
-	return repair.NewJob(plan, items, descriptors)
-}
-
-func (c *campaign) runJob(ctx context.Context, job *repair.Job) error {
-	return repair.RunJob(ctx, c.getNode(job.Plan.Targets[0]).Client, job)
-}
-
-func (c *campaign) deleteShares(servers []topology.ServerID) {
-	var ids []segment.ID
-	for _, s := range c.batch {
-		ids = append(ids, s.id)
-	}
-	for _, server := range servers {
-		require.NoError(c, c.getNode(server).Store.Delete(ids...))
-	}
-}
-
-// runRepair deletes the shares of the plan's targets, rebuilds them, and checks the result.
-func (c *campaign) runRepair(plan repair.Plan) {
-	c.deleteShares(plan.Targets)
-	require.NoError(c, c.runJob(c.Context(), newJob(plan, c.batch)))
-	c.requireShares(c.batch, plan.Targets)
-	c.analyseRecording()
-}
-
-// runAbortedAttempt cancels a job after a random number of its messages with symbols, most often in its last steps.
-func (c *campaign) runAbortedAttempt(plan repair.Plan) {
-	ctx, cancel := context.WithCancel(c.Context())
-	defer cancel()
-	padMessageCount := (len(plan.Helpers) + len(plan.Dealers)) * (len(plan.Helpers) + len(plan.Targets) - 1)
-	count := padMessageCount + c.random.IntN(len(plan.Helpers)-len(plan.Processors)+1)
-	if c.random.IntN(3) == 0 {
-		count = 1 + c.random.IntN(padMessageCount)
-	}
-	c.callAfterSymbols(count, cancel)
-	if c.runJob(ctx, newJob(plan, c.batch)) != nil {
-		c.mutex.Lock()
-		c.counts["jobs that were aborted"]++
-		c.mutex.Unlock()
-	}
-	c.analyseRecording()
-}
-
-// runRepairs completes count repairs of the batch, and precedes every third by an aborted attempt.
-// The adversaries take turns as the author of the plans.
-func (c *campaign) runRepairs(count int) {
-	for i := range count {
-		author := c.ledgers[i/len(repairShapes)%len(c.ledgers)].adversary
-		shape := repairShapes[i%len(repairShapes)]
-		if i%3 == 0 {
-			c.runAbortedAttempt(c.drawPlan(shape, author))
-		}
-		c.runRepair(c.drawPlan(shape, author))
-	}
 }
 
 // measureLeakage returns the leaked dimensions of each adversary by name, and logs them.

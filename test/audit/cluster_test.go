@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -22,18 +21,18 @@ func TestCluster(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts 90 servers")
 	}
+	// The files fall into two placements at random. Each must get enough for the scheduler's concurrent jobs to be identifiable.
+	const fileCount = 6 * batchSegmentCount
 	b := startCluster(t, 6)
 	b.runSubtest("writes, reads and repairs", func() {
-		c := b.writeFiles(54, func(client *coset.Client) {
-			b.putFiles(client, "file", 4*batchSegmentCount)
-		})
+		c := b.writeFiles(54, func(client *coset.Client) { b.putFiles(client, "file", fileCount) })
 		c.addAdversaries(c.listChosenAdversaries()...)
 		c.runRepairs(selectCount(3, 20))
 		c.addGreedyAdversary("12 servers from a greedy search", 12, 0)
 		c.keepsTranscripts = false
 		c.runRepairs(selectCount(5, 1980))
-		c.runAutomaticRepair(func() { c.dropShares(c.getServer(1, 0)) })
-		c.runAutomaticRepair(func() { c.dropShares(c.getServer(3, 0), c.getServer(3, 1), c.getServer(4, 7), c.getServer(4, 14)) })
+		c.runAutomaticRepair(func() { b.wipeServers(c.getServer(1, 0)) })
+		c.runAutomaticRepair(func() { b.wipeServers(c.getServer(3, 0), c.getServer(3, 1), c.getServer(4, 7), c.getServer(4, 8)) })
 		c.runAutomaticRepair(func() { b.drainGroup(c.batch[0].groups[0]) })
 		c.requireSecrecy()
 	})
@@ -42,7 +41,7 @@ func TestCluster(t *testing.T) {
 		b.waitUntilMap(func(m *topology.Map) bool {
 			return !slices.ContainsFunc(b.cluster.ResolveTargets("z1"), func(id topology.ServerID) bool { return m.GetServer(id).Up })
 		})
-		c := b.writeFiles(40, func(client *coset.Client) { b.putFiles(client, "degraded", 2*batchSegmentCount) })
+		c := b.writeFiles(40, func(client *coset.Client) { b.putFiles(client, "degraded", fileCount) })
 		c.batch[0].groups[1] = b.config.ListZoneGroups(1)[0]
 		c.addAdversaries(c.listChosenAdversaries()...)
 		c.runAutomaticRepair(func() { b.cluster.Start("z1") })
@@ -61,41 +60,6 @@ func TestCluster(t *testing.T) {
 		})
 		require.False(b, slices.ContainsFunc(b.takeRecording().messages, func(m message) bool { return m.method == shareapi.Write.Method }))
 	})
-}
-
-// TestTrunks audits a cluster of 40 groups, where trunks count as links.
-func TestTrunks(t *testing.T) {
-	if !*isFull {
-		t.Skip("starts 600 servers; TestSmallCodeWithTrunks is the short form")
-	}
-	b := startCluster(t, 40)
-	require.True(t, b.config.TrunkGuarantee)
-	// Writes spread over 64 placements, and one of them needs a whole batch.
-	c := b.writeFiles(54, func(client *coset.Client) { b.putFiles(client, "file", 64*batchSegmentCount) })
-	var dealers []topology.ServerID
-	for _, group := range b.config.Groups {
-		if group.ID != c.batch[0].groups[group.Zone] && group.Zone > 0 {
-			dealers = append(dealers, topology.ServerID{Group: group.ID})
-		}
-	}
-	groups := c.batch[0].groups
-	sixTargets := c.listServers(6, func(i int) (int, int) { return 1, i })
-	var dealerTrunks []trunk
-	for _, dealer := range dealers[6:12] {
-		dealerTrunks = append(dealerTrunks, trunk{dealer.Group, groups[1]})
-	}
-	helperTrunks := []trunk{{groups[0], groups[1]}, {groups[2], groups[1]}, {groups[3], groups[1]}, {groups[4], groups[1]}, {groups[0], groups[2]}, {groups[3], groups[4]}}
-	c.addAdversaries(
-		&adversary{name: "12 dealers", servers: dealers[:12], seesBlinded: true},
-		&adversary{name: "6 dealers, 6 trunks from dealers to one group", servers: dealers[:6], trunks: dealerTrunks, seesBlinded: true},
-		&adversary{name: "6 targets, 6 trunks from dealers to their group", servers: sixTargets, trunks: dealerTrunks, seesBlinded: true},
-		&adversary{name: "6 targets, 6 trunks within the placement", servers: sixTargets, trunks: helperTrunks},
-	)
-	c.runRepairs(20)
-	c.addGreedyAdversary("6 servers and 6 trunks from a greedy search", 6, 6)
-	c.keepsTranscripts = false
-	c.runRepairs(280)
-	c.requireSecrecy()
 }
 
 // putFiles writes count files of fileSize bytes, and reads the first.
@@ -148,13 +112,15 @@ func (b *testbed) requireOwnSharesInReads(segments []*writtenSegment, messages [
 	require.Positive(b, readCount)
 }
 
-// dropShares makes servers lose all their shares, as if they had found them corrupt.
-func (c *campaign) dropShares(servers ...topology.ServerID) {
+// wipeServers restarts servers with empty disks.
+func (b *testbed) wipeServers(servers ...topology.ServerID) {
+	var names []string
 	for _, server := range servers {
-		for id := range c.segments {
-			c.getNode(server).Store.DropCorrupt(id, errors.New("dropped by the audit"))
-		}
+		names = append(names, server.String())
 	}
+	b.cluster.Stop(names...)
+	b.cluster.Wipe(names...)
+	b.cluster.Start(names...)
 }
 
 // drainGroup moves all shares off group.

@@ -114,7 +114,7 @@ func (b *testbed) auditOtherBytes() {
 		for _, shape := range []repairShape{localRepair, directRepair} {
 			plan := c.drawPlan(shape, &adversary{})
 			c.deleteShares(plan.Targets)
-			require.NoError(b, c.runJob(b.Context(), newJob(plan, c.batch)))
+			c.completeJob(plan, 0, b.waitUntilIdle)
 		}
 	})
 	require.Empty(b, result.suspects)

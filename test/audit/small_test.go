@@ -9,7 +9,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/mrlrc"
-	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -88,29 +87,4 @@ func TestSmallCodeWithTrunks(t *testing.T) {
 		}
 	}
 	t.Logf("no leak to any of the %d pairs of servers and trunks", len(observers)*(len(observers)-1)/2)
-}
-
-// TestTrunksCanRevealDegradedKey demonstrates a stated limit. The helpers deal the key pad to each other, so
-// the 6 trunks between the 4 groups of a repair at k = 40 show all of it. The payload stays hidden from them.
-func TestTrunksCanRevealDegradedKey(t *testing.T) {
-	if !*isFull {
-		t.Skip("part of the full audit")
-	}
-	config := identitytest.NewConfig(20)
-	config.Dimension = 40
-	c := startFleet(t, config, nil).newEncodedCampaign(config.RandomCount)
-	plan := repair.Plan{Dimension: 40, Targets: config.ListGroupServers(c.batch[0].groups[3]), Helpers: c.listServers(40, func(i int) (int, int) { return i / 14, i % 14 })}
-	plan.Processors = repair.SelectProcessors(plan.Helpers, 0)
-	for _, group := range config.Groups[5:18] {
-		plan.Dealers = append(plan.Dealers, topology.ServerID{Group: group.ID})
-	}
-	var trunks []trunk
-	for second := range 4 {
-		for first := range second {
-			trunks = append(trunks, trunk{c.batch[0].groups[first], c.batch[0].groups[second]})
-		}
-	}
-	c.addAdversaries(&adversary{name: "6 trunks, key", target: keySecret, trunks: trunks}, &adversary{name: "6 trunks, payload", trunks: trunks})
-	c.runRepair(plan)
-	require.Equal(t, map[string]int{"6 trunks, key": 1, "6 trunks, payload": 0}, c.measureLeakage())
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -34,7 +35,8 @@ func selectCount(short, full int) int {
 }
 
 const (
-	waitTimeout = 3 * time.Minute
+	waitTimeout     = 3 * time.Minute
+	maxAttemptCount = 10
 	// batchSegmentCount and fileSize give a job enough columns to identify every coefficient: 160 for
 	// the key blocks, and at least 203 for each of up to 3 data lanes.
 	batchSegmentCount = 32
@@ -58,12 +60,16 @@ type testbed struct {
 // startCluster starts whole servers, with automatic repair paused. Every second group plans forwarded jobs.
 func startCluster(t *testing.T, groupCount int) *testbed {
 	b := &testbed{T: t, recorder: newRecorder(), random: rand.New(rand.NewPCG(1, 2)), allSegments: map[segment.ID]*writtenSegment{}}
+	var network pipeNetwork
 	b.cluster = testcluster.Start(t, testcluster.Options{
 		GroupCount: groupCount,
 		Timing:     topology.Timing{GracePeriod: time.Hour, SweepInterval: time.Hour},
 		ConfigureServer: func(id topology.ServerID, settings *config.Server, options *server.Options) {
 			options.Tap, options.FS = b.recordMessage, recordingFS{options.FS, b.recorder, id}
 			options.Entropy = recordingSource{b.recorder, id, entropy.New(nil)}
+			listener, err := network.listen(id, settings.ListenAddress)
+			assert.NoError(t, err)
+			options.Listener, options.Dial = listener, network.dial
 			settings.RepairCPUShare, settings.ForwardedAggregation = 1, id.Group%2 == 0
 		},
 	})
