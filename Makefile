@@ -79,6 +79,6 @@ bench-headline: build
 
 .PHONY: audit
 
-# The full secrecy audit; see docs/secrecy.md. It needs a hard limit of 20,000 open files.
+# The full secrecy audit; see docs/secrecy.md.
 audit:
 	go test ./test/audit -count=1 -timeout 2h -v -full

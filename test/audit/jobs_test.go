@@ -110,7 +110,7 @@ func (c *campaign) runRepairs(count int) {
 			c.runAbortedAttempt(c.drawPlan(shape, author))
 		}
 		c.runRepair(c.drawPlan(shape, author))
-		if (i+1)%200 == 0 {
+		if (i+1)%100 == 0 {
 			c.Logf("%d of %d repairs", i+1, count)
 		}
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// pipeNetwork connects servers through in-memory pipes, because 90 servers in one process would
-// need over 10,000 sockets. Clients still use TCP, and TLS runs on both.
+// pipeNetwork connects servers through in-memory pipes, because the servers of one test process would
+// need over 20,000 sockets. Clients still use TCP, and TLS runs on both.
 type pipeNetwork struct {
 	listeners sync.Map // topology.ServerID to *pipeListener
 }

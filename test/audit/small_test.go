@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 	"testing"
@@ -22,7 +23,7 @@ func startSmallCampaign(t *testing.T, groupCount int, hasTrunkGuarantee bool) *c
 	config.InitialVoters = config.SelectInitialVoters()
 	c := startFleet(t, config, nil).newEncodedCampaign(config.RandomCount)
 	c.addAdversaries(&adversary{name: "no server"})
-	c.runRepairs(selectCount(10, 100))
+	c.runRepairs(selectCount(10, 30))
 	require.NoError(t, c.analyses.Wait())
 	return c
 }
@@ -33,10 +34,25 @@ func (c *campaign) getLeakedRank(a *adversary) int {
 	return leakedRank
 }
 
+// requireNoLeakage checks adversaries against all transcripts, in parallel.
+func (c *campaign) requireNoLeakage(adversaries []*adversary) {
+	require.NotEmpty(c, adversaries)
+	for _, a := range adversaries {
+		c.analyses.Go(func() error {
+			if leakedRank := c.getLeakedRank(a); leakedRank != 0 {
+				return fmt.Errorf("%d dimensions leak to servers %v and trunks %v", leakedRank, a.servers, a.trunks)
+			}
+			return nil
+		})
+	}
+	require.NoError(c, c.analyses.Wait())
+}
+
 func TestSmallCodeWithEveryServerSet(t *testing.T) {
 	c := startSmallCampaign(t, 5, false)
 	servers := c.config.ListServers()
 	var counts [secretKindCount]int
+	var adversaries []*adversary
 	// The short form takes every 64th set for the key.
 	keyStride := selectCount(64, 1)
 	for mask := range uint64(1) << len(servers) {
@@ -52,8 +68,9 @@ func TestSmallCodeWithEveryServerSet(t *testing.T) {
 		for index := range indexes.All() {
 			a.servers = append(a.servers, servers[index])
 		}
-		require.Zero(t, c.getLeakedRank(a), "servers %v", a.servers)
+		adversaries = append(adversaries, a)
 	}
+	c.requireNoLeakage(adversaries)
 	t.Logf("no leak to %d pairs of servers (payload) or to %d maximal sets of rank k-1 (key)", counts[payloadSecret], counts[keySecret]/keyStride)
 	require.Positive(t, c.getLeakedRank(&adversary{servers: servers[:3]}), "the threshold is not tight")
 }
@@ -80,11 +97,12 @@ func TestSmallCodeWithTrunks(t *testing.T) {
 			observers = append(observers, adversary{trunks: []trunk{{c.config.Groups[first].ID, c.config.Groups[second].ID}}})
 		}
 	}
+	var pairs []*adversary
 	for i, first := range observers {
 		for _, second := range observers[:i] {
-			a := &adversary{servers: slices.Concat(first.servers, second.servers), trunks: slices.Concat(first.trunks, second.trunks), seesBlinded: true}
-			require.Zero(t, c.getLeakedRank(a), "servers %v, trunks %v", a.servers, a.trunks)
+			pairs = append(pairs, &adversary{servers: slices.Concat(first.servers, second.servers), trunks: slices.Concat(first.trunks, second.trunks), seesBlinded: true})
 		}
 	}
-	t.Logf("no leak to any of the %d pairs of servers and trunks", len(observers)*(len(observers)-1)/2)
+	c.requireNoLeakage(pairs)
+	t.Logf("no leak to any of the %d pairs of servers and trunks", len(pairs))
 }

@@ -21,7 +21,7 @@ func TestTrunks(t *testing.T) {
 	var dealers []topology.ServerID
 	for _, group := range b.config.Groups {
 		if group.ID != c.batch[0].groups[group.Zone] && group.Zone > 0 {
-			dealers = append(dealers, topology.ServerID{Group: group.ID})
+			dealers = append(dealers, topology.ServerID{Group: group.ID, Slot: uint8(len(dealers) % 15)})
 		}
 	}
 	groups := c.batch[0].groups

@@ -1,0 +1,59 @@
+# The secrecy audit
+
+## Problem
+
+The promise is about ranks, so the check must be too. It has to see what the production code does, not a model of it, and has to follow
+one stripe through 2,000 repairs. One global job has about 2,900 random variables for a key stripe alone.
+
+## Recovering the forms
+
+| Option | Verdict |
+|---|---|
+| One run per variable, with unit vectors as entropy | Thousands of runs per job, and the health tests reject such a source |
+| One regression of all messages on all draws | Estimated at 10^10 products per job |
+| One regression per server, on its own draws, shares and received messages; then compose | Chosen. At most about 140 inputs, with real entropy and the health tests on |
+
+A job already runs one linear map on every symbol offset, so a batch of 32 small files probes it 160 times. The audit learns only the
+cut of a body into vectors from the plan. When key pads moved from requests into responses, it needed no change.
+
+Pads are eliminated per attempt, which is sound because a symbol that depends on an earlier attempt's draw has no form and fails the
+audit. Elimination first works within each dealer's variables, where nearly all of a view lies.
+
+## What went wrong
+
+- **The greedy search first missed a broken protocol.** At dealer threshold 6 it found 12 servers that learned nothing. Learned rank is
+  flat until the last dealer is added, and the tie-break counted only other servers' draws, so it preferred receivers to dealers. It now
+  counts the adversary's own draws, and the control requires the search to succeed.
+- **600 whole servers in one process ran out of file descriptors at start-up** (limit 20,000), and over pipes did not finish in three
+  minutes on a loaded machine. The trunk audit therefore runs the repair participants and stores without a catalog, over pipes.
+- **Plain `net.Pipe` gave a dial timeout.** My reading is that both ends of a resumed TLS handshake write at once. It has not recurred with a buffer.
+- **The scheduler's jobs were sometimes too narrow to identify** (157 inputs, 160 columns). The audit fails then instead of
+  guessing. The cause was shares that the audit's own moves had left behind, which split the scheduler's batches.
+
+## Other bytes
+
+Comparing two runs byte for byte fails on nonces, clocks and Raft. A list of fields to ignore would hide exactly the field that leaks.
+The audit instead intersects: a 4-byte window that depends on the file is in every run on one file and in none on the other. Noise
+among 30,000 to 47,000 tokens died out after 5 to 7 runs per file, while the control's hash left 73 to 103 tokens after 12. That cannot
+see a salted hash, hence the separate check of where each opaque value comes from.
+
+## Does it find real defects?
+
+Besides the permanent controls, five edits to the production source were compiled in once with `go test -overlay`. Each failed the audit:
+
+| Edit | Failure |
+|---|---|
+| The key pad sums only 3 helpers | 1 key dimension leaks to a set of rank k-1 |
+| Dealers may share a group with helpers or each other | 1 dimension leaks to a server and a trunk |
+| The extractor has ones instead of the Cauchy block | 1 dimension leaks to 2 servers |
+| A helper sends a salted hash of its share in a header | An unexplained value |
+| The encoder uses one random symbol twice | A read returns another index's symbols |
+
+## Review of the repair protocol
+
+No leak was found, on paper or by the audit. Cases considered: a plan replayed on a subset of its participants, dependent helpers, pads that
+are not codewords, a lying processing node that makes a target store garbage, and the fingerprint check as an oracle.
+
+One limit was found. The helpers deal the key pad to each other, so at k = 40 the 6 trunks between the 4 groups of a job show every dealer's word on rank 40,
+and hence the key (`TestTrunksCanRevealDegradedKey`). No promise is broken: those trunks show nothing of the ciphertext. Adding a data pad to the key
+pad would close it, at the price of 13 more participants in every key job. It is a stated limit instead.
