@@ -72,7 +72,7 @@ func (c *Cluster) startServer(ctx context.Context, server topology.ServerID, pro
 	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", processorCount)}, os.Environ()...)
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = newSessionAttributes()
-	if err := command.Start(); err != nil {
+	if err := startWithTimerSlack(command); err != nil {
 		return fmt.Errorf("start server %s: %w", server, err)
 	}
 	exited := make(chan struct{})

@@ -1,0 +1,28 @@
+package devcluster
+
+import (
+	"os/exec"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	kernelTimerSlack = 50 * time.Microsecond
+	// serverTimerSlack slows the Go runtime's monitor thread, which otherwise wakes every 70 µs during each
+	// fsync (journal/small-files.md). The systemd unit sets the same value.
+	serverTimerSlack = 500 * time.Microsecond
+)
+
+// startWithTimerSlack starts command with serverTimerSlack, unless this process has its own setting.
+// A process inherits the slack of the thread that starts it.
+func startWithTimerSlack(command *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	if err == nil && time.Duration(slack) == kernelTimerSlack && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(serverTimerSlack), 0, 0, 0) == nil {
+		defer unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) //nolint:errcheck // The same call has just succeeded.
+	}
+	return command.Start()
+}
