@@ -143,3 +143,24 @@ func (o operator) restartServers() {
 		require.NotEqual(o, before[server].BootID, after.BootID, server)
 	}
 }
+
+func TestDeadGroupIsDrained(t *testing.T) {
+	// The grace period does not end, so only the drain moves placements.
+	o := startClusterWithOptions(t, devcluster.Options{GroupCount: 6, Timing: topology.Timing{GracePeriod: time.Hour}})
+	finishLoad := o.startLoad(o.cluster.GetClientConfigPath())
+	o.requireSuccess("admin wait-healthy")
+	o.requireSuccess("dev kill --dir DIR g00")
+	o.requireSuccess("admin maintenance begin g00")
+	o.requireFailure("admin drain g00", exitFailure, "in the state maintenance")
+	o.requireSuccess("admin maintenance end g00")
+
+	o.requireSuccess("admin repair pause")
+	o.requireSuccess("admin drain g00 --no-wait")
+	require.Contains(t, o.requireSuccess("admin drain g00 --cancel"), "active")
+	o.requireSuccess("admin repair resume")
+	require.Contains(t, o.requireSuccess("admin drain g00"), "--receipt")
+
+	o.requireSuccess("admin wait-healthy")
+	o.requireSuccess("dev kill --dir DIR g01 g02s03 g02s04")
+	finishLoad()
+}

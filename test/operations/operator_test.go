@@ -31,10 +31,14 @@ type operator struct {
 }
 
 func startCluster(t *testing.T) operator {
+	return startClusterWithOptions(t, devcluster.Options{Timing: topology.Timing{GracePeriod: 8 * time.Second}})
+}
+
+func startClusterWithOptions(t *testing.T, options devcluster.Options) operator {
 	if testing.Short() {
-		t.Skip("starts 75 processes")
+		t.Skip("starts a cluster of processes")
 	}
-	return operator{t, devclustertest.StartCluster(t, devcluster.Options{Timing: topology.Timing{GracePeriod: 8 * time.Second}})}
+	return operator{t, devclustertest.StartCluster(t, options)}
 }
 
 func (o operator) expandLine(line string) []string {
