@@ -92,11 +92,19 @@ func (c *campaign) logEvent(format string, arguments ...any) {
 	fmt.Fprintln(file, line)
 }
 
+// waitBeforeDataLoss waits for full redundancy, at first under the whole load. On a saturated machine the newest
+// segments always lack a share, so the puts are suspended after a while.
+func (c *campaign) waitBeforeDataLoss() {
+	c.logEvent("wait for full redundancy")
+	c.putSuspensionTime.Store(new(time.Now().Add(4 * time.Second)))
+	defer c.putSuspensionTime.Store(nil)
+	c.waitForFullRedundancy()
+}
+
 // runFault injects one fault. The next one may follow before the cluster has recovered.
 func (c *campaign) runFault(f fault) {
 	if f.destroysData {
-		c.logEvent("wait for full redundancy")
-		c.waitForFullRedundancy()
+		c.waitBeforeDataLoss()
 	}
 	targets := f.scope.selectTargets(c.faultCluster)
 	c.logEvent("%s %v", f.name, targets)

@@ -131,7 +131,7 @@ func TestSweeps(t *testing.T) {
 		},
 		"repair-steps": func(c *campaign) {
 			for _, step := range c.listRepairSteps() {
-				c.waitForFullRedundancy()
+				c.waitBeforeDataLoss()
 				c.crashAtRepairStep(groupPlusTwo.selectTargets(c.faultCluster), step)
 			}
 		},

@@ -55,6 +55,8 @@ type workload struct {
 	history                 *history.History
 	writeCount              atomic.Int64
 	expectsPermissionErrors atomic.Bool
+	// putSuspensionTime, if set, is the time from which the clients skip their puts.
+	putSuspensionTime atomic.Pointer[time.Time]
 
 	// checkedCount counts the operations with a definite answer. The others are counted separately.
 	checkedCount, acknowledgedCount, unknownCount, refusedCount, verifiedBytes atomic.Int64
@@ -87,7 +89,9 @@ func (w *worker) run(stop context.Context) {
 		}
 		switch percent := w.random.IntN(100); {
 		case percent < 13:
-			w.writeObject(ctx)
+			if limit := w.putSuspensionTime.Load(); limit == nil || time.Now().Before(*limit) {
+				w.writeObject(ctx)
+			}
 		case percent < 15:
 			w.deleteObject(ctx, w.selectKey(w.writeCount.Load()/writesPerGeneration))
 		case percent < 37:
