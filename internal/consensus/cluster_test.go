@@ -36,8 +36,15 @@ const (
 // keyValueMachine applies commands of the form key=value.
 type keyValueMachine struct{}
 
-func (keyValueMachine) Load(pebble.Reader) error { return nil }
-func (keyValueMachine) Publish()                 {}
+// Load reads one key and, like the catalog, does not wrap the error.
+func (keyValueMachine) Load(reader pebble.Reader) error {
+	if err := newValueReader("loaded", new(string))(reader); err != nil {
+		return errors.New(err.Error())
+	}
+	return nil
+}
+
+func (keyValueMachine) Publish() {}
 
 func (keyValueMachine) Apply(batch *pebble.Batch, index uint64, command []byte) (any, error) {
 	key, value, _ := bytes.Cut(command, []byte("="))

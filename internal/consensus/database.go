@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
-	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,7 +24,7 @@ const (
 // Pebble detects in the background.
 func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          orderedMarkerFS{fs},
+		FS:                          fs,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   blockCacheSize,
 		MemTableSize:                memTableSize,
@@ -48,32 +47,6 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pe
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.EnsureDefaults()
 	return options
-}
-
-// orderedMarkerFS orders the steps by which Pebble switches manifests: create the manifest, create its marker file,
-// remove the old marker. Pebble syncs the directory only after the last step, so a power loss that kept a later
-// change without an earlier one would leave a marker without a manifest, or no marker.
-type orderedMarkerFS struct{ vfs.FS }
-
-func (fs orderedMarkerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.syncBeforeMarkerChange(name); err != nil {
-		return nil, err
-	}
-	return fs.FS.Create(name, category)
-}
-
-func (fs orderedMarkerFS) Remove(name string) error {
-	if err := fs.syncBeforeMarkerChange(name); err != nil {
-		return err
-	}
-	return fs.FS.Remove(name)
-}
-
-func (fs orderedMarkerFS) syncBeforeMarkerChange(name string) error {
-	if !strings.HasPrefix(fs.PathBase(name), "marker.") {
-		return nil
-	}
-	return syncDirectory(fs.FS, fs.PathDir(name))
 }
 
 // isDiskError reports whether the operating system refused an operation, as opposed to a file being damaged or missing.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -82,7 +84,7 @@ func (h *Host) openStoredNode() (*node, error) {
 // errcode.ErrCorrupt if the files are damaged.
 func (h *Host) openNode(initialize func(*node) error) (*node, error) {
 	n := newNode(&h.options, h.getPath(DatabaseDirectoryName))
-	err := <-startGuarded(func() error {
+	err := n.runGuarded(func() error {
 		if err := n.openDatabase(); err != nil {
 			return err
 		}
@@ -93,7 +95,12 @@ func (h *Host) openNode(initialize func(*node) error) (*node, error) {
 		}
 		return n.loadState()
 	})
+	if n.hasDiskFailure.Load() {
+		return nil, context.Cause(n.ctx) // The database may be impossible to close.
+	}
 	if err != nil {
+		// The state machine need not wrap Pebble's error, so damage is recognized by the cause that Pebble reported.
+		err = cmp.Or(context.Cause(n.ctx), err)
 		return nil, errors.Join(err, n.close(err))
 	}
 	if owner := n.identity.Member.GetServer(); n.hasStateLocked() && owner != h.options.Self {
@@ -117,6 +124,7 @@ func (n *node) openDatabase() (err error) {
 		return err
 	}
 	n.database, err = pebble.Open(n.directory, n.databaseOptions)
+	n.isDatabaseOpen.Store(err == nil)
 	return classifyDamage(err)
 }
 
@@ -143,10 +151,7 @@ func (n *node) loadState() (err error) {
 	if err != nil {
 		return classifyDamage(err)
 	}
-	if err = n.options.StateMachine.Load(n.database); pebble.IsCorruptionError(err) {
-		return classifyDamage(err)
-	}
-	return err
+	return n.options.StateMachine.Load(n.database)
 }
 
 // bootstrap writes the first state of an initial voter, unless an earlier start has.

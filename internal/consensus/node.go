@@ -45,6 +45,10 @@ type node struct {
 	users sync.WaitGroup
 	// hasDiskFailure is set once Pebble has reported an error that it may not recover from.
 	hasDiskFailure atomic.Bool
+	isDatabaseOpen atomic.Bool
+	// halted is closed once databaseFS has blocked a goroutine for good.
+	halted   chan struct{}
+	haltOnce sync.Once
 
 	wakePump, wakeAppender, wakeApplier, wakeMonitor signal
 
@@ -98,6 +102,7 @@ func newNode(options *Options, directory string) *node {
 	n := &node{
 		options: options, logger: options.Logger, directory: directory,
 		wakePump: make(signal, 1), wakeAppender: make(signal, 1), wakeApplier: make(signal, 1), wakeMonitor: make(signal, 1),
+		halted:           make(chan struct{}),
 		replacementSlot:  make(chan struct{}, 1),
 		changed:          make(chan struct{}),
 		proposals:        proposalTable{nextID: rand.Uint64(), inFlight: map[uint64]*proposal{}},
@@ -108,7 +113,7 @@ func newNode(options *Options, directory string) *node {
 		leaderChangeTime: time.Now(), leaderContactTime: time.Now(),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	n.databaseOptions = NewPebbleOptions(options.FS, options.Logger, n.fail)
+	n.databaseOptions = NewPebbleOptions(databaseFS{options.FS, n}, options.Logger, n.fail)
 	return n
 }
 

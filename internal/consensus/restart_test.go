@@ -187,13 +187,17 @@ func TestDamagedDatabaseIsSetAside(t *testing.T) {
 	require.True(t, hasFile)
 }
 
-// Nothing reads the damaged block, so only scrubbing can find it.
-func TestScrubbingFindsABitFlipInATable(t *testing.T) {
+func TestBitFlipInATableMakesTheVoterRejoin(t *testing.T) {
+	t.Run("found by scrubbing", func(t *testing.T) { checkBitFlipInTable(t, "large") })
+	t.Run("found at the start", func(t *testing.T) { checkBitFlipInTable(t, "loaded") })
+}
+
+func checkBitFlipInTable(t *testing.T, key string) {
 	t.Parallel()
 	c := startCluster(t)
 	value := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // Never fails.
-	c.write("large", string(value))
+	c.write(key, string(value))
 	c.waitUntilHealthy()
 	oldMember := c.getStatus(3).Member
 	require.NoError(t, c.getHost(3).current.Load().database.Compact(t.Context(), []byte{0}, stateEndKey, false))
@@ -210,7 +214,7 @@ func TestScrubbingFindsABitFlipInATable(t *testing.T) {
 	}
 	c.start(3)
 	c.waitUntil("the voter rejoins", func() bool { return c.getStatus(3).IsGateOpen && c.getStatus(3).Member != oldMember })
-	c.requireLocalValue(3, "large", string(value))
+	c.requireLocalValue(3, key, string(value))
 }
 
 // Each round cuts the power at a later disk operation of a voter that installs a snapshot and then appends entries.
@@ -273,6 +277,26 @@ func TestFailingFsyncStopsTheMember(t *testing.T) {
 	c.crash(followers[4])
 	c.start(followers[:5]...)
 	c.waitUntilHealthy()
+}
+
+// An error while Pebble switches its write-ahead log ends in a fatal runtime error if it reaches Pebble.
+func TestFailingLogRotationStopsTheMember(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "")
+	var isFull atomic.Bool
+	require.NoError(t, c.openHost(0, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && (operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpReuseForWrite) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	c.start(listIndexes(1, voterCount-1)...)
+	c.write("key", "value")
+	c.waitUntilHealthy()
+	isFull.Store(true)
+	c.write("large", strings.Repeat("v", 1<<20))
+	c.waitUntil("the failure is reported", func() bool { return c.servers[0].failure.Load() != nil })
+	require.ErrorIs(t, *c.servers[0].failure.Load(), syscall.ENOSPC)
 }
 
 // Each round cuts the power at a later disk operation of a voter's first start.

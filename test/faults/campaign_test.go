@@ -103,7 +103,7 @@ func (c *campaign) waitBeforeDataLoss() {
 
 // runFault injects one fault. The next one may follow before the cluster has recovered.
 func (c *campaign) runFault(f fault) {
-	if f.destroysData {
+	if f.needsRedundancy {
 		c.waitBeforeDataLoss()
 	}
 	targets := f.scope.selectTargets(c.faultCluster)

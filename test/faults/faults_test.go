@@ -21,9 +21,9 @@ type fault struct {
 	inject func(c *campaign, targets []string)
 	// isAvailable says whether the fault applies to a cluster.
 	isAvailable func(*faultCluster) bool
-	// destroysData makes the campaign first wait for full redundancy, because two such faults together exceed what
-	// a write must survive. The other faults interrupt the repair that follows.
-	destroysData bool
+	// needsRedundancy makes the campaign first wait for full redundancy. It is set if the fault destroys data or must
+	// outlast a repair, because two losses together exceed what a write must survive. The other faults interrupt repairs.
+	needsRedundancy bool
 }
 
 func isAnyCluster(*faultCluster) bool       { return true }
@@ -34,38 +34,38 @@ func hasJumpingClocks(c *faultCluster) bool { return c.HasHooks && c.canJumpCloc
 
 // listFaults returns every fault that applies to the cluster.
 func (c *faultCluster) listFaults() (faults []fault) {
-	add := func(name string, inject func(*campaign, []string), isAvailable func(*faultCluster) bool, destroysData bool, scopes ...scope) {
+	add := func(name string, inject func(*campaign, []string), isAvailable func(*faultCluster) bool, needsRedundancy bool, scopes ...scope) {
 		for _, scope := range scopes {
-			faults = append(faults, fault{name + ":" + scope.name, scope, inject, isAvailable, destroysData})
+			faults = append(faults, fault{name + ":" + scope.name, scope, inject, isAvailable, needsRedundancy})
 		}
 	}
-	const keepsData, destroysData = false, true
-	add("crash", (*campaign).injectCrash, isAnyCluster, keepsData, someServers, leader, groupPlusTwo, leaderGroupPlusTwo, zonePlusTwo, twoZones, allServers)
-	add("stop", (*campaign).injectStop, isAnyCluster, keepsData, leaderGroupPlusTwo, allServers)
-	add("pause", (*campaign).injectPause, isAnyCluster, keepsData, someServers, leader, leaderGroupPlusTwo, zone, halfOfVoters, allServers)
-	add("partition", newPartition(netfault.Both), isAnyCluster, keepsData, leader, leaderGroupPlusTwo, zone, twoZones, halfOfVoters)
-	add("drop-outbound", newPartition(netfault.Outbound), isAnyCluster, keepsData, leader, zonePlusTwo)
-	add("drop-inbound", newPartition(netfault.Inbound), isAnyCluster, keepsData, leader, zonePlusTwo)
-	add("flap", (*campaign).injectFlapping, isAnyCluster, keepsData, leaderGroupPlusTwo, twoZones)
-	add("move", (*campaign).injectMove, hasSpareGroups, keepsData, groupPlusTwo, leaderGroupPlusTwo)
-	add("cold-start", (*campaign).injectColdStart, isAnyCluster, keepsData, zonePlusTwo)
-	add("gateway-crash", (*campaign).injectGatewayCrashes, isAnyCluster, keepsData, oneServer)
-	add("client-crash", (*campaign).injectClientCrashes, isAnyCluster, keepsData, oneServer)
+	const atOnce, afterRepair = false, true
+	add("crash", (*campaign).injectCrash, isAnyCluster, atOnce, someServers, leader, groupPlusTwo, leaderGroupPlusTwo, zonePlusTwo, twoZones, allServers)
+	add("stop", (*campaign).injectStop, isAnyCluster, atOnce, leaderGroupPlusTwo, allServers)
+	add("pause", (*campaign).injectPause, isAnyCluster, atOnce, someServers, leader, leaderGroupPlusTwo, zone, halfOfVoters, allServers)
+	add("partition", newPartition(netfault.Both), isAnyCluster, atOnce, leader, leaderGroupPlusTwo, zone, twoZones, halfOfVoters)
+	add("drop-outbound", newPartition(netfault.Outbound), isAnyCluster, atOnce, leader, zonePlusTwo)
+	add("drop-inbound", newPartition(netfault.Inbound), isAnyCluster, atOnce, leader, zonePlusTwo)
+	add("flap", (*campaign).injectFlapping, isAnyCluster, atOnce, leaderGroupPlusTwo, twoZones)
+	add("move", (*campaign).injectMove, hasSpareGroups, afterRepair, groupPlusTwo, leaderGroupPlusTwo)
+	add("cold-start", (*campaign).injectColdStart, isAnyCluster, atOnce, zonePlusTwo)
+	add("gateway-crash", (*campaign).injectGatewayCrashes, isAnyCluster, atOnce, oneServer)
+	add("client-crash", (*campaign).injectClientCrashes, isAnyCluster, atOnce, oneServer)
 
-	add("wipe", (*campaign).injectWipe, isAnyCluster, destroysData, oneServer, groupPlusTwo, leaderGroupPlusTwo)
-	add("rollback", (*campaign).injectRollback, isAnyCluster, destroysData, leader, groupPlusTwo, leaderGroupPlusTwo)
-	add("cold-rollback", (*campaign).injectColdRollback, isAnyCluster, destroysData, leader)
-	add("stale-quorum", (*campaign).injectStaleQuorum, isAnyCluster, destroysData, allServers)
-	add("damage-stopped", (*campaign).injectDamageWhileStopped, isAnyCluster, destroysData, groupPlusTwo, leaderGroupPlusTwo)
-	add("damage-running", (*campaign).injectDamageWhileRunning, hasRealDisks, destroysData, groupPlusTwo)
+	add("wipe", (*campaign).injectWipe, isAnyCluster, afterRepair, oneServer, groupPlusTwo, leaderGroupPlusTwo)
+	add("rollback", (*campaign).injectRollback, isAnyCluster, afterRepair, leader, groupPlusTwo, leaderGroupPlusTwo)
+	add("cold-rollback", (*campaign).injectColdRollback, isAnyCluster, afterRepair, leader)
+	add("stale-quorum", (*campaign).injectStaleQuorum, isAnyCluster, afterRepair, allServers)
+	add("damage-stopped", (*campaign).injectDamageWhileStopped, isAnyCluster, afterRepair, groupPlusTwo, leaderGroupPlusTwo)
+	add("damage-running", (*campaign).injectDamageWhileRunning, hasRealDisks, afterRepair, groupPlusTwo)
 
-	add("power-loss", (*campaign).injectPowerLoss, hasHooks, keepsData, allServers)
-	add("crash-at-disk-operation", (*campaign).injectCrashAtDiskOperation, hasHooks, keepsData, leaderGroupPlusTwo, allServers)
-	add("fsync-failure", (*campaign).injectSyncFailure, hasHooks, keepsData, leader, zonePlusTwo, allServers)
-	add("full-disk", (*campaign).injectFullDisk, hasHooks, keepsData, leaderGroupPlusTwo, allServers)
-	add("clock-jump", (*campaign).injectClockJumps, hasJumpingClocks, keepsData, leader, zonePlusTwo, allServers)
-	add("crash-at-repair-step", (*campaign).injectCrashAtRepairStep, hasHooks, destroysData, groupPlusTwo, groupPlusTwo)
-	add("lie", (*campaign).injectLies, hasHooks, destroysData, groupPlusTwo)
+	add("power-loss", (*campaign).injectPowerLoss, hasHooks, atOnce, allServers)
+	add("crash-at-disk-operation", (*campaign).injectCrashAtDiskOperation, hasHooks, atOnce, leaderGroupPlusTwo, allServers)
+	add("fsync-failure", (*campaign).injectSyncFailure, hasHooks, atOnce, leader, zonePlusTwo, allServers)
+	add("full-disk", (*campaign).injectFullDisk, hasHooks, atOnce, leaderGroupPlusTwo, allServers)
+	add("clock-jump", (*campaign).injectClockJumps, hasJumpingClocks, atOnce, leader, zonePlusTwo, allServers)
+	add("crash-at-repair-step", (*campaign).injectCrashAtRepairStep, hasHooks, afterRepair, groupPlusTwo, groupPlusTwo)
+	add("lie", (*campaign).injectLies, hasHooks, afterRepair, groupPlusTwo)
 	return slices.DeleteFunc(faults, func(f fault) bool { return !f.isAvailable(c) })
 }
 
@@ -121,7 +121,6 @@ func (c *campaign) injectFlapping(targets []string) {
 
 // injectMove keeps a group down until its placements start to move. The group returns during or after the move.
 func (c *campaign) injectMove(targets []string) {
-	c.waitForVoters()
 	servers := c.resolveTargets(targets)
 	group, err := topology.ParseGroupID(targets[len(targets)-1])
 	require.NoError(c.test, err)
