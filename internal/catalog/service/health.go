@@ -12,6 +12,8 @@ import (
 type groupHealth struct {
 	isIntact bool
 	since    time.Duration
+	// lastDownAt is the last time at which none of the group's servers was up.
+	lastDownAt time.Duration
 }
 
 // healthTracker holds the health of each group, on the controller's clock.
@@ -19,12 +21,37 @@ type healthTracker map[topology.GroupID]groupHealth
 
 func (h healthTracker) update(summary *state.Summary, now time.Duration) {
 	for _, group := range summary.Map.Groups {
-		isIntact := countUpServers(&group) >= summary.Config.Shape.GroupSize-1
+		health, isKnown := h[group.ID]
+		upCount := countUpServers(&group)
 		// The grace period of a group in maintenance starts when the maintenance ends.
-		if previous, isKnown := h[group.ID]; !isKnown || previous.isIntact != isIntact || group.State == topology.GroupMaintenance {
-			h[group.ID] = groupHealth{isIntact: isIntact, since: now}
+		if isIntact := upCount >= summary.Config.Shape.GroupSize-1; !isKnown || health.isIntact != isIntact || group.State == topology.GroupMaintenance {
+			health.isIntact, health.since = isIntact, now
+		}
+		if upCount == 0 {
+			health.lastDownAt = now
+		}
+		h[group.ID] = health
+	}
+	// The grace period runs only while a move is possible. When a whole zone returns, its first group
+	// would otherwise be given the placements of those that are a moment behind.
+	receivers := h.listReceivers(summary)
+	for _, group := range summary.Config.Groups {
+		if health := h[group.ID]; !health.isIntact && len(receivers[group.Zone]) == 0 {
+			health.since = now
+			h[group.ID] = health
 		}
 	}
+}
+
+// listReceivers returns, by zone, the groups that can take a placement.
+func (h healthTracker) listReceivers(summary *state.Summary) [][]topology.GroupID {
+	receivers := make([][]topology.GroupID, summary.Config.Shape.ZoneCount)
+	for _, group := range summary.Config.Groups {
+		if status := summary.Map.FindGroup(group.ID); status.State == topology.GroupActive && h[group.ID].isIntact && !isFull(status) {
+			receivers[group.Zone] = append(receivers[group.Zone], group.ID)
+		}
+	}
+	return receivers
 }
 
 // isLost reports whether a group has not been intact for longer than gracePeriod.
@@ -52,4 +79,15 @@ func countUpServers(group *topology.GroupStatus) int {
 		}
 	}
 	return count
+}
+
+// isFull reports whether a group lacks the space to contribute its full rank to a write.
+func isFull(group *topology.GroupStatus) bool {
+	fullCount := 0
+	for _, server := range group.Servers {
+		if server.Full {
+			fullCount++
+		}
+	}
+	return fullCount > 1
 }

@@ -22,12 +22,7 @@ type placementPlanner struct {
 // planPlacementChange returns the most urgent change, or nil: first a move away from a lost or draining
 // group, then a move that balances a zone, then a new placement for a cluster that has grown.
 func planPlacementChange(summary *state.Summary, health healthTracker, now time.Duration) *state.PlacementChange {
-	p := &placementPlanner{Summary: summary, health: health, now: now, receivers: make([][]topology.GroupID, summary.Config.Shape.ZoneCount)}
-	for _, group := range p.Config.Groups {
-		if status := p.Map.FindGroup(group.ID); status.State == topology.GroupActive && health[group.ID].isIntact && !isFull(status) {
-			p.receivers[group.Zone] = append(p.receivers[group.Zone], group.ID)
-		}
-	}
+	p := &placementPlanner{Summary: summary, health: health, now: now, receivers: health.listReceivers(summary)}
 	p.writable = slices.DeleteFunc(slices.Clone(p.Map.Placements), func(placement topology.Placement) bool { return placement.Successor != 0 })
 	if change := p.planEvacuation(); change != nil {
 		return change
@@ -42,17 +37,6 @@ func planPlacementChange(summary *state.Summary, health healthTracker, now time.
 		}
 	}
 	return p.planAddition()
-}
-
-// isFull reports whether a group lacks the space to contribute its full rank to a write.
-func isFull(group *topology.GroupStatus) bool {
-	fullCount := 0
-	for _, server := range group.Servers {
-		if server.Full {
-			fullCount++
-		}
-	}
-	return fullCount > 1
 }
 
 func (p *placementPlanner) planEvacuation() *state.PlacementChange {

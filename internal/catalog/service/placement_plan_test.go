@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -25,9 +27,9 @@ func newPlannedCluster(initialGroupCount, groupCount int) *plannedCluster {
 	c.Map.Placements = topology.GeneratePlacements(identitytest.NewConfig(initialGroupCount))
 	c.Map.LastPlacementID = topology.PlacementID(len(c.Map.Placements))
 	for _, group := range c.Config.Groups {
-		c.Map.Groups = append(c.Map.Groups, topology.GroupStatus{ID: group.ID})
-		c.setUpCount(group.ID, 15)
+		c.Map.Groups = append(c.Map.Groups, topology.GroupStatus{ID: group.ID, Servers: slices.Repeat([]topology.ServerStatus{{Up: true}}, 15)})
 	}
+	c.health.update(&c.Summary, c.now)
 	return c
 }
 
@@ -103,6 +105,27 @@ func TestNothingMovesInMaintenanceOrWithoutAnotherGroup(t *testing.T) {
 	c.Map.FindGroup(0).State = topology.GroupActive
 	require.Empty(t, c.advance(time.Minute))
 	require.NotEmpty(t, c.advance(time.Hour))
+}
+
+func TestReturningZoneKeepsItsPlacementsAndVoters(t *testing.T) {
+	c := newPlannedCluster(40, 40)
+	status := new(consensus.Status)
+	for _, voter := range c.Config.InitialVoters {
+		status.Membership.Voters = append(status.Membership.Voters, quorum.NewMemberID(voter, 1))
+	}
+	status.Progress = []consensus.Progress{{Member: status.Membership.Voters[0], Silence: time.Hour}}
+	groups := c.Config.ListZoneGroups(0)
+	for _, group := range groups {
+		c.setUpCount(group, 0)
+	}
+	require.Empty(t, c.advance(time.Hour))
+	for _, group := range groups[1:] {
+		c.setUpCount(group, 15)
+		require.Empty(t, c.advance(time.Second))
+		require.Nil(t, planVoterReplacement(&c.Summary, status, c.health, c.now))
+	}
+	require.Len(t, c.advance(c.Config.Timing.GracePeriod), topology.PlacementsPerGroup, "the group that stays away moves")
+	require.Equal(t, c.Config.InitialVoters[0], planVoterReplacement(&c.Summary, status, c.health, c.now).oldServer)
 }
 
 func TestAddedGroupsGetPlacements(t *testing.T) {

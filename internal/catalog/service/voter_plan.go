@@ -42,11 +42,14 @@ func planVoterReplacement(summary *state.Summary, status *consensus.Status, heal
 		}
 		return &voterReplacement{oldServer: voter, newServer: preferred[rand.IntN(len(preferred))]}
 	}
-	isAnyGroup := func(topology.GroupID, bool) bool { return true }
 	timing := &summary.Config.Timing
+	// A server that has only just returned is no evidence that the rest of its zone will stay away.
+	hasBeenUp := func(group topology.GroupID, _ bool) bool {
+		return now-health[group].lastDownAt > getSettlingTime(timing)
+	}
 	for _, progress := range status.Progress {
 		if slices.Contains(status.Membership.Voters, progress.Member) && progress.Silence > getSettlingTime(timing) {
-			if replacement := selectCandidate(progress.Member.GetServer(), isAnyGroup); replacement != nil {
+			if replacement := selectCandidate(progress.Member.GetServer(), hasBeenUp); replacement != nil {
 				return replacement
 			}
 		}
@@ -54,7 +57,7 @@ func planVoterReplacement(summary *state.Summary, status *consensus.Status, heal
 	for _, voter := range voters {
 		var replacement *voterReplacement
 		if group := summary.Map.FindGroup(voter.Group); group != nil && group.State == topology.GroupDraining {
-			replacement = selectCandidate(voter, isAnyGroup)
+			replacement = selectCandidate(voter, func(topology.GroupID, bool) bool { return true })
 		} else if hasOtherVoter(voters, voter.Group, voter) && voter != status.Member.GetServer() {
 			replacement = selectCandidate(voter, func(group topology.GroupID, hasVoter bool) bool {
 				return !hasVoter && health.isSettled(group, now, timing)
