@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	entropyByteCost = 8e-9
 	diskRangeCost   = 5e-6
 	diskByteCost    = 1e-9
+	// urgencyFactor divides a job's cost once for each level of Plan.Urgency.
+	urgencyFactor = 3
 	// burstCost is the work that may run without a pause, because a pause has a cost too.
 	burstCost = 1e-3
 )
@@ -144,8 +147,8 @@ func (b *Budget) adjustShare(elapsed time.Duration) {
 
 // admitWork returns when step may run. A random part of its CPU cost is paid in advance, so that the
 // participants of a job, which start together, do not all compute at the same moment.
-func (b *Budget) admitWork(ctx context.Context, class workClass, step work) error {
-	cost, leadingFraction, checkCount := step.cpuSeconds, rand.Float64(), 0
+func (b *Budget) admitWork(ctx context.Context, class workClass, urgency int, step work) error {
+	cost, leadingFraction, checkCount := step.cpuSeconds/math.Pow(urgencyFactor, float64(urgency)), rand.Float64(), 0
 	err := b.cpu[class].Admit(ctx, cost*leadingFraction, cost*(1-leadingFraction), burstCost, func() float64 {
 		if checkCount++; checkCount > 1 {
 			b.mutex.Lock()
@@ -163,9 +166,9 @@ func (b *Budget) admitWork(ctx context.Context, class workClass, step work) erro
 	return err
 }
 
-// AdmitCoordination returns when this server may call each of serverCount servers twice, to probe them or to run a job.
-func (b *Budget) AdmitCoordination(ctx context.Context, serverCount int) error {
-	return b.admitWork(ctx, coordination, work{cpuSeconds: float64(2*serverCount) * messageCost})
+// AdmitCoordination returns when this server may prepare and run a job with the participants of plan.
+func (b *Budget) AdmitCoordination(ctx context.Context, plan *Plan) error {
+	return b.admitWork(ctx, coordination, plan.Urgency, work{cpuSeconds: float64(2*len(plan.ListParticipants())) * messageCost})
 }
 
 func admitBytes(ctx context.Context, limiter *wait.Limiter, byteCount int, rate int64) error {

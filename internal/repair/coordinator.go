@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +83,7 @@ func startJob(ctx context.Context, client *transport.Client, reference *JobRefer
 		case err != nil:
 			return &JobError{call.Server, err}
 		case outcome.Unreachable != nil:
-			return &JobError{*outcome.Unreachable, errcode.New(errcode.Unavailable, "%s: %.300s", call.Server, outcome.Failure)}
+			return &JobError{*outcome.Unreachable, errcode.New(cmp.Or(outcome.Code, errcode.Unavailable), "%s: %.300s", call.Server, outcome.Failure)}
 		case outcome.HasMismatch:
 			storeErr = &JobError{call.Server, fmt.Errorf("%w: %.300s", ErrMismatch, outcome.Failure)}
 		case outcome.Failure != "" && storeErr == nil:

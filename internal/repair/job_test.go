@@ -68,12 +68,17 @@ func requireFailure(t *testing.T, fleet *repairtest.Fleet, job *repair.Job, expe
 	t.Helper()
 	err := runJob(t, fleet, job)
 	require.ErrorIs(t, err, expected)
+	requireNothingStored(t, fleet, job)
+	failure, _ := errors.AsType[*repair.JobError](err)
+	return failure.Server
+}
+
+func requireNothingStored(t *testing.T, fleet *repairtest.Fleet, job *repair.Job) {
+	t.Helper()
 	fleet.WaitUntilIdle()
 	for _, target := range job.Plan.Targets {
 		require.Zero(t, fleet.Nodes[target].Store.GetUsage().ShareCount)
 	}
-	failure, _ := errors.AsType[*repair.JobError](err)
-	return failure.Server
 }
 
 func TestDefaultCodeRebuildsServerAndGroup(t *testing.T) {
@@ -198,7 +203,9 @@ func TestProcessorCrashAbortsJob(t *testing.T) {
 	stopProcessor = fleet.Nodes[job.Plan.Processors[0]].Server.Close
 	// A crashed process has no state left to check.
 	delete(fleet.Nodes, job.Plan.Processors[0])
-	requireFailure(t, fleet, job, errcode.ErrUnavailable)
+	// The first failure is the crash itself, or a message to a participant that has aborted because of it.
+	require.Contains(t, []errcode.Code{errcode.Unavailable, errcode.NotFound}, errcode.GetCode(runJob(t, fleet, job)))
+	requireNothingStored(t, fleet, job)
 }
 
 func TestCancellationAbortsJob(t *testing.T) {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -43,6 +44,8 @@ type JobReference struct {
 type Outcome struct {
 	// Unreachable is the participant that did not accept a message, for the reason in Failure.
 	Unreachable *topology.ServerID `cbor:",omitempty"`
+	// Code is the category of the error that Unreachable gave.
+	Code errcode.Code `cbor:",omitempty"`
 	// Failure without Unreachable says why a target did not store every range.
 	Failure string `cbor:",omitempty"`
 	// HasMismatch means that a target's fingerprint check failed: some participant sent wrong symbols.

@@ -135,7 +135,7 @@ func (p *Participant) handleRun(ctx context.Context, peer *identity.Peer, reques
 		p.options.Logger.Debug("repair job failed", "job", a.id.String(), "coordinator", a.coordinator.String(), "error", err)
 	}
 	if failure, isUnreachable := errors.AsType[*unreachableError](err); isUnreachable {
-		return &Outcome{Unreachable: &failure.server, Failure: failure.Error()}, nil
+		return &Outcome{Unreachable: &failure.server, Code: errcode.GetCode(failure.cause), Failure: failure.Error()}, nil
 	}
 	return outcome, err
 }

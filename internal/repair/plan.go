@@ -25,6 +25,8 @@ const (
 	MaxJobBytes = 4 << 20
 	// MaxDealerCount is the largest number of dealers.
 	MaxDealerCount = 128
+	// MaxUrgency is the highest Plan.Urgency.
+	MaxUrgency = 4
 	// MaxJobDuration is the time from Prepare after which a participant abandons a job.
 	MaxJobDuration = 2 * time.Minute
 )
@@ -46,6 +48,9 @@ type Plan struct {
 	Dealers []topology.ServerID
 	// IsForwarded makes each processing node pass its sum to the next of Processors, and only the last to the targets.
 	IsForwarded bool
+	// Urgency, from 0 to MaxUrgency, counts the failures of earlier attempts. Each lets the job use three times as much of
+	// the participants' CPU budgets, so that a job ends between two failures however frequent they are.
+	Urgency int `cbor:",omitempty"`
 
 	// NewJob sets the fields below.
 	Nonce [16]byte

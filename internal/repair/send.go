@@ -31,7 +31,7 @@ func (a *attempt) admitWork(ctx context.Context, kind Kind, step work) error {
 	case kind == KindDataPad:
 		class = globalDataDealing
 	}
-	return a.participant.options.Budget.admitWork(ctx, class, step)
+	return a.participant.options.Budget.admitWork(ctx, class, a.plan.Urgency, step)
 }
 
 // sendSymbols sends each bodies[i] that is not nil to receivers[i], once, and waits until all have been accepted.

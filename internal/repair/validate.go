@@ -34,6 +34,9 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if plan.Urgency < 0 || plan.Urgency > MaxUrgency {
+		return nil, newPlanError("urgency %d; expected 0 to %d", plan.Urgency, MaxUrgency)
+	}
 	valid := &validPlan{Plan: plan, code: code, isLocal: NewDealerRule(config, plan).IsLocal}
 	if err := valid.resolveIndexes(config); err != nil {
 		return nil, err

@@ -89,5 +89,9 @@ func (s *Scheduler) probeEntries(ctx context.Context, servers []topology.ServerI
 	for _, entry := range entries {
 		request.Segments = append(request.Segments, entry.ID)
 	}
+	return s.probeServers(ctx, servers, request)
+}
+
+func (s *Scheduler) probeServers(ctx context.Context, servers []topology.ServerID, request *shareapi.ProbeRequest) *survey.Result {
 	return survey.ProbeServers(ctx, s.options.Client, s.options.Credentials.GetConfig(), servers, request, probeTimeout)
 }

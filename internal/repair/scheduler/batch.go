@@ -132,9 +132,12 @@ type jobRanges struct {
 }
 
 func (r *jobRanges) addRange(entry *catalog.IndexEntry, offset, length int64) {
-	r.items = append(r.items, repair.Item{ID: entry.ID, ShareLength: entry.ShareLength, Offset: offset, Length: length})
-	r.descriptors = append(r.descriptors, entry.Descriptor)
-	r.byteCount += length
+	r.addItem(repair.Item{ID: entry.ID, ShareLength: entry.ShareLength, Offset: offset, Length: length}, entry.Descriptor)
+}
+
+func (r *jobRanges) addItem(item repair.Item, descriptor segment.Descriptor) {
+	r.items, r.descriptors = append(r.items, item), append(r.descriptors, descriptor)
+	r.byteCount += item.Length
 }
 
 // splitJobs yields the batch's jobs. A tiny batch, or a local one that fits, is one job. Otherwise the key blocks come first, in one job, because

@@ -4,25 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
 	// globalFailureCount is the number of failed rounds after which other groups repair even a single loss.
 	globalFailureCount = 3
-	// maxAttemptCount is the number of plans for one job, after which its batch is probed again.
-	maxAttemptCount = 10
-	// attemptDelay, doubled after each failure up to maxAttemptDelay, separates two attempts.
-	attemptDelay    = 10 * time.Millisecond
-	maxAttemptDelay = time.Second
 	// roundDuration is the time after which a round starts no further batch, so that more urgent spans get a turn.
 	roundDuration = 15 * time.Second
 )
@@ -46,6 +38,9 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 		current = s.assessEntries(ctx, task, entries, false)
 	}
 	hasRebuilt := current.failure == nil && countMissingShares(current.losses) < missingCount
+	if hasRebuilt {
+		s.recordShares(missingCount - countMissingShares(current.losses))
+	}
 	if task.isMove() {
 		current.losses, err = s.moveSegments(ctx, task, current.losses, claimed.failureCount >= stuckFailureCount)
 		failure = cmp.Or(failure, err)
@@ -111,15 +106,15 @@ func (s *Scheduler) runBatch(ctx context.Context, task *task, batch *batch) erro
 func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error {
 	jobs, jobContext := errgroup.WithContext(ctx)
 	for ranges := range batch.splitJobs {
-		rebuiltBytes := ranges.byteCount * int64(batch.targets.Count())
-		if err := s.admitJob(jobContext, ranges, rebuiltBytes); err != nil {
+		weight := max(ranges.byteCount, maxRunningBytes/maxRunningJobCount)
+		if err := s.admitJob(jobContext, weight, ranges.byteCount*int64(batch.targets.Count())); err != nil {
 			return cmp.Or(jobs.Wait(), err)
 		}
 		jobs.Go(func() error {
-			defer s.jobBytes.Release(getJobWeight(ranges))
+			defer s.jobBytes.Release(weight)
 			err := s.runJob(jobContext, task, batch, ranges)
 			if err == nil {
-				s.recordJob(task, rebuiltBytes)
+				s.recordJob(task, ranges.byteCount*int64(batch.targets.Count()))
 			}
 			return err
 		})
@@ -127,60 +122,13 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 	return jobs.Wait()
 }
 
-func getJobWeight(ranges *jobRanges) int64 {
-	return max(ranges.byteCount, maxRunningBytes/maxRunningJobCount)
-}
-
 // admitJob waits for the operator's limits and acquires the job's weight.
-func (s *Scheduler) admitJob(ctx context.Context, ranges *jobRanges, rebuiltBytes int64) error {
+func (s *Scheduler) admitJob(ctx context.Context, weight, rebuiltBytes int64) error {
 	if err := s.rateLimiter.Admit(ctx, 0, float64(rebuiltBytes), 0, func() float64 { return float64(s.getLimits().BytesPerSecond) }); err != nil {
 		return err
 	}
 	if s.getLimits().Paused {
 		return errPaused
 	}
-	return s.jobBytes.Acquire(ctx, getJobWeight(ranges))
-}
-
-// runJob rebuilds ranges. Every attempt has a new plan, which avoids the servers that failed before.
-func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges) error {
-	start := time.Now()
-	for attemptCount := 1; ; attemptCount++ {
-		job, err := s.planJob(task, batch, ranges)
-		if err == nil {
-			err = s.options.Budget.AdmitCoordination(ctx, len(job.Plan.ListParticipants()))
-		}
-		if err != nil {
-			return err
-		}
-		err = repair.RunJob(ctx, s.options.Client, job)
-		if err == nil || ctx.Err() != nil {
-			return cmp.Or(err, ctx.Err())
-		}
-		s.options.Logger.Debug("repair job failed", "placement", task.source.ID, "attempt_count", attemptCount, "error", err)
-		isQueued := errors.Is(err, errcode.ErrOverloaded) && time.Since(start) < repair.MaxJobDuration
-		if !isQueued && (!s.handleJobFailure(task, batch, job, err) || attemptCount >= maxAttemptCount) {
-			return err
-		}
-		delay := min(maxAttemptDelay, attemptDelay<<min(attemptCount, maxAttemptCount))
-		if err := wait.Sleep(ctx, delay/2+rand.N(delay/2)); err != nil {
-			return err
-		}
-	}
-}
-
-// handleJobFailure records what err says about the participants, and reports whether another plan may succeed without a new probe.
-func (s *Scheduler) handleJobFailure(task *task, batch *batch, job *repair.Job, err error) bool {
-	failure, _ := errors.AsType[*repair.JobError](err)
-	hasOtherHelpers := !batch.others.IsEmpty()
-	if errors.Is(err, repair.ErrMismatch) {
-		if hasOtherHelpers {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			task.variation = rand.Uint64()
-		}
-		return hasOtherHelpers
-	}
-	s.suspects.add(failure.Server)
-	return hasOtherHelpers && errors.Is(err, errcode.ErrUnavailable) && !slices.Contains(job.Plan.Targets, failure.Server)
+	return s.jobBytes.Acquire(ctx, weight)
 }

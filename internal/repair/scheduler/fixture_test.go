@@ -30,12 +30,13 @@ type fixture struct {
 	entries      []catalog.IndexEntry
 	lastSequence uint64
 	listCount    int
+	pageLength   int
 	moves        []catalog.MoveRequest
 }
 
 func newFixture(t *testing.T, groupCount int, options repairtest.Options) *fixture {
 	t.Parallel()
-	f := &fixture{Fleet: repairtest.NewFleet(t, repairtest.NewSmallConfig(groupCount), options), t: t}
+	f := &fixture{Fleet: repairtest.NewFleet(t, repairtest.NewSmallConfig(groupCount), options), t: t, pageLength: 3}
 	f.clusterMap = &topology.Map{Placements: []topology.Placement{{ID: 1, Groups: []topology.GroupID{0, 1, 2, 3, 4}}}}
 	for _, group := range f.Config.Groups {
 		servers := slices.Repeat([]topology.ServerStatus{{Up: true}}, f.Config.Shape.GroupSize)
@@ -71,7 +72,7 @@ func (f *fixture) ListPlacementSegments(_ context.Context, _ topology.PlacementI
 		page.Entries = slices.DeleteFunc(slices.Clone(f.entries), func(entry catalog.IndexEntry) bool { return entry.Sequence <= afterSequence })
 	})
 	// Short pages make spans cover several of them.
-	limit = min(limit, 3)
+	limit = min(limit, f.pageLength)
 	page.IsTruncated = len(page.Entries) > limit
 	page.Entries = page.Entries[:min(limit, len(page.Entries))]
 	return page, nil

@@ -56,13 +56,14 @@ func (s *suspects) sortLast(servers []topology.ServerID) {
 
 // planJob selects the participants of one attempt. Apart from the processing nodes they are the same for all of
 // a task's jobs until one fails, so that connections are reused.
-func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges) (*repair.Job, error) {
+func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges, failureCount int) (*repair.Job, error) {
 	s.mutex.Lock()
 	rotation, variation := task.rotation, task.variation
 	task.rotation++
+	urgency := min(failureCount+task.claimed.failureCount, repair.MaxUrgency)
 	s.mutex.Unlock()
 	config := s.options.Credentials.GetConfig()
-	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: s.options.IsForwarded}
+	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: s.options.IsForwarded, Urgency: urgency}
 	for index := range batch.targets.All() {
 		plan.Targets = append(plan.Targets, task.destination.GetServer(config, index))
 	}

@@ -38,10 +38,15 @@ func (s *Scheduler) recordJob(task *task, rebuiltBytes int64) {
 func (s *Scheduler) recordBatch(task *task, batch *batch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.counters.rebuiltShares += int64(len(batch.entries) * batch.targets.Count())
 	if !task.isMove() {
 		task.claimed.segmentCount -= int64(len(batch.entries))
 	}
+}
+
+func (s *Scheduler) recordShares(count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.counters.rebuiltShares += int64(count)
 }
 
 // GetProgress returns the state of the group's repair, for its report to the catalog.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -36,9 +37,9 @@ func TestSingleLossStaysInGroup(t *testing.T) {
 	f.waitForShares(0, second)
 	require.NoError(t, f.Nodes[getServer(0, 4)].Store.Delete(first.ID))
 	f.update(func() { f.members[4].DamageCount++ })
-	progress := f.waitForShares(0, first, second)
+	f.waitForShares(0, first, second)
+	progress := f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.RebuiltShares == 3 })
 
-	require.EqualValues(t, 3, progress.RebuiltShares)
 	require.EqualValues(t, 2*largeLength+smallLength, progress.RebuiltBytes)
 	require.Zero(t, f.CountRepairBytes(transport.CrossGroupLink))
 	require.Zero(t, f.Nodes[getServer(0, 0)].Client.GetTraffic(transport.ShareMethods, transport.CrossGroupLink).SentBytes)
@@ -222,4 +223,29 @@ func TestMove(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each attempt loses one more segment between its probe and its start, as under a steady stream of deletions.
+func TestDeletionsDoNotRestartBatch(t *testing.T) {
+	const deletionCount = 5
+	var f *fixture
+	var deletedCount atomic.Int32
+	helper := getServer(0, 1)
+	f = newFixture(t, 5, repairtest.Options{Tap: func(event transport.TapEvent) {
+		if event.Method != repair.PrepareEndpoint.Method || event.IsResponse || event.IsOutgoing || event.Self.Server != helper || deletedCount.Add(1) > deletionCount {
+			return
+		}
+		job, _ := repair.PrepareEndpoint.DecodeRequest(event.Header)
+		f.update(func() { f.entries = f.entries[1:] })
+		assert.NoError(t, f.Nodes[helper].Store.Delete(job.Items[0].ID))
+	}})
+	f.pageLength = catalog.MaxSegmentBatchSize
+	var segments []*repairtest.Segment
+	for range deletionCount + 2 {
+		segments = append(segments, f.writeSegment(dimension, smallLength, getServer(0, 2)))
+	}
+	f.startScheduler(0)
+	f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.RebuiltBytes > 0 })
+	require.NoError(t, f.CheckShares(f.Config.ListGroupServers(0), segments[deletionCount:]...))
+	require.Zero(t, f.CountRepairBytes(transport.CrossGroupLink))
 }

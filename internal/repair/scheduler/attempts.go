@@ -1,0 +1,97 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/shareapi"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// maxFailureCount is the number of failed plans for one job after which its batch is probed again.
+	maxFailureCount = 10
+	// attemptDelay, doubled after each attempt up to maxAttemptDelay, separates two attempts.
+	attemptDelay    = 10 * time.Millisecond
+	maxAttemptDelay = 500 * time.Millisecond
+)
+
+// runJob rebuilds ranges, from which it removes the segments that a helper has lost since the probe.
+// Every attempt has a new plan, which avoids the servers that failed before.
+func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges) error {
+	start, failureCount := time.Now(), 0
+	for delay := attemptDelay; ranges.byteCount > 0; delay = min(2*delay, maxAttemptDelay) {
+		job, err := s.planJob(task, batch, ranges, failureCount)
+		if err == nil {
+			err = s.options.Budget.AdmitCoordination(ctx, &job.Plan)
+		}
+		if err != nil {
+			return err
+		}
+		if err = repair.RunJob(ctx, s.options.Client, job); err == nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+		s.options.Logger.Debug("repair job failed", "placement", task.source.ID, "failure_count", failureCount, "error", err)
+		if !errors.Is(err, errcode.ErrOverloaded) || time.Since(start) > repair.MaxJobDuration {
+			failureCount++
+			if isShareLost(err) && s.removeLostSegments(ctx, task, job, ranges) {
+				// A delay would let the next deletion fail the job again.
+				continue
+			}
+			if !s.handleJobFailure(task, batch, job, err) || failureCount >= maxFailureCount {
+				return err
+			}
+		}
+		if err := wait.Sleep(ctx, delay/2+rand.N(delay/2)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isShareLost reports whether a helper may have aborted for lack of a share. Its peers often report
+// that first, as a job that it no longer knows.
+func isShareLost(err error) bool {
+	return errors.Is(err, errcode.ErrNotFound) || errors.Is(err, errcode.ErrCorrupt)
+}
+
+// removeLostSegments removes from ranges the segments that a helper of job lacks now, and reports whether there were any.
+func (s *Scheduler) removeLostSegments(ctx context.Context, task *task, job *repair.Job, ranges *jobRanges) bool {
+	request := &shareapi.ProbeRequest{Placement: task.source.ID}
+	for _, item := range job.Items {
+		request.Segments = append(request.Segments, item.ID)
+	}
+	result := s.probeServers(ctx, job.Plan.Helpers, request)
+	for server := range result.Failures {
+		s.suspects.add(server)
+	}
+	*ranges = jobRanges{}
+	for position, item := range job.Items {
+		if result.Holders[position] == result.Answered {
+			ranges.addItem(item, job.Descriptors[position])
+		}
+	}
+	return len(ranges.items) < len(job.Items)
+}
+
+// handleJobFailure records what err says about the participants, and reports whether another plan may succeed without a new probe.
+func (s *Scheduler) handleJobFailure(task *task, batch *batch, job *repair.Job, err error) bool {
+	failure, _ := errors.AsType[*repair.JobError](err)
+	hasOtherHelpers := !batch.others.IsEmpty()
+	if errors.Is(err, repair.ErrMismatch) {
+		if hasOtherHelpers {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			task.variation = rand.Uint64()
+		}
+		return hasOtherHelpers
+	}
+	s.suspects.add(failure.Server)
+	return hasOtherHelpers && !errors.Is(err, errcode.ErrInvalid) && !slices.Contains(job.Plan.Targets, failure.Server)
+}
