@@ -55,7 +55,12 @@ func (e Endpoint[In, Out]) Send(client *Client, server topology.ServerID, reques
 
 // Handle registers handler, which must authorize the peer itself; see Server.Handle.
 func (e Endpoint[In, Out]) Handle(server *Server, handler func(context.Context, *identity.Peer, *In) (*Out, error)) {
-	server.Handle(e.Method, func(ctx context.Context, request *Request) (Response, error) {
+	server.Handle(e.Method, e.NewHandler(handler))
+}
+
+// NewHandler adapts handler for Server.Register.
+func (e Endpoint[In, Out]) NewHandler(handler func(context.Context, *identity.Peer, *In) (*Out, error)) Handler {
+	return func(ctx context.Context, request *Request) (Response, error) {
 		input, err := e.DecodeRequest(request.Header)
 		if err != nil {
 			return Response{}, err
@@ -65,5 +70,5 @@ func (e Endpoint[In, Out]) Handle(server *Server, handler func(context.Context, 
 			return Response{}, err
 		}
 		return Response{Header: codec.Marshal(output)}, nil
-	})
+	}
 }

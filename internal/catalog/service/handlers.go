@@ -16,7 +16,7 @@ func (s *Service) registerHandlers() {
 	handle(s, catalog.MapEndpoint, s.handleMap)
 	handle(s, catalog.MutateEndpoint, s.handleMutation)
 	handle(s, catalog.LookupEndpoint, s.handleLookup)
-	handle(s, catalog.StampedLookupEndpoint, s.handleStampedLookup)
+	s.registerStampedLookup()
 	handle(s, catalog.ReportGroupEndpoint, s.handleGroupReport)
 	handle(s, catalog.StatusEndpoint, s.handleStatus)
 	handle(s, catalog.StartBackupEndpoint, s.handleStartBackup)

@@ -3,6 +3,8 @@ package service
 import (
 	"context"
 	"encoding/hex"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request *catalog.LookupRequest) (*catalog.Version, error) {
@@ -23,6 +26,37 @@ func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request
 		return nil, err
 	}
 	return version, s.recordRead(peer, request.Key, version)
+}
+
+// After a lookup on a read loop has taken slowLookupTime, probably for the disk, the next
+// offloadedLookupCount lookups get goroutines, so that their disk reads overlap.
+const (
+	slowLookupTime       = 300 * time.Microsecond
+	offloadedLookupCount = 16
+)
+
+// registerStampedLookup serves lookups on the read loop while they are fast, which saves thread wake-ups.
+func (s *Service) registerStampedLookup() {
+	handler := newReplyHandler(s, catalog.StampedLookupEndpoint, s.handleStampedLookup)
+	// With this context, a lookup fails instead of waiting for an unapplied write.
+	expired, cancel := context.WithCancel(context.Background())
+	cancel()
+	var offloadCount atomic.Int64
+	inline := func(_ context.Context, request *transport.Request) (transport.Response, error) {
+		if offloadCount.Add(-1) >= 0 {
+			return transport.Response{}, transport.ErrWouldBlock
+		}
+		start := time.Now()
+		response, err := handler(expired, request)
+		if time.Since(start) > slowLookupTime {
+			offloadCount.Store(offloadedLookupCount)
+		}
+		if err != nil {
+			err = transport.ErrWouldBlock
+		}
+		return response, err
+	}
+	s.options.Server.Register(catalog.StampedLookupEndpoint.Method, transport.Handlers{Inline: inline, Blocking: handler})
 }
 
 func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer, request *catalog.StampedLookupRequest) (*catalog.StampedLookupResponse, error) {
