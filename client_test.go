@@ -25,7 +25,7 @@ func TestHealthyCluster(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for name, test := range map[string]func(*testing.T, *coset.Client){
 		"sizes": testSizes, "ranges": testRanges, "fetched bytes": testFetchedBytes, "metadata": testMetadata,
-		"conditions": testConditions, "input errors": testInputErrors, "invalid arguments": testInvalidArguments,
+		"parallel output": testParallelOutput, "conditions": testConditions, "input errors": testInputErrors, "invalid arguments": testInvalidArguments,
 		"buckets and listings": testBucketsAndListings, "multipart": testMultipart, "multipart errors": testMultipartErrors,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -130,6 +130,35 @@ func testRanges(t *testing.T, client *coset.Client) {
 	cancel()
 	_, err = io.ReadAll(reader)
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+// sliceWriterAt refuses writes that pass its end.
+type sliceWriterAt []byte
+
+func (w sliceWriterAt) WriteAt(data []byte, offset int64) (int, error) {
+	if offset+int64(len(data)) > int64(len(w)) {
+		return 0, io.ErrShortWrite
+	}
+	return copy(w[offset:], data), nil
+}
+
+func testParallelOutput(t *testing.T, client *coset.Client) {
+	data := generateData(14_000_000, 7)
+	putData(t, client, "parallel", data)
+	download := func(offset, length, skippedLength int, output sliceWriterAt) error {
+		reader, err := client.GetRange(t.Context(), bucket, "parallel", int64(offset), int64(length))
+		require.NoError(t, err)
+		defer reader.Close()
+		requireReaderData(t, io.LimitReader(reader, int64(skippedLength)), data[offset:][:skippedLength])
+		return reader.WriteToAt(output)
+	}
+	for _, length := range []int{-1, len(data)} {
+		output := make(sliceWriterAt, len(data)-110)
+		require.NoError(t, download(100, length, 10, output))
+		require.True(t, bytes.Equal(data[110:], output))
+	}
+	require.NoError(t, download(0, 0, 0, nil))
+	require.ErrorIs(t, download(0, len(data), 0, make(sliceWriterAt, 500_000)), io.ErrShortWrite)
 }
 
 func testFetchedBytes(t *testing.T, client *coset.Client) {

@@ -161,6 +161,11 @@ func (r *Reader) Read(destination []byte) (int, error) { return r.reader.Read(de
 // WriteTo implements io.WriterTo. It saves the copy that Read makes.
 func (r *Reader) WriteTo(destination io.Writer) (int64, error) { return r.reader.WriteTo(destination) }
 
+// WriteToAt writes the unread bytes to destination, from offset 0, with concurrent calls in any order.
+// It is faster than WriteTo if destination takes writes in parallel, as memory does and a buffered
+// file does not. After an error, destination holds authentic bytes with gaps.
+func (r *Reader) WriteToAt(destination io.WriterAt) error { return r.reader.WriteToAt(destination) }
+
 // Close stops all fetches at once and frees the buffers. It may be called during a Read, which then fails.
 func (r *Reader) Close() error {
 	if r.ownsObject {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/bench"
 )
 
@@ -89,6 +90,9 @@ func downloadObject(ctx context.Context, store bench.Store, key string, size int
 	reader, err := store.Get(ctx, key)
 	if err != nil {
 		return err
+	}
+	if parallel, isCoset := reader.(*coset.Reader); isCoset {
+		return errors.Join(parallel.WriteToAt(output), parallel.Close())
 	}
 	return copyAndClose(io.NewOffsetWriter(output, 0), reader)
 }
