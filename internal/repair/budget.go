@@ -35,9 +35,9 @@ const (
 	lowestCPUShare = 0.005
 	// While clients are active, the CPU share grows or shrinks by one step per adjustmentInterval.
 	// It returns to the minimum after shareResetTimeout without repair.
-	growthFactor       = 1.4
-	shrinkFactor       = 0.6
-	adjustmentInterval = 500 * time.Millisecond
+	growthFactor       = 2
+	shrinkFactor       = 0.4
+	adjustmentInterval = time.Second
 	shareResetTimeout  = time.Minute
 	// maxUtilization is the busy fraction of the machine's CPUs above which the share shrinks.
 	maxUtilization = 0.2
@@ -106,7 +106,7 @@ func (b *Budget) ObserveClientRequest(isRead bool, latency time.Duration) {
 	case !isRead:
 	case b.usualLatency == 0:
 		b.usualLatency = latency
-	case now.Sub(b.adjustedAt) > 4*adjustmentInterval:
+	case now.Sub(b.adjustedAt) > 3*adjustmentInterval:
 		b.usualLatency += (latency - b.usualLatency) / latencySmoothing
 	default:
 		b.latencySum += latency

@@ -7,7 +7,7 @@ import (
 )
 
 // rateCheckInterval is the longest time for which a Limiter sleeps without reading its rate again.
-const rateCheckInterval = 250 * time.Millisecond
+const rateCheckInterval = 500 * time.Millisecond
 
 // Limiter spaces work so that its cost stays within a rate that may change during a wait.
 // It saves up no credit, so idle time allows no burst. The zero value is ready for use.
