@@ -2,33 +2,37 @@ package checksum
 
 import (
 	"hash"
+	"sync"
+	"sync/atomic"
 
 	"github.com/tinmoor/coset/internal/buffer"
 )
 
 const (
-	pieceSize = 256 << 10
-	// maxPendingPieceCount bounds the pieces that are queued or being hashed.
-	maxPendingPieceCount = 4
+	pieceSize   = 256 << 10
+	queueLength = 4
 	// minBackgroundLength is the least stream length that is worth the hand-offs between goroutines.
-	minBackgroundLength = maxPendingPieceCount * pieceSize
+	minBackgroundLength = queueLength * pieceSize
 )
 
-// backgroundHash hashes copies of its input on other goroutines, so that the hash keeps running
-// while the writer receives and encodes. Each piece has its own goroutine, which waits for the
-// previous one; an abandoned backgroundHash therefore needs no Close. Only Write and Sum may be used.
+// backgroundHash hashes copies of its input on another goroutine, so that the hash keeps running
+// while the writer receives and encodes. That goroutine ends whenever the queue is empty, so an
+// abandoned backgroundHash needs no Close. Only Write and Sum may be used.
 type backgroundHash struct {
 	hash.Hash
-	piece   *buffer.Buffer  // being filled; may be nil
-	pending []chan struct{} // each is closed when its piece has been hashed
+	piece        *buffer.Buffer // being filled; may be nil
+	queue        chan *buffer.Buffer
+	pendingCount atomic.Int32 // of pieces queued or being hashed
+	worker       sync.WaitGroup
 }
 
-func newBackgroundHash(state hash.Hash) *backgroundHash { return &backgroundHash{Hash: state} }
+func newBackgroundHash(state hash.Hash) *backgroundHash {
+	return &backgroundHash{Hash: state, queue: make(chan *buffer.Buffer, queueLength)}
+}
 
 func (h *backgroundHash) Write(data []byte) (int, error) {
 	for rest := data; len(rest) > 0; {
 		if h.piece == nil {
-			h.waitForPending(maxPendingPieceCount - 1)
 			h.piece = buffer.Get(pieceSize)
 			h.piece.Bytes = h.piece.Bytes[:0]
 		}
@@ -45,26 +49,22 @@ func (h *backgroundHash) Sum(prefix []byte) []byte {
 	if h.piece != nil {
 		h.submitPiece()
 	}
-	h.waitForPending(0)
+	h.worker.Wait()
 	return h.Hash.Sum(prefix)
 }
 
 func (h *backgroundHash) submitPiece() {
-	piece, earlier, done := h.piece, h.pending, make(chan struct{})
-	h.piece, h.pending = nil, append(h.pending, done)
-	go func() {
-		if len(earlier) > 0 {
-			<-earlier[len(earlier)-1]
-		}
-		h.Hash.Write(piece.Bytes)
-		piece.Release()
-		close(done)
-	}()
+	h.queue <- h.piece
+	h.piece = nil
+	if h.pendingCount.Add(1) == 1 {
+		h.worker.Go(h.hashPieces)
+	}
 }
 
-// waitForPending returns once at most pieceCount pieces are pending.
-func (h *backgroundHash) waitForPending(pieceCount int) {
-	for ; len(h.pending) > pieceCount; h.pending = h.pending[1:] {
-		<-h.pending[0]
+func (h *backgroundHash) hashPieces() {
+	for isPending := true; isPending; isPending = h.pendingCount.Add(-1) > 0 {
+		piece := <-h.queue
+		h.Hash.Write(piece.Bytes)
+		piece.Release()
 	}
 }
