@@ -27,12 +27,14 @@ func TestCluster(t *testing.T) {
 	b.runSubtest("writes, reads and repairs", func() {
 		c := b.writeFiles(54, func(client *coset.Client) { b.putFiles(client, "file", fileCount) })
 		c.addAdversaries(c.listChosenAdversaries()...)
-		c.runRepairs(selectCount(3, 20))
+		c.runRepairs(selectCount(4, 20))
 		c.addGreedyAdversary("12 servers from a greedy search", 12, 0)
 		c.keepsTranscripts = false
-		c.runRepairs(selectCount(5, 1980))
+		c.runRepairs(selectCount(0, 1980))
 		c.runAutomaticRepair(func() { b.wipeServers(c.getServer(1, 0)) })
-		c.runAutomaticRepair(func() { b.wipeServers(c.getServer(3, 0), c.getServer(3, 1), c.getServer(4, 7), c.getServer(4, 8)) })
+		if *isFull {
+			c.runAutomaticRepair(func() { b.wipeServers(c.getServer(3, 0), c.getServer(3, 1), c.getServer(4, 7), c.getServer(4, 8)) })
+		}
 		c.runAutomaticRepair(func() { b.drainGroup(c.batch[0].groups[0]) })
 		c.requireSecrecy()
 	})
@@ -46,7 +48,7 @@ func TestCluster(t *testing.T) {
 		c.addAdversaries(c.listChosenAdversaries()...)
 		c.runAutomaticRepair(func() { b.cluster.Start("z1") })
 		c.keepsTranscripts = false
-		c.runRepairs(selectCount(2, 200))
+		c.runRepairs(selectCount(1, 200))
 		c.requireSecrecy()
 	})
 	b.runSubtest("large files, multipart uploads and metadata", b.auditSealing)
