@@ -36,7 +36,25 @@ everything else on the write path, so computing it always would set the speed of
 when the client sent one, or up to 16 MiB, which covers every single-request upload of the AWS CLI. s3cmd turned out
 to send no User-Agent at all, so that is how it is recognized.
 
+## Hashing beside the upload
 
+A 1 GB PutObject on an idle machine, in MB/s; SHA-256 alone runs at about 1,550 and MD5 at 700.
+
+| Design | SHA-256 | MD5 |
+|---|---|---|
+| Hash in place: goroutines follow the socket inside each `Read`, without a copy (commit a5900de) | 783 (685 to 799) | 451 (449 to 480) |
+| Copy 256 KiB pieces, one goroutine per piece, chained by channels (commit 50322b6) | 860 (853 to 878) | 522 (502 to 535) |
+| Copy the pieces to a queue that one goroutine drains (chosen) | not measured idle | not measured idle |
+
+The first design leaves the hash idle between reads, while the client encodes. The second lost about 0.5 s per GB with
+either hash, which is 130 us per piece. Our guess is a thread wake-up: closing a piece's channel readies both the writer
+and the next piece. In a *loaded* microbenchmark, the third reached 0.84 and 0.90 of MD5 alone against 0.82 and 0.83 for
+the second (a third pair of runs was spoiled by noise), so the guess is not confirmed. A deeper queue is the next thing to try.
+
+Without any checksum, one stream reaches about half of the Go client's speed (1,292 against 2,547 MB/s to write, 1,650
+against 2,964 to read). We did not separate the gateway's socket from the benchmark's client, which generates or verifies
+the bytes on the goroutine that also uses its socket. In a profile of small requests, the HTTP and S3 layers took about
+8% of the gateway's CPU time and signatures 1.3%; the rest was the client library and the runtime.
 
 ## What a region query fetches
 
