@@ -70,7 +70,7 @@ bench-catalog:
 .PHONY: bench-headline
 bench: bench-headline
 
-# Each line starts its own cluster under TMPDIR; see docs/rebuild.md. PLOTS names a directory for the plots.
+# Each scenario starts its own cluster under TMPDIR; see docs/rebuild.md. PLOTS names a directory for the plots.
 HEADLINE := go run ./test/benchmark/headline -output "$(PLOTS)"
 bench-headline: build
 	$(HEADLINE) -scenarios zipf,cold,leader,frozen,crashes,saturation

@@ -1,5 +1,5 @@
 // Command headline measures what a lab sees while a cluster loses a group plus 2 servers and rebuilds them.
-// It starts a local cluster of real server processes, runs the selected scenarios, and prints one JSON line for each.
+// For each selected scenario it starts a local cluster of real server processes and prints one JSON line.
 // See docs/rebuild.md.
 package main
 
@@ -69,32 +69,36 @@ func main() {
 	}
 }
 
-func runScenarios() (err error) {
+func runScenarios() error {
 	options, err := parseOptions()
 	if err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	testbed := &testbed{options: options}
+	var failures []error
+	for _, name := range options.scenarioNames {
+		if err := runOnNewCluster(ctx, *options, name); err != nil {
+			failures = append(failures, fmt.Errorf("scenario %s: %w", name, err))
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// runOnNewCluster gives each scenario balanced placements and no connections left from an earlier rebuild.
+func runOnNewCluster(ctx context.Context, options options, name string) (err error) {
+	testbed := &testbed{options: &options}
 	defer func() { err = errors.Join(err, testbed.close()) }()
 	if err := testbed.start(ctx); err != nil {
 		return err
 	}
-	var failures []error
-	for position, name := range options.scenarioNames {
-		if position > 0 {
-			if err := testbed.restoreServers(ctx); err != nil {
-				return err
-			}
-		}
-		log.Printf("scenario %s", name)
-		report, err := testbed.runScenario(ctx, name)
-		if err != nil {
-			return fmt.Errorf("scenario %s: %w", name, err)
-		}
-		log.Print(report.formatSummary())
-		failures = append(failures, report.failure, json.NewEncoder(os.Stdout).Encode(report))
+	report, err := testbed.runScenario(ctx, name)
+	if err != nil {
+		return err
 	}
-	return errors.Join(failures...)
+	log.Print(report.formatSummary())
+	return errors.Join(report.failure, json.NewEncoder(os.Stdout).Encode(report))
 }

@@ -24,7 +24,7 @@ const (
 	// statusInterval is the time between two requests for the cluster's status, healthy or not.
 	statusInterval = 250 * time.Millisecond
 	// settleTimeout limits every wait for the cluster to reach a state.
-	settleTimeout = 5 * time.Minute
+	settleTimeout = 3 * time.Minute
 	// closedLoopBytes and closedLoopConcurrency limit the operations in progress in a closed loop.
 	closedLoopBytes       = 800 << 20
 	closedLoopConcurrency = 256
@@ -141,32 +141,4 @@ func (t *testbed) watchStatus(ctx context.Context, isDone func(*catalog.Status) 
 			return err
 		}
 	}
-}
-
-// restoreServers brings every server back with the disk that it had, and waits until the placements are balanced again.
-func (t *testbed) restoreServers(ctx context.Context) error {
-	if err := errors.Join(t.cluster.Resume(ctx, devcluster.AllServers), t.cluster.Start(ctx)); err != nil {
-		return err
-	}
-	err := t.watchStatus(ctx, func(status *catalog.Status) bool {
-		counts := map[topology.GroupID]int{}
-		for _, placement := range status.Map.Placements {
-			if placement.Successor != 0 {
-				return false
-			}
-			for _, group := range placement.Groups {
-				counts[group]++
-			}
-		}
-		for _, group := range t.config.Groups {
-			if slices.ContainsFunc(t.config.ListZoneGroups(group.Zone), func(other topology.GroupID) bool { return counts[other]-counts[group.ID] > 1 }) {
-				return false
-			}
-		}
-		return true
-	})
-	if err != nil {
-		return fmt.Errorf("wait for balanced placements: %w", err)
-	}
-	return t.waitUntilHealthy(ctx)
 }
