@@ -38,3 +38,15 @@ The last is the default. The local parity that repairs one loss per group also p
 
 Placements move whole. With 5 groups there is one placement, so a sixth group gets new files and no old ones. Splitting
 a placement would fix that, and was not built: from 2 groups per zone there are placements enough to balance with.
+
+## What running the manual showed
+
+The commands of `docs/deployment.md` and `docs/operations.md` were extracted and run in order from the .deb, on a fresh
+Debian 12 root with 90 servers on loopback addresses, real `ssh` and `sudo`, and a stand-in for `systemctl` and `journalctl`.
+The units ran separately, under real systemd in an emulated machine: one server of a 75-server cluster, and a gateway
+(`systemd-analyze security` rates both 1.2). All 75 servers in that emulated machine did not finish installing in 10 minutes.
+
+- `rotate-ca finish` directly after `coset-deploy renew` was refused, rightly: the last servers had not yet reloaded their
+  certificates. `coset-deploy renew` now waits for the reload interval.
+- One run wrote its first file at dimension 40 on a healthy cluster. With no segments, `wait-healthy` returned as soon as
+  the catalog answered, before the groups had reported. It now also waits, up to 4 s, for the map to list the live servers.

@@ -42,7 +42,11 @@ func WaitUntilHealthy(ctx context.Context, cluster *session.Session, timeout tim
 				err = probeAllSegments(ctx, cluster)
 			}
 		}
-		if err == nil || errors.Is(err, errcode.ErrPermission) {
+		if err == nil {
+			waitForLiveness(ctx, cluster, report)
+			return nil
+		}
+		if errors.Is(err, errcode.ErrPermission) {
 			return err
 		}
 		if time.Now().After(deadline) {
@@ -50,6 +54,24 @@ func WaitUntilHealthy(ctx context.Context, cluster *session.Session, timeout tim
 		}
 		if err := wait.Sleep(ctx, waitInterval); err != nil {
 			return err
+		}
+	}
+}
+
+// waitForLiveness gives the catalog a bounded time to learn that the live servers of report are up. Until it
+// has, as just after a start, writers count them as down and choose a degraded dimension.
+func waitForLiveness(ctx context.Context, cluster *session.Session, report *Report) {
+	ctx, cancel := context.WithTimeout(ctx, catalog.GroupSilenceTimeout)
+	defer cancel()
+	for _, group := range report.Groups {
+		for _, server := range group.Servers {
+			clusterMap, err := cluster.Catalog.GetMap(ctx)
+			for err == nil && server.Up && !clusterMap.GetServer(server.ID).Up {
+				clusterMap, err = cluster.Catalog.FetchMapVersion(ctx, clusterMap.Version+1)
+			}
+			if err != nil {
+				return
+			}
 		}
 	}
 }
