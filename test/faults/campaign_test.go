@@ -151,6 +151,7 @@ func (c *campaign) finish() {
 	c.stopWorkers()
 	c.logEvent("check the history")
 	require.NoError(c.test, c.history.Check(c.GetDirectory()))
+	c.logEvent("read every key")
 	c.fetchStatus()
 	for _, key := range c.history.ListKeys() {
 		if err := c.inspector.readObject(c.test.Context(), key, 0, -1); err != nil {

@@ -59,6 +59,8 @@ type Event struct {
 	Outcome  Outcome
 	// Label names the request, for diagnosis.
 	Label string
+	// readCount is, in a reduced history, the number of reads that return the value of this change.
+	readCount int
 }
 
 // History is safe for concurrent use.

@@ -7,7 +7,7 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// unobserved stands for the value of any write with an unknown outcome that no read returned.
+// unobserved stands for any value that no read returned.
 const unobserved Value = -2
 
 // registerState is the state of one key. A search over every subset of the changes with unknown outcomes would not end,
@@ -16,6 +16,9 @@ const unobserved Value = -2
 type registerState struct {
 	value                               Value
 	pendingPutCount, pendingDeleteCount int
+	// remainingReadCount counts the reads of value that are still to be ordered. A value never returns, so it must not be
+	// replaced before they are. That ends a wrong order at once.
+	remainingReadCount int
 }
 
 // applyTo returns the states in which e can leave state.
@@ -31,12 +34,15 @@ func (e Event) applyTo(state registerState) []any {
 	if next := e.applyDefinite(state); next != nil {
 		return next
 	}
+	if state.remainingReadCount > 0 {
+		return nil
+	}
 	var next []any
 	if state.pendingPutCount > 0 {
-		next = e.applyDefinite(registerState{unobserved, state.pendingPutCount - 1, state.pendingDeleteCount})
+		next = e.applyDefinite(registerState{unobserved, state.pendingPutCount - 1, state.pendingDeleteCount, 0})
 	}
 	if state.pendingDeleteCount > 0 {
-		next = append(next, e.applyDefinite(registerState{Absent, state.pendingPutCount, state.pendingDeleteCount - 1})...)
+		next = append(next, e.applyDefinite(registerState{Absent, state.pendingPutCount, state.pendingDeleteCount - 1, 0})...)
 	}
 	return next
 }
@@ -46,8 +52,14 @@ func (e Event) applyDefinite(state registerState) []any {
 	if !e.IsChange && state.value != e.Value || isMismatch != (e.Outcome == Mismatched) {
 		return nil
 	}
-	if !isMismatch {
-		state.value = e.Value
+	switch {
+	case isMismatch:
+	case !e.IsChange:
+		state.remainingReadCount = max(state.remainingReadCount-1, 0)
+	case state.remainingReadCount > 0:
+		return nil
+	default:
+		state.value, state.remainingReadCount = e.Value, e.readCount
 	}
 	return []any{state}
 }
@@ -64,15 +76,18 @@ var model = (&porcupine.NondeterministicModel{
 //     overlap that interval, so do all of its other reads.
 //   - A read of Absent that spans another one can take effect together with it.
 //   - A write with an unknown outcome whose value was read succeeded before the first such read returned.
+//   - The values that no read returns and no condition names are interchangeable.
 //   - Any other change with an unknown outcome becomes pending at its call.
 func reduceOperations(operations []porcupine.Operation) (reduced []porcupine.Operation) {
 	firstReads, lastReads := map[Value]porcupine.Operation{}, map[Value]porcupine.Operation{}
 	var absentReads []porcupine.Operation
+	isExpected := map[Value]bool{Absent: true}
 	for _, operation := range operations {
 		event := operation.Input.(Event)
 		switch {
 		case event.IsChange:
 			reduced = append(reduced, operation)
+			isExpected[event.Expected] = isExpected[event.Expected] || event.Condition == IfEqual
 		case event.Value == Absent:
 			absentReads = append(absentReads, operation)
 		default:
@@ -84,20 +99,26 @@ func reduceOperations(operations []porcupine.Operation) (reduced []porcupine.Ope
 			}
 		}
 	}
-	for index, operation := range reduced {
-		if event := operation.Input.(Event); event.Outcome == Unknown {
-			reduced[index].Return = operation.Call
-			if first, isRead := firstReads[event.Value]; isRead {
-				event.Outcome = Succeeded
-				reduced[index].Input, reduced[index].Return = event, max(operation.Call, first.Return)
-			}
-		}
-	}
+	readCounts := map[Value]int{}
+	var reads []porcupine.Operation
 	for value, first := range firstReads {
-		if reduced = append(reduced, first); lastReads[value] != first {
-			reduced = append(reduced, lastReads[value])
-		}
+		kept := slices.Compact([]porcupine.Operation{first, lastReads[value]})
+		reads, readCounts[value] = append(reads, kept...), len(kept)
 	}
+	for index, operation := range reduced {
+		event := operation.Input.(Event)
+		event.readCount = readCounts[event.Value]
+		if event.Outcome == Unknown && event.readCount > 0 {
+			event.Outcome, reduced[index].Return = Succeeded, max(operation.Call, firstReads[event.Value].Return)
+		} else if event.Outcome == Unknown {
+			reduced[index].Return = operation.Call
+		}
+		if event.readCount == 0 && !isExpected[event.Value] {
+			event.Value = unobserved
+		}
+		reduced[index].Input = event
+	}
+	reduced = append(reduced, reads...)
 	for _, read := range absentReads {
 		if !slices.ContainsFunc(absentReads, func(inner porcupine.Operation) bool { return inner.Call > read.Call && inner.Return < read.Return }) {
 			reduced = append(reduced, read)

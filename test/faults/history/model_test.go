@@ -34,7 +34,8 @@ func drawOperation(random *rand.Rand, index int) porcupine.Operation {
 		{IsChange: true, Value: Value(index), Outcome: Unknown},
 		{IsChange: true, Value: Value(index), Condition: IfEqual, Expected: Absent, Outcome: Outcome(random.IntN(2))},
 		{IsChange: true, Value: Absent, Condition: IfPresent, Outcome: Outcome(random.IntN(3))},
-	}[random.IntN(7)]
+		{IsChange: true, Value: Value(index), Condition: IfEqual, Expected: earlierValue, Outcome: Outcome(random.IntN(2))},
+	}[random.IntN(8)]
 	call := int64(100*index + random.IntN(100))
 	return porcupine.Operation{Input: event, Call: call, Return: call + 1 + random.Int64N(400)}
 }
@@ -45,7 +46,12 @@ func TestReducedHistoriesAgreeWithTheReference(t *testing.T) {
 	for range historyCount {
 		var operations []porcupine.Operation
 		for index := range 7 {
-			operations = append(operations, drawOperation(random, index))
+			operation := drawOperation(random, index)
+			// A client can name only a value that it has seen, so each condition follows a read.
+			if event := operation.Input.(Event); event.Condition == IfEqual && event.Expected != Absent {
+				operations = append(operations, porcupine.Operation{Input: Event{Value: event.Expected}, Call: operation.Call - 50, Return: operation.Call - 1})
+			}
+			operations = append(operations, operation)
 		}
 		reference := slices.Clone(operations)
 		for index, operation := range reference {
@@ -59,6 +65,6 @@ func TestReducedHistoriesAgreeWithTheReference(t *testing.T) {
 			legalCount++
 		}
 	}
-	require.Greater(t, legalCount, historyCount/10)
+	require.Greater(t, legalCount, historyCount/20)
 	require.Less(t, legalCount, historyCount*9/10)
 }
