@@ -105,8 +105,9 @@ func (c *clientConnection) classifyError(err error) error {
 	// crypto/tls reports a received alert as a net.OpError, and exports no type for the alert itself.
 	if failure, isNetwork := errors.AsType[*net.OpError](err); isNetwork && failure.Op == "remote error" &&
 		strings.Contains(failure.Err.Error(), "certificate") {
-		return errcode.New(errcode.Permission, "server %s refused this certificate (%v): check that it is neither revoked nor expired",
-			c.remote.server, failure.Err)
+		// In TLS 1.3 the alert arrives after this side's handshake has ended, but the server has read no request.
+		return notSentError{errcode.New(errcode.Permission, "server %s refused this certificate (%v): check that it is neither revoked nor expired",
+			c.remote.server, failure.Err)}
 	}
 	return errcode.New(errcode.Unavailable, "server %s: %v", c.remote.server, err)
 }

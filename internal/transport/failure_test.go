@@ -102,7 +102,9 @@ func TestRevokedClientIsRefused(t *testing.T) {
 	f.waitForConnectionCount(t, 0)
 	waitUntil(t, func() bool { return !client.GetLoad(serverID).IsConnected })
 	require.ErrorIs(t, callEcho(client), errcode.ErrPermission, "resumed session")
-	require.ErrorIs(t, callEcho(f.newClient(transport.ClientOptions{})), errcode.ErrPermission, "new session")
+	err := callEcho(f.newClient(transport.ClientOptions{}))
+	require.ErrorIs(t, err, errcode.ErrPermission, "new session")
+	require.ErrorIs(t, err, transport.ErrNotSent, "callers must be free to ask another server")
 	require.EqualValues(t, 1, f.server.GetStats().HandshakeCount)
 
 	require.NoError(t, f.clientCredentials.ReplaceCertificate(f.cluster.IssueKeyPair(identity.NewClientPeer("lab1", nil))))
