@@ -89,7 +89,8 @@ func (n *node) applyEntries(previous appliedRecord, entries []*raftpb.Entry) (ap
 			}
 		}
 	}
-	if err := batch.Set(appliedKey, codec.Marshal(applied), nil); err != nil {
+	err := errors.Join(batch.Set(appliedKey, codec.Marshal(applied), nil), batch.Merge(entryCountKey, encodeCounter(uint64(len(entries))), nil))
+	if err != nil {
 		return previous, nil, err
 	}
 	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {

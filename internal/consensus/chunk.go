@@ -140,7 +140,7 @@ func (b *tableBuilder) ingest(database *pebble.DB, state storedState) error {
 			return err
 		}
 	}
-	if err := b.finishTable(stateStartKey); err != nil {
+	if err := errors.Join(b.writer.Set(entryCountKey, encodeCounter(state.applied.Position.Index)), b.finishTable(stateStartKey)); err != nil {
 		return err
 	}
 	return database.Ingest(context.Background(), b.paths)

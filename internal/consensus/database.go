@@ -26,6 +26,7 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pe
 	options := &pebble.Options{
 		FS:                          fs,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		Merger:                      counterMerger,
 		CacheSize:                   blockCacheSize,
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: 4,

@@ -144,6 +144,9 @@ func (n *node) loadState() (err error) {
 	if !n.hasStateLocked() {
 		return nil
 	}
+	if err := checkContinuity(n.database, n.log.applied.Position.Index); err != nil {
+		return classifyDamage(err)
+	}
 	err = n.log.scanEntries(n.log.applied.Position.Index+1, n.log.last.Index+1, func(entry *raftpb.Entry) bool {
 		n.conflicts.addEntries(n.findConflicts(entry))
 		return true

@@ -109,7 +109,7 @@ func (s *logStore) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		}
 	} else if err := s.scanEntries(low, high, addEntry); err != nil {
 		// Raft cannot continue without its log. node.withLock turns the panic into a failure of the member.
-		panic(logReadError{err})
+		panic(logReadError{classifyDamage(err)})
 	}
 	return slices.Clip(entries), nil
 }

@@ -24,11 +24,13 @@ const formatVersion = 1
 //	00 'i'               identityRecord; a database without it holds no state
 //	00 'l' index(8, BE)  raftpb.Entry
 //	00 't'               logPosition of the last truncated entry
+//	00 'z'               number of applied entries; see checkContinuity
 var (
 	appliedKey    = []byte{0, 'a'}
 	hardStateKey  = []byte{0, 'h'}
 	identityKey   = []byte{0, 'i'}
 	truncatedKey  = []byte{0, 't'}
+	entryCountKey = []byte{0, 'z'}
 	stateStartKey = []byte{0x01}
 	stateEndKey   = []byte{0xff}
 )

@@ -187,6 +187,40 @@ func TestDamagedDatabaseIsSetAside(t *testing.T) {
 	require.True(t, hasFile)
 }
 
+// The manifest loses its last flush, while the newest write-ahead log still has the newest applied index.
+func TestTruncatedManifestMakesTheVoterRejoin(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	database, disk := c.getHost(3).current.Load().database, c.servers[3].disk.(*vfs.MemFS)
+	names, err := disk.List(testDataDirectory + "/catalog")
+	require.NoError(t, err)
+	slices.Sort(names)
+	manifestNames := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })
+	manifestName := "catalog/" + manifestNames[len(manifestNames)-1]
+	manifest, err := disk.UnsafeGetFileDataBuffer(testDataDirectory + "/" + manifestName)
+	require.NoError(t, err)
+	manifest = slices.Clone(manifest)
+	c.write("flushed", "value")
+	c.waitUntilHealthy()
+	require.NoError(t, database.Flush())
+	c.write("later", "1")
+	c.waitUntilHealthy()
+	c.write("later", "2")
+	c.waitUntilHealthy()
+	c.crash(3)
+	c.writeFile(3, manifestName, manifest)
+	// Pebble would recycle the flushed log sooner or later.
+	names, err = c.servers[3].disk.List(testDataDirectory + "/catalog")
+	require.NoError(t, err)
+	logNames := slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	for _, name := range logNames[:len(logNames)-1] {
+		require.NoError(t, c.servers[3].disk.Remove(testDataDirectory+"/catalog/"+name))
+	}
+	c.start(3)
+	c.waitUntilHealthy()
+	c.requireLocalValue(3, "flushed", "value")
+}
+
 func TestBitFlipInATableMakesTheVoterRejoin(t *testing.T) {
 	t.Run("found by scrubbing", func(t *testing.T) { checkBitFlipInTable(t, "large") })
 	t.Run("found at the start", func(t *testing.T) { checkBitFlipInTable(t, "loaded") })
