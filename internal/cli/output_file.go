@@ -22,6 +22,7 @@ func writeOutputFile(path string, write func(io.Writer) error) error {
 		if err != nil {
 			return err
 		}
+		enlargePipe(file)
 		return cmp.Or(write(file), file.Close())
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
