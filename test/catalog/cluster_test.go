@@ -34,12 +34,12 @@ type fixture struct {
 	contents map[string][]byte
 }
 
-// startFixture starts a cluster that collects garbage within seconds.
+// startFixture starts a cluster that collects garbage within seconds. The tests do not run in parallel,
+// because the connections of several clusters exceed the file descriptor limit of one process.
 func startFixture(t *testing.T, groupCount int, changeTiming func(*topology.Timing)) *fixture {
 	if testing.Short() {
 		t.Skip("starts a whole cluster")
 	}
-	t.Parallel()
 	timing := devcluster.DefaultTiming
 	timing.Retention, timing.SweepInterval = time.Second, time.Second
 	if changeTiming != nil {
