@@ -37,6 +37,11 @@ found it. The client now connects first and sends afterwards.
 Lookups are leaderless, at the price of 7 requests beside the 54 for the shares. Only one voter sends the segments, which for 10,000
 parts are about a megabyte, and that voter writes the audit record. Listings have no single conflict key, and keep ReadIndex.
 
+On separate machines a few lookups still took 565 ms when a dead voter was replaced. The voters disagreed on their membership, and
+the lookup waited for the dead one until its 500 ms timeout. It now falls back to ReadIndex once a quorum has replied without a
+decision and two hedge delays have passed. The longest lookup in five runs of `BenchmarkLookupDuringVoterReplacement` was 17, 38, 57,
+503 and 504 ms before, and 28, 43, 49, 92 and 94 ms after, on the busy machine.
+
 ## Grace period of a returning zone
 
 The first controller started a group's grace period when the group went down. On separate machines, a zone was partitioned for

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -48,7 +49,9 @@ type leaderlessLookup struct {
 	unasked      []topology.ServerID
 	done         chan *transport.Call
 	pendingCount int
-	tally        quorum.Tally[lookupAnswer]
+	// replyCount counts the answers and refusals of voters that were reached.
+	replyCount int
+	tally      quorum.Tally[lookupAnswer]
 	// decision is the quorum's answer, once there is one.
 	decision *lookupAnswer
 	// versions holds the versions received so far, current or not.
@@ -74,15 +77,17 @@ func (l *leaderlessLookup) run(ctx context.Context) *StampedLookupResponse {
 	defer cancel()
 	l.unasked = l.client.listVoters()
 	l.done = make(chan *transport.Call, len(l.unasked)+1)
+	quorumSize := len(l.unasked)/2 + 1
 	// One voter beyond the quorum hides a single slow one.
-	initialCount := min(len(l.unasked)/2+2, len(l.unasked))
+	initialCount := min(quorumSize+1, len(l.unasked))
 	var latency time.Duration
 	for _, voter := range l.unasked[:initialCount] {
 		latency = max(latency, l.client.transport.GetLoad(voter).Latency)
 	}
 	l.askVoters(1, versionTag)
 	l.askVoters(initialCount-1, idOnlyTag)
-	hedgeTimer := time.NewTimer(minLookupHedgeDelay + 2*latency)
+	lookupHedgeDelay, expiryCount := minLookupHedgeDelay+2*latency, 0
+	hedgeTimer := time.NewTimer(lookupHedgeDelay)
 	defer hedgeTimer.Stop()
 	for l.pendingCount > 0 {
 		select {
@@ -98,9 +103,17 @@ func (l *leaderlessLookup) run(ctx context.Context) *StampedLookupResponse {
 			if l.decision == nil {
 				l.askVoters(len(l.unasked), idOnlyTag)
 			}
+			if expiryCount++; expiryCount == 1 {
+				hedgeTimer.Reset(lookupHedgeDelay)
+			}
 		}
 		if answer := l.resolveDecision(); answer != nil {
 			return answer
+		}
+		// A quorum has replied without a decision, as during a change of voters, and the others have had
+		// their time. They may be dead, so ReadIndex is quicker than waiting for them.
+		if l.decision == nil && expiryCount > 1 && l.replyCount >= quorumSize {
+			return nil
 		}
 	}
 	return nil
@@ -126,6 +139,9 @@ func (l *leaderlessLookup) sendRequests(voters []topology.ServerID, tag int) {
 // recordAnswer reports whether call holds an answer.
 func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 	l.isVersionLate = l.isVersionLate || call.Tag == versionTag
+	if !errors.Is(call.Err, transport.ErrNotSent) {
+		l.replyCount++
+	}
 	if call.Err != nil {
 		return false
 	}

@@ -1,10 +1,17 @@
 package service_test
 
 import (
+	"context"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 // BenchmarkReadDuringElection reports the longest read in the 3 s after the leader stops.
@@ -32,4 +39,36 @@ func BenchmarkReadDuringElection(b *testing.B) {
 			b.ReportMetric(longest.Seconds()*1000, "longest-ms")
 		})
 	}
+}
+
+// BenchmarkLookupDuringVoterReplacement reports the longest lookup until a voter that died silently is replaced.
+func BenchmarkLookupDuringVoterReplacement(b *testing.B) {
+	var longest time.Duration
+	for b.Loop() {
+		c := startCluster(b, 5, setShortGracePeriod)
+		c.startSpares(0)
+		c.commit("key", 1)
+		dead := c.config.InitialVoters[0]
+		if dead == c.getStatus().Leader {
+			dead = c.config.InitialVoters[1]
+		}
+		credentials := c.identities.NewAdministratorCredentials()
+		client := catalog.NewClient(c.network.NewClient(transport.ClientOptions{Credentials: credentials,
+			Dial: func(ctx context.Context, server topology.ServerID, address string) (net.Conn, error) {
+				if server == dead {
+					<-ctx.Done()
+				}
+				return c.network.Dial(ctx, server, address)
+			}}), credentials)
+		_, err := client.GetMap(c.ctx)
+		require.NoError(b, err)
+		c.requireSize(client, "key", 1)
+		c.setDown(true, dead)
+		for slices.Contains(client.GetCachedMap().Voters, dead) {
+			startTime := time.Now()
+			c.requireSize(client, "key", 1)
+			longest = max(longest, time.Since(startTime))
+		}
+	}
+	b.ReportMetric(longest.Seconds()*1000, "longest-ms")
 }

@@ -3,6 +3,7 @@ package service
 import (
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -54,9 +55,10 @@ func (h healthTracker) listReceivers(summary *state.Summary) [][]topology.GroupI
 	return receivers
 }
 
-// isLost reports whether a group has not been intact for longer than gracePeriod.
+// isLost reports whether a group has not been intact for longer than gracePeriod. However short that
+// is, every group first gets the time to report to this leader.
 func (h healthTracker) isLost(group topology.GroupID, now, gracePeriod time.Duration) bool {
-	return !h[group].isIntact && now-h[group].since > gracePeriod
+	return !h[group].isIntact && now-h[group].since > gracePeriod && now > catalog.GroupReportInterval+catalog.GroupSilenceTimeout
 }
 
 // isSettled reports whether a group has been intact for longer than the settling time.

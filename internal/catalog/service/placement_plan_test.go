@@ -93,6 +93,14 @@ func TestLostGroupMovesAfterTheGracePeriodToAllGroupsOfItsZone(t *testing.T) {
 	c.requireBalanced(t)
 }
 
+func TestNewLeaderWaitsForReportsDespiteAShortGracePeriod(t *testing.T) {
+	c := newPlannedCluster(10, 10)
+	c.Config.Timing.GracePeriod = time.Second
+	c.setUpCount(0, 0)
+	require.Empty(t, c.advance(2*time.Second))
+	require.NotEmpty(t, c.advance(4*time.Second))
+}
+
 func TestNothingMovesInMaintenanceOrWithoutAnotherGroup(t *testing.T) {
 	c := newPlannedCluster(5, 5)
 	c.setUpCount(0, 0)
