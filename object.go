@@ -30,6 +30,7 @@ type Object struct {
 // OpenObject pins the current version of key with one linearizable lookup. ctx governs the Object's
 // ReadAt calls and how long it stays pinned. The caller must close the Object.
 func (c *Client) OpenObject(ctx context.Context, bucket, key string) (*Object, error) {
+	c.engine.Catalog.PrefetchMap()
 	record, err := c.lookUpVersion(ctx, bucket, key)
 	if err != nil {
 		return nil, err

@@ -78,6 +78,7 @@ func (c *Client) checkWritable(ctx context.Context, bucket, key string) error {
 	if _, isKnown := c.knownBuckets.Load(bucket); isKnown {
 		return nil
 	}
+	c.engine.Catalog.PrefetchMap()
 	if _, err := c.StatBucket(ctx, bucket); err != nil {
 		return err
 	}

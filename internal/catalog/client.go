@@ -69,6 +69,13 @@ func (c *Client) GetMap(ctx context.Context) (*topology.Map, error) {
 	return c.GetCachedMap(), nil
 }
 
+// PrefetchMap starts to fetch the map if none is cached, so that this overlaps the caller's first request.
+func (c *Client) PrefetchMap() {
+	if c.GetCachedMap() == nil {
+		c.startRefresh(0)
+	}
+}
+
 func (c *Client) waitForFirstMap(ctx context.Context) (*topology.Map, error) {
 	err := newUnreachableError(nil)
 	for c.GetCachedMap() == nil {
