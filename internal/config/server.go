@@ -34,8 +34,9 @@ type Server struct {
 	// RepairNetworkRate and RepairDiskRate limit the bytes per second that repair sends, and reads or writes. Zero means no limit.
 	RepairNetworkRate ByteSize `toml:"repair_network_rate"`
 	RepairDiskRate    ByteSize `toml:"repair_disk_rate"`
-	// ForwardedAggregation selects the forwarded shape for the global repairs that this server plans.
-	ForwardedAggregation bool `toml:"forwarded_aggregation"`
+	// DirectAggregation selects the direct shape for the global repairs that this server plans. It saves 3 hops per job but
+	// doubles the bytes into the target group, so it suits zones with no bandwidth limit; see journal/aggregation-shape.md.
+	DirectAggregation bool `toml:"direct_aggregation"`
 
 	// Credentials, if not nil, replaces the credential files. In-process clusters set it.
 	Credentials *identity.Credentials `toml:"-"`

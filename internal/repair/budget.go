@@ -65,7 +65,7 @@ const (
 )
 
 // shareFactors gives a class with few servers a larger share, so that the roles of a job take about equally long.
-var shareFactors = [workClassCount]float64{globalKeyDealing: 1, globalDataDealing: 2, localWork: 3, globalAggregation: 3, coordination: 16}
+var shareFactors = [workClassCount]float64{globalKeyDealing: 1, globalDataDealing: 2, localWork: 3, globalAggregation: 8, coordination: 16}
 
 // work is one step of a role.
 type work struct {

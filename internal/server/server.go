@@ -179,7 +179,7 @@ func (s *Server) startServices() (err error) {
 	})
 	s.Scheduler = scheduler.New(scheduler.Options{
 		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger, GetGroupView: s.Monitor.GetView,
-		Budget: s.repairBudget, IsForwarded: s.config.ForwardedAggregation,
+		Budget: s.repairBudget, IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
 	})
 
 	for _, run := range []func(context.Context){s.Monitor.Run, s.Scheduler.Run, s.scrubber.Run, collector.FollowDeadLog, collector.RunSweeps} {

@@ -71,7 +71,7 @@ func startCluster(t *testing.T, groupCount int) *testbed {
 			listener, err := network.listen(id, settings.ListenAddress)
 			assert.NoError(t, err)
 			options.Listener, options.Dial = listener, network.dial
-			settings.RepairCPUShare, settings.ForwardedAggregation = 1, id.Group%2 == 0
+			settings.RepairCPUShare, settings.DirectAggregation = 1, id.Group%2 != 0
 		},
 	})
 	b.config = b.cluster.Session.Credentials.GetConfig()

@@ -80,7 +80,7 @@ func startCluster(test testing.TB, built executables, variant variant, seed uint
 	require.NoError(test, os.Setenv("GOMAXPROCS", "2"))
 	options := devcluster.Options{
 		Directory: directory, Executable: built.production, GroupCount: variant.GroupCount, Timing: campaignTiming,
-		ServerSettings: map[string]any{"forwarded_aggregation": variant.IsForwarded, "repair_cpu_share": 1.0},
+		ServerSettings: map[string]any{"direct_aggregation": !variant.IsForwarded, "repair_cpu_share": 1.0},
 	}
 	if variant.HasHooks {
 		options.Executable = built.faultNode

@@ -106,7 +106,7 @@ func (s *Scheduler) runBatch(ctx context.Context, task *task, batch *batch) erro
 func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error {
 	jobs, jobContext := errgroup.WithContext(ctx)
 	for ranges := range batch.splitJobs {
-		weight := max(ranges.byteCount, maxRunningBytes/maxRunningJobCount)
+		weight := max(ranges.byteCount, s.maxRunningBytes/maxRunningJobCount)
 		if err := s.admitJob(jobContext, weight, ranges.byteCount*int64(batch.targets.Count())); err != nil {
 			return cmp.Or(jobs.Wait(), err)
 		}

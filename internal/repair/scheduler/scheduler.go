@@ -26,9 +26,10 @@ import (
 const (
 	// workerCount is the number of placements that a group repairs at once.
 	workerCount = topology.PlacementsPerGroup
-	// maxRunningBytes, per share index, and maxRunningJobCount limit the jobs that a group runs at once.
-	maxRunningBytes    = 5 * maxJobBytes
+	// A group runs up to maxRunningJobCount jobs at once. Their bytes per share index, times memoryPerJobByte, fit in
+	// the memory limit: that is what the busiest participant of a stream of jobs holds.
 	maxRunningJobCount = 64
+	memoryPerJobByte   = 20
 	// roleCheckInterval is the longest time for which a coordinator works on without checking that it still is one.
 	roleCheckInterval = 2 * time.Second
 	// pollInterval is the time between two checks of a condition that delays queued work.
@@ -51,18 +52,22 @@ type Options struct {
 	GetGroupView func() membership.View
 	// Budget paces the start of jobs. Nil means no limit.
 	Budget *repair.Budget
+	// MemoryLimit is that of the participants, which the coordinator assumes to equal its own. Zero selects the default.
+	MemoryLimit int
 	// IsForwarded selects forwarded aggregation for global repairs. See "Aggregation" in docs/repair.md.
 	IsForwarded bool
 }
 
 // Scheduler runs on every server, and works only while the server is its group's coordinator.
 type Scheduler struct {
-	options  Options
-	group    topology.GroupID
-	zone     int
-	updates  chan struct{}
-	jobBytes *semaphore.Weighted
-	suspects suspects
+	options Options
+	group   topology.GroupID
+	zone    int
+	updates chan struct{}
+	// maxRunningBytes is the capacity of jobBytes.
+	maxRunningBytes int64
+	jobBytes        *semaphore.Weighted
+	suspects        suspects
 	// rateLimiter applies the operator's limit.
 	rateLimiter wait.Limiter
 
@@ -82,8 +87,10 @@ func New(options Options) *Scheduler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Budget = cmp.Or(options.Budget, &repair.Budget{})
 	self := options.Credentials.GetSelf()
+	maxRunningBytes := int64(max(cmp.Or(options.MemoryLimit, repair.DefaultMemoryLimit)/memoryPerJobByte, repair.MaxJobBytes))
 	return &Scheduler{
-		options: options, group: self.Server.Group, zone: self.Zone,
+		maxRunningBytes: maxRunningBytes,
+		options:         options, group: self.Server.Group, zone: self.Zone,
 		updates: make(chan struct{}, 1), jobBytes: semaphore.NewWeighted(maxRunningBytes),
 	}
 }

@@ -28,7 +28,7 @@ type options struct {
 	dataset                                bench.Dataset
 	rate, readShare                        float64
 	gracePeriod, healthyDuration           time.Duration
-	isForwarded                            bool
+	isDirect                               bool
 	scenarioNames                          []string
 }
 
@@ -49,7 +49,7 @@ func parseOptions() (*options, error) {
 	flag.Float64Var(&o.readShare, "read-share", 0.87, "fraction of operations that are reads")
 	flag.DurationVar(&o.gracePeriod, "grace-period", 5*time.Second, "time from the detection of a loss to the start of its rebuild")
 	flag.DurationVar(&o.healthyDuration, "healthy-duration", 20*time.Second, "length of the measurement before the loss")
-	flag.BoolVar(&o.isForwarded, "forwarded", false, "use forwarded aggregation")
+	flag.BoolVar(&o.isDirect, "direct", false, "use direct aggregation")
 	known := strings.Join(slices.Sorted(maps.Keys(scenarios)), ", ")
 	names := flag.String("scenarios", "zipf", "comma-separated list of "+known)
 	flag.Parse()

@@ -97,8 +97,8 @@ func (t *testbed) startCluster(ctx context.Context) error {
 	clusterOptions := devcluster.Options{
 		Directory: filepath.Join(directory, "cluster"), Executable: t.executable, GroupCount: t.groupCount, BasePort: t.basePort, Timing: defaults.Timing,
 	}
-	if t.isForwarded {
-		clusterOptions.ServerSettings = map[string]any{"forwarded_aggregation": true}
+	if t.isDirect {
+		clusterOptions.ServerSettings = map[string]any{"direct_aggregation": true}
 	}
 	if t.cluster, err = devcluster.Provision(clusterOptions); err != nil {
 		return err
