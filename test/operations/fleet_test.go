@@ -47,7 +47,14 @@ func (o operator) startLoad(configPath string) (finishLoad func()) {
 	return func() {
 		cancel()
 		<-done
-		requireNoFailure(result, err)
+		require.NoError(o, err)
+		for _, second := range result.Series {
+			if second.Reads.FailureCount+second.Writes.FailureCount > 0 {
+				startTime := result.StartTime.Add(time.Duration(second.StartSeconds) * time.Second)
+				o.Logf("%s: %d reads and %d writes failed", startTime.Format(time.TimeOnly), second.Reads.FailureCount, second.Writes.FailureCount)
+			}
+		}
+		require.NoError(o, result.GetError())
 		require.Positive(o, result.Reads.Count)
 		require.Positive(o, result.Writes.Count)
 		o.Logf("%d reads %+v ms, %d writes %+v ms", result.Reads.Count, result.Reads.Latency, result.Writes.Count, result.Writes.Latency)

@@ -53,7 +53,7 @@ func (o operator) requireSuccess(line string, arguments ...string) string {
 	o.Helper()
 	startedAt := time.Now()
 	output := devclustertest.RequireSuccess(o, o.cluster, append(o.expandLine(line), arguments...)...)
-	o.Logf("coset %s (%.1f s)\n%s", line, time.Since(startedAt).Seconds(), output)
+	o.Logf("%s: coset %s (%.1f s)\n%s", startedAt.Format(time.TimeOnly), line, time.Since(startedAt).Seconds(), output)
 	return output
 }
 
