@@ -16,8 +16,9 @@ type member struct {
 	isKnown   bool
 	isPolling bool
 	// status is the last answer. Its Up is false if a poll has failed since.
-	status     Status
-	receivedAt time.Time
+	status        Status
+	receivedAt    time.Time
+	arrivalNumber uint64
 }
 
 // coordinateGroup polls and reports until ctx ends or a lower slot takes over.
@@ -67,9 +68,12 @@ func (m *Monitor) pollMember(ctx context.Context, server topology.ServerID, requ
 		// A connection that was closed for a renewed certificate, or a pause of this process, says nothing of the member.
 		status, err = m.fetchStatus(ctx, server, request)
 	}
-	if ctx.Err() != nil {
-		return
+	if ctx.Err() == nil {
+		m.recordPoll(server, status, err)
 	}
+}
+
+func (m *Monitor) recordPoll(server topology.ServerID, status *Status, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	record := &m.members[server.Slot]
@@ -77,6 +81,10 @@ func (m *Monitor) pollMember(ctx context.Context, server topology.ServerID, requ
 	record.isKnown, record.isPolling, record.status.Up = true, false, false
 	if err == nil {
 		record.status, record.receivedAt = *status, time.Now()
+	}
+	if record.status.Up && !previous.status.Up {
+		m.lastArrivalNumber++
+		record.arrivalNumber = m.lastArrivalNumber
 	}
 	if previous.status.Up && err != nil {
 		m.options.Logger.Warn("a server of the group is down", "member", server, "error", err)
@@ -143,7 +151,9 @@ func (m *Monitor) GetView() View {
 		if !member.isKnown {
 			return View{}
 		}
-		view.Members = append(view.Members, Member{Up: member.status.Up, BootID: member.status.BootID, DamageCount: member.status.DamageCount})
+		view.Members = append(view.Members, Member{
+			Up: member.status.Up, BootID: member.status.BootID, DamageCount: member.status.DamageCount, ArrivalNumber: member.arrivalNumber,
+		})
 	}
 	return view
 }

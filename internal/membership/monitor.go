@@ -75,8 +75,9 @@ type Monitor struct {
 	lastPoll time.Time
 	poller   topology.ServerID
 	// members is indexed by slot. It is nil unless this server is a coordinator.
-	members []member
-	update  pollRequest
+	members           []member
+	update            pollRequest
+	lastArrivalNumber uint64
 }
 
 // New registers the poll method with options.Server.

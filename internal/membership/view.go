@@ -7,6 +7,9 @@ type Member struct {
 	BootID uint64
 	// DamageCount is the number of corrupt shares that the server has dropped since it started.
 	DamageCount uint64
+	// ArrivalNumber changes each time that the server comes up. It tells a reader that missed the view in which the
+	// server was down, and in which repair therefore skipped it.
+	ArrivalNumber uint64
 }
 
 // View is a server's current knowledge of its group.
