@@ -1,0 +1,86 @@
+# Large files: the client's side
+
+The first version wrote 1 GB through the CLI for about 20 CPU-seconds and read it for 15, against targets of 7 and 4.
+All figures are for 75 servers on tmpfs and a 32-vCPU AMD EPYC virtual machine, with clients and servers together.
+Single changes were measured as CPU time, in alternating runs, while other work kept the machine saturated. Server time
+then also contains idle work and the host's page faults, so only client time is exact to 10%.
+
+## Profile
+
+The arithmetic was not the problem. On the servers, a third of the time went into context switches and the Go
+runtime's monitor thread: about 400 us per 64 KiB message, of which the bytes explain 70. The client ran a garbage
+collection every 20 ms and took 120,000 page faults per GB.
+
+## What each change gained alone
+
+| Change | Measure, median of 3 | Before | After |
+|---|---|---|---|
+| One free list per large size class, in place of `sync.Pool` | client CPU-s/GB, put; get | 8.3; 4.9 | 6.7; 3.8 |
+| | page faults, put | 122,000 | 46,000 |
+| Messages of 255 KiB in place of 64 KiB | client CPU-s/GB, put; get | 6.7; 3.8 | 5.2; 3.2 |
+| | server CPU-s/GB, get | 6.3 | 4.9 |
+| Batches encoded in parallel chunks, which read the file themselves | client CPU-s/GB, put | 5.7 | 5.8 |
+| Collect only at the memory limit | client CPU-s, cold get of a small file | 0.22 | 0.15 |
+| 512 small files of a tree at a time, in place of 128 (one run, 20,000 files) | CPU-s, put; get | 237; 159 | 173; 115 |
+| 1 MiB pipes (2 runs) | client context switches per GB | 32,000 | 11,000 |
+| The map fetched during the first lookup | round trips of a cold get; put | 5; 6 | 4; 5 |
+| `fallocate` before a download to ext4 (isolated writes, one run) | CPU-s/GB | 0.33 | 0.22 |
+
+A `sync.Pool` keeps one object per processor that no other can take. With 32 processors and buffers of megabytes, that
+stranded more than the memory limit left free. Parallel chunks save no CPU. They are what makes 255 KiB messages usable:
+a batch is then 11 MB of file, which one core takes about 30 ms to encode, and only six fit in memory.
+
+Parallel decoding within a batch, and `Reader.WriteToAt`, shorten the serial tail of a 50 MB read. Neither was measured alone.
+
+## Together, on a quiet machine
+
+`go run ./test/benchmark -suites 'large-tmpfs|medium' -repeats 2`, three alternating runs of commits 955dd60 and 01f7b42.
+Each run reports the higher of its two values, and each cell is the median of the runs. The second commit also has
+changes to the servers, and not yet `WriteToAt`. docs/performance.md has the current figures.
+
+| Work | Before, MB/s | After, MB/s | MinIO's best, MB/s | CPU-s/GB before | After |
+|---|---|---|---|---|---|
+| 1 GB, CLI, write | 839 | 1,824 | 1,835 | 20.5 | 12.1 |
+| 1 GB, CLI, read to tmpfs | 1,042 | 1,508 | 1,096 | 15.4 | 7.7 |
+| 50 MB, write | 1,195 | 1,842 | 692 | 17.9 | 12.2 |
+| 50 MB, read | 1,464 | 1,680 | 1,614 | 12.5 | 7.1 |
+| 8 clients, write | 1,859 | 2,687 | 1,555 | 15.1 | 11.0 |
+| 8 clients, read | 2,609 | 4,017 | 3,307 | 11.0 | 6.6 |
+
+In the first pair of runs, three of Coset's four 1 GB reads fell to about 290 MB/s, and MinIO's to 200.
+
+## What remains
+
+Writes and parallel reads are now bound by CPU. From the profiles, in CPU-seconds per GB of file:
+
+| Part | Write | Read |
+|---|---|---|
+| AES-GCM: the segment once, TLS at both ends | 1.9 | 1.5 |
+| Entropy | 1.4 | 0 |
+| Field arithmetic and fingerprints | 1.1 | 0.8 |
+| Copies in crypto/tls and in loopback TCP | about 2 | about 1.5 |
+| tmpfs, on the servers and for the client's file | about 2.2 | about 1.2 |
+
+These alone exceed both targets. The rest is thread wake-ups, page faults and handshakes. AES-GCM is the one part with
+a large factor left: Go's has no VAES kernel, and the machine's Linux is built without kernel TLS. Using VAES would take a cipher and a
+TLS record layer of our own, which is too much unreviewed cryptography for at most a quarter of the time.
+
+## What did not help
+
+| Idea | Result |
+|---|---|
+| Huge pages for the client's buffers | Page faults fell from 48,000 to 11,000, but system time for a get doubled, from 0.7 to 1.4 s. |
+| Staggering the share buffers against cache-set conflicts | Encoding 0.81 against 0.80 s/GB, decoding 0.69 against 0.71. |
+| Parallel `pwrite` to the output file | No faster, and twice the CPU: the inode lock serializes it. |
+| Writing the output through `mmap` | On tmpfs, from 2.5 times faster to 2.5 times slower between runs, always at 1.6 to 5.5 times the CPU. On ext4, at least 2 times slower. |
+| A timer slack of 1 ms on the servers, to quiet the monitor thread | About 15% less server time for reads. Not adopted, since it delays every timer and the hand-off of blocked system calls. |
+
+## Other conditions
+
+| Condition | Result |
+|---|---|
+| Round trips of 400 ms, injected at the client | 1 GB took 17 more round trips to write than a small file, and 20 more to read: 50 MB per round trip. At 20 ms, the default window therefore allows about 2.5 GB/s. |
+| A stream of 20 GB through pipes, on the saturated machine | 25 s to write and 22 s to read, with equal checksums and at most 214 MiB resident. |
+| A client on 2 cores | 4.3 CPU-s/GB to write and 1.6 to read, against 5.1 and 2.6 on 32. |
+| The 128-bit PCLMULQDQ kernel, as on a CPU without VPCLMULQDQ | Client CPU 1.5 times that with AVX-512. |
+| A group plus 2 servers down | Client CPU 2.7 against 2.5 s/GB to read. |
