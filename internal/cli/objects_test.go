@@ -50,7 +50,7 @@ func TestObjectCommands(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	t.Setenv(configVariable, cluster.GetClientConfigPath())
 	for name, test := range map[string]func(*testing.T){
-		"files": testFileCommands, "trees": testTreeCommands, "unsafe keys": testUnsafeKeys, "interrupt": testInterruptedPut,
+		"files": testFileCommands, "trees": testTreeCommands, "unsafe keys": testUnsafeKeys, "interrupt": testInterruptedPut, "bench": testBenchCommand,
 		"bad input": func(t *testing.T) { testBadObjectInput(t, cluster.EnrolClient("reader", "genomes:read")) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func testBenchCommand(t *testing.T) {
+	output := runSuccessfully(t, "bench", "--objects", "8", "--size", "0-100KB", "--operations", "40", "--clients", "2", "--read-share", "0.5")
+	lines := strings.Split(strings.TrimSpace(output), "\n")
+	var report benchReport
+	require.NoError(t, json.Unmarshal([]byte(lines[len(lines)-1]), &report))
+	require.Equal(t, 8, report.Populate.Writes.Count)
+	require.Equal(t, 40, report.Reads.Count+report.Writes.Count)
+	require.Positive(t, report.Reads.FirstByte.P50)
+
+	for _, flag := range []string{"--size=2KB-1KB", "--size=big", "--objects=0", "--clients=0", "--read-share=2", "--rate=-1"} {
+		runWithInput(t, exitUsage, "", "bench", flag)
+	}
+	runWithInput(t, exitNotFound, "", "bench", "--bucket", "absent")
+}
