@@ -59,6 +59,8 @@ type call[Request, Value any] struct {
 	// isAmbiguous is set once an attempt has failed in a way that does not exclude its execution.
 	isAmbiguous bool
 	lastErr     error
+	// rejecters are the servers with which the TLS handshake failed on a certificate.
+	rejecters []topology.ServerID
 }
 
 type attemptResult[Value any] struct {
@@ -156,13 +158,12 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		if leader := c.client.leader.Load(); leader != nil && *leader == result.server && errcode.GetCode(result.err) != errcode.Overloaded {
 			c.client.leader.CompareAndSwap(leader, nil)
 		}
-		// One server's certificate may be bad. If a whole round fails with nothing else, the client's is.
-		isRejected := errcode.GetCode(result.err) == errcode.Permission
-		if !isRejected || c.lastErr == nil || errcode.GetCode(c.lastErr) == errcode.Permission {
-			c.lastErr = result.err
-			return isRejected && len(c.candidates) == 0 && len(c.pending) == 0, result.err
+		c.lastErr = result.err
+		// One server's certificate may be bad. If as many servers as a quorum reject the handshake, the client's is.
+		if errcode.GetCode(result.err) == errcode.Permission && !slices.Contains(c.rejecters, result.server) {
+			c.rejecters = append(c.rejecters, result.server)
 		}
-		return false, nil
+		return len(c.rejecters) > len(c.client.credentials.GetConfig().InitialVoters)/2, result.err
 	}
 	reply := result.reply
 	if c.route != toAnyServer {
