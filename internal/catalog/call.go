@@ -51,6 +51,8 @@ type call[Request, Value any] struct {
 	route    route
 	// checkReply, if set, may reject an executed request. The call then tries again.
 	checkReply func(*Reply[Value]) error
+	// executors holds the server that answered each earlier run of this call. A further run asks another one.
+	executors []topology.ServerID
 
 	candidates []topology.ServerID // the servers that this round has not tried
 	pending    []topology.ServerID // the servers with an attempt in flight
@@ -93,6 +95,7 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 		select {
 		case result := <-c.results:
 			if isFinal, err := c.handleResult(result); isFinal {
+				c.executors = append(c.executors, result.server)
 				return result.reply, err
 			}
 		case <-timer.C:
@@ -120,7 +123,9 @@ func (c *call[Request, Value]) startRound() {
 
 // startAttempt sends the request to the next candidate, and reports whether there was one.
 func (c *call[Request, Value]) startAttempt(ctx context.Context) bool {
-	c.candidates = slices.DeleteFunc(c.candidates, func(server topology.ServerID) bool { return slices.Contains(c.pending, server) })
+	c.candidates = slices.DeleteFunc(c.candidates, func(server topology.ServerID) bool {
+		return slices.Contains(c.pending, server) || slices.Contains(c.executors, server)
+	})
 	if len(c.candidates) == 0 {
 		return false
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -31,8 +32,27 @@ func (c *Client) ListDeadSegments(ctx context.Context, group topology.GroupID, c
 }
 
 // ClassifyShares returns one statement for each of up to MaxSegmentBatchSize shares in the caller's group.
+// A statement that permits deletion is returned only if a second voter confirms it, and becomes FateUnknown otherwise:
+// FateDead rests on the absence of a record, which one voter with a damaged state would report for live segments.
 func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, shares []ShareReference) ([]Statement, error) {
-	return queryBatch(ctx, c, ClassifyEndpoint, &ClassifyRequest{Group: group, Shares: shares}, len(shares))
+	if len(shares) == 0 {
+		return nil, nil
+	}
+	classification := newCall(c, ClassifyEndpoint, &ClassifyRequest{Group: group, Shares: shares}, toAnyVoter)
+	statements, err := fetchBatch(ctx, classification, len(shares))
+	if err != nil || !slices.ContainsFunc(statements, func(statement Statement) bool { return statement.PermitsDeletion(0) }) {
+		return statements, err
+	}
+	confirmations, err := fetchBatch(ctx, classification, len(shares))
+	if err != nil {
+		return nil, err
+	}
+	for index, statement := range statements {
+		if fate := confirmations[index].Fate; statement.PermitsDeletion(0) && fate != statement.Fate && fate != FateDead {
+			statements[index] = Statement{ID: statement.ID, Fate: FateUnknown}
+		}
+	}
+	return statements, nil
 }
 
 // ReportGroup sends the state of the caller's group to the leader. A group that does not report for

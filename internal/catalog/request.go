@@ -26,7 +26,11 @@ func queryBatch[Request, Element any](ctx context.Context, client *Client, endpo
 	if length == 0 {
 		return nil, nil
 	}
-	elements, err := query(ctx, client, endpoint, request)
+	return fetchBatch(ctx, newCall(client, endpoint, request, toAnyVoter), length)
+}
+
+func fetchBatch[Request, Element any](ctx context.Context, call *call[Request, []Element], length int) ([]Element, error) {
+	elements, err := fetchValue(ctx, call)
 	if err != nil {
 		return nil, err
 	}

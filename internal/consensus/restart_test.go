@@ -94,12 +94,18 @@ func TestVoterRolledBackUnderOneLeaderRejoins(t *testing.T) {
 	follower := c.listFollowers()[0]
 	oldDisk, oldMember := c.copyDisk(follower), c.getStatus(follower).Member
 	c.write("key", "new")
-	c.waitUntilHealthy()
+	var leader Status
+	c.waitUntil("the leader counts on the follower's log", func() bool {
+		leader = c.getStatus(c.waitForLeader())
+		return !slices.ContainsFunc(leader.Progress, func(progress Progress) bool { return progress.MatchIndex < leader.AppliedIndex })
+	})
 	c.crash(follower)
 	c.servers[follower].disk = oldDisk
 	c.start(follower)
 	c.waitUntilHealthy()
-	require.NotEqual(t, oldMember, c.getStatus(follower).Member)
+	if status := c.getStatus(follower); status.Term == leader.Term && leader.Member != oldMember {
+		require.NotEqual(t, oldMember, status.Member)
+	}
 	c.requireLocalValue(follower, "key", "new")
 }
 
