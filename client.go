@@ -90,10 +90,15 @@ func (c *Client) GetMemoryLimit() int64 { return c.engine.MemoryLimit }
 func (c *Client) GetStatistics() Statistics { return Statistics(c.engine.GetStatistics()) }
 
 // callCatalog runs one catalog request under the client's timeout.
-func callCatalog[Request, Result any](ctx context.Context, c *Client, call func(context.Context, Request) (Result, error), request Request) (Result, error) {
+func callCatalog[Request, Result any](ctx context.Context, c *Client, call func(context.Context, Request) (Result, error), request Request) (result Result, err error) {
+	release, err := c.engine.CatalogAdmission.Acquire(ctx)
+	if err != nil {
+		return result, err
+	}
+	defer release()
 	timeoutContext, cancel := context.WithTimeoutCause(ctx, c.engine.Timeout, transfer.ErrTimeout)
 	defer cancel()
-	result, err := call(timeoutContext, request)
+	result, err = call(timeoutContext, request)
 	if err != nil && ctx.Err() != nil && errcode.GetCode(err) != errcode.OutcomeUnknown {
 		err = ctx.Err()
 	}

@@ -41,6 +41,17 @@ slack makes 70. During one fsync it wakes a dozen times, and it took 23% of a se
 | `io_uring` or AIO | Not built: it bypasses the file system interface through which the fault tests inject errors. |
 | A larger timer slack | Chosen. Only the parent can set it for that thread, so `coset dev` and the systemd unit do. Timers fire up to 0.5 ms later. |
 
+## Overload
+
+The servers' refusal of excess requests was meant to prevent a collapse, and did not. One client offered 15,000 operations/s
+for 3 s, six times what the loaded machine could serve: 43,540 of 45,154 operations failed, and 31 per second succeeded. An
+operation needs 54 servers at once, and with all of them in progress nearly each one missed a server and retried.
+
+The client now admits 768 lookups, 768 fetches and 768 small writes at a time, and queues the rest in order. The same load
+then had no failure, at 2,590 operations/s. A slot expires after 3 s, because a write may wait for its input, which may be a
+read of the same client. Overload from thousands of separate clients still depends on the servers' refusals and the clients'
+backoff; it was not measured here.
+
 ## Wrong guesses
 
 - Batching the writes in one goroutine was expected to halve their cost, and gave 7%. The store already shared fsyncs. The

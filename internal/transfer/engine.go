@@ -59,6 +59,10 @@ type Statistics struct {
 // Engine holds what the transfers of one client share. It is safe for concurrent use.
 type Engine struct {
 	Options
+	// CatalogAdmission admits the catalog requests that start an operation.
+	CatalogAdmission              Admission
+	readAdmission, writeAdmission Admission
+
 	budget     budget
 	health     health
 	hedgeRatio hedgeRatio
@@ -75,7 +79,10 @@ type Engine struct {
 
 // NewEngine returns an Engine. It does no I/O.
 func NewEngine(options Options) *Engine {
-	engine := &Engine{Options: options}
+	engine := &Engine{
+		Options: options, CatalogAdmission: newAdmission(options.Timeout),
+		readAdmission: newAdmission(options.Timeout), writeAdmission: newAdmission(options.Timeout),
+	}
 	engine.budget.limitBytes = options.MemoryLimit
 	return engine
 }

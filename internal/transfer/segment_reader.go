@@ -131,6 +131,11 @@ func (s *openSegment) resolveServers(ctx context.Context, isRefresh bool, timeou
 // readSpans fetches, decodes and authenticates spans in one round trip. It retries until the
 // engine's timeout passes without progress. The caller releases each span's plaintext, also after an error.
 func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
+	release, err := s.engine.readAdmission.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	startTime := getMonotonicTime()
 	getDeadline := func() time.Duration {
 		return max(startTime, time.Duration(s.progressTime.Load())) + s.engine.Timeout

@@ -36,6 +36,13 @@ type WriteRequest struct {
 // A long stream is replayed from the cluster: when the write rule can no longer hold, the segment is
 // ended on the remaining servers, never registered, and read back as the start of the next attempt.
 func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
+	if request.SizeHint > 0 && request.SizeHint <= maxAdmittedWriteSize {
+		release, err := e.writeAdmission.Acquire(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	e.budget.transferCount.Add(1)
 	defer e.budget.transferCount.Add(-1)
 	in, err := newInput(request.Input, request.SizeHint, &e.budget)
