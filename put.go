@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/transfer"
 )
@@ -72,8 +71,9 @@ func (c *Client) checkWritable(ctx context.Context, bucket, key string) error {
 	if err := validateName(bucket, key); err != nil {
 		return err
 	}
-	if self := c.engine.Credentials.GetSelf(); !self.CanWrite(bucket) {
-		return errcode.New(errcode.Permission, "client %q has no write grant for bucket %q; ask an administrator for one", self.Name, bucket)
+	self := c.engine.Credentials.GetSelf()
+	if err := self.RequireGrant(self.CanWrite(bucket), "write", bucket); err != nil {
+		return err
 	}
 	if _, isKnown := c.knownBuckets.Load(bucket); isKnown {
 		return nil

@@ -5,26 +5,12 @@ import (
 	"github.com/tinmoor/coset/internal/identity"
 )
 
-// RequireGrant returns errcode.ErrPermission unless isGranted, which says whether peer has the named
-// grant on bucket.
-func RequireGrant(isGranted bool, peer *identity.Peer, grant, bucket string) error {
-	if isGranted {
-		return nil
-	}
-	return errcode.New(errcode.Permission, "%s has no %s grant on bucket %.80q; ask the cluster's operator for one", peer.GetSubject(), grant, bucket)
-}
-
-// RequireAdministrator returns errcode.ErrPermission unless peer may administer the cluster.
-func RequireAdministrator(peer *identity.Peer) error {
-	return RequireGrant(peer.IsAdministrator(), peer, "admin", identity.AllBuckets)
-}
-
 func requireWriter(peer *identity.Peer, bucket string) error {
-	return RequireGrant(peer.CanWrite(bucket), peer, "write", bucket)
+	return peer.RequireGrant(peer.CanWrite(bucket), "write", bucket)
 }
 
 func requireBucketAdministrator(peer *identity.Peer, bucket string) error {
-	return RequireGrant(peer.CanAdminister(bucket), peer, "admin", bucket)
+	return peer.RequireGrant(peer.CanAdminister(bucket), "admin", bucket)
 }
 
 // Authorize returns errcode.ErrPermission unless peer may request the mutation, which must have
@@ -48,13 +34,10 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return requireBucketAdministrator(peer, m.DeleteBucket.Name)
 	case m.ExtendRetention != nil:
 		bucket := m.ExtendRetention.Head.Descriptor.Bucket
-		return RequireGrant(peer.CanRead(bucket), peer, "read", bucket)
+		return peer.RequireGrant(peer.CanRead(bucket), "read", bucket)
 	case m.Move != nil, m.RecordReads != nil:
-		if !peer.IsServer() {
-			return errcode.New(errcode.Permission, "%s is not a server", peer.GetSubject())
-		}
-		return nil
+		return peer.RequireServer()
 	default:
-		return RequireAdministrator(peer)
+		return peer.RequireAdministrator()
 	}
 }

@@ -163,7 +163,7 @@ type joinResponse struct {
 
 // handleJoin starts an empty member. An invitation alone never makes a server give up usable state.
 func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinRequest) (*joinResponse, error) {
-	if err := requireServer(peer); err != nil {
+	if err := peer.RequireServer(); err != nil {
 		return nil, err
 	}
 	members := request.Membership.ListMembers()

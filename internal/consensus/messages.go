@@ -107,10 +107,3 @@ func (n *node) checkSenderLocked(peer *identity.Peer, clusterID uint64, message 
 	n.recordContactLocked(message)
 	return nil
 }
-
-func requireServer(peer *identity.Peer) error {
-	if !peer.IsServer() {
-		return errcode.New(errcode.Permission, "%s is not a server", peer.Name)
-	}
-	return nil
-}

@@ -28,7 +28,7 @@ type probeResponse struct {
 }
 
 func (h *Host) handleProbe(_ context.Context, peer *identity.Peer, _ *probeRequest) (*probeResponse, error) {
-	if err := requireServer(peer); err != nil {
+	if err := peer.RequireServer(); err != nil {
 		return nil, err
 	}
 	response := new(probeResponse)

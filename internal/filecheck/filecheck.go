@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tinmoor/coset/internal/health"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/shareapi"
@@ -39,7 +38,7 @@ type SegmentReport struct {
 // CheckFile authenticates every byte of a file and compares every share with it. Servers drop wrong shares, which
 // repair then rebuilds. It fails if the file is unreadable, or after timeout without progress.
 func CheckFile(ctx context.Context, cluster *session.Session, bucket, key string, timeout time.Duration) (*Report, error) {
-	if err := health.RequireAdministrator(cluster); err != nil {
+	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
 		return nil, err
 	}
 	lookupContext, cancel := context.WithTimeout(ctx, timeout)

@@ -49,8 +49,8 @@ type clusterState struct {
 }
 
 func (o *Operator) fetchState(ctx context.Context) (*clusterState, error) {
-	if self := o.Session.Credentials.GetSelf(); !self.IsAdministrator() {
-		return nil, errcode.New(errcode.Permission, "%s lacks the grant *:admin; use an administrator's configuration", self.GetSubject())
+	if err := o.Session.Credentials.GetSelf().RequireAdministrator(); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()

@@ -123,7 +123,7 @@ func (r *Report) AllServers() iter.Seq[*ServerReport] {
 
 // FetchReport asks the catalog and every server. It fails only if the caller is no administrator or nothing answers.
 func FetchReport(ctx context.Context, cluster *session.Session) (*Report, error) {
-	if err := RequireAdministrator(cluster); err != nil {
+	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
 		return nil, err
 	}
 	catalogContext, cancel := context.WithTimeout(ctx, catalogTimeout)
@@ -146,14 +146,6 @@ func FetchReport(ctx context.Context, cluster *session.Session) (*Report, error)
 		return nil, errcode.New(errcode.Unavailable, "none of the %d servers answers; check that the cluster runs: %v", report.ServersTotal, catalogErr)
 	}
 	return report, nil
-}
-
-// RequireAdministrator returns errcode.ErrPermission unless the session has an administrator's grant.
-func RequireAdministrator(cluster *session.Session) error {
-	if self := cluster.Credentials.GetSelf(); !self.IsAdministrator() {
-		return errcode.New(errcode.Permission, "client %s has no administrator's grant; use an administrator's configuration", self.Name)
-	}
-	return nil
 }
 
 // newReport summarizes inspections, which are in the order of config.ListServers.

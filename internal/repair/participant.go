@@ -65,15 +65,8 @@ func NewParticipant(options Options) *Participant {
 	return p
 }
 
-func requireServer(peer *identity.Peer) error {
-	if !peer.IsServer() {
-		return errcode.New(errcode.Permission, "only servers take part in repair; %s is a client", peer.Name)
-	}
-	return nil
-}
-
 func (p *Participant) handlePrepare(_ context.Context, peer *identity.Peer, job *Job) (*empty, error) {
-	if err := requireServer(peer); err != nil {
+	if err := peer.RequireServer(); err != nil {
 		return nil, err
 	}
 	a, err := newAttempt(p, peer.Server, job)
@@ -100,7 +93,7 @@ func (p *Participant) handlePrepare(_ context.Context, peer *identity.Peer, job 
 }
 
 func (p *Participant) findAttempt(peer *identity.Peer, id JobID) (*attempt, error) {
-	if err := requireServer(peer); err != nil {
+	if err := peer.RequireServer(); err != nil {
 		return nil, err
 	}
 	p.mutex.Lock()

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -42,8 +41,8 @@ func (p *Participant) GetStatistics() Statistics {
 }
 
 func (p *Participant) handleStatistics(_ context.Context, peer *identity.Peer, _ *struct{}) (*Statistics, error) {
-	if !peer.IsAdministrator() {
-		return nil, errcode.New(errcode.Permission, "%s is not an administrator", peer.Name)
+	if err := peer.RequireAdministrator(); err != nil {
+		return nil, err
 	}
 	statistics := p.GetStatistics()
 	return &statistics, nil

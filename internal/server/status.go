@@ -11,7 +11,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/buildinfo"
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/transport"
@@ -76,8 +75,8 @@ func (s *Server) GetTraffic(methods transport.Method, link transport.LinkClass) 
 }
 
 func (s *Server) handleInspect(_ context.Context, peer *identity.Peer, _ *struct{}) (*membership.Details, error) {
-	if !peer.IsAdministrator() {
-		return nil, errcode.New(errcode.Permission, "%s may not inspect servers; that needs an administrator's grant", peer.GetSubject())
+	if err := peer.RequireAdministrator(); err != nil {
+		return nil, err
 	}
 	details := &membership.Details{
 		ReadLatency:  s.shares.Reads.Latency.GetCounts(),

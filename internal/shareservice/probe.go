@@ -11,8 +11,10 @@ import (
 )
 
 func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
-	if !peer.IsAdministrator() && (request.Verify || !peer.IsServer()) {
-		return nil, errcode.New(errcode.Permission, "%s may not probe shares; that needs an administrator's grant", peer.GetSubject())
+	if request.Verify || !peer.IsServer() {
+		if err := peer.RequireAdministrator(); err != nil {
+			return nil, err
+		}
 	}
 	if len(request.Segments) > shareapi.MaxProbeCount {
 		return nil, errcode.New(errcode.Invalid, "a probe names %d segments; the limit is %d", len(request.Segments), shareapi.MaxProbeCount)

@@ -14,11 +14,11 @@ func hasAnyGrant(peer *identity.Peer, bucket string) bool {
 }
 
 func requireAnyGrant(peer *identity.Peer, bucket string) error {
-	return catalog.RequireGrant(hasAnyGrant(peer, bucket), peer, "read or write", bucket)
+	return peer.RequireGrant(hasAnyGrant(peer, bucket), "read or write", bucket)
 }
 
 func requireReader(peer *identity.Peer, bucket string) error {
-	return catalog.RequireGrant(peer.CanRead(bucket), peer, "read", bucket)
+	return peer.RequireGrant(peer.CanRead(bucket), "read", bucket)
 }
 
 func requireClient[Request any](peer *identity.Peer, _ *Request) error {
@@ -32,7 +32,7 @@ func requireServerOrAdministrator(peer *identity.Peer) error {
 	if peer.IsServer() {
 		return nil
 	}
-	return catalog.RequireAdministrator(peer)
+	return peer.RequireAdministrator()
 }
 
 func requireGroupMember(peer *identity.Peer, group topology.GroupID) error {

@@ -94,7 +94,7 @@ func (s *Service) registerBucketQueries() {
 	handleQuery(s, catalog.AuditEndpoint,
 		func(peer *identity.Peer, query *catalog.AuditQuery) error {
 			bucket := cmp.Or(query.Bucket, identity.AllBuckets)
-			return catalog.RequireGrant(peer.CanAdminister(bucket), peer, "admin", bucket)
+			return peer.RequireGrant(peer.CanAdminister(bucket), "admin", bucket)
 		},
 		func(view *state.View, _ *identity.Peer, query *catalog.AuditQuery) (*catalog.AuditPage, error) {
 			return view.ListAuditRecords(query), nil

@@ -1,0 +1,28 @@
+package identity
+
+import "github.com/tinmoor/coset/internal/errcode"
+
+// RequireGrant returns errcode.ErrPermission unless isGranted, which says whether the peer has the named
+// grant on bucket.
+func (p *Peer) RequireGrant(isGranted bool, grant, bucket string) error {
+	if isGranted {
+		return nil
+	}
+	return errcode.New(errcode.Permission, "%s has no %s grant on bucket %.80q; ask the cluster's operator for one", p.GetSubject(), grant, bucket)
+}
+
+// RequireAdministrator returns errcode.ErrPermission unless the peer may administer the cluster.
+func (p *Peer) RequireAdministrator() error {
+	if p.IsAdministrator() {
+		return nil
+	}
+	return errcode.New(errcode.Permission, "%s lacks the grant %s:admin; use an administrator's configuration", p.GetSubject(), AllBuckets)
+}
+
+// RequireServer returns errcode.ErrPermission unless the peer is a server.
+func (p *Peer) RequireServer() error {
+	if p.IsServer() {
+		return nil
+	}
+	return errcode.New(errcode.Permission, "%s is not a server", p.GetSubject())
+}
