@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/rand"
+	"encoding/hex"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -61,6 +62,16 @@ func (m *Mutation) GetWrittenSegment() *WrittenSegment {
 	default:
 		return nil
 	}
+}
+
+// FormatRequestID returns the ID under which errors and logs name the mutation: in hexadecimal, the tag of the
+// segment that it registers, or else the nonce of RequestID. Both are random and reveal no key.
+func (m *Mutation) FormatRequestID() string {
+	id := m.RequestID.Nonce
+	if written := m.GetWrittenSegment(); written != nil {
+		id = GetTag(written.Record.Descriptor.ComputeID())
+	}
+	return hex.EncodeToString(id[:])
 }
 
 // CreateBucketRequest creates a bucket.

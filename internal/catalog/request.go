@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/transport"
@@ -63,20 +64,24 @@ func (c *Client) mutate(ctx context.Context, mutation *Mutation) (*MutationResul
 		}
 		reply, err := c.sendMutation(ctx, mutation)
 		if err != nil {
-			return nil, err
+			return nil, addRequestID(err, mutation)
 		}
 		result := reply.Value
 		if result.Code == errcode.OK {
 			return result, nil
 		}
 		if result.Code != errcode.Stale {
-			return nil, result.GetError()
+			return nil, addRequestID(result.GetError(), mutation)
 		}
 		clusterMap, err := c.FetchMapVersion(ctx, reply.MapVersion)
 		if err != nil || !needsRequestID || !result.IsProvisional || clusterMap.UploadEpoch == mutation.RequestID.UploadEpoch {
-			return nil, result.GetError()
+			return nil, addRequestID(result.GetError(), mutation)
 		}
 	}
+}
+
+func addRequestID(err error, mutation *Mutation) error {
+	return fmt.Errorf("%w (request ID %s)", err, mutation.FormatRequestID())
 }
 
 // sendMutation returns a reply that is the mutation's one outcome, or an error.

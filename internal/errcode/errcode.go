@@ -4,6 +4,7 @@ package errcode
 import (
 	"errors"
 	"fmt"
+	"strconv"
 )
 
 // Code is an error category. The numeric values are part of the wire format.
@@ -57,6 +58,21 @@ var (
 	ErrWriteOnce      = New(WriteOnce, "bucket is write-once")
 	ErrNotLeader      = New(NotLeader, "not the catalog leader")
 )
+
+var codeNames = [...]string{
+	OK: "ok", Internal: "internal", NotFound: "not_found", BucketNotFound: "bucket_not_found", UploadNotFound: "upload_not_found",
+	Unavailable: "unavailable", Overloaded: "overloaded", Permission: "permission", Invalid: "invalid", Precondition: "precondition",
+	Exists: "exists", NotEmpty: "not_empty", Quota: "quota", NoSpace: "no_space", Corrupt: "corrupt", Stale: "stale",
+	OutcomeUnknown: "outcome_unknown", Config: "config", InvalidPart: "invalid_part", WriteOnce: "write_once", NotLeader: "not_leader",
+}
+
+// String returns the name of the category in logs, or its number if this release does not know it.
+func (c Code) String() string {
+	if int(c) < len(codeNames) {
+		return codeNames[c]
+	}
+	return strconv.Itoa(int(c))
+}
 
 type codedError struct {
 	code Code

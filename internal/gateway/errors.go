@@ -82,7 +82,7 @@ func (g *Gateway) recordRefusedUpload(r *request, err error) (mustReset bool) {
 	if err != nil {
 		g.metrics.refusedUploads.Inc()
 		g.options.Logger.Error("refused an upload request of htslib: the program may exit 0 with nothing stored",
-			"operation", r.operation, "bucket", r.bucket, "key", r.key, "error", err)
+			"operation", r.operation, "bucket", r.bucket, "key", r.key, "request_id", r.id, "error", err)
 	}
 	// htslib aborts an upload only after a failure.
 	return r.operation == "AbortMultipartUpload" || r.operation == "CompleteMultipartUpload" && err != nil

@@ -39,6 +39,7 @@ type testCluster struct {
 	config     *topology.Config
 	network    *transporttest.Network
 	admin      *catalog.Client
+	log        logBuffer
 
 	mutex   sync.Mutex
 	running map[topology.ServerID]*testServer
@@ -92,7 +93,7 @@ func (c *testCluster) startServer(id topology.ServerID, fileName string, content
 	client := c.network.NewClient(transport.ClientOptions{Credentials: credentials})
 	started, err := service.New(service.Options{
 		Credentials: credentials, Server: server, Client: client, Catalog: catalog.NewClient(client, credentials),
-		FS: fs, DataDirectory: "data", Logger: slog.New(slog.DiscardHandler),
+		FS: fs, DataDirectory: "data", Logger: slog.New(slog.NewTextHandler(&c.log, nil)),
 	})
 	require.NoError(c, err)
 	listener := c.network.Listen(id)

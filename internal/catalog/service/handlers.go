@@ -6,7 +6,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
@@ -39,30 +38,6 @@ func (s *Service) handleMap(_ context.Context, _ *identity.Peer, request *catalo
 		response.SignedConfig = s.options.Credentials.GetSignedConfig()
 	}
 	return response, nil
-}
-
-func (s *Service) handleMutation(ctx context.Context, peer *identity.Peer, mutation *catalog.Mutation) (*catalog.MutationResult, error) {
-	command, err := state.NewRequestCommand(s.options.Credentials.GetConfig(), peer, mutation)
-	if err != nil {
-		return nil, err
-	}
-	if mutation.ApplyConfig != nil {
-		if _, err := s.options.Credentials.VerifySignedConfig(mutation.ApplyConfig.Signed); err != nil {
-			return nil, err
-		}
-	}
-	if err := s.checkServing(); err != nil {
-		return nil, err
-	}
-	result, err := s.propose(ctx, command)
-	switch errcode.GetCode(err) {
-	case errcode.OK:
-		return &result.MutationResult, nil
-	case errcode.OutcomeUnknown, errcode.Overloaded, errcode.Invalid:
-		return nil, err
-	default:
-		return nil, errNotServing
-	}
 }
 
 func (s *Service) registerBucketQueries() {
