@@ -7,6 +7,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/rawtcp"
 )
 
 const (
@@ -101,11 +102,11 @@ func (d *download) writeBlocks() error {
 	}
 	storage := buffer.Get(blockSize)
 	defer storage.Release()
-	limitUnsentBytes(d.request.getConnection(), maxUnsentSize)
+	rawtcp.LimitUnsentBytes(d.request.getConnection(), maxUnsentSize)
 	if err := d.copyBytes(slowStartSize, storage.Bytes[:smallBlockSize]); err != nil {
 		return err
 	}
-	limitUnsentBytes(d.request.getConnection(), 0)
+	rawtcp.LimitUnsentBytes(d.request.getConnection(), 0)
 	return d.copyBytes(d.remaining.length, storage.Bytes)
 }
 

@@ -45,7 +45,7 @@ type socket struct {
 func newSocket(conn net.Conn) *socket {
 	for inner := conn; ; {
 		if tcpConn, isTCP := inner.(*net.TCPConn); isTCP {
-			limitUnsentBytes(tcpConn)
+			rawtcp.LimitUnsentBytes(tcpConn, maxUnsentSize)
 		}
 		wrapper, isWrapper := inner.(interface{ NetConn() net.Conn })
 		if !isWrapper {

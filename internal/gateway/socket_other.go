@@ -1,8 +1,0 @@
-//go:build !linux && !darwin
-
-package gateway
-
-import "net"
-
-// limitUnsentBytes does nothing on a system without TCP_NOTSENT_LOWAT.
-func limitUnsentBytes(*net.TCPConn, int) {}

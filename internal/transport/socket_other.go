@@ -1,8 +1,0 @@
-//go:build !linux && !darwin
-
-package transport
-
-import "net"
-
-// limitUnsentBytes does nothing: this platform has no TCP_NOTSENT_LOWAT.
-func limitUnsentBytes(*net.TCPConn) {}
