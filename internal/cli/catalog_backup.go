@@ -133,13 +133,11 @@ func newReleaseLostSharesCommand(flags *sharedFlags) *cobra.Command {
 		Use:   "release-lost-shares --confirm",
 		Short: "Let servers delete the shares that were written after a restored backup",
 		Args:  cobra.NoArgs,
-		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
+		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
 			if !isConfirmed {
 				return errcode.New(errcode.Invalid, "a newer backup cannot bring these files back afterwards; to accept that, repeat the command with --confirm")
 			}
-			ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
-			defer cancel()
-			return cluster.Catalog.ReleaseLostShares(ctx)
+			return cluster.Catalog.ReleaseLostShares(command.Context())
 		}),
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept that the shares are deleted for good")

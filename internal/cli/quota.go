@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -20,16 +19,14 @@ func newQuotaCommand(flags *sharedFlags) *cobra.Command {
 		Use:   "quota LAB SIZE|none",
 		Short: "Limit the file bytes of a lab's objects and unfinished uploads",
 		Args:  cobra.ExactArgs(2),
-		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
+		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
 			var quota config.ByteSize
 			if !strings.EqualFold(arguments[1], "none") {
 				if err := quota.Set(arguments[1]); err != nil || quota == 0 {
 					return errcode.New(errcode.Invalid, "quota %q is neither a positive size, such as 10GB or 2 TiB, nor none", arguments[1])
 				}
 			}
-			ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
-			defer cancel()
-			return cluster.Catalog.SetQuota(ctx, strings.ToLower(arguments[0]), int64(quota))
+			return cluster.Catalog.SetQuota(command.Context(), strings.ToLower(arguments[0]), int64(quota))
 		}),
 	}
 }
@@ -51,10 +48,8 @@ func newUsageCommand(flags *sharedFlags) *cobra.Command {
 		Short: "Show each lab's objects, unfinished uploads and quota",
 		Long:  "Show each lab's objects, unfinished uploads and quota. Without an administrator's grant, show only the caller's.",
 		Args:  cobra.NoArgs,
-		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
-			ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
-			defer cancel()
-			labs, err := cluster.Catalog.ListUsage(ctx)
+		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
+			labs, err := cluster.Catalog.ListUsage(command.Context())
 			if err != nil {
 				return err
 			}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -16,32 +15,14 @@ import (
 	"github.com/tinmoor/coset/internal/session"
 )
 
-// runWithSession returns a RunE that connects to the cluster of --config and calls run.
-func runWithSession(flags *sharedFlags, run func(*cobra.Command, *session.Session, []string) error) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, arguments []string) error {
-		settings, err := flags.loadClientConfig()
-		if err != nil {
-			return err
-		}
-		cluster, err := session.Open(settings)
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
-		return run(command, cluster, arguments)
-	}
-}
-
 func newStatusCommand(flags *sharedFlags) *cobra.Command {
 	var isJSON, isCheck bool
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show servers, space, safety margin and repair progress",
 		Args:  cobra.NoArgs,
-		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
-			ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
-			defer cancel()
-			report, err := health.FetchReport(ctx, cluster)
+		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
+			report, err := health.FetchReport(command.Context(), cluster)
 			if err != nil {
 				return err
 			}
@@ -130,29 +111,4 @@ func formatRepair(report *health.Report) string {
 		return "idle"
 	}
 	return strings.Join(parts, "; ")
-}
-
-// waitReportInterval is the time between two progress lines of wait-healthy.
-const waitReportInterval = 5 * time.Second
-
-func newWaitHealthyCommand(flags *sharedFlags) *cobra.Command {
-	return &cobra.Command{
-		Use:   "wait-healthy",
-		Short: "Wait until every live segment has all its shares",
-		Long:  "Wait until the servers answer that they hold every share of every live segment. Fails after --timeout without repair progress.",
-		Args:  cobra.NoArgs,
-		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
-			lastReport := time.Now()
-			err := health.WaitUntilHealthy(command.Context(), cluster, flags.timeout, func(report *health.Report) {
-				if time.Since(lastReport) >= waitReportInterval && report.CatalogError == "" {
-					lastReport = time.Now()
-					command.PrintErrf("%d of %d servers up; repair: %s\n", report.ServersUp, report.ServersTotal, formatRepair(report))
-				}
-			})
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), "healthy: every live segment has all its shares")
-			}
-			return err
-		}),
-	}
 }

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/session"
+)
+
+// sessionCommand is the body of a command that calls the cluster without the client library.
+type sessionCommand func(command *cobra.Command, cluster *session.Session, arguments []string) error
+
+// runWithSession returns a RunE that connects to the cluster of --config and calls run.
+func runWithSession(flags *sharedFlags, run sessionCommand) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		settings, err := flags.loadClientConfig()
+		if err != nil {
+			return err
+		}
+		cluster, err := session.Open(settings)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		return run(command, cluster, arguments)
+	}
+}
+
+// runWithSessionAndTimeout is runWithSession for a command whose context ends after --timeout.
+func runWithSessionAndTimeout(flags *sharedFlags, run sessionCommand) func(*cobra.Command, []string) error {
+	return runWithSession(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
+		ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
+		defer cancel()
+		command.SetContext(ctx)
+		return run(command, cluster, arguments)
+	})
+}
