@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/health"
 	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -41,7 +42,7 @@ func newBackupCatalogCommand(flags *sharedFlags) *cobra.Command {
 }
 
 func describeBackup(header *backup.Header) string {
-	return fmt.Sprintf("%d objects (%s), with every commit up to %s", header.ObjectCount, formatByteCount(header.LogicalBytes), header.StartedAt.Format(time.RFC3339))
+	return fmt.Sprintf("%d objects (%s), with every commit up to %s", header.ObjectCount, health.FormatBytes(header.LogicalBytes), header.StartedAt.Format(time.RFC3339))
 }
 
 type restoreCommand struct {

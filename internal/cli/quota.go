@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/health"
 	"github.com/tinmoor/coset/internal/session"
 )
 
@@ -73,10 +74,10 @@ func printUsage(output io.Writer, labs []catalog.Usage) error {
 	for _, usage := range labs {
 		quota := "none"
 		if usage.QuotaBytes > 0 {
-			quota = fmt.Sprintf("%s (%.0f%% used)", formatByteCount(usage.QuotaBytes), 100*float64(usage.ObjectBytes+usage.UploadBytes)/float64(usage.QuotaBytes))
+			quota = fmt.Sprintf("%s (%.0f%% used)", health.FormatBytes(usage.QuotaBytes), 100*float64(usage.ObjectBytes+usage.UploadBytes)/float64(usage.QuotaBytes))
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%s\t%s\n",
-			quoteKey(usage.Lab), usage.ObjectCount, formatByteCount(usage.ObjectBytes), usage.UploadCount, formatByteCount(usage.UploadBytes), quota)
+			quoteKey(usage.Lab), usage.ObjectCount, health.FormatBytes(usage.ObjectBytes), usage.UploadCount, health.FormatBytes(usage.UploadBytes), quota)
 	}
 	return table.Flush()
 }

@@ -46,8 +46,6 @@ func newStatusCommand(flags *sharedFlags) *cobra.Command {
 	return command
 }
 
-func formatByteCount(count int64) string { return humanize.Bytes(uint64(max(0, count))) }
-
 func printStatus(output io.Writer, report *health.Report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	switch {
@@ -61,9 +59,9 @@ func printStatus(output io.Writer, report *health.Report) error {
 		fmt.Fprintf(table, "State:\tdegraded; the worst file survives any %d more server losses\n", report.SurvivableLosses)
 	}
 	fmt.Fprintf(table, "Servers:\t%d of %d up\n", report.ServersUp, report.ServersTotal)
-	fmt.Fprintf(table, "Space:\t%s stored, %s free of %s\n", formatByteCount(report.StoredBytes), formatByteCount(report.FreeBytes), formatByteCount(report.TotalBytes))
+	fmt.Fprintf(table, "Space:\t%s stored, %s free of %s\n", health.FormatBytes(report.StoredBytes), health.FormatBytes(report.FreeBytes), health.FormatBytes(report.TotalBytes))
 	if report.CatalogError == "" {
-		fmt.Fprintf(table, "Files:\t%s (%s)\n", humanize.Comma(report.ObjectCount), formatByteCount(report.LogicalBytes))
+		fmt.Fprintf(table, "Files:\t%s (%s)\n", humanize.Comma(report.ObjectCount), health.FormatBytes(report.LogicalBytes))
 		fmt.Fprintf(table, "Catalog:\tleader %s, %d voters\n", report.Leader, len(report.Voters))
 		fmt.Fprintf(table, "Repair:\t%s\n", formatRepair(report))
 	}
@@ -101,8 +99,8 @@ func formatRepair(report *health.Report) string {
 		parts = append(parts, humanize.Comma(report.DegradedSegmentCount)+" degraded segments")
 	}
 	if repair.EstimatedSeconds > 0 {
-		parts = append(parts, fmt.Sprintf("%s left at %s/s, about %s", formatByteCount(repair.RemainingBytes),
-			formatByteCount(repair.BytesPerSecond), time.Duration(repair.EstimatedSeconds)*time.Second))
+		parts = append(parts, fmt.Sprintf("%s left at %s/s, about %s", health.FormatBytes(repair.RemainingBytes),
+			health.FormatBytes(repair.BytesPerSecond), time.Duration(repair.EstimatedSeconds)*time.Second))
 	}
 	if repair.MovingPlacementCount > 0 {
 		parts = append(parts, fmt.Sprintf("%d placements moving", repair.MovingPlacementCount))

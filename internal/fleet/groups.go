@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/health"
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -98,9 +99,9 @@ func (o *Operator) BeginDrain(ctx context.Context, group topology.GroupID) error
 	}
 	if load.shareBytes > freeBytes {
 		return errcode.New(errcode.Precondition, "each server of %s holds %s, and the groups %v have room for %s; add a group first",
-			group, formatBytes(load.shareBytes), receivers, formatBytes(freeBytes))
+			group, health.FormatBytes(load.shareBytes), receivers, health.FormatBytes(freeBytes))
 	}
-	o.printLine("Drain %s: %d placements, %d segments and %s per server move to %v.", group, load.placementCount, load.segmentCount, formatBytes(load.shareBytes), receivers)
+	o.printLine("Drain %s: %d placements, %d segments and %s per server move to %v.", group, load.placementCount, load.segmentCount, health.FormatBytes(load.shareBytes), receivers)
 	return o.setGroupStates(ctx, state.config.ListGroupServers(group), topology.GroupActive, topology.GroupDraining)
 }
 
@@ -148,7 +149,7 @@ func (o *Operator) WaitForBalance(ctx context.Context) error {
 	}
 	for _, group := range state.Map.Groups {
 		load := state.getGroupLoad(group.ID)
-		o.printLine("%s %s: %d placements, %d segments, %s per server", group.ID, group.State, load.placementCount, load.segmentCount, formatBytes(load.shareBytes))
+		o.printLine("%s %s: %d placements, %d segments, %s per server", group.ID, group.State, load.placementCount, load.segmentCount, health.FormatBytes(load.shareBytes))
 	}
 	o.printLine("%s", cmp.Or(state.describeImbalance(), "Every zone is balanced."))
 	return nil
@@ -196,7 +197,7 @@ func (s *clusterState) getGroupLoad(group topology.GroupID) groupLoad {
 // describeDrain returns what the group still holds, or "".
 func (s *clusterState) describeDrain(group topology.GroupID) string {
 	if load := s.getGroupLoad(group); load.placementCount > 0 {
-		return fmt.Sprintf("group %s is in %d placements with %d segments (%s per server)", group, load.placementCount, load.segmentCount, formatBytes(load.shareBytes))
+		return fmt.Sprintf("group %s is in %d placements with %d segments (%s per server)", group, load.placementCount, load.segmentCount, health.FormatBytes(load.shareBytes))
 	}
 	if index := slices.IndexFunc(s.Map.Voters, func(voter topology.ServerID) bool { return voter.Group == group }); index >= 0 {
 		return fmt.Sprintf("server %s is a catalog voter", s.Map.Voters[index])
@@ -225,5 +226,3 @@ func (s *clusterState) describeImbalance() string {
 	}
 	return strings.Join(findings, "; ")
 }
-
-func formatBytes(count int64) string { return humanize.Bytes(uint64(max(0, count))) }

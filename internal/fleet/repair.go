@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 
+	"github.com/tinmoor/coset/internal/health"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -24,7 +25,7 @@ func (o *Operator) UpdateRepairLimits(ctx context.Context, change func(*topology
 		activity = "paused (lost shares are not rebuilt until 'coset admin repair resume')"
 	}
 	if limits.BytesPerSecond > 0 {
-		limit = "a limit of " + formatBytes(limits.BytesPerSecond) + "/s per group"
+		limit = "a limit of " + health.FormatBytes(limits.BytesPerSecond) + "/s per group"
 	}
 	o.printLine("Repair: %s, with %s.", activity, limit)
 	return nil
