@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 var errTooManyOutstanding = fmt.Errorf("more than %d operations are outstanding", MaxConcurrency)
@@ -116,12 +118,8 @@ func (r *run) runOpenLoop(ctx context.Context) {
 		if !isAvailable {
 			return
 		}
-		if delay := time.Until(startTime); delay > 0 {
-			select {
-			case <-time.After(delay):
-			case <-ctx.Done():
-				return
-			}
+		if delay := time.Until(startTime); delay > 0 && wait.Sleep(ctx, delay) != nil {
+			return
 		}
 		if outstandingCount.Load() >= MaxConcurrency {
 			r.recordSample(Sample{IsRead: next.isRead}, next, startTime, errTooManyOutstanding)

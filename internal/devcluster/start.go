@@ -19,6 +19,7 @@ import (
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -143,10 +144,8 @@ func waitUntil(ctx context.Context, timeout time.Duration, condition string, isD
 		if done, err := isDone(); done || err != nil {
 			return err
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
-			return fmt.Errorf("wait until %s: %w", condition, ctx.Err())
+		if err := wait.Sleep(ctx, interval); err != nil {
+			return fmt.Errorf("wait until %s: %w", condition, err)
 		}
 	}
 }
