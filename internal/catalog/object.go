@@ -62,11 +62,10 @@ type Version struct {
 }
 
 // Condition restricts a mutation to certain current versions. The zero value always holds.
-// A condition that does not hold yields errcode.ErrPrecondition, except that IfMatch and IfExists
-// on a missing key make a commit fail with errcode.ErrNotFound.
+// A condition that does not hold yields errcode.ErrPrecondition, except that IfMatch
+// on a missing key makes a commit fail with errcode.ErrNotFound.
 type Condition struct {
 	IfMatch     *Tag `cbor:",omitempty"` // the current version must have this ID
-	IfExists    bool `cbor:",omitempty"` // the key must exist
 	IfNoneMatch bool `cbor:",omitempty"` // the key must not exist
 }
 

@@ -70,8 +70,7 @@ type GroupUpdate struct {
 // GroupStatus is the last report of a group.
 type GroupStatus struct {
 	GroupReport
-	Age        time.Duration
-	ReceivedAt Timestamp // the leader's wall clock; its difference from a member's Clock is the skew
+	Age time.Duration
 }
 
 // Totals counts the catalog's contents.

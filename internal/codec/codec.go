@@ -12,9 +12,6 @@ import (
 // MaxElementCount is the largest array or map that Unmarshal accepts.
 const MaxElementCount = 1 << 17
 
-// RawMessage is an encoded value whose decoding is deferred.
-type RawMessage = cbor.RawMessage
-
 var encodingMode, decodingMode = newModes()
 
 func newModes() (cbor.EncMode, cbor.DecMode) {

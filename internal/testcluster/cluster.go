@@ -199,15 +199,6 @@ func (c *Cluster) Stop(targets ...string) {
 	stops.Wait()
 }
 
-// CutPower stops targets and discards what their disks have not synced. The share store syncs nothing when it closes,
-// but the catalog does: to lose power at a chosen operation, clone the disk from a wrapper and use SetDisk.
-func (c *Cluster) CutPower(targets ...string) {
-	c.Stop(targets...)
-	for _, id := range c.ResolveTargets(targets...) {
-		c.SetDisk(id, c.GetDisk(id).CrashClone(vfs.CrashCloneCfg{}))
-	}
-}
-
 // Wipe gives stopped servers empty disks.
 func (c *Cluster) Wipe(targets ...string) {
 	for _, id := range c.ResolveTargets(targets...) {

@@ -22,9 +22,8 @@ const maxReportTextLength = 1024
 type receivedReport struct {
 	catalog.GroupReport
 	reporter topology.ServerID
-	// receivedAt is on the controller's clock, and wallTime on the leader's wall clock.
+	// receivedAt is on the controller's clock.
 	receivedAt time.Duration
-	wallTime   catalog.Timestamp
 }
 
 func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, report *catalog.GroupReport) (*catalog.GroupUpdate, error) {
@@ -91,7 +90,7 @@ func (c *controller) acceptReport(reporter topology.ServerID, report *catalog.Gr
 	for slot := range report.Members {
 		report.Members[slot].Version = truncateText(report.Members[slot].Version)
 	}
-	c.reports[report.Group] = &receivedReport{GroupReport: *report, reporter: reporter, receivedAt: c.now, wallTime: getWallTime()}
+	c.reports[report.Group] = &receivedReport{GroupReport: *report, reporter: reporter, receivedAt: c.now}
 	return true
 }
 
@@ -147,7 +146,7 @@ func (c *controller) listGroupStatuses(clusterMap *topology.Map) []catalog.Group
 	var statuses []catalog.GroupStatus
 	for _, group := range slices.Sorted(maps.Keys(c.reports)) {
 		if report := c.reports[group]; clusterMap.FindGroup(group) != nil {
-			statuses = append(statuses, catalog.GroupStatus{GroupReport: report.GroupReport, Age: c.now - report.receivedAt, ReceivedAt: report.wallTime})
+			statuses = append(statuses, catalog.GroupStatus{GroupReport: report.GroupReport, Age: c.now - report.receivedAt})
 		}
 	}
 	return statuses

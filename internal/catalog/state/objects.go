@@ -77,7 +77,7 @@ func (t *transaction) commitVersion(request *catalog.CommitRequest) error {
 // checkCondition returns the reason why previous, which may be nil, cannot be replaced.
 func checkCondition(bucket *bucketRecord, key string, previous *objectRecord, condition catalog.Condition) error {
 	switch {
-	case previous == nil && (condition.IfMatch != nil || condition.IfExists):
+	case previous == nil && condition.IfMatch != nil:
 		return catalog.NewLookupError(errcode.NotFound, bucket.Name, key)
 	case previous == nil:
 		return nil
