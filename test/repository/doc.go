@@ -1,0 +1,2 @@
+// Package repository checks the source tree against its documentation.
+package repository
