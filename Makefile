@@ -5,7 +5,7 @@ GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
 # Most test packages start whole clusters, so few of them run at once on a small machine.
 PACKAGE_PARALLELISM := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 
-.PHONY: build demo test race lint bench
+.PHONY: build demo test test-arm64 race lint check-generated bench
 
 build:
 	go build -trimpath -o bin/coset ./cmd/coset
@@ -16,6 +16,10 @@ demo: build
 test:
 	go test -p $(PACKAGE_PARALLELISM) -timeout 30m ./...
 
+# The arm64 kernel, and the code on top of it, under Debian's qemu-user.
+test-arm64:
+	GOARCH=arm64 go test -exec qemu-aarch64 -short ./internal/gf64 ./internal/mrlrc ./internal/segment
+
 race:
 	CGO_ENABLED=1 go test -race -short -p $(PACKAGE_PARALLELISM) -timeout 30m ./...
 
@@ -23,7 +27,16 @@ $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/bin/tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 	mv bin/tools/golangci-lint $@
 
-lint: $(GOLANGCI_LINT)
+# Regenerates the amd64 kernel and fails if that changed it.
+GENERATED_FILES := internal/gf64/generated_amd64.go internal/gf64/generated_amd64.s
+check-generated:
+	@before=$$(cksum $(GENERATED_FILES)) && go generate ./internal/gf64 && [ "$$before" = "$$(cksum $(GENERATED_FILES))" ] || \
+		{ echo "go generate ./internal/gf64 failed or changed $(GENERATED_FILES)" >&2; exit 1; }
+
+lint: $(GOLANGCI_LINT) check-generated
+	go mod tidy -diff
+	go -C internal/gf64/_generator mod tidy -diff
+	go -C test/rpccompare mod tidy -diff
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
 

@@ -1,5 +1,7 @@
 package gf64
 
+//go:generate go run -C _generator . -out ../generated_amd64.s -stubs ../generated_amd64.go -pkg gf64
+
 const (
 	// maxKernelColumns is the number of inputs that fit in an assembly kernel's stack frame.
 	maxKernelColumns = 64

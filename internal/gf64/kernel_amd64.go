@@ -4,8 +4,6 @@ package gf64
 
 import "github.com/klauspost/cpuid/v2"
 
-//go:generate go run -C _generator . -out ../generated_amd64.s -stubs ../generated_amd64.go -pkg gf64
-
 func listAssemblyKernels() []kernel {
 	if !cpuid.CPU.Supports(cpuid.AVX2, cpuid.CLMUL) {
 		return nil
