@@ -103,6 +103,9 @@ func TestLongStreamSurvivesLossOfGroup(t *testing.T) {
 }
 
 func TestWriteAvoidsLostGroupAndReadFollowsMove(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for a retention period and a move")
+	}
 	timing := devcluster.DefaultTiming
 	timing.Retention = 8 * time.Second
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 6, Timing: timing})
@@ -142,7 +145,11 @@ func TestWrongSharesAreRecoveredAndReported(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	data := generateData(1_300_000, 5)
 	// The offsets lie in the key block, the first row, a later batch and the last row.
-	for _, offset := range []int{3, 100, 20_000, 31_000} {
+	offsets := []int{3, 100, 20_000, 31_000}
+	if testing.Short() {
+		offsets = offsets[:1]
+	}
+	for _, offset := range offsets {
 		client, key := openClient(t, cluster, coset.Options{}), fmt.Sprint("key", offset)
 		putData(t, client, key, data)
 		cluster.WaitUntilHealthy()
