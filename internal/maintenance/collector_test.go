@@ -1,0 +1,71 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// scriptedCatalog answers every classification with statement, after it has called whileInTransit.
+type scriptedCatalog struct {
+	statement      catalog.Statement
+	err            error
+	deadLog        []catalog.Statement
+	whileInTransit func()
+}
+
+func (c *scriptedCatalog) ListDeadSegments(context.Context, topology.GroupID, uint64) (*catalog.DeadLogPage, error) {
+	return &catalog.DeadLogPage{Statements: c.deadLog}, nil
+}
+
+func (c *scriptedCatalog) ClassifyShares(context.Context, topology.GroupID, []catalog.ShareReference) ([]catalog.Statement, error) {
+	c.whileInTransit()
+	return []catalog.Statement{c.statement}, c.err
+}
+
+func TestCollectorDeletesOnlyOnACurrentStatement(t *testing.T) {
+	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{})
+	descriptor := segment.Descriptor{Writer: "lab", Bucket: "genomes", Dimension: 54}
+	id, logger := descriptor.ComputeID(), slog.New(slog.DiscardHandler)
+	movedAway := catalog.Statement{ID: id, Fate: catalog.FateMovedAway, Placement: 7}
+	for name, example := range map[string]struct {
+		catalog         scriptedCatalog
+		probedPlacement topology.PlacementID
+		isDeleted       bool
+	}{
+		"live":                  {catalog: scriptedCatalog{statement: catalog.Statement{ID: id, Fate: catalog.FateLive}}},
+		"unknown":               {catalog: scriptedCatalog{statement: catalog.Statement{ID: id, Fate: catalog.FateUnknown}}},
+		"no answer":             {catalog: scriptedCatalog{statement: movedAway, err: errors.New("no quorum")}},
+		"dead":                  {catalog: scriptedCatalog{statement: catalog.Statement{ID: id, Fate: catalog.FateDead}}, isDeleted: true},
+		"moved away":            {catalog: scriptedCatalog{statement: movedAway}, probedPlacement: 6, isDeleted: true},
+		"moved back in transit": {catalog: scriptedCatalog{statement: movedAway}, probedPlacement: 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shares, err := store.Open(store.Options{FS: vfs.NewMem(), Directory: "/data/shares", Logger: logger,
+				VerifyBlocks: func(segment.ID, int, int64, []byte) error { return nil }})
+			require.NoError(t, err)
+			defer shares.Close()
+			_, err = shares.Write(descriptor, store.FromClient, 0, make([]byte, segment.KeyBlockSize), segment.KeyBlockSize)
+			require.NoError(t, err)
+			collector := NewCollector(credentials, shares, &example.catalog, logger)
+			example.catalog.whileInTransit = func() { collector.ClaimShares(example.probedPlacement, []segment.ID{id}) }
+			// The dead log's entry may be arbitrarily old, so it only makes the collector ask.
+			example.catalog.deadLog = []catalog.Statement{movedAway}
+
+			_, err = collector.applyDeadLogPage(t.Context(), 0)
+			require.Equal(t, example.catalog.err, err)
+			_, isStored := shares.Stat(id)
+			require.Equal(t, example.isDeleted, !isStored)
+		})
+	}
+}
