@@ -9,9 +9,6 @@ import (
 // PlacementsPerGroup is the number of placements that a group of the largest zone is in.
 const PlacementsPerGroup = 8
 
-// orthogonalOrder is the number of groups per zone for which GeneratePlacements has an exact construction.
-const orthogonalOrder = 8
-
 // Placement is one group from each zone. Its groups never change.
 type Placement struct {
 	ID PlacementID
@@ -68,37 +65,16 @@ func GeneratePlacements(config *Config) []Placement {
 	if len(zones) <= orthogonalOrder && !slices.ContainsFunc(zones, func(groups []GroupID) bool { return len(groups) != orthogonalOrder }) {
 		return generateOrthogonalPlacements(zones)
 	}
+	if largestZone >= PlacementsPerGroup {
+		return searchPlacements(zones, largestZone*PlacementsPerGroup)
+	}
 	var placements []Placement
-	for range largestZone * min(PlacementsPerGroup, largestZone) {
+	for range largestZone * largestZone {
 		var groups []GroupID
 		for _, candidates := range zones {
 			groups = append(groups, SelectGroup(placements, groups, candidates))
 		}
-		if !slices.ContainsFunc(placements, func(placement Placement) bool { return slices.Equal(placement.Groups, groups) }) {
-			placements = append(placements, Placement{ID: PlacementID(len(placements) + 1), Groups: groups})
-		}
-	}
-	return placements
-}
-
-// generateOrthogonalPlacements returns the lines offset + slope*zone over GF(8), on which any two groups meet exactly
-// once. With as many placements per group as groups per zone there is no slack, and the greedy choice repeats meetings.
-func generateOrthogonalPlacements(zones [][]GroupID) []Placement {
-	// powers holds x^0 to x^6 modulo x^3 + x + 1.
-	powers := []int{1, 2, 4, 3, 6, 7, 5}
-	var placements []Placement
-	for slope := range orthogonalOrder {
-		for offset := range orthogonalOrder {
-			placement := Placement{ID: PlacementID(len(placements) + 1)}
-			for zone, groups := range zones {
-				product := 0
-				if slope > 0 && zone > 0 {
-					product = powers[(slope+zone)%len(powers)]
-				}
-				placement.Groups = append(placement.Groups, groups[offset^product])
-			}
-			placements = append(placements, placement)
-		}
+		placements = appendPlacement(placements, groups)
 	}
 	return placements
 }

@@ -113,3 +113,18 @@ func TestParseServerID(t *testing.T) {
 		require.ErrorIs(t, err, errcode.ErrInvalid, "name %q", name)
 	}
 }
+
+func TestLargeClusterHasEightPlacementsPerGroup(t *testing.T) {
+	require.Len(t, topology.GeneratePlacements(identitytest.NewConfig(45)), 72)
+	placements := topology.GeneratePlacements(identitytest.NewConfig(66))
+	require.Len(t, placements, 112)
+	hasMet := map[[2]topology.GroupID]bool{}
+	for _, placement := range placements {
+		for zone, group := range placement.Groups {
+			for _, partner := range placement.Groups[:zone] {
+				require.False(t, hasMet[[2]topology.GroupID{partner, group}], "%s and %s meet twice", partner, group)
+				hasMet[[2]topology.GroupID{partner, group}] = true
+			}
+		}
+	}
+}
