@@ -39,7 +39,7 @@ const (
 	DefaultBasePort = 20000
 
 	// repairCPUFraction is the part of the machine that is divided among the servers' repair_cpu_share.
-	repairCPUFraction = 0.09
+	repairCPUFraction = 0.1
 
 	faultFileName = "partition-table"
 	pidFileName   = "pid"

@@ -166,9 +166,9 @@ func (b *Budget) admitWork(ctx context.Context, class workClass, urgency int, st
 	return err
 }
 
-// AdmitCoordination returns when this server may prepare and run a job with the participants of plan.
-func (b *Budget) AdmitCoordination(ctx context.Context, plan *Plan) error {
-	return b.admitWork(ctx, coordination, plan.Urgency, work{cpuSeconds: float64(2*len(plan.ListParticipants())) * messageCost})
+// AdmitCoordination returns when this server may prepare and run a job on serverCount servers.
+func (b *Budget) AdmitCoordination(ctx context.Context, serverCount int) error {
+	return b.admitWork(ctx, coordination, 0, work{cpuSeconds: float64(2*serverCount) * messageCost})
 }
 
 func admitBytes(ctx context.Context, limiter *wait.Limiter, byteCount int, rate int64) error {

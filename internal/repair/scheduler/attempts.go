@@ -28,9 +28,6 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 	start, failureCount := time.Now(), 0
 	for delay := attemptDelay; ranges.byteCount > 0; delay = min(2*delay, maxAttemptDelay) {
 		job, err := s.planJob(task, batch, ranges, failureCount)
-		if err == nil {
-			err = s.options.Budget.AdmitCoordination(ctx, &job.Plan)
-		}
 		if err != nil {
 			return err
 		}

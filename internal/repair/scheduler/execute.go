@@ -107,7 +107,7 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 	jobs, jobContext := errgroup.WithContext(ctx)
 	for ranges := range batch.splitJobs {
 		weight := max(ranges.byteCount, s.maxRunningBytes/maxRunningJobCount)
-		if err := s.admitJob(jobContext, weight, ranges.byteCount*int64(batch.targets.Count())); err != nil {
+		if err := s.admitJob(jobContext, batch, ranges, weight); err != nil {
 			return cmp.Or(jobs.Wait(), err)
 		}
 		jobs.Go(func() error {
@@ -122,9 +122,13 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 	return jobs.Wait()
 }
 
-// admitJob waits for the operator's limits and acquires the job's weight.
-func (s *Scheduler) admitJob(ctx context.Context, weight, rebuiltBytes int64) error {
+// admitJob waits for the operator's limits and this server's budget, and acquires the job's weight.
+func (s *Scheduler) admitJob(ctx context.Context, batch *batch, ranges *jobRanges, weight int64) error {
+	rebuiltBytes := ranges.byteCount * int64(batch.targets.Count())
 	if err := s.rateLimiter.Admit(ctx, 0, float64(rebuiltBytes), 0, func() float64 { return float64(s.getLimits().BytesPerSecond) }); err != nil {
+		return err
+	}
+	if err := s.options.Budget.AdmitCoordination(ctx, batch.members.Union(batch.others).Union(batch.targets).Count()); err != nil {
 		return err
 	}
 	if s.getLimits().Paused {
