@@ -17,10 +17,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/survey"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/test/faults/history"
 )
 
@@ -92,11 +95,30 @@ func (c *campaign) logEvent(format string, arguments ...any) {
 	fmt.Fprintln(file, line)
 }
 
-// waitBeforeDataLoss waits for full redundancy, at first under the whole load. On a saturated machine the newest
-// segments always lack a share, so the puts are suspended after a while.
+// waitBeforeDataLoss requires every segment that exists now to get all its shares under the whole load. On a saturated
+// machine the newest segments always lack a share, so the wait for those suspends the puts after a while.
 func (c *campaign) waitBeforeDataLoss() {
 	c.logEvent("wait for full redundancy")
-	c.putSuspensionTime.Store(new(time.Now().Add(4 * time.Second)))
+	existing := map[segment.ID]bool{}
+	c.waitUntil("the segments are listed", func(ctx context.Context) error {
+		return c.visitSegments(ctx, func(_ *topology.Placement, request *shareapi.ProbeRequest) error {
+			for _, id := range request.Segments {
+				existing[id] = true
+			}
+			return nil
+		})
+	})
+	c.waitUntil("the segments have all their shares", func(ctx context.Context) error {
+		err := c.visitSegments(ctx, func(placement *topology.Placement, request *shareapi.ProbeRequest) error {
+			request.Segments = slices.DeleteFunc(request.Segments, func(id segment.ID) bool { return !existing[id] })
+			return c.probeSegments(ctx, placement, request)
+		})
+		if err != nil {
+			time.Sleep(500 * time.Millisecond)
+		}
+		return err
+	})
+	c.putSuspensionTime.Store(new(time.Now().Add(2 * time.Second)))
 	defer c.putSuspensionTime.Store(nil)
 	c.waitForFullRedundancy()
 }
@@ -167,30 +189,33 @@ func (c *campaign) finish() {
 // verifyAllShares makes every server check every live share. A damaged share fails the test at once, because
 // scrubbing should have found it; a missing one is retried, because placements may still be rebalanced.
 func (c *campaign) verifyAllShares(ctx context.Context) error {
-	status, err := c.session.Catalog.GetStatus(ctx)
-	if err != nil {
+	return c.visitSegments(ctx, func(placement *topology.Placement, request *shareapi.ProbeRequest) error {
+		damageCount := c.countDamage(ctx)
+		request.Verify = true
+		err := c.probeSegments(ctx, placement, request)
+		require.Equal(c.test, damageCount, c.countDamage(ctx), "verification found damage that scrubbing had missed")
 		return err
+	})
+}
+
+// visitSegments passes each page of each placement's index to visit, as a probe request.
+func (c *campaign) visitSegments(ctx context.Context, visit func(*topology.Placement, *shareapi.ProbeRequest) error) error {
+	status, err := c.session.Catalog.GetStatus(ctx)
+	for index := 0; err == nil && index < len(status.Map.Placements); index++ {
+		placement := &status.Map.Placements[index]
+		err = health.VisitIndexPages(ctx, c.session, placement.ID, func(_ []catalog.IndexEntry, request *shareapi.ProbeRequest) error {
+			return visit(placement, request)
+		})
 	}
-	for _, placement := range status.Map.Placements {
-		for sequence, isTruncated := uint64(0), true; isTruncated; {
-			page, err := c.session.Catalog.ListPlacementSegments(ctx, placement.ID, sequence, 0)
-			if err != nil {
-				return err
-			}
-			request := &shareapi.ProbeRequest{}
-			for _, entry := range page.Entries {
-				request.Segments, sequence = append(request.Segments, entry.ID), entry.Sequence
-			}
-			isTruncated = page.IsTruncated
-			damageCount := c.countDamage(ctx)
-			request.Verify = true
-			result := survey.ProbeServers(ctx, c.session.Transport, c.config, placement.ListServers(c.config), request, 10*time.Second)
-			require.Equal(c.test, damageCount, c.countDamage(ctx), "verification found damage that scrubbing had missed")
-			for index, holders := range result.Holders {
-				if holders.Count() < c.config.CountShares() {
-					return fmt.Errorf("segment %s has %d shares", request.Segments[index], holders.Count())
-				}
-			}
+	return err
+}
+
+// probeSegments returns an error unless every segment of request has all its shares.
+func (c *campaign) probeSegments(ctx context.Context, placement *topology.Placement, request *shareapi.ProbeRequest) error {
+	result := survey.ProbeServers(ctx, c.session.Transport, c.config, placement.ListServers(c.config), request, 10*time.Second)
+	for index, holders := range result.Holders {
+		if holders.Count() < c.config.CountShares() {
+			return fmt.Errorf("segment %s has %d shares", request.Segments[index], holders.Count())
 		}
 	}
 	return nil

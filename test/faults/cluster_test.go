@@ -48,6 +48,8 @@ type variant struct {
 	// HasHooks runs the servers as faultnode processes, and not as the production binary on the real disk.
 	HasHooks    bool
 	IsForwarded bool
+	// IsPaced keeps the repair budget of `coset dev`. Otherwise repair may use a core on each server.
+	IsPaced bool
 }
 
 // faultCluster is a process cluster and the operations on it. Only the test's goroutine uses it.
@@ -80,7 +82,10 @@ func startCluster(test testing.TB, built executables, variant variant, seed uint
 	require.NoError(test, os.Setenv("GOMAXPROCS", "2"))
 	options := devcluster.Options{
 		Directory: directory, Executable: built.production, GroupCount: variant.GroupCount, Timing: campaignTiming,
-		ServerSettings: map[string]any{"direct_aggregation": !variant.IsForwarded, "repair_cpu_share": 1.0},
+		ServerSettings: map[string]any{"direct_aggregation": !variant.IsForwarded},
+	}
+	if !variant.IsPaced {
+		options.ServerSettings["repair_cpu_share"] = 1.0
 	}
 	if variant.HasHooks {
 		options.Executable = built.faultNode

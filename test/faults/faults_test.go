@@ -48,6 +48,7 @@ func (c *faultCluster) listFaults() (faults []fault) {
 	add("drop-inbound", newPartition(netfault.Inbound), isAnyCluster, atOnce, leader, zonePlusTwo)
 	add("flap", (*campaign).injectFlapping, isAnyCluster, atOnce, leaderGroupPlusTwo, twoZones)
 	add("move", (*campaign).injectMove, hasSpareGroups, afterRepair, groupPlusTwo, leaderGroupPlusTwo)
+	add("move-during-repair", (*campaign).injectMoveDuringRepair, hasSpareGroups, afterRepair, groupPlusTwo)
 	add("cold-start", (*campaign).injectColdStart, isAnyCluster, atOnce, zonePlusTwo)
 	add("gateway-crash", (*campaign).injectGatewayCrashes, isAnyCluster, atOnce, oneServer)
 	add("client-crash", (*campaign).injectClientCrashes, isAnyCluster, atOnce, oneServer)
@@ -136,6 +137,12 @@ func (c *campaign) injectMove(targets []string) {
 		return err
 	})
 	c.startServers(servers)
+}
+
+// injectMoveDuringRepair wipes the two servers, so that the group is lost while their repair is pending.
+func (c *campaign) injectMoveDuringRepair(targets []string) {
+	c.injectWipe(targets[:topology.ExtraLossCount])
+	c.injectMove(targets[topology.ExtraLossCount:])
 }
 
 // injectColdStart restarts everything except the targets, and requires service before they return.

@@ -51,7 +51,7 @@ func getVariant(seed uint64) variant {
 	if seed/4%3 == 1 {
 		groupCount = 10
 	}
-	return variant{HasHooks: seed%2 == 1, IsForwarded: seed/2%2 == 1, GroupCount: cmp.Or(*groupsFlag, groupCount)}
+	return variant{HasHooks: seed%2 == 1, IsForwarded: seed/2%2 == 1, IsPaced: seed%5 == 0 && groupCount == 5, GroupCount: cmp.Or(*groupsFlag, groupCount)}
 }
 
 func parseSeeds(t *testing.T) (seeds []uint64) {

@@ -42,7 +42,7 @@ func drawOperation(random *rand.Rand, index int) porcupine.Operation {
 
 func TestReducedHistoriesAgreeWithTheReference(t *testing.T) {
 	random, legalCount := rand.New(rand.NewPCG(1, 1)), 0
-	const historyCount = 20_000
+	const historyCount = 40_000
 	for range historyCount {
 		var operations []porcupine.Operation
 		for index := range 7 {
