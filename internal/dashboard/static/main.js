@@ -26,8 +26,9 @@ function showState(className, text) {
 
 function describeRepair({ repair, degraded_segment_count: degradedCount }) {
   if (repair.paused) return "paused";
-  if (repair.estimated_seconds > 0) {
-    return `${formatBytes(repair.remaining_bytes)} left, about ${formatDuration(repair.estimated_seconds)}`;
+  if (repair.remaining_bytes > 0) {
+    const estimate = repair.estimated_seconds > 0 ? `, about ${formatDuration(repair.estimated_seconds)}` : "";
+    return `${formatBytes(repair.remaining_bytes)} left${estimate}`;
   }
   if (!repair.survey_complete) return "surveying";
   return degradedCount > 0 ? "waiting" : "idle";
