@@ -41,6 +41,10 @@ slack makes 70. During one fsync it wakes a dozen times, and it took 23% of a se
 | `io_uring` or AIO | Not built: it bypasses the file system interface through which the fault tests inject errors. |
 | A larger timer slack | Chosen. Only the parent can set it for that thread, so `coset dev` and the systemd unit do. Timers fire up to 0.5 ms later. |
 
+`large-files.md` had rejected a slack of 1 ms for fear of latency. In consecutive runs on one otherwise idle machine, a single
+client's median write took 8.1 ms with 500 µs and 15.0 ms with the default, and 256 clients wrote 2,483 against 1,858 files/s.
+The host was contended, and more so in the second run, so this shows no harm and does not give the size of the gain.
+
 ## Overload
 
 The servers' refusal of excess requests was meant to prevent a collapse, and did not. One client offered 15,000 operations/s
