@@ -2,15 +2,11 @@ package cli
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
-	"io"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -65,30 +61,4 @@ func (f *sharedFlags) loadClientConfig() (config.Client, error) {
 		client.Zone = f.zone
 	}
 	return client, err
-}
-
-// openClient opens the client library with --config, --timeout and --zone.
-func (f *sharedFlags) openClient(ctx context.Context) (*coset.Client, error) {
-	return f.openClientWithOptions(ctx, coset.Options{})
-}
-
-// openClientWithOptions is openClient for a command that sets further options.
-func (f *sharedFlags) openClientWithOptions(ctx context.Context, options coset.Options) (*coset.Client, error) {
-	path, err := f.getConfigPath()
-	if err != nil {
-		return nil, err
-	}
-	options.Timeout = f.timeout
-	if f.zone != config.NoZone {
-		options.Zone = &f.zone
-	}
-	return coset.Open(ctx, path, options)
-}
-
-// printJSON writes value as one indented JSON document.
-func printJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
 }

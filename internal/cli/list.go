@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -98,40 +96,4 @@ func printListing[Entry any, Document fmt.Stringer](output io.Writer, isJSON boo
 		fmt.Fprint(buffered, ending)
 	}
 	return buffered.Flush()
-}
-
-func newStatCommand(flags *sharedFlags) *cobra.Command {
-	var isJSON bool
-	command := &cobra.Command{
-		Use:   "stat [--json] BUCKET/KEY",
-		Short: "Print the verified size, version and metadata of an object",
-		Args:  cobra.ExactArgs(1),
-		RunE: flags.withClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
-			path := parseRemotePath(arguments[0])
-			if err := path.requireKey(); err != nil {
-				return err
-			}
-			object, err := client.OpenObject(command.Context(), path.bucket, path.key)
-			if err != nil {
-				return err
-			}
-			defer object.Close()
-			document := newObjectDocument(object.GetInfo())
-			if document.Metadata, err = object.ReadMetadata(command.Context()); err != nil {
-				return fmt.Errorf("read the metadata of %s: %w", path, err)
-			}
-			if isJSON {
-				return printJSON(command.OutOrStdout(), document)
-			}
-			text := fmt.Sprintf("bucket:   %s\nkey:      %s\nsize:     %d\nmodified: %s\nversion:  %s\nparts:    %d\n",
-				document.Bucket, quoteKey(document.Key), document.Size, document.ModifiedAt.Format(time.RFC3339), document.Version, document.PartCount)
-			for _, name := range slices.Sorted(maps.Keys(document.Metadata)) {
-				text += fmt.Sprintf("metadata: %s=%s\n", quoteKey(name), quoteKey(document.Metadata[name]))
-			}
-			_, err = io.WriteString(command.OutOrStdout(), text)
-			return err
-		}),
-	}
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
-	return command
 }

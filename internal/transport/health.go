@@ -2,11 +2,7 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
 	"time"
-
-	"github.com/tinmoor/coset/internal/identity"
 )
 
 // stallCheckCount is the number of consecutive health checks without progress that end a connection.
@@ -45,27 +41,3 @@ var processStart = time.Now()
 
 // getMonotonicTime returns a positive time that fits in an atomic integer.
 func getMonotonicTime() time.Duration { return time.Since(processStart) + 1 }
-
-func configureTLS(config *tls.Config) *tls.Config {
-	config.NextProtos = []string{protocolName}
-	config.DynamicRecordSizingDisabled = true
-	config.SessionTicketsDisabled = false
-	return config
-}
-
-// authenticatePeer completes the handshake and returns the verified peer. It checks revocation and
-// expiry itself, because a resumed session presents no certificate.
-func authenticatePeer(ctx context.Context, conn *tls.Conn, credentials *identity.Credentials) (*identity.Peer, error) {
-	if err := conn.HandshakeContext(ctx); err != nil {
-		return nil, err
-	}
-	state := conn.ConnectionState()
-	if state.NegotiatedProtocol != protocolName {
-		return nil, fmt.Errorf("%w: peer does not speak %s", errProtocol, protocolName)
-	}
-	peer, err := credentials.GetPeer(state)
-	if err != nil {
-		return nil, err
-	}
-	return peer, credentials.CheckPeer(peer)
-}
