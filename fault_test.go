@@ -61,10 +61,10 @@ func TestSilentServers(t *testing.T) {
 
 	// One silent server per group, whose backlog passes the limit, costs neither a retry nor dimension.
 	require.NoError(t, cluster.Files.Partition("g00s01", "g01s02", "g02s03", "g03s04", "g04s05"))
-	putData(t, client, "stragglers", data)
+	putData(t, client, "slow-servers", data)
 	require.Zero(t, client.GetStatistics().RetryCount)
-	require.Equal(t, 54, lookUpHead(t, cluster, "stragglers").Descriptor.Dimension)
-	requireObjectData(t, client, "stragglers", data)
+	require.Equal(t, 54, lookUpHead(t, cluster, "slow-servers").Descriptor.Dimension)
+	requireObjectData(t, client, "slow-servers", data)
 	require.NoError(t, cluster.Files.Heal())
 	cluster.WaitUntilHealthy()
 

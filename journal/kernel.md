@@ -29,7 +29,7 @@ minute. With pairing, one row of 128 stripes (43,008 data bytes) needs 8,256 ins
 | 6 (chosen) | 6.5 | 11.2 | 18.0 | 27.7 |
 
   The medians are far from the best runs because other work shared the machine. On an otherwise idle Zen 3 virtual machine (AVX2
-  kernel), the spread was as wide and the gain was within it: 2.4 to 2.7 GB/s decode before and 2.8 to 3.1 after in one session,
+  kernel), the spread was as wide and the gain was within it: 2.4 to 2.7 GB/s decode before and 2.8 to 3.1 after in one series of runs,
   1.5 to 2.8 and 1.8 to 3.2 in another.
 
 ## Result

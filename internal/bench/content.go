@@ -39,14 +39,14 @@ func (c Content) NewReader() *io.SectionReader { return io.NewSectionReader(c, 0
 // ReadAt implements io.ReaderAt.
 func (c Content) ReadAt(data []byte, offset int64) (int, error) {
 	size := int(min(int64(len(data)), max(c.Size-offset, 0)))
-	c.fill(data[:size], offset)
+	c.fillBytes(data[:size], offset)
 	if size < len(data) {
 		return size, io.EOF
 	}
 	return size, nil
 }
 
-func (c Content) fill(data []byte, offset int64) {
+func (c Content) fillBytes(data []byte, offset int64) {
 	state := c.Seed + uint64(offset/wordSize)*wordStep
 	var word [wordSize]byte
 	binary.LittleEndian.PutUint64(word[:], mixBits(state))
@@ -68,7 +68,7 @@ func (c Content) CheckRange(data []byte, offset int64) error {
 	defer expected.Release()
 	for len(data) > 0 {
 		size := min(len(data), comparisonSize)
-		c.fill(expected.Bytes[:size], offset)
+		c.fillBytes(expected.Bytes[:size], offset)
 		if !bytes.Equal(data[:size], expected.Bytes[:size]) {
 			return fmt.Errorf("%w: the %d bytes at offset %d differ", ErrMismatch, size, offset)
 		}

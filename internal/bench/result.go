@@ -85,7 +85,7 @@ func (r *Result) FormatSamples() []byte {
 	return text
 }
 
-func (r *Result) summarize(duration time.Duration) {
+func (r *Result) summarizeSamples(duration time.Duration) {
 	slices.SortFunc(r.Samples, func(a, b Sample) int { return cmp.Compare(a.Start, b.Start) })
 	r.Summary = r.SummarizeWindow(0, duration+1)
 	for start := time.Duration(0); len(r.Samples) > 0 && start <= r.Samples[len(r.Samples)-1].Start; start += time.Second {

@@ -72,7 +72,7 @@ func (r *run) execute(ctx context.Context) *Result {
 	} else {
 		r.runClosedLoop(ctx)
 	}
-	r.result.summarize(time.Since(r.result.StartTime))
+	r.result.summarizeSamples(time.Since(r.result.StartTime))
 	return &r.result
 }
 

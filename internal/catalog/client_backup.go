@@ -27,7 +27,7 @@ type BackupChunk struct {
 
 // StartBackup opens a backup session on any voter. The caller must be an administrator.
 func (c *Client) StartBackup(ctx context.Context) (*BackupSession, error) {
-	return query(ctx, c, StartBackupEndpoint, &Empty{})
+	return queryVoter(ctx, c, StartBackupEndpoint, &Empty{})
 }
 
 // CopyBackup writes the stream of a session to destination. It fails if the voter fails or takes longer

@@ -12,13 +12,13 @@ import (
 // linearizably. A limit of 0 means MaxSegmentBatchSize. A removed placement has no entries.
 // The caller must be a server or an administrator.
 func (c *Client) ListPlacementSegments(ctx context.Context, placement topology.PlacementID, afterSequence uint64, limit int) (*IndexPage, error) {
-	return query(ctx, c, IndexEndpoint, &IndexRequest{Placement: placement, AfterSequence: afterSequence, Limit: limit})
+	return queryVoter(ctx, c, IndexEndpoint, &IndexRequest{Placement: placement, AfterSequence: afterSequence, Limit: limit})
 }
 
 // MoveSegments switches segments to the successor of their placement. It fails with errcode.ErrStale
 // if request.To is not that successor. The caller must be a server of request.To.
 func (c *Client) MoveSegments(ctx context.Context, request MoveRequest) (*MoveResponse, error) {
-	result, err := c.mutate(ctx, &Mutation{Move: &request})
+	result, err := c.executeMutation(ctx, &Mutation{Move: &request})
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +28,7 @@ func (c *Client) MoveSegments(ctx context.Context, request MoveRequest) (*MoveRe
 // ListDeadSegments returns the statements after cursor in the dead log of the caller's group.
 // The log starts at cursor 0.
 func (c *Client) ListDeadSegments(ctx context.Context, group topology.GroupID, cursor uint64) (*DeadLogPage, error) {
-	return query(ctx, c, DeadLogEndpoint, &DeadLogRequest{Group: group, Cursor: cursor})
+	return queryVoter(ctx, c, DeadLogEndpoint, &DeadLogRequest{Group: group, Cursor: cursor})
 }
 
 // ClassifyShares returns one statement for each of up to MaxSegmentBatchSize shares in the caller's group.
@@ -69,51 +69,51 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 // ApplyConfig stores a CA-signed configuration with a higher serial, which every server and client
 // then fetches. A group may be removed only once it is in no placement and has no voter.
 func (c *Client) ApplyConfig(ctx context.Context, signed []byte) error {
-	_, err := c.mutate(ctx, &Mutation{ApplyConfig: &ApplyConfigRequest{Signed: signed}})
+	_, err := c.executeMutation(ctx, &Mutation{ApplyConfig: &ApplyConfigRequest{Signed: signed}})
 	return err
 }
 
 // SetGroupState starts or ends the maintenance or the drain of a group.
 func (c *Client) SetGroupState(ctx context.Context, group topology.GroupID, state topology.GroupState) error {
-	_, err := c.mutate(ctx, &Mutation{SetGroupState: &GroupStateRequest{Group: group, State: state}})
+	_, err := c.executeMutation(ctx, &Mutation{SetGroupState: &GroupStateRequest{Group: group, State: state}})
 	return err
 }
 
 // SetRepairLimits replaces the repair limits in the map.
 func (c *Client) SetRepairLimits(ctx context.Context, limits topology.RepairLimits) error {
-	_, err := c.mutate(ctx, &Mutation{SetRepairLimits: &limits})
+	_, err := c.executeMutation(ctx, &Mutation{SetRepairLimits: &limits})
 	return err
 }
 
 // SetQuota limits the file bytes of a lab's current versions and unfinished uploads. 0 removes the limit.
 func (c *Client) SetQuota(ctx context.Context, lab string, quotaBytes int64) error {
-	_, err := c.mutate(ctx, &Mutation{SetQuota: &QuotaRequest{Lab: lab, QuotaBytes: quotaBytes}})
+	_, err := c.executeMutation(ctx, &Mutation{SetQuota: &QuotaRequest{Lab: lab, QuotaBytes: quotaBytes}})
 	return err
 }
 
 // ListUsage returns the usage of every lab to an administrator, and the caller's own to anyone else.
 func (c *Client) ListUsage(ctx context.Context) ([]Usage, error) {
 	return collectPages(func(startAfter string) (*Page[Usage], error) {
-		return query(ctx, c, UsageEndpoint, &UsageRequest{StartAfter: startAfter})
+		return queryVoter(ctx, c, UsageEndpoint, &UsageRequest{StartAfter: startAfter})
 	})
 }
 
 // ListAuditRecords returns one page of the audit log. The caller must administer request.Bucket, or
 // the cluster if it is empty.
 func (c *Client) ListAuditRecords(ctx context.Context, request AuditQuery) (*AuditPage, error) {
-	return query(ctx, c, AuditEndpoint, &request)
+	return queryVoter(ctx, c, AuditEndpoint, &request)
 }
 
 // RecordReads adds the reads that a voter has answered to the audit log.
 func (c *Client) RecordReads(ctx context.Context, records []AuditRecord) error {
-	_, err := c.mutate(ctx, &Mutation{RecordReads: &records})
+	_, err := c.executeMutation(ctx, &Mutation{RecordReads: &records})
 	return err
 }
 
 // ReleaseLostShares lets servers delete the shares that were written after the backup from which the
 // catalog was restored.
 func (c *Client) ReleaseLostShares(ctx context.Context) error {
-	_, err := c.mutate(ctx, &Mutation{ReleaseLostShares: &Empty{}})
+	_, err := c.executeMutation(ctx, &Mutation{ReleaseLostShares: &Empty{}})
 	return err
 }
 

@@ -10,7 +10,7 @@ import (
 
 // List returns one page of a bucket's keys, linearizably.
 func (c *Client) List(ctx context.Context, request ListRequest) (*ListResponse, error) {
-	return query(ctx, c, ListEndpoint, &request)
+	return queryVoter(ctx, c, ListEndpoint, &request)
 }
 
 // Commit registers a segment and makes it the current version of a key. errcode.ErrStale means that
@@ -22,7 +22,7 @@ func (c *Client) Commit(ctx context.Context, request CommitRequest) (*VersionSum
 
 // Delete deletes keys atomically and returns one outcome for each target.
 func (c *Client) Delete(ctx context.Context, request DeleteRequest) ([]DeleteOutcome, error) {
-	result, err := c.mutate(ctx, &Mutation{Delete: &request})
+	result, err := c.executeMutation(ctx, &Mutation{Delete: &request})
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func (c *Client) Delete(ctx context.Context, request DeleteRequest) ([]DeleteOut
 // A reader calls it about every third of that time. It fails with errcode.ErrNotFound once the
 // version is dead.
 func (c *Client) ExtendRetention(ctx context.Context, version *Version) error {
-	_, err := c.mutate(ctx, &Mutation{ExtendRetention: &VersionReference{Head: version.Head}})
+	_, err := c.executeMutation(ctx, &Mutation{ExtendRetention: &VersionReference{Head: version.Head}})
 	return err
 }
 
@@ -47,38 +47,38 @@ func (c *Client) GetSegments(ctx context.Context, ids []segment.ID) ([]topology.
 
 // CreateBucket creates a bucket, or fails with errcode.ErrExists.
 func (c *Client) CreateBucket(ctx context.Context, name string, isWriteOnce bool) error {
-	_, err := c.mutate(ctx, &Mutation{CreateBucket: &CreateBucketRequest{Name: name, IsWriteOnce: isWriteOnce}})
+	_, err := c.executeMutation(ctx, &Mutation{CreateBucket: &CreateBucketRequest{Name: name, IsWriteOnce: isWriteOnce}})
 	return err
 }
 
 // DeleteBucket deletes a bucket and aborts its unfinished uploads. It fails with errcode.ErrNotEmpty
 // if the bucket has a key.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
-	_, err := c.mutate(ctx, &Mutation{DeleteBucket: &BucketReference{Name: name}})
+	_, err := c.executeMutation(ctx, &Mutation{DeleteBucket: &BucketReference{Name: name}})
 	return err
 }
 
 // GetBucket returns a bucket, or errcode.ErrBucketNotFound.
 func (c *Client) GetBucket(ctx context.Context, name string) (*Bucket, error) {
-	return query(ctx, c, BucketEndpoint, &BucketReference{Name: name})
+	return queryVoter(ctx, c, BucketEndpoint, &BucketReference{Name: name})
 }
 
 // ListBuckets returns the buckets that the caller has a grant for, in order of name.
 func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
 	return collectPages(func(startAfter string) (*Page[Bucket], error) {
-		return query(ctx, c, BucketsEndpoint, &BucketsRequest{StartAfter: startAfter})
+		return queryVoter(ctx, c, BucketsEndpoint, &BucketsRequest{StartAfter: startAfter})
 	})
 }
 
 // CreateUpload starts a multipart upload. Its errors are those of Commit.
 func (c *Client) CreateUpload(ctx context.Context, request CreateUploadRequest) error {
-	_, err := c.mutate(ctx, &Mutation{CreateUpload: &request})
+	_, err := c.executeMutation(ctx, &Mutation{CreateUpload: &request})
 	return err
 }
 
 // RegisterPart adds a part to an upload. Its errors are those of Commit, and errcode.ErrUploadNotFound.
 func (c *Client) RegisterPart(ctx context.Context, request RegisterPartRequest) (*Part, error) {
-	result, err := c.mutate(ctx, &Mutation{RegisterPart: &request})
+	result, err := c.executeMutation(ctx, &Mutation{RegisterPart: &request})
 	if err != nil {
 		return nil, err
 	}
@@ -87,17 +87,17 @@ func (c *Client) RegisterPart(ctx context.Context, request RegisterPartRequest) 
 
 // GetUpload returns an unfinished or recently completed upload.
 func (c *Client) GetUpload(ctx context.Context, upload UploadReference) (*Upload, error) {
-	return query(ctx, c, UploadEndpoint, &upload)
+	return queryVoter(ctx, c, UploadEndpoint, &upload)
 }
 
 // ListParts returns one page of the parts of an unfinished upload.
 func (c *Client) ListParts(ctx context.Context, request ListPartsRequest) (*ListPartsResponse, error) {
-	return query(ctx, c, PartsEndpoint, &request)
+	return queryVoter(ctx, c, PartsEndpoint, &request)
 }
 
 // ListUploads returns one page of a bucket's unfinished uploads.
 func (c *Client) ListUploads(ctx context.Context, request ListUploadsRequest) (*ListUploadsResponse, error) {
-	return query(ctx, c, UploadsEndpoint, &request)
+	return queryVoter(ctx, c, UploadsEndpoint, &request)
 }
 
 // CompleteUpload makes an upload the current version of its key. If the upload has already completed
@@ -109,12 +109,12 @@ func (c *Client) CompleteUpload(ctx context.Context, request CompleteUploadReque
 
 // AbortUpload frees an unfinished upload. A completed one yields errcode.ErrUploadNotFound.
 func (c *Client) AbortUpload(ctx context.Context, upload UploadReference) error {
-	_, err := c.mutate(ctx, &Mutation{AbortUpload: &upload})
+	_, err := c.executeMutation(ctx, &Mutation{AbortUpload: &upload})
 	return err
 }
 
 func (c *Client) mutateVersion(ctx context.Context, mutation *Mutation) (*VersionSummary, error) {
-	result, err := c.mutate(ctx, mutation)
+	result, err := c.executeMutation(ctx, mutation)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func (c *Client) Lookup(ctx context.Context, bucket, key string) (*Version, erro
 	lookup := &leaderlessLookup{client: c, request: StampedLookupRequest{Bucket: bucket, Key: key}}
 	switch answer := lookup.run(ctx); {
 	case answer == nil:
-		return query(ctx, c, LookupEndpoint, &LookupRequest{Bucket: bucket, Key: key})
+		return queryVoter(ctx, c, LookupEndpoint, &LookupRequest{Bucket: bucket, Key: key})
 	case answer.Code != errcode.OK:
 		return nil, NewLookupError(answer.Code, bucket, key)
 	default:
@@ -71,7 +71,7 @@ const (
 	versionTag
 )
 
-// run returns the linearizable answer, with Version set if its code is OK, or nil if it gives up.
+// run returns the linearizable answer, with Version set if its code is OK, or nil if the caller must fall back to ReadIndex.
 func (l *leaderlessLookup) run(ctx context.Context) *StampedLookupResponse {
 	ctx, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()

@@ -17,12 +17,12 @@ func fetchValue[Request, Value any](ctx context.Context, call *call[Request, Val
 	return reply.Value, nil
 }
 
-// query sends a linearizable read to any voter.
-func query[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request) (*Value, error) {
+// queryVoter sends a linearizable read to any voter.
+func queryVoter[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request) (*Value, error) {
 	return fetchValue(ctx, newCall(client, endpoint, request, toAnyVoter))
 }
 
-// queryBatch is query for a response with one element for each of the request's.
+// queryBatch is queryVoter for a response with one element for each of the request's.
 func queryBatch[Request, Element any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[[]Element]], request *Request, length int) ([]Element, error) {
 	if length == 0 {
 		return nil, nil
@@ -45,8 +45,8 @@ func callLeader[Request, Value any](ctx context.Context, client *Client, endpoin
 	return fetchValue(ctx, newCall(client, endpoint, request, toLeader))
 }
 
-// mutate executes mutation at most once and returns its result if that is a success.
-func (c *Client) mutate(ctx context.Context, mutation *Mutation) (*MutationResult, error) {
+// executeMutation executes mutation at most once and returns its result if that is a success.
+func (c *Client) executeMutation(ctx context.Context, mutation *Mutation) (*MutationResult, error) {
 	if err := mutation.Validate(c.credentials.GetConfig()); err != nil {
 		return nil, err
 	}

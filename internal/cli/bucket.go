@@ -12,7 +12,7 @@ func newBucketCommand(flags *sharedFlags) *cobra.Command {
 		Use:   "create [--write-once] NAME",
 		Short: "Create a bucket",
 		Args:  cobra.ExactArgs(1),
-		RunE: flags.withClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
+		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			return client.CreateBucket(command.Context(), arguments[0], options)
 		}),
 	}
@@ -21,7 +21,7 @@ func newBucketCommand(flags *sharedFlags) *cobra.Command {
 		Use:   "delete NAME",
 		Short: "Delete an empty bucket",
 		Args:  cobra.ExactArgs(1),
-		RunE: flags.withClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
+		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			return client.DeleteBucket(command.Context(), arguments[0])
 		}),
 	}

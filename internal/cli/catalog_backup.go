@@ -141,6 +141,6 @@ func newReleaseLostSharesCommand(flags *sharedFlags) *cobra.Command {
 			return cluster.Catalog.ReleaseLostShares(command.Context())
 		}),
 	}
-	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept that the shares are deleted for good")
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept that the shares are deleted permanently")
 	return command
 }

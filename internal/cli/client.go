@@ -13,8 +13,8 @@ import (
 // runtimeMemoryBytes is what a client command may use beyond its transfer buffers.
 const runtimeMemoryBytes = 80 << 20
 
-// withClient returns a RunE that calls run with an open client.
-func (f *sharedFlags) withClient(run func(*cobra.Command, *coset.Client, []string) error) func(*cobra.Command, []string) error {
+// runWithClient returns a RunE that calls run with an open client.
+func (f *sharedFlags) runWithClient(run func(*cobra.Command, *coset.Client, []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		client, err := f.openClient(command.Context())
 		if err != nil {

@@ -24,10 +24,10 @@ type sharedFlags struct {
 	zone int
 }
 
-func (f *sharedFlags) register(root *cobra.Command) {
+func (f *sharedFlags) registerFlags(root *cobra.Command) {
 	flags := root.PersistentFlags()
 	flags.StringVar(&f.configPath, "config", "", "configuration `FILE` (default $"+configVariable+")")
-	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "give up after this long without progress")
+	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "fail after this long without progress")
 	flags.IntVar(&f.zone, "zone", config.NoZone, "zone `N` in which this client runs; it prefers shares there")
 	flags.Lookup("zone").DefValue = "0" // The help text omits a zero default.
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {

@@ -55,7 +55,7 @@ func newGetCommand(flags *sharedFlags) *cobra.Command {
 			"FILE - writes standard output. If FILE is a directory, the key's last element is appended.\n" +
 			"With -r, each key under KEY/ is written below the directory FILE.",
 		Args: cobra.ExactArgs(2),
-		RunE: flags.withClient(get.run),
+		RunE: flags.runWithClient(get.run),
 	}
 	command.Flags().BoolVarP(&get.isRecursive, "recursive", "r", false, "fetch every key under KEY/")
 	command.Flags().Var(&get.byteRange, "range", "fetch only the bytes `FIRST-LAST`, inclusive")

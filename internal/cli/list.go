@@ -1,12 +1,7 @@
 package cli
 
 import (
-	"bufio"
-	"cmp"
-	"encoding/json"
 	"fmt"
-	"io"
-	"iter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,7 +45,7 @@ func newListCommand(flags *sharedFlags) *cobra.Command {
 		Short: "List the buckets, or the keys that start with a prefix",
 		Long:  "Print one line per bucket or key: the time in UTC, the size in bytes and the name.",
 		Args:  cobra.MaximumNArgs(1),
-		RunE: flags.withClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
+		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			if len(arguments) == 1 {
 				path := parseRemotePath(arguments[0])
 				return printListing(command.OutOrStdout(), isJSON, client.ListAll(command.Context(), path.bucket, path.key), newObjectDocument)
@@ -70,30 +65,4 @@ func newListCommand(flags *sharedFlags) *cobra.Command {
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print a JSON array, with one element per line")
 	return command
-}
-
-// printListing streams entries, so that memory does not grow with their number.
-func printListing[Entry any, Document fmt.Stringer](output io.Writer, isJSON bool, entries iter.Seq2[Entry, error], convert func(Entry) Document) error {
-	buffered := bufio.NewWriter(output)
-	separator, ending := "[", "[]\n"
-	for entry, err := range entries {
-		if err != nil {
-			return cmp.Or(buffered.Flush(), err)
-		}
-		if isJSON {
-			// The documents contain only values that JSON can encode.
-			encoded, _ := json.Marshal(convert(entry))
-			_, err = fmt.Fprintf(buffered, "%s%s", separator, encoded)
-			separator, ending = ",\n", "]\n"
-		} else {
-			_, err = fmt.Fprintln(buffered, convert(entry))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if isJSON {
-		fmt.Fprint(buffered, ending)
-	}
-	return buffered.Flush()
 }

@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
+	"fmt"
 	"io"
+	"iter"
 	"strconv"
 	"strings"
 	"unicode"
@@ -22,4 +26,30 @@ func quoteKey(key string) string {
 		return strconv.QuoteToGraphic(key)
 	}
 	return key
+}
+
+// printListing streams entries, so that memory does not grow with their number.
+func printListing[Entry any, Document fmt.Stringer](output io.Writer, isJSON bool, entries iter.Seq2[Entry, error], convert func(Entry) Document) error {
+	buffered := bufio.NewWriter(output)
+	separator, ending := "[", "[]\n"
+	for entry, err := range entries {
+		if err != nil {
+			return cmp.Or(buffered.Flush(), err)
+		}
+		if isJSON {
+			// The documents contain only values that JSON can encode.
+			encoded, _ := json.Marshal(convert(entry))
+			_, err = fmt.Fprintf(buffered, "%s%s", separator, encoded)
+			separator, ending = ",\n", "]\n"
+		} else {
+			_, err = fmt.Fprintln(buffered, convert(entry))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if isJSON {
+		fmt.Fprint(buffered, ending)
+	}
+	return buffered.Flush()
 }

@@ -34,7 +34,7 @@ func newPutCommand(flags *sharedFlags) *cobra.Command {
 		Long: "Store FILE as the current version of KEY. FILE - reads standard input. If KEY is empty or ends in /,\n" +
 			"the file's name is appended. With -r, each file below the directory FILE is stored under KEY/.",
 		Args: cobra.ExactArgs(2),
-		RunE: flags.withClient(put.run),
+		RunE: flags.runWithClient(put.run),
 	}
 	set := command.Flags()
 	set.BoolVarP(&put.isRecursive, "recursive", "r", false, "store a directory tree")

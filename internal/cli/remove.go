@@ -17,7 +17,7 @@ func newRemoveCommand(flags *sharedFlags) *cobra.Command {
 		Short: "Delete an object, or a tree of objects",
 		Long:  "Delete KEY. With -r, also delete every key under KEY/, or every key of BUCKET if KEY is empty.",
 		Args:  cobra.ExactArgs(1),
-		RunE: flags.withClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
+		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			path := parseRemotePath(arguments[0])
 			if isRecursive {
 				return removeTree(command.Context(), client, path)

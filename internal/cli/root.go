@@ -20,7 +20,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	flags.register(root)
+	flags.registerFlags(root)
 	root.AddCommand(
 		newPutCommand(flags),
 		newGetCommand(flags),

@@ -18,7 +18,7 @@ func newStatCommand(flags *sharedFlags) *cobra.Command {
 		Use:   "stat [--json] BUCKET/KEY",
 		Short: "Print the verified size, version and metadata of an object",
 		Args:  cobra.ExactArgs(1),
-		RunE: flags.withClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
+		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			path := parseRemotePath(arguments[0])
 			if err := path.requireKey(); err != nil {
 				return err

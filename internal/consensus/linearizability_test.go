@@ -92,7 +92,7 @@ func TestLinearizabilityUnderFaults(t *testing.T) {
 	oldDisks := make([]vfs.FS, len(all))
 	for range *faultCountFlag {
 		c.waitUntilVotersServe()
-		victims := random.Perm(len(all))[:4]
+		crashedIndexes := random.Perm(len(all))[:4]
 		for _, index := range all {
 			if oldDisks[index] == nil || random.IntN(4) == 0 {
 				oldDisks[index] = c.copyDisk(index)
@@ -100,28 +100,28 @@ func TestLinearizabilityUnderFaults(t *testing.T) {
 		}
 		switch random.IntN(6) {
 		case 0:
-			victims = all
+			crashedIndexes = all
 		case 1:
-			victims = []int{c.waitForLeader()}
+			crashedIndexes = []int{c.waitForLeader()}
 		case 2:
-			c.crash(victims...)
-			c.wipe(victims...)
+			c.crash(crashedIndexes...)
+			c.wipe(crashedIndexes...)
 		case 3:
-			c.crash(victims...)
-			for _, index := range victims {
+			c.crash(crashedIndexes...)
+			for _, index := range crashedIndexes {
 				c.servers[index].disk, oldDisks[index] = oldDisks[index], nil
 			}
 		case 4:
 			// The leader crashes at some step of a replacement.
 			leader := c.waitForLeader()
-			host, oldServer, newServer := c.getHost(leader), c.servers[victims[0]].id, c.servers[10+random.IntN(4)].id
+			host, oldServer, newServer := c.getHost(leader), c.servers[crashedIndexes[0]].id, c.servers[10+random.IntN(4)].id
 			group.Go(func() { _ = host.ReplaceMember(ctx, oldServer, newServer) })
 			time.Sleep(time.Duration(random.IntN(30_000)) * time.Microsecond)
-			victims = []int{leader}
+			crashedIndexes = []int{leader}
 		}
-		c.crash(victims...)
+		c.crash(crashedIndexes...)
 		time.Sleep(time.Duration(random.IntN(20)) * testTickInterval)
-		c.start(victims...)
+		c.start(crashedIndexes...)
 	}
 	cancel()
 	group.Wait()

@@ -85,7 +85,7 @@ func (s *testedSource) Fill(p []byte) error {
 
 // readTested fills p, which holds at least one sample, and clears it on failure.
 func (s *testedSource) readTested(p []byte) error {
-	err := s.read(p)
+	err := s.readUntested(p)
 	if err == nil {
 		err = s.monitor.checkOutput(p)
 	}
@@ -95,7 +95,7 @@ func (s *testedSource) readTested(p []byte) error {
 	return err
 }
 
-func (s *testedSource) read(p []byte) error {
+func (s *testedSource) readUntested(p []byte) error {
 	if s.readMutex != nil {
 		s.readMutex.Lock()
 		defer s.readMutex.Unlock()

@@ -3,15 +3,10 @@ package fleet
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
-
-// settlingAllowance extends the timeout of a move: the catalog gives a group placements
-// or voters only after it has been up for as much as a minute.
-const settlingAllowance = time.Minute
 
 // BeginMaintenance marks the groups of servers, so that their placements stay however long
 // they are down. It refuses if stopping those groups is not safe with margin.

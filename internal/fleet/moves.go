@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -14,6 +15,10 @@ import (
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/topology"
 )
+
+// settlingAllowance extends the timeout of a move: the catalog gives a group placements
+// or voters only after it has been up for as much as a minute.
+const settlingAllowance = time.Minute
 
 // BeginDrain starts to move the placements and voters of one group to the other groups of its zone.
 // It refuses if those groups lack the space or the servers.

@@ -39,7 +39,7 @@ const (
 
 // download streams a range of a pinned version to the client.
 //
-// While the client does not read, the download is suspended: it gives up its read-ahead and its
+// While the client does not read, the download is suspended: it releases its read-ahead and its
 // reservation, and later continues from the same version. So idle responses, which htslib leaves
 // open, cannot starve other requests, and none has to be cut off. Likewise, downloads take turns
 // when more of them run than the budget admits.
@@ -71,7 +71,7 @@ func (d *download) start() error {
 	}
 	if block, ok := d.gateway.caches.firstBlocks.get(d.getFirstBlockKey()); ok {
 		d.firstBlock = block
-		d.advance(len(block))
+		d.consumeBytes(len(block))
 		return nil
 	}
 	return d.openReader()
@@ -136,11 +136,11 @@ func (d *download) readBlock(block []byte) error {
 	if _, err := io.ReadFull(d.reader, block); err != nil {
 		return err
 	}
-	d.advance(len(block))
+	d.consumeBytes(len(block))
 	return nil
 }
 
-func (d *download) advance(byteCount int) {
+func (d *download) consumeBytes(byteCount int) {
 	d.remaining.offset += int64(byteCount)
 	d.remaining.length -= int64(byteCount)
 }

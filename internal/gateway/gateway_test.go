@@ -73,8 +73,8 @@ func newFixture(t *testing.T, templates [2]fixture, bucket string) *fixture {
 	return f
 }
 
-// call sends a request for target, which is relative to the bucket.
-func (f *fixture) call(method, target string, body []byte, headers ...string) gatewaytest.Response {
+// sendRequest sends a request for target, which is relative to the bucket.
+func (f *fixture) sendRequest(method, target string, body []byte, headers ...string) gatewaytest.Response {
 	f.Helper()
 	response, err := f.endpoint.Call(f.Context(), method, "/"+f.bucket+"/"+target, body, headers...)
 	require.NoError(f, err)
@@ -83,14 +83,14 @@ func (f *fixture) call(method, target string, body []byte, headers ...string) ga
 
 func (f *fixture) requireStatus(status int, method, target string, body []byte, headers ...string) gatewaytest.Response {
 	f.Helper()
-	response := f.call(method, target, body, headers...)
+	response := f.sendRequest(method, target, body, headers...)
 	require.Equal(f, status, response.Status, "%s %s: %.300s", method, target, response.Body)
 	return response
 }
 
 func (f *fixture) requireError(code, method, target string, body []byte, headers ...string) gatewaytest.Response {
 	f.Helper()
-	response := f.call(method, target, body, headers...)
+	response := f.sendRequest(method, target, body, headers...)
 	require.Equal(f, code, response.GetElement("Code"), "%s %s %q: %.300s", method, target, headers, response.Body)
 	return response
 }

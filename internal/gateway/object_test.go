@@ -47,15 +47,15 @@ func checkKeys(f *fixture) {
 	for _, key := range keys {
 		f.requireContents(s3utils.EncodePath(key), []byte(key))
 	}
-	require.Equal(f, keys, f.call("GET", "", nil).ListElements("Key"))
-	encoded := f.call("GET", "?list-type=2&encoding-type=url", nil)
+	require.Equal(f, keys, f.sendRequest("GET", "", nil).ListElements("Key"))
+	encoded := f.sendRequest("GET", "?list-type=2&encoding-type=url", nil)
 	require.Equal(f, "url", encoded.GetElement("EncodingType"))
 	for i, encodedKey := range encoded.ListElements("Key") {
 		key, err := url.QueryUnescape(encodedKey)
 		require.NoError(f, err)
 		require.Equal(f, keys[i], key)
 	}
-	require.Equal(f, []string{"", "a%20b", "a%2Bb", "a//b"}, f.call("GET", "?encoding-type=url&delimiter=b", nil).ListElements("Prefix"))
+	require.Equal(f, []string{"", "a%20b", "a%2Bb", "a//b"}, f.sendRequest("GET", "?encoding-type=url&delimiter=b", nil).ListElements("Prefix"))
 	f.requireError("InvalidURI", "PUT", "%FF%FF", []byte("data"))
 	f.requireError("KeyTooLongError", "PUT", fmt.Sprintf("%01025d", 0), []byte("data"))
 }
@@ -97,7 +97,7 @@ func checkConditionalWrites(f *fixture) {
 		statuses := make([]int, 8)
 		for i := range statuses {
 			writers.Go(func() {
-				statuses[i] = []*fixture{f, f.other}[i%2].call("PUT", "key", []byte{byte(i)}, headers...).Status
+				statuses[i] = []*fixture{f, f.other}[i%2].sendRequest("PUT", "key", []byte{byte(i)}, headers...).Status
 			})
 		}
 		writers.Wait()

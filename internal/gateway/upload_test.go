@@ -28,7 +28,7 @@ func checkMultipart(f *fixture) {
 	part1, part3 := f.other.putPart(upload, 1, first), f.putPart(upload, 3, second)
 	f.putPart(upload, 9, third)
 
-	page := f.other.call("GET", upload+"&max-parts=2&part-number-marker=1", nil)
+	page := f.other.sendRequest("GET", upload+"&max-parts=2&part-number-marker=1", nil)
 	require.Equal(f, []string{"3", "7"}, page.ListElements("PartNumber"))
 	require.Equal(f, "true", page.GetElement("IsTruncated"))
 	f.requireError("NoSuchKey", "GET", "key", nil)
@@ -58,7 +58,7 @@ func checkMultipartChecksums(f *fixture) {
 		return strings.Replace(part, "</Part>", "<ChecksumCRC32>"+formatCRC32(data)+"</ChecksumCRC32></Part>", 1)
 	}
 	// The other gateway has seen no part, so it reads their checksums from the cluster.
-	require.Equal(f, []string{formatCRC32(first), formatCRC32(second)}, f.other.call("GET", upload, nil).ListElements("ChecksumCRC32"))
+	require.Equal(f, []string{formatCRC32(first), formatCRC32(second)}, f.other.sendRequest("GET", upload, nil).ListElements("ChecksumCRC32"))
 	f.other.requireError("InvalidPart", "POST", upload, formatCompletion(listChecksum(part1, second), part2))
 	f.other.requireError("BadDigest", "POST", upload, formatCompletion(part1, part2), name, formatCRC32(first))
 	f.other.requireError("InvalidRequest", "POST", upload, formatCompletion(part1, part2), "X-Amz-Mp-Object-Size", "1")
@@ -67,7 +67,7 @@ func checkMultipartChecksums(f *fixture) {
 		require.Equal(f, formatCRC32(whole), response.GetElement("ChecksumCRC32"))
 	}
 	require.Equal(f, formatCRC32(whole), f.requireContents("key", whole, "X-Amz-Checksum-Mode", "ENABLED").Header.Get(name))
-	require.Empty(f, f.call("GET", "key", nil, "X-Amz-Checksum-Mode", "ENABLED", "Range", "bytes=0-9").Header.Get(name))
+	require.Empty(f, f.sendRequest("GET", "key", nil, "X-Amz-Checksum-Mode", "ENABLED", "Range", "bytes=0-9").Header.Get(name))
 }
 
 func checkUploadListing(f *fixture) {
@@ -86,7 +86,7 @@ func checkUploadListing(f *fixture) {
 	for _, upload := range uploads {
 		f.other.requireStatus(http.StatusNoContent, "DELETE", upload, nil)
 	}
-	require.Empty(f, f.call("GET", "?uploads", nil).ListElements("Key"))
+	require.Empty(f, f.sendRequest("GET", "?uploads", nil).ListElements("Key"))
 }
 
 func checkAbortRace(f *fixture) {
@@ -96,12 +96,12 @@ func checkAbortRace(f *fixture) {
 		completion := formatCompletion(f.putPart(upload, 1, []byte(key)))
 		var completed, aborted gatewaytest.Response
 		var racers sync.WaitGroup
-		racers.Go(func() { completed = f.call("POST", upload, completion) })
+		racers.Go(func() { completed = f.sendRequest("POST", upload, completion) })
 		racers.Go(func() {
 			for range i { // each lookup delays the abort by a round trip
-				f.other.call("HEAD", key, nil)
+				f.other.sendRequest("HEAD", key, nil)
 			}
-			aborted = f.other.call("DELETE", upload, nil)
+			aborted = f.other.sendRequest("DELETE", upload, nil)
 		})
 		racers.Wait()
 		if completed.Status == http.StatusOK {

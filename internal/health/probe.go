@@ -56,7 +56,7 @@ func probePlacement(ctx context.Context, cluster *session.Session, placement *to
 		if probeSegments(ctx, cluster, placement, request) == nil {
 			return nil
 		}
-		return errors.Join(wait.Sleep(ctx, stragglerDelay), probeSegments(ctx, cluster, placement, request))
+		return errors.Join(wait.Sleep(ctx, lateShareDelay), probeSegments(ctx, cluster, placement, request))
 	})
 }
 

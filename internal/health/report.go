@@ -1,4 +1,4 @@
-// Package health tells an administrator the state of a cluster.
+// Package health reports the state of a cluster to an administrator.
 package health
 
 import (

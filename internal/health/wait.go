@@ -14,8 +14,8 @@ import (
 
 const (
 	probeTimeout = 5 * time.Second
-	// stragglerDelay is how long the last shares of a new segment get to arrive before they count as missing.
-	stragglerDelay   = 200 * time.Millisecond
+	// lateShareDelay is how long the last shares of a new segment get to arrive before they count as missing.
+	lateShareDelay   = 200 * time.Millisecond
 	waitInterval     = 500 * time.Millisecond
 	probeConcurrency = 4
 )
@@ -29,7 +29,7 @@ func WaitUntilHealthy(ctx context.Context, cluster *session.Session, timeout tim
 		report, err := FetchReport(ctx, cluster)
 		if err == nil {
 			observe(report)
-			if progress.update(report) {
+			if progress.recordReport(report) {
 				deadline = time.Now().Add(timeout)
 			}
 			if err = report.explainDegradation(); err == nil {
@@ -79,7 +79,7 @@ type progressTracker struct {
 	lastSentByteCount int64
 }
 
-func (t *progressTracker) update(report *Report) (hasProgressed bool) {
+func (t *progressTracker) recordReport(report *Report) (hasProgressed bool) {
 	if report.CatalogError != "" {
 		return false
 	}

@@ -36,7 +36,7 @@ var (
 // Grants maps a bucket name, or AllBuckets, to the permissions on it.
 type Grants map[string]Permission
 
-func (g Grants) allows(bucket string, permission Permission) bool {
+func (g Grants) hasPermission(bucket string, permission Permission) bool {
 	return (g[bucket]|g[AllBuckets])&(permission|Admin) != 0
 }
 
@@ -44,7 +44,7 @@ func (g Grants) allows(bucket string, permission Permission) bool {
 func (g Grants) Includes(other Grants) bool {
 	for bucket, permissions := range other {
 		for _, permission := range []Permission{Read, Write, Admin} {
-			if permissions&permission != 0 && !g.allows(bucket, permission) {
+			if permissions&permission != 0 && !g.hasPermission(bucket, permission) {
 				return false
 			}
 		}

@@ -72,13 +72,13 @@ func NewClientPeer(name string, grants Grants) Peer {
 func (p *Peer) IsServer() bool { return p.Kind == Server }
 
 // CanRead reports whether the peer may read and list the bucket.
-func (p *Peer) CanRead(bucket string) bool { return p.Grants.allows(bucket, Read) }
+func (p *Peer) CanRead(bucket string) bool { return p.Grants.hasPermission(bucket, Read) }
 
 // CanWrite reports whether the peer may write and delete objects in the bucket.
-func (p *Peer) CanWrite(bucket string) bool { return p.Grants.allows(bucket, Write) }
+func (p *Peer) CanWrite(bucket string) bool { return p.Grants.hasPermission(bucket, Write) }
 
 // CanAdminister reports whether the peer may create and delete the bucket.
-func (p *Peer) CanAdminister(bucket string) bool { return p.Grants.allows(bucket, Admin) }
+func (p *Peer) CanAdminister(bucket string) bool { return p.Grants.hasPermission(bucket, Admin) }
 
 // IsAdministrator reports whether the peer has the admin grant on all buckets,
 // which cluster-wide operations require.

@@ -82,13 +82,13 @@ func OpenIssuer(directory string, options Options) (*Issuer, error) {
 	} else if !isLocked {
 		return nil, errcode.New(errcode.Unavailable, "another command is using the CA directory %s; retry when it ends", directory)
 	}
-	if err := issuer.load(); err != nil {
+	if err := issuer.loadFiles(); err != nil {
 		return nil, errors.Join(errcode.New(errcode.Config, "CA directory %s: %w", directory, err), issuer.Close())
 	}
 	return issuer, nil
 }
 
-func (i *Issuer) load() (err error) {
+func (i *Issuer) loadFiles() (err error) {
 	if i.signed, i.config, err = ReadSignedConfig(filepath.Join(i.directory, config.SignedConfigFileName)); err != nil {
 		return err
 	}

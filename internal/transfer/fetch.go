@@ -153,7 +153,7 @@ func (f *fetch) planRequests(isOverdue bool) (additions mrlrc.ShareSet, isComple
 		return additions, false, f.explainShortage()
 	}
 	if isOverdue {
-		f.hedge(unrequested)
+		f.markPendingLate(unrequested)
 	}
 	additions = unrequested
 	if !f.isExhaustive {
@@ -173,9 +173,9 @@ func (f *fetch) planRequests(isOverdue bool) (additions mrlrc.ShareSet, isComple
 	return additions, false, nil
 }
 
-// hedge stops counting on the outstanding shares. If most are outstanding, the client's own link is
+// markPendingLate stops counting on the outstanding shares. If most are outstanding, the client's own link is
 // the likely cause, and it does so only if the other shares would suffice.
-func (f *fetch) hedge(unrequested mrlrc.ShareSet) {
+func (f *fetch) markPendingLate(unrequested mrlrc.ShareSet) {
 	if f.hedgeDelay != 0 || f.hasRank(f.received.Union(unrequested)) {
 		f.late = f.late.Union(f.getPending())
 	}
@@ -189,7 +189,7 @@ func (f *fetch) hedge(unrequested mrlrc.ShareSet) {
 
 func (f *fetch) explainShortage() error {
 	shape := f.code.GetShape()
-	return f.failures.explain(shape, fmt.Sprintf("too few shares are available: %d servers answered, with rank %d of the %d needed",
+	return f.failures.newSummaryError(shape, fmt.Sprintf("too few shares are available: %d servers answered, with rank %d of the %d needed",
 		f.received.Count(), shape.GetRank(f.received), f.code.GetDimension()))
 }
 
@@ -206,7 +206,7 @@ func (f *fetch) recordResponse(call *transport.Call) {
 		call.Response.Body.Release()
 		f.failed.Add(call.Tag)
 		if !f.isFinished {
-			f.failures.record(call.Server, err)
+			f.failures.recordFailure(call.Server, err)
 			if errcode.GetCode(err) != errcode.Unavailable {
 				f.refused.Add(call.Tag)
 				f.engine.health.readPenalties.add(call.Server, refusalPenalty)
@@ -247,7 +247,7 @@ func (f *fetch) finish() {
 	if !isComplete {
 		return
 	}
-	f.engine.hedgeRatio.record(hasHedged)
+	f.engine.hedgeRatio.recordFetch(hasHedged)
 	for index := range overtaken.All() {
 		f.engine.health.readPenalties.add(f.servers[index], min(latePenaltyFactor*(getMonotonicTime()-f.startTime), maxLatePenalty))
 	}

@@ -28,7 +28,7 @@ const (
 )
 
 // health records the servers that answered late or wrongly. The transport knows the silent and the
-// unreachable ones. Every entry expires, so no server is avoided for good.
+// unreachable ones. Every entry expires, so no server is avoided permanently.
 type health struct {
 	readPenalties, writePenalties penalties
 }
@@ -120,7 +120,7 @@ type failureTally struct {
 	server  topology.ServerID
 }
 
-func (t *failureTally) record(server topology.ServerID, err error) {
+func (t *failureTally) recordFailure(server topology.ServerID, err error) {
 	code := int(errcode.GetCode(err)) % len(t.counts)
 	t.counts[code]++
 	if t.leading == nil || int(t.counts[code]) > t.countLeading() {
@@ -132,9 +132,9 @@ func (t *failureTally) countLeading() int {
 	return int(t.counts[int(errcode.GetCode(t.leading))%len(t.counts)])
 }
 
-// explain returns the error of an operation that too few servers completed. It is final only if
+// newSummaryError returns the error of an operation that too few servers completed. It is final only if
 // more servers than one group gave the same final answer, so that no single group can deny access.
-func (t *failureTally) explain(shape mrlrc.Shape, summary string) error {
+func (t *failureTally) newSummaryError(shape mrlrc.Shape, summary string) error {
 	if t.leading == nil {
 		return errcode.New(errcode.Unavailable, "%s", summary)
 	}

@@ -37,18 +37,18 @@ func TestSharePreference(t *testing.T) {
 func TestOneGroupCannotMakeRefusalFinal(t *testing.T) {
 	var tally failureTally
 	for range defaultShape.GroupSize {
-		tally.record(topology.ServerID{}, errcode.ErrPermission)
+		tally.recordFailure(topology.ServerID{}, errcode.ErrPermission)
 	}
-	require.Equal(t, errcode.Unavailable, errcode.GetCode(tally.explain(defaultShape, "summary")))
-	tally.record(topology.ServerID{}, errcode.ErrPermission)
-	require.Equal(t, errcode.Permission, errcode.GetCode(tally.explain(defaultShape, "summary")))
+	require.Equal(t, errcode.Unavailable, errcode.GetCode(tally.newSummaryError(defaultShape, "summary")))
+	tally.recordFailure(topology.ServerID{}, errcode.ErrPermission)
+	require.Equal(t, errcode.Permission, errcode.GetCode(tally.newSummaryError(defaultShape, "summary")))
 }
 
 func TestHedgeRatioStaysInRange(t *testing.T) {
 	var ratio hedgeRatio
 	for hasHedged, expected := range map[bool]time.Duration{true: 6 * time.Second, false: 1500 * time.Millisecond} {
 		for range 1000 {
-			ratio.record(hasHedged)
+			ratio.recordFetch(hasHedged)
 		}
 		require.Equal(t, expected+minHedgeDelay, ratio.getHedgeTime(time.Second, 0))
 	}

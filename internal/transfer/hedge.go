@@ -34,8 +34,8 @@ func (h *hedgeRatio) getHedgeTime(halfTime time.Duration, shareLength int) time.
 		minHedgeDelay + time.Duration(shareLength)*hedgeDelayPerByte
 }
 
-// record adjusts the estimate after a fetch. A lost update between concurrent fetches is harmless.
-func (h *hedgeRatio) record(hasHedged bool) {
+// recordFetch adjusts the estimate after a fetch. A lost update between concurrent fetches is harmless.
+func (h *hedgeRatio) recordFetch(hasHedged bool) {
 	current := h.thousandthsAboveMinimum.Load()
 	if hasHedged {
 		h.thousandthsAboveMinimum.Store(min(current+hedgeRatioRise, maxHedgeRatio-minHedgeRatio))

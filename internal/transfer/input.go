@@ -80,8 +80,8 @@ func (in *input) canReadAt(length int64) bool {
 	return in.readerAt != nil && !in.isSequential && in.skippedBytes+length <= in.sizeHint
 }
 
-// skip returns the offset of the next length bytes, and passes over them.
-func (in *input) skip(length int64) int64 {
+// skipBytes returns the offset of the next length bytes, and passes over them.
+func (in *input) skipBytes(length int64) int64 {
 	in.skippedBytes += length
 	return in.skippedBytes - length
 }
@@ -103,9 +103,9 @@ func (in *input) recordFailure(err error) error {
 	return fmt.Errorf("read input: %w", err)
 }
 
-// fill reads until destination is full or the input ends, and sets isAtEnd in the second case.
+// readInto reads until destination is full or the input ends, and sets isAtEnd in the second case.
 // Unlike io.ReadFull, it does not confuse a reader's own io.ErrUnexpectedEOF with the end.
-func (in *input) fill(destination []byte) (int, error) {
+func (in *input) readInto(destination []byte) (int, error) {
 	if !in.isSequential && in.skippedBytes > 0 {
 		if _, err := in.seeker.Seek(in.startOffset+in.skippedBytes, io.SeekStart); err != nil {
 			return 0, in.recordFailure(err)

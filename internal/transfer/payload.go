@@ -104,14 +104,14 @@ func (p *payloadReader) fillBatch(batch *writeBatch) (isFinal bool, err error) {
 func (p *payloadReader) readChunk(c *chunk) (err error) {
 	record, length := &p.upload.record, 0
 	if p.input.canReadAt(int64(c.length)) {
-		c.inputOffset = p.input.skip(int64(c.length))
+		c.inputOffset = p.input.skipBytes(int64(c.length))
 		return p.addDataLength(c.length)
 	}
 	c.plaintext = buffer.Get(c.length)
 	if p.trailer == nil {
 		trailer := Trailer{IsTruncated: true}
 		if !p.upload.isSpooling() {
-			if length, err = p.input.fill(c.plaintext.Bytes); err == nil {
+			if length, err = p.input.readInto(c.plaintext.Bytes); err == nil {
 				err = p.addDataLength(length)
 			}
 			if err != nil || !p.input.isAtEnd {

@@ -116,7 +116,7 @@ func (u *upload) waitUntilStored(ctx context.Context, canSpool bool) error {
 }
 
 func (u *upload) explainShortage(shares mrlrc.ShareSet) error {
-	return u.failures.explain(u.config.Shape, fmt.Sprintf("only %d of %d servers accept the shares, too few to survive the loss of a group plus %d servers",
+	return u.failures.newSummaryError(u.config.Shape, fmt.Sprintf("only %d of %d servers accept the shares, too few to survive the loss of a group plus %d servers",
 		shares.Count(), len(u.servers), topology.ExtraLossCount))
 }
 
@@ -253,7 +253,7 @@ func (u *upload) recordFailure(index int, err error) {
 		return
 	}
 	u.live.Remove(index)
-	u.failures.record(u.servers[index], err)
+	u.failures.recordFailure(u.servers[index], err)
 	switch errcode.GetCode(err) {
 	case errcode.Unavailable, errcode.Overloaded, errcode.Permission:
 	default:

@@ -45,7 +45,7 @@ func (u *upload) waitUntil(ctx context.Context, canSpool bool, isReady func() bo
 	}
 }
 
-// dropStalledServers gives up on the servers that block the attempt, so that another placement or
+// dropStalledServers drops the servers that block the attempt, so that another placement or
 // dimension can be tried. A ping tells a frozen server, which gets frozenSilence, from one with a slow
 // disk, which gets half the timeout.
 func (u *upload) dropStalledServers(canSpool bool) error {

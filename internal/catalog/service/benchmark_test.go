@@ -27,7 +27,7 @@ func BenchmarkReadDuringElection(b *testing.B) {
 			var longest time.Duration
 			for b.Loop() {
 				c := startCluster(b, 5, nil)
-				c.commit("key", 1)
+				c.commitKey("key", 1)
 				read(c)
 				c.setDown(true, c.getStatus().Leader)
 				for endTime := time.Now().Add(3 * time.Second); time.Now().Before(endTime); time.Sleep(time.Millisecond) {
@@ -47,7 +47,7 @@ func BenchmarkLookupDuringVoterReplacement(b *testing.B) {
 	for b.Loop() {
 		c := startCluster(b, 5, setShortGracePeriod)
 		c.startSpares(0)
-		c.commit("key", 1)
+		c.commitKey("key", 1)
 		dead := c.config.InitialVoters[0]
 		if dead == c.getStatus().Leader {
 			dead = c.config.InitialVoters[1]

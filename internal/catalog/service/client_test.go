@@ -23,7 +23,7 @@ func TestLookupSeesEveryAcknowledgedCommitWhileTheLeaderDies(t *testing.T) {
 	var acknowledgedSize atomic.Int64
 	var isDone atomic.Bool
 	var readers sync.WaitGroup
-	c.commit("hot", 0)
+	c.commitKey("hot", 0)
 	for range 3 {
 		client := c.newClient(c.identities.NewClientCredentials("reader", "genomes:read"), nil)
 		readers.Go(func() {
@@ -40,7 +40,7 @@ func TestLookupSeesEveryAcknowledgedCommitWhileTheLeaderDies(t *testing.T) {
 	defer readers.Wait()
 	defer isDone.Store(true)
 	for size := int64(1); size <= 150; size++ {
-		c.commit("hot", size)
+		c.commitKey("hot", size)
 		acknowledgedSize.Store(size)
 		if size%40 == 0 {
 			leader := c.getStatus().Leader
@@ -67,7 +67,7 @@ func (c mutedConn) Read(p []byte) (int, error) {
 func TestSilentVotersDoNotBlockCalls(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, nil)
-	c.commit("key", 7)
+	c.commitKey("key", 7)
 	leader := c.getStatus().Leader
 	followers := slices.DeleteFunc(slices.Clone(c.config.InitialVoters), func(voter topology.ServerID) bool { return voter == leader })
 	for offset := range 6 {
@@ -110,7 +110,7 @@ func TestLostReplyIsAnUnknownOutcomeAndNoConnectionIsARefusal(t *testing.T) {
 	require.Equal(t, errcode.OutcomeUnknown, errcode.GetCode(<-result))
 
 	isMuted.Store(false)
-	c.commit("key", 2)
+	c.commitKey("key", 2)
 	version, err := client.Commit(c.ctx, request)
 	require.NoError(t, err, "a retry returns the first result")
 	require.EqualValues(t, 1, version.Size)
@@ -127,7 +127,7 @@ func TestLostReplyIsAnUnknownOutcomeAndNoConnectionIsARefusal(t *testing.T) {
 func TestEveryCallChecksGrants(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, nil)
-	head := c.commit("key", 1)
+	head := c.commitKey("key", 1)
 	upload := catalog.UploadReference{Bucket: testBucket, Key: "key"}
 	leader := c.getStatus().Leader
 	for _, credentialsName := range []string{"other lab", "server"} {
@@ -189,7 +189,7 @@ func TestEveryCallChecksGrants(t *testing.T) {
 func TestAuditLogRecordsReadsWritesAndAdminActions(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, nil)
-	c.commit("key", 1)
+	c.commitKey("key", 1)
 	require.NoError(t, c.admin.SetQuota(c.ctx, "lab", 5))
 	lab := c.newClient(c.identities.NewClientCredentials("lab", "genomes:read"), nil)
 	_, err := lab.Lookup(c.ctx, testBucket, "missing")
@@ -212,7 +212,7 @@ func TestAuditLogRecordsReadsWritesAndAdminActions(t *testing.T) {
 func TestRevocationReachesVotersAndClients(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, nil)
-	c.commit("key", 1)
+	c.commitKey("key", 1)
 	revoked, other := c.identities.NewClientCredentials("revoked", "genomes:read"), c.identities.NewClientCredentials("other", "genomes:read")
 	revokedClient, otherClient := c.newClient(revoked, nil), c.newClient(other, nil)
 	c.requireSize(revokedClient, "key", 1)

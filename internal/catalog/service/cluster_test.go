@@ -204,7 +204,7 @@ func (c *testCluster) listDisks(placement *topology.Placement) []topology.DiskID
 	return disks
 }
 
-func (c *testCluster) commit(key string, dataLength int64) catalog.SegmentRecord {
+func (c *testCluster) commitKey(key string, dataLength int64) catalog.SegmentRecord {
 	c.Helper()
 	head := c.newSegment(dataLength)
 	_, err := c.admin.Commit(c.ctx, catalog.CommitRequest{Key: key, Head: head})

@@ -64,7 +64,7 @@ func (c *controller) run(ctx context.Context) error {
 	if c.service.machine.GetSummary() == nil {
 		initialization.SignedConfig = c.service.options.Credentials.GetSignedConfig()
 	}
-	result, err := c.service.propose(ctx, &state.Command{Initialize: initialization})
+	result, err := c.service.proposeCommand(ctx, &state.Command{Initialize: initialization})
 	if err != nil {
 		return err
 	}
@@ -97,10 +97,10 @@ func (c *controller) runStep(ctx context.Context) error {
 	if !status.IsLeader || status.Term != c.initial.Term || summary == nil {
 		return errLeadershipLost
 	}
-	c.health.update(summary, c.now)
+	c.health.updateGroups(summary, c.now)
 	c.startVoterReplacement(ctx, summary, &status)
 	for _, command := range c.planCommands(summary, &status) {
-		result, err := c.service.propose(ctx, command)
+		result, err := c.service.proposeCommand(ctx, command)
 		if err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ func TestLostGroupLosesItsPlacementsAndVoterAndRegainsThem(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 10, setShortGracePeriod)
 	c.startSpares(5)
-	head, late := c.commit("key", 1), c.newSegment(2)
+	head, late := c.commitKey("key", 1), c.newSegment(2)
 	require.True(t, c.getStatus().Map.FindPlacement(head.Placement).HasGroup(0))
 	c.setDown(true, c.config.ListGroupServers(0)...)
 

@@ -14,7 +14,7 @@ import (
 
 var errNotServing = errcode.New(errcode.NotLeader, "this server cannot serve the catalog now")
 
-func handle[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]], handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
+func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]], handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
 	s.options.Server.Handle(endpoint.Method, newReplyHandler(s, endpoint, handler))
 }
 
@@ -37,10 +37,10 @@ func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 	})
 }
 
-// handleQuery registers a linearizable read. authorize also validates the request.
-func handleQuery[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
+// registerQuery registers a linearizable read. authorize also validates the request.
+func registerQuery[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
 	authorize func(*identity.Peer, *Request) error, query func(*state.View, *identity.Peer, *Request) (*Value, error)) {
-	handle(s, endpoint, func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
+	registerHandler(s, endpoint, func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
 		if err := authorize(peer, request); err != nil {
 			return nil, err
 		}

@@ -12,14 +12,14 @@ import (
 )
 
 func (s *Service) registerHandlers() {
-	handle(s, catalog.MapEndpoint, s.handleMap)
-	handle(s, catalog.MutateEndpoint, s.handleMutation)
-	handle(s, catalog.LookupEndpoint, s.handleLookup)
+	registerHandler(s, catalog.MapEndpoint, s.handleMap)
+	registerHandler(s, catalog.MutateEndpoint, s.handleMutation)
+	registerHandler(s, catalog.LookupEndpoint, s.handleLookup)
 	s.registerStampedLookup()
-	handle(s, catalog.ReportGroupEndpoint, s.handleGroupReport)
-	handle(s, catalog.StatusEndpoint, s.handleStatus)
-	handle(s, catalog.StartBackupEndpoint, s.handleStartBackup)
-	handle(s, catalog.BackupChunkEndpoint, s.handleBackupChunk)
+	registerHandler(s, catalog.ReportGroupEndpoint, s.handleGroupReport)
+	registerHandler(s, catalog.StatusEndpoint, s.handleStatus)
+	registerHandler(s, catalog.StartBackupEndpoint, s.handleStartBackup)
+	registerHandler(s, catalog.BackupChunkEndpoint, s.handleBackupChunk)
 	s.registerBucketQueries()
 	s.registerUploadQueries()
 	s.registerSegmentQueries()
@@ -41,32 +41,32 @@ func (s *Service) handleMap(_ context.Context, _ *identity.Peer, request *catalo
 }
 
 func (s *Service) registerBucketQueries() {
-	handleQuery(s, catalog.ListEndpoint,
+	registerQuery(s, catalog.ListEndpoint,
 		func(peer *identity.Peer, request *catalog.ListRequest) error {
 			return cmp.Or(request.Validate(), requireReader(peer, request.Bucket))
 		},
 		func(view *state.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
 			return view.ListObjects(request)
 		})
-	handleQuery(s, catalog.BucketEndpoint,
+	registerQuery(s, catalog.BucketEndpoint,
 		func(peer *identity.Peer, request *catalog.BucketReference) error {
 			return cmp.Or(catalog.ValidateBucketName(request.Name), requireAnyGrant(peer, request.Name))
 		},
 		func(view *state.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.Bucket, error) {
 			return view.GetBucket(request.Name)
 		})
-	handleQuery(s, catalog.BucketsEndpoint, requireClient,
+	registerQuery(s, catalog.BucketsEndpoint, requireClient,
 		func(view *state.View, peer *identity.Peer, request *catalog.BucketsRequest) (*catalog.Page[catalog.Bucket], error) {
 			return view.ListBuckets(request.StartAfter, func(name string) bool { return hasAnyGrant(peer, name) }), nil
 		})
-	handleQuery(s, catalog.UsageEndpoint, requireClient,
+	registerQuery(s, catalog.UsageEndpoint, requireClient,
 		func(view *state.View, peer *identity.Peer, request *catalog.UsageRequest) (*catalog.Page[catalog.Usage], error) {
 			if peer.IsAdministrator() {
 				return view.ListUsage(request.StartAfter), nil
 			}
 			return &catalog.Page[catalog.Usage]{Items: []catalog.Usage{*view.GetUsage(peer.Name)}}, nil
 		})
-	handleQuery(s, catalog.AuditEndpoint,
+	registerQuery(s, catalog.AuditEndpoint,
 		func(peer *identity.Peer, query *catalog.AuditQuery) error {
 			bucket := cmp.Or(query.Bucket, identity.AllBuckets)
 			return peer.RequireGrant(peer.CanAdminister(bucket), "admin", bucket)
@@ -77,18 +77,18 @@ func (s *Service) registerBucketQueries() {
 }
 
 func (s *Service) registerUploadQueries() {
-	handleQuery(s, catalog.UploadEndpoint, authorizeUpload,
+	registerQuery(s, catalog.UploadEndpoint, authorizeUpload,
 		func(view *state.View, _ *identity.Peer, reference *catalog.UploadReference) (*catalog.Upload, error) {
 			return view.GetUpload(reference)
 		})
-	handleQuery(s, catalog.PartsEndpoint,
+	registerQuery(s, catalog.PartsEndpoint,
 		func(peer *identity.Peer, request *catalog.ListPartsRequest) error {
 			return authorizeUpload(peer, &request.Upload)
 		},
 		func(view *state.View, _ *identity.Peer, request *catalog.ListPartsRequest) (*catalog.ListPartsResponse, error) {
 			return view.ListParts(request)
 		})
-	handleQuery(s, catalog.UploadsEndpoint,
+	registerQuery(s, catalog.UploadsEndpoint,
 		func(peer *identity.Peer, request *catalog.ListUploadsRequest) error {
 			return cmp.Or(request.Validate(), requireAnyGrant(peer, request.Bucket))
 		},
@@ -98,24 +98,24 @@ func (s *Service) registerUploadQueries() {
 }
 
 func (s *Service) registerSegmentQueries() {
-	handleQuery(s, catalog.SegmentsEndpoint,
+	registerQuery(s, catalog.SegmentsEndpoint,
 		func(_ *identity.Peer, ids *[]segment.ID) error { return catalog.CheckBatchSize(len(*ids)) },
 		func(view *state.View, peer *identity.Peer, ids *[]segment.ID) (*[]topology.PlacementID, error) {
 			return new(view.GetSegmentPlacements(*ids, func(bucket string) bool { return peer.IsServer() || hasAnyGrant(peer, bucket) })), nil
 		})
-	handleQuery(s, catalog.IndexEndpoint,
+	registerQuery(s, catalog.IndexEndpoint,
 		func(peer *identity.Peer, _ *catalog.IndexRequest) error { return requireServerOrAdministrator(peer) },
 		func(view *state.View, _ *identity.Peer, request *catalog.IndexRequest) (*catalog.IndexPage, error) {
 			return view.ListPlacementSegments(request), nil
 		})
-	handleQuery(s, catalog.DeadLogEndpoint,
+	registerQuery(s, catalog.DeadLogEndpoint,
 		func(peer *identity.Peer, request *catalog.DeadLogRequest) error {
 			return requireGroupMember(peer, request.Group)
 		},
 		func(view *state.View, _ *identity.Peer, request *catalog.DeadLogRequest) (*catalog.DeadLogPage, error) {
 			return view.ListDeadSegments(request), nil
 		})
-	handleQuery(s, catalog.ClassifyEndpoint,
+	registerQuery(s, catalog.ClassifyEndpoint,
 		func(peer *identity.Peer, request *catalog.ClassifyRequest) error {
 			return cmp.Or(catalog.CheckBatchSize(len(request.Shares)), requireGroupMember(peer, request.Group))
 		},

@@ -20,7 +20,7 @@ type groupHealth struct {
 // healthTracker holds the health of each group, on the controller's clock.
 type healthTracker map[topology.GroupID]groupHealth
 
-func (h healthTracker) update(summary *state.Summary, now time.Duration) {
+func (h healthTracker) updateGroups(summary *state.Summary, now time.Duration) {
 	for _, group := range summary.Map.Groups {
 		health, isKnown := h[group.ID]
 		upCount := countUpServers(&group)

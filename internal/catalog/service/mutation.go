@@ -40,7 +40,7 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
-	result, err := s.propose(ctx, command)
+	result, err := s.proposeCommand(ctx, command)
 	switch errcode.GetCode(err) {
 	case errcode.OK:
 		return &result.MutationResult, nil

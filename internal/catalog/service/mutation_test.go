@@ -33,7 +33,7 @@ func (b *logBuffer) String() string {
 func TestErrorAndLogOfAFailedMutationShareARequestID(t *testing.T) {
 	const key = "patient-4711.bam"
 	c := startCluster(t, 5, nil)
-	c.commit(key, 1)
+	c.commitKey(key, 1)
 	_, commitErr := c.admin.Commit(c.ctx, catalog.CommitRequest{Key: key, Head: c.newSegment(2), Condition: catalog.Condition{IfNoneMatch: true}})
 	require.ErrorIs(t, commitErr, errcode.ErrPrecondition)
 	bucketErr := c.admin.CreateBucket(c.ctx, testBucket, false)

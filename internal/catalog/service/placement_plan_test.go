@@ -29,19 +29,19 @@ func newPlannedCluster(initialGroupCount, groupCount int) *plannedCluster {
 	for _, group := range c.Config.Groups {
 		c.Map.Groups = append(c.Map.Groups, topology.GroupStatus{ID: group.ID, Servers: slices.Repeat([]topology.ServerStatus{{Up: true}}, 15)})
 	}
-	c.health.update(&c.Summary, c.now)
+	c.health.updateGroups(&c.Summary, c.now)
 	return c
 }
 
 func (c *plannedCluster) setUpCount(group topology.GroupID, upCount int) {
 	c.Map.FindGroup(group).Servers = append(slices.Repeat([]topology.ServerStatus{{Up: true}}, upCount), make([]topology.ServerStatus, 15-upCount)...)
-	c.health.update(&c.Summary, c.now)
+	c.health.updateGroups(&c.Summary, c.now)
 }
 
-// advance returns the changes that the planner starts together after elapsed.
-func (c *plannedCluster) advance(elapsed time.Duration) (changes []*state.PlacementChange) {
+// advanceClock returns the changes that the planner starts together after elapsed.
+func (c *plannedCluster) advanceClock(elapsed time.Duration) (changes []*state.PlacementChange) {
 	c.now += elapsed
-	c.health.update(&c.Summary, c.now)
+	c.health.updateGroups(&c.Summary, c.now)
 	for change := planPlacementChange(&c.Summary, c.health, c.now); change != nil; change = planPlacementChange(&c.Summary, c.health, c.now) {
 		changes = append(changes, change)
 		c.Map.LastPlacementID++
@@ -56,7 +56,7 @@ func (c *plannedCluster) advance(elapsed time.Duration) (changes []*state.Placem
 
 // requireBalanced runs the planner until it is idle, and checks the placements per group.
 func (c *plannedCluster) requireBalanced(t *testing.T) {
-	for round := 0; len(c.advance(time.Hour)) > 0; round++ {
+	for round := 0; len(c.advanceClock(time.Hour)) > 0; round++ {
 		require.Less(t, round, 500, "the planner does not converge")
 	}
 	for zone := range c.Config.Shape.ZoneCount {
@@ -72,7 +72,7 @@ func (c *plannedCluster) requireBalanced(t *testing.T) {
 
 func TestNewClusterNeedsNoChange(t *testing.T) {
 	for groupCount := 5; groupCount <= 70; groupCount++ {
-		require.Empty(t, newPlannedCluster(groupCount, groupCount).advance(time.Hour), "%d groups", groupCount)
+		require.Empty(t, newPlannedCluster(groupCount, groupCount).advanceClock(time.Hour), "%d groups", groupCount)
 	}
 }
 
@@ -80,16 +80,16 @@ func TestLostGroupMovesAfterTheGracePeriodToAllGroupsOfItsZone(t *testing.T) {
 	c := newPlannedCluster(40, 40)
 	c.setUpCount(3, 13)
 	c.setUpCount(4, 14)
-	require.Empty(t, c.advance(c.Config.Timing.GracePeriod))
+	require.Empty(t, c.advanceClock(c.Config.Timing.GracePeriod))
 	var targets []topology.GroupID
-	for _, change := range c.advance(time.Second) {
+	for _, change := range c.advanceClock(time.Second) {
 		targets = append(targets, change.Groups[3])
 	}
 	require.Len(t, targets, topology.PlacementsPerGroup)
 	require.Equal(t, []topology.GroupID{8, 13, 18, 23, 28, 33, 38}, slices.Compact(slices.Sorted(slices.Values(targets))))
-	require.Empty(t, c.advance(time.Hour))
+	require.Empty(t, c.advanceClock(time.Hour))
 	c.setUpCount(3, 15)
-	require.Empty(t, c.advance(time.Second))
+	require.Empty(t, c.advanceClock(time.Second))
 	c.requireBalanced(t)
 }
 
@@ -97,22 +97,22 @@ func TestNewLeaderWaitsForReportsDespiteAShortGracePeriod(t *testing.T) {
 	c := newPlannedCluster(10, 10)
 	c.Config.Timing.GracePeriod = time.Second
 	c.setUpCount(0, 0)
-	require.Empty(t, c.advance(2*time.Second))
-	require.NotEmpty(t, c.advance(4*time.Second))
+	require.Empty(t, c.advanceClock(2*time.Second))
+	require.NotEmpty(t, c.advanceClock(4*time.Second))
 }
 
 func TestNothingMovesInMaintenanceOrWithoutAnotherGroup(t *testing.T) {
 	c := newPlannedCluster(5, 5)
 	c.setUpCount(0, 0)
-	require.Empty(t, c.advance(time.Hour))
+	require.Empty(t, c.advanceClock(time.Hour))
 
 	c = newPlannedCluster(10, 10)
 	c.Map.FindGroup(0).State = topology.GroupMaintenance
 	c.setUpCount(0, 0)
-	require.Empty(t, c.advance(time.Hour))
+	require.Empty(t, c.advanceClock(time.Hour))
 	c.Map.FindGroup(0).State = topology.GroupActive
-	require.Empty(t, c.advance(time.Minute))
-	require.NotEmpty(t, c.advance(time.Hour))
+	require.Empty(t, c.advanceClock(time.Minute))
+	require.NotEmpty(t, c.advanceClock(time.Hour))
 }
 
 func TestReturningZoneKeepsItsPlacementsAndVoters(t *testing.T) {
@@ -126,13 +126,13 @@ func TestReturningZoneKeepsItsPlacementsAndVoters(t *testing.T) {
 	for _, group := range groups {
 		c.setUpCount(group, 0)
 	}
-	require.Empty(t, c.advance(time.Hour))
+	require.Empty(t, c.advanceClock(time.Hour))
 	for _, group := range groups[1:] {
 		c.setUpCount(group, 15)
-		require.Empty(t, c.advance(time.Second))
+		require.Empty(t, c.advanceClock(time.Second))
 		require.Nil(t, planVoterReplacement(&c.Summary, status, c.health, c.now))
 	}
-	require.Len(t, c.advance(c.Config.Timing.GracePeriod), topology.PlacementsPerGroup, "the group that stays away moves")
+	require.Len(t, c.advanceClock(c.Config.Timing.GracePeriod), topology.PlacementsPerGroup, "the group that stays away moves")
 	require.Equal(t, c.Config.InitialVoters[0], planVoterReplacement(&c.Summary, status, c.health, c.now).oldServer)
 }
 

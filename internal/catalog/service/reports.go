@@ -41,7 +41,7 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 	if leader.acceptReport(peer.Server, report) {
 		if servers := listReportedStatuses(report, group); !slices.Equal(servers, group.Servers) {
 			update := &state.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group.ID: servers}}
-			if _, err := s.propose(ctx, &state.Command{UpdateServers: update}); err != nil {
+			if _, err := s.proposeCommand(ctx, &state.Command{UpdateServers: update}); err != nil {
 				return nil, errNotServing
 			}
 		}

@@ -120,7 +120,7 @@ func (s *Service) isInitialized(status *consensus.Status) bool {
 	return summary != nil && summary.ClusterID == status.ClusterID
 }
 
-func (s *Service) propose(ctx context.Context, command *state.Command) (*state.Result, error) {
+func (s *Service) proposeCommand(ctx context.Context, command *state.Command) (*state.Result, error) {
 	command.Time = getWallTime()
 	result, err := s.host.Propose(ctx, codec.Marshal(command))
 	if err != nil {

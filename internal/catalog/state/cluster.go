@@ -29,7 +29,7 @@ func (t *transaction) editCluster() *clusterRecord {
 	return t.cluster
 }
 
-func (t *transaction) initialize(initialization *Initialization) error {
+func (t *transaction) initializeCluster(initialization *Initialization) error {
 	if t.cluster != nil {
 		if t.cluster.ClusterID != initialization.ClusterID {
 			t.finishRestore(initialization.ClusterID)

@@ -83,7 +83,7 @@ func newHarness(t testing.TB) *harness {
 	h := &harness{replica: newReplica(t), config: config}
 	h.View = &View{reader: h.database}
 	t.Cleanup(func() { require.NoError(t, h.err) })
-	h.apply(&Command{Initialize: &Initialization{ClusterID: 1, SignedConfig: signed}})
+	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 1, SignedConfig: signed}})
 	for _, server := range config.ListServers() {
 		h.replaceDisk(server)
 	}
@@ -91,7 +91,7 @@ func newHarness(t testing.TB) *harness {
 	return h
 }
 
-func (h *harness) apply(command *Command) *Result {
+func (h *harness) applyCommand(command *Command) *Result {
 	command.Time = catalog.Timestamp(len(h.log))
 	h.log = append(h.log, codec.Marshal(command))
 	return h.applyBatch(h.log[len(h.log)-1])
@@ -109,7 +109,7 @@ func (h *harness) replaceDisk(server topology.ServerID) {
 	h.lastNonce++
 	servers := slices.Clone(h.getMap().FindGroup(server.Group).Servers)
 	servers[server.Slot] = topology.ServerStatus{Up: true, Disk: topology.DiskID(h.lastNonce)}
-	h.apply(&Command{UpdateServers: &ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{server.Group: servers}}})
+	h.applyCommand(&Command{UpdateServers: &ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{server.Group: servers}}})
 }
 
 // newCommand returns the command of a mutation by its segment's writer, a server of its target, or an administrator.
@@ -128,14 +128,14 @@ func (h *harness) newCommand(mutation catalog.Mutation) *Command {
 
 func (h *harness) requireCode(expected errcode.Code, mutation catalog.Mutation) *Result {
 	h.Helper()
-	result := h.apply(h.newCommand(mutation))
+	result := h.applyCommand(h.newCommand(mutation))
 	require.Equal(h, expected, result.Code, result.Message)
 	return result
 }
 
 // advanceClock ticks until no task is due.
 func (h *harness) advanceClock(elapsed time.Duration) {
-	for h.apply(&Command{Tick: &elapsed}).HasBacklog {
+	for h.applyCommand(&Command{Tick: &elapsed}).HasBacklog {
 		elapsed = 0
 	}
 }
@@ -181,7 +181,7 @@ func makeDelete(keys ...string) catalog.Mutation {
 	return catalog.Mutation{Delete: request}
 }
 
-func (h *harness) commit(key string, dataLength int64) catalog.SegmentRecord {
+func (h *harness) commitKey(key string, dataLength int64) catalog.SegmentRecord {
 	head := h.newSegment(dataLength)
 	h.requireCode(errcode.OK, makeCommit(key, head))
 	return head.Record
@@ -212,7 +212,7 @@ func (h *harness) classifyShare(group topology.GroupID, record catalog.SegmentRe
 func (h *harness) replacePlacement(id topology.PlacementID) *topology.Placement {
 	groups := slices.Clone(h.getMap().FindPlacement(id).Groups)
 	groups[0] = (groups[0] + 5) % 10
-	require.NoError(h, h.apply(&Command{ChangePlacement: &PlacementChange{Replaces: id, Groups: groups}}).GetError())
+	require.NoError(h, h.applyCommand(&Command{ChangePlacement: &PlacementChange{Replaces: id, Groups: groups}}).GetError())
 	return h.getMap().FindPlacement(h.getMap().LastPlacementID)
 }
 

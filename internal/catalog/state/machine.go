@@ -127,7 +127,7 @@ var errUnknownOperation = errors.New("this release does not know the operation; 
 func (t *transaction) executeCommand(command *Command) error {
 	switch {
 	case command.Initialize != nil:
-		return t.initialize(command.Initialize)
+		return t.initializeCluster(command.Initialize)
 	case t.cluster == nil:
 		return t.deferRequest(errcode.Unavailable, "the catalog is not initialized")
 	case command.Request != nil:

@@ -40,7 +40,7 @@ func TestCommitWaitsForUnregisteredDisks(t *testing.T) {
 	}
 	require.True(t, h.requireCode(errcode.Unavailable, makeCommit("key", early)).IsProvisional)
 	require.Equal(t, catalog.FateUnknown, h.classifyShare(group, early.Record).Fate)
-	h.apply(&Command{UpdateServers: &ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group: servers}}})
+	h.applyCommand(&Command{UpdateServers: &ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group: servers}}})
 	h.requireCode(errcode.OK, makeCommit("key", early))
 }
 
@@ -66,7 +66,7 @@ func TestEpochStaysOpenForTheUploadWindowAndThenRefusesCommits(t *testing.T) {
 
 func TestReadersExtendRetentionUpToTheLimit(t *testing.T) {
 	h := newHarness(t)
-	head := h.commit("key", 1)
+	head := h.commitKey("key", 1)
 	h.requireCode(errcode.OK, makeDelete("key"))
 	extension := catalog.Mutation{ExtendRetention: &catalog.VersionReference{Head: head}}
 	for range catalog.MaxRetention / (4 * time.Minute) {
@@ -79,7 +79,7 @@ func TestReadersExtendRetentionUpToTheLimit(t *testing.T) {
 
 func TestLateStatementCannotDeleteAShareThatMovedBack(t *testing.T) {
 	h := newHarness(t)
-	head := h.commit("key", 1)
+	head := h.commitKey("key", 1)
 	id, away := head.Descriptor.ComputeID(), h.replacePlacement(head.Placement)
 	require.Equal(t, catalog.FateLive, h.classifyShare(away.Groups[0], head).Fate)
 	short := h.makeMove(head.Placement, away, id)
@@ -98,11 +98,11 @@ func TestLateStatementCannotDeleteAShareThatMovedBack(t *testing.T) {
 
 func TestRetargetedMoveRefusesTheOldTargetAndNeedsNoJobForTheSameGroups(t *testing.T) {
 	h := newHarness(t)
-	head := h.commit("key", 1)
+	head := h.commitKey("key", 1)
 	away := h.replacePlacement(head.Placement)
 	late := h.newCommand(h.makeMove(head.Placement, away, head.Descriptor.ComputeID()))
 	back := h.replacePlacement(away.ID)
-	require.Equal(t, errcode.Stale, h.apply(late).Code)
+	require.Equal(t, errcode.Stale, h.applyCommand(late).Code)
 	h.advanceClock(time.Second)
 	version, err := h.GetVersion(testBucket, "key")
 	require.NoError(t, err)
@@ -129,14 +129,14 @@ func TestUploadOfTheMostPartsCompletesRepeatedlyAndIsFreedInSteps(t *testing.T) 
 	version := h.requireCode(errcode.OK, makeCompletion(parts)).Version
 	require.EqualValues(t, 5*catalog.MaxPartCount, version.Size)
 
-	newer := h.commit("key", 1)
+	newer := h.commitKey("key", 1)
 	require.Equal(t, version, h.requireCode(errcode.OK, makeCompletion(parts)).Version)
 	h.requireCode(errcode.UploadNotFound, makeCompletion(parts[1:]))
 	id, err := h.GetVersionID(testBucket, "key")
 	require.NoError(t, err)
 	require.Equal(t, catalog.GetTag(newer.Descriptor.ComputeID()), id)
 
-	require.True(t, h.apply(&Command{Tick: new(testRetention)}).HasBacklog)
+	require.True(t, h.applyCommand(&Command{Tick: new(testRetention)}).HasBacklog)
 	h.advanceClock(0)
 	require.EqualValues(t, 1, h.GetPlacementTotals(newer.Placement).SegmentCount)
 }
@@ -146,12 +146,12 @@ func TestWriteOnceBucketRefusesOverwritesAndDeletesByLabs(t *testing.T) {
 	h.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
 	h.requireCode(errcode.BucketNotFound, makeCommit("key", h.newSegment(1)))
 	h.requireCode(errcode.OK, catalog.Mutation{CreateBucket: &catalog.CreateBucketRequest{Name: testBucket, IsWriteOnce: true}})
-	h.commit("key", 1)
+	h.commitKey("key", 1)
 	h.requireCode(errcode.WriteOnce, makeCommit("key", h.newSegment(2)))
 	h.requireCode(errcode.NotEmpty, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
 	labDelete := h.newCommand(makeDelete("key"))
 	labDelete.Request.MayDeleteWriteOnce = false
-	require.Equal(t, errcode.WriteOnce, h.apply(labDelete).Code)
+	require.Equal(t, errcode.WriteOnce, h.applyCommand(labDelete).Code)
 	h.requireCode(errcode.OK, makeDelete("key"))
 }
 
@@ -159,10 +159,10 @@ func TestRestoreProtectsSharesOfLostCommits(t *testing.T) {
 	h := newHarness(t)
 	abandoned := h.newSegment(1)
 	h.closeOpenEpochs()
-	kept, lost := h.commit("kept", 1), h.newSegment(1)
+	kept, lost := h.commitKey("kept", 1), h.newSegment(1)
 	lost.Record.Descriptor.UploadEpoch += 1000
 	before := h.getMap()
-	h.apply(&Command{Initialize: &Initialization{ClusterID: 2}})
+	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 2}})
 	require.Greater(t, h.getMap().Version, before.Version+1<<30)
 	require.Greater(t, h.getMap().LastPlacementID, before.LastPlacementID+1<<16)
 	require.True(t, h.ListDeadSegments(&catalog.DeadLogRequest{Group: 0, Cursor: 12345}).WasTrimmed)
@@ -179,7 +179,7 @@ func TestRestoreProtectsSharesOfLostCommits(t *testing.T) {
 
 func TestDamagedRecordIsAnErrorAndNeverAStatement(t *testing.T) {
 	h := newHarness(t)
-	id := h.commit("key", 1).Descriptor.ComputeID()
+	id := h.commitKey("key", 1).Descriptor.ComputeID()
 	h.closeOpenEpochs()
 	require.NoError(t, h.database.Set(makeSegmentKey(id), []byte{0xff}, pebble.NoSync))
 	statements, err := Read(h.database, func(view *View) (*[]catalog.Statement, error) {
@@ -220,13 +220,13 @@ func TestInvalidMutationsAreRefusedBeforeTheLog(t *testing.T) {
 		_, err := NewRequestCommand(h.config, &peer, &mutation)
 		require.ErrorIs(t, err, errcode.ErrInvalid, name)
 	}
-	h.commit(strings.Repeat("é", catalog.MaxKeyLength/2), 1)
+	h.commitKey(strings.Repeat("é", catalog.MaxKeyLength/2), 1)
 }
 
 // FuzzMutation requires that no mutation that the leader accepts can stop the voters.
 func FuzzMutation(f *testing.F) {
 	h := newHarness(f)
-	head, upload := h.commit("key", 1), h.createUpload("key")
+	head, upload := h.commitKey("key", 1), h.createUpload("key")
 	part := h.newSegment(1)
 	h.requireCode(errcode.OK, makeRegisterPart(upload, 1, &part))
 	successor := h.replacePlacement(head.Placement)

@@ -101,8 +101,8 @@ func appendCommonPrefixes(entries, commonPrefixes []string) []string {
 
 func (m *model) checkListings() {
 	first := catalog.ListRequest{
-		Bucket: testBucket, Prefix: pick(m, []string{"", "", "a", "a/", "\xc3", "\xff"}), Delimiter: pick(m, []string{"", "/", "/", "//", "\x00"}),
-		StartAfter: pick(m, []string{"", "", "", "a", "a/", "a/b", "b", "\xff"}), Limit: 1 + m.random.IntN(3),
+		Bucket: testBucket, Prefix: pickItem(m, []string{"", "", "a", "a/", "\xc3", "\xff"}), Delimiter: pickItem(m, []string{"", "/", "/", "//", "\x00"}),
+		StartAfter: pickItem(m, []string{"", "", "", "a", "a/", "a/b", "b", "\xff"}), Limit: 1 + m.random.IntN(3),
 	}
 	var entries []string
 	for request := first; ; {
@@ -160,7 +160,7 @@ func (m *model) checkSegments() {
 			m.declaredDead[statement.ID] = m.declaredDead[statement.ID] || statement.Fate == catalog.FateDead
 		}
 	}
-	liveIDs, clusterGroup := listIDs(m.listLiveSegments()), pick(m, m.config.Groups).ID
+	liveIDs, clusterGroup := listIDs(m.listLiveSegments()), pickItem(m, m.config.Groups).ID
 	request := &catalog.ClassifyRequest{Group: clusterGroup}
 	for _, record := range m.written {
 		request.Shares = append(request.Shares, catalog.ShareReference{ID: record.Descriptor.ComputeID(), UploadEpoch: record.Descriptor.UploadEpoch})

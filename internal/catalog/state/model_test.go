@@ -53,7 +53,7 @@ type sentCommand struct {
 	result  catalog.MutationResult
 }
 
-func pick[Item any](m *model, items []Item) Item { return items[m.random.IntN(len(items))] }
+func pickItem[Item any](m *model, items []Item) Item { return items[m.random.IntN(len(items))] }
 
 func runModel(t testing.TB, seed uint64, stepCount int) *model {
 	m := &model{
@@ -66,7 +66,7 @@ func runModel(t testing.TB, seed uint64, stepCount int) *model {
 		m.stepAbort, m.stepQuota, m.stepTick, m.stepReplay, m.stepReplay, m.stepReplacePlacement, m.stepMove,
 	}
 	for step := range stepCount {
-		pick(m, steps)()
+		pickItem(m, steps)()
 		if step%10 == 0 {
 			m.checkState()
 		}
@@ -93,10 +93,10 @@ func FuzzMachineMatchesModel(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) { runModel(t, seed, 200) })
 }
 
-// send requires the expected code, and reports whether it is OK.
-func (m *model) send(expected errcode.Code, mutation catalog.Mutation) bool {
+// sendMutation requires the expected code, and reports whether it is OK.
+func (m *model) sendMutation(expected errcode.Code, mutation catalog.Mutation) bool {
 	command := m.newCommand(mutation)
-	result := m.apply(command)
+	result := m.applyCommand(command)
 	require.Equal(m, expected, result.Code, result.Message)
 	m.sent = append(m.sent, sentCommand{command, result.MutationResult})
 	m.codeCounts[expected]++
@@ -108,15 +108,15 @@ func (m *model) send(expected errcode.Code, mutation catalog.Mutation) bool {
 
 // drawSegment returns a segment at any placement, and the code with which its registration ends.
 func (m *model) drawSegment(maxDataLength int64) (catalog.WrittenSegment, errcode.Code) {
-	placement := pick(m, m.getMap().Placements)
-	written := m.newSegmentAt(&placement, pick(m, modelLabs), m.random.Int64N(maxDataLength+1))
+	placement := pickItem(m, m.getMap().Placements)
+	written := m.newSegmentAt(&placement, pickItem(m, modelLabs), m.random.Int64N(maxDataLength+1))
 	if placement.Successor != 0 {
 		return written, errcode.Stale
 	}
 	return written, errcode.OK
 }
 
-func (m *model) retire(segments ...catalog.SegmentRecord) {
+func (m *model) retireSegments(segments ...catalog.SegmentRecord) {
 	for _, record := range segments {
 		m.retainedUntil[record.Descriptor.ComputeID()] = m.clock + testRetention
 	}
@@ -138,7 +138,7 @@ func (m *model) exceedsQuota(added catalog.SegmentRecord, released ...catalog.Se
 }
 
 func (m *model) stepCommit() {
-	key := pick(m, modelKeys)
+	key := pickItem(m, modelKeys)
 	head, expected := m.drawSegment(100)
 	mutation, previous := makeCommit(key, head), m.versions[key]
 	if m.exceedsQuota(head.Record, previous...) {
@@ -158,27 +158,27 @@ func (m *model) stepCommit() {
 			*condition.IfMatch = catalog.GetTag(previous[0].Descriptor.ComputeID())
 		}
 	}
-	if m.send(expected, mutation) {
-		m.retire(previous...)
+	if m.sendMutation(expected, mutation) {
+		m.retireSegments(previous...)
 		m.versions[key] = []catalog.SegmentRecord{head.Record}
 	}
 }
 
 func (m *model) stepDelete() {
-	keys := []string{pick(m, modelKeys), pick(m, modelKeys)}
-	m.send(errcode.OK, makeDelete(keys...))
+	keys := []string{pickItem(m, modelKeys), pickItem(m, modelKeys)}
+	m.sendMutation(errcode.OK, makeDelete(keys...))
 	for index, key := range keys {
 		require.Equal(m, m.versions[key] != nil, m.sent[len(m.sent)-1].result.Deletes[index] == catalog.DeleteSucceeded)
-		m.retire(m.versions[key]...)
+		m.retireSegments(m.versions[key]...)
 		delete(m.versions, key)
 	}
 }
 
 func (m *model) stepCreateUpload() {
-	key := pick(m, modelKeys)
+	key := pickItem(m, modelKeys)
 	metadata, expected := m.drawSegment(0)
 	metadata.Record.Upload = m.newNonce()
-	if m.send(expected, catalog.Mutation{CreateUpload: &catalog.CreateUploadRequest{Key: key, Metadata: metadata}}) {
+	if m.sendMutation(expected, catalog.Mutation{CreateUpload: &catalog.CreateUploadRequest{Key: key, Metadata: metadata}}) {
 		m.uploads = append(m.uploads, &modelUpload{*makeUploadReference(key, &metadata.Record), metadata.Record, map[int]catalog.SegmentRecord{}, m.clock + testUploadExpiry})
 	}
 }
@@ -187,19 +187,19 @@ func (m *model) stepPart() {
 	if len(m.uploads) == 0 {
 		return
 	}
-	upload, number := pick(m, m.uploads), pick(m, []int{1, 2, 256, catalog.MaxPartCount})
+	upload, number := pickItem(m, m.uploads), pickItem(m, []int{1, 2, 256, catalog.MaxPartCount})
 	part, expected := m.drawSegment(100)
 	if m.exceedsQuota(part.Record, upload.parts[number]) {
 		expected = errcode.Quota
 	}
-	if m.send(expected, makeRegisterPart(upload.reference, number, &part)) {
-		m.retire(upload.parts[number])
+	if m.sendMutation(expected, makeRegisterPart(upload.reference, number, &part)) {
+		m.retireSegments(upload.parts[number])
 		upload.parts[number] = part.Record
 	}
 }
 
 func (m *model) removeUpload(upload *modelUpload) {
-	m.retire(append(slices.Collect(maps.Values(upload.parts)), upload.metadata)...)
+	m.retireSegments(append(slices.Collect(maps.Values(upload.parts)), upload.metadata)...)
 	m.uploads = slices.DeleteFunc(m.uploads, func(other *modelUpload) bool { return other == upload })
 }
 
@@ -207,7 +207,7 @@ func (m *model) stepComplete() {
 	if len(m.uploads) == 0 {
 		return
 	}
-	upload := pick(m, m.uploads)
+	upload := pickItem(m, m.uploads)
 	head, expected := m.drawSegment(0)
 	request, version := &catalog.CompleteUploadRequest{Upload: upload.reference, Head: head}, []catalog.SegmentRecord{head.Record}
 	for _, number := range slices.Sorted(maps.Keys(upload.parts)) {
@@ -218,34 +218,34 @@ func (m *model) stepComplete() {
 	if len(request.Parts) == 0 {
 		request.Parts, expected = []catalog.PartReference{{Number: 1}}, errcode.InvalidPart
 	}
-	if m.send(expected, catalog.Mutation{CompleteUpload: request}) {
+	if m.sendMutation(expected, catalog.Mutation{CompleteUpload: request}) {
 		for _, part := range request.Parts {
 			delete(upload.parts, part.Number)
 		}
 		m.removeUpload(upload)
-		m.retire(m.versions[upload.reference.Key]...)
+		m.retireSegments(m.versions[upload.reference.Key]...)
 		m.versions[upload.reference.Key] = version
-		m.send(errcode.UploadNotFound, catalog.Mutation{AbortUpload: &upload.reference})
+		m.sendMutation(errcode.UploadNotFound, catalog.Mutation{AbortUpload: &upload.reference})
 	}
 }
 
 func (m *model) stepAbort() {
 	if len(m.uploads) > 3 {
-		upload := pick(m, m.uploads)
-		m.send(errcode.OK, catalog.Mutation{AbortUpload: &upload.reference})
+		upload := pickItem(m, m.uploads)
+		m.sendMutation(errcode.OK, catalog.Mutation{AbortUpload: &upload.reference})
 		m.removeUpload(upload)
-		m.send(errcode.UploadNotFound, catalog.Mutation{CompleteUpload: &catalog.CompleteUploadRequest{Upload: upload.reference, Head: m.newSegment(0), Parts: []catalog.PartReference{{Number: 1}}}})
+		m.sendMutation(errcode.UploadNotFound, catalog.Mutation{CompleteUpload: &catalog.CompleteUploadRequest{Upload: upload.reference, Head: m.newSegment(0), Parts: []catalog.PartReference{{Number: 1}}}})
 	}
 }
 
 func (m *model) stepQuota() {
-	lab, quota := pick(m, modelLabs), pick(m, []int64{0, 0, 300, 600})
-	m.send(errcode.OK, catalog.Mutation{SetQuota: &catalog.QuotaRequest{Lab: lab, QuotaBytes: quota}})
+	lab, quota := pickItem(m, modelLabs), pickItem(m, []int64{0, 0, 300, 600})
+	m.sendMutation(errcode.OK, catalog.Mutation{SetQuota: &catalog.QuotaRequest{Lab: lab, QuotaBytes: quota}})
 	m.quotas[lab] = quota
 }
 
 func (m *model) stepTick() {
-	elapsed := pick(m, []time.Duration{time.Second, 2 * time.Minute, 2 * time.Minute, 4 * time.Hour})
+	elapsed := pickItem(m, []time.Duration{time.Second, 2 * time.Minute, 2 * time.Minute, 4 * time.Hour})
 	m.advanceClock(elapsed)
 	m.clock += elapsed
 	for _, upload := range slices.Clone(m.uploads) {
@@ -261,8 +261,8 @@ func (m *model) stepReplay() {
 	if len(m.sent) == 0 {
 		return
 	}
-	earlier := pick(m, m.sent)
-	if result := m.apply(earlier.command); result.IsProvisional {
+	earlier := pickItem(m, m.sent)
+	if result := m.applyCommand(earlier.command); result.IsProvisional {
 		require.Equal(m, errcode.Stale, result.Code)
 	} else {
 		require.Equal(m, earlier.result, result.MutationResult)
@@ -271,12 +271,12 @@ func (m *model) stepReplay() {
 
 func (m *model) stepReplacePlacement() {
 	if m.random.IntN(3) == 0 {
-		m.replacePlacement(pick(m, m.listWritablePlacements()).ID)
+		m.replacePlacement(pickItem(m, m.listWritablePlacements()).ID)
 	}
 }
 
 func (m *model) stepMove() {
-	from := pick(m, m.getMap().Placements)
+	from := pickItem(m, m.getMap().Placements)
 	if from.Successor == 0 {
 		return
 	}
@@ -284,6 +284,6 @@ func (m *model) stepMove() {
 	for _, entry := range m.ListPlacementSegments(&catalog.IndexRequest{Placement: from.ID, Limit: 1 + m.random.IntN(20)}).Entries {
 		ids = append(ids, entry.ID)
 	}
-	m.send(errcode.OK, m.makeMove(from.ID, m.getMap().FindPlacement(from.Successor), ids...))
+	m.sendMutation(errcode.OK, m.makeMove(from.ID, m.getMap().FindPlacement(from.Successor), ids...))
 	require.Equal(m, &catalog.MoveResponse{MovedCount: len(ids) - 1, AbsentCount: 1}, m.sent[len(m.sent)-1].result.Move)
 }
