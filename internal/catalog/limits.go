@@ -26,8 +26,9 @@ const (
 	MaxDeleteCount = 1000
 	// MaxSegmentBatchSize is the maximum number of segments in one request or page.
 	MaxSegmentBatchSize = 4096
-	// MaxDataLength is the maximum number of file bytes in one segment.
-	MaxDataLength = 1 << 43
+	// MaxDataLength is the maximum number of file bytes in one segment. At the lowest dimension, 39,
+	// its shares are within the share store's limit.
+	MaxDataLength = 6 << 40
 	// MaxTrailerLength is the maximum length of a segment's trailer, in bytes.
 	MaxTrailerLength = 1 << 20
 )

@@ -21,7 +21,7 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// MaxShareLength is the length limit of a share. It allows a segment of more than 5 TiB.
+// MaxShareLength is the length limit of a share. It allows the longest segment that the catalog accepts.
 const MaxShareLength = 256 << 30
 
 // Options configure Open.

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
 )
@@ -20,7 +21,7 @@ const (
 	// A longer one is cut into at least minBatchCount batches, so that encoding and sending overlap.
 	minBatchCount = 6
 
-	maxDataLength = segment.MaxPayloadLength - maxTrailerLength
+	maxDataLength = catalog.MaxDataLength
 )
 
 // payloadReader cuts the input, followed by the trailer, into the batches and chunks of an upload.
