@@ -73,7 +73,7 @@ TLS record layer of our own, which is too much unreviewed cryptography for at mo
 | Staggering the share buffers against cache-set conflicts | Encoding 0.81 against 0.80 s/GB, decoding 0.69 against 0.71. |
 | Parallel `pwrite` to the output file | No faster, and twice the CPU: the inode lock serializes it. |
 | Writing the output through `mmap` | On tmpfs, from 2.5 times faster to 2.5 times slower between runs, always at 1.6 to 5.5 times the CPU. On ext4, at least 2 times slower. |
-| A timer slack of 1 ms on the servers, to quiet the monitor thread | About 15% less server time for reads. Not adopted, since it delays every timer and the hand-off of blocked system calls. |
+| A timer slack of 1 ms on the servers, to quiet the monitor thread | About 15% less server time for reads. Not adopted for large files, since it delays every timer and the hand-off of blocked system calls. `small-files.md` adopts 500 µs. |
 
 ## Other conditions
 
