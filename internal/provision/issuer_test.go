@@ -44,6 +44,7 @@ func (f fixture) requireChange(change func(*provision.Issuer) error) {
 	require.NoError(f, f.commitChange(provision.Options{}, change))
 }
 
+// loadServer returns credentials that reload their files. Use GetSelf at once to keep the present certificate.
 func (f fixture) loadServer(name string) (config.Server, *identity.Credentials) {
 	settings, err := config.LoadServer(filepath.Join(f.directory, "servers", name, "server.toml"))
 	require.NoError(f, err)
@@ -52,21 +53,22 @@ func (f fixture) loadServer(name string) (config.Server, *identity.Credentials) 
 	return settings, credentials
 }
 
-func (f fixture) loadClient(name string) *identity.Credentials {
+// loadClient returns the claims of the client's present certificate.
+func (f fixture) loadClient(name string) *identity.Peer {
 	settings, err := config.LoadClient(filepath.Join(f.directory, "clients", name, "client.toml"))
 	require.NoError(f, err)
 	credentials, err := settings.LoadCredentials()
 	require.NoError(f, err)
-	return credentials
+	return credentials.GetSelf()
 }
 
 // checkPeer returns the verdict of a server that has the newest configuration.
-func (f fixture) checkPeer(credentials *identity.Credentials) error {
+func (f fixture) checkPeer(peer *identity.Peer) error {
 	signed, _, err := provision.ReadSignedConfig(filepath.Join(f.directory, "ca", "cluster.signed"))
 	require.NoError(f, err)
 	_, server := f.loadServer("g00s00")
 	require.NoError(f, server.ApplySignedConfig(signed))
-	return server.CheckPeer(credentials.GetSelf())
+	return server.CheckPeer(peer)
 }
 
 func (f fixture) listFiles(pattern string) []string {
@@ -81,7 +83,7 @@ func TestInitCluster(t *testing.T) {
 	require.Equal(t, ":7400", settings.ListenAddress)
 	require.EqualValues(t, 1<<30, settings.MemoryLimit)
 	require.Equal(t, 3, credentials.GetSelf().Zone)
-	require.True(t, f.loadClient("admin").GetSelf().IsAdministrator())
+	require.True(t, f.loadClient("admin").IsAdministrator())
 	require.Len(t, f.listFiles("servers/*/data/catalog-bootstrap"), 10)
 	require.Len(t, f.listFiles("servers/g03s07/*"), 4, "a server gets no file of the CA")
 	for _, path := range append(f.listFiles("ca/*key.pem"), settings.KeyFile) {
@@ -123,7 +125,7 @@ func TestEnrolmentBySigningRequest(t *testing.T) {
 
 func TestWithdrawnGrantRevokesEarlierCertificates(t *testing.T) {
 	f := newFixture(t)
-	setGrants := func(grants identity.Grants) *identity.Credentials {
+	setGrants := func(grants identity.Grants) *identity.Peer {
 		f.requireChange(func(issuer *provision.Issuer) error {
 			return issuer.SetGrants(provision.ClientEntry{Name: "admin", Grants: grants})
 		})
@@ -139,16 +141,17 @@ func TestWithdrawnGrantRevokesEarlierCertificates(t *testing.T) {
 
 func TestFleetChanges(t *testing.T) {
 	f := newFixture(t)
-	_, replaced := f.loadServer("g02s14")
+	_, credentials := f.loadServer("g02s14")
+	replaced := credentials.GetSelf()
 	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "servers", "g02s14")))
 	f.requireChange(func(issuer *provision.Issuer) error {
-		return issuer.ReplaceServer(provision.ServerEntry{ID: replaced.GetSelf().Server, Address: "192.0.2.1:7400"})
+		return issuer.ReplaceServer(provision.ServerEntry{ID: replaced.Server, Address: "192.0.2.1:7400"})
 	})
 	settings, replacement := f.loadServer("g02s14")
 	require.Equal(t, "192.0.2.1:7400", settings.ListenAddress)
 	require.NoDirExists(t, settings.DataDirectory, "a replacement never bootstraps the catalog")
 	require.ErrorContains(t, f.checkPeer(replaced), "revoked")
-	require.NoError(t, f.checkPeer(replacement))
+	require.NoError(t, f.checkPeer(replacement.GetSelf()))
 
 	entries := readServers(t, formatInventory(5, 1))
 	addGroup := func(issuer *provision.Issuer) error { return issuer.AddGroups(entries) }
@@ -164,7 +167,7 @@ func TestFleetChanges(t *testing.T) {
 	require.ErrorContains(t, f.commitChange(provision.Options{}, addGroup), "already in the cluster")
 	require.ErrorContains(t, removeGroup(1), "zone 1 has no group")
 	require.NoError(t, removeGroup(5))
-	require.ErrorContains(t, f.checkPeer(added), "revoked")
+	require.ErrorContains(t, f.checkPeer(added.GetSelf()), "revoked")
 	for index := range entries {
 		entries[index].Zone = 1
 	}
