@@ -70,7 +70,7 @@ func (h *Host) openStoredNode() (*node, error) {
 		return nil, errors.Join(n.close(errRemoved), h.deleteDatabase())
 	}
 	if initialize != nil {
-		// The files must be gone before the member votes, or the loss of its database would start it afresh.
+		// The files must be gone before the member votes, or the loss of its database would bootstrap it again.
 		fs := h.options.FS
 		err := errors.Join(fs.RemoveAll(h.getPath(BootstrapFileName)), fs.RemoveAll(h.getPath(RestoreFileName)), syncDirectory(fs, h.options.DataDirectory))
 		if err != nil {

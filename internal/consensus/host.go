@@ -121,7 +121,7 @@ func (h *Host) retireNodeLocked(n *node, cause error) error {
 	return h.terminalError
 }
 
-// closeTimeout applies only after a disk error, which can leave Pebble's locks held for good.
+// closeTimeout applies only after a disk error, which can leave Pebble's locks held permanently.
 const closeTimeout = 2 * time.Second
 
 var errCloseTimeout = errors.New("the catalog database did not close after a disk error")
@@ -161,7 +161,7 @@ type joinResponse struct {
 	Member quorum.MemberID
 }
 
-// handleJoin starts an empty member. An invitation alone never makes a server give up usable state.
+// handleJoin starts an empty member. An invitation alone never makes a server discard usable state.
 func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinRequest) (*joinResponse, error) {
 	if err := peer.RequireServer(); err != nil {
 		return nil, err

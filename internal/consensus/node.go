@@ -46,7 +46,7 @@ type node struct {
 	// hasDiskFailure is set once Pebble has reported an error that it may not recover from.
 	hasDiskFailure atomic.Bool
 	isDatabaseOpen atomic.Bool
-	// halted is closed once databaseFS has blocked a goroutine for good.
+	// halted is closed once databaseFS has blocked a goroutine permanently.
 	halted   chan struct{}
 	haltOnce sync.Once
 

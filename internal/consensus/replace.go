@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// joinTimeoutFactor is the silence, in election timeouts, after which the leader and a joining member give up.
+	// joinTimeoutFactor is the silence, in election timeouts, after which the leader and a joining member abort the join.
 	joinTimeoutFactor = 20
 	// maxLearnerLag is the number of entries by which a learner may trail when it is promoted.
 	maxLearnerLag = 1000

@@ -157,7 +157,7 @@ func TestVoterRolledBackToItsBootstrapFile(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
-// A floor that came from a voter that died must not block elections for good.
+// A floor that came from a voter that died must not block elections permanently.
 func TestFloorOfADeadVoterIsRenewed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

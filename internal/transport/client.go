@@ -209,7 +209,7 @@ func (c *Client) GetLoad(server topology.ServerID) Load {
 	return Load{}
 }
 
-// Ping asks a connected server for a sign of life, which resets its Load.Silence. That tells a server
+// Ping asks a connected server for a pong, which resets its Load.Silence. That tells a server
 // with a slow handler from a frozen one. Ping returns at once and never dials.
 func (c *Client) Ping(server topology.ServerID) {
 	value, isKnown := c.remotes.Load(server)

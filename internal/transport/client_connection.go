@@ -38,11 +38,11 @@ type clientConnection struct {
 	lastCallID   uint64
 	pendingBytes int
 	holder       requestHolder
-	// waitStart is the time since which the server has owed a sign of life; zero if it owes none.
+	// waitStart is the time since which the server has been expected to send a frame; zero if none is expected.
 	waitStart time.Duration
 	// isPingPending is true between a ping and its pong.
 	isPingPending bool
-	// isUnconfirmed is true if a one-way message was queued since the last sign of life.
+	// isUnconfirmed is true if a one-way message was queued since the last received frame.
 	isUnconfirmed bool
 	useCount      uint64
 	stall         stallDetector
@@ -181,7 +181,7 @@ func (c *clientConnection) sendPingLocked() {
 	}
 }
 
-// recordProgressLocked notes a sign of life.
+// recordProgressLocked records that the server has sent bytes.
 func (c *clientConnection) recordProgressLocked(now time.Duration) {
 	c.waitStart, c.isUnconfirmed, c.remote.backoff = 0, false, 0
 	if len(c.calls) > 0 {

@@ -157,7 +157,7 @@ func (c *clientConnection) closeLocked(err error, isFailure bool) {
 	}()
 }
 
-// checkHealth pings a server that owes a sign of life, and closes a stalled, idle or revoked connection.
+// checkHealth pings a silent server from which a frame is expected, and closes a stalled, idle or revoked connection.
 func (c *clientConnection) checkHealth() {
 	c.remote.mutex.Lock()
 	defer c.remote.mutex.Unlock()

@@ -6,7 +6,7 @@ import (
 )
 
 // stallCheckCount is the number of consecutive health checks without progress that end a connection.
-// Timeouts count checks and not elapsed time, so a process that was paused does not blame its peers.
+// Timeouts count checks and not elapsed time, so a process that was paused does not report its peers as stalled.
 const stallCheckCount = 4
 
 // stallDetector counts the consecutive health checks during which a counter should have changed and did not.

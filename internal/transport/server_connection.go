@@ -113,7 +113,7 @@ func (c *serverConnection) flushWithoutBlocking() {
 	}
 }
 
-// checkPeer blames the peer only if the server's own certificate is valid. Otherwise its clock may be wrong.
+// checkPeer attributes a failure to the peer only if the server's own certificate is valid. Otherwise its clock may be wrong.
 func (c *serverConnection) checkPeer() error {
 	credentials := c.server.options.Credentials
 	err := credentials.CheckPeer(c.peer.Load())

@@ -52,7 +52,7 @@ type node struct {
 	settings                 atomic.Pointer[hook.Settings]
 	server                   atomic.Pointer[server.Server]
 	writeCount               atomic.Int64
-	// power is locked for good when the process starts to exit. No message and no disk operation passes it afterwards.
+	// power is locked permanently when the process starts to exit. No message and no disk operation passes it afterwards.
 	power sync.RWMutex
 }
 
@@ -133,7 +133,7 @@ func (n *node) exit(unsyncedPercent, code int) {
 	os.Exit(code)
 }
 
-// checkPower blocks for good once the process is exiting.
+// checkPower blocks permanently once the process is exiting.
 func (n *node) checkPower() *hook.Settings {
 	n.power.RLock()
 	defer n.power.RUnlock()
