@@ -20,6 +20,12 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 		return nil, errcode.New(errcode.Invalid, "a probe names %d segments; the limit is %d", len(request.Segments), shareapi.MaxProbeCount)
 	}
 	s.options.ClaimShares(request.Placement, request.Segments)
+	// An administrator acts on the answer, so it must describe the disk. The group's continuous survey reads only the index.
+	if !peer.IsServer() {
+		if err := s.options.Store.DropMissing(request.Segments); err != nil {
+			return nil, err
+		}
+	}
 	response := &shareapi.ProbeResponse{Disk: s.options.Store.GetDiskID(), Stored: make([]byte, (len(request.Segments)+7)/8)}
 	for index, id := range request.Segments {
 		if request.Verify {
