@@ -7,6 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // checkRowCount is the number of rows that CheckShares fetches at a time.
@@ -38,7 +39,7 @@ func (v *Version) CheckShares(ctx context.Context) ([]SegmentCheck, error) {
 		s.decoder.Store(nil)
 		for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
 			spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
-			deadline := getMonotonicTime() + v.engine.Timeout
+			deadline := wait.GetMonotonicTime() + v.engine.Timeout
 			err := s.tryReadSpans(ctx, servers, spans, true, func() time.Duration { return deadline })
 			spans[0].plaintext.Release()
 			if err != nil {

@@ -8,7 +8,6 @@ package transfer
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -100,8 +99,8 @@ func (e *Engine) GetStatistics() Statistics {
 // Drain waits briefly for the shares of finished writes that are still in flight, each of which
 // would otherwise need a repair.
 func (e *Engine) Drain() {
-	deadline := getMonotonicTime() + drainTimeout
-	for delay := time.Millisecond / 4; e.backgroundCount.Load() > 0 && getMonotonicTime() < deadline; delay += delay / 4 {
+	deadline := wait.GetMonotonicTime() + drainTimeout
+	for delay := time.Millisecond / 4; e.backgroundCount.Load() > 0 && wait.GetMonotonicTime() < deadline; delay += delay / 4 {
 		isAnyResponsive := false
 		for _, server := range e.Credentials.GetConfig().ListServers() {
 			if load := e.Transport.GetLoad(server); load.PendingCallCount > 0 && load.Silence < drainSilence {
@@ -118,15 +117,9 @@ func (e *Engine) Drain() {
 	}
 }
 
-var processStart = time.Now()
-
-// getMonotonicTime returns a positive time that fits in an atomic integer.
-func getMonotonicTime() time.Duration { return time.Since(processStart) + 1 }
-
 // getRetryDelay returns the jittered exponential backoff after failureCount earlier failures.
 func getRetryDelay(failureCount int) time.Duration {
-	delay := min(minRetryDelay<<min(failureCount, 10), maxRetryDelay)
-	return delay/2 + rand.N(delay/2)
+	return wait.ApplyJitter(min(minRetryDelay<<min(failureCount, 10), maxRetryDelay))
 }
 
 // waitBeforeRetry waits for the backoff of attempt. The first retry is immediate.

@@ -100,7 +100,7 @@ func (f *fetch) run(ctx context.Context, getDeadline func() time.Duration) error
 		f.message.Priority = transport.Bulk
 		callContext, f.cancel = context.WithCancel(callContext)
 	}
-	f.startTime = getMonotonicTime()
+	f.startTime = wait.GetMonotonicTime()
 	f.timer.Reset(min(fallbackHedgeDelay, f.engine.Timeout))
 	defer f.finish()
 	fetchCount := f.engine.fetchCount.Add(1)
@@ -121,7 +121,7 @@ func (f *fetch) run(ctx context.Context, getDeadline func() time.Duration) error
 		case <-f.signal:
 			isOverdue = false
 		case <-f.timer.C:
-			if isOverdue = true; getMonotonicTime() > getDeadline() {
+			if isOverdue = true; wait.GetMonotonicTime() > getDeadline() {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()
 				return f.explainShortage()
@@ -225,7 +225,7 @@ func (f *fetch) recordShare(index int, body []byte) {
 	f.received.Add(index)
 	f.bodies[index] = body
 	if f.hedgeDelay == 0 && !f.isExhaustive && 2*f.received.Count() >= f.code.GetDimension() {
-		halfTime := getMonotonicTime() - f.startTime
+		halfTime := wait.GetMonotonicTime() - f.startTime
 		f.hedgeDelay = f.engine.hedgeRatio.getHedgeTime(halfTime, f.bodyLength)
 		f.timer.Reset(f.hedgeDelay - halfTime)
 	}
@@ -249,7 +249,7 @@ func (f *fetch) finish() {
 	}
 	f.engine.hedgeRatio.recordFetch(hasHedged)
 	for index := range overtaken.All() {
-		f.engine.health.readPenalties.add(f.servers[index], min(latePenaltyFactor*(getMonotonicTime()-f.startTime), maxLatePenalty))
+		f.engine.health.readPenalties.add(f.servers[index], min(latePenaltyFactor*(wait.GetMonotonicTime()-f.startTime), maxLatePenalty))
 	}
 }
 

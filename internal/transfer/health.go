@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ type penalties struct {
 }
 
 func (p *penalties) add(server topology.ServerID, duration time.Duration) {
-	endTime := getMonotonicTime() + duration
+	endTime := wait.GetMonotonicTime() + duration
 	if p.has(server, endTime) {
 		return
 	}
@@ -75,7 +76,7 @@ func (e *Engine) getLoad(server topology.ServerID) transport.Load {
 
 // classifyServers returns the share indexes that a read should avoid, and those that are probably down.
 func (e *Engine) classifyServers(servers []topology.ServerID) (suspects, down mrlrc.ShareSet) {
-	now, clusterMap := getMonotonicTime(), e.Catalog.GetCachedMap()
+	now, clusterMap := wait.GetMonotonicTime(), e.Catalog.GetCachedMap()
 	for index, server := range servers {
 		load := e.getLoad(server)
 		switch {

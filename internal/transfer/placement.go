@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -44,11 +45,11 @@ func (e *Engine) selectTarget(ctx context.Context) (target, error) {
 	if err == nil && best.dimension == best.config.Dimension {
 		return best, nil
 	}
-	now := getMonotonicTime()
+	now := wait.GetMonotonicTime()
 	if last := e.mapRefreshTime.Load(); last != 0 && now-time.Duration(last) < recheckInterval {
 		return best, err
 	}
-	defer func() { e.mapRefreshTime.Store(int64(getMonotonicTime())) }()
+	defer func() { e.mapRefreshTime.Store(int64(wait.GetMonotonicTime())) }()
 	return e.findBestTarget(e.recheckServers(ctx))
 }
 
@@ -68,7 +69,7 @@ func (e *Engine) recheckServers(ctx context.Context) *topology.Map {
 }
 
 func (e *Engine) findBestTarget(clusterMap *topology.Map) (target, error) {
-	config, now := e.Credentials.GetConfig(), getMonotonicTime()
+	config, now := e.Credentials.GetConfig(), wait.GetMonotonicTime()
 	var best target
 	isSpaceTheCause, mostUsable := false, 0
 	for _, position := range rand.Perm(len(clusterMap.Placements)) {

@@ -19,6 +19,7 @@ import (
 	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // decodingChunkRows take about a millisecond to decode, far more than waking a thread.
@@ -136,7 +137,7 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 		return err
 	}
 	defer release()
-	startTime := getMonotonicTime()
+	startTime := wait.GetMonotonicTime()
 	getDeadline := func() time.Duration {
 		return max(startTime, time.Duration(s.progressTime.Load())) + s.engine.Timeout
 	}
@@ -157,13 +158,13 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 		}
 		switch {
 		case err == nil:
-			s.progressTime.Store(int64(getMonotonicTime()))
+			s.progressTime.Store(int64(wait.GetMonotonicTime()))
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case !errcode.IsRetryable(err):
 			return err
-		case getMonotonicTime() > getDeadline():
+		case wait.GetMonotonicTime() > getDeadline():
 			return newTimeoutError(s.engine.Timeout, err)
 		}
 		if err := waitBeforeRetry(ctx, attempt); err != nil {

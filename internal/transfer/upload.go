@@ -74,7 +74,7 @@ func newUpload(engine *Engine, target target, code *mrlrc.Code, encoder *segment
 		target: target, engine: engine, code: code, encoder: encoder, descriptor: record.Descriptor, record: record,
 		signal: make(chan struct{}, 1), callContext: context.Background(), live: target.recipients,
 		disks: make([]topology.DiskID, len(target.servers)), backlogBytes: make([]int64, len(target.servers)),
-		activityTime: getMonotonicTime(),
+		activityTime: wait.GetMonotonicTime(),
 	}
 }
 
@@ -205,7 +205,7 @@ func (u *upload) startSending(batch *writeBatch) (context.Context, mrlrc.ShareSe
 			batch.releaseShare(index)
 		}
 	}
-	batch.pending, batch.sendTime = u.live, getMonotonicTime()
+	batch.pending, batch.sendTime = u.live, wait.GetMonotonicTime()
 	u.activityTime = batch.sendTime
 	if u.live.IsEmpty() {
 		batch.releaseMessages()
@@ -215,7 +215,7 @@ func (u *upload) startSending(batch *writeBatch) (context.Context, mrlrc.ShareSe
 }
 
 func (u *upload) recordAcceptance(batch *writeBatch, index int, disk topology.DiskID) {
-	u.activityTime = getMonotonicTime()
+	u.activityTime = wait.GetMonotonicTime()
 	u.latency = u.activityTime - batch.sendTime
 	batch.accepted.Add(index)
 	if disk != 0 {
@@ -242,7 +242,7 @@ func (u *upload) settleBatch(position int) {
 	u.unsettled = slices.Delete(u.unsettled, position, position+1)
 	u.heldBytes -= int64(len(u.servers)) * batch.getShareReservation()
 	if !u.live.IsEmpty() {
-		u.settledLength, u.settleTime = max(u.settledLength, batch.payloadEnd), getMonotonicTime()
+		u.settledLength, u.settleTime = max(u.settledLength, batch.payloadEnd), wait.GetMonotonicTime()
 	}
 	wait.SendSignal(u.signal)
 }

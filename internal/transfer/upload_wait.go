@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -49,7 +50,7 @@ func (u *upload) waitUntil(ctx context.Context, canSpool bool, isReady func() bo
 // dimension can be tried. A ping tells a frozen server, which gets frozenSilence, from one with a slow
 // disk, which gets half the timeout.
 func (u *upload) dropStalledServers(canSpool bool) error {
-	idleTime := getMonotonicTime() - u.activityTime
+	idleTime := wait.GetMonotonicTime() - u.activityTime
 	if idleTime < stallCheckInterval {
 		return nil
 	}

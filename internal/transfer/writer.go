@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // longWriteTime is the duration after which a stream checks its placement before it commits.
@@ -51,7 +52,7 @@ func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
 	}
 	defer in.releaseCopies()
 	// An attempt is progress only if it gets further than all before it.
-	progressTime, furthestLength := getMonotonicTime(), int64(0)
+	progressTime, furthestLength := wait.GetMonotonicTime(), int64(0)
 	for attempt := 0; ; attempt++ {
 		var u *upload
 		target, err := e.selectTarget(ctx)
@@ -71,7 +72,7 @@ func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
 			return ctx.Err()
 		case !errcode.IsRetryable(err):
 			return err
-		case getMonotonicTime() > progressTime+e.Timeout:
+		case wait.GetMonotonicTime() > progressTime+e.Timeout:
 			return newTimeoutError(e.Timeout, fmt.Errorf("nothing was stored: %w", err))
 		}
 		if u != nil {
@@ -82,7 +83,7 @@ func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
 			}
 			if readBack != nil {
 				defer readBack.Close()
-				progressTime = getMonotonicTime()
+				progressTime = wait.GetMonotonicTime()
 			}
 		}
 		if err := waitBeforeRetry(ctx, attempt); err != nil {
@@ -127,7 +128,7 @@ func (e *Engine) newUpload(target target, request *WriteRequest) (*upload, error
 }
 
 func (e *Engine) runAttempt(ctx context.Context, u *upload, in *input, request *WriteRequest) error {
-	startTime := getMonotonicTime()
+	startTime := wait.GetMonotonicTime()
 	err := u.sendPayload(ctx, in, request.GetTrailer)
 	if err == nil {
 		err = u.waitUntilStored(ctx, !in.canRewind())
@@ -139,7 +140,7 @@ func (e *Engine) runAttempt(ctx context.Context, u *upload, in *input, request *
 	ctx, cancel := context.WithTimeoutCause(ctx, e.Timeout, ErrTimeout)
 	defer cancel()
 	// The catalog frees a segment that it refuses, and this may be the only copy of the stream.
-	if !in.canRewind() && getMonotonicTime()-startTime > longWriteTime {
+	if !in.canRewind() && wait.GetMonotonicTime()-startTime > longWriteTime {
 		if clusterMap, err := e.Catalog.RefreshMap(ctx); err == nil {
 			if placement := clusterMap.FindPlacement(u.placement); placement == nil || placement.Successor != 0 {
 				return errcode.New(errcode.Stale, "placement %d was replaced during the write", u.placement)

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/wait"
+)
 
 // A busy connection sends small requests in batches, as Nagle's algorithm does for bytes. Each write to a
 // socket wakes threads in two processes, which costs far more than a request. So while the server has not
@@ -62,7 +66,7 @@ func (c *clientConnection) flushOrHoldLocked(frame *frameHeader) {
 		return
 	}
 	holdTime := min(max((load.latency-load.minimumLatency)/2, minHoldTime), maxHoldTime)
-	if deadline := getMonotonicTime() + holdTime; holder.deadline == 0 || deadline < holder.deadline {
+	if deadline := wait.GetMonotonicTime() + holdTime; holder.deadline == 0 || deadline < holder.deadline {
 		holder.deadline = deadline
 		if holder.timer == nil {
 			holder.timer = time.AfterFunc(holdTime, c.flushHeldRequests)

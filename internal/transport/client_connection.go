@@ -8,6 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -77,7 +78,7 @@ func (c *clientConnection) startCallLocked(ctx context.Context, call *Call) erro
 	callID := c.lastCallID
 	c.calls[callID] = call
 	c.pendingBytes += call.message.frame.getPayloadSize()
-	call.startTime, call.stopWatch = getMonotonicTime(), nil
+	call.startTime, call.stopWatch = wait.GetMonotonicTime(), nil
 	if c.waitStart == 0 {
 		c.waitStart = call.startTime
 	}
@@ -208,7 +209,7 @@ func (c *clientConnection) handleControl(frame *frameHeader) {
 		c.remote.mutex.Lock()
 		defer c.remote.mutex.Unlock()
 		c.isPingPending = false
-		c.recordProgressLocked(getMonotonicTime())
+		c.recordProgressLocked(wait.GetMonotonicTime())
 	}
 }
 
@@ -217,7 +218,7 @@ func (c *clientConnection) handleMessage(frame *frameHeader, header []byte, body
 		body.Release()
 		return err
 	}
-	now := getMonotonicTime()
+	now := wait.GetMonotonicTime()
 	c.remote.mutex.Lock()
 	call := c.takeCallLocked(frame.callID, now)
 	c.recordProgressLocked(now)

@@ -36,8 +36,3 @@ func runHealthChecks(ctx context.Context, stallTimeout time.Duration, check func
 		}
 	}
 }
-
-var processStart = time.Now()
-
-// getMonotonicTime returns a positive time that fits in an atomic integer.
-func getMonotonicTime() time.Duration { return time.Since(processStart) + 1 }

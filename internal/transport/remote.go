@@ -1,11 +1,11 @@
 package transport
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -51,7 +51,7 @@ func (r *remote) getConnectionLocked(priority Priority) (*clientConnection, erro
 		if r.client.ctx.Err() != nil {
 			return nil, errClientClosed
 		}
-		if getMonotonicTime() < r.retryTime {
+		if wait.GetMonotonicTime() < r.retryTime {
 			return nil, r.failure
 		}
 		r.connection = newClientConnection(r)
@@ -64,7 +64,7 @@ func (r *remote) getConnectionLocked(priority Priority) (*clientConnection, erro
 func (r *remote) recordFailureLocked(err error) {
 	r.failure = err
 	r.backoff = min(max(2*r.backoff, minimumBackoff), maximumBackoff)
-	r.retryTime = getMonotonicTime() + r.backoff/2 + rand.N(r.backoff/2)
+	r.retryTime = wait.GetMonotonicTime() + wait.ApplyJitter(r.backoff)
 }
 
 // smoothLatency adds sample to a moving average, which is zero before the first sample.
@@ -83,7 +83,7 @@ func (r *remote) getLoad() Load {
 		load.PendingCallCount, load.PendingBytes = len(connection.calls), connection.pendingBytes
 		load.IsConnected = connection.peer != nil
 		if connection.waitStart != 0 {
-			load.Silence = getMonotonicTime() - connection.waitStart
+			load.Silence = wait.GetMonotonicTime() - connection.waitStart
 		}
 	}
 	return load

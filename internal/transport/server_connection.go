@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -54,7 +55,7 @@ type serverConnection struct {
 func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	connection := &serverConnection{server: server, socket: newSocket(conn), requests: make(map[uint64]*Request)}
 	connection.ctx, connection.cancel = context.WithCancel(context.Background())
-	connection.lastUseTime.Store(int64(getMonotonicTime()))
+	connection.lastUseTime.Store(int64(wait.GetMonotonicTime()))
 	return connection
 }
 
@@ -160,7 +161,7 @@ func (c *serverConnection) admitMessage(frame *frameHeader) (bool, error) {
 	if frame.kind != kindRequest && frame.kind != kindOneWay {
 		return false, fmt.Errorf("%w: client sent a frame of kind %d", errProtocol, frame.kind)
 	}
-	c.lastUseTime.Store(int64(getMonotonicTime()))
+	c.lastUseTime.Store(int64(wait.GetMonotonicTime()))
 	err := c.reserveMemory(getRequestSize(frame), frame.priority)
 	if err == nil || frame.kind == kindOneWay {
 		return err == nil, nil

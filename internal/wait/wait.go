@@ -1,4 +1,4 @@
-// Package wait has cancellable delays.
+// Package wait has cancellable delays, backoff jitter and a monotonic clock.
 package wait
 
 import (

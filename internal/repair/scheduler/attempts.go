@@ -45,7 +45,7 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 				return err
 			}
 		}
-		if err := wait.Sleep(ctx, delay/2+rand.N(delay/2)); err != nil {
+		if err := wait.Sleep(ctx, wait.ApplyJitter(delay)); err != nil {
 			return err
 		}
 	}
