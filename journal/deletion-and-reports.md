@@ -12,11 +12,11 @@ coordinator probes, finds the old share, and commits the move. The statement the
 | Register a share in memory before asking for its statement; a probe in that window raises its epoch (chosen) | Nothing is stored. A probe before the window implies that the move was recorded, so the linearizable statement says "live" |
 
 The last option needs every statement to be requested after the registration. So a moved-away entry of the dead log is only a hint
-to ask again; only "dead for good" is applied directly.
+to ask again; only "dead" is applied directly.
 
-## A flaw in the design: reports of wrong shares
+## Reports of wrong shares
 
-The design has the client report the shares that differ from an authenticated decode. If a server drops a share on any reader's
+The first design had the client report the shares that differ from an authenticated decode. If a server drops a share on any reader's
 word, a lab with a read grant destroys a file by reporting 22 of its shares, also in a write-once bucket. A server cannot check
 the claim, because it never sees another share.
 

@@ -22,7 +22,7 @@ their shares.
 | | One call, with the answer in the response | Kept: 2,241. The direction depends on the two server IDs only, so later jobs reuse it |
 | Data jobs per small batch | 14 of 30 KB, so that every helper is a processing node once | About 186,000 calls per rebuild, counted from the plans |
 | | 4 of about 100 KB | Kept: about 70,000 calls. Large batches still use multiples of 14 |
-| | One job, with a different processing node for each range | Fewest calls, on paper. Not built: the design gives a job one processing node per group |
+| | One job, with a different processing node for each range | Fewest calls, on paper. Not built: a plan gives a job one processing node per group |
 | Dealer count N | 12 + sqrt(12 x bytes / 20 KB), at most 35 | Kept. 13 dealers would need the fewest connections, but each would send 69 times the batch |
 | Pads without acknowledgement | | Not built: the acknowledgements were about 35 of 248 CPU-seconds, but a lost pad would stall a job until its timeout |
 
