@@ -1,0 +1,60 @@
+# The fault campaign
+
+## Problem
+
+P1, P2 and P4 are claims about every failure, and each package's tests see only their own. The campaign had to run real
+processes, yet also drop unsynced writes, fail an fsync and crash at an exact step, without a switch in the product.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Where hooks live | Servers inside the test process; production switches; a second main package around `server.Start` | The last. A server inside the test process cannot be killed at an exact step, and the same harness now drives both binaries. |
+| Clock jumps | libfaketime does not intercept Go's clock reads; time namespaces shift only the monotonic clock | A build overlay that adds an offset to `time.Now` |
+| Identity of a value | Version IDs are unknown after a timeout, and a listing has no contents | Every write of a key has its own size, which determines its bytes |
+
+## Mistakes in the harness
+
+- **The first checker could not see a lost write.** With the share store's fsync removed, the campaign passed. Only the
+  last second of writes was lost, reads of those keys were refused, which is legal, and the hot keys were then
+  overwritten. A quarter of the puts now go to keys that are written once and read at the end.
+- **Plain porcupine did not finish.** With 36 clients and unknown outcomes, one key of 1,391 operations was undecided after
+  2 minutes. The history is now reduced first: two reads stand for all reads of a value, and unknown changes that nobody
+  read become counters. A test compares this with the plain model on 40,000 random histories.
+- **One false violation:** the S3 client sent a wrong ETag when its preceding HEAD had timed out.
+- **Two waits asked for more than is promised.** A move was required while an earlier loss of a group plus 2 was still
+  unrepaired, and full redundancy was required under a load that saturated the machine. The first now waits for the repair
+  and the second suspends puts. A review by a second model found both replacements less strict than the originals: nothing
+  required repair to converge under writes, and no move began during a repair. Now the segments that exist at the start
+  of the wait must be repaired under the whole load, and `move-during-repair` exists. The review also noted that repair
+  was never paced, so three seeds now pace it.
+- **Cost.** With 26% puts, 12 shared cores checked about 260 operations a second, too few for a million. Before the first
+  full run, the share of puts was halved to 13%, and the load went from 12 clients pausing 10 ms to 36 pausing 60 ms. To fit
+  the shared machine, the seeds with 10 groups became 8, and 20 groups became a flag.
+
+## Bugs found
+
+| Symptom | Cause | Regression test |
+|---|---|---|
+| After bit flips, a voter served a state without some keys; repair stalled on segments that no longer existed | Pebble reads a damaged manifest as a shorter one and replays newer logs on top. Such a voter could have declared live shares dead. | `TestTruncatedManifestMakesTheVoterRejoin` |
+| Probably the same cause: 8 servers lost their share of a live segment | A sweep deleted on the word of one voter. It now needs two. | `TestOneVoterCannotDeclareALiveShareDead` |
+| One share stayed missing for good after a pause | The repair scheduler, blocked on the catalog, missed a member's whole outage and did not survey again | `TestViewShowsAnOutageThatHasEnded` |
+| Repair of bit rot on a whole group took over 6 minutes | Nearly every segment had its own set of targets and so its own global job, at 0.4 to 2 s each | `TestScatteredLossesShareOneJob` |
+| A committed write could be reported as refused | The transport replaced a response by a permission error after the handler had run. Found while reading the code for the next row. | `TestResponseIsWithheldAfterRevocation` |
+| One server with a wrong clock made requests fail as "permission denied" | Its verdict on the client's certificate was final, on open connections and in handshakes | `TestServerWithInvalidCertificateDoesNotBlameTheClient`, `TestRevokedClientIsRefused` |
+| A voter with a damaged table could not start | The error had lost its type on the way, so the database was not set aside | `TestBitFlipInATableMakesTheVoterRejoin` |
+| A full disk ended a voter with a fatal runtime error | Pebble unlocks a mutex twice when its log switch fails | `TestFailingLogRotationStopsTheMember` |
+| Seven elections in 17 s on an overloaded machine | A fixed election timeout; see [restart-gate.md](restart-gate.md) | `TestElectionClockFollowsRecentGaps` |
+
+Apart from the false violation and the mutation checks, no run had a wrong byte, a history that was not linearizable or an
+unreadable acknowledged write. The bugs showed as a cluster that did not recover, a crash or an error of the wrong kind.
+
+## Runs
+
+Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual machine.
+
+| Commit | Cores per seed | Result |
+|---|---|---|
+| 76e21c2 | 4 | 10 seeds passed, 6 failed, and 4 had not ended when the run was replaced, two of them stuck in the repair of bit rot. The sweeps passed. Seed 3, then with 300 servers, never recovered from a paused zone: unpaced moves overloaded its 4 cores. |
+| 01f7b42 | 4 | Replaced after 6 minutes; seeds 11 and 12 had failed. |
+| 002643c | 4 | 16 seeds passed, seeds 19 and 20 failed, and 5 and 6 had not ended. Seed 22 with 300 servers passed on 8 cores. |
