@@ -23,7 +23,7 @@ type MemberReport struct {
 	ShareCount  int64
 	FreeBytes   int64
 	TotalBytes  int64
-	// Clock is the server's wall clock, extrapolated to the time at which the report is sent.
+	// Clock is the server's wall clock at the time of its answer.
 	Clock   Timestamp
 	Version string
 	// CertificateExpiresAt is the end of the validity of the server's certificate.

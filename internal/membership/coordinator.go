@@ -17,7 +17,6 @@ type member struct {
 	isPolling bool
 	// status is the last answer. Its Up is false if a poll has failed since.
 	status        Status
-	receivedAt    time.Time
 	arrivalNumber uint64
 }
 
@@ -80,7 +79,7 @@ func (m *Monitor) recordPoll(server topology.ServerID, status *Status, err error
 	previous := *record
 	record.isKnown, record.isPolling, record.status.Up = true, false, false
 	if err == nil {
-		record.status, record.receivedAt = *status, time.Now()
+		record.status = *status
 	}
 	if record.status.Up && !previous.status.Up {
 		m.lastArrivalNumber++
@@ -129,12 +128,10 @@ func (m *Monitor) listMemberReports() []catalog.MemberReport {
 	reports := make([]catalog.MemberReport, len(m.members))
 	for slot, member := range m.members {
 		reports[slot] = member.status.MemberReport
-		switch {
-		case member.status.Up:
-			reports[slot].Clock = catalog.NewTimestamp(member.status.Clock.ToTime().Add(time.Since(member.receivedAt)))
-		case !member.isKnown && clusterMap == nil:
-			return nil
-		case !member.isKnown:
+		if !member.status.Up && !member.isKnown {
+			if clusterMap == nil {
+				return nil
+			}
 			reports[slot].Up = clusterMap.GetServer(topology.ServerID{Group: m.self.Group, Slot: uint8(slot)}).Up
 		}
 	}

@@ -169,9 +169,7 @@ func (s *Server) startServices() (err error) {
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
 		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: s.space.isFull.Load, ClaimShares: collector.ClaimShares,
-		ObserveRequest: func(isRead bool, _ int, duration time.Duration, _ error) {
-			s.repairBudget.ObserveClientRequest(isRead, duration)
-		},
+		ObserveRequest: s.repairBudget.ObserveClientRequest,
 	})
 	s.Participant = repair.NewParticipant(repair.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store,

@@ -35,8 +35,8 @@ type Options struct {
 	IsFull func() bool
 	// ClaimShares is called before a probe is answered; see maintenance.Collector.
 	ClaimShares func(topology.PlacementID, []segment.ID)
-	// ObserveRequest receives the outcome of each read and write.
-	ObserveRequest func(isRead bool, byteCount int, duration time.Duration, err error)
+	// ObserveRequest receives the duration of each read and write.
+	ObserveRequest func(isRead bool, duration time.Duration)
 }
 
 // Counters describe the reads or the writes that the service has answered.
@@ -75,14 +75,14 @@ func (s *Service) wrapTransfer(counters *Counters, handler transport.Handler) tr
 		}
 		start := time.Now()
 		response, err := handler(ctx, request)
-		s.observeRequest(counters, len(request.Body)+len(response.Body.GetBytes()), start, err)
+		s.observeRequest(counters, start, err)
 		return response, err
 	}
 }
 
-func (s *Service) observeRequest(counters *Counters, byteCount int, start time.Time, err error) {
+func (s *Service) observeRequest(counters *Counters, start time.Time, err error) {
 	duration := time.Since(start)
-	s.options.ObserveRequest(counters == &s.Reads, byteCount, duration, err)
+	s.options.ObserveRequest(counters == &s.Reads, duration)
 	counters.Latency.Record(duration)
 	if err != nil {
 		counters.FailureCount.Add(1)

@@ -28,7 +28,7 @@ func (s *Service) handleCachedRead(_ context.Context, request *transport.Request
 		return nil
 	})
 	if !errors.Is(err, transport.ErrWouldBlock) {
-		s.observeRequest(&s.Reads, len(response.Body.GetBytes()), start, err)
+		s.observeRequest(&s.Reads, start, err)
 	}
 	return response, err
 }
@@ -51,7 +51,7 @@ func (s *Service) handleSmallWrites(requests []*transport.Request, results []tra
 	for position, share := range shares {
 		if share.IsStored || share.Err != nil {
 			results[indexes[position]] = transport.Result{Response: acknowledgement, Err: share.Err}
-			s.observeRequest(&s.Writes, len(share.Data), start, share.Err)
+			s.observeRequest(&s.Writes, start, share.Err)
 		}
 	}
 }
