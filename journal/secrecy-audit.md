@@ -28,7 +28,8 @@ audit. Elimination first works within each dealer's variables, where nearly all 
   minutes on a loaded machine. The trunk audit therefore runs the repair participants and stores without a catalog, over pipes.
 - **Plain `net.Pipe` gave a dial timeout.** My reading is that both ends of a resumed TLS handshake write at once. It has not recurred with a buffer.
 - **The scheduler's jobs were sometimes too narrow to identify** (157 inputs, 160 columns). The audit fails then instead of
-  guessing. The cause was shares that the audit's own moves had left behind, which split the scheduler's batches.
+  guessing. The cause was shares that the audit's own moves had left behind, which split the scheduler's batches. It recurred with
+  forwarded aggregation, when one server was in four global jobs at once (479 inputs, 480 columns), so the audit now writes twice the files.
 
 ## Other bytes
 

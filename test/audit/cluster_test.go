@@ -22,7 +22,7 @@ func TestCluster(t *testing.T) {
 		t.Skip("starts 90 servers")
 	}
 	// The files fall into two placements at random. Each must get enough for the scheduler's concurrent jobs to be identifiable.
-	const fileCount = 6 * batchSegmentCount
+	const fileCount = 12 * batchSegmentCount
 	b := startCluster(t, 6)
 	b.runSubtest("writes, reads and repairs", func() {
 		c := b.writeFiles(54, func(client *coset.Client) { b.putFiles(client, "file", fileCount) })
