@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -83,12 +85,28 @@ func (h *Host) handleRaftMessage(_ context.Context, request *transport.Request) 
 		return transport.Response{}, err
 	}
 	return transport.Response{}, n.withLock(func() error {
-		if n.checkSenderLocked(request.Peer, clusterID, message) == nil && n.admitMessageLocked(message) {
+		if n.checkSenderLocked(request.Peer, clusterID, message) == nil && n.admitMessageLocked(message) && !n.repeatsProbeLocked(message) {
 			_ = n.raw.Step(message) // Fails only for a response of a member that has since been removed.
 			n.wakePump.notify()
 		}
 		return nil
 	})
+}
+
+// repeatsProbeLocked reports whether message would make the leader send a probe again within half a tick. Raft answers
+// each heartbeat response of a follower whose log position it does not know with up to 512 KiB of entries. When a
+// partition heals, the responses to all delayed heartbeats arrive at once, and those probes would stall commits for seconds.
+func (n *node) repeatsProbeLocked(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgHeartbeatResp || !n.isLeader || message.GetTerm() != n.term {
+		return false
+	}
+	sender := quorum.MemberID(message.GetFrom())
+	if time.Since(n.probeTimes[sender]) >= n.options.TickInterval/2 {
+		n.probeTimes[sender] = time.Now()
+		return false
+	}
+	progress, isMember := n.getProgressLocked(sender)
+	return isMember && progress.State == tracker.StateProbe
 }
 
 // checkSenderLocked verifies that message is for this member and from a member whose certificate peer holds.

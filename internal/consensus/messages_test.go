@@ -5,9 +5,11 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -60,6 +62,36 @@ func TestGateFiltersMessages(t *testing.T) {
 	require.True(t, n.isRolledBackLocked())
 	n.term = 6
 	require.False(t, n.isRolledBackLocked(), "a new leader has no match index yet")
+}
+
+func TestDelayedHeartbeatResponsesCauseOneProbe(t *testing.T) {
+	const leader, replicating, probed = 1, 2, 3
+	storage := raft.NewMemoryStorage()
+	require.NoError(t, storage.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index: new(uint64(1)), Term: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: []uint64{leader, replicating, probed}},
+	}}))
+	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(), TickInterval: time.Hour}, "")
+	var err error
+	n.raw, err = raft.NewRawNode(&raft.Config{
+		ID: leader, ElectionTick: electionTickCount, HeartbeatTick: 1, Storage: storage, MaxInflightMsgs: 1, Logger: newRaftLogger(n.logger),
+	})
+	require.NoError(t, err)
+	newResponse := func(messageType raftpb.MessageType, sender uint64) *raftpb.Message {
+		return &raftpb.Message{Type: messageType.Enum(), From: &sender, Term: new(uint64(1)), Index: new(uint64(2))}
+	}
+	require.NoError(t, n.raw.Campaign())
+	require.NoError(t, n.raw.Step(newResponse(raftpb.MsgVoteResp, replicating)))
+	require.NoError(t, n.raw.Step(newResponse(raftpb.MsgVoteResp, probed)))
+	require.NoError(t, n.raw.Step(newResponse(raftpb.MsgAppResp, replicating)))
+	n.isLeader, n.term = true, 1
+
+	for index := range 3 {
+		require.Equal(t, index > 0, n.repeatsProbeLocked(newResponse(raftpb.MsgHeartbeatResp, probed)))
+		require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgHeartbeatResp, replicating)), "reads wait for these responses")
+	}
+	require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgAppResp, probed)))
+	n.probeTimes[probed] = time.Now().Add(-time.Hour)
+	require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgHeartbeatResp, probed)), "a lost probe must be sent again")
 }
 
 func FuzzDecodeMessage(f *testing.F) {

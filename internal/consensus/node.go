@@ -83,7 +83,9 @@ type node struct {
 	snapshotIndexes map[quorum.MemberID]uint64
 	// lastContact describes the last message of each member.
 	lastContact map[quorum.MemberID]contact
-	clock       electionClock
+	// probeTimes holds, for each member, when a heartbeat response was last allowed to cause a probe.
+	probeTimes map[quorum.MemberID]time.Time
+	clock      electionClock
 	// leaderChangeTime and leaderContactTime start at the creation of the node.
 	leaderChangeTime, leaderContactTime time.Time
 }
@@ -110,6 +112,7 @@ func newNode(options *Options, directory string) *node {
 		conflicts:        conflictTable{indexes: map[string]uint64{}},
 		snapshotIndexes:  map[quorum.MemberID]uint64{},
 		lastContact:      map[quorum.MemberID]contact{},
+		probeTimes:       map[quorum.MemberID]time.Time{},
 		leaderChangeTime: time.Now(), leaderContactTime: time.Now(),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
