@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"reflect"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -127,6 +128,10 @@ func collectOpaqueValues(r *recording, segments map[segment.ID]*writtenSegment) 
 		tag := catalog.GetTag(s.id)
 		delete(values, string(s.id[:]))
 		delete(values, string(tag[:]))
+	}
+	// Probes run in the background, so their field names may occur in the runs on one file only.
+	for field := range reflect.TypeFor[shareapi.ProbeRequest]().Fields() {
+		delete(values, field.Name)
 	}
 	jobs, err := listJobs(r.messages)
 	for _, job := range jobs {

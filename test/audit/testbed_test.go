@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/mrlrc"
@@ -142,11 +143,12 @@ func (b *testbed) waitUntilIdle() {
 	b.waitUntilEachServer("has no request", func(id topology.ServerID) bool { return b.getNode(id).Server.GetStats().RequestMemory == 0 })
 }
 
+// waitUntilMap waits until condition holds for the map that each running server gives to a new client.
 func (b *testbed) waitUntilMap(condition func(*topology.Map) bool) {
-	require.Eventually(b, func() bool {
-		clusterMap, err := b.cluster.Session.Catalog.RefreshMap(b.Context())
+	b.waitUntilEachServer("serves the expected map", func(id topology.ServerID) bool {
+		clusterMap, err := catalog.NewClient(b.cluster.Session.Transport, b.cluster.Session.Credentials).FetchMapFrom(b.Context(), id)
 		return err == nil && condition(clusterMap)
-	}, waitTimeout, 50*time.Millisecond)
+	})
 }
 
 func (b *testbed) setRepairPaused(isPaused bool) {
