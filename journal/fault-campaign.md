@@ -58,3 +58,7 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | 76e21c2 | 4 | 10 seeds passed, 6 failed, and 4 had not ended when the run was replaced, two of them stuck in the repair of bit rot. The sweeps passed. Seed 3, then with 300 servers, never recovered from a paused zone: unpaced moves overloaded its 4 cores. |
 | 01f7b42 | 4 | Replaced after 6 minutes; seeds 11 and 12 had failed. |
 | 002643c | 4 | 16 seeds passed, seeds 19 and 20 failed, and 5 and 6 had not ended. Seed 22 with 300 servers passed on 8 cores. |
+| e258c04 | 8 | All 20 seeds passed: 1,038 faults and 1,555,585 checked operations. The sweeps and seed 22 with 300 servers passed too. |
+
+That run predates `move-during-repair`, the paced seeds and the stricter wait for redundancy (cce65d6). With those, seeds
+10 and 15 passed in full on a shared machine, and so did 9 chosen faults on 150 servers with paced repair.
