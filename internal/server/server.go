@@ -113,6 +113,7 @@ func (s *Server) openStore() (err error) {
 	self := s.Credentials.GetSelf()
 	shareIndex := self.Zone*s.Credentials.GetConfig().Shape.GroupSize + int(self.Server.Slot)
 	s.Store, err = store.Open(store.Options{
+		Server:    self.Server,
 		FS:        s.options.FS,
 		Directory: s.options.FS.PathJoin(s.config.DataDirectory, ShareDirectoryName),
 		Logger:    s.options.Logger,

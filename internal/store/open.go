@@ -17,9 +17,10 @@ import (
 // FormatVersion is the version of the data directory's layout, records and shares.
 const FormatVersion = 1
 
-// The directory's files. The marker is empty, so that bit rot cannot change the format version or the disk ID.
+// The directory's files. The two markers are empty, so that bit rot cannot change the format version, the disk ID or the server.
 const (
 	markerNameFormat = "format-%d-disk-%016x"
+	serverNameFormat = "server-%s"
 	logNameFormat    = "log-%010d-%08x"
 	shareNameFormat  = "share-%016x"
 	lockName         = "lock"
@@ -36,7 +37,8 @@ func drawNumber() uint64 {
 	return max(1, binary.LittleEndian.Uint64(bytes[:]))
 }
 
-// Open locks the directory and loads the index. It refuses a directory of a newer format with errcode.ErrConfig.
+// Open locks the directory and loads the index. It refuses a directory of a newer format or of another server with
+// errcode.ErrConfig.
 // Every share that it indexes is durable, even if the previous process was killed before its fsync.
 func Open(options Options) (*Store, error) {
 	s := &Store{
@@ -85,6 +87,7 @@ func (s *Store) load() error {
 	}
 	slices.Sort(names)
 	var logs []*logFile
+	var server string
 	// isReferenced has a key for each share file.
 	isReferenced := map[uint64]bool{}
 	for _, name := range names {
@@ -95,6 +98,10 @@ func (s *Store) load() error {
 			isReferenced[number] = false
 		case scanName(name, logNameFormat, &s.lastLogNumber, &salt):
 			logs = append(logs, &logFile{path: s.getPath("%s", name), salt: salt})
+		case scanName(name, serverNameFormat, &server) && server != s.options.Server.String():
+			// Its shares would fail their fingerprints at this share index and be erased.
+			return errcode.New(errcode.Config, "%s holds the shares of server %s, not of %s; return the disk to that server, or erase it",
+				s.options.Directory, server, s.options.Server)
 		case scanName(name, markerNameFormat, &number, &s.disk) && number > FormatVersion:
 			return errcode.New(errcode.Config, "%s has format version %d, and this release reads up to %d; install a newer release",
 				s.options.Directory, number, FormatVersion)
@@ -102,11 +109,12 @@ func (s *Store) load() error {
 	}
 	if s.disk == 0 {
 		s.disk = topology.DiskID(drawNumber())
-		marker, err := s.options.FS.Create(s.getPath(markerNameFormat, FormatVersion, uint64(s.disk)), vfs.WriteCategoryUnspecified)
-		if err != nil {
+		if err := s.createMarker(markerNameFormat, FormatVersion, uint64(s.disk)); err != nil {
 			return err
 		}
-		if err := marker.Close(); err != nil {
+	}
+	if server == "" {
+		if err := s.createMarker(serverNameFormat, s.options.Server); err != nil {
 			return err
 		}
 	}
@@ -123,6 +131,14 @@ func (s *Store) load() error {
 		}
 	}
 	return s.directory.Sync()
+}
+
+func (s *Store) createMarker(nameFormat string, arguments ...any) error {
+	marker, err := s.options.FS.Create(s.getPath(nameFormat, arguments...), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return marker.Close()
 }
 
 func scanName(name, nameFormat string, fields ...any) bool {

@@ -29,6 +29,8 @@ type Options struct {
 	FS vfs.FS
 	// Directory is created if it does not exist.
 	Directory string
+	// Server is the server whose shares the directory holds.
+	Server topology.ServerID
 	// VerifyBlocks checks the fingerprints of a block-aligned range of a share.
 	VerifyBlocks func(id segment.ID, dimension int, offset int64, data []byte) error
 	Logger       *slog.Logger

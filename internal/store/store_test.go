@@ -136,6 +136,18 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, errcode.ErrConfig)
 }
 
+func TestDirectoryOfAnotherServerIsRefused(t *testing.T) {
+	fs, share := vfs.NewMem(), newShare(1, smallLength)
+	store := openStore(t, fs)
+	share.requireWritten(t, store)
+	require.NoError(t, store.Close())
+	options := newOptions(fs, testDirectory)
+	options.Server.Slot++
+	_, err := Open(options)
+	require.ErrorIs(t, err, errcode.ErrConfig)
+	share.requireReadable(t, openStore(t, fs))
+}
+
 func FuzzDecodeRecord(f *testing.F) {
 	share := newShare(1, smallLength)
 	seed := newRecord(share.id, &share.descriptor, smallLength, 0)
