@@ -2,8 +2,12 @@ export CGO_ENABLED := 0
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
+CORE_COUNT := $(shell nproc)
 # Most test packages start whole clusters, so few of them run at once on a small machine.
-PACKAGE_PARALLELISM := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
+PACKAGE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 7) / 8 )))
+# A cluster in one process needs 8 cores under the race detector. With fewer, it covers the packages that start none.
+RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),./...,$(addprefix ./internal/, \
+	bench buffer catalog entropy identity maintenance netfault store transport wait))
 
 .PHONY: build demo test test-arm64 race lint check-generated bench
 
@@ -21,7 +25,7 @@ test-arm64:
 	GOARCH=arm64 go test -exec qemu-aarch64 -short ./internal/gf64 ./internal/mrlrc ./internal/segment
 
 race:
-	CGO_ENABLED=1 go test -race -short -p $(PACKAGE_PARALLELISM) -timeout 30m ./...
+	CGO_ENABLED=1 go test -race -short -p $(PACKAGE_PARALLELISM) -timeout 30m $(RACE_PACKAGES)
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/bin/tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
@@ -68,7 +72,7 @@ interop:
 
 # SEED selects seeds (7 or 7,8) and DURATION the time that each injects faults; see docs/testing.md. Without either,
 # the sweeps and the mutation checks run too. Each cluster keeps about three cores busy.
-FAULT_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )))
+FAULT_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 faults:
 	go test ./test/faults -count=1 -timeout 0 -v -parallel $(FAULT_PARALLELISM) -run '$(if $(SEED)$(DURATION),TestCampaign,.)' \
 		-long -seeds '$(SEED)' -duration '$(or $(DURATION),0s)'

@@ -25,6 +25,9 @@ import (
 	"github.com/tinmoor/coset/internal/transport/transporttest"
 )
 
+// stallTimeout allows one process, under the race detector, to make both ends of a global job's 3,000 handshakes.
+const stallTimeout = time.Minute
+
 // NewSmallConfig returns a configuration with 5 zones, groups of 5, dimension 14 and 2 random symbols.
 func NewSmallConfig(groupCount int) *topology.Config {
 	config := identitytest.NewConfig(groupCount)
@@ -88,8 +91,8 @@ func (f *Fleet) startNode(server topology.ServerID, options Options) *Node {
 			return segment.VerifyBlocks(code, id, shareIndex, offset, data)
 		}})
 	require.NoError(f.test, err)
-	node.Server = f.Network.StartServer(transport.ServerOptions{Credentials: node.Credentials, Tap: options.Tap})
-	node.Client = f.Network.NewClient(transport.ClientOptions{Credentials: node.Credentials, Tap: options.Tap})
+	node.Server = f.Network.StartServer(transport.ServerOptions{Credentials: node.Credentials, Tap: options.Tap, StallTimeout: stallTimeout})
+	node.Client = f.Network.NewClient(transport.ClientOptions{Credentials: node.Credentials, Tap: options.Tap, StallTimeout: stallTimeout})
 	participantOptions := repair.Options{Credentials: node.Credentials, Server: node.Server, Client: node.Client, Store: node.Store, Entropy: entropy.New(nil)}
 	if options.AdjustParticipant != nil {
 		options.AdjustParticipant(server, &participantOptions)
