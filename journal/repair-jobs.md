@@ -34,7 +34,8 @@ load, a group plus 2 servers). They were not measured one by one.
 It carried 2.27 times the mean. The guess was the processing nodes; the cause was the placements. With 8 groups per zone and 8
 placements per group there is no slack, and the greedy generator let groups meet twice, so only 338 of 432 helper roles fell on
 distinct servers. Lines over GF(8) make any two groups meet exactly once. Dealers now take slots 1 to 8, one per placement of the lost
-group, and processing nodes start at slot 9, so no server has both roles in a short rebuild. The ratio is 1.30 to 1.32.
+group, and processing nodes start at slot 9, so no server has both roles in a short rebuild. The ratio is 1.30 to 1.32 with direct
+aggregation and 1.41 to 1.49 with forwarded, in which a processing node also receives the previous group's sums.
 
 ## Wrong guesses
 
