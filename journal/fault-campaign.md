@@ -59,6 +59,6 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | 01f7b42 | 4 | Replaced after 6 minutes; seeds 11 and 12 had failed. |
 | 002643c | 4 | 16 seeds passed, seeds 19 and 20 failed, and 5 and 6 had not ended. Seed 22 with 300 servers passed on 8 cores. |
 | e258c04 | 8 | All 20 seeds passed: 1,038 faults and 1,555,585 checked operations. The sweeps and seed 22 with 300 servers passed too. |
+| fb833c9 | 8 | The final product code, with `move-during-repair`, the paced seeds and the stricter wait for redundancy (cce65d6). All 20 seeds passed: 1,042 faults and 2,166,636 checked operations. The sweeps passed, and so did seeds 22 and 3 with 300 servers. |
 
-That run predates `move-during-repair`, the paced seeds and the stricter wait for redundancy (cce65d6). With those, seeds
-10 and 15 passed in full on a shared machine, and so did 9 chosen faults on 150 servers with paced repair.
+In the run of e258c04, 5 to 20 s passed from deleting every key to 0 stored bytes. The mutation checks were not repeated on fb833c9.
