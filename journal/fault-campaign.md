@@ -55,10 +55,10 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 
 | Commit | Cores per seed | Result |
 |---|---|---|
-| 76e21c2 | 4 | 10 seeds passed, 6 failed, and 4 had not ended when the run was replaced, two of them stuck in the repair of bit rot. The sweeps passed. Seed 3, then with 300 servers, never recovered from a paused zone: unpaced moves overloaded its 4 cores. |
-| 01f7b42 | 4 | Replaced after 6 minutes; seeds 11 and 12 had failed. |
-| 002643c | 4 | 16 seeds passed, seeds 19 and 20 failed, and 5 and 6 had not ended. Seed 22 with 300 servers passed on 8 cores. |
-| e258c04 | 8 | All 20 seeds passed: 1,038 faults and 1,555,585 checked operations. The sweeps and seed 22 with 300 servers passed too. |
-| fb833c9 | 8 | The final product code, with `move-during-repair`, the paced seeds and the stricter wait for redundancy (cce65d6). All 20 seeds passed: 1,042 faults and 2,166,636 checked operations. The sweeps passed, and so did seeds 22 and 3 with 300 servers. |
+| ed6ed6b | 4 | 10 seeds passed, 6 failed, and 4 had not ended when the run was replaced, two of them stuck in the repair of bit rot. The sweeps passed. Seed 3, then with 300 servers, never recovered from a paused zone: unpaced moves overloaded its 4 cores. |
+| 758c3e6 | 4 | Replaced after 6 minutes; seeds 11 and 12 had failed. |
+| 42f7832 | 4 | 16 seeds passed, seeds 19 and 20 failed, and 5 and 6 had not ended. Seed 22 with 300 servers passed on 8 cores. |
+| 0269c93 | 8 | All 20 seeds passed: 1,038 faults and 1,555,585 checked operations. The sweeps and seed 22 with 300 servers passed too. |
+| 2f4b9fa | 8 | The final product code, with `move-during-repair`, the paced seeds and the stricter wait for redundancy (e18a166). All 20 seeds passed: 1,042 faults and 2,166,636 checked operations. The sweeps passed, and so did seeds 22 and 3 with 300 servers. |
 
-In the run of e258c04, 5 to 20 s passed from deleting every key to 0 stored bytes. The mutation checks were not repeated on fb833c9.
+In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes. The mutation checks were not repeated on 2f4b9fa.

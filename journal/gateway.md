@@ -42,8 +42,8 @@ A 1 GB PutObject on an idle machine, in MB/s; SHA-256 alone runs at about 1,550 
 
 | Design | SHA-256 | MD5 |
 |---|---|---|
-| Hash in place: goroutines follow the socket inside each `Read`, without a copy (commit a5900de) | 783 (685 to 799) | 451 (449 to 480) |
-| Copy 256 KiB pieces, one goroutine per piece, chained by channels (commit 50322b6) | 860 (853 to 878) | 522 (502 to 535) |
+| Hash in place: goroutines follow the socket inside each `Read`, without a copy (commit e1acea0) | 783 (685 to 799) | 451 (449 to 480) |
+| Copy 256 KiB pieces, one goroutine per piece, chained by channels (commit d5e48c5) | 860 (853 to 878) | 522 (502 to 535) |
 | Copy the pieces to a queue that one goroutine drains (chosen) | not measured idle | not measured idle |
 
 The first design leaves the hash idle between reads, while the client encodes. The second lost about 0.5 s per GB with

@@ -34,7 +34,7 @@ Parallel decoding within a batch, and `Reader.WriteToAt`, shorten the serial tai
 
 ## Together, on a quiet machine
 
-`go run ./test/benchmark -suites 'large-tmpfs|medium' -repeats 2`, three alternating runs of commits 955dd60 and 01f7b42.
+`go run ./test/benchmark -suites 'large-tmpfs|medium' -repeats 2`, three alternating runs of commits 955dd60 and 758c3e6.
 Each run reports the higher of its two values, and each cell is the median of the runs. The second commit also has
 changes to the servers, and not yet `WriteToAt`. docs/performance.md has the current figures.
 

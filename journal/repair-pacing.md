@@ -33,8 +33,8 @@ The floor was first a constant 0.5% of a core, which suits 600 servers on one ma
 
 | Version | Read p99, window over healthy | Rebuild |
 |---|---|---|
-| Paced, 3 ns per random byte (49100e9) | 3.33, 1.93, 2.14 | 30, 29, 34 s |
-| With the five changes below, forwarded aggregation and the key job first (fb833c9) | 1.83 (host short of CPUs), 1.36, 1.46 | 31, 30, 33 s |
+| Paced, 3 ns per random byte (0fb1f0b) | 3.33, 1.93, 2.14 | 30, 29, 34 s |
+| With the five changes below, forwarded aggregation and the key job first (2f4b9fa) | 1.83 (host short of CPUs), 1.36, 1.46 | 31, 30, 33 s |
 | The same on another machine of that type | 2.08 | 31 s |
 
 In the first runs the worst seconds were the first three of the rebuild (p99 18 to 67 ms): key dealing cost 4 to 8 times its estimate, and the
