@@ -61,4 +61,4 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | 0269c93 | 8 | All 20 seeds passed: 1,038 faults and 1,555,585 checked operations. The sweeps and seed 22 with 300 servers passed too. |
 | 2f4b9fa | 8 | The final product code, with `move-during-repair`, the paced seeds and the stricter wait for redundancy (e18a166). All 20 seeds passed: 1,042 faults and 2,166,636 checked operations. The sweeps passed, and so did seeds 22 and 3 with 300 servers. |
 
-In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes. The mutation checks were not repeated on 2f4b9fa.
+In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes. All four mutations are caught on the final code too.
