@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -67,11 +66,9 @@ type Server struct {
 	space        spaceMonitor
 
 	// ctx ends at Close, or with the cause of a fatal failure.
-	ctx   context.Context
-	stop  context.CancelCauseFunc
-	tasks sync.WaitGroup
-	// closers release the parts, in reverse order, once tasks have ended.
-	closers   []func() error
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	tasks     sync.WaitGroup
 	closeOnce func() error
 }
 
@@ -128,7 +125,6 @@ func (s *Server) openStore() (err error) {
 	if err != nil {
 		return fmt.Errorf("open the share store: %w", err)
 	}
-	s.closers = append(s.closers, s.Store.Close)
 	return nil
 }
 
@@ -215,8 +211,8 @@ func (s *Server) closeParts() error {
 		s.TransportClient.Close()
 	}
 	s.tasks.Wait()
-	for _, closePart := range slices.Backward(s.closers) {
-		errs = append(errs, closePart())
+	if s.Store != nil {
+		errs = append(errs, s.Store.Close())
 	}
 	return errors.Join(errs...)
 }
