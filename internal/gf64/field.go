@@ -29,13 +29,22 @@ func Inv(a uint64) uint64 {
 	if a == 0 {
 		panic("gf64: inverse of 0")
 	}
-	// Itoh-Tsujii: power is a^(2^n - 1), and the inverse is a^(2^64 - 2).
-	power := a
-	for n := 1; n < 63; n = 2*n + 1 {
-		power = Mul(SquareRepeatedly(power, n), power)
-		power = Mul(Mul(power, power), a)
+	// This is the binary extended Euclidean algorithm without branches. f starts as the modulus and
+	// stays odd, so fHigh holds f/x. The invariants are f = a*fFactor and g = a*gFactor, and delta is
+	// the difference of their degree bounds. Each step lowers the sum of those bounds by 1, so f ends as 1.
+	const modulusHigh = 1<<63 | 0x1b>>1
+	fHigh, g, fFactor, gFactor, delta := uint64(modulusHigh), a, uint64(0), uint64(1), int64(1)
+	for range 128 {
+		oddMask := -(g & 1)
+		swapMask := oddMask & uint64(-delta>>63)
+		delta = delta ^ int64(swapMask) - int64(swapMask) + 1
+		g = g>>1 ^ fHigh&oddMask
+		fHigh ^= g & swapMask
+		gFactor ^= fFactor & oddMask
+		fFactor ^= gFactor & swapMask
+		gFactor = gFactor>>1 ^ modulusHigh&-(gFactor&1)
 	}
-	return Mul(power, power)
+	return fFactor
 }
 
 // Add adds source to destination. The lengths must be equal.

@@ -19,6 +19,15 @@ func mulAddAVX512(destination []uint64, source []uint64, factor uint64)
 func dotAVX512(weights []uint64, data []byte) uint64
 
 //go:noescape
+func evaluateGFNI(values []byte, pointStride int, inputs [][]byte, start int, length int, blocks *[64]uint64, points *[16][64]byte)
+
+//go:noescape
+func multiplyGFNI(products []byte, weights []uint32, values []byte, pointStride int, rowCount int)
+
+//go:noescape
+func interpolateGFNI(outputs [][]byte, addends [][]byte, products []byte, start int, length int, blocks *[64]uint64, points *[16][64]byte)
+
+//go:noescape
 func applyAVX2(packedRows []uint64, outputs [][]byte, addends [][]byte, inputs [][]byte, start int, end int)
 
 //go:noescape

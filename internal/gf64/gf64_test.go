@@ -117,6 +117,25 @@ func TestApplyMatchesReference(t *testing.T) {
 	})
 }
 
+// The sizes cover every row block of the tower kernel, and lengths around its tiles.
+func TestApplyOnTiles(t *testing.T) {
+	runWithEachKernel(t, func(t *testing.T, random *rand.Rand) {
+		for _, size := range [][2]int{{15, 13}, {16, 54}, {9, 64}, {7, 129}} {
+			rowCount, width := size[0], size[1]
+			var withIdentity []uint64
+			for r := range rowCount {
+				withIdentity = slices.Concat(withIdentity, make([]uint64, rowCount), drawSymbols(random, width))
+				withIdentity[r*(rowCount+width)+r] = 1
+			}
+			for _, symbolCount := range []int{120, 121, 127, 128, 129, 253} {
+				inputs := drawBuffers(random, rowCount+width, symbolCount)
+				checkApply(t, NewMatrix(rowCount, width, drawSymbols(random, rowCount*width)), drawBuffers(random, rowCount, symbolCount), inputs[rowCount:])
+				checkApply(t, NewMatrix(rowCount, rowCount+width, withIdentity), inputs[:rowCount], inputs)
+			}
+		}
+	})
+}
+
 func TestApplyWithIdentityBlockOrOnes(t *testing.T) {
 	runWithEachKernel(t, func(t *testing.T, random *rand.Rand) {
 		for _, symbolCount := range []int{1, 8, 13, maxKernelLength/SymbolSize + 5} {
@@ -164,7 +183,7 @@ func TestBasisRecordsCombinations(t *testing.T) {
 // BenchmarkApply reports input bytes per second, on buffers of one block.
 func BenchmarkApply(b *testing.B) {
 	runWithEachKernel(b, func(b *testing.B, random *rand.Rand) {
-		for _, size := range [][2]int{{42, 12}, {16, 54}, {1, 14}} {
+		for _, size := range [][2]int{{42, 12}, {16, 54}, {14, 14}, {4, 54}, {1, 14}} {
 			b.Run(fmt.Sprintf("%dx%d", size[0], size[1]), func(b *testing.B) {
 				m := NewMatrix(size[0], size[1], drawSymbols(random, size[0]*size[1]))
 				outputs, inputs := drawBuffers(random, size[0], 128), drawBuffers(random, size[1], 128)
@@ -175,4 +194,10 @@ func BenchmarkApply(b *testing.B) {
 			})
 		}
 	})
+}
+
+func BenchmarkInv(b *testing.B) {
+	for a := uint64(2); b.Loop(); {
+		a = Inv(a)
+	}
 }

@@ -22,6 +22,9 @@ type kernel struct {
 	// more outputs and 1 to maxKernelColumns inputs. addends is empty or as long as outputs.
 	// packRows defines the layout of packedRows.
 	apply func(packedRows []uint64, outputs, addends, inputs [][]byte, start, end int)
+	// applyTiles, if not nil, is apply for a prefix of [start, end) on which it is faster. It
+	// returns the end of that prefix.
+	applyTiles func(p *panel, outputs, addends, inputs [][]byte, start, end int) int
 }
 
 // activeKernel is the fastest kernel that the CPU supports.

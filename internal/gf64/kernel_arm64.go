@@ -9,7 +9,7 @@ func listAssemblyKernels() []kernel {
 		return nil
 	}
 	// The portable sum already runs on the standard library's NEON XOR.
-	return []kernel{{"pmull", mulPMULL, mulAddPMULL, dotPMULL, sumPortable, applyPMULL}}
+	return []kernel{{"pmull", mulPMULL, mulAddPMULL, dotPMULL, sumPortable, applyPMULL, nil}}
 }
 
 func mulPMULL(a, b uint64) uint64

@@ -1,6 +1,9 @@
 package gf64
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 // Matrix is an immutable matrix, prepared for Apply. It is safe for concurrent use.
 type Matrix struct {
@@ -11,7 +14,15 @@ type Matrix struct {
 	// identityWidth is rowCount if the matrix has the form [I | A], and otherwise 0.
 	identityWidth int
 	// panels holds the columns from identityWidth on, maxKernelColumns per panel.
-	panels [][]uint64
+	panels []*panel
+}
+
+// panel is a range of columns in the layouts that the kernels read.
+type panel struct {
+	packedRows []uint64
+	// tileWeights belongs to kernel.applyTiles, which builds it on first use.
+	tileWeights     []uint32
+	tileWeightsOnce sync.Once
 }
 
 // NewMatrix returns the matrix with the given coefficients in row-major order, and keeps
@@ -25,7 +36,7 @@ func NewMatrix(rowCount, columnCount int, coefficients []uint64) *Matrix {
 		m.identityWidth = rowCount
 	}
 	for first := m.identityWidth; first < columnCount; first += maxKernelColumns {
-		m.panels = append(m.panels, m.packRows(first, min(first+maxKernelColumns, columnCount)))
+		m.panels = append(m.panels, &panel{packedRows: m.packRows(first, min(first+maxKernelColumns, columnCount))})
 	}
 	return m
 }
@@ -97,8 +108,17 @@ func (m *Matrix) Apply(outputs, inputs [][]byte) {
 		addends, remaining := inputs[:m.identityWidth], inputs[m.identityWidth:]
 		for _, panel := range m.panels {
 			width := min(len(remaining), maxKernelColumns)
-			activeKernel.apply(panel, outputs, addends, remaining[:width], start, min(start+maxKernelLength, length))
+			panel.apply(outputs, addends, remaining[:width], start, min(start+maxKernelLength, length))
 			addends, remaining = outputs, remaining[width:]
 		}
+	}
+}
+
+func (p *panel) apply(outputs, addends, inputs [][]byte, start, end int) {
+	if activeKernel.applyTiles != nil {
+		start = activeKernel.applyTiles(p, outputs, addends, inputs, start, end)
+	}
+	if start < end {
+		activeKernel.apply(p.packedRows, outputs, addends, inputs, start, end)
 	}
 }

@@ -30,6 +30,11 @@ func main() {
 		v.generateSum()
 		v.generateMulAdd()
 		v.generateDot()
+		if v.isAVX512() {
+			v.generateEvaluate()
+			v.generateMultiply()
+			v.generateInterpolate()
+		}
 	}
 	Generate()
 }
