@@ -518,7 +518,7 @@ done:
 	RET
 
 // func evaluateGFNI(values []byte, pointStride int, inputs [][]byte, start int, length int, blocks *[64]uint64, points *[16][64]byte)
-// Requires: AVX, AVX512BW, AVX512F, GFNI
+// Requires: AVX, AVX512BW, AVX512F, GFNI, MMX+
 TEXT ·evaluateGFNI(SB), NOSPLIT, $0-88
 	MOVQ  values_base+0(FP), AX
 	MOVQ  pointStride+24(FP), CX
@@ -538,6 +538,22 @@ TEXT ·evaluateGFNI(SB), NOSPLIT, $0-88
 buffer:
 	MOVQ                (SI), R9
 	ADDQ                R8, R9
+	PREFETCHT0          1024(R9)
+	PREFETCHT0          1088(R9)
+	PREFETCHT0          1152(R9)
+	PREFETCHT0          1216(R9)
+	PREFETCHT0          1280(R9)
+	PREFETCHT0          1344(R9)
+	PREFETCHT0          1408(R9)
+	PREFETCHT0          1472(R9)
+	PREFETCHT0          1536(R9)
+	PREFETCHT0          1600(R9)
+	PREFETCHT0          1664(R9)
+	PREFETCHT0          1728(R9)
+	PREFETCHT0          1792(R9)
+	PREFETCHT0          1856(R9)
+	PREFETCHT0          1920(R9)
+	PREFETCHT0          1984(R9)
 	VMOVDQU64           (R9), Z0
 	VMOVDQU64           64(R9), Z1
 	VMOVDQU64           128(R9), Z2
@@ -1273,7 +1289,7 @@ rows1Skip:
 	RET
 
 // func interpolateGFNI(outputs [][]byte, addends [][]byte, products []byte, start int, length int, blocks *[64]uint64, points *[16][64]byte)
-// Requires: AVX, AVX512BW, AVX512F, GFNI
+// Requires: AVX, AVX512BW, AVX512F, GFNI, MMX+
 TEXT ·interpolateGFNI(SB), NOSPLIT, $0-104
 	MOVQ   products_base+48(FP), AX
 	MOVQ   addends_base+24(FP), CX
@@ -1296,6 +1312,22 @@ TEXT ·interpolateGFNI(SB), NOSPLIT, $0-104
 buffer:
 	MOVQ                (R8), R11
 	ADDQ                R10, R11
+	PREFETCHT0          1024(R11)
+	PREFETCHT0          1088(R11)
+	PREFETCHT0          1152(R11)
+	PREFETCHT0          1216(R11)
+	PREFETCHT0          1280(R11)
+	PREFETCHT0          1344(R11)
+	PREFETCHT0          1408(R11)
+	PREFETCHT0          1472(R11)
+	PREFETCHT0          1536(R11)
+	PREFETCHT0          1600(R11)
+	PREFETCHT0          1664(R11)
+	PREFETCHT0          1728(R11)
+	PREFETCHT0          1792(R11)
+	PREFETCHT0          1856(R11)
+	PREFETCHT0          1920(R11)
+	PREFETCHT0          1984(R11)
 	VMOVDQU64           1024(AX), Z1
 	VMOVDQU64           1152(AX), Z2
 	VMOVDQU64           1280(AX), Z3
@@ -1687,6 +1719,22 @@ buffer:
 	TESTQ               DX, DX
 	JZ                  store
 	MOVQ                (CX), R12
+	PREFETCHT0          1024(R12)(DI*1)
+	PREFETCHT0          1088(R12)(DI*1)
+	PREFETCHT0          1152(R12)(DI*1)
+	PREFETCHT0          1216(R12)(DI*1)
+	PREFETCHT0          1280(R12)(DI*1)
+	PREFETCHT0          1344(R12)(DI*1)
+	PREFETCHT0          1408(R12)(DI*1)
+	PREFETCHT0          1472(R12)(DI*1)
+	PREFETCHT0          1536(R12)(DI*1)
+	PREFETCHT0          1600(R12)(DI*1)
+	PREFETCHT0          1664(R12)(DI*1)
+	PREFETCHT0          1728(R12)(DI*1)
+	PREFETCHT0          1792(R12)(DI*1)
+	PREFETCHT0          1856(R12)(DI*1)
+	PREFETCHT0          1920(R12)(DI*1)
+	PREFETCHT0          1984(R12)(DI*1)
 	VMOVDQU64           (R12)(DI*1), Z9
 	VPXORQ              Z9, Z5, Z5
 	VMOVDQU64           64(R12)(DI*1), Z9

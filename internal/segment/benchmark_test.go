@@ -1,8 +1,10 @@
 package segment
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +18,8 @@ type nullSource struct{}
 
 func (nullSource) Fill([]byte) error { return nil }
 
-var benchmarkLengths = []int{4 << 10, 1 << 20}
+// The longest payload does not fit in the CPU's caches.
+var benchmarkLengths = []int{4 << 10, 1 << 20, 64 << 20}
 
 // BenchmarkEncode measures a whole segment: the key, sealing, coding and fingerprints.
 func BenchmarkEncode(b *testing.B) {
@@ -37,21 +40,36 @@ func BenchmarkEncode(b *testing.B) {
 	}
 }
 
-// BenchmarkDecode measures a whole segment, from the information set or from a new random set of
-// shares in each iteration, which misses the matrix cache.
+// BenchmarkDecode measures a whole segment. Each iteration takes the next of 256 sets of shares, so
+// random sets miss the matrix cache.
 func BenchmarkDecode(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for _, isRandom := range []bool{false, true} {
+	all := defaultShape.GetAllShares()
+	// drawArrivals returns the first 54 independent shares of requested, in a random order of arrival.
+	drawArrivals := func(requested mrlrc.ShareSet) mrlrc.ShareSet {
+		order := slices.DeleteFunc(random.Perm(75), func(index int) bool { return !requested.Has(index) })
+		return defaultShape.SelectIndependent(order, 54)
+	}
+	for _, shares := range []struct {
+		name    string
+		drawSet func(information mrlrc.ShareSet) mrlrc.ShareSet
+	}{
+		{"information", func(information mrlrc.ShareSet) mrlrc.ShareSet { return information }},
+		{"localParities", func(information mrlrc.ShareSet) mrlrc.ShareSet {
+			return drawArrivals(information.Union(mrlrc.NewShareSet(14, 29, 44)))
+		}},
+		{"globalParities", func(information mrlrc.ShareSet) mrlrc.ShareSet {
+			return drawArrivals(information.Union(mrlrc.NewShareSet(60, 61, 62)))
+		}},
+		{"zoneMissing", func(mrlrc.ShareSet) mrlrc.ShareSet { return all.Subtract(defaultShape.GetZoneShares(1)) }},
+		{"random", func(mrlrc.ShareSet) mrlrc.ShareSet { return drawArrivals(all) }},
+	} {
 		for _, length := range benchmarkLengths {
-			b.Run(fmt.Sprintf("randomShares=%t/bytes=%d", isRandom, length), func(b *testing.B) {
-				s, plaintext := encodeSegment(b, 54, length, 1), make([]byte, length)
+			b.Run(fmt.Sprintf("shares=%s/bytes=%d", shares.name, length), func(b *testing.B) {
+				s, plaintext := encodeSegment(b, 54, length, 1), bytes.Repeat([]byte{1}, length)
 				var keyBlocks, rows [256][][]byte
 				for i := range keyBlocks {
-					indexes := s.code.GetInformationSet()
-					if isRandom {
-						indexes = defaultShape.SelectIndependent(random.Perm(75), 54)
-					}
-					keyBlocks[i] = s.selectShares(indexes)
+					keyBlocks[i] = s.selectShares(shares.drawSet(s.code.GetInformationSet()))
 					rows[i] = sliceFrom(keyBlocks[i], KeyBlockSize)
 				}
 				b.SetBytes(int64(length))

@@ -92,6 +92,14 @@ func (v vectorSet) extrapolate(halves [vectorsPerRow]byteVectors, points Registe
 	}
 }
 
+// prefetchNextTile requests the bytes after a tile, which hold the share's next block. The hardware
+// prefetcher does not follow 75 streams that advance by 1 KiB at a time.
+func prefetchNextTile(tile Mem) {
+	for offset := tileSize; offset < 2*tileSize; offset += 64 {
+		PREFETCHT0(tile.Offset(offset))
+	}
+}
+
 // iterateTiles emits a loop over the buffers in parameter name, and calls body with a buffer's tile.
 // The result of getStep masks the last vector of the tile.
 func (v vectorSet) iterateTiles(name string, body func(tile Mem, getStep func(vector int) step)) {
@@ -102,6 +110,7 @@ func (v vectorSet) iterateTiles(name string, body func(tile Mem, getStep func(ve
 	Label("buffer")
 	tile := copyRegister(Mem{Base: header})
 	ADDQ(start, tile)
+	prefetchNextTile(Mem{Base: tile})
 	body(Mem{Base: tile}, func(vector int) step {
 		if (vector+1)*v.size == tileSize {
 			return step{v, mask}
@@ -226,6 +235,7 @@ func (v vectorSet) generateInterpolate() {
 		TESTQ(addendCount, addendCount)
 		JZ(LabelRef("store"))
 		addendTile := getBufferAddress(addend, start)
+		prefetchNextTile(addendTile)
 		for i := range tileSize / v.size {
 			v.xor(halves[i/8][i%8], getStep(i).load(addendTile.Offset(i*v.size)))
 		}
