@@ -2,6 +2,7 @@ package entropy
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"sync"
 )
@@ -44,7 +45,7 @@ func (m *healthMonitor) checkOutput(p []byte) error {
 		failedTest = "repetition count test"
 	case hasFrequentByte(p):
 		failedTest = "adaptive proportion test"
-	case isReplayed || bytes.Contains(p, checkpoint[:]) || bytes.Contains(p[1:], p[:sampleSize]):
+	case isReplayed || hasRecurringSample(p, checkpoint):
 		failedTest = "cycle test"
 	}
 	m.mutex.Lock()
@@ -71,9 +72,37 @@ func (m *healthMonitor) recordOutput(p []byte) (checkpoint sample, isReplayed bo
 
 // hasRepeatedSample reports whether two consecutive samples of p are equal.
 func hasRepeatedSample(p []byte) bool {
-	for ; len(p) >= 2*sampleSize; p = p[sampleSize:] {
-		if sample(p) == sample(p[sampleSize:]) {
+	previous := binary.LittleEndian.Uint64(p)
+	for start := sampleSize; start <= len(p)-sampleSize; start += sampleSize {
+		// Comparing the first 8 bytes in registers avoids copying the samples.
+		prefix := binary.LittleEndian.Uint64(p[start : start+8])
+		if prefix == previous && sample(p[start:]) == sample(p[start-sampleSize:]) {
 			return true
+		}
+		previous = prefix
+	}
+	return false
+}
+
+// hasRecurringSample reports whether p contains checkpoint, or its own first sample again, at any
+// offset. Every occurrence covers a pair of bytes at a multiple of probeStride, so it searches only
+// around the pairs that also occur in one of the two samples.
+func hasRecurringSample(p []byte, checkpoint sample) bool {
+	const probeStride, filterSize = sampleSize - 1, 1 << 12
+	first := sample(p)
+	var filter [filterSize]bool
+	for i := range probeStride {
+		filter[binary.LittleEndian.Uint16(first[i:])%filterSize] = true
+		filter[binary.LittleEndian.Uint16(checkpoint[i:])%filterSize] = true
+	}
+	for probe := 0; probe < len(p)-1; probe += probeStride {
+		if !filter[binary.LittleEndian.Uint16(p[probe:probe+2])%filterSize] {
+			continue
+		}
+		for start := max(probe-probeStride+1, 0); start <= min(probe, len(p)-sampleSize); start++ {
+			if candidate := sample(p[start:]); candidate == checkpoint || candidate == first && start > 0 {
+				return true
+			}
 		}
 	}
 	return false

@@ -94,6 +94,24 @@ func TestFailureIsImmediateAndPermanent(t *testing.T) {
 	}
 }
 
+func TestRecurringSampleIsFoundAtEveryOffset(t *testing.T) {
+	checkpoint := sample(drawBytes(255))
+	for length := sampleSize; length < 100; length++ {
+		require.False(t, hasRecurringSample(drawBytes(length), checkpoint))
+		for offset := 0; offset+sampleSize <= length; offset++ {
+			p := drawBytes(length)
+			copy(p[offset:], checkpoint[:])
+			require.True(t, hasRecurringSample(p, checkpoint), "checkpoint at %d of %d", offset, length)
+			// A forward copy makes the first sample recur even where the two overlap.
+			p = drawBytes(length)
+			for i := range sampleSize {
+				p[offset+i] = p[i]
+			}
+			require.Equal(t, offset > 0, hasRecurringSample(p, checkpoint), "first sample at %d of %d", offset, length)
+		}
+	}
+}
+
 func TestOpen(t *testing.T) {
 	source, err := Open("")
 	require.NoError(t, err)
@@ -129,5 +147,25 @@ func BenchmarkFill(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkHealthTests cycles through more data than the branch predictor can learn.
+func BenchmarkHealthTests(b *testing.B) {
+	output := drawBytes(4 << 20)
+	for _, length := range []int{32, 16 << 10} {
+		b.Run(fmt.Sprintf("bytes=%d", length), func(b *testing.B) {
+			p := make([]byte, length)
+			b.SetBytes(int64(length))
+			for monitor, offset := new(healthMonitor), 0; b.Loop(); offset += length {
+				if offset == len(output) {
+					monitor, offset = new(healthMonitor), 0
+				}
+				copy(p, output[offset:])
+				if err := monitor.checkOutput(p); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }
