@@ -1,6 +1,7 @@
 package gf64
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 )
@@ -76,12 +77,18 @@ func (m *Matrix) hasIdentityBlock() bool {
 func (m *Matrix) packRows(first, end int) []uint64 {
 	stride := getPackedRowLength(end - first)
 	packed := make([]uint64, m.rowCount*stride)
+	pairs := new(struct {
+		first  [maxKernelColumns / 2]uint64
+		second [maxKernelColumns / 2 * SymbolSize]byte
+	})
 	for r := range m.rowCount {
 		row := packed[r*stride : (r+1)*stride]
 		copy(row[1:], m.GetRow(r)[first:end])
-		for i := 1; i < stride; i += 2 {
-			row[0] ^= Mul(row[i], row[i+1])
+		for i := range stride / 2 {
+			pairs.first[i] = row[2*i+1]
+			binary.LittleEndian.PutUint64(pairs.second[i*SymbolSize:], row[2*i+2])
 		}
+		row[0] = Dot(pairs.first[:stride/2], pairs.second[:stride/2*SymbolSize])
 	}
 	return packed
 }

@@ -1,6 +1,8 @@
 package mrlrc
 
 import (
+	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tinmoor/coset/internal/entropy"
@@ -9,9 +11,11 @@ import (
 
 // workspace holds the buffer lists of one coding call, so that the call does not allocate.
 type workspace struct {
-	inputs, outputs [][]byte
+	inputs, outputs, shares [][]byte
 	// recovered backs the erased information shares during decoding.
 	recovered []byte
+	// forms backs the linear forms of solveRepair.
+	forms []uint64
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
@@ -21,11 +25,20 @@ func getWorkspace() *workspace { return workspacePool.Get().(*workspace) }
 func (w *workspace) release() {
 	clear(w.inputs[:cap(w.inputs)])
 	clear(w.outputs[:cap(w.outputs)])
+	clear(w.shares)
+	w.shares = w.shares[:0]
 	workspacePool.Put(w)
 }
 
 func appendShares(list, shares [][]byte, indexes []int) [][]byte {
 	for _, index := range indexes {
+		list = append(list, shares[index])
+	}
+	return list
+}
+
+func appendSet(list, shares [][]byte, indexes ShareSet) [][]byte {
+	for index := range indexes.All() {
 		list = append(list, shares[index])
 	}
 	return list
@@ -63,8 +76,10 @@ func (c *Code) EncodeParities(shares [][]byte) {
 type Decoder struct {
 	code     *Code
 	selected ShareSet
-	// recovery maps the selected shares to the information shares that are not among them.
-	// It is nil if there are none.
+	// The information shares that are not selected are in locallyErased if they are the sum of the
+	// rest of their zone, and otherwise in globallyErased.
+	locallyErased, globallyErased ShareSet
+	// recovery maps the selected shares to globallyErased. It is nil if that is empty.
 	recovery *gf64.Matrix
 }
 
@@ -76,11 +91,17 @@ func (c *Code) NewDecoder(available ShareSet) (*Decoder, error) {
 	if erased.IsEmpty() {
 		return decoder, nil
 	}
-	preference := append(available.Intersect(c.informationSet).ListIndexes(), available.ListIndexes()...)
-	decoder.selected = c.shape.SelectIndependent(preference, c.dimension)
-	var err error
-	if decoder.recovery, err = c.GetRepairMatrix(decoder.selected, erased); err != nil {
-		return nil, err
+	decoder.selected = c.shape.extendIndependent(c.informationSet.Subtract(erased), available.Subtract(c.informationSet).ListIndexes(), c.dimension)
+	if decoder.selected.Count() < c.dimension {
+		return nil, fmt.Errorf("%w: available %v, dimension %d", ErrUndetermined, available, c.dimension)
+	}
+	for zone := range c.shape.ZoneCount {
+		if absent := c.shape.GetZoneShares(zone).Subtract(decoder.selected); absent.Count() == 1 {
+			decoder.locallyErased = decoder.locallyErased.Union(absent.Intersect(erased))
+		}
+	}
+	if decoder.globallyErased = erased.Subtract(decoder.locallyErased); !decoder.globallyErased.IsEmpty() {
+		decoder.recovery = c.getCachedMatrix(decoder.selected, decoder.globallyErased)
 	}
 	return decoder, nil
 }
@@ -93,38 +114,33 @@ func (d *Decoder) GetSelectedShares() ShareSet { return d.selected }
 func (d *Decoder) Decode(data, shares [][]byte) {
 	w := getWorkspace()
 	defer w.release()
-	w.inputs, w.outputs = w.inputs[:0], w.outputs[:0]
-	if d.recovery != nil {
-		d.recoverErased(w, shares, len(data[0]))
+	code := d.code
+	if d.selected != code.informationSet {
+		shares = d.recoverErased(w, shares, len(data[0]))
 	}
 	// The coset matrix takes the data-carrying shares first, then the random shares.
-	code, recovered := d.code, w.outputs
-	w.inputs = append(w.inputs[:0], make([][]byte, code.dimension)...)
-	for position, index := range code.information {
-		column := position - code.randomCount
-		if column < 0 {
-			column += code.dimension
-		}
-		if d.selected.Has(index) {
-			w.inputs[column] = shares[index]
-		} else {
-			w.inputs[column], recovered = recovered[0], recovered[1:]
-		}
-	}
+	w.inputs = appendShares(w.inputs[:0], shares, code.information[code.randomCount:])
+	w.inputs = appendShares(w.inputs, shares, code.information[:code.randomCount])
 	code.getTables().cosetMatrix.Apply(data, w.inputs)
 }
 
-// recoverErased leaves the erased information shares in w.outputs, in ascending order.
-func (d *Decoder) recoverErased(w *workspace, shares [][]byte, length int) {
-	for index := range d.selected.All() {
-		w.inputs = append(w.inputs, shares[index])
+// recoverErased returns a copy of the list shares that has every information share. The erased ones
+// are in the workspace.
+func (d *Decoder) recoverErased(w *workspace, shares [][]byte, length int) [][]byte {
+	erased, shape := d.locallyErased.Union(d.globallyErased), d.code.shape
+	w.recovered = slices.Grow(w.recovered[:0], erased.Count()*length)
+	w.shares = append(w.shares, shares...)
+	storage := w.recovered[:erased.Count()*length]
+	for index := range erased.All() {
+		w.shares[index], storage = storage[:length], storage[length:]
 	}
-	erasedCount := d.recovery.GetRowCount()
-	if len(w.recovered) < erasedCount*length {
-		w.recovered = make([]byte, erasedCount*length)
+	if d.recovery != nil {
+		w.inputs, w.outputs = appendSet(w.inputs[:0], shares, d.selected), appendSet(w.outputs[:0], w.shares, d.globallyErased)
+		d.recovery.Apply(w.outputs, w.inputs)
 	}
-	for i := range erasedCount {
-		w.outputs = append(w.outputs, w.recovered[i*length:(i+1)*length])
+	for index := range d.locallyErased.All() {
+		w.inputs = appendSet(w.inputs[:0], shares, shape.GetZoneShares(shape.GetZone(index)).Intersect(d.selected))
+		gf64.Sum(w.shares[index], w.inputs)
 	}
-	d.recovery.Apply(w.outputs, w.inputs)
+	return w.shares
 }

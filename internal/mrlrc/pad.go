@@ -3,6 +3,8 @@ package mrlrc
 import (
 	"fmt"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/gf64"
 )
@@ -59,6 +61,19 @@ func NewExtractor(dealerCount, threshold int) *gf64.Matrix {
 	if threshold < 0 || threshold >= dealerCount {
 		panic(fmt.Sprintf("mrlrc: threshold is %d, expected 0 to %d", threshold, dealerCount-1))
 	}
+	key := [2]int{dealerCount, threshold}
+	matrix, ok := extractors.Get(key)
+	if !ok {
+		matrix = buildExtractor(dealerCount, threshold)
+		extractors.Add(key, matrix)
+	}
+	return matrix
+}
+
+// extractors holds the most recent results of NewExtractor. lru.New fails only for a size below 1.
+var extractors, _ = lru.New[[2]int, *gf64.Matrix](8)
+
+func buildExtractor(dealerCount, threshold int) *gf64.Matrix {
 	padCount := dealerCount - threshold
 	// Cauchy entry (r, c) is 1/(r + c) for r < padCount <= c, and column c is scaled by c.
 	// The field sums r + c take fewer than 2*dealerCount values.

@@ -57,52 +57,80 @@ func (c *Code) GetRepairMatrix(helpers, targets ShareSet) (*gf64.Matrix, error) 
 	if !helpers.Union(targets).Subtract(c.shape.GetAllShares()).IsEmpty() || !c.CanDetermine(helpers, targets) {
 		return nil, fmt.Errorf("%w: helpers %v, targets %v, dimension %d", ErrUndetermined, helpers, targets, c.dimension)
 	}
+	return c.getCachedMatrix(helpers, targets), nil
+}
+
+// getCachedMatrix is GetRepairMatrix for helpers that determine targets.
+func (c *Code) getCachedMatrix(helpers, targets ShareSet) *gf64.Matrix {
 	cache, key := c.getTables().repairMatrices, [2]ShareSet{helpers, targets}
 	matrix, ok := cache.Get(key)
 	if !ok {
 		matrix = c.solveRepair(helpers, targets)
 		cache.Add(key, matrix)
 	}
-	return matrix, nil
+	return matrix
 }
 
-// solveRepair eliminates only the information shares that are not helpers. A vector is a linear
-// form in those erased shares, followed by the helpers. Each helper outside the information set
-// gives one form that is zero on every codeword; these cancel the erased part of each target.
+// solveRepair starts from each share's linear form in the information set. Each helper outside that
+// set then replaces one information share that is not a helper, in the forms of the later helpers and
+// the targets. A helper that depends on earlier ones replaces none, and gets the coefficient 0.
 func (c *Code) solveRepair(helpers, targets ShareSet) *gf64.Matrix {
-	erased := c.informationSet.Subtract(helpers)
-	erasedCount, helperCount := erased.Count(), helpers.Count()
-	var columns [MaxShareCount]int
-	for column, index := range append(erased.ListIndexes(), helpers.ListIndexes()...) {
-		columns[index] = column
-	}
-	parities := helpers.Subtract(c.informationSet)
-	width := erasedCount + helperCount
+	w := getWorkspace()
+	defer w.release()
+	parities := helpers.Subtract(c.informationSet).ListIndexes()
 	// Whole 64-byte vectors avoid the kernel's masked tail.
-	stride := (width + 7) &^ 7
-	storage := make([]uint64, (parities.Count()+targets.Count())*stride)
-	systematicForm := c.getTables().systematicForm
-	getForm := func(index int) []uint64 {
-		form := storage[:stride]
-		storage = storage[stride:]
-		for position, coefficient := range systematicForm[index] {
-			form[columns[c.information[position]]] = coefficient
+	stride, systematicForm := (c.dimension+7)&^7, c.getTables().systematicForm
+	w.forms = w.forms[:0]
+	for _, index := range append(parities, targets.ListIndexes()...) {
+		w.forms = append(append(w.forms, systematicForm[index]...), make([]uint64, stride-c.dimension)...)
+	}
+	// columns maps a helper to its column in the forms, plus 1.
+	var columns [MaxShareCount]uint8
+	var erasedColumns []int
+	for column, index := range c.information {
+		if helpers.Has(index) {
+			columns[index] = uint8(column + 1)
+		} else {
+			erasedColumns = append(erasedColumns, column)
 		}
-		return form
 	}
-	basis := gf64.Basis{PivotWidth: erasedCount}
-	for index := range parities.All() {
-		form := getForm(index)
-		form[columns[index]] = 1
-		basis.Insert(form)
+	forms := w.forms
+	for _, index := range parities {
+		form := forms[:stride]
+		forms = forms[stride:]
+		if i := slices.IndexFunc(erasedColumns, func(column int) bool { return form[column] != 0 }); i >= 0 {
+			replaceVariable(forms, form, erasedColumns[i])
+			columns[index] = uint8(erasedColumns[i] + 1)
+			erasedColumns = slices.Delete(erasedColumns, i, i+1)
+		}
 	}
-	coefficients := make([]uint64, 0, targets.Count()*helperCount)
-	for index := range targets.All() {
-		form := getForm(index)
-		if basis.Reduce(form) >= 0 {
+	helperList := helpers.ListIndexes()
+	coefficients := make([]uint64, 0, targets.Count()*len(helperList))
+	for form := range slices.Chunk(forms, stride) {
+		if slices.ContainsFunc(erasedColumns, func(column int) bool { return form[column] != 0 }) {
 			panic("mrlrc: the code is not maximally recoverable")
 		}
-		coefficients = append(coefficients, form[erasedCount:width]...)
+		for _, index := range helperList {
+			var coefficient uint64
+			if column := columns[index]; column != 0 {
+				coefficient = form[column-1]
+			}
+			coefficients = append(coefficients, coefficient)
+		}
 	}
-	return gf64.NewMatrix(targets.Count(), helperCount, coefficients)
+	return gf64.NewMatrix(targets.Count(), len(helperList), coefficients)
+}
+
+// replaceVariable rewrites the consecutive forms so that column stands for the value of pivotForm,
+// whose coefficient in column must be nonzero. It overwrites pivotForm.
+func replaceVariable(forms, pivotForm []uint64, column int) {
+	// With p the pivot and f a form's coefficient, adding f * (pivotForm + unit vector)/p leaves f/p in column.
+	inverse := gf64.Inv(pivotForm[column])
+	pivotForm[column] ^= 1
+	gf64.MulAdd(pivotForm, pivotForm, inverse^1)
+	for ; len(forms) > 0; forms = forms[len(pivotForm):] {
+		if factor := forms[column]; factor != 0 {
+			gf64.MulAdd(forms[:len(pivotForm)], pivotForm, factor)
+		}
+	}
 }

@@ -116,6 +116,24 @@ func BenchmarkSolveRepair(b *testing.B) {
 	}
 }
 
+// BenchmarkRepairSetup measures what a participant of a whole-group repair computes for each job.
+func BenchmarkRepairSetup(b *testing.B) {
+	code, targets := getCode(b, defaultShape, 54, 12), defaultShape.GetZoneShares(1)
+	helpers, _ := code.SelectHelpers(defaultShape.GetAllShares().Subtract(targets).ListIndexes(), targets)
+	for name, setUp := range map[string]func(){
+		"sampler":      func() { code.NewSampler(helpers.Union(targets)) },
+		"extractor":    func() { NewExtractor(35, 12) },
+		"coefficients": func() { _, _ = code.GetRepairCoefficients(helpers, targets) },
+		"canDetermine": func() { code.CanDetermine(helpers, targets) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				setUp()
+			}
+		})
+	}
+}
+
 // BenchmarkKernel measures the matrix products alone, in data bytes per second.
 func BenchmarkKernel(b *testing.B) {
 	tables := getCode(b, defaultShape, 54, 12).getTables()

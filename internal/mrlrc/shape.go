@@ -67,8 +67,16 @@ func (s Shape) GetRank(shares ShareSet) int {
 // SelectIndependent returns the earliest indexes of preference that each raise the rank, at
 // most maxRank of them. It ignores repeated indexes and indexes outside the shape.
 func (s Shape) SelectIndependent(preference []int, maxRank int) ShareSet {
-	var selected ShareSet
+	return s.extendIndependent(ShareSet{}, preference, maxRank)
+}
+
+// extendIndependent is SelectIndependent after the independent shares selected.
+func (s Shape) extendIndependent(selected ShareSet, preference []int, maxRank int) ShareSet {
 	var zoneCounts [MaxZoneCount]int
+	for zone := range s.ZoneCount {
+		zoneCounts[zone] = selected.Intersect(s.GetZoneShares(zone)).Count()
+		maxRank -= zoneCounts[zone]
+	}
 	for _, index := range preference {
 		if maxRank <= 0 {
 			break
