@@ -33,7 +33,7 @@ DATA tailMasks<>+56(SB)/8, $+0
 GLOBL tailMasks<>(SB), RODATA|NOPTR, $64
 
 // func applyAVX512(packedRows []uint64, outputs [][]byte, addends [][]byte, inputs [][]byte, start int, end int)
-// Requires: AVX, AVX512F, VPCLMULQDQ
+// Requires: AVX, AVX512F, MMX+, VPCLMULQDQ
 TEXT ·applyAVX512(SB), $4224-112
 	LEAQ 63(SP), AX
 	ANDQ $-64, AX
@@ -50,15 +50,16 @@ loop:
 	MOVQ AX, DI
 
 gather:
-	MOVQ      (BX), R8
-	VMOVDQU64 (R8)(CX*1), Z0
-	VMOVDQU64 Z0, (DI)
-	ADDQ      $0x18, BX
-	ADDQ      $0x40, DI
-	DECQ      SI
-	JNZ       gather
-	VPXORQ    Z1, Z1, Z1
-	VMOVDQU64 Z1, (DI)
+	MOVQ       (BX), R8
+	PREFETCHT1 1024(R8)(CX*1)
+	VMOVDQU64  (R8)(CX*1), Z0
+	VMOVDQU64  Z0, (DI)
+	ADDQ       $0x18, BX
+	ADDQ       $0x40, DI
+	DECQ       SI
+	JNZ        gather
+	VPXORQ     Z1, Z1, Z1
+	VMOVDQU64  Z1, (DI)
 
 	// Sum x0*x1 over the pairs of inputs.
 	VPXORQ Z2, Z2, Z2
@@ -68,11 +69,10 @@ gather:
 	JAE    columnTermDone
 
 columnTerm:
-	VMOVDQU64  (BX), Z0
-	VMOVDQU64  64(BX), Z7
-	VPCLMULQDQ $0x00, Z0, Z7, Z8
-	VPCLMULQDQ $0x11, Z0, Z7, Z0
-	VPXORQ     Z8, Z2, Z2
+	VMOVDQU64  64(BX), Z0
+	VPCLMULQDQ $0x00, (BX), Z0, Z7
+	VPCLMULQDQ $0x11, (BX), Z0, Z0
+	VPXORQ     Z7, Z2, Z2
 	VPXORQ     Z0, Z3, Z3
 	ADDQ       $0x00000080, BX
 	CMPQ       BX, DI
@@ -176,18 +176,19 @@ pairDone:
 	TESTQ       R10, R10
 	JZ          store
 	MOVQ        (R8), R11
-	VMOVDQU64   (R11)(CX*1), Z0
-	VPXORQ      Z0, Z9, Z9
+	PREFETCHT1  1024(R11)(CX*1)
+	VPXORQ      (R11)(CX*1), Z9, Z9
 	ADDQ        $0x18, R8
 
 store:
-	MOVQ      (SI), R11
-	VMOVDQU64 Z9, (R11)(CX*1)
-	ADDQ      $0x18, SI
-	DECQ      R9
-	JNZ       row
-	ADDQ      $0x40, CX
-	JMP       loop
+	MOVQ       (SI), R11
+	PREFETCHT1 1024(R11)(CX*1)
+	VMOVDQU64  Z9, (R11)(CX*1)
+	ADDQ       $0x18, SI
+	DECQ       R9
+	JNZ        row
+	ADDQ       $0x40, CX
+	JMP        loop
 
 tail:
 	TESTQ BX, BX
@@ -203,6 +204,7 @@ tail:
 
 gatherTail:
 	MOVQ        (DX), DI
+	PREFETCHT1  1024(DI)(CX*1)
 	VMOVDQU64.Z (DI)(CX*1), K1, Z0
 	VMOVDQU64   Z0, (SI)
 	ADDQ        $0x18, DX
@@ -220,11 +222,10 @@ gatherTail:
 	JAE    columnTermTailDone
 
 columnTermTail:
-	VMOVDQU64  (DX), Z0
-	VMOVDQU64  64(DX), Z1
-	VPCLMULQDQ $0x00, Z0, Z1, Z2
-	VPCLMULQDQ $0x11, Z0, Z1, Z0
-	VPXORQ     Z2, Z5, Z5
+	VMOVDQU64  64(DX), Z0
+	VPCLMULQDQ $0x00, (DX), Z0, Z1
+	VPCLMULQDQ $0x11, (DX), Z0, Z0
+	VPXORQ     Z1, Z5, Z5
 	VPXORQ     Z0, Z6, Z6
 	ADDQ       $0x00000080, DX
 	CMPQ       DX, SI
@@ -328,16 +329,18 @@ pairTailDone:
 	TESTQ       R9, R9
 	JZ          storeTail
 	MOVQ        (DI), R10
+	PREFETCHT1  1024(R10)(CX*1)
 	VMOVDQU64.Z (R10)(CX*1), K1, Z0
 	VPXORQ      Z0, Z3, Z3
 	ADDQ        $0x18, DI
 
 storeTail:
-	MOVQ      (BX), R10
-	VMOVDQU64 Z3, K1, (R10)(CX*1)
-	ADDQ      $0x18, BX
-	DECQ      R8
-	JNZ       rowTail
+	MOVQ       (BX), R10
+	PREFETCHT1 1024(R10)(CX*1)
+	VMOVDQU64  Z3, K1, (R10)(CX*1)
+	ADDQ       $0x18, BX
+	DECQ       R8
+	JNZ        rowTail
 
 done:
 	VZEROUPPER
@@ -349,24 +352,54 @@ TEXT ·sumAVX512(SB), NOSPLIT, $0-64
 	MOVQ output_base+0(FP), AX
 	MOVQ start+48(FP), CX
 	MOVQ end+56(FP), DX
+	LEAQ -320(DX), BX
 
+group:
+	CMPQ   CX, BX
+	JG     groupDone
+	VPXORQ Z0, Z0, Z0
+	VPXORQ Z1, Z1, Z1
+	VPXORQ Z2, Z2, Z2
+	VPXORQ Z3, Z3, Z3
+	VPXORQ Z4, Z4, Z4
+	MOVQ   inputs_base+24(FP), SI
+	MOVQ   inputs_len+32(FP), DI
+
+input5:
+	MOVQ      (SI), R8
+	VPXORQ    (R8)(CX*1), Z0, Z0
+	VPXORQ    64(R8)(CX*1), Z1, Z1
+	VPXORQ    128(R8)(CX*1), Z2, Z2
+	VPXORQ    192(R8)(CX*1), Z3, Z3
+	VPXORQ    256(R8)(CX*1), Z4, Z4
+	ADDQ      $0x18, SI
+	DECQ      DI
+	JNZ       input5
+	VMOVDQU64 Z0, (AX)(CX*1)
+	VMOVDQU64 Z1, 64(AX)(CX*1)
+	VMOVDQU64 Z2, 128(AX)(CX*1)
+	VMOVDQU64 Z3, 192(AX)(CX*1)
+	VMOVDQU64 Z4, 256(AX)(CX*1)
+	ADDQ      $0x00000140, CX
+	JMP       group
+
+groupDone:
 loop:
 	MOVQ   DX, BX
 	SUBQ   CX, BX
 	CMPQ   BX, $0x40
 	JB     tail
-	VPXORQ Z0, Z0, Z0
+	VPXORQ Z5, Z5, Z5
 	MOVQ   inputs_base+24(FP), BX
 	MOVQ   inputs_len+32(FP), SI
 
-input:
+input1:
 	MOVQ      (BX), DI
-	VMOVDQU64 (DI)(CX*1), Z1
-	VPXORQ    Z1, Z0, Z0
+	VPXORQ    (DI)(CX*1), Z5, Z5
 	ADDQ      $0x18, BX
 	DECQ      SI
-	JNZ       input
-	VMOVDQU64 Z0, (AX)(CX*1)
+	JNZ       input1
+	VMOVDQU64 Z5, (AX)(CX*1)
 	ADDQ      $0x40, CX
 	JMP       loop
 
@@ -378,18 +411,18 @@ tail:
 	BTSQ   BX, DX
 	DECQ   DX
 	KMOVW  DX, K1
-	VPXORQ Z2, Z2, Z2
+	VPXORQ Z6, Z6, Z6
 	MOVQ   inputs_base+24(FP), DX
 	MOVQ   inputs_len+32(FP), BX
 
-inputTail:
+input1Tail:
 	MOVQ        (DX), SI
 	VMOVDQU64.Z (SI)(CX*1), K1, Z0
-	VPXORQ      Z0, Z2, Z2
+	VPXORQ      Z0, Z6, Z6
 	ADDQ        $0x18, DX
 	DECQ        BX
-	JNZ         inputTail
-	VMOVDQU64   Z2, K1, (AX)(CX*1)
+	JNZ         input1Tail
+	VMOVDQU64   Z6, K1, (AX)(CX*1)
 
 done:
 	VZEROUPPER
@@ -470,17 +503,45 @@ TEXT ·dotAVX512(SB), NOSPLIT, $0-56
 	MOVQ   weights_len+8(FP), BX
 	XORQ   DX, DX
 	SHLQ   $0x03, BX
+	LEAQ   -320(BX), SI
 
+group:
+	CMPQ       DX, SI
+	JG         groupDone
+	VMOVDQU64  (CX)(DX*1), Z2
+	VPCLMULQDQ $0x00, (AX)(DX*1), Z2, Z3
+	VPCLMULQDQ $0x11, (AX)(DX*1), Z2, Z2
+	VMOVDQU64  64(CX)(DX*1), Z4
+	VPCLMULQDQ $0x00, 64(AX)(DX*1), Z4, Z5
+	VPCLMULQDQ $0x11, 64(AX)(DX*1), Z4, Z4
+	VPTERNLOGQ $0x96, Z3, Z5, Z0
+	VPTERNLOGQ $0x96, Z2, Z4, Z1
+	VMOVDQU64  128(CX)(DX*1), Z2
+	VPCLMULQDQ $0x00, 128(AX)(DX*1), Z2, Z3
+	VPCLMULQDQ $0x11, 128(AX)(DX*1), Z2, Z2
+	VMOVDQU64  192(CX)(DX*1), Z4
+	VPCLMULQDQ $0x00, 192(AX)(DX*1), Z4, Z5
+	VPCLMULQDQ $0x11, 192(AX)(DX*1), Z4, Z4
+	VPTERNLOGQ $0x96, Z3, Z5, Z0
+	VPTERNLOGQ $0x96, Z2, Z4, Z1
+	VMOVDQU64  256(CX)(DX*1), Z2
+	VPCLMULQDQ $0x00, 256(AX)(DX*1), Z2, Z3
+	VPCLMULQDQ $0x11, 256(AX)(DX*1), Z2, Z2
+	VPXORQ     Z3, Z0, Z0
+	VPXORQ     Z2, Z1, Z1
+	ADDQ       $0x00000140, DX
+	JMP        group
+
+groupDone:
 loop:
 	MOVQ       BX, SI
 	SUBQ       DX, SI
 	CMPQ       SI, $0x40
 	JB         tail
-	VMOVDQU64  (AX)(DX*1), Z2
-	VMOVDQU64  (CX)(DX*1), Z3
-	VPCLMULQDQ $0x00, Z2, Z3, Z4
-	VPCLMULQDQ $0x11, Z2, Z3, Z2
-	VPXORQ     Z4, Z0, Z0
+	VMOVDQU64  (CX)(DX*1), Z2
+	VPCLMULQDQ $0x00, (AX)(DX*1), Z2, Z3
+	VPCLMULQDQ $0x11, (AX)(DX*1), Z2, Z2
+	VPXORQ     Z3, Z0, Z0
 	VPXORQ     Z2, Z1, Z1
 	ADDQ       $0x40, DX
 	JMP        loop
@@ -1735,36 +1796,21 @@ buffer:
 	PREFETCHT0          1856(R12)(DI*1)
 	PREFETCHT0          1920(R12)(DI*1)
 	PREFETCHT0          1984(R12)(DI*1)
-	VMOVDQU64           (R12)(DI*1), Z9
-	VPXORQ              Z9, Z5, Z5
-	VMOVDQU64           64(R12)(DI*1), Z9
-	VPXORQ              Z9, Z7, Z7
-	VMOVDQU64           128(R12)(DI*1), Z9
-	VPXORQ              Z9, Z17, Z17
-	VMOVDQU64           192(R12)(DI*1), Z9
-	VPXORQ              Z9, Z2, Z2
-	VMOVDQU64           256(R12)(DI*1), Z9
-	VPXORQ              Z9, Z4, Z4
-	VMOVDQU64           320(R12)(DI*1), Z9
-	VPXORQ              Z9, Z6, Z6
-	VMOVDQU64           384(R12)(DI*1), Z9
-	VPXORQ              Z9, Z8, Z8
-	VMOVDQU64           448(R12)(DI*1), Z9
-	VPXORQ              Z9, Z1, Z1
-	VMOVDQU64           512(R12)(DI*1), Z9
-	VPXORQ              Z9, Z12, Z12
-	VMOVDQU64           576(R12)(DI*1), Z9
-	VPXORQ              Z9, Z14, Z14
-	VMOVDQU64           640(R12)(DI*1), Z9
-	VPXORQ              Z9, Z16, Z16
-	VMOVDQU64           704(R12)(DI*1), Z9
-	VPXORQ              Z9, Z10, Z10
-	VMOVDQU64           768(R12)(DI*1), Z9
-	VPXORQ              Z9, Z11, Z11
-	VMOVDQU64           832(R12)(DI*1), Z9
-	VPXORQ              Z9, Z13, Z13
-	VMOVDQU64           896(R12)(DI*1), Z9
-	VPXORQ              Z9, Z15, Z15
+	VPXORQ              (R12)(DI*1), Z5, Z5
+	VPXORQ              64(R12)(DI*1), Z7, Z7
+	VPXORQ              128(R12)(DI*1), Z17, Z17
+	VPXORQ              192(R12)(DI*1), Z2, Z2
+	VPXORQ              256(R12)(DI*1), Z4, Z4
+	VPXORQ              320(R12)(DI*1), Z6, Z6
+	VPXORQ              384(R12)(DI*1), Z8, Z8
+	VPXORQ              448(R12)(DI*1), Z1, Z1
+	VPXORQ              512(R12)(DI*1), Z12, Z12
+	VPXORQ              576(R12)(DI*1), Z14, Z14
+	VPXORQ              640(R12)(DI*1), Z16, Z16
+	VPXORQ              704(R12)(DI*1), Z10, Z10
+	VPXORQ              768(R12)(DI*1), Z11, Z11
+	VPXORQ              832(R12)(DI*1), Z13, Z13
+	VPXORQ              896(R12)(DI*1), Z15, Z15
 	VMOVDQU64.Z         960(R12)(DI*1), K1, Z9
 	VPXORQ              Z9, Z3, Z3
 	ADDQ                $0x18, CX
@@ -1794,7 +1840,7 @@ store:
 	RET
 
 // func applyAVX2(packedRows []uint64, outputs [][]byte, addends [][]byte, inputs [][]byte, start int, end int)
-// Requires: AVX, AVX2, VPCLMULQDQ
+// Requires: AVX, AVX2, MMX+, VPCLMULQDQ
 TEXT ·applyAVX2(SB), $2112-112
 	LEAQ 31(SP), AX
 	ANDQ $-32, AX
@@ -1811,15 +1857,16 @@ loop:
 	MOVQ AX, DI
 
 gather:
-	MOVQ    (BX), R8
-	VMOVDQU (R8)(CX*1), Y0
-	VMOVDQU Y0, (DI)
-	ADDQ    $0x18, BX
-	ADDQ    $0x20, DI
-	DECQ    SI
-	JNZ     gather
-	VPXOR   Y0, Y0, Y0
-	VMOVDQU Y0, (DI)
+	MOVQ       (BX), R8
+	PREFETCHT1 1024(R8)(CX*1)
+	VMOVDQU    (R8)(CX*1), Y0
+	VMOVDQU    Y0, (DI)
+	ADDQ       $0x18, BX
+	ADDQ       $0x20, DI
+	DECQ       SI
+	JNZ        gather
+	VPXOR      Y0, Y0, Y0
+	VMOVDQU    Y0, (DI)
 
 	// Sum x0*x1 over the pairs of inputs.
 	VPXOR Y0, Y0, Y0
@@ -1829,11 +1876,10 @@ gather:
 	JAE   columnTermDone
 
 columnTerm:
-	VMOVDQU    (BX), Y2
-	VMOVDQU    32(BX), Y3
-	VPCLMULQDQ $0x00, Y2, Y3, Y4
-	VPCLMULQDQ $0x11, Y2, Y3, Y2
-	VPXOR      Y4, Y0, Y0
+	VMOVDQU    32(BX), Y2
+	VPCLMULQDQ $0x00, (BX), Y2, Y3
+	VPCLMULQDQ $0x11, (BX), Y2, Y2
+	VPXOR      Y3, Y0, Y0
 	VPXOR      Y2, Y1, Y1
 	ADDQ       $0x00000040, BX
 	CMPQ       BX, DI
@@ -1946,18 +1992,19 @@ pairDone:
 	TESTQ       R10, R10
 	JZ          store
 	MOVQ        (R8), R11
-	VMOVDQU     (R11)(CX*1), Y2
-	VPXOR       Y2, Y5, Y5
+	PREFETCHT1  1024(R11)(CX*1)
+	VPXOR       (R11)(CX*1), Y5, Y5
 	ADDQ        $0x18, R8
 
 store:
-	MOVQ    (SI), R11
-	VMOVDQU Y5, (R11)(CX*1)
-	ADDQ    $0x18, SI
-	DECQ    R9
-	JNZ     row
-	ADDQ    $0x20, CX
-	JMP     loop
+	MOVQ       (SI), R11
+	PREFETCHT1 1024(R11)(CX*1)
+	VMOVDQU    Y5, (R11)(CX*1)
+	ADDQ       $0x18, SI
+	DECQ       R9
+	JNZ        row
+	ADDQ       $0x20, CX
+	JMP        loop
 
 tail:
 	TESTQ   BX, BX
@@ -1971,6 +2018,7 @@ tail:
 
 gatherTail:
 	MOVQ       (DX), DI
+	PREFETCHT1 1024(DI)(CX*1)
 	VPMASKMOVQ (DI)(CX*1), Y0, Y1
 	VMOVDQU    Y1, (SI)
 	ADDQ       $0x18, DX
@@ -1988,11 +2036,10 @@ gatherTail:
 	JAE   columnTermTailDone
 
 columnTermTail:
-	VMOVDQU    (DX), Y3
-	VMOVDQU    32(DX), Y4
-	VPCLMULQDQ $0x00, Y3, Y4, Y5
-	VPCLMULQDQ $0x11, Y3, Y4, Y3
-	VPXOR      Y5, Y1, Y1
+	VMOVDQU    32(DX), Y3
+	VPCLMULQDQ $0x00, (DX), Y3, Y4
+	VPCLMULQDQ $0x11, (DX), Y3, Y3
+	VPXOR      Y4, Y1, Y1
 	VPXOR      Y3, Y2, Y2
 	ADDQ       $0x00000040, DX
 	CMPQ       DX, SI
@@ -2105,12 +2152,14 @@ pairTailDone:
 	TESTQ       R9, R9
 	JZ          storeTail
 	MOVQ        (DI), R10
+	PREFETCHT1  1024(R10)(CX*1)
 	VPMASKMOVQ  (R10)(CX*1), Y0, Y3
 	VPXOR       Y3, Y6, Y6
 	ADDQ        $0x18, DI
 
 storeTail:
 	MOVQ       (BX), R10
+	PREFETCHT1 1024(R10)(CX*1)
 	VPMASKMOVQ Y6, Y0, (R10)(CX*1)
 	ADDQ       $0x18, BX
 	DECQ       R8
@@ -2126,7 +2175,38 @@ TEXT ·sumAVX2(SB), NOSPLIT, $0-64
 	MOVQ output_base+0(FP), AX
 	MOVQ start+48(FP), CX
 	MOVQ end+56(FP), DX
+	LEAQ -160(DX), BX
 
+group:
+	CMPQ  CX, BX
+	JG    groupDone
+	VPXOR Y0, Y0, Y0
+	VPXOR Y1, Y1, Y1
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
+	VPXOR Y4, Y4, Y4
+	MOVQ  inputs_base+24(FP), SI
+	MOVQ  inputs_len+32(FP), DI
+
+input5:
+	MOVQ    (SI), R8
+	VPXOR   (R8)(CX*1), Y0, Y0
+	VPXOR   32(R8)(CX*1), Y1, Y1
+	VPXOR   64(R8)(CX*1), Y2, Y2
+	VPXOR   96(R8)(CX*1), Y3, Y3
+	VPXOR   128(R8)(CX*1), Y4, Y4
+	ADDQ    $0x18, SI
+	DECQ    DI
+	JNZ     input5
+	VMOVDQU Y0, (AX)(CX*1)
+	VMOVDQU Y1, 32(AX)(CX*1)
+	VMOVDQU Y2, 64(AX)(CX*1)
+	VMOVDQU Y3, 96(AX)(CX*1)
+	VMOVDQU Y4, 128(AX)(CX*1)
+	ADDQ    $0x000000a0, CX
+	JMP     group
+
+groupDone:
 loop:
 	MOVQ  DX, BX
 	SUBQ  CX, BX
@@ -2136,13 +2216,12 @@ loop:
 	MOVQ  inputs_base+24(FP), BX
 	MOVQ  inputs_len+32(FP), SI
 
-input:
+input1:
 	MOVQ    (BX), DI
-	VMOVDQU (DI)(CX*1), Y1
-	VPXOR   Y1, Y0, Y0
+	VPXOR   (DI)(CX*1), Y0, Y0
 	ADDQ    $0x18, BX
 	DECQ    SI
-	JNZ     input
+	JNZ     input1
 	VMOVDQU Y0, (AX)(CX*1)
 	ADDQ    $0x20, CX
 	JMP     loop
@@ -2157,13 +2236,13 @@ tail:
 	MOVQ    inputs_base+24(FP), DX
 	MOVQ    inputs_len+32(FP), BX
 
-inputTail:
+input1Tail:
 	MOVQ       (DX), SI
 	VPMASKMOVQ (SI)(CX*1), Y0, Y2
 	VPXOR      Y2, Y1, Y1
 	ADDQ       $0x18, DX
 	DECQ       BX
-	JNZ        inputTail
+	JNZ        input1Tail
 	VPMASKMOVQ Y1, Y0, (AX)(CX*1)
 
 done:
@@ -2249,17 +2328,49 @@ TEXT ·dotAVX2(SB), NOSPLIT, $0-56
 	MOVQ  weights_len+8(FP), BX
 	XORQ  DX, DX
 	SHLQ  $0x03, BX
+	LEAQ  -160(BX), SI
 
+group:
+	CMPQ       DX, SI
+	JG         groupDone
+	VMOVDQU    (CX)(DX*1), Y2
+	VPCLMULQDQ $0x00, (AX)(DX*1), Y2, Y3
+	VPCLMULQDQ $0x11, (AX)(DX*1), Y2, Y2
+	VMOVDQU    32(CX)(DX*1), Y4
+	VPCLMULQDQ $0x00, 32(AX)(DX*1), Y4, Y5
+	VPCLMULQDQ $0x11, 32(AX)(DX*1), Y4, Y4
+	VPXOR      Y3, Y0, Y0
+	VPXOR      Y5, Y0, Y0
+	VPXOR      Y2, Y1, Y1
+	VPXOR      Y4, Y1, Y1
+	VMOVDQU    64(CX)(DX*1), Y2
+	VPCLMULQDQ $0x00, 64(AX)(DX*1), Y2, Y3
+	VPCLMULQDQ $0x11, 64(AX)(DX*1), Y2, Y2
+	VMOVDQU    96(CX)(DX*1), Y4
+	VPCLMULQDQ $0x00, 96(AX)(DX*1), Y4, Y5
+	VPCLMULQDQ $0x11, 96(AX)(DX*1), Y4, Y4
+	VPXOR      Y3, Y0, Y0
+	VPXOR      Y5, Y0, Y0
+	VPXOR      Y2, Y1, Y1
+	VPXOR      Y4, Y1, Y1
+	VMOVDQU    128(CX)(DX*1), Y2
+	VPCLMULQDQ $0x00, 128(AX)(DX*1), Y2, Y3
+	VPCLMULQDQ $0x11, 128(AX)(DX*1), Y2, Y2
+	VPXOR      Y3, Y0, Y0
+	VPXOR      Y2, Y1, Y1
+	ADDQ       $0x000000a0, DX
+	JMP        group
+
+groupDone:
 loop:
 	MOVQ       BX, SI
 	SUBQ       DX, SI
 	CMPQ       SI, $0x20
 	JB         tail
-	VMOVDQU    (AX)(DX*1), Y2
-	VMOVDQU    (CX)(DX*1), Y3
-	VPCLMULQDQ $0x00, Y2, Y3, Y4
-	VPCLMULQDQ $0x11, Y2, Y3, Y2
-	VPXOR      Y4, Y0, Y0
+	VMOVDQU    (CX)(DX*1), Y2
+	VPCLMULQDQ $0x00, (AX)(DX*1), Y2, Y3
+	VPCLMULQDQ $0x11, (AX)(DX*1), Y2, Y2
+	VPXOR      Y3, Y0, Y0
 	VPXOR      Y2, Y1, Y1
 	ADDQ       $0x20, DX
 	JMP        loop
@@ -2293,7 +2404,7 @@ done:
 	RET
 
 // func applyPCLMUL(packedRows []uint64, outputs [][]byte, addends [][]byte, inputs [][]byte, start int, end int)
-// Requires: AVX, AVX2, PCLMULQDQ
+// Requires: AVX, AVX2, MMX+, PCLMULQDQ
 TEXT ·applyPCLMUL(SB), $1056-112
 	LEAQ 15(SP), AX
 	ANDQ $-16, AX
@@ -2310,15 +2421,16 @@ loop:
 	MOVQ AX, DI
 
 gather:
-	MOVQ    (BX), R8
-	VMOVDQU (R8)(CX*1), X0
-	VMOVDQU X0, (DI)
-	ADDQ    $0x18, BX
-	ADDQ    $0x10, DI
-	DECQ    SI
-	JNZ     gather
-	VPXOR   X0, X0, X0
-	VMOVDQU X0, (DI)
+	MOVQ       (BX), R8
+	PREFETCHT1 1024(R8)(CX*1)
+	VMOVDQU    (R8)(CX*1), X0
+	VMOVDQU    X0, (DI)
+	ADDQ       $0x18, BX
+	ADDQ       $0x10, DI
+	DECQ       SI
+	JNZ        gather
+	VPXOR      X0, X0, X0
+	VMOVDQU    X0, (DI)
 
 	// Sum x0*x1 over the pairs of inputs.
 	VPXOR X0, X0, X0
@@ -2328,11 +2440,10 @@ gather:
 	JAE   columnTermDone
 
 columnTerm:
-	VMOVDQU    (BX), X2
-	VMOVDQU    16(BX), X3
-	VPCLMULQDQ $0x00, X2, X3, X4
-	VPCLMULQDQ $0x11, X2, X3, X2
-	VPXOR      X4, X0, X0
+	VMOVDQU    16(BX), X2
+	VPCLMULQDQ $0x00, (BX), X2, X3
+	VPCLMULQDQ $0x11, (BX), X2, X2
+	VPXOR      X3, X0, X0
 	VPXOR      X2, X1, X1
 	ADDQ       $0x00000020, BX
 	CMPQ       BX, DI
@@ -2445,18 +2556,19 @@ pairDone:
 	TESTQ       R10, R10
 	JZ          store
 	MOVQ        (R8), R11
-	VMOVDQU     (R11)(CX*1), X2
-	VPXOR       X2, X5, X5
+	PREFETCHT1  1024(R11)(CX*1)
+	VPXOR       (R11)(CX*1), X5, X5
 	ADDQ        $0x18, R8
 
 store:
-	MOVQ    (SI), R11
-	VMOVDQU X5, (R11)(CX*1)
-	ADDQ    $0x18, SI
-	DECQ    R9
-	JNZ     row
-	ADDQ    $0x10, CX
-	JMP     loop
+	MOVQ       (SI), R11
+	PREFETCHT1 1024(R11)(CX*1)
+	VMOVDQU    X5, (R11)(CX*1)
+	ADDQ       $0x18, SI
+	DECQ       R9
+	JNZ        row
+	ADDQ       $0x10, CX
+	JMP        loop
 
 tail:
 	TESTQ   BX, BX
@@ -2470,6 +2582,7 @@ tail:
 
 gatherTail:
 	MOVQ       (DX), DI
+	PREFETCHT1 1024(DI)(CX*1)
 	VPMASKMOVQ (DI)(CX*1), X0, X1
 	VMOVDQU    X1, (SI)
 	ADDQ       $0x18, DX
@@ -2487,11 +2600,10 @@ gatherTail:
 	JAE   columnTermTailDone
 
 columnTermTail:
-	VMOVDQU    (DX), X3
-	VMOVDQU    16(DX), X4
-	VPCLMULQDQ $0x00, X3, X4, X5
-	VPCLMULQDQ $0x11, X3, X4, X3
-	VPXOR      X5, X1, X1
+	VMOVDQU    16(DX), X3
+	VPCLMULQDQ $0x00, (DX), X3, X4
+	VPCLMULQDQ $0x11, (DX), X3, X3
+	VPXOR      X4, X1, X1
 	VPXOR      X3, X2, X2
 	ADDQ       $0x00000020, DX
 	CMPQ       DX, SI
@@ -2604,12 +2716,14 @@ pairTailDone:
 	TESTQ       R9, R9
 	JZ          storeTail
 	MOVQ        (DI), R10
+	PREFETCHT1  1024(R10)(CX*1)
 	VPMASKMOVQ  (R10)(CX*1), X0, X3
 	VPXOR       X3, X6, X6
 	ADDQ        $0x18, DI
 
 storeTail:
 	MOVQ       (BX), R10
+	PREFETCHT1 1024(R10)(CX*1)
 	VPMASKMOVQ X6, X0, (R10)(CX*1)
 	ADDQ       $0x18, BX
 	DECQ       R8
@@ -2625,7 +2739,38 @@ TEXT ·sumPCLMUL(SB), NOSPLIT, $0-64
 	MOVQ output_base+0(FP), AX
 	MOVQ start+48(FP), CX
 	MOVQ end+56(FP), DX
+	LEAQ -80(DX), BX
 
+group:
+	CMPQ  CX, BX
+	JG    groupDone
+	VPXOR X0, X0, X0
+	VPXOR X1, X1, X1
+	VPXOR X2, X2, X2
+	VPXOR X3, X3, X3
+	VPXOR X4, X4, X4
+	MOVQ  inputs_base+24(FP), SI
+	MOVQ  inputs_len+32(FP), DI
+
+input5:
+	MOVQ    (SI), R8
+	VPXOR   (R8)(CX*1), X0, X0
+	VPXOR   16(R8)(CX*1), X1, X1
+	VPXOR   32(R8)(CX*1), X2, X2
+	VPXOR   48(R8)(CX*1), X3, X3
+	VPXOR   64(R8)(CX*1), X4, X4
+	ADDQ    $0x18, SI
+	DECQ    DI
+	JNZ     input5
+	VMOVDQU X0, (AX)(CX*1)
+	VMOVDQU X1, 16(AX)(CX*1)
+	VMOVDQU X2, 32(AX)(CX*1)
+	VMOVDQU X3, 48(AX)(CX*1)
+	VMOVDQU X4, 64(AX)(CX*1)
+	ADDQ    $0x00000050, CX
+	JMP     group
+
+groupDone:
 loop:
 	MOVQ  DX, BX
 	SUBQ  CX, BX
@@ -2635,13 +2780,12 @@ loop:
 	MOVQ  inputs_base+24(FP), BX
 	MOVQ  inputs_len+32(FP), SI
 
-input:
+input1:
 	MOVQ    (BX), DI
-	VMOVDQU (DI)(CX*1), X1
-	VPXOR   X1, X0, X0
+	VPXOR   (DI)(CX*1), X0, X0
 	ADDQ    $0x18, BX
 	DECQ    SI
-	JNZ     input
+	JNZ     input1
 	VMOVDQU X0, (AX)(CX*1)
 	ADDQ    $0x10, CX
 	JMP     loop
@@ -2656,13 +2800,13 @@ tail:
 	MOVQ    inputs_base+24(FP), DX
 	MOVQ    inputs_len+32(FP), BX
 
-inputTail:
+input1Tail:
 	MOVQ       (DX), SI
 	VPMASKMOVQ (SI)(CX*1), X0, X2
 	VPXOR      X2, X1, X1
 	ADDQ       $0x18, DX
 	DECQ       BX
-	JNZ        inputTail
+	JNZ        input1Tail
 	VPMASKMOVQ X1, X0, (AX)(CX*1)
 
 done:
@@ -2748,17 +2892,49 @@ TEXT ·dotPCLMUL(SB), NOSPLIT, $0-56
 	MOVQ  weights_len+8(FP), BX
 	XORQ  DX, DX
 	SHLQ  $0x03, BX
+	LEAQ  -80(BX), SI
 
+group:
+	CMPQ       DX, SI
+	JG         groupDone
+	VMOVDQU    (CX)(DX*1), X2
+	VPCLMULQDQ $0x00, (AX)(DX*1), X2, X3
+	VPCLMULQDQ $0x11, (AX)(DX*1), X2, X2
+	VMOVDQU    16(CX)(DX*1), X4
+	VPCLMULQDQ $0x00, 16(AX)(DX*1), X4, X5
+	VPCLMULQDQ $0x11, 16(AX)(DX*1), X4, X4
+	VPXOR      X3, X0, X0
+	VPXOR      X5, X0, X0
+	VPXOR      X2, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    32(CX)(DX*1), X2
+	VPCLMULQDQ $0x00, 32(AX)(DX*1), X2, X3
+	VPCLMULQDQ $0x11, 32(AX)(DX*1), X2, X2
+	VMOVDQU    48(CX)(DX*1), X4
+	VPCLMULQDQ $0x00, 48(AX)(DX*1), X4, X5
+	VPCLMULQDQ $0x11, 48(AX)(DX*1), X4, X4
+	VPXOR      X3, X0, X0
+	VPXOR      X5, X0, X0
+	VPXOR      X2, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    64(CX)(DX*1), X2
+	VPCLMULQDQ $0x00, 64(AX)(DX*1), X2, X3
+	VPCLMULQDQ $0x11, 64(AX)(DX*1), X2, X2
+	VPXOR      X3, X0, X0
+	VPXOR      X2, X1, X1
+	ADDQ       $0x00000050, DX
+	JMP        group
+
+groupDone:
 loop:
 	MOVQ       BX, SI
 	SUBQ       DX, SI
 	CMPQ       SI, $0x10
 	JB         tail
-	VMOVDQU    (AX)(DX*1), X2
-	VMOVDQU    (CX)(DX*1), X3
-	VPCLMULQDQ $0x00, X2, X3, X4
-	VPCLMULQDQ $0x11, X2, X3, X2
-	VPXOR      X4, X0, X0
+	VMOVDQU    (CX)(DX*1), X2
+	VPCLMULQDQ $0x00, (AX)(DX*1), X2, X3
+	VPCLMULQDQ $0x11, (AX)(DX*1), X2, X2
+	VPXOR      X3, X0, X0
 	VPXOR      X2, X1, X1
 	ADDQ       $0x10, DX
 	JMP        loop

@@ -88,7 +88,7 @@ func TestMulAndInv(t *testing.T) {
 
 func TestMulAddAndDot(t *testing.T) {
 	runWithEachKernel(t, func(t *testing.T, random *rand.Rand) {
-		for length := range 35 {
+		for length := range 130 {
 			destination, source, factor := drawSymbols(random, length+8), drawSymbols(random, length+8), random.Uint64()
 			data, expected := drawBuffers(random, 1, length)[0], slices.Clone(destination)
 			var expectedDot uint64
@@ -138,7 +138,7 @@ func TestApplyOnTiles(t *testing.T) {
 
 func TestApplyWithIdentityBlockOrOnes(t *testing.T) {
 	runWithEachKernel(t, func(t *testing.T, random *rand.Rand) {
-		for _, symbolCount := range []int{1, 8, 13, maxKernelLength/SymbolSize + 5} {
+		for _, symbolCount := range []int{1, 8, 13, 39, 40, 127, maxKernelLength/SymbolSize + 5} {
 			for _, width := range []int{1, 12, 70} {
 				identity := NewMatrix(2, 2+width, slices.Concat([]uint64{1, 0}, drawSymbols(random, width), []uint64{0, 1}, drawSymbols(random, width)))
 				ones := NewMatrix(1, 2+width, slices.Repeat([]uint64{1}, 2+width))

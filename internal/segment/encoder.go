@@ -85,9 +85,9 @@ func (e *Encoder) encodeBlocks(w *rowWorkspace, code *mrlrc.Code, blockIndex int
 		return fmt.Errorf("draw the random symbols of block %d: %w", blockIndex, err)
 	}
 	blocks := w.sliceShares(shares, offset, dataSize+FingerprintSize)
-	fingerprinter := newFingerprinter(e.code, e.id, blockIndex)
+	fingerprinter, publicWord := newFingerprinter(e.id, getBlockFactor(&e.id, blockIndex)), code.GetPublicWord()
 	for index := range code.GetInformationSet().All() {
-		fingerprinter.writeFingerprint(index, blocks[index])
+		setFingerprint(blocks[index], fingerprinter.computeFingerprint(publicWord[index], blocks[index]))
 	}
 	code.EncodeParities(blocks)
 	return nil

@@ -12,37 +12,39 @@ import (
 // the fingerprints of a row form a codeword.
 var fingerprintWeights = gf64.DeriveConstants("coset fingerprint weights v1", blockDataSize/gf64.SymbolSize)
 
-// fingerprinter computes the fingerprints of one block position, across the shares of a segment.
-type fingerprinter struct {
-	publicWord []uint64
-	// factor scales publicWord. It is nonzero and differs between the blocks of a segment.
-	factor uint64
-}
-
 // keyBlockIndex is the block index of the key block. Row r has block index r+1.
 const keyBlockIndex = 0
 
-func newFingerprinter(code *mrlrc.Code, id ID, blockIndex int64) fingerprinter {
-	scale, base := binary.LittleEndian.Uint64(id[0:])|1, binary.LittleEndian.Uint64(id[8:])|1<<63
-	return fingerprinter{code.GetPublicWord(), gf64.Mul(scale, base^uint64(blockIndex))}
+// fingerprinter computes the fingerprints of the blocks of a segment that share either their block
+// index or their share index. The public term of a fingerprint is the product of the segment's scale,
+// a block factor and a share factor, and the fingerprinter holds the two that do not vary.
+type fingerprinter struct{ commonFactor uint64 }
+
+func newFingerprinter(id ID, fixedFactor uint64) fingerprinter {
+	return fingerprinter{gf64.Mul(binary.LittleEndian.Uint64(id[0:])|1, fixedFactor)}
 }
 
-func (f fingerprinter) computeFingerprint(shareIndex int, symbols []byte) uint64 {
-	return gf64.Dot(fingerprintWeights[:len(symbols)/gf64.SymbolSize], symbols) ^ gf64.Mul(f.factor, f.publicWord[shareIndex])
+// getBlockFactor is nonzero and differs between the blocks of a segment. The share factors are the
+// symbols of the code's public word.
+func getBlockFactor(id *ID, blockIndex int64) uint64 {
+	return (binary.LittleEndian.Uint64(id[8:]) | 1<<63) ^ uint64(blockIndex)
 }
 
-func (f fingerprinter) writeFingerprint(shareIndex int, block []byte) {
-	end := len(block) - FingerprintSize
-	binary.LittleEndian.PutUint64(block[end:], f.computeFingerprint(shareIndex, block[:end]))
+func (f fingerprinter) computeFingerprint(varyingFactor uint64, block []byte) uint64 {
+	symbols := block[:len(block)-FingerprintSize]
+	return gf64.Dot(fingerprintWeights[:len(symbols)/gf64.SymbolSize], symbols) ^ gf64.Mul(f.commonFactor, varyingFactor)
 }
 
-func (f fingerprinter) hasValidFingerprint(shareIndex int, block []byte) bool {
-	end := len(block) - FingerprintSize
-	return binary.LittleEndian.Uint64(block[end:]) == f.computeFingerprint(shareIndex, block[:end])
+func getFingerprint(block []byte) uint64 {
+	return binary.LittleEndian.Uint64(block[len(block)-FingerprintSize:])
 }
 
-// visitBlocks calls visit for each block of data, until it returns false.
-func visitBlocks(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, data []byte, visit func(fingerprinter, []byte) bool) error {
+func setFingerprint(block []byte, fingerprint uint64) {
+	binary.LittleEndian.PutUint64(block[len(block)-FingerprintSize:], fingerprint)
+}
+
+// visitBlocks calls visit with each block of data and its computed fingerprint, until it returns false.
+func visitBlocks(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, data []byte, visit func(block []byte, fingerprint uint64) bool) error {
 	if shareIndex < 0 || shareIndex >= code.GetShape().GetShareCount() {
 		return errcode.New(errcode.Invalid, "share index is %d, expected 0 to %d", shareIndex, code.GetShape().GetShareCount()-1)
 	}
@@ -53,12 +55,13 @@ func visitBlocks(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, dat
 	if !IsBlockStart(shareOffset) || (end != KeyBlockSize && ValidateShareLength(end) != nil) {
 		return errcode.New(errcode.Invalid, "share range at offset %d with length %d is not whole blocks", shareOffset, len(data))
 	}
+	fingerprinter := newFingerprinter(id, code.GetPublicWord()[shareIndex])
 	for len(data) > 0 {
 		blockIndex, size := (shareOffset-KeyBlockSize)/BlockSize+1, min(BlockSize, len(data))
 		if shareOffset == 0 {
 			blockIndex, size = keyBlockIndex, KeyBlockSize
 		}
-		if !visit(newFingerprinter(code, id, blockIndex), data[:size]) {
+		if !visit(data[:size], fingerprinter.computeFingerprint(getBlockFactor(&id, blockIndex), data[:size])) {
 			return errcode.New(errcode.Corrupt, "share %d of segment %s has a wrong fingerprint in the block at offset %d", shareIndex, id, shareOffset)
 		}
 		shareOffset, data = shareOffset+int64(size), data[size:]
@@ -71,8 +74,8 @@ func visitBlocks(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, dat
 // errcode.ErrInvalid. A wrong fingerprint is errcode.ErrCorrupt. Fingerprints detect faults only:
 // anyone can compute them, so they do not authenticate a share.
 func VerifyBlocks(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, data []byte) error {
-	return visitBlocks(code, id, shareIndex, shareOffset, data, func(f fingerprinter, block []byte) bool {
-		return f.hasValidFingerprint(shareIndex, block)
+	return visitBlocks(code, id, shareIndex, shareOffset, data, func(block []byte, fingerprint uint64) bool {
+		return getFingerprint(block) == fingerprint
 	})
 }
 
@@ -80,8 +83,8 @@ func VerifyBlocks(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, da
 // it to make shares of arbitrary contents. Repair must never call it: a target relies on the
 // fingerprints that it rebuilds.
 func WriteFingerprints(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, data []byte) error {
-	return visitBlocks(code, id, shareIndex, shareOffset, data, func(f fingerprinter, block []byte) bool {
-		f.writeFingerprint(shareIndex, block)
+	return visitBlocks(code, id, shareIndex, shareOffset, data, func(block []byte, fingerprint uint64) bool {
+		setFingerprint(block, fingerprint)
 		return true
 	})
 }

@@ -59,12 +59,12 @@ func newRecovery(decoder *Decoder, keyBlocks [][]byte) *recovery {
 // compressBlocks returns the compressed word, and the shares whose block has a valid fingerprint.
 // It records the other blocks as wrong.
 func (r *recovery) compressBlocks(blocks [][]byte, blockIndex int64, weights []uint64) (word []uint64, valid mrlrc.ShareSet) {
-	fingerprinter := newFingerprinter(r.code, r.id, blockIndex)
+	fingerprinter, publicWord := newFingerprinter(r.id, getBlockFactor(&r.id, blockIndex)), r.code.GetPublicWord()
 	word = make([]uint64, len(blocks))
 	for index, block := range blocks {
 		switch {
 		case block == nil:
-		case fingerprinter.hasValidFingerprint(index, block):
+		case getFingerprint(block) == fingerprinter.computeFingerprint(publicWord[index], block):
 			symbols := block[:len(block)-FingerprintSize]
 			word[index] = gf64.Dot(weights[:len(symbols)/gf64.SymbolSize], symbols)
 			valid.Add(index)

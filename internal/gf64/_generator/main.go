@@ -3,6 +3,8 @@
 package main
 
 import (
+	"fmt"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
@@ -16,6 +18,10 @@ const sliceHeaderSize = 24
 // unrollCount is the number of pairs per iteration of the inner loop. The default code's coset
 // matrix has 6 pairs per row.
 const unrollCount = 6
+
+// groupVectorCount is the number of vectors per iteration of sum and dot. The 127 symbols of a block
+// are three such groups of 64-byte vectors, and a tail.
+const groupVectorCount = 5
 
 func main() {
 	ConstraintExpr("!purego")
@@ -52,6 +58,13 @@ func copyRegister(source Op) Register {
 // getBufferAddress returns the address of byte offset of the slice whose header is at header.
 func getBufferAddress(header, offset Register) Mem {
 	return Mem{Base: copyRegister(Mem{Base: header}), Index: offset, Scale: 1}
+}
+
+// prefetchBuffer is getBufferAddress, and requests the same part of the next block, as prefetchNextTile does.
+func (v vectorSet) prefetchBuffer(header, offset Register) Mem {
+	address := getBufferAddress(header, offset)
+	PREFETCHT1(address.Offset(tileSize))
+	return address
 }
 
 // generateWhileBelow emits a loop that runs body while address is below end.
@@ -102,7 +115,7 @@ func (v vectorSet) generateApply() {
 		Comment("Sum x0*x1 over the pairs of inputs.")
 		columnTerm, pair := v.newZeroProducts(), copyRegister(column)
 		generateWhileBelow(s.label("columnTerm"), pair, columnEnd, func() {
-			v.addProducts(columnTerm, v.loadVector(Mem{Base: pair}), v.loadVector(Mem{Base: pair, Disp: v.size}))
+			v.addProducts(columnTerm, 1, func(int) (Op, VecVirtual) { return Mem{Base: pair}, v.loadVector(Mem{Base: pair, Disp: v.size}) })
 			ADDQ(U32(2*v.size), pair)
 		})
 
@@ -112,10 +125,10 @@ func (v vectorSet) generateApply() {
 		result := s.multiplyRow(row, column, columnEnd, columnTerm)
 		TESTQ(addendCount, addendCount)
 		JZ(LabelRef(s.label("store")))
-		v.xor(result, s.load(getBufferAddress(addend, offset)))
+		v.xor(result, s.getOperand(s.prefetchBuffer(addend, offset)))
 		ADDQ(U8(sliceHeaderSize), addend)
 		Label(s.label("store"))
-		s.store(result, getBufferAddress(output, offset))
+		s.store(result, s.prefetchBuffer(output, offset))
 		ADDQ(U8(sliceHeaderSize), output)
 		DECQ(rowCount)
 		JNZ(LabelRef(s.label("row")))
@@ -128,7 +141,7 @@ func (v vectorSet) generateApply() {
 func (s step) gatherColumn(column, offset Register) Register {
 	input, inputCount, end := loadPointer("inputs"), loadLength("inputs"), copyRegister(column)
 	Label(s.label("gather"))
-	s.move(s.load(getBufferAddress(input, offset)), Mem{Base: end})
+	s.move(s.load(s.prefetchBuffer(input, offset)), Mem{Base: end})
 	ADDQ(U8(sliceHeaderSize), input)
 	ADDQ(U8(s.size), end)
 	DECQ(inputCount)
@@ -143,20 +156,12 @@ func (s step) multiplyRow(row, column, columnEnd Register, columnTerm products) 
 	rowTerm, pair := s.broadcast(Mem{Base: row}), copyRegister(column)
 	ADDQ(U8(8), row)
 	addPairs := func(count int) {
-		var even, odd []Op
-		for i := range count {
+		s.addProducts(sum, count, func(i int) (Op, VecVirtual) {
 			first, second := s.broadcast(Mem{Base: row, Disp: 16 * i}), s.broadcast(Mem{Base: row, Disp: 16*i + 8})
 			s.xor(first, Mem{Base: pair, Disp: (2*i + 1) * s.size})
 			s.xor(second, Mem{Base: pair, Disp: 2 * i * s.size})
-			term := s.multiply(first, second)
-			even, odd = append(even, term.even), append(odd, term.odd)
-			// AVX-512 adds two terms in one instruction.
-			if i%2 == 1 || i == count-1 {
-				s.xor(sum.even, even...)
-				s.xor(sum.odd, odd...)
-				even, odd = nil, nil
-			}
-		}
+			return first, second
+		})
 		ADDQ(U8(16*count), row)
 		ADDQ(U32(2*count*s.size), pair)
 	}
@@ -173,26 +178,37 @@ func (s step) multiplyRow(row, column, columnEnd Register, columnTerm products) 
 func (v vectorSet) generateSum() {
 	TEXT("sum"+v.name, NOSPLIT, "func(output []byte, inputs [][]byte, start, end int)")
 	Pragma("noescape")
-	output, offset := loadPointer("output"), Load(Param("start"), GP64())
-	v.iterateVectors(offset, Load(Param("end"), GP64()), func(s step) {
-		sum, input, inputCount := v.newZeroVector(), loadPointer("inputs"), loadLength("inputs")
-		Label(s.label("input"))
-		v.xor(sum, s.load(getBufferAddress(input, offset)))
+	output, offset, end := loadPointer("output"), Load(Param("start"), GP64()), Load(Param("end"), GP64())
+	sumVectors := func(s step, count int) {
+		sums, label := make([]VecVirtual, count), s.label(fmt.Sprintf("input%d", count))
+		for i := range sums {
+			sums[i] = v.newZeroVector()
+		}
+		input, inputCount := loadPointer("inputs"), loadLength("inputs")
+		Label(label)
+		address := getBufferAddress(input, offset)
+		for i, sum := range sums {
+			v.xor(sum, s.getOperand(address.Offset(i*v.size)))
+		}
 		ADDQ(U8(sliceHeaderSize), input)
 		DECQ(inputCount)
-		JNZ(LabelRef(s.label("input")))
-		s.store(sum, Mem{Base: output, Index: offset, Scale: 1})
-	})
+		JNZ(LabelRef(label))
+		for i, sum := range sums {
+			s.store(sum, Mem{Base: output, Index: offset, Scale: 1, Disp: i * v.size})
+		}
+	}
+	v.iterateVectorGroups(offset, end, groupVectorCount, func() { sumVectors(step{vectorSet: v}, groupVectorCount) })
+	v.iterateVectors(offset, end, func(s step) { sumVectors(s, 1) })
 	VZEROUPPER()
 	RET()
 }
 
-// iterateSymbols runs body for each vector of the []uint64 parameter name.
-func (v vectorSet) iterateSymbols(name string, body func(s step, offset Register)) {
-	offset, end := GP64(), loadLength(name)
+// loadSymbolRange returns the start and end, in bytes, of the []uint64 parameter name.
+func loadSymbolRange(name string) (offset, end Register) {
+	offset, end = GP64(), loadLength(name)
 	XORQ(offset, offset)
 	SHLQ(U8(3), end)
-	v.iterateVectors(offset, end, func(s step) { body(s, offset) })
+	return offset, end
 }
 
 func (v vectorSet) generateMulAdd() {
@@ -201,7 +217,8 @@ func (v vectorSet) generateMulAdd() {
 	destination, source, scalar := loadPointer("destination"), loadPointer("source"), XMM()
 	VMOVQ(Load(Param("factor"), GP64()), scalar)
 	factor := v.broadcast(scalar)
-	v.iterateSymbols("source", func(s step, offset Register) {
+	offset, end := loadSymbolRange("source")
+	v.iterateVectors(offset, end, func(s step) {
 		result := v.reduce(v.multiply(s.load(Mem{Base: source, Index: offset, Scale: 1}), factor))
 		address := Mem{Base: destination, Index: offset, Scale: 1}
 		v.xor(result, s.load(address))
@@ -215,9 +232,14 @@ func (v vectorSet) generateDot() {
 	TEXT("dot"+v.name, NOSPLIT, "func(weights []uint64, data []byte) uint64")
 	Pragma("noescape")
 	weights, data, sum := loadPointer("weights"), loadPointer("data"), v.newZeroProducts()
-	v.iterateSymbols("weights", func(s step, offset Register) {
-		v.addProducts(sum, s.load(Mem{Base: weights, Index: offset, Scale: 1}), s.load(Mem{Base: data, Index: offset, Scale: 1}))
-	})
+	offset, end := loadSymbolRange("weights")
+	addVectors := func(s step, count int) {
+		v.addProducts(sum, count, func(i int) (Op, VecVirtual) {
+			return s.getOperand(Mem{Base: weights, Index: offset, Scale: 1, Disp: i * v.size}), s.load(Mem{Base: data, Index: offset, Scale: 1, Disp: i * v.size})
+		})
+	}
+	v.iterateVectorGroups(offset, end, groupVectorCount, func() { addVectors(step{vectorSet: v}, groupVectorCount) })
+	v.iterateVectors(offset, end, func(s step) { addVectors(s, 1) })
 	v.xor(sum.even, sum.odd)
 	total := v.sumLanes(sum.even)
 	VZEROUPPER()

@@ -237,7 +237,7 @@ func (v vectorSet) generateInterpolate() {
 		addendTile := getBufferAddress(addend, start)
 		prefetchNextTile(addendTile)
 		for i := range tileSize / v.size {
-			v.xor(halves[i/8][i%8], getStep(i).load(addendTile.Offset(i*v.size)))
+			v.xor(halves[i/8][i%8], getStep(i).getOperand(addendTile.Offset(i*v.size)))
 		}
 		ADDQ(U8(sliceHeaderSize), addend)
 		Label("store")

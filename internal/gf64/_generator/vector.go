@@ -66,17 +66,26 @@ func (v vectorSet) xor(destination VecVirtual, operands ...Op) {
 	}
 }
 
-func (v vectorSet) multiply(a, b VecVirtual) products {
+func (v vectorSet) multiply(a Op, b VecVirtual) products {
 	result := products{v.newVector(), v.newVector()}
 	VPCLMULQDQ(U8(0x00), a, b, result.even)
 	VPCLMULQDQ(U8(0x11), a, b, result.odd)
 	return result
 }
 
-func (v vectorSet) addProducts(sum products, a, b VecVirtual) {
-	term := v.multiply(a, b)
-	v.xor(sum.even, term.even)
-	v.xor(sum.odd, term.odd)
+// addProducts adds the products of count pairs of factors to sum.
+func (v vectorSet) addProducts(sum products, count int, getFactors func(i int) (Op, VecVirtual)) {
+	var even, odd []Op
+	for i := range count {
+		term := v.multiply(getFactors(i))
+		even, odd = append(even, term.even), append(odd, term.odd)
+		// AVX-512 adds two terms in one instruction.
+		if i%2 == 1 || i == count-1 {
+			v.xor(sum.even, even...)
+			v.xor(sum.odd, odd...)
+			even, odd = nil, nil
+		}
+	}
 }
 
 // reduce returns the products modulo x^64 + x^4 + x^3 + x + 1, in symbol order. It uses shifts,
@@ -137,6 +146,19 @@ func (v vectorSet) iterateVectors(offset, end Register, body func(step)) {
 	Label("done")
 }
 
+// iterateVectorGroups emits a loop that advances offset by count vectors while that many remain.
+func (v vectorSet) iterateVectorGroups(offset, end Register, count int, body func()) {
+	groupsEnd := GP64()
+	LEAQ(Mem{Base: end, Disp: -count * v.size}, groupsEnd)
+	Label("group")
+	CMPQ(offset, groupsEnd)
+	JG(LabelRef("groupDone"))
+	body()
+	ADDQ(U32(count*v.size), offset)
+	JMP(LabelRef("group"))
+	Label("groupDone")
+}
+
 // buildMask returns the mask that selects the first byteCount bytes. It overwrites byteCount.
 func (v vectorSet) buildMask(byteCount Register) Register {
 	bits := GP64()
@@ -173,6 +195,14 @@ func (s step) load(address Mem) VecVirtual {
 		VPMASKMOVQ(address, s.mask, vector)
 	}
 	return vector
+}
+
+// getOperand is load for an instruction that accepts a memory operand.
+func (s step) getOperand(address Mem) Op {
+	if s.mask == nil {
+		return address
+	}
+	return s.load(address)
 }
 
 func (s step) store(vector VecVirtual, address Mem) {
