@@ -72,14 +72,10 @@ func (m *healthMonitor) recordOutput(p []byte) (checkpoint sample, isReplayed bo
 
 // hasRepeatedSample reports whether two consecutive samples of p are equal.
 func hasRepeatedSample(p []byte) bool {
-	previous := binary.LittleEndian.Uint64(p)
-	for start := sampleSize; start <= len(p)-sampleSize; start += sampleSize {
-		// Comparing the first 8 bytes in registers avoids copying the samples.
-		prefix := binary.LittleEndian.Uint64(p[start : start+8])
-		if prefix == previous && sample(p[start:]) == sample(p[start-sampleSize:]) {
+	for ; len(p) >= 2*sampleSize; p = p[sampleSize:] {
+		if sample(p) == sample(p[sampleSize:]) {
 			return true
 		}
-		previous = prefix
 	}
 	return false
 }

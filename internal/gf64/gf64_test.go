@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -53,6 +55,9 @@ func getSymbol(buffer []byte, i int) uint64 { return binary.LittleEndian.Uint64(
 
 // checkApply compares Apply with the definition, and checks that it writes nothing past an output.
 func checkApply(t *testing.T, m *Matrix, outputs, inputs [][]byte) {
+	for _, panel := range m.panels {
+		panel.tileCount.Store(minTileCount)
+	}
 	expected := make([][]byte, len(outputs))
 	for r, output := range outputs {
 		expected[r] = bytes.Clone(output[:cap(output)])
@@ -120,7 +125,7 @@ func TestApplyMatchesReference(t *testing.T) {
 // The sizes cover every row block of the tower kernel, and lengths around its tiles.
 func TestApplyOnTiles(t *testing.T) {
 	runWithEachKernel(t, func(t *testing.T, random *rand.Rand) {
-		for _, size := range [][2]int{{15, 13}, {16, 54}, {9, 64}, {7, 129}} {
+		for _, size := range [][2]int{{31, 13}, {16, 54}, {9, 64}, {7, 129}} {
 			rowCount, width := size[0], size[1]
 			var withIdentity []uint64
 			for r := range rowCount {
@@ -133,6 +138,26 @@ func TestApplyOnTiles(t *testing.T) {
 				checkApply(t, NewMatrix(rowCount, rowCount+width, withIdentity), inputs[:rowCount], inputs)
 			}
 		}
+	})
+}
+
+// Concurrent calls cross minTileCount, where the tower kernel builds its weights and takes over.
+func TestApplyConcurrently(t *testing.T) {
+	runWithEachKernel(t, func(t *testing.T, random *rand.Rand) {
+		coefficients, inputs, expected := drawSymbols(random, 8*54), drawBuffers(random, 54, 127), drawBuffers(random, 8, 127)
+		checkApply(t, NewMatrix(8, 54, coefficients), expected, inputs)
+		m := NewMatrix(8, 54, coefficients)
+		var group sync.WaitGroup
+		for range 4 {
+			outputs := drawBuffers(random, 8, 127)
+			group.Go(func() {
+				for range minTileCount {
+					m.Apply(outputs, inputs)
+					assert.Equal(t, expected, outputs)
+				}
+			})
+		}
+		group.Wait()
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Matrix is an immutable matrix, prepared for Apply. It is safe for concurrent use.
@@ -18,10 +19,15 @@ type Matrix struct {
 	panels []*panel
 }
 
+// minTileCount is about the number of tiles whose saving equals the cost of building tileWeights.
+const minTileCount = 16
+
 // panel is a range of columns in the layouts that the kernels read.
 type panel struct {
 	packedRows []uint64
-	// tileWeights belongs to kernel.applyTiles, which builds it on first use.
+	// The remaining fields belong to kernel.applyTiles, which builds tileWeights once it has been
+	// offered minTileCount tiles.
+	tileCount       atomic.Int64
 	tileWeights     []uint32
 	tileWeightsOnce sync.Once
 }

@@ -35,7 +35,7 @@ var towerWorkspacePool = sync.Pool{New: func() any { return new(towerWorkspace) 
 
 // isTowerFaster compares the cycles of the two kernels per 64 symbols on Zen 5.
 func isTowerFaster(rowCount, columnCount int) bool {
-	return 8*rowCount*columnCount+50*(rowCount+columnCount) < 17*(rowCount+1)*columnCount
+	return 8*rowCount*columnCount+66*(rowCount+columnCount) < 17*(rowCount+1)*columnCount
 }
 
 // getBlockRowCount returns the number of rows of the next call of multiplyGFNI.
@@ -46,6 +46,9 @@ func getBlockRowCount(remainingRows int) int {
 // applyTower implements kernel.applyTiles.
 func applyTower(p *panel, outputs, addends, inputs [][]byte, start, end int) int {
 	if end-start < minTileSize || !isTowerFaster(len(outputs), len(inputs)) {
+		return start
+	}
+	if p.tileCount.Load() < minTileCount && p.tileCount.Add(int64(end-start)/minTileSize) < minTileCount {
 		return start
 	}
 	tables := getTowerTables()

@@ -19,7 +19,7 @@ type nullSource struct{}
 func (nullSource) Fill([]byte) error { return nil }
 
 // The longest payload does not fit in the CPU's caches.
-var benchmarkLengths = []int{4 << 10, 1 << 20, 64 << 20}
+var benchmarkLengths = []int{4 << 10, 64 << 10, 1 << 20, 64 << 20}
 
 // BenchmarkEncode measures a whole segment: the key, sealing, coding and fingerprints.
 func BenchmarkEncode(b *testing.B) {
