@@ -23,7 +23,7 @@ var kernelReader io.Reader = getrandomReader{}
 
 // getrandomReader takes the faster of two paths to getrandom(2). crypto/rand calls it through the vDSO
 // if the kernel has one, whose ChaCha20 is bound by the latency of vector instructions. On Zen 5 the
-// system call's scalar code is faster, and on Zen 3 it is slower.
+// system call's scalar code is faster, and on Zen 3 that code was slower.
 type getrandomReader struct{}
 
 func (getrandomReader) Read(p []byte) (int, error) {
