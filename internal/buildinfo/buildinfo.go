@@ -1,13 +1,18 @@
 // Package buildinfo reports the release of the running binary.
 package buildinfo
 
-import "runtime/debug"
+import (
+	"runtime/debug"
+	"sync"
+)
 
 // version is set by the linker in `make release`.
 var version string
 
 // GetVersion returns the release, or the module version that the Go toolchain recorded.
-func GetVersion() string {
+func GetVersion() string { return readVersion() }
+
+var readVersion = sync.OnceValue(func() string {
 	if version != "" {
 		return version
 	}
@@ -15,4 +20,4 @@ func GetVersion() string {
 		return info.Main.Version
 	}
 	return "(devel)"
-}
+})

@@ -26,8 +26,8 @@ type attempt struct {
 	// processorPosition is the position of this server in plan.Processors, or -1.
 	processorPosition int
 
+	costs         stageCosts
 	inboxes       [kindCount]*inbox
-	keyPadReplies keyPadReplies
 	reservedBytes int
 	expiry        *time.Timer
 	// isClaimed is set by whoever runs or aborts the attempt first, who then removes it.
@@ -52,7 +52,7 @@ func newAttempt(participant *Participant, coordinator topology.ServerID, job *Jo
 	if err := a.validateRoles(job); err != nil {
 		return nil, err
 	}
-	a.keyPadReplies.settled = make(chan struct{})
+	a.costs = plan.estimateStageCosts(len(job.Items))
 	a.createInboxes()
 	return a, nil
 }
@@ -82,12 +82,12 @@ func (a *attempt) createInboxes() {
 	if a.isHelper || a.isTarget {
 		senders[KindDataPad] = plan.Dealers
 		if plan.KeyBytes > 0 {
-			senders[KindKeyPad] = plan.helpers
+			senders[KindKeyPad] = plan.listKeyDealers(a.self)
 		}
 		a.reservedBytes += 2 * a.getJobBytes()
 	}
 	if a.isHelper {
-		a.reservedBytes += (len(plan.receivers) + len(plan.helpers)/2) * plan.KeyBytes
+		a.reservedBytes += len(plan.listKeyReceivers(a.self)) * plan.KeyBytes
 	}
 	if a.isDealer {
 		a.reservedBytes += len(plan.receivers) * plan.dealtBytes
@@ -112,6 +112,7 @@ func (a *attempt) createInboxes() {
 		KindPartialSum:   newInbox(senders[KindPartialSum], len(plan.targets), a.getJobBytes()),
 		KindAggregate:    newInbox(senders[KindAggregate], 1, a.getJobBytes()),
 	}
+	a.inboxes[KindKeyPad].isSummed, a.inboxes[KindAggregate].isSummed = true, true
 	for _, inbox := range a.inboxes {
 		a.reservedBytes += inbox.getCapacityBytes()
 	}
@@ -122,10 +123,10 @@ func (a *attempt) run(ctx context.Context) (*Outcome, error) {
 	roles, ctx := errgroup.WithContext(ctx)
 	outcome := &Outcome{}
 	if a.isDealer {
-		roles.Go(func() error { return a.dealPads(ctx, KindDataPad, a.plan.dealtBytes) })
+		roles.Go(func() error { return a.dealDataPads(ctx) })
 	}
 	if a.isHelper && a.plan.KeyBytes > 0 {
-		roles.Go(func() error { return a.dealPads(ctx, KindKeyPad, a.plan.KeyBytes) })
+		roles.Go(func() error { return a.dealKeyPads(ctx) })
 	}
 	if a.isHelper {
 		if a.plan.targets[0].Group != a.self.Group {

@@ -3,7 +3,6 @@ package repair
 import (
 	"cmp"
 	"context"
-	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -12,21 +11,9 @@ import (
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// The estimated CPU time of repair work, in seconds, for both ends of a message. See journal/repair-pacing.md.
 const (
-	dialCost        = 1.5e-3
-	messageCost     = 250e-6
-	sentByteCost    = 2e-9
-	entropyByteCost = 8e-9
-	diskRangeCost   = 5e-6
-	diskByteCost    = 1e-9
-	// urgencyFactor divides a job's cost once for each level of Plan.Urgency.
-	urgencyFactor = 3
-	// burstCost is the work that may run without a pause, because a pause has a cost too.
-	burstCost = 1e-3
-)
-
-const (
+	// minPause is the shortest wait for the CPU share, because a wait has a cost too.
+	minPause = 15 * time.Millisecond
 	// clientIdleTimeout is the time without a client request after which repair has no CPU limit.
 	clientIdleTimeout = 5 * time.Second
 	// defaultCPUFraction of the process's cores is the default of Budget.MinCPUShare.
@@ -55,17 +42,12 @@ const (
 type workClass int
 
 const (
-	globalKeyDealing workClass = iota
-	globalDataDealing
+	// helperWork is that of helpers, processing nodes and targets in global jobs, and dealerWork that of their dealers.
+	helperWork workClass = iota
+	dealerWork
 	localWork
-	// globalAggregation is the steps from blinding on, and coordination the start of jobs.
-	globalAggregation
-	coordination
 	workClassCount
 )
-
-// shareFactors gives a class with few servers a larger share, so that the roles of a job take about equally long.
-var shareFactors = [workClassCount]float64{globalKeyDealing: 1, globalDataDealing: 2, localWork: 3, globalAggregation: 8, coordination: 16}
 
 // work is one step of a role.
 type work struct {
@@ -147,16 +129,9 @@ func (b *Budget) adjustShare(elapsed time.Duration) {
 
 // admitWork returns when step may run. A random part of its CPU cost is paid in advance, so that the
 // participants of a job, which start together, do not all compute at the same moment.
-func (b *Budget) admitWork(ctx context.Context, class workClass, urgency int, step work) error {
-	cost, leadingFraction, checkCount := step.cpuSeconds/math.Pow(urgencyFactor, float64(urgency)), rand.Float64(), 0
-	err := b.cpu[class].Admit(ctx, cost*leadingFraction, cost*(1-leadingFraction), burstCost, func() float64 {
-		if checkCount++; checkCount > 1 {
-			b.mutex.Lock()
-			b.wasLimited = true
-			b.mutex.Unlock()
-		}
-		return b.getCPUShare() * shareFactors[class]
-	})
+func (b *Budget) admitWork(ctx context.Context, class workClass, step work) error {
+	leadingCost := step.cpuSeconds * rand.Float64()
+	err := b.admitCPU(ctx, &b.cpu[class], leadingCost, step.cpuSeconds-leadingCost)
 	if err == nil {
 		err = admitBytes(ctx, &b.network, step.networkBytes, b.NetworkRate)
 	}
@@ -166,9 +141,22 @@ func (b *Budget) admitWork(ctx context.Context, class workClass, urgency int, st
 	return err
 }
 
-// AdmitCoordination returns when this server may prepare and run a job on serverCount servers.
-func (b *Budget) AdmitCoordination(ctx context.Context, serverCount int) error {
-	return b.admitWork(ctx, coordination, 0, work{cpuSeconds: float64(2*serverCount) * messageCost})
+// AdmitCoordination returns when the CPU share has covered the earlier steps of the stream that limiter spaces. The next
+// step then waits for cpuSeconds, which is this step's cost on all servers divided by the width of the stream.
+func (b *Budget) AdmitCoordination(ctx context.Context, limiter *wait.Limiter, cpuSeconds float64) error {
+	return b.admitCPU(ctx, limiter, 0, cpuSeconds)
+}
+
+func (b *Budget) admitCPU(ctx context.Context, limiter *wait.Limiter, leadingCost, trailingCost float64) error {
+	checkCount := 0
+	return limiter.Admit(ctx, leadingCost, trailingCost, minPause, func() float64 {
+		if checkCount++; checkCount > 1 {
+			b.mutex.Lock()
+			b.wasLimited = true
+			b.mutex.Unlock()
+		}
+		return b.getCPUShare()
+	})
 }
 
 func admitBytes(ctx context.Context, limiter *wait.Limiter, byteCount int, rate int64) error {

@@ -17,7 +17,7 @@ func measureCPUShare(t *testing.T, budget *Budget, latency time.Duration) float6
 		if latency > 0 {
 			budget.ObserveClientRequest(true, latency)
 		}
-		require.NoError(t, budget.admitWork(t.Context(), globalKeyDealing, 0, work{cpuSeconds: stepCost}))
+		require.NoError(t, budget.admitWork(t.Context(), helperWork, work{cpuSeconds: stepCost}))
 		if time.Since(start) > 50*time.Second {
 			admittedCost += stepCost
 		}
@@ -44,7 +44,7 @@ func TestByteBudgetsApplyWithoutClients(t *testing.T) {
 		for step, expected := range map[work]time.Duration{{networkBytes: MinByteRate}: 2 * time.Second, {diskBytes: MinByteRate}: 8 * time.Second} {
 			start := time.Now()
 			for range 9 {
-				require.NoError(t, budget.admitWork(t.Context(), localWork, MaxUrgency, step))
+				require.NoError(t, budget.admitWork(t.Context(), localWork, step))
 			}
 			require.Equal(t, expected, time.Since(start))
 		}

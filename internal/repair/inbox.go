@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/gf64"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -19,12 +20,13 @@ type mailboxKey struct {
 // inbox collects a job's messages of one kind: exactly one of messageBytes bytes for each key.
 type inbox struct {
 	messageBytes int
-	keys         []mailboxKey
+	// isSummed makes the inbox add each message to the first, and keep only that one.
+	isSummed bool
 	// complete is closed once every mailbox is filled.
 	complete chan struct{}
 
 	mutex sync.Mutex
-	// empty maps the key of each unfilled mailbox to its position in keys and bodies.
+	// empty maps the key of each unfilled mailbox to its position in bodies.
 	empty  map[mailboxKey]int
 	bodies []*buffer.Buffer
 }
@@ -34,18 +36,22 @@ func newInbox(senders []topology.ServerID, positionCount, messageBytes int) *inb
 	b := &inbox{messageBytes: messageBytes, complete: make(chan struct{}), empty: make(map[mailboxKey]int, len(senders)*positionCount)}
 	for _, sender := range senders {
 		for position := range positionCount {
-			b.empty[mailboxKey{sender, position}] = len(b.keys)
-			b.keys = append(b.keys, mailboxKey{sender, position})
+			b.empty[mailboxKey{sender, position}] = len(b.empty)
 		}
 	}
-	b.bodies = make([]*buffer.Buffer, len(b.keys))
-	if len(b.keys) == 0 {
+	b.bodies = make([]*buffer.Buffer, len(b.empty))
+	if len(b.empty) == 0 {
 		close(b.complete)
 	}
 	return b
 }
 
-func (b *inbox) getCapacityBytes() int { return len(b.keys) * b.messageBytes }
+func (b *inbox) getCapacityBytes() int {
+	if b.isSummed {
+		return min(len(b.bodies), 2) * b.messageBytes
+	}
+	return len(b.bodies) * b.messageBytes
+}
 
 // deliver takes ownership of body, also when it refuses it.
 func (b *inbox) deliver(key mailboxKey, body *buffer.Buffer) error {
@@ -56,7 +62,15 @@ func (b *inbox) deliver(key mailboxKey, body *buffer.Buffer) error {
 		eraseBuffer(body)
 		return errcode.New(errcode.Invalid, "unexpected or repeated repair message of %d bytes from %s", length, key.sender)
 	}
-	b.bodies[position] = body
+	switch {
+	case !b.isSummed:
+		b.bodies[position] = body
+	case b.bodies[0] == nil:
+		b.bodies = append(b.bodies[:0], body)
+	default:
+		gf64.Add(b.bodies[0].Bytes, body.Bytes)
+		eraseBuffer(body)
+	}
 	delete(b.empty, key)
 	if len(b.empty) == 0 {
 		close(b.complete)
@@ -64,7 +78,7 @@ func (b *inbox) deliver(key mailboxKey, body *buffer.Buffer) error {
 	return nil
 }
 
-// wait returns the messages in the order of the keys. They are valid until erase.
+// wait returns the messages in the order of the senders and positions, or their sum. They are valid until erase.
 func (b *inbox) wait(ctx context.Context) ([][]byte, error) {
 	select {
 	case <-b.complete:

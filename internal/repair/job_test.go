@@ -50,6 +50,12 @@ func newGlobalPlan(config *topology.Config) repair.Plan {
 	return plan
 }
 
+// reduceDimension keeps as many helpers of a global plan as are independent at dimension.
+func reduceDimension(plan *repair.Plan, dimension int) {
+	plan.Dimension, plan.Helpers = dimension, plan.Helpers[:dimension]
+	plan.Processors = repair.SelectProcessors(plan.Helpers, 1)
+}
+
 func newWholeShareJob(plan repair.Plan, segments ...*repairtest.Segment) *repair.Job {
 	var items []repair.Item
 	var descriptors []segment.Descriptor
@@ -98,7 +104,8 @@ func TestGlobalJobRebuildsShares(t *testing.T) {
 		for _, dimension := range fleet.Config.ListDimensions() {
 			t.Run(fmt.Sprintf("forwarded=%t/k=%d", isForwarded, dimension), func(t *testing.T) {
 				plan := newGlobalPlan(fleet.Config)
-				plan.IsForwarded, plan.Dimension = isForwarded, dimension
+				plan.IsForwarded = isForwarded
+				reduceDimension(&plan, dimension)
 				var segments []*repairtest.Segment
 				for _, length := range []int{segment.KeyBlockSize + 16, segment.KeyBlockSize + segment.BlockSize, shareLength} {
 					segments = append(segments, fleet.WriteSegment(dimension, length, plan.Helpers))

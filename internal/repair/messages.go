@@ -64,6 +64,6 @@ var (
 	AbortEndpoint = transport.Endpoint[JobReference, empty]{Method: transport.RepairMethods + 2, Priority: transport.Background}
 	// DeliverEndpoint carries symbols from one participant to another.
 	DeliverEndpoint = transport.Endpoint[Delivery, empty]{Method: transport.RepairMethods + 3, Priority: transport.Background}
-	// ExchangeEndpoint carries one helper's KindKeyPad symbols in the request body, and the other's in the response body.
-	ExchangeEndpoint = transport.Endpoint[Delivery, empty]{Method: transport.RepairMethods + 5, Priority: transport.Background}
+	// ConnectEndpoint opens the connections on which the receiver would deal under a plan.
+	ConnectEndpoint = transport.Endpoint[Plan, empty]{Method: transport.RepairMethods + 6, Priority: transport.Background}
 )

@@ -60,7 +60,7 @@ func NewParticipant(options Options) *Participant {
 	RunEndpoint.Handle(options.Server, p.handleRun)
 	AbortEndpoint.Handle(options.Server, p.handleAbort)
 	StatisticsEndpoint.Handle(options.Server, p.handleStatistics)
-	options.Server.Handle(ExchangeEndpoint.Method, p.handleExchange)
+	ConnectEndpoint.Handle(options.Server, p.handleConnect)
 	options.Server.HandleInline(DeliverEndpoint.Method, p.handleDelivery)
 	return p
 }
@@ -150,7 +150,6 @@ func (p *Participant) abortAttempt(a *attempt) {
 }
 
 func (p *Participant) removeAttempt(a *attempt) {
-	a.keyPadReplies.publish(nil)
 	for _, inbox := range a.inboxes {
 		inbox.erase()
 	}
@@ -161,20 +160,15 @@ func (p *Participant) removeAttempt(a *attempt) {
 	p.reservedBytes -= a.reservedBytes
 }
 
-func (p *Participant) findDeliveryAttempt(request *transport.Request) (*attempt, *Delivery, error) {
+func (p *Participant) handleDelivery(_ context.Context, request *transport.Request) (transport.Response, error) {
 	delivery, err := DeliverEndpoint.DecodeRequest(request.Header)
 	if err != nil {
-		return nil, nil, err
+		return transport.Response{}, err
 	}
 	if delivery.Kind >= kindCount {
-		return nil, nil, errcode.New(errcode.Invalid, "repair message kind %d is not defined", delivery.Kind)
+		return transport.Response{}, errcode.New(errcode.Invalid, "repair message kind %d is not defined", delivery.Kind)
 	}
 	a, err := p.findAttempt(request.Peer, delivery.Job)
-	return a, delivery, err
-}
-
-func (p *Participant) handleDelivery(_ context.Context, request *transport.Request) (transport.Response, error) {
-	a, delivery, err := p.findDeliveryAttempt(request)
 	if err != nil {
 		return transport.Response{}, err
 	}

@@ -40,7 +40,8 @@ func (id JobID) String() string { return hex.EncodeToString(id[:6]) }
 // Plan names the participants of one attempt. A retry needs a new Plan.
 type Plan struct {
 	Dimension int
-	// Helpers hold shares that determine those of Targets. No share index occurs twice in the two lists.
+	// Helpers hold linearly independent shares that determine those of Targets. No share index occurs twice in the two
+	// lists. Each helper deals key pads to the helpers before it and to the targets.
 	Helpers, Targets []topology.ServerID
 	// Processors holds the processing node of each helping group, which is one of its helpers.
 	Processors []topology.ServerID
@@ -61,7 +62,7 @@ type Plan struct {
 }
 
 // ComputeID returns the hash of the plan.
-func (p *Plan) ComputeID() JobID { return computeHash("coset repair plan v1", p) }
+func (p *Plan) ComputeID() JobID { return computeHash("coset repair plan v2", p) }
 
 // ListParticipants returns every server with a role, once, in ascending order.
 func (p *Plan) ListParticipants() []topology.ServerID {

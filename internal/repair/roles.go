@@ -8,60 +8,12 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/gf64"
-	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// dealPads draws uniformly random words of C(k) and sends each helper and target its own index's symbols.
-func (a *attempt) dealPads(ctx context.Context, kind Kind, length int) error {
-	indexes := a.plan.helperIndexes.Union(a.plan.targetIndexes)
-	if err := a.admitWork(ctx, kind, work{cpuSeconds: float64(a.plan.code.GetColumnRank(indexes)*length) * entropyByteCost}); err != nil {
-		return err
-	}
-	storage, words := allocateSlices(len(a.plan.receivers), length)
-	defer eraseBuffer(storage)
-	sampler := a.plan.code.NewSampler(indexes)
-	if err := sampler.Sample(words, a.participant.options.Entropy); err != nil {
-		return err
-	}
-	if kind == KindKeyPad {
-		a.reserveKeyPadReplies(words)
-	}
-	return a.sendSymbols(ctx, kind, a.plan.receivers, words)
-}
-
-// extractPad returns this server's symbols of the job's pads: key blocks first, then data blocks.
-//
-// The key pad is the sum of all helpers' words, which no proper subset of the helpers knows. The data pads are the
-// extractor's outputs, which no RandomCount dealers know.
-func (a *attempt) extractPad(ctx context.Context) (*buffer.Buffer, error) {
-	plan := a.plan
-	keyWords, err := a.inboxes[KindKeyPad].wait(ctx)
-	if err != nil {
-		return nil, err
-	}
-	dataWords, err := a.inboxes[KindDataPad].wait(ctx)
-	if err != nil {
-		return nil, err
-	}
-	pad := buffer.Get(plan.KeyBytes + plan.padCount*plan.dealtBytes)
-	if plan.KeyBytes > 0 {
-		gf64.Sum(pad.Bytes[:plan.KeyBytes], keyWords)
-	}
-	if plan.DataBytes > 0 {
-		extractor := mrlrc.NewExtractor(len(plan.Dealers), plan.code.GetRandomCount())
-		extractor.Apply(splitBytes(pad.Bytes[plan.KeyBytes:], plan.padCount, plan.dealtBytes), dataWords)
-	}
-	a.inboxes[KindKeyPad].erase()
-	a.inboxes[KindDataPad].erase()
-	clear(pad.Bytes[a.getJobBytes():])
-	pad.Bytes = pad.Bytes[:a.getJobBytes()]
-	return pad, nil
-}
-
 // blindShares sends share + pad to the group's processing node.
 func (a *attempt) blindShares(ctx context.Context) error {
-	if err := a.admitWork(ctx, KindBlindedShare, a.getDiskWork()); err != nil {
+	if err := a.admitStep(ctx, shareReading, 1, work{diskBytes: a.getJobBytes()}); err != nil {
 		return err
 	}
 	shares := buffer.Get(a.getJobBytes())
@@ -82,7 +34,7 @@ func (a *attempt) blindShares(ctx context.Context) error {
 // aggregateShares combines the group's blinded shares into one masked value per target.
 func (a *attempt) aggregateShares(ctx context.Context) error {
 	plan := a.plan
-	matrix, err := a.getGroupMatrix()
+	matrix, err := plan.selectRepairColumns(listGroupMembers(plan.helpers, a.self.Group))
 	if err != nil {
 		return err
 	}
@@ -108,21 +60,20 @@ func (a *attempt) aggregateShares(ctx context.Context) error {
 	return a.sendSymbols(ctx, KindAggregate, plan.targets, sums)
 }
 
-// getGroupMatrix returns the columns of the repair matrix that belong to this group's helpers.
-func (a *attempt) getGroupMatrix() (*gf64.Matrix, error) {
-	rows, err := a.plan.code.GetRepairCoefficients(a.plan.helperIndexes, a.plan.targetIndexes)
+// selectRepairColumns returns the columns of the repair matrix that belong to helpers, in their order.
+func (p *validPlan) selectRepairColumns(helpers []topology.ServerID) (*gf64.Matrix, error) {
+	rows, err := p.code.GetRepairCoefficients(p.helperIndexes, p.targetIndexes)
 	if err != nil {
 		return nil, err
 	}
-	var coefficients []uint64
-	for _, row := range rows {
-		for column, helper := range a.plan.helpers {
-			if helper.Group == a.self.Group {
-				coefficients = append(coefficients, row[column])
-			}
+	coefficients := make([]uint64, len(rows)*len(helpers))
+	for position, helper := range helpers {
+		column := slices.Index(p.helpers, helper)
+		for rowIndex, row := range rows {
+			coefficients[rowIndex*len(helpers)+position] = row[column]
 		}
 	}
-	return gf64.NewMatrix(len(rows), len(coefficients)/len(rows), coefficients), nil
+	return gf64.NewMatrix(len(rows), len(helpers), coefficients), nil
 }
 
 // unblindShares removes the pad from the sum of the masked values and stores the result. A failure to store is
@@ -133,15 +84,13 @@ func (a *attempt) unblindShares(ctx context.Context, outcome *Outcome) error {
 		return err
 	}
 	defer eraseBuffer(shares)
-	aggregates, err := a.inboxes[KindAggregate].wait(ctx)
+	aggregateSum, err := a.inboxes[KindAggregate].wait(ctx)
 	if err != nil {
 		return err
 	}
-	for _, aggregate := range aggregates {
-		gf64.Add(shares.Bytes, aggregate)
-	}
+	gf64.Add(shares.Bytes, aggregateSum[0])
 	a.inboxes[KindAggregate].erase()
-	if err := a.admitWork(ctx, KindAggregate, a.getDiskWork()); err != nil {
+	if err := a.admitStep(ctx, shareWriting, 1, work{diskBytes: a.getJobBytes()}); err != nil {
 		return err
 	}
 	if err := a.storeShares(shares.Bytes); err != nil {

@@ -40,11 +40,12 @@ func TestHelperRejectsForgedPlan(t *testing.T) {
 		{"unknown target", "not in configuration", func(j *repair.Job) { j.Plan.Targets[0] = getServer(0, 5) }},
 		{"no target", "at least one", func(j *repair.Job) { j.Plan.Targets = nil }},
 		{"too few helpers", "do not determine", func(j *repair.Job) { j.Plan.Helpers = j.Plan.Helpers[:config.Dimension-1] }},
+		{"dependent helpers", "independent helpers", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, getServer(1, 0)) }},
 		{"processing node that is no helper", "not a helper", func(j *repair.Job) { j.Plan.Processors[0] = getServer(9, 0) }},
 		{"two processing nodes in a group", "only one", func(j *repair.Job) { j.Plan.Processors = append(j.Plan.Processors, j.Plan.Helpers[0]) }},
 		{"group without a processing node", "no processing node", func(j *repair.Job) { j.Plan.Processors = j.Plan.Processors[1:] }},
 		{"dimension outside the configuration", "signed configuration", func(j *repair.Job) { j.Plan.Dimension = 3 }},
-		{"dimension below the share's", "has dimension 14", func(j *repair.Job) { j.Plan.Dimension = config.ListDimensions()[1] }},
+		{"dimension below the share's", "has dimension 14", func(j *repair.Job) { reduceDimension(&j.Plan, config.ListDimensions()[1]) }},
 		{"key block under the data pad", "key bytes", func(j *repair.Job) { j.Plan.DataBytes += j.Plan.KeyBytes; j.Plan.KeyBytes = 0 }},
 		{"urgency above the limit", "urgency", func(j *repair.Job) { j.Plan.Urgency = repair.MaxUrgency + 1 }},
 		{"negative length", "key bytes", func(j *repair.Job) { j.Plan.DataBytes = -8 }},
@@ -125,30 +126,4 @@ func TestProcessorsRotate(t *testing.T) {
 		}
 	}
 	require.Len(t, selected, len(helpers))
-}
-
-func TestKeyPadIsExchangedOnce(t *testing.T) {
-	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
-	plan := newLocalPlan(fleet.Config)
-	job := newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers))
-	coordinator, helper := fleet.Nodes[getServer(0, 0)].Client, getServer(0, 3)
-	id := job.Plan.ComputeID()
-	// The others are only prepared, so the helper keeps running until the test ends.
-	for _, server := range plan.ListParticipants() {
-		_, err := repair.PrepareEndpoint.Call(t.Context(), coordinator, server, job)
-		require.NoError(t, err)
-	}
-	coordinator.Go(t.Context(), helper, &transport.Call{Request: repair.RunEndpoint.NewMessage(&repair.JobReference{Job: id}, nil)}, make(chan *transport.Call, 1))
-	exchange := func(caller topology.ServerID) ([]byte, error) {
-		message := repair.ExchangeEndpoint.NewMessage(&repair.Delivery{Job: id}, make([]byte, segment.KeyBlockSize))
-		response, err := fleet.Nodes[caller].Client.Call(t.Context(), helper, message)
-		return response.Body.GetBytes(), err
-	}
-	symbols, err := exchange(getServer(0, 1))
-	require.NoError(t, err)
-	require.Len(t, symbols, segment.KeyBlockSize)
-	for _, caller := range []topology.ServerID{getServer(0, 1), plan.Targets[0], getServer(1, 1)} {
-		_, err = exchange(caller)
-		require.ErrorIs(t, err, errcode.ErrNotFound)
-	}
 }

@@ -3,8 +3,8 @@ package repair
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
-	"slices"
 	"sync"
 
 	"github.com/tinmoor/coset/internal/buffer"
@@ -20,21 +20,34 @@ type unreachableError struct {
 
 func (e *unreachableError) Error() string { return fmt.Sprintf("send to %s: %v", e.server, e.cause) }
 
-// admitWork waits for the server's budgets.
-func (a *attempt) admitWork(ctx context.Context, kind Kind, step work) error {
-	class := globalAggregation
-	switch {
-	case a.plan.isLocal:
-		class = localWork
-	case kind == KindKeyPad:
-		class = globalKeyDealing
-	case kind == KindDataPad:
-		class = globalDataDealing
-	}
-	return a.participant.options.Budget.admitWork(ctx, class, a.plan.Urgency, step)
+var sendingStages = [kindCount]stage{
+	KindKeyPad: keySending, KindDataPad: dataSending, KindBlindedShare: blindedSending,
+	KindPartialSum: aggregateSending, KindAggregate: aggregateSending,
 }
 
-// sendSymbols sends each bodies[i] that is not nil to receivers[i], once, and waits until all have been accepted.
+// admitStep waits for the server's budgets before one of its stepCount steps in current. step holds the bytes.
+func (a *attempt) admitStep(ctx context.Context, current stage, stepCount int, step work) error {
+	class := helperWork
+	if current == dataDrawing || current == dataSending {
+		class = dealerWork
+	}
+	step.cpuSeconds = a.costs[current] / float64(stepCount)
+	return a.participant.options.Budget.admitWork(ctx, a.plan.selectClass(class), step)
+}
+
+// rotateRandomly iterates over servers from a random position, so that no receiver is the first of all senders.
+func rotateRandomly(servers []topology.ServerID) iter.Seq2[int, topology.ServerID] {
+	return func(yield func(int, topology.ServerID) bool) {
+		first := rand.N(max(1, len(servers)))
+		for step := range servers {
+			if position := (first + step) % len(servers); !yield(position, servers[position]) {
+				return
+			}
+		}
+	}
+}
+
+// sendSymbols sends each bodies[i] to receivers[i], once, and waits until all have been accepted.
 // The transport verifies each receiver's certificate before it sends a byte.
 func (a *attempt) sendSymbols(ctx context.Context, kind Kind, receivers []topology.ServerID, bodies [][]byte) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -43,49 +56,29 @@ func (a *attempt) sendSymbols(ctx context.Context, kind Kind, receivers []topolo
 	var pending sync.WaitGroup
 	handleReply := func(call *transport.Call) {
 		defer pending.Done()
-		err := call.Err
-		if err == nil && call.Request.Method == ExchangeEndpoint.Method {
-			err = a.inboxes[KindKeyPad].deliver(mailboxKey{sender: call.Server}, call.Response.Body)
-		} else {
-			call.Response.Body.Release()
-		}
-		if err != nil {
-			cancel(&unreachableError{call.Server, err})
+		call.Response.Body.Release()
+		if call.Err != nil {
+			cancel(&unreachableError{call.Server, call.Err})
 		}
 	}
-	// Senders begin at different receivers, so that no receiver gets all its messages at once.
-	first := rand.N(len(receivers))
-	for step := 0; step < len(receivers) && ctx.Err() == nil; step++ {
-		position := (first + step) % len(receivers)
-		receiver, body, delivery := receivers[position], bodies[position], Delivery{Job: a.id, Kind: kind}
+	for position, receiver := range rotateRandomly(receivers) {
+		body, delivery := bodies[position], Delivery{Job: a.id, Kind: kind}
 		if kind == KindPartialSum {
 			delivery.Position = position
 		}
 		switch {
-		case body == nil:
+		case ctx.Err() != nil:
 		case receiver == a.self:
 			if err := a.inboxes[kind].deliver(mailboxKey{a.self, delivery.Position}, cloneToBuffer(body)); err != nil {
 				cancel(err)
 			}
-		case a.admitMessage(ctx, kind, receiver, len(body)) == nil:
-			message := DeliverEndpoint.NewMessage(&delivery, body)
-			if kind == KindKeyPad && slices.Contains(a.plan.helpers, receiver) {
-				message.Method = ExchangeEndpoint.Method
-			}
+		case a.admitStep(ctx, sendingStages[kind], len(receivers), work{networkBytes: len(body)}) == nil:
 			pending.Add(1)
-			a.participant.options.Client.Go(ctx, receiver, &transport.Call{Request: message, OnDone: handleReply}, nil)
+			a.participant.options.Client.Go(ctx, receiver, &transport.Call{Request: DeliverEndpoint.NewMessage(&delivery, body), OnDone: handleReply}, nil)
 		}
 	}
 	pending.Wait()
 	return context.Cause(ctx)
-}
-
-func (a *attempt) admitMessage(ctx context.Context, kind Kind, receiver topology.ServerID, length int) error {
-	step := work{cpuSeconds: messageCost + float64(length)*sentByteCost, networkBytes: length}
-	if load := a.participant.options.Client.GetLoad(receiver); !load.IsConnected && load.PendingCallCount == 0 {
-		step.cpuSeconds += dialCost
-	}
-	return a.admitWork(ctx, kind, step)
 }
 
 func cloneToBuffer(data []byte) *buffer.Buffer {

@@ -31,11 +31,6 @@ func (a *attempt) splitRanges(symbols []byte) iter.Seq2[int, itemRange] {
 	}
 }
 
-// getDiskWork returns the cost of reading or writing the items' ranges.
-func (a *attempt) getDiskWork() work {
-	return work{cpuSeconds: float64(len(a.items))*diskRangeCost + float64(a.getJobBytes())*diskByteCost, diskBytes: a.getJobBytes()}
-}
-
 // checkStoredShares rejects a plan whose dimension or lengths differ from this helper's shares.
 // A pad of a lower dimension would not hide the share.
 func (a *attempt) checkStoredShares() error {

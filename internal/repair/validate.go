@@ -19,6 +19,8 @@ type validPlan struct {
 	// helpers, targets and receivers (their union) are in ascending order of share index.
 	helpers, targets, receivers []topology.ServerID
 	isLocal                     bool
+	// width is the result of GetWidth.
+	width float64
 	// padCount is the number of pads that one symbol from every dealer yields.
 	padCount int
 	// dealtBytes is the length of a dealer's message: padCount of these cover DataBytes.
@@ -38,11 +40,16 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 		return nil, newPlanError("urgency %d; expected 0 to %d", plan.Urgency, MaxUrgency)
 	}
 	valid := &validPlan{Plan: plan, code: code, isLocal: NewDealerRule(config, plan).IsLocal}
+	valid.width = GetWidth(config, valid.isLocal)
 	if err := valid.resolveIndexes(config); err != nil {
 		return nil, err
 	}
 	if !code.CanDetermine(valid.helperIndexes, valid.targetIndexes) {
 		return nil, newPlanError("helpers %v do not determine targets %v", valid.helperIndexes, valid.targetIndexes)
+	}
+	// Key pads are words of C(k) only if the symbols of the helpers can be chosen freely.
+	if rank := code.GetColumnRank(valid.helperIndexes); rank != len(plan.Helpers) {
+		return nil, newPlanError("%d helpers have rank %d; expected independent helpers", len(plan.Helpers), rank)
 	}
 	if err := validateProcessors(plan); err != nil {
 		return nil, err
@@ -63,6 +70,14 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	valid.padCount = len(plan.Dealers) - config.RandomCount
 	valid.dealtBytes = (plan.DataBytes/gf64.SymbolSize + valid.padCount - 1) / valid.padCount * gf64.SymbolSize
 	return valid, nil
+}
+
+// selectClass returns the class of a role's work, given its class in a global job.
+func (p *validPlan) selectClass(globalClass workClass) workClass {
+	if p.isLocal {
+		return localWork
+	}
+	return globalClass
 }
 
 // resolveIndexes rejects a repeated share index: two servers with one index would blind with the same pad symbol.

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,18 +57,12 @@ func (p *penalties) has(server topology.ServerID, now time.Duration) bool {
 	return exists && now < endTime.(time.Duration)
 }
 
-var cancelledContext = func() context.Context {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	return ctx
-}()
-
 // getLoad returns the transport's view of server. For an unreachable one it starts a dial, subject
 // to the transport's backoff, because an avoided server gets no call that would show its return.
 func (e *Engine) getLoad(server topology.ServerID) transport.Load {
 	load := e.Transport.GetLoad(server)
 	if load.IsDown {
-		_ = e.Transport.Connect(cancelledContext, server, transport.Interactive)
+		e.Transport.StartDial(server, transport.Interactive)
 	}
 	return load
 }

@@ -31,7 +31,7 @@ type ClientOptions struct {
 	// StallTimeout ends a dial, or a connection whose server owes a response and answers no ping.
 	// The default is 8 seconds.
 	StallTimeout time.Duration
-	// IdleTimeout closes an unused connection. The default is 30 seconds for a server and 5 minutes for a lab client.
+	// IdleTimeout closes an unused connection. The default is 2 minutes for a server and 5 minutes for a lab client.
 	IdleTimeout time.Duration
 	// BackgroundDialRate limits the dials per second that only Background messages wait for. The default is 200.
 	BackgroundDialRate int
@@ -58,7 +58,7 @@ func NewClient(options ClientOptions) *Client {
 	}
 	idleTimeout := 5 * time.Minute
 	if options.Credentials.GetSelf().IsServer() {
-		idleTimeout = 30 * time.Second
+		idleTimeout = 2 * time.Minute
 	}
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, idleTimeout)
 	options.StallTimeout = cmp.Or(options.StallTimeout, 8*time.Second)
@@ -172,6 +172,12 @@ func (c *Client) Connect(ctx context.Context, server topology.ServerID, priority
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// StartDial opens a connection to server unless there is one, subject to the backoff after a failure. It returns at once.
+func (c *Client) StartDial(server topology.ServerID, priority Priority) {
+	// A later call reports the failure.
+	_ = c.useConnection(server, priority, func(*clientConnection) error { return nil })
 }
 
 // useConnection calls use with the connection to server, under the remote's mutex.

@@ -79,6 +79,8 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 		return nil, nil, err
 	}
 	config := configureTLS(client.options.Credentials.NewClientTLSConfig(server))
+	// Of the hybrid key exchanges, crypto/tls computes this one fastest.
+	config.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768}
 	config.ClientSessionCache = client.sessionCache
 	// The name is only the key of the session cache. A session keeps the certificate that it began with,
 	// so a renewed certificate needs another key.

@@ -20,9 +20,9 @@ type Limiter struct {
 	updatedAt time.Time
 }
 
-// Admit adds leadingCost to the debt, waits until the debt is at most tolerance, and then adds trailingCost, which
+// Admit adds leadingCost to the debt, waits until the rate covers the debt within minPause, and then adds trailingCost, which
 // delays only later callers. getRate returns cost units per second, or 0 for no limit. Callers take turns in order.
-func (l *Limiter) Admit(ctx context.Context, leadingCost, trailingCost, tolerance float64, getRate func() float64) error {
+func (l *Limiter) Admit(ctx context.Context, leadingCost, trailingCost float64, minPause time.Duration, getRate func() float64) error {
 	l.initialize.Do(func() { l.turn = make(chan struct{}, 1) })
 	select {
 	case l.turn <- struct{}{}:
@@ -37,7 +37,7 @@ func (l *Limiter) Admit(ctx context.Context, leadingCost, trailingCost, toleranc
 			return nil
 		}
 		l.debt, l.updatedAt = max(0, l.debt-now.Sub(l.updatedAt).Seconds()*rate)+addedCost, now
-		if l.debt <= tolerance {
+		if l.debt <= rate*minPause.Seconds() {
 			l.debt += trailingCost
 			return nil
 		}

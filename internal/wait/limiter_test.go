@@ -19,13 +19,13 @@ func TestLimiterFollowsRate(t *testing.T) {
 			}
 			return 8
 		}
-		requireAdmissionAt := func(expected time.Duration, leadingCost, trailingCost, tolerance float64) {
+		requireAdmissionAt := func(expected time.Duration, leadingCost, trailingCost float64, minPause time.Duration) {
 			t.Helper()
-			require.NoError(t, limiter.Admit(t.Context(), leadingCost, trailingCost, tolerance, getRate))
+			require.NoError(t, limiter.Admit(t.Context(), leadingCost, trailingCost, minPause, getRate))
 			require.Equal(t, expected, time.Since(start))
 		}
 		requireAdmissionAt(0, 0, 16, 0)
-		requireAdmissionAt(0, 0, 0, 16)
+		requireAdmissionAt(0, 0, 0, 2*time.Second)
 		requireAdmissionAt(3*time.Second, 8, 0, 0)
 		time.Sleep(7 * time.Second)
 		requireAdmissionAt(11*time.Second, 8, 1e6, 0)

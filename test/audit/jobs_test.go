@@ -84,7 +84,7 @@ func (c *campaign) runRepair(plan repair.Plan) {
 func (c *campaign) runAbortedAttempt(plan repair.Plan) {
 	ctx, cancel := context.WithCancel(c.Context())
 	defer cancel()
-	padMessageCount := (len(plan.Helpers) + len(plan.Dealers)) * (len(plan.Helpers) + len(plan.Targets) - 1)
+	padMessageCount := len(plan.Helpers)*(len(plan.Helpers)-1)/2 + len(plan.Helpers)*len(plan.Targets) + len(plan.Dealers)*(len(plan.Helpers)+len(plan.Targets)-1)
 	count := padMessageCount + c.random.IntN(len(plan.Helpers)-len(plan.Processors)+1)
 	if c.random.IntN(3) == 0 {
 		count = 1 + c.random.IntN(padMessageCount)

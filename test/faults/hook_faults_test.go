@@ -93,13 +93,15 @@ type repairStep struct {
 func (c *faultCluster) listRepairSteps() []repairStep {
 	prepare, run, deliver := repair.PrepareEndpoint.Method, repair.RunEndpoint.Method, repair.DeliverEndpoint.Method
 	steps := []repairStep{
+		{"coordinator requests connections", hook.Step{Method: repair.ConnectEndpoint.Method, IsOutgoing: true}},
+		{"participant opens connections", hook.Step{Method: repair.ConnectEndpoint.Method}},
 		{"coordinator prepares", hook.Step{Method: prepare, IsOutgoing: true}},
 		{"participant is prepared", hook.Step{Method: prepare}},
 		{"participant confirms", hook.Step{Method: prepare, IsOutgoing: true, IsResponse: true}},
 		{"coordinator starts the job", hook.Step{Method: run, IsOutgoing: true}},
 		{"participant starts", hook.Step{Method: run}},
-		{"helper sends a key pad", hook.Step{Method: repair.ExchangeEndpoint.Method, IsOutgoing: true}},
-		{"helper receives a key pad", hook.Step{Method: repair.ExchangeEndpoint.Method}},
+		{"helper sends a key pad", hook.Step{Method: deliver, IsOutgoing: true, Kind: repair.KindKeyPad}},
+		{"helper or target receives a key pad", hook.Step{Method: deliver, Kind: repair.KindKeyPad}},
 		{"dealer sends a pad", hook.Step{Method: deliver, IsOutgoing: true, Kind: repair.KindDataPad}},
 		{"helper or target receives a pad", hook.Step{Method: deliver, Kind: repair.KindDataPad}},
 		{"helper sends its blinded share", hook.Step{Method: deliver, IsOutgoing: true, Kind: repair.KindBlindedShare}},

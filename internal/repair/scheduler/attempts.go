@@ -23,13 +23,14 @@ const (
 )
 
 // runJob rebuilds ranges, from which it removes the segments that a helper has lost since the probe.
-// Every attempt has a new plan, which avoids the servers that failed before.
-func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges) error {
+// job is the first attempt. Every other has a new plan, which avoids the servers that failed before.
+func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges, job *repair.Job) (err error) {
 	start, failureCount := time.Now(), 0
-	for delay := attemptDelay; ranges.byteCount > 0; delay = min(2*delay, maxAttemptDelay) {
-		job, err := s.planJob(task, batch, ranges, failureCount)
-		if err != nil {
-			return err
+	for delay := attemptDelay; ranges.byteCount > 0; delay, job = min(2*delay, maxAttemptDelay), nil {
+		if job == nil {
+			if job, err = s.planJob(task, batch, ranges, failureCount); err != nil {
+				return err
+			}
 		}
 		if err = repair.RunJob(ctx, s.options.Client, job); err == nil || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())

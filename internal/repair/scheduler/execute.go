@@ -105,14 +105,23 @@ func (s *Scheduler) runBatch(ctx context.Context, task *task, batch *batch) erro
 
 func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error {
 	jobs, jobContext := errgroup.WithContext(ctx)
+	// The first job with key blocks and the first with data blocks each need connections.
+	hasKeyJob, hasDataJob := false, false
 	for ranges := range batch.splitJobs {
 		weight := max(ranges.byteCount, s.maxRunningBytes/maxRunningJobCount)
-		if err := s.admitJob(jobContext, batch, ranges, weight); err != nil {
+		job, err := s.admitJob(jobContext, task, batch, ranges, weight)
+		if err != nil {
 			return cmp.Or(jobs.Wait(), err)
 		}
+		if hasKeys, hasData := job.Plan.KeyBytes > 0, job.Plan.DataBytes > 0; hasKeys && !hasKeyJob || hasData && !hasDataJob {
+			hasKeyJob, hasDataJob = hasKeyJob || hasKeys, hasDataJob || hasData
+			repair.OpenConnections(jobContext, s.options.Client, &job.Plan)
+		}
+		// An ended context fails the job below.
+		_ = s.admitCost(jobContext, task, batch, repair.EstimateCost(s.options.Credentials.GetConfig(), job))
 		jobs.Go(func() error {
 			defer s.jobBytes.Release(weight)
-			err := s.runJob(jobContext, task, batch, ranges)
+			err := s.runJob(jobContext, task, batch, ranges, job)
 			if err == nil {
 				s.recordJob(task, ranges.byteCount*int64(batch.targets.Count()))
 			}
@@ -122,17 +131,33 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 	return jobs.Wait()
 }
 
-// admitJob waits for the operator's limits and this server's budget, and acquires the job's weight.
-func (s *Scheduler) admitJob(ctx context.Context, batch *batch, ranges *jobRanges, weight int64) error {
+// admitJob waits for the operator's limits and for the CPU time of the earlier jobs, acquires weight, and plans the first attempt.
+func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges, weight int64) (*repair.Job, error) {
 	rebuiltBytes := ranges.byteCount * int64(batch.targets.Count())
 	if err := s.rateLimiter.Admit(ctx, 0, float64(rebuiltBytes), 0, func() float64 { return float64(s.getLimits().BytesPerSecond) }); err != nil {
-		return err
+		return nil, err
 	}
-	if err := s.options.Budget.AdmitCoordination(ctx, batch.members.Union(batch.others).Union(batch.targets).Count()); err != nil {
-		return err
+	if err := s.admitCost(ctx, task, batch, 0); err != nil {
+		return nil, err
 	}
 	if s.getLimits().Paused {
-		return errPaused
+		return nil, errPaused
 	}
-	return s.jobBytes.Acquire(ctx, weight)
+	if err := s.jobBytes.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	job, err := s.planJob(task, batch, ranges, 0)
+	if err != nil {
+		s.jobBytes.Release(weight)
+	}
+	return job, err
+}
+
+// admitCost starts jobs no faster than their participants may complete them, so that few hold memory at once.
+func (s *Scheduler) admitCost(ctx context.Context, task *task, batch *batch, cpuSeconds float64) error {
+	limiter := &task.jobLimiter
+	if batch.others.IsEmpty() {
+		limiter = &s.localJobLimiter
+	}
+	return s.options.Budget.AdmitCoordination(ctx, limiter, cpuSeconds)
 }

@@ -70,6 +70,8 @@ type Scheduler struct {
 	suspects        suspects
 	// rateLimiter applies the operator's limit.
 	rateLimiter wait.Limiter
+	// localJobLimiter spaces the local jobs of all tasks, which have the same participants.
+	localJobLimiter wait.Limiter
 
 	// mutex guards the fields below and the mutable fields of every task.
 	mutex   sync.Mutex

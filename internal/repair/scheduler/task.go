@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -41,6 +42,8 @@ type task struct {
 	rotation int
 	// variation changes the helpers and dealers after a fingerprint mismatch.
 	variation uint64
+	// jobLimiter spaces the global jobs.
+	jobLimiter wait.Limiter
 }
 
 func (t *task) isMove() bool { return t.source.ID != t.destination.ID }

@@ -1,0 +1,54 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// The handshakes of a global repair cost more than a batch of small files does. They precede the jobs, so that
+// no pad or reservation waits for them and no failure undoes them.
+
+// OpenConnections makes the helpers and dealers of plan connect to the servers to which they deal, within their
+// budgets. It ignores failures: a job dials whatever is still missing, and reports whom it cannot reach.
+func OpenConnections(ctx context.Context, client *transport.Client, plan *Plan) {
+	ctx, cancel := context.WithTimeout(ctx, MaxJobDuration)
+	defer cancel()
+	message := ConnectEndpoint.NewMessage(plan, nil)
+	getMessage := func(topology.ServerID) transport.Message { return message }
+	_ = callParticipants(ctx, client, plan.ListParticipants(), getMessage, func(*transport.Call) error { return nil })
+}
+
+func (p *Participant) handleConnect(ctx context.Context, peer *identity.Peer, request *Plan) (*empty, error) {
+	if err := peer.RequireServer(); err != nil {
+		return nil, err
+	}
+	plan, err := validatePlan(p.options.Credentials.GetConfig(), request)
+	if err != nil {
+		return nil, err
+	}
+	self := p.options.Credentials.GetSelf().Server
+	var receivers []topology.ServerID
+	class := helperWork
+	switch {
+	case slices.Contains(plan.Dealers, self):
+		receivers, class = plan.receivers, dealerWork
+	case slices.Contains(plan.Helpers, self) && plan.KeyBytes > 0:
+		receivers = plan.listKeyReceivers(self)
+	}
+	costs := plan.estimateStageCosts(0)
+	step := work{cpuSeconds: (costs[keyConnecting] + costs[dataConnecting]) / float64(len(receivers))}
+	for _, receiver := range rotateRandomly(receivers) {
+		if receiver == self || p.options.Client.GetLoad(receiver).IsConnected {
+			continue
+		}
+		if err := p.options.Budget.admitWork(ctx, plan.selectClass(class), step); err != nil {
+			return nil, err
+		}
+		p.options.Client.StartDial(receiver, transport.Background)
+	}
+	return &empty{}, nil
+}
