@@ -14,7 +14,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -37,9 +36,6 @@ const (
 	MaxGroupCount = 100
 	// DefaultBasePort is below the ephemeral ports of Linux, even with MaxGroupCount groups.
 	DefaultBasePort = 20000
-
-	// repairCPUFraction is the part of the machine that is divided among the servers' repair_cpu_share.
-	repairCPUFraction = 0.1
 
 	faultFileName = "partition-table"
 	pidFileName   = "pid"
@@ -128,8 +124,6 @@ func Provision(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	settings := map[string]any{"pid_file": pidFileName, "network_fault_file": "../../" + faultFileName}
-	// The default assumes that a server has its cores to itself.
-	settings["repair_cpu_share"] = repairCPUFraction * float64(runtime.NumCPU()) / float64(len(servers))
 	maps.Copy(settings, options.ServerSettings)
 	issuer, err := provision.InitCluster(cluster.directory, provision.ClusterPlan{Servers: servers, Timing: DefaultTiming, ServerSettings: settings}, provision.Options{})
 	if err != nil {

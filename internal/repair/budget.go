@@ -16,8 +16,8 @@ const (
 	minPause = 15 * time.Millisecond
 	// clientIdleTimeout is the time without a client request after which repair has no CPU limit.
 	clientIdleTimeout = 5 * time.Second
-	// defaultCPUFraction of the process's cores is the default of Budget.MinCPUShare.
-	defaultCPUFraction = 0.05
+	// defaultCPUFraction of a machine's cores is the sum of its servers' default Budget.MinCPUShare.
+	defaultCPUFraction = 0.1
 	// lowestCPUShare is the lowest Budget.MinCPUShare, at which the largest job still ends in time.
 	lowestCPUShare = 0.005
 	// While clients are active, the CPU share grows or shrinks by one step per adjustmentInterval.
@@ -59,6 +59,8 @@ type work struct {
 type Budget struct {
 	// MinCPUShare is the number of cores that repair gets however busy clients keep the server. Zero selects the default.
 	MinCPUShare float64
+	// MachineServerCount is the number of servers that share this machine's cores. Zero means 1.
+	MachineServerCount int
 	// NetworkRate limits the bytes that repair sends per second, and DiskRate those that it reads and writes.
 	// Zero means no limit; any other value counts as at least MinByteRate.
 	NetworkRate, DiskRate int64
@@ -113,7 +115,8 @@ func (b *Budget) getCPUShare() float64 {
 
 func (b *Budget) adjustShare(elapsed time.Duration) {
 	coreCount := float64(runtime.GOMAXPROCS(0))
-	minCPUShare := max(lowestCPUShare, cmp.Or(b.MinCPUShare, defaultCPUFraction*coreCount))
+	ownCoreCount := min(coreCount, float64(runtime.NumCPU())/float64(max(1, b.MachineServerCount)))
+	minCPUShare := max(lowestCPUShare, cmp.Or(b.MinCPUShare, defaultCPUFraction*ownCoreCount))
 	isMachineBusy := b.ReadUtilization != nil && b.ReadUtilization() > maxUtilization
 	areReadsSlow := b.readCount > 0 && b.latencySum/time.Duration(b.readCount) > time.Duration(latencyFactor*float64(b.usualLatency))+latencySlack
 	switch {

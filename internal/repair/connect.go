@@ -14,12 +14,12 @@ import (
 
 // OpenConnections makes the helpers and dealers of plan connect to the servers to which they deal, within their
 // budgets. It ignores failures: a job dials whatever is still missing, and reports whom it cannot reach.
-func OpenConnections(ctx context.Context, client *transport.Client, plan *Plan) {
+func (c Coordinator) OpenConnections(ctx context.Context, plan *Plan) {
 	ctx, cancel := context.WithTimeout(ctx, MaxJobDuration)
 	defer cancel()
 	message := ConnectEndpoint.NewMessage(plan, nil)
 	getMessage := func(topology.ServerID) transport.Message { return message }
-	_ = callParticipants(ctx, client, plan.ListParticipants(), getMessage, func(*transport.Call) error { return nil })
+	_ = c.callParticipants(ctx, plan.ListParticipants(), 0, getMessage, func(*transport.Call) error { return nil })
 }
 
 func (p *Participant) handleConnect(ctx context.Context, peer *identity.Peer, request *Plan) (*empty, error) {
@@ -45,7 +45,7 @@ func (p *Participant) handleConnect(ctx context.Context, peer *identity.Peer, re
 		if receiver == self || p.options.Client.GetLoad(receiver).IsConnected {
 			continue
 		}
-		if err := p.options.Budget.admitWork(ctx, plan.selectClass(class), step); err != nil {
+		if err := p.options.Budget.admitWork(ctx, class, step); err != nil {
 			return nil, err
 		}
 		p.options.Client.StartDial(receiver, transport.Background)

@@ -27,26 +27,34 @@ func (e *JobError) Error() string { return fmt.Sprintf("repair participant %s: %
 // Unwrap returns Cause.
 func (e *JobError) Unwrap() error { return e.Cause }
 
+// Coordinator starts jobs on their participants.
+type Coordinator struct {
+	// Client must have a server's certificate.
+	Client *transport.Client
+	// AdmitCall, if set, may block before each call that names itemCount items, so that the participants do not all wake at once.
+	AdmitCall func(ctx context.Context, server topology.ServerID, itemCount int)
+}
+
 // RunJob prepares job on all its participants and runs it. When it returns nil, every target has stored its
 // ranges, and the shares that these complete are durable. A failure is a *JobError and aborts all participants;
-// a retry needs a new Job. client must have a server's certificate.
-func RunJob(ctx context.Context, client *transport.Client, job *Job) error {
+// a retry needs a new Job.
+func (c Coordinator) RunJob(ctx context.Context, job *Job) error {
 	participants := job.Plan.ListParticipants()
 	reference := &JobReference{Job: job.Plan.ComputeID()}
-	err := prepareJob(ctx, client, job, participants)
+	err := c.prepareJob(ctx, job, participants)
 	if err == nil {
-		err = startJob(ctx, client, reference, participants)
+		err = c.startJob(ctx, reference, participants)
 	}
 	if err != nil {
 		for _, server := range participants {
 			// A participant that misses the message ends the job after startTimeout.
-			_ = AbortEndpoint.Send(client, server, reference)
+			_ = AbortEndpoint.Send(c.Client, server, reference)
 		}
 	}
 	return err
 }
 
-func prepareJob(ctx context.Context, client *transport.Client, job *Job, participants []topology.ServerID) error {
+func (c Coordinator) prepareJob(ctx context.Context, job *Job, participants []topology.ServerID) error {
 	targetMessage := PrepareEndpoint.NewMessage(job, nil)
 	helperMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Items: job.Items}, nil)
 	dealerMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan}, nil)
@@ -62,7 +70,7 @@ func prepareJob(ctx context.Context, client *transport.Client, job *Job, partici
 	}
 	// An Abort that overtook its Prepare would leave the reservation until startTimeout, so no call is cancelled.
 	var firstErr error
-	_ = callParticipants(ctx, client, participants, getMessage, func(call *transport.Call) error {
+	_ = c.callParticipants(ctx, participants, len(job.Items), getMessage, func(call *transport.Call) error {
 		if call.Err != nil && firstErr == nil {
 			firstErr = &JobError{call.Server, call.Err}
 		}
@@ -71,10 +79,10 @@ func prepareJob(ctx context.Context, client *transport.Client, job *Job, partici
 	return firstErr
 }
 
-func startJob(ctx context.Context, client *transport.Client, reference *JobReference, participants []topology.ServerID) error {
+func (c Coordinator) startJob(ctx context.Context, reference *JobReference, participants []topology.ServerID) error {
 	message := RunEndpoint.NewMessage(reference, nil)
 	var storeErr error
-	err := callParticipants(ctx, client, participants, func(topology.ServerID) transport.Message { return message }, func(call *transport.Call) error {
+	err := c.callParticipants(ctx, participants, 0, func(topology.ServerID) transport.Message { return message }, func(call *transport.Call) error {
 		if call.Err != nil {
 			return &JobError{call.Server, call.Err}
 		}
@@ -97,14 +105,17 @@ func startJob(ctx context.Context, client *transport.Client, reference *JobRefer
 	return storeErr
 }
 
-// callParticipants calls all servers at once. The first error of handleReply cancels the remaining calls.
-func callParticipants(ctx context.Context, client *transport.Client, servers []topology.ServerID,
+// callParticipants calls all servers concurrently. The first error of handleReply cancels the remaining calls.
+func (c Coordinator) callParticipants(ctx context.Context, servers []topology.ServerID, itemCount int,
 	getMessage func(topology.ServerID) transport.Message, handleReply func(*transport.Call) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan *transport.Call, len(servers))
 	for _, server := range servers {
-		client.Go(ctx, server, &transport.Call{Request: getMessage(server)}, done)
+		if c.AdmitCall != nil {
+			c.AdmitCall(ctx, server, itemCount)
+		}
+		c.Client.Go(ctx, server, &transport.Call{Request: getMessage(server)}, done)
 	}
 	for range servers {
 		call := <-done

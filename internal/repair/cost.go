@@ -8,11 +8,11 @@ import (
 
 // The estimated CPU time of repair work, in seconds, for both ends of a message. See journal/repair-pacing.md.
 const (
-	// DialCost is the cost of a connection, and MessageCost that of a call without its bytes.
-	DialCost    = 2e-3
-	MessageCost = 300e-6
-	// ItemCost is the cost of naming one segment in a message, and of finding its share.
-	ItemCost        = 1e-6
+	// dialCost is the cost of a connection, and messageCost that of a call without its bytes.
+	dialCost    = 1.6e-3
+	messageCost = 300e-6
+	// itemCost is the cost of naming one segment in a message, and of finding its share.
+	itemCost        = 1e-6
 	sentByteCost    = 3e-9
 	entropyByteCost = 6e-9
 	diskRangeCost   = 5e-6
@@ -56,15 +56,15 @@ func GetWidth(config *topology.Config, isLocal bool) float64 {
 func (p *validPlan) estimateStageCosts(itemCount int) (costs stageCosts) {
 	helperCount, targetCount := float64(len(p.helpers)), float64(len(p.targets))
 	jobBytes := float64(p.KeyBytes + p.DataBytes)
-	getMessageCost := func(length float64) float64 { return MessageCost + length*sentByteCost }
+	getMessageCost := func(length float64) float64 { return messageCost + length*sentByteCost }
 	if p.KeyBytes > 0 {
 		messageCount := helperCount * ((helperCount-1)/2 + targetCount)
-		costs[keyConnecting] = messageCount * DialCost
+		costs[keyConnecting] = messageCount * dialCost
 		costs[keyDrawing] = messageCount * float64(p.KeyBytes) * entropyByteCost
 		costs[keySending] = messageCount * getMessageCost(float64(p.KeyBytes))
 	}
 	messageCount := float64(len(p.Dealers) * len(p.receivers))
-	costs[dataConnecting] = messageCount * DialCost
+	costs[dataConnecting] = messageCount * dialCost
 	costs[dataDrawing] = messageCount * float64(p.dealtBytes) * entropyByteCost
 	costs[dataSending] = messageCount * getMessageCost(float64(p.dealtBytes))
 	diskCost := float64(itemCount)*diskRangeCost + jobBytes*diskByteCost
@@ -89,5 +89,14 @@ func EstimateCost(config *topology.Config, job *Job) float64 {
 	for _, cost := range costs[keyDrawing:] {
 		total += cost
 	}
-	return total + float64(len(plan.ListParticipants()))*(2*MessageCost+float64(len(job.Items))*ItemCost)/plan.width
+	return total + float64(len(plan.ListParticipants()))*(EstimateCallCost(len(job.Items), true)+messageCost)/plan.width
+}
+
+// EstimateCallCost returns the CPU seconds of one call that names itemCount segments.
+func EstimateCallCost(itemCount int, isConnected bool) float64 {
+	cost := messageCost + float64(itemCount)*itemCost
+	if !isConnected {
+		cost += dialCost
+	}
+	return cost
 }

@@ -67,7 +67,7 @@ func newWholeShareJob(plan repair.Plan, segments ...*repairtest.Segment) *repair
 }
 
 func runJob(t *testing.T, fleet *repairtest.Fleet, job *repair.Job) error {
-	return repair.RunJob(t.Context(), fleet.Nodes[getServer(0, 0)].Client, job)
+	return repair.Coordinator{Client: fleet.Nodes[getServer(0, 0)].Client}.RunJob(t.Context(), job)
 }
 
 func requireFailure(t *testing.T, fleet *repairtest.Fleet, job *repair.Job, expected error) topology.ServerID {
@@ -223,7 +223,7 @@ func TestCancellationAbortsJob(t *testing.T) {
 		<-hasReturned
 		return errcode.ErrInternal
 	}))
-	require.ErrorIs(t, repair.RunJob(ctx, fleet.Nodes[getServer(0, 0)].Client, job), context.Canceled)
+	require.ErrorIs(t, repair.Coordinator{Client: fleet.Nodes[getServer(0, 0)].Client}.RunJob(ctx, job), context.Canceled)
 	close(hasReturned)
 	fleet.WaitUntilIdle()
 }

@@ -111,7 +111,7 @@ func TestClientCannotRunJob(t *testing.T) {
 	plan := newLocalPlan(fleet.Config)
 	job := newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers))
 	client := fleet.Network.NewClient(transport.ClientOptions{Credentials: fleet.Identity.NewAdministratorCredentials()})
-	require.ErrorIs(t, repair.RunJob(t.Context(), client, job), errcode.ErrPermission)
+	require.ErrorIs(t, repair.Coordinator{Client: client}.RunJob(t.Context(), job), errcode.ErrPermission)
 }
 
 func TestProcessorsRotate(t *testing.T) {

@@ -28,11 +28,13 @@ var sendingStages = [kindCount]stage{
 // admitStep waits for the server's budgets before one of its stepCount steps in current. step holds the bytes.
 func (a *attempt) admitStep(ctx context.Context, current stage, stepCount int, step work) error {
 	class := helperWork
-	if current == dataDrawing || current == dataSending {
+	if a.plan.isLocal {
+		class = localWork
+	} else if current == dataDrawing || current == dataSending {
 		class = dealerWork
 	}
 	step.cpuSeconds = a.costs[current] / float64(stepCount)
-	return a.participant.options.Budget.admitWork(ctx, a.plan.selectClass(class), step)
+	return a.participant.options.Budget.admitWork(ctx, class, step)
 }
 
 // rotateRandomly iterates over servers from a random position, so that no receiver is the first of all senders.

@@ -72,14 +72,6 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	return valid, nil
 }
 
-// selectClass returns the class of a role's work, given its class in a global job.
-func (p *validPlan) selectClass(globalClass workClass) workClass {
-	if p.isLocal {
-		return localWork
-	}
-	return globalClass
-}
-
 // resolveIndexes rejects a repeated share index: two servers with one index would blind with the same pad symbol.
 func (p *validPlan) resolveIndexes(config *topology.Config) error {
 	if len(p.Helpers) == 0 || len(p.Targets) == 0 {

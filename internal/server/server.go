@@ -161,7 +161,8 @@ func (s *Server) startServices() (err error) {
 	s.measureSpace()
 	s.repairBudget = &repair.Budget{
 		MinCPUShare: s.config.RepairCPUShare, ReadUtilization: repair.NewUtilizationReader(),
-		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
+		MachineServerCount: s.Credentials.GetConfig().CountHostServers(s.Credentials.GetSelf().Server),
+		NetworkRate:        int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
 	}
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,

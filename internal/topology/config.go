@@ -163,6 +163,24 @@ func (c *Config) GetAddress(server ServerID) (string, bool) {
 	return group.Addresses[server.Slot], true
 }
 
+// CountHostServers returns the number of servers, server included, whose address has the same host as server's.
+func (c *Config) CountHostServers(server ServerID) int {
+	getHost := func(address string) string {
+		host, _, _ := net.SplitHostPort(address) // A signed configuration has valid addresses.
+		return host
+	}
+	ownAddress, _ := c.GetAddress(server)
+	count := 0
+	for _, group := range c.Groups {
+		for _, address := range group.Addresses {
+			if getHost(address) == getHost(ownAddress) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // GetShareIndex returns zone*GroupSize+slot for server, and whether the server exists.
 func (c *Config) GetShareIndex(server ServerID) (int, bool) {
 	group := c.FindGroup(server.Group)

@@ -36,7 +36,7 @@ func newJobFromOffset(plan repair.Plan, segments []*writtenSegment, offset int64
 }
 
 func (c *campaign) runJob(ctx context.Context, job *repair.Job) error {
-	return repair.RunJob(ctx, c.getNode(job.Plan.Targets[0]).Client, job)
+	return repair.Coordinator{Client: c.getNode(job.Plan.Targets[0]).Client}.RunJob(ctx, job)
 }
 
 // completeJob rebuilds the batch's shares from offset on. On a busy machine a connection can time out, so it

@@ -8,11 +8,9 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/mrlrc"
-	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/survey"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 // probeTimeout is the time after which a silent server counts as holding nothing.
@@ -94,19 +92,8 @@ func (s *Scheduler) probeEntries(ctx context.Context, servers []topology.ServerI
 	return s.probeServers(ctx, servers, request)
 }
 
-// probeServers spreads the probes of other groups over time, because they reach a whole placement.
 func (s *Scheduler) probeServers(ctx context.Context, servers []topology.ServerID, request *shareapi.ProbeRequest) *survey.Result {
-	config := s.options.Credentials.GetConfig()
-	var limiter wait.Limiter
-	return survey.ProbeAdmittedServers(ctx, s.options.Client, config, servers, request, probeTimeout, func(server topology.ServerID) {
-		if server.Group == s.group {
-			return
-		}
-		cost := repair.MessageCost + float64(len(request.Segments))*repair.ItemCost
-		if !s.options.Client.GetLoad(server).IsConnected {
-			cost += repair.DialCost
-		}
-		// An ended context fails the probe.
-		_ = s.options.Budget.AdmitCoordination(ctx, &limiter, cost/repair.GetWidth(config, false))
-	})
+	admitCall := s.newCoordinator().AdmitCall
+	return survey.ProbeAdmittedServers(ctx, s.options.Client, s.options.Credentials.GetConfig(), servers, request, probeTimeout,
+		func(server topology.ServerID) { admitCall(ctx, server, len(request.Segments)) })
 }

@@ -32,7 +32,7 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 				return err
 			}
 		}
-		if err = repair.RunJob(ctx, s.options.Client, job); err == nil || ctx.Err() != nil {
+		if err = s.newCoordinator().RunJob(ctx, job); err == nil || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		}
 		s.options.Logger.Debug("repair job failed", "placement", task.source.ID, "failure_count", failureCount, "error", err)

@@ -160,7 +160,7 @@ func (b *batch) splitJobs(yield func(*jobRanges) bool) {
 		return
 	}
 	rotationLength := int64(b.code.GetShape().GroupSize - 1)
-	jobCount := min(dataBytes/minJobBytes, divideRoundingUp(dataBytes, rotationLength*maxJobBytes)*rotationLength)
+	jobCount := min((dataBytes+minJobBytes/2)/minJobBytes, divideRoundingUp(dataBytes, rotationLength*maxJobBytes)*rotationLength)
 	jobBytes := divideRoundingUp(dataBytes, jobCount)
 	current = &jobRanges{}
 	for _, entry := range b.entries {

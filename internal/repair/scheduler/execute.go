@@ -105,17 +105,17 @@ func (s *Scheduler) runBatch(ctx context.Context, task *task, batch *batch) erro
 
 func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error {
 	jobs, jobContext := errgroup.WithContext(ctx)
-	// The first job with key blocks and the first with data blocks each need connections.
-	hasKeyJob, hasDataJob := false, false
+	// The first global job with key blocks and the first with data blocks each need many connections.
+	hasKeyConnections, hasDataConnections := batch.others.IsEmpty(), batch.others.IsEmpty()
 	for ranges := range batch.splitJobs {
 		weight := max(ranges.byteCount, s.maxRunningBytes/maxRunningJobCount)
 		job, err := s.admitJob(jobContext, task, batch, ranges, weight)
 		if err != nil {
 			return cmp.Or(jobs.Wait(), err)
 		}
-		if hasKeys, hasData := job.Plan.KeyBytes > 0, job.Plan.DataBytes > 0; hasKeys && !hasKeyJob || hasData && !hasDataJob {
-			hasKeyJob, hasDataJob = hasKeyJob || hasKeys, hasDataJob || hasData
-			repair.OpenConnections(jobContext, s.options.Client, &job.Plan)
+		if hasKeys, hasData := job.Plan.KeyBytes > 0, job.Plan.DataBytes > 0; hasKeys && !hasKeyConnections || hasData && !hasDataConnections {
+			hasKeyConnections, hasDataConnections = hasKeyConnections || hasKeys, hasDataConnections || hasData
+			s.newCoordinator().OpenConnections(jobContext, &job.Plan)
 		}
 		// An ended context fails the job below.
 		_ = s.admitCost(jobContext, task, batch, repair.EstimateCost(s.options.Credentials.GetConfig(), job))
@@ -129,35 +129,4 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 		})
 	}
 	return jobs.Wait()
-}
-
-// admitJob waits for the operator's limits and for the CPU time of the earlier jobs, acquires weight, and plans the first attempt.
-func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges, weight int64) (*repair.Job, error) {
-	rebuiltBytes := ranges.byteCount * int64(batch.targets.Count())
-	if err := s.rateLimiter.Admit(ctx, 0, float64(rebuiltBytes), 0, func() float64 { return float64(s.getLimits().BytesPerSecond) }); err != nil {
-		return nil, err
-	}
-	if err := s.admitCost(ctx, task, batch, 0); err != nil {
-		return nil, err
-	}
-	if s.getLimits().Paused {
-		return nil, errPaused
-	}
-	if err := s.jobBytes.Acquire(ctx, weight); err != nil {
-		return nil, err
-	}
-	job, err := s.planJob(task, batch, ranges, 0)
-	if err != nil {
-		s.jobBytes.Release(weight)
-	}
-	return job, err
-}
-
-// admitCost starts jobs no faster than their participants may complete them, so that few hold memory at once.
-func (s *Scheduler) admitCost(ctx context.Context, task *task, batch *batch, cpuSeconds float64) error {
-	limiter := &task.jobLimiter
-	if batch.others.IsEmpty() {
-		limiter = &s.localJobLimiter
-	}
-	return s.options.Budget.AdmitCoordination(ctx, limiter, cpuSeconds)
 }

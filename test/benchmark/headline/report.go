@@ -22,10 +22,11 @@ type report struct {
 	// ReadP99Series holds the read p99, in ms, of each second of the window.
 	ReadP99Series []float64 `json:"read_p99_series,omitempty"`
 
-	ReadP99Ratio      float64 `json:"read_p99_ratio,omitzero"`
-	FirstByteP99Ratio float64 `json:"first_byte_p99_ratio,omitzero"`
-	FailureCount      int     `json:"failure_count"`
-	CrashCount        int     `json:"crash_count,omitzero"`
+	ReadP99Ratio        float64 `json:"read_p99_ratio,omitzero"`
+	FirstByteP99Ratio   float64 `json:"first_byte_p99_ratio,omitzero"`
+	FailureCount        int     `json:"failure_count"`
+	CrashCount          int     `json:"crash_count,omitzero"`
+	ProcessorCrashCount int     `json:"processor_crash_count,omitzero"`
 
 	WindowSeconds       float64 `json:"window_seconds"`
 	RebuildSeconds      float64 `json:"rebuild_seconds"`
@@ -41,7 +42,7 @@ type report struct {
 func (r *report) addRebuild(trial *trial) {
 	line := &trial.timeline
 	r.WindowSeconds, r.RebuildSeconds = line.end.Seconds(), (line.end - line.start).Seconds()
-	r.RebuiltBytes, r.CrashCount = line.getRebuiltBytes(), trial.crashCount
+	r.RebuiltBytes, r.CrashCount, r.ProcessorCrashCount = line.getRebuiltBytes(), trial.crashCount, trial.processorCrashCount
 	r.RepairCPUSeconds = r.Window.CPUSeconds - r.Healthy.CPUSeconds*r.Window.Seconds/r.Healthy.Seconds
 }
 
@@ -62,11 +63,11 @@ func (r *report) addLatencies(result *bench.Result, trial *trial) {
 
 func (r *report) formatSummary() string {
 	rebuiltBytes, serverSeconds := float64(r.RebuiltBytes), float64(r.ServerCount)*r.Healthy.Seconds
-	summary := fmt.Sprintf("%s on %d servers:\n  rebuilt %.1f MB in %.1f s (window %.1f s, confirmed in %.1f s), %.0f CPU-s, %.0f per GB; %d crashes\n"+
+	summary := fmt.Sprintf("%s on %d servers:\n  rebuilt %.1f MB in %.1f s (window %.1f s, confirmed in %.1f s), %.0f CPU-s, %.0f per GB; %d crashes, %d of processing nodes\n"+
 		"  per rebuilt byte %.1f bytes, %.1f across groups; busiest of %d helpers %.2f times the mean\n"+
 		"  healthy, per server: %.2f ms of CPU and %.0f bytes written per second",
 		r.Scenario, r.ServerCount, rebuiltBytes/1e6, r.RebuildSeconds, r.WindowSeconds, r.ConfirmationSeconds, r.RepairCPUSeconds,
-		r.RepairCPUSeconds/rebuiltBytes*1e9, r.CrashCount,
+		r.RepairCPUSeconds/rebuiltBytes*1e9, r.CrashCount, r.ProcessorCrashCount,
 		float64(r.Window.RepairBytes)/rebuiltBytes, float64(r.Window.CrossGroupBytes)/rebuiltBytes, r.Window.HelperCount, r.Window.BusiestHelperRatio,
 		r.Healthy.CPUSeconds/serverSeconds*float64(time.Second/time.Millisecond), float64(r.Healthy.WrittenBytes)/serverSeconds)
 	if r.WindowLoad == nil {

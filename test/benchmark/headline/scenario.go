@@ -18,10 +18,12 @@ import (
 
 const (
 	zipfExponent = 0.99
-	// warmUpDuration of load precedes the healthy period.
-	warmUpDuration = 3 * time.Second
+	// warmUpDuration of load precedes the healthy period, which the aftermath of the initial writes would otherwise slow.
+	warmUpDuration = 8 * time.Second
 	// saturationDuration is the length of the closed loop that measures the highest rate.
 	saturationDuration = 8 * time.Second
+	// processorSearchTimeout is enough to ask about 200 servers, of which 1 in 15 is a processing node while jobs run.
+	processorSearchTimeout = 600 * time.Millisecond
 )
 
 // scenario describes one loss and the load during it.
@@ -59,11 +61,12 @@ var scenarios = map[string]scenario{
 type trial struct {
 	*testbed
 	scenario
-	group      topology.GroupID
-	servers    []topology.ServerID
-	lostAt     time.Time
-	timeline   timeline
-	crashCount int
+	group    topology.GroupID
+	servers  []topology.ServerID
+	lostAt   time.Time
+	timeline timeline
+	// processorCrashCount counts those of crashCount that ended a job of a processing node.
+	crashCount, processorCrashCount int
 }
 
 func (t *testbed) runScenario(ctx context.Context, name string) (*report, error) {
@@ -213,7 +216,8 @@ func (t *trial) replaceServers(ctx context.Context) error {
 	return t.cluster.Start(ctx, targets...)
 }
 
-// crashProcessors kills one server per second while it is the processing node of a job, and starts it again, until ctx ends.
+// crashProcessors kills one server per second of the rebuild, and starts it again, until ctx ends. The server is the
+// processing node of a job or, if processorSearchTimeout finds none, any server that the jobs may use.
 func (t *trial) crashProcessors(ctx context.Context, clusterMap *topology.Map) error {
 	var candidates []topology.ServerID
 	for _, placement := range clusterMap.Placements {
@@ -222,19 +226,23 @@ func (t *trial) crashProcessors(ctx context.Context, clusterMap *topology.Map) e
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(server topology.ServerID) bool {
-		return server.Group == t.group || slices.Contains(t.servers, server)
+		return server.Group == t.group || slices.Contains(t.servers, server) || slices.Contains(clusterMap.Voters, server)
 	})
-	for wait.Sleep(ctx, 2*time.Millisecond) == nil {
+	_ = wait.Sleep(ctx, catalog.GroupSilenceTimeout+t.gracePeriod)
+	for searchStart := time.Now(); wait.Sleep(ctx, 2*time.Millisecond) == nil; {
 		server := candidates[rand.N(len(candidates))]
-		if statistics, err := t.fetchStatistics(ctx, server); err != nil || statistics.ProcessingJobCount == 0 {
+		statistics, err := t.fetchStatistics(ctx, server)
+		if err != nil || statistics.ProcessingJobCount == 0 && time.Since(searchStart) < processorSearchTimeout {
 			continue
 		}
-		killedAt, restartContext := time.Now(), context.WithoutCancel(ctx)
+		restartContext := context.WithoutCancel(ctx)
 		if err := errors.Join(t.cluster.Kill(restartContext, server.String()), t.cluster.Start(restartContext, server.String())); err != nil {
 			return fmt.Errorf("restart the processing node %s: %w", server, err)
 		}
 		t.crashCount++
-		_ = wait.Sleep(ctx, time.Second-time.Since(killedAt))
+		t.processorCrashCount += min(1, statistics.ProcessingJobCount)
+		_ = wait.Sleep(ctx, time.Second-time.Since(searchStart))
+		searchStart = time.Now()
 	}
 	return nil
 }
