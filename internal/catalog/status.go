@@ -65,6 +65,17 @@ type GroupUpdate struct {
 	DeadLogCursor uint64
 	// Placements holds the totals of the group's placements and of those that move to them.
 	Placements map[topology.PlacementID]PlacementTotals
+	// ExpectedMoves lists the moves to the group that start soon, unless a lost group returns first.
+	ExpectedMoves []ExpectedMove `cbor:",omitempty"`
+}
+
+// ExpectedMove is a prediction, on which nothing but the opening of connections may depend.
+type ExpectedMove struct {
+	Source topology.PlacementID
+	// Groups holds the groups of the successor.
+	Groups []topology.GroupID
+	// ShareBytes is that of the source's PlacementTotals.
+	ShareBytes int64
 }
 
 // GroupStatus is the last report of a group.

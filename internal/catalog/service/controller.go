@@ -41,6 +41,8 @@ type controller struct {
 	// now is the time since the start of the term. Only run writes it.
 	now     time.Duration
 	reports map[topology.GroupID]*receivedReport
+	// expectedChanges is replaced, never modified.
+	expectedChanges []*state.PlacementChange
 
 	lastTickAt          time.Duration
 	hasBacklog          bool
@@ -98,6 +100,10 @@ func (c *controller) runStep(ctx context.Context) error {
 		return errLeadershipLost
 	}
 	c.health.updateGroups(summary, c.now)
+	expectedChanges := predictEvacuations(summary, c.health, c.now)
+	c.mutex.Lock()
+	c.expectedChanges = expectedChanges
+	c.mutex.Unlock()
 	c.startVoterReplacement(ctx, summary, &status)
 	for _, command := range c.planCommands(summary, &status) {
 		result, err := c.service.proposeCommand(ctx, command)

@@ -8,6 +8,10 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
+// moveNoticePeriod is how long before a move its target group learns of it. That is enough to open the rebuild's
+// connections at the lowest CPU budget, and short of their idle timeout.
+const moveNoticePeriod = 30 * time.Second
+
 // placementPlanner decides the next change of the placements from one map. It does no I/O.
 type placementPlanner struct {
 	*state.Summary
@@ -19,12 +23,18 @@ type placementPlanner struct {
 	writable []topology.Placement
 }
 
+func newPlacementPlanner(summary *state.Summary, health healthTracker, now time.Duration) *placementPlanner {
+	return &placementPlanner{
+		Summary: summary, health: health, now: now, receivers: health.listReceivers(summary),
+		writable: slices.DeleteFunc(slices.Clone(summary.Map.Placements), func(placement topology.Placement) bool { return placement.Successor != 0 }),
+	}
+}
+
 // planPlacementChange returns the most urgent change, or nil: first a move away from a lost or draining
 // group, then a move that balances a zone, then a new placement for a cluster that has grown.
 func planPlacementChange(summary *state.Summary, health healthTracker, now time.Duration) *state.PlacementChange {
-	p := &placementPlanner{Summary: summary, health: health, now: now, receivers: health.listReceivers(summary)}
-	p.writable = slices.DeleteFunc(slices.Clone(p.Map.Placements), func(placement topology.Placement) bool { return placement.Successor != 0 })
-	if change := p.planEvacuation(); change != nil {
+	p := newPlacementPlanner(summary, health, now)
+	if change := p.planEvacuation(p.Config.Timing.GracePeriod); change != nil {
 		return change
 	}
 	// Optional moves run one at a time, and never beside the rebuild of a group.
@@ -39,12 +49,26 @@ func planPlacementChange(summary *state.Summary, health healthTracker, now time.
 	return p.planAddition()
 }
 
-func (p *placementPlanner) planEvacuation() *state.PlacementChange {
+// predictEvacuations returns the moves that planPlacementChange will make within moveNoticePeriod if no group's health changes.
+func predictEvacuations(summary *state.Summary, health healthTracker, now time.Duration) (changes []*state.PlacementChange) {
+	p := newPlacementPlanner(summary, health, now)
+	for {
+		change := p.planEvacuation(p.Config.Timing.GracePeriod - moveNoticePeriod)
+		if change == nil {
+			return changes
+		}
+		changes = append(changes, change)
+		p.writable = slices.DeleteFunc(p.writable, func(placement topology.Placement) bool { return placement.ID == change.Replaces })
+		p.writable = append(p.writable, topology.Placement{Groups: change.Groups})
+	}
+}
+
+func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.PlacementChange {
 	for _, placement := range p.writable {
 		groups := slices.Clone(placement.Groups)
 		for zone, group := range placement.Groups {
 			groupState := p.Map.FindGroup(group).State
-			isLost := groupState == topology.GroupActive && p.health.isLost(group, p.now, p.Config.Timing.GracePeriod)
+			isLost := groupState == topology.GroupActive && p.health.isLost(group, p.now, gracePeriod)
 			if (isLost || groupState == topology.GroupDraining) && len(p.receivers[zone]) > 0 {
 				groups[zone] = topology.SelectGroup(p.writable, slices.Delete(slices.Clone(groups), zone, zone+1), p.receivers[zone])
 			}

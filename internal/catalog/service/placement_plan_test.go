@@ -93,6 +93,17 @@ func TestLostGroupMovesAfterTheGracePeriodToAllGroupsOfItsZone(t *testing.T) {
 	c.requireBalanced(t)
 }
 
+func TestPredictionEqualsTheLaterMoves(t *testing.T) {
+	c := newPlannedCluster(40, 40)
+	c.setUpCount(3, 0)
+	require.Empty(t, c.advanceClock(c.Config.Timing.GracePeriod-moveNoticePeriod))
+	require.Empty(t, predictEvacuations(&c.Summary, c.health, c.now))
+	require.Empty(t, c.advanceClock(time.Second))
+	predicted := predictEvacuations(&c.Summary, c.health, c.now)
+	require.Len(t, predicted, topology.PlacementsPerGroup)
+	require.Equal(t, predicted, c.advanceClock(moveNoticePeriod))
+}
+
 func TestNewLeaderWaitsForReportsDespiteAShortGracePeriod(t *testing.T) {
 	c := newPlannedCluster(10, 10)
 	c.Config.Timing.GracePeriod = time.Second

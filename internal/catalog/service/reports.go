@@ -46,7 +46,10 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 			}
 		}
 	}
-	return s.makeGroupUpdate(report.Group)
+	leader.mutex.Lock()
+	expectedChanges := leader.expectedChanges
+	leader.mutex.Unlock()
+	return s.makeGroupUpdate(report.Group, expectedChanges)
 }
 
 // listReportedStatuses takes disks only from servers that are up: a coordinator's knowledge of the
@@ -62,14 +65,24 @@ func listReportedStatuses(report *catalog.GroupReport, group *topology.GroupStat
 }
 
 // makeGroupUpdate reads the local state without a barrier, because the update only prompts further calls.
-func (s *Service) makeGroupUpdate(group topology.GroupID) (update *catalog.GroupUpdate, err error) {
+func (s *Service) makeGroupUpdate(group topology.GroupID, expectedChanges []*state.PlacementChange) (update *catalog.GroupUpdate, err error) {
 	clusterMap := s.getMap()
 	if clusterMap == nil {
 		return nil, errNotServing
 	}
 	err = s.host.ReadLocal(func(reader pebble.Reader) (err error) {
 		update, err = state.Read(reader, func(view *state.View) (*catalog.GroupUpdate, error) {
-			return view.GetGroupUpdate(clusterMap, group), nil
+			update := view.GetGroupUpdate(clusterMap, group)
+			for _, change := range expectedChanges {
+				source := clusterMap.FindPlacement(change.Replaces)
+				if source == nil || source.HasGroup(group) || !slices.Contains(change.Groups, group) {
+					continue
+				}
+				if shareBytes := view.GetPlacementTotals(source.ID).ShareBytes; shareBytes > 0 {
+					update.ExpectedMoves = append(update.ExpectedMoves, catalog.ExpectedMove{Source: source.ID, Groups: change.Groups, ShareBytes: shareBytes})
+				}
+			}
+			return update, nil
 		})
 		return err
 	})

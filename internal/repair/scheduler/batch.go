@@ -13,9 +13,13 @@ import (
 )
 
 const (
-	// maxJobBytes and minJobBytes bound the data bytes per share index of one job.
+	// maxJobBytes is the largest number of data bytes per share index in one job.
 	maxJobBytes = 2 << 20
-	minJobBytes = 96 << 10
+	// A batch of at least minSplitBytes has minJobCount data jobs, so that no processing node carries it all, and
+	// more only if each keeps efficientJobBytes.
+	minSplitBytes     = 128 << 10
+	minJobCount       = 4
+	efficientJobBytes = 96 << 10
 	// maxBatchBytes ends a batch, per share index. One segment may exceed it.
 	maxBatchBytes = 256 << 20
 	// smallBatchBytes is the size, per share index, below which the messages of a global job cost more than
@@ -140,13 +144,28 @@ func (r *jobRanges) addItem(item repair.Item, descriptor segment.Descriptor) {
 	r.byteCount += item.Length
 }
 
-// splitJobs yields the batch's jobs. A tiny batch, or a local one that fits, is one job. Otherwise the key blocks come first, in one job, because
-// every helper deals for them to every other. The data blocks follow in equal jobs, as many as make the processing node's
-// role visit each of a group's helpers equally often.
-func (b *batch) splitJobs(yield func(*jobRanges) bool) {
+// isOneJob reports whether the batch is tiny, or local and small enough for one job.
+func (b *batch) isOneJob() bool {
+	return b.shareBytes < minSplitBytes || b.others.IsEmpty() && b.shareBytes <= maxJobBytes
+}
+
+// getJobBytes returns the data bytes of each job. A large batch has as many jobs as make the processing node's role
+// visit each of a group's helpers equally often.
+func (b *batch) getJobBytes() int64 {
 	dataBytes := b.shareBytes - int64(len(b.entries))*segment.KeyBlockSize
+	if b.isOneJob() {
+		return dataBytes
+	}
+	rotationLength := int64(b.code.GetShape().GroupSize - 1)
+	jobCount := min(max(minJobCount, dataBytes/efficientJobBytes), divideRoundingUp(dataBytes, rotationLength*maxJobBytes)*rotationLength)
+	return divideRoundingUp(dataBytes, jobCount)
+}
+
+// splitJobs yields the batch's jobs. If there are several, the key blocks come first, in one job, because every two
+// helpers exchange a message for them.
+func (b *batch) splitJobs(yield func(*jobRanges) bool) {
 	current := &jobRanges{}
-	if dataBytes < 2*minJobBytes || b.others.IsEmpty() && b.shareBytes <= maxJobBytes {
+	if b.isOneJob() {
 		for _, entry := range b.entries {
 			current.addRange(entry, 0, entry.ShareLength)
 		}
@@ -159,9 +178,7 @@ func (b *batch) splitJobs(yield func(*jobRanges) bool) {
 	if !yield(current) {
 		return
 	}
-	rotationLength := int64(b.code.GetShape().GroupSize - 1)
-	jobCount := min((dataBytes+minJobBytes/2)/minJobBytes, divideRoundingUp(dataBytes, rotationLength*maxJobBytes)*rotationLength)
-	jobBytes := divideRoundingUp(dataBytes, jobCount)
+	jobBytes := b.getJobBytes()
 	current = &jobRanges{}
 	for _, entry := range b.entries {
 		for offset := int64(segment.KeyBlockSize); offset < entry.ShareLength; {

@@ -105,17 +105,14 @@ func (s *Scheduler) runBatch(ctx context.Context, task *task, batch *batch) erro
 
 func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error {
 	jobs, jobContext := errgroup.WithContext(ctx)
-	// The first global job with key blocks and the first with data blocks each need many connections.
-	hasKeyConnections, hasDataConnections := batch.others.IsEmpty(), batch.others.IsEmpty()
+	if !batch.others.IsEmpty() && !s.getLimits().Paused {
+		s.openConnections(ctx, task, batch)
+	}
 	for ranges := range batch.splitJobs {
 		weight := max(ranges.byteCount, s.maxRunningBytes/maxRunningJobCount)
 		job, err := s.admitJob(jobContext, task, batch, ranges, weight)
 		if err != nil {
 			return cmp.Or(jobs.Wait(), err)
-		}
-		if hasKeys, hasData := job.Plan.KeyBytes > 0, job.Plan.DataBytes > 0; hasKeys && !hasKeyConnections || hasData && !hasDataConnections {
-			hasKeyConnections, hasDataConnections = hasKeyConnections || hasKeys, hasDataConnections || hasData
-			s.newCoordinator().OpenConnections(jobContext, &job.Plan)
 		}
 		// An ended context fails the job below.
 		_ = s.admitCost(jobContext, task, batch, repair.EstimateCost(s.options.Credentials.GetConfig(), job))

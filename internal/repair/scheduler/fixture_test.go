@@ -24,14 +24,15 @@ type fixture struct {
 	t         *testing.T
 	scheduler *scheduler.Scheduler
 
-	mutex        sync.Mutex
-	clusterMap   *topology.Map
-	members      []membership.Member
-	entries      []catalog.IndexEntry
-	lastSequence uint64
-	listCount    int
-	pageLength   int
-	moves        []catalog.MoveRequest
+	mutex         sync.Mutex
+	clusterMap    *topology.Map
+	members       []membership.Member
+	entries       []catalog.IndexEntry
+	lastSequence  uint64
+	listCount     int
+	pageLength    int
+	moves         []catalog.MoveRequest
+	expectedMoves []catalog.ExpectedMove
 }
 
 func newFixture(t *testing.T, groupCount int, options repairtest.Options) *fixture {
@@ -110,11 +111,12 @@ func (f *fixture) startScheduler(group topology.GroupID) {
 	goroutines.Go(func() { f.scheduler.Run(ctx) })
 	goroutines.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			var totals catalog.PlacementTotals
+			update := &catalog.GroupUpdate{}
 			f.update(func() {
-				totals = catalog.PlacementTotals{SegmentCount: int64(len(f.entries)), LastSequence: f.lastSequence}
+				update.Placements = map[topology.PlacementID]catalog.PlacementTotals{1: {SegmentCount: int64(len(f.entries)), LastSequence: f.lastSequence}}
+				update.ExpectedMoves = f.expectedMoves
 			})
-			f.scheduler.ObserveGroupUpdate(&catalog.GroupUpdate{Placements: map[topology.PlacementID]catalog.PlacementTotals{1: totals}})
+			f.scheduler.ObserveGroupUpdate(update)
 		}
 	})
 }

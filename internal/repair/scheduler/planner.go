@@ -58,9 +58,16 @@ func (s *suspects) sortLast(servers []topology.ServerID) {
 // a task's jobs until one fails, so that connections are reused.
 func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges, failureCount int) (*repair.Job, error) {
 	s.mutex.Lock()
-	rotation, variation := task.rotation, task.variation
+	rotation := task.rotation
 	task.rotation++
 	urgency := min(failureCount+task.claimed.failureCount, repair.MaxUrgency)
+	s.mutex.Unlock()
+	return s.buildJob(task, batch, ranges, rotation, urgency)
+}
+
+func (s *Scheduler) buildJob(task *task, batch *batch, ranges *jobRanges, rotation, urgency int) (*repair.Job, error) {
+	s.mutex.Lock()
+	variation := task.variation
 	s.mutex.Unlock()
 	config := s.options.Credentials.GetConfig()
 	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: s.options.IsForwarded, Urgency: urgency}

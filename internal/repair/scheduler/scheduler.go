@@ -74,10 +74,11 @@ type Scheduler struct {
 	localJobLimiter wait.Limiter
 
 	// mutex guards the fields below and the mutable fields of every task.
-	mutex   sync.Mutex
-	totals  map[topology.PlacementID]catalog.PlacementTotals
-	members []membership.Member
-	tasks   map[taskKey]*task
+	mutex         sync.Mutex
+	totals        map[topology.PlacementID]catalog.PlacementTotals
+	expectedMoves []catalog.ExpectedMove
+	members       []membership.Member
+	tasks         map[taskKey]*task
 	// No job starts before holdEnd, so that servers that return together are rebuilt together.
 	holdStart, holdEnd time.Time
 	activeWorkerCount  int
@@ -101,7 +102,7 @@ func New(options Options) *Scheduler {
 // It does not block. These calls are the scheduler's clock: an idle one sends nothing.
 func (s *Scheduler) ObserveGroupUpdate(update *catalog.GroupUpdate) {
 	s.mutex.Lock()
-	s.totals = update.Placements
+	s.totals, s.expectedMoves = update.Placements, update.ExpectedMoves
 	s.mutex.Unlock()
 	wait.SendSignal(s.updates)
 }
@@ -129,10 +130,12 @@ func (s *Scheduler) coordinateGroup(ctx context.Context) {
 		defer s.mutex.Unlock()
 		s.tasks, s.members = nil, nil
 	}()
+	anticipated := map[topology.PlacementID]context.CancelFunc{}
 	for view := s.options.GetGroupView(); view.IsCoordinator; view = s.options.GetGroupView() {
 		for _, task := range s.refreshTasks(view) {
 			s.surveyTask(ctx, task)
 		}
+		s.anticipateMoves(ctx, anticipated, &workers)
 		s.startWorkers(ctx, &workers)
 		if wait.SleepUntilSignal(ctx, roleCheckInterval, s.updates) != nil {
 			return

@@ -249,3 +249,15 @@ func TestDeletionsDoNotRestartBatch(t *testing.T) {
 	require.NoError(t, f.CheckShares(f.Config.ListGroupServers(0), segments[deletionCount:]...))
 	require.Zero(t, f.CountRepairBytes(transport.CrossGroupLink))
 }
+
+func TestExpectedMoveOpensConnectionsAndStartsNoJob(t *testing.T) {
+	f := newFixture(t, 10, repairtest.Options{})
+	f.clusterMap.Groups[0].Servers = make([]topology.ServerStatus, f.Config.Shape.GroupSize)
+	f.expectedMoves = []catalog.ExpectedMove{{Source: 1, Groups: []topology.GroupID{5, 1, 2, 3, 4}, ShareBytes: largeLength}}
+	f.startScheduler(5)
+	for _, target := range f.Config.ListGroupServers(5) {
+		require.Eventually(t, func() bool { return f.Nodes[target].Server.GetStats().ConnectionCount > dimension }, waitTimeout, time.Millisecond)
+		require.Zero(t, f.Nodes[target].Participant.GetStatistics().JobCount)
+		require.Zero(t, f.Nodes[target].Store.GetUsage().ShareCount)
+	}
+}

@@ -60,12 +60,10 @@ func (s *Scheduler) refreshTasks(view membership.View) []*task {
 	needsRestart := s.observeMembers(view.Members, now)
 	s.counters.sampleRate(now)
 	tasks := map[taskKey]*task{}
-	ordinals := map[topology.GroupID]int{}
 	for _, source := range clusterMap.Placements {
 		if source.Validate(config) != nil {
 			continue
 		}
-		ordinals[source.Groups[s.zone]]++
 		destination := s.findDestination(config, clusterMap, &source)
 		if destination == nil {
 			continue
@@ -73,7 +71,7 @@ func (s *Scheduler) refreshTasks(view membership.View) []*task {
 		key := taskKey{source.ID, destination.ID}
 		current := s.tasks[key]
 		if current == nil {
-			current = &task{source: source, destination: *destination, ordinal: ordinals[source.Groups[s.zone]], needsRestart: true}
+			current = &task{source: source, destination: *destination, ordinal: s.getOrdinal(clusterMap, &source), needsRestart: true}
 		}
 		if needsRestart {
 			current.needsRestart, current.isSurveyComplete = true, false
@@ -83,6 +81,17 @@ func (s *Scheduler) refreshTasks(view membership.View) []*task {
 	}
 	s.tasks = tasks
 	return slices.SortedFunc(maps.Values(tasks), func(a, b *task) int { return cmp.Compare(a.source.ID, b.source.ID) })
+}
+
+// getOrdinal returns the value of task.ordinal, counted from 1.
+func (s *Scheduler) getOrdinal(clusterMap *topology.Map, source *topology.Placement) int {
+	ordinal := 0
+	for _, placement := range clusterMap.Placements {
+		if placement.ID <= source.ID && placement.HasGroup(source.Groups[s.zone]) {
+			ordinal++
+		}
+	}
+	return ordinal
 }
 
 // findDestination returns the placement for which this group must hold the segments of source, or nil.
