@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/identity"
@@ -12,6 +13,12 @@ import (
 // The handshakes of a global repair cost more than a batch of small files does. They precede the jobs, so that
 // no pad or reservation waits for them and no failure undoes them.
 
+// stragglerDivisor gives the part of the participants that OpenConnections does not wait for. A server that has
+// restarted, or replaces another, lacks all its connections and would alone take as long as all did together.
+const stragglerDivisor = 12
+
+var errStragglersRemain = errors.New("only stragglers are still connecting")
+
 // OpenConnections makes the helpers and dealers of plan connect to the servers to which they deal, within their
 // budgets. It ignores failures: a job dials whatever is still missing, and reports whom it cannot reach.
 func (c Coordinator) OpenConnections(ctx context.Context, plan *Plan) {
@@ -19,7 +26,14 @@ func (c Coordinator) OpenConnections(ctx context.Context, plan *Plan) {
 	defer cancel()
 	message := ConnectEndpoint.NewMessage(plan, nil)
 	getMessage := func(topology.ServerID) transport.Message { return message }
-	_ = c.callParticipants(ctx, plan.ListParticipants(), 0, getMessage, func(*transport.Call) error { return nil })
+	participants := plan.ListParticipants()
+	pendingCount := len(participants)
+	_ = c.callParticipants(ctx, participants, 0, getMessage, func(*transport.Call) error {
+		if pendingCount--; pendingCount <= len(participants)/stragglerDivisor {
+			return errStragglersRemain
+		}
+		return nil
+	})
 }
 
 func (p *Participant) handleConnect(ctx context.Context, peer *identity.Peer, request *Plan) (*empty, error) {

@@ -75,8 +75,10 @@ func (r *report) formatSummary() string {
 	}
 	healthy, window := r.HealthyLoad, r.WindowLoad
 	return summary + fmt.Sprintf("\n  at %.0f files/s: read p50 %.2f -> %.2f ms, p99 %.2f -> %.2f ms (%.2f times), max %.0f -> %.0f ms\n"+
-		"  first-byte p99 %.2f -> %.2f ms (%.2f times); write p99 %.1f -> %.1f ms; %d failures\n  read p99 by second of the window: %.0f",
+		"  first-byte p99 %.2f -> %.2f ms (%.2f times); write p99 %.1f -> %.1f ms; %d failures\n"+
+		"  the hypervisor withheld %.2f -> %.2f cores\n  read p99 by second of the window: %.0f",
 		r.Rate, healthy.Reads.Latency.P50, window.Reads.Latency.P50, healthy.Reads.Latency.P99, window.Reads.Latency.P99, r.ReadP99Ratio,
 		healthy.Reads.Latency.Max, window.Reads.Latency.Max, healthy.Reads.FirstByte.P99, window.Reads.FirstByte.P99, r.FirstByteP99Ratio,
-		healthy.Writes.Latency.P99, window.Writes.Latency.P99, r.FailureCount, r.ReadP99Series)
+		healthy.Writes.Latency.P99, window.Writes.Latency.P99, r.FailureCount,
+		r.Healthy.StealSeconds/r.Healthy.Seconds, r.Window.StealSeconds/r.Window.Seconds, r.ReadP99Series)
 }

@@ -25,10 +25,16 @@ type serverUsage struct {
 type usage struct {
 	time    time.Time
 	servers map[topology.ServerID]serverUsage
+	// stealSeconds is the time for which the machine's CPUs have waited for a hypervisor.
+	stealSeconds float64
 }
 
 func (t *testbed) readUsage(ctx context.Context) usage {
 	current := usage{time: time.Now(), servers: map[topology.ServerID]serverUsage{}}
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		stat, _ := proc.Stat() // The zero value reports no steal time.
+		current.stealSeconds = stat.CPUTotal.Steal
+	}
 	for _, server := range t.config.ListServers() {
 		// A server that is stopped or paused has no totals.
 		if totals, err := t.readServerUsage(ctx, server); err == nil {
@@ -72,6 +78,7 @@ func (t *testbed) fetchStatistics(ctx context.Context, server topology.ServerID)
 type consumption struct {
 	Seconds      float64 `json:"seconds"`
 	CPUSeconds   float64 `json:"server_cpu_seconds"`
+	StealSeconds float64 `json:"steal_seconds"`
 	WrittenBytes uint64  `json:"written_bytes"`
 	// RepairBytes and CrossGroupBytes count the headers and bodies of repair messages, once each.
 	RepairBytes     int64 `json:"repair_bytes"`
@@ -83,7 +90,7 @@ type consumption struct {
 
 // computeConsumption leaves the servers of excludedGroups out of the helpers' figures.
 func computeConsumption(before, after usage, excludedGroups map[topology.GroupID]bool) consumption {
-	result := consumption{Seconds: after.time.Sub(before.time).Seconds()}
+	result := consumption{Seconds: after.time.Sub(before.time).Seconds(), StealSeconds: after.stealSeconds - before.stealSeconds}
 	var helperBytes, busiestBytes int64
 	for server, last := range after.servers {
 		first := before.servers[server]
