@@ -132,6 +132,9 @@ The first round's "no difference" between the paths was noise: a difference of 1
 cause is that the vDSO computes one ChaCha20 block at a time with vector instructions, whose latency is 2 cycles on Zen 5. Zen 3 favoured
 the vDSO, so each process times both paths for about 0.3 ms. It chose the system call in 198 of 200 starts.
 
+That choice (commit "Read entropy through the getrandom system call where it is faster") was removed again. It saved about 2% of a write or
+a repair, and put a timing probe, a raw system call and a fallback between the proof and its only assumption. The source is `crypto/rand` alone.
+
 ### Setup and fingerprints
 
 | Change | Median |

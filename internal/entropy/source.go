@@ -32,11 +32,11 @@ type testedSource struct {
 	monitor   healthMonitor
 }
 
-// New returns a source that reads from reader, or from the kernel's generator if reader is nil or
-// rand.Reader. After a failed health test, every Fill fails. Concurrent calls read in parallel from
-// the kernel, and one at a time from any other reader.
+// New returns a source that reads from reader, or from crypto/rand if reader is nil.
+// After a failed health test, every Fill fails. Concurrent calls read in parallel from
+// crypto/rand, and one at a time from any other reader.
 func New(reader io.Reader) Source {
-	source := &testedSource{reader: kernelReader}
+	source := &testedSource{reader: rand.Reader}
 	if reader != nil && reader != rand.Reader {
 		source.reader, source.readMutex = reader, new(sync.Mutex)
 	}
@@ -45,7 +45,7 @@ func New(reader io.Reader) Source {
 }
 
 // Open returns a source that reads from the character device or named pipe at devicePath,
-// or from the kernel's generator if devicePath is empty. The device stays open while the source is
+// or from crypto/rand if devicePath is empty. The device stays open while the source is
 // reachable. A regular file is refused, because every restart would replay its bytes.
 func Open(devicePath string) (Source, error) {
 	if devicePath == "" {
