@@ -20,6 +20,9 @@ func readCachedFile(directory vfs.File, name string, destination []byte, offset 
 		return false
 	}
 	defer unix.RawSyscall(unix.SYS_CLOSE, descriptor, 0, 0) //nolint:errcheck // The file was only read.
+	if len(destination) >= minMappedReadSize && isInMemory(descriptor) {
+		return readMapped(descriptor, destination, offset)
+	}
 	return readCached(descriptor, destination, offset)
 }
 
