@@ -10,8 +10,9 @@ import (
 	"github.com/tinmoor/coset/internal/config"
 )
 
-// runtimeMemoryBytes is what a client command may use beyond its transfer buffers.
-const runtimeMemoryBytes = 80 << 20
+// runtimeMemoryBytes is what a client command may use beyond its transfer buffers. With 80 MiB, the sockets'
+// buffers and the runtime itself left so little room that the collector sometimes ran continuously.
+const runtimeMemoryBytes = 104 << 20
 
 // runWithClient returns a RunE that calls run with an open client.
 func (f *sharedFlags) runWithClient(run func(*cobra.Command, *coset.Client, []string) error) func(*cobra.Command, []string) error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -18,11 +19,18 @@ func enlargePipe(stream any) {
 	}
 }
 
-// preallocate reserves size bytes, which halves the cost of writing them on ext4. On tmpfs it would
-// only delay the first write. A failure is left for the writes to report.
-func (f preallocatingFile) preallocate(size int64) {
+// preallocate reserves size bytes, and returns the writer of the contents and a function to call after the last write.
+// A failure is left for the writes to report.
+func (f preallocatingFile) preallocate(size int64) (_ io.Writer, stop func()) {
 	var fileSystem unix.Statfs_t
-	if descriptor := int(f.Fd()); size > smallFileSize && unix.Fstatfs(descriptor, &fileSystem) == nil && fileSystem.Type != unix.TMPFS_MAGIC {
-		_ = unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, size)
+	if descriptor := int(f.Fd()); size > smallFileSize && unix.Fstatfs(descriptor, &fileSystem) == nil {
+		if fileSystem.Type != unix.TMPFS_MAGIC {
+			// This halves the cost of the writes on ext4. On tmpfs it would only delay the first.
+			_ = unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, size)
+		} else if size >= hugePageExtentSize && f.Truncate(size) == nil {
+			writer := startHugePageWriter(f.File, size)
+			return writer, writer.stop
+		}
 	}
+	return f, func() {}
 }

@@ -2,6 +2,14 @@
 
 package cli
 
+import (
+	"io"
+
+	"github.com/tinmoor/coset"
+)
+
+func prefaultHeap(*coset.Client, int64) {}
+
 func enlargePipe(any) {}
 
-func (preallocatingFile) preallocate(int64) {}
+func (f preallocatingFile) preallocate(int64) (_ io.Writer, stop func()) { return f, func() {} }

@@ -79,14 +79,19 @@ func (g *getCommand) getObject(command *cobra.Command, source remotePath, destin
 	if err := source.requireKey(); err != nil {
 		return err
 	}
-	reader, size, err := g.openReader(command.Context(), source)
+	object, err := g.client.OpenObject(command.Context(), source.bucket, source.key)
 	if err != nil {
 		return err
 	}
-	defer reader.Close()
+	defer object.Close()
+	size, err := g.byteRange.getLength(object.GetInfo().Size)
+	if err != nil {
+		return err
+	}
+	prefaultHeap(g.client, size)
 	progress := startProgress(command.ErrOrStderr(), source.String(), size)
 	defer progress.stop()
-	write := newDownload(source, reader, size, progress)
+	write := newDownload(command.Context(), object, g.byteRange.offset, size, progress)
 	if destination == standardStream {
 		enlargePipe(command.OutOrStdout())
 		return write(command.OutOrStdout())
@@ -101,37 +106,33 @@ func (g *getCommand) getObject(command *cobra.Command, source remotePath, destin
 	return writeOutputFile(destination, write)
 }
 
-// openReader returns the reader of the selected bytes and their number.
-func (g *getCommand) openReader(ctx context.Context, source remotePath) (*coset.Reader, int64, error) {
-	if !g.byteRange.isSet {
-		reader, err := g.client.Get(ctx, source.bucket, source.key)
-		if err != nil {
-			return nil, 0, err
-		}
-		return reader, reader.GetInfo().Size, nil
+// getLength returns the number of selected bytes in an object of objectSize bytes.
+func (r *byteRange) getLength(objectSize int64) (int64, error) {
+	length := objectSize - r.offset
+	if r.isSet && length <= 0 {
+		return 0, errcode.New(errcode.Invalid, "offset %d is outside the object, whose size is %d bytes", r.offset, objectSize)
 	}
-	reader, err := g.client.GetRange(ctx, source.bucket, source.key, g.byteRange.offset, g.byteRange.length)
-	if err != nil {
-		return nil, 0, err
+	if r.isSet && r.length >= 0 {
+		length = min(length, r.length)
 	}
-	size := reader.GetInfo().Size - g.byteRange.offset
-	if size == 0 {
-		reader.Close()
-		return nil, 0, errcode.New(errcode.Invalid, "offset %d is outside the object, whose size is %[1]d bytes", g.byteRange.offset)
-	}
-	if g.byteRange.length >= 0 {
-		size = min(size, g.byteRange.length)
-	}
-	return reader, size, nil
+	return length, nil
 }
 
-func newDownload(source remotePath, reader *coset.Reader, size int64, progress *progress) func(io.Writer) error {
+// newDownload returns a function that writes length bytes of object from offset.
+func newDownload(ctx context.Context, object *coset.Object, offset, length int64, progress *progress) func(io.Writer) error {
 	return func(output io.Writer) error {
+		reader, err := object.NewRangeReader(ctx, offset, length)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
 		if file, isFile := output.(preallocatingFile); isFile {
-			file.preallocate(size)
+			var stop func()
+			output, stop = file.preallocate(length)
+			defer stop()
 		}
 		if _, err := reader.WriteTo(progressWriter{output, progress}); err != nil {
-			return fmt.Errorf("get %s: %w", source, err)
+			return fmt.Errorf("get %s: %w", remotePath{object.GetInfo().Bucket, object.GetInfo().Key}, err)
 		}
 		return nil
 	}
@@ -199,13 +200,13 @@ func (g *getCommand) getTreeEntry(ctx context.Context, root *os.Root, object cos
 	if isDirectory {
 		return root.MkdirAll(name, 0o777)
 	}
-	reader, size, err := g.openReader(ctx, source)
+	current, err := g.client.OpenObject(ctx, source.bucket, source.key)
 	if err != nil {
 		return err
 	}
-	defer reader.Close()
+	defer current.Close()
 	if err := root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
 		return err
 	}
-	return replaceFile(root, name, newDownload(source, reader, size, progress))
+	return replaceFile(root, name, newDownload(ctx, current, 0, current.GetInfo().Size, progress))
 }

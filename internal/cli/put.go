@@ -77,6 +77,7 @@ func (p *putCommand) run(command *cobra.Command, client *coset.Client, arguments
 	if !info.Mode().IsRegular() {
 		size = unknownSize
 	}
+	prefaultHeap(client, size)
 	progress := startProgress(command.ErrOrStderr(), target.String(), size)
 	defer progress.stop()
 	return p.putFile(command.Context(), source, target, progress)

@@ -16,6 +16,8 @@ const (
 	batchSize = 256 << 10
 	// socketBufferSize holds the TLS records of a batch, which ends with a whole chunk.
 	socketBufferSize = 384 << 10
+	// maxReadSize is the most bytes of one read. A client holds such a buffer for each server of a large read.
+	maxReadSize = 128 << 10
 	// maxUnsentSize limits the bytes that wait in the kernel, where no message can pass another.
 	maxUnsentSize = 256 << 10
 )
@@ -68,7 +70,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 		return recordPartSize, err
 	}
 	if s.input == nil {
-		input := buffer.Get(min(socketBufferSize, 2*s.expectedSize))
+		input := buffer.Get(min(maxReadSize, 2*s.expectedSize))
 		size, err := s.readFromKernel(input.Bytes)
 		if size == 0 {
 			input.Release()
