@@ -128,7 +128,8 @@ func measureGatewayOverhead(ctx context.Context, e *environment) error {
 	if err != nil {
 		return err
 	}
-	err = e.compareTransfers(ctx, "1 GB stream", append([]contender{system}, library...), 1, gigabyte)
+	err = errors.Join(e.compareTransfers(ctx, "1 GB stream", append([]contender{system}, library...), 1, gigabyte),
+		e.measureStreamLimit(ctx, "1 GB stream without storage"))
 	for count := 0; count < e.repeatCount && err == nil; count++ {
 		err = errors.Join(
 			e.measureChecksumWrite(ctx, gateway, system, "x-amz-content-sha256", sha256.New(), hex.EncodeToString),

@@ -55,6 +55,12 @@ func measureLargeFiles(ctx context.Context, e *environment) error {
 				e.measureTransfer("1 GB file, read", system, content.Size, get), checkAndRemoveFile(outputPath, content)); err != nil {
 				return err
 			}
+			if !e.suite.isInMemory {
+				if err := errors.Join(evictCachedFiles(e.directory), e.measureTransfer("1 GB file, uncached read", system, content.Size, get),
+					checkAndRemoveFile(outputPath, content)); err != nil {
+					return err
+				}
+			}
 		}
 		if !e.suite.isInMemory {
 			if err := e.measureDiskLimit(content); err != nil {

@@ -73,6 +73,10 @@ func (e *environment) startBoth(ctx context.Context) (*cosetCluster, *s3Service,
 
 // measureTransfer records the throughput and CPU cost of work, which moves size bytes.
 func (e *environment) measureTransfer(name string, system contender, size int64, work func() error) error {
+	// Both systems store 1.8 times the size, and need buffers.
+	if err := touchFreeMemory(2*size + gigabyte); err != nil {
+		return err
+	}
 	wallSeconds, cpuSeconds, err := measureUsage(system.processIDs, work)
 	if err != nil {
 		return fmt.Errorf("%s, %s: %w", name, system.name, err)
@@ -192,5 +196,5 @@ func measureMediumFiles(ctx context.Context, e *environment) error {
 			return err
 		}
 	}
-	return nil
+	return e.measureContentCost("8 clients", 8)
 }
