@@ -1,14 +1,19 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/errcode"
 )
+
+// deletionConcurrency pages are deleted while the next is listed. More gain little, and delay other clients' commits.
+const deletionConcurrency = 2
 
 func newRemoveCommand(flags *sharedFlags) *cobra.Command {
 	var isRecursive bool
@@ -41,22 +46,23 @@ func removeTree(ctx context.Context, client *coset.Client, path remotePath) erro
 			return err
 		}
 	}
-	for {
-		page, err := client.List(ctx, path.bucket, options)
-		if err != nil {
-			return err
-		}
-		deletions := make([]coset.Deletion, len(page.Objects))
+	deletions, deletionContext := errgroup.WithContext(ctx)
+	deletions.SetLimit(deletionConcurrency)
+	var listErr error
+	for page := (coset.ListPage{Truncated: true}); page.Truncated && listErr == nil; options.StartAfter = page.NextStartAfter {
+		page, listErr = client.List(deletionContext, path.bucket, options)
+		keys := make([]coset.Deletion, len(page.Objects))
 		for index, object := range page.Objects {
-			deletions[index].Key, isFound = object.Key, true
+			keys[index].Key, isFound = object.Key, true
 		}
-		// The only result for a single key is that another client deleted it first.
-		if _, err := client.DeleteObjects(ctx, path.bucket, deletions); err != nil {
+		deletions.Go(func() error {
+			// The only result for a single key is that another client deleted it first.
+			_, err := client.DeleteObjects(ctx, path.bucket, keys)
 			return err
-		}
-		if options.StartAfter = page.NextStartAfter; !page.Truncated {
-			break
-		}
+		})
+	}
+	if err := cmp.Or(deletions.Wait(), listErr); err != nil {
+		return err
 	}
 	if !isFound {
 		return errcode.New(errcode.NotFound, "no key is at or under %s", path)
