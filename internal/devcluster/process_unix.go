@@ -6,5 +6,6 @@ import "syscall"
 
 const pauseSignal, resumeSignal = syscall.SIGSTOP, syscall.SIGCONT
 
-// newSessionAttributes detaches a server from the terminal and process group of its parent.
-func newSessionAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
+// newProcessAttributes gives a server its own process group, which the terminal's signals do not reach. It stays in
+// the session, because Linux shares the CPUs equally among sessions, and hundreds of them would starve a client.
+func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,9 +26,9 @@ import (
 const (
 	// startTimeout bounds the start of one server, and the first election with the first reports.
 	startTimeout = 2 * time.Minute
-	// threadBudget is the sum of GOMAXPROCS over all servers, within the bounds below.
-	threadBudget                 = 600
-	minProcessors, maxProcessors = 2, 4
+	// threadBudget is the sum of GOMAXPROCS over all servers, of which each gets 1 to maxProcessors.
+	threadBudget  = 600
+	maxProcessors = 4
 )
 
 // Start starts the stopped servers among targets (default all) and waits until each
@@ -46,12 +47,21 @@ func (c *Cluster) Start(ctx context.Context, targets ...string) error {
 	if isNew || len(targets) == 0 {
 		servers = all
 	}
-	// Each process has about GOMAXPROCS+6 threads, and the machine's process table bounds their sum.
-	processorCount := min(max(threadBudget/len(all), minProcessors), maxProcessors, runtime.GOMAXPROCS(0))
+	signed, err := c.ReadConfig()
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(max(16, 4*runtime.GOMAXPROCS(0)))
 	for _, server := range servers {
-		group.Go(func() error { return c.startServer(ctx, server, processorCount) })
+		// With a second processor, most requests wake a second thread. Only a voter is busy enough to use it.
+		processorCount := max(threadBudget/len(all), 1)
+		if slices.Contains(signed.InitialVoters, server) {
+			processorCount = maxProcessors
+		}
+		group.Go(func() error {
+			return c.startServer(ctx, server, min(processorCount, maxProcessors, runtime.GOMAXPROCS(0)))
+		})
 	}
 	if err := group.Wait(); err != nil || !isNew {
 		return err
@@ -72,7 +82,7 @@ func (c *Cluster) startServer(ctx context.Context, server topology.ServerID, pro
 	// A later entry wins, so the caller's own GOMAXPROCS applies.
 	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", processorCount)}, os.Environ()...)
 	command.Stdout, command.Stderr = log, log
-	command.SysProcAttr = newSessionAttributes()
+	command.SysProcAttr = newProcessAttributes()
 	if err := startWithTimerSlack(command); err != nil {
 		return fmt.Errorf("start server %s: %w", server, err)
 	}
