@@ -22,7 +22,9 @@ type report struct {
 	// ReadP99Series holds the read p99, in ms, of each second of the window.
 	ReadP99Series []float64 `json:"read_p99_series,omitempty"`
 
-	ReadP99Ratio        float64 `json:"read_p99_ratio,omitzero"`
+	ReadP99Ratio float64 `json:"read_p99_ratio,omitzero"`
+	// RebuildReadP99Ratio covers only the part of the window after the grace period.
+	RebuildReadP99Ratio float64 `json:"rebuild_read_p99_ratio,omitzero"`
 	FirstByteP99Ratio   float64 `json:"first_byte_p99_ratio,omitzero"`
 	FailureCount        int     `json:"failure_count"`
 	CrashCount          int     `json:"crash_count,omitzero"`
@@ -57,6 +59,7 @@ func (r *report) addLatencies(result *bench.Result, trial *trial) {
 		r.ReadP99Series = append(r.ReadP99Series, result.SummarizeWindow(start, start+time.Second).Reads.Latency.P99)
 	}
 	r.ReadP99Ratio = window.Reads.Latency.P99 / healthy.Reads.Latency.P99
+	r.RebuildReadP99Ratio = result.SummarizeWindow(loss+trial.timeline.start, loss+trial.timeline.end).Reads.Latency.P99 / healthy.Reads.Latency.P99
 	r.FirstByteP99Ratio = window.Reads.FirstByte.P99 / healthy.Reads.FirstByte.P99
 	r.FailureCount, r.failure = result.Reads.FailureCount+result.Writes.FailureCount, result.GetError()
 }
@@ -74,10 +77,10 @@ func (r *report) formatSummary() string {
 		return summary
 	}
 	healthy, window := r.HealthyLoad, r.WindowLoad
-	return summary + fmt.Sprintf("\n  at %.0f files/s: read p50 %.2f -> %.2f ms, p99 %.2f -> %.2f ms (%.2f times), max %.0f -> %.0f ms\n"+
+	return summary + fmt.Sprintf("\n  at %.0f files/s: read p50 %.2f -> %.2f ms, p99 %.2f -> %.2f ms (%.2f times; %.2f in the rebuild alone), max %.0f -> %.0f ms\n"+
 		"  first-byte p99 %.2f -> %.2f ms (%.2f times); write p99 %.1f -> %.1f ms; %d failures\n"+
 		"  the hypervisor withheld %.2f -> %.2f cores\n  read p99 by second of the window: %.0f",
-		r.Rate, healthy.Reads.Latency.P50, window.Reads.Latency.P50, healthy.Reads.Latency.P99, window.Reads.Latency.P99, r.ReadP99Ratio,
+		r.Rate, healthy.Reads.Latency.P50, window.Reads.Latency.P50, healthy.Reads.Latency.P99, window.Reads.Latency.P99, r.ReadP99Ratio, r.RebuildReadP99Ratio,
 		healthy.Reads.Latency.Max, window.Reads.Latency.Max, healthy.Reads.FirstByte.P99, window.Reads.FirstByte.P99, r.FirstByteP99Ratio,
 		healthy.Writes.Latency.P99, window.Writes.Latency.P99, r.FailureCount,
 		r.Healthy.StealSeconds/r.Healthy.Seconds, r.Window.StealSeconds/r.Window.Seconds, r.ReadP99Series)
