@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxJobBytes is the largest number of data bytes per share index in one job.
-	maxJobBytes = 2 << 20
+	maxJobBytes = 1 << 20
 	// A batch of at least minSplitBytes has minJobCount data jobs, so that no processing node carries it all, and
 	// more only if each keeps efficientJobBytes.
 	minSplitBytes     = 128 << 10

@@ -17,7 +17,7 @@ const (
 	// suspicionDuration is how long a server that failed a job is the last choice for a role.
 	suspicionDuration = 30 * time.Second
 	// messageCostBytes is the number of bytes whose transfer costs as much as one more message.
-	messageCostBytes = 28 << 10
+	messageCostBytes = 23 << 10
 	// maxDealerCount limits the connections of a job.
 	maxDealerCount = 35
 	// firstProcessorSlot is where the rotation of a group's processing nodes begins. It is above the slots that deal

@@ -27,9 +27,9 @@ const (
 	// workerCount is the number of placements that a group repairs at once.
 	workerCount = topology.PlacementsPerGroup
 	// A group runs up to maxRunningJobCount jobs at once. Their bytes per share index, times memoryPerJobByte, fit in
-	// the memory limit: that is what the busiest participant of a stream of jobs holds.
+	// the memory limit: the busiest participant of a stream of jobs holds half of that.
 	maxRunningJobCount = 64
-	memoryPerJobByte   = 20
+	memoryPerJobByte   = 40
 	// roleCheckInterval is the longest time for which a coordinator works on without checking that it still is one.
 	roleCheckInterval = 2 * time.Second
 	// pollInterval is the time between two checks of a condition that delays queued work.
