@@ -28,6 +28,10 @@ const (
 	shareResetTimeout  = time.Minute
 	// maxUtilization is the busy fraction of the machine's CPUs above which the share shrinks.
 	maxUtilization = 0.2
+	// Above saturationUtilization, where every core that repair takes lengthens the clients' queues, the share may shrink
+	// to saturationFactor times Budget.MinCPUShare.
+	saturationUtilization = 0.8
+	saturationFactor      = 0.5
 	// The share also shrinks if client reads take longer than latencyFactor times their usual time plus latencySlack.
 	latencyFactor = 1.2
 	latencySlack  = time.Millisecond
@@ -57,7 +61,7 @@ type work struct {
 
 // Budget admits a server's repair work against its CPU, network and disk budgets. Set the fields before the first use.
 type Budget struct {
-	// MinCPUShare is the number of cores that repair gets however busy clients keep the server. Zero selects the default.
+	// MinCPUShare is the number of cores that repair gets however busy clients keep the server, short of saturation. Zero selects the default.
 	MinCPUShare float64
 	// MachineServerCount is the number of servers that share this machine's cores. Zero means 1.
 	MachineServerCount int
@@ -117,12 +121,18 @@ func (b *Budget) adjustShare(elapsed time.Duration) {
 	coreCount := float64(runtime.GOMAXPROCS(0))
 	ownCoreCount := min(coreCount, float64(runtime.NumCPU())/float64(max(1, b.MachineServerCount)))
 	minCPUShare := max(lowestCPUShare, cmp.Or(b.MinCPUShare, defaultCPUFraction*ownCoreCount))
-	isMachineBusy := b.ReadUtilization != nil && b.ReadUtilization() > maxUtilization
+	utilization := 0.0
+	if b.ReadUtilization != nil {
+		utilization = b.ReadUtilization()
+	}
+	if utilization > saturationUtilization {
+		minCPUShare *= saturationFactor
+	}
 	areReadsSlow := b.readCount > 0 && b.latencySum/time.Duration(b.readCount) > time.Duration(latencyFactor*float64(b.usualLatency))+latencySlack
 	switch {
 	case elapsed > shareResetTimeout:
 		b.cpuShare = minCPUShare
-	case isMachineBusy || areReadsSlow:
+	case utilization > maxUtilization || areReadsSlow:
 		b.cpuShare = max(minCPUShare, b.cpuShare*shrinkFactor)
 	case b.wasLimited:
 		b.cpuShare = max(minCPUShare, min(coreCount, b.cpuShare*growthFactor))

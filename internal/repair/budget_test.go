@@ -28,9 +28,11 @@ func measureCPUShare(t *testing.T, budget *Budget, latency time.Duration) float6
 func TestCPUShareFollowsClients(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const minShare, usualLatency = 0.02, 100 * time.Microsecond
-		utilization := 0.9
+		utilization := 0.5
 		budget := &Budget{MinCPUShare: minShare, ReadUtilization: func() float64 { return utilization }}
 		require.InEpsilon(t, minShare, measureCPUShare(t, budget, usualLatency), 0.1, "on a busy machine")
+		utilization = 0.9
+		require.InEpsilon(t, minShare/2, measureCPUShare(t, budget, usualLatency), 0.1, "on a saturated machine")
 		require.Greater(t, measureCPUShare(t, budget, 0), 1.9, "without clients")
 		utilization = 0.05
 		require.Greater(t, measureCPUShare(t, budget, usualLatency), 0.9, "on an idle machine")

@@ -18,6 +18,8 @@ const (
 	suspicionDuration = 30 * time.Second
 	// messageCostBytes is the number of bytes whose transfer costs as much as one more message.
 	messageCostBytes = 23 << 10
+	// balancedPadCount is the number of pads from which a dealer carries no more bytes than a processing node.
+	balancedPadCount = 7
 	// maxDealerCount limits the connections of a job.
 	maxDealerCount = 35
 	// firstProcessorSlot is where the rotation of a group's processing nodes begins. It is above the slots that deal
@@ -165,6 +167,9 @@ func (s *Scheduler) listGlobalDealers(config *topology.Config, task *task) []top
 // getDealerCount minimizes a receiver's cost N * (messageCostBytes + dataBytes/(N-threshold)) over the dealer count N.
 func getDealerCount(threshold, dataBytes int) int {
 	padCount := int(math.Round(math.Sqrt(float64(threshold*dataBytes) / messageCostBytes)))
+	if dataBytes >= minSplitBytes/minJobCount {
+		padCount = max(padCount, balancedPadCount)
+	}
 	return threshold + cmp.Or(min(padCount, max(maxDealerCount-threshold, 1)), 1)
 }
 
