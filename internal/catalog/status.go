@@ -48,6 +48,8 @@ type RepairProgress struct {
 	RebuiltBytes   int64
 	BytesPerSecond int64
 	StallReason    string
+	// IsConnecting means that the participants of a rebuild are opening their connections, before its first job.
+	IsConnecting bool `cbor:",omitempty"`
 }
 
 // GroupReport is what a group's coordinator sends to the catalog leader periodically, and at once

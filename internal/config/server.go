@@ -29,7 +29,7 @@ type Server struct {
 	LogLevel slog.Level `toml:"log_level"`
 	// ReservedSpace is the free space below which client writes are refused. Zero selects the default.
 	ReservedSpace ByteSize `toml:"reserved_space"`
-	// RepairCPUShare is the number of cores that repair gets however busy clients keep the server. Zero selects the default.
+	// RepairCPUShare is the number of cores that repair gets however busy clients keep the server, short of saturation. Zero selects the default.
 	RepairCPUShare float64 `toml:"repair_cpu_share"`
 	// RepairNetworkRate and RepairDiskRate limit the bytes per second that repair sends, and reads or writes. Zero means no limit.
 	RepairNetworkRate ByteSize `toml:"repair_network_rate"`

@@ -88,6 +88,7 @@ func (r *Report) addGroup(group *GroupReport, lastReport catalog.GroupStatus, se
 		return
 	}
 	progress := lastReport.Repair
+	r.Repair.IsConnecting = r.Repair.IsConnecting || progress.IsConnecting && lastReport.Age <= catalog.GroupSilenceTimeout
 	isCurrent := lastReport.Members != nil && lastReport.Age <= catalog.GroupSilenceTimeout
 	var shortfall int64
 	for slot := range group.Servers {

@@ -54,10 +54,12 @@ type Report struct {
 // RepairReport sums the repair of all groups.
 type RepairReport struct {
 	// IsSurveyComplete is false while a group is still checking what its servers hold.
-	IsSurveyComplete bool  `json:"survey_complete"`
-	IsPaused         bool  `json:"paused"`
-	RemainingBytes   int64 `json:"remaining_bytes"`
-	BytesPerSecond   int64 `json:"bytes_per_second"`
+	IsSurveyComplete bool `json:"survey_complete"`
+	IsPaused         bool `json:"paused"`
+	// IsConnecting is true while the servers of a rebuild open their connections, before it has rebuilt a byte.
+	IsConnecting   bool  `json:"connecting"`
+	RemainingBytes int64 `json:"remaining_bytes"`
+	BytesPerSecond int64 `json:"bytes_per_second"`
 	// EstimatedSeconds is 0 if nothing is being rebuilt.
 	EstimatedSeconds int64 `json:"estimated_seconds"`
 	// SentBytes and CrossGroupBytes are the transports' counters, summed over the servers that are up.

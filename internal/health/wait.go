@@ -70,8 +70,8 @@ func waitForLiveness(ctx context.Context, cluster *session.Session, report *Repo
 	}
 }
 
-// progressTracker recognizes progress: more repair traffic, or fewer degraded segments or more live servers than ever.
-// Traffic counts only while shares are being rebuilt, so that failing jobs do not extend the wait.
+// progressTracker recognizes progress: the opening of a rebuild's connections, more repair traffic, or fewer degraded
+// segments or more live servers than ever. Traffic counts only while shares are being rebuilt, so that failing jobs do not extend the wait.
 type progressTracker struct {
 	isStarted         bool
 	fewestDegraded    int64
@@ -86,7 +86,7 @@ func (t *progressTracker) recordReport(report *Report) (hasProgressed bool) {
 	if !t.isStarted {
 		*t = progressTracker{true, report.DegradedSegmentCount, report.ServersUp, report.Repair.SentBytes}
 	}
-	hasProgressed = report.DegradedSegmentCount < t.fewestDegraded || report.ServersUp > t.mostServersUp ||
+	hasProgressed = report.DegradedSegmentCount < t.fewestDegraded || report.ServersUp > t.mostServersUp || report.Repair.IsConnecting ||
 		(report.Repair.SentBytes != t.lastSentByteCount && report.Repair.BytesPerSecond > 0)
 	*t = progressTracker{true, min(t.fewestDegraded, report.DegradedSegmentCount), max(t.mostServersUp, report.ServersUp), report.Repair.SentBytes}
 	return hasProgressed

@@ -24,7 +24,7 @@ var StatisticsEndpoint = transport.Endpoint[struct{}, Statistics]{Method: transp
 // GetStatistics returns the current counts.
 func (p *Participant) GetStatistics() Statistics {
 	getTraffic := func(link transport.LinkClass) transport.Traffic {
-		return p.options.Client.GetTraffic(transport.RepairMethods, link).Add(p.options.Server.GetTraffic(transport.RepairMethods, link))
+		return transport.SumTraffic(p.options.Server, p.options.Client, transport.RepairMethods, link)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

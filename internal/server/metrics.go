@@ -114,7 +114,7 @@ func (c metricsCollector) collectTraffic(sink metricSink) {
 	}
 	for methods, protocol := range protocolNames {
 		for link, linkName := range linkNames {
-			traffic, labels := c.GetTraffic(methods, link), prometheus.Labels{"protocol": protocol, "link": linkName}
+			traffic, labels := transport.SumTraffic(c.TransportServer, c.TransportClient, methods, link), prometheus.Labels{"protocol": protocol, "link": linkName}
 			sink.addCounter("sent_bytes_total", "Message bytes sent.", traffic.SentBytes, labels)
 			sink.addCounter("received_bytes_total", "Message bytes received.", traffic.ReceivedBytes, labels)
 		}

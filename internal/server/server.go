@@ -108,7 +108,7 @@ func (s *Server) openEnvironment() (err error) {
 
 func (s *Server) openStore() (err error) {
 	self := s.Credentials.GetSelf()
-	shareIndex := self.Zone*s.Credentials.GetConfig().Shape.GroupSize + int(self.Server.Slot)
+	shareIndex := s.Credentials.GetConfig().Shape.GetIndex(self.Zone, int(self.Server.Slot))
 	s.Store, err = store.Open(store.Options{
 		Server:    self.Server,
 		FS:        s.options.FS,

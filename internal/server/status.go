@@ -13,7 +13,6 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
-	"github.com/tinmoor/coset/internal/transport"
 )
 
 // By default a server reserves 1/defaultReserveDivisor of its disk, and at most maxDefaultReserve bytes.
@@ -47,7 +46,7 @@ func (s *Server) measureSpace() vfs.DiskUsage {
 // getStatus answers each poll of the group's coordinator, which therefore also paces the measurement of the disk.
 func (s *Server) getStatus() membership.Status {
 	space, usage := s.measureSpace(), s.Store.GetUsage()
-	crossGroupBytes := s.GetTraffic(transport.RepairMethods, transport.CrossGroupLink).SentBytes
+	repair := s.Participant.GetStatistics()
 	return membership.Status{
 		DamageCount: usage.DamageCount,
 		MemberReport: catalog.MemberReport{
@@ -63,15 +62,10 @@ func (s *Server) getStatus() membership.Status {
 			Version:               buildinfo.GetVersion(),
 			CertificateExpiresAt:  catalog.NewTimestamp(s.Credentials.GetSelf().NotAfter),
 			ScrubbedAt:            s.scrubber.GetScrubTime(),
-			RepairBytes:           s.GetTraffic(transport.RepairMethods, transport.SameGroupLink).SentBytes + crossGroupBytes,
-			CrossGroupRepairBytes: crossGroupBytes,
+			RepairBytes:           repair.SameGroup.SentBytes + repair.CrossGroup.SentBytes,
+			CrossGroupRepairBytes: repair.CrossGroup.SentBytes,
 		},
 	}
-}
-
-// GetTraffic returns what the server has sent and received, as caller and as callee, for one method range.
-func (s *Server) GetTraffic(methods transport.Method, link transport.LinkClass) transport.Traffic {
-	return s.TransportServer.GetTraffic(methods, link).Add(s.TransportClient.GetTraffic(methods, link))
 }
 
 func (s *Server) handleInspect(_ context.Context, peer *identity.Peer, _ *struct{}) (*membership.Details, error) {

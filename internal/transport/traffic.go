@@ -95,3 +95,8 @@ func (m *meter) recordMessage(event TapEvent) {
 		m.tap(event)
 	}
 }
+
+// SumTraffic returns what one process has sent and received for a method range, as callee and as caller.
+func SumTraffic(server *Server, client *Client, methods Method, link LinkClass) Traffic {
+	return server.GetTraffic(methods, link).Add(client.GetTraffic(methods, link))
+}

@@ -178,7 +178,7 @@ func (f *Fleet) CheckShares(servers []topology.ServerID, segments ...*Segment) e
 func (f *Fleet) CountRepairBytes(link transport.LinkClass) int64 {
 	var total int64
 	for _, node := range f.Nodes {
-		total += node.Client.GetTraffic(transport.RepairMethods, link).SentBytes + node.Server.GetTraffic(transport.RepairMethods, link).SentBytes
+		total += transport.SumTraffic(node.Server, node.Client, transport.RepairMethods, link).SentBytes
 	}
 	return total
 }

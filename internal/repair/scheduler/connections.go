@@ -16,6 +16,8 @@ func (s *Scheduler) openConnections(ctx context.Context, task *task, batch *batc
 	ranges := &jobRanges{items: []repair.Item{{Length: segment.KeyBlockSize + divideRoundingUp(batch.getJobBytes(), segment.BlockSize)*segment.BlockSize}}}
 	// The jobs report a lack of dealers.
 	if job, err := s.buildJob(task, batch, ranges, 0, 0); err == nil {
+		s.connectingCount.Add(1)
+		defer s.connectingCount.Add(-1)
 		s.newCoordinator().OpenConnections(ctx, &job.Plan)
 	}
 }
@@ -26,6 +28,9 @@ func (s *Scheduler) anticipateMoves(ctx context.Context, started map[topology.Pl
 	s.mutex.Lock()
 	moves := s.expectedMoves
 	s.mutex.Unlock()
+	if s.getLimits().Paused {
+		moves = nil
+	}
 	for source, cancel := range started {
 		if !slices.ContainsFunc(moves, func(move catalog.ExpectedMove) bool { return move.Source == source }) {
 			cancel()

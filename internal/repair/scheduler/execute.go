@@ -105,7 +105,11 @@ func (s *Scheduler) runBatch(ctx context.Context, task *task, batch *batch) erro
 
 func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error {
 	jobs, jobContext := errgroup.WithContext(ctx)
-	if !batch.others.IsEmpty() && !s.getLimits().Paused {
+	s.mutex.Lock()
+	isFirstRound := task.claimed.failureCount == 0
+	s.mutex.Unlock()
+	// A failed round has opened most connections, and its repetitions must not look like progress.
+	if isFirstRound && !batch.others.IsEmpty() && !s.getLimits().Paused {
 		s.openConnections(ctx, task, batch)
 	}
 	for ranges := range batch.splitJobs {

@@ -55,6 +55,7 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 	defer s.mutex.Unlock()
 	progress := catalog.RepairProgress{
 		IsSurveyComplete: s.tasks != nil, RebuiltShares: s.counters.rebuiltShares, RebuiltBytes: s.counters.rebuiltBytes,
+		IsConnecting: s.connectingCount.Load() > 0,
 	}
 	var downMembers []topology.ServerID
 	for slot, member := range s.members {

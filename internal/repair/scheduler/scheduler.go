@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -68,6 +69,8 @@ type Scheduler struct {
 	maxRunningBytes int64
 	jobBytes        *semaphore.Weighted
 	suspects        suspects
+	// connectingCount counts the running calls of openConnections.
+	connectingCount atomic.Int32
 	// rateLimiter applies the operator's limit.
 	rateLimiter wait.Limiter
 	// localJobLimiter spaces the local jobs of all tasks, which have the same participants.
