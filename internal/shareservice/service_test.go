@@ -10,10 +10,12 @@ import (
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/testcluster"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 func TestReadGrantCannotDestroyAFile(t *testing.T) {
@@ -45,6 +47,19 @@ func TestReadGrantCannotDestroyAFile(t *testing.T) {
 		write := shareapi.WriteRequest{Descriptor: version.Head.Descriptor, ShareLength: 40}
 		write.Descriptor.Writer = writer
 		_, err = reader.Transport.Call(ctx, server, shareapi.Write.NewMessage(&write, bytes.Repeat([]byte{1}, 40)))
+		require.ErrorIs(t, err, errcode.ErrPermission)
+
+		// A valid range of a long share takes another path.
+		write.Descriptor.Nonce[0]++
+		write.ShareLength = shareapi.UnknownLength
+		message := shareapi.Write.NewMessage(&write, make([]byte, segment.GetRowOffset(100)))
+		message.Priority = transport.Bulk
+		signed := reader.Credentials.GetConfig()
+		code, err := signed.GetCode(write.Descriptor.Dimension)
+		require.NoError(t, err)
+		shareIndex, _ := signed.GetShareIndex(server)
+		require.NoError(t, segment.WriteFingerprints(code, write.Descriptor.ComputeID(), shareIndex, 0, message.Body))
+		_, err = reader.Transport.Call(ctx, server, message)
 		require.ErrorIs(t, err, errcode.ErrPermission)
 	}
 

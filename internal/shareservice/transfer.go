@@ -2,6 +2,7 @@ package shareservice
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
@@ -42,6 +43,22 @@ func (s *Service) handleWrite(_ context.Context, request *transport.Request) (tr
 	return transport.Response{Header: codec.Marshal(&response)}, nil
 }
 
+// handleDeferredWrite accepts a range of a long share on the read loop, if the store need not write it yet.
+// It leaves every other request, and every refusal, to the other handlers.
+func (s *Service) handleDeferredWrite(_ context.Context, request *transport.Request) (transport.Response, error) {
+	if request.Priority != transport.Bulk || !s.isReady() {
+		return transport.Response{}, transport.ErrWouldBlock
+	}
+	start := time.Now()
+	write, err := shareapi.Write.DecodeRequest(request.Header)
+	if err != nil || write.ShareLength != shareapi.UnknownLength || authorizeWriter(request.Peer, &write.Descriptor) != nil ||
+		s.checkAdmission(&write.Descriptor) != nil || !s.options.Store.TryDefer(write.Descriptor, write.Offset, request.Body, request.TakeBody) {
+		return transport.Response{}, transport.ErrWouldBlock
+	}
+	s.observeRequest(&s.Writes, start, nil)
+	return transport.Response{Header: codec.Marshal(&shareapi.WriteResponse{})}, nil
+}
+
 // authorizeWriter checks the descriptor from which the server derives the segment ID, so that no client can store a
 // share under the ID of another writer or bucket.
 func authorizeWriter(peer *identity.Peer, descriptor *segment.Descriptor) error {
@@ -75,7 +92,13 @@ func (s *Service) handleAbort(_ context.Context, peer *identity.Peer, request *s
 }
 
 func (s *Service) handleRead(_ context.Context, request *transport.Request) (transport.Response, error) {
-	return s.readRanges(request, transport.MaxBodySize, s.options.Store.ReadAt)
+	return s.readRanges(request, transport.MaxBodySize, func(id segment.ID, destination []byte, offset int64) error {
+		// A request also comes here when its read loop is busy, and the cached read is the cheaper one.
+		if len(destination) <= maxCachedReadLength && s.options.Store.TryReadAt(id, destination, offset) {
+			return nil
+		}
+		return s.options.Store.ReadAt(id, destination, offset)
+	})
 }
 
 // readRanges serves a read with readAt. It returns transport.ErrWouldBlock for more than maxLength bytes.

@@ -104,7 +104,7 @@ type Store struct {
 
 	stagingMutex sync.Mutex
 	stagings     map[stagingKey]*staging
-	// stagedMemory is the total size of the buffers of stagings.
+	// stagedMemory is the total size of the buffers and deferred ranges of stagings.
 	stagedMemory atomic.Int64
 	// commits maps the ID of each share whose record is being appended to a channel that is closed afterwards.
 	commits sync.Map

@@ -24,7 +24,7 @@ const (
 const (
 	// maxStagingCount is the largest number of incomplete shares.
 	maxStagingCount = 1 << 16
-	// maxStagedMemory bounds the buffers of small incomplete shares. Beyond it they are staged in files.
+	// maxStagedMemory bounds the buffers of small incomplete shares and the deferred ranges. Beyond it they go to files.
 	maxStagedMemory = 64 << 20
 	// maxExtentCount is the largest number of disjoint ranges of an incomplete share.
 	maxExtentCount = 1024
@@ -50,6 +50,9 @@ type staging struct {
 	buffer      []byte
 	file        vfs.File
 	fileNumber  uint64
+	// deferred holds deferredSize bytes of extents that belong in file.
+	deferred     []deferredRange
+	deferredSize int64
 	// writebackOffset is where writeback was last started.
 	writebackOffset int64
 }
@@ -76,7 +79,7 @@ func (s *Store) Write(descriptor segment.Descriptor, origin Origin, offset int64
 	}
 	// A small share that arrives whole is copied straight to its record.
 	inlineShare := data
-	if int64(len(data)) != staging.shareLength || len(data) > maxInlineLength || staging.file != nil {
+	if int64(len(data)) != staging.shareLength || len(data) > maxInlineLength || staging.file != nil || staging.deferred != nil {
 		err = s.stageRange(staging, offset, data)
 		inlineShare = staging.buffer
 	}
@@ -103,22 +106,30 @@ func (s *Store) checkWrite(id segment.ID, dimension int, offset int64, data []by
 	return s.options.VerifyBlocks(id, dimension, offset, data)
 }
 
-// lockStaging returns the staging of key, new or not, with its mutex held.
-func (s *Store) lockStaging(key stagingKey) (*staging, error) {
+// getStaging returns the staging of key, new or not. It may be finished by the time that its mutex is held.
+func (s *Store) getStaging(key stagingKey) (*staging, error) {
 	now := time.Now()
-	for {
-		s.stagingMutex.Lock()
-		current := s.stagings[key]
-		if current == nil {
-			if len(s.stagings) >= maxStagingCount {
-				s.stagingMutex.Unlock()
-				return nil, errcode.New(errcode.Overloaded, "the server holds %d incomplete shares", maxStagingCount)
-			}
-			current = &staging{shareLength: -1}
-			s.stagings[key] = current
+	s.stagingMutex.Lock()
+	defer s.stagingMutex.Unlock()
+	current := s.stagings[key]
+	if current == nil {
+		if len(s.stagings) >= maxStagingCount {
+			return nil, errcode.New(errcode.Overloaded, "the server holds %d incomplete shares", maxStagingCount)
 		}
-		current.lastWrite.Store(&now)
-		s.stagingMutex.Unlock()
+		current = &staging{shareLength: -1}
+		s.stagings[key] = current
+	}
+	current.lastWrite.Store(&now)
+	return current, nil
+}
+
+// lockStaging returns the unfinished staging of key with its mutex held.
+func (s *Store) lockStaging(key stagingKey) (*staging, error) {
+	for {
+		current, err := s.getStaging(key)
+		if err != nil {
+			return nil, err
+		}
 		current.mutex.Lock()
 		if !current.isFinished {
 			return current, nil
@@ -150,7 +161,7 @@ func (t *staging) isComplete() bool { return t.extents[0] == extent{0, t.shareLe
 
 func (s *Store) stageRange(staging *staging, offset int64, data []byte) (err error) {
 	if staging.buffer == nil && staging.file == nil {
-		if staging.shareLength >= 0 && staging.shareLength <= maxInlineLength && s.stagedMemory.Load() < maxStagedMemory {
+		if staging.deferred == nil && staging.shareLength >= 0 && staging.shareLength <= maxInlineLength && s.stagedMemory.Load() < maxStagedMemory {
 			staging.buffer = make([]byte, staging.shareLength)
 			s.stagedMemory.Add(staging.shareLength)
 		} else {
@@ -165,6 +176,9 @@ func (s *Store) stageRange(staging *staging, offset int64, data []byte) (err err
 	if staging.buffer != nil {
 		copy(staging.buffer[offset:], data)
 		return nil
+	}
+	if err := s.writeDeferred(staging); err != nil {
+		return err
 	}
 	if _, err := staging.file.WriteAt(data, offset); err != nil {
 		return err
@@ -229,6 +243,7 @@ func (s *Store) finishStaging(key stagingKey, staging *staging) {
 	}
 	staging.isFinished = true
 	s.stagedMemory.Add(-int64(len(staging.buffer)))
+	s.releaseDeferred(staging)
 	if staging.file != nil {
 		err := staging.file.Close()
 		if staging.fileNumber != 0 {
