@@ -3,6 +3,7 @@ package store
 import (
 	"os"
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,16 +15,17 @@ const minMappedReadSize = 64 << 10
 // kernel's active list, under a lock that all readers share. A sequential mapping leaves the pages in place;
 // see journal/large-files.md.
 func readMapped(descriptor uintptr, destination []byte, offset int64) (isRead bool) {
-	pageOffset := int(offset % int64(os.Getpagesize()))
-	mapping, err := unix.Mmap(int(descriptor), offset-int64(pageOffset), pageOffset+len(destination), unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
+	pageOffset := uintptr(offset) % uintptr(os.Getpagesize())
+	size := pageOffset + uintptr(len(destination))
+	address, _, errno := unix.RawSyscall6(unix.SYS_MMAP, 0, size, unix.PROT_READ, unix.MAP_SHARED, descriptor, uintptr(offset)-pageOffset)
+	if errno != 0 {
 		return false
 	}
-	defer unix.Munmap(mapping) //nolint:errcheck // The range was just mapped.
-	_ = unix.Madvise(mapping, unix.MADV_SEQUENTIAL)
+	defer unix.RawSyscall(unix.SYS_MUNMAP, address, size, 0) //nolint:errcheck // The range was just mapped.
+	_, _, _ = unix.RawSyscall(unix.SYS_MADVISE, address, size, unix.MADV_SEQUENTIAL)
 	// The pages beyond the end of a truncated file fault.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { isRead = recover() == nil }()
-	copy(destination, mapping[pageOffset:])
+	copy(destination, unsafe.Slice((*byte)(unsafe.Add(nil, address+pageOffset)), len(destination)))
 	return true
 }
