@@ -19,7 +19,7 @@ const (
 	// A payload of at most singleBatchRows is one batch, because each batch costs a message per server.
 	singleBatchRows = 64
 	// A longer one is cut into at least minBatchCount batches, so that encoding and sending overlap.
-	minBatchCount = 6
+	minBatchCount = 5
 
 	maxDataLength = catalog.MaxDataLength
 )

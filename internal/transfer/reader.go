@@ -17,8 +17,6 @@ const (
 	// times what it has consumed beyond slowStartBytes.
 	slowStartBytes  = 2 << 20
 	readAheadFactor = 8
-	// batchGrowthFactor bounds a batch by a multiple of the bytes before it, for a quick first byte.
-	batchGrowthFactor = 8
 )
 
 // Reader streams a range of a Version. Each batch of rows is fetched and decoded by its own goroutine;
@@ -64,15 +62,16 @@ func (r *Reader) getBatchLimit() int64 {
 	if r.isEager && length <= singleBatchBytes {
 		return length
 	}
-	limit := min(batchGrowthFactor*(r.nextOffset-r.startOffset), max(singleBatchBytes, length/minBatchCount))
-	if !r.isEager {
-		readAhead := consumed + readAheadFactor*max(0, consumed-slowStartBytes)
-		if r.nextOffset-r.readOffset > readAhead/2 {
-			return 0
-		}
-		limit = min(limit, readAhead/2)
+	// The first batch is short, for a quick first byte. Each later one costs a message per server, so they are few.
+	scheduled, limit := r.nextOffset-r.startOffset, max(singleBatchBytes, length/minBatchCount)
+	if r.isEager && scheduled > 0 {
+		return limit
 	}
-	return max(1, limit)
+	readAhead := consumed + readAheadFactor*max(0, consumed-slowStartBytes)
+	if r.nextOffset-r.readOffset > readAhead/2 {
+		return 0
+	}
+	return max(1, min(limit, readAhead/2))
 }
 
 func (r *Reader) scheduleBatches() {

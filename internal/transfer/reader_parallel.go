@@ -8,7 +8,7 @@ import (
 )
 
 // parallelWriteSize is the most bytes in one call of WriteAt.
-const parallelWriteSize = 2 << 20
+const parallelWriteSize = 512 << 10
 
 // WriteToAt writes the rest of the range to destination, from offset 0, with concurrent calls in any
 // order. No call is in progress when it returns.

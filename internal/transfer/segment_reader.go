@@ -22,8 +22,8 @@ import (
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// decodingChunkRows take about a millisecond to decode, far more than waking a thread.
-const decodingChunkRows = 48
+// decodingChunkRows take about half a millisecond to decode, far more than waking a thread.
+const decodingChunkRows = 16
 
 // openSegment reads rows of one segment. It is safe for concurrent use.
 type openSegment struct {
