@@ -9,8 +9,8 @@ import (
 // The estimated CPU time of repair work, in seconds, for both ends of a message. See journal/repair-pacing.md.
 const (
 	// dialCost is the cost of a connection, and messageCost that of a call without its bytes.
-	dialCost    = 1.8e-3
-	messageCost = 220e-6
+	dialCost    = 2.1e-3
+	messageCost = 250e-6
 	// itemCost is the cost of naming one segment in a message, and of finding its share.
 	itemCost        = 1e-6
 	sentByteCost    = 3e-9
