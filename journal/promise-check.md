@@ -91,3 +91,98 @@ alternated, and the load average fell from about 260 to 170 between them.
 | "Give the audit enough files for four concurrent forwarded jobs", "Remove two sources of false audit failures" | As strict: more files, a stronger precondition, and only constant field names exempted. |
 
 "Restored" refers to "Require repair to converge under load, move during a repair, and pace repair on some seeds", which I read too.
+
+# Second check: one-way key pads and large files
+
+I am another independent checker, a model, and wrote none of the code. I reviewed the changes from 524dd26 to 2ff454d, and
+wrote a new recorder, checker and rank model, which are not in the repository. I found no wrong byte, lost write, crash or leak.
+
+## One-way key pads
+
+**The proof holds.** The last honest helper's word is uniform at every honest helper, and the adversary's symbols of it are
+equivalent to its own pad symbols. This needs independent helpers and one order for all participants: `validatePlan`
+requires the first, and the job ID binds the second. A lying participant only adds a known shift, and an aborted job shows a
+part of the view. The dealing of data pads is unchanged, and no payload symbol is under a key pad, so P3 is untouched.
+
+My model is a linearized Reed-Solomon code over GF(256), whose maximal recoverability it checks on every subset. Every
+index that the helpers determine is a target. Each set of rank below k sees what its servers deal and receive, and every
+blinded share. It must learn no combination beyond its own shares, which composes over any number of repairs. In a
+replayed plan each honest helper runs twice, and gets each dealer's two words in a random order.
+
+| Code | Dealing | Ordered helper lists | Cases | Learns more than its shares | Learns the key |
+|---|---|---|---|---|---|
+| 3 zones of 3, k = 3, 4, 5 | One-way | All 16,092 | 4,305,744 | 0 | 0 |
+| 3 zones of 3, k = 4 | One-way, replayed | All 2,934 | 434,232 | 0 | 0 |
+| 3 zones of 4, k = 7 | One-way | 500 random | 1,340,500 | 0 | 0 |
+| The same | One-way, replayed | 200 random | 536,200 | 0 | 0 |
+| The same | Control: only to itself and the targets | 20 random | 53,620 | 49,728 | 48,312 |
+| The same | Control: to half of the earlier helpers | 20 random | 53,620 | 34,485 | 20,035 |
+| The same | Control: the last helper omits the first | 20 random | 53,620 | 3,568 | 3,188 |
+
+The last control shows that the dealing has no slack: one omitted message leaks the key.
+
+**The audit exercises the new dealing.** In a copy of the code I zeroed each helper's word at all earlier helpers, at half
+of them, at the first, or at the previous one, and also only the last helper's word at all earlier ones. Repairs stay correct
+under these five changes. The short form of `TestSmallCodeWithEveryServerSet` reported a leak for each. Without a change, its
+full form (58,020 sets) and `TestTrunksCanRevealDegradedKey` pass. I did not run the rest of the full audit.
+
+## Promises and method
+
+| Promise | Check |
+|---|---|
+| P1: an acknowledged write survives a group plus 2, and restarts | Each run ends by killing a group plus 2 voters. No read of any key may then be refused |
+| P2, P4: the latest version or a refusal, also in a partition | Linearizability per key. The SHA-256 of every read or range, and its metadata, must be those of one write |
+| A refused change has no effect; conditions are atomic | Refused changes are left out, unknown ones are optional, and conditions are part of the model |
+| An open reader keeps its version | Reads 22 s after the lookup, with a retention of 15 s |
+| Only documented errors; a failed `get` leaves no file | Any other reply is a violation; the output directory is listed |
+| No plaintext or metadata on a server | Every server file is searched for a marker that each value and its metadata contain |
+| No server crashes; repair converges under load | Running servers are counted and logs searched; `wait-healthy` returns |
+
+P3 and P5 rest on the section above and on the audit. Not checked: the loss of unsynced writes, multipart uploads, quotas,
+revocation, erasure, and more than 150 servers.
+
+Each run has 150 servers on one 32-core machine, and 29 clients with a timeout of 4 s: 15 use the library, 5 S3, 5 hold
+readers open, and 4 use the command line, 2 of them for files of 20 to 300 MB. Other files have 40 bytes to 8 MB. The
+victims are a group plus 2 voters of two other zones. A partition cuts off two zones, and then each other zone for 1.5 s.
+
+| Code | Faults | Storage | Operations | Refused | Unknown | Violations |
+|---|---|---|---|---|---|---|
+| 6f53633 | Killed for 30 s; partitions | tmpfs | 31,428 | 25 | 1 | 0 |
+| 6f53633 | The same | disk | 23,956 | 24 | 0 | 0 |
+| 6f53633 | Paused for 27 s; share files truncated under 2 running servers; partitions | tmpfs | 29,569 | 37 | 3 | 0 |
+| 6f53633 | The same | disk | 25,192 | 27 | 0 | 0 |
+| 6f53633 | Rolled back; wiped; all servers killed | tmpfs | 26,156 | 0 | 0 | 0 |
+| 6f53633 | The same | disk | 21,547 | 0 | 0 | 0 |
+| 6f53633 | Wiped; healthy after 20 s under the full load | tmpfs | 15,937 | 0 | 0 | 0 |
+| 2ff454d | Wiped; healthy after 41 s under the full load | disk | 24,558 | 0 | 0 | 0 |
+
+Placements moved in each of the first four runs. In the first six, the load was suspended when `wait-healthy` took more
+than 3 to 12 s, so only the last two show convergence under load. The large files came to 20 GB written and 88 GB read. The
+marker was in none of 27 GB of server files, and was found in the clients' input files.
+
+Each record was also falsified in six ways, on 10 keys each: an older version, a lost write, wrong bytes, a refused write
+that is read, a refused final read, and a condition that succeeds on an old version. All 480 were reported. On both
+commits, 21 cases of the command line passed: sizes around the huge-page extents on tmpfs, ranges, trees, `rm -r` over 4
+pages, a `get` below rank k, and servers that outlive their terminal.
+
+## Minor findings
+
+- **A voter that is replaced while paused drops its unsent read records.** In both pause runs the resumed voters logged
+  "cannot add reads to the audit log ... is not a catalog voter" until they deleted their state, where `flushReads` discards
+  the batch: 11 records in the tmpfs run. [catalog.md](../docs/catalog.md#audit-log) names only a crash as a cause of such a loss.
+- **"repair made no progress: rebuilt shares are not stored" can follow a successful batch** by 3 ms. The warning appeared 5
+  times in 3 runs, and repair then completed. My unconfirmed explanation is that segments whose retention ends during a round
+  count as new losses in its second probe.
+
+## Changes to tests
+
+| Change | Judgement |
+|---|---|
+| `TestKeyPadIsExchangedOnce` removed | Justified: its endpoint is gone. `TestMailboxAcceptsOneExactMessage` covers a repeated message to a summing inbox, though of another kind |
+| `reduceDimension` in the job and rule tests | As strict: dependent helpers are now refused, which a new case checks |
+| The audit's message count; the campaign's repair steps | As strict: they follow the new messages, and two steps are added |
+| Budget and limiter tests | As strict. The share on a saturated machine is now half the setting, by design, and both cases are checked |
+| Field, entropy, store, share service, scheduler, placement and command-line tests | Only stricter |
+| "Make the issuer's tests independent of the certificate reload interval" | As strict: the same assertions, on a certificate that can no longer be reloaded |
+| A stall timeout of 1 minute in `repairtest` | Acceptable. No test there asserts that timeout, but a stall of 8 to 60 s no longer fails a job |
+| The benchmark's crash scenario | **Weaker**: it spares the voters, and kills any participant if it finds no processing node in 600 ms. It reports both counts, but its figures are not comparable with earlier ones |
