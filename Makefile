@@ -88,12 +88,12 @@ bench-catalog:
 bench: bench-headline
 
 # Each scenario starts its own cluster under TMPDIR; see docs/rebuild.md. PLOTS names a directory for the plots.
-HEADLINE := go run ./test/benchmark/headline -output "$(PLOTS)" -healthy-duration 15s
+HEADLINE := go run ./test/benchmark/headline -output "$(PLOTS)"
 bench-headline: build
-	$(HEADLINE) -scenarios zipf,cold,leader,frozen,crashes,saturation
+	$(HEADLINE) -scenarios zipf,cold,leader,frozen,crashes,saturation,in-place
 	$(HEADLINE) -groups 66
-	$(HEADLINE) -files 96 -min-size 50MB -max-size 60MB -rate 10 -read-share 1 -healthy-duration 30s -scenarios cold
-	$(HEADLINE) -groups 5 -files 64 -min-size 50MB -max-size 60MB -scenarios idle-group,idle-server
+	$(HEADLINE) -files 192 -min-size 50MB -max-size 60MB -rate 10 -read-share 1 -healthy-duration 60s -scenarios cold
+	$(HEADLINE) -groups 5 -files 200 -min-size 50MB -max-size 60MB -scenarios idle-group,idle-server
 	for groups in 5 40 66; do $(HEADLINE) -groups $$groups -files 300 -scenarios idle-server || exit; done
 
 .PHONY: audit
