@@ -50,3 +50,68 @@ could hold a lower rate. The larger gain would be to open the connections during
 - Tuning on a shared machine. With other work on it, the healthy p99 alone varied from 18 to 237 ms. Only CPU profiles were usable.
 - Pacing the coordinator inside each job's goroutine. The key job, which is the longest, could start 4 s after the data jobs.
 - Pacing without escalation: under frequent crashes no job ended ([repair-jobs.md](repair-jobs.md)).
+
+## Second round: an even load
+
+All runs below are single runs of 600 servers on one 32-vCPU machine, whose host at times withheld up to 2 cores. Ratios of p99 vary by
+about 0.1 between equal runs on a quiet host, and by far more on a contended one. The benchmark now reports the withheld time.
+
+### How much background work reads tolerate
+
+Before changing anything, 200 processes burned CPU in random bursts beside a healthy cluster, whose read p99 was 5.2 to 6.6 ms.
+
+| Background | Read p99 |
+|---|---|
+| 3 cores, in bursts of 0.2 ms; of 1 ms | 5.6 ms; 7.1 ms |
+| 7 cores, in bursts of 1 ms | 8.9 ms |
+| The same in the idle scheduling class | 12.8 ms |
+
+A read is a burst of about 20 ms of CPU on 60 processes, and its tail is several reads that arrive together. So 3 to 4 even cores fit in the
+target, and the idle class does not help, at least while each process has its own session and so its own scheduling group.
+
+### Changes
+
+| Change | Ratio | Rebuild | CPU-seconds |
+|---|---|---|---|
+| Before | 2.52; 3.78 beside other work | 30 s | 193 to 199 |
+| [One-way key pads](key-pads.md), connections before jobs, pacing by stage | 1.32 | 30.8 s | 157 |
+| Coordinator's calls spread out, 4 equal jobs, connections during the grace period | 1.37 on a contended host; 1.34, 1.39, 1.81 on a second machine, against 1.28, 1.59, 2.35 before | 26 s | 151 to 182 |
+| `GOMAXPROCS=1` on servers that are not voters; 2 in the next run | 1.04; 1.35 | | 3 against 5 cores |
+| All servers in one session | 1.11 | 26.7 s | 138 |
+
+- **Pacing by stage.** Fixed shares per role made the load depend on how many servers the current stage had. Now every server of a stage charges
+  the stage's whole cost divided by 75. The coordinator starts jobs at the same pace, which also keeps them from all holding buffers at once.
+- **Connections first.** A job used to spend 19 s in handshakes, and every crash restarted it at three times the pace. With a kill every second the
+  ratio fell from 11.7 to 1.23. The benchmark then became stricter: it kills a server every second also while none is a processing node.
+- **Connections during the grace period** shorten the rebuild by as much of the period as they can use, here 5 s. The first version waited for
+  every participant, and one restarted dealer, which lacked all 69 connections, held its placement up by 5 s.
+- **One processor.** With two, nearly every message woke a second thread. This is a setting of `coset dev`, for servers that share cores.
+- **One session.** Linux divides the CPUs equally among sessions, so a client's 32 threads together weighed as much as one server. Saturation
+  rose from 4,539 to 5,980 files/s.
+- **The default share** is now divided among the servers of one host, which removes a setting that the first runs on separate machines needed.
+
+### Saturation
+
+At 70% of saturation the machine is already 85 to 90% busy, because batches are smaller than in the closed loop. The usual pace gave ratios of
+1.42, 3.04 and 7.69 with rebuilds of 29 to 35 s; the higher the measured saturation, the worse. Half the pace gave 1.54 and 55 s. The cost of
+about 140 CPU-seconds does not allow both targets, and clients go first, so the share halves above 80%. Twice the `repair_cpu_share` restores the shorter time.
+
+### Large jobs
+
+CPU-seconds per rebuilt GB, 128 files of 55 MB on 75 idle servers, one run each:
+
+| Job size; memory limit over window | Group | One server |
+|---|---|---|
+| 2 MiB; 20 | 100 | 554 |
+| 1 MiB; 40 (kept) | 89 | 508 |
+| 1 MiB; 80 | 92 | 477 |
+| 512 KiB; 80 | 105 | 492 |
+
+With all 32 vCPUs busy, the kernel's generator alone takes 20 CPU-seconds per rebuilt GB, TLS and TCP 28, and tmpfs 10, against 15, 26 and 2 in
+the estimate. A cheaper local protocol does not exist at threshold 12: any three honest servers need 2 secret symbols per pad, so 3 pads need 2
+symbols between every two of the 15, which is the 70 bytes per byte that are dealt now.
+
+### Not built
+
+- One dealing for several processing nodes per group would save about 35,000 of 65,000 calls, or a tenth of the CPU time. It changes what a plan
+  is, and makes each job four times as long for a crash to hit.
