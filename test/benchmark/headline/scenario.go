@@ -226,7 +226,7 @@ func (t *trial) crashProcessors(ctx context.Context, clusterMap *topology.Map) e
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(server topology.ServerID) bool {
-		return server.Group == t.group || slices.Contains(t.servers, server) || slices.Contains(clusterMap.Voters, server)
+		return server.Group == t.group || slices.Contains(t.servers, server)
 	})
 	_ = wait.Sleep(ctx, catalog.GroupSilenceTimeout+t.gracePeriod)
 	for searchStart := time.Now(); wait.Sleep(ctx, 2*time.Millisecond) == nil; {
