@@ -53,7 +53,9 @@ the second (a third pair of runs was spoiled by noise), so the guess is not conf
 
 Without any checksum, one stream reaches about half of the Go client's speed (1,292 against 2,547 MB/s to write, 1,650
 against 2,964 to read). We did not separate the gateway's socket from the benchmark's client, which generates or verifies
-the bytes on the goroutine that also uses its socket. In a profile of small requests, the HTTP and S3 layers took about
+the bytes on the goroutine that also uses its socket. Later we did: against a server that stores nothing, that client reaches
+1,329 and 2,052 MB/s, and the gateway 0.92 and 0.71 of that. With `curl -T`, curl itself used a whole core, most of it in
+`tcp_sendmsg`. So one connection is the limit. A download's extra copy is a sixth of its goroutine's time, and was left. In a profile of small requests, the HTTP and S3 layers took about
 8% of the gateway's CPU time and signatures 1.3%; the rest was the client library and the runtime.
 
 ## What a region query fetches

@@ -11,7 +11,7 @@ import (
 )
 
 // runtimeMemoryBytes is what a client command may use beyond its transfer buffers. With 80 MiB, the sockets'
-// buffers and the runtime itself left so little room that the collector sometimes ran continuously.
+// buffers and the runtime itself left the live heap within 5% of the collector's goal.
 const runtimeMemoryBytes = 104 << 20
 
 // runWithClient returns a RunE that calls run with an open client.
