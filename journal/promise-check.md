@@ -186,3 +186,43 @@ pages, a `get` below rank k, and servers that outlive their terminal.
 | "Make the issuer's tests independent of the certificate reload interval" | As strict: the same assertions, on a certificate that can no longer be reloaded |
 | A stall timeout of 1 minute in `repairtest` | Acceptable. No test there asserts that timeout, but a stall of 8 to 60 s no longer fails a job |
 | The benchmark's crash scenario | **Weaker**: it spares the voters, and kills any participant if it finds no processing node in 600 ms. It reports both counts, but its figures are not comparable with earlier ones |
+
+# Third check: the final code
+
+I am a third independent checker, a model, and wrote none of the code. I read the second check's recorder and checker, and ran
+them unchanged on a844c11, with the same promises, cluster, clients and omissions. Only the second check's last run had included
+deferred writes ("Write a long share to its file once per megabyte") and the new read batching. I found no violation.
+
+| Faults | Storage | Operations | Refused | Unknown | Violations | Falsifications reported |
+|---|---|---|---|---|---|---|
+| Killed for 30 s; partitions | tmpfs | 31,947 | 25 | 0 | 0 | 60 of 60 |
+| Paused for 27 s; share files truncated under 2 running servers; partitions | disk | 28,027 | 25 | 0 | 0 | 60 of 60 |
+| Rolled back; wiped; all servers killed | tmpfs | 27,529 | 0 | 0 | 0 | 60 of 60 |
+| Wiped; healthy after 20 s under the full load | tmpfs | 16,006 | 0 | 0 | 0 | 60 of 60 |
+
+Each schedule ran once. Every refusal fell in a partition. In the first three runs the load was suspended when `wait-healthy` took more
+than 4 to 12 s, so only the last shows convergence under load. The large files came to 10 GB written and 44 GB read. The marker was
+in none of 13 GB of server files, and was found in the clients' input files. No server crashed. The 21 cases of the command line
+passed on a844c11, and on 7f6e585, whose code differs only in a comment.
+
+## Deferred writes
+
+A server now answers a range that it holds only in memory, so a restart must not leave a share with a hole that counts as stored.
+On 75 servers on disk, I stalled a streamed overwrite of 70 MB, killed and restarted servers, and sent the rest. After 24 MB of input,
+the share file that I sampled had only 16,424 bytes. I then killed another group plus 2 and read the key.
+
+| Restarted | After | Exit code of `put` | The read returned |
+|---|---|---|---|
+| 2 servers | 24 MB | 0 | The new bytes |
+| A group plus 2 | 24 MB; 60 MB | 0 | The new bytes |
+| All servers | 24 MB; 60 MB | 4, "nothing was stored" | The old bytes |
+
+After each case and `wait-healthy`, `admin check` found 75 right shares. The five cases ran twice with the same results; the first
+time, I called `admin check` without a key and did not sample the file. SIGKILL keeps the page cache, so none of this tests a power loss.
+
+## Changes to tests
+
+| Change | Judgement |
+|---|---|
+| "Build the library example without the module proxy" | The same example and assertions, still from another module. **Slightly weaker**: the test copies the checkout's requirements, so it no longer shows that the `replace` directive in [library.md](../docs/library.md) is enough. It is: with a `go 1.26.0` line, only that requirement and `-mod=mod`, the example built in 1.5 s with `GOPROXY=off`. The old `go.mod` had no `go` line, and was still resolving modules after 100 s |
+| "Let the crash scenario kill voters too" | Stricter than its parent: the candidates are the original ones again. **Still weaker than the original** in the second check's other point: after 600 ms without a processing node it kills any candidate. It reports both counts. I read this change and did not run the scenario |
