@@ -29,7 +29,8 @@ const (
 	// maxUtilization is the busy fraction of the machine's CPUs above which the share shrinks.
 	maxUtilization = 0.2
 	// Above saturationUtilization, where every core that repair takes lengthens the clients' queues, the share may shrink
-	// to saturationFactor times Budget.MinCPUShare.
+	// to saturationFactor times Budget.MinCPUShare. That ends after maxYieldDuration, so that lasting overload cannot starve repair.
+	maxYieldDuration      = 45 * time.Second
 	saturationUtilization = 0.8
 	saturationFactor      = 0.5
 	// The share also shrinks if client reads take longer than latencyFactor times their usual time plus latencySlack.
@@ -82,6 +83,8 @@ type Budget struct {
 	readCount                int
 	// wasLimited means that work has waited for the CPU share since adjustedAt. An unused share does not grow.
 	wasLimited bool
+	// yieldDuration is the time spent below the minimum share since repair was last idle for shareResetTimeout.
+	yieldDuration time.Duration
 }
 
 // ObserveClientRequest records a client's request, and the time that the server took for it if it was a read.
@@ -125,7 +128,11 @@ func (b *Budget) adjustShare(elapsed time.Duration) {
 	if b.ReadUtilization != nil {
 		utilization = b.ReadUtilization()
 	}
-	if utilization > saturationUtilization {
+	if elapsed > shareResetTimeout {
+		b.yieldDuration = 0
+	}
+	if utilization > saturationUtilization && b.yieldDuration < maxYieldDuration {
+		b.yieldDuration += min(elapsed, 2*adjustmentInterval)
 		minCPUShare *= saturationFactor
 	}
 	areReadsSlow := b.readCount > 0 && b.latencySum/time.Duration(b.readCount) > time.Duration(latencyFactor*float64(b.usualLatency))+latencySlack

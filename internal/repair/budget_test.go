@@ -8,17 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// measureCPUShare offers unlimited work for a minute, beside client reads of the given latency, and returns the cores
+// measureCPUShare offers unlimited work for 30 seconds, beside client reads of the given latency, and returns the cores
 // that the budget admits in the last 10 seconds. A latency of 0 means no client.
 func measureCPUShare(t *testing.T, budget *Budget, latency time.Duration) float64 {
 	const stepCost = 2e-3
 	admittedCost := 0.0
-	for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(stepCost * 1000 * time.Millisecond / 2) {
+	for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(stepCost * 1000 * time.Millisecond / 2) {
 		if latency > 0 {
 			budget.ObserveClientRequest(true, latency)
 		}
 		require.NoError(t, budget.admitWork(t.Context(), helperWork, work{cpuSeconds: stepCost}))
-		if time.Since(start) > 50*time.Second {
+		if time.Since(start) > 20*time.Second {
 			admittedCost += stepCost
 		}
 	}
@@ -33,6 +33,7 @@ func TestCPUShareFollowsClients(t *testing.T) {
 		require.InEpsilon(t, minShare, measureCPUShare(t, budget, usualLatency), 0.1, "on a busy machine")
 		utilization = 0.9
 		require.InEpsilon(t, minShare/2, measureCPUShare(t, budget, usualLatency), 0.1, "on a saturated machine")
+		require.InEpsilon(t, minShare, measureCPUShare(t, budget, usualLatency), 0.1, "under lasting saturation")
 		require.Greater(t, measureCPUShare(t, budget, 0), 1.9, "without clients")
 		utilization = 0.05
 		require.Greater(t, measureCPUShare(t, budget, usualLatency), 0.9, "on an idle machine")

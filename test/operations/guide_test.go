@@ -64,17 +64,14 @@ func TestLibraryExampleInSeparateModule(t *testing.T) {
 	checksums, err := os.ReadFile(filepath.Join(checkout, "go.sum"))
 	require.NoError(t, err)
 	o.writeFile("go.sum", string(checksums))
-	// With the checkout's requirements, the go command downloads nothing that the build has not.
-	module, err := os.ReadFile(filepath.Join(checkout, "go.mod"))
-	require.NoError(t, err)
-	_, requirements, _ := strings.Cut(string(module), "\n")
-	o.writeFile("go.mod", fmt.Sprintf("module example\nrequire github.com/tinmoor/coset v0.0.0\nreplace github.com/tinmoor/coset => %q\n%s", checkout, requirements))
+	// Without a go version, the go command would download the whole module graph.
+	o.writeFile("go.mod", fmt.Sprintf("module example\ngo 1.26.0\nrequire github.com/tinmoor/coset v0.0.0\nreplace github.com/tinmoor/coset => %q\n", checkout))
 	o.writeFile("main.go", fmt.Sprintf(exampleProgram, readCodeBlocks(t, "library.md", "# Go library", "go")[0]))
 
 	contents, err := io.ReadAll(bench.Content{Seed: 1, Size: 2 << 20}.NewReader())
 	require.NoError(t, err)
 	var stderr bytes.Buffer
-	program := exec.CommandContext(t.Context(), "go", "run", "main.go")
+	program := exec.CommandContext(t.Context(), "go", "run", "-mod=mod", "main.go")
 	program.Dir, program.Stdin, program.Stderr = o.cluster.GetDirectory(), bytes.NewReader(contents), &stderr
 	output, err := program.Output()
 	require.NoError(t, err, stderr.String())

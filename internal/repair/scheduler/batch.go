@@ -24,7 +24,7 @@ const (
 	maxBatchBytes = 256 << 20
 	// smallBatchBytes is the size, per share index, below which the messages of a global job cost more than
 	// rebuilding the batch on every member of the group.
-	smallBatchBytes = 256 << 10
+	smallBatchBytes = 1 << 20
 )
 
 // batch is a set of segments with one dimension, the same targets and common holders that determine them.
