@@ -79,6 +79,9 @@ target, and the idle class does not help, at least while each process has its ow
 | `GOMAXPROCS=1` on servers that are not voters; 2 in the next run | 1.04; 1.35 | | 3 against 5 cores |
 | All servers in one session | 1.11 | 26.7 s | 138 |
 
+On the second machine, all of this together moved the median ratio only from 1.39 to 1.35, although the window's p99 fell from 8.7 to 7.4 ms and
+the rebuild from 36 to 27 s: the healthy p99 fell as well. The single runs above overstate the gain.
+
 - **Pacing by stage.** Fixed shares per role made the load depend on how many servers the current stage had. Now every server of a stage charges
   the stage's whole cost divided by 75. The coordinator starts jobs at the same pace, which also keeps them from all holding buffers at once.
 - **Connections first.** A job used to spend 19 s in handshakes, and every crash restarted it at three times the pace. With a kill every second the
@@ -95,6 +98,11 @@ target, and the idle class does not help, at least while each process has its ow
 At 70% of saturation the machine is already 85 to 90% busy, because batches are smaller than in the closed loop. The usual pace gave ratios of
 1.42, 3.04 and 7.69 with rebuilds of 29 to 35 s; the higher the measured saturation, the worse. Half the pace gave 1.54 and 55 s. The cost of
 about 140 CPU-seconds does not allow both targets, and clients go first, so the share halves above 80%. Twice the `repair_cpu_share` restores the shorter time.
+
+The first version yielded for as long as the machine was saturated, and **failed the fault campaign**: seeds 10 and 15, which pace repair on 8
+saturated cores, did not regain full redundancy within 3 minutes. No answer was wrong. Two changes followed, and the test is unchanged.
+Yielding ends after 45 s, and scattered damage is combined into one batch up to 1 MiB per share index instead of 256 KiB: in seed 10,
+single segments of 300 to 500 KB had each taken 7 s as a batch of their own.
 
 ### Large jobs
 
