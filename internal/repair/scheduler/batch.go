@@ -64,9 +64,14 @@ func buildBatches(config *topology.Config, losses []loss, avoidsLocalRepair bool
 func combineSmallBatches(batches []*batch) (result []*batch) {
 	var combined []*batch
 	for _, next := range batches {
+		tryJoin := func(existing *batch) bool {
+			// Only their margins separate batches with equal targets, and the jobs of next would delay the more urgent one.
+			isLessUrgent := next.targets == existing.targets && next.margin > existing.margin
+			return (!isLessUrgent || next.isOneJob()) && existing.tryCombine(next)
+		}
 		if next.others.IsEmpty() || next.shareBytes >= smallBatchBytes {
 			result = append(result, next)
-		} else if !slices.ContainsFunc(combined, func(existing *batch) bool { return existing.tryCombine(next) }) {
+		} else if !slices.ContainsFunc(combined, tryJoin) {
 			result, combined = append(result, next), append(combined, next)
 		}
 	}
