@@ -23,6 +23,8 @@ type fixture struct {
 	*repairtest.Fleet
 	t         *testing.T
 	scheduler *scheduler.Scheduler
+	// fullSurveyInterval is set before startScheduler.
+	fullSurveyInterval time.Duration
 
 	mutex         sync.Mutex
 	clusterMap    *topology.Map
@@ -104,7 +106,7 @@ func (f *fixture) startScheduler(group topology.GroupID) {
 	f.scheduler = scheduler.New(scheduler.Options{Credentials: node.Credentials, Client: node.Client, Catalog: f, GetGroupView: func() (view membership.View) {
 		f.update(func() { view = membership.View{IsCoordinator: true, Members: slices.Clone(f.members)} })
 		return view
-	}})
+	}, FullSurveyInterval: f.fullSurveyInterval})
 	ctx := f.t.Context()
 	var goroutines sync.WaitGroup
 	f.t.Cleanup(goroutines.Wait)

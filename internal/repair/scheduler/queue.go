@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -103,8 +104,8 @@ func (s *Scheduler) listEntries(ctx context.Context, task *task, afterSequence, 
 // surveyTask queues the work among the settled entries that the survey has not covered. A failure leaves the rest to the next call.
 func (s *Scheduler) surveyTask(ctx context.Context, task *task) {
 	s.mutex.Lock()
-	if task.needsRestart {
-		task.cursor, task.needsRestart = 0, false
+	if now := time.Now(); task.needsRestart || now.After(task.nextRestartAt) {
+		task.cursor, task.needsRestart, task.nextRestartAt = 0, false, now.Add(wait.ApplyJitter(s.options.FullSurveyInterval))
 	}
 	cursor, settledSequence := task.cursor, task.settledSequence
 	s.mutex.Unlock()

@@ -35,6 +35,8 @@ const (
 	roleCheckInterval = 2 * time.Second
 	// pollInterval is the time between two checks of a condition that delays queued work.
 	pollInterval = 100 * time.Millisecond
+	// defaultFullSurveyInterval bounds the time for which a loss that no member has reported stays unrepaired.
+	defaultFullSurveyInterval = 24 * time.Hour
 )
 
 // Catalog is the part of *catalog.Client that a Scheduler uses.
@@ -57,6 +59,8 @@ type Options struct {
 	MemoryLimit int
 	// IsForwarded selects forwarded aggregation for global repairs. See "Aggregation" in docs/repair.md.
 	IsForwarded bool
+	// FullSurveyInterval is the time between two surveys of all of a placement's segments. Zero selects the default.
+	FullSurveyInterval time.Duration
 }
 
 // Scheduler runs on every server, and works only while the server is its group's coordinator.
@@ -92,6 +96,7 @@ type Scheduler struct {
 func New(options Options) *Scheduler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Budget = cmp.Or(options.Budget, &repair.Budget{})
+	options.FullSurveyInterval = cmp.Or(options.FullSurveyInterval, defaultFullSurveyInterval)
 	self := options.Credentials.GetSelf()
 	maxRunningBytes := int64(max(cmp.Or(options.MemoryLimit, repair.DefaultMemoryLimit)/memoryPerJobByte, repair.MaxJobBytes))
 	return &Scheduler{

@@ -45,6 +45,16 @@ func TestSingleLossStaysInGroup(t *testing.T) {
 	require.Zero(t, f.Nodes[getServer(0, 0)].Client.GetTraffic(transport.ShareMethods, transport.CrossGroupLink).SentBytes)
 }
 
+func TestFullSurveyFindsUnreportedLoss(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	f.fullSurveyInterval = 100 * time.Millisecond
+	written := f.writeSegment(dimension, smallLength)
+	f.startScheduler(0)
+	f.waitForShares(0, written)
+	require.NoError(t, f.Nodes[getServer(0, 4)].Store.Delete(written.ID))
+	f.waitForShares(0, written)
+}
+
 func TestIdleSchedulerSendsNothing(t *testing.T) {
 	f := newFixture(t, 5, repairtest.Options{})
 	written := f.writeSegment(dimension, smallLength)

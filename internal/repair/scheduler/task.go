@@ -34,6 +34,8 @@ type task struct {
 	observedAt       time.Time
 	// needsRestart makes the survey start again from sequence 0.
 	needsRestart, isSurveyComplete bool
+	// nextRestartAt is the time at which the survey starts again without a cause.
+	nextRestartAt time.Time
 	// spans holds the queued work.
 	spans []*span
 	// claimed is the span that a worker repairs, or nil. It is not in spans.
