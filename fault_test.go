@@ -2,8 +2,10 @@ package coset_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/store"
 	"github.com/tinmoor/coset/internal/testcluster"
 	"github.com/tinmoor/coset/internal/topology"
@@ -51,6 +54,22 @@ func TestLossOfGroupPlusTwoServers(t *testing.T) {
 	count, err := reader.WriteTo(io.Discard)
 	require.ErrorIs(t, err, coset.ErrUnavailable)
 	require.Zero(t, count)
+}
+
+func TestServerStopsWhenItsDirectoryIsEmptied(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	putData(t, openClient(t, cluster, coset.Options{}), "file", generateData(5000, 1))
+	cluster.WaitUntilHealthy()
+	id := cluster.ResolveTargets("g02s03")[0]
+	require.NoError(t, cluster.GetDisk(id).RemoveAll(filepath.Join(cluster.Files.GetDataDirectory(id), server.ShareDirectoryName)))
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.ErrorContains(t, cluster.GetServer(id).Wait(ctx), "was emptied")
+	cluster.Stop("g02s03")
+	cluster.Start("g02s03")
+	cluster.WaitUntilHealthy()
+	require.EqualValues(t, 1, cluster.GetServer(id).Store.GetUsage().ShareCount)
 }
 
 func TestSilentServers(t *testing.T) {

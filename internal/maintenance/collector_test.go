@@ -33,9 +33,21 @@ func (c *scriptedCatalog) ClassifyShares(context.Context, topology.GroupID, []ca
 	return []catalog.Statement{c.statement}, c.err
 }
 
+var descriptor = segment.Descriptor{Writer: "lab", Bucket: "genomes", Dimension: 54}
+
+// openStoreWithShare returns a new store that holds a share of descriptor.
+func openStoreWithShare(t *testing.T, fs vfs.FS, directory string) *store.Store {
+	shares, err := store.Open(store.Options{FS: fs, Directory: directory, Logger: slog.New(slog.DiscardHandler),
+		VerifyBlocks: func(segment.ID, int, int64, []byte) error { return nil }})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, shares.Close()) })
+	_, err = shares.Write(descriptor, store.FromClient, 0, make([]byte, segment.KeyBlockSize), segment.KeyBlockSize)
+	require.NoError(t, err)
+	return shares
+}
+
 func TestCollectorDeletesOnlyOnACurrentStatement(t *testing.T) {
 	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{})
-	descriptor := segment.Descriptor{Writer: "lab", Bucket: "genomes", Dimension: 54}
 	id, logger := descriptor.ComputeID(), slog.New(slog.DiscardHandler)
 	movedAway := catalog.Statement{ID: id, Fate: catalog.FateMovedAway, Placement: 7}
 	for name, example := range map[string]struct {
@@ -51,18 +63,13 @@ func TestCollectorDeletesOnlyOnACurrentStatement(t *testing.T) {
 		"moved back in transit": {catalog: scriptedCatalog{statement: movedAway}, probedPlacement: 8},
 	} {
 		t.Run(name, func(t *testing.T) {
-			shares, err := store.Open(store.Options{FS: vfs.NewMem(), Directory: "/data/shares", Logger: logger,
-				VerifyBlocks: func(segment.ID, int, int64, []byte) error { return nil }})
-			require.NoError(t, err)
-			defer shares.Close()
-			_, err = shares.Write(descriptor, store.FromClient, 0, make([]byte, segment.KeyBlockSize), segment.KeyBlockSize)
-			require.NoError(t, err)
+			shares := openStoreWithShare(t, vfs.NewMem(), "/data/shares")
 			collector := NewCollector(credentials, shares, &example.catalog, logger)
 			example.catalog.whileInTransit = func() { collector.ClaimShares(example.probedPlacement, []segment.ID{id}) }
 			// The dead log's entry may be arbitrarily old, so it only makes the collector ask.
 			example.catalog.deadLog = []catalog.Statement{movedAway}
 
-			_, err = collector.applyDeadLogPage(t.Context(), 0)
+			_, err := collector.applyDeadLogPage(t.Context(), 0)
 			require.Equal(t, example.catalog.err, err)
 			_, isStored := shares.Stat(id)
 			require.Equal(t, example.isDeleted, !isStored)

@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/store"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -65,7 +66,11 @@ func (s *Scrubber) runPass(ctx context.Context, duration time.Duration) error {
 		return wait.Sleep(ctx, owed)
 	}
 	for _, id := range ids {
-		err := s.store.Verify(id, waitForRate)
+		// A removed log stays readable through its open descriptor, so Verify alone would not notice.
+		err := s.store.DropMissing([]segment.ID{id})
+		if err == nil {
+			err = s.store.Verify(id, waitForRate)
+		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

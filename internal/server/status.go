@@ -43,8 +43,12 @@ func (s *Server) measureSpace() vfs.DiskUsage {
 	return s.space.usage
 }
 
-// getStatus answers each poll of the group's coordinator, which therefore also paces the measurement of the disk.
+// getStatus answers each poll of the group's coordinator, which therefore also paces the checks of the disk.
 func (s *Server) getStatus() membership.Status {
+	if err := s.Store.CheckDirectory(); err != nil {
+		// The restarted server has a new disk ID, so its old acknowledgements are refused and its shares are rebuilt.
+		s.stop(err)
+	}
 	space, usage := s.measureSpace(), s.Store.GetUsage()
 	repair := s.Participant.GetStatistics()
 	return membership.Status{

@@ -2,11 +2,21 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 
 	"github.com/tinmoor/coset/internal/segment"
 )
+
+// CheckDirectory returns an error if the directory was emptied, replaced or unmounted since Open. The store would
+// then append to a log that no restart finds, and must not be used further.
+func (s *Store) CheckDirectory() error {
+	if _, err := s.options.FS.Stat(s.getPath(markerNameFormat, FormatVersion, uint64(s.disk))); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the share directory was emptied or replaced while the server ran: %w", err)
+	}
+	return nil
+}
 
 // DropMissing drops each share of ids whose file has been removed or truncated since Open, so that it is repaired.
 // It reads no share: a wrong byte is left to ReadAt and Verify.
