@@ -107,6 +107,22 @@ func measureGatewayStream(ctx context.Context, e *environment) error {
 	return e.compareTransfers(ctx, "1 GB stream", contenders, 1, gigabyte)
 }
 
+// measureGatewayParts uses the default part sizes and concurrency of the AWS CLI and of rclone's uploads.
+func measureGatewayParts(ctx context.Context, e *environment) error {
+	_, contenders, err := e.startGatewayAndMinIO(ctx)
+	for _, shape := range []struct{ partMebibytes, partCount int64 }{{8, 10}, {5, 4}} {
+		if err != nil {
+			break
+		}
+		for _, system := range contenders {
+			store := system.stores[0].(*s3Store)
+			store.partSize, store.partCount = shape.partMebibytes<<20, shape.partCount
+		}
+		err = e.compareTransfers(ctx, fmt.Sprintf("1 GB in parts of %d MiB, %d at a time", shape.partMebibytes, shape.partCount), contenders, 1, gigabyte)
+	}
+	return err
+}
+
 func measureGatewaySmallFiles(ctx context.Context, e *environment) error {
 	_, contenders, err := e.startGatewayAndMinIO(ctx)
 	if err != nil {

@@ -49,6 +49,8 @@ var suites = []suite{
 	{"degraded-tmpfs", true, measureDegradedReads},
 	{"repair-tmpfs", true, measureRepair},
 	{"gateway-stream-tmpfs", true, measureGatewayStream},
+	{"gateway-parts-tmpfs", true, measureGatewayParts},
+	{"gateway-parts-disk", false, measureGatewayParts},
 	{"gateway-overhead-tmpfs", true, measureGatewayOverhead},
 	{"gateway-ranges-tmpfs", true, measureGatewayRanges},
 	{"gateway-small-disk", false, measureGatewaySmallFiles},

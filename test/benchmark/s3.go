@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -35,6 +36,8 @@ type s3Store struct {
 	requestCount atomic.Uint64
 	// partCount is the number of parallel requests of Put and download.
 	partCount int64
+	// partSize is the length of each. Zero divides an object into partCount parts.
+	partSize int64
 }
 
 func (s *s3Service) newStore(partCount int) (*s3Store, error) {
@@ -56,10 +59,15 @@ func (s *s3Store) selectClient() minio.Core {
 	return minio.Core{Client: s.clients[s.requestCount.Add(1)%uint64(len(s.clients))]}
 }
 
+func (s *s3Store) getPartSize(objectSize int64) int64 {
+	return cmp.Or(s.partSize, max((objectSize+s.partCount-1)/s.partCount, minimumPartSize))
+}
+
 // forEachPart calls transfer in parallel for the parts of size bytes.
 func (s *s3Store) forEachPart(size int64, transfer func(index int, offset, length int64) error) error {
 	var group errgroup.Group
-	partSize := max((size+s.partCount-1)/s.partCount, minimumPartSize)
+	group.SetLimit(int(s.partCount))
+	partSize := s.getPartSize(size)
 	for offset := int64(0); offset < size; offset += partSize {
 		group.Go(func() error { return transfer(int(offset/partSize), offset, min(partSize, size-offset)) })
 	}
@@ -77,18 +85,16 @@ func (s *s3Store) Put(ctx context.Context, key string, data *io.SectionReader) e
 	if err != nil {
 		return err
 	}
-	parts := make([]minio.CompletePart, s.partCount)
-	var partCount atomic.Int32
+	parts := make([]minio.CompletePart, (data.Size()-1)/s.getPartSize(data.Size())+1)
 	if err := s.forEachPart(data.Size(), func(index int, offset, length int64) error {
 		part, err := s.selectClient().PutObjectPart(ctx, devcluster.Bucket, key, uploadID, index+1,
 			io.NewSectionReader(data, offset, length), length, minio.PutObjectPartOptions{DisableContentSha256: true})
 		parts[index] = minio.CompletePart{PartNumber: index + 1, ETag: part.ETag}
-		partCount.Add(1)
 		return err
 	}); err != nil {
 		return err
 	}
-	_, err = s.selectClient().CompleteMultipartUpload(ctx, devcluster.Bucket, key, uploadID, parts[:partCount.Load()], minio.PutObjectOptions{})
+	_, err = s.selectClient().CompleteMultipartUpload(ctx, devcluster.Bucket, key, uploadID, parts, minio.PutObjectOptions{})
 	return err
 }
 
