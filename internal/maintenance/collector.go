@@ -57,7 +57,7 @@ type Collector struct {
 	origins map[segment.ID]topology.PlacementID
 }
 
-// NewCollector returns a Collector, which does nothing until FollowDeadLog and RunSweeps run.
+// NewCollector returns a Collector, which does nothing until FollowDeadLog, RunSweeps and RunSummaries run.
 func NewCollector(credentials *identity.Credentials, store *store.Store, catalog Catalog, logger *slog.Logger) *Collector {
 	return &Collector{
 		credentials: credentials, store: store, catalog: catalog, logger: logger,

@@ -42,6 +42,8 @@ type Options struct {
 	Tap      transport.Tap
 	Listener net.Listener
 	Dial     transport.DialFunc
+	// InlineLength is store.Options.InlineLength. It lets a test create share files from small objects.
+	InlineLength int64
 }
 
 // Server is a running storage server. Its exported parts are for tests and metrics.
@@ -110,10 +112,11 @@ func (s *Server) openStore() (err error) {
 	self := s.Credentials.GetSelf()
 	shareIndex := s.Credentials.GetConfig().Shape.GetIndex(self.Zone, int(self.Server.Slot))
 	s.Store, err = store.Open(store.Options{
-		Server:    self.Server,
-		FS:        s.options.FS,
-		Directory: s.options.FS.PathJoin(s.config.DataDirectory, ShareDirectoryName),
-		Logger:    s.options.Logger,
+		Server:       self.Server,
+		FS:           s.options.FS,
+		Directory:    s.options.FS.PathJoin(s.config.DataDirectory, ShareDirectoryName),
+		Logger:       s.options.Logger,
+		InlineLength: s.options.InlineLength,
 		VerifyBlocks: func(id segment.ID, dimension int, offset int64, data []byte) error {
 			code, err := s.Credentials.GetConfig().GetCode(dimension)
 			if err != nil {
@@ -178,7 +181,9 @@ func (s *Server) startServices() (err error) {
 		Budget: s.repairBudget, IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
 	})
 
-	for _, run := range []func(context.Context){s.Monitor.Run, s.Scheduler.Run, s.scrubber.Run, collector.FollowDeadLog, collector.RunSweeps} {
+	for _, run := range []func(context.Context){
+		s.Monitor.Run, s.Scheduler.Run, s.scrubber.Run, collector.FollowDeadLog, collector.RunSweeps, collector.RunSummaries,
+	} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}
 	s.tasks.Go(func() { s.stop(s.TransportServer.Serve(listener)) })

@@ -3,11 +3,10 @@ package store
 import (
 	"errors"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tinmoor/coset/internal/codec"
 )
 
 // batch is a group commit: the records that arrived while the previous batch was being synced.
@@ -22,19 +21,20 @@ type batch struct {
 
 var batchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (b *batch) add(record record, descriptor, inlineShare []byte) {
-	start := len(b.encoded)
-	b.encoded = appendRecord(b.encoded, &record.entry, descriptor, inlineShare)
+// add appends record, and returns the part of it that the caller must fill with the share before the next call.
+func (b *batch) add(record record) (inlineShare []byte) {
+	start, inlineLength := len(b.encoded), record.entry.getInlineLength()
+	withHeader := appendRecordHeader(b.encoded, &record.entry)
+	b.encoded = slices.Grow(withHeader, inlineLength)[:len(withHeader)+inlineLength]
 	record.entry.recordOffset, record.entry.recordLength = uint32(start), uint32(len(b.encoded)-start)
 	b.records = append(b.records, record)
+	return b.encoded[len(withHeader):]
 }
 
-func (r *record) encodeDescriptor() []byte { return codec.Marshal(r.entry.getInfo().Descriptor) }
-
-// inlineRecord is a record with the share bytes that it ends in, if any.
+// inlineRecord is a record with ranges that cover its share, unless the share has a file.
 type inlineRecord struct {
 	record
-	inlineShare []byte
+	ranges []shareRange
 }
 
 // commitRecords makes records durable and indexes them. The first caller of a batch
@@ -49,7 +49,10 @@ func (s *Store) commitRecords(records ...inlineRecord) error {
 		s.pendingBatch = current
 	}
 	for _, added := range records {
-		current.add(added.record, added.encodeDescriptor(), added.inlineShare)
+		inlineShare := current.add(added.record)
+		for _, part := range added.ranges {
+			copy(inlineShare[part.offset:], part.data.Bytes)
+		}
 	}
 	s.batchMutex.Unlock()
 	if !isWriter {
@@ -121,8 +124,8 @@ func (l *logFile) writeAndSync(encoded []byte) error {
 // createLog starts a new active log. The caller holds appendMutex.
 func (s *Store) createLog() error {
 	s.lastLogNumber++
-	log := &logFile{salt: uint32(drawNumber())}
-	log.path = s.getPath(logNameFormat, s.lastLogNumber, log.salt)
+	log := &logFile{number: s.lastLogNumber, salt: uint32(drawNumber())}
+	log.path = s.getPath(logNameFormat, log.number, log.salt)
 	var err error
 	if log.file, err = s.options.FS.OpenReadWrite(log.path, vfs.WriteCategoryUnspecified); err != nil {
 		return err

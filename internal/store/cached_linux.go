@@ -20,9 +20,6 @@ func readCachedFile(directory vfs.File, name string, destination []byte, offset 
 		return false
 	}
 	defer unix.RawSyscall(unix.SYS_CLOSE, descriptor, 0, 0) //nolint:errcheck // The file was only read.
-	if len(destination) >= minMappedReadSize && isInMemory(descriptor) {
-		return readMapped(descriptor, destination, offset)
-	}
 	return readCached(descriptor, destination, offset)
 }
 
@@ -31,6 +28,9 @@ func readCachedFile(directory vfs.File, name string, destination []byte, offset 
 func readCached(descriptor uintptr, destination []byte, offset int64) bool {
 	if descriptor == vfs.InvalidFd {
 		return false
+	}
+	if len(destination) >= minMappedReadSize && isInMemory(descriptor) {
+		return readMapped(descriptor, destination, offset)
 	}
 	vector := unix.Iovec{Base: &destination[0]}
 	vector.SetLen(len(destination))

@@ -12,7 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/segment"
 )
 
-// workload writes, deletes and compacts, and tracks what the store has acknowledged.
+// workload writes, deletes, compacts and summarizes, and tracks what the store has acknowledged.
 type workload struct {
 	written map[segment.ID]testShare
 	// acknowledged holds the shares that were reported stored and whose deletion has not begun.
@@ -35,6 +35,18 @@ func (w *workload) run(store *Store) {
 			delete(w.acknowledged, share.id)
 			_ = store.Delete(share.id)
 			_ = store.Compact()
+		}
+		if index == 4 {
+			store.activeLog = nil
+			_ = store.WriteSummaries()
+			// A summary that outlived this erasure would make Open prefer the zeroed record to the new one.
+			delete(w.acknowledged, share.id)
+			if store.Delete(share.id) == nil {
+				if isStored, _ := share.write(store); isStored {
+					w.acknowledged[share.id] = true
+				}
+			}
+			_ = store.WriteSummaries()
 		}
 	}
 }
@@ -66,7 +78,7 @@ func TestPowerLossBeforeEachOperation(t *testing.T) {
 	work.run(store)
 	work.checkCrash(t, fs, random)
 	require.Len(t, work.acknowledged, 4)
-	require.EqualValues(t, 2, store.lastLogNumber, "the workload must compact a log")
+	require.EqualValues(t, 3, store.lastLogNumber, "the workload must compact one log and summarize another")
 	require.Greater(t, operationCount, 40)
 }
 

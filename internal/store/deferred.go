@@ -8,13 +8,13 @@ import (
 // A write to a file can block, so it needs a goroutine of its own, and waking threads for that costs more than the write.
 // Ranges are therefore kept in memory, up to maxDeferredSize for each share, and written together.
 const (
-	maxDeferredSize = 1 << 20
-	// minDeferredSize bounds the number of a share's deferred ranges.
-	minDeferredSize = 16 << 10
+	maxDeferredSize = maxInlineLength
+	// minChargedSize is the least that a range counts for, which bounds their number.
+	minChargedSize = segment.BlockSize
 )
 
-// deferredRange is a verified range that the next Write of its share writes to the file.
-type deferredRange struct {
+// shareRange is a verified range of a share, in memory.
+type shareRange struct {
 	offset int64
 	data   *buffer.Buffer
 }
@@ -24,7 +24,7 @@ type deferredRange struct {
 // case, errors included, the caller must use Write.
 func (s *Store) TryDefer(descriptor segment.Descriptor, offset int64, data []byte, takeData func() *buffer.Buffer) bool {
 	id, size := descriptor.ComputeID(), int64(len(data))
-	if _, isStored := s.findEntry(id); isStored || size < minDeferredSize {
+	if _, isStored := s.findEntry(id); isStored {
 		return false
 	}
 	staging, err := s.getStaging(stagingKey{id, FromClient})
@@ -32,25 +32,24 @@ func (s *Store) TryDefer(descriptor segment.Descriptor, offset int64, data []byt
 		return false
 	}
 	defer staging.mutex.Unlock()
-	if staging.isFinished || staging.shareLength >= 0 || staging.deferredSize+size > maxDeferredSize || s.stagedMemory.Load() >= maxStagedMemory ||
+	if staging.isFinished || staging.shareLength >= 0 || !s.canDefer(staging, len(data)) ||
 		s.checkWrite(id, descriptor.Dimension, offset, data, -1) != nil || staging.addRange(offset, size, -1) != nil {
 		return false
 	}
-	staging.deferred = append(staging.deferred, deferredRange{offset, takeData()})
-	staging.deferredSize += size
-	s.stagedMemory.Add(size)
+	s.deferRange(staging, shareRange{offset, takeData()})
 	return true
 }
 
-// writeDeferred writes the deferred ranges to the staging's file. The caller holds its mutex.
-func (s *Store) writeDeferred(staging *staging) error {
-	defer s.releaseDeferred(staging)
-	for _, deferred := range staging.deferred {
-		if _, err := staging.file.WriteAt(deferred.data.Bytes, deferred.offset); err != nil {
-			return err
-		}
-	}
-	return nil
+// canDefer reports whether the memory limits allow another range of size bytes. The caller holds the staging's mutex.
+func (s *Store) canDefer(staging *staging, size int) bool {
+	return staging.deferredSize+int64(size) <= maxDeferredSize && s.stagedMemory.Load() < maxStagedMemory
+}
+
+func (s *Store) deferRange(staging *staging, part shareRange) {
+	size := int64(max(len(part.data.Bytes), minChargedSize))
+	staging.deferred = append(staging.deferred, part)
+	staging.deferredSize += size
+	s.stagedMemory.Add(size)
 }
 
 func (s *Store) releaseDeferred(staging *staging) {

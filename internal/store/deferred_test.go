@@ -27,7 +27,7 @@ func (s testShare) writeRange(t *testing.T, store *Store, offset, end, shareLeng
 }
 
 func TestDeferredRangesAreDurableWithTheirShare(t *testing.T) {
-	for _, rowCount := range []int64{100, 1000} {
+	for _, rowCount := range []int64{100, 1000, maxInlineLength/segment.BlockSize + 10} {
 		fs := vfs.NewCrashableMem()
 		store, length := openStore(t, fs), segment.GetRowOffset(rowCount)
 		share := newShare(1, int(length))

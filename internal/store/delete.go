@@ -3,17 +3,12 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"slices"
 
 	"github.com/tinmoor/coset/internal/segment"
 )
 
-const (
-	// minCompactionGain is the number of dead bytes below which a log with live records is not rewritten.
-	minCompactionGain = 256 << 10
-	// compactionBatchSize bounds the memory of a compaction and the time for which it delays writes.
-	compactionBatchSize = 1 << 20
-)
+// minHoleLength is the length from which an erased record's blocks are freed, not overwritten.
+const minHoleLength = 32 << 10
 
 // Delete durably erases the shares of ids, complete or not. An absent share is no error.
 func (s *Store) Delete(ids ...segment.ID) error {
@@ -58,7 +53,7 @@ func (s *Store) eraseShares(ids []segment.ID) error {
 			continue
 		}
 		changedLogs[entry.log] = struct{}{}
-		errs = append(errs, entry.log.erase(int64(entry.recordOffset), int64(entry.recordLength)))
+		errs = append(errs, s.eraseExtent(entry.log, extent{int64(entry.recordOffset), entry.getRecordEnd()}))
 		if entry.fileNumber != 0 {
 			// The removal needs no fsync: Open removes a file without a record.
 			if err := s.options.FS.Remove(s.getPath(shareNameFormat, entry.fileNumber)); !errors.Is(err, fs.ErrNotExist) {
@@ -66,80 +61,36 @@ func (s *Store) eraseShares(ids []segment.ID) error {
 			}
 		}
 	}
-	if len(changedLogs) == 0 {
-		return nil
-	}
-	// The kernel reports a failed writeback to one fsync only, so a sync of the active log must not overlap a batch's.
-	s.appendMutex.Lock()
-	defer s.appendMutex.Unlock()
 	for log := range changedLogs {
-		errs = append(errs, log.file.SyncData())
+		errs = append(errs, s.syncErasures(log))
 	}
-	return errors.Join(errs...)
+	err := errors.Join(errs...)
+	for log := range changedLogs {
+		log.hasFailedErasure = log.hasFailedErasure || err != nil
+	}
+	return err
 }
 
-// Compact rewrites and removes the logs that are mostly erased records.
-func (s *Store) Compact() error {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	var selected []*logFile
-	s.appendMutex.Lock()
-	s.indexMutex.RLock()
-	for log := range s.logs {
-		if log.liveBytes == 0 || log.size-log.liveBytes > max(log.liveBytes, minCompactionGain) {
-			selected = append(selected, log)
-		}
-	}
-	s.indexMutex.RUnlock()
-	if slices.Contains(selected, s.activeLog) {
-		s.activeLog = nil
-	}
-	s.appendMutex.Unlock()
-	var errs []error
-	for _, log := range selected {
-		errs = append(errs, s.compactLog(log))
-	}
-	return errors.Join(errs...)
-}
-
-// compactLog moves the live records of log to the active log and removes it. The caller holds maintenanceMutex.
-func (s *Store) compactLog(log *logFile) error {
-	var live []record
-	s.indexMutex.RLock()
-	if log.liveBytes > 0 {
-		for id, entry := range s.index {
-			if entry.log == log {
-				live = append(live, record{id, entry})
-			}
-		}
-	}
-	s.indexMutex.RUnlock()
-	slices.SortFunc(live, func(a, b record) int { return int(a.entry.recordOffset) - int(b.entry.recordOffset) })
-
-	share := make([]byte, maxInlineLength)
-	var copies batch
-	for index, record := range live {
-		inlineShare := share[:record.entry.getInlineLength()]
-		if err := log.readAt(inlineShare, record.entry.getInlineOffset()); err != nil {
-			return err
-		}
-		copies.add(record, record.encodeDescriptor(), inlineShare)
-		if len(copies.encoded) < compactionBatchSize && index < len(live)-1 {
-			continue
-		}
-		s.appendMutex.Lock()
-		err := s.writeBatch(&copies)
-		s.appendMutex.Unlock()
-		if err != nil {
-			return err
-		}
-		copies = batch{encoded: copies.encoded[:0]}
-	}
-	if err := s.options.FS.Remove(log.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// eraseExtent makes a range of log read as zeros. It does not sync. The caller holds maintenanceMutex.
+func (s *Store) eraseExtent(log *logFile, erased extent) error {
+	if err := s.removeSummary(log); err != nil {
 		return err
 	}
-	s.indexMutex.Lock()
-	delete(s.logs, log)
-	s.indexMutex.Unlock()
-	return errors.Join(log.close(), s.directory.Sync())
+	length := erased.end - erased.start
+	if length >= minHoleLength && punchHole(log.file, erased.start, length) {
+		log.holeBytes += length
+		return nil
+	}
+	return log.erase(erased.start, length)
+}
+
+func (s *Store) syncErasures(log *logFile) error {
+	s.appendMutex.Lock()
+	if log == s.activeLog {
+		// The kernel reports a failed writeback to one fsync only, so this one must not overlap a batch's.
+		defer s.appendMutex.Unlock()
+	} else {
+		s.appendMutex.Unlock()
+	}
+	return log.file.SyncData()
 }

@@ -16,7 +16,8 @@ const (
 	testDirectory  = "/data/shares"
 	testShareIndex = 7
 	smallLength    = segment.KeyBlockSize + 3*segment.BlockSize + 64
-	largeLength    = segment.KeyBlockSize + 300*segment.BlockSize + 16
+	mediumLength   = segment.KeyBlockSize + 300*segment.BlockSize + 16
+	largeLength    = segment.KeyBlockSize + maxInlineLength + 16
 )
 
 func getTestCode() *mrlrc.Code {

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/segment"
 )
 
 const (
@@ -22,12 +24,20 @@ var zeros [256 << 10]byte
 
 // logFile is an open log.
 type logFile struct {
-	path string
-	salt uint32
+	path   string
+	number uint64
+	salt   uint32
 	// size is the end of the last record and initializedSize the end of the zeros after it. appendMutex guards both.
 	size, initializedSize int64
 	// liveBytes is the total length of the indexed records.
 	liveBytes int64
+	// ids holds the ID of every record that has been indexed, including those erased since.
+	ids []segment.ID
+
+	// maintenanceMutex guards the next fields. holeBytes counts the erased bytes that were freed since Open.
+	holeBytes int64
+	// hasSummary is set if a summary may exist. hasFailedErasure rules one out, so that Open finds the remaining bytes.
+	hasSummary, hasFailedErasure bool
 
 	// mutex keeps close from overlapping a read. file is nil after close.
 	mutex sync.RWMutex

@@ -55,8 +55,6 @@ func (s *Store) dropIfMissing(share record, logLengths map[*logFile]int64) error
 	return err
 }
 
-func (e *entry) getRecordEnd() int64 { return int64(e.recordOffset) + int64(e.recordLength) }
-
 // getFileLength returns 0 for a file that does not exist.
 func (s *Store) getFileLength(path string) (int64, error) {
 	info, err := s.options.FS.Stat(path)
@@ -81,13 +79,11 @@ func (s *Store) dropLogTail(log *logFile, length int64) {
 	}
 	s.appendMutex.Unlock()
 	var ids []segment.ID
-	s.indexMutex.RLock()
-	for id, entry := range s.index {
-		if entry.log == log && entry.getRecordEnd() > length {
-			ids = append(ids, id)
+	for _, record := range s.listRecords(log) {
+		if record.entry.getRecordEnd() > length {
+			ids = append(ids, record.id)
 		}
 	}
-	s.indexMutex.RUnlock()
 	if len(ids) > 0 {
 		err := s.eraseShares(ids)
 		s.damageCount.Add(uint64(len(ids)))

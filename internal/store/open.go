@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,11 +21,12 @@ const FormatVersion = 1
 
 // The directory's files. The two markers are empty, so that bit rot cannot change the format version, the disk ID or the server.
 const (
-	markerNameFormat = "format-%d-disk-%016x"
-	serverNameFormat = "server-%s"
-	logNameFormat    = "log-%010d-%08x"
-	shareNameFormat  = "share-%016x"
-	lockName         = "lock"
+	markerNameFormat  = "format-%d-disk-%016x"
+	serverNameFormat  = "server-%s"
+	logNameFormat     = "log-%010d-%08x"
+	summaryNameFormat = "summary-%010d-%08x"
+	shareNameFormat   = "share-%016x"
+	lockName          = "lock"
 )
 
 func (s *Store) getPath(nameFormat string, arguments ...any) string {
@@ -41,6 +44,7 @@ func drawNumber() uint64 {
 // errcode.ErrConfig.
 // Every share that it indexes is durable, even if the previous process was killed before its fsync.
 func Open(options Options) (*Store, error) {
+	options.InlineLength = min(cmp.Or(options.InlineLength, maxInlineLength), maxInlineLength)
 	s := &Store{
 		options:  options,
 		index:    map[segment.ID]entry{},
@@ -90,6 +94,7 @@ func (s *Store) load() error {
 	var server string
 	// isReferenced has a key for each share file.
 	isReferenced := map[uint64]bool{}
+	unusedSummaryPaths := map[string]bool{}
 	for _, name := range names {
 		var number uint64
 		var salt uint32
@@ -97,7 +102,9 @@ func (s *Store) load() error {
 		case scanName(name, shareNameFormat, &number):
 			isReferenced[number] = false
 		case scanName(name, logNameFormat, &s.lastLogNumber, &salt):
-			logs = append(logs, &logFile{path: s.getPath("%s", name), salt: salt})
+			logs = append(logs, &logFile{path: s.getPath("%s", name), number: s.lastLogNumber, salt: salt})
+		case scanName(name, summaryNameFormat, &number, &salt):
+			unusedSummaryPaths[s.getPath("%s", name)] = true
 		case scanName(name, serverNameFormat, &server) && server != s.options.Server.String():
 			// Its shares would fail their fingerprints at this share index and be erased.
 			return errcode.New(errcode.Config, "%s holds the shares of server %s, not of %s; return the disk to that server, or erase it",
@@ -119,15 +126,21 @@ func (s *Store) load() error {
 		}
 	}
 	for index, log := range logs {
+		log.hasSummary = unusedSummaryPaths[s.getSummaryPath(log)]
+		delete(unusedSummaryPaths, s.getSummaryPath(log))
 		if err := s.loadLog(log, index == len(logs)-1, isReferenced); err != nil {
 			return fmt.Errorf("load %s: %w", log.path, err)
 		}
 	}
+	unusedPaths := slices.Collect(maps.Keys(unusedSummaryPaths))
 	for number, isReferenced := range isReferenced {
 		if !isReferenced {
-			if err := s.options.FS.Remove(s.getPath(shareNameFormat, number)); err != nil {
-				return err
-			}
+			unusedPaths = append(unusedPaths, s.getPath(shareNameFormat, number))
+		}
+	}
+	for _, path := range unusedPaths {
+		if err := s.options.FS.Remove(path); err != nil {
+			return err
 		}
 	}
 	return s.directory.Sync()
@@ -158,15 +171,18 @@ func (s *Store) loadLog(log *logFile, isNewest bool, isReferenced map[uint64]boo
 		return err
 	}
 	var rejected []extent
-	share := make([]byte, maxInlineLength)
-	garbage, err := log.scan(status.Size(), func(record record) error {
+	var share []byte
+	garbage, err := s.visitRecords(log, status.Size(), func(record record) error {
 		entry := &record.entry
 		log.size = int64(entry.recordOffset) + int64(entry.recordLength)
 		// A repeated record is the copy that an interrupted compaction made.
 		_, isRepeated := s.index[record.id]
 		_, isValid := isReferenced[entry.fileNumber]
-		if entry.fileNumber == 0 {
-			isValid = !isNewest || s.readEntry(record.id, entry, share[:entry.shareLength], 0) == nil
+		if entry.fileNumber == 0 && isNewest {
+			share = slices.Grow(share, entry.getInlineLength())
+			isValid = s.readEntry(record.id, entry, share[:entry.shareLength], 0) == nil
+		} else if entry.fileNumber == 0 {
+			isValid = true
 		}
 		if isRepeated || !isValid {
 			rejected = append(rejected, extent{int64(entry.recordOffset), log.size})
@@ -183,7 +199,7 @@ func (s *Store) loadLog(log *logFile, isNewest bool, isReferenced map[uint64]boo
 	}
 	garbage = append(garbage, rejected...)
 	for _, extent := range garbage {
-		if err := log.erase(extent.start, extent.end-extent.start); err != nil {
+		if err := s.eraseExtent(log, extent); err != nil {
 			return err
 		}
 	}
@@ -191,4 +207,21 @@ func (s *Store) loadLog(log *logFile, isNewest bool, isReferenced map[uint64]boo
 		return nil
 	}
 	return log.file.SyncData()
+}
+
+// visitRecords is log.scan, from the log's summary if that is valid.
+func (s *Store) visitRecords(log *logFile, size int64, visit func(record) error) (garbage []extent, err error) {
+	records, isValid := s.readSummary(log, size)
+	if !isValid {
+		if err := s.removeSummary(log); err != nil {
+			return nil, err
+		}
+		return log.scan(size, visit)
+	}
+	for _, record := range records {
+		if err := visit(record); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
 }

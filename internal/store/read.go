@@ -101,7 +101,7 @@ func (s *Store) Verify(id segment.ID, waitForRate func(length int) error) error 
 	if !found {
 		return nil
 	}
-	header := make([]byte, int(entry.recordLength)-entry.getInlineLength())
+	header := make([]byte, entry.getHeaderLength())
 	if entry.log.readAt(header, int64(entry.recordOffset)) == nil {
 		if _, isValid := decodeRecord(header, entry.log.salt); isValid {
 			return nil

@@ -28,7 +28,7 @@ const (
 	recordHeaderSize    = 32
 	maxDescriptorLength = 992
 	// maxInlineLength is the length of the largest share that is stored in its record.
-	maxInlineLength = 256 << 10
+	maxInlineLength = 2 << 20
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -53,15 +53,15 @@ func newRecord(id segment.ID, descriptor *segment.Descriptor, shareLength int64,
 	}}
 }
 
-// appendRecord appends the encoding of a record without its checksum, which setRecordChecksum adds.
-func appendRecord(destination []byte, entry *entry, descriptor, inlineShare []byte) []byte {
+// appendRecordHeader appends a record up to its share, without its checksum, which setRecordChecksum adds.
+func appendRecordHeader(destination []byte, entry *entry) []byte {
+	descriptor := codec.Marshal(entry.getInfo().Descriptor)
 	destination = binary.LittleEndian.AppendUint64(destination, recordMagic)
 	destination = binary.LittleEndian.AppendUint64(destination, uint64(entry.shareLength))
 	destination = binary.LittleEndian.AppendUint64(destination, entry.fileNumber)
 	destination = binary.LittleEndian.AppendUint64(destination, uint64(len(descriptor)))
 	destination = append(destination, descriptor...)
-	destination = append(destination, make([]byte, alignRecordLength(len(descriptor))-len(descriptor))...)
-	return append(destination, inlineShare...)
+	return append(destination, make([]byte, alignRecordLength(len(descriptor))-len(descriptor))...)
 }
 
 func computeRecordChecksum(encoded []byte, salt uint32) uint32 {
@@ -102,7 +102,12 @@ func (e *entry) getInlineLength() int {
 	return int(e.shareLength)
 }
 
+// getHeaderLength returns the length of the record without its share.
+func (e *entry) getHeaderLength() int { return int(e.recordLength) - e.getInlineLength() }
+
+func (e *entry) getRecordEnd() int64 { return int64(e.recordOffset) + int64(e.recordLength) }
+
 // getInlineOffset returns the log offset of the share bytes in the record.
 func (e *entry) getInlineOffset() int64 {
-	return int64(e.recordOffset) + int64(e.recordLength) - int64(e.getInlineLength())
+	return int64(e.recordOffset) + int64(e.getHeaderLength())
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/segment"
 )
 
@@ -47,7 +48,7 @@ func (s *Store) WriteWholeShares(shares []WholeShare) {
 	for index := range shares {
 		share := &shares[index]
 		id, length := share.Descriptor.ComputeID(), int64(len(share.Data))
-		if share.Err = s.checkWrite(id, share.Descriptor.Dimension, 0, share.Data, length); share.Err != nil || length > maxInlineLength {
+		if share.Err = s.checkWrite(id, share.Descriptor.Dimension, 0, share.Data, length); share.Err != nil || length > s.options.InlineLength {
 			continue
 		}
 		unlock, _ := s.tryLockCommit(id)
@@ -56,7 +57,7 @@ func (s *Store) WriteWholeShares(shares []WholeShare) {
 		}
 		unlocks = append(unlocks, unlock)
 		if _, share.IsStored = s.findEntry(id); !share.IsStored {
-			records = append(records, inlineRecord{newRecord(id, share.Descriptor, length, 0), share.Data})
+			records = append(records, inlineRecord{newRecord(id, share.Descriptor, length, 0), []shareRange{{0, buffer.Wrap(share.Data)}}})
 			pending = append(pending, share)
 		}
 	}

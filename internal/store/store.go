@@ -2,13 +2,15 @@
 //
 // Every share has one record in an append-only log, and an in-memory index locates the records. A small share is part
 // of its record, so that many share one fsync. A large share is a file of its own, made durable before its record.
-// Deletion overwrites the record with zeros and removes the file, so deleted bytes do not wait for a compaction.
+// Deletion zeroes the record and removes the file, so deleted bytes do not wait for a compaction.
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,6 +36,8 @@ type Options struct {
 	// VerifyBlocks checks the fingerprints of a block-aligned range of a share.
 	VerifyBlocks func(id segment.ID, dimension int, offset int64, data []byte) error
 	Logger       *slog.Logger
+	// InlineLength lowers the length up to which new shares are stored in their records. Zero selects the highest.
+	InlineLength int64
 }
 
 // Info describes a stored share.
@@ -96,7 +100,7 @@ type Store struct {
 	batchMutex   sync.Mutex
 	pendingBatch *batch
 
-	// indexMutex guards index, logs, shareBytes and each log's liveBytes.
+	// indexMutex guards index, logs, shareBytes and each log's liveBytes and ids.
 	indexMutex sync.RWMutex
 	index      map[segment.ID]entry
 	logs       map[*logFile]struct{}
@@ -153,6 +157,38 @@ func (s *Store) setEntry(id segment.ID, entry entry) {
 	s.index[id] = entry
 	s.shareBytes += entry.shareLength
 	entry.log.liveBytes += int64(entry.recordLength)
+	entry.log.ids = append(entry.log.ids, id)
+}
+
+// listRecords returns the indexed records of log in ascending order of offset.
+func (s *Store) listRecords(log *logFile) (records []record) {
+	s.indexMutex.RLock()
+	for _, id := range log.ids {
+		if entry := s.index[id]; entry.log == log {
+			records = append(records, record{id, entry})
+		}
+	}
+	s.indexMutex.RUnlock()
+	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.entry.recordOffset, b.entry.recordOffset) })
+	// A share that was erased and written again is twice in ids.
+	return slices.Compact(records)
+}
+
+// selectLogs returns the logs that isSelected accepts. None of them takes further records.
+func (s *Store) selectLogs(isSelected func(*logFile) bool) (selected []*logFile) {
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	s.indexMutex.RLock()
+	defer s.indexMutex.RUnlock()
+	for log := range s.logs {
+		if isSelected(log) {
+			selected = append(selected, log)
+		}
+	}
+	if slices.Contains(selected, s.activeLog) {
+		s.activeLog = nil
+	}
+	return selected
 }
 
 // removeEntry removes and returns the entry of id. The caller holds indexMutex.

@@ -15,7 +15,7 @@ import (
 )
 
 func TestRangesInAnyOrderCompleteAShare(t *testing.T) {
-	for _, length := range []int{smallLength, largeLength} {
+	for _, length := range []int{smallLength, mediumLength, largeLength} {
 		store, share := openStore(t, vfs.NewMem()), newShare(1, length)
 		const split = segment.KeyBlockSize + segment.BlockSize
 		for _, step := range []struct {
@@ -151,7 +151,7 @@ func TestDirectoryOfAnotherServerIsRefused(t *testing.T) {
 func FuzzDecodeRecord(f *testing.F) {
 	share := newShare(1, smallLength)
 	seed := newRecord(share.id, &share.descriptor, smallLength, 0)
-	encoded := appendRecord(nil, &seed.entry, seed.encodeDescriptor(), nil)
+	encoded := appendRecordHeader(nil, &seed.entry)
 	setRecordChecksum(encoded, 1)
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
 )
@@ -24,7 +25,7 @@ const (
 const (
 	// maxStagingCount is the largest number of incomplete shares.
 	maxStagingCount = 1 << 16
-	// maxStagedMemory bounds the buffers of small incomplete shares and the deferred ranges. Beyond it they go to files.
+	// maxStagedMemory bounds the deferred ranges of all shares. Beyond it they go to files.
 	maxStagedMemory = 64 << 20
 	// maxExtentCount is the largest number of disjoint ranges of an incomplete share.
 	maxExtentCount = 1024
@@ -37,7 +38,7 @@ type stagingKey struct {
 	origin Origin
 }
 
-// staging is an incomplete share, in buffer or in file.
+// staging is an incomplete share. It gets a file only if it is too large for its record or for memory.
 type staging struct {
 	// lastWrite is the time of the last write.
 	lastWrite atomic.Pointer[time.Time]
@@ -47,11 +48,10 @@ type staging struct {
 	isFinished  bool
 	shareLength int64
 	extents     []extent
-	buffer      []byte
 	file        vfs.File
 	fileNumber  uint64
-	// deferred holds deferredSize bytes of extents that belong in file.
-	deferred     []deferredRange
+	// deferred holds deferredSize bytes of extents that are not in file.
+	deferred     []shareRange
 	deferredSize int64
 	// writebackOffset is where writeback was last started.
 	writebackOffset int64
@@ -77,17 +77,24 @@ func (s *Store) Write(descriptor segment.Descriptor, origin Origin, offset int64
 	if err := staging.addRange(offset, int64(len(data)), shareLength); err != nil {
 		return false, err
 	}
-	// A small share that arrives whole is copied straight to its record.
-	inlineShare := data
-	if int64(len(data)) != staging.shareLength || len(data) > maxInlineLength || staging.file != nil || staging.deferred != nil {
-		err = s.stageRange(staging, offset, data)
-		inlineShare = staging.buffer
-	}
-	if err == nil {
+	latest := shareRange{offset, buffer.Wrap(data)}
+	isInline := staging.file == nil && max(staging.shareLength, staging.getEnd()) <= s.options.InlineLength
+	switch {
+	case isInline && staging.isComplete():
+		err = s.commitStaging(newRecord(id, &descriptor, staging.shareLength, 0), staging, append(staging.deferred, latest))
+	case isInline && s.canDefer(staging, len(data)):
+		latest.data = buffer.Get(len(data))
+		copy(latest.data.Bytes, data)
+		s.deferRange(staging, latest)
+		return false, nil
+	default:
+		if err = s.writeToFile(staging, latest); err != nil {
+			break
+		}
 		if !staging.isComplete() {
 			return false, nil
 		}
-		err = s.commitStaging(newRecord(id, &descriptor, staging.shareLength, staging.fileNumber), staging, inlineShare)
+		err = s.commitStaging(newRecord(id, &descriptor, staging.shareLength, staging.fileNumber), staging, nil)
 	}
 	s.finishStaging(key, staging)
 	return err == nil, classifyDiskError(err)
@@ -139,10 +146,7 @@ func (s *Store) lockStaging(key stagingKey) (*staging, error) {
 }
 
 func (t *staging) addRange(offset, length, shareLength int64) error {
-	end := offset + length
-	if len(t.extents) > 0 {
-		end = max(end, t.extents[len(t.extents)-1].end)
-	}
+	end := max(offset+length, t.getEnd())
 	if shareLength < 0 {
 		shareLength = t.shareLength
 	}
@@ -157,31 +161,31 @@ func (t *staging) addRange(offset, length, shareLength int64) error {
 	return nil
 }
 
+// getEnd returns the end of the last range.
+func (t *staging) getEnd() int64 {
+	if len(t.extents) == 0 {
+		return 0
+	}
+	return t.extents[len(t.extents)-1].end
+}
+
 func (t *staging) isComplete() bool { return t.extents[0] == extent{0, t.shareLength} }
 
-func (s *Store) stageRange(staging *staging, offset int64, data []byte) (err error) {
-	if staging.buffer == nil && staging.file == nil {
-		if staging.deferred == nil && staging.shareLength >= 0 && staging.shareLength <= maxInlineLength && s.stagedMemory.Load() < maxStagedMemory {
-			staging.buffer = make([]byte, staging.shareLength)
-			s.stagedMemory.Add(staging.shareLength)
-		} else {
-			fileNumber := drawNumber()
-			file, err := s.options.FS.OpenReadWrite(s.getPath(shareNameFormat, fileNumber), vfs.WriteCategoryUnspecified)
-			if err != nil {
-				return err
-			}
-			staging.file, staging.fileNumber = file, fileNumber
+// writeToFile writes the deferred ranges and latest to the staging's file, which it creates if necessary.
+func (s *Store) writeToFile(staging *staging, latest shareRange) (err error) {
+	defer s.releaseDeferred(staging)
+	if staging.file == nil {
+		fileNumber := drawNumber()
+		file, err := s.options.FS.OpenReadWrite(s.getPath(shareNameFormat, fileNumber), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
 		}
+		staging.file, staging.fileNumber = file, fileNumber
 	}
-	if staging.buffer != nil {
-		copy(staging.buffer[offset:], data)
-		return nil
-	}
-	if err := s.writeDeferred(staging); err != nil {
-		return err
-	}
-	if _, err := staging.file.WriteAt(data, offset); err != nil {
-		return err
+	for _, part := range append(staging.deferred, latest) {
+		if _, err := staging.file.WriteAt(part.data.Bytes, part.offset); err != nil {
+			return err
+		}
 	}
 	if end := staging.extents[0].end; end-staging.writebackOffset >= writebackInterval && !staging.isComplete() {
 		staging.writebackOffset = end
@@ -191,7 +195,7 @@ func (s *Store) stageRange(staging *staging, offset int64, data []byte) (err err
 }
 
 // commitStaging makes a complete share durable: its file and the file's name first, then its record.
-func (s *Store) commitStaging(record record, staging *staging, inlineShare []byte) error {
+func (s *Store) commitStaging(record record, staging *staging, inlineRanges []shareRange) error {
 	if staging.file != nil {
 		if err := staging.file.SyncData(); err != nil {
 			return err
@@ -205,7 +209,7 @@ func (s *Store) commitStaging(record record, staging *staging, inlineShare []byt
 	if _, isStored := s.findEntry(record.id); isStored {
 		return nil
 	}
-	if err := s.commitRecords(inlineRecord{record, inlineShare}); err != nil {
+	if err := s.commitRecords(inlineRecord{record, inlineRanges}); err != nil {
 		return err
 	}
 	staging.fileNumber = 0
@@ -242,7 +246,6 @@ func (s *Store) finishStaging(key stagingKey, staging *staging) {
 		return
 	}
 	staging.isFinished = true
-	s.stagedMemory.Add(-int64(len(staging.buffer)))
 	s.releaseDeferred(staging)
 	if staging.file != nil {
 		err := staging.file.Close()

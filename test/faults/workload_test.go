@@ -118,7 +118,7 @@ func (w *worker) planWrite() (key string, size int64) {
 	maxSize := int64(40 << 10)
 	switch permille := w.random.IntN(1000); {
 	case permille < 2:
-		maxSize = 24 << 20 // From 11 MB on, each share is a file of its own.
+		maxSize = 24 << 20 // From 5 MB on, each share on faultnode is a file of its own.
 	case permille < 20:
 		maxSize = 1 << 20
 	case permille < 100:

@@ -75,7 +75,7 @@ func fetchStatus(t *testing.T, cluster *devcluster.Cluster) (report health.Repor
 }
 
 func checkBitRot(t *testing.T, cluster *devcluster.Cluster) {
-	paths, err := filepath.Glob(filepath.Join(cluster.GetDataDirectory(topology.ServerID{Group: 4, Slot: 14}), "shares", "share-*"))
+	paths, err := filepath.Glob(filepath.Join(cluster.GetDataDirectory(topology.ServerID{Group: 4, Slot: 14}), "shares", "log-*"))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
 	require.NoError(t, os.Truncate(paths[0], 200_000))

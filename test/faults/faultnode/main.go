@@ -81,7 +81,7 @@ func runServer(configPath string) error {
 		}
 	}()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: serverConfig.LogLevel}))
-	running, err := server.Start(serverConfig, server.Options{Logger: logger, FS: errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Tap: n.tapMessage})
+	running, err := server.Start(serverConfig, server.Options{InlineLength: 128 << 10, Logger: logger, FS: errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Tap: n.tapMessage})
 	if err == nil {
 		n.server.Store(running)
 		err = errors.Join(lock.MarkReady(), running.Wait(ctx))
