@@ -3,39 +3,12 @@ package store
 import (
 	"errors"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// batch is a group commit: the records that arrived while the previous batch was being synced.
-type batch struct {
-	// records have offsets into encoded until the batch is written.
-	records []record
-	encoded []byte
-	// done is closed when err is final.
-	done chan struct{}
-	err  error
-}
-
 var batchBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// add appends record, and returns the part of it that the caller must fill with the share before the next call.
-func (b *batch) add(record record) (inlineShare []byte) {
-	start, inlineLength := len(b.encoded), record.entry.getInlineLength()
-	withHeader := appendRecordHeader(b.encoded, &record.entry)
-	b.encoded = slices.Grow(withHeader, inlineLength)[:len(withHeader)+inlineLength]
-	record.entry.recordOffset, record.entry.recordLength = uint32(start), uint32(len(b.encoded)-start)
-	b.records = append(b.records, record)
-	return b.encoded[len(withHeader):]
-}
-
-// inlineRecord is a record with ranges that cover its share, unless the share has a file.
-type inlineRecord struct {
-	record
-	ranges []shareRange
-}
 
 // commitRecords makes records durable and indexes them. The first caller of a batch
 // writes it. The caller must keep other writers of the same shares out.
@@ -49,10 +22,7 @@ func (s *Store) commitRecords(records ...inlineRecord) error {
 		s.pendingBatch = current
 	}
 	for _, added := range records {
-		inlineShare := current.add(added.record)
-		for _, part := range added.ranges {
-			copy(inlineShare[part.offset:], part.data.Bytes)
-		}
+		current.add(added)
 	}
 	s.batchMutex.Unlock()
 	if !isWriter {
@@ -82,11 +52,8 @@ func (s *Store) writeBatch(batch *batch) error {
 			return err
 		}
 	}
-	log, length := s.activeLog, int64(len(batch.encoded))
-	for _, record := range batch.records {
-		setRecordChecksum(batch.encoded[record.entry.recordOffset:], log.salt)
-	}
-	if err := log.writeAndSync(batch.encoded); err != nil {
+	log, length := s.activeLog, batch.length
+	if err := log.writeAndSync(batch); err != nil {
 		// After a failed fsync the state of the file's pages is unknown, so nothing more is appended to it.
 		s.activeLog = nil
 		return errors.Join(err, log.erase(log.size, length))
@@ -102,15 +69,15 @@ func (s *Store) writeBatch(batch *batch) error {
 	return nil
 }
 
-// writeAndSync writes encoded at the end of the log. It extends the file with zeros ahead of small batches, because an
+// writeAndSync writes batch at the end of the log. It extends the file with zeros ahead of small batches, because an
 // fdatasync that changes no file size needs no file system journal commit.
-func (l *logFile) writeAndSync(encoded []byte) error {
-	if _, err := l.file.WriteAt(encoded, l.size); err != nil {
+func (l *logFile) writeAndSync(batch *batch) error {
+	if err := batch.writeAt(l.file, l.size, l.salt); err != nil {
 		return err
 	}
-	if end := l.size + int64(len(encoded)); end > l.initializedSize {
+	if end := l.size + batch.length; end > l.initializedSize {
 		l.initializedSize = end
-		if len(encoded) < len(zeros)/8 {
+		if batch.length < int64(len(zeros)/8) {
 			extension := min(int64(len(zeros)), max(end, 16<<10))
 			if err := l.erase(end, extension); err != nil {
 				return err

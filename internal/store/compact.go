@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"io/fs"
+
+	"github.com/tinmoor/coset/internal/buffer"
 )
 
 const (
@@ -33,10 +35,12 @@ func (s *Store) compactLog(log *logFile) error {
 	live := s.listRecords(log)
 	var copies batch
 	for index, record := range live {
-		if err := log.readAt(copies.add(record), record.entry.getInlineOffset()); err != nil {
+		inlineShare := make([]byte, record.entry.getInlineLength())
+		if err := log.readAt(inlineShare, record.entry.getInlineOffset()); err != nil {
 			return err
 		}
-		if len(copies.encoded) < compactionBatchSize && index < len(live)-1 {
+		copies.add(inlineRecord{record, []shareRange{{0, buffer.Wrap(inlineShare)}}})
+		if copies.length < compactionBatchSize && index < len(live)-1 {
 			continue
 		}
 		s.appendMutex.Lock()

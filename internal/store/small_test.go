@@ -36,6 +36,23 @@ func TestWholeSharesAreDurableAndIndependent(t *testing.T) {
 	second.requireReadable(t, reopened)
 }
 
+func TestOneBatchHoldsCopiedAndBorrowedShares(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store := openStore(t, fs)
+	var shares []testShare
+	var arguments []WholeShare
+	for seed, length := range []int{smallLength, mediumLength, mediumLength, smallLength, smallLength, mediumLength} {
+		share := newShare(seed, length)
+		shares, arguments = append(shares, share), append(arguments, WholeShare{Descriptor: &share.descriptor, Data: share.data})
+	}
+	store.WriteWholeShares(arguments)
+	reopened := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	for _, share := range shares {
+		share.requireReadable(t, store)
+		share.requireReadable(t, reopened)
+	}
+}
+
 func TestCachedReadReturnsOnlyVerifiedBytes(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("cached reads need Linux")

@@ -182,10 +182,8 @@ func (s *Store) writeToFile(staging *staging, latest shareRange) (err error) {
 		}
 		staging.file, staging.fileNumber = file, fileNumber
 	}
-	for _, part := range append(staging.deferred, latest) {
-		if _, err := staging.file.WriteAt(part.data.Bytes, part.offset); err != nil {
-			return err
-		}
+	if err := writeRanges(staging.file, 0, append(staging.deferred, latest)); err != nil {
+		return err
 	}
 	if end := staging.extents[0].end; end-staging.writebackOffset >= writebackInterval && !staging.isComplete() {
 		staging.writebackOffset = end
