@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"time"
 
@@ -30,7 +29,7 @@ func (s *Server) startMetrics() error {
 	if s.config.MetricsAddress == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", s.config.MetricsAddress)
+	listener, err := openListener(s.config.MetricsAddress)
 	if err != nil {
 		return errcode.New(errcode.Config, "metrics_address: %w", err)
 	}

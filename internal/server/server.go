@@ -111,7 +111,7 @@ func (s *Server) openEnvironment() (err error) {
 func (s *Server) openStore() (err error) {
 	self := s.Credentials.GetSelf()
 	shareIndex := s.Credentials.GetConfig().Shape.GetIndex(self.Zone, int(self.Server.Slot))
-	s.Store, err = store.Open(store.Options{
+	options := store.Options{
 		Server:       self.Server,
 		FS:           s.options.FS,
 		Directory:    s.options.FS.PathJoin(s.config.DataDirectory, ShareDirectoryName),
@@ -124,8 +124,8 @@ func (s *Server) openStore() (err error) {
 			}
 			return segment.VerifyBlocks(code, id, shareIndex, offset, data)
 		},
-	})
-	if err != nil {
+	}
+	if s.Store, err = acquireResource(func() (*store.Store, error) { return store.Open(options) }); err != nil {
 		return fmt.Errorf("open the share store: %w", err)
 	}
 	return nil
@@ -134,7 +134,7 @@ func (s *Server) openStore() (err error) {
 func (s *Server) startServices() (err error) {
 	logger, listener := s.options.Logger, s.options.Listener
 	if listener == nil {
-		if listener, err = net.Listen("tcp", s.config.ListenAddress); err != nil {
+		if listener, err = openListener(s.config.ListenAddress); err != nil {
 			return errcode.New(errcode.Config, "listen_address: %w", err)
 		}
 	}
