@@ -24,7 +24,7 @@ type shareRange struct {
 // case, errors included, the caller must use Write.
 func (s *Store) TryDefer(descriptor segment.Descriptor, offset int64, data []byte, takeData func() *buffer.Buffer) bool {
 	id, size := descriptor.ComputeID(), int64(len(data))
-	if _, isStored := s.findEntry(id); isStored {
+	if _, isStored := s.findEntry(id); isStored || size == 0 {
 		return false
 	}
 	staging, err := s.getStaging(stagingKey{id, FromClient})
