@@ -56,6 +56,7 @@ func (s *Store) writeBatch(batch *batch) error {
 	if err := log.writeAndSync(batch); err != nil {
 		// After a failed fsync the state of the file's pages is unknown, so nothing more is appended to it.
 		s.activeLog = nil
+		log.mayHoldUnindexedRecords.Store(true)
 		return errors.Join(err, log.erase(log.size, length))
 	}
 	s.indexMutex.Lock()

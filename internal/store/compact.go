@@ -32,6 +32,7 @@ func (s *Store) compactLog(log *logFile) error {
 	if err := s.removeSummary(log); err != nil {
 		return err
 	}
+	log.mayHoldUnindexedRecords.Store(true)
 	live := s.listRecords(log)
 	var copies batch
 	for index, record := range live {

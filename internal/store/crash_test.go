@@ -104,3 +104,12 @@ func TestErrorAtEachOperation(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenRejectsATornShareInTheNewestLog(t *testing.T) {
+	fs := vfs.NewMem()
+	store, torn := openStore(t, fs), newShare(1, mediumLength)
+	torn.requireWritten(t, store)
+	require.NoError(t, store.activeLog.erase(mediumLength/2, 4096))
+	require.NoError(t, store.Close())
+	require.Empty(t, openStore(t, fs).ListIDs())
+}

@@ -63,3 +63,17 @@ func TestDeferredRangesAreVerifiedAndBounded(t *testing.T) {
 	}
 	require.False(t, newShare(1000, largeLength).tryDefer(t, store, 0, 100), "beyond the limit of the store")
 }
+
+func TestEmptyRangeIsNotDeferred(t *testing.T) {
+	// The transport has no buffer for an empty body.
+	require.False(t, openStore(t, vfs.NewMem()).TryDefer(newShare(1, smallLength).descriptor, 0, nil, func() *buffer.Buffer { return nil }))
+}
+
+func TestWriteDoesNotKeepTheCallersSlice(t *testing.T) {
+	store, share, split := openStore(t, vfs.NewMem()), newShare(1, mediumLength), segment.GetRowOffset(100)
+	reused := newShare(1, mediumLength)
+	require.False(t, reused.writeRange(t, store, 0, split, -1))
+	clear(reused.data)
+	require.True(t, share.writeRange(t, store, split, mediumLength, mediumLength))
+	share.requireReadable(t, store)
+}

@@ -65,8 +65,10 @@ func (s *Store) eraseShares(ids []segment.ID) error {
 		errs = append(errs, s.syncErasures(log))
 	}
 	err := errors.Join(errs...)
-	for log := range changedLogs {
-		log.hasFailedErasure = log.hasFailedErasure || err != nil
+	if err != nil {
+		for log := range changedLogs {
+			log.mayHoldUnindexedRecords.Store(true)
+		}
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,8 +37,11 @@ type logFile struct {
 
 	// maintenanceMutex guards the next fields. holeBytes counts the erased bytes that were freed since Open.
 	holeBytes int64
-	// hasSummary is set if a summary may exist. hasFailedErasure rules one out, so that Open finds the remaining bytes.
-	hasSummary, hasFailedErasure bool
+	// hasSummary is set if a summary may exist.
+	hasSummary bool
+
+	// mayHoldUnindexedRecords is set by a failed write, erasure or compaction. It rules out a summary, so that Open finds them.
+	mayHoldUnindexedRecords atomic.Bool
 
 	// mutex keeps close from overlapping a read. file is nil after close.
 	mutex sync.RWMutex

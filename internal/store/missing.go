@@ -12,7 +12,7 @@ import (
 // CheckDirectory returns an error if the directory was emptied, replaced or unmounted since Open. The store would
 // then append to a log that no restart finds, and must not be used further.
 func (s *Store) CheckDirectory() error {
-	if _, err := s.options.FS.Stat(s.getPath(markerNameFormat, FormatVersion, uint64(s.disk))); errors.Is(err, fs.ErrNotExist) {
+	if _, err := s.options.FS.Stat(s.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the share directory was emptied or replaced while the server ran: %w", err)
 	}
 	return nil

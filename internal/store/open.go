@@ -17,7 +17,7 @@ import (
 )
 
 // FormatVersion is the version of the data directory's layout, records and shares.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // The directory's files. The two markers are empty, so that bit rot cannot change the format version, the disk ID or the server.
 const (
@@ -112,16 +112,21 @@ func (s *Store) load() error {
 		case scanName(name, markerNameFormat, &number, &s.disk) && number > FormatVersion:
 			return errcode.New(errcode.Config, "%s has format version %d, and this release reads up to %d; install a newer release",
 				s.options.Directory, number, FormatVersion)
+		case scanName(name, markerNameFormat, &number, &s.disk) && number < FormatVersion:
+			// Version 1 is a subset of version 2. Its readers must refuse the directory now, or they would erase long records.
+			if err := s.options.FS.Rename(s.getPath("%s", name), s.getMarkerPath()); err != nil {
+				return err
+			}
 		}
 	}
 	if s.disk == 0 {
 		s.disk = topology.DiskID(drawNumber())
-		if err := s.createMarker(markerNameFormat, FormatVersion, uint64(s.disk)); err != nil {
+		if err := s.createMarker(s.getMarkerPath()); err != nil {
 			return err
 		}
 	}
 	if server == "" {
-		if err := s.createMarker(serverNameFormat, s.options.Server); err != nil {
+		if err := s.createMarker(s.getPath(serverNameFormat, s.options.Server)); err != nil {
 			return err
 		}
 	}
@@ -146,8 +151,12 @@ func (s *Store) load() error {
 	return s.directory.Sync()
 }
 
-func (s *Store) createMarker(nameFormat string, arguments ...any) error {
-	marker, err := s.options.FS.Create(s.getPath(nameFormat, arguments...), vfs.WriteCategoryUnspecified)
+func (s *Store) getMarkerPath() string {
+	return s.getPath(markerNameFormat, FormatVersion, uint64(s.disk))
+}
+
+func (s *Store) createMarker(path string) error {
+	marker, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

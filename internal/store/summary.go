@@ -33,7 +33,7 @@ func (s *Store) WriteSummaries() error {
 	defer s.maintenanceMutex.Unlock()
 	var errs []error
 	for _, log := range s.selectLogs(func(log *logFile) bool {
-		return log != s.activeLog && !log.hasSummary && !log.hasFailedErasure && int64(len(log.ids))*minSummarizedRecordLength < log.size
+		return log != s.activeLog && !log.hasSummary && !log.mayHoldUnindexedRecords.Load() && int64(len(log.ids))*minSummarizedRecordLength < log.size
 	}) {
 		if err := s.writeSummary(log); err != nil {
 			errs = append(errs, err, s.removeSummary(log))
@@ -42,8 +42,13 @@ func (s *Store) WriteSummaries() error {
 	return errors.Join(errs...)
 }
 
-// writeSummary does not sync, because a torn summary fails its checksum.
+// writeSummary does not sync the summary, because a torn one fails its checksum.
 func (s *Store) writeSummary(log *logFile) error {
+	// The previous process may have been killed between an erasure and its fsync.
+	if err := log.file.SyncData(); err != nil {
+		log.mayHoldUnindexedRecords.Store(true)
+		return err
+	}
 	status, err := log.file.Stat()
 	if err != nil {
 		return err
