@@ -148,4 +148,4 @@ crypto/tls. Go 1.27.3 has no VAES kernel either. Twice MinIO for the 1 GB write 
 | Serving every bulk read on the read loop | 0.2 CPU-s/GB less, at the cost of the requests behind it. |
 | Fewer batches while several transfers run | Up to 7% less CPU for 8 MB objects, and rates from 10% lower to 15% higher. |
 | The syncs of a share's file and directory in parallel | No change. |
-| Shares of 8 MB parts in the log, not in files | 10 writers on one disk: 740 in place of 400 MB/s. But a start reads once for each such share, and a server of a 2 PB cluster would hold 30 million. |
+| Shares of 8 MB parts in the log, not in files | 10 writers on one disk: 740 in place of 400 MB/s. But a start reads once for each such share, and a server of a 2 PB cluster would hold 30 million. Adopted later, with [summaries](share-store.md#shares-of-s3-parts). |

@@ -123,3 +123,8 @@ symbols between every two of the 15, which is the 70 bytes per byte that are dea
 
 - One dealing for several processing nodes per group would save about 35,000 of 65,000 calls, or a tenth of the CPU time. It changes what a plan
   is, and makes each job four times as long for a crash to hit.
+
+### Joining batches
+
+Raising the size below which batches are joined to 1 MiB also joined batches that differed only in their margin, and
+`TestGroupIsRebuiltLowestMarginFirst` then failed in 52 of 60 runs. Such a batch is now joined only if it is a single job.

@@ -37,3 +37,38 @@ rooflines; the comparison above was made afterwards and agrees with it.
 
 The index is in memory, so a server's memory and start time grow with its share count. Many small S3 parts make that worse than
 whole files do.
+
+## Shares of S3 parts
+
+The gateway had been tuned on single streams. With the AWS CLI's parts of 8 MiB it wrote to disk at 0.66 times MinIO's rate, and with
+rclone's at 0.77: the only operations that we found to be slower than MinIO. A share of 200 KB arrived in five ranges, so it got
+a file, and with it three fsyncs.
+
+| Option | Verdict |
+|---|---|
+| Files created ahead, so that no write waits for the directory | Not built. It leaves two fsyncs and an inode per share |
+| Shared data files, with the records in the log | Not built. It leaves two fsyncs, and needs a second kind of compaction |
+| Ranges collected in memory, and the share in its record | Kept. One fsync, shared with other writes |
+
+| Change, alone | Measure | Before | After |
+|---|---|---|---|
+| Shares of several ranges in the log | disk, MB/s, 8 MiB parts; 5 MiB (median of 3, not alternated) | 377; 218 | 608; 405 |
+| The limit raised from 256 KiB to 2 MiB | disk, MB/s, 4 parts at a time of 16; 32; 50 MiB (the same) | 448; 560; 588 | 721; 672; 812 |
+| Long shares written from their receive buffers | tmpfs, MB/s, 8 clients with 50 MB files, three alternating runs | 2,955; 3,108; 3,059 | 3,127; 3,792; 3,574 |
+| All of it (2ce2230 against f1bbe54), three alternating runs on a second machine | disk, MB/s, 8 MiB parts | 424; 399; 412 | 582; 603; 664 |
+| | 5 MiB parts. In the slow runs MinIO fell by half too | 139; 129; 278 | 428; 423; 184 |
+
+75 `dd` processes with synced appends of 200 KiB reached 920 and 1,050 MB/s on that disk, and 760 with 124 KiB. Coset now stores about
+1,100 and 740 MB/s there, so the disk is the limit. tmpfs rates for parts did not change.
+
+The log had been rejected for such shares because of two costs, which needed answers.
+
+- **A start read once per record.** Closed logs now get a summary, which cut 20,112 reads to 112. Keeping it current at each deletion
+  would need an order between two files. As a cache that is removed before its log changes, it needs none.
+- **Deletion wrote as many zeros as it deleted**, and the space came back only with a compaction. Long records now become holes.
+
+Two mistakes of the first version were found by the [independent check](promise-check.md). A summary is built from the index, so after a failed
+write or compaction it hid a copy that the scan would have erased; such a log now gets none. And an empty range crashed the server.
+
+What did not help, each in two runs on tmpfs: one or two batches per part in place of five, for writes and for reads, saved up to a fifth of the CPU
+time for one part at a time and changed the rates by -20% to +15%. Skipping the gateway's slow start for closed ranges changed nothing.
