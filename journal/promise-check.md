@@ -226,3 +226,72 @@ time, I called `admin check` without a key and did not sample the file. SIGKILL 
 |---|---|
 | "Build the library example without the module proxy" | The same example and assertions, still from another module. **Slightly weaker**: the test copies the checkout's requirements, so it no longer shows that the `replace` directive in [library.md](../docs/library.md) is enough. It is: with a `go 1.26.0` line, only that requirement and `-mod=mod`, the example built in 1.5 s with `GOPROXY=off`. The old `go.mod` had no `go` line, and was still resolving modules after 100 s |
 | "Let the crash scenario kill voters too" | Stricter than its parent: the candidates are the original ones again. **Still weaker than the original** in the second check's other point: after 600 ms without a processing node it kills any candidate. It reports both counts. I read this change and did not run the scenario |
+
+# Fourth check: long shares in the log, holes and summaries
+
+I am a fourth independent checker, a model, and wrote none of the code, except that three of my reproductions became tests. I reviewed
+the changes from a844c11 to 4eb3426, and ran a new recorder and checker, which are not in the repository, on 4eb3426. The review
+found three defects in f1bbe54, all fixed before the runs, and one inaccurate promise. The runs found no violation.
+
+## Findings of the review
+
+| Finding, reproduced on f1bbe54 | Status |
+|---|---|
+| **A bulk write with an empty body and an unknown length crashed the server.** Any client with a write grant could send it | Fixed in e595ab2; checked in the store and over the network |
+| **A summary hid a copy of a deleted share.** After a failed compaction, or a failed fsync and erasure, the whole share stayed in the old log through a deletion and two restarts. a844c11 erased it | Fixed in e2f3d10; both reproductions pass |
+| **a844c11 silently erased a record with a share over 256 KiB**, because the format version was unchanged | Fixed in e2f3d10: a844c11 refuses the directory, and the upgrade keeps the share |
+| A probe misses the truncation of the active log once a later write has extended the file. a844c11 does too | **Not fixed.** [cli.md](../docs/cli.md) now promises only to find files that are missing or too short |
+
+A model test of the store passed on f1bbe54, on disk and tmpfs: 1,200 shares in shuffled and overlapping ranges from both origins,
+with concurrent deletion, compaction and summaries, and 50 restarts. Three of five mutations of the store survived its own tests;
+e2f3d10 adds a test for each.
+
+## Promises and method
+
+I checked the second check's promises in the same way, with stats, listings and multipart uploads in the history, and these:
+
+| Promise | Check | Result |
+|---|---|---|
+| Deleted shares are erased | Half the keys are deleted. My own parser of [the format](../docs/formats.md#share-store) must find 75 records per live segment, only zeros between them, and no other share file or summary entry; also after a restart | Held after 24 to 52 s, with a retention of 15 s and an upload window of 60 s |
+| Their space is freed | All keys are deleted | 0 allocated bytes in the files of `data/shares` after 16 to 17 s |
+| A server exits if `data/` is emptied | 25 running servers, voters among them | All exited within 2.8 s, and were rebuilt after a restart |
+| Repair rebuilds the right bytes | `admin check` of the remaining keys | 75 right shares in all 300 segments |
+
+Each run had 40 clients (library, S3 and command line) with a timeout of 5 s, and two runs shared one 32-core machine. Under the
+first two runs' deletions, at most 54 summaries existed at a start. The last two therefore had more keys, longer delays between
+operations and a sweep interval of 0.7 s, and up to 455 and 801 summaries. A kill, pause, wipe or rollback hits a group plus 2 voters.
+
+| Servers | Storage | Faults | Operations | Refused | Unknown | Violations |
+|---|---|---|---|---|---|---|
+| 75 | disk | All killed; killed for 26 s; partitions; all stopped; 4 emptied | 9,551 | 34 | 0 | 0 |
+| 75 | tmpfs | All stopped; rolled back; paused; wiped; all killed | 15,448 | 1 | 0 | 0 |
+| 75 | disk | All stopped; all killed 7 times; rolled back; paused; 17 emptied | 6,464 | 0 | 0 | 0 |
+| 150 | tmpfs | Partitions; all stopped; all killed 7 times; killed for 26 s; 4 emptied | 6,256 | 21 | 1 | 0 |
+
+Each schedule ran once. Clients wrote 46 GB and read 49 GB. Beside small files, the acknowledged writes include 1,861 from 2 MB to the
+share limit (87.36 MB of file), 101 within about 2 KB of it, and 123 from there to 120 MB; 267 had parts of 5 MiB and 279 of 8 MiB.
+The plaintext marker was in none of 23 GB of server files, holes included, and was found in a control file. No server crashed, and
+only emptied servers dropped a share as corrupt or missing. All 240 falsifications, of the second check's six kinds, were reported.
+The parser reported deleted shares during their retention, and shares whose header alone was zeroed.
+
+Not checked: loss of unsynced writes, secrecy (P3, P5), quotas, revocation and write-once buckets. I only read the daily survey, the
+joining of batches and the limit on yielding. The load was suspended when `wait-healthy` took over 12 s, which was after every wipe,
+rollback and emptying, so these runs do not show that such a rebuild converges under load.
+
+## Minor findings
+
+- **A restart compacts the logs that are mostly holes**, because `holeBytes` starts at 0. In the first run the files' total length
+  fell from 8.0 to 0.5 GB within 4 s of a restart, and their allocated space from 740 to 468 MB, for 444 MB of shares.
+- The second check's warning "rebuilt shares are not stored" appeared 20 times. Repair completed; I did not look for the cause.
+
+## Changes to tests
+
+| Change | Judgement |
+|---|---|
+| `InlineLength` of 128 KiB in `faultnode` | Keeps share files under power loss, and covers uncopied shares of 64 to 128 KiB. But **the campaign is weaker**: its files end at 24 MiB, so on the real disk no share is long enough for a file any more. Its power losses meet no hole and no share over 128 KiB in a log |
+| `budget_test.go`: 30 s per measurement, not 60 | As strict: the same tolerances with less time to converge, and a case for lasting saturation. The reset of the 45 s limit has no test |
+| `guide_test.go` | Stricter: it again shows that the `replace` directive is enough |
+| `test/monitoring` truncates a log, not a share file | As strict: the same assertions on the file that now holds the share. The store's tests still truncate a share file |
+| The store's tests | As strict or stricter. `largeLength` follows the limit, and the crash workload adds summaries, hence its third log. That workload writes each share in one range |
+| The collector's and scheduler's fixtures; the benchmark's part size | As strict: no assertion or default changed |
+| New tests of the scrub, the full survey, an emptied directory and a held address | Stricter |
