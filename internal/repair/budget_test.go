@@ -34,6 +34,8 @@ func TestCPUShareFollowsClients(t *testing.T) {
 		utilization = 0.9
 		require.InEpsilon(t, minShare/2, measureCPUShare(t, budget, usualLatency), 0.1, "on a saturated machine")
 		require.InEpsilon(t, minShare, measureCPUShare(t, budget, usualLatency), 0.1, "under lasting saturation")
+		time.Sleep(shareResetTimeout + time.Second)
+		require.InEpsilon(t, minShare/2, measureCPUShare(t, budget, usualLatency), 0.1, "in a later repair")
 		require.Greater(t, measureCPUShare(t, budget, 0), 1.9, "without clients")
 		utilization = 0.05
 		require.Greater(t, measureCPUShare(t, budget, usualLatency), 0.9, "on an idle machine")

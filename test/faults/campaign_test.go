@@ -60,6 +60,10 @@ func startCampaign(test testing.TB, built executables, variant variant, seed uin
 		return &worker{c.workload, index, client, rand.New(rand.NewPCG(seed, uint64(1+index)))}
 	}
 	c.inspector = newWorker(workerCount, c.openClient(0, 0))
+	if !c.HasHooks {
+		c.inspector.putValue(test.Context(), "once/large", shareFileObjectSize, plainPutKind)
+		require.EqualValues(test, 1, c.acknowledgedCount.Load(), "the large object must be stored")
+	}
 	var clients []objectClient
 	for zone := range c.config.Shape.ZoneCount {
 		clients = append(clients, c.openClient(zone, clientTimeout))

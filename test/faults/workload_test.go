@@ -29,6 +29,9 @@ const (
 	writesPerGeneration = 512
 	// operationInterval is the mean pause of a client between two operations.
 	operationInterval = 60 * time.Millisecond
+	plainPutKind      = 3
+	// shareFileObjectSize gives the production binary shares that are too long for the log.
+	shareFileObjectSize = 90_000_000
 )
 
 func getPrefix(generation int64) string { return fmt.Sprintf("g%04d/", generation) }
@@ -118,7 +121,7 @@ func (w *worker) planWrite() (key string, size int64) {
 	maxSize := int64(40 << 10)
 	switch permille := w.random.IntN(1000); {
 	case permille < 2:
-		maxSize = 24 << 20 // From 5 MB on, each share on faultnode is a file of its own.
+		maxSize = 24 << 20 // From 3 MB on, half of the shares on faultnode are files.
 	case permille < 20:
 		maxSize = 1 << 20
 	case permille < 100:
@@ -133,10 +136,14 @@ func (w *worker) planWrite() (key string, size int64) {
 
 func (w *worker) writeObject(ctx context.Context) {
 	key, size := w.planWrite()
+	w.putValue(ctx, key, size, w.random.IntN(10))
+}
+
+// putValue writes with a condition if kind is below plainPutKind, and in parts if it is 9.
+func (w *worker) putValue(ctx context.Context, key string, size int64, kind int) {
 	data := makeBytes(key, size)
 	event := history.Event{IsChange: true, Value: history.Value(size), Label: "put"}
 	var conditions coset.Conditions
-	kind := w.random.IntN(10)
 	if latest, isKnown := w.latest.Load(key); kind < 2 && isKnown {
 		info := latest.(coset.ObjectInfo)
 		event.Condition, event.Expected, conditions.IfMatch = history.IfEqual, history.Value(info.Size), info.Version

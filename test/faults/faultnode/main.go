@@ -81,7 +81,12 @@ func runServer(configPath string) error {
 		}
 	}()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: serverConfig.LogLevel}))
-	running, err := server.Start(serverConfig, server.Options{InlineLength: 128 << 10, Logger: logger, FS: errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Tap: n.tapMessage})
+	options := server.Options{Logger: logger, FS: errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Tap: n.tapMessage}
+	// The directory's name ends in the slot. The same objects then have shares in files and long shares in logs.
+	if isEvenSlot := n.directory[len(n.directory)-1]%2 == 0; isEvenSlot {
+		options.InlineLength = 64 << 10
+	}
+	running, err := server.Start(serverConfig, options)
 	if err == nil {
 		n.server.Store(running)
 		err = errors.Join(lock.MarkReady(), running.Wait(ctx))
