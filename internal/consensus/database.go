@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -108,4 +109,21 @@ func syncDirectory(fs vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func isCorruption(err error) bool {
+	return errors.Is(err, errcode.ErrCorrupt) || pebble.IsCorruptionError(err)
+}
+
+// closeDatabase tolerates the panic with which Close reports a leaked table reference, if the member has stopped
+// because of damage. Close has released the directory's lock by then, so the database can be set aside.
+func (n *node) closeDatabase() (err error) {
+	if isCorruption(context.Cause(n.ctx)) {
+		defer func() {
+			if value := recover(); value != nil {
+				err = fmt.Errorf("close the damaged catalog database: %v", value)
+			}
+		}()
+	}
+	return n.database.Close()
 }

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -106,7 +105,7 @@ func (h *Host) retireNodeLocked(n *node, cause error) error {
 	case errors.Is(err, errRemoved):
 		h.options.Logger.Info("catalog member removed; deleting its state", "member", n.identity.Member)
 		err = h.deleteDatabase()
-	case errors.Is(err, errcode.ErrCorrupt) || pebble.IsCorruptionError(err):
+	case isCorruption(err):
 		err = h.setDatabaseAside(err)
 	}
 	if err == nil {
@@ -136,7 +135,7 @@ func (n *node) close(cause error) error {
 		if n.database == nil {
 			return nil
 		}
-		return n.database.Close()
+		return n.closeDatabase()
 	})
 	for {
 		select {

@@ -232,6 +232,24 @@ func TestBitFlipInATableMakesTheVoterRejoin(t *testing.T) {
 	t.Run("found at the start", func(t *testing.T) { checkBitFlipInTable(t, "loaded") })
 }
 
+func TestDamagedVoterRejoinsDespiteALeakedTableReference(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector, Pebble's finalizers end a process that leaks a reference")
+	}
+	t.Parallel()
+	c := startCluster(t)
+	c.write("key", "value")
+	c.waitUntilHealthy()
+	oldMember, damaged := c.getStatus(3).Member, c.getHost(3).current.Load()
+	require.NoError(t, damaged.database.Flush())
+	leaked, err := damaged.database.NewIter(nil)
+	require.NoError(t, err)
+	require.True(t, leaked.First())
+	damaged.stop(errcode.New(errcode.Corrupt, "a table is damaged"))
+	c.waitUntil("the voter rejoins", func() bool { return c.getStatus(3).IsGateOpen && c.getStatus(3).Member != oldMember })
+	c.requireLocalValue(3, "key", "value")
+}
+
 func checkBitFlipInTable(t *testing.T, key string) {
 	t.Parallel()
 	c := startCluster(t)
