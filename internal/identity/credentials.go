@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -141,6 +142,15 @@ func (c *Credentials) GetPeer(connection tls.ConnectionState) (*Peer, error) {
 // is revoked, or is from a retired CA. It is cheap enough for every request.
 // After an error, close the connection: the peer may have a renewed certificate.
 func (c *Credentials) CheckPeer(peer *Peer) error { return c.trust.Load().checkPeer(peer) }
+
+// CheckSelf is CheckPeer for the process's own certificate. It also fails if the clock is before that certificate's start.
+func (c *Credentials) CheckSelf() error {
+	own := c.getKeyPair()
+	if start := own.certificate.Leaf.NotBefore; time.Now().Before(start) {
+		return errcode.New(errcode.Permission, "the certificate of %s is not valid before %s", own.self.GetSubject(), start.UTC().Format(time.RFC3339))
+	}
+	return c.CheckPeer(own.self)
+}
 
 func (c *Credentials) getKeyPair() *keyPair {
 	if c.source != nil {

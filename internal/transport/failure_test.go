@@ -129,6 +129,8 @@ func TestServerWithInvalidCertificateDoesNotBlameTheClient(t *testing.T) {
 	f.cluster.RevokePeer(f.serverCredentials.GetSelf())
 	require.NoError(t, f.serverCredentials.ApplySignedConfig(f.cluster.RevokePeer(f.clientCredentials.GetSelf())))
 	require.ErrorContains(t, callEcho(client), "check its clock")
+	require.ErrorIs(t, callEcho(f.newClient(transport.ClientOptions{})), errcode.ErrUnavailable, "new connection")
+	require.EqualValues(t, 1, f.server.GetStats().HandshakeCount)
 }
 
 func TestRefusalOfReplacedCertificateIsRetryable(t *testing.T) {

@@ -59,9 +59,26 @@ func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	return connection
 }
 
+// selectTLSConfig applies the rule of checkPeer to the handshake. crypto/tls answers every refusal
+// with an alert that blames the peer's certificate, so a server that may have a wrong clock closes the socket first.
+func (c *serverConnection) selectTLSConfig() *tls.Config {
+	if c.server.options.Credentials.CheckSelf() == nil {
+		return c.server.tlsConfig
+	}
+	config := c.server.tlsConfig.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		err := c.server.tlsConfig.VerifyConnection(state)
+		if err != nil {
+			_ = c.socket.Close()
+		}
+		return err
+	}
+	return config
+}
+
 // serve runs the handshake, and then leaves the connection to its read loop.
 func (c *serverConnection) serve() {
-	conn := tls.Server(c.socket, c.server.tlsConfig)
+	conn := tls.Server(c.socket, c.selectTLSConfig())
 	ctx, cancel := context.WithTimeout(c.ctx, c.server.options.StallTimeout)
 	defer cancel()
 	peer, err := authenticatePeer(ctx, conn, c.server.options.Credentials)
@@ -121,7 +138,7 @@ func (c *serverConnection) checkPeer() error {
 	if err == nil {
 		return nil
 	}
-	if ownErr := credentials.CheckPeer(credentials.GetSelf()); ownErr != nil {
+	if ownErr := credentials.CheckSelf(); ownErr != nil {
 		return errcode.New(errcode.Unavailable, "the server cannot check certificates; check its clock: %v", ownErr)
 	}
 	return err
