@@ -127,6 +127,11 @@ func (c *campaign) injectMove(targets []string) {
 	require.NoError(c.test, err)
 	c.crashServers(servers)
 	returnsEarly := c.random.IntN(2) == 0
+	if c.areAllReceiversDegraded(group, servers) {
+		// No placement could satisfy the write rule, so the move is due only once one of the two servers returns.
+		time.Sleep(3 * campaignTiming.GracePeriod)
+		c.startServers(excludeServers(servers, c.config.ListGroupServers(group))[:1])
+	}
 	c.waitUntil("the placements of "+group.String()+" move", func(ctx context.Context) error {
 		status, err := c.session.Catalog.GetStatus(ctx)
 		if err == nil && slices.ContainsFunc(status.Map.Placements, func(placement topology.Placement) bool {
@@ -137,6 +142,16 @@ func (c *campaign) injectMove(targets []string) {
 		return err
 	})
 	c.startServers(servers)
+}
+
+// areAllReceiversDegraded reports whether every other group of the zone of lost has two or more servers among down.
+func (c *campaign) areAllReceiversDegraded(lost topology.GroupID, down []topology.ServerID) bool {
+	for _, group := range c.config.Groups {
+		if group.Zone == c.config.FindGroup(lost).Zone && len(excludeServers(c.config.ListGroupServers(group.ID), down)) >= c.config.Shape.GroupSize-1 {
+			return false
+		}
+	}
+	return true
 }
 
 // injectMoveDuringRepair wipes the two servers, so that the group is lost while their repair is pending.
