@@ -28,6 +28,8 @@ processes, yet also drop unsynced writes, fail an fsync and crash at an exact st
   required repair to converge under writes, and no move began during a repair. Now the segments that exist at the start
   of the wait must be repaired under the whole load, and `move-during-repair` exists. The review also noted that repair
   was never paced, so three seeds now pace it.
+- **One move was impossible.** The 2 extra servers fell in the only other group of the lost group's zone, so no placement could
+  satisfy the write rule. The campaign now restarts one of them after three grace periods, and then requires the move.
 - **Cost.** With 26% puts, 12 shared cores checked about 260 operations a second, too few for a million. Before the first
   full run, the share of puts was halved to 13%, and the load went from 12 clients pausing 10 ms to 36 pausing 60 ms. To fit
   the shared machine, the seeds with 10 groups became 8, and 20 groups became a flag.
@@ -44,6 +46,9 @@ processes, yet also drop unsynced writes, fail an fsync and crash at an exact st
 | One server with a wrong clock made requests fail as "permission denied" | Its verdict on the client's certificate was final, on open connections and in handshakes | `TestServerWithInvalidCertificateDoesNotBlameTheClient`, `TestRevokedClientIsRefused` |
 | A voter with a damaged table could not start | The error had lost its type on the way, so the database was not set aside | `TestBitFlipInATableMakesTheVoterRejoin` |
 | A full disk ended a voter with a fatal runtime error | Pebble unlocks a mutex twice when its log switch fails | `TestFailingLogRotationStopsTheMember` |
+| A server did not restart right after a crash, on a saturated machine | The old process had released its PID file but not yet its socket | `TestOpenListenerWaitsForAnExitingProcess` |
+| After bit flips, a voter panicked while it closed its database | Pebble's `Close` panics on a leaked table reference. We did not find what leaks it, and the log does not show the cause of the stop | `TestDamagedVoterRejoinsDespiteALeakedTableReference` |
+| A zone plus 2 servers with wrong clocks made writes fail as "permission denied" | Their handshakes ended in a TLS alert about the client's certificate, and more than a group of such answers is final | `TestServerWithInvalidCertificateDoesNotBlameTheClient` |
 | Seven elections in 17 s on an overloaded machine | A fixed election timeout; see [restart-gate.md](restart-gate.md) | `TestElectionClockFollowsRecentGaps` |
 
 Apart from the false violation and the mutation checks, no run had a wrong byte, a history that was not linearizable or an
@@ -51,7 +56,7 @@ unreadable acknowledged write. The bugs showed as a cluster that did not recover
 
 ## Runs
 
-Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual machine.
+Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual machine unless stated.
 
 | Commit | Cores per seed | Result |
 |---|---|---|
@@ -59,6 +64,10 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | 758c3e6 | 4 | Replaced after 6 minutes; seeds 11 and 12 had failed. |
 | 42f7832 | 4 | 16 seeds passed, seeds 19 and 20 failed, and 5 and 6 had not ended. Seed 22 with 300 servers passed on 8 cores. |
 | 0269c93 | 8 | All 20 seeds passed: 1,038 faults and 1,555,585 checked operations. The sweeps and seed 22 with 300 servers passed too. |
-| 2f4b9fa | 8 | The final product code, with `move-during-repair`, the paced seeds and the stricter wait for redundancy (e18a166). All 20 seeds passed: 1,042 faults and 2,166,636 checked operations. The sweeps passed, and so did seeds 22 and 3 with 300 servers. |
+| 2f4b9fa | 8 | With `move-during-repair`, the paced seeds and the stricter wait for redundancy (e18a166). All 20 seeds passed: 1,042 faults and 2,166,636 checked operations. The sweeps passed, and so did seeds 22 and 3 with 300 servers. |
+| a844c11 | 8 | 18 seeds and the sweeps passed. Seeds 10 and 15 did not regain full redundancy in time; see [repair-pacing.md](repair-pacing.md). |
+| 3059d81 | 8 | Interrupted after 14 seeds had passed and none had failed. |
+| f1bbe54 | 8 seeds at a time on 32 | Replaced after 16 minutes for the findings of a review. 7 seeds had passed, and 17 and 19 had failed on the socket. |
+| 7ed505b | The same | 17 seeds, the sweeps and the mutation checks passed. Seed 13 failed on the handshake, 17 on the impossible move and 20 on the panic. Sharing one machine found what separate ones had not. |
 
-In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes. All four mutations are caught on the final code too.
+In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.
