@@ -69,5 +69,11 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | 3059d81 | 8 | Interrupted after 14 seeds had passed and none had failed. |
 | f1bbe54 | 8 seeds at a time on 32 | Replaced after 16 minutes for the findings of a review. 7 seeds had passed, and 17 and 19 had failed on the socket. |
 | 7ed505b | The same | 17 seeds, the sweeps and the mutation checks passed. Seed 13 failed on the handshake, 17 on the impossible move and 20 on the panic. Sharing one machine found what separate ones had not. |
+| 0138aec | 6 | 19 seeds passed, and the sweeps on 32 cores. Seed 15 missed the 3 minutes for full redundancy; see below. |
+
+**Seed 15 is not fixed.** A wiped group was followed by a restart of all servers. The first batch of 2,048 segments then took 80 s, and later
+ones 9 to 29 s; the last that ended in time had 134. The likely reason for the 80 s is that a restart loses every connection and also resets the 45 s of
+yielding. Seeds 10 and 20, which are paced too, passed. A default of at least one core per machine, or no yielding on a small machine, would
+probably suffice. Either changes the read latency on separate machines, which would have to be measured again.
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.
