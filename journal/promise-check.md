@@ -295,3 +295,43 @@ rollback and emptying, so these runs do not show that such a rebuild converges u
 | The store's tests | As strict or stricter. `largeLength` follows the limit, and the crash workload adds summaries, hence its third log. That workload writes each share in one range |
 | The collector's and scheduler's fixtures; the benchmark's part size | As strict: no assertion or default changed |
 | New tests of the scrub, the full survey, an emptied directory and a held address | Stricter |
+
+# Fifth check: the handshake and the move without a receiver
+
+I am a fifth independent checker, a model, and wrote none of the code. I reviewed the Go changes from 4eb3426 to 0138aec, and rebuilt
+the fourth check's recorder and checker against 0138aec. I found no violation and no defect in the product.
+
+## Runs
+
+I ran the fourth check's first two fault schedules once each, concurrently on one 32-core machine. The workload was that of its last
+two runs (more keys, longer delays, a sweep interval of 0.7 s), so these runs have fewer operations than the originals.
+
+| Servers | Storage | Faults | Operations | Refused | Unknown | Violations |
+|---|---|---|---|---|---|---|
+| 75 | disk | All killed; killed for 26 s; partitions; all stopped; 4 emptied | 4,987 | 24 | 2 | 0 |
+| 75 | tmpfs | All stopped; rolled back; paused; wiped; all killed | 5,325 | 0 | 0 | 0 |
+
+All 161 remaining segments had 75 right shares. Deleted shares were erased after 23 and 43 s, and their files had 0 allocated bytes 16 s
+after all keys were deleted. In 7.8 GB of server files, only the control files had the plaintext marker. All 120 falsifications were
+reported. The fourth check's limits apply: the load was again suspended during the rebuilds after the emptying, rollback and wipe.
+
+## Review
+
+- **The move that seed 17 required was impossible at k = 54.** With g05 down, a successor placement must use g00. With 0, 1 and 2 servers
+  of one group down, `GetSurvivingRank` returns 55, 54 and 53, and a move keeps a segment's k. Only degraded segments would satisfy the
+  write rule. I forced the targets g00s02, g00s03 and g05 once: no placement had a successor after 12 s, the wait for the move ended
+  within 6 s of one server's restart, and the test passed with 10,379 checked operations and no refusal.
+- **The handshake accepts no peer that it refused before**, by my reading. The wrapper returns the result of the original
+  `VerifyConnection`, the other TLS settings are cloned, and `authenticatePeer` still checks every peer, also of a resumed session.
+- **Test gap:** the tests of `transport` and `identity` still pass if the `NotBefore` condition of `CheckSelf` is disabled.
+
+## Changes to tests
+
+| Change | Judgement |
+|---|---|
+| `injectMove` restarts one server if the zone has no other group with 14 live servers | **Weaker in that case only, and justified.** It still requires the move afterwards. It does not assert that no move starts before |
+| `faultnode`: `InlineLength` of 64 KiB in even slots, the default in odd ones | Stricter: power losses meet both share files and long shares in logs, each on about half the servers |
+| A 90 MB object at the start of campaigns on the real disk | Stricter: they have share files again, but only of one object, written before the first fault |
+| `putValue` is extracted from `writeObject` | As strict |
+| `budget_test.go` checks the reset in a later repair | Stricter |
+| `failure_test.go` checks a new connection; `restart_test.go` leaks a table reference | Stricter: each fails if its fix is reverted. The second is skipped with `-short` |
