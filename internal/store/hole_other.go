@@ -2,6 +2,12 @@
 
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 func punchHole(vfs.File, int64, int64) bool { return false }
+
+func countHoleBytes(fs.FileInfo) int64 { return 0 }

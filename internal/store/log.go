@@ -35,7 +35,7 @@ type logFile struct {
 	// ids holds the ID of every record that has been indexed, including those erased since.
 	ids []segment.ID
 
-	// maintenanceMutex guards the next fields. holeBytes counts the erased bytes that were freed since Open.
+	// maintenanceMutex guards the next fields. holeBytes counts the erased bytes that take no space.
 	holeBytes int64
 	// hasSummary is set if a summary may exist.
 	hasSummary bool

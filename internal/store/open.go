@@ -109,12 +109,8 @@ func (s *Store) load() error {
 			// Its shares would fail their fingerprints at this share index and be erased.
 			return errcode.New(errcode.Config, "%s holds the shares of server %s, not of %s; return the disk to that server, or erase it",
 				s.options.Directory, server, s.options.Server)
-		case scanName(name, markerNameFormat, &number, &s.disk) && number > FormatVersion:
-			return errcode.New(errcode.Config, "%s has format version %d, and this release reads up to %d; install a newer release",
-				s.options.Directory, number, FormatVersion)
-		case scanName(name, markerNameFormat, &number, &s.disk) && number < FormatVersion:
-			// Version 1 is a subset of version 2. Its readers must refuse the directory now, or they would erase long records.
-			if err := s.options.FS.Rename(s.getPath("%s", name), s.getMarkerPath()); err != nil {
+		case scanName(name, markerNameFormat, &number, &s.disk):
+			if err := s.upgradeFormat(name, number); err != nil {
 				return err
 			}
 		}
@@ -151,6 +147,19 @@ func (s *Store) load() error {
 	return s.directory.Sync()
 }
 
+// upgradeFormat brings a directory of the given format version to FormatVersion.
+func (s *Store) upgradeFormat(markerName string, version uint64) error {
+	switch {
+	case version > FormatVersion:
+		return errcode.New(errcode.Config, "%s has format version %d, and this release reads up to %d; install a newer release",
+			s.options.Directory, version, FormatVersion)
+	case version < FormatVersion:
+		// Version 1 is a subset of version 2. Its readers must refuse the directory now, or they would erase long records.
+		return s.options.FS.Rename(s.getPath("%s", markerName), s.getMarkerPath())
+	}
+	return nil
+}
+
 func (s *Store) getMarkerPath() string {
 	return s.getPath(markerNameFormat, FormatVersion, uint64(s.disk))
 }
@@ -179,6 +188,7 @@ func (s *Store) loadLog(log *logFile, isNewest bool, isReferenced map[uint64]boo
 	if err != nil {
 		return err
 	}
+	log.holeBytes = countHoleBytes(status)
 	var rejected []extent
 	var share []byte
 	garbage, err := s.visitRecords(log, status.Size(), func(record record) error {

@@ -84,6 +84,9 @@ func (s *Store) removeSummary(log *logFile) error {
 
 // readSummary returns the records of a log whose file has logLength bytes, and whether it has a valid summary.
 func (s *Store) readSummary(log *logFile, logLength int64) (records []record, isValid bool) {
+	if !log.hasSummary {
+		return nil, false
+	}
 	file, err := s.options.FS.Open(s.getSummaryPath(log))
 	if err != nil {
 		return nil, false

@@ -81,7 +81,7 @@ func (s *Store) Write(descriptor segment.Descriptor, origin Origin, offset int64
 	isInline := staging.file == nil && max(staging.shareLength, staging.getEnd()) <= s.options.InlineLength
 	switch {
 	case isInline && staging.isComplete():
-		err = s.commitStaging(newRecord(id, &descriptor, staging.shareLength, 0), staging, append(staging.deferred, latest))
+		err = s.commitStaging(id, &descriptor, staging, append(staging.deferred, latest))
 	case isInline && s.canDefer(staging, len(data)):
 		latest.data = buffer.Get(len(data))
 		copy(latest.data.Bytes, data)
@@ -94,7 +94,7 @@ func (s *Store) Write(descriptor segment.Descriptor, origin Origin, offset int64
 		if !staging.isComplete() {
 			return false, nil
 		}
-		err = s.commitStaging(newRecord(id, &descriptor, staging.shareLength, staging.fileNumber), staging, nil)
+		err = s.commitStaging(id, &descriptor, staging, nil)
 	}
 	s.finishStaging(key, staging)
 	return err == nil, classifyDiskError(err)
@@ -193,7 +193,7 @@ func (s *Store) writeToFile(staging *staging, latest shareRange) (err error) {
 }
 
 // commitStaging makes a complete share durable: its file and the file's name first, then its record.
-func (s *Store) commitStaging(record record, staging *staging, inlineRanges []shareRange) error {
+func (s *Store) commitStaging(id segment.ID, descriptor *segment.Descriptor, staging *staging, inlineRanges []shareRange) error {
 	if staging.file != nil {
 		if err := staging.file.SyncData(); err != nil {
 			return err
@@ -203,11 +203,11 @@ func (s *Store) commitStaging(record record, staging *staging, inlineRanges []sh
 		}
 	}
 	// A client's write and a repair can complete the same share at once; only one of them may append a record.
-	defer s.lockCommit(record.id)()
-	if _, isStored := s.findEntry(record.id); isStored {
+	defer s.lockCommit(id)()
+	if _, isStored := s.findEntry(id); isStored {
 		return nil
 	}
-	if err := s.commitRecords(inlineRecord{record, inlineRanges}); err != nil {
+	if err := s.commitRecords(inlineRecord{newRecord(id, descriptor, staging.shareLength, staging.fileNumber), inlineRanges}); err != nil {
 		return err
 	}
 	staging.fileNumber = 0
