@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair"
 )
@@ -32,11 +34,16 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 	current := s.assessEntries(ctx, task, entries, avoidsLocalRepair)
 	s.narrowClaim(task, coveredSequence, summarizeLosses(current.losses))
 	batches, failure := buildBatches(s.options.Credentials.GetConfig(), current.losses, avoidsLocalRepair)
-	missingCount, lossCount := countMissingShares(current.losses), len(current.losses)
+	initialLosses := current.losses
 	if len(batches) > 0 {
 		failure = cmp.Or(s.runBatches(ctx, task, batches), failure)
+		// A segment that was deleted meanwhile lacks all its shares, which would hide the progress on the others.
+		if listed, listedSequence, err := s.listEntries(ctx, task, claimed.firstSequence-1, coveredSequence); err == nil && listedSequence == coveredSequence {
+			entries, initialLosses = listed, selectListedLosses(initialLosses, listed)
+		}
 		current = s.assessEntries(ctx, task, entries, false)
 	}
+	missingCount, lossCount := countMissingShares(initialLosses), len(initialLosses)
 	hasRebuilt := current.failure == nil && countMissingShares(current.losses) < missingCount
 	if hasRebuilt {
 		s.recordShares(missingCount - countMissingShares(current.losses))
@@ -56,6 +63,16 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 	}
 	s.releaseSpan(task, summarizeLosses(current.losses), failure)
 	return false
+}
+
+// selectListedLosses returns the losses of entries, which are in ascending order of sequence.
+func selectListedLosses(losses []loss, entries []catalog.IndexEntry) []loss {
+	return slices.DeleteFunc(losses, func(loss loss) bool {
+		_, isListed := slices.BinarySearchFunc(entries, loss.entry.Sequence, func(entry catalog.IndexEntry, sequence uint64) int {
+			return cmp.Compare(entry.Sequence, sequence)
+		})
+		return !isListed
+	})
 }
 
 func countMissingShares(losses []loss) int {

@@ -260,6 +260,28 @@ func TestDeletionsDoNotRestartBatch(t *testing.T) {
 	require.Zero(t, f.CountRepairBytes(transport.CrossGroupLink))
 }
 
+func TestSegmentDeletedDuringARoundIsNoLoss(t *testing.T) {
+	var f *fixture
+	var deleted *repairtest.Segment
+	var deletion sync.Once
+	f = newFixture(t, 5, repairtest.Options{Tap: func(event transport.TapEvent) {
+		if event.Method != repair.PrepareEndpoint.Method {
+			return
+		}
+		deletion.Do(func() {
+			f.update(func() { f.entries = slices.Delete(f.entries, 1, 2) })
+			for _, node := range f.Nodes {
+				assert.NoError(t, node.Store.Delete(deleted.ID))
+			}
+		})
+	}})
+	first := f.writeSegment(dimension, smallLength, getServer(0, 2))
+	deleted = f.writeSegment(dimension, smallLength)
+	last := f.writeSegment(dimension, smallLength, getServer(0, 2))
+	f.startScheduler(0)
+	require.EqualValues(t, 2, f.waitForShares(0, first, last).RebuiltShares, "the round counts as progress")
+}
+
 func TestExpectedMoveOpensConnectionsAndStartsNoJob(t *testing.T) {
 	f := newFixture(t, 10, repairtest.Options{})
 	f.clusterMap.Groups[0].Servers = make([]topology.ServerStatus, f.Config.Shape.GroupSize)
