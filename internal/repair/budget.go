@@ -18,6 +18,9 @@ const (
 	clientIdleTimeout = 5 * time.Second
 	// defaultCPUFraction of a machine's cores is the sum of its servers' default Budget.MinCPUShare.
 	defaultCPUFraction = 0.1
+	// minClusterCoreCount is the lowest sum of the default shares of all servers, even under saturation. The handshakes
+	// of one placement cost 10 CPU-seconds and each batch one more, however small the machines are.
+	minClusterCoreCount = 1.0
 	// lowestCPUShare is the lowest Budget.MinCPUShare, at which the largest job still ends in time.
 	lowestCPUShare = 0.005
 	// While clients are active, the CPU share grows or shrinks by one step per adjustmentInterval.
@@ -66,10 +69,12 @@ type Budget struct {
 	MinCPUShare float64
 	// MachineServerCount is the number of servers that share this machine's cores. Zero means 1.
 	MachineServerCount int
+	// ClusterServerCount is the number of servers that share minClusterCoreCount. Zero means no such minimum.
+	ClusterServerCount int
 	// NetworkRate limits the bytes that repair sends per second, and DiskRate those that it reads and writes.
 	// Zero means no limit; any other value counts as at least MinByteRate.
 	NetworkRate, DiskRate int64
-	// ReadUtilization returns the busy fraction of the machine's CPUs since its previous call. Nil means 0.
+	// ReadUtilization returns the busy fraction of the CPUs that the process may use, since its previous call. Nil means 0.
 	ReadUtilization func() float64
 
 	cpu           [workClassCount]wait.Limiter
@@ -120,10 +125,19 @@ func (b *Budget) getCPUShare() float64 {
 	return b.cpuShare
 }
 
-func (b *Budget) adjustShare(elapsed time.Duration) {
-	coreCount := float64(runtime.GOMAXPROCS(0))
+func (b *Budget) getMinCPUShare(coreCount float64, isYielding bool) float64 {
 	ownCoreCount := min(coreCount, float64(runtime.NumCPU())/float64(max(1, b.MachineServerCount)))
-	minCPUShare := max(lowestCPUShare, cmp.Or(b.MinCPUShare, defaultCPUFraction*ownCoreCount))
+	share := max(lowestCPUShare, cmp.Or(b.MinCPUShare, defaultCPUFraction*ownCoreCount))
+	if isYielding {
+		share *= saturationFactor
+	}
+	if b.MinCPUShare == 0 && b.ClusterServerCount > 0 {
+		share = max(share, minClusterCoreCount/float64(b.ClusterServerCount))
+	}
+	return share
+}
+
+func (b *Budget) adjustShare(elapsed time.Duration) {
 	utilization := 0.0
 	if b.ReadUtilization != nil {
 		utilization = b.ReadUtilization()
@@ -131,10 +145,12 @@ func (b *Budget) adjustShare(elapsed time.Duration) {
 	if elapsed > shareResetTimeout {
 		b.yieldDuration = 0
 	}
-	if utilization > saturationUtilization && b.yieldDuration < maxYieldDuration {
+	isYielding := utilization > saturationUtilization && b.yieldDuration < maxYieldDuration
+	if isYielding {
 		b.yieldDuration += min(elapsed, 2*adjustmentInterval)
-		minCPUShare *= saturationFactor
 	}
+	coreCount := float64(runtime.GOMAXPROCS(0))
+	minCPUShare := b.getMinCPUShare(coreCount, isYielding)
 	areReadsSlow := b.readCount > 0 && b.latencySum/time.Duration(b.readCount) > time.Duration(latencyFactor*float64(b.usualLatency))+latencySlack
 	switch {
 	case elapsed > shareResetTimeout:

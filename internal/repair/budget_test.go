@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +41,21 @@ func TestCPUShareFollowsClients(t *testing.T) {
 		utilization = 0.05
 		require.Greater(t, measureCPUShare(t, budget, usualLatency), 0.9, "on an idle machine")
 		require.InEpsilon(t, minShare, measureCPUShare(t, budget, 5*time.Millisecond), 0.1, "while reads are slow")
+	})
+}
+
+func TestSmallClusterGetsOneCoreByDefault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serverCount, latency = 75, 100 * time.Microsecond
+		measureClusterCores := func(minShare float64) float64 {
+			// Each server has a hundredth of a core, and the machine is saturated.
+			return serverCount * measureCPUShare(t, &Budget{
+				MinCPUShare: minShare, MachineServerCount: 100 * runtime.NumCPU(), ClusterServerCount: serverCount,
+				ReadUtilization: func() float64 { return 1 },
+			}, latency)
+		}
+		require.InEpsilon(t, 1, measureClusterCores(0), 0.1)
+		require.InEpsilon(t, serverCount*0.01/2, measureClusterCores(0.01), 0.1, "an explicit share is not raised")
 	})
 }
 

@@ -165,6 +165,7 @@ func (s *Server) startServices() (err error) {
 	s.repairBudget = &repair.Budget{
 		MinCPUShare: s.config.RepairCPUShare, ReadUtilization: repair.NewUtilizationReader(),
 		MachineServerCount: s.Credentials.GetConfig().CountHostServers(s.Credentials.GetSelf().Server),
+		ClusterServerCount: s.Credentials.GetConfig().CountServers(),
 		NetworkRate:        int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
 	}
 	s.shares = shareservice.New(shareservice.Options{
