@@ -49,6 +49,8 @@ processes, yet also drop unsynced writes, fail an fsync and crash at an exact st
 | A server did not restart right after a crash, on a saturated machine | The old process had released its PID file but not yet its socket | `TestOpenListenerWaitsForAnExitingProcess` |
 | After bit flips, a voter panicked while it closed its database | Pebble's `Close` panics on a leaked table reference. We did not find what leaks it, and the log does not show the cause of the stop | `TestDamagedVoterRejoinsDespiteALeakedTableReference` |
 | A zone plus 2 servers with wrong clocks made writes fail as "permission denied" | Their handshakes ended in a TLS alert about the client's certificate, and more than a group of such answers is final | `TestServerWithInvalidCertificateDoesNotBlameTheClient` |
+| A group of small files took over 3 minutes to rebuild on 6 cores | The default CPU share shrank with the machine, and the fixed costs of a rebuild did not | `TestSmallClusterGetsOneCoreByDefault` |
+| "Rebuilt shares are not stored" after a successful round | A segment that was deleted during the round counted as 15 missing shares | `TestSegmentDeletedDuringARoundIsNoLoss` |
 | Seven elections in 17 s on an overloaded machine | A fixed election timeout; see [restart-gate.md](restart-gate.md) | `TestElectionClockFollowsRecentGaps` |
 
 Apart from the false violation and the mutation checks, no run had a wrong byte, a history that was not linearizable or an
@@ -69,11 +71,6 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | 3059d81 | 8 | Interrupted after 14 seeds had passed and none had failed. |
 | f1bbe54 | 8 seeds at a time on 32 | Replaced after 16 minutes for the findings of a review. 7 seeds had passed, and 17 and 19 had failed on the socket. |
 | 7ed505b | The same | 17 seeds, the sweeps and the mutation checks passed. Seed 13 failed on the handshake, 17 on the impossible move and 20 on the panic. Sharing one machine found what separate ones had not. |
-| 0138aec | 6 | 19 seeds passed, and the sweeps on 32 cores. Seed 15 missed the 3 minutes for full redundancy; see below. |
-
-**Seed 15 is not fixed.** A wiped group was followed by a restart of all servers. The first batch of 2,048 segments then took 80 s, and later
-ones 9 to 29 s; the last that ended in time had 134. The likely reason for the 80 s is that a restart loses every connection and also resets the 45 s of
-yielding. Seeds 10 and 20, which are paced too, passed. A default of at least one core per machine, or no yielding on a small machine, would
-probably suffice. Either changes the read latency on separate machines, which would have to be measured again.
+| 0138aec | 6 | 19 seeds passed, and the sweeps on 32 cores. Seed 15 missed the 3 minutes for full redundancy; see [repair-pacing.md](repair-pacing.md#small-machines). |
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.

@@ -14,7 +14,7 @@ rebuild done in 30 s. On 600 servers the rebuild needs 150 to 230 CPU-seconds, m
 | A limit on rebuilt bytes per second | Kept for the operator only. Small files cost 30 times more per byte than large ones |
 | Fewer jobs at once | Not tried alone: one key job is already a burst of 2,241 handshakes |
 | Feedback from the server's read latency alone | Insufficient. A cached read takes about 10 us in its handler, and the delay comes before it, in the kernel's run queue. It stays as one of two signals, for disk contention |
-| Feedback from the machine's utilization | Kept. `/proc/uptime` gives it in one short read |
+| Feedback from the machine's utilization | Kept. It first came from `/proc/uptime`; see [Small machines](#small-machines) |
 | Idle scheduling class for repair threads | Not built. Goroutines share threads, and a descheduled thread would hold one of the runtime's 2 processors |
 | A CPU share per server, charged from estimated costs before each step | Kept |
 
@@ -128,3 +128,53 @@ symbols between every two of the 15, which is the 70 bytes per byte that are dea
 
 Raising the size below which batches are joined to 1 MiB also joined batches that differed only in their margin, and
 `TestGroupIsRebuiltLowestMarginFirst` then failed in 52 of 60 runs. Such a batch is now joined only if it is a single job.
+
+## Small machines
+
+Seed 15 of the fault campaign missed its 3 minutes for full redundancy on 6 cores. A tenth of that machine is 0.6 cores, and 0.3 while repair
+yields, which every restart began again. But the handshakes of one placement cost about 10 CPU-seconds on any machine, and each batch one more.
+Batches of 2 to 4 segments took up to 39 s, nearly all of it to open connections. Slow repair also fed itself: the clients wrote more
+during each wait, so the next loss was larger.
+
+Reproducing this with `taskset` needed another fix. Utilization was the idle time of all the machine's CPUs
+divided by the number in the affinity mask, so a pinned server would read a negative value and never hold back. It now sums its own
+CPUs' lines in `/proc/stat`, which costs about 1% of the CPU time of a rebuild on 600 servers.
+
+| Option | Verdict |
+|---|---|
+| At least one core per machine | Not built. It would give repair all of a machine with one core and one server |
+| No yielding on a small machine | Not built. It gains at most 23 s per restart |
+| A share that grows with the age of the loss | Not built. Real rebuilds last hours, so they would all run at the highest share, and the benchmark would not show it |
+| At least one core per cluster, also while yielding | Kept. It changes nothing for a cluster with 20 cores or more in all |
+
+Seed 15 on pinned cores of one machine, with the campaign unchanged:
+
+| Default | Cores | Waits for full redundancy, s | Result |
+|---|---|---|---|
+| Before | 6 | 32, 27, 58, 80, 66, 22, 97, 143, 71, timeout | Failed |
+| | 6 | 33, 22, 59, 79, 38, 48, 66, 150, 81, 189 | Interrupted. A wait has two parts with 3 minutes each |
+| | 4 | 54, 33, 78, 142, 68, 18, 110, timeout | Failed |
+| One core | 6 | 12, 7, 11, 28, 13, 7, 14, 38, 18, 33, 5, 20, 44 | Passed |
+| | 4 | 12, 8, 5, 13, 14, 7, 18, 11, 17, 20, 5, 15, 22 | Passed |
+
+## The busiest helper at 990 servers
+
+With 66 groups fewer dealers are also helpers, which lowers the mean. One run each, on a contended host, so the latencies are not usable.
+
+| Data jobs per batch; pads per dealing | Busiest helper over the mean | Rebuild |
+|---|---|---|
+| 4; 7 (kept) | 1.53 | 25.7 s |
+| 5; 7 | 1.50 | 26.5 s |
+| 4; 8 | 1.59 | 26.8 s |
+| 5; 8 | 1.42 | 30.1 s |
+
+The last row meets 1.5, with more calls and handshakes in every small rebuild. The whole excess is about 2 MB on one server, so we kept the cheaper plan.
+
+## What a profile leaves
+
+Shares of the servers' CPU time in whole-machine profiles. Neither has a large avoidable part.
+
+| Rebuild | Parts |
+|---|---|
+| Large files, 75 servers | TLS records and their copies 21%, entropy 19%, socket calls 17%, field arithmetic 11%, the store 4% |
+| Small files, 600 servers, with idle work and the servers' exit (8%) | Handshakes 23%, socket calls 10%, dialing and accepting 5%, the runtime's scheduler and monitor thread 14%, garbage collection and stack growth 7%. No other function has over 2% |
