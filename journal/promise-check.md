@@ -335,3 +335,59 @@ reported. The fourth check's limits apply: the load was again suspended during t
 | `putValue` is extracted from `writeObject` | As strict |
 | `budget_test.go` checks the reset in a later repair | Stricter |
 | `failure_test.go` checks a new connection; `restart_test.go` leaks a table reference | Stricter: each fails if its fix is reverted. The second is skipped with `-short` |
+
+# Sixth check: rebuilds under load
+
+I am a sixth independent checker, a model, and wrote none of the code. I reviewed the Go changes from 17f343e to 3aed3a2, and ran the
+fourth check's recorder and checker on 3aed3a2 with a new workload. No reply broke a promise. The review found two minor defects.
+
+## Promises and method
+
+I checked the second check's promises, erasure in the first run, and one more: with the default repair settings, the segments that exist
+at a loss regain all their shares while clients keep reading and writing. The load was never suspended.
+
+Each run first writes 4,021 files that never change (4,000 of up to 131 KB, 20 of 2 to 6 MB and one of 90 MB) and 2,000 small ones that do.
+Then 40 clients (library, S3 and command line) read, overwrite and delete in a closed loop, with a timeout and a retention of 5 s. A fault
+hits a group plus 2 voters. "Restart" kills all servers 8 s after the wiped ones have started. In the move, the wiped group stays down.
+Each run ends by killing a group of another zone plus 2 voters, and reading every key.
+
+A rebuild ends when my parser of the share logs has found 75 share indexes, or none, for every segment that existed at the loss. The 4,021
+must have 75. The times are upper bounds, since they include polling and the erasure of deleted segments.
+
+| Servers, storage, cores | Fault | Segments rebuilt; deleted meanwhile | Time, s | Operations/s | Operations in the run |
+|---|---|---|---|---|---|
+| 75, tmpfs, 8 | Wipe | 5,362; 1,000 | 47 | 173 | 69,417 |
+| | Rollback | 362; 1,093 | 42 | 134 | |
+| | Wipe and restart | 5,202; 1,013 | 83 | 119 | |
+| 150, tmpfs, 8 | Move | 4,040; 600 | 67 | 92 | 20,301 |
+| 75, disk, 8 | Wipe | 5,650; 547 | 128 | 49 | 37,900 |
+| | Rollback | 303; 651 | 41 | 68 | |
+| | Wipe and restart | 5,472; 558 | 69 | 74 | |
+| 75, tmpfs, 6; three runs | Wipe and restart | 5,541 to 5,632; 568 to 663 | 86, 75, 63 | 65, 62, 75 | 57,260 in all |
+| The same on d0edd62, before the CPU floor; alternated | Wipe and restart | 5,057 to 5,170; 1,019 to 1,141 | 167, 163, 142 | 87, 79, 89 | 82,228 in all |
+
+The 8 cores were 86 to 99% busy, clients and parser included. A fault campaign used the machine's other cores and the same disk. After the
+wipe on disk, `wait-healthy` needed 85 s more under load.
+
+No operation was refused, and 4 had an unknown outcome. All 540 falsifications, of the second check's six kinds, were reported. No server
+panicked. In 5.5 GB of server files from 3aed3a2, only the control files had the plaintext marker. In the first run, deleted shares were
+erased within 7 s, and `admin check` found 75 right shares in all 84 sampled segments.
+
+Not checked: partitions, pauses, loss of unsynced writes, secrecy (P3, P5), quotas, revocation, write-once buckets, read latency, and
+rebuilds of mostly large files. I did not run seed 15.
+
+## Review
+
+- **The CPU floor changes the system, not the test.** `test/`, `internal/devcluster` and the Makefile are unchanged since 0138aec, and seed 15
+  still uses the default budget. The rebuilds on 6 cores took 0.44 to 0.51 times as long, and the clients completed 16 to 25% fewer
+  operations a second during them. That comparison includes 0a59d37, and the restart is a larger part of a shorter rebuild.
+- **A hole at the end of a log can prevent its compaction after a restart**, since d0edd62. `holeBytes` counts the whole file's holes, but
+  `size` ends at the last record. In my reproduction, 1.65 MB stayed allocated for one share of 16 KiB; the parent commit rewrites that log.
+  Only space is affected. Not fixed in 3aed3a2.
+- **"Rebuilt shares are not stored" still appears**: once in the first run and 4 times on disk. In the alternated runs it appeared 5 times on
+  d0edd62 and never on 3aed3a2. A segment that is deleted between a round's second listing and its second probe still counts as a loss:
+  `TestSegmentDeletedDuringARoundIsNoLoss` fails if the deletion is moved there. I did not prove that this caused the 5 warnings. Repair
+  completed each time. Not fixed in 3aed3a2.
+- I found no defect in the utilization reader or the store's refactorings.
+
+No existing test changed, so none is weaker. Each of the four fixes has a new test that fails when I disable the fix.
