@@ -1,6 +1,8 @@
 package store
 
 import (
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,21 +24,37 @@ func TestDeletionFreesSpaceWithoutCompaction(t *testing.T) {
 	s.shares[1].requireReadable(t, store)
 }
 
-func TestHolesAreNotCompactedAfterARestart(t *testing.T) {
-	options := newOptions(vfs.Default, t.TempDir())
-	store, err := Open(options)
-	require.NoError(t, err)
-	deleted, kept := newShare(1, segment.KeyBlockSize+4*minCompactionGain), newShare(2, mediumLength)
-	deleted.requireWritten(t, store)
-	kept.requireWritten(t, store)
-	logPath := store.activeLog.path
-	require.NoError(t, store.Delete(deleted.id))
-	require.NoError(t, store.Close())
+func TestCompactionCountsHolesAfterARestart(t *testing.T) {
+	hole, kept := newShare(0, segment.KeyBlockSize+7*minCompactionGain), newShare(1, mediumLength)
+	var zeroed []testShare
+	for seed := range 40 {
+		zeroed = append(zeroed, newShare(2+seed, segment.KeyBlockSize+minHoleLength/2))
+	}
+	for name, testCase := range map[string]struct {
+		shares      []testShare
+		isCompacted bool
+	}{
+		"a hole is no gain":                     {[]testShare{hole, kept}, false},
+		"a hole at the end does not hide zeros": {append(zeroed, kept, hole), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions(vfs.Default, t.TempDir())
+			store, err := Open(options)
+			require.NoError(t, err)
+			for _, share := range testCase.shares {
+				share.requireWritten(t, store)
+			}
+			logPath := store.activeLog.path
+			require.NoError(t, store.Delete(slices.DeleteFunc(store.ListIDs(), func(id segment.ID) bool { return id == kept.id })...))
+			require.NoError(t, store.Close())
 
-	store, err = Open(options)
-	require.NoError(t, err)
-	defer store.Close()
-	require.NoError(t, store.Compact())
-	require.FileExists(t, logPath)
-	kept.requireReadable(t, store)
+			store, err = Open(options)
+			require.NoError(t, err)
+			defer store.Close()
+			require.NoError(t, store.Compact())
+			_, err = os.Stat(logPath)
+			require.Equal(t, testCase.isCompacted, os.IsNotExist(err))
+			kept.requireReadable(t, store)
+		})
+	}
 }

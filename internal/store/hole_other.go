@@ -10,4 +10,4 @@ import (
 
 func punchHole(vfs.File, int64, int64) bool { return false }
 
-func countHoleBytes(fs.FileInfo) int64 { return 0 }
+func getAllocatedSize(info fs.FileInfo) int64 { return info.Size() }

@@ -188,7 +188,6 @@ func (s *Store) loadLog(log *logFile, isNewest bool, isReferenced map[uint64]boo
 	if err != nil {
 		return err
 	}
-	log.holeBytes = countHoleBytes(status)
 	var rejected []extent
 	var share []byte
 	garbage, err := s.visitRecords(log, status.Size(), func(record record) error {
@@ -216,6 +215,7 @@ func (s *Store) loadLog(log *logFile, isNewest bool, isReferenced map[uint64]boo
 	if err != nil {
 		return err
 	}
+	log.holeBytes = max(0, log.size-getAllocatedSize(status))
 	garbage = append(garbage, rejected...)
 	for _, extent := range garbage {
 		if err := s.eraseExtent(log, extent); err != nil {
