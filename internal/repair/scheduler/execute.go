@@ -37,11 +37,13 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 	initialLosses := current.losses
 	if len(batches) > 0 {
 		failure = cmp.Or(s.runBatches(ctx, task, batches), failure)
+		current = s.assessEntries(ctx, task, entries, false)
+	}
+	if countMissingShares(current.losses) > 0 {
 		// A segment that was deleted meanwhile lacks all its shares, which would hide the progress on the others.
 		if listed, listedSequence, err := s.listEntries(ctx, task, claimed.firstSequence-1, coveredSequence); err == nil && listedSequence == coveredSequence {
-			entries, initialLosses = listed, selectListedLosses(initialLosses, listed)
+			initialLosses, current.losses = selectListedLosses(initialLosses, listed), selectListedLosses(current.losses, listed)
 		}
-		current = s.assessEntries(ctx, task, entries, false)
 	}
 	missingCount, lossCount := countMissingShares(initialLosses), len(initialLosses)
 	hasRebuilt := current.failure == nil && countMissingShares(current.losses) < missingCount
@@ -67,7 +69,7 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 
 // selectListedLosses returns the losses of entries, which are in ascending order of sequence.
 func selectListedLosses(losses []loss, entries []catalog.IndexEntry) []loss {
-	return slices.DeleteFunc(losses, func(loss loss) bool {
+	return slices.DeleteFunc(slices.Clone(losses), func(loss loss) bool {
 		_, isListed := slices.BinarySearchFunc(entries, loss.entry.Sequence, func(entry catalog.IndexEntry, sequence uint64) int {
 			return cmp.Compare(entry.Sequence, sequence)
 		})

@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/store"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -264,8 +265,13 @@ func TestSegmentDeletedDuringARoundIsNoLoss(t *testing.T) {
 	var f *fixture
 	var deleted *repairtest.Segment
 	var deletion sync.Once
+	var isPrepared atomic.Bool
 	f = newFixture(t, 5, repairtest.Options{Tap: func(event transport.TapEvent) {
-		if event.Method != repair.PrepareEndpoint.Method {
+		if event.Method == repair.PrepareEndpoint.Method {
+			isPrepared.Store(true)
+		}
+		// The probe after the jobs is the last step that a deletion can precede.
+		if !isPrepared.Load() || event.Method != shareapi.Probe.Method {
 			return
 		}
 		deletion.Do(func() {
@@ -279,7 +285,9 @@ func TestSegmentDeletedDuringARoundIsNoLoss(t *testing.T) {
 	deleted = f.writeSegment(dimension, smallLength)
 	last := f.writeSegment(dimension, smallLength, getServer(0, 2))
 	f.startScheduler(0)
-	require.EqualValues(t, 2, f.waitForShares(0, first, last).RebuiltShares, "the round counts as progress")
+	f.waitForShares(0, first, last)
+	// Only a round that counts as progress records its shares.
+	require.EqualValues(t, 2, f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.RebuiltShares > 0 }).RebuiltShares)
 }
 
 func TestExpectedMoveOpensConnectionsAndStartsNoJob(t *testing.T) {
