@@ -391,3 +391,76 @@ rebuilds of mostly large files. I did not run seed 15.
 - I found no defect in the utilization reader or the store's refactorings.
 
 No existing test changed, so none is weaker. Each of the four fixes has a new test that fails when I disable the fix.
+
+# Seventh check: the second listing and the hole accounting
+
+I am a seventh independent checker, a model, and wrote none of the code. I reviewed the Go changes from 3aed3a2 to b79b3ed, and ran a new
+recorder and checker, which are not in the repository, on b79b3ed. None of 226,528 operations broke P1, P2 or P4. Two kinds of reply
+contradict the library's documentation. Both fixes work, but each symptom has another cause too.
+
+## Promises and method
+
+| Promise | Check | Result |
+|---|---|---|
+| P1: an acknowledged write survives a group plus 2, and restarts | Each run ends by killing another group plus 2 voters and reading every key | Held for 17,800 keys |
+| P2, P4: the latest version or a refusal | Linearizability per key; the SHA-256 of every read or range | Held |
+| A refused change has no effect; conditions are atomic | Refused changes are left out, unknown ones are optional, and conditions are in the model | Held |
+| An open reader keeps its version | Reads 12 s after the lookup | 340 right, 1 refused, **2 `ErrNotFound`** |
+| Only documented errors | Any other reply is reported | **205 `ErrNotFound` from `IfMatch`** |
+| Repair converges under load | My parser of the share logs must find 75 indexes for each version that stays current; `admin check` of 400 samples | Held |
+| Deleted shares are erased | The same parser, before the final reads | No record of 57,457 superseded versions |
+| No plaintext or metadata on a server | 3.1 GB of server files are searched for a marker | Only in the control files |
+
+Each run first writes 2,000 files that never change, interleaved with 2,000 that do, of 40 bytes to 6 MB. Then 30 clients (25 library, 5
+command line) read, overwrite and delete in a closed loop, with about half the operations on 30 keys, and a timeout and a retention of 5 s.
+The load was never suspended. The runs used tmpfs and 8 cores, shared at times with my unit tests; a fault campaign used the other 24.
+
+A fault hits a group plus 2 voters, except that a partition cuts off two zones. Kills, pauses and partitions last 12 s. "Restart" is a
+wipe, and 8 s later a kill and start of all servers. In a move, the wiped group stays down.
+
+| Servers | Faults | Operations | Refused | Unknown | "Rebuilt shares are not stored" |
+|---|---|---|---|---|---|
+| 75 | Kill, pause, wipe, partition, restart | 73,512 | 50 | 3 | 0 |
+| 150 | Wipe, restart, move | 48,284 | 0 | 0 | 2 |
+| 75 | Kill, pause, wipe, partition, restart | 58,836 | 50 | 0 | 0 |
+| 150 | Kill, pause, restart, move | 45,896 | 0 | 0 | 2 |
+
+Every refusal fell in a partition. Each rebuild or move ended within 55 s, and no server panicked. In the first run the parser reported
+more missing shares than repair rebuilt; the last two repeat a read that overlaps a compaction, and showed no such excess. All 280
+falsifications were reported: the second check's six kinds and a read of a deleted value, on 10 keys each per run.
+
+Not checked: secrecy (P3, P5), loss of unsynced writes, clusters on disk, S3, multipart uploads, listings, files above 6 MB, rollbacks,
+quotas, revocation, write-once buckets and latency.
+
+## Findings
+
+None is fixed in b79b3ed, and none lost a current version or returned a wrong byte.
+
+- **An open reader loses a superseded version in a partition longer than the retention**, because it cannot renew it. The read returns
+  `ErrNotFound`, also if the key exists. I reproduced it 3 of 3 times; without the partition the read succeeded. P4 allows a refusal, but
+  [library.md](../docs/library.md) and the comment of `Object` state no exception.
+- **`Put` with `IfMatch` on a missing key returns `ErrNotFound`.** The catalog intends that, but the comment of `Conditions` names only
+  `ErrPrecondition`. My checker first reported these replies; it now requires that the key was absent, which held for all 205.
+- **"Rebuilt shares are not stored" still appears.** All 4 followed a restart and a batch of 1 to 12 segments that took 18 to 23 s, more than
+  `roundDuration`. If all segments of such a batch are deleted meanwhile, the round ends without progress. With `roundDuration` set to 0, a
+  test of that case logged the warning 5 of 5 times. I did not prove that those 4 batches were deleted. Repair completed each time.
+- **Zeros after a log's last record do not count for compaction after a restart.** With 100 small shares deleted after a kept one of
+  307 KB, 2.17 MB stayed allocated through two restarts. Without a restart, or in the opposite order, the log is compacted. Also, the hole
+  that replaces a torn tail still counts in `holeBytes`, which delayed a compaction until the next restart. 3aed3a2 compacts neither log.
+
+## Review
+
+- **The second listing drops no live segment**, by my reading. It is linearizable, an entry keeps its sequence while it is in the placement,
+  and a listing that fails or covers less is ignored. Four tests fail if a round drops its remaining losses. **Test gap:** the scheduler's
+  tests pass without the condition `err == nil && listedSequence == coveredSequence`.
+- **The new hole formula is right for the sixth check's case.** A log's gain is at most its allocated bytes minus its live bytes, so the
+  formula can miss a compaction, as above, but starts no needless one.
+
+| Replaced test | With the fix reverted | Judgement |
+|---|---|---|
+| `TestCompactionCountsHolesAfterARestart` | The new case fails 3 of 3 times; the old case fails without any hole accounting | Stricter. The old test still passes |
+| `TestSegmentDeletedDuringARoundIsNoLoss` | Fails 3 of 3 times | Stricter in the time of the deletion, and still requires exactly 2 shares. **Weaker in one point, and justified:** it now waits for that count |
+
+The old scheduler test fails 20 of 20 times on b79b3ed, and 1 of 20 on 3aed3a2. It had a race: `recordBatch` lowers the degraded count
+before `recordShares` raises `RebuiltShares`. With the old time of deletion and the new wait, it passes 20 of 20 times, and fails without
+the second listing.
