@@ -160,6 +160,33 @@ func TestWriteAvoidsLostGroupAndReadFollowsMove(t *testing.T) {
 	requireReaderData(t, io.NewSectionReader(object, 0, int64(len(data))), data)
 }
 
+func TestExpiredVersionIsNotReportedAsAMissingKey(t *testing.T) {
+	timing := devcluster.DefaultTiming
+	timing.Retention = time.Second
+	cluster := testcluster.Start(t, testcluster.Options{Timing: timing})
+	client := openClient(t, cluster, coset.Options{})
+	putData(t, client, "key", []byte("older"))
+	ctx, stopRenewal := context.WithCancel(t.Context())
+	object, err := client.OpenObject(ctx, bucket, "key")
+	stopRenewal()
+	require.NoError(t, err)
+	defer object.Close()
+	putData(t, client, "key", []byte("newer"))
+
+	require.Eventually(t, func() bool {
+		var reader *coset.Reader
+		if reader, err = object.NewRangeReader(t.Context(), 0, -1); err == nil {
+			defer reader.Close()
+			_, err = io.ReadAll(reader)
+		}
+		return err != nil
+	}, time.Minute, 100*time.Millisecond)
+	require.ErrorIs(t, err, coset.ErrUnavailable)
+	require.NotErrorIs(t, err, coset.ErrNotFound)
+	require.ErrorContains(t, err, "retention has ended; read the key again")
+	requireObjectData(t, client, "key", []byte("newer"))
+}
+
 func TestWrongSharesAreRecoveredAndReported(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	data := generateData(1_300_000, 5)

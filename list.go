@@ -67,7 +67,7 @@ func (c *Client) ListAll(ctx context.Context, bucket, prefix string) iter.Seq2[O
 	}
 }
 
-// Delete deletes key, or returns ErrNotFound. Open Objects stay readable.
+// Delete deletes key, or returns ErrNotFound. Open Objects keep their version; see Object.
 func (c *Client) Delete(ctx context.Context, bucket, key string) error {
 	results, err := c.DeleteObjects(ctx, bucket, []Deletion{{Key: key}})
 	if err != nil {

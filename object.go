@@ -14,7 +14,9 @@ import (
 )
 
 // Object is one version of a key. It stays readable until it is closed, even if the key is
-// overwritten or deleted. It is safe for concurrent use.
+// overwritten or deleted. A superseded version expires after 24 hours, or once the client has not
+// reached the catalog for the cluster's retention; reads then return ErrUnavailable.
+// It is safe for concurrent use.
 type Object struct {
 	client  *Client
 	ctx     context.Context

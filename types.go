@@ -68,7 +68,7 @@ type BucketOptions struct {
 // Conditions makes a write depend on the current version of its key. They are
 // evaluated atomically with the commit; a mismatch gives ErrPrecondition.
 type Conditions struct {
-	// IfMatch, unless zero, requires that it is the current version.
+	// IfMatch, unless zero, requires that it is the current version. A key that does not exist gives ErrNotFound.
 	IfMatch VersionID
 	// IfNoneMatch requires that the key does not exist.
 	IfNoneMatch bool

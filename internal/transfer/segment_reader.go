@@ -149,6 +149,10 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 			timeout = min(timeout/4, 2*time.Second)
 		}
 		servers, err := s.resolveServers(ctx, attempt > 0, timeout)
+		if errors.Is(err, errcode.ErrNotFound) && s.binding.Role != segment.RoleUploadMetadata {
+			// The key may have a newer version, whereas an upload ends with its metadata.
+			return errcode.New(errcode.Unavailable, "%v; read the key again", err)
+		}
 		if err == nil && !isRecovery {
 			err = s.tryReadSpans(ctx, servers, spans, false, getDeadline)
 			isRecovery = errors.Is(err, errcode.ErrCorrupt)
