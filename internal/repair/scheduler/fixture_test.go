@@ -32,6 +32,7 @@ type fixture struct {
 	entries       []catalog.IndexEntry
 	lastSequence  uint64
 	listCount     int
+	nextListErr   error
 	pageLength    int
 	moves         []catalog.MoveRequest
 	expectedMoves []catalog.ExpectedMove
@@ -70,10 +71,15 @@ func (f *fixture) GetCachedMap() (clusterMap *topology.Map) {
 
 func (f *fixture) ListPlacementSegments(_ context.Context, _ topology.PlacementID, afterSequence uint64, limit int) (*catalog.IndexPage, error) {
 	page := &catalog.IndexPage{}
+	var err error
 	f.update(func() {
 		f.listCount++
+		err, f.nextListErr = f.nextListErr, nil
 		page.Entries = slices.DeleteFunc(slices.Clone(f.entries), func(entry catalog.IndexEntry) bool { return entry.Sequence <= afterSequence })
 	})
+	if err != nil {
+		return nil, err
+	}
 	// Short pages make spans cover several of them.
 	limit = min(limit, f.pageLength)
 	page.IsTruncated = len(page.Entries) > limit

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/segment"
@@ -288,6 +289,27 @@ func TestSegmentDeletedDuringARoundIsNoLoss(t *testing.T) {
 	f.waitForShares(0, first, last)
 	// Only a round that counts as progress records its shares.
 	require.EqualValues(t, 2, f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.RebuiltShares > 0 }).RebuiltShares)
+}
+
+func TestFailedListingAfterARoundKeepsItsLosses(t *testing.T) {
+	var f *fixture
+	var damaged *repairtest.Segment
+	var damage sync.Once
+	f = newFixture(t, 5, repairtest.Options{Tap: func(event transport.TapEvent) {
+		if event.Method == repair.PrepareEndpoint.Method {
+			// No member reports this loss, so only the round's last probe finds it.
+			damage.Do(func() {
+				f.update(func() { f.nextListErr = errcode.ErrUnavailable })
+				assert.NoError(t, f.Nodes[getServer(0, 3)].Store.Delete(damaged.ID))
+			})
+		}
+	}})
+	first := f.writeSegment(dimension, smallLength, getServer(0, 2))
+	damaged = f.writeSegment(dimension, smallLength)
+	last := f.writeSegment(dimension, smallLength, getServer(0, 2))
+	f.startScheduler(0)
+	f.waitForShares(0, first, damaged, last)
+	f.update(func() { require.NoError(t, f.nextListErr, "no listing failed") })
 }
 
 func TestExpectedMoveOpensConnectionsAndStartsNoJob(t *testing.T) {
