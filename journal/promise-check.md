@@ -464,3 +464,73 @@ None is fixed in b79b3ed, and none lost a current version or returned a wrong by
 The old scheduler test fails 20 of 20 times on b79b3ed, and 1 of 20 on 3aed3a2. It had a race: `recordBatch` lowers the degraded count
 before `recordShares` raises `RebuiltShares`. With the old time of deletion and the new wait, it passes 20 of 20 times, and fails without
 the second listing.
+
+# Eighth check: expired versions, and S3 with multipart uploads
+
+I am an eighth independent checker, a model, and wrote none of the code. I reviewed the Go changes from b79b3ed to 4269c3f, added S3 clients
+to the seventh check's recorder and checker, and ran them on 4269c3f. None of 200,535 operations broke P1, P2 or P4. The fix works: the
+seventh check's reproduction now gives `ErrUnavailable` 3 of 3 times. But it causes a regression in `get -r`, and its documentation
+overstates how long a partition an open version survives.
+
+## Promises and method
+
+| Promise | Check | Result |
+|---|---|---|
+| P1: an acknowledged write survives a group plus 2, and restarts | Each run ends by killing another group plus 2 voters and reading every key | Held for 13,159 keys |
+| P2, P4: the latest version or a refusal | Linearizability per key across the library, command line and S3; the SHA-256 of every read or range | Held |
+| A refused change has no effect; conditions are atomic | As in the seventh check. A 503 counts as unknown only if its message says so | Held |
+| An open reader keeps its version, or gets `ErrUnavailable` | Reads 12 s after the lookup | 375 right, 5 `ErrUnavailable`, no `ErrNotFound` |
+| An S3 response has one version, and no short body ends cleanly | Downloads that stall for 12 s | 269 right, none wrong or cleanly truncated |
+| A completion may be repeated | 3,642 uploads, each completed again concurrently, after 1 s and after 12 s | 10,838 gave the same version, 84 were refused or unknown, and 4 got a valid 412 |
+| An aborted upload cannot complete | Completion after the abort | 354 of 354 `NoSuchUpload` |
+| Only documented errors | Any other reply is reported | Held |
+| Repair converges under load | The parser of the share logs must find 75 indexes for each version that stays current; `admin check` of 300 samples | Held, within 159 s |
+| Deleted shares are erased | The same parser | No record of 46,317 superseded versions |
+| No plaintext or metadata on a server | All server files are searched for a marker | Only in the control files |
+
+The faults, the 5 s timeout and retention, the 8 cores and tmpfs are as in the seventh check, and so is the first run's load. The other
+runs have 20 S3, 15 library and 5 command-line clients on shared keys. The S3 clients (minio-go without retries, 56,717 operations) use
+one gateway per zone, and "restart" kills the gateways too. Each part and each completion goes to a random gateway, with CRC32 checksums.
+Of the completed uploads, 703 had 2 or 3 parts (5 to 12 MiB), and the others one.
+
+| Servers | S3 | Faults | Operations | Refused | Unknown |
+|---|---|---|---|---|---|
+| 75 | No | Kill, pause, wipe, partition, restart | 58,146 | 50 | 2 |
+| 75 | Yes | Kill, pause, wipe, partition, restart | 99,609 | 314 | 141 |
+| 150 | Yes | Partition, restart, move | 42,780 | 255 | 115 |
+
+Refusals occurred only around partitions and restarts. No server or gateway panicked. One "repair made no progress" warning named a segment
+that had already been superseded. All 270 falsifications were reported, on 10 keys per kind and run: the seventh check's seven kinds, and
+with S3 also a wrong range, a repeated completion with another version, and a 412 caused by the upload's own commit.
+
+The second run first gave 4,698 reports, from two mistakes of mine. I checked the same record again after correcting them:
+
+- 4,694 library reads of S3 objects looked for the value's number under a metadata name without `x-amz-meta-`. I identified these values by
+  version ID or digest instead. The third run used the corrected recorder.
+- In 4 pairs of concurrent completions with `If-None-Match`, one got a 412 and the other succeeded, which my checker forbade. That is valid
+  if the key is deleted between them. The model now requires that the 412 is linearized before the upload's commit, which held for all 4.
+
+Not checked: secrecy (P3, P5), loss of unsynced writes, clusters on disk, share counts and erasure of parts (the parser follows only head
+segments), an expiry during an S3 request, S3 copies, other S3 clients, listings, the 24-hour limit, files above 12 MiB under faults,
+rollbacks, quotas, revocation, write-once buckets and latency.
+
+## Findings
+
+None is fixed in 4269c3f, and none lost a current version or returned a wrong byte.
+
+- **Regression: one expired version stops all of `get -r`.** `concernsOneFile` lists `ErrNotFound` but not `ErrUnavailable`. I suspended a
+  download of 12 files of 40 MiB for 12 s, and overwrote one of them. The client of b79b3ed delivered the other 11 and exited with 1, as
+  [cli.md](../docs/cli.md) describes for one failed file. That of 4269c3f delivered none and exited with 4. Each did so 3 of 3 times.
+- **A partition shorter than the retention can expire an open version.** [library.md](../docs/library.md) and the comment of `Object` say
+  that it takes a whole retention. With a retention of 30 s and a timeout of 3 s, a tenth of the defaults, a partition of 18.1 s that began
+  just before a renewal expired it 3 of 3 times; one of 8.1 s did not. The last renewal can be a third of the retention old, and
+  `renewRetention` waits another third after a failure, so two failed renewals suffice.
+- **Two descriptions of `ErrUnavailable` omit the new case.** Its comment says that too few servers answered, and the error table of
+  library.md says to retry later, after the library has retried for `Timeout`. An expired `Object` failed within 3 to 173 ms, and needs to
+  be opened again. `ReadPartMetadata` for an expired part of an aborted upload also gives `ErrUnavailable` with "read the key again".
+
+## Review of the other callers
+
+By my reading, `CompleteUpload` still recognizes a repetition, because an upload's metadata keeps `ErrNotFound`. The gateway now maps an
+expired version to 503 instead of `NoSuchKey`. Catalog backups do not use the changed code. The tests of the library, the gateway and the
+command line pass, and so does `TestRestoreAfterTheLossOfEveryVoter`.
