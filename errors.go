@@ -1,6 +1,9 @@
 package coset
 
-import "github.com/tinmoor/coset/internal/errcode"
+import (
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/transfer"
+)
 
 // The categories of error, for errors.Is. A cancelled or expired context gives the context's error.
 var (
@@ -12,6 +15,9 @@ var (
 	ErrUploadNotFound = errcode.ErrUploadNotFound
 	// ErrUnavailable means that too few servers answered within the timeout. Nothing was changed, and a retry may succeed.
 	ErrUnavailable = errcode.ErrUnavailable
+	// ErrVersionExpired means that the retention of a superseded version or part has ended. Open the key again.
+	// Such an error also matches ErrUnavailable.
+	ErrVersionExpired = transfer.ErrVersionExpired
 	// ErrOverloaded means that the cluster refused the request for now. Nothing was changed, and a retry may succeed.
 	ErrOverloaded = errcode.ErrOverloaded
 	// ErrOutcomeUnknown means that a change may or may not take effect. Read the key, or repeat the change.

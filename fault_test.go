@@ -183,8 +183,30 @@ func TestExpiredVersionIsNotReportedAsAMissingKey(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond)
 	require.ErrorIs(t, err, coset.ErrUnavailable)
 	require.NotErrorIs(t, err, coset.ErrNotFound)
-	require.ErrorContains(t, err, "retention has ended; read the key again")
+	require.ErrorIs(t, err, coset.ErrVersionExpired)
 	requireObjectData(t, client, "key", []byte("newer"))
+}
+
+func TestVersionSurvivesTwoFailedRenewals(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for a retention period")
+	}
+	timing := devcluster.DefaultTiming
+	timing.Retention = 36 * time.Second
+	const timeout = 2 * time.Second
+	cluster := testcluster.Start(t, testcluster.Options{Timing: timing})
+	writer, reader := openClient(t, cluster, coset.Options{}), openClient(t, cluster, coset.Options{Zone: new(3), Timeout: timeout})
+	putData(t, writer, "key", []byte("older"))
+	object, err := reader.OpenObject(t.Context(), bucket, "key")
+	require.NoError(t, err)
+	defer object.Close()
+	putData(t, writer, "key", []byte("newer"))
+
+	require.NoError(t, cluster.Files.Partition("z3"))
+	time.Sleep(2*(timing.Retention/3+timeout) + time.Second/2)
+	require.NoError(t, cluster.Files.Heal())
+	time.Sleep(timing.Retention / 2)
+	requireReaderData(t, io.NewSectionReader(object, 0, object.GetInfo().Size), []byte("older"))
 }
 
 func TestWrongSharesAreRecoveredAndReported(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 )
 
 // Object is one version of a key. It stays readable until it is closed, even if the key is
-// overwritten or deleted. A superseded version expires after 24 hours, or once the client has not
-// reached the catalog for the cluster's retention; reads then return ErrUnavailable.
+// overwritten or deleted. A superseded version expires after 24 hours, and can expire if the client does
+// not reach the catalog for over half the cluster's retention; reads then return ErrVersionExpired.
 // It is safe for concurrent use.
 type Object struct {
 	client  *Client
@@ -55,10 +55,15 @@ func (o *Object) getRenewalInterval() time.Duration {
 // renewRetention keeps the shares of a superseded version from being deleted.
 func (o *Object) renewRetention() {
 	err := runCatalog(o.ctx, o.client, o.client.engine.Catalog.ExtendRetention, o.record)
+	interval := o.getRenewalInterval()
+	if err != nil {
+		// At the usual interval, two failures would outlast the retention.
+		interval /= 10
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.renewal != nil && o.ctx.Err() == nil && !errors.Is(err, ErrNotFound) {
-		o.renewal.Reset(o.getRenewalInterval())
+		o.renewal.Reset(interval)
 	}
 }
 

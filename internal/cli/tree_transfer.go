@@ -74,7 +74,7 @@ func (t *treeTransfer) recordResult(err error) {
 }
 
 func concernsOneFile(err error) bool {
-	for _, target := range []error{coset.ErrInvalid, coset.ErrNotFound, coset.ErrCorrupt, coset.ErrPrecondition, coset.ErrWriteOnce} {
+	for _, target := range []error{coset.ErrInvalid, coset.ErrNotFound, coset.ErrVersionExpired, coset.ErrCorrupt, coset.ErrPrecondition, coset.ErrWriteOnce} {
 		if errors.Is(err, target) {
 			return true
 		}

@@ -109,8 +109,11 @@ func (s *openSegment) resolveServers(ctx context.Context, isRefresh bool, timeou
 			return servers, nil
 		case err != nil:
 			return nil, err
+		case placementIDs[0] == 0 && s.binding.Role == segment.RoleUploadMetadata:
+			return nil, errcode.New(errcode.UploadNotFound, "the upload has ended")
 		case placementIDs[0] == 0:
-			return nil, errcode.New(errcode.NotFound, "the version was overwritten or deleted, and its retention has ended")
+			// NotFound would be wrong, because the key may have a newer version.
+			return nil, errcode.New(errcode.Unavailable, "%w", ErrVersionExpired)
 		}
 		placementID = placementIDs[0]
 	}
@@ -149,10 +152,6 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 			timeout = min(timeout/4, 2*time.Second)
 		}
 		servers, err := s.resolveServers(ctx, attempt > 0, timeout)
-		if errors.Is(err, errcode.ErrNotFound) && s.binding.Role != segment.RoleUploadMetadata {
-			// The key may have a newer version, whereas an upload ends with its metadata.
-			return errcode.New(errcode.Unavailable, "%v; read the key again", err)
-		}
 		if err == nil && !isRecovery {
 			err = s.tryReadSpans(ctx, servers, spans, false, getDeadline)
 			isRecovery = errors.Is(err, errcode.ErrCorrupt)
@@ -166,7 +165,7 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case !errcode.IsRetryable(err):
+		case !errcode.IsRetryable(err) || errors.Is(err, ErrVersionExpired):
 			return err
 		case wait.GetMonotonicTime() > getDeadline():
 			return newTimeoutError(s.engine.Timeout, err)
