@@ -51,6 +51,8 @@ processes, yet also drop unsynced writes, fail an fsync and crash at an exact st
 | A zone plus 2 servers with wrong clocks made writes fail as "permission denied" | Their handshakes ended in a TLS alert about the client's certificate, and more than a group of such answers is final | `TestServerWithInvalidCertificateDoesNotBlameTheClient` |
 | A group of small files took over 3 minutes to rebuild on 6 cores | The default CPU share shrank with the machine, and the fixed costs of a rebuild did not | `TestSmallClusterGetsOneCoreByDefault` |
 | "Rebuilt shares are not stored" after a successful round | A segment that was deleted during the round counted as 15 missing shares | `TestSegmentDeletedDuringARoundIsNoLoss` |
+| A reader got "not found" for a key that existed, after a partition longer than the retention. Found by the [seventh promise check](promise-check.md) | Its superseded version had expired, with the error code of a missing key. The first fix made that stop all of `get -r`, which the eighth check found | `TestExpiredVersionIsNotReportedAsAMissingKey`, `TestExpiredVersionDoesNotStopATreeTransfer` |
+| A partition of 60% of the retention expired an open version. Found by the eighth check | A failed renewal waited a whole interval | `TestVersionSurvivesTwoFailedRenewals` |
 | Seven elections in 17 s on an overloaded machine | A fixed election timeout; see [restart-gate.md](restart-gate.md) | `TestElectionClockFollowsRecentGaps` |
 
 Apart from the false violation and the mutation checks, no run had a wrong byte, a history that was not linearizable or an

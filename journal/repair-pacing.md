@@ -178,3 +178,19 @@ Shares of the servers' CPU time in whole-machine profiles. Neither has a large a
 |---|---|
 | Large files, 75 servers | TLS records and their copies 21%, entropy 19%, socket calls 17%, field arithmetic 11%, the store 4% |
 | Small files, 600 servers, with idle work and the servers' exit (8%) | Handshakes 23%, socket calls 10%, dialing and accepting 5%, the runtime's scheduler and monitor thread 14%, garbage collection and stack growth 7%. No other function has over 2% |
+
+## Repeated runs
+
+Read p99 ratios on 600 servers, with the same pacing unless stated. Columns of one machine alternated, and a star marks a run in which
+the host withheld 2 cores or more. The first 7 quiet runs of Zipf keys had a median of 1.18, and we took the target as roughly met. With 17 it is 1.27.
+
+| Scenario | Machine A | A, at 524dd26 with the earlier pacing | E, 17f343e | E, 875175a | F, 17f343e | F, 4269c3f |
+|---|---|---|---|---|---|---|
+| Zipf keys | 1.18, 1.18, 1.27 | 1.48 to 1.97 | 1.11\*, 1.23, 1.34 | 2.31\*, 1.20, 1.31 | 1.31, 1.84, 1.31 | 1.16, 1.32, 1.15 |
+| Cold scan | | | 0.93, 1.39, 1.24 | 1.76\*, 1.28, 1.24 | | |
+| Leader lost | 1.26, 1.22, 1.08 | 1.36 to 1.50 | | | 1.18, 1.27, 1.41 | 1.27, 1.20, 1.18 |
+| Frozen | 1.14, 1.19, 1.18 | 1.33 to 1.76 | | | 1.17, 1.20, 1.34 | 1.19, 1.43, 1.19 |
+| Crashes | 1.17, 1.23, 1.37 | 3.8 to 4.8 | | | 1.21, 1.26, 1.38 | 1.25, 1.24, 1.30 |
+
+Zipf keys also gave 1.09 on machine B, 1.13, 1.35 and 1.39 on C, and 0.96\*, 2.23\* and 1.11\* on D. Even a little steal time shows: on F, 8 of the
+10 ratios of 1.30 or more came with over 0.1 withheld cores in the window, against 2 of the other 14.
