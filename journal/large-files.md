@@ -149,3 +149,8 @@ crypto/tls. Go 1.27.3 has no VAES kernel either. Twice MinIO for the 1 GB write 
 | Fewer batches while several transfers run | Up to 7% less CPU for 8 MB objects, and rates from 10% lower to 15% higher. |
 | The syncs of a share's file and directory in parallel | No change. |
 | Shares of 8 MB parts in the log, not in files | 10 writers on one disk: 740 in place of 400 MB/s. But a start reads once for each such share, and a server of a 2 PB cluster would hold 30 million. Adopted later, with [summaries](share-store.md#shares-of-s3-parts). |
+
+### Repeated at c20ddd7
+
+Three more runs of the tmpfs suites on another machine, as ratios to MinIO's best, write and read: 1.29 to 1.33 and 2.41 to 2.57 for 1 GB,
+2.69 to 3.14 and 1.90 to 2.19 for 50 MB, and 1.91 to 2.05 and 1.31 to 1.37 for 8 clients. They agree with docs/performance.md.
