@@ -534,3 +534,69 @@ None is fixed in 4269c3f, and none lost a current version or returned a wrong by
 By my reading, `CompleteUpload` still recognizes a repetition, because an upload's metadata keeps `ErrNotFound`. The gateway now maps an
 expired version to 503 instead of `NoSuchKey`. Catalog backups do not use the changed code. The tests of the library, the gateway and the
 command line pass, and so does `TestRestoreAfterTheLossOfEveryVoter`.
+
+# Ninth check: `ErrVersionExpired` and the retry of a renewal
+
+I am a ninth independent checker, a model, and wrote none of the code. I reviewed the Go changes of c20ddd7, and ran the eighth check's
+recorder, checker and reproductions on it. The eighth check's three findings are fixed, and none of 159,990 operations broke P1, P2 or P4.
+**One repeated completion of an upload got a wrong error**, from a defect that is older than c20ddd7.
+
+## Promises and method
+
+The checks, faults, 40 clients, 5 s timeout and retention, 8 cores and tmpfs are as in the eighth check's runs with S3. My other tests shared
+those cores. The library made 85,956 operations, S3 clients 64,365 and the command line 9,669.
+
+| Servers | Faults | Operations | Refused | Unknown |
+|---|---|---|---|---|
+| 75 | Kill, pause, wipe, partition, restart | 107,860 | 319 | 125 |
+| 150 | Partition, restart, move | 52,130 | 325 | 131 |
+
+| Promise | Result |
+|---|---|
+| P1: an acknowledged write survives a group plus 2, and restarts | Held for 8,798 keys |
+| P2, P4: the latest version or a refusal | Held |
+| A refused change has no effect; conditions are atomic | Held |
+| An open reader keeps its version, or gets `ErrUnavailable` | 336 right, 10 refused for too few shares, 1 expired in a partition |
+| An S3 response has one version, and no short body ends cleanly | 328 stalled downloads right, none wrong or cleanly truncated |
+| A completion may be repeated | 12,192 gave the same version, 143 were refused or unknown, 6 got a valid 412, and **1 got `NoSuchUpload`** |
+| An aborted upload cannot complete | 454 of 454 `NoSuchUpload` |
+| Only documented errors | Held, except for that repetition |
+| Repair converges under load | Held, within 189 s; 200 of 200 samples had 75 shares |
+| Deleted shares are erased | No record of 35,620 superseded versions |
+| No plaintext or metadata on a server | The marker is only in the control files |
+
+All 198 falsifications, of the eighth check's ten kinds, were reported. No server or gateway panicked. Each run logged one "repair made no
+progress" warning around its restart, and repair completed. Refusals and unknown outcomes fell around partitions and restarts, except for 56
+in a stall of about 40 s, over a minute after the second run's restart. In that phase the wall clock gained 95 s on the monotonic clock,
+which suggests that the host was suspended. I did not prove the cause. The durations here are monotonic.
+
+Not checked: secrecy (P3, P5), loss of unsynced writes, clusters on disk, share counts and erasure of parts, an expiry during an S3 request,
+S3 copies, other S3 clients, listings, the 24-hour limit, the default retention, files above 12 MiB under faults, rollbacks, quotas,
+revocation, write-once buckets and latency.
+
+## Findings
+
+Neither is fixed in c20ddd7, and neither lost data or returned a wrong byte.
+
+- **A repeated `CompleteUpload` returns `ErrUploadNotFound` if the catalog becomes unreachable between its two lookups.** It discards the
+  error of the second `getUpload`. An S3 client then gets 404 `NoSuchUpload` instead of 503 for an upload that is committed. With 16
+  goroutines repeating a completion as a partition begins, 20 of 48 ended with that error in three trials, and 17 of 48 on 4269c3f.
+- **Test gap:** the tests of the library, the gateway and `internal/transfer` pass without the case for an upload's expired metadata in
+  `resolveServers`. The case works: a completion that I delayed past the retention returned the concurrent completion's version, or
+  `ErrUploadNotFound` after an abort, 3 of 3 times each. That test fails without the case.
+
+## The fixes
+
+| Eighth check's finding | Result on c20ddd7 |
+|---|---|
+| An expired version stops `get -r` | 11 of 12 files and exit code 1, 3 of 3 times. The client of 4269c3f delivered none |
+| A partition of 18 s ends a retention of 30 s | The version survived 3 of 3 times |
+| The descriptions omit the expiry | `ErrVersionExpired` has a comment and a row in the error table |
+
+The new limit of half the retention held. With renewals spread over their interval, 240 of 240 open versions survived partitions of just
+under half a retention of 15 or 30 s. A partition of 24 s in 30 expired 14 of 40, each with `ErrVersionExpired`. Both new tests fail
+with their fix reverted.
+
+The changed assertion in `TestExpiredVersionIsNotReportedAsAMissingKey` is **as strict about behavior, and no longer checks the message**.
+The test fails if the code is `NotFound`, if the cause is not wrapped, or if the read retries until its timeout. It passes with any text
+in `ErrVersionExpired`. The old assertion required the advice "read the key again", which the message has lost.
