@@ -26,7 +26,9 @@ func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part
 	summary, err := c.commitParts(ctx, upload, parts, options)
 	// This also results when an earlier or concurrent call has completed the upload.
 	if errors.Is(err, ErrUploadNotFound) {
-		if record, getErr := c.getUpload(ctx, upload); getErr == nil && record.Completion != nil {
+		if record, getErr := c.getUpload(ctx, upload); getErr != nil {
+			err = getErr
+		} else if record.Completion != nil {
 			summary, err = &record.Completion.Version, c.checkCompletion(ctx, upload, parts, record.Completion.Version)
 		}
 	}

@@ -184,6 +184,7 @@ func TestExpiredVersionIsNotReportedAsAMissingKey(t *testing.T) {
 	require.ErrorIs(t, err, coset.ErrUnavailable)
 	require.NotErrorIs(t, err, coset.ErrNotFound)
 	require.ErrorIs(t, err, coset.ErrVersionExpired)
+	require.ErrorContains(t, err, "retention has ended; read the key again")
 	requireObjectData(t, client, "key", []byte("newer"))
 }
 

@@ -2,13 +2,21 @@ package coset_test
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/testcluster"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 func testMultipart(t *testing.T, client *coset.Client) {
@@ -83,4 +91,34 @@ func testMultipartErrors(t *testing.T, client *coset.Client) {
 	require.ErrorIs(t, err, coset.ErrUploadNotFound)
 	_, err = client.Stat(ctx, bucket, "aborted")
 	require.ErrorIs(t, err, coset.ErrNotFound)
+}
+
+func TestInterruptedRepetitionDoesNotReportAMissingUpload(t *testing.T) {
+	repetitionContext, cancelRepetition := context.WithCancel(t.Context())
+	defer cancelRepetition()
+	var remainingLookups atomic.Int64
+	cluster := testcluster.Start(t, testcluster.Options{ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
+		options.Tap = func(event transport.TapEvent) {
+			if event.Method == catalog.UploadEndpoint.Method && !event.IsResponse && remainingLookups.Add(-1) == 0 {
+				cancelRepetition()
+			}
+		}
+	}})
+	client := openClient(t, cluster, coset.Options{})
+	upload, err := client.CreateUpload(t.Context(), bucket, "key", nil)
+	require.NoError(t, err)
+	part, err := client.PutPart(t.Context(), upload, 1, strings.NewReader("part"), coset.PartOptions{})
+	require.NoError(t, err)
+	expected, err := client.CompleteUpload(t.Context(), upload, []coset.PartInfo{part}, coset.CompleteOptions{})
+	require.NoError(t, err)
+
+	// The first lookup finds no unfinished upload, and the second fetches its result.
+	remainingLookups.Store(2)
+	repeated, err := client.CompleteUpload(repetitionContext, upload, []coset.PartInfo{part}, coset.CompleteOptions{})
+	require.Error(t, repetitionContext.Err())
+	if err != nil {
+		require.ErrorIs(t, err, context.Canceled)
+	} else {
+		require.Equal(t, expected, repeated)
+	}
 }

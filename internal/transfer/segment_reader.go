@@ -113,7 +113,7 @@ func (s *openSegment) resolveServers(ctx context.Context, isRefresh bool, timeou
 			return nil, errcode.New(errcode.UploadNotFound, "the upload has ended")
 		case placementIDs[0] == 0:
 			// NotFound would be wrong, because the key may have a newer version.
-			return nil, errcode.New(errcode.Unavailable, "%w", ErrVersionExpired)
+			return nil, errcode.New(errcode.Unavailable, "%w; read the key again", ErrVersionExpired)
 		}
 		placementID = placementIDs[0]
 	}
