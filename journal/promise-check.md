@@ -600,3 +600,64 @@ with their fix reverted.
 The changed assertion in `TestExpiredVersionIsNotReportedAsAMissingKey` is **as strict about behavior, and no longer checks the message**.
 The test fails if the code is `NotFound`, if the cause is not wrapped, or if the read retries until its timeout. It passes with any text
 in `ErrVersionExpired`. The old assertion required the advice "read the key again", which the message has lost.
+
+# Tenth check: the lookup error of a repeated `CompleteUpload`
+
+I am a tenth independent checker, a model, and wrote none of the code. I reviewed f7c0bfd, and ran the ninth check's recorder, checker and
+reproduction on it. The ninth check's defect is fixed, and none of 94,123 operations broke P1, P2 or P4. **The gateway has a defect of the
+same kind**, which I found by review and reproduced. **One read timed out although enough servers were running.**
+
+## Promises and method
+
+The checks, 40 clients, 5 s timeout and retention, 8 cores and tmpfs are as in the ninth check, but each fault ran once. My other tests
+shared those cores during the first run. The library made 54,002 operations, S3 clients 34,546 and the command line 5,575.
+
+| Servers | Faults | Operations | Refused | Unknown |
+|---|---|---|---|---|
+| 75 | Kill, pause, partition, restart after a wipe | 57,613 | 249 | 106 |
+| 150 | Wipe, move | 36,510 | 0 | 0 |
+
+| Promise | Result |
+|---|---|
+| P1: an acknowledged write survives a group plus 2, and restarts | Held for 8,478 keys |
+| P2, P4: the latest version or a refusal | Held |
+| A refused change has no effect; conditions are atomic | Held |
+| An open reader keeps its version, or gets `ErrUnavailable` | 215 right, 5 refused |
+| An S3 response has one version, and no short body ends cleanly | 201 stalled downloads right, 5 refused, none wrong or cleanly truncated |
+| A completion may be repeated | 6,645 gave the same version, 40 were refused or unknown, 2 got a valid 412, none got `NoSuchUpload` |
+| An aborted upload cannot complete | 231 of 231 `NoSuchUpload` |
+| Only documented errors | Held |
+| Repair converges under load | Held, within 128 s; 200 of 200 samples had 75 shares |
+| Deleted shares are erased | No record of 19,778 superseded versions |
+| No plaintext or metadata on a server | The marker is only in the control files |
+
+The checker reported 198 of 200 falsifications of ten kinds. The other two changed a concurrent completion's result to 412. In both, a
+delete of the key overlapped the completion, so the changed history is valid. No server or gateway panicked. Refusals and unknown outcomes
+fell around the partition and the restart, except for the read below.
+
+Not checked: secrecy (P3, P5), loss of unsynced writes, clusters on disk, share counts and erasure of parts, an expiry during an S3 request,
+S3 copies, other S3 clients, listings, the 24-hour limit, the default retention and timeout, files above 12 MiB under faults, rollbacks,
+quotas, revocation, write-once buckets, latency, and the ninth check's test gap, for which f7c0bfd adds no test.
+
+## Findings
+
+Neither is fixed in f7c0bfd, and neither lost data or returned a wrong byte.
+
+- **A conditional `CompleteMultipartUpload` gets 412 from its own upload's version if `ListParts` fails.** When a concurrent completion
+  commits before the gateway's `Stat`, `hasUploadEnded` calls `ListParts`, and treats a timeout as an unfinished upload. The client gets 412
+  instead of 503 for an upload that is committed. A test that delays both requests got 412 in 3 of 3 runs, and 200 in 3 of 3 without the
+  delay of `ListParts`. A scratch copy that returns the error of `ListParts` gave 503 in 3 of 3. The recorded load did not show the defect.
+- **One S3 download was reset while a group plus 2 servers were paused.** After 5 s the gateway had 53 of the 54 required shares, with 58
+  servers running. Three concurrent downloads of that version were right. P2 allows the refusal. I did not reproduce it or prove its cause.
+  My hypothesis is that `appendPreference` orders suspects by share index, and a hedge requests only the missing number of shares. A fetch
+  then tries the paused servers one by one, for up to 1 s each, before a running server that was recently late. Without load, 30 reads of
+  8.8 MB during that fault took at most 0.2 s. After a brief pause of 6 other servers, 3 of 30 clients, with up to three reads each, had a
+  read of 1.1 to 1.6 s, and none failed.
+
+## The fix
+
+| Test | With f7c0bfd | With the code of c20ddd7 |
+|---|---|---|
+| 48 repeated completions as a partition begins | 48 `ErrUnavailable` | 19 `ErrUploadNotFound`, 29 `ErrUnavailable` |
+| `TestInterruptedRepetitionDoesNotReportAMissingUpload` | Passed 4 of 4 | Failed 4 of 4 |
+| The assertion on the advice "read the key again" | Passed 1 of 1 | Failed 1 of 1 |
