@@ -86,7 +86,13 @@ func (g *Gateway) completeUpload(r *request) error {
 	}
 	// An upload that has ended can no longer commit, so the call below then succeeds only as a repetition.
 	isRepeated := err != nil
-	if isRepeated && !g.hasUploadEnded(r.Context(), upload, err) {
+	if isRepeated && s3error.GetCode(err) == s3error.PreconditionFailed {
+		// The version that fails the condition may be this upload's own.
+		if _, listErr := g.client.ListParts(r.Context(), upload, 0, 1); listErr != nil {
+			err = listErr
+		}
+	}
+	if isRepeated && !errors.Is(err, coset.ErrUploadNotFound) {
 		return err
 	}
 	options := coset.CompleteOptions{Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize}
@@ -108,14 +114,6 @@ func (g *Gateway) completeUpload(r *request) error {
 		ETag     string
 		Checksum []xmlElement
 	}{s3utils.EncodePath("/" + r.bucket + "/" + r.key), r.bucket, xmlText(r.key), formatETag(info.Version), formatObjectChecksum(value)})
-}
-
-// hasUploadEnded reports whether upload was completed or aborted, given the error of a check before its completion.
-func (g *Gateway) hasUploadEnded(ctx context.Context, upload coset.Upload, err error) bool {
-	if s3error.GetCode(err) == s3error.PreconditionFailed {
-		_, err = g.client.ListParts(ctx, upload, 0, 1)
-	}
-	return errors.Is(err, coset.ErrUploadNotFound)
 }
 
 // readCompletedChecksum returns the checksum of a completed upload, or the zero Value if its version can no longer be read.
