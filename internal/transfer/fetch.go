@@ -30,6 +30,10 @@ const (
 	maxSpareFetchCount = 24
 )
 
+// exhaustiveHedgeCount is the hedge that requests all remaining shares. Otherwise a fetch that lacks one share
+// would wait for each paused server in turn.
+const exhaustiveHedgeCount = 3
+
 // fetch collects the same ranges of enough shares of one segment. Responses are recorded on the
 // transport's read loops, and the fetching goroutine wakes only to act. A fetch returns to its pool
 // once it is released and its last call is done.
@@ -66,6 +70,7 @@ type fetchState struct {
 	suspects, down mrlrc.ShareSet
 	// hedgeDelay is zero until half of the shares have arrived.
 	hedgeDelay time.Duration
+	hedgeCount int
 	failures   failureTally
 	// Once isFinished is set, responses are discarded.
 	isFinished, isReleased bool
@@ -168,6 +173,9 @@ func (f *fetch) planRequests(isOverdue bool) (additions mrlrc.ShareSet, isComple
 	}
 	if isOverdue && !additions.IsEmpty() {
 		f.engine.hedgeCount.Add(1)
+		if f.hedgeCount++; f.hedgeCount == exhaustiveHedgeCount {
+			additions = unrequested
+		}
 	}
 	f.requested = f.requested.Union(additions)
 	return additions, false, nil
