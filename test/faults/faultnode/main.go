@@ -121,6 +121,8 @@ func (n *node) readSettings() error {
 			return err
 		}
 	}
+	// A node that is saving its disk must not confirm, or the campaign would take it for a running server.
+	n.checkPower()
 	return os.WriteFile(filepath.Join(n.directory, hook.AppliedFileName), nil, 0o644)
 }
 
