@@ -661,3 +661,54 @@ Neither is fixed in f7c0bfd, and neither lost data or returned a wrong byte.
 | 48 repeated completions as a partition begins | 48 `ErrUnavailable` | 19 `ErrUploadNotFound`, 29 `ErrUnavailable` |
 | `TestInterruptedRepetitionDoesNotReportAMissingUpload` | Passed 4 of 4 | Failed 4 of 4 |
 | The assertion on the advice "read the key again" | Passed 1 of 1 | Failed 1 of 1 |
+
+# Eleventh check: the third hedge and the conditional completion
+
+I am an eleventh independent checker, a model, and wrote none of the code. I reviewed f04b460 and fadb471, and ran the tenth check's recorder,
+checker and reproduction on fadb471. Both fixes work in the tests below, and none of 25,539 operations broke P1, P2 or P4. **This check is
+weaker than the tenth: my cores were overloaded, and I ended both runs before their final phase.**
+
+## Promises and method
+
+Each run had 40 clients, a 5 s timeout and retention, and tmpfs. Both runs, my compilations and, at times, another job shared 8 cores.
+The library made 16,540 operations (8,000 of them before the load), S3 clients 7,696 and the command line 1,303.
+
+| Servers | Faults | Operations | Refused | Unknown |
+|---|---|---|---|---|
+| 75 | Pause, partition, kill with a wipe and restart | 18,640 | 415 | 287 |
+| 150 | Restart of all servers after a wipe | 6,899 | 916 | 356 |
+
+| Promise | Result |
+|---|---|
+| P1: an acknowledged write survives a group plus 2, and restarts | 75 servers: 2,000 of 2,000 immutable keys were right after the faults, with another group plus 2 killed |
+| P2, P4: the latest version or a refusal | Held |
+| A refused change has no effect; conditions are atomic; only documented errors | Held |
+| An open reader keeps its version, or gets `ErrUnavailable` | 177 right, 4 refused |
+| An S3 response has one version, and no short body ends cleanly | 160 stalled downloads right, 104 refused, none wrong |
+| A completion may be repeated | 1,024 gave the same version, 74 were refused or unknown |
+| An aborted upload cannot complete | 49 of 49 `NoSuchUpload` |
+
+With each key's last successful read labelled as final, the checker reported 90 of 91 falsifications of ten kinds. The other one hid a write
+with an unknown outcome, which is a valid history. No server or gateway panicked.
+
+Not checked: a move, final reads of mutable keys, 75 shares per version after the wipes, erasure, plaintext on servers, the traffic that the
+third hedge adds, and the tenth check's omissions other than the latency below.
+
+## The fixes
+
+| Test | With fadb471 | With the fetch of f7c0bfd |
+|---|---|---|
+| The tenth check's reproduction, 30 clients | At most 0.4 s printed | Not repeated |
+| The same with each client's slowest read, two alternating runs of 30 clients | At most 0.57 s | 8 of 60 took 1.00 to 1.39 s |
+| Hedges of `planRequests` in 20,000 random cases with a group plus 2 paused | At most 3 | Up to 17 |
+| `TestFetchDoesNotWaitForEachPausedServer` | Passed | Failed |
+| `TestConcurrentConditionalCompletion` | Passed 3 of 3 | Not run |
+
+The tenth check's reproduction never prints the duration of the first read, so I added the second row.
+
+## Findings
+
+The review and the records showed no defect. **Under the overload, both catalogs refused most requests with all servers running.** With 75
+servers, listings failed for about 95 s with "cannot reach a quorum", and the leader changed repeatedly. Listings succeeded within 17 s after I
+stopped the other cluster. With 150 servers, listings still failed about 2 minutes after the restart, when I stopped that cluster, so I did not
+see it recover. The promises allow these refusals. I did not isolate the cause or compare with an earlier commit.
