@@ -30,6 +30,9 @@ processes, yet also drop unsynced writes, fail an fsync and crash at an exact st
   was never paced, so three seeds now pace it.
 - **One move was impossible.** The 2 extra servers fell in the only other group of the lost group's zone, so no placement could
   satisfy the write rule. The campaign now restarts one of them after three grace periods, and then requires the move.
+- **A server that had ended was not restarted.** After a failed fsync it exited as designed, but `faultnode` was still saving its disk and
+  confirmed the next hooks. It no longer does. A second model reproduced this with a slow save and judged the campaign as strict as before.
+  It also showed that a race remains, which can only fail a run: a voter whose shutdown outlasts the fault by more than 3 s is not restarted.
 - **Cost.** With 26% puts, 12 shared cores checked about 260 operations a second, too few for a million. Before the first
   full run, the share of puts was halved to 13%, and the load went from 12 clients pausing 10 ms to 36 pausing 60 ms. To fit
   the shared machine, the seeds with 10 groups became 8, and 20 groups became a flag.
@@ -53,6 +56,8 @@ processes, yet also drop unsynced writes, fail an fsync and crash at an exact st
 | "Rebuilt shares are not stored" after a successful round | A segment that was deleted during the round counted as 15 missing shares | `TestSegmentDeletedDuringARoundIsNoLoss` |
 | A reader got "not found" for a key that existed, after a partition longer than the retention. Found by the [seventh promise check](promise-check.md) | Its superseded version had expired, with the error code of a missing key. The first fix made that stop all of `get -r`, which the eighth check found | `TestExpiredVersionIsNotReportedAsAMissingKey`, `TestExpiredVersionDoesNotStopATreeTransfer` |
 | A partition of 60% of the retention expired an open version. Found by the eighth check | A failed renewal waited a whole interval | `TestVersionSurvivesTwoFailedRenewals` |
+| A repeated completion of a committed upload gave "no such upload" or 412. Found by the ninth and tenth checks | The error of a second lookup was discarded, in the library and in the gateway | `TestInterruptedRepetitionDoesNotReportAMissingUpload`, `TestConcurrentConditionalCompletion` |
+| With a group plus 2 paused, a read timed out after 5 s at rank 53 of 54. Found by the tenth check | Probably that each hedge asked for the one missing share, from one paused server after another. The third hedge now asks all. In the eleventh check's reproduction the slowest read fell from 1.39 to 0.57 s | `TestFetchDoesNotWaitForEachPausedServer` |
 | Seven elections in 17 s on an overloaded machine | A fixed election timeout; see [restart-gate.md](restart-gate.md) | `TestElectionClockFollowsRecentGaps` |
 
 Apart from the false violation and the mutation checks, no run had a wrong byte, a history that was not linearizable or an
@@ -74,5 +79,9 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | f1bbe54 | 8 seeds at a time on 32 | Replaced after 16 minutes for the findings of a review. 7 seeds had passed, and 17 and 19 had failed on the socket. |
 | 7ed505b | The same | 17 seeds, the sweeps and the mutation checks passed. Seed 13 failed on the handshake, 17 on the impossible move and 20 on the panic. Sharing one machine found what separate ones had not. |
 | 0138aec | 6 | 19 seeds passed, and the sweeps on 32 cores. Seed 15 missed the 3 minutes for full redundancy; see [repair-pacing.md](repair-pacing.md#small-machines). |
+| 3aed3a2 | 6 seeds at a time on 24 | All 20 seeds and the mutation checks passed: 1,046 faults and 1,357,428 checked operations. The sweeps were interrupted. Seeds 10, 15 and 20 also passed on 6 cores each, with waits of at most 49 s. |
+| b79b3ed | The same | Everything passed: 1,043 faults and 1,543,341 checked operations. |
+| 4269c3f | The same | Everything passed: 1,042 faults and 1,543,130 checked operations. |
+| c20ddd7, f7c0bfd, fadb471 | The same | Each was replaced within 20 minutes by the next fix. In the second, seed 19 had failed on the server that was not restarted. |
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.

@@ -182,7 +182,7 @@ Shares of the servers' CPU time in whole-machine profiles. Neither has a large a
 ## Repeated runs
 
 Read p99 ratios on 600 servers, with the same pacing unless stated. Columns of one machine alternated, and a star marks a run in which
-the host withheld 2 cores or more. The first 7 quiet runs of Zipf keys had a median of 1.18, and we took the target as roughly met. With 17 it is 1.27.
+the host withheld 2 cores or more. The first 7 quiet runs of Zipf keys had a median of 1.18, and we took the target as roughly met. With 17 it was 1.27, and with 23 it is 1.21.
 
 | Scenario | Machine A | A, at 524dd26 with the earlier pacing | E, 17f343e | E, 875175a | F, 17f343e | F, 4269c3f |
 |---|---|---|---|---|---|---|
@@ -192,5 +192,6 @@ the host withheld 2 cores or more. The first 7 quiet runs of Zipf keys had a med
 | Frozen | 1.14, 1.19, 1.18 | 1.33 to 1.76 | | | 1.17, 1.20, 1.34 | 1.19, 1.43, 1.19 |
 | Crashes | 1.17, 1.23, 1.37 | 3.8 to 4.8 | | | 1.21, 1.26, 1.38 | 1.25, 1.24, 1.30 |
 
-Zipf keys also gave 1.09 on machine B, 1.13, 1.35 and 1.39 on C, and 0.96\*, 2.23\* and 1.11\* on D. Even a little steal time shows: on F, 7 of the
+Zipf keys also gave 1.09 on machine B, 1.13, 1.35 and 1.39 on C, and 0.96\*, 2.23\* and 1.11\* on D.
+On G they gave 1.26, 1.21 and 1.16 at 17f343e, and 1.20, 1.21 and 1.16 at ea2deb2. Even a little steal time shows: on F, 7 of the
 9 ratios of 1.30 or more came with over 0.1 withheld cores in the window, against 2 of the other 15.
