@@ -83,5 +83,6 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | b79b3ed | The same | Everything passed: 1,043 faults and 1,543,341 checked operations. |
 | 4269c3f | The same | Everything passed: 1,042 faults and 1,543,130 checked operations. |
 | c20ddd7, f7c0bfd, fadb471 | The same | Each was replaced within 20 minutes by the next fix. In the second, seed 19 had failed on the server that was not restarted. |
+| ea2deb2 | The same for 12 seeds; 6 for the 8 that had not begun after 25 minutes | All 20 seeds and the mutation checks passed; docs/testing.md has the totals. |
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.

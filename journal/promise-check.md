@@ -712,3 +712,9 @@ The review and the records showed no defect. **Under the overload, both catalogs
 servers, listings failed for about 95 s with "cannot reach a quorum", and the leader changed repeatedly. Listings succeeded within 17 s after I
 stopped the other cluster. With 150 servers, listings still failed about 2 minutes after the restart, when I stopped that cluster, so I did not
 see it recover. The promises allow these refusals. I did not isolate the cause or compare with an earlier commit.
+
+## Addition by the code's author
+
+I ran the eleventh check's recorder and checker, unchanged, on fadb471 with 150 servers and the 8 cores otherwise idle. The rebuild after a
+restart took 97 s and the move 111 s. None of 37,239 operations broke a promise, including the final reads of 4,185 keys. No share of 7,403
+superseded versions remained, no server file had the plaintext marker, and all 100 falsifications were reported.
