@@ -1,11 +1,9 @@
 package coset
 
-import (
-	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/transfer"
-)
+import "github.com/tinmoor/coset/internal/errcode"
 
-// The categories of error, for errors.Is. A cancelled or expired context gives the context's error.
+// The categories of error, for errors.Is. An error matches one category, except where a pair is stated below.
+// A cancelled or expired context gives the context's error, which ErrOutcomeUnknown may accompany.
 var (
 	// ErrNotFound means that the key does not exist.
 	ErrNotFound = errcode.ErrNotFound
@@ -17,7 +15,7 @@ var (
 	ErrUnavailable = errcode.ErrUnavailable
 	// ErrVersionExpired means that the retention of a superseded version or part has ended. Open the key again.
 	// Such an error also matches ErrUnavailable.
-	ErrVersionExpired = transfer.ErrVersionExpired
+	ErrVersionExpired = errcode.ErrVersionExpired
 	// ErrOverloaded means that the cluster refused the request for now. Nothing was changed, and a retry may succeed.
 	ErrOverloaded = errcode.ErrOverloaded
 	// ErrOutcomeUnknown means that a change may or may not take effect. Read the key, or repeat the change.
@@ -44,7 +42,7 @@ var (
 	ErrCorrupt = errcode.ErrCorrupt
 	// ErrInvalidPart means that CompleteUpload names a part that the upload does not have.
 	ErrInvalidPart = errcode.ErrInvalidPart
-	// ErrPartTooSmall means that a part is below CompleteOptions.MinPartSize.
+	// ErrPartTooSmall means that a part is below CompleteOptions.MinPartSize. Such an error also matches ErrInvalid.
 	ErrPartTooSmall error = partTooSmallError{}
 )
 

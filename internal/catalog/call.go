@@ -61,7 +61,7 @@ type call[Request, Value any] struct {
 	// isAmbiguous is set once an attempt has failed in a way that does not exclude its execution.
 	isAmbiguous bool
 	lastErr     error
-	// rejecters are the servers with which the TLS handshake failed on a certificate.
+	// rejecters are the servers with which the TLS handshake failed on a certificate or on the protocol version.
 	rejecters []topology.ServerID
 }
 
@@ -165,7 +165,8 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		}
 		c.lastErr = result.err
 		// One server's certificate may be bad. If as many servers as a quorum reject the handshake, the client's is.
-		if errcode.GetCode(result.err) == errcode.Permission && !slices.Contains(c.rejecters, result.server) {
+		isRejected := errcode.GetCode(result.err) == errcode.Permission || errors.Is(result.err, transport.ErrOutdatedServer)
+		if isRejected && !slices.Contains(c.rejecters, result.server) {
 			c.rejecters = append(c.rejecters, result.server)
 		}
 		return len(c.rejecters) > len(c.client.credentials.GetConfig().InitialVoters)/2, result.err

@@ -28,7 +28,7 @@ func getExitCode(err error) int {
 		return exitNotFound
 	case errcode.Permission, errcode.WriteOnce:
 		return exitPermission
-	case errcode.NoSpace:
+	case errcode.NoSpace, errcode.VersionExpired:
 		return exitRefused
 	}
 	switch {

@@ -33,6 +33,7 @@ const (
 	InvalidPart
 	WriteOnce
 	NotLeader
+	VersionExpired
 )
 
 // Sentinels for errors.Is. Each matches every error of its code.
@@ -57,6 +58,8 @@ var (
 	ErrInvalidPart    = New(InvalidPart, "invalid part")
 	ErrWriteOnce      = New(WriteOnce, "bucket is write-once")
 	ErrNotLeader      = New(NotLeader, "not the catalog leader")
+	// ErrVersionExpired describes errors that also match ErrUnavailable, because opening the key again may succeed.
+	ErrVersionExpired = New(VersionExpired, "the version was overwritten or deleted, and its retention has ended")
 )
 
 var codeNames = [...]string{
@@ -64,6 +67,7 @@ var codeNames = [...]string{
 	Unavailable: "unavailable", Overloaded: "overloaded", Permission: "permission", Invalid: "invalid", Precondition: "precondition",
 	Exists: "exists", NotEmpty: "not_empty", Quota: "quota", NoSpace: "no_space", Corrupt: "corrupt", Stale: "stale",
 	OutcomeUnknown: "outcome_unknown", Config: "config", InvalidPart: "invalid_part", WriteOnce: "write_once", NotLeader: "not_leader",
+	VersionExpired: "version_expired",
 }
 
 // String returns the name of the category in logs, or its number if this release does not know it.
@@ -79,17 +83,21 @@ type codedError struct {
 	error
 }
 
-// New returns an error of the given code. The format may wrap a cause with %w.
+// New returns an error of the given code. The format may wrap a cause with %w. errors.Is and errors.As then find
+// that cause, but not its code: an error belongs to the category of its outermost code only.
 func New(code Code, format string, arguments ...any) error {
 	return &codedError{code, fmt.Errorf(format, arguments...)}
 }
 
-func (e *codedError) Unwrap() error { return e.error }
-
+// Is and As replace Unwrap, which would expose the codes of the causes.
 func (e *codedError) Is(target error) bool {
-	coded, ok := target.(*codedError)
-	return ok && coded.code == e.code
+	if coded, isCoded := target.(*codedError); isCoded {
+		return coded.code == e.code || e.code == VersionExpired && coded.code == Unavailable
+	}
+	return errors.Is(e.error, target)
 }
+
+func (e *codedError) As(target any) bool { return errors.As(e.error, target) }
 
 // GetCode returns the outermost code in the chain of err: OK for nil, Internal for an error without a code.
 func GetCode(err error) Code {

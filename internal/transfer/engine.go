@@ -33,9 +33,6 @@ const (
 // context.DeadlineExceeded, it cannot be mistaken for the end of the caller's context.
 var ErrTimeout = errors.New("timed out")
 
-// ErrVersionExpired is the cause of a read that fails because its segment's retention has ended.
-var ErrVersionExpired = errors.New("the version was overwritten or deleted, and its retention has ended")
-
 // Options configures an Engine. Every field is required.
 type Options struct {
 	*session.Session

@@ -113,7 +113,7 @@ func (s *openSegment) resolveServers(ctx context.Context, isRefresh bool, timeou
 			return nil, errcode.New(errcode.UploadNotFound, "the upload has ended")
 		case placementIDs[0] == 0:
 			// NotFound would be wrong, because the key may have a newer version.
-			return nil, errcode.New(errcode.Unavailable, "%w; read the key again", ErrVersionExpired)
+			return nil, fmt.Errorf("%w; read the key again", errcode.ErrVersionExpired)
 		}
 		placementID = placementIDs[0]
 	}
@@ -165,7 +165,7 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case !errcode.IsRetryable(err) || errors.Is(err, ErrVersionExpired):
+		case !errcode.IsRetryable(err):
 			return err
 		case wait.GetMonotonicTime() > getDeadline():
 			return newTimeoutError(s.engine.Timeout, err)

@@ -87,6 +87,9 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	config.ServerName = fmt.Sprintf("%s.%d", server, client.options.Credentials.GetSelf().Serial)
 	conn := tls.Client(newSocket(rawConn), config)
 	peer, err := authenticatePeer(ctx, conn, client.options.Credentials)
+	if err == nil && isPreviousProtocol(conn) {
+		err = ErrOutdatedServer
+	}
 	if err != nil {
 		_ = rawConn.Close()
 		return nil, nil, err
@@ -100,6 +103,9 @@ func (c *clientConnection) classifyError(err error) error {
 	credentials := c.remote.client.options.Credentials
 	if ownErr := credentials.CheckPeer(credentials.GetSelf()); ownErr != nil {
 		return ownErr
+	}
+	if errors.Is(err, ErrOutdatedServer) {
+		return errcode.New(errcode.Unavailable, "server %s: %w", c.remote.server, err)
 	}
 	if errors.As(err, new(x509.UnknownAuthorityError)) {
 		return errcode.New(errcode.Permission, "%v; check that the credential files and the address belong to the same cluster", err)

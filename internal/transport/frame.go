@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// protocolName is the ALPN identifier. It changes with every incompatible change of the frames.
-	protocolName = "coset/1"
-
 	frameHeaderSize = 20
 	// chunkSize is the most payload bytes that one frame carries.
 	chunkSize = 64 << 10

@@ -43,6 +43,9 @@ type serverConnection struct {
 	mutex    sync.Mutex
 	requests map[uint64]*Request // by call ID, while their handlers run
 
+	// isOutdated is set by the handshake if the peer speaks only the previous protocol. Every request is then refused.
+	isOutdated bool
+
 	// The read loop owns these fields; see finishDispatch.
 	hasInlineReplies bool
 	inlineSize       int
@@ -93,6 +96,9 @@ func (c *serverConnection) serve() {
 	c.server.handshakeCount.Add(1)
 	if conn.ConnectionState().DidResume {
 		c.server.resumptionCount.Add(1)
+	}
+	if c.isOutdated = isPreviousProtocol(conn); c.isOutdated {
+		c.server.options.Logger.Warn("refusing the requests of a peer", "peer", peer.Name, "error", errOutdatedCaller)
 	}
 	c.receiver.plaintext, c.receiver.handler, c.receiver.expectedSize = conn, c, &c.socket.expectedSize
 	c.socket.beforeRead = c.finishDispatch
@@ -179,7 +185,10 @@ func (c *serverConnection) admitMessage(frame *frameHeader) (bool, error) {
 		return false, fmt.Errorf("%w: client sent a frame of kind %d", errProtocol, frame.kind)
 	}
 	c.lastUseTime.Store(int64(wait.GetMonotonicTime()))
-	err := c.reserveMemory(getRequestSize(frame), frame.priority)
+	err := errOutdatedCaller
+	if !c.isOutdated {
+		err = c.reserveMemory(getRequestSize(frame), frame.priority)
+	}
 	if err == nil || frame.kind == kindOneWay {
 		return err == nil, nil
 	}

@@ -48,7 +48,6 @@ func newSocket(conn net.Conn) *socket {
 	for inner := conn; ; {
 		if tcpConn, isTCP := inner.(*net.TCPConn); isTCP {
 			rawtcp.LimitUnsentBytes(tcpConn, maxUnsentSize)
-			rawtcp.DisableLoopbackPacing(tcpConn)
 		}
 		wrapper, isWrapper := inner.(interface{ NetConn() net.Conn })
 		if !isWrapper {

@@ -9,7 +9,7 @@ import (
 )
 
 func configureTLS(config *tls.Config) *tls.Config {
-	config.NextProtos = []string{protocolName}
+	config.NextProtos = []string{protocolName, previousProtocolName}
 	config.DynamicRecordSizingDisabled = true
 	config.SessionTicketsDisabled = false
 	return config
@@ -22,7 +22,7 @@ func authenticatePeer(ctx context.Context, conn *tls.Conn, credentials *identity
 		return nil, err
 	}
 	state := conn.ConnectionState()
-	if state.NegotiatedProtocol != protocolName {
+	if state.NegotiatedProtocol == "" {
 		return nil, fmt.Errorf("%w: peer does not speak %s", errProtocol, protocolName)
 	}
 	peer, err := credentials.GetPeer(state)
