@@ -29,7 +29,7 @@ type Options struct {
 	// MemoryLimit bounds the buffers of all transfers together, in bytes. When it is reached, each
 	// further transfer proceeds slowly with less than 1 MB of its own, so none waits for another.
 	MemoryLimit int64
-	// Entropy replaces crypto/rand as the source of keys and random symbols. Secrecy depends on it.
+	// Entropy is a hardware source, in place of entropy_device. It is XORed into the default generator at full length.
 	Entropy io.Reader
 }
 

@@ -29,7 +29,7 @@ type Common struct {
 	CertificateFile  string `toml:"certificate_file"`
 	KeyFile          string `toml:"key_file"`
 	SignedConfigFile string `toml:"signed_config_file"`
-	// EntropyDevice replaces the kernel's generator if it is not empty.
+	// EntropyDevice, if not empty, is XORed into the default generator.
 	EntropyDevice string `toml:"entropy_device"`
 	// NetworkFaultFile is the partition table of a local cluster, and empty in production.
 	NetworkFaultFile string `toml:"network_fault_file"`

@@ -1,14 +1,15 @@
-// Package entropy supplies the random symbols of stripes and pads, at full length and under
-// continuous health tests. It never expands a seed.
+// Package entropy supplies keys and the random symbols of stripes and pads, under continuous health tests.
+// No generator key outlives one call, and none is stored or sent.
 package entropy
 
 import (
 	"crypto/rand"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"sync"
+	"slices"
 )
 
 // ErrUnhealthy is wrapped by the error of a source that has failed a health test.
@@ -21,32 +22,22 @@ type Source interface {
 	Fill(p []byte) error
 }
 
-// startupLength is the number of bytes that are tested and discarded before the first use.
-const startupLength = 1024
-
-type testedSource struct {
-	reader io.Reader
-	// readMutex serializes reads. It is nil if reader is safe for concurrent use.
-	readMutex *sync.Mutex
-	startup   func() error
-	monitor   healthMonitor
-}
-
-// New returns a source that reads from reader, or from crypto/rand if reader is nil.
-// After a failed health test, every Fill fails. Concurrent calls read in parallel from
-// crypto/rand, and one at a time from any other reader.
-func New(reader io.Reader) Source {
-	source := &testedSource{reader: rand.Reader}
-	if reader != nil && reader != rand.Reader {
-		source.reader, source.readMutex = reader, new(sync.Mutex)
+// New returns the default source: ChaCha20 under keys from the kernel. If device is not nil, its output is
+// XORed in at full length, so the result is as unpredictable as the better of the two.
+// After a failed health test of either, every Fill fails.
+func New(device io.Reader) Source {
+	generator := chachaSource{kernel: newTestedSource(rand.Reader, nil)}
+	switch device := device.(type) {
+	case nil:
+		return generator
+	case Unmixed:
+		return device
 	}
-	source.startup = sync.OnceValue(func() error { return source.readTested(make([]byte, startupLength)) })
-	return source
+	return mixedSource{generator: generator, device: NewUnmixed(device)}
 }
 
-// Open returns a source that reads from the character device or named pipe at devicePath,
-// or from crypto/rand if devicePath is empty. The device stays open while the source is
-// reachable. A regular file is refused, because every restart would replay its bytes.
+// Open returns New for the character device or named pipe at devicePath, or New(nil) if devicePath is empty.
+// The device stays open while the source is reachable. A regular file is refused, because every restart would replay its bytes.
 func Open(devicePath string) (Source, error) {
 	if devicePath == "" {
 		return New(nil), nil
@@ -63,45 +54,29 @@ func Open(devicePath string) (Source, error) {
 		return nil, fmt.Errorf("open entropy device: %w", err)
 	}
 	source := New(device)
-	if err := source.Fill(nil); err != nil {
+	if err := source.Fill(make([]byte, sampleSize)); err != nil {
 		device.Close()
 		return nil, fmt.Errorf("entropy device %q: %w", devicePath, err)
 	}
 	return source, nil
 }
 
-func (s *testedSource) Fill(p []byte) error {
-	if err := s.startup(); err != nil || len(p) == 0 {
+// mixedSource is the XOR of two sources.
+type mixedSource struct{ generator, device Source }
+
+func (s mixedSource) Fill(p []byte) error {
+	batch := batchPool.Get().(*[batchSize]byte)
+	defer batchPool.Put(batch)
+	defer clear(batch[:min(len(p), batchSize)])
+	if err := s.generator.Fill(p); err != nil {
 		return err
 	}
-	if len(p) >= sampleSize {
-		return s.readTested(p)
-	}
-	sample := make([]byte, sampleSize)
-	err := s.readTested(sample)
-	copy(p, sample)
-	return err
-}
-
-// readTested fills p, which holds at least one sample, and clears it on failure.
-func (s *testedSource) readTested(p []byte) error {
-	err := s.readUntested(p)
-	if err == nil {
-		err = s.monitor.checkOutput(p)
-	}
-	if err != nil {
-		clear(p)
-	}
-	return err
-}
-
-func (s *testedSource) readUntested(p []byte) error {
-	if s.readMutex != nil {
-		s.readMutex.Lock()
-		defer s.readMutex.Unlock()
-	}
-	if _, err := io.ReadFull(s.reader, p); err != nil {
-		return fmt.Errorf("read %d bytes from the entropy source: %w", len(p), err)
+	for piece := range slices.Chunk(p, batchSize) {
+		if err := s.device.Fill(batch[:len(piece)]); err != nil {
+			clear(p)
+			return err
+		}
+		subtle.XORBytes(piece, piece, batch[:len(piece)])
 	}
 	return nil
 }

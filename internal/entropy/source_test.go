@@ -26,7 +26,7 @@ func drawBytes(length int) []byte {
 func newSourceOf(output []byte) Source {
 	startup := make([]byte, startupLength)
 	_, _ = mathrand.NewChaCha8([32]byte{1: 1}).Read(startup)
-	return New(bytes.NewReader(append(startup, output...)))
+	return NewUnmixed(bytes.NewReader(append(startup, output...)))
 }
 
 func fillUntilError(source Source, p []byte) error {
@@ -134,9 +134,9 @@ func BenchmarkFill(b *testing.B) {
 	device, err := Open("/dev/urandom")
 	require.NoError(b, err)
 	for name, fill := range map[string]func([]byte) error{
-		"untested": func(p []byte) error { _, err := rand.Read(p); return err },
-		"tested":   New(nil).Fill,
-		"device":   device.Fill,
+		"kernel":  func(p []byte) error { _, err := rand.Read(p); return err },
+		"default": New(nil).Fill,
+		"device":  device.Fill,
 	} {
 		for _, length := range []int{32, 16 << 10} {
 			b.Run(fmt.Sprintf("%s/bytes=%d", name, length), func(b *testing.B) {

@@ -57,7 +57,7 @@ func encodeSegment(t testing.TB, dimension, payloadLength int, seed byte) *encod
 	s := &encodedSegment{code: getCode(t, dimension), payload: make([]byte, payloadLength)}
 	s.descriptor = Descriptor{Writer: "lab", Bucket: "genomes", Dimension: dimension, UploadEpoch: 3, Nonce: [16]byte{seed}}
 	_, _ = stream.Read(s.payload)
-	encoder, err := NewEncoder(s.code, s.descriptor, testBinding, entropy.New(stream))
+	encoder, err := NewEncoder(s.code, s.descriptor, testBinding, entropy.NewUnmixed(stream))
 	require.NoError(t, err)
 	layout := NewLayout(s.code, int64(payloadLength))
 	s.shares = allocateShares(int(layout.GetShareLength()))
@@ -252,7 +252,7 @@ func TestEntropyFailureStopsEncoding(t *testing.T) {
 	// The source is healthy for the start-up test and the key, and then stuck.
 	stream := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(stream[:1024+keySize])
-	encoder, err := NewEncoder(getCode(t, 54), Descriptor{Dimension: 54}, testBinding, entropy.New(bytes.NewReader(stream)))
+	encoder, err := NewEncoder(getCode(t, 54), Descriptor{Dimension: 54}, testBinding, entropy.NewUnmixed(bytes.NewReader(stream)))
 	require.NoError(t, err)
 	require.ErrorIs(t, encoder.EncodeRows(allocateShares(BlockSize), []byte("ACGT"), 0, true), entropy.ErrUnhealthy)
 	require.ErrorIs(t, encoder.EncodeKey(allocateShares(BlockSize)), entropy.ErrUnhealthy)

@@ -60,7 +60,7 @@ func (b *testbed) compareFiles(workload func(client *coset.Client, contents []by
 		var runs [2]map[token]bool
 		for _, file := range b.random.Perm(2) {
 			b.takeRecording()
-			b.runClient(entropy.New(mathrand.NewChaCha8([32]byte{})), func(client *coset.Client) { workload(client, files[file]) })
+			b.runClient(entropy.NewUnmixed(mathrand.NewChaCha8([32]byte{})), func(client *coset.Client) { workload(client, files[file]) })
 			written := b.takeRecording()
 			segments, err := collectSegments(b.config, b.allSegments, written.messages)
 			require.NoError(b, err)

@@ -164,7 +164,7 @@ func (b *testbed) setRepairPaused(isPaused bool) {
 // runClient runs operations on a production client, whose entropy is recorded, and waits for its last shares.
 func (b *testbed) runClient(source entropy.Source, operations func(*coset.Client)) {
 	client, err := coset.Open(b.Context(), b.cluster.GetClientConfigPath(), coset.Options{
-		Entropy: recordingSource{b.recorder, clientID, source}, Timeout: waitTimeout,
+		Entropy: entropy.NewUnmixed(recordingSource{b.recorder, clientID, source}), Timeout: waitTimeout,
 	})
 	require.NoError(b, err)
 	defer client.Close()
