@@ -1,0 +1,33 @@
+package quorum
+
+import "github.com/tinmoor/coset/internal/topology"
+
+// CountSurvivableLosses returns how many more voters can be lost with a quorum kept. It is negative if the voters
+// for which isLive holds are no quorum.
+func CountSurvivableLosses(voters []topology.ServerID, isLive func(topology.ServerID) bool) int {
+	liveCount, _ := countByGroup(voters, isLive)
+	return liveCount - GetSize(len(voters))
+}
+
+// SurvivesGroupLoss reports whether the live voters keep a quorum after the loss of any group and
+// topology.ExtraLossCount more servers.
+func SurvivesGroupLoss(voters []topology.ServerID, isLive func(topology.ServerID) bool) bool {
+	liveCount, maxGroupCount := countByGroup(voters, isLive)
+	return liveCount-maxGroupCount-topology.ExtraLossCount >= GetSize(len(voters))
+}
+
+// GetSize returns the size of a quorum of voterCount voters.
+func GetSize(voterCount int) int { return voterCount/2 + 1 }
+
+// countByGroup returns the number of selected servers, and the largest number of them in one group.
+func countByGroup(servers []topology.ServerID, isSelected func(topology.ServerID) bool) (totalCount, maxGroupCount int) {
+	counts := map[topology.GroupID]int{}
+	for _, server := range servers {
+		if isSelected(server) {
+			totalCount++
+			counts[server.Group]++
+			maxGroupCount = max(maxGroupCount, counts[server.Group])
+		}
+	}
+	return totalCount, maxGroupCount
+}
