@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"net"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ type Options struct {
 	MemoryLimit int64
 	// Entropy is a hardware source, in place of entropy_device. It is XORed into the default generator at full length.
 	Entropy io.Reader
+	// DialContext replaces the TCP dialer, for example with that of a proxy. The client adds TLS to its connections.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client is a connection to one cluster. It is safe for concurrent use.
@@ -53,6 +56,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	if err != nil {
 		return nil, err
 	}
+	settings.DialContext = options.DialContext
 	if options.Zone != nil {
 		settings.Zone = *options.Zone
 	}

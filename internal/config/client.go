@@ -1,6 +1,9 @@
 package config
 
 import (
+	"context"
+	"net"
+
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -14,6 +17,9 @@ type Client struct {
 	// Zone is where the client runs, or NoZone.
 	Zone    int     `toml:"zone"`
 	Gateway Gateway `toml:"gateway"`
+
+	// DialContext, if not nil, replaces the TCP dialer.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error) `toml:"-"`
 }
 
 // Gateway holds the settings that only the S3 gateway reads.

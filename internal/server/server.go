@@ -42,6 +42,8 @@ type Options struct {
 	Tap      transport.Tap
 	Listener net.Listener
 	Dial     transport.DialFunc
+	// ReadUtilization replaces the measurement of the machine's CPU utilization, from 0 to 1.
+	ReadUtilization func() float64
 	// InlineLength is store.Options.InlineLength. It lets a test create share files from small objects.
 	InlineLength int64
 }
@@ -99,6 +101,9 @@ func (s *Server) openEnvironment() (err error) {
 		if options.Entropy, err = entropy.Open(s.config.EntropyDevice); err != nil {
 			return err
 		}
+	}
+	if options.ReadUtilization == nil {
+		options.ReadUtilization = repair.NewUtilizationReader()
 	}
 	if options.Dial == nil {
 		if options.Dial, err = netfault.NewDial(s.config.NetworkFaultFile, netfault.NewServerEndpoint(self)); err != nil {
@@ -163,7 +168,7 @@ func (s *Server) startServices() (err error) {
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
 	s.measureSpace()
 	s.repairBudget = &repair.Budget{
-		MinCPUShare: s.config.RepairCPUShare, ReadUtilization: repair.NewUtilizationReader(),
+		MinCPUShare: s.config.RepairCPUShare, ReadUtilization: s.options.ReadUtilization,
 		MachineServerCount: s.Credentials.GetConfig().CountHostServers(s.Credentials.GetSelf().Server),
 		ClusterServerCount: s.Credentials.GetConfig().CountServers(),
 		NetworkRate:        int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),

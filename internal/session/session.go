@@ -2,10 +2,14 @@
 package session
 
 import (
+	"context"
+	"net"
+
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/netfault"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -22,12 +26,21 @@ func Open(client config.Client) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	dial, err := netfault.NewDial(client.NetworkFaultFile, netfault.NewClientEndpoint(client.Zone))
+	dial, err := newDial(client)
 	if err != nil {
 		return nil, err
 	}
 	connections := transport.NewClient(transport.ClientOptions{Credentials: credentials, Dial: dial})
 	return &Session{Credentials: credentials, Transport: connections, Catalog: catalog.NewClient(connections, credentials)}, nil
+}
+
+func newDial(client config.Client) (transport.DialFunc, error) {
+	if client.DialContext == nil {
+		return netfault.NewDial(client.NetworkFaultFile, netfault.NewClientEndpoint(client.Zone))
+	}
+	return func(ctx context.Context, _ topology.ServerID, address string) (net.Conn, error) {
+		return client.DialContext(ctx, "tcp", address)
+	}, nil
 }
 
 // Close closes the connections.

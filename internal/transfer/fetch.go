@@ -82,8 +82,12 @@ var fetchPool sync.Pool
 func newFetch(s *openSegment, servers []topology.ServerID, ranges []shareapi.Range, isExhaustive bool) *fetch {
 	f, isPooled := fetchPool.Get().(*fetch)
 	if !isPooled {
-		f = &fetch{signal: make(chan struct{}, 1), timer: time.NewTimer(fallbackHedgeDelay)}
+		f = new(fetch)
 		f.onDone = f.recordResponse
+	}
+	// A channel or timer must not pass between engines, which in tests may be in different synctest bubbles.
+	if f.engine != s.engine {
+		f.signal, f.timer = make(chan struct{}, 1), time.NewTimer(fallbackHedgeDelay)
 	}
 	f.fetchState = fetchState{engine: s.engine, code: s.code, servers: servers, isExhaustive: isExhaustive}
 	f.message = shareapi.Read.NewMessage(&shareapi.ReadRequest{Segment: s.id, Ranges: ranges}, nil)

@@ -1,0 +1,151 @@
+package clustertest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// Bucket exists in every cluster.
+	Bucket = "genomes"
+	// AllServers is the target that names every server.
+	AllServers = "all"
+	// DataDirectory is every server's data directory, on its own disk.
+	DataDirectory = "/data"
+	// LogVariable names the environment variable that, set to a level such as info, prints the servers' logs.
+	LogVariable = "COSET_TEST_LOG"
+
+	serverPort          = 7000
+	certificateLifetime = 365 * 24 * time.Hour
+)
+
+// Options describe a cluster. The zero value gives 5 groups with the production durations and unlimited links.
+type Options struct {
+	GroupCount int
+	// Network holds the delays. Its Seed also selects what a power loss keeps.
+	Network memnet.Options
+	// Timing overrides the production durations with its non-zero fields.
+	Timing topology.Timing
+	// RestartDelay, if not zero, restarts a server that has stopped itself or failed to start, as systemd does.
+	RestartDelay time.Duration
+	// Logger receives the servers' logs. The default depends on LogVariable.
+	Logger *slog.Logger
+	// ConfigureCluster, if set, may change the configuration before it is signed.
+	ConfigureCluster func(*topology.Config)
+	// ConfigureServer, if set, is called before each start of a server, concurrently. It may wrap options.FS and options.Dial.
+	ConfigureServer func(id topology.ServerID, settings *config.Server, options *server.Options)
+}
+
+// Cluster is a running cluster. Calls that start or stop the same server must not overlap.
+type Cluster struct {
+	Network *memnet.Network
+	// Identity is the CA and the signed configuration.
+	Identity *identitytest.Cluster
+	// Session is an administrator's. No partition cuts it off from the servers outside the partition's targets.
+	Session *session.Session
+
+	test    testing.TB
+	options Options
+	config  *topology.Config
+	nodes   map[topology.ServerID]*node
+
+	// mutex guards the fields below, and the processes of the nodes.
+	mutex  sync.Mutex
+	random *rand.Rand
+	labs   []*Lab
+	cuts   []cut
+}
+
+// Start returns a cluster that accepts writes to Bucket. It must be called within RunBubble, and stops when the test ends.
+func Start(test testing.TB, options Options) *Cluster {
+	test.Helper()
+	c := New(test, options)
+	c.Start(AllServers)
+	ctx, cancel := context.WithTimeout(test.Context(), startTimeout)
+	defer cancel()
+	require.NoError(test, c.Session.Catalog.CreateBucket(ctx, Bucket, false))
+	return c
+}
+
+// New returns a provisioned cluster in which no server has run yet.
+func New(test testing.TB, options Options) *Cluster {
+	options.Logger = cmp.Or(options.Logger, newLogger(test))
+	c := &Cluster{
+		Network: memnet.New(options.Network), test: test, options: options, config: newConfig(options),
+		nodes: map[topology.ServerID]*node{}, random: rand.New(rand.NewPCG(options.Network.Seed, 0)),
+	}
+	c.Identity = identitytest.NewCluster(test, c.config)
+	for _, id := range c.config.ListServers() {
+		c.nodes[id] = &node{id: id, host: c.Network.AddHost(id.String(), c.config.FindGroup(id.Group).Zone), disk: memdisk.New()}
+	}
+	for _, id := range c.config.InitialVoters {
+		require.NoError(test, c.nodes[id].disk.CreateDirectory(DataDirectory, config.BootstrapFileName))
+	}
+	test.Cleanup(func() { c.Kill(AllServers) })
+	c.Session = c.NewLab(LabOptions{}).OpenSession()
+	return c
+}
+
+func newConfig(options Options) *topology.Config {
+	config := identitytest.NewConfig(max(options.GroupCount, 5))
+	for _, id := range config.ListServers() {
+		config.FindGroup(id.Group).Addresses[id.Slot] = fmt.Sprintf("%s:%d", id, serverPort)
+	}
+	config.Timing = config.Timing.Override(options.Timing)
+	if options.ConfigureCluster != nil {
+		options.ConfigureCluster(config)
+	}
+	return config
+}
+
+func newLogger(test testing.TB) *slog.Logger {
+	var level slog.Level
+	if level.UnmarshalText([]byte(os.Getenv(LogVariable))) != nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("test", test.Name())
+}
+
+// GetConfig returns the cluster's first signed configuration.
+func (c *Cluster) GetConfig() *topology.Config { return c.config }
+
+// ResolveTargets returns the servers that targets name, in ascending order.
+func (c *Cluster) ResolveTargets(targets ...string) []topology.ServerID {
+	servers, _, err := c.config.ResolveTargets(targets)
+	require.NoError(c.test, err)
+	return servers
+}
+
+// FormatTargets returns the targets that name servers.
+func FormatTargets(servers ...topology.ServerID) []string {
+	targets := make([]string, len(servers))
+	for index, id := range servers {
+		targets[index] = id.String()
+	}
+	return targets
+}
+
+func (c *Cluster) listNodes(targets []string) []*node {
+	var nodes []*node
+	for _, id := range c.ResolveTargets(targets...) {
+		nodes = append(nodes, c.nodes[id])
+	}
+	return nodes
+}

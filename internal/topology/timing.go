@@ -1,0 +1,14 @@
+package topology
+
+import "cmp"
+
+// Override returns t with the non-zero durations of overrides.
+func (t Timing) Override(overrides Timing) Timing {
+	t.GracePeriod = cmp.Or(overrides.GracePeriod, t.GracePeriod)
+	t.Retention = cmp.Or(overrides.Retention, t.Retention)
+	t.UploadWindow = cmp.Or(overrides.UploadWindow, t.UploadWindow)
+	t.UploadExpiry = cmp.Or(overrides.UploadExpiry, t.UploadExpiry)
+	t.SweepInterval = cmp.Or(overrides.SweepInterval, t.SweepInterval)
+	t.ScrubInterval = cmp.Or(overrides.ScrubInterval, t.ScrubInterval)
+	return t
+}
