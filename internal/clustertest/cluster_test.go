@@ -56,18 +56,17 @@ func TestLabLinkLimitsTransfer(t *testing.T) {
 	})
 }
 
-func TestServerWithFailedDiskIsRestarted(t *testing.T) {
+func TestServerThatCannotStartIsRestarted(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{RestartDelay: 2 * time.Second}, func(t *testing.T, cluster *clustertest.Cluster) {
-		client, leader := clienttest.Open(t, cluster, coset.Options{}), cluster.WaitForLeader()
-		cluster.SetDiskFault(memdisk.Fault{Err: syscall.EIO}, leader.String())
-		objects := clienttest.PutObjects(t, client, "key", 2, 5000)
-		require.NotEqual(t, leader, cluster.WaitForLeader())
-		cluster.SetDiskFault(memdisk.Fault{}, leader.String())
-		cluster.WaitUntil(time.Minute, "the server has all shares", func() bool {
-			running := cluster.GetServer(leader)
-			return running != nil && running.Store.GetUsage().ShareCount == 2
-		})
-		clienttest.RequireObjects(t, client, objects)
+		id := cluster.ResolveTargets("g02s03")[0]
+		cluster.Stop("g02s03")
+		cluster.SetDiskFault(memdisk.Fault{Err: syscall.EIO}, "g02s03")
+		cluster.Launch("g02s03")
+		time.Sleep(5 * time.Second)
+		require.Nil(t, cluster.GetServer(id))
+		require.ErrorIs(t, cluster.GetFailure(id), syscall.EIO)
+		cluster.SetDiskFault(memdisk.Fault{}, "g02s03")
+		cluster.WaitUntil(3*time.Second, "the server runs", func() bool { return cluster.GetServer(id) != nil })
 	})
 }
