@@ -18,8 +18,11 @@ func newQuotaCommand(flags *sharedFlags) *cobra.Command {
 		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
 			var quota config.ByteSize
 			if !strings.EqualFold(arguments[1], "none") {
-				if err := quota.Set(arguments[1]); err != nil || quota == 0 {
-					return errcode.New(errcode.Invalid, "quota %q is neither a positive size, such as 10GB or 2 TiB, nor none", arguments[1])
+				if err := quota.Set(arguments[1]); err != nil {
+					return errcode.New(errcode.Invalid, "the quota must be a size or none: %w", err)
+				}
+				if quota == 0 {
+					return errcode.New(errcode.Invalid, "quota %q is not positive; none removes a quota", arguments[1])
 				}
 			}
 			return cluster.Catalog.SetQuota(command.Context(), strings.ToLower(arguments[0]), int64(quota))

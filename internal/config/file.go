@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 	"github.com/dustin/go-humanize"
@@ -80,6 +81,10 @@ func (s *ByteSize) UnmarshalText(text []byte) error { return s.Set(string(text))
 
 // Set implements pflag.Value.
 func (s *ByteSize) Set(text string) error {
+	// ParseBytes deletes commas, which would make 1,5TB ten times as large as its author meant.
+	if strings.Contains(text, ",") {
+		return fmt.Errorf("size %q has a comma, which may be a decimal or a thousands separator; write 1.5TB or 1500GB", text)
+	}
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as 4096, 10GB or 10 GiB", text)

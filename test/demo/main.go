@@ -10,7 +10,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/dustin/go-humanize"
+	"github.com/tinmoor/coset/internal/config"
 )
 
 func main() {
@@ -20,8 +20,8 @@ func main() {
 	flag.Parse()
 	var sizes []int64
 	for text := range strings.SplitSeq(*sizeList, ",") {
-		size, err := humanize.ParseBytes(text)
-		if err != nil {
+		var size config.ByteSize
+		if size.Set(text) != nil {
 			fmt.Fprintf(os.Stderr, "demo: -sizes has the invalid size %q\n", text)
 			os.Exit(2)
 		}
