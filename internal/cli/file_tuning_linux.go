@@ -1,14 +1,19 @@
 package cli
 
 import (
-	"io"
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-// pipeSize is the largest pipe that Linux grants an unprivileged process by default.
-const pipeSize = 1 << 20
+const (
+	// pipeSize is the largest pipe that Linux grants an unprivileged process by default.
+	pipeSize = 1 << 20
+
+	accessListAttribute = "system.posix_acl_access"
+	maxAttributeSize    = 64 << 10
+)
 
 // enlargePipe lets stream, if it is a pipe, move data with a sixteenth of the context switches.
 func enlargePipe(stream any) {
@@ -19,18 +24,34 @@ func enlargePipe(stream any) {
 	}
 }
 
-// preallocate reserves size bytes, and returns the writer of the contents and a function to call after the last write.
-// A failure is left for the writes to report.
-func (f preallocatingFile) preallocate(size int64) (_ io.Writer, stop func()) {
-	var fileSystem unix.Statfs_t
-	if descriptor := int(f.Fd()); size > smallFileSize && unix.Fstatfs(descriptor, &fileSystem) == nil {
-		if fileSystem.Type != unix.TMPFS_MAGIC {
-			// This halves the cost of the writes on ext4. On tmpfs it would only delay the first.
-			_ = unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, size)
-		} else if size >= hugePageExtentSize && f.Truncate(size) == nil {
-			writer := startHugePageWriter(f.File, size)
-			return writer, writer.stop
-		}
+// preallocateFile halves the cost of writing size bytes on ext4. A failure is left for the writes to report.
+func preallocateFile(file *os.File, size int64) {
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
+}
+
+// startWriteback starts to write the file's dirty pages, and does not wait. A failure is left for Sync to report.
+func startWriteback(file *os.File) {
+	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+}
+
+// isOpenForWriting reports whether a process has file open for writing. It gives false if it cannot tell,
+// as for another user's file.
+func isOpenForWriting(file *os.File) bool {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
 	}
-	return f, func() {}
+	return errors.Is(err, unix.EAGAIN)
+}
+
+// copyAccessList gives file the POSIX access control list of the file at previousPath.
+func copyAccessList(file *os.File, previousPath string) error {
+	accessList := make([]byte, maxAttributeSize)
+	size, err := unix.Getxattr(previousPath, accessListAttribute, accessList)
+	if err != nil {
+		// The directory's default list may have given file one.
+		_ = unix.Fremovexattr(int(file.Fd()), accessListAttribute)
+		return nil
+	}
+	return unix.Fsetxattr(int(file.Fd()), accessListAttribute, accessList[:size], 0)
 }

@@ -3,7 +3,7 @@
 package cli
 
 import (
-	"io"
+	"os"
 
 	"github.com/tinmoor/coset"
 )
@@ -12,4 +12,10 @@ func prefaultHeap(*coset.Client, int64) {}
 
 func enlargePipe(any) {}
 
-func (f preallocatingFile) preallocate(int64) (_ io.Writer, stop func()) { return f, func() {} }
+func preallocateFile(*os.File, int64) {}
+
+func startWriteback(*os.File) {}
+
+func isOpenForWriting(*os.File) bool { return false }
+
+func copyAccessList(*os.File, string) error { return nil }

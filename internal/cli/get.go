@@ -126,10 +126,8 @@ func newDownload(ctx context.Context, object *coset.Object, offset, length int64
 			return err
 		}
 		defer reader.Close()
-		if file, isFile := output.(preallocatingFile); isFile {
-			var stop func()
-			output, stop = file.preallocate(length)
-			defer stop()
+		if file, isFile := output.(*newFile); isFile && length > smallFileSize {
+			preallocateFile(file.file, length)
 		}
 		if _, err := reader.WriteTo(progressWriter{output, progress}); err != nil {
 			return fmt.Errorf("get %s: %w", remotePath{object.GetInfo().Bucket, object.GetInfo().Key}, err)

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,10 @@ const (
 	// A transfer of fewer than minPrefaultedTransferSize bytes gains less than the collection below costs.
 	minPrefaultedTransferSize = 32 << 20
 	maxPrefaultedHeapSize     = 256 << 20
+
+	hugePageSize = 2 << 20
+	// prefaultExtentSize is the part of the heap that one goroutine touches.
+	prefaultExtentSize = 8 << 20
 )
 
 // prefaultHeap leaves the heap with free huge pages for the buffers of a transfer of size bytes. A new process
@@ -30,7 +35,7 @@ func prefaultHeap(client *coset.Client, size int64) {
 		return
 	}
 	var running sync.WaitGroup
-	for extent := range slices.Chunk(heap, hugePageExtentSize) {
+	for extent := range slices.Chunk(heap, prefaultExtentSize) {
 		running.Go(func() {
 			for page := range slices.Chunk(extent, os.Getpagesize()) {
 				page[0] = 0
@@ -39,4 +44,9 @@ func prefaultHeap(client *coset.Client, size int64) {
 	}
 	running.Wait()
 	runtime.GC()
+}
+
+// alignToHugePage returns the part of memory that starts at a huge page and is hugePageSize bytes shorter.
+func alignToHugePage(memory []byte) []byte {
+	return memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePageSize:][:len(memory)-hugePageSize]
 }

@@ -84,7 +84,7 @@ func (r *progressReader) Read(data []byte) (int, error) {
 
 // progressFile counts the bytes of a file up to the highest offset read, so that a retry counts nothing twice.
 type progressFile struct {
-	file      *os.File
+	file      *inputFile
 	progress  *progress
 	endOffset atomic.Int64
 }
@@ -92,7 +92,7 @@ type progressFile struct {
 func (f *progressFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.file.ReadAt(data, offset)
 	if errors.Is(err, io.EOF) {
-		return count, &fs.PathError{Op: "read", Path: f.file.Name(), Err: errors.New("the file became shorter")}
+		return count, &fs.PathError{Op: "read", Path: f.file.file.Name(), Err: errors.New("the file is shorter than its stated size")}
 	}
 	if previous, end := f.endOffset.Load(), offset+int64(count); end > previous && f.endOffset.CompareAndSwap(previous, end) {
 		f.progress.byteCount.Add(end - previous)
@@ -100,20 +100,13 @@ func (f *progressFile) ReadAt(data []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// wrapInput returns a reader of source that counts its bytes. That of a large regular file can still
-// seek and be read in parallel. A small file is counted at once, since its stated size may be wrong, as in /proc.
-func (p *progress) wrapInput(source io.Reader) io.Reader {
-	if file, isFile := source.(*os.File); isFile {
-		info, statErr := file.Stat()
-		offset, seekErr := file.Seek(0, io.SeekCurrent)
-		if statErr == nil && seekErr == nil && info.Mode().IsRegular() {
-			if size := info.Size() - offset; size > smallFileSize {
-				return io.NewSectionReader(&progressFile{file: file, progress: p}, offset, size)
-			}
-			p.byteCount.Add(info.Size())
-			return file
-		}
+// wrapFile returns a reader of file that counts its bytes, and can still seek and be read in parallel.
+// A small file is counted at once, since its stated size may be wrong, as in /proc.
+func (p *progress) wrapFile(file *inputFile) (io.Reader, error) {
+	offset, err := file.Seek(0, io.SeekCurrent)
+	if size := file.info.Size() - offset; size > smallFileSize {
+		return io.NewSectionReader(&progressFile{file: file, progress: p}, offset, size), err
 	}
-	enlargePipe(source)
-	return &progressReader{Reader: source, progress: p}
+	p.byteCount.Add(file.info.Size())
+	return file, err
 }

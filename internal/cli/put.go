@@ -104,29 +104,51 @@ func (p *putCommand) putFile(ctx context.Context, path string, target remotePath
 	return p.putReader(ctx, file, target, progress)
 }
 
-func (p *putCommand) putReader(ctx context.Context, source io.Reader, target remotePath, progress *progress) error {
-	input := progress.wrapInput(source)
-	put := func() error {
-		if _, err := p.client.Put(ctx, target.bucket, target.key, input, p.options); err != nil {
-			return fmt.Errorf("put %.200s: %w", target, err)
-		}
-		return nil
+func (p *putCommand) putReader(ctx context.Context, source io.Reader, target remotePath, progress *progress) (err error) {
+	if file := newInputFile(source); file != nil {
+		err = p.putRegularFile(ctx, file, target, progress)
+	} else {
+		enlargePipe(source)
+		err = p.putStream(ctx, &progressReader{Reader: source, progress: progress}, target)
 	}
-	stream, isStream := input.(*progressReader)
-	if !isStream {
-		return put()
+	if err != nil {
+		return fmt.Errorf("put %.200s: %w", target, err)
 	}
+	return nil
+}
+
+func (p *putCommand) putRegularFile(ctx context.Context, file *inputFile, target remotePath, progress *progress) error {
+	if err := file.waitForWriter(ctx); err != nil {
+		return err
+	}
+	input, err := progress.wrapFile(file)
+	if err != nil {
+		return err
+	}
+	if _, err := p.client.Put(ctx, target.bucket, target.key, input, p.options); err != nil {
+		return err
+	}
+	if err := file.checkUnchanged(); err != nil {
+		return fmt.Errorf("the key now has outdated contents: %w", err)
+	}
+	return nil
+}
+
+func (p *putCommand) putStream(ctx context.Context, stream *progressReader, target remotePath) error {
 	// Nothing interrupts a read of a pipe or a terminal. A Put that is still reading when ctx ends
 	// never commits, so the command may leave it behind.
 	result := make(chan error, 1)
-	go func() { result <- put() }()
+	go func() {
+		_, err := p.client.Put(ctx, target.bucket, target.key, stream, p.options)
+		result <- err
+	}()
 	for {
 		select {
 		case err := <-result:
 			return err
 		case <-time.After(progressInterval):
 			if ctx.Err() != nil && stream.isReading.Load() {
-				return fmt.Errorf("put %.200s: nothing was stored: %w", target, context.Cause(ctx))
+				return fmt.Errorf("nothing was stored: %w", context.Cause(ctx))
 			}
 		}
 	}
