@@ -23,6 +23,7 @@ import (
 type gatewayFlags struct {
 	listenAddress, metricsAddress string
 	certificateFile, keyFile      string
+	domains                       []string
 	memoryLimit, md5SizeLimit     config.ByteSize
 	disableCache, isVerbose       bool
 }
@@ -41,6 +42,7 @@ func newGatewayCommand(shared *sharedFlags) *cobra.Command {
 	}
 	set := command.Flags()
 	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:9000", "`HOST:PORT` of the S3 endpoint; any but a loopback address needs TLS")
+	set.StringSliceVar(&flags.domains, "domain", nil, "`NAME` under which clients reach the gateway; BUCKET.NAME is then virtual-hosted")
 	set.StringVar(&flags.certificateFile, "tls-certificate", "", "PEM `FILE` with the endpoint's certificate chain")
 	set.StringVar(&flags.keyFile, "tls-key", "", "PEM `FILE` with the endpoint's private key")
 	set.StringVar(&flags.metricsAddress, "metrics-listen", "", "`HOST:PORT` that serves Prometheus metrics at /metrics")
@@ -78,6 +80,9 @@ func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags)
 		return err
 	}
 	defer client.Close()
+	publicAddress := getPublicAddress(flags.listenAddress, listener)
+	publicHost, _, _ := net.SplitHostPort(publicAddress)
+	options.Domains = append(flags.domains, publicHost)
 	endpoint, err := gateway.New(client, options)
 	if err != nil {
 		return err
@@ -86,7 +91,7 @@ func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags)
 		return err
 	}
 	clientSettings := gateway.ClientSettings{
-		Address: getPublicAddress(flags.listenAddress, listener), UsesTLS: tlsConfig != nil, AccessKey: options.Credentials.AccessKey,
+		Address: publicAddress, UsesTLS: tlsConfig != nil, AccessKey: options.Credentials.AccessKey,
 	}
 	if err := clientSettings.WriteScript(command.OutOrStdout()); err != nil {
 		return err

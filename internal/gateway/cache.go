@@ -14,6 +14,7 @@ const (
 	// uploadCacheLifetime covers most multipart uploads. A miss costs one read of sealed metadata.
 	uploadCacheLifetime = time.Hour
 	uploadCacheSize     = 4096
+	hostCacheSize       = 64
 	partCacheSize       = 2 * coset.MaxPartNumber
 )
 
@@ -25,6 +26,8 @@ type caches struct {
 	// uploads and parts let CompleteMultipartUpload verify checksums without reading each part's metadata.
 	uploads cache[coset.Upload, uploadChecksum]
 	parts   cache[coset.PartID, coset.Metadata]
+	// missingBuckets holds the first labels of host names that named no bucket. It is the one cache that can be stale.
+	missingBuckets cache[string, struct{}]
 }
 
 type versionKey struct {
@@ -47,10 +50,11 @@ func newCaches(options Options) *caches {
 	}
 	entryCount := int(options.MemoryLimit / 16 / firstBlockSize)
 	return &caches{
-		metadata:    newCache[versionKey, coset.Metadata](entryCount, readCacheLifetime),
-		firstBlocks: newCache[blockKey, []byte](entryCount, readCacheLifetime),
-		uploads:     newCache[coset.Upload, uploadChecksum](uploadCacheSize, uploadCacheLifetime),
-		parts:       newCache[coset.PartID, coset.Metadata](partCacheSize, uploadCacheLifetime),
+		metadata:       newCache[versionKey, coset.Metadata](entryCount, readCacheLifetime),
+		firstBlocks:    newCache[blockKey, []byte](entryCount, readCacheLifetime),
+		uploads:        newCache[coset.Upload, uploadChecksum](uploadCacheSize, uploadCacheLifetime),
+		missingBuckets: newCache[string, struct{}](hostCacheSize, time.Second),
+		parts:          newCache[coset.PartID, coset.Metadata](partCacheSize, uploadCacheLifetime),
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package gateway serves the S3 protocol on top of a coset.Client.
 //
 // The gateway sees plaintext, so it runs on a lab's machine and writes nothing to disk. It has no
-// state of its own: any number of gateways can serve one cluster, and any of them can continue a
+// durable state: any number of gateways can serve one cluster, and any of them can continue a
 // multipart upload. Its caches hold only immutable data under random IDs, and every read starts
 // with a linearizable lookup of the current version.
 package gateway
@@ -40,15 +40,18 @@ type Options struct {
 	MinPartSize int64
 	// DisableCache makes every read fetch from the servers. Benchmarks and fault tests set it.
 	DisableCache bool
-	Logger       *slog.Logger
+	// Domains are the names of the gateway, beside localhost. A request for BUCKET.DOMAIN is virtual-hosted.
+	Domains []string
+	Logger  *slog.Logger
 }
 
-// Gateway serves path-style S3 requests.
+// Gateway serves path-style and virtual-hosted S3 requests.
 type Gateway struct {
-	client  *coset.Client
-	options Options
-	caches  *caches
-	metrics *metrics
+	client    *coset.Client
+	options   Options
+	caches    *caches
+	metrics   *metrics
+	downloads *downloadGuard
 
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *budget
@@ -66,6 +69,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 	options.MD5SizeLimit = cmp.Or(options.MD5SizeLimit, DefaultMD5SizeLimit)
 	options.MinPartSize = cmp.Or(options.MinPartSize, DefaultMinPartSize)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Domains = append([]string{"localhost"}, options.Domains...)
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
@@ -74,6 +78,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 		options:     options,
 		caches:      newCaches(options),
 		metrics:     newMetrics(client),
+		downloads:   newDownloadGuard(),
 		readBudget:  newBudget(options.MemoryLimit / 6),
 		writeBudget: newBudget(options.MemoryLimit / 6),
 	}, nil
@@ -116,6 +121,9 @@ func (g *Gateway) dispatchRequest(r *request) error {
 		return err
 	}
 	if err := r.authenticate(g.options.Credentials); err != nil {
+		return err
+	}
+	if err := g.resolveHost(r); err != nil {
 		return err
 	}
 	selected, err := findRoute(r)

@@ -35,7 +35,7 @@ func TestGateway(t *testing.T) {
 	var templates [2]fixture
 	for i := range templates {
 		client := openClient(t, cluster, time.Minute)
-		options := gateway.Options{MinPartSize: minPartSize, MemoryLimit: gateway.MinMemoryLimit}
+		options := gateway.Options{MinPartSize: minPartSize, MemoryLimit: gateway.MinMemoryLimit, Domains: []string{"s3.lab.example"}}
 		templates[i] = fixture{endpoint: gatewaytest.Start(t, client, options), client: client}
 	}
 	for name, run := range map[string]func(*fixture){
@@ -48,6 +48,7 @@ func TestGateway(t *testing.T) {
 		"header-spelling": checkHeaderSpelling, "htslib-refusal": checkHtslibRefusal,
 		"abandoned-range": checkAbandonedRange, "stalled-downloads": checkStalledDownloads,
 		"slow-downloads": checkSlowDownloads, "sdk": checkSDK,
+		"overwrite-during-download": checkOverwriteDuringDownload, "virtual-hosts": checkVirtualHosts,
 	} {
 		t.Run(name, func(t *testing.T) { run(newFixture(t, templates, name)) })
 	}

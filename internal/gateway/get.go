@@ -37,6 +37,12 @@ func (g *Gateway) getObject(r *request) error {
 		r.writeStatus(http.StatusNotModified)
 		return nil
 	}
+	var sent byteRange
+	finishTracking, err := g.downloads.trackRequest(r, info)
+	if err != nil {
+		return err
+	}
+	defer func() { finishTracking(sent) }()
 	selected, err := r.selectBytes(object)
 	if err != nil {
 		if s3error.GetCode(err) == s3error.InvalidRange {
@@ -66,7 +72,10 @@ func (g *Gateway) getObject(r *request) error {
 	}
 	r.setMetadataHeaders(metadata)
 	r.writeObjectStatus(info, selected)
-	return body.writeBlocks()
+	if err = body.writeBlocks(); err == nil {
+		sent = selected.byteRange
+	}
+	return err
 }
 
 func (g *Gateway) readObjectMetadata(ctx context.Context, object *coset.Object) (coset.Metadata, error) {

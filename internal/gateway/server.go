@@ -71,6 +71,12 @@ func (r *request) getConnection() *net.TCPConn {
 	return r.Context().Value(connectionKey{}).(*net.TCPConn)
 }
 
+// newConnectionProbe returns a function that reports whether the connection of r is still open.
+func (r *request) newConnectionProbe() func() bool {
+	connection, err := r.getConnection().SyscallConn()
+	return func() bool { return err == nil && connection.Control(func(uintptr) {}) == nil }
+}
+
 func closeWithReset(connection *net.TCPConn) {
 	_ = connection.SetLinger(0)
 	_ = connection.Close()

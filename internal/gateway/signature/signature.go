@@ -34,6 +34,9 @@ type Verified struct {
 	secretKey string
 }
 
+// GetAccessKey returns the access key that signed the request.
+func (v *Verified) GetAccessKey() string { return v.accessKey }
+
 // VerifyRequest checks the signature of request, whose parsed query is query, at the time now.
 // It accepts any signing region. Every error is an *s3error.Error.
 func VerifyRequest(request *http.Request, query url.Values, credentials Credentials, now time.Time) (*Verified, error) {

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+// splitHost separates the bucket of a virtual-hosted request from the gateway's own name, which is one of domains or an
+// IP address. The bucket is empty for a path-style request. isKnown is false if the Host header contains no such name.
+func splitHost(hostHeader string, domains []string) (bucket string, isKnown bool) {
+	host := hostHeader
+	if name, _, err := net.SplitHostPort(hostHeader); err == nil {
+		host = name
+	}
+	host = strings.TrimSuffix(strings.ToLower(strings.Trim(host, "[]")), ".")
+	for name, hasDot := host, true; hasDot; _, name, hasDot = strings.Cut(name, ".") {
+		if _, err := netip.ParseAddr(name); err == nil || slices.ContainsFunc(domains, func(domain string) bool { return strings.EqualFold(domain, name) }) {
+			if bucket = strings.TrimSuffix(host[:len(host)-len(name)], "."); coset.ValidateBucketName(bucket) != nil {
+				return "", true
+			}
+			return bucket, true
+		}
+	}
+	return "", false
+}
+
+// resolveHost takes the bucket from the Host header of a virtual-hosted request. Under an unknown name
+// a request is path-style, unless the name starts with that of a bucket: then either reading could be wrong.
+func (g *Gateway) resolveHost(r *request) error {
+	bucket, isKnown := splitHost(r.Host, g.options.Domains)
+	if bucket != "" {
+		r.bucket, r.key = bucket, strings.TrimPrefix(r.URL.Path, "/")
+	}
+	label, domain, hasDot := strings.Cut(strings.ToLower(r.Host), ".")
+	if isKnown || !hasDot || coset.ValidateBucketName(label) != nil {
+		return nil
+	}
+	if _, isCached := g.caches.missingBuckets.get(label); isCached {
+		return nil
+	}
+	_, err := g.client.StatBucket(r.Context(), label)
+	switch {
+	case err == nil:
+		domain, _, _ = strings.Cut(domain, ":")
+		return s3error.InvalidRequest.Errorf("The host starts with the bucket name %[1]q, so the request may be virtual-hosted or path-style. "+
+			"Start the gateway with --domain %.253[2]s for the former, or with --domain %[1]s.%.253[2]s for the latter.", label, domain)
+	case errors.Is(err, coset.ErrBucketNotFound), errors.Is(err, coset.ErrPermission):
+		g.caches.missingBuckets.add(label, struct{}{})
+		return nil
+	}
+	return err
+}
