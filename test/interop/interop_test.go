@@ -33,7 +33,7 @@ func TestInterop(t *testing.T) {
 	s.runScript(t, gateway, readScript(t, "prepare"))
 
 	t.Run("healthy", func(t *testing.T) {
-		scripts := map[string]string{"docs": readDocumentedCommands(t, "../../docs/labs.md")}
+		scripts := map[string]string{}
 		for _, name := range []string{"regions", "htslib", "awscli", "boto3", "rclone", "s3cmd"} {
 			scripts[name] = readScript(t, name)
 		}
@@ -50,6 +50,8 @@ func TestInterop(t *testing.T) {
 			s.runScript(t, secure, readScript(t, "tls"))
 		})
 	})
+	// The withdrawal visits every bucket, so no other script runs meanwhile.
+	t.Run("docs", func(t *testing.T) { s.runScript(t, gateway, readDocumentedCommands(t, "../../docs/labs.md")) })
 	t.Run("group and 2 servers killed", func(t *testing.T) {
 		s.runScript(t, s.startGateway(t, "--no-cache"), readScript(t, "faults"))
 	})
@@ -78,7 +80,7 @@ func readDocumentedCommands(t *testing.T, path string) string {
 	for _, block := range blocks {
 		script += block[1]
 	}
-	return script
+	return script + readScript(t, "labs-check")
 }
 
 // runScript runs script in an empty directory. Its environment names no endpoint but the gateway's.
