@@ -46,6 +46,7 @@ A changed configuration takes effect with 'coset admin apply-config'.`,
 		newRevokeCommand(flags),
 		newRotateAuthorityCommand(flags),
 		newCertificatesCommand(flags),
+		newUpdateAuthorityCommand(flags),
 	)
 	return cluster
 }
@@ -65,6 +66,12 @@ func (f *issuerFlags) registerCertificateFlags(command *cobra.Command) *cobra.Co
 	flags.StringVar(&f.outputDirectory, "out", "", "`DIRECTORY` for servers/ and clients/ (default --dir)")
 	flags.Var((*positiveDuration)(&f.options.Lifetime), "lifetime", "validity of the certificates")
 	return command
+}
+
+// registerServerFlags adds the flags of a command that adds servers.
+func (f *issuerFlags) registerServerFlags(command *cobra.Command) *cobra.Command {
+	command.Flags().BoolVar(&f.options.AllowSharedHosts, "allow-shared-hosts", false, "for tests: accept several share indexes on one host, which voids secrecy")
+	return f.registerCertificateFlags(command)
 }
 
 // newChangeCommand returns a command that opens the CA, calls change and commits the result.

@@ -94,8 +94,16 @@ func newRenewCommand(flags *issuerFlags) *cobra.Command {
 }
 
 func newRevokeCommand(flags *issuerFlags) *cobra.Command {
-	return flags.newChangeCommand("revoke NAME...", "Revoke all certificates issued so far to servers or labs", cobra.MinimumNArgs(1),
-		func(issuer *provision.Issuer, names []string) error { return issuer.RevokeCertificates(names) })
+	var isForced bool
+	command := flags.newChangeCommand("revoke NAME...", "Revoke all certificates issued so far to servers or labs", cobra.MinimumNArgs(1),
+		func(issuer *provision.Issuer, names []string) error {
+			if isForced {
+				return issuer.RevokeUnrecorded(names)
+			}
+			return issuer.RevokeCertificates(names)
+		})
+	command.Flags().BoolVar(&isForced, "force", false, "also accept names of which a restored ca/ has no record")
+	return command
 }
 
 func newRotateAuthorityCommand(flags *issuerFlags) *cobra.Command {

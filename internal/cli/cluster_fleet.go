@@ -45,7 +45,7 @@ func newClusterInitCommand(flags *issuerFlags) *cobra.Command {
 	registerTimingFlags(command, &plan.Timing)
 	registerDryRunFlag(command, &flags.isDryRun)
 	requireFlags(command, "inventory")
-	return flags.registerCertificateFlags(command)
+	return flags.registerServerFlags(command)
 }
 
 func newAddGroupsCommand(flags *issuerFlags) *cobra.Command {
@@ -60,7 +60,7 @@ func newAddGroupsCommand(flags *issuerFlags) *cobra.Command {
 		})
 	command.Flags().StringVar(&inventoryPath, "inventory", "", serverInventoryUsage)
 	requireFlags(command, "inventory")
-	return flags.registerCertificateFlags(command)
+	return flags.registerServerFlags(command)
 }
 
 func newRemoveGroupCommand(flags *issuerFlags) *cobra.Command {
@@ -93,7 +93,7 @@ func newReplaceServerCommand(flags *issuerFlags) *cobra.Command {
 		})
 	command.Flags().StringVar(&entry.Address, "address", "", "`HOST:PORT` of the replacement (default unchanged)")
 	command.Flags().StringVar(&entry.MetricsAddress, "metrics-address", "", "`HOST:PORT` of the replacement's metrics endpoint")
-	return flags.registerCertificateFlags(command)
+	return flags.registerServerFlags(command)
 }
 
 func newSetTimingCommand(flags *issuerFlags) *cobra.Command {

@@ -54,6 +54,7 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 		newWaitHealthyCommand(flags),
 		newCheckCommand(flags),
 		newApplyConfigCommand(flags),
+		newFetchConfigCommand(flags),
 		newCanStopCommand(flags),
 		newMaintenanceCommand(flags),
 		newDrainCommand(flags),

@@ -25,7 +25,8 @@ func (o *Operator) ApplyConfig(ctx context.Context, signed []byte, isForced bool
 		return err
 	}
 	if next.Serial < state.Map.ConfigSerial {
-		return errcode.New(errcode.Precondition, "the file has configuration %d, and the cluster already has %d; apply the CA's newest cluster.signed", next.Serial, state.Map.ConfigSerial)
+		return errcode.New(errcode.Precondition, "the file has configuration %d, and the cluster already has %d; apply the CA's newest cluster.signed, "+
+			"or bring a restored ca/ up to date with 'coset cluster update-ca'", next.Serial, state.Map.ConfigSerial)
 	}
 	if next.Serial > state.Map.ConfigSerial {
 		if err := o.checkConfig(ctx, state, next, isForced); err != nil {
@@ -42,8 +43,15 @@ func (o *Operator) ApplyConfig(ctx context.Context, signed []byte, isForced bool
 }
 
 func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *topology.Config, isForced bool) error {
-	current, err := o.fetchAppliedConfig(ctx, state)
+	signed, err := o.fetchAppliedConfig(ctx, state)
 	if err != nil {
+		return err
+	}
+	current, err := identity.ParseSignedConfig(signed)
+	if err != nil {
+		return err
+	}
+	if err := current.CheckSuccessor(next); err != nil {
 		return err
 	}
 	o.printLine("Configuration %d to %d:", current.Serial, next.Serial)
@@ -80,8 +88,17 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 	return nil
 }
 
-// fetchAppliedConfig returns the leader's configuration. This client's own may be newer, after a renewal.
-func (o *Operator) fetchAppliedConfig(ctx context.Context, state *clusterState) (*topology.Config, error) {
+// FetchSignedConfig returns the signed configuration that the cluster uses.
+func (o *Operator) FetchSignedConfig(ctx context.Context) ([]byte, error) {
+	state, err := o.fetchLiveState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return o.fetchAppliedConfig(ctx, state)
+}
+
+// fetchAppliedConfig returns the leader's signed configuration. This client's own may be newer, after a renewal.
+func (o *Operator) fetchAppliedConfig(ctx context.Context, state *clusterState) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()
 	reply, err := catalog.MapEndpoint.Call(ctx, o.Session.Transport, state.Leader, &catalog.MapRequest{KnownVersion: state.Map.Version})
@@ -91,7 +108,7 @@ func (o *Operator) fetchAppliedConfig(ctx context.Context, state *clusterState) 
 	if reply.Value == nil {
 		return nil, errcode.New(errcode.Unavailable, "the catalog leader changed; repeat the command")
 	}
-	return identity.ParseSignedConfig(reply.Value.SignedConfig)
+	return reply.Value.SignedConfig, nil
 }
 
 func isIssuerTrusted(peer *identity.Peer, config *topology.Config) bool {

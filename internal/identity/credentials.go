@@ -85,7 +85,7 @@ func (c *Credentials) VerifySignedConfig(signed []byte) (*topology.Config, error
 }
 
 // ApplySignedConfig verifies signed and makes it current if its serial is higher
-// than the current one. The current serial is no error; a lower one is
+// than the current one and it keeps every revocation. The current serial is no error; a lower one is
 // errcode.ErrStale. File-backed credentials store the configuration.
 func (c *Credentials) ApplySignedConfig(signed []byte) error {
 	c.applyMutex.Lock()
@@ -100,6 +100,9 @@ func (c *Credentials) ApplySignedConfig(signed []byte) error {
 	}
 	if next.config.Serial == currentSerial {
 		return nil
+	}
+	if err := c.GetConfig().CheckSuccessor(next.config); err != nil {
+		return err
 	}
 	// A revocation takes effect even if the disk is full.
 	c.trust.Store(next)

@@ -43,7 +43,7 @@ type fileSource struct {
 }
 
 // LoadCredentials reads credentials from files. Of SignedConfig and
-// StoredConfig, the one with the higher serial applies.
+// StoredConfig, the one with the higher serial applies, unless SignedConfig drops a revocation.
 func LoadCredentials(files Files) (*Credentials, error) {
 	source := &fileSource{files: files, createdAt: time.Now()}
 	source.nextReload.Store(int64(ReloadInterval))
@@ -78,7 +78,7 @@ func readNewestConfig(files Files) ([]byte, error) {
 		return nil, err
 	case stored.config.ClusterID != installed.config.ClusterID:
 		return nil, errors.New(files.StoredConfig + " and " + files.SignedConfig + " belong to different clusters")
-	case stored.config.Serial > installed.config.Serial:
+	case stored.config.Serial > installed.config.Serial || stored.config.CheckSuccessor(installed.config) != nil:
 		return stored.signed, nil
 	}
 	return installed.signed, nil

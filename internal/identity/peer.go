@@ -33,7 +33,10 @@ func (k Kind) String() string {
 	return "client"
 }
 
-const claimsScheme = "coset"
+const (
+	claimsScheme        = "coset"
+	minValidSerialClaim = "min-valid-serial"
+)
 
 var clientNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
 
@@ -51,6 +54,8 @@ type Peer struct {
 	// Serial increases with every certificate that the CA issues.
 	Serial   uint64
 	NotAfter time.Time
+	// MinValidSerial is one above the subject's highest revoked serial that the issuer knew. It is 0 in a certificate without that claim.
+	MinValidSerial uint64
 	// Issuer is the name of the CA that signed the certificate, as GetAuthorityName returns it.
 	Issuer string
 
@@ -88,10 +93,11 @@ func (p *Peer) IsAdministrator() bool { return p.CanAdminister(AllBuckets) }
 // "server/g03s07" or "client/NAME".
 func (p *Peer) GetSubject() string { return p.Kind.String() + "/" + p.Name }
 
-// IsRevoked reports whether config revokes the peer's certificate.
+// IsRevoked reports whether config revokes the peer's certificate. That includes a later certificate
+// from an outdated copy of the CA directory, which did not know the revocation.
 func (p *Peer) IsRevoked(config *topology.Config) bool {
 	highestSerial, exists := config.Revocations[p.GetSubject()]
-	return exists && p.Serial <= highestSerial
+	return exists && (p.Serial <= highestSerial || p.MinValidSerial != 0 && p.MinValidSerial <= highestSerial)
 }
 
 // ValidateClientName returns an error unless name is a valid lab name.
@@ -110,6 +116,9 @@ func (p *Peer) encodeClaims() *url.URL {
 	query := url.Values{"grants": {p.Grants.String()}}
 	if p.IsServer() {
 		query = url.Values{"zone": {strconv.Itoa(p.Zone)}}
+	}
+	if p.MinValidSerial != 0 {
+		query.Set(minValidSerialClaim, strconv.FormatUint(p.MinValidSerial, 10))
 	}
 	return &url.URL{Scheme: claimsScheme, Host: p.Kind.String(), Path: "/" + p.Name, RawQuery: query.Encode()}
 }
@@ -138,6 +147,9 @@ func ParseClaims(certificate *x509.Certificate) (*Peer, error) {
 		peer.Grants, err = ParseGrants(claims.Query().Get("grants"))
 	default:
 		err = fmt.Errorf("unknown kind %q", claims.Host)
+	}
+	if text := claims.Query().Get(minValidSerialClaim); err == nil && text != "" {
+		peer.MinValidSerial, err = strconv.ParseUint(text, 10, 64)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("certificate %q has invalid claims: %w", certificate.Subject.CommonName, err)

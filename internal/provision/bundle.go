@@ -62,6 +62,7 @@ func (i *Issuer) issueBundle(peer identity.Peer, currentKey ed25519.PublicKey) (
 		lifetime = DefaultLifetime
 	}
 	peer.Serial, peer.NotAfter = i.allocateSerial(), time.Now().Add(lifetime)
+	peer.MinValidSerial = i.config.Revocations[peer.GetSubject()] + 1
 	if files[config.CertificateFileName], err = i.authority.IssueCertificate(peer, publicKey); err != nil {
 		return nil, err
 	}

@@ -86,11 +86,15 @@ func (i *Issuer) RevokeCertificates(names []string) error {
 }
 
 func (i *Issuer) revokeSubject(peer identity.Peer) {
+	i.setRevocation(peer.GetSubject(), i.allocateSerial())
+}
+
+func (i *Issuer) setRevocation(subject string, highestSerial uint64) {
 	next := i.editConfig()
 	if next.Revocations == nil {
 		next.Revocations = map[string]uint64{}
 	}
-	next.Revocations[peer.GetSubject()] = i.allocateSerial()
+	next.Revocations[subject] = highestSerial
 }
 
 // BeginRotation creates a new CA, which signs from now on. The previous CA stays trusted.

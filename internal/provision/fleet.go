@@ -48,7 +48,7 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 	}
 	issuer.config.ClusterID = rand.Text()
 	issuer.SetTiming(plan.Timing)
-	if err := issuer.config.Validate(); err != nil {
+	if err := cmp.Or(issuer.config.Validate(), issuer.checkHosts(plan.Servers)); err != nil {
 		return nil, err
 	}
 	if err := issuer.createAuthority(); err != nil {
@@ -100,7 +100,7 @@ func (i *Issuer) AddGroups(entries []ServerEntry) error {
 	next.Groups = append(next.Groups, groups...)
 	slices.SortFunc(next.Groups, func(a, b topology.Group) int { return cmp.Compare(a.ID, b.ID) })
 	next.TrunkGuarantee = next.TrunkGuarantee || len(next.Groups) >= topology.TrunkGuaranteeGroupCount
-	if err := next.Validate(); err != nil {
+	if err := cmp.Or(next.Validate(), i.checkHosts(entries)); err != nil {
 		return err
 	}
 	for _, entry := range entries {
@@ -148,6 +148,11 @@ func (i *Issuer) ReplaceServer(entry ServerEntry) error {
 	group.Addresses[entry.ID.Slot] = entry.Address
 	if err := i.config.Validate(); err != nil {
 		return err
+	}
+	if getCanonicalHost(entry.Address) != getCanonicalHost(address) {
+		if err := i.checkHosts([]ServerEntry{entry}); err != nil {
+			return err
+		}
 	}
 	i.revokeSubject(identity.NewServerPeer(entry.ID, entry.Zone))
 	if err := i.refuseRevokedKey(entry.ID.String()); err != nil {

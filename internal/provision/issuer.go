@@ -29,6 +29,7 @@ import (
 //	coset-ca-ID-key.pem         each CA's private key
 //	last-serial                 the highest certificate serial used
 //	server-settings.toml        settings copied into every new server.toml
+//	allow-shared-hosts          exists if servers may share hosts
 //	issued/KIND/NAME.pem        each subject's newest certificate
 const (
 	// AuthorityDirectoryName is the CA directory inside the output directory of InitCluster.
@@ -37,6 +38,7 @@ const (
 	serialFileName         = "last-serial"
 	serverSettingsFileName = "server-settings.toml"
 	issuedDirectoryName    = "issued"
+	sharedHostsFileName    = "allow-shared-hosts"
 	lockFileName           = "lock"
 )
 
@@ -50,6 +52,8 @@ type Options struct {
 	RequestDirectory string
 	// Lifetime defaults to DefaultLifetime.
 	Lifetime time.Duration
+	// AllowSharedHosts accepts several share indexes on one host, for test clusters.
+	AllowSharedHosts bool
 }
 
 // Issuer is an open CA directory. Its operations collect changes in memory, and
@@ -92,14 +96,8 @@ func (i *Issuer) loadFiles() (err error) {
 	if i.signed, i.config, err = ReadSignedConfig(filepath.Join(i.directory, config.SignedConfigFileName)); err != nil {
 		return err
 	}
-	certificateName, keyName := getAuthorityFileNames(i.config.Authorities[0])
-	certificatePEM, certificateErr := os.ReadFile(filepath.Join(i.directory, certificateName))
-	keyPEM, keyErr := os.ReadFile(filepath.Join(i.directory, keyName))
-	serial, serialErr := os.ReadFile(filepath.Join(i.directory, serialFileName))
-	if err := errors.Join(certificateErr, keyErr, serialErr); err != nil {
-		return err
-	}
-	if i.authority, err = identity.ParseAuthority(certificatePEM, keyPEM); err != nil {
+	serial, err := os.ReadFile(filepath.Join(i.directory, serialFileName))
+	if err := errors.Join(err, i.loadAuthority(i.config.Authorities[0])); err != nil {
 		return err
 	}
 	if i.lastSerial, err = strconv.ParseUint(strings.TrimSpace(string(serial)), 10, 64); err != nil {
@@ -108,6 +106,18 @@ func (i *Issuer) loadFiles() (err error) {
 	if _, err = toml.DecodeFile(filepath.Join(i.directory, serverSettingsFileName), &i.serverSettings); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	return err
+}
+
+// loadAuthority makes the CA with the given DER certificate the signer.
+func (i *Issuer) loadAuthority(certificate []byte) (err error) {
+	certificateName, keyName := getAuthorityFileNames(certificate)
+	certificatePEM, certificateErr := os.ReadFile(filepath.Join(i.directory, certificateName))
+	keyPEM, keyErr := os.ReadFile(filepath.Join(i.directory, keyName))
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return err
+	}
+	i.authority, err = identity.ParseAuthority(certificatePEM, keyPEM)
 	return err
 }
 

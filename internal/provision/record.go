@@ -2,6 +2,7 @@ package provision
 
 import (
 	"crypto/ed25519"
+	"crypto/x509"
 	"errors"
 	"io/fs"
 	"os"
@@ -107,13 +108,19 @@ func (i *Issuer) readRecord(path string) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
+	record, _, err := i.parseRecord(path, certificatePEM)
+	return record, err
+}
+
+// parseRecord also returns the leaf certificate, which it does not verify. path is for error messages.
+func (i *Issuer) parseRecord(path string, certificatePEM []byte) (Record, *x509.Certificate, error) {
 	chain, err := identity.ParseCertificates(certificatePEM)
 	if err != nil {
-		return Record{}, errcode.New(errcode.Config, "%s: %w", path, err)
+		return Record{}, nil, errcode.New(errcode.Config, "%s: %w", path, err)
 	}
 	peer, err := identity.ParseClaims(chain[0])
 	if err != nil {
-		return Record{}, errcode.New(errcode.Config, "%s: %w", path, err)
+		return Record{}, nil, errcode.New(errcode.Config, "%s: %w", path, err)
 	}
 	publicKey, _ := chain[0].PublicKey.(ed25519.PublicKey)
 	return Record{
@@ -121,5 +128,5 @@ func (i *Issuer) readRecord(path string) (Record, error) {
 		IsRevoked:       peer.IsRevoked(i.config),
 		IsFromCurrentCA: peer.Issuer == identity.GetAuthorityName(i.config.Authorities[0]),
 		publicKey:       publicKey,
-	}, nil
+	}, chain[0], nil
 }

@@ -85,7 +85,7 @@ func (t *transaction) checkConfigChange(next *topology.Config) error {
 			return errcode.New(errcode.Precondition, "group %s still has a catalog voter; drain it and wait until the voter is replaced", group.ID)
 		}
 	}
-	return nil
+	return current.CheckSuccessor(next)
 }
 
 func (t *transaction) storeConfig(config *topology.Config, signed []byte) {

@@ -1,0 +1,75 @@
+package provision
+
+import (
+	"crypto/x509"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// AdoptConfig brings a CA directory that was restored from a copy up to date with current, the configuration that
+// the cluster uses. The result is current with the revocations of both, and a serial above both.
+func (i *Issuer) AdoptConfig(current *topology.Config) error {
+	if current.ClusterID != i.config.ClusterID {
+		return errcode.New(errcode.Config, "the file is from cluster %s, and this CA is that of cluster %s", current.ClusterID, i.config.ClusterID)
+	}
+	// current is signed by its first CA, so holding that CA's key authenticates it.
+	if err := i.loadAuthority(current.Authorities[0]); err != nil {
+		return errcode.New(errcode.Config, "the cluster's current CA was made after this copy of ca/, or is not its CA; restore a later copy: %w", err)
+	}
+	previous := i.config
+	adopted := *current
+	adopted.Revocations = maps.Clone(current.Revocations)
+	i.config = &adopted
+	i.editConfig().Serial = max(previous.Serial, current.Serial) + 1
+	for subject, serial := range previous.Revocations {
+		i.setRevocation(subject, max(serial, current.Revocations[subject]))
+	}
+	for _, serial := range current.Revocations {
+		i.lastSerial = max(i.lastSerial, serial)
+	}
+	return nil
+}
+
+// AdoptCertificate records the certificate at path, if a trusted CA issued it and it is its subject's newest.
+func (i *Issuer) AdoptCertificate(path string) error {
+	certificatePEM, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	record, certificate, err := i.parseRecord(path, certificatePEM)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(i.config.Authorities, func(encoded []byte) bool {
+		authority, err := x509.ParseCertificate(encoded)
+		return err == nil && certificate.CheckSignatureFrom(authority) == nil
+	}) {
+		return errcode.New(errcode.Config, "%s is not from a CA that this cluster trusts", path)
+	}
+	existing, err := i.FindRecord(record.Name)
+	if err != nil && !errors.Is(err, errcode.ErrNotFound) {
+		return err
+	}
+	if record.Serial > existing.Serial {
+		i.pendingFiles[getRecordName(record.GetSubject())], i.lastSerial = certificatePEM, max(i.lastSerial, record.Serial)
+	}
+	return nil
+}
+
+// RevokeUnrecorded revokes names of which this CA directory may have no record, because it was restored from a copy.
+func (i *Issuer) RevokeUnrecorded(names []string) error {
+	for _, name := range names {
+		kind, name, err := ParseSubject(name)
+		if err != nil {
+			return err
+		}
+		i.revokeSubject(identity.Peer{Kind: kind, Name: name})
+	}
+	return nil
+}

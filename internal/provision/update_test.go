@@ -1,0 +1,97 @@
+package provision_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/provision"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func (f fixture) copyFixture() fixture {
+	copied := fixture{f.T, f.TempDir()}
+	require.NoError(f, os.CopyFS(copied.directory, os.DirFS(f.directory)))
+	return copied
+}
+
+func (f fixture) readConfig() ([]byte, *topology.Config) {
+	signed, parsed, err := provision.ReadSignedConfig(filepath.Join(f.directory, "ca", "cluster.signed"))
+	require.NoError(f, err)
+	return signed, parsed
+}
+
+func (f fixture) enrolLab(name string) {
+	f.requireChange(func(issuer *provision.Issuer) error {
+		return issuer.EnrolClients([]provision.ClientEntry{{Name: name, Grants: identity.Grants{"genomes": identity.Read}}})
+	})
+}
+
+func (f fixture) renewCertificate(name string) {
+	f.requireChange(func(issuer *provision.Issuer) error {
+		record, err := issuer.FindRecord(name)
+		require.NoError(f, err)
+		return issuer.RenewCertificate(record)
+	})
+}
+
+func (f fixture) revokeName(name string) {
+	f.requireChange(func(issuer *provision.Issuer) error { return issuer.RevokeCertificates([]string{name}) })
+}
+
+func TestRestoredAuthorityCannotUndoARevocation(t *testing.T) {
+	live := newFixture(t)
+	live.enrolLab("withdrawn")
+	restored := live.copyFixture()
+	live.revokeName("withdrawn")
+	live.enrolLab("later")
+	signed, current := live.readConfig()
+	_, server := live.loadServer("g00s00")
+	require.NoError(t, server.ApplySignedConfig(signed))
+
+	restored.renewCertificate("withdrawn")
+	renewed := restored.loadClient("withdrawn")
+	require.ErrorContains(t, server.CheckPeer(renewed), "revoked")
+	restored.revokeName("g01s01")
+	restored.revokeName("g01s02")
+	signed, forked := restored.readConfig()
+	require.Greater(t, forked.Serial, current.Serial)
+	require.ErrorContains(t, server.ApplySignedConfig(signed), "drops the revocation of client/withdrawn")
+	// Installing the file by hand does not undo it either.
+	require.NoError(t, os.WriteFile(filepath.Join(live.directory, "servers", "g00s00", "cluster.signed"), signed, 0o600))
+	_, server = live.loadServer("g00s00")
+	require.Equal(t, current.Serial, server.GetConfig().Serial)
+
+	restored.requireChange(func(issuer *provision.Issuer) error {
+		require.NoError(t, issuer.AdoptConfig(current))
+		return issuer.AdoptCertificate(filepath.Join(live.directory, "clients", "later", "certificate.pem"))
+	})
+	restored.renewCertificate("later")
+	signed, merged := restored.readConfig()
+	require.Greater(t, merged.Serial, forked.Serial)
+	require.Len(t, merged.Revocations, 3)
+	require.NoError(t, server.ApplySignedConfig(signed))
+	require.ErrorContains(t, server.CheckPeer(renewed), "revoked")
+	restored.enrolLab("withdrawn")
+	require.NoError(t, server.CheckPeer(restored.loadClient("withdrawn")))
+}
+
+func TestRestoredAuthorityCannotUndoARotation(t *testing.T) {
+	live := newFixture(t)
+	beforeRotation := live.copyFixture()
+	live.requireChange((*provision.Issuer).BeginRotation)
+	duringRotation := live.copyFixture()
+	_, rotating := duringRotation.readConfig()
+	_, finished := live.readConfig()
+	finished.Authorities = finished.Authorities[:1]
+	require.NoError(t, rotating.CheckSuccessor(finished))
+	require.ErrorContains(t, finished.CheckSuccessor(rotating), "retired")
+
+	adopt := func(issuer *provision.Issuer) error { return issuer.AdoptConfig(finished) }
+	require.ErrorContains(t, beforeRotation.commitChange(provision.Options{}, adopt), "restore a later copy")
+	require.ErrorIs(t, newFixture(t).commitChange(provision.Options{}, adopt), errcode.ErrConfig)
+}
