@@ -30,7 +30,7 @@ func BenchmarkEncode(b *testing.B) {
 				rows := sliceFrom(s.shares, KeyBlockSize)
 				b.SetBytes(int64(length))
 				for b.Loop() {
-					encoder, err := NewEncoder(s.code, s.descriptor, testBinding, source)
+					encoder, err := NewEncoder(s.code, s.descriptor, testServers, testBinding, source)
 					require.NoError(b, err)
 					require.NoError(b, encoder.EncodeKey(s.shares))
 					require.NoError(b, encoder.EncodeRows(rows, s.payload, 0, true))
@@ -66,7 +66,7 @@ func BenchmarkDecode(b *testing.B) {
 	} {
 		for _, length := range benchmarkLengths {
 			b.Run(fmt.Sprintf("shares=%s/bytes=%d", shares.name, length), func(b *testing.B) {
-				s, plaintext := encodeSegment(b, 54, length, 1), bytes.Repeat([]byte{1}, length)
+				s, plaintext := encodeBatches(b, 54, length, 1, true, MaxRunRows), bytes.Repeat([]byte{1}, length)
 				var keyBlocks, rows [256][][]byte
 				for i := range keyBlocks {
 					keyBlocks[i] = s.selectShares(shares.drawSet(s.code.GetInformationSet()))

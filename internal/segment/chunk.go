@@ -13,7 +13,7 @@ import (
 
 // segmentContext is the public state that encoding and decoding share.
 type segmentContext struct {
-	code           *mrlrc.Code
+	rowFormat
 	id             ID
 	additionalData [sha256.Size]byte
 }
@@ -23,7 +23,7 @@ func newSegmentContext(code *mrlrc.Code, descriptor Descriptor, binding Binding)
 		return segmentContext{}, errcode.New(errcode.Invalid, "descriptor has dimension %d, but the code has %d", descriptor.Dimension, code.GetDimension())
 	}
 	id := descriptor.ComputeID()
-	return segmentContext{code, id, binding.computeDigest(id)}, nil
+	return segmentContext{rowFormat{code, descriptor.IsSigned}, id, binding.computeDigest(id)}, nil
 }
 
 // checkShareCount returns an error unless shares has one entry per share index.
@@ -42,10 +42,17 @@ func newCipher(key []byte) (cipher.AEAD, error) {
 	return cipher.NewGCM(block)
 }
 
+// payloadRow is one row of a payload.
+type payloadRow struct {
+	index     int64
+	isFinal   bool
+	plaintext []byte
+}
+
 // rowWorkspace holds the temporary buffers for coding one row at a time.
 type rowWorkspace struct {
 	nonce [12]byte
-	// chunk is the sealed chunk and its zero padding. data splits it into the code's data buffers.
+	// chunk is the chunk and its zero padding, sealed and opened in place. data splits it into the code's data buffers.
 	chunk []byte
 	data  [][]byte
 	// blocks holds a slice of each share.
@@ -61,16 +68,13 @@ func (w *rowWorkspace) release() {
 	rowWorkspacePool.Put(w)
 }
 
-// prepareRow sizes the chunk for blocks of blockSize bytes, and sets the nonce: the row index as
+// prepareRow sizes the chunk for row, and sets the nonce: the row index as
 // 8 little-endian bytes, then 1 for the last row or else 0, then zeros.
-func (w *rowWorkspace) prepareRow(code *mrlrc.Code, row int64, isFinal bool, blockSize int) {
-	binary.LittleEndian.PutUint64(w.nonce[:], uint64(row))
-	w.nonce[8] = 0
-	if isFinal {
-		w.nonce[8] = 1
-	}
-	dataSize := blockSize - FingerprintSize
-	chunkSize := code.GetDataCount() * dataSize
+func (w *rowWorkspace) prepareRow(format rowFormat, row payloadRow) {
+	binary.LittleEndian.PutUint64(w.nonce[:], uint64(row.index))
+	w.nonce[8] = encodeFlag(row.isFinal)
+	dataSize := format.getBlockSize(row.index, len(row.plaintext)) - FingerprintSize
+	chunkSize := format.code.GetDataCount() * dataSize
 	if cap(w.chunk) < chunkSize {
 		w.chunk = make([]byte, chunkSize)
 	}

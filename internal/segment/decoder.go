@@ -14,9 +14,11 @@ import (
 // Every list of shares or key blocks is indexed by share index, with nil for an absent entry.
 type Decoder struct {
 	segmentContext
-	layout Layout
+	descriptor Descriptor
+	layout     Layout
 	// key is replaced when RecoverRows finds that it came from wrong key blocks.
-	key atomic.Pointer[segmentKey]
+	key           atomic.Pointer[segmentKey]
+	verifiedRoots rootCache
 }
 
 type segmentKey struct {
@@ -39,7 +41,7 @@ func NewDecoder(code *mrlrc.Code, descriptor Descriptor, binding Binding, payloa
 	if err := context.checkShareCount(keyBlocks); err != nil {
 		return nil, err
 	}
-	decoder := &Decoder{segmentContext: context, layout: NewLayout(code, payloadLength)}
+	decoder := &Decoder{segmentContext: context, descriptor: descriptor, layout: NewLayout(code, descriptor, payloadLength)}
 	key, err := decoder.decodeKey(keyBlocks, findPresentShares(keyBlocks, KeyBlockSize))
 	if err != nil {
 		return nil, err
@@ -114,7 +116,7 @@ func (d *Decoder) DecodeRows(plaintext []byte, shares [][]byte, firstRow int64) 
 
 // countRows validates the arguments of DecodeRows and returns the number of rows.
 func (d *Decoder) countRows(plaintext []byte, shares [][]byte, firstRow int64) (int64, error) {
-	rowCount := NewLayout(d.code, int64(len(plaintext))).GetRowCount()
+	rowCount := Layout{d.rowFormat, int64(len(plaintext))}.GetRowCount()
 	_, expectedLength := d.layout.GetPayloadRange(firstRow, rowCount)
 	if firstRow < 0 || firstRow >= d.layout.GetRowCount() || expectedLength != int64(len(plaintext)) {
 		return 0, errcode.New(errcode.Invalid, "plaintext length %d at row %d is not whole rows of a payload of %d bytes",
@@ -125,8 +127,7 @@ func (d *Decoder) countRows(plaintext []byte, shares [][]byte, firstRow int64) (
 
 // rowBuffers locates one row within the buffers of a call.
 type rowBuffers struct {
-	index     int64
-	plaintext []byte
+	payloadRow
 	// The row's blocks are blockSize bytes at shareOffset of each entry of shares.
 	shares                 [][]byte
 	shareOffset, blockSize int
@@ -134,21 +135,31 @@ type rowBuffers struct {
 
 func (d *Decoder) locateRow(plaintext []byte, shares [][]byte, firstRow, position int64) rowBuffers {
 	plaintext = plaintext[position*d.layout.GetRowPayloadSize():]
-	plaintext = plaintext[:min(len(plaintext), GetRowPayloadSize(d.code))]
-	return rowBuffers{firstRow + position, plaintext, shares, int(position) * BlockSize, getBlockSize(d.code, len(plaintext))}
+	index, length := firstRow+position, min(len(plaintext), d.getRowSize())
+	row := payloadRow{index, index == d.layout.GetRowCount()-1, plaintext[:length]}
+	return rowBuffers{row, shares, int(position) * BlockSize, d.getBlockSize(index, length)}
 }
 
-// openRow decodes one row, and reports whether its chunk authenticates and its padding is zero.
+// openRow decodes one row. It fills the row's plaintext, and returns true, only if the tag and the proof are valid and
+// the padding is zero.
 func (d *Decoder) openRow(w *rowWorkspace, key *segmentKey, stripeDecoder *mrlrc.Decoder, row rowBuffers) bool {
-	w.prepareRow(d.code, row.index, row.index == d.layout.GetRowCount()-1, row.blockSize)
+	w.prepareRow(d.rowFormat, row.payloadRow)
 	stripeDecoder.Decode(w.data, w.sliceShares(row.shares, row.shareOffset, row.blockSize-FingerprintSize))
-	sealed, padding := w.chunk[:len(row.plaintext)+tagSize], w.chunk[len(row.plaintext)+tagSize:]
-	if bytes.Count(padding, []byte{0}) != len(padding) {
+	length := len(row.plaintext)
+	sealedLength := length + d.getProofSize(row.index, length) + tagSize
+	// The tag comes first. Under a false payload length the supposed padding is ciphertext, so a branch on it would let
+	// a server that adds its guess to a share read that ciphertext from the timing.
+	opened, err := key.cipher.Open(w.chunk[:0], w.nonce[:], w.chunk[:sealedLength], d.additionalData[:])
+	if err != nil {
 		return false
 	}
-	if _, err := key.cipher.Open(row.plaintext[:0], w.nonce[:], sealed, d.additionalData[:]); err != nil {
+	if padding := w.chunk[sealedLength:]; bytes.Count(padding, []byte{0}) != len(padding) {
 		return false
 	}
+	if d.isSigned && !d.verifyProof(payloadRow{row.index, row.isFinal, opened[:length]}, opened[length:]) {
+		return false
+	}
+	copy(row.plaintext, opened)
 	if !key.isAuthenticated.Load() {
 		key.isAuthenticated.Store(true)
 	}

@@ -1,4 +1,4 @@
-// Package segment implements the share format: it seals a payload with AES-256-GCM under a fresh
+// Package segment implements the share format: it signs a payload, seals it with AES-256-GCM under a fresh
 // key, coset-codes the ciphertext and the key, and fingerprints every block. See docs/formats.md.
 package segment
 
@@ -27,25 +27,32 @@ func ParseID(text string) (ID, error) {
 
 // Descriptor is the public description of a segment. Nothing in it depends on the payload.
 type Descriptor struct {
-	_ struct{} `cbor:",toarray"`
 	// Writer is the name in the certificate of the client that wrote the segment.
 	Writer string
 	Bucket string
 	// Dimension is the k of the segment's code.
 	Dimension   int
 	UploadEpoch uint64
-	// Nonce is random, and new for every encoding attempt.
+	// Nonce is new for every encoding attempt. In format 1 it is random; in format 2 it commits to the WriteKey.
 	Nonce [16]byte
+	// IsSigned selects share format 2, which has write tokens and signed rows. Format 1 is only read and repaired.
+	IsSigned bool
 }
 
 // ComputeID returns the ID of the segment. The label in the hash is the version of the share format.
 func (d Descriptor) ComputeID() ID {
-	input := appendString(make([]byte, 0, 256), "coset segment ID v1")
-	input = appendString(input, d.Writer)
-	input = appendString(input, d.Bucket)
+	label := "coset segment ID v1"
+	if d.IsSigned {
+		label = "coset segment ID v2"
+	}
+	return sha256.Sum256(append(d.appendFields(make([]byte, 0, 256), label), d.Nonce[:]...))
+}
+
+// appendFields appends label and the fields before Nonce.
+func (d Descriptor) appendFields(input []byte, label string) []byte {
+	input = appendString(appendString(appendString(input, label), d.Writer), d.Bucket)
 	input = binary.LittleEndian.AppendUint64(input, uint64(d.Dimension))
-	input = binary.LittleEndian.AppendUint64(input, d.UploadEpoch)
-	return sha256.Sum256(append(input, d.Nonce[:]...))
+	return binary.LittleEndian.AppendUint64(input, d.UploadEpoch)
 }
 
 // Role is the purpose of a segment within a version or an upload.

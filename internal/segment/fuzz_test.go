@@ -37,7 +37,7 @@ func FuzzDecodeRows(f *testing.F) {
 	const writtenLength = 50_000
 	s := encodeSegment(f, 54, writtenLength, 1)
 	f.Add(int64(writtenLength), int64(0), uint16(writtenLength), uint8(74), []byte{})
-	f.Add(int64(writtenLength), int64(1), uint16(7344), uint8(20), s.shares[21])
+	f.Add(int64(writtenLength), int64(1), uint16(7584), uint8(20), s.shares[21])
 	f.Add(int64(-1), int64(1<<62), uint16(0), uint8(0), s.shares[1])
 	f.Fuzz(func(t *testing.T, payloadLength, firstRow int64, plaintextLength uint16, shareIndex uint8, share []byte) {
 		keyBlocks := s.selectShares(defaultShape.GetAllShares())

@@ -27,18 +27,36 @@ const (
 	minBlockSize  = gf64.SymbolSize + FingerprintSize
 )
 
-// GetRowPayloadSize returns the payload bytes in each row but the last.
-func GetRowPayloadSize(code *mrlrc.Code) int { return code.GetDataCount()*blockDataSize - tagSize }
+// rowFormat gives the sizes of the rows of a segment.
+type rowFormat struct {
+	code     *mrlrc.Code
+	isSigned bool
+}
 
-// GetEncodedLength returns the bytes per share that Encoder.EncodeRows makes of plaintextLength bytes.
-func GetEncodedLength(code *mrlrc.Code, plaintextLength int) int {
-	return int(NewLayout(code, int64(plaintextLength)).GetShareLength() - KeyBlockSize)
+// getRowSize returns the payload bytes in each row but the last.
+func (f rowFormat) getRowSize() int {
+	size := f.code.GetDataCount()*blockDataSize - tagSize
+	if f.isSigned {
+		size -= fullProofSize
+	}
+	return size
+}
+
+// getProofSize returns the size of the proof of a row that holds plaintextLength bytes.
+func (f rowFormat) getProofSize(row int64, plaintextLength int) int {
+	switch {
+	case !f.isSigned:
+		return 0
+	case row == 0 && plaintextLength < f.getRowSize():
+		return shortProofSize
+	}
+	return fullProofSize
 }
 
 // getBlockSize returns the size of the blocks of a row that holds plaintextLength bytes.
-func getBlockSize(code *mrlrc.Code, plaintextLength int) int {
-	stripeSize := code.GetDataCount() * gf64.SymbolSize
-	return (plaintextLength+tagSize+stripeSize-1)/stripeSize*gf64.SymbolSize + FingerprintSize
+func (f rowFormat) getBlockSize(row int64, plaintextLength int) int {
+	stripeSize, chunkSize := f.code.GetDataCount()*gf64.SymbolSize, plaintextLength+f.getProofSize(row, plaintextLength)+tagSize
+	return (chunkSize+stripeSize-1)/stripeSize*gf64.SymbolSize + FingerprintSize
 }
 
 // ValidateShareLength returns errcode.ErrInvalid unless a share can have the given length.
@@ -60,18 +78,20 @@ func GetRowOffset(row int64) int64 { return KeyBlockSize + row*BlockSize }
 
 // Layout maps between payload bytes, rows and share bytes for one segment.
 type Layout struct {
-	code          *mrlrc.Code
+	rowFormat
 	payloadLength int64
 }
 
 // NewLayout returns the layout of a payload of 0 to MaxPayloadLength bytes.
-func NewLayout(code *mrlrc.Code, payloadLength int64) Layout { return Layout{code, payloadLength} }
+func NewLayout(code *mrlrc.Code, descriptor Descriptor, payloadLength int64) Layout {
+	return Layout{rowFormat{code, descriptor.IsSigned}, payloadLength}
+}
 
 // GetPayloadLength returns the length of the payload in bytes.
 func (l Layout) GetPayloadLength() int64 { return l.payloadLength }
 
 // GetRowPayloadSize returns the payload bytes in each row but the last.
-func (l Layout) GetRowPayloadSize() int64 { return int64(GetRowPayloadSize(l.code)) }
+func (l Layout) GetRowPayloadSize() int64 { return int64(l.getRowSize()) }
 
 // GetRowCount returns the number of rows. An empty payload has one.
 func (l Layout) GetRowCount() int64 { return max(l.payloadLength-1, 0)/l.GetRowPayloadSize() + 1 }
@@ -80,7 +100,7 @@ func (l Layout) GetRowCount() int64 { return max(l.payloadLength-1, 0)/l.GetRowP
 func (l Layout) GetShareLength() int64 {
 	lastRow := l.GetRowCount() - 1
 	_, lastLength := l.GetPayloadRange(lastRow, 1)
-	return GetRowOffset(lastRow) + int64(getBlockSize(l.code, int(lastLength)))
+	return GetRowOffset(lastRow) + int64(l.getBlockSize(lastRow, int(lastLength)))
 }
 
 // GetRows returns the rows that cover a range within the payload. An empty range has no rows.

@@ -94,7 +94,11 @@ func TestRecoveryRefusesWithoutEnoughRightShares(t *testing.T) {
 
 // TestFormatIsStable fails if a change would make stored shares unreadable.
 func TestFormatIsStable(t *testing.T) {
-	s := encodeSegment(t, 54, 50_000, 1)
-	digest := sha256.Sum256(slices.Concat(s.shares...))
-	require.Equal(t, "d1ec2058cebde787e4249424d632d24b99d0917beaac965f04377cdaff113cc8", hex.EncodeToString(digest[:]))
+	for isSigned, expected := range map[bool]string{
+		false: "d1ec2058cebde787e4249424d632d24b99d0917beaac965f04377cdaff113cc8",
+		true:  "ec15100cc439553238ae7f2a57ec92cf740578d2d70fc5534932da6b788ee4d1",
+	} {
+		digest := sha256.Sum256(slices.Concat(encodeBatches(t, 54, 50_000, 1, isSigned, 2).shares...))
+		require.Equal(t, expected, hex.EncodeToString(digest[:]))
+	}
 }

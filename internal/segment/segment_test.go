@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/mrlrc"
 )
 
@@ -51,20 +52,41 @@ func sliceFrom(shares [][]byte, offset int64) [][]byte {
 	return tails
 }
 
-// encodeSegment encodes a seeded payload in batches of two rows.
+var (
+	testConfig  = identitytest.NewConfig(6)
+	testServers = testConfig.ListServers()[:75]
+)
+
+func getRowSize(t testing.TB, dimension int) int {
+	return rowFormat{getCode(t, dimension), true}.getRowSize()
+}
+
+// encodeSegment encodes a seeded payload in format 2, in batches of two rows.
 func encodeSegment(t testing.TB, dimension, payloadLength int, seed byte) *encodedSegment {
+	return encodeBatches(t, dimension, payloadLength, seed, true, 2)
+}
+
+func encodeBatches(t testing.TB, dimension, payloadLength int, seed byte, isSigned bool, batchRowCount int64) *encodedSegment {
 	stream := rand.NewChaCha8([32]byte{seed})
 	s := &encodedSegment{code: getCode(t, dimension), payload: make([]byte, payloadLength)}
 	s.descriptor = Descriptor{Writer: "lab", Bucket: "genomes", Dimension: dimension, UploadEpoch: 3, Nonce: [16]byte{seed}}
 	_, _ = stream.Read(s.payload)
-	encoder, err := NewEncoder(s.code, s.descriptor, testBinding, entropy.NewUnmixed(stream))
+	writeKey := &WriteKey{descriptor: s.descriptor}
+	if isSigned {
+		writeKey = DeriveWriteKey([WriteSeedSize]byte{seed}, s.descriptor, testServers)
+		s.descriptor = writeKey.GetDescriptor()
+	}
+	encoder, err := newEncoder(s.code, writeKey, testBinding, entropy.NewUnmixed(stream))
 	require.NoError(t, err)
-	layout := NewLayout(s.code, int64(payloadLength))
+	layout := NewLayout(s.code, s.descriptor, int64(payloadLength))
 	s.shares = allocateShares(int(layout.GetShareLength()))
 	require.NoError(t, encoder.EncodeKey(s.shares))
-	for row := int64(0); row < layout.GetRowCount(); row += 2 {
-		offset, length := layout.GetPayloadRange(row, 2)
-		require.NoError(t, encoder.EncodeRows(sliceFrom(s.shares, GetRowOffset(row)), s.payload[offset:offset+length], row, row+2 >= layout.GetRowCount()))
+	for row := int64(0); row < layout.GetRowCount(); row += batchRowCount {
+		offset, length := layout.GetPayloadRange(row, batchRowCount)
+		_, shareLength := layout.GetShareRange(row, batchRowCount)
+		require.EqualValues(t, shareLength, encoder.GetEncodedLength(row, int(length)))
+		isFinal := row+batchRowCount >= layout.GetRowCount()
+		require.NoError(t, encoder.EncodeRows(sliceFrom(s.shares, GetRowOffset(row)), s.payload[offset:offset+length], row, isFinal))
 	}
 	return s
 }
@@ -86,8 +108,8 @@ func (s *encodedSegment) newDecoder(t testing.TB, keyBlocks [][]byte) *Decoder {
 func TestRoundTripAroundRowBoundaries(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, dimension := range []int{54, 40, 39} {
-		rowSize := GetRowPayloadSize(getCode(t, dimension))
-		for _, length := range []int{0, 1, 319, 320, 321, 4096, rowSize - 1, rowSize, rowSize + 1, 2 * rowSize, 3*rowSize + 7} {
+		rowSize := getRowSize(t, dimension)
+		for _, length := range []int{0, 1, 207, 208, 209, 4096, rowSize - 1, rowSize, rowSize + 1, 2 * rowSize, 3*rowSize + 7} {
 			t.Run(fmt.Sprintf("k=%d/length=%d", dimension, length), func(t *testing.T) {
 				s := encodeSegment(t, dimension, length, 1)
 				require.NoError(t, ValidateShareLength(int64(len(s.shares[0]))))
@@ -129,8 +151,8 @@ func TestRangeNeedsOnlyItsRows(t *testing.T) {
 
 func TestStorageOverhead(t *testing.T) {
 	const payloadLength = 50_000_000
-	stored := 75 * NewLayout(getCode(t, 54), payloadLength).GetShareLength()
-	require.InDelta(t, 1.8005, float64(stored)/payloadLength, 0.0005)
+	stored := 75 * NewLayout(getCode(t, 54), Descriptor{IsSigned: true}, payloadLength).GetShareLength()
+	require.InDelta(t, 1.8107, float64(stored)/payloadLength, 0.0005)
 }
 
 func TestRankBelowDimensionIsRefused(t *testing.T) {
@@ -150,7 +172,7 @@ func TestRankBelowDimensionIsRefused(t *testing.T) {
 }
 
 func TestTagsBindTheContext(t *testing.T) {
-	rowSize := int64(GetRowPayloadSize(getCode(t, 54)))
+	rowSize := int64(getRowSize(t, 54))
 	s := encodeSegment(t, 54, 3*int(rowSize), 1)
 	type arguments struct {
 		Descriptor
@@ -179,6 +201,7 @@ func TestTagsBindTheContext(t *testing.T) {
 		"upload":      func(a *arguments) { a.Upload[15]++ },
 		"part number": func(a *arguments) { a.PartNumber++ },
 		"role":        func(a *arguments) { a.Role = RoleObject },
+		"format":      func(a *arguments) { a.IsSigned, a.payloadLength = false, rowSize },
 		"row index":   func(a *arguments) { a.row = 1 },
 		"truncation":  func(a *arguments) { a.payloadLength = rowSize },
 	} {
@@ -231,9 +254,9 @@ func TestRepairRebuildsFingerprintsAndExposesMixedVersions(t *testing.T) {
 
 func TestEncoderRefusesInvalidInput(t *testing.T) {
 	code := getCode(t, 54)
-	_, err := NewEncoder(code, Descriptor{Dimension: 40}, testBinding, entropy.New(nil))
+	_, err := NewEncoder(code, Descriptor{Dimension: 40}, testServers, testBinding, entropy.New(nil))
 	require.ErrorIs(t, err, errcode.ErrInvalid)
-	encoder, err := NewEncoder(code, Descriptor{Dimension: 54}, testBinding, entropy.New(nil))
+	encoder, err := NewEncoder(code, Descriptor{Dimension: 54}, testServers, testBinding, entropy.New(nil))
 	require.NoError(t, err)
 	shares := allocateShares(BlockSize)
 	for name, err := range map[string]error{
@@ -252,7 +275,7 @@ func TestEntropyFailureStopsEncoding(t *testing.T) {
 	// The source is healthy for the start-up test and the key, and then stuck.
 	stream := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(stream[:1024+keySize])
-	encoder, err := NewEncoder(getCode(t, 54), Descriptor{Dimension: 54}, testBinding, entropy.NewUnmixed(bytes.NewReader(stream)))
+	encoder, err := NewEncoder(getCode(t, 54), Descriptor{Dimension: 54}, testServers, testBinding, entropy.NewUnmixed(bytes.NewReader(stream)))
 	require.NoError(t, err)
 	require.ErrorIs(t, encoder.EncodeRows(allocateShares(BlockSize), []byte("ACGT"), 0, true), entropy.ErrUnhealthy)
 	require.ErrorIs(t, encoder.EncodeKey(allocateShares(BlockSize)), entropy.ErrUnhealthy)

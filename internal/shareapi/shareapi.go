@@ -18,7 +18,7 @@ const (
 
 // The share RPCs. A caller may override the priority of Write and Read for bulk data.
 var (
-	// Write stores the request body as a range of a share. It needs the write grant of the bucket.
+	// Write stores the request body as a range of a share. It needs the write grant of the bucket and a write token.
 	Write = transport.Endpoint[WriteRequest, WriteResponse]{Method: 0x100, Priority: transport.Interactive}
 	// Read returns ranges of a share, concatenated, as the response body. It needs the read grant of the bucket.
 	Read = transport.Endpoint[ReadRequest, struct{}]{Method: 0x101, Priority: transport.Interactive}
@@ -37,6 +37,8 @@ type WriteRequest struct {
 	Offset     int64
 	// ShareLength is the length of the whole share, or UnknownLength. At least one write of a share must state it.
 	ShareLength int64
+	// Token is the receiving server's write token; see segment.WriteKey.
+	Token []byte
 }
 
 // WriteResponse acknowledges a range.

@@ -56,9 +56,7 @@ type Service struct {
 // New registers the share methods with options.Server.
 func New(options Options) *Service {
 	s := &Service{options: options}
-	options.Server.Register(shareapi.Write.Method, transport.Handlers{
-		Inline: s.handleDeferredWrite, Batch: s.handleSmallWrites, Blocking: s.wrapTransfer(&s.Writes, s.handleWrite),
-	})
+	options.Server.Register(shareapi.Write.Method, s.newWriteHandlers())
 	options.Server.Register(shareapi.Read.Method, transport.Handlers{Inline: s.handleCachedRead, Blocking: s.wrapTransfer(&s.Reads, s.handleRead)})
 	shareapi.Abort.Handle(options.Server, s.handleAbort)
 	shareapi.Probe.Handle(options.Server, s.handleProbe)

@@ -47,7 +47,7 @@ func newRecord(id segment.ID, descriptor *segment.Descriptor, shareLength int64,
 	return record{id: id, entry: entry{
 		shareLength: shareLength,
 		fileNumber:  fileNumber,
-		owner:       unique.Make(owner{descriptor.Writer, descriptor.Bucket, descriptor.Dimension}),
+		owner:       unique.Make(owner{descriptor.Writer, descriptor.Bucket, descriptor.Dimension, descriptor.IsSigned}),
 		uploadEpoch: descriptor.UploadEpoch,
 		nonce:       descriptor.Nonce,
 	}}

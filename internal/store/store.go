@@ -57,6 +57,7 @@ type Usage struct {
 type owner struct {
 	writer, bucket string
 	dimension      int
+	isSigned       bool
 }
 
 // entry is the index entry of a durable share. Entries are comparable: a changed entry means that the share moved.
@@ -76,6 +77,7 @@ func (e *entry) getInfo() Info {
 	owner := e.owner.Value()
 	return Info{Length: e.shareLength, Descriptor: segment.Descriptor{
 		Writer: owner.writer, Bucket: owner.bucket, Dimension: owner.dimension, UploadEpoch: e.uploadEpoch, Nonce: e.nonce,
+		IsSigned: owner.isSigned,
 	}}
 }
 

@@ -17,7 +17,7 @@ func TestLongestInputFitsTheCatalogAndTheStoreAtEveryDimension(t *testing.T) {
 	for _, dimension := range config.ListDimensions() {
 		code, err := config.GetCode(dimension)
 		require.NoError(t, err)
-		shareLength := segment.NewLayout(code, maxDataLength+maxTrailerLength).GetShareLength()
+		shareLength := segment.NewLayout(code, segment.Descriptor{IsSigned: true}, maxDataLength+maxTrailerLength).GetShareLength()
 		require.LessOrEqual(t, shareLength, int64(store.MaxShareLength), "dimension %d", dimension)
 	}
 }

@@ -13,9 +13,7 @@ import (
 
 const (
 	// A batch is encoded in chunks, in parallel. One of maxChunkRows takes about a millisecond.
-	maxChunkRows = 16
-	// pieceRows is how much of a chunk a worker reads at a time, so that it stays in the core's cache.
-	pieceRows = 4
+	maxChunkRows = segment.MaxRunRows
 	// A payload of at most singleBatchRows is one batch, because each batch costs a message per server.
 	singleBatchRows = 64
 	// A longer one is cut into at least minBatchCount batches, so that encoding and sending overlap.
@@ -50,7 +48,7 @@ type chunk struct {
 
 // sendPayload reads the input and starts its encoding. When it returns, the input is no longer in use.
 func (u *upload) sendPayload(ctx context.Context, in *input, getTrailer func() (Trailer, error)) error {
-	p := &payloadReader{upload: u, input: in, getTrailer: getTrailer, rowSize: segment.GetRowPayloadSize(u.code)}
+	p := &payloadReader{upload: u, input: in, getTrailer: getTrailer, rowSize: u.encoder.GetRowPayloadSize()}
 	defer p.workers.running.Wait()
 	for isFinal := false; !isFinal; {
 		batch := &writeBatch{upload: u, firstRow: p.nextRow}
@@ -80,10 +78,8 @@ func (p *payloadReader) getBatchRowCount() int {
 }
 
 func (p *payloadReader) fillBatch(batch *writeBatch) (isFinal bool, err error) {
-	// A batch of a few rows is one chunk. A longer one has chunks enough to spread over the cores.
-	chunkRows := int64(min(max(pieceRows, batch.reservedRowCount/maxChunkRows+1), maxChunkRows))
 	for endRow := p.nextRow + int64(batch.reservedRowCount); p.nextRow < endRow && !isFinal; {
-		rowCount := min(endRow-p.nextRow, chunkRows)
+		rowCount := min(endRow-p.nextRow, maxChunkRows)
 		c := chunk{batch: batch, firstRow: p.nextRow, length: int(rowCount) * p.rowSize}
 		if err := p.readChunk(&c); err != nil {
 			c.plaintext.Release()
@@ -143,25 +139,13 @@ func (p *payloadReader) addDataLength(length int) error {
 // encode writes the chunk's part of every share, and draws its random symbols.
 func (c chunk) encode(in *input) {
 	u := c.batch.upload
-	rowSize := segment.GetRowPayloadSize(u.code)
-	pieceSize, plaintext := c.length, c.plaintext
-	if plaintext == nil {
-		pieceSize = pieceRows * rowSize
-		plaintext = buffer.Get(pieceSize)
+	plaintext, err := c.plaintext, u.getError()
+	if err == nil && plaintext == nil {
+		plaintext = buffer.Get(c.length)
+		err = in.readAt(plaintext.Bytes, c.inputOffset)
 	}
-	shares := c.batch.sliceShares(c.firstRow)
-	err := u.getError()
-	for offset := 0; offset < c.length && err == nil; offset += pieceSize {
-		piece := plaintext.Bytes[:min(pieceSize, c.length-offset)]
-		if offset > 0 {
-			skipBytes(shares, pieceRows*segment.BlockSize)
-		}
-		if c.plaintext == nil {
-			err = in.readAt(piece, c.inputOffset+int64(offset))
-		}
-		if err == nil {
-			err = u.encoder.EncodeRows(shares, piece, c.firstRow+int64(offset/rowSize), c.isFinal)
-		}
+	if err == nil {
+		err = u.encoder.EncodeRows(c.batch.sliceShares(c.firstRow), plaintext.Bytes[:c.length], c.firstRow, c.isFinal)
 	}
 	plaintext.Release()
 	c.batch.finishStep(err)

@@ -74,7 +74,7 @@ func (e *Engine) checkRecord(record *catalog.SegmentRecord, bucket string) (*mrl
 func (e *Engine) newOpenSegment(record catalog.SegmentRecord, code *mrlrc.Code, binding segment.Binding) *openSegment {
 	return &openSegment{
 		engine: e, record: record, binding: binding, id: record.Descriptor.ComputeID(), code: code,
-		layout: segment.NewLayout(code, record.DataLength+record.TrailerLength), placement: record.Placement,
+		layout: segment.NewLayout(code, record.Descriptor, record.DataLength+record.TrailerLength), placement: record.Placement,
 	}
 }
 

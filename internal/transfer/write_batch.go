@@ -89,9 +89,9 @@ func (b *writeBatch) allocateShares(size int) {
 
 // addChunk extends the batch by c, which must then call finishStep.
 func (b *writeBatch) addChunk(c chunk) {
-	code := b.upload.code
-	b.messageSize = int(segment.GetRowOffset(c.firstRow)-b.getShareOffset()) + segment.GetEncodedLength(code, c.length)
-	b.payloadEnd = c.firstRow*int64(segment.GetRowPayloadSize(code)) + int64(c.length)
+	encoder := b.upload.encoder
+	b.messageSize = int(segment.GetRowOffset(c.firstRow)-b.getShareOffset()) + encoder.GetEncodedLength(c.firstRow, c.length)
+	b.payloadEnd = c.firstRow*int64(encoder.GetRowPayloadSize()) + int64(c.length)
 	if b.batchMessages == nil && c.isFinal {
 		b.allocateShares(b.messageSize)
 	} else if b.batchMessages == nil {
@@ -155,13 +155,13 @@ func (b *writeBatch) send() {
 	if b.isFinal {
 		request.ShareLength = request.Offset + int64(b.messageSize)
 	}
-	message := shareapi.Write.NewMessage(&request, nil)
-	if b.isBulk() {
-		message.Priority = transport.Bulk
-	}
 	onDone := b.recordResponse
 	for index, share := range b.shares {
-		message.Body = share[:b.messageSize]
+		request.Token = u.encoder.GetWriteToken(index)
+		message := shareapi.Write.NewMessage(&request, share[:b.messageSize])
+		if b.isBulk() {
+			message.Priority = transport.Bulk
+		}
 		b.calls[index] = transport.Call{Request: message, Tag: index, OnDone: onDone}
 	}
 	callContext, recipients := u.startSending(b)

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -119,11 +118,11 @@ func (e *Engine) newUpload(target target, request *WriteRequest) (*upload, error
 		},
 		Placement: target.placement, PartNumber: request.Binding.PartNumber, Upload: request.Binding.Upload,
 	}
-	rand.Read(record.Descriptor.Nonce[:])
-	encoder, err := segment.NewEncoder(code, record.Descriptor, request.Binding, e.Entropy)
+	encoder, err := segment.NewEncoder(code, record.Descriptor, target.servers, request.Binding, e.Entropy)
 	if err != nil {
 		return nil, err
 	}
+	record.Descriptor = encoder.GetDescriptor()
 	return newUpload(e, target, code, encoder, record), nil
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/testcluster"
 )
 
@@ -33,6 +34,8 @@ func (r nonceRecorder) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	if n <= 32 {
 		nonces.Store(string(p[:n]), nil)
+	} else if n == segment.WriteSeedSize {
+		writeSeeds.Store([segment.WriteSeedSize]byte(p), nil)
 	}
 	return n, err
 }
@@ -72,6 +75,7 @@ func (b *testbed) compareFiles(workload func(client *coset.Client, contents []by
 				maps.Copy(runs[file], collectTokens(b.config, owners, recorded))
 				values, err := collectOpaqueValues(recorded, b.allSegments)
 				require.NoError(b, err)
+				b.removeWriteKeyValues(values)
 				maps.Copy(opaqueValues[file], values)
 			}
 		}

@@ -46,7 +46,7 @@ func (b *testbed) auditSealing() {
 	c.requireSecrecy()
 }
 
-// decryptSegment returns the chunks of s in clear, each followed by its garbled tag and padding. It applies
+// decryptSegment returns the chunks of s in clear, each followed by its proof, its garbled tag and its padding. It applies
 // the counter mode of GCM as docs/formats.md specifies it, so it needs no binding.
 func (c *campaign) decryptSegment(s *writtenSegment) (payload []byte) {
 	key, err := aes.NewCipher(decodeSecret(c.code, keySecret, s.listBlocks(keySecret)[0])[0])
@@ -56,7 +56,7 @@ func (c *campaign) decryptSegment(s *writtenSegment) (payload []byte) {
 		chunk := slices.Concat(decodeSecret(c.code, payloadSecret, block)...)
 		counter := append(binary.LittleEndian.AppendUint64(nil, uint64(row)), 1, 0, 0, 0, 0, 0, 0, 2)
 		if row < len(blocks)-1 {
-			counter[8], chunk = 0, chunk[:segment.GetRowPayloadSize(c.code)]
+			counter[8], chunk = 0, chunk[:segment.NewLayout(c.code, s.descriptor, 0).GetRowPayloadSize()]
 		}
 		cipher.NewCTR(key, counter).XORKeyStream(chunk, chunk)
 		payload = append(payload, chunk...)

@@ -42,7 +42,7 @@ const (
 	// batchSegmentCount and fileSize give a job enough columns to identify every coefficient: 160 for
 	// the key blocks, and at least 203 for each of up to 3 data lanes.
 	batchSegmentCount = 32
-	fileSize          = 5800
+	fileSize          = 5700
 )
 
 // testbed is a set of production servers under a recorder.
@@ -188,21 +188,24 @@ func (b *testbed) drawBytes(length int) []byte {
 func encodeSegments(t *testing.T, clusterConfig *topology.Config, code *mrlrc.Code, source entropy.Source) (segments []*writtenSegment, draws [][]byte) {
 	recorder := newRecorder()
 	for i := range batchSegmentCount {
-		s := &writtenSegment{descriptor: segment.Descriptor{Dimension: code.GetDimension(), Nonce: [16]byte{byte(i)}}, groups: map[int]topology.GroupID{}}
-		s.id = s.descriptor.ComputeID()
+		s := &writtenSegment{groups: map[int]topology.GroupID{}}
+		var servers []topology.ServerID
 		for zone := range clusterConfig.Shape.ZoneCount {
 			s.groups[zone] = clusterConfig.ListZoneGroups(zone)[0]
+			servers = append(servers, clusterConfig.ListGroupServers(s.groups[zone])...)
 		}
+		descriptor := segment.Descriptor{Dimension: code.GetDimension()}
+		encoder, err := segment.NewEncoder(code, descriptor, servers, segment.Binding{}, recordingSource{recorder, clientID, source})
+		require.NoError(t, err)
+		s.descriptor, s.id = encoder.GetDescriptor(), encoder.GetDescriptor().ComputeID()
 		// The data block has 18 symbols and its fingerprint, as that of a file of fileSize bytes.
-		payload := make([]byte, 18*8*code.GetDataCount()-16)
+		payload := make([]byte, 18*8*code.GetDataCount()-128)
 		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(payload)
-		s.shares = allocateBuffers(clusterConfig.CountShares(), int(segment.NewLayout(code, int64(len(payload))).GetShareLength()))
+		s.shares = allocateBuffers(clusterConfig.CountShares(), int(segment.NewLayout(code, s.descriptor, int64(len(payload))).GetShareLength()))
 		rows := make([][]byte, len(s.shares))
 		for index, share := range s.shares {
 			rows[index] = share[segment.KeyBlockSize:]
 		}
-		encoder, err := segment.NewEncoder(code, s.descriptor, segment.Binding{}, recordingSource{recorder, clientID, source})
-		require.NoError(t, err)
 		require.NoError(t, encoder.EncodeKey(s.shares))
 		require.NoError(t, encoder.EncodeRows(rows, payload, 0, true))
 		segments = append(segments, s)

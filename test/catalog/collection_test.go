@@ -40,7 +40,7 @@ func (f *fixture) writeUnregisteredShare(target string) {
 	require.NoError(f, err)
 	descriptor := segment.Descriptor{Writer: "admin", Bucket: bucket, Dimension: config.Dimension, UploadEpoch: clusterMap.UploadEpoch}
 	shareIndex, _ := config.GetShareIndex(id)
-	share := make([]byte, segment.NewLayout(code, 100).GetShareLength())
+	share := make([]byte, segment.NewLayout(code, descriptor, 100).GetShareLength())
 	require.NoError(f, segment.WriteFingerprints(code, descriptor.ComputeID(), shareIndex, 0, share))
 	isStored, err := f.GetServer(id).Store.Write(descriptor, store.FromClient, 0, share, int64(len(share)))
 	require.NoError(f, err)

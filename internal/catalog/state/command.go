@@ -75,7 +75,8 @@ func NewRequestCommand(config *topology.Config, peer *identity.Peer, mutation *c
 		if err != nil {
 			return nil, err
 		}
-		request.ShareLength = segment.NewLayout(code, written.Record.DataLength+written.Record.TrailerLength).GetShareLength()
+		record := &written.Record
+		request.ShareLength = segment.NewLayout(code, record.Descriptor, record.DataLength+record.TrailerLength).GetShareLength()
 	}
 	return &Command{Request: request, ConflictKeys: listMutationConflictKeys(mutation)}, nil
 }

@@ -1,0 +1,83 @@
+package audit
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/segment"
+)
+
+// writeSeeds holds the results of crypto/rand that could be the seed of a segment.WriteKey and that match no segment yet.
+var writeSeeds sync.Map
+
+// writeKeys maps the ID of a segment to its recomputed *segment.WriteKey.
+var writeKeys sync.Map
+
+// removeWriteKeyValues removes from values each nonce and write token that a recorded seed and public values determine.
+// The derivation has no other input, so those values are independent of the file.
+func (b *testbed) removeWriteKeyValues(values map[string]string) {
+	for id, s := range b.allSegments {
+		if _, isPresent := values[string(s.descriptor.Nonce[:])]; !isPresent {
+			continue
+		}
+		if _, isKnown := writeKeys.Load(id); !isKnown {
+			b.findWriteKey(s)
+		}
+		if key, isKnown := writeKeys.Load(id); isKnown {
+			delete(values, string(s.descriptor.Nonce[:]))
+			for index := range s.shares {
+				delete(values, string(key.(*segment.WriteKey).GetWriteToken(index)))
+			}
+		}
+	}
+}
+
+func (b *testbed) findWriteKey(s *writtenSegment) {
+	servers := b.listHolders(s)
+	for seed := range writeSeeds.Range {
+		if key := segment.DeriveWriteKey(seed.([segment.WriteSeedSize]byte), s.descriptor, servers); key.GetDescriptor() == s.descriptor {
+			writeKeys.Store(s.id, key)
+			writeSeeds.Delete(seed)
+			return
+		}
+	}
+}
+
+// TestControlShareWithoutToken puts zero shares into the stores of a group outside the placement, as a server that
+// checked no write token would. With 13 such helpers, the target receives the share of the 14th.
+func TestControlShareWithoutToken(t *testing.T) {
+	const exposedSlot = 1
+	c := startFleet(t, identitytest.NewConfig(6), nil).newEncodedCampaign(12)
+	s, outsiders := c.batch[0], c.config.ListGroupServers(c.config.ListZoneGroups(0)[1])
+	planted := &writtenSegment{id: s.id, descriptor: s.descriptor, shares: allocateBuffers(len(s.shares), len(s.shares[0]))}
+	for index, share := range planted.shares {
+		require.NoError(t, segment.WriteFingerprints(c.code, s.id, index, 0, share))
+	}
+	c.storeShares([]*writtenSegment{planted}, outsiders[exposedSlot+1:])
+	plan := repair.Plan{
+		Dimension: c.code.GetDimension(), Targets: outsiders[:1], Dealers: c.config.ListGroupServers(s.groups[1])[:13],
+		Helpers: append(slices.Clone(outsiders[exposedSlot+1:]), c.config.ListGroupServers(s.groups[0])[exposedSlot]),
+	}
+	plan.Processors = repair.SelectProcessors(plan.Helpers, 0)
+	require.NoError(t, c.runJob(t.Context(), newJob(plan, c.batch[:1])))
+
+	received := make([]byte, len(s.shares[0]))
+	require.NoError(t, c.getNode(plan.Targets[0]).Store.ReadAt(s.id, received, 0))
+	owners, seenIndexes := indexShareSymbols(shareOwners{}, c.batch[:1]), map[uint8]bool{}
+	for _, symbol := range decodeSymbols(received) {
+		if owner, isShareSymbol := owners[symbol]; isShareSymbol {
+			seenIndexes[owner] = true
+		}
+	}
+	t.Log("the server of share index 0 received the symbols of share indexes", slices.Collect(maps.Keys(seenIndexes)))
+	require.Equal(t, map[uint8]bool{exposedSlot: true}, seenIndexes)
+	const keySize = segment.KeyBlockSize - segment.FingerprintSize
+	require.True(t, bytes.Equal(s.shares[exposedSlot][:keySize], received[:keySize]), "the key symbols were not exposed")
+}
