@@ -17,7 +17,7 @@ import (
 )
 
 // FormatVersion is the version of the data directory's layout, records and shares.
-const FormatVersion = 2
+const FormatVersion = 3
 
 // The directory's files. The two markers are empty, so that bit rot cannot change the format version, the disk ID or the server.
 const (
@@ -154,7 +154,7 @@ func (s *Store) upgradeFormat(markerName string, version uint64) error {
 		return errcode.New(errcode.Config, "%s has format version %d, and this release reads up to %d; install a newer release",
 			s.options.Directory, version, FormatVersion)
 	case version < FormatVersion:
-		// Version 1 is a subset of version 2. Its readers must refuse the directory now, or they would erase long records.
+		// Each version is a subset of the next. Older releases must refuse the directory now, or they would erase new records.
 		return s.options.FS.Rename(s.getPath("%s", markerName), s.getMarkerPath())
 	}
 	return nil

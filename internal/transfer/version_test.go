@@ -86,7 +86,7 @@ func TestLyingCatalogYieldsNoBytes(t *testing.T) {
 		"negative length":    newVersionRecord(changeRecord(plain, func(r *catalog.SegmentRecord) { r.DataLength = -1 })),
 		"no trailer":         newVersionRecord(changeRecord(plain, func(r *catalog.SegmentRecord) { r.TrailerLength = 0 })),
 		"one byte short":     newVersionRecord(changeRecord(plain, func(r *catalog.SegmentRecord) { r.DataLength-- })),
-		"cut at a row":       newVersionRecord(changeRecord(plain, func(r *catalog.SegmentRecord) { r.DataLength = 42*1016 - 16 - 128 })),
+		"cut at a row":       newVersionRecord(changeRecord(plain, func(r *catalog.SegmentRecord) { r.DataLength = 42*1016 - 256 - 128 })),
 		"shifted trailer":    newVersionRecord(changeRecord(plain, shiftTrailer)),
 		"wrong size":         wrongSize,
 		"part as object":     newVersionRecord(first),
