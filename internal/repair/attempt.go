@@ -26,7 +26,7 @@ type attempt struct {
 	// processorPosition is the position of this server in plan.Processors, or -1.
 	processorPosition int
 
-	costs         stageCosts
+	pacer         pacer
 	inboxes       [kindCount]*inbox
 	reservedBytes int
 	expiry        *time.Timer
@@ -47,12 +47,12 @@ func newAttempt(participant *Participant, coordinator topology.ServerID, job *Jo
 		isDealer:          slices.Contains(plan.Dealers, self.Server),
 		isHelper:          slices.Contains(plan.Helpers, self.Server),
 		isTarget:          slices.Contains(plan.Targets, self.Server),
+		pacer:             participant.newPacer(job.Priority),
 		processorPosition: slices.Index(plan.Processors, self.Server),
 	}
 	if err := a.validateRoles(job); err != nil {
 		return nil, err
 	}
-	a.costs = plan.estimateStageCosts(len(job.Items))
 	a.createInboxes()
 	return a, nil
 }

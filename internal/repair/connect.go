@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -19,8 +21,8 @@ const stragglerDivisor = 12
 
 var errStragglersRemain = errors.New("only stragglers are still connecting")
 
-// OpenConnections makes the helpers and dealers of plan connect to the servers to which they deal, within their
-// budgets. It ignores failures: a job dials whatever is still missing, and reports whom it cannot reach.
+// OpenConnections makes the helpers and dealers of plan connect to the servers to which they deal, as their
+// throttles allow. It ignores failures: a job dials whatever is still missing, and reports whom it cannot reach.
 func (c Coordinator) OpenConnections(ctx context.Context, plan *Plan) {
 	ctx, cancel := context.WithTimeout(ctx, MaxJobDuration)
 	defer cancel()
@@ -28,7 +30,7 @@ func (c Coordinator) OpenConnections(ctx context.Context, plan *Plan) {
 	getMessage := func(topology.ServerID) transport.Message { return message }
 	participants := plan.ListParticipants()
 	pendingCount := len(participants)
-	_ = c.callParticipants(ctx, participants, 0, getMessage, func(*transport.Call) error {
+	_ = c.callParticipants(ctx, participants, getMessage, func(*transport.Call) error {
 		if pendingCount--; pendingCount <= len(participants)/stragglerDivisor {
 			return errStragglersRemain
 		}
@@ -46,23 +48,19 @@ func (p *Participant) handleConnect(ctx context.Context, peer *identity.Peer, re
 	}
 	self := p.options.Credentials.GetSelf().Server
 	var receivers []topology.ServerID
-	class := helperWork
 	switch {
 	case slices.Contains(plan.Dealers, self):
-		receivers, class = plan.receivers, dealerWork
+		receivers = plan.receivers
 	case slices.Contains(plan.Helpers, self) && plan.KeyBytes > 0:
 		receivers = plan.listKeyReceivers(self)
 	}
-	costs := plan.estimateStageCosts(0)
-	step := work{cpuSeconds: (costs[keyConnecting] + costs[dataConnecting]) / float64(len(receivers))}
+	pacer := p.newPacer(throttle.Priority{})
+	var dials sync.WaitGroup
 	for _, receiver := range rotateRandomly(receivers) {
-		if receiver == self || p.options.Client.GetLoad(receiver).IsConnected {
-			continue
+		if receiver != self {
+			dials.Go(func() { _ = pacer.openConnection(ctx, receiver) })
 		}
-		if err := p.options.Budget.admitWork(ctx, class, step); err != nil {
-			return nil, err
-		}
-		p.options.Client.StartDial(receiver, transport.Background)
 	}
+	dials.Wait()
 	return &empty{}, nil
 }

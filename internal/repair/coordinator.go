@@ -31,8 +31,6 @@ func (e *JobError) Unwrap() error { return e.Cause }
 type Coordinator struct {
 	// Client must have a server's certificate.
 	Client *transport.Client
-	// AdmitCall, if set, may block before each call that names itemCount items, so that the participants do not all wake at once.
-	AdmitCall func(ctx context.Context, server topology.ServerID, itemCount int)
 }
 
 // RunJob prepares job on all its participants and runs it. When it returns nil, every target has stored its
@@ -56,8 +54,8 @@ func (c Coordinator) RunJob(ctx context.Context, job *Job) error {
 
 func (c Coordinator) prepareJob(ctx context.Context, job *Job, participants []topology.ServerID) error {
 	targetMessage := PrepareEndpoint.NewMessage(job, nil)
-	helperMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Items: job.Items}, nil)
-	dealerMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan}, nil)
+	helperMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Priority: job.Priority, Items: job.Items}, nil)
+	dealerMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Priority: job.Priority}, nil)
 	getMessage := func(server topology.ServerID) transport.Message {
 		switch {
 		case slices.Contains(job.Plan.Targets, server):
@@ -70,7 +68,7 @@ func (c Coordinator) prepareJob(ctx context.Context, job *Job, participants []to
 	}
 	// An Abort that overtook its Prepare would leave the reservation until startTimeout, so no call is cancelled.
 	var firstErr error
-	_ = c.callParticipants(ctx, participants, len(job.Items), getMessage, func(call *transport.Call) error {
+	_ = c.callParticipants(ctx, participants, getMessage, func(call *transport.Call) error {
 		if call.Err != nil && firstErr == nil {
 			firstErr = &JobError{call.Server, call.Err}
 		}
@@ -82,7 +80,7 @@ func (c Coordinator) prepareJob(ctx context.Context, job *Job, participants []to
 func (c Coordinator) startJob(ctx context.Context, reference *JobReference, participants []topology.ServerID) error {
 	message := RunEndpoint.NewMessage(reference, nil)
 	var storeErr error
-	err := c.callParticipants(ctx, participants, 0, func(topology.ServerID) transport.Message { return message }, func(call *transport.Call) error {
+	err := c.callParticipants(ctx, participants, func(topology.ServerID) transport.Message { return message }, func(call *transport.Call) error {
 		if call.Err != nil {
 			return &JobError{call.Server, call.Err}
 		}
@@ -106,15 +104,12 @@ func (c Coordinator) startJob(ctx context.Context, reference *JobReference, part
 }
 
 // callParticipants calls all servers concurrently. The first error of handleReply cancels the remaining calls.
-func (c Coordinator) callParticipants(ctx context.Context, servers []topology.ServerID, itemCount int,
+func (c Coordinator) callParticipants(ctx context.Context, servers []topology.ServerID,
 	getMessage func(topology.ServerID) transport.Message, handleReply func(*transport.Call) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan *transport.Call, len(servers))
 	for _, server := range servers {
-		if c.AdmitCall != nil {
-			c.AdmitCall(ctx, server, itemCount)
-		}
 		c.Client.Go(ctx, server, &transport.Call{Request: getMessage(server)}, done)
 	}
 	for range servers {

@@ -7,18 +7,19 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // dealDataPads draws uniformly random words of C(k) and sends each helper and target its own index's symbols.
 func (a *attempt) dealDataPads(ctx context.Context) error {
-	if err := a.admitStep(ctx, dataDrawing, 1, work{}); err != nil {
-		return err
-	}
 	storage, words := allocateSlices(len(a.plan.receivers), a.plan.dealtBytes)
 	defer eraseBuffer(storage)
 	sampler := a.plan.code.NewSampler(a.plan.helperIndexes.Union(a.plan.targetIndexes))
-	if err := sampler.Sample(words, a.participant.options.Entropy); err != nil {
+	err := a.pacer.runStep(ctx, throttle.Compute, len(storage.Bytes), func() error {
+		return sampler.Sample(words, a.participant.options.Entropy)
+	})
+	if err != nil {
 		return err
 	}
 	return a.sendSymbols(ctx, KindDataPad, a.plan.receivers, words)
@@ -28,9 +29,6 @@ func (a *attempt) dealDataPads(ctx context.Context) error {
 // zero at the later ones. The word of the last helper outside an adversary's set is then random at all the helpers
 // outside it, which is all that the pad needs; see docs/secrecy.md.
 func (a *attempt) dealKeyPads(ctx context.Context) error {
-	if err := a.admitStep(ctx, keyDrawing, 1, work{}); err != nil {
-		return err
-	}
 	receivers := a.plan.listKeyReceivers(a.self)
 	helperCount := len(receivers) - len(a.plan.targets)
 	matrix, err := a.plan.selectRepairColumns(receivers[:helperCount])
@@ -39,7 +37,10 @@ func (a *attempt) dealKeyPads(ctx context.Context) error {
 	}
 	storage, words := allocateSlices(len(receivers), a.plan.KeyBytes)
 	defer eraseBuffer(storage)
-	if err := entropy.FillBuffers(a.participant.options.Entropy, words[:helperCount]); err != nil {
+	err = a.pacer.runStep(ctx, throttle.Compute, len(storage.Bytes), func() error {
+		return entropy.FillBuffers(a.participant.options.Entropy, words[:helperCount])
+	})
+	if err != nil {
 		return err
 	}
 	matrix.Apply(words[helperCount:], words[:helperCount])

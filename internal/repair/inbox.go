@@ -29,11 +29,14 @@ type inbox struct {
 	// empty maps the key of each unfilled mailbox to its position in bodies.
 	empty  map[mailboxKey]int
 	bodies []*buffer.Buffer
+	// partial holds the fragments so far of each incomplete message.
+	partial map[mailboxKey]*buffer.Buffer
 }
 
 // newInbox returns an inbox with positionCount mailboxes for each of senders.
 func newInbox(senders []topology.ServerID, positionCount, messageBytes int) *inbox {
-	b := &inbox{messageBytes: messageBytes, complete: make(chan struct{}), empty: make(map[mailboxKey]int, len(senders)*positionCount)}
+	b := &inbox{messageBytes: messageBytes, complete: make(chan struct{}), partial: map[mailboxKey]*buffer.Buffer{}}
+	b.empty = make(map[mailboxKey]int, len(senders)*positionCount)
 	for _, sender := range senders {
 		for position := range positionCount {
 			b.empty[mailboxKey{sender, position}] = len(b.empty)
@@ -46,11 +49,43 @@ func newInbox(senders []topology.ServerID, positionCount, messageBytes int) *inb
 	return b
 }
 
-func (b *inbox) getCapacityBytes() int {
-	if b.isSummed {
-		return min(len(b.bodies), 2) * b.messageBytes
+// getCapacityBytes counts every mailbox also for a sum, because the fragments of all messages may be incomplete at once.
+func (b *inbox) getCapacityBytes() int { return len(b.bodies) * b.messageBytes }
+
+// deliverFragment is deliver for the next part of a message.
+func (b *inbox) deliverFragment(key mailboxKey, delivery *Delivery, fragment *buffer.Buffer) error {
+	if delivery.Offset == 0 && delivery.RemainingBytes == 0 {
+		return b.deliver(key, fragment)
 	}
-	return len(b.bodies) * b.messageBytes
+	defer eraseBuffer(fragment)
+	body, err := b.appendFragment(key, delivery, fragment.GetBytes())
+	if body == nil {
+		return err
+	}
+	return b.deliver(key, body)
+}
+
+// appendFragment returns the message if fragment completes it.
+func (b *inbox) appendFragment(key mailboxKey, delivery *Delivery, fragment []byte) (*buffer.Buffer, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	body := b.partial[key]
+	_, isExpected := b.empty[key]
+	if !isExpected || delivery.Offset != len(body.GetBytes()) ||
+		delivery.RemainingBytes < 0 || delivery.RemainingBytes != b.messageBytes-delivery.Offset-len(fragment) {
+		return nil, errcode.New(errcode.Invalid, "unexpected or repeated repair fragment of %d bytes at offset %d from %s",
+			len(fragment), delivery.Offset, key.sender)
+	}
+	if body == nil {
+		body = buffer.Get(b.messageBytes)
+		body.Bytes, b.partial[key] = body.Bytes[:0], body
+	}
+	body.Bytes = append(body.Bytes, fragment...)
+	if delivery.RemainingBytes > 0 {
+		return nil, nil
+	}
+	delete(b.partial, key)
+	return body, nil
 }
 
 // deliver takes ownership of body, also when it refuses it.
@@ -99,7 +134,10 @@ func (b *inbox) erase() {
 	for _, body := range b.bodies {
 		eraseBuffer(body)
 	}
-	b.empty, b.bodies = nil, nil
+	for _, body := range b.partial {
+		eraseBuffer(body)
+	}
+	b.empty, b.bodies, b.partial = nil, nil, nil
 }
 
 // eraseBuffer zeroes a buffer before it returns to its pool, so that no later user of the memory finds a pad in it.

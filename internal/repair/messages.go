@@ -32,6 +32,9 @@ type Delivery struct {
 	Kind Kind
 	// Position is, for KindPartialSum, the target's position in ascending order of share index.
 	Position int
+	// A message may be sent in consecutive fragments. Offset is the position of this body in it, and
+	// RemainingBytes the length of the fragments that follow.
+	Offset, RemainingBytes int
 }
 
 // JobReference names a prepared job.

@@ -33,8 +33,8 @@ type Options struct {
 	Store       *store.Store
 	Entropy     entropy.Source
 	Logger      *slog.Logger
-	// Budget paces the work. Nil means no limit.
-	Budget *Budget
+	// Throttle paces the work. Nil means no limit.
+	Throttle Throttle
 	// MemoryLimit limits the buffers of all jobs, in bytes. Further jobs get errcode.ErrOverloaded.
 	MemoryLimit int
 }
@@ -54,7 +54,7 @@ type Participant struct {
 func NewParticipant(options Options) *Participant {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
-	options.Budget = cmp.Or(options.Budget, &Budget{})
+	options.Throttle = cmp.Or[Throttle](options.Throttle, noThrottle{})
 	p := &Participant{options: options, attempts: map[JobID]*attempt{}}
 	PrepareEndpoint.Handle(options.Server, p.handlePrepare)
 	RunEndpoint.Handle(options.Server, p.handleRun)
@@ -79,11 +79,8 @@ func (p *Participant) handlePrepare(_ context.Context, peer *identity.Peer, job 
 		return nil, errcode.New(errcode.Exists, "repair job %s is already prepared", a.id)
 	}
 	limit := p.options.MemoryLimit
-	if len(p.attempts) > 0 {
-		limit = min(limit, p.options.Budget.getBacklogLimit())
-	}
 	if len(p.attempts) >= maxJobCount || a.reservedBytes > limit-p.reservedBytes {
-		return nil, errcode.New(errcode.Overloaded, "repair job needs %d bytes; %d jobs hold %d of the %d bytes that the budgets allow",
+		return nil, errcode.New(errcode.Overloaded, "repair job needs %d bytes; %d jobs hold %d of the %d bytes of memory_limit",
 			a.reservedBytes, len(p.attempts), p.reservedBytes, limit)
 	}
 	p.attempts[a.id] = a
@@ -172,5 +169,5 @@ func (p *Participant) handleDelivery(_ context.Context, request *transport.Reque
 	if err != nil {
 		return transport.Response{}, err
 	}
-	return transport.Response{}, a.inboxes[delivery.Kind].deliver(mailboxKey{request.Peer.Server, delivery.Position}, request.TakeBody())
+	return transport.Response{}, a.inboxes[delivery.Kind].deliverFragment(mailboxKey{request.Peer.Server, delivery.Position}, delivery, request.TakeBody())
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -25,8 +26,6 @@ const (
 	MaxJobBytes = 4 << 20
 	// MaxDealerCount is the largest number of dealers.
 	MaxDealerCount = 128
-	// MaxUrgency is the highest Plan.Urgency.
-	MaxUrgency = 4
 	// MaxJobDuration is the time from Prepare after which a participant abandons a job.
 	MaxJobDuration = 2 * time.Minute
 )
@@ -49,9 +48,6 @@ type Plan struct {
 	Dealers []topology.ServerID
 	// IsForwarded makes each processing node pass its sum to the next of Processors, and only the last to the targets.
 	IsForwarded bool
-	// Urgency, from 0 to MaxUrgency, counts the failures of earlier attempts. Each lets the job use three times as much of
-	// the participants' CPU budgets, so that a job ends between two failures however frequent they are.
-	Urgency int `cbor:",omitempty"`
 
 	// NewJob sets the fields below.
 	Nonce [16]byte
@@ -89,6 +85,8 @@ func (i *Item) getKeyBytes() int {
 // Job is a plan and the ranges that it rebuilds.
 type Job struct {
 	Plan Plan
+	// Priority goes to all participants, for their throttles.
+	Priority throttle.Priority
 	// Items goes to helpers and targets.
 	Items []Item `cbor:",omitempty"`
 	// Descriptors holds the descriptor of each item. It goes to targets.

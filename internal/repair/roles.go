@@ -8,17 +8,15 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/gf64"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // blindShares sends share + pad to the group's processing node.
 func (a *attempt) blindShares(ctx context.Context) error {
-	if err := a.admitStep(ctx, shareReading, 1, work{diskBytes: a.getJobBytes()}); err != nil {
-		return err
-	}
 	shares := buffer.Get(a.getJobBytes())
 	defer shares.Release()
-	if err := a.readShares(shares.Bytes); err != nil {
+	if err := a.pacer.runStep(ctx, throttle.Disk, len(shares.Bytes), func() error { return a.readShares(shares.Bytes) }); err != nil {
 		return err
 	}
 	pad, err := a.extractPad(ctx)
@@ -90,11 +88,10 @@ func (a *attempt) unblindShares(ctx context.Context, outcome *Outcome) error {
 	}
 	gf64.Add(shares.Bytes, aggregateSum[0])
 	a.inboxes[KindAggregate].erase()
-	if err := a.admitStep(ctx, shareWriting, 1, work{diskBytes: a.getJobBytes()}); err != nil {
-		return err
-	}
-	if err := a.storeShares(shares.Bytes); err != nil {
-		*outcome = Outcome{Failure: err.Error(), HasMismatch: errors.Is(err, errcode.ErrCorrupt)}
-	}
-	return nil
+	return a.pacer.runStep(ctx, throttle.Disk, len(shares.Bytes), func() error {
+		if err := a.storeShares(shares.Bytes); err != nil {
+			*outcome = Outcome{Failure: err.Error(), HasMismatch: errors.Is(err, errcode.ErrCorrupt)}
+		}
+		return nil
+	})
 }

@@ -47,7 +47,6 @@ func TestHelperRejectsForgedPlan(t *testing.T) {
 		{"dimension outside the configuration", "signed configuration", func(j *repair.Job) { j.Plan.Dimension = 3 }},
 		{"dimension below the share's", "has dimension 14", func(j *repair.Job) { reduceDimension(&j.Plan, config.ListDimensions()[1]) }},
 		{"key block under the data pad", "key bytes", func(j *repair.Job) { j.Plan.DataBytes += j.Plan.KeyBytes; j.Plan.KeyBytes = 0 }},
-		{"urgency above the limit", "urgency", func(j *repair.Job) { j.Plan.Urgency = repair.MaxUrgency + 1 }},
 		{"negative length", "key bytes", func(j *repair.Job) { j.Plan.DataBytes = -8 }},
 		{"oversized job", "key bytes", func(j *repair.Job) { j.Plan.DataBytes = repair.MaxJobBytes }},
 		{"items of another plan", "their hash", func(j *repair.Job) { j.Items[0].ID[0]++ }},

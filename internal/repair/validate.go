@@ -19,8 +19,6 @@ type validPlan struct {
 	// helpers, targets and receivers (their union) are in ascending order of share index.
 	helpers, targets, receivers []topology.ServerID
 	isLocal                     bool
-	// width is the result of GetWidth.
-	width float64
 	// padCount is the number of pads that one symbol from every dealer yields.
 	padCount int
 	// dealtBytes is the length of a dealer's message: padCount of these cover DataBytes.
@@ -36,11 +34,7 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if plan.Urgency < 0 || plan.Urgency > MaxUrgency {
-		return nil, newPlanError("urgency %d; expected 0 to %d", plan.Urgency, MaxUrgency)
-	}
 	valid := &validPlan{Plan: plan, code: code, isLocal: NewDealerRule(config, plan).IsLocal}
-	valid.width = GetWidth(config, valid.isLocal)
 	if err := valid.resolveIndexes(config); err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/tinmoor/coset/internal/netfault"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/scheduler"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/shareservice"
 	"github.com/tinmoor/coset/internal/store"
@@ -60,14 +61,14 @@ type Server struct {
 	Scheduler       *scheduler.Scheduler
 	Monitor         *membership.Monitor
 
-	config       config.Server
-	options      Options
-	bootID       uint64
-	startedAt    time.Time
-	scrubber     *maintenance.Scrubber
-	shares       *shareservice.Service
-	repairBudget *repair.Budget
-	space        spaceMonitor
+	config    config.Server
+	options   Options
+	bootID    uint64
+	startedAt time.Time
+	scrubber  *maintenance.Scrubber
+	shares    *shareservice.Service
+	throttle  *throttle.Throttle
+	space     spaceMonitor
 
 	// ctx ends at Close, or with the cause of a fatal failure.
 	ctx       context.Context
@@ -167,24 +168,19 @@ func (s *Server) startServices() (err error) {
 	})
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
 	s.measureSpace()
-	s.repairBudget = &repair.Budget{
-		MinCPUShare: s.config.RepairCPUShare, ReadUtilization: s.options.ReadUtilization,
-		MachineServerCount: s.Credentials.GetConfig().CountHostServers(s.Credentials.GetSelf().Server),
-		ClusterServerCount: s.Credentials.GetConfig().CountServers(),
-		NetworkRate:        int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
-	}
+	s.throttle = throttle.New(throttle.Options{NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate)})
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
 		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: s.space.isFull.Load, ClaimShares: collector.ClaimShares,
-		ObserveRequest: s.repairBudget.ObserveClientRequest,
+		ObserveRequest: s.throttle.ObserveClientRequest,
 	})
 	s.Participant = repair.NewParticipant(repair.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store,
-		Entropy: s.options.Entropy, Logger: logger, Budget: s.repairBudget, MemoryLimit: int(s.config.MemoryLimit),
+		Entropy: s.options.Entropy, Logger: logger, Throttle: s.throttle, MemoryLimit: int(s.config.MemoryLimit),
 	})
 	s.Scheduler = scheduler.New(scheduler.Options{
 		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger, GetGroupView: s.Monitor.GetView,
-		Budget: s.repairBudget, IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
+		IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
 	})
 
 	for _, run := range []func(context.Context){

@@ -93,7 +93,5 @@ func (s *Scheduler) probeEntries(ctx context.Context, servers []topology.ServerI
 }
 
 func (s *Scheduler) probeServers(ctx context.Context, servers []topology.ServerID, request *shareapi.ProbeRequest) *survey.Result {
-	admitCall := s.newCoordinator().AdmitCall
-	return survey.ProbeAdmittedServers(ctx, s.options.Client, s.options.Credentials.GetConfig(), servers, request, probeTimeout,
-		func(server topology.ServerID) { admitCall(ctx, server, len(request.Segments)) })
+	return survey.ProbeServers(ctx, s.options.Client, s.options.Credentials.GetConfig(), servers, request, probeTimeout)
 }

@@ -137,8 +137,6 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 		if err != nil {
 			return cmp.Or(jobs.Wait(), err)
 		}
-		// An ended context fails the job below.
-		_ = s.admitCost(jobContext, task, batch, repair.EstimateCost(s.options.Credentials.GetConfig(), job))
 		jobs.Go(func() error {
 			defer s.jobBytes.Release(weight)
 			err := s.runJob(jobContext, task, batch, ranges, job)

@@ -62,17 +62,17 @@ func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges, failure
 	s.mutex.Lock()
 	rotation := task.rotation
 	task.rotation++
-	urgency := min(failureCount+task.claimed.failureCount, repair.MaxUrgency)
+	retryLevel := failureCount + task.claimed.failureCount
 	s.mutex.Unlock()
-	return s.buildJob(task, batch, ranges, rotation, urgency)
+	return s.buildJob(task, batch, ranges, rotation, retryLevel)
 }
 
-func (s *Scheduler) buildJob(task *task, batch *batch, ranges *jobRanges, rotation, urgency int) (*repair.Job, error) {
+func (s *Scheduler) buildJob(task *task, batch *batch, ranges *jobRanges, rotation, retryLevel int) (*repair.Job, error) {
 	s.mutex.Lock()
 	variation := task.variation
 	s.mutex.Unlock()
 	config := s.options.Credentials.GetConfig()
-	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: s.options.IsForwarded, Urgency: urgency}
+	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: s.options.IsForwarded}
 	for index := range batch.targets.All() {
 		plan.Targets = append(plan.Targets, task.destination.GetServer(config, index))
 	}
@@ -85,6 +85,7 @@ func (s *Scheduler) buildJob(task *task, batch *batch, ranges *jobRanges, rotati
 	// A forwarded value ends its path in the targets' group, if that helps.
 	slices.Reverse(plan.Processors)
 	job := repair.NewJob(plan, ranges.items, ranges.descriptors)
+	job.Priority = getPriority(batch, retryLevel)
 	if job.Plan.DataBytes == 0 {
 		return job, nil
 	}

@@ -53,8 +53,6 @@ type Options struct {
 	Catalog      Catalog
 	Logger       *slog.Logger
 	GetGroupView func() membership.View
-	// Budget paces the start of jobs. Nil means no limit.
-	Budget *repair.Budget
 	// MemoryLimit is that of the participants, which the coordinator assumes to equal its own. Zero selects the default.
 	MemoryLimit int
 	// IsForwarded selects forwarded aggregation for global repairs. See "Aggregation" in docs/repair.md.
@@ -77,8 +75,6 @@ type Scheduler struct {
 	connectingCount atomic.Int32
 	// rateLimiter applies the operator's limit.
 	rateLimiter wait.Limiter
-	// localJobLimiter spaces the local jobs of all tasks, which have the same participants.
-	localJobLimiter wait.Limiter
 
 	// mutex guards the fields below and the mutable fields of every task.
 	mutex         sync.Mutex
@@ -95,7 +91,6 @@ type Scheduler struct {
 // New returns a Scheduler. The caller runs Run and passes it the catalog's replies with ObserveGroupUpdate.
 func New(options Options) *Scheduler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.Budget = cmp.Or(options.Budget, &repair.Budget{})
 	options.FullSurveyInterval = cmp.Or(options.FullSurveyInterval, defaultFullSurveyInterval)
 	self := options.Credentials.GetSelf()
 	maxRunningBytes := int64(max(cmp.Or(options.MemoryLimit, repair.DefaultMemoryLimit)/memoryPerJobByte, repair.MaxJobBytes))

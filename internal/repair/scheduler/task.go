@@ -8,7 +8,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -44,8 +43,6 @@ type task struct {
 	rotation int
 	// variation changes the helpers and dealers after a fingerprint mismatch.
 	variation uint64
-	// jobLimiter spaces the global jobs.
-	jobLimiter wait.Limiter
 }
 
 func (t *task) isMove() bool { return t.source.ID != t.destination.ID }

@@ -1,0 +1,95 @@
+package repair
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/repair/throttle"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// Throttle decides when a step may use a core, the disk or a link. It is all that the protocols know of pacing.
+type Throttle interface {
+	// AdmitWork returns when work may start.
+	AdmitWork(ctx context.Context, work throttle.Work) (throttle.Permit, error)
+}
+
+// noThrottle admits everything at once.
+type noThrottle struct{}
+
+func (noThrottle) AdmitWork(ctx context.Context, work throttle.Work) (throttle.Permit, error) {
+	return throttle.Permit{ByteCount: work.ByteCount, Finish: func(error) {}}, ctx.Err()
+}
+
+// pacer runs the steps of one job under a Throttle.
+type pacer struct {
+	throttle Throttle
+	client   *transport.Client
+	priority throttle.Priority
+	start    time.Time
+}
+
+func (p *Participant) newPacer(priority throttle.Priority) pacer {
+	return pacer{throttle: p.options.Throttle, client: p.options.Client, priority: priority, start: time.Now()}
+}
+
+func (p pacer) admitWork(ctx context.Context, kind throttle.Kind, peer topology.ServerID, byteCount int) (throttle.Permit, error) {
+	return p.throttle.AdmitWork(ctx, throttle.Work{Kind: kind, Peer: peer, ByteCount: byteCount, Priority: p.priority, JobStart: p.start})
+}
+
+// runStep runs step, which is of kind Compute or Disk and must not wait for a message, once the throttle admits it.
+func (p pacer) runStep(ctx context.Context, kind throttle.Kind, byteCount int, step func() error) error {
+	permit, err := p.admitWork(ctx, kind, topology.ServerID{}, byteCount)
+	if err == nil {
+		err = step()
+		permit.Finish(err)
+	}
+	return err
+}
+
+// openConnection returns once there is a connection to peer.
+func (p pacer) openConnection(ctx context.Context, peer topology.ServerID) error {
+	if p.client.GetLoad(peer).IsConnected {
+		return nil
+	}
+	permit, err := p.admitWork(ctx, throttle.Dial, peer, 0)
+	if err == nil {
+		err = p.client.Connect(ctx, peer, transport.Background)
+		permit.Finish(err)
+	}
+	return err
+}
+
+// sendFragments sends body to peer in consecutive fragments of the sizes that the throttle admits, each in the message that
+// newMessage returns, and waits until all have been accepted. The transport keeps their order.
+func (p pacer) sendFragments(ctx context.Context, peer topology.ServerID, body []byte,
+	newMessage func(offset int, fragment []byte) transport.Message) error {
+	if err := p.openConnection(ctx, peer); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// The transport borrows body until every call is done.
+	var pending sync.WaitGroup
+	for offset := 0; offset < len(body); {
+		permit, err := p.admitWork(ctx, throttle.Send, peer, len(body)-offset)
+		if err != nil {
+			cancel(err)
+			break
+		}
+		pending.Add(1)
+		p.client.Go(ctx, peer, &transport.Call{Request: newMessage(offset, body[offset:][:permit.ByteCount]), OnDone: func(call *transport.Call) {
+			defer pending.Done()
+			permit.Finish(call.Err)
+			call.Response.Body.Release()
+			if call.Err != nil {
+				cancel(call.Err)
+			}
+		}}, nil)
+		offset += permit.ByteCount
+	}
+	pending.Wait()
+	return context.Cause(ctx)
+}

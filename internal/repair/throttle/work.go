@@ -1,0 +1,50 @@
+package throttle
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// Kind is the resource that a step of background work uses.
+type Kind uint8
+
+// The kinds of Work.
+const (
+	// Compute uses only a core.
+	Compute Kind = iota
+	// Disk reads or writes Work.ByteCount bytes of the share store.
+	Disk
+	// Dial opens a connection to Work.Peer.
+	Dial
+	// Send sends up to Work.ByteCount bytes to Work.Peer on an open connection, and waits for the acknowledgement.
+	Send
+)
+
+// Priority describes a job to the throttle. It affects only the job's speed, so it is not part of the hashed plan.
+// The zero value is the lowest priority, which suits a scrub.
+type Priority struct {
+	_ struct{} `cbor:",toarray"`
+	// RankDeficit is the number by which the margin (rank - k) of the job's segments is below that of a complete segment.
+	RankDeficit int
+	// RetryLevel counts the failures of earlier attempts.
+	RetryLevel int
+}
+
+// Work is one step of a job. A step never waits for another step, because it holds its resource until it ends.
+type Work struct {
+	Kind      Kind
+	Peer      topology.ServerID
+	ByteCount int
+	Priority  Priority
+	// JobStart is the time at which this server accepted the job. Of two jobs with equal priority, the older goes first.
+	JobStart time.Time
+}
+
+// Permit allows one step.
+type Permit struct {
+	// ByteCount is the number of bytes that a Send may carry: at least 1, unless Work.ByteCount is 0.
+	ByteCount int
+	// Finish must be called once, with the step's result, as soon as the step has ended. It does not block.
+	Finish func(err error)
+}
