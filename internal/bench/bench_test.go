@@ -46,6 +46,26 @@ func (s *memoryStore) Get(_ context.Context, key string) (io.ReadCloser, error) 
 	return io.NopCloser(bytes.NewReader(content)), err
 }
 
+func (s *memoryStore) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	reader, err := s.Get(ctx, key)
+	content, _ := io.ReadAll(reader)
+	return io.NopCloser(io.NewSectionReader(bytes.NewReader(content), offset, length)), err
+}
+
+func TestRangeReadsAreVerified(t *testing.T) {
+	workload, store := newPopulatedWorkload(t, Dataset{ObjectCount: 3, MinSize: 5000, MaxSize: 40_000})
+	load := Load{ReadShare: 1, Concurrency: 4, OperationCount: 500, MinRangeSize: 10, MaxRangeSize: 1000}
+	result := runLoad(t, workload, load)
+	require.NoError(t, result.GetError())
+	const meanLogUniformSize = 215
+	require.InEpsilon(t, meanLogUniformSize*load.OperationCount, result.Reads.Bytes, 0.2)
+
+	store.alterRead = func(versions [][]byte) ([]byte, error) { return versions[0][1:], nil }
+	require.Equal(t, load.OperationCount, runLoad(t, workload, load).MismatchCount)
+	load.ReadShare = 0.5
+	require.ErrorIs(t, load.Validate(), errcode.ErrInvalid)
+}
+
 func newPopulatedWorkload(t *testing.T, dataset Dataset) (*Workload, *memoryStore) {
 	store := &memoryStore{versions: map[string][][]byte{}, readCounts: map[string]int{}}
 	workload, err := NewWorkload(dataset, store)

@@ -43,6 +43,12 @@ type Load struct {
 	ZipfExponent float64 `json:"zipf_exponent"`
 	// ColdScan makes reads visit every object once before any is read again, across runs.
 	ColdScan bool `json:"cold_scan"`
+	// MaxRangeSize, if positive, makes each read cover a range at a uniformly random offset. The logarithm of its size is
+	// uniform from MinRangeSize to MaxRangeSize. Such a load has no writes.
+	MinRangeSize int64 `json:"min_range_size,omitzero"`
+	MaxRangeSize int64 `json:"max_range_size,omitzero"`
+	// GetRateFactor, if set, returns a positive factor by which Rate is multiplied for the next arrival.
+	GetRateFactor func() float64 `json:"-"`
 	// Rate, if positive, starts operations in an open loop with Poisson arrivals, at this many per second.
 	// Latency then counts from the scheduled arrival.
 	Rate float64 `json:"rate"`
@@ -68,8 +74,14 @@ func (l Load) Validate() error {
 	if l.Rate > 0 {
 		minimumConcurrency = 0
 	}
+	minimumReadShare, minimumRangeSize := 0.0, int64(0)
+	if l.MaxRangeSize > 0 {
+		minimumReadShare, minimumRangeSize = 1, 1
+	}
 	return cmp.Or(
-		checkRange("read share", l.ReadShare, 0, 1),
+		checkRange("read share", l.ReadShare, minimumReadShare, 1),
+		checkRange("minimum range size", l.MinRangeSize, minimumRangeSize, l.MaxRangeSize),
+		checkRange("maximum range size", l.MaxRangeSize, 0, MaxObjectSize),
 		checkRange("Zipf exponent", l.ZipfExponent, 0, 10),
 		checkRange("rate", l.Rate, 0, MaxRate),
 		checkRange("concurrency", l.Concurrency, minimumConcurrency, MaxConcurrency),

@@ -21,6 +21,9 @@ type operation struct {
 	object int
 	isRead bool
 	store  Store
+	// rangeSize is 0 for a whole object. rangePosition, from 0 to 1, selects the offset.
+	rangeSize     int64
+	rangePosition float64
 }
 
 // newSelector returns the seeded sequence of a run's operations.
@@ -44,7 +47,12 @@ func (w *Workload) newSelector(load Load) func(sequence int) operation {
 			object = scanOrder[w.scanCount%len(scanOrder)]
 			w.scanCount++
 		}
-		return operation{object: object, isRead: isRead}
+		next := operation{object: object, isRead: isRead}
+		if load.MaxRangeSize > 0 {
+			next.rangeSize = int64(float64(load.MinRangeSize) * math.Pow(float64(load.MaxRangeSize)/float64(load.MinRangeSize), random.Float64()))
+			next.rangePosition = random.Float64()
+		}
+		return next
 	}
 }
 
@@ -107,12 +115,19 @@ func (r *run) runClosedLoop(ctx context.Context) {
 	workers.Wait()
 }
 
+func (r *run) getRate() float64 {
+	if r.load.GetRateFactor == nil {
+		return r.load.Rate
+	}
+	return r.load.Rate * r.load.GetRateFactor()
+}
+
 func (r *run) runOpenLoop(ctx context.Context) {
 	var operations sync.WaitGroup
 	defer operations.Wait()
 	var outstandingCount atomic.Int32
 	random := rand.New(rand.NewPCG(^r.workload.dataset.Seed, r.workload.runCount))
-	for arrivalSeconds := 0.0; ; arrivalSeconds += random.ExpFloat64() / r.load.Rate {
+	for arrivalSeconds := 0.0; ; arrivalSeconds += random.ExpFloat64() / r.getRate() {
 		startTime := r.result.StartTime.Add(time.Duration(min(arrivalSeconds*float64(time.Second), 1<<62)))
 		next, isAvailable := r.takeOperation(ctx, startTime)
 		if !isAvailable {
@@ -138,9 +153,12 @@ func (r *run) performOperation(ctx context.Context, next operation, startTime ti
 	ctx = context.WithoutCancel(ctx)
 	sample := Sample{IsRead: next.isRead}
 	var err error
-	if next.isRead {
+	switch {
+	case next.rangeSize > 0:
+		err = r.workload.readRange(ctx, next, &sample, startTime)
+	case next.isRead:
 		err = r.workload.readObject(ctx, next.store, next.object, &sample, startTime)
-	} else {
+	default:
 		err = r.workload.writeObject(ctx, next.store, next.object, &sample)
 	}
 	r.recordSample(sample, next, startTime, err)

@@ -15,6 +15,8 @@ type Store interface {
 	Put(ctx context.Context, key string, data *io.SectionReader) error
 	// Get returns an error that matches fs.ErrNotExist if the key does not exist.
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
+	// GetRange is Get for length bytes at offset.
+	GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
 }
 
 // CosetStore is a Store for one bucket of a Coset cluster.
@@ -31,7 +33,15 @@ func (s CosetStore) Put(ctx context.Context, key string, data *io.SectionReader)
 
 // Get implements Store.
 func (s CosetStore) Get(ctx context.Context, key string) (io.ReadCloser, error) {
-	reader, err := s.Client.Get(ctx, s.Bucket, key)
+	return convertReader(s.Client.Get(ctx, s.Bucket, key))
+}
+
+// GetRange implements Store.
+func (s CosetStore) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	return convertReader(s.Client.GetRange(ctx, s.Bucket, key, offset, length))
+}
+
+func convertReader(reader *coset.Reader, err error) (io.ReadCloser, error) {
 	if errors.Is(err, coset.ErrNotFound) {
 		return nil, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
 	}

@@ -38,7 +38,7 @@ type benchReport struct {
 
 func newBenchCommand(flags *sharedFlags) *cobra.Command {
 	var report benchReport
-	var sizeRange string
+	var objectSizes, rangeSizes string
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Generate load, verify every byte and report latency and throughput",
@@ -48,12 +48,12 @@ with the latency of --timeout. The last line of the output is JSON. The objects 
 		Example: "  coset bench --objects 5000 --size 1KB-40KB --rate 266 --zipf 1 --duration 30s",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			minimum, maximum, isRange := strings.Cut(sizeRange, "-")
-			if !isRange {
-				maximum = minimum
+			if err := cmp.Or(parseSizeRange("size", objectSizes, &report.Dataset.MinSize, &report.Dataset.MaxSize),
+				parseSizeRange("range-size", rangeSizes, &report.Load.MinRangeSize, &report.Load.MaxRangeSize)); err != nil {
+				return err
 			}
-			if err := cmp.Or((*config.ByteSize)(&report.Dataset.MinSize).Set(minimum), (*config.ByteSize)(&report.Dataset.MaxSize).Set(maximum)); err != nil {
-				return errcode.New(errcode.Invalid, "--size: %v", err)
+			if report.Load.MaxRangeSize > 0 && !command.Flags().Changed("read-share") {
+				report.Load.ReadShare = 1
 			}
 			if report.ClientCount < 1 || report.ClientCount > maxBenchClientCount {
 				return errcode.New(errcode.Invalid, "--clients is %d; expected 1 to %d", report.ClientCount, maxBenchClientCount)
@@ -70,7 +70,8 @@ with the latency of --timeout. The last line of the output is JSON. The objects 
 	options.StringVar(&report.Bucket, "bucket", "genomes", "bucket `NAME`")
 	options.StringVar(&report.Dataset.Prefix, "prefix", "", "`PREFIX` of the keys (default bench/RANDOM/)")
 	options.IntVar(&report.Dataset.ObjectCount, "objects", 1000, "number of objects")
-	options.StringVar(&sizeRange, "size", "4KB", "object `SIZE`, or a range such as 1KB-40KB")
+	options.StringVar(&objectSizes, "size", "4KB", "object `SIZE`, or a range such as 1KB-40KB")
+	options.StringVar(&rangeSizes, "range-size", "0", "only read, in ranges of this `SIZE`, or of log-uniform sizes such as 4KB-1MiB")
 	options.Uint64Var(&report.Dataset.Seed, "seed", 1, "seed of the contents, sizes, keys and arrivals")
 	options.Float64Var(&report.Load.ReadShare, "read-share", 0.87, "fraction of operations that are reads")
 	options.Float64Var(&report.Load.ZipfExponent, "zipf", 1, "Zipf exponent of key popularity; 0 is uniform")
@@ -84,6 +85,17 @@ with the latency of --timeout. The last line of the output is JSON. The objects 
 	options.StringVar(&report.samplesPath, "samples", "", "write each operation's start time and latency to this CSV `FILE`")
 	command.MarkFlagsMutuallyExclusive("clients", "client-configs")
 	return command
+}
+
+func parseSizeRange(flagName, text string, minSize, maxSize *int64) error {
+	minimum, maximum, isRange := strings.Cut(text, "-")
+	if !isRange {
+		maximum = minimum
+	}
+	if err := cmp.Or((*config.ByteSize)(minSize).Set(minimum), (*config.ByteSize)(maxSize).Set(maximum)); err != nil {
+		return errcode.New(errcode.Invalid, "--%s: %v", flagName, err)
+	}
+	return nil
 }
 
 func runBench(ctx context.Context, flags *sharedFlags, report *benchReport, output io.Writer) error {

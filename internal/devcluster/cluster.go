@@ -12,8 +12,10 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -68,6 +70,8 @@ type Options struct {
 	Timing topology.Timing
 	// ServerSettings are added to every server.toml.
 	ServerSettings map[string]any
+	// ZoneHosts, if set, holds the host address of each zone's servers; see Cluster.EnterZone.
+	ZoneHosts []string
 }
 
 // Cluster is a cluster's directory. It has no other state, so any number of
@@ -75,6 +79,8 @@ type Options struct {
 type Cluster struct {
 	directory  string
 	executable string
+	// EnterZone, if set, must call start in the network namespace of zone.
+	EnterZone func(zone int, start func() error) error
 }
 
 // Open returns the cluster in directory, or errcode.ErrConfig if there is none.
@@ -170,6 +176,9 @@ func planServers(options Options) ([]provision.ServerEntry, error) {
 			ID:      topology.ServerID{Group: topology.GroupID(group), Slot: uint8(index % shape.GroupSize)},
 			Zone:    group % shape.ZoneCount,
 			Address: formatAddress(basePort + index),
+		}
+		if options.ZoneHosts != nil {
+			servers[index].Address = net.JoinHostPort(options.ZoneHosts[servers[index].Zone], strconv.Itoa(basePort+index))
 		}
 		if options.MetricsBasePort != 0 {
 			servers[index].MetricsAddress = formatAddress(options.MetricsBasePort + index)

@@ -60,7 +60,13 @@ func (c *Cluster) Start(ctx context.Context, targets ...string) error {
 			processorCount = maxProcessors
 		}
 		group.Go(func() error {
-			return c.startServer(ctx, server, min(processorCount, maxProcessors, runtime.GOMAXPROCS(0)))
+			start := func() error {
+				return c.startServer(ctx, server, min(processorCount, maxProcessors, runtime.GOMAXPROCS(0)))
+			}
+			if c.EnterZone != nil {
+				return c.EnterZone(signed.FindGroup(server.Group).Zone, start)
+			}
+			return start()
 		})
 	}
 	if err := group.Wait(); err != nil || !isNew {

@@ -23,6 +23,7 @@ import (
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+	"github.com/tinmoor/coset/test/benchmark/s3client"
 )
 
 const gatewayName = "Coset gateway"
@@ -30,7 +31,7 @@ const gatewayName = "Coset gateway"
 // s3Gateway is a running `coset gateway` without caches, so that every read reaches the servers.
 type s3Gateway struct {
 	*gatewaytest.Process
-	service    *s3Service
+	service    *s3client.Service
 	metricsURL string
 }
 
@@ -45,10 +46,10 @@ func (c *cosetCluster) startGateway() (*s3Gateway, error) {
 		return nil, err
 	}
 	c.environment.addCleanup(func() error { process.Kill(); return nil })
-	return &s3Gateway{process, &s3Service{
-		addresses: []string{strings.TrimPrefix(process.URL, "http://")},
-		accessKey: process.Credentials.AccessKey, secretKey: process.Credentials.SecretKey,
-		processIDs: append(c.listProcessIDs(), process.PID),
+	return &s3Gateway{process, &s3client.Service{
+		Addresses: []string{strings.TrimPrefix(process.URL, "http://")},
+		AccessKey: process.Credentials.AccessKey, SecretKey: process.Credentials.SecretKey,
+		ProcessIDs: append(c.listProcessIDs(), process.PID),
 	}, "http://" + metricsAddress + "/metrics"}, nil
 }
 
@@ -115,8 +116,8 @@ func measureGatewayParts(ctx context.Context, e *environment) error {
 			break
 		}
 		for _, system := range contenders {
-			store := system.stores[0].(*s3Store)
-			store.partSize, store.partCount = shape.partMebibytes<<20, shape.partCount
+			store := system.stores[0].(*s3client.Store)
+			store.PartSize, store.PartCount = shape.partMebibytes<<20, shape.partCount
 		}
 		err = e.compareTransfers(ctx, fmt.Sprintf("1 GB in parts of %d MiB, %d at a time", shape.partMebibytes, shape.partCount), contenders, 1, gigabyte)
 	}

@@ -70,7 +70,7 @@ func (e *environment) readOnManyConnections(ctx context.Context, gateway *s3Gate
 	var group errgroup.Group
 	start := make(chan struct{})
 	for range openConnectionCount {
-		connection, err := net.Dial("tcp", gateway.service.addresses[0])
+		connection, err := net.Dial("tcp", gateway.service.Addresses[0])
 		if err != nil {
 			close(start)
 			return err

@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/wait"
+	"github.com/tinmoor/coset/test/benchmark/s3client"
 )
 
 const (
@@ -45,7 +46,7 @@ func (f *rangeFile) readRange(ctx context.Context, system contender, isOpenEnded
 		return 0, err
 	}
 	startTime := time.Now()
-	body, _, _, err := system.stores[0].(*s3Store).selectClient().GetObject(ctx, devcluster.Bucket, f.key, options)
+	body, _, _, err := system.stores[0].(*s3client.Store).SelectClient().GetObject(ctx, devcluster.Bucket, f.key, options)
 	if err != nil {
 		return 0, err
 	}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/wait"
+	"github.com/tinmoor/coset/test/benchmark/s3client"
 )
 
 const (
@@ -34,7 +35,7 @@ const (
 )
 
 // startMinIO starts 16 processes with 9 data and 7 parity shards. It returns nil if there is no MinIO binary.
-func (e *environment) startMinIO(ctx context.Context) (*s3Service, error) {
+func (e *environment) startMinIO(ctx context.Context) (*s3client.Service, error) {
 	if e.minioExecutable == "" {
 		return nil, nil
 	}
@@ -46,42 +47,42 @@ func (e *environment) startMinIO(ctx context.Context) (*s3Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	service := &s3Service{accessKey: "benchmark", secretKey: rand.Text(), encryption: encrypt.NewSSE()}
-	if service.tlsConfig, err = writeLoopbackCertificate(directory); err != nil {
+	service := &s3client.Service{AccessKey: "benchmark", SecretKey: rand.Text(), Encryption: encrypt.NewSSE()}
+	if service.TLSConfig, err = writeLoopbackCertificate(directory); err != nil {
 		return nil, err
 	}
 	var drives []string
 	for index := range minioProcessCount {
-		service.addresses = append(service.addresses, fmt.Sprintf("127.0.0.1:%d", basePort+index))
-		drives = append(drives, fmt.Sprintf("https://%s%s/drive%d", service.addresses[index], directory, index))
+		service.Addresses = append(service.Addresses, fmt.Sprintf("127.0.0.1:%d", basePort+index))
+		drives = append(drives, fmt.Sprintf("https://%s%s/drive%d", service.Addresses[index], directory, index))
 	}
 	masterKey := base64.StdEncoding.EncodeToString([]byte(rand.Text() + rand.Text())[:32])
-	for _, address := range service.addresses {
+	for _, address := range service.Addresses {
 		command := exec.Command(e.minioExecutable, append([]string{"server", "--quiet", "--certs-dir", directory, "--address", address}, drives...)...)
 		command.Env = append(strings.Fields(`MINIO_CI_CD=on MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CALLHOME_ENABLE=off
 			MINIO_STORAGE_CLASS_STANDARD=EC:7 AWS_EC2_METADATA_DISABLED=true`),
 			"HOME="+directory, "_MINIO_SERVER_LOCAL="+address, "MINIO_KMS_SECRET_KEY=benchmark:"+masterKey,
-			"MINIO_ROOT_USER="+service.accessKey, "MINIO_ROOT_PASSWORD="+service.secretKey)
+			"MINIO_ROOT_USER="+service.AccessKey, "MINIO_ROOT_PASSWORD="+service.SecretKey)
 		if err := e.startProcess(command); err != nil {
 			return nil, err
 		}
-		service.processIDs = append(service.processIDs, command.Process.Pid)
+		service.ProcessIDs = append(service.ProcessIDs, command.Process.Pid)
 	}
 	if err := waitForMinIO(ctx, service); err != nil {
 		return nil, err
 	}
-	store, err := service.newStore(1)
+	store, err := service.NewStore(1)
 	if err != nil {
 		return nil, err
 	}
-	return service, store.clients[0].MakeBucket(ctx, devcluster.Bucket, minio.MakeBucketOptions{})
+	return service, store.SelectClient().MakeBucket(ctx, devcluster.Bucket, minio.MakeBucketOptions{})
 }
 
-func waitForMinIO(ctx context.Context, service *s3Service) error {
+func waitForMinIO(ctx context.Context, service *s3client.Service) error {
 	ctx, cancel := context.WithTimeout(ctx, minioStartTimeout)
 	defer cancel()
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: service.tlsConfig, DisableKeepAlives: true}, Timeout: 5 * time.Second}
-	for _, address := range service.addresses {
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: service.TLSConfig, DisableKeepAlives: true}, Timeout: 5 * time.Second}
+	for _, address := range service.Addresses {
 		for {
 			response, err := client.Get("https://" + address + "/minio/health/cluster")
 			if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/test/benchmark/s3client"
 )
 
 // measureContentCost records the CPU time that this program takes to generate and to verify contents on clientCount
@@ -69,7 +70,7 @@ func (e *environment) measureStreamLimit(ctx context.Context, name string) error
 		_, _ = response.Write(data)
 	}))
 	defer server.Close()
-	service := &s3Service{addresses: []string{server.Listener.Addr().String()}, accessKey: "unused", secretKey: "unused"}
+	service := &s3client.Service{Addresses: []string{server.Listener.Addr().String()}, AccessKey: "unused", SecretKey: "unused"}
 	contenders, err := listS3Contenders("HTTP alone", service, 1, 1)
 	for count := 0; count < e.repeatCount && err == nil; count++ {
 		system := contenders[0]

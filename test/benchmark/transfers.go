@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/test/benchmark/s3client"
 )
 
 const (
@@ -31,7 +32,7 @@ type contender struct {
 }
 
 // listContenders returns Coset's library, and MinIO with each of partCounts.
-func listContenders(ctx context.Context, cluster *cosetCluster, service *s3Service, clientCount int, partCounts ...int) ([]contender, error) {
+func listContenders(ctx context.Context, cluster *cosetCluster, service *s3client.Service, clientCount int, partCounts ...int) ([]contender, error) {
 	stores, err := cluster.openStores(ctx, clientCount)
 	if err != nil {
 		return nil, err
@@ -41,17 +42,17 @@ func listContenders(ctx context.Context, cluster *cosetCluster, service *s3Servi
 }
 
 // listS3Contenders returns one contender for each of partCounts, or none for a nil service.
-func listS3Contenders(name string, service *s3Service, clientCount int, partCounts ...int) (contenders []contender, err error) {
+func listS3Contenders(name string, service *s3client.Service, clientCount int, partCounts ...int) (contenders []contender, err error) {
 	if service == nil {
 		return nil, nil
 	}
 	for _, partCount := range partCounts {
-		added := contender{name: name, processIDs: service.processIDs}
+		added := contender{name: name, processIDs: service.ProcessIDs}
 		if partCount > 1 {
 			added.name = fmt.Sprintf("%s, %d parts", name, partCount)
 		}
 		for range clientCount {
-			store, err := service.newStore(partCount)
+			store, err := service.NewStore(partCount)
 			if err != nil {
 				return nil, err
 			}
@@ -62,7 +63,7 @@ func listS3Contenders(name string, service *s3Service, clientCount int, partCoun
 	return contenders, nil
 }
 
-func (e *environment) startBoth(ctx context.Context) (*cosetCluster, *s3Service, error) {
+func (e *environment) startBoth(ctx context.Context) (*cosetCluster, *s3client.Service, error) {
 	cluster, err := e.startCoset(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -88,8 +89,8 @@ func (e *environment) measureTransfer(name string, system contender, size int64,
 
 // downloadObject writes an object of a known size to output, in parallel ranges if the store is set up for that.
 func downloadObject(ctx context.Context, store bench.Store, key string, size int64, output io.WriterAt) error {
-	if parallel, isS3 := store.(*s3Store); isS3 && parallel.partCount > 1 {
-		return parallel.download(ctx, key, size, output)
+	if parallel, isS3 := store.(*s3client.Store); isS3 && parallel.PartCount > 1 {
+		return parallel.Download(ctx, key, size, output)
 	}
 	reader, err := store.Get(ctx, key)
 	if err != nil {
@@ -98,7 +99,7 @@ func downloadObject(ctx context.Context, store bench.Store, key string, size int
 	if parallel, isCoset := reader.(*coset.Reader); isCoset {
 		return errors.Join(parallel.WriteToAt(output), parallel.Close())
 	}
-	return copyAndClose(io.NewOffsetWriter(output, 0), reader)
+	return s3client.CopyAndClose(io.NewOffsetWriter(output, 0), reader)
 }
 
 // rangeChecker verifies ranges that arrive in any order.

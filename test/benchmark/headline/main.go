@@ -29,6 +29,9 @@ type options struct {
 	rate, readShare                        float64
 	gracePeriod, healthyDuration           time.Duration
 	isDirect                               bool
+	usesGateways, readsRanges              bool
+	links                                  linkOptions
+	timeout                                time.Duration
 	scenarioNames                          []string
 }
 
@@ -50,10 +53,20 @@ func parseOptions() (*options, error) {
 	flag.DurationVar(&o.gracePeriod, "grace-period", 5*time.Second, "time from the detection of a loss to the start of its rebuild")
 	flag.DurationVar(&o.healthyDuration, "healthy-duration", 20*time.Second, "length of the measurement before the loss")
 	flag.BoolVar(&o.isDirect, "direct", false, "use direct aggregation")
+	flag.BoolVar(&o.usesGateways, "gateways", false, "send the load through one S3 gateway per zone; -link-rate implies it")
+	flag.BoolVar(&o.readsRanges, "ranges", false, "only read, in ranges of 4 KB to 1 MiB; -link-rate implies it")
+	flag.DurationVar(&o.timeout, "timeout", 10*time.Minute, "limit of every wait for the cluster to reach a state")
+	flag.Float64Var(&o.links.megabitsPerSecond, "link-rate", 0, "Mbit/s of each zone's link in each direction; needs ip and tc (default: loopback)")
+	flag.DurationVar(&o.links.queueDuration, "link-queue", 100*time.Millisecond, "length of a link's queue")
+	flag.Float64Var(&o.links.readerShare, "link-load", 0.1, "fraction of each link that the readers use, in place of -rate")
+	flag.StringVar(&o.links.congestionControl, "congestion-control", "cubic", "TCP congestion control on the links")
 	known := strings.Join(slices.Sorted(maps.Keys(scenarios)), ", ")
 	names := flag.String("scenarios", "zipf", "comma-separated list of "+known)
 	flag.Parse()
 	o.dataset.MinSize, o.dataset.MaxSize, o.scenarioNames = int64(minSize), int64(maxSize), strings.Split(*names, ",")
+	if o.links.isLimited() {
+		o.usesGateways, o.readsRanges, o.rate = true, true, o.links.getReadRate()
+	}
 	for _, name := range o.scenarioNames {
 		if _, isKnown := scenarios[name]; !isKnown {
 			return nil, fmt.Errorf("scenario %q is not one of %s", name, known)
@@ -76,6 +89,9 @@ func runScenarios() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	if options.links.isLimited() && !isInOwnNetwork() {
+		return runInOwnNetwork(ctx)
+	}
 	var failures []error
 	for _, name := range options.scenarioNames {
 		if err := runOnNewCluster(ctx, *options, name); err != nil {

@@ -7,6 +7,9 @@ import (
 	"github.com/tinmoor/coset/internal/bench"
 )
 
+// worstPeriodDuration is the length of the part of the window that WorstReadP99Ratio covers.
+const worstPeriodDuration = 20 * time.Second
+
 // report holds the figures of one scenario. The window lasts from the loss to full redundancy.
 type report struct {
 	Scenario    string        `json:"scenario"`
@@ -23,6 +26,10 @@ type report struct {
 	ReadP99Series []float64 `json:"read_p99_series,omitempty"`
 
 	ReadP99Ratio float64 `json:"read_p99_ratio,omitzero"`
+	// WorstReadP99Ratio is the highest ratio of any 20 s of the window. HealthyWorstRatio is the same for the healthy
+	// period, and so the part that is due to chance.
+	WorstReadP99Ratio float64 `json:"worst_read_p99_ratio,omitzero"`
+	HealthyWorstRatio float64 `json:"healthy_worst_ratio,omitzero"`
 	// RebuildReadP99Ratio covers only the part of the window after the grace period.
 	RebuildReadP99Ratio float64 `json:"rebuild_read_p99_ratio,omitzero"`
 	FirstByteP99Ratio   float64 `json:"first_byte_p99_ratio,omitzero"`
@@ -36,6 +43,8 @@ type report struct {
 	RebuiltBytes        int64   `json:"rebuilt_bytes"`
 	// RepairCPUSeconds is the servers' CPU time in the window, less that of an equally long healthy period.
 	RepairCPUSeconds float64 `json:"repair_cpu_seconds"`
+
+	Links *linkReport `json:"links,omitempty"`
 
 	// failure is set if an operation failed or returned wrong bytes.
 	failure error
@@ -53,15 +62,27 @@ func (r *report) addLatencies(result *bench.Result, trial *trial) {
 		return
 	}
 	loss := trial.lostAt.Sub(result.StartTime)
-	healthy, window := result.SummarizeWindow(max(warmUpDuration, loss-trial.healthyDuration), loss), result.SummarizeWindow(loss, loss+trial.timeline.end)
+	healthyStart, windowStart, end := max(warmUpDuration, loss-trial.healthyDuration), loss+trial.timeline.doubledAt, loss+trial.timeline.end
+	healthy, window := result.SummarizeWindow(healthyStart, loss), result.SummarizeWindow(windowStart, end)
 	r.HealthyLoad, r.WindowLoad = &healthy, &window
 	for start := loss; start < loss+trial.timeline.end; start += time.Second {
 		r.ReadP99Series = append(r.ReadP99Series, result.SummarizeWindow(start, start+time.Second).Reads.Latency.P99)
 	}
-	r.ReadP99Ratio = window.Reads.Latency.P99 / healthy.Reads.Latency.P99
-	r.RebuildReadP99Ratio = result.SummarizeWindow(loss+trial.timeline.start, loss+trial.timeline.end).Reads.Latency.P99 / healthy.Reads.Latency.P99
+	addedDelay := trial.network.getMissingRoundTrip().Seconds() * 1000
+	getRatio := func(p99 float64) float64 { return (p99 + addedDelay) / (healthy.Reads.Latency.P99 + addedDelay) }
+	r.ReadP99Ratio = getRatio(window.Reads.Latency.P99)
+	r.RebuildReadP99Ratio = getRatio(result.SummarizeWindow(max(windowStart, loss+trial.timeline.start), end).Reads.Latency.P99)
+	r.WorstReadP99Ratio = getRatio(findWorstReadP99(result, windowStart, end))
+	r.HealthyWorstRatio = getRatio(findWorstReadP99(result, healthyStart, loss))
 	r.FirstByteP99Ratio = window.Reads.FirstByte.P99 / healthy.Reads.FirstByte.P99
 	r.FailureCount, r.failure = result.Reads.FailureCount+result.Writes.FailureCount, result.GetError()
+}
+
+func findWorstReadP99(result *bench.Result, start, end time.Duration) (worst float64) {
+	for last := min(start+worstPeriodDuration, end); last <= end; last += time.Second {
+		worst = max(worst, result.SummarizeWindow(max(start, last-worstPeriodDuration), last).Reads.Latency.P99)
+	}
+	return worst
 }
 
 func (r *report) formatSummary() string {
@@ -73,15 +94,20 @@ func (r *report) formatSummary() string {
 		r.RepairCPUSeconds/rebuiltBytes*1e9, r.CrashCount, r.ProcessorCrashCount,
 		float64(r.Window.RepairBytes)/rebuiltBytes, float64(r.Window.CrossGroupBytes)/rebuiltBytes, r.Window.HelperCount, r.Window.BusiestHelperRatio,
 		r.Healthy.CPUSeconds/serverSeconds*float64(time.Second/time.Millisecond), float64(r.Healthy.WrittenBytes)/serverSeconds)
+	if r.Links != nil {
+		summary += r.Links.formatSummary()
+	}
 	if r.WindowLoad == nil {
 		return summary
 	}
 	healthy, window := r.HealthyLoad, r.WindowLoad
 	return summary + fmt.Sprintf("\n  at %.0f files/s: read p50 %.2f -> %.2f ms, p99 %.2f -> %.2f ms (%.2f times; %.2f in the rebuild alone), max %.0f -> %.0f ms\n"+
+		"  in the worst 20 s %.2f times (%.2f in the healthy period)\n"+
 		"  first-byte p99 %.2f -> %.2f ms (%.2f times); write p99 %.1f -> %.1f ms; %d failures\n"+
 		"  the hypervisor withheld %.2f -> %.2f cores\n  read p99 by second of the window: %.0f",
 		r.Rate, healthy.Reads.Latency.P50, window.Reads.Latency.P50, healthy.Reads.Latency.P99, window.Reads.Latency.P99, r.ReadP99Ratio, r.RebuildReadP99Ratio,
-		healthy.Reads.Latency.Max, window.Reads.Latency.Max, healthy.Reads.FirstByte.P99, window.Reads.FirstByte.P99, r.FirstByteP99Ratio,
+		healthy.Reads.Latency.Max, window.Reads.Latency.Max, r.WorstReadP99Ratio, r.HealthyWorstRatio,
+		healthy.Reads.FirstByte.P99, window.Reads.FirstByte.P99, r.FirstByteP99Ratio,
 		healthy.Writes.Latency.P99, window.Writes.Latency.P99, r.FailureCount,
 		r.Healthy.StealSeconds/r.Healthy.Seconds, r.Window.StealSeconds/r.Window.Seconds, r.ReadP99Series)
 }

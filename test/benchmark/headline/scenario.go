@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/bench"
@@ -17,7 +18,10 @@ import (
 )
 
 const (
-	zipfExponent = 0.99
+	zipfExponent               = 0.99
+	minRangeSize, maxRangeSize = 4000, 1 << 20
+	// lateReturnDelay is the time from the start of the moves to the return of their group.
+	lateReturnDelay = 5 * time.Second
 	// warmUpDuration of load precedes the healthy period, which the aftermath of the initial writes would otherwise slow.
 	warmUpDuration = 8 * time.Second
 	// saturationDuration is the length of the closed loop that measures the highest rate.
@@ -37,10 +41,14 @@ type scenario struct {
 	isFrozen bool
 	// isInPlace returns the group at once with empty disks, so that nothing moves. It always applies to a zone with one group.
 	isInPlace bool
+	// returnsLate returns the group with empty disks as well, once its moves have begun.
+	returnsLate bool
 	// killsProcessors kills and restarts a processing node every second of the rebuild.
 	killsProcessors bool
 
 	isIdle, isColdScan bool
+	// doublesLoad halves the rate from the loss until half of the group is rebuilt. The window is the time after that.
+	doublesLoad bool
 	// saturationShare, if not zero, sets the rate to this fraction of the measured highest rate.
 	saturationShare float64
 }
@@ -53,6 +61,8 @@ var scenarios = map[string]scenario{
 	"frozen":      {losesGroup: true, serverCount: 2, isFrozen: true},
 	"crashes":     {losesGroup: true, serverCount: 2, killsProcessors: true},
 	"in-place":    {losesGroup: true, serverCount: 2, isInPlace: true},
+	"late-return": {losesGroup: true, serverCount: 2, returnsLate: true},
+	"doubling":    {losesGroup: true, serverCount: 2, doublesLoad: true},
 	"idle-group":  {losesGroup: true, isIdle: true},
 	"idle-server": {serverCount: 1, isIdle: true},
 }
@@ -61,16 +71,20 @@ var scenarios = map[string]scenario{
 type trial struct {
 	*testbed
 	scenario
-	group    topology.GroupID
-	servers  []topology.ServerID
-	lostAt   time.Time
-	timeline timeline
+	group        topology.GroupID
+	servers      []topology.ServerID
+	lostAt       time.Time
+	timeline     timeline
+	isLoadHalved atomic.Bool
 	// processorCrashCount counts those of crashCount that ended a job of a processing node.
 	crashCount, processorCrashCount int
 }
 
 func (t *testbed) runScenario(ctx context.Context, name string) (*report, error) {
 	trial := &trial{testbed: t, scenario: scenarios[name]}
+	if trial.isIdle && t.network != nil {
+		t.healthyDuration = 0
+	}
 	load, err := trial.selectLoad(ctx)
 	if err != nil {
 		return nil, err
@@ -107,6 +121,15 @@ func (t *trial) selectLoad(ctx context.Context) (bench.Load, error) {
 	load := bench.Load{ReadShare: t.readShare, ZipfExponent: zipfExponent, ColdScan: t.isColdScan, Rate: t.rate}
 	if t.isIdle {
 		return bench.Load{}, nil
+	}
+	if t.readsRanges {
+		load.ReadShare, load.MinRangeSize, load.MaxRangeSize = 1, minRangeSize, maxRangeSize
+	}
+	load.GetRateFactor = func() float64 {
+		if t.isLoadHalved.Load() {
+			return 0.5
+		}
+		return 1
 	}
 	if t.saturationShare == 0 {
 		return load, nil
@@ -155,7 +178,11 @@ func (t *trial) measureLoss(ctx context.Context, report *report) error {
 	for _, server := range t.servers {
 		repairingGroups[server.Group] = true
 	}
-	report.Healthy, report.Window = computeConsumption(start, before, nil), computeConsumption(before, t.readUsage(ctx), repairingGroups)
+	after := t.readUsage(ctx)
+	report.Healthy, report.Window = computeConsumption(start, before, nil), computeConsumption(before, after, repairingGroups)
+	if t.network != nil {
+		report.Links = t.computeLinkReport(start, before, after)
+	}
 	report.addRebuild(t)
 	return nil
 }
@@ -192,6 +219,7 @@ func (t *trial) injectLoss(ctx context.Context) error {
 	}
 	log.Printf("killing %v", targets)
 	t.lostAt = time.Now()
+	t.isLoadHalved.Store(t.doublesLoad)
 	if t.isFrozen {
 		log.Printf("freezing %s", t.group)
 		if err := t.cluster.Pause(ctx, t.group.String()); err != nil {
@@ -206,6 +234,9 @@ func (t *trial) replaceServers(ctx context.Context) error {
 	targets, delay := t.listServerNames(), catalog.GroupSilenceTimeout+t.gracePeriod
 	if t.losesGroup && t.isInPlace {
 		targets, delay = append(targets, t.group.String()), 0
+	}
+	if t.returnsLate && !t.isInPlace {
+		targets, delay = append(targets, t.group.String()), delay+lateReturnDelay
 	}
 	if len(targets) == 0 {
 		return nil

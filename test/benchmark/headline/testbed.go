@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/devcluster"
@@ -23,8 +22,6 @@ import (
 const (
 	// statusInterval is the time between two requests for the cluster's status, healthy or not.
 	statusInterval = 250 * time.Millisecond
-	// settleTimeout limits every wait for the cluster to reach a state.
-	settleTimeout = 3 * time.Minute
 	// closedLoopBytes and closedLoopConcurrency limit the operations in progress in a closed loop.
 	closedLoopBytes       = 800 << 20
 	closedLoopConcurrency = 256
@@ -37,6 +34,8 @@ type testbed struct {
 	admin    *session.Session
 	config   *topology.Config
 	workload *bench.Workload
+	// network is nil on loopback.
+	network *network
 	// closers run in reverse order.
 	closers []func() error
 }
@@ -57,16 +56,10 @@ func (t *testbed) start(ctx context.Context) error {
 	if err := t.startCluster(ctx); err != nil {
 		return err
 	}
-	var stores []bench.Store
-	for range t.clientCount {
-		client, err := coset.Open(ctx, t.cluster.GetClientConfigPath(), coset.Options{})
-		if err != nil {
-			return err
-		}
-		t.closers = append(t.closers, client.Close)
-		stores = append(stores, bench.CosetStore{Client: client, Bucket: devcluster.Bucket})
+	stores, err := t.openStores(ctx)
+	if err != nil {
+		return err
 	}
-	var err error
 	if t.workload, err = bench.NewWorkload(t.dataset, stores...); err != nil {
 		return err
 	}
@@ -75,7 +68,10 @@ func (t *testbed) start(ctx context.Context) error {
 		return err
 	}
 	log.Printf("wrote %d files, %.0f MB, in %.1f s", result.Writes.Count, float64(result.Writes.Bytes)/1e6, result.DurationSeconds)
-	return t.waitUntilHealthy(ctx)
+	if err := t.waitUntilHealthy(ctx); err != nil || t.network == nil {
+		return err
+	}
+	return t.network.limitLinks()
 }
 
 func (t *testbed) startCluster(ctx context.Context) error {
@@ -100,9 +96,17 @@ func (t *testbed) startCluster(ctx context.Context) error {
 	if t.isDirect {
 		clusterOptions.ServerSettings = map[string]any{"direct_aggregation": true}
 	}
+	if t.links.isLimited() {
+		t.network = &network{linkOptions: t.links}
+		t.closers = append(t.closers, t.network.close)
+		if clusterOptions.ZoneHosts, err = t.network.create(); err != nil {
+			return err
+		}
+	}
 	if t.cluster, err = devcluster.Provision(clusterOptions); err != nil {
 		return err
 	}
+	t.cluster.EnterZone = t.enterZone
 	t.closers = append(t.closers, func() error { return t.cluster.Kill(context.WithoutCancel(ctx), devcluster.AllServers) })
 	start := time.Now()
 	if err := t.cluster.Start(ctx); err != nil {
@@ -119,7 +123,7 @@ func (t *testbed) startCluster(ctx context.Context) error {
 
 // waitUntilHealthy returns once the servers hold every share of every live segment.
 func (t *testbed) waitUntilHealthy(ctx context.Context) error {
-	command := exec.CommandContext(ctx, t.cluster.GetExecutable(), "admin", "wait-healthy", "--config", t.cluster.GetClientConfigPath(), "--timeout", settleTimeout.String())
+	command := exec.CommandContext(ctx, t.cluster.GetExecutable(), "admin", "wait-healthy", "--config", t.cluster.GetClientConfigPath(), "--timeout", t.timeout.String())
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("coset admin wait-healthy: %w: %s", err, output)
 	}
@@ -128,7 +132,7 @@ func (t *testbed) waitUntilHealthy(ctx context.Context) error {
 
 // watchStatus passes the cluster's status to isDone until it returns true. It skips requests that fail, as they do during an election.
 func (t *testbed) watchStatus(ctx context.Context, isDone func(*catalog.Status) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	ctx, cancel := context.WithTimeout(ctx, t.timeout)
 	defer cancel()
 	for {
 		requestContext, cancelRequest := context.WithTimeout(ctx, 2*time.Second)

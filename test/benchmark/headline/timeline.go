@@ -15,6 +15,8 @@ type timeline struct {
 	// start is the first status that shows a move or repair work. end is the first that shows full redundancy.
 	start, end time.Duration
 	points     []progressPoint
+	// doubledAt is the time at which the load doubled, or 0.
+	doubledAt time.Duration
 	// lostBytes is what the lost servers stored.
 	lostBytes int64
 }
@@ -22,6 +24,9 @@ type timeline struct {
 type progressPoint struct {
 	time         time.Duration
 	rebuiltBytes int64
+	// groupBytes is the part of rebuiltBytes that the groups of the lost group's zone have rebuilt.
+	groupBytes int64
+	linkBytes  []int64
 }
 
 func (l *timeline) getRebuiltBytes() int64 { return l.points[len(l.points)-1].rebuiltBytes }
@@ -38,21 +43,28 @@ func (t *trial) followRebuild(ctx context.Context, healthy *catalog.Status) erro
 			}
 		}
 	}
-	var rebuiltBytes int64
+	var rebuiltBytes, groupBytes int64
 	loggedAt := time.Now()
 	return t.watchStatus(ctx, func(status *catalog.Status) bool {
 		line.end = time.Since(t.lostAt)
 		var stallReason string
 		for _, group := range status.Groups {
 			// A new coordinator counts from 0.
-			rebuiltBytes += max(0, group.Repair.RebuiltBytes-reportedBytes[group.Group])
+			addedBytes := max(0, group.Repair.RebuiltBytes-reportedBytes[group.Group])
+			rebuiltBytes += addedBytes
+			if t.config.FindGroup(group.Group).Zone == t.config.FindGroup(t.group).Zone {
+				groupBytes += addedBytes
+			}
 			reportedBytes[group.Group] = group.Repair.RebuiltBytes
 			stallReason = max(stallReason, group.Repair.StallReason)
 		}
 		if line.start == 0 && t.hasRebuildStarted(status, healthy) {
 			line.start = line.end
 		}
-		line.points = append(line.points, progressPoint{line.end, rebuiltBytes})
+		line.points = append(line.points, progressPoint{line.end, rebuiltBytes, groupBytes, t.network.readLinkBytes()})
+		if 2*rebuiltBytes > line.lostBytes && t.isLoadHalved.Swap(false) {
+			line.doubledAt = line.end
+		}
 		if time.Since(loggedAt) > 5*time.Second {
 			loggedAt = time.Now()
 			log.Printf("rebuilt %.1f of %.1f MB %s", float64(rebuiltBytes)/1e6, float64(line.lostBytes)/1e6, stallReason)

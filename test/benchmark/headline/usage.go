@@ -27,10 +27,11 @@ type usage struct {
 	servers map[topology.ServerID]serverUsage
 	// stealSeconds is the time for which the machine's CPUs have waited for a hypervisor.
 	stealSeconds float64
+	linkBytes    []int64
 }
 
 func (t *testbed) readUsage(ctx context.Context) usage {
-	current := usage{time: time.Now(), servers: map[topology.ServerID]serverUsage{}}
+	current := usage{time: time.Now(), servers: map[topology.ServerID]serverUsage{}, linkBytes: t.network.readLinkBytes()}
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		stat, _ := proc.Stat() // The zero value reports no steal time.
 		current.stealSeconds = stat.CPUTotal.Steal
@@ -74,6 +75,14 @@ func (t *testbed) fetchStatistics(ctx context.Context, server topology.ServerID)
 	return repair.StatisticsEndpoint.Call(ctx, t.admin.Transport, server, &struct{}{})
 }
 
+// findProcessUsage returns zero totals if server ran as another process.
+func (u usage) findProcessUsage(server topology.ServerID, processID int) serverUsage {
+	if totals := u.servers[server]; totals.processID == processID {
+		return totals
+	}
+	return serverUsage{}
+}
+
 // consumption is the difference of two usages. It lacks what a server used between the first and its being killed.
 type consumption struct {
 	Seconds      float64 `json:"seconds"`
@@ -93,10 +102,7 @@ func computeConsumption(before, after usage, excludedGroups map[topology.GroupID
 	result := consumption{Seconds: after.time.Sub(before.time).Seconds(), StealSeconds: after.stealSeconds - before.stealSeconds}
 	var helperBytes, busiestBytes int64
 	for server, last := range after.servers {
-		first := before.servers[server]
-		if first.processID != last.processID {
-			first = serverUsage{}
-		}
+		first := before.findProcessUsage(server, last.processID)
 		result.CPUSeconds += last.cpuSeconds - first.cpuSeconds
 		result.WrittenBytes += last.writtenBytes - first.writtenBytes
 		result.CrossGroupBytes += last.repair.CrossGroup.SentBytes - first.repair.CrossGroup.SentBytes

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+)
+
+// nominalCrossingBytes is the number of bytes that cross zones per rebuilt byte of a group, if every job commits: 4 masked
+// values, and the four fifths of 7 pad bytes whose dealer is in another zone.
+const nominalCrossingBytes = 9.6
+
+// linkReport describes the busiest link while the group is rebuilt.
+type linkReport struct {
+	// ReaderShare is the fraction of the busiest link that the readers use in the healthy period.
+	ReaderShare float64 `json:"reader_share"`
+	// Utilization is the fraction of the capacity that the readers leave which carries jobs that commit, from the group's first
+	// committed job to its last. OverallUtilization counts from the start of the rebuild. Neither counts packet headers.
+	Utilization        float64 `json:"utilization"`
+	OverallUtilization float64 `json:"overall_utilization"`
+	MegabytesPerSecond float64 `json:"rebuilt_megabytes_per_second"`
+	// CrossingBytes is the number of bytes that crossed groups per rebuilt byte of the group.
+	CrossingBytes float64 `json:"crossing_bytes_per_rebuilt_byte"`
+}
+
+// computeLinkReport takes the usage at the start of the healthy period, at the loss and at full redundancy.
+// It counts all traffic between groups as crossing a link, which is exact with one group per zone.
+func (t *trial) computeLinkReport(start, before, after usage) *linkReport {
+	report, capacity := &linkReport{}, t.links.getBytesPerSecond()
+	for link := range before.linkBytes {
+		share := float64(before.linkBytes[link]-start.linkBytes[link]) / before.time.Sub(start.time).Seconds() / capacity
+		report.ReaderShare = max(report.ReaderShare, share)
+	}
+	points := t.timeline.points
+	groupBytes := points[len(points)-1].groupBytes
+	if groupBytes == 0 {
+		return report
+	}
+	findPoint := func(isMatch func(progressPoint) bool) progressPoint { return points[slices.IndexFunc(points, isMatch)] }
+	rebuildStart := findPoint(func(point progressPoint) bool { return point.time >= t.timeline.start })
+	firstCommit := findPoint(func(point progressPoint) bool { return point.groupBytes > 0 })
+	lastCommit := findPoint(func(point progressPoint) bool { return point.groupBytes == groupBytes })
+
+	repairBytes, crossingBytes := t.sumLinkRepairBytes(before, after)
+	report.CrossingBytes = float64(crossingBytes) / float64(groupBytes)
+	committedShare := min(1, nominalCrossingBytes/report.CrossingBytes)
+	link := slices.Index(repairBytes, slices.Max(repairBytes))
+	getUtilization := func(first progressPoint) float64 {
+		usedBytes := float64(repairBytes[link]) * float64(groupBytes-first.groupBytes) / float64(groupBytes)
+		idleBytes := capacity*(lastCommit.time-first.time).Seconds() - float64(lastCommit.linkBytes[link]-first.linkBytes[link])
+		return committedShare * usedBytes / max(1, usedBytes+max(0, idleBytes))
+	}
+	report.Utilization, report.OverallUtilization = getUtilization(firstCommit), getUtilization(rebuildStart)
+	report.MegabytesPerSecond = float64(groupBytes) / 1e6 / max(statusInterval, lastCommit.time-rebuildStart.time).Seconds()
+	return report
+}
+
+// sumLinkRepairBytes returns the repair bytes on each link, in the order of readLinkBytes, and all that were sent.
+func (t *trial) sumLinkRepairBytes(before, after usage) (linkBytes []int64, sentBytes int64) {
+	linkBytes = make([]int64, len(before.linkBytes))
+	for server, totals := range after.servers {
+		first, last := before.findProcessUsage(server, totals.processID).repair.CrossGroup, totals.repair.CrossGroup
+		outgoing, incoming := getLinkIndexes(t.config.FindGroup(server.Group).Zone)
+		linkBytes[outgoing] += last.SentBytes - first.SentBytes
+		linkBytes[incoming] += last.ReceivedBytes - first.ReceivedBytes
+		sentBytes += last.SentBytes - first.SentBytes
+	}
+	return linkBytes, sentBytes
+}
+
+func (r *linkReport) formatSummary() string {
+	return fmt.Sprintf("\n  links: readers use %.0f%%; repair uses %.0f%% of the rest (%.0f%% with its start); %.1f MB/s; %.2f crossing bytes per byte",
+		100*r.ReaderShare, 100*r.Utilization, 100*r.OverallUtilization, r.MegabytesPerSecond, r.CrossingBytes)
+}
