@@ -28,9 +28,7 @@ func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, rang
 
 // getPriority describes a job of batch to the participants' throttles.
 func getPriority(batch *batch, retryLevel int) throttle.Priority {
-	shape := batch.code.GetShape()
-	fullMargin := shape.ZoneCount*(shape.GroupSize-1) - batch.code.GetDimension()
-	return throttle.Priority{RankDeficit: fullMargin - batch.margin, RetryLevel: retryLevel}
+	return throttle.Priority{RiskLevel: throttle.GetRiskLevel(batch.margin), RetryLevel: retryLevel}
 }
 
 func (s *Scheduler) newCoordinator() repair.Coordinator {

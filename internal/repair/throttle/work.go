@@ -25,11 +25,17 @@ const (
 // The zero value is the lowest priority, which suits a scrub.
 type Priority struct {
 	_ struct{} `cbor:",toarray"`
-	// RankDeficit is the number by which the margin (rank - k) of the job's segments is below that of a complete segment.
-	RankDeficit int
+	// RiskLevel is the result of GetRiskLevel for the job's segments.
+	RiskLevel int
 	// RetryLevel counts the failures of earlier attempts.
 	RetryLevel int
 }
+
+// maxLevel is the risk level at a margin of 0.
+const maxLevel = 4
+
+// GetRiskLevel returns Priority.RiskLevel for a margin (rank - k): 1 for a margin of 3 or more, up to 4 for a margin of 0.
+func GetRiskLevel(margin int) int { return max(1, maxLevel-max(0, margin)) }
 
 // Work is one step of a job. A step never waits for another step, because it holds its resource until it ends.
 type Work struct {
