@@ -95,7 +95,6 @@ func (c *Cluster) launchLocked(node *node) *process {
 	settings := config.Server{DataDirectory: DataDirectory, Credentials: node.credentials}
 	options := server.Options{
 		Logger: c.options.Logger, FS: node.disk.GetFS(), Dial: newDial(launched.endpoint),
-		ReadUtilization: func() float64 { return 0 },
 	}
 	go func() {
 		err := c.runServer(ctx, node.id, launched, settings, options)

@@ -43,8 +43,6 @@ type Options struct {
 	Tap      transport.Tap
 	Listener net.Listener
 	Dial     transport.DialFunc
-	// ReadUtilization replaces the measurement of the machine's CPU utilization, from 0 to 1.
-	ReadUtilization func() float64
 	// InlineLength is store.Options.InlineLength. It lets a test create share files from small objects.
 	InlineLength int64
 }
@@ -102,9 +100,6 @@ func (s *Server) openEnvironment() (err error) {
 		if options.Entropy, err = entropy.Open(s.config.EntropyDevice); err != nil {
 			return err
 		}
-	}
-	if options.ReadUtilization == nil {
-		options.ReadUtilization = repair.NewUtilizationReader()
 	}
 	if options.Dial == nil {
 		if options.Dial, err = netfault.NewDial(s.config.NetworkFaultFile, netfault.NewServerEndpoint(self)); err != nil {
