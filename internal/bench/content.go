@@ -64,7 +64,7 @@ func (c Content) CheckRange(data []byte, offset int64) error {
 	if offset+int64(len(data)) > c.Size {
 		return fmt.Errorf("%w: more than the expected %d bytes", ErrMismatch, c.Size)
 	}
-	expected := buffer.Get(min(len(data), comparisonSize))
+	expected := buffer.GetPlaintext(min(len(data), comparisonSize))
 	defer expected.Release()
 	for len(data) > 0 {
 		size := min(len(data), comparisonSize)
@@ -79,7 +79,7 @@ func (c Content) CheckRange(data []byte, offset int64) error {
 
 // CheckReader returns ErrMismatch unless reader yields exactly the content from offset to its end.
 func (c Content) CheckReader(reader io.Reader, offset int64) error {
-	scratch := buffer.Get(int(min(c.Size-offset+1, 256<<10)))
+	scratch := buffer.GetPlaintext(int(min(c.Size-offset+1, 256<<10)))
 	defer scratch.Release()
 	size, err := io.CopyBuffer(&contentChecker{c, offset}, reader, scratch.Bytes)
 	if err == nil && offset+size != c.Size {

@@ -20,7 +20,14 @@ const (
 	MaxPooledSize = 1 << maximumShift
 )
 
-var pools [classCount]sync.Pool
+// pool holds the unused buffers of one kind of contents, by size class.
+type pool struct {
+	small [classCount]sync.Pool
+	large [classCount]freeList
+}
+
+// A buffer that has held plaintext never serves as a message, so a bug that sends stale bytes cannot send a file.
+var messagePool, plaintextPool pool
 
 // Buffer is a byte slice with one owner, who may reslice Bytes freely and calls Release once.
 // A Buffer that is never released is garbage collected.
@@ -28,23 +35,30 @@ type Buffer struct {
 	Bytes []byte
 
 	storage    []byte // nil if the buffer is not pooled
+	pool       *pool
 	isReleased bool
 }
 
-// Get returns a buffer with len(Bytes) == size and unspecified contents.
-func Get(size int) *Buffer {
+// Get returns a buffer with len(Bytes) == size and unspecified contents. It must never hold plaintext.
+func Get(size int) *Buffer { return messagePool.get(size) }
+
+// GetPlaintext is Get for a buffer that holds plaintext and is never sent to a server.
+func GetPlaintext(size int) *Buffer { return plaintextPool.get(size) }
+
+func (p *pool) get(size int) *Buffer {
 	if size > MaxPooledSize {
 		return Wrap(make([]byte, size))
 	}
 	class, capacity := getSizeClass(size)
 	var buffer *Buffer
 	if capacity >= minSharedSize {
-		buffer = freeLists[class].pop()
+		buffer = p.large[class].pop()
 	} else {
-		buffer, _ = pools[class].Get().(*Buffer)
+		buffer, _ = p.small[class].Get().(*Buffer)
 	}
 	if buffer == nil {
-		buffer = &Buffer{storage: make([]byte, capacity)}
+		buffer = &Buffer{storage: make([]byte, capacity), pool: p}
+		buffer.fillWithPoison()
 	}
 	buffer.Bytes, buffer.isReleased = buffer.storage[:size], false
 	return buffer
@@ -73,10 +87,11 @@ func (b *Buffer) Release() {
 		panic("buffer: Release called twice")
 	}
 	b.Bytes, b.isReleased = nil, true
+	b.fillWithPoison()
 	if class, capacity := getSizeClass(len(b.storage)); capacity >= minSharedSize {
-		freeLists[class].push(b)
+		b.pool.large[class].push(b)
 	} else {
-		pools[class].Put(b)
+		b.pool.small[class].Put(b)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 func TestSizeClassesAreContiguousAndTight(t *testing.T) {
 	size := 0
-	for expectedClass := range pools {
+	for expectedClass := range messagePool.small {
 		class, capacity := getSizeClass(size)
 		require.Equal(t, expectedClass, class)
 		require.GreaterOrEqual(t, capacity, size)

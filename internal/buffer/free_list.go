@@ -10,11 +10,8 @@ import (
 // processor that no other processor can take, which for large buffers is hundreds of megabytes.
 const minSharedSize = 128 << 10
 
-var (
-	freeLists [classCount]freeList
-	// isTrimScheduled is set while the next garbage collection will call trimFreeLists.
-	isTrimScheduled atomic.Bool
-)
+// isTrimScheduled is set while the next garbage collection will call trimFreeLists.
+var isTrimScheduled atomic.Bool
 
 // freeList is a stack of the unused buffers of one class. As in a sync.Pool, a buffer that stays
 // unused from one garbage collection to the next is freed.
@@ -63,9 +60,11 @@ func scheduleTrim() {
 
 func trimFreeLists(struct{}) {
 	isTrimScheduled.Store(false)
-	for class := range freeLists {
-		if freeLists[class].trim() {
-			scheduleTrim()
+	for _, p := range []*pool{&messagePool, &plaintextPool} {
+		for class := range p.large {
+			if p.large[class].trim() {
+				scheduleTrim()
+			}
 		}
 	}
 }

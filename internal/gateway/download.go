@@ -100,7 +100,7 @@ func (d *download) writeBlocks() error {
 	if d.rank > 0 && d.rank <= largeBlockDownloadCount {
 		blockSize = largeBlockSize
 	}
-	storage := buffer.Get(blockSize)
+	storage := buffer.GetPlaintext(blockSize)
 	defer storage.Release()
 	rawtcp.LimitUnsentBytes(d.request.getConnection(), maxUnsentSize)
 	if err := d.copyBytes(slowStartSize, storage.Bytes[:smallBlockSize]); err != nil {

@@ -137,7 +137,7 @@ func (in *input) keepCopy(data []byte) {
 		in.isCopyDropped = true
 		return
 	}
-	chunk := buffer.Get(len(data))
+	chunk := buffer.GetPlaintext(len(data))
 	copy(chunk.Bytes, data)
 	in.copies = append(in.copies, chunk)
 	in.copiedBytes += size

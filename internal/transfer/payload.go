@@ -104,7 +104,7 @@ func (p *payloadReader) readChunk(c *chunk) (err error) {
 		c.inputOffset = p.input.skipBytes(int64(c.length))
 		return p.addDataLength(c.length)
 	}
-	c.plaintext = buffer.Get(c.length)
+	c.plaintext = buffer.GetPlaintext(c.length)
 	if p.trailer == nil {
 		trailer := Trailer{IsTruncated: true}
 		if !p.upload.isSpooling() {
@@ -141,7 +141,7 @@ func (c chunk) encode(in *input) {
 	u := c.batch.upload
 	plaintext, err := c.plaintext, u.getError()
 	if err == nil && plaintext == nil {
-		plaintext = buffer.Get(c.length)
+		plaintext = buffer.GetPlaintext(c.length)
 		err = in.readAt(plaintext.Bytes, c.inputOffset)
 	}
 	if err == nil {

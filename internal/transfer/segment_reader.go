@@ -218,7 +218,7 @@ func (s *openSegment) tryReadSpans(ctx context.Context, servers []topology.Serve
 		span := &spans[i]
 		if span.plaintext == nil {
 			_, length := s.layout.GetPayloadRange(span.firstRow, span.rowCount)
-			span.plaintext = buffer.Get(int(length))
+			span.plaintext = buffer.GetPlaintext(int(length))
 		}
 		if isRecovery {
 			spanWrong, err := decoder.RecoverRows(span.plaintext.Bytes, shares, keyBlocks, span.firstRow)

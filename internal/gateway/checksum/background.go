@@ -33,7 +33,7 @@ func newBackgroundHash(state hash.Hash) *backgroundHash {
 func (h *backgroundHash) Write(data []byte) (int, error) {
 	for rest := data; len(rest) > 0; {
 		if h.piece == nil {
-			h.piece = buffer.Get(pieceSize)
+			h.piece = buffer.GetPlaintext(pieceSize)
 			h.piece.Bytes = h.piece.Bytes[:0]
 		}
 		length := min(len(rest), pieceSize-len(h.piece.Bytes))
