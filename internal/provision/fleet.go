@@ -48,7 +48,7 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 	}
 	issuer.config.ClusterID = rand.Text()
 	issuer.SetTiming(plan.Timing)
-	if err := cmp.Or(issuer.config.Validate(), issuer.checkHosts(plan.Servers)); err != nil {
+	if err := cmp.Or(issuer.config.Validate(), issuer.config.ValidateTrunkLayout(), issuer.checkHosts(plan.Servers)); err != nil {
 		return nil, err
 	}
 	if err := issuer.createAuthority(); err != nil {
@@ -99,7 +99,12 @@ func (i *Issuer) AddGroups(entries []ServerEntry) error {
 	next := i.editConfig()
 	next.Groups = append(next.Groups, groups...)
 	slices.SortFunc(next.Groups, func(a, b topology.Group) int { return cmp.Compare(a.ID, b.ID) })
-	next.TrunkGuarantee = next.TrunkGuarantee || len(next.Groups) >= topology.TrunkGuaranteeGroupCount
+	if !next.TrunkGuarantee && len(next.Groups) >= topology.TrunkGuaranteeGroupCount {
+		next.TrunkGuarantee = true
+		if err := next.ValidateTrunkLayout(); err != nil {
+			return err
+		}
+	}
 	if err := cmp.Or(next.Validate(), i.checkHosts(entries)); err != nil {
 		return err
 	}
@@ -129,10 +134,18 @@ func (i *Issuer) RemoveGroup(id topology.GroupID, receipt string) error {
 	if i.config.TrunkGuarantee && len(i.config.Groups) <= topology.TrunkGuaranteeGroupCount {
 		return errcode.New(errcode.Precondition, "the trunk guarantee needs %d groups; add a group before removing %s", topology.TrunkGuaranteeGroupCount, id)
 	}
+	next := *i.config
+	next.Groups = slices.DeleteFunc(slices.Clone(next.Groups), func(group topology.Group) bool { return group.ID == id })
+	// A removal from the largest zone leaves as many groups outside it as before.
+	if _, largestZone := next.CountGroupsWithoutLargestZone(); i.config.FindGroup(id).Zone != largestZone {
+		if err := next.ValidateTrunkLayout(); err != nil {
+			return errcode.New(errcode.Precondition, "without group %s, %v", id, err)
+		}
+	}
 	for _, server := range i.config.ListGroupServers(id) {
 		i.revokeSubject(identity.NewServerPeer(server, 0))
 	}
-	i.config.Groups = slices.DeleteFunc(i.config.Groups, func(group topology.Group) bool { return group.ID == id })
+	i.config.Groups = next.Groups
 	return i.config.Validate()
 }
 

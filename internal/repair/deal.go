@@ -59,7 +59,7 @@ func (p *validPlan) listKeyDealers(receiver topology.ServerID) []topology.Server
 
 // extractPad returns this server's symbols of the job's pads: key blocks first, then data blocks.
 //
-// The key pad is the sum of the helpers' words. The data pads are the extractor's outputs, which no RandomCount dealers know.
+// The key pad is the sum of the helpers' words. The data pads are the extractor's outputs, which the exposed dealers do not determine.
 func (a *attempt) extractPad(ctx context.Context) (*buffer.Buffer, error) {
 	plan := a.plan
 	keySum, err := a.inboxes[KindKeyPad].wait(ctx)
@@ -75,7 +75,7 @@ func (a *attempt) extractPad(ctx context.Context) (*buffer.Buffer, error) {
 		copy(pad.Bytes, keySum[0])
 	}
 	if plan.DataBytes > 0 {
-		extractor := mrlrc.NewExtractor(len(plan.Dealers), plan.code.GetRandomCount())
+		extractor := mrlrc.NewExtractor(len(plan.Dealers), len(plan.Dealers)-plan.padCount)
 		extractor.Apply(splitBytes(pad.Bytes[plan.KeyBytes:], plan.padCount, plan.dealtBytes), dataWords)
 	}
 	a.inboxes[KindKeyPad].erase()

@@ -22,15 +22,18 @@ func TestHelperRejectsForgedPlan(t *testing.T) {
 		*job = *repair.NewJob(job.Plan, job.Items, job.Descriptors)
 	}
 	useLocalPlan := func(job *repair.Job) { *job = *newWholeShareJob(newLocalPlan(config), written) }
+	useDealers := func(dealers ...topology.ServerID) func(*repair.Job) {
+		return func(job *repair.Job) { job.Plan.Dealers = dealers }
+	}
 	for _, test := range []struct {
 		name, expected string
 		forge          func(*repair.Job)
 	}{
 		{"too few dealers", "2 dealers", func(j *repair.Job) { j.Plan.Dealers = j.Plan.Dealers[:config.RandomCount] }},
-		{"repeated dealer", "distinct groups", func(j *repair.Job) { j.Plan.Dealers[1] = j.Plan.Dealers[0] }},
-		{"two dealers in one group", "distinct groups", func(j *repair.Job) { j.Plan.Dealers[1] = getServer(19, 4) }},
-		{"dealer in a helping group", "distinct groups", func(j *repair.Job) { j.Plan.Dealers[0] = getServer(1, 0) }},
-		{"dealer in the target group", "distinct groups", func(j *repair.Job) { j.Plan.Dealers[0] = getServer(0, 0) }},
+		{"repeated dealer", "is repeated", func(j *repair.Job) { j.Plan.Dealers[1] = j.Plan.Dealers[0] }},
+		{"two of three dealers in one group", "can expose", useDealers(getServer(19, 0), getServer(19, 4), getServer(18, 0))},
+		{"dealers in two helping groups", "can expose", useDealers(getServer(1, 0), getServer(2, 0), getServer(18, 0))},
+		{"dealers in the target group and a helping one", "can expose", useDealers(getServer(0, 0), getServer(1, 0), getServer(18, 0))},
 		{"unknown dealer", "not in configuration", func(j *repair.Job) { j.Plan.Dealers[0] = getServer(20, 0) }},
 		{"local dealer in another group", "of its group", func(j *repair.Job) { useLocalPlan(j); j.Plan.Dealers[0] = getServer(9, 0) }},
 		{"repeated local dealer", "of its group", func(j *repair.Job) { useLocalPlan(j); j.Plan.Dealers[0] = j.Plan.Dealers[1] }},

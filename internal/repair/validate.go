@@ -29,6 +29,12 @@ func newPlanError(format string, arguments ...any) error {
 	return errcode.New(errcode.Invalid, "invalid repair plan: "+format, arguments...)
 }
 
+// ValidatePlan returns the error with which every participant would reject plan, or nil.
+func ValidatePlan(config *topology.Config, plan *Plan) error {
+	_, err := validatePlan(config, plan)
+	return err
+}
+
 func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	code, err := config.GetCode(plan.Dimension)
 	if err != nil {
@@ -58,10 +64,9 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 		}
 		return valid, nil
 	}
-	if err := validateDealers(config, plan); err != nil {
+	if valid.padCount, err = GetPadCount(config, plan); err != nil {
 		return nil, err
 	}
-	valid.padCount = len(plan.Dealers) - config.RandomCount
 	valid.dealtBytes = (plan.DataBytes/gf64.SymbolSize + valid.padCount - 1) / valid.padCount * gf64.SymbolSize
 	return valid, nil
 }
@@ -111,67 +116,6 @@ func validateProcessors(plan *Plan) error {
 		}
 	}
 	return nil
-}
-
-func validateDealers(config *topology.Config, plan *Plan) error {
-	if len(plan.Dealers) <= config.RandomCount || len(plan.Dealers) > MaxDealerCount {
-		return newPlanError("%d dealers; expected %d to %d", len(plan.Dealers), config.RandomCount+1, MaxDealerCount)
-	}
-	rule := NewDealerRule(config, plan)
-	for _, dealer := range plan.Dealers {
-		if _, exists := config.GetShareIndex(dealer); !exists {
-			return newPlanError("dealer %s is not in configuration %d", dealer, config.Serial)
-		}
-		if !rule.Admit(dealer) {
-			return newPlanError("dealer %s breaks the rule that %s", dealer, rule)
-		}
-	}
-	return nil
-}
-
-// DealerRule decides which servers may deal for a plan's helpers and targets.
-type DealerRule struct {
-	// IsLocal means that all helpers and targets are in one group.
-	IsLocal           bool
-	hasTrunkGuarantee bool
-	usedGroups        map[topology.GroupID]bool
-	dealers           map[topology.ServerID]bool
-}
-
-// NewDealerRule returns the rule for the helpers and targets of plan, with no dealer admitted yet.
-func NewDealerRule(config *topology.Config, plan *Plan) *DealerRule {
-	groups := map[topology.GroupID]bool{}
-	for _, server := range slices.Concat(plan.Helpers, plan.Targets) {
-		groups[server.Group] = true
-	}
-	return &DealerRule{IsLocal: len(groups) == 1, hasTrunkGuarantee: config.TrunkGuarantee, usedGroups: groups, dealers: map[topology.ServerID]bool{}}
-}
-
-// Admit adds dealer to the admitted ones if the rule allows it, and reports whether it does.
-func (r *DealerRule) Admit(dealer topology.ServerID) bool {
-	switch {
-	case r.dealers[dealer], r.IsLocal && !r.usedGroups[dealer.Group]:
-		return false
-	case !r.IsLocal && r.hasTrunkGuarantee:
-		if r.usedGroups[dealer.Group] {
-			return false
-		}
-		r.usedGroups[dealer.Group] = true
-	}
-	r.dealers[dealer] = true
-	return true
-}
-
-// String states the rule.
-func (r *DealerRule) String() string {
-	switch {
-	case r.IsLocal:
-		return "the dealers of a local repair are distinct servers of its group"
-	case r.hasTrunkGuarantee:
-		return "the dealers of a global repair are in distinct groups without a helper or target"
-	default:
-		return "dealers are distinct servers"
-	}
 }
 
 // validateItems checks that items are the plan's, and that every key block falls under the key pad.

@@ -13,7 +13,7 @@ import (
 const (
 	// MaxGroupCount is the largest number of groups in a cluster.
 	MaxGroupCount = 1024
-	// TrunkGuaranteeGroupCount is the smallest cluster that can keep dealers out of helping and target groups.
+	// TrunkGuaranteeGroupCount is the smallest cluster that has the trunk guarantee.
 	TrunkGuaranteeGroupCount = 20
 	// VotersPerZone is the number of catalog voters in each zone.
 	VotersPerZone = 2
@@ -31,7 +31,7 @@ type Config struct {
 	Shape       mrlrc.Shape
 	Dimension   int
 	RandomCount int
-	// TrunkGuarantee requires the dealers of a global repair to be in distinct groups without a helper or target.
+	// TrunkGuarantee hides the pads of a global repair from GetTrunkCount trunks as well; see repair.DealerRule.
 	TrunkGuarantee bool
 
 	// Groups is sorted by ID.

@@ -14,7 +14,7 @@ import (
 )
 
 // startSmallCampaign runs repairs on a code with 5 zones of 4 slots, dimension 9 and 2 random symbols.
-func startSmallCampaign(t *testing.T, groupCount int, hasTrunkGuarantee bool) *campaign {
+func startSmallCampaign(t *testing.T, groupCount int, hasTrunkGuarantee bool, runRepairs func(*campaign)) *campaign {
 	config := identitytest.NewConfig(groupCount)
 	config.Shape.GroupSize, config.Dimension, config.RandomCount, config.TrunkGuarantee = 4, 9, 2, hasTrunkGuarantee
 	for i := range config.Groups {
@@ -23,10 +23,12 @@ func startSmallCampaign(t *testing.T, groupCount int, hasTrunkGuarantee bool) *c
 	config.InitialVoters = config.SelectInitialVoters()
 	c := startFleet(t, config, nil).newEncodedCampaign(config.RandomCount)
 	c.addAdversaries(&adversary{name: "no server"})
-	c.runRepairs(selectCount(10, 30))
+	runRepairs(c)
 	require.NoError(t, c.analyses.Wait())
 	return c
 }
+
+func runRandomRepairs(c *campaign) { c.runRepairs(selectCount(10, 30)) }
 
 func (c *campaign) getLeakedRank(a *adversary) int {
 	l, _ := observeAll(c.config, a, c.transcripts)
@@ -49,7 +51,7 @@ func (c *campaign) requireNoLeakage(adversaries []*adversary) {
 }
 
 func TestSmallCodeWithEveryServerSet(t *testing.T) {
-	c := startSmallCampaign(t, 5, false)
+	c := startSmallCampaign(t, 5, false, runRandomRepairs)
 	servers := c.config.ListServers()
 	var counts [secretKindCount]int
 	var adversaries []*adversary
@@ -87,7 +89,7 @@ func (c *campaign) isLargestSetBelowDimension(indexes mrlrc.ShareSet) bool {
 }
 
 func TestSmallCodeWithTrunks(t *testing.T) {
-	c := startSmallCampaign(t, 11, true)
+	c := startSmallCampaign(t, 11, true, runRandomRepairs)
 	var observers []adversary
 	for _, server := range c.config.ListServers() {
 		observers = append(observers, adversary{servers: []topology.ServerID{server}})

@@ -132,7 +132,9 @@ func (s *splitter) addJob(job *repair.Job) error {
 		}
 	}
 	keyParts := s.addLanes(keySecret, shares[keySecret], 1)
-	dataParts := s.addLanes(payloadSecret, shares[payloadSecret], len(job.Plan.Dealers)-s.config.RandomCount)
+	// A job without data blocks has no dealers. The linear forms do not fit unless the participants used the same count.
+	padCount, _ := repair.GetPadCount(s.config, &job.Plan)
+	dataParts := s.addLanes(payloadSecret, shares[payloadSecret], padCount)
 	for _, parts := range [][]bodyPart{keyParts, dataParts[:min(1, len(dataParts))], slices.Concat(keyParts, dataParts)} {
 		length := 0
 		for _, part := range parts {

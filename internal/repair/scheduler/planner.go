@@ -126,21 +126,14 @@ func (s *Scheduler) selectHelpers(config *topology.Config, task *task, batch *ba
 }
 
 func (s *Scheduler) selectDealers(config *topology.Config, task *task, plan *repair.Plan, variation uint64) ([]topology.ServerID, error) {
-	rule := repair.NewDealerRule(config, plan)
 	candidates := config.ListGroupServers(s.group)
-	if !rule.IsLocal {
+	if !repair.NewDealerRule(config, plan).IsLocal {
 		candidates = s.listGlobalDealers(config, task)
 	}
 	s.orderCandidates(candidates, variation)
-	dealerCount := getDealerCount(config.RandomCount, plan.DataBytes)
-	var dealers []topology.ServerID
-	for _, candidate := range candidates {
-		if len(dealers) < dealerCount && rule.Admit(candidate) {
-			dealers = append(dealers, candidate)
-		}
-	}
-	if len(dealers) <= config.RandomCount {
-		return nil, fmt.Errorf("%d dealers are up and %d are needed, because %s", len(dealers), config.RandomCount+1, rule)
+	dealers := repair.SelectDealers(config, plan, candidates, getDealerCount(config.RandomCount, plan.DataBytes)-config.RandomCount)
+	if dealers == nil {
+		return nil, fmt.Errorf("the %d servers that are up are too few, or in too few groups, to deal secret pads", len(candidates))
 	}
 	return dealers, nil
 }
