@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,10 +22,16 @@ type loss struct {
 	entry *catalog.IndexEntry
 	// targets are the members that answered and lack the share.
 	targets mrlrc.ShareSet
-	// members and others are the holders in this group and in the source placement's other groups.
-	// others is empty if the group can repair the loss alone.
-	members, others mrlrc.ShareSet
-	margin          int
+	// members and others are the holders in this group and in the others. others is empty if the group can repair the loss alone.
+	members mrlrc.ShareSet
+	others  remoteHolders
+	// margin is rank - k in this group and the source placement.
+	margin int
+}
+
+// needsOtherGroups reports whether the loss takes a global repair.
+func (l *loss) needsOtherGroups(shape mrlrc.Shape, avoidsLocalRepair bool) bool {
+	return !l.targets.IsEmpty() && (avoidsLocalRepair || l.members.Count() < shape.GroupSize-1)
 }
 
 type assessment struct {
@@ -50,38 +57,61 @@ func (s *Scheduler) assessEntries(ctx context.Context, task *task, entries []cat
 		result.failure = fmt.Errorf("%s does not answer probes: %w", server, err)
 	}
 	liveOthers := clusterMap.GetLiveShares(config, &task.source).Subtract(config.Shape.GetZoneShares(s.zone))
-	var globalEntries []*catalog.IndexEntry
-	var globalPositions []int
 	for position, entry := range all {
 		holders := members.Holders[position]
-		targets := members.Answered.Subtract(holders)
-		if targets.IsEmpty() && !task.isMove() && result.failure == nil {
-			continue
+		if targets := members.Answered.Subtract(holders); !targets.IsEmpty() || task.isMove() || result.failure != nil {
+			margin := config.Shape.GetRank(holders.Union(liveOthers)) - entry.Descriptor.Dimension
+			result.losses = append(result.losses, loss{entry: entry, targets: targets, members: holders, margin: margin})
 		}
-		if !targets.IsEmpty() && (avoidsLocalRepair || holders.Count() < config.Shape.GroupSize-1) {
-			globalEntries, globalPositions = append(globalEntries, entry), append(globalPositions, len(result.losses))
-		}
-		margin := config.Shape.GetRank(holders.Union(liveOthers)) - entry.Descriptor.Dimension
-		result.losses = append(result.losses, loss{entry: entry, targets: targets, members: holders, margin: margin})
 	}
-	if len(globalEntries) == 0 {
-		return result
-	}
-	others := s.probeEntries(ctx, s.listLiveOthers(&task.source), task.source.ID, globalEntries)
-	for position, holders := range others.Holders {
-		loss := &result.losses[globalPositions[position]]
-		loss.others = holders
-		loss.margin = config.Shape.GetRank(loss.members.Union(holders)) - loss.entry.Descriptor.Dimension
-	}
+	s.probeOtherGroups(ctx, task, result.losses, avoidsLocalRepair)
 	return result
 }
 
-// listLiveOthers returns the servers of placement outside this group that are up according to the map.
-func (s *Scheduler) listLiveOthers(placement *topology.Placement) []topology.ServerID {
-	clusterMap := s.options.Catalog.GetCachedMap()
-	return slices.DeleteFunc(placement.ListServers(s.options.Credentials.GetConfig()), func(server topology.ServerID) bool {
-		return server.Group == s.group || !clusterMap.GetServer(server).Up
-	})
+// probeOtherGroups sets others and margin of the losses that take a global repair.
+func (s *Scheduler) probeOtherGroups(ctx context.Context, task *task, losses []loss, avoidsLocalRepair bool) {
+	config, clusterMap := s.options.Credentials.GetConfig(), s.options.Catalog.GetCachedMap()
+	var globalLosses []*loss
+	var entries []*catalog.IndexEntry
+	for position := range losses {
+		if loss := &losses[position]; loss.needsOtherGroups(config.Shape, avoidsLocalRepair) {
+			globalLosses, entries = append(globalLosses, loss), append(entries, loss.entry)
+		}
+	}
+	if len(entries) == 0 {
+		return
+	}
+	// task.source has the successor that it had when the task began.
+	successor := findSuccessor(config, clusterMap, cmp.Or(clusterMap.FindPlacement(task.source.ID), &task.source))
+	sourceGroups, successorGroups := listOtherGroups(&task.source, successor, s.group)
+	atSource := s.probeEntries(ctx, s.listLiveServers(sourceGroups), task.source.ID, entries)
+	atSuccessor := s.probeEntries(ctx, s.listLiveServers(successorGroups), task.source.ID, entries)
+	for position, loss := range globalLosses {
+		loss.others = remoteHolders{atSource.Holders[position], atSuccessor.Holders[position], successor}
+		loss.margin = config.Shape.GetRank(loss.members.Union(loss.others.atSource)) - loss.entry.Descriptor.Dimension
+	}
+}
+
+// listOtherGroups returns the groups of source, and the further groups of successor, which may be nil. Both omit self.
+func listOtherGroups(source, successor *topology.Placement, self topology.GroupID) (sourceGroups, successorGroups []topology.GroupID) {
+	for zone, group := range source.Groups {
+		if group != self {
+			sourceGroups = append(sourceGroups, group)
+		}
+		if successor != nil && successor.Groups[zone] != group && successor.Groups[zone] != self {
+			successorGroups = append(successorGroups, successor.Groups[zone])
+		}
+	}
+	return sourceGroups, successorGroups
+}
+
+// listLiveServers returns the servers of groups that are up according to the map.
+func (s *Scheduler) listLiveServers(groups []topology.GroupID) (servers []topology.ServerID) {
+	config, clusterMap := s.options.Credentials.GetConfig(), s.options.Catalog.GetCachedMap()
+	for _, group := range groups {
+		servers = append(servers, config.ListGroupServers(group)...)
+	}
+	return slices.DeleteFunc(servers, func(server topology.ServerID) bool { return !clusterMap.GetServer(server).Up })
 }
 
 func (s *Scheduler) probeEntries(ctx context.Context, servers []topology.ServerID, placement topology.PlacementID, entries []*catalog.IndexEntry) *survey.Result {

@@ -67,7 +67,7 @@ func (s *Scheduler) removeLostSegments(ctx context.Context, task *task, job *rep
 	}
 	result := s.probeServers(ctx, job.Plan.Helpers, request)
 	for server := range result.Failures {
-		s.suspects.add(server)
+		s.suspects.addServer(server)
 	}
 	*ranges = jobRanges{}
 	for position, item := range job.Items {
@@ -90,6 +90,6 @@ func (s *Scheduler) handleJobFailure(task *task, batch *batch, job *repair.Job, 
 		}
 		return hasOtherHelpers
 	}
-	s.suspects.add(failure.Server)
+	s.suspects.addServer(failure.Server)
 	return hasOtherHelpers && !errors.Is(err, errcode.ErrInvalid) && !slices.Contains(job.Plan.Targets, failure.Server)
 }

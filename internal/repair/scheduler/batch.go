@@ -31,12 +31,13 @@ const (
 type batch struct {
 	code    *mrlrc.Code
 	targets mrlrc.ShareSet
-	// members and others are the possible helpers in this group and in the source placement. They share no index
-	// with each other or with targets.
-	members, others mrlrc.ShareSet
-	margin          int
-	entries         []*catalog.IndexEntry
-	shareBytes      int64
+	// members and others are the possible helpers in this group and in the others. They share no index with each
+	// other or with targets.
+	members    mrlrc.ShareSet
+	others     remoteHolders
+	margin     int
+	entries    []*catalog.IndexEntry
+	shareBytes int64
 }
 
 // buildBatches groups losses, lowest margin first. The error describes a loss that cannot be repaired now.
@@ -87,20 +88,17 @@ func newBatch(config *topology.Config, loss loss, avoidsLocalRepair bool) (*batc
 		return nil, fmt.Errorf("segment %s: %w", loss.entry.ID, err)
 	}
 	b := &batch{code: code, members: loss.members, margin: loss.margin, entries: []*catalog.IndexEntry{loss.entry}, shareBytes: loss.entry.ShareLength}
-	if avoidsLocalRepair && code.CanDetermine(loss.others.Subtract(loss.targets), loss.targets) {
+	if avoidsLocalRepair && code.CanDetermine(loss.others.GetIndexes().Subtract(loss.targets), loss.targets) {
 		b.members = mrlrc.ShareSet{}
 	}
-	// In a move, a server of the old group may help for every index that is not a target. If the other zones do not
-	// suffice, the targets are therefore rebuilt in several rounds.
-	for targets := loss.targets.ListIndexes(); len(targets) > 0; targets = targets[:len(targets)-1] {
-		b.targets = mrlrc.NewShareSet(targets...)
-		b.others = loss.others.Subtract(b.targets).Subtract(b.members)
-		if code.CanDetermine(b.members.Union(b.others), b.targets) {
-			return b, nil
-		}
+	stored := b.members.Union(loss.others.GetIndexes())
+	b.targets = selectTargets(code, stored, loss.targets)
+	b.others = loss.others.Subtract(b.targets.Union(b.members))
+	if b.targets.IsEmpty() {
+		return nil, fmt.Errorf("segment %s has shares of rank %d on the servers that answer, apart from the indexes to rebuild, and needs %d",
+			loss.entry.ID, config.Shape.GetRank(stored.Subtract(loss.targets)), code.GetDimension())
 	}
-	return nil, fmt.Errorf("segment %s has shares of rank %d on the servers that answer, and needs %d",
-		loss.entry.ID, code.GetDimension()+loss.margin, code.GetDimension())
+	return b, nil
 }
 
 // tryMerge is tryCombine for batches with equal targets and margins.
@@ -115,7 +113,7 @@ func (b *batch) tryCombine(other *batch) bool {
 	}
 	// Neither batch's helpers include its own targets, so the common helpers include none.
 	members, others, targets := b.members.Intersect(other.members), b.others.Intersect(other.others), b.targets.Union(other.targets)
-	if (members != b.members || others != b.others || targets != b.targets) && !b.code.CanDetermine(members.Union(others), targets) {
+	if (members != b.members || others != b.others || targets != b.targets) && !b.code.CanDetermine(members.Union(others.GetIndexes()), targets) {
 		return false
 	}
 	b.members, b.others, b.targets = members, others, targets

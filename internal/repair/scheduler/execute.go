@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/repair"
 )
 
@@ -33,7 +34,11 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 	avoidsLocalRepair := claimed.failureCount >= globalFailureCount
 	current := s.assessEntries(ctx, task, entries, avoidsLocalRepair)
 	s.narrowClaim(task, coveredSequence, summarizeLosses(current.losses))
-	batches, failure := buildBatches(s.options.Credentials.GetConfig(), current.losses, avoidsLocalRepair)
+	plannedLosses := current.losses
+	if claimed.failureCount > 0 {
+		plannedLosses = s.deferSuspectTargets(plannedLosses)
+	}
+	batches, failure := buildBatches(s.options.Credentials.GetConfig(), plannedLosses, avoidsLocalRepair)
 	initialLosses := current.losses
 	if len(batches) > 0 {
 		failure = cmp.Or(s.runBatches(ctx, task, batches), failure)
@@ -65,6 +70,22 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 	}
 	s.releaseSpan(task, summarizeLosses(current.losses), failure)
 	return false
+}
+
+// deferSuspectTargets returns losses without the targets that are suspects, unless a loss has no other. A target that
+// cannot store its share ends the batch, which would keep the other targets from completing theirs.
+func (s *Scheduler) deferSuspectTargets(losses []loss) []loss {
+	var suspected mrlrc.ShareSet
+	for server := range s.suspects.getFailureTimes() {
+		if server.Group == s.group {
+			suspected.Add(s.options.Credentials.GetConfig().Shape.GetIndex(s.zone, int(server.Slot)))
+		}
+	}
+	losses = slices.Clone(losses)
+	for position := range losses {
+		losses[position].targets = cmp.Or(losses[position].targets.Subtract(suspected), losses[position].targets)
+	}
+	return losses
 }
 
 // selectListedLosses returns the losses of entries, which are in ascending order of sequence.

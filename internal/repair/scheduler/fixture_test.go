@@ -39,8 +39,12 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, groupCount int, options repairtest.Options) *fixture {
+	return newFixtureWithConfig(t, repairtest.NewSmallConfig(groupCount), options)
+}
+
+func newFixtureWithConfig(t *testing.T, config *topology.Config, options repairtest.Options) *fixture {
 	t.Parallel()
-	f := &fixture{Fleet: repairtest.NewFleet(t, repairtest.NewSmallConfig(groupCount), options), t: t, pageLength: 3}
+	f := &fixture{Fleet: repairtest.NewFleet(t, config, options), t: t, pageLength: 3}
 	f.clusterMap = &topology.Map{Placements: []topology.Placement{{ID: 1, Groups: []topology.GroupID{0, 1, 2, 3, 4}}}}
 	for _, group := range f.Config.Groups {
 		servers := slices.Repeat([]topology.ServerStatus{{Up: true}}, f.Config.Shape.GroupSize)

@@ -28,7 +28,8 @@ func (s *Scheduler) moveSegments(ctx context.Context, task *task, losses []loss,
 		return losses, nil
 	}
 	// Only answers to a probe that names the destination count, because that probe fences earlier deletion statements.
-	result := s.probeEntries(ctx, append(s.listLiveMembers(), s.listLiveOthers(&task.destination)...), task.destination.ID, entries)
+	otherGroups, _ := listOtherGroups(&task.destination, nil, s.group)
+	result := s.probeEntries(ctx, append(s.listLiveMembers(), s.listLiveServers(otherGroups)...), task.destination.ID, entries)
 	config := s.options.Credentials.GetConfig()
 	segmentsByHolders := map[mrlrc.ShareSet][]segment.ID{}
 	var failure error

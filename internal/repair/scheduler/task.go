@@ -63,7 +63,7 @@ func (s *Scheduler) refreshTasks(view membership.View) []*task {
 		if source.Validate(config) != nil {
 			continue
 		}
-		destination := s.findDestination(config, clusterMap, &source)
+		destination := findDestination(config, clusterMap, &source, s.group)
 		if destination == nil {
 			continue
 		}
@@ -91,22 +91,6 @@ func (s *Scheduler) getOrdinal(clusterMap *topology.Map, source *topology.Placem
 		}
 	}
 	return ordinal
-}
-
-// findDestination returns the placement for which this group must hold the segments of source, or nil.
-func (s *Scheduler) findDestination(config *topology.Config, clusterMap *topology.Map, source *topology.Placement) *topology.Placement {
-	successor := clusterMap.FindPlacement(source.Successor)
-	if successor != nil && successor.Validate(config) != nil {
-		successor = nil
-	}
-	switch {
-	case successor != nil && !successor.HasGroup(s.group):
-		return nil
-	case source.HasGroup(s.group):
-		return source
-	default:
-		return successor
-	}
 }
 
 func (t *task) observeSequence(lastSequence uint64, now time.Time) {
