@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,12 +31,14 @@ type ClientOptions struct {
 	Dial        DialFunc
 	Tap         Tap
 	// StallTimeout ends a dial, or a connection whose server owes a response and answers no ping.
-	// The default is 8 seconds.
+	// The default is 8 seconds. It is busyStallFactor times as long while other answers show that the link is overloaded.
 	StallTimeout time.Duration
 	// IdleTimeout closes an unused connection. The default is 2 minutes for a server and 5 minutes for a lab client.
 	IdleTimeout time.Duration
 	// BackgroundDialRate limits the dials per second that only Background messages wait for. The default is 200.
 	BackgroundDialRate int
+	// MaxConnectionBytes is the traffic after which a new connection, and so new TLS keys, take over. The default is 32 GiB.
+	MaxConnectionBytes int64
 }
 
 // Client calls servers. It connects on first use and reconnects after a failure. It is safe for concurrent use.
@@ -49,6 +53,10 @@ type Client struct {
 	sessionCache    tls.ClientSessionCache
 	backgroundDials *rate.Limiter
 	remotes         sync.Map // topology.ServerID to *remote
+	// busyTime is when a dial or a response last showed an overloaded link.
+	busyTime atomic.Int64
+	// sweepTime is when the connections were last verified because one had been dropped.
+	sweepTime atomic.Int64
 }
 
 // NewClient returns a Client, which the caller must close.
@@ -63,6 +71,7 @@ func NewClient(options ClientOptions) *Client {
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, idleTimeout)
 	options.StallTimeout = cmp.Or(options.StallTimeout, 8*time.Second)
 	options.BackgroundDialRate = cmp.Or(options.BackgroundDialRate, 200)
+	options.MaxConnectionBytes = cmp.Or(options.MaxConnectionBytes, defaultMaxConnectionBytes)
 	client := &Client{
 		meter:           meter{tap: options.Tap},
 		options:         options,
@@ -95,6 +104,9 @@ type Call struct {
 	Server   topology.ServerID
 	Response Response
 	Err      error
+	// TransitTime is the call's latency without the dial and the server's own time: the round trip plus the delay of all
+	// queues on the path. It is 0 if it is unknown, as after an error.
+	TransitTime time.Duration
 
 	done      chan<- *Call
 	message   outgoingMessage
@@ -120,7 +132,7 @@ func (c *Call) finish(response Response, err error) {
 // once, with Response or Err set; done should have room for it. When ctx ends, the call is delivered
 // with ctx.Err() and the handler's context is cancelled. A delivered Call may be used again.
 func (c *Client) Go(ctx context.Context, server topology.ServerID, call *Call, done chan<- *Call) {
-	call.Server, call.done = server, done
+	call.Server, call.done, call.TransitTime = server, done, 0
 	err := cmp.Or(ctx.Err(), call.Request.validate())
 	if err == nil {
 		err = c.useConnection(server, call.Request.Priority, func(connection *clientConnection) error {
@@ -234,9 +246,12 @@ func (c *Client) visitConnections(visit func(*clientConnection)) {
 	for _, value := range c.remotes.Range {
 		remote := value.(*remote)
 		remote.mutex.Lock()
-		connection := remote.connection
+		connection, retired := remote.connection, slices.Clone(remote.retired)
 		remote.mutex.Unlock()
 		if connection != nil {
+			visit(connection)
+		}
+		for _, connection := range retired {
 			visit(connection)
 		}
 	}

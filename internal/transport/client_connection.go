@@ -30,9 +30,10 @@ type clientConnection struct {
 	// urgent is closed when a message other than a Background one waits for the dial.
 	urgent chan struct{}
 
-	// remote.mutex guards the fields below. socket and peer are set once, when the dial succeeds.
+	// remote.mutex guards the fields below. socket, peer and connectTime are set once, when the dial succeeds.
 	socket       *socket
 	peer         *identity.Peer
+	connectTime  time.Duration
 	isUrgent     bool
 	isClosed     bool
 	calls        map[uint64]*Call
@@ -41,6 +42,9 @@ type clientConnection struct {
 	holder       requestHolder
 	// waitStart is the time since which the server has been expected to send a frame; zero if none is expected.
 	waitStart time.Duration
+	// transitTime is a moving average of Call.TransitTime, and progressTime is Load.ProgressTime.
+	transitTime, progressTime time.Duration
+	verifier                  connectionVerifier
 	// isPingPending is true between a ping and its pong.
 	isPingPending bool
 	// isUnconfirmed is true if a one-way message was queued since the last received frame.
@@ -82,6 +86,7 @@ func (c *clientConnection) startCallLocked(ctx context.Context, call *Call) erro
 	if c.waitStart == 0 {
 		c.waitStart = call.startTime
 	}
+	c.startVerificationLocked()
 	if ctx.Done() != nil {
 		call.stopWatch = context.AfterFunc(ctx, func() { c.cancelCall(callID, ctx.Err()) })
 	}
@@ -190,6 +195,15 @@ func (c *clientConnection) recordProgressLocked(now time.Duration) {
 	}
 }
 
+// getSilenceLocked returns Load.Silence, given that waitStart is set.
+func (c *clientConnection) getSilenceLocked() time.Duration {
+	startTime := c.waitStart
+	if c.socket != nil {
+		startTime = max(startTime, c.socket.getReadTime())
+	}
+	return wait.GetMonotonicTime() - startTime
+}
+
 func (c *clientConnection) admitMessage(frame *frameHeader) (bool, error) {
 	if frame.kind != kindResponse && frame.kind != kindError {
 		return false, fmt.Errorf("%w: server sent a frame of kind %d", errProtocol, frame.kind)
@@ -205,11 +219,14 @@ func (c *clientConnection) admitMessage(frame *frameHeader) (bool, error) {
 func (c *clientConnection) abortMessage(*frameHeader) {}
 
 func (c *clientConnection) handleControl(frame *frameHeader) {
-	if frame.kind == kindPong {
-		c.remote.mutex.Lock()
-		defer c.remote.mutex.Unlock()
+	c.remote.mutex.Lock()
+	defer c.remote.mutex.Unlock()
+	switch frame.kind {
+	case kindPong:
 		c.isPingPending = false
-		c.recordProgressLocked(wait.GetMonotonicTime())
+		c.recordProgressLocked(c.socket.getReadTime())
+	case kindProgress:
+		c.progressTime = c.socket.getReadTime()
 	}
 }
 
@@ -223,6 +240,8 @@ func (c *clientConnection) handleMessage(frame *frameHeader, header []byte, body
 	call := c.takeCallLocked(frame.callID, now)
 	c.recordProgressLocked(now)
 	if call != nil {
+		call.TransitTime = frame.getTransitTime(now - max(call.startTime, c.connectTime))
+		c.recordTransitLocked(call.TransitTime)
 		// A refusal can arrive while the request is still being sent.
 		c.startFlush(c.sender.reclaim(&call.message))
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -9,16 +10,18 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // alertTimeout is how long a failed connection stays open so that its TLS alert can be read.
 const alertTimeout = 250 * time.Millisecond
 
-var errStalled = errors.New("no answer to pings")
+var errStalled = fmt.Errorf("%w to pings", ErrNoAnswer)
 
 // connect dials, and then leaves the connection to its read loop.
 func (c *clientConnection) connect() {
@@ -30,15 +33,20 @@ func (c *clientConnection) connect() {
 		c.close(c.dialErr)
 		return
 	}
-	socket := conn.NetConn().(*socket)
 	c.remote.mutex.Lock()
 	defer c.remote.mutex.Unlock()
 	if c.isClosed {
 		c.dialErr = errClientClosed
-		_ = socket.Close()
+		_ = conn.NetConn().Close()
 		return
 	}
-	c.socket, c.peer, c.remote.failure = socket, peer, nil
+	c.attachLocked(conn, peer)
+}
+
+// attachLocked sends the queued messages over conn, and starts the read loop.
+func (c *clientConnection) attachLocked(conn *tls.Conn, peer *identity.Peer) {
+	socket := conn.NetConn().(*socket)
+	c.socket, c.peer, c.connectTime, c.remote.failure = socket, peer, wait.GetMonotonicTime(), nil
 	for _, message := range slices.Concat(c.sender.queues[:]...) {
 		c.recordRequest(message)
 	}
@@ -47,6 +55,7 @@ func (c *clientConnection) connect() {
 	// A new goroutine does not keep the large stack of the handshake.
 	go func() {
 		receiver := receiver{plaintext: conn, handler: c, expectedSize: &socket.expectedSize}
+		socket.beforeRead = func() { c.reportProgress(&receiver) }
 		c.close(c.classifyError(receiver.run()))
 	}()
 }
@@ -72,11 +81,12 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithTimeout(client.ctx, client.options.StallTimeout)
+	ctx, cancel := client.newDialContext()
 	defer cancel()
+	startTime := wait.GetMonotonicTime()
 	rawConn, err := client.options.Dial(ctx, server, address)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, cmp.Or(context.Cause(ctx), err)
 	}
 	config := configureTLS(client.options.Credentials.NewClientTLSConfig(server))
 	// Of the hybrid key exchanges, crypto/tls computes this one fastest.
@@ -92,19 +102,24 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	}
 	if err != nil {
 		_ = rawConn.Close()
-		return nil, nil, err
+		return nil, nil, cmp.Or(context.Cause(ctx), err)
 	}
+	// A dial takes two round trips.
+	client.observeTransit((wait.GetMonotonicTime() - startTime) / 2)
 	return conn, peer, nil
 }
 
-// classifyError gives a connection failure its code. It does not wrap err, so that a dial's
+// classifyError gives a connection failure its code. It wraps only this package's sentinels, so that a dial's
 // timeout is not mistaken for the caller's.
 func (c *clientConnection) classifyError(err error) error {
 	credentials := c.remote.client.options.Credentials
 	if ownErr := credentials.CheckPeer(credentials.GetSelf()); ownErr != nil {
 		return ownErr
 	}
-	if errors.Is(err, ErrOutdatedServer) {
+	if errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ETIMEDOUT) {
+		err = fmt.Errorf("%w: %v", ErrNoAnswer, err)
+	}
+	if errors.Is(err, ErrOutdatedServer) || errors.Is(err, ErrNoAnswer) {
 		return errcode.New(errcode.Unavailable, "server %s: %w", c.remote.server, err)
 	}
 	if errors.As(err, new(x509.UnknownAuthorityError)) {
@@ -143,8 +158,10 @@ func (c *clientConnection) closeLocked(err error, isFailure bool) {
 	if c.isClosed {
 		return
 	}
-	c.isClosed, c.remote.connection = true, nil
-	if isFailure {
+	c.isClosed = true
+	if c.remote.connection != c {
+		c.remote.retired = slices.DeleteFunc(c.remote.retired, func(retired *clientConnection) bool { return retired == c })
+	} else if c.remote.connection = nil; isFailure {
 		c.remote.recordFailureLocked(err)
 	}
 	c.sender.close()
@@ -163,27 +180,4 @@ func (c *clientConnection) closeLocked(err error, isFailure bool) {
 			call.finish(Response{}, err)
 		}
 	}()
-}
-
-// checkHealth pings a silent server from which a frame is expected, and closes a stalled, idle or revoked connection.
-func (c *clientConnection) checkHealth() {
-	c.remote.mutex.Lock()
-	defer c.remote.mutex.Unlock()
-	if c.peer == nil {
-		return
-	}
-	options := &c.remote.client.options
-	isWaiting := c.waitStart != 0 || c.isUnconfirmed || c.isPingPending
-	stalledCount := c.stall.observe(c.socket.readCount.Load(), isWaiting)
-	idleCount := c.idle.observe(c.useCount, len(c.calls) == 0)
-	switch err := c.checkPeer(); {
-	case err != nil:
-		c.closeLocked(err, true)
-	case stalledCount >= stallCheckCount:
-		c.closeLocked(c.classifyError(errStalled), true)
-	case stalledCount > 0:
-		c.sendPingLocked()
-	case !isWaiting && time.Duration(idleCount)*options.StallTimeout/stallCheckCount >= options.IdleTimeout:
-		c.closeLocked(errClientClosed, false)
-	}
 }

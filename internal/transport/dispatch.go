@@ -127,6 +127,10 @@ func (c *serverConnection) finishDispatch() {
 		c.server.running.Go(route.runBatches)
 	}
 	c.claimedRoutes, c.inlineSize = c.claimedRoutes[:0], 0
+	if c.socket.isProgressDue(&c.receiver) {
+		c.sender.enqueueControl(frameHeader{kind: kindProgress})
+		c.hasInlineReplies = true
+	}
 	if c.hasInlineReplies {
 		c.hasInlineReplies = false
 		c.flushWithoutBlocking()

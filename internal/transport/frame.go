@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -14,6 +16,8 @@ const (
 	chunkSize = 64 << 10
 	// maxErrorLength is the most bytes of an error message that a server sends.
 	maxErrorLength = 4096
+	// serviceTimeUnit is the unit of the service time in a response. The highest value stands for any longer time.
+	serviceTimeUnit = 64 * time.Microsecond
 )
 
 type frameKind uint8
@@ -30,6 +34,8 @@ const (
 	kindCancel
 	kindPing
 	kindPong
+	// kindProgress says that bytes of a message that is slow to complete are still arriving.
+	kindProgress
 )
 
 func (k frameKind) isMessageStart() bool { return k >= kindRequest && k <= kindError }
@@ -45,7 +51,7 @@ var errProtocol = errors.New("protocol violation")
 type frameHeader struct {
 	kind       frameKind
 	priority   Priority
-	method     Method // the error code in a kindError frame
+	method     Method // the error code in a kindError frame, and the service time in a kindResponse frame
 	callID     uint64
 	headerSize int
 	bodySize   int
@@ -70,7 +76,7 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 		headerSize: int(binary.LittleEndian.Uint32(encoded[12:])),
 		bodySize:   int(binary.LittleEndian.Uint32(encoded[16:])),
 	}
-	if header.kind < kindRequest || header.kind > kindPong || header.priority >= priorityCount {
+	if header.kind < kindRequest || header.kind > kindProgress || header.priority >= priorityCount {
 		return header, fmt.Errorf("%w: frame has kind %d and priority %d", errProtocol, header.kind, header.priority)
 	}
 	if validateSizes(header.headerSize, header.bodySize) != nil || (!header.kind.isMessageStart() && header.getPayloadSize() != 0) {
@@ -96,4 +102,17 @@ func encodeError(err error) (Method, []byte) {
 
 func decodeError(code Method, text []byte) error {
 	return errcode.New(errcode.Code(code), "%s", text[:min(len(text), maxErrorLength)])
+}
+
+// encodeServiceTime returns the method field of a kindResponse message whose request arrived serviceTime earlier.
+func encodeServiceTime(serviceTime time.Duration) Method {
+	return Method(min(serviceTime/serviceTimeUnit, math.MaxUint16))
+}
+
+// getTransitTime returns the part of a response's latency that the server did not spend on the request, or 0 if that is unknown.
+func (h *frameHeader) getTransitTime(latency time.Duration) time.Duration {
+	if h.kind != kindResponse || h.method == math.MaxUint16 {
+		return 0
+	}
+	return max(latency-time.Duration(h.method)*serviceTimeUnit, time.Microsecond)
 }

@@ -63,6 +63,10 @@ type Response struct {
 // seen such a message. After any other transport failure it may have executed the request.
 var ErrNotSent = errors.New("request was not sent")
 
+// ErrNoAnswer matches, with errors.Is, a failure that the network between the two processes can explain: a timeout,
+// a missing route, or a connection that was replaced because it delivered nothing. The server may be intact.
+var ErrNoAnswer = errors.New("no answer")
+
 type notSentError struct{ error }
 
 func (e notSentError) Unwrap() error        { return e.error }

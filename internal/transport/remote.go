@@ -22,9 +22,11 @@ type Load struct {
 	PendingBytes     int
 	// Latency is a moving average over Interactive calls; zero if none has finished.
 	Latency time.Duration
-	// Silence is how long the server has owed a response and completed none. A cancelled call does not
+	// Silence is how long the server has owed a response and sent no byte. A cancelled call does not
 	// reset it, so it keeps growing for a paused server. It is zero if nothing is owed.
 	Silence time.Duration
+	// ProgressTime is when bytes of a message that is slow to complete last moved, in either direction; see wait.GetMonotonicTime.
+	ProgressTime time.Duration
 	// IsConnected is true if a call needs no handshake.
 	IsConnected bool
 	// IsDown is true if the last dial failed or the last connection stalled, and no dial has succeeded since.
@@ -39,7 +41,9 @@ type remote struct {
 	// mutex guards the fields below and those of connection. It is locked before the sender's mutexes.
 	mutex      sync.Mutex
 	connection *clientConnection // nil, or open
-	latency    time.Duration
+	// retired holds the connections that take no more calls, until their last ones end.
+	retired []*clientConnection
+	latency time.Duration
 	// Until retryTime, calls fail with failure, without a dial.
 	failure   error
 	backoff   time.Duration
@@ -82,8 +86,9 @@ func (r *remote) getLoad() Load {
 	if connection := r.connection; connection != nil {
 		load.PendingCallCount, load.PendingBytes = len(connection.calls), connection.pendingBytes
 		load.IsConnected = connection.peer != nil
+		load.ProgressTime = connection.progressTime
 		if connection.waitStart != 0 {
-			load.Silence = wait.GetMonotonicTime() - connection.waitStart
+			load.Silence = connection.getSilenceLocked()
 		}
 	}
 	return load

@@ -2,10 +2,12 @@ package transport
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // Request is a received message. A handler must not use it after returning, except for Peer and Header.
@@ -16,10 +18,11 @@ type Request struct {
 	// Body is valid until the handler returns, unless the handler calls TakeBody.
 	Body []byte
 
-	connection *serverConnection
-	frame      frameHeader
-	body       *buffer.Buffer
-	cancel     context.CancelFunc
+	connection  *serverConnection
+	frame       frameHeader
+	arrivalTime time.Duration
+	body        *buffer.Buffer
+	cancel      context.CancelFunc
 	// reservedSize is the request's part of the server's request memory. allocatedSize of it is for the response.
 	reservedSize  int64
 	allocatedSize int
@@ -62,6 +65,7 @@ func (r *Request) prepareReply(response Response, err error) {
 		err = r.admitResponse(response)
 	}
 	frame := frameHeader{kind: kindResponse, priority: r.frame.priority, callID: r.frame.callID}
+	frame.method = encodeServiceTime(wait.GetMonotonicTime() - r.arrivalTime)
 	if err != nil {
 		response.Body.Release()
 		response.Body, frame.kind = nil, kindError

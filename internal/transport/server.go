@@ -36,7 +36,7 @@ type ServerOptions struct {
 	// quarter. Further requests get errcode.ErrOverloaded. The default is 512 MiB.
 	MaxRequestMemory int64
 	// StallTimeout ends a handshake, or a connection whose peer stops in the middle of a message or
-	// stops reading. The default is 20 seconds.
+	// stops reading. The default is 1 minute, which outlasts TCP's retransmission backoff on an overloaded link.
 	StallTimeout time.Duration
 	// IdleTimeout closes a connection that carries nothing. The default is 10 minutes.
 	IdleTimeout time.Duration
@@ -77,7 +77,7 @@ func NewServer(options ServerOptions) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, 16384)
 	options.MaxRequestMemory = cmp.Or(options.MaxRequestMemory, 512<<20)
-	options.StallTimeout = cmp.Or(options.StallTimeout, 20*time.Second)
+	options.StallTimeout = cmp.Or(options.StallTimeout, time.Minute)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, 10*time.Minute)
 	server := &Server{
 		meter:       meter{tap: options.Tap},

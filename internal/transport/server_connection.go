@@ -39,6 +39,8 @@ type serverConnection struct {
 	peer          atomic.Pointer[identity.Peer]
 	requestMemory atomic.Int64
 	lastUseTime   atomic.Int64
+	// progressCount counts the client's kindProgress frames.
+	progressCount atomic.Uint64
 
 	mutex    sync.Mutex
 	requests map[uint64]*Request // by call ID, while their handlers run
@@ -210,6 +212,8 @@ func (c *serverConnection) handleControl(frame *frameHeader) {
 	case kindPing:
 		c.sender.enqueueControl(frameHeader{kind: kindPong})
 		c.hasInlineReplies = true
+	case kindProgress:
+		c.progressCount.Add(1)
 	case kindCancel:
 		if request := c.takeRequest(frame.callID); request != nil {
 			request.cancel()
@@ -228,7 +232,7 @@ func (c *serverConnection) takeRequest(callID uint64) *Request {
 func (c *serverConnection) handleMessage(frame *frameHeader, header []byte, body *buffer.Buffer) error {
 	request := &Request{
 		Peer: c.peer.Load(), Priority: frame.priority, Header: header, Body: body.GetBytes(),
-		connection: c, frame: *frame, body: body, reservedSize: getRequestSize(frame),
+		connection: c, frame: *frame, arrivalTime: c.socket.getReadTime(), body: body, reservedSize: getRequestSize(frame),
 	}
 	c.recordMessage(TapEvent{Method: frame.method, Header: header, Body: request.Body})
 	c.dispatchRequest(request)
@@ -244,7 +248,7 @@ func (c *serverConnection) checkHealth() {
 	// A live client pings while it waits for a response, so silence also ends a connection with running handlers.
 	idleCount := c.idle.observe(readCount, true)
 	if c.readStall.observe(readCount, c.receiver.openCount.Load() > 0) >= stallCheckCount ||
-		c.writeStall.observe(c.socket.writeCount.Load(), c.sender.isBusy()) >= stallCheckCount ||
+		c.writeStall.observe(c.socket.writeCount.Load()+c.progressCount.Load(), c.sender.isBusy()) >= stallCheckCount ||
 		time.Duration(idleCount)*options.StallTimeout/stallCheckCount >= options.IdleTimeout ||
 		c.checkPeer() != nil {
 		c.close()

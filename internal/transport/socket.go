@@ -6,9 +6,11 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/rawtcp"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -34,6 +36,7 @@ type socket struct {
 	records      recordScanner
 	// beforeRead, if set, is called before each read from the kernel.
 	beforeRead func()
+	progress   progressReporter
 
 	batch recordBatch
 	// unsent holds what tryFlush could not write. It belongs to whoever runs the flush.
@@ -42,6 +45,10 @@ type socket struct {
 	// readCount and writeCount count completed system calls; the health checks compare them over time.
 	readCount  atomic.Uint64
 	writeCount atomic.Uint64
+	// readTime is when bytes last arrived.
+	readTime atomic.Int64
+	// byteCount counts the bytes of both directions.
+	byteCount atomic.Int64
 }
 
 func newSocket(conn net.Conn) *socket {
@@ -93,14 +100,19 @@ func (s *socket) readFromKernel(destination []byte) (int, error) {
 	}
 	size, err := s.Conn.Read(destination)
 	s.readCount.Add(1)
+	s.byteCount.Add(int64(size))
+	s.readTime.Store(int64(wait.GetMonotonicTime()))
 	return size, err
 }
+
+func (s *socket) getReadTime() time.Duration { return time.Duration(s.readTime.Load()) }
 
 // Write sends records directly during the handshake. Afterwards it only collects them for flush.
 func (s *socket) Write(records []byte) (int, error) {
 	if !s.batch.isEnabled {
 		return s.Conn.Write(records)
 	}
+	s.byteCount.Add(int64(len(records)))
 	return s.batch.append(records)
 }
 
