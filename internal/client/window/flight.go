@@ -1,0 +1,114 @@
+package window
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// callOverhead approximates the bytes of a call's headers on the link.
+const callOverhead = 200
+
+// Flight is a set of calls of equal size, at most one for each share index: one batch of a write or one fetch of a read.
+// It may be reset for another use once all its calls are done.
+type Flight struct {
+	window  *Window
+	ctx     context.Context
+	servers []topology.ServerID
+	calls   []transport.Call
+	size    int64
+	charges []charge // by share index
+
+	queuedCount atomic.Int32
+	// releaseTime is when a call that had waited for the window was last sent.
+	releaseTime atomic.Int64
+}
+
+// charge records where a call in flight is counted.
+type charge struct {
+	generation *generation // nil if the call is not counted
+	// roundID is the round that samples the call, or 0. sendTime is set only for such a call.
+	roundID  uint32
+	sendTime time.Duration
+}
+
+// Reset prepares f for calls that each move bodySize bytes, in either direction. servers and calls are indexed by share
+// index. Each call's Tag must be its index, and its OnDone must call Complete.
+func (f *Flight) Reset(ctx context.Context, window *Window, servers []topology.ServerID, calls []transport.Call, bodySize int) {
+	f.window, f.ctx, f.servers, f.calls, f.size = window, ctx, servers, calls, int64(bodySize+callOverhead)
+	f.charges = slices.Grow(f.charges[:0], len(calls))[:len(calls)]
+	f.releaseTime.Store(0)
+}
+
+// Send starts the calls at indexes, at once if the window has room and otherwise later. It does not block.
+// Every call is done exactly once, at the latest when the context ends.
+func (f *Flight) Send(indexes mrlrc.ShareSet) {
+	count := indexes.Count()
+	if count == 0 {
+		return
+	}
+	w, ctx, servers, calls := f.window, f.ctx, f.servers, f.calls
+	w.mutex.Lock()
+	if w.queue.Len() > 0 || w.countBytesInFlight()+int64(count)*f.size > w.controller.getLimit() {
+		f.enqueueLocked(indexes)
+		w.releaseCallsAndUnlock(false)
+		return
+	}
+	for index := range indexes.All() {
+		w.chargeLocked(f, index)
+	}
+	w.mutex.Unlock()
+	for index := range indexes.All() {
+		w.sender.Go(ctx, servers[index], &calls[index], nil)
+	}
+}
+
+func (f *Flight) enqueueLocked(indexes mrlrc.ShareSet) {
+	w, entry := f.window, &queuedCalls{flight: f, indexes: indexes.ListIndexes()}
+	// Consecutive calls go to different zones, so that a short window loads all their links and no silent group fills it.
+	slices.SortStableFunc(entry.indexes, func(a, b int) int { return int(f.servers[a].Slot) - int(f.servers[b].Slot) })
+	f.queuedCount.Add(int32(len(entry.indexes)))
+	w.queue.add(entry)
+	entry.stopWatch = context.AfterFunc(f.ctx, func() {
+		w.mutex.Lock()
+		remaining := w.queue.remove(entry)
+		w.mutex.Unlock()
+		for _, index := range remaining {
+			// The transport fails the call with the context's error.
+			f.charges[index] = charge{}
+			f.queuedCount.Add(-1)
+			w.sender.Go(f.ctx, f.servers[index], &f.calls[index], nil)
+		}
+	})
+}
+
+// Complete returns the bytes of a call that is done to the window. The call may then be sent again.
+func (f *Flight) Complete(call *transport.Call) {
+	w, charge := f.window, f.charges[call.Tag]
+	if charge.generation == nil {
+		return
+	}
+	charge.generation.byteCount.Add(-f.size)
+	now := wait.GetMonotonicTime()
+	// Most calls only read the shared time, which keeps its cache line from moving between the cores.
+	if call.Err == nil && now-time.Duration(w.deliveryTime.Load()) > time.Millisecond {
+		w.deliveryTime.Store(int64(now))
+	}
+	if charge.roundID == w.roundID.Load() || w.isBlocked.Load() {
+		w.mutex.Lock()
+		w.recordCompletionLocked(charge, call.TransitTime, now)
+		w.releaseCallsAndUnlock(false)
+	}
+}
+
+// IsQueued reports whether calls still wait for the window. No server can be blamed for that time.
+func (f *Flight) IsQueued() bool { return f.queuedCount.Load() > 0 }
+
+// GetReleaseTime returns when the window last sent a call of f that had waited, or 0 if none had to.
+func (f *Flight) GetReleaseTime() time.Duration { return time.Duration(f.releaseTime.Load()) }

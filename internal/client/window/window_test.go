@@ -1,0 +1,210 @@
+package window_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/client/window"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+var shape = mrlrc.Shape{ZoneCount: 5, GroupSize: 15}
+
+// bottleneck is a link with an unbounded FIFO queue.
+type bottleneck struct {
+	mutex          sync.Mutex
+	bytesPerSecond float64
+	roundTrip      time.Duration
+	serviceTime    time.Duration
+	silent         mrlrc.ShareSet
+	idleTime       time.Time
+}
+
+func (b *bottleneck) Go(ctx context.Context, _ topology.ServerID, call *transport.Call, _ chan<- *transport.Call) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if call.TransitTime = 0; b.silent.Has(call.Tag) || ctx.Err() != nil {
+		context.AfterFunc(ctx, func() { call.Err = ctx.Err(); call.OnDone(call) })
+		return
+	}
+	transferTime := time.Duration(float64(len(call.Request.Body)) / b.bytesPerSecond * float64(time.Second))
+	b.idleTime = time.Now().Add(max(time.Until(b.idleTime), 0) + transferTime)
+	call.TransitTime = time.Until(b.idleTime) + b.roundTrip
+	time.AfterFunc(call.TransitTime+b.serviceTime, func() { call.OnDone(call) })
+}
+
+func (b *bottleneck) update(change func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	change()
+}
+
+func (b *bottleneck) getQueueDelay() (delay time.Duration) {
+	b.update(func() { delay = time.Until(b.idleTime) })
+	return delay
+}
+
+type client struct {
+	*window.Window
+	deliveredBytes atomic.Int64
+}
+
+var zeros = make([]byte, 256<<10)
+
+// sendFlight returns once answerCount calls of size bytes are done.
+func (c *client) sendFlight(ctx context.Context, size, answerCount int) {
+	var flight window.Flight
+	calls, servers, done := make([]transport.Call, 75), make([]topology.ServerID, 75), make(chan struct{}, 75)
+	for index := range calls {
+		servers[index] = topology.ServerID{Group: topology.GroupID(index / 15), Slot: uint8(index % 15)}
+		calls[index] = transport.Call{Tag: index, Request: transport.Message{Body: zeros[:size]}, OnDone: func(call *transport.Call) {
+			if flight.Complete(call); call.Err == nil {
+				c.deliveredBytes.Add(int64(size))
+			}
+			done <- struct{}{}
+		}}
+	}
+	flight.Reset(ctx, c.Window, servers, calls, size)
+	flight.Send(shape.GetAllShares())
+	for range answerCount {
+		<-done
+	}
+}
+
+// startClient sends flights on link until the test ends.
+func startClient(t *testing.T, link *bottleneck) *client {
+	c, answerCount := &client{Window: window.New(link)}, 75-link.silent.Count()
+	var senders sync.WaitGroup
+	for range 8 {
+		senders.Go(func() {
+			for t.Context().Err() == nil {
+				c.sendFlight(t.Context(), min(c.GetEstimate().GetCallSize(), len(zeros)), answerCount)
+			}
+		})
+	}
+	t.Cleanup(senders.Wait)
+	return c
+}
+
+// measureShares returns each client's part of the link's bandwidth during duration, and the mean queueing delay.
+func measureShares(link *bottleneck, duration time.Duration, clients ...*client) (shares []float64, queueDelay time.Duration) {
+	const sampleCount = 200
+	for _, c := range clients {
+		c.deliveredBytes.Store(0)
+	}
+	for range sampleCount {
+		time.Sleep(duration / sampleCount)
+		queueDelay += link.getQueueDelay() / sampleCount
+	}
+	for _, c := range clients {
+		shares = append(shares, float64(c.deliveredBytes.Load())/link.bytesPerSecond/duration.Seconds())
+	}
+	return shares, queueDelay
+}
+
+func TestWindowFillsLinkWithShortQueue(t *testing.T) {
+	for _, bytesPerSecond := range []float64{1.25e6, 12.5e6, 125e6} {
+		for _, roundTrip := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 150 * time.Millisecond} {
+			t.Run(fmt.Sprint(bytesPerSecond, "-", roundTrip), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					link := &bottleneck{bytesPerSecond: bytesPerSecond, roundTrip: roundTrip}
+					c := startClient(t, link)
+					time.Sleep(10 * time.Second)
+					shares, queueDelay := measureShares(link, 30*time.Second, c)
+					t.Log(shares, queueDelay, c.GetEstimate())
+					require.Greater(t, shares[0], 0.95)
+					require.Less(t, queueDelay, 120*time.Millisecond+roundTrip/2)
+					require.InEpsilon(t, bytesPerSecond, c.GetEstimate().BytesPerSecond, 0.25)
+					require.InDelta(t, roundTrip, c.GetEstimate().RoundTrip, float64(30*time.Millisecond))
+				})
+			})
+		}
+	}
+}
+
+func TestClientsOnOneLinkConverge(t *testing.T) {
+	for _, bytesPerSecond := range []float64{1.25e6, 12.5e6, 125e6} {
+		for _, clientCount := range []int{2, 8} {
+			t.Run(fmt.Sprint(bytesPerSecond, "-", clientCount), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					link := &bottleneck{bytesPerSecond: bytesPerSecond, roundTrip: 20 * time.Millisecond}
+					var clients []*client
+					for range clientCount {
+						clients = append(clients, startClient(t, link))
+						time.Sleep(3 * time.Second)
+					}
+					time.Sleep(20 * time.Second)
+					shares, queueDelay := measureShares(link, 30*time.Second, clients...)
+					t.Logf("%.2f %v", shares, queueDelay)
+					for _, share := range shares {
+						require.InDelta(t, 0, math.Log2(share*float64(clientCount)), 1.5, "within a factor of 3 of an equal share")
+					}
+					require.Less(t, queueDelay, 600*time.Millisecond)
+				})
+			})
+		}
+	}
+}
+
+func TestDelayThatIsNotTheLinksDoesNotCloseWindow(t *testing.T) {
+	for name, change := range map[string]func(*bottleneck){
+		"slow disks":      func(link *bottleneck) { link.serviceTime = 300 * time.Millisecond },
+		"foreign traffic": func(link *bottleneck) { link.roundTrip = 150 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				link := &bottleneck{bytesPerSecond: 12.5e6, roundTrip: time.Millisecond, silent: mrlrc.NewShareSet(0, 16, 32, 48, 64)}
+				c := startClient(t, link)
+				time.Sleep(3 * time.Second)
+				link.update(func() { change(link) })
+				time.Sleep(8 * time.Second)
+				shares, _ := measureShares(link, 10*time.Second, c)
+				require.Greater(t, shares[0], 0.9)
+			})
+		})
+	}
+}
+
+func TestWindowFollowsLossOfBandwidth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &bottleneck{bytesPerSecond: 125e6, roundTrip: 20 * time.Millisecond}
+		c := startClient(t, link)
+		time.Sleep(3 * time.Second)
+		link.update(func() { link.bytesPerSecond = 12.5e6 })
+		time.Sleep(15 * time.Second)
+		shares, queueDelay := measureShares(link, 10*time.Second, c)
+		require.Greater(t, shares[0], 0.95)
+		require.Less(t, queueDelay, 130*time.Millisecond)
+	})
+}
+
+func TestSmallFlightPassesLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, &bottleneck{bytesPerSecond: 1.25e6, roundTrip: 20 * time.Millisecond})
+		time.Sleep(10 * time.Second)
+		startTime := time.Now()
+		c.sendFlight(t.Context(), 100, 75)
+		require.Less(t, time.Since(startTime), 300*time.Millisecond, "the queued flights take 8 s")
+	})
+}
+
+func TestCancellationEndsQueuedCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &client{Window: window.New(&bottleneck{silent: shape.GetAllShares()})}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		startTime := time.Now()
+		c.sendFlight(ctx, len(zeros), 75)
+		require.Equal(t, time.Second, time.Since(startTime))
+	})
+}
