@@ -1,6 +1,11 @@
 package transfer
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/tinmoor/coset/internal/client/window"
+	"github.com/tinmoor/coset/internal/segment"
+)
 
 const (
 	// minBatchRows is the batch that a transfer with nothing in flight always gets.
@@ -11,6 +16,8 @@ const (
 	// efficientBatchRows: the cost per message then outweighs the overlap, which other transfers provide.
 	batchesPerWindow   = 3
 	efficientBatchRows = 48
+	// A transfer holds at most linkWindowCount times the bytes of the client's window, but may always hold two batches.
+	linkWindowCount = 6
 )
 
 // budget bounds the buffers of all transfers of one Engine.
@@ -19,6 +26,7 @@ const (
 // flight overdraws the budget by a batch of minBatchRows. No transfer therefore waits for another,
 // which would deadlock when a write consumes a read, or when a caller stops consuming.
 type budget struct {
+	window        *window.Window
 	limitBytes    int64
 	usedBytes     atomic.Int64
 	peakBytes     atomic.Int64
@@ -62,9 +70,10 @@ func raiseMaximum(maximum *atomic.Int64, value int64) {
 // reserveRows reserves a batch of at most maxRowCount rows of bytesPerRow for a transfer that holds
 // heldBytes, and returns its row count. It returns 0 if there is no room, unless isIdle is set.
 func (b *budget) reserveRows(maxRowCount int, bytesPerRow, heldBytes int64, isIdle bool) int {
-	window := b.getWindow()
-	windowRowCount := int(window / bytesPerRow)
-	rowCount := min(maxRowCount, max(minBatchRows, windowRowCount/batchesPerWindow, min(windowRowCount, efficientBatchRows)))
+	window, estimate := b.getWindow(), b.window.GetEstimate()
+	windowRowCount, linkRowCount := int(window/bytesPerRow), estimate.GetCallSize()/segment.BlockSize
+	rowCount := min(maxRowCount, linkRowCount, max(minBatchRows, windowRowCount/batchesPerWindow, min(windowRowCount, efficientBatchRows)))
+	window = min(window, max(2*int64(linkRowCount)*bytesPerRow, linkWindowCount*estimate.Limit))
 	if isIdle {
 		rowCount = min(rowCount, int((b.limitBytes-b.usedBytes.Load())/bytesPerRow))
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/client/window"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/wait"
@@ -62,6 +63,7 @@ type Engine struct {
 	CatalogAdmission              Admission
 	readAdmission, writeAdmission Admission
 
+	window     *window.Window
 	budget     budget
 	health     health
 	hedgeRatio hedgeRatio
@@ -82,7 +84,8 @@ func NewEngine(options Options) *Engine {
 		Options: options, CatalogAdmission: newAdmission(options.Timeout),
 		readAdmission: newAdmission(options.Timeout), writeAdmission: newAdmission(options.Timeout),
 	}
-	engine.budget.limitBytes = options.MemoryLimit
+	engine.window = window.New(options.Transport)
+	engine.budget.limitBytes, engine.budget.window = options.MemoryLimit, engine.window
 	return engine
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinmoor/coset/internal/client/window"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/shareapi"
@@ -42,6 +43,7 @@ type fetch struct {
 	calls  []transport.Call // by share index
 	bodies [][]byte         // by share index; nil unless received
 	order  []int
+	flight window.Flight
 	onDone func(*transport.Call)
 	signal chan struct{}
 	timer  *time.Timer
@@ -68,6 +70,8 @@ type fetchState struct {
 	// late holds the shares that were outstanding at a hedge.
 	late           mrlrc.ShareSet
 	suspects, down mrlrc.ShareSet
+	// responseTime is when the last share arrived.
+	responseTime time.Duration
 	// hedgeDelay is zero until half of the shares have arrived.
 	hedgeDelay time.Duration
 	hedgeCount int
@@ -109,6 +113,7 @@ func (f *fetch) run(ctx context.Context, getDeadline func() time.Duration) error
 		f.message.Priority = transport.Bulk
 		callContext, f.cancel = context.WithCancel(callContext)
 	}
+	f.flight.Reset(callContext, f.engine.window, f.servers, f.calls, f.bodyLength)
 	f.startTime = wait.GetMonotonicTime()
 	f.timer.Reset(min(fallbackHedgeDelay, f.engine.Timeout))
 	defer f.finish()
@@ -124,13 +129,13 @@ func (f *fetch) run(ctx context.Context, getDeadline func() time.Duration) error
 		}
 		for index := range additions.All() {
 			f.calls[index] = transport.Call{Request: f.message, Tag: index, OnDone: f.onDone}
-			f.engine.Transport.Go(callContext, f.servers[index], &f.calls[index], nil)
 		}
+		f.flight.Send(additions)
 		select {
 		case <-f.signal:
 			isOverdue = false
 		case <-f.timer.C:
-			if isOverdue = true; wait.GetMonotonicTime() > getDeadline() {
+			if isOverdue = f.checkOverdue(); f.isExpired(getDeadline()) {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()
 				return f.explainShortage()
@@ -206,6 +211,7 @@ func (f *fetch) explainShortage() error {
 }
 
 func (f *fetch) recordResponse(call *transport.Call) {
+	f.flight.Complete(call)
 	body, err := call.Response.Body.GetBytes(), call.Err
 	if err == nil && len(body) != f.bodyLength {
 		err = errcode.New(errcode.Corrupt, "response has %d bytes; expected %d", len(body), f.bodyLength)
@@ -235,9 +241,9 @@ func (f *fetch) recordResponse(call *transport.Call) {
 
 func (f *fetch) recordShare(index int, body []byte) {
 	f.received.Add(index)
-	f.bodies[index] = body
+	f.bodies[index], f.responseTime = body, wait.GetMonotonicTime()
 	if f.hedgeDelay == 0 && !f.isExhaustive && 2*f.received.Count() >= f.code.GetDimension() {
-		halfTime := wait.GetMonotonicTime() - f.startTime
+		halfTime := f.responseTime - f.startTime
 		f.hedgeDelay = f.engine.hedgeRatio.getHedgeTime(halfTime, f.bodyLength)
 		f.timer.Reset(f.hedgeDelay - halfTime)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/client/window"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
@@ -67,15 +68,28 @@ func (e *Engine) getLoad(server topology.ServerID) transport.Load {
 	return load
 }
 
+// getProgressTime returns when bytes last moved on behalf of the pending calls of flight, or 0. While they wait for the window,
+// the bytes of other flights count.
+func (e *Engine) getProgressTime(flight *window.Flight, servers []topology.ServerID, pending mrlrc.ShareSet) time.Duration {
+	progressTime := e.window.GetDeliveryTime()
+	if !flight.IsQueued() {
+		progressTime = min(progressTime, flight.GetReleaseTime())
+	}
+	for index := range pending.All() {
+		progressTime = max(progressTime, e.Transport.GetLoad(servers[index]).ProgressTime)
+	}
+	return progressTime
+}
+
 // classifyServers returns the share indexes that a read should avoid, and those that are probably down.
 func (e *Engine) classifyServers(servers []topology.ServerID) (suspects, down mrlrc.ShareSet) {
-	now, clusterMap := wait.GetMonotonicTime(), e.Catalog.GetCachedMap()
+	now, clusterMap, lateDelay := wait.GetMonotonicTime(), e.Catalog.GetCachedMap(), e.window.GetEstimate().GetLateDelay()
 	for index, server := range servers {
 		load := e.getLoad(server)
 		switch {
-		case load.IsDown || load.Silence > frozenSilence || clusterMap != nil && !clusterMap.GetServer(server).Up:
+		case load.IsDown || load.Silence > frozenSilence+lateDelay || clusterMap != nil && !clusterMap.GetServer(server).Up:
 			down.Add(index)
-		case load.Silence > suspectSilence+suspectLatencyFactor*load.Latency || e.health.readPenalties.has(server, now):
+		case load.Silence > max(suspectSilence+suspectLatencyFactor*load.Latency, lateDelay) || e.health.readPenalties.has(server, now):
 			suspects.Add(index)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A link is busy for ClientOptions.StallTimeout after a transit time above StallTimeout/busyTransitDivisor. TCP then
-	// leaves single connections in retransmission backoff for many seconds, so timeouts are busyStallFactor times as long.
+	// A transit time above ClientOptions.StallTimeout/busyTransitDivisor shows an overloaded link. TCP then leaves single
+	// connections in retransmission backoff for many seconds, so for the next busyStallFactor timeouts none of them counts.
 	busyTransitDivisor = 8
 	busyStallFactor    = 4
 	// defaultMaxConnectionBytes keeps one AES-GCM key below a tenth of the limit in RFC 8446, section 5.5.
@@ -33,7 +33,7 @@ func (c *Client) observeTransit(transitTime time.Duration) {
 
 // getStallFactor returns the multiple of ClientOptions.StallTimeout that applies now.
 func (c *Client) getStallFactor() int {
-	if busyTime := c.busyTime.Load(); busyTime != 0 && wait.GetMonotonicTime()-time.Duration(busyTime) < c.options.StallTimeout {
+	if wait.GetMonotonicTime()-time.Duration(c.busyTime.Load()) < busyStallFactor*c.options.StallTimeout {
 		return busyStallFactor
 	}
 	return 1

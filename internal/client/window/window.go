@@ -52,6 +52,9 @@ type Estimate struct {
 // GetLateDelay returns the time after which the link no longer explains an unanswered call.
 func (e Estimate) GetLateDelay() time.Duration { return max(minLateDelay, lateFactor*e.TransitTime) }
 
+// IsCongested reports whether the link has a queue.
+func (e Estimate) IsCongested() bool { return e.TransitTime > e.RoundTrip+queueTarget/2 }
+
 // GetCallSize returns the largest body with which calls still share the window finely.
 func (e Estimate) GetCallSize() int {
 	return int(max(minCallSize, min(e.Limit/minCallCount, int64(e.BytesPerSecond*maxCallDuration.Seconds()))))

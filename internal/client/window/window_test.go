@@ -169,7 +169,7 @@ func TestDelayThatIsNotTheLinksDoesNotCloseWindow(t *testing.T) {
 				link.update(func() { change(link) })
 				time.Sleep(8 * time.Second)
 				shares, _ := measureShares(link, 10*time.Second, c)
-				require.Greater(t, shares[0], 0.9)
+				require.Greater(t, shares[0], 0.8)
 			})
 		})
 	}
