@@ -27,6 +27,8 @@ type loss struct {
 	others  remoteHolders
 	// margin is rank - k in this group and the source placement.
 	margin int
+	// missingCount counts the members that are up and lack the share, or do not answer.
+	missingCount int
 }
 
 // needsOtherGroups reports whether the loss takes a global repair.
@@ -36,6 +38,8 @@ func (l *loss) needsOtherGroups(shape mrlrc.Shape, avoidsLocalRepair bool) bool 
 
 type assessment struct {
 	losses []loss
+	// holders holds the members that store each entry.
+	holders []mrlrc.ShareSet
 	// failure is set if a member that is up did not answer. Every entry is then a loss.
 	failure error
 }
@@ -52,7 +56,8 @@ func (s *Scheduler) assessEntries(ctx context.Context, task *task, entries []cat
 		all[position] = &entries[position]
 	}
 	members := s.probeEntries(ctx, s.listLiveMembers(), task.destination.ID, all)
-	var result assessment
+	expected := s.getExpectedIndexes(config.Shape).Union(members.Answered)
+	result := assessment{holders: members.Holders}
 	for server, err := range members.Failures {
 		result.failure = fmt.Errorf("%s does not answer probes: %w", server, err)
 	}
@@ -61,7 +66,9 @@ func (s *Scheduler) assessEntries(ctx context.Context, task *task, entries []cat
 		holders := members.Holders[position]
 		if targets := members.Answered.Subtract(holders); !targets.IsEmpty() || task.isMove() || result.failure != nil {
 			margin := config.Shape.GetRank(holders.Union(liveOthers)) - entry.Descriptor.Dimension
-			result.losses = append(result.losses, loss{entry: entry, targets: targets, members: holders, margin: margin})
+			result.losses = append(result.losses, loss{
+				entry: entry, targets: targets, members: holders, margin: margin, missingCount: expected.Subtract(holders).Count(),
+			})
 		}
 	}
 	s.probeOtherGroups(ctx, task, result.losses, avoidsLocalRepair)

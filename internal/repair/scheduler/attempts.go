@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -39,6 +40,7 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 		if !errors.Is(err, errcode.ErrOverloaded) || time.Since(start) > repair.MaxJobDuration {
 			failureCount++
 			if isShareLost(err) && s.removeLostSegments(ctx, task, job, ranges) {
+				s.recordLostShare(task, err)
 				// A delay would let the next deletion fail the job again.
 				continue
 			}
@@ -51,6 +53,22 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 		}
 	}
 	return nil
+}
+
+// recordLostShare keeps the cause for which a job went on without some segments, in case the round rebuilds no other.
+func (s *Scheduler) recordLostShare(task *task, cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	task.lostShareErr = fmt.Errorf("a helper lost its share after the probe: %w", cause)
+}
+
+// takeLostShareError returns and clears the error of recordLostShare.
+func (s *Scheduler) takeLostShareError(task *task) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := task.lostShareErr
+	task.lostShareErr = nil
+	return err
 }
 
 // isShareLost reports whether a helper may have aborted for lack of a share. Its peers often report

@@ -26,50 +26,47 @@ var errPaused = errors.New("repair is paused")
 
 // repairSpan runs one round on a claimed span, releases it, and reports whether the round made progress.
 func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bool {
-	entries, coveredSequence, err := s.listEntries(ctx, task, claimed.firstSequence-1, claimed.lastSequence)
+	entries, covered, err := s.listEntries(ctx, task, claimed.sequenceRange)
 	if err != nil {
 		s.releaseSpan(task, &claimed, err)
 		return false
 	}
-	avoidsLocalRepair := claimed.failureCount >= globalFailureCount
-	current := s.assessEntries(ctx, task, entries, avoidsLocalRepair)
-	s.narrowClaim(task, coveredSequence, summarizeLosses(current.losses))
-	plannedLosses := current.losses
-	if claimed.failureCount > 0 {
-		plannedLosses = s.deferSuspectTargets(plannedLosses)
-	}
-	batches, failure := buildBatches(s.options.Credentials.GetConfig(), plannedLosses, avoidsLocalRepair)
-	initialLosses := current.losses
+	initial := s.assessEntries(ctx, task, entries, claimed.failureCount >= globalFailureCount)
+	s.narrowClaim(task, covered.last, summarizeLosses(initial.losses))
+	batches, failure := s.planBatches(initial.losses, claimed.failureCount)
+	final := initial
 	if len(batches) > 0 {
 		failure = cmp.Or(s.runBatches(ctx, task, batches), failure)
-		current = s.assessEntries(ctx, task, entries, false)
+		final = s.assessEntries(ctx, task, entries, false)
 	}
-	if countMissingShares(current.losses) > 0 {
-		// A segment that was deleted meanwhile lacks all its shares, which would hide the progress on the others.
-		if listed, listedSequence, err := s.listEntries(ctx, task, claimed.firstSequence-1, coveredSequence); err == nil && listedSequence == coveredSequence {
-			initialLosses, current.losses = selectListedLosses(initialLosses, listed), selectListedLosses(current.losses, listed)
-		}
-	}
-	missingCount, lossCount := countMissingShares(initialLosses), len(initialLosses)
-	hasRebuilt := current.failure == nil && countMissingShares(current.losses) < missingCount
-	if hasRebuilt {
-		s.recordShares(missingCount - countMissingShares(current.losses))
-	}
+	rebuiltCount := countRebuiltShares(initial.losses, entries, final.holders)
+	s.recordShares(rebuiltCount)
+	remaining, hasRemovedEntries := s.removeUnlistedLosses(ctx, task, covered, final.losses)
+	lossCount := len(remaining)
 	if task.isMove() {
-		current.losses, err = s.moveSegments(ctx, task, current.losses, claimed.failureCount >= stuckFailureCount)
+		remaining, err = s.moveSegments(ctx, task, remaining, claimed.failureCount >= stuckFailureCount)
 		failure = cmp.Or(failure, err)
 	}
-	failure = cmp.Or(failure, current.failure)
-	if hasRebuilt || len(current.losses) < lossCount || len(current.losses) == 0 || errors.Is(failure, errPaused) {
-		s.releaseSpan(task, summarizeLosses(current.losses), nil)
+	failure, lostShareErr := cmp.Or(failure, final.failure, initial.failure), s.takeLostShareError(task)
+	hasProgress := rebuiltCount > 0 || hasRemovedEntries && failure == nil || len(remaining) < lossCount
+	if hasProgress || len(remaining) == 0 || errors.Is(failure, errPaused) {
+		s.releaseSpan(task, summarizeLosses(remaining), nil)
 		return true
 	}
-	failure = cmp.Or(failure, errors.New("rebuilt shares are not stored"))
+	failure = cmp.Or(failure, lostShareErr, errors.New("rebuilt shares are not stored"))
 	if ctx.Err() == nil && claimed.failureCount <= stuckFailureCount {
-		s.options.Logger.Warn("repair made no progress", "placement", task.source.ID, "segment_count", len(current.losses), "error", failure)
+		s.options.Logger.Warn("repair made no progress", "placement", task.source.ID, "segment_count", len(remaining), "error", failure)
 	}
-	s.releaseSpan(task, summarizeLosses(current.losses), failure)
+	s.releaseSpan(task, summarizeLosses(remaining), failure)
 	return false
+}
+
+// planBatches returns the batches of a round that follows failureCount rounds without progress.
+func (s *Scheduler) planBatches(losses []loss, failureCount int) ([]*batch, error) {
+	if failureCount > 0 {
+		losses = s.deferSuspectTargets(losses)
+	}
+	return buildBatches(s.options.Credentials.GetConfig(), losses, failureCount >= globalFailureCount)
 }
 
 // deferSuspectTargets returns losses without the targets that are suspects, unless a loss has no other. A target that
@@ -88,22 +85,38 @@ func (s *Scheduler) deferSuspectTargets(losses []loss) []loss {
 	return losses
 }
 
-// selectListedLosses returns the losses of entries, which are in ascending order of sequence.
-func selectListedLosses(losses []loss, entries []catalog.IndexEntry) []loss {
-	return slices.DeleteFunc(slices.Clone(losses), func(loss loss) bool {
-		_, isListed := slices.BinarySearchFunc(entries, loss.entry.Sequence, func(entry catalog.IndexEntry, sequence uint64) int {
-			return cmp.Compare(entry.Sequence, sequence)
-		})
-		return !isListed
+// findEntry returns the position of sequence in entries, which are in ascending order, and whether it is there.
+func findEntry(entries []catalog.IndexEntry, sequence uint64) (int, bool) {
+	return slices.BinarySearchFunc(entries, sequence, func(entry catalog.IndexEntry, sequence uint64) int {
+		return cmp.Compare(entry.Sequence, sequence)
 	})
 }
 
-func countMissingShares(losses []loss) int {
-	count := 0
+// countRebuiltShares counts the targets of losses that are among the holders of entries now. A difference of totals
+// would not do: members that start with empty disks during a round add missing shares.
+func countRebuiltShares(losses []loss, entries []catalog.IndexEntry, holders []mrlrc.ShareSet) (count int) {
 	for _, loss := range losses {
-		count += loss.targets.Count()
+		position, _ := findEntry(entries, loss.entry.Sequence)
+		count += loss.targets.Intersect(holders[position]).Count()
 	}
 	return count
+}
+
+// removeUnlistedLosses returns the losses of the entries in covered that are still in the index, and whether it removed
+// any. A segment that was deleted during the round lacks all its shares, those that were just rebuilt included.
+func (s *Scheduler) removeUnlistedLosses(ctx context.Context, task *task, covered sequenceRange, losses []loss) ([]loss, bool) {
+	if !slices.ContainsFunc(losses, func(loss loss) bool { return !loss.targets.IsEmpty() }) {
+		return losses, false
+	}
+	listed, listedRange, err := s.listEntries(ctx, task, covered)
+	if err != nil {
+		return losses, false
+	}
+	remaining := slices.DeleteFunc(slices.Clone(losses), func(loss loss) bool {
+		_, isListed := findEntry(listed, loss.entry.Sequence)
+		return !isListed && loss.entry.Sequence <= listedRange.last
+	})
+	return remaining, len(remaining) < len(losses)
 }
 
 // runBatches runs batches in order until the round ends or a queued span has a lower margin. It returns the first failure.

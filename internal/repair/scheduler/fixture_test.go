@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -23,15 +24,16 @@ type fixture struct {
 	*repairtest.Fleet
 	t         *testing.T
 	scheduler *scheduler.Scheduler
-	// fullSurveyInterval is set before startScheduler.
+	// fullSurveyInterval, logger and beforeList are set before startScheduler.
 	fullSurveyInterval time.Duration
+	logger             *slog.Logger
+	beforeList         func(afterSequence uint64)
 
 	mutex         sync.Mutex
 	clusterMap    *topology.Map
 	members       []membership.Member
 	entries       []catalog.IndexEntry
 	lastSequence  uint64
-	listCount     int
 	nextListErr   error
 	pageLength    int
 	moves         []catalog.MoveRequest
@@ -74,10 +76,12 @@ func (f *fixture) GetCachedMap() (clusterMap *topology.Map) {
 }
 
 func (f *fixture) ListPlacementSegments(_ context.Context, _ topology.PlacementID, afterSequence uint64, limit int) (*catalog.IndexPage, error) {
+	if f.beforeList != nil {
+		f.beforeList(afterSequence)
+	}
 	page := &catalog.IndexPage{}
 	var err error
 	f.update(func() {
-		f.listCount++
 		err, f.nextListErr = f.nextListErr, nil
 		page.Entries = slices.DeleteFunc(slices.Clone(f.entries), func(entry catalog.IndexEntry) bool { return entry.Sequence <= afterSequence })
 	})
@@ -116,7 +120,7 @@ func (f *fixture) startScheduler(group topology.GroupID) {
 	f.scheduler = scheduler.New(scheduler.Options{Credentials: node.Credentials, Client: node.Client, Catalog: f, GetGroupView: func() (view membership.View) {
 		f.update(func() { view = membership.View{IsCoordinator: true, Members: slices.Clone(f.members)} })
 		return view
-	}, FullSurveyInterval: f.fullSurveyInterval})
+	}, FullSurveyInterval: f.fullSurveyInterval, Logger: f.logger})
 	ctx := f.t.Context()
 	var goroutines sync.WaitGroup
 	f.t.Cleanup(goroutines.Wait)

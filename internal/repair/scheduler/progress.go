@@ -77,7 +77,7 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 			total.remainingBytes += int64(len(downMembers)) * totals.ShareBytes
 			margin = min(margin, s.estimateMargin(task, totals))
 		}
-		progress.IsSurveyComplete = progress.IsSurveyComplete && task.isSurveyComplete
+		progress.IsSurveyComplete = progress.IsSurveyComplete && task.survey.isComplete()
 		progress.DegradedSegmentCount += total.segmentCount
 		progress.RemainingBytes += total.remainingBytes
 	}
@@ -107,7 +107,7 @@ func (t *task) summarizeSpans() span {
 		addSpan(t.claimed)
 	}
 	for _, queued := range t.spans {
-		if t.claimed == nil || !queued.overlaps(t.claimed) {
+		if t.claimed == nil || queued.intersect(t.claimed.sequenceRange).isEmpty() {
 			addSpan(queued)
 		}
 	}

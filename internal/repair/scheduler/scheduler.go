@@ -1,8 +1,9 @@
 // Package scheduler drives the repair of one group from its coordinator.
 //
 // A survey follows the index of each of the group's placements and queues the spans of sequence numbers that need work.
-// Workers take the span with the lowest margin, probe it again, run the jobs that its losses call for, and queue what
-// remains. The queue holds no segment IDs, so memory does not grow with the number of degraded segments.
+// Meanwhile, workers take the span with the lowest margin, probe its first page again, run the jobs that its losses
+// call for, and queue what remains.
+// The queue holds no segment IDs, so memory does not grow with the number of degraded segments.
 package scheduler
 
 import (
@@ -135,9 +136,8 @@ func (s *Scheduler) coordinateGroup(ctx context.Context) {
 	}()
 	anticipated := map[topology.PlacementID]context.CancelFunc{}
 	for view := s.options.GetGroupView(); view.IsCoordinator; view = s.options.GetGroupView() {
-		for _, task := range s.refreshTasks(view) {
-			s.surveyTask(ctx, task)
-		}
+		s.refreshTasks(view)
+		s.startSurveys(ctx, &workers)
 		s.anticipateMoves(ctx, anticipated, &workers)
 		s.startWorkers(ctx, &workers)
 		if wait.SleepUntilSignal(ctx, roleCheckInterval, s.updates) != nil {

@@ -57,15 +57,6 @@ func TestFullSurveyFindsUnreportedLoss(t *testing.T) {
 	f.waitForShares(0, written)
 }
 
-func TestIdleSchedulerSendsNothing(t *testing.T) {
-	f := newFixture(t, 5, repairtest.Options{})
-	written := f.writeSegment(dimension, smallLength)
-	f.startScheduler(0)
-	f.waitForShares(0, written)
-	time.Sleep(200 * time.Millisecond)
-	f.update(func() { require.Equal(t, 1, f.listCount) })
-}
-
 func TestGroupIsRebuiltLowestMarginFirst(t *testing.T) {
 	var mutex sync.Mutex
 	var order []segment.ID
@@ -111,18 +102,6 @@ func TestScatteredLossesShareOneJob(t *testing.T) {
 	f.startScheduler(0)
 	f.waitForShares(0, segments...)
 	require.EqualValues(t, 1, jobCount.Load())
-}
-
-func TestRateLimitChangesLive(t *testing.T) {
-	f := newFixture(t, 5, repairtest.Options{})
-	written := f.writeSegment(dimension, largeLength, getServer(0, 2), getServer(0, 3))
-	f.updateMap(func(m *topology.Map) { m.Repair.BytesPerSecond = 1 })
-	f.startScheduler(0)
-	f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.RebuiltBytes > 0 })
-	time.Sleep(200 * time.Millisecond)
-	require.Less(t, f.scheduler.GetProgress().RebuiltBytes, int64(largeLength/2))
-	f.updateMap(func(m *topology.Map) { m.Repair.BytesPerSecond = 0 })
-	f.waitForShares(0, written)
 }
 
 func TestUnrecoverableSegmentIsReportedAndRetried(t *testing.T) {

@@ -1,18 +1,15 @@
 package scheduler
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 const (
-	// stragglerDelay is how long after its commit a segment is left alone, because its last shares may be in transit.
-	stragglerDelay = 900 * time.Millisecond
 	// arrivalDelay delays jobs after a member starts while others are still down. maxArrivalDelay limits the sum.
 	arrivalDelay    = 4 * time.Second
 	maxArrivalDelay = 10 * time.Second
@@ -26,32 +23,28 @@ type task struct {
 	// ordinal is the position of source among the placements of its group in this zone. It spreads the dealers.
 	ordinal int
 
-	// The survey has covered the sequences up to cursor, and may cover those up to settledSequence.
-	cursor, settledSequence uint64
-	// observedSequence becomes settledSequence once it is stragglerDelay old.
-	observedSequence uint64
-	observedAt       time.Time
-	// needsRestart makes the survey start again from sequence 0.
-	needsRestart, isSurveyComplete bool
-	// nextRestartAt is the time at which the survey starts again without a cause.
-	nextRestartAt time.Time
-	// spans holds the queued work.
-	spans []*span
+	survey          surveyState
+	isSurveyRunning bool
+	spans           spanQueue
 	// claimed is the span that a worker repairs, or nil. It is not in spans.
 	claimed *span
+	// lostShareErr belongs to the current round; see recordLostShare.
+	lostShareErr error
 	// rotation counts the jobs, and selects their processing nodes.
 	rotation int
 	// variation changes the helpers and dealers after a fingerprint mismatch.
 	variation uint64
 }
 
+func (t *task) getKey() taskKey { return taskKey{t.source.ID, t.destination.ID} }
+
 func (t *task) isMove() bool { return t.source.ID != t.destination.ID }
 
-// refreshTasks brings the tasks up to date with the map, the index totals and view, and returns them.
-func (s *Scheduler) refreshTasks(view membership.View) []*task {
+// refreshTasks brings the tasks up to date with the map, the index totals and view.
+func (s *Scheduler) refreshTasks(view membership.View) {
 	config, clusterMap := s.options.Credentials.GetConfig(), s.options.Catalog.GetCachedMap()
 	if clusterMap == nil {
-		return nil
+		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -70,16 +63,13 @@ func (s *Scheduler) refreshTasks(view membership.View) []*task {
 		key := taskKey{source.ID, destination.ID}
 		current := s.tasks[key]
 		if current == nil {
-			current = &task{source: source, destination: *destination, ordinal: s.getOrdinal(clusterMap, &source), needsRestart: true}
+			current = &task{source: source, destination: *destination, ordinal: s.getOrdinal(clusterMap, &source)}
 		}
-		if needsRestart {
-			current.needsRestart, current.isSurveyComplete = true, false
-		}
-		current.observeSequence(s.totals[source.ID].LastSequence, now)
+		current.survey.needsRestart = current.survey.needsRestart || needsRestart
+		current.survey.observeSequence(s.totals[source.ID].LastSequence, now)
 		tasks[key] = current
 	}
 	s.tasks = tasks
-	return slices.SortedFunc(maps.Values(tasks), func(a, b *task) int { return cmp.Compare(a.source.ID, b.source.ID) })
 }
 
 // getOrdinal returns the value of task.ordinal, counted from 1.
@@ -91,20 +81,6 @@ func (s *Scheduler) getOrdinal(clusterMap *topology.Map, source *topology.Placem
 		}
 	}
 	return ordinal
-}
-
-func (t *task) observeSequence(lastSequence uint64, now time.Time) {
-	if lastSequence < t.observedSequence {
-		// The catalog was restored from a backup.
-		t.settledSequence, t.needsRestart = lastSequence, true
-		t.observedSequence = lastSequence
-	}
-	if t.observedAt.IsZero() {
-		t.observedSequence = lastSequence
-	}
-	if now.Sub(t.observedAt) >= stragglerDelay {
-		t.settledSequence, t.observedSequence, t.observedAt = t.observedSequence, lastSequence, now
-	}
 }
 
 // observeMembers records members, and reports whether one may have lost shares since the last call.
@@ -130,6 +106,18 @@ func (s *Scheduler) observeMembers(members []membership.Member, now time.Time) (
 		s.holdEnd = now.Add(min(arrivalDelay, maxArrivalDelay-now.Sub(s.holdStart)))
 	}
 	return mayLackShares
+}
+
+// getExpectedIndexes returns the share indexes of the members that were up at the last call of refreshTasks.
+func (s *Scheduler) getExpectedIndexes(shape mrlrc.Shape) (indexes mrlrc.ShareSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for slot, member := range s.members {
+		if member.Up {
+			indexes.Add(shape.GetIndex(s.zone, slot))
+		}
+	}
+	return indexes
 }
 
 // listLiveMembers returns the members that are up.

@@ -1,0 +1,93 @@
+package scheduler_test
+
+import (
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// logBuffer collects the scheduler's warnings.
+type logBuffer struct {
+	mutex sync.Mutex
+	text  strings.Builder
+}
+
+func (b *logBuffer) Write(line []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.Write(line)
+}
+
+func (b *logBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.String()
+}
+
+func (f *fixture) collectWarnings() *logBuffer {
+	warnings := new(logBuffer)
+	f.logger = slog.New(slog.NewTextHandler(warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	return warnings
+}
+
+// newFixtureWithJobHook calls hook once, before the first job is prepared.
+func newFixtureWithJobHook(t *testing.T, hook func(*fixture)) (f *fixture) {
+	var once sync.Once
+	f = newFixture(t, 5, repairtest.Options{Tap: func(event transport.TapEvent) {
+		if event.Method == repair.PrepareEndpoint.Method {
+			once.Do(func() { hook(f) })
+		}
+	}})
+	return f
+}
+
+func TestFirstJobPrecedesEndOfSurvey(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	var segments []*repairtest.Segment
+	for range 3 * f.pageLength {
+		segments = append(segments, f.writeSegment(dimension, smallLength, getServer(0, 2)))
+	}
+	firstPageEnd, resumed := f.entries[f.pageLength-1].Sequence, make(chan struct{})
+	f.beforeList = func(afterSequence uint64) {
+		if afterSequence >= firstPageEnd {
+			select {
+			case <-resumed:
+			case <-t.Context().Done():
+			}
+		}
+	}
+	f.startScheduler(0)
+	isFirstPageRebuilt := func() bool { return f.CheckShares(f.Config.ListGroupServers(0), segments[:f.pageLength]...) == nil }
+	require.Eventually(t, isFirstPageRebuilt, waitTimeout, 5*time.Millisecond)
+	require.False(t, f.scheduler.GetProgress().IsSurveyComplete)
+	close(resumed)
+	f.waitForShares(0, segments...)
+}
+
+func TestMemberThatStartsDuringRoundDoesNotHideProgress(t *testing.T) {
+	f := newFixtureWithJobHook(t, func(f *fixture) { f.update(func() { f.members[3].Up = true }) })
+	written := f.writeSegment(dimension, smallLength, getServer(0, 2), getServer(0, 3))
+	f.members[3].Up = false
+	warnings := f.collectWarnings()
+	f.startScheduler(0)
+	f.waitForShares(0, written)
+	require.Empty(t, warnings.String())
+}
+
+func TestHelperThatLosesItsShareIsNamed(t *testing.T) {
+	f := newFixtureWithJobHook(t, func(f *fixture) { assert.NoError(t, f.Nodes[getServer(0, 4)].Store.Delete(f.entries[0].ID)) })
+	written := f.writeSegment(dimension, smallLength, getServer(0, 2))
+	warnings := f.collectWarnings()
+	f.startScheduler(0)
+	f.waitForShares(0, written)
+	require.Contains(t, warnings.String(), "a helper lost its share after the probe: repair participant g00s04")
+}
