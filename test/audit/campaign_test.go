@@ -1,7 +1,7 @@
 package audit
 
 import (
-	"encoding/binary"
+	"cmp"
 	"fmt"
 	"maps"
 	"runtime"
@@ -39,16 +39,25 @@ type campaign struct {
 	counts           map[string]int
 }
 
-func (b *testbed) newCampaign(code *mrlrc.Code, segments []*writtenSegment, draws [][]byte) *campaign {
+// newWriteCampaign recovers the forms of the writes. The campaign has no batch to repair.
+func (b *testbed) newWriteCampaign(code *mrlrc.Code, segments []*writtenSegment, draws [][]byte) *campaign {
 	c := &campaign{testbed: b, code: code, segments: map[segment.ID]*writtenSegment{}, keepsTranscripts: true, counts: map[string]int{"segments": len(segments)}}
 	c.analyses.SetLimit(runtime.GOMAXPROCS(0))
 	var err error
 	c.forms, err = recoverStripeForms(code, segments, draws)
 	require.NoError(b, err)
-	batches := map[string][]*writtenSegment{}
 	for _, s := range segments {
 		require.Equal(b, code.GetDimension(), s.descriptor.Dimension)
 		c.segments[s.id] = s
+	}
+	return c
+}
+
+// newCampaign is newWriteCampaign, with a batch of equal segments from one placement.
+func (b *testbed) newCampaign(code *mrlrc.Code, segments []*writtenSegment, draws [][]byte) *campaign {
+	c, batches := b.newWriteCampaign(code, segments, draws), map[string][]*writtenSegment{}
+	for _, s := range segments {
+		require.Empty(b, s.partialBlocks)
 		key := fmt.Sprint(s.groups, len(s.shares[0]))
 		if batches[key] = append(batches[key], s); len(batches[key]) > len(c.batch) {
 			c.batch = batches[key]
@@ -99,7 +108,7 @@ func (c *campaign) analyseRecording() {
 			c.addTranscript(t, keepsTranscripts)
 		}
 		c.countJobs(recorded)
-		return c.checkDisks(recorded, slices.Collect(maps.Values(transcripts)))
+		return cmp.Or(recorded.findPadsOnDisks(), recorded.findPlaintext(), recorded.findStraySymbols())
 	})
 }
 
@@ -133,33 +142,6 @@ func (c *campaign) countJobs(recorded *recording) {
 			c.counts["direct global jobs"]++
 		}
 	}
-}
-
-// checkDisks fails if a server wrote a symbol that it drew, sent or received in a repair. In a correct
-// run these are all random, and none equals a symbol of a share.
-func (c *campaign) checkDisks(recorded *recording, transcripts []*transcript) error {
-	for server, writes := range recorded.diskWrites {
-		transient := map[uint64]bool{}
-		addSymbols := func(symbols []uint64) {
-			for _, symbol := range symbols {
-				transient[symbol] = true
-			}
-		}
-		addSymbols(decodeSymbols(slices.Concat(recorded.draws[server]...)))
-		for _, t := range transcripts {
-			for _, v := range t.vectors {
-				if v.sender == server || v.receiver == server {
-					addSymbols(v.symbols)
-				}
-			}
-		}
-		for written := slices.Concat(writes...); len(transient) > 0 && len(written) >= 8; written = written[1:] {
-			if symbol := binary.LittleEndian.Uint64(written); symbol != 0 && transient[symbol] {
-				return fmt.Errorf("server %s wrote a pad or a blinded symbol to its disk", server)
-			}
-		}
-	}
-	return nil
 }
 
 // measureLeakage returns the leaked dimensions of each adversary by name, and logs them.

@@ -1,12 +1,15 @@
 package audit
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math"
 	"reflect"
 	"time"
+	"unicode"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -45,10 +48,10 @@ func (o shareOwners) removeOwnSymbols(data []byte, shareIndex int) (remainder []
 	return append(remainder, data...)
 }
 
-// channel is a class of recorded bytes: the disks, or one method in one direction.
+// channel is a class of recorded bytes: the disks, the texts, or one method in one direction.
 type channel struct {
-	method                           transport.Method
-	isDisk, isResponse, isFromClient bool
+	method                                   transport.Method
+	isDisk, isText, isResponse, isFromClient bool
 }
 
 // token is a window of a channel's bytes, or the length of one of its messages.
@@ -71,12 +74,20 @@ func collectTokens(config *topology.Config, owners shareOwners, r *recording) ma
 	for _, m := range r.messages {
 		c := channel{method: m.method, isResponse: m.isResponse, isFromClient: m.sender == clientID}
 		addBytes(c, m.header)
-		if !m.isRepair() && m.method != shareapi.Write.Method && m.method != shareapi.Read.Method {
+		if !m.hasSymbols() {
 			addBytes(c, m.body)
 		}
 		length := token{channel: c, isLength: true}
 		binary.LittleEndian.PutUint32(length.window[:], uint32(len(m.body)))
 		tokens[length] = true
+	}
+	// A window of digits says little, so a text's tokens are the hashes of its words.
+	for _, text := range r.texts {
+		for word := range bytes.FieldsFuncSeq(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
+			t := token{channel: channel{isText: true}}
+			binary.LittleEndian.PutUint32(t.window[:], crc32.ChecksumIEEE(word))
+			tokens[t] = true
+		}
 	}
 	for server, writes := range r.diskWrites {
 		index, _ := config.GetShareIndex(server)

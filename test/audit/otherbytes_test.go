@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/testcluster"
@@ -42,6 +43,7 @@ func (r nonceRecorder) Read(p []byte) (int, error) {
 
 func TestMain(m *testing.M) {
 	rand.Reader = nonceRecorder{rand.Reader}
+	buffer.EnablePoisoning()
 	os.Exit(m.Run())
 }
 

@@ -2,12 +2,14 @@ package audit
 
 import (
 	"bytes"
+	"log/slog"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -25,6 +27,11 @@ type message struct {
 
 func (m *message) isRepair() bool { return m.method&^0xff == transport.RepairMethods }
 
+// hasSymbols reports whether the body consists of symbols, which the linear forms cover.
+func (m *message) hasSymbols() bool {
+	return m.isRepair() || m.method == shareapi.Write.Method || m.method == shareapi.Read.Method
+}
+
 // recording is everything that the processes sent, drew and wrote during one interval.
 type recording struct {
 	// messages is in causal order.
@@ -32,6 +39,8 @@ type recording struct {
 	// draws holds the result of each read of a process's entropy source.
 	draws      map[topology.ServerID][][]byte
 	diskWrites map[topology.ServerID][][]byte
+	// texts holds log records, metrics and the errors that a client returned.
+	texts [][]byte
 }
 
 // recorder observes processes at their transport, entropy source and file system.
@@ -67,6 +76,32 @@ func (r *recorder) callAfterSymbols(count int, action func()) {
 			action()
 		}
 	}
+}
+
+func (r *recorder) recordText(text []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.current.texts = append(r.current.texts, bytes.Clone(text))
+}
+
+// recordError records the message of err, if there is one, and returns err.
+func (r *recorder) recordError(err error) error {
+	if err != nil {
+		r.recordText([]byte(err.Error()))
+	}
+	return err
+}
+
+// newLogger returns a logger that records every level.
+func (r *recorder) newLogger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(textWriter{r}, &slog.HandlerOptions{Level: slog.LevelDebug}))
+}
+
+type textWriter struct{ *recorder }
+
+func (w textWriter) Write(text []byte) (int, error) {
+	w.recordText(text)
+	return len(text), nil
 }
 
 func getProcessID(peer *identity.Peer) topology.ServerID {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/repair"
@@ -55,6 +57,8 @@ type testbed struct {
 	getNode func(topology.ServerID) *repairtest.Node
 	// cluster is nil if the servers run only repair and the share store.
 	cluster *testcluster.Cluster
+	// metricsAddress is that of one catalog voter of cluster.
+	metricsAddress string
 	// allSegments holds every segment that a client has written to cluster.
 	allSegments map[segment.ID]*writtenSegment
 }
@@ -62,13 +66,20 @@ type testbed struct {
 // startCluster starts whole servers, with automatic repair paused. Every second group plans forwarded jobs.
 func startCluster(t *testing.T, groupCount int) *testbed {
 	b := &testbed{T: t, recorder: newRecorder(), random: rand.New(rand.NewPCG(1, 2)), allSegments: map[segment.ID]*writtenSegment{}}
+	metricsPort, releasePorts, err := devcluster.FindFreePorts(1)
+	require.NoError(t, err)
+	t.Cleanup(releasePorts)
+	b.metricsAddress = fmt.Sprintf("127.0.0.1:%d", metricsPort)
 	var network pipeNetwork
 	b.cluster = testcluster.Start(t, testcluster.Options{
 		GroupCount: groupCount,
 		Timing:     topology.Timing{GracePeriod: time.Hour, SweepInterval: time.Hour},
 		ConfigureServer: func(id topology.ServerID, settings *config.Server, options *server.Options) {
 			options.Tap, options.FS = b.recordMessage, recordingFS{options.FS, b.recorder, id}
-			options.Entropy = recordingSource{b.recorder, id, entropy.New(nil)}
+			options.Entropy, options.Logger = recordingSource{b.recorder, id, entropy.New(nil)}, b.newLogger()
+			if id == (topology.ServerID{Group: 4, Slot: 14}) {
+				settings.MetricsAddress = b.metricsAddress
+			}
 			listener, err := network.listen(id, settings.ListenAddress)
 			assert.NoError(t, err)
 			options.Listener, options.Dial = listener, network.dial

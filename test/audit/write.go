@@ -28,6 +28,8 @@ type writtenSegment struct {
 	descriptor segment.Descriptor
 	// shares is indexed by share index. Those that were never sent are completed from the others.
 	shares [][]byte
+	// partialBlocks holds the offsets of the blocks that an abandoned attempt sent to a set of rank below k.
+	partialBlocks map[int]bool
 	// groups holds, by zone, the groups that received shares.
 	groups map[int]topology.GroupID
 }
@@ -55,7 +57,9 @@ func collectSegments(config *topology.Config, byID map[segment.ID]*writtenSegmen
 		}
 		id := request.Descriptor.ComputeID()
 		if byID[id] == nil {
-			byID[id] = &writtenSegment{id, request.Descriptor, make([][]byte, config.CountShares()), map[int]topology.GroupID{}}
+			byID[id] = &writtenSegment{
+				id: id, descriptor: request.Descriptor, shares: make([][]byte, config.CountShares()), groups: map[int]topology.GroupID{},
+			}
 			segments, isNew[id] = append(segments, byID[id]), true
 		}
 		index, _ := config.GetShareIndex(m.receiver)
@@ -73,37 +77,50 @@ func collectSegments(config *topology.Config, byID map[segment.ID]*writtenSegmen
 		}
 	}
 	for _, r := range ranges {
-		if !bytes.HasPrefix(byID[r.id].shares[r.index][r.offset:], r.data) {
+		s := byID[r.id]
+		code, _ := config.GetCode(s.descriptor.Dimension) // completeShares has checked the dimension.
+		if !bytes.HasPrefix(s.shares[r.index][r.offset:], r.data) || segment.VerifyBlocks(code, r.id, r.index, r.offset, r.data) != nil {
 			return nil, fmt.Errorf("a write of segment %s at index %d: %w", r.id, r.index, errUnexplained)
 		}
 	}
 	return segments, nil
 }
 
-// completeShares recomputes all shares from k that arrived whole.
+// completeShares recomputes each block of all shares from k that arrived.
 func (s *writtenSegment) completeShares(config *topology.Config) error {
 	code, err := config.GetCode(s.descriptor.Dimension)
 	if err != nil {
 		return err
 	}
-	length := len(slices.MaxFunc(s.shares, func(a, b []byte) int { return len(a) - len(b) }))
-	var whole []int
-	for index, share := range s.shares {
-		if len(share) == length && segment.VerifyBlocks(code, s.id, index, 0, share) == nil {
-			whole = append(whole, index)
+	received, matrices := s.shares, map[mrlrc.ShareSet]*gf64.Matrix{}
+	length := len(slices.MaxFunc(received, func(a, b []byte) int { return len(a) - len(b) }))
+	s.shares, s.partialBlocks = allocateBuffers(len(received), length), map[int]bool{}
+	for start, end := 0, min(segment.KeyBlockSize, length); start < length; start, end = end, min(end+segment.BlockSize, length) {
+		var arrived []int
+		outputs := make([][]byte, len(received))
+		for index, share := range received {
+			outputs[index] = s.shares[index][start:end]
+			if len(share) >= end && segment.VerifyBlocks(code, s.id, index, int64(start), share[start:end]) == nil {
+				arrived = append(arrived, index)
+				copy(outputs[index], share[start:])
+			}
 		}
+		helpers := config.Shape.SelectIndependent(arrived, code.GetDimension())
+		var inputs [][]byte
+		for index := range helpers.All() {
+			inputs = append(inputs, received[index][start:end])
+		}
+		if len(inputs) < code.GetDimension() {
+			s.partialBlocks[start] = true
+			continue
+		}
+		if matrices[helpers] == nil {
+			if matrices[helpers], err = code.GetRepairMatrix(helpers, config.Shape.GetAllShares()); err != nil {
+				return fmt.Errorf("segment %s: %w", s.id, err)
+			}
+		}
+		matrices[helpers].Apply(outputs, inputs)
 	}
-	helpers := config.Shape.SelectIndependent(whole, code.GetDimension())
-	matrix, err := code.GetRepairMatrix(helpers, config.Shape.GetAllShares())
-	if err != nil {
-		return fmt.Errorf("segment %s: %w", s.id, err)
-	}
-	var inputs [][]byte
-	for index := range helpers.All() {
-		inputs = append(inputs, s.shares[index])
-	}
-	s.shares = allocateBuffers(len(s.shares), length)
-	matrix.Apply(s.shares, inputs)
 	return nil
 }
 
@@ -115,7 +132,7 @@ func allocateBuffers(count, length int) [][]byte {
 	return buffers
 }
 
-// listBlocks returns the blocks of one kind, each as the symbols of every share without the fingerprint.
+// listBlocks returns the complete blocks of one kind, each as the symbols of every share without the fingerprint.
 func (s *writtenSegment) listBlocks(kind secretKind) [][][]byte {
 	start, end, blockSize := segment.KeyBlockSize, len(s.shares[0]), segment.BlockSize
 	if kind == keySecret {
@@ -123,6 +140,9 @@ func (s *writtenSegment) listBlocks(kind secretKind) [][][]byte {
 	}
 	var blocks [][][]byte
 	for ; start < end; start += blockSize {
+		if s.partialBlocks[start] {
+			continue
+		}
 		var block [][]byte
 		for _, share := range s.shares {
 			block = append(block, share[start:min(start+blockSize, end)-segment.FingerprintSize])

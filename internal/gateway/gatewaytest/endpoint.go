@@ -27,12 +27,14 @@ type Endpoint struct {
 	URL         string // scheme://HOST:PORT
 	Credentials signature.Credentials
 	HTTPClient  *http.Client
+	// Metrics serves the metrics of a gateway that Start made.
+	Metrics http.Handler
 }
 
 // NewEndpoint returns an endpoint at url with Credentials, whose HTTP client keeps its connections open and never uses a proxy.
 func NewEndpoint(url string) *Endpoint {
 	transport := &http.Transport{MaxIdleConnsPerHost: 1024, DisableCompression: true, ExpectContinueTimeout: time.Minute}
-	return &Endpoint{url, Credentials, &http.Client{Transport: transport}}
+	return &Endpoint{URL: url, Credentials: Credentials, HTTPClient: &http.Client{Transport: transport}}
 }
 
 // Start serves client on a loopback port in this process until the test ends.
@@ -47,6 +49,7 @@ func Start(test testing.TB, client *coset.Client, options gateway.Options) *Endp
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- handler.Serve(ctx, listener) }()
 	endpoint := NewEndpoint("http://" + listener.Addr().String())
+	endpoint.Metrics = handler.NewMetricsHandler()
 	test.Cleanup(func() {
 		endpoint.HTTPClient.CloseIdleConnections()
 		cancel()
