@@ -100,6 +100,9 @@ type Statistics struct {
 	HedgeCount int64
 	// RecoveryCount counts the times that a read decoded around shares that failed authentication.
 	RecoveryCount int64
+	// UnverifiedCount counts the batches of rows of share format 1 that were delivered although too few shares were
+	// reachable to exclude a forgery by 6 servers and a past reader. Format 2 is always verified.
+	UnverifiedCount int64
 	// RetryCount counts the segments that were encoded again after a failed attempt.
 	RetryCount int64
 	// DegradedCount counts the segments that were committed below the full dimension.

@@ -27,6 +27,9 @@ func newMetrics(client *coset.Client) *metrics {
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "coset_gateway_fetched_bytes_total", Help: "Share bytes received from servers.",
 	}, func() float64 { return float64(client.GetStatistics().FetchedBytes) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "coset_gateway_unverified_reads_total", Help: "Batches of share format 1 that too few reachable shares confirmed.",
+	}, func() float64 { return float64(client.GetStatistics().UnverifiedCount) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "coset_gateway_buffered_bytes", Help: "Memory that running transfers hold.",
 	}, func() float64 { return float64(client.GetStatistics().BufferedBytes) })

@@ -22,6 +22,8 @@ var (
 	Write = transport.Endpoint[WriteRequest, WriteResponse]{Method: 0x100, Priority: transport.Interactive}
 	// Read returns ranges of a share, concatenated, as the response body. It needs the read grant of the bucket.
 	Read = transport.Endpoint[ReadRequest, struct{}]{Method: 0x101, Priority: transport.Interactive}
+	// ReadDigest is Read that returns only the segment.RangeDigest of the ranges.
+	ReadDigest = transport.Endpoint[ReadRequest, struct{}]{Method: 0x105, Priority: transport.Interactive}
 	// Probe tells a server or an administrator which shares are stored.
 	Probe = transport.Endpoint[ProbeRequest, ProbeResponse]{Method: 0x102, Priority: transport.Background}
 	// ReportCorrupt asks the server to drop a share that differs from an authenticated decode, so that it is repaired.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
@@ -43,6 +44,19 @@ func (s *Service) handleRead(_ context.Context, request *transport.Request) (tra
 		}
 		return s.options.Store.ReadAt(id, destination, offset)
 	})
+}
+
+// replaceBodyByDigest turns a handler of shareapi.Read into one of shareapi.ReadDigest.
+func replaceBodyByDigest(handleRead transport.Handler) transport.Handler {
+	return func(ctx context.Context, request *transport.Request) (transport.Response, error) {
+		response, err := handleRead(ctx, request)
+		if err == nil {
+			digest := segment.ComputeRangeDigest(response.Body.GetBytes())
+			response.Body.Release()
+			response.Body = buffer.Wrap(digest[:])
+		}
+		return response, err
+	}
 }
 
 // readRanges serves a read with readAt. It returns transport.ErrWouldBlock for more than maxLength bytes.

@@ -35,8 +35,6 @@ func (v *Version) CheckShares(ctx context.Context) ([]SegmentCheck, error) {
 		if err != nil {
 			return nil, err
 		}
-		// Without a decoder, the first fetch includes every key block.
-		s.decoder.Store(nil)
 		for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
 			spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
 			deadline := wait.GetMonotonicTime() + v.engine.Timeout

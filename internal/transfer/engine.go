@@ -50,7 +50,7 @@ type Options struct {
 type Statistics struct {
 	FetchedBytes, SentBytes          int64
 	HedgeCount                       int64
-	RecoveryCount                    int64
+	RecoveryCount, UnverifiedCount   int64
 	RetryCount                       int64
 	DegradedCount                    int64
 	BufferedBytes, PeakBufferedBytes int64
@@ -74,7 +74,7 @@ type Engine struct {
 	// fetchCount counts the fetches in progress.
 	fetchCount atomic.Int64
 
-	fetchedBytes, sentBytes                              atomic.Int64
+	fetchedBytes, sentBytes, unverifiedCount             atomic.Int64
 	hedgeCount, recoveryCount, retryCount, degradedCount atomic.Int64
 }
 
@@ -93,7 +93,7 @@ func NewEngine(options Options) *Engine {
 func (e *Engine) GetStatistics() Statistics {
 	return Statistics{
 		FetchedBytes: e.fetchedBytes.Load(), SentBytes: e.sentBytes.Load(),
-		HedgeCount: e.hedgeCount.Load(), RecoveryCount: e.recoveryCount.Load(),
+		HedgeCount: e.hedgeCount.Load(), RecoveryCount: e.recoveryCount.Load(), UnverifiedCount: e.unverifiedCount.Load(),
 		RetryCount: e.retryCount.Load(), DegradedCount: e.degradedCount.Load(),
 		BufferedBytes: e.budget.usedBytes.Load(), PeakBufferedBytes: e.budget.peakBytes.Load(),
 	}

@@ -59,9 +59,11 @@ type fetchState struct {
 	bodyLength int
 	// isExhaustive requests every share, and waits beyond rank k for up to fallbackHedgeDelay.
 	isExhaustive bool
-	usesSpares   bool
-	startTime    time.Duration
-	cancel       context.CancelFunc
+	// witnesses, if set, starts together with the first requests.
+	witnesses  *witnessQuery
+	usesSpares bool
+	startTime  time.Duration
+	cancel     context.CancelFunc
 
 	// mutex guards the fields below, and bodies.
 	requested, received, failed mrlrc.ShareSet
@@ -119,7 +121,7 @@ func (f *fetch) run(ctx context.Context, getDeadline func() time.Duration) error
 	defer f.finish()
 	fetchCount := f.engine.fetchCount.Add(1)
 	defer f.engine.fetchCount.Add(-1)
-	f.usesSpares = f.bodyLength <= maxSpareBodyLength && fetchCount <= maxSpareFetchCount
+	f.usesSpares = f.witnesses == nil && f.bodyLength <= maxSpareBodyLength && fetchCount <= maxSpareFetchCount
 	for isOverdue := false; ; {
 		f.mutex.Lock()
 		additions, isComplete, err := f.planRequests(isOverdue)
@@ -131,6 +133,9 @@ func (f *fetch) run(ctx context.Context, getDeadline func() time.Duration) error
 			f.calls[index] = transport.Call{Request: f.message, Tag: index, OnDone: f.onDone}
 		}
 		f.flight.Send(additions)
+		if f.witnesses != nil && f.witnesses.requested.IsEmpty() {
+			f.witnesses.requestShortfall(f.requested, f.code.GetShape().GetAllShares())
+		}
 		select {
 		case <-f.signal:
 			isOverdue = false

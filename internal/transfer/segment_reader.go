@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/buffer"
-	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/segment"
@@ -25,111 +22,10 @@ import (
 // decodingChunkRows take about half a millisecond to decode, far more than waking a thread.
 const decodingChunkRows = 16
 
-// openSegment reads rows of one segment. It is safe for concurrent use.
-type openSegment struct {
-	engine  *Engine
-	record  catalog.SegmentRecord
-	binding segment.Binding
-	id      segment.ID
-	code    *mrlrc.Code
-	layout  segment.Layout
-	// isUnregistered is set for a segment that the catalog does not know, and so cannot locate.
-	isUnregistered bool
-	// decoder is set once a row has authenticated under its key. Until then, every fetch includes
-	// the key block, so that no batch waits for another.
-	decoder atomic.Pointer[segment.Decoder]
-	// progressTime is when a batch last completed.
-	progressTime atomic.Int64
-
-	mutex     sync.Mutex
-	placement topology.PlacementID
-	servers   []topology.ServerID // nil until placement is resolved
-	// failedShares holds the shares that were missing or wrong.
-	failedShares mrlrc.ShareSet
-}
-
 // rowSpan is a run of rows and, after readSpans, their payload bytes.
 type rowSpan struct {
 	firstRow, rowCount int64
 	plaintext          *buffer.Buffer
-}
-
-// checkRecord verifies what can be verified of a catalog record before any share is read.
-func (e *Engine) checkRecord(record *catalog.SegmentRecord, bucket string) (*mrlrc.Code, error) {
-	if record.Descriptor.Bucket != bucket {
-		return nil, errcode.New(errcode.Corrupt, "the catalog returned a segment of bucket %q for bucket %q", record.Descriptor.Bucket, bucket)
-	}
-	if record.TrailerLength < trailerAlignment || record.TrailerLength > maxTrailerLength ||
-		record.DataLength < 0 || record.DataLength > segment.MaxPayloadLength-record.TrailerLength {
-		return nil, errcode.New(errcode.Corrupt, "the catalog returned a segment with data length %d and trailer length %d", record.DataLength, record.TrailerLength)
-	}
-	code, err := e.Credentials.GetConfig().GetCode(record.Descriptor.Dimension)
-	if err != nil {
-		return nil, errcode.New(errcode.Corrupt, "the catalog returned an invalid segment: %v", err)
-	}
-	return code, nil
-}
-
-// newOpenSegment takes a record that has passed checkRecord.
-func (e *Engine) newOpenSegment(record catalog.SegmentRecord, code *mrlrc.Code, binding segment.Binding) *openSegment {
-	return &openSegment{
-		engine: e, record: record, binding: binding, id: record.Descriptor.ComputeID(), code: code,
-		layout: segment.NewLayout(code, record.Descriptor, record.DataLength+record.TrailerLength), placement: record.Placement,
-	}
-}
-
-func (s *openSegment) getFailedShares() mrlrc.ShareSet {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.failedShares
-}
-
-func (s *openSegment) addFailedShares(shares mrlrc.ShareSet) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.failedShares = s.failedShares.Union(shares)
-}
-
-// resolveServers returns the servers of the segment's placement. With isRefresh, it first asks the
-// catalog whether the segment has moved.
-func (s *openSegment) resolveServers(ctx context.Context, isRefresh bool, timeout time.Duration) ([]topology.ServerID, error) {
-	s.mutex.Lock()
-	placementID, servers := s.placement, s.servers
-	s.mutex.Unlock()
-	if servers != nil && (!isRefresh || s.isUnregistered) {
-		return servers, nil
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, ErrTimeout)
-	defer cancel()
-	if isRefresh {
-		placementIDs, err := s.engine.Catalog.GetSegments(ctx, []segment.ID{s.id})
-		switch {
-		case err != nil && servers != nil:
-			// A read in progress does not depend on the catalog.
-			return servers, nil
-		case err != nil:
-			return nil, err
-		case placementIDs[0] == 0 && s.binding.Role == segment.RoleUploadMetadata:
-			return nil, errcode.New(errcode.UploadNotFound, "the upload has ended")
-		case placementIDs[0] == 0:
-			// NotFound would be wrong, because the key may have a newer version.
-			return nil, fmt.Errorf("%w; read the key again", errcode.ErrVersionExpired)
-		}
-		placementID = placementIDs[0]
-	}
-	// GetPlacement checks the zones of the groups against the signed configuration.
-	placement, err := s.engine.Catalog.GetPlacement(ctx, placementID)
-	if err != nil {
-		return nil, err
-	}
-	servers = placement.ListServers(s.engine.Credentials.GetConfig())
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if placementID != s.placement {
-		s.failedShares = mrlrc.ShareSet{}
-	}
-	s.placement, s.servers = placementID, servers
-	return servers, nil
 }
 
 // readSpans fetches, decodes and authenticates spans in one round trip. It retries until the
@@ -180,11 +76,49 @@ func newTimeoutError(timeout time.Duration, cause error) error {
 	return errcode.New(errcode.Unavailable, "no progress for %s: %v; check 'coset status' and try again", timeout, cause)
 }
 
-// tryReadSpans makes one fetch. With isRecovery it fetches every share and decodes around wrong ones.
-func (s *openSegment) tryReadSpans(ctx context.Context, servers []topology.ServerID, spans []rowSpan, isRecovery bool, getDeadline func() time.Duration) error {
+// tryReadSpans makes one fetch. With isRecovery it fetches every share and the key blocks, and decodes around wrong ones.
+func (s *openSegment) tryReadSpans(
+	ctx context.Context, servers []topology.ServerID, spans []rowSpan, isRecovery bool, getDeadline func() time.Duration,
+) (err error) {
 	decoder := s.decoder.Load()
-	ranges := make([]shareapi.Range, 0, shareapi.MaxRangeCount)
+	if isRecovery {
+		decoder = nil
+	}
+	ranges := s.listRanges(spans, decoder == nil)
+	f := newFetch(s, servers, ranges, isRecovery)
+	defer f.release()
+	if !s.record.Descriptor.IsSigned {
+		f.witnesses = newWitnessQuery(s, servers, ranges)
+	}
+	if err := f.run(ctx, getDeadline); err != nil {
+		return err
+	}
+	s.addFailedShares(f.refused)
+	shares := slices.Clone(f.bodies)
 	if decoder == nil {
+		if decoder, err = segment.NewDecoder(s.code, s.record.Descriptor, s.binding, s.layout.GetPayloadLength(), shares); err != nil {
+			return err
+		}
+		skipBytes(shares, segment.KeyBlockSize)
+	}
+	wrong, err := s.decodeSpans(decoder, spans, shares, f)
+	if err == nil && f.witnesses != nil {
+		err = s.verifyUnsigned(ctx, f.witnesses, f.bodies, f.received.Subtract(wrong), wrong)
+	}
+	if err != nil {
+		return err
+	}
+	if isRecovery {
+		s.decoder.Store(decoder)
+		s.reportWrongShares(servers, wrong)
+	}
+	s.decoder.CompareAndSwap(nil, decoder)
+	return nil
+}
+
+func (s *openSegment) listRanges(spans []rowSpan, includesKeyBlock bool) []shareapi.Range {
+	ranges := make([]shareapi.Range, 0, shareapi.MaxRangeCount)
+	if includesKeyBlock {
 		ranges = append(ranges, shareapi.Range{Length: segment.KeyBlockSize})
 	}
 	for _, span := range spans {
@@ -195,48 +129,30 @@ func (s *openSegment) tryReadSpans(ctx context.Context, servers []topology.Serve
 			ranges = append(ranges, shareapi.Range{Offset: offset, Length: length})
 		}
 	}
-	f := newFetch(s, servers, ranges, isRecovery)
-	defer f.release()
-	if err := f.run(ctx, getDeadline); err != nil {
-		return err
-	}
-	s.addFailedShares(f.refused)
-	shares := f.bodies
-	var keyBlocks [][]byte
-	if decoder == nil {
-		var err error
-		if decoder, err = segment.NewDecoder(s.code, s.record.Descriptor, s.binding, s.layout.GetPayloadLength(), shares); err != nil {
-			return err
-		}
-		if isRecovery {
-			keyBlocks = append(keyBlocks, shares...)
-		}
-		skipBytes(shares, segment.KeyBlockSize)
-	}
-	var wrong mrlrc.ShareSet
+	return ranges
+}
+
+// decodeSpans fills spans from shares, the rows that f has fetched. After an exhaustive fetch it returns the wrong shares.
+func (s *openSegment) decodeSpans(decoder *segment.Decoder, spans []rowSpan, shares [][]byte, f *fetch) (wrong mrlrc.ShareSet, err error) {
 	for i := range spans {
 		span := &spans[i]
 		if span.plaintext == nil {
 			_, length := s.layout.GetPayloadRange(span.firstRow, span.rowCount)
 			span.plaintext = buffer.GetPlaintext(int(length))
 		}
-		if isRecovery {
-			spanWrong, err := decoder.RecoverRows(span.plaintext.Bytes, shares, keyBlocks, span.firstRow)
+		if f.isExhaustive {
+			spanWrong, err := decoder.RecoverRows(span.plaintext.Bytes, shares, f.bodies, span.firstRow)
 			if err != nil {
-				return fmt.Errorf("no subset of %d shares is authentic, so the shares or the catalog's record are wrong: %w", f.received.Count(), err)
+				return wrong, fmt.Errorf("no subset of %d shares is authentic, so the shares or the catalog's record are wrong: %w", f.received.Count(), err)
 			}
 			wrong = wrong.Union(spanWrong)
 		} else if err := decodeInParallel(decoder, span, shares); err != nil {
-			return err
+			return wrong, err
 		}
 		_, length := s.layout.GetShareRange(span.firstRow, span.rowCount)
 		skipBytes(shares, int(length))
 	}
-	s.decoder.CompareAndSwap(nil, decoder)
-	if isRecovery {
-		s.reportWrongShares(servers, wrong)
-	}
-	return nil
+	return wrong, nil
 }
 
 // decodeInParallel decodes span in chunks of decodingChunkRows.
