@@ -82,11 +82,13 @@ func (q *witnessQuery) requestShortfall(expected, candidates mrlrc.ShareSet) {
 // collectDigests returns once the witnesses and the shares fetched verify the read, or every one of candidates has
 // answered, failed or is unreachable. It trusts no other party's statement that a server is down.
 func (q *witnessQuery) collectDigests(ctx context.Context, fetched, candidates mrlrc.ShareSet) error {
-	elapsed := wait.GetMonotonicTime() - q.startTime
+	now := wait.GetMonotonicTime()
+	elapsed, deadline := now-q.startTime, now+q.segment.engine.Timeout
 	timer := time.NewTimer(elapsed/2 + minHedgeDelay)
 	defer timer.Stop()
 	for q.segment.countToleratedLiars(fetched.Union(q.answered)) < toleratedLiarCount {
-		if q.requestShortfall(fetched, candidates); !q.hasReachableWitness(minWitnessSilence + elapsed) {
+		q.requestShortfall(fetched, candidates)
+		if !q.hasReachableWitness(minWitnessSilence+elapsed, deadline) {
 			if candidates.Subtract(fetched).Subtract(q.requested).IsEmpty() {
 				return q.overloadErr
 			}
@@ -107,14 +109,13 @@ func (q *witnessQuery) collectDigests(ctx context.Context, fetched, candidates m
 }
 
 // hasReachableWitness reports whether an answer may still come. A lying witness that keeps its connection busy is
-// given up after the engine's timeout.
-func (q *witnessQuery) hasReachableWitness(maxSilence time.Duration) bool {
+// given up at deadline.
+func (q *witnessQuery) hasReachableWitness(maxSilence, deadline time.Duration) bool {
 	if len(q.done) > 0 {
 		return true
 	}
-	engine := q.segment.engine
-	return wait.GetMonotonicTime()-q.startTime < engine.Timeout && slices.ContainsFunc(q.pending.ListIndexes(), func(index int) bool {
-		load := engine.Transport.GetLoad(q.servers[index])
+	return wait.GetMonotonicTime() < deadline && slices.ContainsFunc(q.pending.ListIndexes(), func(index int) bool {
+		load := q.segment.engine.Transport.GetLoad(q.servers[index])
 		return !load.IsDown && load.Silence <= maxSilence
 	})
 }
