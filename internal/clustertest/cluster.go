@@ -77,6 +77,9 @@ type Cluster struct {
 func Start(test testing.TB, options Options) *Cluster {
 	test.Helper()
 	c := New(test, options)
+	// A server that starts before the catalog dials many others for the map, and TLS handshakes are most of a start's cost.
+	c.Launch(FormatTargets(c.config.InitialVoters...)...)
+	c.WaitForLeader()
 	c.Start(AllServers)
 	ctx, cancel := context.WithTimeout(test.Context(), startTimeout)
 	defer cancel()

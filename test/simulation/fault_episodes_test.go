@@ -1,0 +1,81 @@
+package simulation
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// failoverTimeout is how long reads and writes may be refused after a fault that the promise covers.
+const failoverTimeout = time.Minute
+
+func (s *simulation) drawDiskFault() diskFault {
+	operations := drawElement(s.random, []memdisk.Operation{memdisk.AllOperations, memdisk.AllOperations, memdisk.Syncs, memdisk.Writes | memdisk.Syncs})
+	switch s.random.IntN(4) {
+	case 0:
+		return diskFault{Fault: memdisk.Fault{Operations: operations, Delay: drawDuration(s.random, 10*time.Millisecond, 5*time.Second)}}
+	case 1:
+		return diskFault{Fault: memdisk.Fault{Operations: operations, IsBlocked: true}}
+	case 2:
+		return diskFault{Fault: memdisk.Fault{Operations: operations, Err: drawElement(s.random, []error{syscall.EIO, syscall.EROFS, syscall.EBADMSG})}}
+	default:
+		return diskFault{isFull: true}
+	}
+}
+
+// runDiskFaults makes the disks of up to a group plus 2 servers slow, blocked, failed or full. Reads and writes must
+// work meanwhile. The disks then recover, lose power first, or are replaced.
+func (s *simulation) runDiskFaults() {
+	if s.drawChance(30) {
+		s.limitLinks()
+	}
+	var faulty []topology.ServerID
+	s.planLoss(func(plan *lossPlan) { plan.addEach(s.drawToleratedSet()) }, func(servers []topology.ServerID) {
+		faulty = servers
+		s.setDiskFault(faulty, s.drawDiskFault())
+	})
+	s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
+	s.requireWithin(failoverTimeout, s.workload.readArchive)
+	s.sleepBetween(time.Second, 3*time.Minute)
+	s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
+	switch s.random.IntN(3) {
+	case 0:
+		s.stopServers(faulty)
+	case 1:
+		s.planLoss(func(plan *lossPlan) { plan.addEach(faulty) }, s.destroyServers)
+		s.replaceSomeServers()
+	}
+}
+
+// runTransientFaults injects a quick sequence of faults that destroy nothing.
+func (s *simulation) runTransientFaults() {
+	for range 3 + s.random.IntN(6) {
+		switch s.random.IntN(9) {
+		case 0, 1:
+			s.stopServers(s.drawAnySet())
+		case 2, 3:
+			s.partitionServers(s.drawAnySet())
+		case 4:
+			s.dropConnections(s.drawAnySet())
+		case 5:
+			s.limitLinks()
+		case 6:
+			s.startServers(s.drawAnySet())
+		default:
+			s.endTransientFaults()
+		}
+		s.sleepBetween(20*time.Millisecond, 20*time.Second)
+	}
+}
+
+func (s *simulation) dropConnections(servers []topology.ServerID) {
+	s.recordStep("drop the connections of %v and of the labs", servers)
+	for _, id := range servers {
+		s.GetHost(id).DropConnections()
+	}
+	for _, lab := range s.workload.labs {
+		lab.DropConnections()
+	}
+}

@@ -1,0 +1,142 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// recoveryTimeout bounds every recovery that waits for no grace period.
+	recoveryTimeout = 8 * time.Minute
+	// operatorDelay is how long the catalog gets to recover unaided before the operator considers recover-catalog.
+	operatorDelay = 30 * time.Second
+)
+
+// getRecoveryTimeout allows for two grace periods, because a new leader starts them afresh.
+func (s *simulation) getRecoveryTimeout() time.Duration {
+	return 2*s.config.Timing.GracePeriod + recoveryTimeout
+}
+
+// requireRecovery requires everything that the running servers allow: a catalog with its full tolerance, every share,
+// every move, every archive key, and a write.
+func (s *simulation) requireRecovery() {
+	s.requireCatalog()
+	var last *census
+	s.requireWithin(s.getRecoveryTimeout(), func() (err error) {
+		if last, err = s.takeCensus(); err != nil {
+			return err
+		}
+		return errors.Join(last.checkShares(), last.checkMoves(), last.voters.checkTolerance(), s.checkVoterZones(last.voters))
+	})
+	for _, group := range last.clusterMap.Groups {
+		if group.State != topology.GroupActive {
+			s.setGroupState(group.ID, topology.GroupActive)
+		}
+	}
+	s.requireWithin(failoverTimeout, s.workload.readArchive)
+	if last.canWrite() {
+		s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
+	}
+	s.logger.Warn("STEP recovered")
+}
+
+// requireCatalog waits until the catalog answers. The operator steps in only where the product may ask for that.
+func (s *simulation) requireCatalog() {
+	startTime := time.Now()
+	s.requireWithin(recoveryTimeout, func() error {
+		_, err := s.takeCensus()
+		if err != nil && time.Since(startTime) > operatorDelay && s.countVoters().needsOperator() {
+			return errors.Join(err, s.recoverCatalog())
+		}
+		return err
+	})
+}
+
+// needsOperator reports whether the quorum is lost, or a cold start has too few voters to exclude a rolled-back group.
+func (v voterCensus) needsOperator() bool {
+	spareCount := v.countSpareVoters(v.withState, excludeNone)
+	requiredCount := len(v.membership.Voters) - v.getQuorumSize() + v.getMostVotersInGroup() + 1
+	return spareCount < 0 || v.countSpareVoters(v.withOpenGate, excludeNone) < 0 && v.getQuorumSize()+spareCount < requiredCount
+}
+
+// checkTolerance returns an error unless the voters keep a quorum after the loss of any group plus 2 servers.
+func (v voterCensus) checkTolerance() error {
+	spareCount := v.countSpareVoters(v.withOpenGate, excludeNone)
+	if len(v.membership.OutgoingVoters) > 0 || spareCount < v.getMostVotersInGroup()+topology.ExtraLossCount {
+		return fmt.Errorf("the voters %v, of which %v run, do not survive a group plus 2", v.membership.Voters, v.withOpenGate)
+	}
+	return nil
+}
+
+// checkVoterZones returns an error if every server runs but the voters have not returned to their zones.
+func (s *simulation) checkVoterZones(voters voterCensus) error {
+	for zone := range s.config.Shape.ZoneCount {
+		outside := excludeServers(voters.listServers(), s.listZoneServers(zone))
+		if count := len(voters.membership.Voters) - len(outside); len(s.destroyed) == 0 && count != topology.VotersPerZone {
+			return fmt.Errorf("zone %d has %d of the voters %v", zone, count, voters.membership.Voters)
+		}
+	}
+	return nil
+}
+
+// checkShares returns an error if a running server lacks a share of a placement that stays in its group.
+func (c *census) checkShares() error {
+	for id, live := range c.segments {
+		successor := c.clusterMap.FindPlacement(live.placement.Successor)
+		for _, group := range live.placement.Groups {
+			lacking := excludeServers(c.listRunningServers(group), c.listHolders(id, group))
+			if len(lacking) > 0 && (successor == nil || successor.HasGroup(group)) {
+				return fmt.Errorf("%v lack segment %s of placement %+v, which has dimension %d and the share counts %v",
+					lacking, id, *live.placement, live.dimension, countByGroup(c.listHolders(id, live.placement.Groups...), excludeNone))
+			}
+		}
+	}
+	return nil
+}
+
+func (c *census) canHoldPlacements(group topology.GroupID) bool {
+	return len(c.listRunningServers(group)) >= groupRank && c.clusterMap.FindGroup(group).State == topology.GroupActive
+}
+
+// checkMoves returns an error if every zone has an intact group, and a placement is moving or has yet to.
+func (c *census) checkMoves() error {
+	for zone := range c.config.Shape.ZoneCount {
+		if !slices.ContainsFunc(c.config.ListZoneGroups(zone), c.canHoldPlacements) {
+			return nil
+		}
+	}
+	for _, placement := range c.clusterMap.Placements {
+		if placement.Successor != 0 || slices.ContainsFunc(placement.Groups, func(group topology.GroupID) bool { return !c.canHoldPlacements(group) }) {
+			return fmt.Errorf("the move of placement %+v has not ended", placement)
+		}
+	}
+	return nil
+}
+
+// canWrite reports whether the running servers of a placement keep the lowest dimension after a further group plus 2.
+func (c *census) canWrite() bool {
+	return slices.ContainsFunc(c.clusterMap.Placements, func(placement topology.Placement) bool {
+		var ranks []int
+		for _, group := range placement.Groups {
+			ranks = append(ranks, min(groupRank, len(c.listRunningServers(group))))
+		}
+		return placement.Successor == 0 && computeRank(ranks)-slices.Max(ranks)-topology.ExtraLossCount >= slices.Min(c.config.ListDimensions())
+	})
+}
+
+// requireHealthyReport requires coset status to agree that the cluster has recovered.
+func (s *simulation) requireHealthyReport() {
+	defer suspend(s.workload.writePermits)()
+	s.requireWithin(recoveryTimeout, func() error {
+		report, err := health.FetchReport(s.test.Context(), s.Session)
+		if err == nil && !report.Healthy {
+			return fmt.Errorf("status is not healthy: %+v", health.Diagnose(report, s.Session.Credentials, time.Now()))
+		}
+		return err
+	})
+}

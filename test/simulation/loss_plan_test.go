@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"testing/synctest"
+
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// rankConstraint is a set of servers that must keep rank dimension.
+type rankConstraint struct {
+	holders   []topology.ServerID
+	dimension int
+}
+
+// lossPlan collects servers whose disks can be lost together with every acknowledged write still recoverable.
+type lossPlan struct {
+	*simulation
+	census      *census
+	constraints []rankConstraint
+	// minSpareVoters is the least number of voters beyond a quorum that must be left. It is negative if the quorum may be lost.
+	minSpareVoters int
+	lost           map[topology.ServerID]bool
+}
+
+// planLoss lets choose fill a plan, and passes its servers to apply at the same virtual instant. No write is in progress
+// meanwhile, because a write that is acknowledged after a loss beyond the promise has no guarantee. It does nothing if
+// the catalog does not answer.
+func (s *simulation) planLoss(choose func(*lossPlan), apply func([]topology.ServerID)) {
+	defer suspend(s.workload.writePermits)()
+	census, err := s.takeCensus()
+	for attempt := 0; err != nil && attempt < 2; attempt++ {
+		census, err = s.takeCensus()
+	}
+	if err != nil {
+		s.recordStep("skip a loss: %v", err)
+		return
+	}
+	synctest.Wait()
+	census.countServers(s)
+	plan := &lossPlan{simulation: s, census: census, lost: map[topology.ServerID]bool{}}
+	plan.addConstraints()
+	choose(plan)
+	if len(plan.lost) > 0 {
+		apply(slices.SortedFunc(maps.Keys(plan.lost), topology.ServerID.Compare))
+	}
+}
+
+// addConstraints protects each live segment at its placement, and at each successor as if the move had ended, because
+// the commit of the move may be in transit.
+func (p *lossPlan) addConstraints() {
+	for _, id := range slices.SortedFunc(maps.Keys(p.census.segments), func(a, b segment.ID) int { return slices.Compare(a[:], b[:]) }) {
+		live := p.census.segments[id]
+		for placement := live.placement; placement != nil; placement = p.census.clusterMap.FindPlacement(placement.Successor) {
+			constraint := rankConstraint{dimension: live.dimension}
+			for _, group := range placement.Groups {
+				if live.placement.HasGroup(group) {
+					constraint.holders = append(constraint.holders, p.census.listHolders(id, group)...)
+				} else {
+					constraint.holders = append(constraint.holders, p.census.listRunningServers(group)...)
+				}
+			}
+			p.constraints = append(p.constraints, constraint)
+		}
+	}
+}
+
+// isLost also counts a server with a faulty disk.
+func (p *lossPlan) isLost(id topology.ServerID) bool { return p.lost[id] || p.getDiskFault(id).isSet() }
+
+func (p *lossPlan) getMargin(constraint rankConstraint) int {
+	return computeRank(countByGroup(constraint.holders, p.isLost)) - constraint.dimension
+}
+
+func (p *lossPlan) countSpareVoters() int {
+	return p.census.voters.countSpareVoters(p.census.voters.withOpenGate, p.isLost)
+}
+
+// tryAdd adds servers if the plan stays recoverable with all of them, and reports whether it did.
+func (p *lossPlan) tryAdd(servers ...topology.ServerID) bool {
+	previous := maps.Clone(p.lost)
+	for _, id := range servers {
+		p.lost[id] = true
+	}
+	isBelowRank := func(constraint rankConstraint) bool { return p.getMargin(constraint) < 0 }
+	if p.countSpareVoters() < p.minSpareVoters || slices.ContainsFunc(p.constraints, isBelowRank) {
+		p.lost = previous
+		return false
+	}
+	return true
+}
+
+// addEach adds as many of servers as possible, in order.
+func (p *lossPlan) addEach(servers []topology.ServerID) {
+	for _, id := range servers {
+		p.tryAdd(id)
+	}
+}
+
+// extendToRankBoundary adds holders of one segment until it, or another one, has exactly rank k. The holders are from
+// one group after another, or spread over several.
+func (p *lossPlan) extendToRankBoundary() {
+	if len(p.constraints) == 0 {
+		return
+	}
+	constraint := drawElement(p.random, p.constraints)
+	var groups []topology.GroupID
+	for _, id := range constraint.holders {
+		groups = append(groups, id.Group)
+	}
+	for batch := range slices.Chunk(drawSubset(p.random, slices.Compact(groups), len(groups)), drawElement(p.random, []int{1, 1, 2, 5})) {
+		for _, id := range drawSubset(p.random, constraint.holders, len(constraint.holders)) {
+			if slices.Contains(batch, id.Group) && p.getMargin(constraint) > 0 {
+				p.tryAdd(id)
+			}
+		}
+	}
+}
+
+// extendToQuorumBoundary adds voters until only minSpareVoters more than a quorum are left.
+func (p *lossPlan) extendToQuorumBoundary() {
+	voters := p.census.voters.listServers()
+	p.addEach(drawSubset(p.random, voters, len(voters)))
+}

@@ -1,0 +1,187 @@
+package simulation
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// detectionDelay is how long coset status may overlook a failed disk, or the missing shares of a new segment.
+	detectionDelay = 15 * time.Second
+	// maxCensusGap is the longest time between two censuses in which a segment cannot leave a group and return.
+	maxCensusGap = 30 * time.Second
+)
+
+// monitor checks the invariants throughout a run.
+type monitor struct {
+	*simulation
+	// The fields below describe the catalog's history since the restore with the number observedRestoreCount.
+	observedRestoreCount int
+	previous             *census
+	leadersByTerm        map[uint64]quorum.MemberID
+	// firstSeenTimes holds when each segment was first live.
+	firstSeenTimes map[segment.ID]time.Time
+	// hasLeft holds the groups that each segment has moved away from.
+	hasLeft map[segmentGroup]bool
+}
+
+type segmentGroup struct {
+	segment segment.ID
+	group   topology.GroupID
+}
+
+func newMonitor(s *simulation) *monitor { return &monitor{simulation: s, observedRestoreCount: -1} }
+
+func (m *monitor) run(ctx context.Context) {
+	for m.sleepBetweenOperations(ctx, time.Second, 15*time.Second) {
+		m.followRestores()
+		m.checkLeaders()
+		m.checkExits()
+		stepCount := m.stepCount.Load()
+		before := m.observe()
+		if before == nil {
+			continue
+		}
+		report, err := health.FetchReport(ctx, m.Session)
+		// Without a step, only repair changes the margin, so it cannot peak between the two censuses.
+		if after := m.observe(); err == nil && after != nil && stepCount == m.stepCount.Load() {
+			m.checkReport(report, before, after)
+		}
+	}
+}
+
+// followRestores forgets the previous history after a restore, and reports whether there was one.
+func (m *monitor) followRestores() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.observedRestoreCount == m.restoreCount {
+		return false
+	}
+	m.observedRestoreCount, m.previous, m.leadersByTerm = m.restoreCount, nil, map[uint64]quorum.MemberID{}
+	m.firstSeenTimes, m.hasLeft = map[segment.ID]time.Time{}, map[segmentGroup]bool{}
+	return true
+}
+
+// observe takes a census and compares it with the previous one. It returns nil if the catalog does not answer.
+func (m *monitor) observe() *census {
+	current, err := m.takeCensus()
+	if m.followRestores() || err != nil {
+		return nil
+	}
+	for id := range current.segments {
+		if _, isKnown := m.firstSeenTimes[id]; !isKnown {
+			m.firstSeenTimes[id] = current.time
+		}
+	}
+	if m.previous != nil {
+		m.checkDeletions(m.previous, current)
+	}
+	m.previous = current
+	return current
+}
+
+func (m *monitor) checkLeaders() {
+	for _, id := range m.config.ListServers() {
+		running := m.GetServer(id)
+		if running == nil {
+			continue
+		}
+		if status := running.CatalogService.GetConsensusStatus(); status.IsLeader {
+			if earlier, isKnown := m.leadersByTerm[status.Term]; isKnown && earlier != status.Member {
+				m.reportViolation(safety, "%s and %s have both led term %d", earlier, status.Member, status.Term)
+			}
+			m.leadersByTerm[status.Term] = status.Member
+		}
+	}
+}
+
+// checkExits reports a server that has stopped itself although its disk never had a fault.
+func (m *monitor) checkExits() {
+	for _, id := range m.config.ListServers() {
+		if err := m.GetFailure(id); err != nil && !m.hasDiskChangedSince(id, time.Unix(0, 0)) {
+			m.reportViolation(liveness, "server %s: %v", id, err)
+		}
+	}
+}
+
+// checkDeletions reports a share that has disappeared from a sound disk while its segment was live in that group. A
+// group that the segment has left once may delete its old copy even after the segment's return.
+func (m *monitor) checkDeletions(previous, current *census) {
+	for id, earlier := range previous.segments {
+		live, isLive := current.segments[id]
+		if !isLive {
+			continue
+		}
+		for _, group := range earlier.placement.Groups {
+			if !live.placement.HasGroup(group) || live.placement.ID != earlier.placement.ID && current.time.Sub(previous.time) > maxCensusGap {
+				m.hasLeft[segmentGroup{id, group}] = true
+			}
+			if m.hasLeft[segmentGroup{id, group}] {
+				continue
+			}
+			for _, server := range previous.listHolders(id, group) {
+				if shares := current.shares[server]; shares != nil && !shares[id] && !m.hasDiskChangedSince(server, previous.time) {
+					m.confirmDeletion(server, id, live)
+				}
+			}
+		}
+	}
+}
+
+// confirmDeletion reports the deletion unless the segment died or moved between the listing and the count of shares.
+func (m *monitor) confirmDeletion(server topology.ServerID, id segment.ID, live liveSegment) {
+	if later, err := m.takeCensus(); err == nil && later.segments[id].placement != nil && later.segments[id].placement.ID == live.placement.ID {
+		m.reportViolation(safety, "%s has deleted its share of segment %s, which is live at placement %+v", server, id, *live.placement)
+	}
+}
+
+// hasFailedDisk reports whether every call to a server's disk has failed or blocked for longer than detectionDelay.
+func (m *monitor) hasFailedDisk(id topology.ServerID, now time.Time) bool {
+	fault := m.getDiskFault(id)
+	return (fault.IsBlocked || fault.Err != nil) && fault.Operations == memdisk.AllOperations && now.Sub(fault.startTime) > detectionDelay
+}
+
+// checkReport requires that report claims no more than the better of the censuses before and after it.
+func (m *monitor) checkReport(report *health.Report, before, after *census) {
+	if report.CatalogError != "" || report.SurvivableLosses < 0 {
+		return
+	}
+	isFailed := func(id topology.ServerID) bool { return m.hasFailedDisk(id, before.time) }
+	for id, earlier := range before.segments {
+		later, isLive := after.segments[id]
+		if !isLive || before.time.Sub(m.firstSeenTimes[id]) < detectionDelay {
+			continue
+		}
+		earlierCounts := countByGroup(before.listHolders(id, earlier.placement.Groups...), isFailed)
+		laterCounts := countByGroup(after.listHolders(id, later.placement.Groups...), isFailed)
+		margin := max(countSurvivableLosses(earlierCounts, earlier.dimension), countSurvivableLosses(laterCounts, later.dimension))
+		isComplete := max(sumCounts(earlierCounts), sumCounts(laterCounts)) == m.config.CountShares()
+		if report.SurvivableLosses > margin || report.Healthy && !isComplete {
+			m.reportViolation(honesty, "status says healthy=%t and survivable_losses=%d, but segment %s of placement %+v has the share counts %v and then %v, and survives %d",
+				report.Healthy, report.SurvivableLosses, id, *later.placement, earlierCounts, laterCounts, margin)
+			return
+		}
+	}
+	if margin := max(before.voters.countSurvivableLosses(isFailed), after.voters.countSurvivableLosses(isFailed)); report.SurvivableLosses > margin {
+		m.reportViolation(honesty, "status says survivable_losses=%d, but the catalog survives %d: %v of the voters %v run",
+			report.SurvivableLosses, margin, after.voters.withState, after.voters.membership.Voters)
+	}
+}
+
+func sumCounts(counts []int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
+}
+
+// countSurvivableLosses returns how many more voters can be lost with a holder of every commit left.
+func (v voterCensus) countSurvivableLosses(isExcluded func(topology.ServerID) bool) int {
+	return v.countSpareVoters(v.withState, isExcluded) + 2*v.getQuorumSize() - len(v.membership.Voters) - 1
+}

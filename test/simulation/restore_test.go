@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"path"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/catalog/backup"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func getDataPath(name string) string { return path.Join(clustertest.DataDirectory, name) }
+
+// runRestore backs the catalog up, moves groups, restores the backup, and injects a second fault in a random phase of
+// the restore. Every archive key of the backup must stay readable, also after release-lost-shares.
+func (s *simulation) runRestore() {
+	// A hot key of the backup could name a version that has been erased since, which only the operator can resolve.
+	resumeClients := suspend(s.workload.operationPermits)
+	s.deleteHotKeys()
+	var file bytes.Buffer
+	s.recordStep("back the catalog up")
+	s.callCatalog(func(ctx context.Context) error {
+		file.Reset()
+		_, err := backup.Write(ctx, s.Session, &file, clientTimeout)
+		return err
+	})
+	archiveKeys := s.workload.archiveKeys.Load()
+	s.workload.generation.Add(1)
+	resumeClients()
+
+	s.moveGroups()
+	s.writeArchive(2)
+	s.requireRecovery()
+
+	resumeClients = suspend(s.workload.operationPermits)
+	s.workload.generation.Add(1)
+	s.workload.archiveKeys.Store(archiveKeys)
+	voters := s.installBackup(file.Bytes())
+	resumeClients()
+	s.finishRestore(voters)
+}
+
+func (s *simulation) deleteHotKeys() {
+	s.callCatalog(func(ctx context.Context) error {
+		for object, err := range s.workload.clients[0].ListAll(ctx, clustertest.Bucket, "hot/") {
+			if err != nil {
+				return err
+			}
+			s.workload.deleteObject(0, object.Key)
+			return errors.New("a hot key exists")
+		}
+		return nil
+	})
+}
+
+// moveGroups moves the placements of up to three groups, of different zones, and returns those groups to service.
+func (s *simulation) moveGroups() {
+	if len(s.config.Groups) == s.config.Shape.ZoneCount {
+		return
+	}
+	for _, zone := range s.random.Perm(s.config.Shape.ZoneCount)[:s.random.IntN(4)] {
+		source := drawElement(s.random, s.config.ListZoneGroups(zone))
+		if s.drawChance(75) || s.config.Timing.GracePeriod > shortTiming.GracePeriod {
+			s.setGroupState(source, topology.GroupDraining)
+		} else {
+			s.stopServers(s.config.ListGroupServers(source))
+		}
+		s.waitForMoveEnd(source)
+		s.startServers(s.config.ListGroupServers(source))
+		s.sleepBetween(time.Second, 20*time.Second)
+	}
+}
+
+// installBackup erases every catalog and gives the new voters the restore file. It leaves those servers stopped.
+func (s *simulation) installBackup(file []byte) []topology.ServerID {
+	var restoreFile bytes.Buffer
+	voters := s.config.InitialVoters
+	_, err := backup.WriteRestoreFile(&restoreFile, bytes.NewReader(file), s.config, voters)
+	s.requireNoError(err)
+	stopped := voters
+	for _, id := range excludeServers(s.config.ListServers(), voters) {
+		if _, err := s.GetDisk(id).GetFiles().Stat(getDataPath(consensus.DatabaseDirectoryName)); err == nil {
+			stopped = append([]topology.ServerID{id}, stopped...)
+		}
+	}
+	if s.drawChance(25) {
+		stopped = s.config.ListServers()
+	}
+	s.stopServers(stopped)
+	s.mutex.Lock()
+	s.restoreCount++
+	s.mutex.Unlock()
+	s.destroyCatalogs(stopped)
+	for _, id := range voters {
+		output, err := s.GetDisk(id).GetFiles().Create(getDataPath(consensus.RestoreFileName), vfs.WriteCategoryUnspecified)
+		s.requireNoError(err)
+		_, err = output.Write(bytes.Clone(restoreFile.Bytes()))
+		s.requireNoError(errors.Join(err, output.Sync(), output.Close(), s.GetDisk(id).CreateDirectory(clustertest.DataDirectory)))
+	}
+	return voters
+}
+
+// finishRestore starts the restored catalog and releases the lost shares, with a second fault in one phase.
+func (s *simulation) finishRestore(voters []topology.ServerID) {
+	faultPhase := s.random.IntN(4)
+	s.startServers(s.config.ListServers())
+	if faultPhase == 0 {
+		s.sleepBetween(time.Millisecond, 2*time.Second)
+		s.makeUnavailable(drawElement(s.random, [][]topology.ServerID{drawSubset(s.random, voters, 4), s.drawGroupServers(), s.drawAnySet()}))
+		s.sleepBetween(100*time.Millisecond, 90*time.Second)
+		s.endTransientFaults()
+	}
+	s.requireCatalog()
+	if faultPhase == 1 {
+		s.injectSecondFault(s.drawGroupServers())
+		s.endTransientFaults()
+		s.requireCatalog()
+	}
+	if s.drawChance(50) {
+		s.requireRecovery()
+	}
+	s.recordStep("release the lost shares")
+	s.requireWithin(s.getRecoveryTimeout(), func() error {
+		ctx, cancel := context.WithTimeout(s.test.Context(), clientTimeout)
+		defer cancel()
+		return s.Session.Catalog.ReleaseLostShares(ctx)
+	})
+	s.sleepBetween(10*time.Millisecond, 20*time.Second)
+	if faultPhase == 2 {
+		s.injectSecondFault(s.drawGroupServers())
+	}
+}

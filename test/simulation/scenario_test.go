@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// episode is a family of fault sequences. It starts on a cluster with full redundancy and draws its own parameters.
+type episode struct {
+	run           func(*simulation)
+	weight        int
+	minGroupCount int
+}
+
+var episodes = map[string]episode{
+	"rank-loss":        {(*simulation).runRankLoss, 4, 5},
+	"move":             {(*simulation).runLossDuringMove, 4, 10},
+	"replacement":      {(*simulation).runLossDuringReplacement, 2, 5},
+	"zone-loss":        {(*simulation).runZoneLoss, 2, 5},
+	"cold-start":       {(*simulation).runColdStart, 3, 5},
+	"pending-commit":   {(*simulation).runRollbackDuringCommit, 3, 5},
+	"restore":          {(*simulation).runRestore, 2, 5},
+	"disk-faults":      {(*simulation).runDiskFaults, 3, 5},
+	"transient-faults": {(*simulation).runTransientFaults, 3, 5},
+}
+
+// scenario is what a seed fixes before the run.
+type scenario struct {
+	seed           uint64
+	clusterOptions clustertest.Options
+	episodeNames   []string
+}
+
+// restartDelay is RestartSec of the systemd unit.
+const restartDelay = 2 * time.Second
+
+// shortTiming shortens the two durations that a run spends most of its CPU time waiting for. The time before a voter
+// is replaced stays at its production value of one minute.
+var shortTiming = topology.Timing{GracePeriod: time.Minute, Retention: 30 * time.Second}
+
+// generateScenario returns the scenario of seed. groupCount and episodeNames, if not zero, override the seed's choice.
+func generateScenario(seed uint64, groupCount int, episodeNames []string) scenario {
+	random := rand.New(rand.NewPCG(seed, 0))
+	options := clustertest.Options{
+		GroupCount:   drawWeighted(random, map[int]int{5: 46, 10: 46, 20: 6, 40: 2}),
+		RestartDelay: restartDelay,
+		Network: memnet.Options{
+			Seed:      seed,
+			ZoneDelay: drawDuration(random, 200*time.Microsecond, 20*time.Millisecond),
+			Jitter:    drawDuration(random, 50*time.Microsecond, 3*time.Millisecond),
+		},
+	}
+	if groupCount != 0 {
+		options.GroupCount = groupCount
+	}
+	// No placement moves in a cluster of 5 groups, so the production durations cost nothing there.
+	if random.IntN(options.GroupCount/2) != 0 && options.GroupCount > 5 {
+		options.Timing = shortTiming
+	}
+	if episodeNames == nil {
+		episodeNames = drawEpisodeNames(random, options.GroupCount)
+	}
+	return scenario{seed, options, episodeNames}
+}
+
+func drawEpisodeNames(random *rand.Rand, groupCount int) (names []string) {
+	weights := map[string]int{}
+	for name, episode := range episodes {
+		if groupCount >= episode.minGroupCount {
+			weights[name] = episode.weight
+		}
+	}
+	for range 1 + random.IntN(max(1, 15/groupCount)) {
+		names = append(names, drawWeighted(random, weights))
+	}
+	return names
+}
+
+func (s scenario) String() string {
+	timing := "production"
+	if s.clusterOptions.Timing == shortTiming {
+		timing = "short"
+	}
+	return fmt.Sprintf("seed=%d groups=%d timing=%s episodes=%s", s.seed, s.clusterOptions.GroupCount, timing, strings.Join(s.episodeNames, ","))
+}
+
+// drawWeighted returns a key of weights with a probability proportional to its value.
+func drawWeighted[Key int | string](random *rand.Rand, weights map[Key]int) Key {
+	var keys []Key
+	for _, key := range slices.Sorted(maps.Keys(weights)) {
+		keys = append(keys, slices.Repeat([]Key{key}, weights[key])...)
+	}
+	return drawElement(random, keys)
+}
+
+func drawElement[Element any](random *rand.Rand, elements []Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+// drawSubset returns up to count distinct elements, in random order.
+func drawSubset[Element any](random *rand.Rand, elements []Element, count int) []Element {
+	shuffled := slices.Clone(elements)
+	random.Shuffle(len(shuffled), func(a, b int) { shuffled[a], shuffled[b] = shuffled[b], shuffled[a] })
+	return shuffled[:max(0, min(count, len(shuffled)))]
+}
+
+// drawDuration returns a duration whose logarithm is uniform, so that every order of magnitude is equally likely.
+func drawDuration(random *rand.Rand, lowest, highest time.Duration) time.Duration {
+	return time.Duration(float64(lowest) * math.Pow(float64(highest)/float64(lowest), random.Float64()))
+}
+
+func (s *simulation) drawChance(percent int) bool { return s.random.IntN(100) < percent }
+
+func (s *simulation) sleepBetween(lowest, highest time.Duration) {
+	time.Sleep(drawDuration(s.random, lowest, highest))
+}

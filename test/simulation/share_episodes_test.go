@@ -1,0 +1,194 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// phasePollInterval is the resolution at which an episode waits for a phase of a protocol.
+const phasePollInterval = 20 * time.Millisecond
+
+// waitForPhase returns once isReached returns true, or after timeout: the earlier faults may have made the phase impossible.
+func (s *simulation) waitForPhase(name string, timeout time.Duration, isReached func() bool) {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(phasePollInterval) {
+		if isReached() {
+			s.recordStep("reached the phase: %s", name)
+			return
+		}
+	}
+	s.recordStep("missed the phase: %s", name)
+}
+
+// writeWithFewestAcknowledgements writes archive objects while one server of many groups is absent, and sometimes every
+// voter beyond a quorum. The absent servers stay unavailable or are destroyed.
+func (s *simulation) writeWithFewestAcknowledgements() {
+	var absent []topology.ServerID
+	if s.drawChance(30) {
+		absent = s.drawSpareVoters(nil)
+	}
+	voters := s.countVoters().listServers()
+	for _, group := range drawSubset(s.random, s.config.Groups, drawElement(s.random, []int{1, len(s.config.Groups) / 2, len(s.config.Groups)})) {
+		if !slices.ContainsFunc(absent, func(id topology.ServerID) bool { return id.Group == group.ID }) {
+			absent = append(absent, drawElement(s.random, excludeServers(s.config.ListGroupServers(group.ID), voters)))
+		}
+	}
+	if s.drawChance(60) {
+		s.planLoss(func(plan *lossPlan) { plan.addEach(absent) }, s.destroyServers)
+	} else {
+		s.stopServers(absent)
+	}
+	s.sleepBetween(10*time.Millisecond, 6*time.Second)
+	s.writeArchive(4 + len(s.config.Groups)/2)
+}
+
+// destroyToRankBoundary destroys servers, often a whole group among them, until a segment has exactly rank k.
+func (s *simulation) destroyToRankBoundary() {
+	s.planLoss(func(plan *lossPlan) {
+		if s.drawChance(70) {
+			plan.tryAdd(s.drawGroupServers()...)
+		}
+		plan.extendToRankBoundary()
+		if s.drawChance(25) {
+			plan.extendToQuorumBoundary()
+		}
+	}, s.destroyServers)
+}
+
+// replaceSomeServers lets none, some or all of the destroyed servers return with empty disks.
+func (s *simulation) replaceSomeServers() {
+	destroyed := s.listDestroyedServers()
+	if count := drawElement(s.random, []int{0, 0, s.random.IntN(len(destroyed) + 1), len(destroyed)}); count > 0 {
+		s.sleepBetween(time.Millisecond, 20*time.Second)
+		s.replaceServers(drawSubset(s.random, destroyed, count))
+	}
+}
+
+// runRankLoss leaves exactly rank k, and sometimes does so again during the repair.
+func (s *simulation) runRankLoss() {
+	if s.drawChance(15) {
+		s.limitLinks()
+	}
+	if s.drawChance(75) {
+		s.writeWithFewestAcknowledgements()
+	}
+	s.destroyToRankBoundary()
+	s.replaceSomeServers()
+	if s.drawChance(30) {
+		s.sleepBetween(10*time.Millisecond, 10*time.Second)
+		s.injectSecondFault(s.listCoordinator(s.drawGroup()))
+	}
+}
+
+// injectSecondFault hits the servers on which the protocol in progress depends, the leader, or a boundary.
+func (s *simulation) injectSecondFault(participants []topology.ServerID) {
+	if s.drawChance(25) {
+		participants = s.listLeader()
+	}
+	switch s.random.IntN(7) {
+	case 0, 1:
+		s.planLoss(func(plan *lossPlan) { plan.addEach(participants) }, s.destroyServers)
+	case 2:
+		s.destroyToRankBoundary()
+	case 3:
+		s.planLoss((*lossPlan).extendToQuorumBoundary, s.destroyServers)
+	case 4:
+		s.stopServers(s.drawAnySet())
+	default:
+		s.makeUnavailable(participants)
+	}
+	s.replaceSomeServers()
+	s.sleepBetween(10*time.Millisecond, 90*time.Second)
+}
+
+func (s *simulation) setGroupState(group topology.GroupID, state topology.GroupState) {
+	s.recordStep("set the state of %s to %s", group, state)
+	s.callCatalog(func(ctx context.Context) error { return s.Session.Catalog.SetGroupState(ctx, group, state) })
+}
+
+// startMove makes the placements of source move, by a drain or, after the grace period, by an outage or a loss.
+func (s *simulation) startMove(source topology.GroupID) {
+	switch servers := drawSubset(s.random, s.config.ListGroupServers(source), drawElement(s.random, []int{2, 15, 15})); s.random.IntN(3) {
+	case 0:
+		s.setGroupState(source, topology.GroupDraining)
+	case 1:
+		s.makeUnavailable(servers)
+	default:
+		s.planLoss(func(plan *lossPlan) { plan.addEach(servers) }, s.destroyServers)
+	}
+}
+
+// getLeaderMap returns the map that the catalog leader has cached, or an empty one.
+func (s *simulation) getLeaderMap() *topology.Map {
+	for _, leader := range s.listLeader() {
+		if running := s.GetServer(leader); running != nil && running.Catalog.GetCachedMap() != nil {
+			return running.Catalog.GetCachedMap()
+		}
+	}
+	return new(topology.Map)
+}
+
+// waitForMoveStart returns a group to which a placement of source moves.
+func (s *simulation) waitForMoveStart(source topology.GroupID) (target topology.GroupID) {
+	zone := s.config.FindGroup(source).Zone
+	target = drawElement(s.random, slices.DeleteFunc(s.config.ListZoneGroups(zone), func(group topology.GroupID) bool { return group == source }))
+	lastPlacementID := s.getLeaderMap().LastPlacementID
+	s.waitForPhase("the move is recorded", s.config.Timing.GracePeriod+time.Minute, func() bool {
+		clusterMap := s.getLeaderMap()
+		if newest := clusterMap.FindPlacement(clusterMap.LastPlacementID); newest != nil && newest.ID > lastPlacementID {
+			target = newest.Groups[zone]
+			return true
+		}
+		return false
+	})
+	return target
+}
+
+func (s *simulation) waitForMoveEnd(source topology.GroupID) {
+	s.waitForPhase("the move has ended", s.config.Timing.GracePeriod+2*time.Minute, func() bool {
+		placements := s.getLeaderMap().Placements
+		return placements != nil && !slices.ContainsFunc(placements, func(placement topology.Placement) bool { return placement.HasGroup(source) })
+	})
+}
+
+func (s *simulation) countGroupShares(group topology.GroupID) (count int64) {
+	for _, id := range s.config.ListGroupServers(group) {
+		if running := s.GetServer(id); running != nil {
+			count += running.Store.GetUsage().ShareCount
+		}
+	}
+	return count
+}
+
+// runLossDuringMove injects a second fault in a random phase of a move.
+func (s *simulation) runLossDuringMove() {
+	if s.drawChance(30) {
+		s.limitLinks()
+	}
+	if s.drawChance(40) {
+		s.writeWithFewestAcknowledgements()
+	}
+	source, phase := s.drawGroup(), s.random.IntN(5)
+	s.startMove(source)
+	target := source
+	if phase == 0 {
+		s.sleepBetween(time.Second, s.config.Timing.GracePeriod)
+	} else {
+		target = s.waitForMoveStart(source)
+	}
+	if shareCount := s.countGroupShares(target); phase == 2 || phase == 3 {
+		s.waitForPhase("the target stores shares", 20*time.Second, func() bool { return s.countGroupShares(target) > shareCount })
+	}
+	if phase == 3 {
+		s.sleepBetween(time.Millisecond, time.Second)
+	} else if phase == 4 {
+		s.waitForMoveEnd(source)
+	}
+	if s.drawChance(25) {
+		s.startServers(s.config.ListGroupServers(source))
+	}
+	targetServers := s.config.ListGroupServers(target)
+	s.injectSecondFault(drawElement(s.random, [][]topology.ServerID{targetServers, s.listCoordinator(target), drawSubset(s.random, targetServers, 2)}))
+}

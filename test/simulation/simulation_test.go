@@ -1,0 +1,182 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// property is a class of promises. A violation is printed as "violation of PROPERTY: details".
+type property string
+
+const (
+	safety   property = "safety"
+	liveness property = "liveness"
+	honesty  property = "honesty"
+)
+
+// activePeriod is how long after a fault the clients and the monitor run at their high rates.
+const activePeriod = 8 * time.Second
+
+// simulation is one run of a scenario. Only the test's goroutine injects faults and uses random.
+type simulation struct {
+	*clustertest.Cluster
+	test     *testing.T
+	scenario scenario
+	config   *topology.Config
+	logger   *slog.Logger
+	random   *rand.Rand
+	workload *workload
+	// destroyed holds the servers that have lost their disks and stay down until they are replaced.
+	destroyed map[topology.ServerID]bool
+
+	// stepCount counts the injected faults and the operator's actions.
+	stepCount atomic.Int64
+	// mutex guards the fields below.
+	mutex        sync.Mutex
+	lastStepTime time.Time
+	// nextStep is closed by the next step.
+	nextStep chan struct{}
+	// diskFaults holds the present faults of disks.
+	diskFaults map[topology.ServerID]diskFault
+	// diskChangeTimes holds when each server's disk was last wiped, rolled back or faulty.
+	diskChangeTimes map[topology.ServerID]time.Time
+	// restoreCount counts the restores of the catalog, each of which starts a new history.
+	restoreCount int
+}
+
+// runScenario runs scenario and returns its virtual duration. logger receives the steps and the servers' logs.
+func runScenario(t *testing.T, scenario scenario, logger *slog.Logger, outputDirectory string) (duration time.Duration) {
+	options := scenario.clusterOptions
+	options.Logger = logger
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		s := &simulation{
+			Cluster: cluster, test: t, scenario: scenario, config: cluster.GetConfig(), logger: logger,
+			random: rand.New(rand.NewPCG(scenario.seed, 1)), destroyed: map[topology.ServerID]bool{}, nextStep: make(chan struct{}),
+			diskFaults: map[topology.ServerID]diskFault{}, diskChangeTimes: map[topology.ServerID]time.Time{},
+		}
+		startTime := time.Now()
+		defer func() { duration = time.Since(startTime) }()
+		s.workload = newWorkload(s)
+		defer func() {
+			if err := s.workload.history.Check(outputDirectory); err != nil {
+				s.reportViolation(safety, "%v", err)
+			}
+		}()
+		s.runWithClients(s.runEpisodes)
+		s.checkReplicasEqual()
+	})
+	return duration
+}
+
+// runWithClients calls run while the clients and the monitor work.
+func (s *simulation) runWithClients(run func()) {
+	ctx, cancel := context.WithCancel(s.test.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	for index := range s.workload.clients {
+		tasks.Go(func() { s.workload.runClient(ctx, index) })
+	}
+	tasks.Go(func() { newMonitor(s).run(ctx) })
+	run()
+}
+
+func (s *simulation) runEpisodes() {
+	s.recordStep("start %s", s.scenario)
+	s.writeArchive(8)
+	for _, name := range s.scenario.episodeNames {
+		s.recordStep("episode %s", name)
+		episodes[name].run(s)
+		s.endTransientFaults()
+		s.requireRecovery()
+		if len(s.destroyed) > 0 {
+			s.replaceDestroyedServers()
+			s.requireRecovery()
+		}
+	}
+	s.requireHealthyReport()
+}
+
+// recordStep logs a fault or an operator's action, and raises the rates of the clients and the monitor. It ends the
+// run if a violation has been reported.
+func (s *simulation) recordStep(format string, arguments ...any) {
+	s.stopAfterViolation()
+	s.logger.Warn("STEP " + fmt.Sprintf(format, arguments...))
+	s.stepCount.Add(1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	close(s.nextStep)
+	s.lastStepTime, s.nextStep = time.Now(), make(chan struct{})
+}
+
+func (s *simulation) stopAfterViolation() {
+	if s.test.Failed() {
+		s.test.FailNow()
+	}
+}
+
+// sleepBetweenOperations sleeps for activeDelay shortly after a step, and otherwise for idleDelay or until the next
+// step. It returns false once ctx has ended.
+func (s *simulation) sleepBetweenOperations(ctx context.Context, activeDelay, idleDelay time.Duration) bool {
+	s.mutex.Lock()
+	delay, nextStep := idleDelay, s.nextStep
+	if time.Since(s.lastStepTime) < activePeriod {
+		delay = activeDelay
+	}
+	s.mutex.Unlock()
+	select {
+	case <-ctx.Done():
+	case <-nextStep:
+	case <-time.After(delay):
+	}
+	return ctx.Err() == nil
+}
+
+// reportViolation fails the test. Any goroutine may call it.
+func (s *simulation) reportViolation(violated property, format string, arguments ...any) {
+	message := fmt.Sprintf("violation of %s: %s", violated, fmt.Sprintf(format, arguments...))
+	s.logger.Error(message)
+	if violated != property(*ignoreFlag) {
+		s.test.Error(message)
+	}
+}
+
+// requireWithin reports a violation of liveness and ends the run unless check returns nil within timeout.
+func (s *simulation) requireWithin(timeout time.Duration, check func() error) {
+	deadline := time.Now().Add(timeout)
+	for interval := 100 * time.Millisecond; ; interval = min(2*interval, 4*time.Second) {
+		err := check()
+		if err != nil && time.Now().After(deadline) {
+			s.reportViolation(liveness, "after %s: %v", timeout, err)
+		}
+		if s.stopAfterViolation(); err == nil {
+			return
+		}
+		time.Sleep(interval)
+	}
+}
+
+// callCatalog repeats an administrator's request until it succeeds.
+func (s *simulation) callCatalog(call func(context.Context) error) {
+	s.requireWithin(time.Minute, func() error {
+		ctx, cancel := context.WithTimeout(s.test.Context(), 10*time.Second)
+		defer cancel()
+		return call(ctx)
+	})
+}
+
+func (s *simulation) requireNoError(err error) {
+	s.test.Helper()
+	require.NoError(s.test, err)
+}

@@ -1,0 +1,175 @@
+package simulation
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// replacementStartTimeout covers the silence after which a voter is replaced.
+const replacementStartTimeout = 90 * time.Second
+
+// waitForReplacementPhase waits until a change of voters has reached a random phase, and returns the joining servers.
+func (s *simulation) waitForReplacementPhase() []topology.ServerID {
+	initial := s.countVoters().membership
+	// A change of voters takes several entries: it adds learners, enters the joint membership, and leaves it.
+	changeCount, current := 1+s.random.IntN(4), initial
+	s.waitForPhase("the membership changes", replacementStartTimeout, func() bool {
+		if membership := s.countVoters().membership; membership.Index > current.Index {
+			current, changeCount = membership, changeCount-1
+		}
+		return changeCount == 0
+	})
+	return quorum.ListServers(slices.DeleteFunc(current.ListMembers(), initial.HasMember))
+}
+
+// runLossDuringReplacement destroys voters, and injects a second fault in a random phase of their replacement.
+func (s *simulation) runLossDuringReplacement() {
+	if s.drawChance(30) {
+		s.limitLinks()
+	}
+	voters := drawSubset(s.random, s.countVoters().listServers(), 1+s.random.IntN(4))
+	s.planLoss(func(plan *lossPlan) { plan.addEach(voters) }, s.destroyServers)
+	s.writeArchive(2)
+	s.replaceSomeServers()
+	s.injectSecondFault(s.waitForReplacementPhase())
+}
+
+// runZoneLoss destroys a zone, writes, and loses a further group plus 2 voters: after the zone's voters have been
+// replaced, which must then be survived unaided, or earlier, which may need recover-catalog.
+func (s *simulation) runZoneLoss() {
+	zone := s.listZoneServers(s.random.IntN(s.config.Shape.ZoneCount))
+	// The archive has dimension 54, so it survives the second loss only because this zone keeps its shares.
+	s.stopServers(zone)
+	s.sleepBetween(5*time.Second, 15*time.Second)
+	s.writeArchive(4)
+	isEarly := s.drawChance(40)
+	if !isEarly {
+		s.requireWithin(recoveryTimeout, func() error { return s.countVoters().checkTolerance() })
+	} else if s.drawChance(50) {
+		s.waitForReplacementPhase()
+	}
+	keys := *s.workload.archiveKeys.Load()
+	s.writeArchive(2)
+	if s.drawChance(50) {
+		s.destroyCatalogs(zone)
+	}
+	voters := excludeServers(s.countVoters().listServers(), zone)
+	group := s.config.ListGroupServers(drawElement(s.random, voters).Group)
+	if preferred := s.drawVoterGroup(); !slices.Contains(zone, preferred[0]) {
+		group = preferred
+	}
+	lost := append(group, drawSubset(s.random, excludeServers(voters, group), 2)...)
+	if isEarly {
+		s.loseQuorum(lost)
+	} else {
+		s.stopServers(lost)
+		s.requireDegradedReads((*s.workload.archiveKeys.Load())[len(keys):])
+	}
+}
+
+// requireDegradedReads requires the catalog to work unaided, and keys to be readable.
+func (s *simulation) requireDegradedReads(keys []string) {
+	s.requireWithin(time.Minute, func() error {
+		_, err := s.takeCensus()
+		for index := 0; err == nil && index < len(keys); index++ {
+			err = s.workload.readObject(0, keys[index])
+		}
+		return err
+	})
+}
+
+// destroyCatalogs erases the catalog's state on stopped servers, and keeps their shares.
+func (s *simulation) destroyCatalogs(servers []topology.ServerID) {
+	s.recordStep("erase the catalogs of %v", servers)
+	for _, id := range servers {
+		disk := s.GetDisk(id)
+		s.requireNoError(disk.GetFiles().RemoveAll(getDataPath(consensus.DatabaseDirectoryName)))
+		s.requireNoError(disk.CreateDirectory(getDataPath("")))
+	}
+}
+
+// loseQuorum stops servers, but fewer than a quorum of voters in all, and has the operator recover the catalog if needed.
+func (s *simulation) loseQuorum(servers []topology.ServerID) {
+	voters := s.countVoters()
+	var lost []topology.ServerID
+	// Every commit is on a quorum, so one of the voters beyond those that may lack it must be left.
+	minSpareVoters := 1 - (2*voters.getQuorumSize() - len(voters.membership.Voters))
+	for _, id := range servers {
+		if voters.countSpareVoters(voters.withOpenGate, func(other topology.ServerID) bool { return other == id || slices.Contains(lost, other) }) >= minSpareVoters {
+			lost = append(lost, id)
+		}
+	}
+	s.stopServers(lost)
+	s.requireCatalog()
+	s.sleepBetween(time.Second, 30*time.Second)
+}
+
+// runColdStart restarts everything with one group rolled back, after writes that only a quorum of voters has. The
+// servers start in waves, and those that have the writes often come last.
+func (s *simulation) runColdStart() {
+	group := s.drawVoterGroup()
+	s.recordStep("copy the disks of %v", group)
+	images := s.CopyDisks(formatTargets(group)...)
+	lagging := s.drawSpareVoters(group)
+	if s.drawChance(20) {
+		lagging = drawSubset(s.random, lagging, s.random.IntN(len(lagging)+1))
+	}
+	s.makeUnavailable(lagging)
+	s.sleepBetween(time.Second, 8*time.Second)
+	s.writeArchive(2)
+	late := excludeServers(s.countVoters().listServers(), group, lagging)
+	if s.drawChance(30) {
+		late = drawSubset(s.random, s.countVoters().listServers(), s.random.IntN(6))
+	}
+	s.stopServers(s.config.ListServers())
+	s.Heal()
+	s.rollBackDisks(images)
+	s.startServers(excludeServers(s.config.ListServers(), late))
+	for wave := range slices.Chunk(drawSubset(s.random, late, len(late)), 1+s.random.IntN(4)) {
+		s.sleepBetween(200*time.Millisecond, 20*time.Second)
+		s.startServers(wave)
+	}
+}
+
+// runRollbackDuringCommit rolls a group back while its voters' acknowledgements of a write are the only ones that the
+// leader has. Just enough other voters then acknowledge, and those that hold the write become unavailable.
+func (s *simulation) runRollbackDuringCommit() {
+	defer suspend(s.workload.writePermits)()
+	voters, leader := s.countVoters(), []topology.ServerID{s.WaitForLeader()}
+	group := s.drawVoterGroup()
+	for slices.Contains(group, leader[0]) {
+		group = s.config.ListGroupServers(drawElement(s.random, voters.listServers()).Group)
+	}
+	others := excludeServers(voters.listServers(), group, leader)
+	delayed := drawSubset(s.random, others, voters.getQuorumSize()-(len(voters.membership.Voters)-len(others)))
+	lagging := excludeServers(others, delayed)
+
+	s.recordStep("copy the disks of %v", group)
+	images := s.CopyDisks(formatTargets(group)...)
+	s.setDiskFault(others, diskFault{Fault: memdisk.Fault{IsBlocked: true, Operations: memdisk.Writes, PathContains: consensus.DatabaseDirectoryName}})
+	var write sync.WaitGroup
+	write.Go(func() { _ = s.workload.putArchiveObject() }) // The history has the outcome.
+	defer write.Wait()
+	s.sleepBetween(50*time.Millisecond, 500*time.Millisecond)
+	s.rollBackDisks(images)
+	if s.drawChance(80) {
+		s.recordStep("partition %v from %v", leader, group)
+		s.DropTraffic(formatTargets(leader), formatTargets(group))
+		s.DropTraffic(formatTargets(group), formatTargets(leader))
+	}
+	s.startServers(group)
+	s.sleepBetween(20*time.Millisecond, 2*time.Second)
+	s.setDiskFault(delayed, diskFault{})
+	write.Wait()
+	s.makeUnavailable(append(delayed, leader...))
+	s.stopServers(lagging)
+	s.setDiskFault(lagging, diskFault{})
+	s.startServers(lagging)
+	s.sleepBetween(time.Second, 15*time.Second)
+}
