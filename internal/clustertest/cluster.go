@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/config"
@@ -89,6 +90,7 @@ func Start(test testing.TB, options Options) *Cluster {
 
 // New returns a provisioned cluster in which no server has run yet.
 func New(test testing.TB, options Options) *Cluster {
+	buffer.EnablePoisoning()
 	options.Logger = cmp.Or(options.Logger, newLogger(test))
 	c := &Cluster{
 		Network: memnet.New(options.Network), test: test, options: options, config: newConfig(options),
