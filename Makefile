@@ -77,6 +77,12 @@ faults:
 	go test ./test/faults -count=1 -timeout 0 -v -parallel $(FAULT_PARALLELISM) -run '$(if $(SEED)$(DURATION),TestCampaign,.)' \
 		-long -seeds '$(SEED)' -duration '$(or $(DURATION),0s)'
 
+.PHONY: simulate
+
+# SEEDS selects seeds (7 or 1-2000); see docs/testing.md. Without it, seeds 1 to 100 and the mutation checks run.
+simulate:
+	go test ./test/simulation -count=1 -timeout 0 -v -run 'TestSearch|TestMutations' -seeds '$(or $(SEEDS),1-100)' $(if $(SEEDS),,-mutations)
+
 .PHONY: bench-catalog
 bench: bench-catalog
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/test/faults/history"
+	"github.com/tinmoor/coset/test/faults/overlay"
 )
 
 // TestMutations shows that the checks can fail. Each case removes one safeguard from the source, for one build only,
@@ -18,26 +19,26 @@ func TestMutations(t *testing.T) {
 	requireLongRun(t)
 	for name, mutation := range map[string]struct {
 		faults string
-		edits  []sourceEdit
+		edits  []overlay.Edit
 	}{
-		"share-fsync": {"power-loss:all,power-loss:all", []sourceEdit{
-			{"../../internal/store/append.go", "return l.file.SyncData()", "return nil"},
+		"share-fsync": {"power-loss:all,power-loss:all", []overlay.Edit{
+			overlay.NewEdit("../../internal/store/append.go", "return l.file.SyncData()", "return nil"),
 		}},
-		"catalog-fsync": {"power-loss:all,power-loss:all", []sourceEdit{
-			{"../../internal/consensus/append.go", "pebble.Sync", "pebble.NoSync"},
+		"catalog-fsync": {"power-loss:all,power-loss:all", []overlay.Edit{
+			overlay.NewEdit("../../internal/consensus/append.go", "pebble.Sync", "pebble.NoSync"),
 		}},
-		"linearizable-lookup": {"partition:zone,partition:two-zones", []sourceEdit{
-			{"../../internal/consensus/quorum/quorum.go", "if !hasMajority(stamp.Voters, members) {", "if len(members) == 0 {"},
+		"linearizable-lookup": {"partition:zone,partition:two-zones", []overlay.Edit{
+			overlay.NewEdit("../../internal/consensus/quorum/quorum.go", "if !hasMajority(stamp.Voters, members) {", "if len(members) == 0 {"),
 		}},
-		"restart-gate": {"stale-quorum:all", []sourceEdit{
-			{"../../internal/consensus/probe.go", "if err := n.passGate(); err != nil {", "if err := n.enterCatchUp(0, logPosition{}); err != nil {"},
+		"restart-gate": {"stale-quorum:all", []overlay.Edit{
+			overlay.NewEdit("../../internal/consensus/probe.go", "if err := n.passGate(); err != nil {", "if err := n.enterCatchUp(0, logPosition{}); err != nil {"),
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", ".", "-count=1", "-run=TestCampaign", "-long", "-seeds=1", "-no-clock-jumps", "-faults="+mutation.faults)
 			// GOFLAGS carries the overlay to the builds of the servers and the gateway too.
-			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+writeOverlay(t, mutation.edits...), "TMPDIR="+t.TempDir())
+			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay.Write(t, mutation.edits...), "TMPDIR="+t.TempDir())
 			output, err := command.CombinedOutput()
 			t.Logf("%s", output[:min(len(output), 4000)])
 			require.Error(t, err)

@@ -2,5 +2,5 @@ package simulation
 
 import "errors"
 
-func (s *simulation) recoverCatalog() error { return errors.New("no recover-catalog") }
-func (s *simulation) checkReplicasEqual()   {}
+// recoverCatalog fails, because the product has no command that recovers a catalog from its surviving voters.
+func (s *simulation) recoverCatalog() error { return errors.New("the catalog needs an operator") }

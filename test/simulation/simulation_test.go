@@ -74,7 +74,6 @@ func runScenario(t *testing.T, scenario scenario, logger *slog.Logger, outputDir
 			}
 		}()
 		s.runWithClients(s.runEpisodes)
-		s.checkReplicasEqual()
 	})
 	return duration
 }

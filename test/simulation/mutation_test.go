@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/test/faults/overlay"
+)
+
+var mutationsFlag = flag.Bool("mutations", false, "run TestMutations")
+
+// mutation removes one safeguard.
+type mutation struct {
+	// expectedFailure is a regular expression for the result line of a seed that has found the defect.
+	expectedFailure string
+	edits           []overlay.Edit
+}
+
+var mutations = map[string]mutation{
+	"move-at-rank-k": {`violation of liveness: .*(has not ended|lack segment)`, []overlay.Edit{
+		overlay.NewEdit("../../internal/repair/scheduler/holders.go",
+			"range []mrlrc.ShareSet{missing.Subtract(stored), missing.Intersect(stored)} {",
+			`range []mrlrc.ShareSet{missing} {
+				if first := mrlrc.NewShareSet(missing.ListIndexes()[0]); !code.CanDetermine(stored.Subtract(first), first) { break }`),
+	}},
+}
+
+// TestMutations shows that the search finds defects by itself. Each case removes one safeguard from the source, for
+// one build only, and searches the ordinary seeds in order until one fails.
+func TestMutations(t *testing.T) {
+	for name, mutation := range mutations {
+		t.Run(name, func(t *testing.T) {
+			overlayPath, directory := overlay.Write(t, mutation.edits...), t.TempDir()
+			if !*mutationsFlag {
+				t.Skip("the edits still apply; the search needs -mutations")
+			}
+			executable := filepath.Join(directory, "simulation.test")
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", executable, ".").CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			output, err = exec.CommandContext(t.Context(), executable, "-test.run=TestSearch", "-seeds=1-2000", "-stop",
+				fmt.Sprint("-jobs=", *jobsFlag), "-ignore="+*ignoreFlag, "-output="+directory).CombinedOutput()
+			failure := regexp.MustCompile(`(?m)^FAIL seed=.*`).Find(output)
+			require.Error(t, err)
+			require.Regexp(t, mutation.expectedFailure, string(failure))
+			t.Logf("%s", failure)
+		})
+	}
+}
