@@ -35,6 +35,8 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 	case m.ExtendRetention != nil:
 		bucket := m.ExtendRetention.Head.Descriptor.Bucket
 		return peer.RequireGrant(peer.CanRead(bucket), "read", bucket)
+	case m.Abandon != nil:
+		return m.Abandon.authorize(peer)
 	case m.Move != nil, m.RecordReads != nil:
 		return peer.RequireServer()
 	default:

@@ -45,7 +45,8 @@ type Mutation struct {
 	// RecordReads adds the lookups that a voter has answered to the audit log.
 	RecordReads *[]AuditRecord `cbor:"16,keyasint,omitempty"`
 	// ReleaseLostShares ends the protection of the shares that a restore left unregistered.
-	ReleaseLostShares *Empty `cbor:"17,keyasint,omitempty"`
+	ReleaseLostShares *Empty          `cbor:"17,keyasint,omitempty"`
+	Abandon           *AbandonRequest `cbor:"18,keyasint,omitempty"`
 }
 
 // GetWrittenSegment returns the segment that the mutation registers, or nil.

@@ -35,6 +35,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return ValidateBucketName(m.CreateBucket.Name)
 	case m.DeleteBucket != nil:
 		return ValidateBucketName(m.DeleteBucket.Name)
+	case m.Abandon != nil:
+		return m.Abandon.validate()
 	case m.Move != nil:
 		return cmp.Or(CheckBatchSize(len(m.Move.Segments)), checkAcknowledgementCount(config, m.Move.Acknowledgements))
 	case m.SetGroupState != nil:

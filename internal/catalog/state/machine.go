@@ -195,6 +195,8 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 		return t.abortUpload(mutation.AbortUpload)
 	case mutation.ExtendRetention != nil:
 		return t.extendRetention(mutation.ExtendRetention.Head.Descriptor.ComputeID())
+	case mutation.Abandon != nil:
+		t.abandonSegments(mutation.Abandon)
 	case mutation.Move != nil:
 		return t.moveSegments(mutation.Move)
 	case mutation.ApplyConfig != nil:
