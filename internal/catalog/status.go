@@ -15,24 +15,21 @@ const (
 
 // MemberReport is a coordinator's knowledge of one server of its group.
 type MemberReport struct {
-	Up          bool
-	Full        bool            // the server refuses client writes for lack of space
-	DiskID      topology.DiskID // 0 if unknown
-	BootID      uint64
-	StoredBytes int64
-	ShareCount  int64
-	FreeBytes   int64
-	TotalBytes  int64
-	// Clock is the server's wall clock at the time of its answer.
-	Clock   Timestamp
-	Version string
-	// CertificateExpiresAt is the end of the validity of the server's certificate.
-	CertificateExpiresAt Timestamp
-	// ScrubbedAt is the start of the server's last complete scrub, or 0.
-	ScrubbedAt Timestamp
-	// RepairBytes counts the repair bytes that the server has sent since it started.
-	// CrossGroupRepairBytes is the part of them that went to other groups.
-	RepairBytes, CrossGroupRepairBytes int64
+	// Up is false for a server that is silent, whose disk has failed, or that is excluded as slow.
+	Up bool
+	// Full is set while the server refuses client writes for lack of space.
+	Full bool
+	// Slow is set while the server or its disk is far slower than the rest of its group.
+	Slow   bool            `cbor:",omitempty"`
+	DiskID topology.DiskID // 0 if unknown
+}
+
+// PlacementSurvey bounds what the surveyed members of a group lack of one placement: no segment up to Sequence is
+// missing on more than MaxMissingCount of them.
+type PlacementSurvey struct {
+	_               struct{} `cbor:",toarray"`
+	Sequence        uint64
+	MaxMissingCount int
 }
 
 // RepairProgress is the state of one group's repair.
@@ -50,6 +47,10 @@ type RepairProgress struct {
 	StallReason    string
 	// IsConnecting means that the participants of a rebuild are opening their connections, before its first job.
 	IsConnecting bool `cbor:",omitempty"`
+	// Generations holds, by slot, the generation of each member that Surveys covers, and 0 for the others.
+	Generations []uint64
+	// Surveys has the placements that contain the group, except those whose survey must restart.
+	Surveys map[topology.PlacementID]PlacementSurvey
 }
 
 // GroupReport is what a group's coordinator sends to the catalog leader periodically, and at once
@@ -58,11 +59,17 @@ type GroupReport struct {
 	Group   topology.GroupID
 	Members []MemberReport // by slot
 	Repair  RepairProgress
+	// DiskServiceTime is the median of the members.
+	DiskServiceTime time.Duration
+	// RepairTimeLeft is 0 unless the group rebuilds at a steady rate.
+	RepairTimeLeft time.Duration `cbor:",omitempty"`
 }
 
 // GroupUpdate is the leader's reply to a GroupReport. It lets an idle group avoid all other calls.
 type GroupUpdate struct {
 	MapVersion uint64
+	// DiskServiceTime is the median of the groups' last reports.
+	DiskServiceTime time.Duration
 	// DeadLogCursor is the cursor at the end of the group's dead log.
 	DeadLogCursor uint64
 	// Placements holds the totals of the group's placements and of those that move to them.

@@ -23,7 +23,7 @@ const settlingAllowance = time.Minute
 // BeginDrain starts to move the placements and voters of one group to the other groups of its zone.
 // It refuses if those groups lack the space or the servers.
 func (o *Operator) BeginDrain(ctx context.Context, group topology.GroupID) error {
-	state, err := o.fetchState(ctx)
+	state, err := o.fetchLiveState(ctx)
 	if err != nil {
 		return err
 	}
@@ -52,8 +52,9 @@ func (s *clusterState) listReceivers(source topology.GroupID) (receivers []topol
 		}
 		var free []int64
 		for slot, member := range report.Members {
-			if member.Up && status.Servers[slot].Up {
-				free = append(free, member.FreeBytes)
+			server := s.servers[topology.ServerID{Group: group.ID, Slot: uint8(slot)}]
+			if member.Up && status.Servers[slot].Up && server != nil {
+				free = append(free, server.FreeBytes)
 			}
 		}
 		if len(free) >= s.config.Shape.GroupSize-1 {

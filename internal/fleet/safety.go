@@ -96,7 +96,7 @@ func (s *clusterState) selectRemainingServers(stopped []topology.ServerID) detai
 	remaining := detailsByServer{}
 	for server, details := range s.servers {
 		group := s.Map.FindGroup(server.Group)
-		if details.MapVersion != 0 && group != nil && group.State != topology.GroupMaintenance && !slices.Contains(stopped, server) {
+		if details.MapVersion != 0 && details.DiskFailure == "" && group != nil && group.State != topology.GroupMaintenance && !slices.Contains(stopped, server) {
 			remaining[server] = details
 		}
 	}

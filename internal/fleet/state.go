@@ -38,7 +38,7 @@ type Operator struct {
 }
 
 // detailsByServer holds the servers that answered an inspection.
-type detailsByServer = map[topology.ServerID]*membership.Details
+type detailsByServer = map[topology.ServerID]*membership.Status
 
 // clusterState is the catalog's view of the cluster, with a configuration that covers its map.
 type clusterState struct {
@@ -78,7 +78,7 @@ func (o *Operator) inspectServers(ctx context.Context, servers []topology.Server
 	answers := detailsByServer{}
 	for _, inspection := range membership.InspectServers(ctx, o.Session.Transport, servers, inspectionTimeout) {
 		if inspection.Err == nil {
-			answers[inspection.Server] = inspection.Details
+			answers[inspection.Server] = inspection.Status
 		}
 	}
 	return answers

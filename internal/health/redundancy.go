@@ -96,7 +96,8 @@ func (r *Report) addGroup(group *GroupReport, lastReport catalog.GroupStatus, se
 		if server.Up {
 			server.IsCatchingUp = server.ShareCount < segmentCount
 			shortfall = max(shortfall, segmentCount-server.ShareCount)
-			isCurrent = isCurrent && slot < len(lastReport.Members) && lastReport.Members[slot].BootID == server.BootID
+			server.IsSlow = isCurrent && slot < len(lastReport.Members) && lastReport.Members[slot].Slow
+			isCurrent = isCurrent && slot < len(lastReport.Members) && lastReport.Members[slot].DiskID == server.DiskID
 		}
 	}
 	if !isCurrent || !progress.IsSurveyComplete {

@@ -7,9 +7,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/latency"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/topology"
@@ -40,6 +38,8 @@ type Report struct {
 	StoredBytes int64 `json:"stored_bytes"`
 	FreeBytes   int64 `json:"free_bytes"`
 	TotalBytes  int64 `json:"total_bytes"`
+	// IncompleteBytes is the part of StoredBytes that belongs to unfinished writes and repairs.
+	IncompleteBytes int64 `json:"incomplete_bytes"`
 
 	SegmentCount int64 `json:"segment_count"`
 	// DegradedSegmentCount counts a segment once for each group that reports it, up to SegmentCount.
@@ -83,31 +83,19 @@ type GroupReport struct {
 
 // ServerReport is the state of one server, from the server itself.
 type ServerReport struct {
-	ID    topology.ServerID `json:"id"`
-	Up    bool              `json:"up"`
-	Error string            `json:"error,omitempty"`
-	Full  bool              `json:"full,omitempty"`
+	ID topology.ServerID `json:"id"`
+	// Up means that the server answered and that its disk works. Error says why it does not.
+	Up    bool   `json:"up"`
+	Error string `json:"error,omitempty"`
+	// IsSlow is the verdict of the group's coordinator.
+	IsSlow bool `json:"slow,omitempty"`
 	// IsCatchingUp is set while the server holds fewer shares than its placements have segments.
-	IsCatchingUp bool  `json:"catching_up,omitempty"`
-	ShareCount   int64 `json:"share_count"`
-	StoredBytes  int64 `json:"stored_bytes"`
-	FreeBytes    int64 `json:"free_bytes"`
-	TotalBytes   int64 `json:"total_bytes"`
+	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// ClockSkew is how far the server's clock is, at least, ahead of the caller's, in seconds.
-	ClockSkew             float64   `json:"clock_skew_seconds"`
-	Version               string    `json:"version,omitempty"`
-	ConfigSerial          uint64    `json:"config_serial"`
-	CertificateExpiresAt  time.Time `json:"certificate_expires_at,omitzero"`
-	ScrubbedAt            time.Time `json:"scrubbed_at,omitzero"`
-	DamageCount           uint64    `json:"damage_count"`
-	RepairBytes           int64     `json:"repair_sent_bytes"`
-	CrossGroupRepairBytes int64     `json:"repair_cross_group_bytes"`
-
-	// IsVoting is set on a catalog member that has passed the restart gate.
-	IsVoting bool `json:"voting,omitempty"`
-
-	BootID      uint64         `json:"-"`
-	ReadLatency latency.Counts `json:"-"`
+	ClockSkew            float64   `json:"clock_skew_seconds"`
+	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
+	// Status is zero if the server did not answer.
+	membership.Status
 }
 
 // AllServers iterates over the servers in ascending order.
@@ -159,10 +147,11 @@ func newReport(config *topology.Config, inspections []membership.Inspection) *Re
 			server := newServerReport(inspection)
 			if server.Up {
 				groupReport.ServersUp++
+				report.StoredBytes += server.StoredBytes + server.IncompleteBytes
+				report.IncompleteBytes += server.IncompleteBytes
+				report.FreeBytes += server.FreeBytes
+				report.TotalBytes += server.TotalBytes
 			}
-			report.StoredBytes += server.StoredBytes
-			report.FreeBytes += server.FreeBytes
-			report.TotalBytes += server.TotalBytes
 			report.Repair.SentBytes += server.RepairBytes
 			report.Repair.CrossGroupBytes += server.CrossGroupRepairBytes
 			groupReport.Servers = append(groupReport.Servers, server)
@@ -177,22 +166,13 @@ func newServerReport(inspection membership.Inspection) ServerReport {
 	if inspection.Err != nil {
 		return ServerReport{ID: inspection.Server, Error: inspection.Err.Error()}
 	}
-	details := inspection.Details
-	clock := details.Clock.ToTime()
-	return ServerReport{
-		ID: inspection.Server, Up: true, Full: details.Full,
-		ShareCount: details.ShareCount, StoredBytes: details.StoredBytes, FreeBytes: details.FreeBytes, TotalBytes: details.TotalBytes,
-		ClockSkew: (max(0, clock.Sub(inspection.ReceivedAt)) + min(0, clock.Sub(inspection.SentAt))).Seconds(),
-		Version:   details.Version, ConfigSerial: details.ConfigSerial,
-		CertificateExpiresAt: convertTimestamp(details.CertificateExpiresAt), ScrubbedAt: convertTimestamp(details.ScrubbedAt),
-		DamageCount: details.DamageCount, RepairBytes: details.RepairBytes, CrossGroupRepairBytes: details.CrossGroupRepairBytes,
-		IsVoting: details.IsVoting, BootID: details.BootID, ReadLatency: details.ReadLatency,
+	status := inspection.Status
+	report := ServerReport{
+		ID: inspection.Server, Up: status.DiskFailure == "", Status: *status, CertificateExpiresAt: status.Certificate.NotAfter,
+		ClockSkew: (max(0, status.Clock.Sub(inspection.ReceivedAt)) + min(0, status.Clock.Sub(inspection.SentAt))).Seconds(),
 	}
-}
-
-func convertTimestamp(timestamp catalog.Timestamp) time.Time {
-	if timestamp == 0 {
-		return time.Time{}
+	if !report.Up {
+		report.Error = "disk failed: " + status.DiskFailure
 	}
-	return timestamp.ToTime()
+	return report
 }

@@ -4,8 +4,6 @@ package maintenance
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,19 +17,18 @@ import (
 )
 
 const (
-	// A sweep classifies sweepBatchSize shares every sweepBatchInterval.
-	sweepBatchSize     = 1024
-	sweepBatchInterval = 250 * time.Millisecond
-	// deadLogInterval is the least time between two reads of the dead log, so that deletions share their fsync.
-	deadLogInterval = time.Second
-	retryInterval   = 2 * time.Second
-	callTimeout     = 10 * time.Second
+	// classifyBatchSize is the number of shares in one classification.
+	classifyBatchSize = 1024
+	retryInterval     = 2 * time.Second
+	callTimeout       = 10 * time.Second
 )
 
 // Catalog is the part of catalog.Client that a Collector uses.
 type Catalog interface {
+	GetCachedMap() *topology.Map
 	ListDeadSegments(ctx context.Context, group topology.GroupID, cursor uint64) (*catalog.DeadLogPage, error)
 	ClassifyShares(ctx context.Context, group topology.GroupID, shares []catalog.ShareReference) ([]catalog.Statement, error)
+	AbandonSegments(ctx context.Context, request catalog.AbandonRequest) error
 }
 
 // Collector deletes the shares that the catalog states to be dead on this server.
@@ -45,29 +42,46 @@ type Collector struct {
 	catalog     Catalog
 	logger      *slog.Logger
 
-	deadLogEnd    atomic.Uint64
-	deadLogSignal chan struct{}
-	sweepSignal   chan struct{}
+	deadLogEnd atomic.Uint64
+	// trimCount counts the gaps in the dead log, each of which calls for a full sweep. It is saved with the cursor.
+	trimCount                                    atomic.Uint64
+	deadLogSignal, sweepSignal, compactionSignal chan struct{}
+	unconfirmed                                  unconfirmedShares
 
 	// classifyMutex allows one classification at a time.
-	classifyMutex sync.Mutex
+	classifyMutex wait.Mutex
 	// originMutex guards origins, and is held while the shares in it are deleted.
-	originMutex sync.Mutex
+	originMutex wait.Mutex
 	// origins has a key for each share whose statement is in transit.
 	origins map[segment.ID]topology.PlacementID
 }
 
-// NewCollector returns a Collector, which does nothing until FollowDeadLog, RunSweeps and RunSummaries run.
+// NewCollector returns a Collector, which does nothing until Run.
 func NewCollector(credentials *identity.Credentials, store *store.Store, catalog Catalog, logger *slog.Logger) *Collector {
 	return &Collector{
 		credentials: credentials, store: store, catalog: catalog, logger: logger,
-		deadLogSignal: make(chan struct{}, 1), sweepSignal: make(chan struct{}, 1),
+		deadLogSignal: make(chan struct{}, 1), sweepSignal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1),
+		unconfirmed: unconfirmedShares{checks: map[segment.ID]registrationCheck{}},
 	}
 }
 
+// Run collects and maintains the store until ctx ends.
+func (c *Collector) Run(ctx context.Context) {
+	saved := store.LoadState[deadLogState](c.store, deadLogStateName)
+	c.trimCount.Store(saved.TrimCount)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for _, run := range []func(context.Context){c.runSweeps, c.runRegistrationChecks, c.runCheckpoints, c.runCompactions} {
+		tasks.Go(func() { run(ctx) })
+	}
+	c.followDeadLog(ctx, saved.Cursor)
+}
+
 // ClaimShares protects the shares of ids from statements that precede placement. After it returns, each share either is
-// deleted already or stays until a newer statement.
+// deleted already or stays until a newer statement. A probe names only registered segments, so it also confirms them.
 func (c *Collector) ClaimShares(placement topology.PlacementID, ids []segment.ID) {
+	c.unconfirmed.addShares(c.store.TakeNewIDs(), time.Now())
+	c.unconfirmed.removeShares(ids)
 	c.originMutex.Lock()
 	defer c.originMutex.Unlock()
 	for _, id := range ids {
@@ -77,89 +91,9 @@ func (c *Collector) ClaimShares(placement topology.PlacementID, ids []segment.ID
 	}
 }
 
-// SetDeadLogEnd tells the Collector the cursor at the end of its group's dead log.
-func (c *Collector) SetDeadLogEnd(cursor uint64) {
-	if c.deadLogEnd.Swap(cursor) != cursor {
-		wait.SendSignal(c.deadLogSignal)
-	}
-}
-
-// FollowDeadLog applies the group's dead log until ctx ends.
-func (c *Collector) FollowDeadLog(ctx context.Context) {
-	for cursor := uint64(0); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.deadLogSignal:
-		}
-		if cursor > c.deadLogEnd.Load() {
-			cursor = 0 // The catalog was restored from a backup, or the end is stale. Statements may be applied twice.
-		}
-		for cursor < c.deadLogEnd.Load() && ctx.Err() == nil {
-			nextCursor, err := c.applyDeadLogPage(ctx, cursor)
-			if err != nil || nextCursor == cursor {
-				c.logger.Debug("the dead log did not advance", "cursor", cursor, "error", err)
-				_ = wait.Sleep(ctx, retryInterval)
-				continue
-			}
-			cursor = nextCursor
-		}
-		c.compactStore()
-		_ = wait.Sleep(ctx, deadLogInterval)
-	}
-}
-
-func (c *Collector) applyDeadLogPage(ctx context.Context, cursor uint64) (nextCursor uint64, err error) {
-	callContext, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	page, err := c.catalog.ListDeadSegments(callContext, c.credentials.GetSelf().Server.Group, cursor)
-	if err != nil {
-		return 0, err
-	}
-	if page.WasTrimmed {
-		wait.SendSignal(c.sweepSignal)
-	}
-	var dead, moved []segment.ID
-	for _, statement := range page.Statements {
-		if statement.Fate == catalog.FateDead {
-			dead = append(dead, statement.ID)
-		} else {
-			moved = append(moved, statement.ID)
-		}
-	}
-	if err := c.store.Delete(dead...); err != nil {
-		return 0, err
-	}
-	return page.NextCursor, c.collectShares(ctx, moved)
-}
-
-// RunSweeps classifies every share at the start and then every SweepInterval, until ctx ends. A sweep finds what the dead
-// log cannot name: shares that were never registered, and those that died while the server was away.
-func (c *Collector) RunSweeps(ctx context.Context) {
-	for {
-		for ids := range slices.Chunk(c.store.ListIDs(), sweepBatchSize) {
-			for err := c.collectShares(ctx, ids); err != nil; err = c.collectShares(ctx, ids) {
-				c.logger.Debug("classify shares", "error", err)
-				if wait.Sleep(ctx, retryInterval) != nil {
-					return
-				}
-			}
-			if wait.Sleep(ctx, sweepBatchInterval) != nil {
-				return
-			}
-		}
-		timing := c.credentials.GetConfig().Timing
-		c.store.ExpireIncomplete(timing.UploadWindow)
-		c.compactStore()
-		// The random part keeps servers that started together from sweeping together.
-		if wait.SleepUntilSignal(ctx, timing.SweepInterval-rand.N(timing.SweepInterval/2+1), c.sweepSignal) != nil {
-			return
-		}
-	}
-}
-
-// collectShares asks for the statements on the stored shares among ids, and deletes what they permit.
-func (c *Collector) collectShares(ctx context.Context, ids []segment.ID) error {
+// collectShares asks for the statements on the stored shares among ids, and deletes what they permit. It returns the
+// shares that the catalog neither lists nor excludes.
+func (c *Collector) collectShares(ctx context.Context, ids []segment.ID) (unknown []segment.ID, err error) {
 	var references []catalog.ShareReference
 	origins := map[segment.ID]topology.PlacementID{}
 	for _, id := range ids {
@@ -169,7 +103,7 @@ func (c *Collector) collectShares(ctx context.Context, ids []segment.ID) error {
 		}
 	}
 	if len(references) == 0 {
-		return nil
+		return nil, nil
 	}
 	c.classifyMutex.Lock()
 	defer c.classifyMutex.Unlock()
@@ -185,19 +119,31 @@ func (c *Collector) collectShares(ctx context.Context, ids []segment.ID) error {
 	defer c.originMutex.Unlock()
 	c.origins = nil
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var deleted []segment.ID
 	for _, statement := range statements {
-		if origin, wasAsked := origins[statement.ID]; wasAsked && statement.PermitsDeletion(origin) {
+		switch origin, wasAsked := origins[statement.ID]; {
+		case wasAsked && statement.PermitsDeletion(origin):
 			deleted = append(deleted, statement.ID)
+		case wasAsked && statement.Fate == catalog.FateUnknown:
+			unknown = append(unknown, statement.ID)
 		}
 	}
-	return c.store.Delete(deleted...)
+	return unknown, c.deleteShares(deleted)
 }
 
-func (c *Collector) compactStore() {
-	if err := c.store.Compact(); err != nil {
-		c.logger.Warn("compact the share logs", "error", err)
+func (c *Collector) deleteShares(ids []segment.ID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	defer wait.SendSignal(c.compactionSignal)
+	return c.store.Delete(ids...)
+}
+
+// saveState only logs a failure, whose cost is work that a restart repeats.
+func saveState(shares *store.Store, logger *slog.Logger, name string, value any) {
+	if err := shares.SaveState(name, value); err != nil {
+		logger.Debug("save a task's state", "name", name, "error", err)
 	}
 }

@@ -33,6 +33,12 @@ func (c *scriptedCatalog) ClassifyShares(context.Context, topology.GroupID, []ca
 	return []catalog.Statement{c.statement}, c.err
 }
 
+func (c *scriptedCatalog) GetCachedMap() *topology.Map { return new(topology.Map) }
+
+func (c *scriptedCatalog) AbandonSegments(context.Context, catalog.AbandonRequest) error {
+	return errors.ErrUnsupported
+}
+
 var descriptor = segment.Descriptor{Writer: "lab", Bucket: "genomes", Dimension: 54}
 
 // openStoreWithShare returns a new store that holds a share of descriptor.

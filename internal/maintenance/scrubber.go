@@ -1,15 +1,14 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
-	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/store"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -21,62 +20,93 @@ const (
 	readOverhead = 4 << 10
 	// minScrubSleep keeps a scrub of small shares from waking for each one.
 	minScrubSleep = 200 * time.Millisecond
+	// scrubRetryInterval is the delay after a share could not be read.
+	scrubRetryInterval = 5 * time.Second
+	scrubStateName     = "scrub"
 )
+
+// scrubState lets a restarted server continue its pass, which takes a week.
+type scrubState struct {
+	// ScrubbedAt is the start of the last complete pass, and StartedAt that of the current one, or zero.
+	ScrubbedAt, StartedAt time.Time
+	// LogNumber is the last log that the current pass has finished.
+	LogNumber uint64
+}
 
 // Scrubber verifies every share once per ScrubInterval. The store drops a corrupt share, which repair then rebuilds.
 type Scrubber struct {
 	credentials *identity.Credentials
 	store       *store.Store
 	logger      *slog.Logger
-	scrubbedAt  atomic.Int64
+	scrubbedAt  atomic.Pointer[time.Time]
 }
 
 // NewScrubber returns a Scrubber, which does nothing until Run.
 func NewScrubber(credentials *identity.Credentials, store *store.Store, logger *slog.Logger) *Scrubber {
-	return &Scrubber{credentials: credentials, store: store, logger: logger}
+	scrubber := &Scrubber{credentials: credentials, store: store, logger: logger}
+	scrubber.scrubbedAt.Store(new(time.Time))
+	return scrubber
 }
 
-// GetScrubTime returns the start of the last complete pass, or 0. No share has gone unchecked since before then.
-func (s *Scrubber) GetScrubTime() catalog.Timestamp { return catalog.Timestamp(s.scrubbedAt.Load()) }
+// GetScrubTime returns the start of the last pass that read every share, or zero. No share has gone unchecked since then.
+func (s *Scrubber) GetScrubTime() time.Time { return *s.scrubbedAt.Load() }
 
-// Run scrubs until ctx ends. A pass is spread over half the interval and takes the shares in a random order, so that
-// frequent restarts neglect no particular share.
+// Run scrubs until ctx ends. A pass is spread over half the interval, and reads the logs in their order on disk.
 func (s *Scrubber) Run(ctx context.Context) {
+	state := store.LoadState[scrubState](s.store, scrubStateName)
 	for {
-		start, interval := time.Now(), s.credentials.GetConfig().Timing.ScrubInterval
-		if s.runPass(ctx, interval/2) != nil {
-			return
+		s.scrubbedAt.Store(new(state.ScrubbedAt))
+		interval := s.credentials.GetConfig().Timing.ScrubInterval
+		if state.StartedAt.IsZero() {
+			// A clock that was set back must not postpone the pass.
+			if wait.Sleep(ctx, min(interval, time.Until(state.ScrubbedAt.Add(interval)))) != nil {
+				return
+			}
+			state.StartedAt = time.Now()
 		}
-		s.scrubbedAt.Store(int64(catalog.NewTimestamp(start)))
-		if wait.Sleep(ctx, interval-time.Since(start)) != nil {
+		if err := s.runPass(ctx, &state, interval/2); ctx.Err() != nil {
 			return
+		} else if err != nil {
+			s.logger.Warn("the scrub cannot read, and will try again", "error", err)
+			_ = wait.Sleep(ctx, scrubRetryInterval)
 		}
 	}
 }
 
-func (s *Scrubber) runPass(ctx context.Context, duration time.Duration) error {
-	ids, usage := s.store.ListIDs(), s.store.GetUsage()
-	rate := min(maxScrubRate, float64(usage.ShareBytes+int64(len(ids))*readOverhead)/duration.Seconds())
+// runPass continues the pass of state until it is complete, or until a share can be neither verified nor dropped.
+func (s *Scrubber) runPass(ctx context.Context, state *scrubState, duration time.Duration) error {
+	waitForRate := s.newPacer(ctx, duration)
+	for {
+		number, ids, err := s.store.ListNextLog(state.LogNumber)
+		if err := cmp.Or(s.store.CheckHealth(), err); err != nil {
+			return err
+		}
+		if number == 0 {
+			*state = scrubState{ScrubbedAt: state.StartedAt}
+			saveState(s.store, s.logger, scrubStateName, state)
+			return nil
+		}
+		for _, id := range ids {
+			err := s.store.Verify(id, waitForRate)
+			if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corrupt {
+				return err
+			}
+		}
+		state.LogNumber = number
+		saveState(s.store, s.logger, scrubStateName, state)
+	}
+}
+
+// newPacer returns a function that spreads reads of the store's current size over duration.
+func (s *Scrubber) newPacer(ctx context.Context, duration time.Duration) func(length int) error {
 	var owed time.Duration
-	waitForRate := func(length int) error {
+	return func(length int) error {
+		usage := s.store.GetUsage()
+		rate := min(maxScrubRate, float64(usage.ShareBytes+(usage.ShareCount+1)*readOverhead)/duration.Seconds())
 		if owed += time.Duration(float64(length+readOverhead) / rate * float64(time.Second)); owed < minScrubSleep {
 			return ctx.Err()
 		}
 		defer func() { owed = 0 }()
 		return wait.Sleep(ctx, owed)
 	}
-	for _, id := range ids {
-		// A removed log stays readable through its open descriptor, so Verify alone would not notice.
-		err := s.store.DropMissing([]segment.ID{id})
-		if err == nil {
-			err = s.store.Verify(id, waitForRate)
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corrupt {
-			s.logger.Warn("scrub a share", "segment", id.String(), "error", err)
-		}
-	}
-	return nil
 }

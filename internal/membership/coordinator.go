@@ -15,12 +15,22 @@ type member struct {
 	// isKnown is false until the first poll has ended.
 	isKnown   bool
 	isPolling bool
-	// status is the last answer. Its Up is false if a poll has failed since.
-	status        Status
+	// hasAnswered is false if a poll has failed since heartbeat.
+	hasAnswered bool
+	heartbeat   Heartbeat
+	slowness    slowness
+	// isUp is the result of selectUpSlots.
+	isUp          bool
 	arrivalNumber uint64
 }
 
-// coordinateGroup polls and reports until ctx ends or a lower slot takes over.
+func (r *member) isWorking() bool { return r.hasAnswered && r.heartbeat.DiskFailure == "" }
+
+func (r *member) getReport() catalog.MemberReport {
+	return catalog.MemberReport{Up: r.isUp, Full: r.heartbeat.Full, Slow: r.isWorking() && r.slowness.isSlow, DiskID: r.heartbeat.DiskID}
+}
+
+// coordinateGroup polls and reports until ctx ends or this server must leave the role.
 func (m *Monitor) coordinateGroup(ctx context.Context) {
 	servers := m.options.Credentials.GetConfig().ListGroupServers(m.self.Group)
 	m.setMembers(make([]member, len(servers)))
@@ -32,10 +42,11 @@ func (m *Monitor) coordinateGroup(ctx context.Context) {
 	tasks.Go(func() { m.sendReports(ctx) })
 	for ctx.Err() == nil && m.getTakeoverDelay() <= 0 {
 		m.mutex.Lock()
-		request := m.update
 		for slot, server := range servers {
-			if !m.members[slot].isPolling {
-				m.members[slot].isPolling = true
+			if record := &m.members[slot]; !record.isPolling {
+				record.isPolling = true
+				request := m.update
+				request.IsImpaired = record.heartbeat.DiskFailure != "" || record.slowness.isSlow && !m.members[m.self.Slot].slowness.isSlow
 				tasks.Go(func() { m.pollMember(ctx, server, &request) })
 			}
 		}
@@ -47,13 +58,12 @@ func (m *Monitor) coordinateGroup(ctx context.Context) {
 func (m *Monitor) setMembers(members []member) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.members, m.update = members, pollRequest{}
+	m.members, m.update, m.clusterServiceTime = members, pollRequest{}, nil
 }
 
-func (m *Monitor) fetchStatus(ctx context.Context, server topology.ServerID, request *pollRequest) (*Status, error) {
+func (m *Monitor) fetchHeartbeat(ctx context.Context, server topology.ServerID, request *pollRequest) (*Heartbeat, error) {
 	if server == m.self {
-		status := m.options.GetStatus()
-		return &status, nil
+		return new(m.options.GetHeartbeat()), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
@@ -62,48 +72,73 @@ func (m *Monitor) fetchStatus(ctx context.Context, server topology.ServerID, req
 
 func (m *Monitor) pollMember(ctx context.Context, server topology.ServerID, request *pollRequest) {
 	start := time.Now()
-	status, err := m.fetchStatus(ctx, server, request)
+	heartbeat, err := m.fetchHeartbeat(ctx, server, request)
 	if elapsed := time.Since(start); err != nil && (elapsed < pollInterval || elapsed > pollTimeout+pollInterval) {
 		// A connection that was closed for a renewed certificate, or a pause of this process, says nothing of the member.
-		status, err = m.fetchStatus(ctx, server, request)
+		heartbeat, err = m.fetchHeartbeat(ctx, server, request)
 	}
-	if ctx.Err() == nil {
-		m.recordPoll(server, status, err)
+	if ctx.Err() != nil {
+		return
+	}
+	if previous, current := m.recordPoll(server, heartbeat, err); previous.Up && !current.Up || !previous.Slow && current.Slow {
+		m.options.Logger.Warn("a server of the group is down or slow", "member", server, "is_slow", current.Slow, "error", err)
 	}
 }
 
-func (m *Monitor) recordPoll(server topology.ServerID, status *Status, err error) {
+// recordPoll returns the member's report before and after the poll.
+func (m *Monitor) recordPoll(server topology.ServerID, heartbeat *Heartbeat, err error) (previous, current catalog.MemberReport) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	record := &m.members[server.Slot]
-	previous := *record
-	record.isKnown, record.isPolling, record.status.Up = true, false, false
+	now, record := time.Now(), &m.members[server.Slot]
+	previous, wasKnown := record.getReport(), record.isKnown
+	record.isKnown, record.isPolling, record.hasAnswered = true, false, err == nil
 	if err == nil {
-		record.status = *status
+		if heartbeat.BootID != record.heartbeat.BootID {
+			record.slowness = slowness{}
+		}
+		record.heartbeat = *heartbeat
+		isOutlier := isGroupOutlier(m.members, int(server.Slot))
+		// The comparison with other groups finds a group whose disks are slow together.
+		record.slowness.recordSample(isOutlier || m.clusterServiceTime != nil && exceedsMedian(heartbeat.DiskServiceTime, *m.clusterServiceTime), now)
+		if server == m.self && isOutlier && record.slowness.isSlow {
+			m.resignedUntil = now.Add(2 * resignationDelay)
+		}
 	}
-	if record.status.Up && !previous.status.Up {
-		m.lastArrivalNumber++
-		record.arrivalNumber = m.lastArrivalNumber
-	}
-	if previous.status.Up && err != nil {
-		m.options.Logger.Warn("a server of the group is down", "member", server, "error", err)
-	}
-	if !previous.isKnown || previous.status.Up != record.status.Up || previous.status.DiskID != record.status.DiskID ||
-		previous.status.Full != record.status.Full {
+	hasChange := m.updateUpSlots(now)
+	if current = record.getReport(); hasChange || !wasKnown || current != previous {
 		wait.SendSignal(m.reportSignal)
 	}
+	return previous, current
+}
+
+// updateUpSlots reports whether a member has come up or gone down. The caller holds the mutex.
+func (m *Monitor) updateUpSlots(now time.Time) (hasChange bool) {
+	for slot, isUp := range selectUpSlots(m.members, now, m.keepsRank) {
+		if record := &m.members[slot]; record.isUp != isUp {
+			m.lastArrivalNumber++
+			record.isUp, record.arrivalNumber, hasChange = isUp, m.lastArrivalNumber, true
+		}
+	}
+	return hasChange
+}
+
+func (m *Monitor) keepsRank(upCount int) bool {
+	config, clusterMap := m.options.Credentials.GetConfig(), m.options.Catalog.GetCachedMap()
+	return clusterMap != nil && config.FindGroup(m.self.Group) != nil && keepsWriteMargin(config, clusterMap, m.self.Group, upCount)
 }
 
 // sendReports reports the group periodically, and at once after a change.
 func (m *Monitor) sendReports(ctx context.Context) {
+	var estimator timeEstimator
 	for wait.SleepUntilSignal(ctx, catalog.GroupReportInterval, m.reportSignal) == nil {
-		members := m.listMemberReports()
-		if members == nil {
+		report := m.newGroupReport()
+		if report == nil {
 			continue
 		}
-		report := catalog.GroupReport{Group: m.self.Group, Members: members, Repair: m.options.GetRepairProgress()}
+		report.Repair = m.options.GetRepairProgress()
+		report.RepairTimeLeft = estimator.recordProgress(&report.Repair, time.Now())
 		reportContext, cancel := context.WithTimeout(ctx, 2*catalog.GroupReportInterval)
-		update, err := m.options.Catalog.ReportGroup(reportContext, report)
+		update, err := m.options.Catalog.ReportGroup(reportContext, *report)
 		if err == nil {
 			_, err = m.options.Catalog.FetchMapVersion(reportContext, update.MapVersion)
 		}
@@ -114,28 +149,32 @@ func (m *Monitor) sendReports(ctx context.Context) {
 		}
 		m.mutex.Lock()
 		m.update = pollRequest{MapVersion: update.MapVersion, DeadLogCursor: update.DeadLogCursor}
+		m.clusterServiceTime = &update.DiskServiceTime
 		m.mutex.Unlock()
 		m.options.SetDeadLogEnd(update.DeadLogCursor)
 		m.options.ObserveGroupUpdate(update)
 	}
 }
 
-// listMemberReports returns the members by slot. A member whose first poll is pending keeps its state in the map.
-func (m *Monitor) listMemberReports() []catalog.MemberReport {
+// newGroupReport describes the members. One whose first poll is pending keeps its state in the map; without a map the
+// result is then nil.
+func (m *Monitor) newGroupReport() *catalog.GroupReport {
 	clusterMap := m.options.Catalog.GetCachedMap()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	reports := make([]catalog.MemberReport, len(m.members))
+	report := &catalog.GroupReport{Group: m.self.Group, Members: make([]catalog.MemberReport, len(m.members))}
+	report.DiskServiceTime, _, _ = computeMedians(m.members, -1)
 	for slot, member := range m.members {
-		reports[slot] = member.status.MemberReport
-		if !member.status.Up && !member.isKnown {
+		report.Members[slot] = member.getReport()
+		if !member.isKnown {
 			if clusterMap == nil {
 				return nil
 			}
-			reports[slot].Up = clusterMap.GetServer(topology.ServerID{Group: m.self.Group, Slot: uint8(slot)}).Up
+			previous := clusterMap.GetServer(topology.ServerID{Group: m.self.Group, Slot: uint8(slot)})
+			report.Members[slot].Up, report.Members[slot].Full = previous.Up, previous.Full
 		}
 	}
-	return reports
+	return report
 }
 
 // GetView returns what this server knows of its group. A new coordinator says that it is one only after its first poll
@@ -149,7 +188,8 @@ func (m *Monitor) GetView() View {
 			return View{}
 		}
 		view.Members = append(view.Members, Member{
-			Up: member.status.Up, BootID: member.status.BootID, DamageCount: member.status.DamageCount, ArrivalNumber: member.arrivalNumber,
+			Up: member.isUp, IsFull: member.heartbeat.Full, BootID: member.heartbeat.BootID, DamageCount: member.heartbeat.DamageCount,
+			ArrivalNumber: member.arrivalNumber,
 		})
 	}
 	return view

@@ -3,6 +3,7 @@
 // The lowest live slot of a group is its coordinator. It polls the other members and sends one report for the group,
 // so the catalog leader's work grows with groups, and a server's does not grow with the cluster. A server that no lower
 // slot polls becomes a coordinator itself. Two coordinators at once only repeat each other's work.
+// A server that is slow, or whose disk has failed, leaves the role to the next slot.
 package membership
 
 import (
@@ -26,23 +27,21 @@ const (
 	// A server becomes coordinator after takeoverTimeout plus takeoverStep per slot without a poll from a lower slot.
 	takeoverTimeout = 1500 * time.Millisecond
 	takeoverStep    = 100 * time.Millisecond
+	// resignationDelay is how long a server stays out of the role after a poll that calls it impaired.
+	resignationDelay = 5 * time.Second
 	// fetchTimeout bounds one fetch of the map.
 	fetchTimeout = 2 * time.Second
 )
-
-// Status is what a server tells its coordinator.
-type Status struct {
-	catalog.MemberReport
-	DamageCount uint64
-}
 
 // pollRequest passes on the catalog's last reply to the coordinator.
 type pollRequest struct {
 	_                         struct{} `cbor:",toarray"`
 	MapVersion, DeadLogCursor uint64
+	// IsImpaired tells the member that it is slow or that its disk has failed, so that it follows a higher slot too.
+	IsImpaired bool
 }
 
-var pollEndpoint = transport.Endpoint[pollRequest, Status]{Method: transport.MembershipMethods, Priority: transport.Interactive}
+var pollEndpoint = transport.Endpoint[pollRequest, Heartbeat]{Method: transport.MembershipMethods, Priority: transport.Interactive}
 
 // Options configure New.
 type Options struct {
@@ -51,8 +50,8 @@ type Options struct {
 	Client      *transport.Client
 	Catalog     *catalog.Client
 	Logger      *slog.Logger
-	// GetStatus describes this server.
-	GetStatus func() Status
+	// GetHeartbeat describes this server. It must not wait for the disk.
+	GetHeartbeat func() Heartbeat
 	// GetRepairProgress describes the repair that this server drives as coordinator.
 	GetRepairProgress func() catalog.RepairProgress
 	// SetDeadLogEnd receives the cursor at the end of the group's dead log.
@@ -71,13 +70,15 @@ type Monitor struct {
 	reportSignal chan struct{}
 
 	mutex sync.Mutex
-	// lastPoll is when a lower slot, poller, last polled this server.
-	lastPoll time.Time
-	poller   topology.ServerID
+	// lastPoll is when poller, which this server follows, last polled it.
+	lastPoll, resignedUntil time.Time
+	poller                  topology.ServerID
 	// members is indexed by slot. It is nil unless this server is a coordinator.
 	members           []member
 	update            pollRequest
 	lastArrivalNumber uint64
+	// clusterServiceTime is the DiskServiceTime of the last GroupUpdate, or nil.
+	clusterServiceTime *time.Duration
 }
 
 // New registers the poll method with options.Server.
@@ -113,26 +114,32 @@ func (m *Monitor) Run(ctx context.Context) {
 
 // getTakeoverDelay returns the time until this server is a coordinator, unless a lower slot polls it first.
 func (m *Monitor) getTakeoverDelay() time.Duration {
-	if m.self.Slot == 0 {
-		return 0
+	if m.options.GetHeartbeat().DiskFailure != "" {
+		return pollInterval
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return takeoverTimeout + time.Duration(m.self.Slot)*takeoverStep - time.Since(m.lastPoll)
+	delay := time.Until(m.resignedUntil)
+	if m.self.Slot > 0 {
+		delay = max(delay, takeoverTimeout+time.Duration(m.self.Slot)*takeoverStep-time.Since(m.lastPoll))
+	}
+	return delay
 }
 
-func (m *Monitor) handlePoll(_ context.Context, peer *identity.Peer, request *pollRequest) (*Status, error) {
+func (m *Monitor) handlePoll(_ context.Context, peer *identity.Peer, request *pollRequest) (*Heartbeat, error) {
 	if !peer.IsServer() || peer.Server.Group != m.self.Group {
 		return nil, errcode.New(errcode.Permission, "%s is not a server of group %s", peer.GetSubject(), m.self.Group)
 	}
-	if peer.Server.Slot < m.self.Slot {
+	if peer.Server.Slot < m.self.Slot || request.IsImpaired {
 		m.mutex.Lock()
 		m.lastPoll, m.poller = time.Now(), peer.Server
+		if peer.Server.Slot > m.self.Slot {
+			m.resignedUntil = m.lastPoll.Add(resignationDelay)
+		}
 		m.mutex.Unlock()
 		m.applyUpdate(request)
 	}
-	status := m.options.GetStatus()
-	return &status, nil
+	return new(m.options.GetHeartbeat()), nil
 }
 
 func (m *Monitor) applyUpdate(update *pollRequest) {

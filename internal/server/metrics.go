@@ -82,21 +82,28 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	c.collectRoles(sink)
 }
 
+// convertToSeconds returns the Unix time of moment, or 0 for the zero time.
+func convertToSeconds(moment time.Time) float64 { return float64(max(0, moment.UnixMilli())) / 1000 }
+
 func (c metricsCollector) collectStorage(sink metricSink) {
 	status := c.getStatus()
 	sink.addGauge("build_info", "The release of the server.", 1, prometheus.Labels{"version": status.Version})
 	sink.addFlag("ready", "1 once the server has reached the catalog.", c.Catalog.GetCachedMap() != nil)
 	sink.addGauge("config_serial", "Serial of the signed configuration in use.", float64(c.Credentials.GetConfig().Serial), nil)
-	sink.addGauge("certificate_expiry_timestamp_seconds", "End of the certificate's validity.", time.Duration(status.CertificateExpiresAt).Seconds(), nil)
+	sink.addGauge("certificate_expiry_timestamp_seconds", "End of the certificate's validity.", convertToSeconds(status.Certificate.NotAfter), nil)
 	sink.addGauge("shares", "Stored shares.", float64(status.ShareCount), nil)
 	sink.addGauge("stored_bytes", "Bytes of stored shares.", float64(status.StoredBytes), nil)
 	sink.addGauge("disk_free_bytes", "Free bytes of the data directory's file system.", float64(status.FreeBytes), nil)
 	sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(status.TotalBytes), nil)
 	sink.addFlag("disk_full", "1 while client writes are refused for lack of space.", status.Full)
+	sink.addFlag("disk_failed", "1 while the disk counts as lost.", status.DiskFailure != "")
+	sink.addGauge("disk_service_time_seconds", "Recent busy time of the disk per unit of work.", status.DiskServiceTime.Seconds(), nil)
+	sink.addGauge("scheduling_delay_seconds", "Recent median delay of the server's timers.", status.SchedulingDelay.Seconds(), nil)
+	sink.addGauge("incomplete_bytes", "Bytes of the shares of unfinished writes and repairs.", float64(status.IncompleteBytes), nil)
 	sink.addCounter("corrupt_shares_total", "Corrupt shares that were dropped for repair.", int64(status.DamageCount), nil)
 	sink.addCounter("reported_shares_total", "Wrong shares that clients reported.", c.shares.GetReportCount(), nil)
 	sink.addGauge("scrub_timestamp_seconds", "Start of the last complete scrub, or 0 if none has ended since the server started.",
-		time.Duration(status.ScrubbedAt).Seconds(), nil)
+		convertToSeconds(status.ScrubbedAt), nil)
 }
 
 func (c metricsCollector) collectTraffic(sink metricSink) {

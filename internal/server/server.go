@@ -66,7 +66,6 @@ type Server struct {
 	scrubber  *maintenance.Scrubber
 	shares    *shareservice.Service
 	throttle  *throttle.Throttle
-	space     spaceMonitor
 
 	// ctx ends at Close, or with the cause of a fatal failure.
 	ctx       context.Context
@@ -113,11 +112,12 @@ func (s *Server) openStore() (err error) {
 	self := s.Credentials.GetSelf()
 	shareIndex := s.Credentials.GetConfig().Shape.GetIndex(self.Zone, int(self.Server.Slot))
 	options := store.Options{
-		Server:       self.Server,
-		FS:           s.options.FS,
-		Directory:    s.options.FS.PathJoin(s.config.DataDirectory, ShareDirectoryName),
-		Logger:       s.options.Logger,
-		InlineLength: s.options.InlineLength,
+		Server:        self.Server,
+		FS:            s.options.FS,
+		Directory:     s.options.FS.PathJoin(s.config.DataDirectory, ShareDirectoryName),
+		Logger:        s.options.Logger,
+		InlineLength:  s.options.InlineLength,
+		ReservedSpace: int64(s.config.ReservedSpace),
 		VerifyBlocks: func(id segment.ID, dimension int, offset int64, data []byte) error {
 			code, err := s.Credentials.GetConfig().GetCode(dimension)
 			if err != nil {
@@ -156,17 +156,17 @@ func (s *Server) startServices() (err error) {
 	s.scrubber = maintenance.NewScrubber(s.Credentials, s.Store, logger)
 	s.Monitor = membership.New(membership.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
-		GetStatus:          s.getStatus,
+		GetHeartbeat:       s.getHeartbeat,
 		GetRepairProgress:  func() catalog.RepairProgress { return s.Scheduler.GetProgress() },
 		SetDeadLogEnd:      collector.SetDeadLogEnd,
 		ObserveGroupUpdate: func(update *catalog.GroupUpdate) { s.Scheduler.ObserveGroupUpdate(update) },
 	})
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
-	s.measureSpace()
 	s.throttle = throttle.New(throttle.Options{NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate)})
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
-		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: s.space.isFull.Load, ClaimShares: collector.ClaimShares,
+		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, ClaimShares: collector.ClaimShares,
+		IsFull:         func() bool { return s.Store.GetMonitor().GetSpace().IsFull },
 		ObserveRequest: s.throttle.ObserveClientRequest,
 	})
 	s.Participant = repair.NewParticipant(repair.Options{
@@ -179,7 +179,7 @@ func (s *Server) startServices() (err error) {
 	})
 
 	for _, run := range []func(context.Context){
-		s.Monitor.Run, s.Scheduler.Run, s.scrubber.Run, collector.FollowDeadLog, collector.RunSweeps, collector.RunSummaries,
+		s.monitorDisk, s.Monitor.Run, s.Scheduler.Run, s.scrubber.Run, collector.Run,
 	} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/shareapi"
+	"github.com/tinmoor/coset/internal/store"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -24,12 +25,7 @@ func (s *Service) handleCachedRead(_ context.Context, request *transport.Request
 		return transport.Response{}, transport.ErrWouldBlock
 	}
 	start := time.Now()
-	response, err := s.readRanges(request, maxCachedReadLength, func(id segment.ID, destination []byte, offset int64) error {
-		if !s.options.Store.TryReadAt(id, destination, offset) {
-			return transport.ErrWouldBlock
-		}
-		return nil
-	})
+	response, err := s.readRanges(request, true)
 	if !errors.Is(err, transport.ErrWouldBlock) {
 		s.observeRequest(&s.Reads, start, err)
 	}
@@ -37,13 +33,7 @@ func (s *Service) handleCachedRead(_ context.Context, request *transport.Request
 }
 
 func (s *Service) handleRead(_ context.Context, request *transport.Request) (transport.Response, error) {
-	return s.readRanges(request, transport.MaxBodySize, func(id segment.ID, destination []byte, offset int64) error {
-		// A request also comes here when its read loop is busy, and the cached read is the cheaper one.
-		if len(destination) <= maxCachedReadLength && s.options.Store.TryReadAt(id, destination, offset) {
-			return nil
-		}
-		return s.options.Store.ReadAt(id, destination, offset)
-	})
+	return s.readRanges(request, false)
 }
 
 // replaceBodyByDigest turns a handler of shareapi.Read into one of shareapi.ReadDigest.
@@ -59,11 +49,14 @@ func replaceBodyByDigest(handleRead transport.Handler) transport.Handler {
 	}
 }
 
-// readRanges serves a read with readAt. It returns transport.ErrWouldBlock for more than maxLength bytes.
-func (s *Service) readRanges(request *transport.Request, maxLength int64, readAt func(segment.ID, []byte, int64) error) (transport.Response, error) {
+// readRanges serves a read. With isCachedOnly it returns transport.ErrWouldBlock in place of any wait for the disk.
+func (s *Service) readRanges(request *transport.Request, isCachedOnly bool) (transport.Response, error) {
 	read, err := shareapi.Read.DecodeRequest(request.Header)
 	if err != nil {
 		return transport.Response{}, err
+	}
+	if isCachedOnly && !s.options.Store.IsCached(read.Segment) {
+		return transport.Response{}, transport.ErrWouldBlock
 	}
 	if _, err := s.authorizeShare(request.Peer, read.Segment); err != nil {
 		return transport.Response{}, err
@@ -78,20 +71,37 @@ func (s *Service) readRanges(request *transport.Request, maxLength int64, readAt
 		}
 		totalLength += shareRange.Length
 	}
-	if totalLength > maxLength {
+	if isCachedOnly && totalLength > maxCachedReadLength {
 		return transport.Response{}, transport.ErrWouldBlock
 	}
 	body, err := request.AllocateBody(int(totalLength))
 	if err != nil {
 		return transport.Response{}, err
 	}
-	remaining := body.GetBytes()
-	for _, shareRange := range read.Ranges {
-		if err := readAt(read.Segment, remaining[:shareRange.Length], shareRange.Offset); err != nil {
-			body.Release()
-			return transport.Response{}, err
-		}
-		remaining = remaining[shareRange.Length:]
+	if err := s.fillBody(read, body.GetBytes(), isCachedOnly); err != nil {
+		body.Release()
+		return transport.Response{}, err
 	}
 	return transport.Response{Header: emptyHeader, Body: body}, nil
+}
+
+// fillBody tries the page cache in either mode: a request also leaves its read loop when that is busy.
+func (s *Service) fillBody(read *shareapi.ReadRequest, body []byte, isCachedOnly bool) error {
+	uncached := make([]store.ReadRange, 0, shareapi.MaxRangeCount)
+	for _, shareRange := range read.Ranges {
+		destination := body[:shareRange.Length]
+		body = body[shareRange.Length:]
+		// A miss starts a read of the disk, so after the first, ReadRanges gets all the remaining ranges.
+		if len(uncached) > 0 || len(destination) > maxCachedReadLength || !s.options.Store.TryReadAt(read.Segment, destination, shareRange.Offset) {
+			uncached = append(uncached, store.ReadRange{Offset: shareRange.Offset, Destination: destination})
+		}
+	}
+	switch {
+	case len(uncached) == 0:
+		return nil
+	case isCachedOnly:
+		return transport.ErrWouldBlock
+	default:
+		return s.options.Store.ReadRanges(read.Segment, uncached...)
+	}
 }

@@ -24,7 +24,7 @@ type shareRange struct {
 // case, errors included, the caller must use Write.
 func (s *Store) TryDefer(descriptor segment.Descriptor, offset int64, data []byte, takeData func() *buffer.Buffer) bool {
 	id, size := descriptor.ComputeID(), int64(len(data))
-	if _, isStored := s.findEntry(id); isStored || size == 0 {
+	if _, isStored := s.findCachedEntry(id); isStored || size == 0 || s.CheckHealth() != nil {
 		return false
 	}
 	staging, err := s.getStaging(stagingKey{id, FromClient})
@@ -33,7 +33,7 @@ func (s *Store) TryDefer(descriptor segment.Descriptor, offset int64, data []byt
 	}
 	defer staging.mutex.Unlock()
 	if staging.isFinished || staging.shareLength >= 0 || !s.canDefer(staging, len(data)) ||
-		s.checkWrite(id, descriptor.Dimension, offset, data, -1) != nil || staging.addRange(offset, size, -1) != nil {
+		s.checkWrite(id, descriptor.Dimension, offset, data, -1) != nil || s.addRange(staging, offset, size, -1) != nil {
 		return false
 	}
 	s.deferRange(staging, shareRange{offset, takeData()})

@@ -2,28 +2,53 @@ package store
 
 import (
 	"errors"
-	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/segment"
 )
 
-// minHoleLength is the length from which an erased record's blocks are freed, not overwritten.
+// minHoleLength is the length from which an erased range's blocks are freed, not overwritten.
 const minHoleLength = 32 << 10
+
+// erasures holds sorted, disjoint ranges by log.
+type erasures map[*logFile][]extent
+
+func listErasures(records []record) erasures {
+	ranges := erasures{}
+	for _, record := range records {
+		entry := &record.entry
+		ranges[entry.log] = addExtent(ranges[entry.log], extent{int64(entry.recordOffset), entry.getRecordEnd()})
+	}
+	return ranges
+}
 
 // Delete durably erases the shares of ids, complete or not. An absent share is no error.
 func (s *Store) Delete(ids ...segment.ID) error {
 	for _, id := range ids {
-		s.Abort(id, FromClient)
-		s.Abort(id, FromRepair)
+		for origin := range originCount {
+			s.Abort(id, origin)
+		}
 	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	return s.eraseShares(ids)
+	var records []record
+	isListed := map[segment.ID]bool{}
+	for _, id := range ids {
+		entry, found, err := s.findEntry(id)
+		if err != nil {
+			return err
+		}
+		if found && !isListed[id] {
+			records, isListed[id] = append(records, record{id, entry}), true
+		}
+	}
+	return s.eraseShares(records)
 }
 
 // DropCorrupt erases a share that is known to be wrong and counts it as damage, which starts its repair.
 func (s *Store) DropCorrupt(id segment.ID, cause error) {
-	if entry, found := s.findEntry(id); found {
+	if entry, found, _ := s.findEntry(id); found {
 		s.dropEntry(id, entry, cause)
 	}
 }
@@ -32,67 +57,130 @@ func (s *Store) DropCorrupt(id segment.ID, cause error) {
 func (s *Store) dropEntry(id segment.ID, expected entry, cause error) bool {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	if current, _ := s.findEntry(id); current != expected {
+	if !s.isCurrent(id, &expected) {
 		return false
 	}
-	err := s.eraseShares([]segment.ID{id})
-	s.damageCount.Add(1)
-	s.options.Logger.Warn("dropped a corrupt share", "segment", id.String(), "cause", cause, "erase_error", err)
+	s.dropRecords([]record{{id, expected}}, cause)
 	return true
 }
 
-// eraseShares unindexes and erases shares. The caller holds maintenanceMutex.
-func (s *Store) eraseShares(ids []segment.ID) error {
-	var errs []error
-	changedLogs := map[*logFile]struct{}{}
-	for _, id := range ids {
-		s.indexMutex.Lock()
-		entry, found := s.removeEntry(id)
-		s.indexMutex.Unlock()
-		if !found {
-			continue
-		}
-		changedLogs[entry.log] = struct{}{}
-		errs = append(errs, s.eraseExtent(entry.log, extent{int64(entry.recordOffset), entry.getRecordEnd()}))
-		if entry.fileNumber != 0 {
+// dropRecords erases damaged shares and counts them. The caller holds maintenanceMutex.
+func (s *Store) dropRecords(records []record, cause error) {
+	if len(records) == 0 {
+		return
+	}
+	err := s.eraseShares(records)
+	s.damageCount.Add(uint64(len(records)))
+	s.options.Logger.Warn("dropped damaged shares", "count", len(records), "first_segment", records[0].id.String(),
+		"cause", cause, "erase_error", err)
+}
+
+// eraseShares retires records and removes their files. The caller holds maintenanceMutex.
+func (s *Store) eraseShares(records []record) error {
+	err := s.retireRecords(records, listErasures(records))
+	for _, record := range records {
+		if record.entry.fileNumber != 0 {
 			// The removal needs no fsync: Open removes a file without a record.
-			if err := s.options.FS.Remove(s.getPath(shareNameFormat, entry.fileNumber)); !errors.Is(err, fs.ErrNotExist) {
-				errs = append(errs, err)
-			}
-		}
-	}
-	for log := range changedLogs {
-		errs = append(errs, s.syncErasures(log))
-	}
-	err := errors.Join(errs...)
-	if err != nil {
-		for log := range changedLogs {
-			log.mayHoldUnindexedRecords.Store(true)
+			err = errors.Join(err, s.removeFile(record.entry.getFileKey()))
 		}
 	}
 	return err
 }
 
-// eraseExtent makes a range of log read as zeros. It does not sync. The caller holds maintenanceMutex.
-func (s *Store) eraseExtent(log *logFile, erased extent) error {
-	if err := s.removeSummary(log); err != nil {
-		return err
+// retireRecords unindexes live records and durably zeroes ranges, which cover them. The index on disk lists the ranges
+// first, so that a crash leaves neither an entry without its bytes nor bytes without an entry. The caller holds
+// maintenanceMutex.
+func (s *Store) retireRecords(records []record, ranges erasures) error {
+	sealed := s.removeEntries(records)
+	var errs []error
+	if len(sealed) > 0 {
+		errs = append(errs, s.deleteIndexEntries(sealed, ranges))
 	}
-	length := erased.end - erased.start
-	if length >= minHoleLength && punchHole(log.file, erased.start, length) {
-		log.holeBytes += length
-		return nil
+	// The bytes go even if the index has failed: deletion is what frees a full disk.
+	for log, extents := range ranges {
+		errs = append(errs, s.eraseExtents(log, extents))
 	}
-	return log.erase(erased.start, length)
+	return errors.Join(errs...)
 }
 
-func (s *Store) syncErasures(log *logFile) error {
-	s.appendMutex.Lock()
-	if log == s.activeLog {
-		// The kernel reports a failed writeback to one fsync only, so this one must not overlap a batch's.
-		defer s.appendMutex.Unlock()
-	} else {
-		s.appendMutex.Unlock()
+// removeEntries returns those of records that the index on disk has.
+func (s *Store) removeEntries(records []record) (sealed []record) {
+	s.entryMutex.Lock()
+	defer s.entryMutex.Unlock()
+	for _, removed := range records {
+		s.countEntry(&removed.entry, -1)
+		// A copy or a replacement may have taken the entry.
+		if s.entries[removed.id] == removed.entry {
+			delete(s.entries, removed.id)
+		}
+		if removed.entry.log.isSealed {
+			sealed, s.retired[removed.id] = append(sealed, removed), struct{}{}
+			s.indexVersion++
+		}
 	}
-	return log.file.SyncData()
+	return sealed
+}
+
+func (s *Store) deleteIndexEntries(records []record, ranges erasures) error {
+	err := s.updateIndex(pebble.Sync, func(batch indexBatch) {
+		for position := range records {
+			batch.deleteRecord(&records[position])
+		}
+		for log, extents := range ranges {
+			if log.isSealed {
+				batch.setLog(log)
+				for _, erased := range extents {
+					batch.setValue(makeErasureKey(log, erased), nil)
+				}
+			}
+		}
+	})
+	if err == nil {
+		s.entryMutex.Lock()
+		clear(s.retired)
+		s.entryMutex.Unlock()
+	}
+	return err
+}
+
+// eraseExtents durably makes ranges of log read as zeros. The caller holds maintenanceMutex.
+func (s *Store) eraseExtents(log *logFile, extents []extent) error {
+	if err := s.zeroExtents(log, extents); err != nil {
+		s.requestRewrite(log)
+		return err
+	}
+	if !log.isSealed || len(extents) == 0 {
+		return nil
+	}
+	return s.updateIndex(pebble.NoSync, func(batch indexBatch) {
+		for _, erased := range extents {
+			batch.deleteKey(makeErasureKey(log, erased))
+		}
+	})
+}
+
+// zeroExtents uses a descriptor of its own: the kernel reports a failed writeback once to each, and a batch must get it.
+func (s *Store) zeroExtents(log *logFile, extents []extent) (err error) {
+	file, err := s.openForWriting(log.path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	before, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	var freedBytes int64
+	for _, erased := range extents {
+		erased.end = min(erased.end, before.Size())
+		if erased.end-erased.start >= minHoleLength && punchHole(file, erased.start, erased.end-erased.start) {
+			freedBytes += erased.getWholeBlockBytes()
+		} else if err := writeZeros(file, erased); err != nil {
+			return err
+		}
+	}
+	s.entryMutex.Lock()
+	log.allocatedBytes -= freedBytes
+	s.entryMutex.Unlock()
+	return file.SyncData()
 }

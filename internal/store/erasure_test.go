@@ -44,7 +44,7 @@ func TestFailedCompactionCopyIsErased(t *testing.T) {
 	}
 	isArmed = true
 	require.ErrorIs(t, store.Compact(), syscall.ENOSPC)
-	require.NoError(t, store.WriteSummaries())
+	require.NoError(t, sealLogs(store))
 	require.NoError(t, store.Close())
 	requireErasedAfterRestarts(t, fs, shares[0])
 }
@@ -65,7 +65,7 @@ func TestFailedBatchIsErased(t *testing.T) {
 	require.Error(t, err)
 	isArmed = false
 	deleted.requireWritten(t, store)
-	require.NoError(t, store.WriteSummaries())
+	require.NoError(t, sealLogs(store))
 	require.NoError(t, store.Close())
 	requireErasedAfterRestarts(t, fs, deleted)
 }

@@ -17,3 +17,9 @@ func addExtent(extents []extent, added extent) []extent {
 	}
 	return slices.Replace(extents, first, last, added)
 }
+
+// getWholeBlockBytes returns the space that a hole over the extent frees, with the usual block size.
+func (e extent) getWholeBlockBytes() int64 {
+	const blockSize = 4 << 10
+	return max(0, e.end/blockSize-(e.start+blockSize-1)/blockSize) * blockSize
+}

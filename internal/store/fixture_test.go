@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -39,7 +40,28 @@ func newOptions(fs vfs.FS, directory string) Options {
 func openStore(test testing.TB, fs vfs.FS) *Store {
 	store, err := Open(newOptions(fs, testDirectory))
 	require.NoError(test, err)
+	test.Cleanup(func() { _ = store.closeIndex() })
 	return store
+}
+
+// sealLogs closes the active log and moves all entries to the index on disk.
+func sealLogs(store *Store) (err error) {
+	store.appendMutex.Lock()
+	store.closeActiveLog()
+	store.appendMutex.Unlock()
+	closed, _ := store.listUnsealedLogs()
+	for _, log := range closed {
+		err = errors.Join(err, store.sealLog(log))
+	}
+	return err
+}
+
+func sealAllLogs(test testing.TB, store *Store) { require.NoError(test, sealLogs(store)) }
+
+func getEntry(test testing.TB, store *Store, id segment.ID) entry {
+	found, err := store.requireEntry(id)
+	require.NoError(test, err)
+	return found
 }
 
 type testShare struct {
@@ -61,6 +83,21 @@ func newShare(seed int, length int) testShare {
 	return share
 }
 
+// scramble returns another share of the same segment, with valid fingerprints.
+func (s testShare) scramble() testShare {
+	s.data = newShare(-1, len(s.data)).data
+	if err := segment.WriteFingerprints(getTestCode(), s.id, testShareIndex, 0, s.data); err != nil {
+		panic(err)
+	}
+	return s
+}
+
+func (s testShare) requireRepaired(test testing.TB, store *Store, mode RepairMode) {
+	isStored, err := store.WriteRepaired(s.descriptor, 0, s.data, int64(len(s.data)), mode)
+	require.NoError(test, err)
+	require.True(test, isStored)
+}
+
 func (s testShare) write(store *Store) (bool, error) {
 	return store.Write(s.descriptor, FromClient, 0, s.data, int64(len(s.data)))
 }
@@ -74,17 +111,21 @@ func (s testShare) requireWritten(test testing.TB, store *Store) {
 func (s testShare) requireReadable(test testing.TB, store *Store) {
 	info, found := store.Stat(s.id)
 	require.True(test, found)
-	require.Equal(test, Info{s.descriptor, int64(len(s.data))}, info)
+	require.Equal(test, s.descriptor, info.Descriptor)
+	require.EqualValues(test, len(s.data), info.Length)
 	actual := make([]byte, len(s.data))
 	require.NoError(test, store.ReadAt(s.id, actual, 0))
 	require.Equal(test, s.data, actual)
 }
 
-// readAllFiles returns the contents of the store's files, concatenated.
+// readAllFiles returns the contents of the store's files other than its index, concatenated.
 func readAllFiles(test testing.TB, fs vfs.FS) (contents []byte) {
 	names, err := fs.List(testDirectory)
 	require.NoError(test, err)
 	for _, name := range names {
+		if name == indexName {
+			continue
+		}
 		file, err := fs.Open(fs.PathJoin(testDirectory, name))
 		require.NoError(test, err)
 		status, err := file.Stat()

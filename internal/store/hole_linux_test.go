@@ -13,15 +13,21 @@ import (
 )
 
 func TestDeletionFreesSpaceWithoutCompaction(t *testing.T) {
-	s := newSummarizedStore(t)
-	store, _ := s.openAndCountReads(t)
+	store, err := Open(newOptions(vfs.Default, t.TempDir()))
+	require.NoError(t, err)
 	defer store.Close()
-	require.NoError(t, store.Delete(s.shares[0].id, s.shares[2].id))
+	shares := []testShare{newShare(0, mediumLength), newShare(1, mediumLength), newShare(2, mediumLength)}
+	for _, share := range shares {
+		share.requireWritten(t, store)
+	}
+	logPath := store.activeLog.path
+	sealAllLogs(t, store)
+	require.NoError(t, store.Delete(shares[0].id, shares[2].id))
 	require.NoError(t, store.Compact())
 	var status unix.Stat_t
-	require.NoError(t, unix.Stat(s.logPath, &status))
+	require.NoError(t, unix.Stat(logPath, &status))
 	require.Less(t, status.Blocks*512, int64(mediumLength*3/2))
-	s.shares[1].requireReadable(t, store)
+	shares[1].requireReadable(t, store)
 }
 
 func TestCompactionCountsHolesAfterARestart(t *testing.T) {
@@ -45,7 +51,10 @@ func TestCompactionCountsHolesAfterARestart(t *testing.T) {
 				share.requireWritten(t, store)
 			}
 			logPath := store.activeLog.path
-			require.NoError(t, store.Delete(slices.DeleteFunc(store.ListIDs(), func(id segment.ID) bool { return id == kept.id })...))
+			// One call would make one hole of neighboring records.
+			for _, id := range slices.DeleteFunc(store.ListIDs(), func(id segment.ID) bool { return id == kept.id }) {
+				require.NoError(t, store.Delete(id))
+			}
 			require.NoError(t, store.Close())
 
 			store, err = Open(options)

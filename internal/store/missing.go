@@ -5,88 +5,84 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/tinmoor/coset/internal/segment"
 )
 
-// CheckDirectory returns an error if the directory was emptied, replaced or unmounted since Open. The store would
-// then append to a log that no restart finds, and must not be used further.
+// CheckDirectory returns an error if the store must be opened again. That is so if the directory was emptied, replaced or
+// unmounted, because no restart would find further appends. It is also so for a failed index once its disk works and has room.
 func (s *Store) CheckDirectory() error {
-	if _, err := s.options.FS.Stat(s.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
+	if _, err := s.fs.Stat(s.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the share directory was emptied or replaced while the server ran: %w", err)
 	}
-	return nil
-}
-
-// DropMissing drops each share of ids whose file has been removed or truncated since Open, so that it is repaired.
-// It reads no share: a wrong byte is left to ReadAt and Verify.
-func (s *Store) DropMissing(ids []segment.ID) error {
-	logLengths := map[*logFile]int64{}
-	for _, id := range ids {
-		if entry, found := s.findEntry(id); found {
-			if err := s.dropIfMissing(record{id, entry}, logLengths); err != nil {
-				return classifyDiskError(err)
-			}
-		}
-	}
-	return nil
-}
-
-// dropIfMissing checks the lengths of the files of one share. logLengths caches those of the logs.
-func (s *Store) dropIfMissing(share record, logLengths map[*logFile]int64) error {
-	// The active log may have grown since its length was cached.
-	if log := share.entry.log; logLengths[log] < share.entry.getRecordEnd() {
-		length, err := s.getFileLength(log.path)
-		if err != nil {
-			return err
-		}
-		if logLengths[log] = length; length < share.entry.getRecordEnd() {
-			s.dropLogTail(log, length)
-			return nil
-		}
-	}
-	if share.entry.fileNumber == 0 {
+	index, space := s.index.Load(), s.monitor.GetSpace()
+	if index == nil || index.fs.getFailure() == nil || space.TotalBytes > 0 && space.FreeBytes < ballastSize ||
+		s.monitor.Probe() != nil || s.CheckHealth() != nil {
 		return nil
 	}
-	length, err := s.getFileLength(s.getPath(shareNameFormat, share.entry.fileNumber))
-	if err == nil && length < share.entry.shareLength {
-		s.dropEntry(share.id, share.entry, io.ErrUnexpectedEOF)
-	}
-	return err
+	return fmt.Errorf("the share index has failed, and a restart recovers it: %w", index.fs.getFailure())
 }
 
-// getFileLength returns 0 for a file that does not exist.
-func (s *Store) getFileLength(path string) (int64, error) {
-	info, err := s.options.FS.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+// DropMissing drops each share of ids whose file has been removed, truncated or damaged since Open, so that it is repaired.
+// It reads no share: a wrong byte is left to ReadAt and Verify. It fails as CheckHealth does.
+func (s *Store) DropMissing(ids []segment.ID) error {
+	if err := s.CheckHealth(); err != nil {
+		return err
 	}
-	if err != nil {
+	isChecked := map[*logFile]bool{}
+	for _, id := range ids {
+		entry, found, err := s.findEntry(id)
+		if found && !isChecked[entry.log] {
+			isChecked[entry.log], err = true, s.checkLogLength(entry.log)
+		}
+		if found && err == nil && entry.fileNumber != 0 {
+			var length int64
+			if length, err = s.getFileLength(s.getFilePath(entry.getFileKey())); err == nil && length < entry.shareLength {
+				s.dropEntry(id, entry, io.ErrUnexpectedEOF)
+			}
+		}
+		if err != nil {
+			return classifyDiskError(err)
+		}
+	}
+	return nil
+}
+
+// getFileLength returns 0 for a file that does not exist or whose inode is damaged.
+func (s *Store) getFileLength(path string) (int64, error) {
+	info, err := s.fs.Stat(path)
+	switch {
+	case err == nil:
+		return info.Size(), nil
+	case s.isDamage(err):
+		return 0, nil
+	default:
 		return 0, err
 	}
-	return info.Size(), nil
 }
 
-// dropLogTail drops every share whose record ends past length. It takes them all at once, because an erasure extends
-// the file again. It finds none if a compaction has removed the log.
-func (s *Store) dropLogTail(log *logFile, length int64) {
+// checkLogLength drops every share whose record ends past the end of the log's file.
+func (s *Store) checkLogLength(log *logFile) error {
+	s.entryMutex.RLock()
+	expectedLength := log.length
+	s.entryMutex.RUnlock()
+	length, err := s.getFileLength(log.path)
+	if err != nil || length >= expectedLength {
+		return err
+	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	// A removed log is still open, and must not receive the rebuilt shares.
-	s.appendMutex.Lock()
-	if s.activeLog == log {
-		s.activeLog = nil
+	s.closeLog(log)
+	records, err := s.listRecords(log)
+	if err != nil {
+		return err
 	}
-	s.appendMutex.Unlock()
-	var ids []segment.ID
-	for _, record := range s.listRecords(log) {
-		if record.entry.getRecordEnd() > length {
-			ids = append(ids, record.id)
-		}
-	}
-	if len(ids) > 0 {
-		err := s.eraseShares(ids)
-		s.damageCount.Add(uint64(len(ids)))
-		s.options.Logger.Warn("dropped the shares of a missing or short log", "path", log.path, "share_count", len(ids), "erase_error", err)
-	}
+	s.entryMutex.Lock()
+	log.length, log.needsRewrite = length, true
+	s.entryMutex.Unlock()
+	s.dropRecords(slices.DeleteFunc(records, func(record record) bool { return record.entry.getRecordEnd() <= length }),
+		fmt.Errorf("%s has %d of %d bytes", log.path, length, expectedLength))
+	return nil
 }

@@ -29,7 +29,7 @@ func TestDropMissingFindsRemovedAndTruncatedFiles(t *testing.T) {
 			for _, share := range shares {
 				share.requireWritten(t, store)
 			}
-			large, _ := store.findEntry(shares[2].id)
+			large := getEntry(t, store, shares[2].id)
 			require.NoError(t, testCase.damage(large.log.path, store.getPath(shareNameFormat, large.fileNumber)))
 
 			require.NoError(t, store.DropMissing([]segment.ID{shares[2].id}))

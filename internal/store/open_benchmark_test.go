@@ -1,71 +1,76 @@
 package store
 
 import (
-	"runtime"
+	"cmp"
+	"flag"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/segment"
 )
 
-// BenchmarkOpenMillionShares measures a restart with the shares of a million 4 KB files in the page cache.
-func BenchmarkOpenMillionShares(b *testing.B) {
-	const shareCount, batchSize, shareLength = 1_000_000, 10_000, segment.KeyBlockSize + 112
-	options := newOptions(vfs.Default, b.TempDir())
+var (
+	populationSize      = flag.Int("population", 1_000_000, "share count of BenchmarkPopulation")
+	populationDirectory = flag.String("population-directory", "", "store that BenchmarkPopulation fills once and keeps")
+)
+
+// BenchmarkPopulation measures a store with the shares of many small files. A second run on a kept directory measures a
+// new process; its peak memory is then that of a server's store.
+func BenchmarkPopulation(b *testing.B) {
+	options := newOptions(vfs.Default, cmp.Or(*populationDirectory, b.TempDir()))
 	store, err := Open(options)
 	require.NoError(b, err)
-	for first := 0; first < shareCount; first += batchSize {
-		shares := make([]WholeShare, batchSize)
-		for index := range shares {
-			share := newShare(first+index, shareLength)
-			shares[index] = WholeShare{Descriptor: &share.descriptor, Data: share.data}
+	fillStore(b, store)
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, store.Close())
+			store, err = Open(options)
+			require.NoError(b, err)
 		}
-		store.WriteWholeShares(shares)
+		require.EqualValues(b, *populationSize, store.GetUsage().ShareCount)
+	})
+	for name, firstSeed := range map[string]int{"probe stored": 0, "probe absent": *populationSize} {
+		b.Run(name, func(b *testing.B) {
+			ids := make([]segment.ID, 1<<20)
+			for index := range ids {
+				ids[index] = newShare(firstSeed+rand.N(*populationSize), segment.KeyBlockSize).id
+			}
+			for index := 0; b.Loop(); index++ {
+				if _, isStored := store.Stat(ids[index%len(ids)]); isStored != (firstSeed == 0) {
+					b.Fatalf("Stat returned %t", isStored)
+				}
+			}
+		})
 	}
-	for b.Loop() {
-		require.NoError(b, store.Close())
-		store, err = Open(options)
-		require.NoError(b, err)
-		require.EqualValues(b, shareCount, store.GetUsage().ShareCount)
-	}
-	runtime.GC()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(memory.HeapAlloc)/shareCount, "heap-bytes/share")
+	b.Run("sweep scan", func(b *testing.B) {
+		for b.Loop() {
+			count := 0
+			require.NoError(b, store.VisitShares(func(Listing) bool { count++; return true }))
+			require.Equal(b, *populationSize, count)
+		}
+	})
+	b.Run("scrub log", func(b *testing.B) {
+		for b.Loop() {
+			_, ids, err := store.ListNextLog(rand.Uint64N(store.lastLogNumber - 1))
+			require.NoError(b, err)
+			for _, id := range ids {
+				require.NoError(b, store.Verify(id, func(int) error { return nil }))
+			}
+		}
+	})
 	require.NoError(b, store.Close())
 }
 
-// BenchmarkOpenPartShares measures a restart with 4 GB of shares of 8 MiB parts, in the page cache.
-func BenchmarkOpenPartShares(b *testing.B) {
-	const shareCount, shareLength = 20_000, segment.KeyBlockSize + 197*segment.BlockSize
-	options := newOptions(vfs.Default, b.TempDir())
-	store, err := Open(options)
-	require.NoError(b, err)
-	for seed := range shareCount {
-		newShare(seed, shareLength).requireWritten(b, store)
-	}
-	readCount := 0
-	options.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpOpen {
-			readCount++
+func fillStore(b *testing.B, store *Store) {
+	for first := int(store.GetUsage().ShareCount); first < *populationSize; first += maxLogRecordCount {
+		writeTinyShares(b, store, first, min(first+maxLogRecordCount, *populationSize))
+		require.NoError(b, store.Checkpoint())
+		for index := store.index.Load(); index != nil && index.isBacklogged(); {
+			time.Sleep(backlogPollInterval)
 		}
-		return nil
-	}))
-	for _, name := range []string{"scan", "summaries"} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				require.NoError(b, store.Close())
-				readCount = 0
-				store, err = Open(options)
-				require.NoError(b, err)
-				require.EqualValues(b, shareCount, store.GetUsage().ShareCount)
-			}
-			b.ReportMetric(float64(readCount), "reads/op")
-		})
-		require.NoError(b, store.WriteSummaries())
 	}
-	require.NoError(b, store.Close())
 }

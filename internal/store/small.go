@@ -1,34 +1,30 @@
 package store
 
 import (
-	"fmt"
-
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/segment"
 )
 
-// TryReadAt is ReadAt for a range that is in the page cache. It never waits for the disk.
+// TryReadAt is ReadAt for a range that is in the page cache, of a file that was read recently. It never waits for the disk.
 // It returns false in every other case, errors included, which ReadAt then handles.
 func (s *Store) TryReadAt(id segment.ID, destination []byte, offset int64) bool {
-	entry, found := s.findEntry(id)
+	entry, found := s.findCachedEntry(id)
 	if !found || len(destination) == 0 || checkRange(offset, int64(len(destination)), entry.shareLength) != nil ||
-		!s.readCachedEntry(&entry, destination, offset) || s.options.VerifyBlocks(id, entry.owner.Value().dimension, offset, destination) != nil {
+		!s.readCachedEntry(&entry, destination, offset) || s.options.VerifyBlocks(id, entry.owner.Value().Dimension, offset, destination) != nil {
 		return false
 	}
 	// A deletion may have erased the bytes during the read.
-	current, _ := s.findEntry(id)
+	current, _ := s.findCachedEntry(id)
 	return current == entry
 }
 
 func (s *Store) readCachedEntry(entry *entry, destination []byte, offset int64) bool {
-	if entry.fileNumber != 0 {
-		return readCachedFile(s.directory, fmt.Sprintf(shareNameFormat, entry.fileNumber), destination, offset)
-	}
-	if !entry.log.mutex.TryRLock() {
+	file, _ := s.files.findFile(entry.getFileKey())
+	if file == nil {
 		return false
 	}
-	defer entry.log.mutex.RUnlock()
-	return entry.log.file != nil && readCached(entry.log.file.Fd(), destination, entry.getInlineOffset()+offset)
+	defer s.files.releaseFile(file)
+	return readCached(file.Fd(), destination, entry.getShareOffset()+offset)
 }
 
 // WholeShare is an argument and a result of WriteWholeShares.
@@ -45,6 +41,9 @@ func (s *Store) WriteWholeShares(shares []WholeShare) {
 	var records []inlineRecord
 	var pending []*WholeShare
 	var unlocks []func()
+	if s.CheckHealth() != nil {
+		return
+	}
 	for index := range shares {
 		share := &shares[index]
 		id, length := share.Descriptor.ComputeID(), int64(len(share.Data))
@@ -56,7 +55,7 @@ func (s *Store) WriteWholeShares(shares []WholeShare) {
 			continue
 		}
 		unlocks = append(unlocks, unlock)
-		if _, share.IsStored = s.findEntry(id); !share.IsStored {
+		if _, share.IsStored, share.Err = s.findEntry(id); !share.IsStored && share.Err == nil {
 			records = append(records, inlineRecord{newRecord(id, share.Descriptor, length, 0), []shareRange{{0, buffer.Wrap(share.Data)}}})
 			pending = append(pending, share)
 		}

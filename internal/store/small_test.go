@@ -65,6 +65,7 @@ func TestCachedReadReturnsOnlyVerifiedBytes(t *testing.T) {
 	share, data := newShare(1, smallLength), make([]byte, smallLength)
 	require.False(t, store.TryReadAt(share.id, data, 0), "absent share")
 	share.requireWritten(t, store)
+	share.requireReadable(t, store)
 	if !store.TryReadAt(share.id, data, 0) {
 		t.Skip("the file system of the temporary directory does not support RWF_NOWAIT")
 	}
@@ -73,11 +74,12 @@ func TestCachedReadReturnsOnlyVerifiedBytes(t *testing.T) {
 
 	large, block := newShare(2, largeLength), make([]byte, segment.BlockSize)
 	large.requireWritten(t, store)
-	if store.TryReadAt(large.id, block, segment.KeyBlockSize) { // It needs Linux 5.12.
-		require.Equal(t, large.data[segment.KeyBlockSize:][:segment.BlockSize], block)
-	}
+	require.False(t, store.TryReadAt(large.id, block, segment.KeyBlockSize), "the opening of a file may wait for the disk")
+	large.requireReadable(t, store)
+	require.True(t, store.TryReadAt(large.id, block, segment.KeyBlockSize))
+	require.Equal(t, large.data[segment.KeyBlockSize:][:segment.BlockSize], block)
 
-	entry, _ := store.findEntry(share.id)
+	entry := getEntry(t, store, share.id)
 	flipBit(t, vfs.Default, entry.log.path, entry.getInlineOffset()+100)
 	require.False(t, store.TryReadAt(share.id, data, 0), "corrupt share")
 }

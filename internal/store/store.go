@@ -1,26 +1,29 @@
 // Package store keeps one server's shares on disk.
 //
-// Every share has one record in an append-only log, and an in-memory index locates the records. A small share is part
-// of its record, so that many share one fsync. A large share is a file of its own, made durable before its record.
-// Deletion zeroes the record and removes the file, so deleted bytes do not wait for a compaction.
+// Every share has one record in an append-only log. A small share is part of its record, so that many share one fsync.
+// A large share is a file of its own, made durable before its record. Deletion zeroes the record and removes the file,
+// so deleted bytes do not wait for a compaction.
+//
+// The records of the newest logs are indexed in memory, and Open scans those logs. Older logs are sealed: an index on
+// disk locates their records. That index can be rebuilt from the logs.
 package store
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"unique"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/store/disk"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // MaxShareLength is the length limit of a share. It allows the longest segment that the catalog accepts.
@@ -38,63 +41,52 @@ type Options struct {
 	Logger       *slog.Logger
 	// InlineLength lowers the length up to which new shares are stored in their records. Zero selects the highest.
 	InlineLength int64
+	// ReservedSpace is that of disk.Options.
+	ReservedSpace int64
 }
 
 // Info describes a stored share.
 type Info struct {
 	Descriptor segment.Descriptor
 	Length     int64
+	// UnverifiedSince is when repair stored the share without a check against other shares, or zero.
+	UnverifiedSince time.Time
+	// Generation differs after the share was deleted and written again, replaced or compacted. It is valid until Close.
+	Generation uint64
 }
 
 // Usage counts what the store holds.
 type Usage struct {
 	ShareCount, ShareBytes int64
-	// DamageCount is the number of corrupt shares dropped since Open.
+	// UnverifiedCount counts the shares with an UnverifiedSince.
+	UnverifiedCount int64
+	// IncompleteCount and IncompleteBytes count the shares of which only some ranges have arrived.
+	IncompleteCount, IncompleteBytes int64
+	// DamageCount is the number of corrupt or unreadable shares dropped since Open.
 	DamageCount uint64
 }
 
-// owner holds the descriptor fields that many shares have in common.
-type owner struct {
-	writer, bucket string
-	dimension      int
-	isSigned       bool
-}
-
-// entry is the index entry of a durable share. Entries are comparable: a changed entry means that the share moved.
-type entry struct {
-	log          *logFile
-	recordOffset uint32
-	recordLength uint32
-	shareLength  int64
-	// fileNumber names the file of a large share. It is zero if the share ends its record.
-	fileNumber  uint64
-	owner       unique.Handle[owner]
-	uploadEpoch uint64
-	nonce       [16]byte
-}
-
-func (e *entry) getInfo() Info {
-	owner := e.owner.Value()
-	return Info{Length: e.shareLength, Descriptor: segment.Descriptor{
-		Writer: owner.writer, Bucket: owner.bucket, Dimension: owner.dimension, UploadEpoch: e.uploadEpoch, Nonce: e.nonce,
-		IsSigned: owner.isSigned,
-	}}
-}
-
-// Store is safe for concurrent use. The lock order is maintenanceMutex, appendMutex, indexMutex.
+// Store is safe for concurrent use. The lock order is a staging's mutex, lockCommit, maintenanceMutex, appendMutex,
+// entryMutex. Only the locks of type wait.Mutex are held across I/O.
 type Store struct {
-	options     Options
-	disk        topology.DiskID
+	options Options
+	monitor *disk.Monitor
+	// fs is the monitor's file system.
+	fs          vfs.FS
+	diskID      topology.DiskID
 	lock        io.Closer
 	directory   vfs.File
+	files       fileCache
 	damageCount atomic.Uint64
 
-	// maintenanceMutex serializes deletion and compaction.
-	maintenanceMutex sync.Mutex
+	// maintenanceMutex serializes deletion, replacement, compaction and every change of index.
+	maintenanceMutex wait.Mutex
+	// index is nil until the first log is sealed.
+	index atomic.Pointer[diskIndex]
 
 	// appendMutex is held while a batch is written and synced. It guards activeLog and lastLogNumber.
-	appendMutex   sync.Mutex
-	activeLog     *logFile
+	appendMutex   wait.Mutex
+	activeLog     *activeLog
 	lastLogNumber uint64
 	isClosed      bool
 
@@ -102,119 +94,64 @@ type Store struct {
 	batchMutex   sync.Mutex
 	pendingBatch *batch
 
-	// indexMutex guards index, logs, shareBytes and each log's liveBytes and ids.
-	indexMutex sync.RWMutex
-	index      map[segment.ID]entry
-	logs       map[*logFile]struct{}
-	shareBytes int64
+	// entryMutex guards the next fields, and the mutable fields of each log.
+	entryMutex sync.RWMutex
+	// entries holds all entries of the unsealed logs, and caches some of index.
+	entries map[segment.ID]entry
+	// retired holds the IDs whose entries in index are void but not deleted yet. indexVersion counts their deletions.
+	retired      map[segment.ID]struct{}
+	indexVersion uint64
+	logs         map[uint64]*logFile
+	totals       recordCounts
+	// newIDs holds the shares stored since the last TakeNewIDs.
+	newIDs []segment.ID
 
 	stagingMutex sync.Mutex
 	stagings     map[stagingKey]*staging
-	// stagedMemory is the total size of the buffers and deferred ranges of stagings.
-	stagedMemory atomic.Int64
+	// stagedMemory is the total size of the deferred ranges of stagings, and incompleteBytes that of all their ranges.
+	stagedMemory, incompleteBytes atomic.Int64
 	// commits maps the ID of each share whose record is being appended to a channel that is closed afterwards.
 	commits sync.Map
 }
 
 // GetDiskID returns the identity of the data directory.
-func (s *Store) GetDiskID() topology.DiskID { return s.disk }
+func (s *Store) GetDiskID() topology.DiskID { return s.diskID }
 
-// Stat returns the description of a durable share, and whether there is one.
-func (s *Store) Stat(id segment.ID) (Info, bool) {
-	entry, found := s.findEntry(id)
-	if !found {
-		return Info{}, false
+// GetMonitor returns the monitor of the store's disk. The caller runs it.
+func (s *Store) GetMonitor() *disk.Monitor { return s.monitor }
+
+// CheckHealth returns errcode.ErrUnavailable while the disk counts as lost. The store then takes no share, and what
+// Stat finds may be unreadable.
+func (s *Store) CheckHealth() error {
+	if failure := s.monitor.GetHealth().Failure; failure != nil {
+		return errcode.New(errcode.Unavailable, "the disk of server %s has failed: %v", s.options.Server, failure)
 	}
-	return entry.getInfo(), true
+	return nil
 }
 
-func (s *Store) findEntry(id segment.ID) (entry, bool) {
-	s.indexMutex.RLock()
-	defer s.indexMutex.RUnlock()
-	entry, found := s.index[id]
-	return entry, found
-}
-
-// ListIDs returns the IDs of all durable shares, in no particular order.
-func (s *Store) ListIDs() []segment.ID {
-	s.indexMutex.RLock()
-	defer s.indexMutex.RUnlock()
-	ids := make([]segment.ID, 0, len(s.index))
-	for id := range s.index {
-		ids = append(ids, id)
-	}
-	return ids
-}
-
-// GetUsage returns the current counts.
+// GetUsage returns the current counts. It does not wait for the disk.
 func (s *Store) GetUsage() Usage {
-	s.indexMutex.RLock()
-	defer s.indexMutex.RUnlock()
-	return Usage{ShareCount: int64(len(s.index)), ShareBytes: s.shareBytes, DamageCount: s.damageCount.Load()}
-}
-
-// setEntry adds or replaces the entry of id. The caller holds indexMutex.
-func (s *Store) setEntry(id segment.ID, entry entry) {
-	s.removeEntry(id)
-	s.index[id] = entry
-	s.shareBytes += entry.shareLength
-	entry.log.liveBytes += int64(entry.recordLength)
-	entry.log.ids = append(entry.log.ids, id)
-}
-
-// listRecords returns the indexed records of log in ascending order of offset.
-func (s *Store) listRecords(log *logFile) (records []record) {
-	s.indexMutex.RLock()
-	for _, id := range log.ids {
-		if entry := s.index[id]; entry.log == log {
-			records = append(records, record{id, entry})
-		}
-	}
-	s.indexMutex.RUnlock()
-	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.entry.recordOffset, b.entry.recordOffset) })
-	// A share that was erased and written again is twice in ids.
-	return slices.Compact(records)
-}
-
-// selectLogs returns the logs that isSelected accepts. None of them takes further records.
-func (s *Store) selectLogs(isSelected func(*logFile) bool) (selected []*logFile) {
-	s.appendMutex.Lock()
-	defer s.appendMutex.Unlock()
-	s.indexMutex.RLock()
-	defer s.indexMutex.RUnlock()
-	for log := range s.logs {
-		if isSelected(log) {
-			selected = append(selected, log)
-		}
-	}
-	if slices.Contains(selected, s.activeLog) {
-		s.activeLog = nil
-	}
-	return selected
-}
-
-// removeEntry removes and returns the entry of id. The caller holds indexMutex.
-func (s *Store) removeEntry(id segment.ID) (entry, bool) {
-	entry, found := s.index[id]
-	if found {
-		delete(s.index, id)
-		s.shareBytes -= entry.shareLength
-		entry.log.liveBytes -= int64(entry.recordLength)
-	}
-	return entry, found
+	usage := Usage{IncompleteBytes: s.incompleteBytes.Load(), DamageCount: s.damageCount.Load()}
+	s.stagingMutex.Lock()
+	usage.IncompleteCount = int64(len(s.stagings))
+	s.stagingMutex.Unlock()
+	s.entryMutex.RLock()
+	defer s.entryMutex.RUnlock()
+	usage.ShareCount, usage.ShareBytes, usage.UnverifiedCount = s.totals.ShareCount, s.totals.ShareBytes, s.totals.UnverifiedCount
+	return usage
 }
 
 // Close discards incomplete shares and releases the directory. No other call may be in progress.
 func (s *Store) Close() error {
-	s.discardStagings(func(stagingKey, *staging) bool { return true })
+	for key := range s.listStagings() {
+		s.Abort(key.id, key.origin)
+	}
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	s.isClosed = true
-	var errs []error
-	for log := range s.logs {
-		errs = append(errs, log.close())
-	}
-	return errors.Join(append(errs, s.directory.Close(), s.lock.Close())...)
+	s.closeActiveLog()
+	s.files.closeFiles(func(*openFile) bool { return true })
+	return errors.Join(s.closeIndex(), s.directory.Close(), s.lock.Close())
 }
 
 // classifyDiskError gives a failed disk operation the code that tells the caller to use another server.
@@ -222,7 +159,7 @@ func classifyDiskError(err error) error {
 	switch {
 	case errcode.GetCode(err) != errcode.Internal:
 		return err
-	case errors.Is(err, syscall.ENOSPC):
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		return errcode.New(errcode.NoSpace, "share store: %w", err)
 	default:
 		return errcode.New(errcode.Unavailable, "share store: %w", err)

@@ -83,7 +83,7 @@ func TestCorruptShareIsDropped(t *testing.T) {
 	}
 	entries := make([]entry, len(shares))
 	for index, share := range shares {
-		entries[index], _ = store.findEntry(share.id)
+		entries[index] = getEntry(t, store, share.id)
 	}
 	flipBit(t, fs, entries[0].log.path, entries[0].getInlineOffset()+2000)
 	flipBit(t, fs, store.getPath(shareNameFormat, entries[1].fileNumber), largeLength-1)
@@ -127,13 +127,15 @@ func TestCompactionOverlapsReadsAndWrites(t *testing.T) {
 	kept.requireReadable(t, store)
 }
 
-func TestNewerFormatIsRefused(t *testing.T) {
-	fs := vfs.NewMem()
-	require.NoError(t, fs.MkdirAll(testDirectory, 0o700))
-	_, err := fs.Create(fs.PathJoin(testDirectory, fmt.Sprintf(markerNameFormat, FormatVersion+1, 5)), vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	_, err = Open(newOptions(fs, testDirectory))
-	require.ErrorIs(t, err, errcode.ErrConfig)
+func TestUnknownFormatIsRefused(t *testing.T) {
+	for _, version := range []int{oldestFormatVersion - 1, FormatVersion + 1} {
+		fs := vfs.NewMem()
+		require.NoError(t, fs.MkdirAll(testDirectory, 0o700))
+		_, err := fs.Create(fs.PathJoin(testDirectory, fmt.Sprintf(markerNameFormat, version, 5)), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = Open(newOptions(fs, testDirectory))
+		require.ErrorIs(t, err, errcode.ErrConfig)
+	}
 }
 
 func TestDirectoryOfAnotherServerIsRefused(t *testing.T) {
@@ -156,7 +158,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, isValid := decodeRecord(encoded, 1); isValid {
-			require.LessOrEqual(t, int(decoded.entry.recordLength), recordHeaderSize+maxDescriptorLength+maxInlineLength)
+			require.LessOrEqual(t, int(decoded.entry.recordLength), maxHeaderLength+maxInlineLength)
 			require.Zero(t, decoded.entry.recordLength%recordAlignment)
 		}
 	})

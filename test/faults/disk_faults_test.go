@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -168,19 +168,14 @@ func (c *campaign) injectDamageWhileRunning(targets []string) {
 // waitForScrub returns once each of servers has completed a scrub that began after the call. Until then
 // a damaged share counts as present.
 func (c *faultCluster) waitForScrub(servers []topology.ServerID) {
-	since := catalog.NewTimestamp(time.Now())
+	since := time.Now()
 	c.waitUntil("the servers have scrubbed", func(ctx context.Context) error {
-		status, err := c.session.Catalog.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		for _, server := range servers {
-			index := slices.IndexFunc(status.Groups, func(group catalog.GroupStatus) bool { return group.Group == server.Group })
-			if index < 0 {
-				return fmt.Errorf("%s has not reported", server.Group)
+		for _, inspection := range membership.InspectServers(ctx, c.session.Transport, servers, 2*time.Second) {
+			if inspection.Err != nil {
+				return inspection.Err
 			}
-			if at := status.Groups[index].Members[server.Slot].ScrubbedAt; at < since || at.ToTime().After(time.Now()) {
-				return fmt.Errorf("%s last scrubbed at %s", server, at.ToTime())
+			if at := inspection.Status.ScrubbedAt; at.Before(since) || at.After(time.Now()) {
+				return fmt.Errorf("%s last scrubbed at %s", inspection.Server, at)
 			}
 		}
 		return nil

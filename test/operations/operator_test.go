@@ -70,14 +70,14 @@ func (o operator) applyConfig() string {
 }
 
 // inspectServers returns the details of every server, all of which must answer.
-func (o operator) inspectServers() map[topology.ServerID]*membership.Details {
+func (o operator) inspectServers() map[topology.ServerID]*membership.Status {
 	connection, err := o.cluster.OpenSession()
 	require.NoError(o, err)
 	defer connection.Close()
-	details := map[topology.ServerID]*membership.Details{}
+	details := map[topology.ServerID]*membership.Status{}
 	for _, inspection := range membership.InspectServers(o.Context(), connection.Transport, connection.Credentials.GetConfig().ListServers(), time.Minute) {
 		require.NoError(o, inspection.Err)
-		details[inspection.Server] = inspection.Details
+		details[inspection.Server] = inspection.Status
 	}
 	return details
 }

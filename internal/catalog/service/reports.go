@@ -47,9 +47,28 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 		}
 	}
 	leader.mutex.Lock()
-	expectedChanges := leader.expectedChanges
+	expectedChanges, serviceTime := leader.expectedChanges, leader.computeMedianServiceTime()
 	leader.mutex.Unlock()
-	return s.makeGroupUpdate(report.Group, expectedChanges)
+	update, err := s.makeGroupUpdate(report.Group, expectedChanges)
+	if err == nil {
+		update.DiskServiceTime = serviceTime
+	}
+	return update, err
+}
+
+// computeMedianServiceTime covers the groups that still report. The caller holds the mutex.
+func (c *controller) computeMedianServiceTime() time.Duration {
+	var serviceTimes []time.Duration
+	for _, report := range c.reports {
+		if c.now-report.receivedAt <= catalog.GroupSilenceTimeout {
+			serviceTimes = append(serviceTimes, report.DiskServiceTime)
+		}
+	}
+	if len(serviceTimes) == 0 {
+		return 0
+	}
+	slices.Sort(serviceTimes)
+	return serviceTimes[len(serviceTimes)/2]
 }
 
 // listReportedStatuses takes disks only from servers that are up: a coordinator's knowledge of the
@@ -100,9 +119,6 @@ func (c *controller) acceptReport(reporter topology.ServerID, report *catalog.Gr
 		return false
 	}
 	report.Repair.StallReason = truncateText(report.Repair.StallReason)
-	for slot := range report.Members {
-		report.Members[slot].Version = truncateText(report.Members[slot].Version)
-	}
 	c.reports[report.Group] = &receivedReport{GroupReport: *report, reporter: reporter, receivedAt: c.now}
 	return true
 }

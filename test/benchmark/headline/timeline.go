@@ -37,9 +37,11 @@ func (t *trial) followRebuild(ctx context.Context, healthy *catalog.Status) erro
 	reportedBytes := map[topology.GroupID]int64{}
 	for _, group := range healthy.Groups {
 		reportedBytes[group.Group] = group.Repair.RebuiltBytes
-		for slot, member := range group.Members {
-			if t.isLost(topology.ServerID{Group: group.Group, Slot: uint8(slot)}) {
-				line.lostBytes += member.StoredBytes
+	}
+	for _, placement := range healthy.Map.Placements {
+		for _, server := range placement.ListServers(t.config) {
+			if t.isLost(server) {
+				line.lostBytes += healthy.Placements[placement.ID].ShareBytes
 			}
 		}
 	}
@@ -107,10 +109,10 @@ func (t *trial) hasFullRedundancy(status, healthy *catalog.Status) bool {
 		if !isUsed[group.Group] {
 			continue
 		}
-		for slot, member := range group.Members {
+		for slot := range group.Members {
 			server := topology.ServerID{Group: group.Group, Slot: uint8(slot)}
-			// A report that is older than the survey of a new disk would show no work, but also too few shares.
-			if t.isLost(server) && (!isReplaced(server, status, healthy) || member.StoredBytes < getStoredBytes(healthy, server)/2) {
+			// A report that is older than the survey of a new disk would show no work, but also the lost server's generation.
+			if t.isLost(server) && (!isReplaced(server, status, healthy) || hasEqualGeneration(server, status, healthy)) {
 				return false
 			}
 		}
@@ -122,7 +124,11 @@ func (t *trial) hasFullRedundancy(status, healthy *catalog.Status) bool {
 	return len(isUsed) == 0
 }
 
-func getStoredBytes(status *catalog.Status, server topology.ServerID) int64 {
-	position := slices.IndexFunc(status.Groups, func(group catalog.GroupStatus) bool { return group.Group == server.Group })
-	return status.Groups[position].Members[server.Slot].StoredBytes
+func hasEqualGeneration(server topology.ServerID, status, healthy *catalog.Status) bool {
+	listGenerations := func(status *catalog.Status) []uint64 {
+		position := slices.IndexFunc(status.Groups, func(group catalog.GroupStatus) bool { return group.Group == server.Group })
+		return status.Groups[position].Repair.Generations
+	}
+	current, previous := listGenerations(status), listGenerations(healthy)
+	return int(server.Slot) < min(len(current), len(previous)) && current[server.Slot] == previous[server.Slot]
 }

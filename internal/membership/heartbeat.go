@@ -1,0 +1,28 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// Heartbeat is a server's answer to its coordinator's poll.
+type Heartbeat struct {
+	DiskID topology.DiskID `json:"-" cbor:"1,keyasint"`
+	// BootID is drawn at each start of the server, whose disk may then be old or empty.
+	BootID uint64 `json:"-" cbor:"2,keyasint"`
+	// DamageCount is the number of corrupt or unreadable shares that the server has dropped since it started.
+	DamageCount uint64 `json:"damage_count" cbor:"3,keyasint,omitempty"`
+	// Full is set while only the reserve of the disk is free.
+	Full bool `json:"full,omitempty" cbor:"4,keyasint,omitempty"`
+	// DiskFailure is the cause for which the disk counts as lost, or empty.
+	DiskFailure string `json:"disk_failure,omitempty" cbor:"5,keyasint,omitempty"`
+	// DiskServiceTime and SchedulingDelay are those of disk.Health.
+	DiskServiceTime time.Duration `json:"disk_service_time_ns" cbor:"6,keyasint"`
+	SchedulingDelay time.Duration `json:"scheduling_delay_ns" cbor:"7,keyasint"`
+}
+
+// GetGeneration returns a number other than 0 that changes whenever the server may have lost a share.
+func (h *Heartbeat) GetGeneration() uint64 { return computeGeneration(h.BootID, h.DamageCount) }
+
+func computeGeneration(bootID, damageCount uint64) uint64 { return max(1, bootID+damageCount) }

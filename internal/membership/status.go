@@ -1,0 +1,80 @@
+package membership
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/latency"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// Status is what a server tells an administrator about itself. Its JSON form is a part of coset status --json.
+type Status struct {
+	Heartbeat
+	ShareCount  int64 `json:"share_count"`
+	StoredBytes int64 `json:"stored_bytes"`
+	// IncompleteCount and IncompleteBytes count the shares of unfinished writes and repairs.
+	IncompleteCount int64  `json:"incomplete_share_count"`
+	IncompleteBytes int64  `json:"incomplete_bytes"`
+	FreeBytes       int64  `json:"free_bytes"`
+	TotalBytes      int64  `json:"total_bytes"`
+	Version         string `json:"version,omitempty"`
+	ConfigSerial    uint64 `json:"config_serial"`
+	// ScrubbedAt is the start of the last scrub that read every share, or zero.
+	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
+	// RepairBytes counts the repair bytes that the server has sent since it started.
+	// CrossGroupRepairBytes is the part of them that went to other groups.
+	RepairBytes           int64 `json:"repair_sent_bytes"`
+	CrossGroupRepairBytes int64 `json:"repair_cross_group_bytes"`
+	// IsVoting reports whether the server is a catalog member that has passed the restart gate.
+	IsVoting bool `json:"voting,omitempty"`
+
+	// Clock is the server's wall clock at the time of its answer.
+	Clock  time.Time     `json:"-" cbor:"Clock"`
+	Uptime time.Duration `json:"-" cbor:"Uptime"`
+	// Certificate holds the claims of the certificate that new connections get.
+	Certificate identity.Peer `json:"-" cbor:"Certificate"`
+	// MapVersion is 0 until the server has reached the catalog, and so serves clients.
+	MapVersion uint64 `json:"-" cbor:"MapVersion"`
+	// ReadLatency counts the share reads since the server started.
+	ReadLatency latency.Counts `json:"-" cbor:"ReadLatency"`
+}
+
+// Inspect asks one server for its Status. It needs an administrator's grant.
+var Inspect = transport.Endpoint[struct{}, Status]{Method: transport.MembershipMethods + 1, Priority: transport.Interactive}
+
+// Inspection is the result of Inspect on one server. Status is nil if Err is not.
+type Inspection struct {
+	Server topology.ServerID
+	Status *Status
+	Err    error
+	// SentAt and ReceivedAt are the caller's clock before the request and after the answer.
+	SentAt, ReceivedAt time.Time
+}
+
+// inspectionConcurrency keeps the handshakes of a large cluster from using up the timeout.
+const inspectionConcurrency = 128
+
+// InspectServers calls Inspect on servers in parallel, with timeout for each, and returns the results in their order.
+func InspectServers(ctx context.Context, client *transport.Client, servers []topology.ServerID, timeout time.Duration) []Inspection {
+	inspections := make([]Inspection, len(servers))
+	slots := make(chan struct{}, inspectionConcurrency)
+	var tasks sync.WaitGroup
+	for index, server := range servers {
+		slots <- struct{}{}
+		tasks.Go(func() {
+			defer func() { <-slots }()
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			inspection := Inspection{Server: server, SentAt: time.Now()}
+			inspection.Status, inspection.Err = Inspect.Call(ctx, client, server, &struct{}{})
+			inspection.ReceivedAt = time.Now()
+			inspections[index] = inspection
+		})
+	}
+	tasks.Wait()
+	return inspections
+}

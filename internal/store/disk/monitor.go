@@ -1,0 +1,156 @@
+// Package disk watches the file system under a server's shares: its errors, its speed and its free space.
+package disk
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// sampleInterval is the mean time between two updates of the health.
+	sampleInterval = 500 * time.Millisecond
+	// blockedTimeout is the age of an operation at which the disk counts as failed, whatever other disks do.
+	blockedTimeout = 20 * time.Second
+	// A disk counts as failed until it has had no error for a recovery delay. The delay doubles with each failure
+	// that follows the last within maxRecoveryDelay.
+	minRecoveryDelay = 5 * time.Second
+	maxRecoveryDelay = 10 * time.Minute
+	// maxReadErrorCount is the number of read errors within readErrorWindow above which the disk is at fault, not a share.
+	maxReadErrorCount = 32
+	readErrorWindow   = 10 * time.Second
+)
+
+// Options configure NewMonitor.
+type Options struct {
+	FS vfs.FS
+	// Directory must exist. The monitor keeps its probe file there.
+	Directory string
+	// ReservedSpace is the number of free bytes that shares may not use. Zero selects the default.
+	ReservedSpace int64
+	Logger        *slog.Logger
+}
+
+// Health is the state of a disk at the last sample.
+type Health struct {
+	// Failure is the cause for which the disk counts as lost, or nil.
+	Failure error
+	// ServiceTime is the recent busy time per unit of work. Unlike a latency, it does not grow with the queue.
+	ServiceTime time.Duration
+	// SchedulingDelay is the recent median delay of this process's timers.
+	SchedulingDelay time.Duration
+}
+
+// Monitor observes the operations on GetFS. Without Run, it accounts for space and never reports a failure.
+// Only Run, Probe, MeasureSpace and Reserve may wait for the disk.
+type Monitor struct {
+	options Options
+	health  atomic.Pointer[Health]
+	load    loadMeter
+	space   spaceLedger
+	// probeMutex serializes the use of the probe file.
+	probeMutex wait.Mutex
+
+	// mutex guards the fields below.
+	mutex         sync.Mutex
+	lastError     error
+	lastErrorAt   time.Time
+	recoveryDelay time.Duration
+	// readErrorCount counts the read errors since readWindowStart.
+	readErrorCount  int
+	readWindowStart time.Time
+}
+
+// NewMonitor measures the free space once.
+func NewMonitor(options Options) *Monitor {
+	m := &Monitor{options: options}
+	m.health.Store(new(Health))
+	m.MeasureSpace()
+	return m
+}
+
+// GetFS returns the file system through which all operations on the disk must go.
+func (m *Monitor) GetFS() vfs.FS { return observedFS{m.options.FS, m} }
+
+// GetHealth returns the last sample.
+func (m *Monitor) GetHealth() Health { return *m.health.Load() }
+
+// Run samples and probes until ctx ends, or until checkDirectory returns an error, which Run then returns.
+func (m *Monitor) Run(ctx context.Context, checkDirectory func() error) error {
+	var sampler sync.WaitGroup
+	defer sampler.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sampler.Go(func() { m.runSamples(ctx) })
+	return m.runProbes(ctx, checkDirectory)
+}
+
+// runSamples does no I/O, so it goes on while the disk blocks.
+func (m *Monitor) runSamples(ctx context.Context) {
+	for {
+		// A fixed interval could resonate with periodic pauses of the process, and hide them.
+		interval, start := sampleInterval*3/4+rand.N(sampleInterval/2), time.Now()
+		if wait.Sleep(ctx, interval) != nil {
+			return
+		}
+		health, oldestAge := m.load.takeSample(time.Since(start) - interval)
+		if health.Failure = m.getRecentError(); health.Failure == nil && oldestAge >= blockedTimeout {
+			health.Failure = fmt.Errorf("an operation has been blocked for %s", oldestAge)
+		}
+		switch previous := m.health.Swap(&health); {
+		case previous.Failure == nil && health.Failure != nil:
+			m.options.Logger.Error("the disk has failed, and its shares count as lost", "error", health.Failure)
+		case previous.Failure != nil && health.Failure == nil:
+			m.options.Logger.Warn("the disk works again")
+		}
+	}
+}
+
+func (m *Monitor) getRecentError() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if time.Since(m.lastErrorAt) >= m.recoveryDelay {
+		return nil
+	}
+	return m.lastError
+}
+
+// recordFailure makes the disk count as failed from the next sample on.
+func (m *Monitor) recordFailure(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch elapsed := time.Since(m.lastErrorAt); {
+	case elapsed >= m.recoveryDelay+maxRecoveryDelay:
+		m.recoveryDelay = minRecoveryDelay
+	case elapsed >= m.recoveryDelay:
+		m.recoveryDelay = min(2*m.recoveryDelay, maxRecoveryDelay)
+	}
+	m.lastError, m.lastErrorAt = err, time.Now()
+}
+
+// IsLocalDamage reports whether readError is a fault of one file, whose share may then be erased and rebuilt. It is
+// false if the disk as a whole fails, because its shares may be intact when it returns.
+func (m *Monitor) IsLocalDamage(readError error) bool {
+	if !isDeviceError(readError) || m.getRecentError() != nil || m.Probe() != nil {
+		return false
+	}
+	m.mutex.Lock()
+	if time.Since(m.readWindowStart) > readErrorWindow {
+		m.readErrorCount, m.readWindowStart = 0, time.Now()
+	}
+	m.readErrorCount++
+	isLocal := m.readErrorCount <= maxReadErrorCount
+	m.mutex.Unlock()
+	if !isLocal {
+		m.recordFailure(fmt.Errorf("more than %d reads failed within %s: %w", maxReadErrorCount, readErrorWindow, readError))
+	}
+	return isLocal
+}

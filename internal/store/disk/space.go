@@ -1,0 +1,153 @@
+package disk
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+const (
+	// The default reserve is 1/defaultReserveDivisor of the disk, and at most maxDefaultReserve bytes.
+	defaultReserveDivisor = 20
+	maxDefaultReserve     = 1 << 30
+	// A full disk takes client writes again with 1/resumeDivisor of the reserve free beyond the reserve.
+	resumeDivisor = 32
+	// allocationOverhead is added to each reservation, for a partial block at each end.
+	allocationOverhead = 8 << 10
+	// exhaustionDelay is how long a disk counts as full after the file system refused a write. It may lack inodes or
+	// quota, which a measurement does not show.
+	exhaustionDelay = 10 * time.Second
+)
+
+// Purpose selects how much of the free space a reservation may take.
+type Purpose uint8
+
+// The purposes of a reservation.
+const (
+	// ForShares, from clients or from repair, leaves the whole reserve free.
+	ForShares Purpose = iota
+	// ForReclamation may borrow half of the reserve, for work that frees more than it takes.
+	ForReclamation
+)
+
+// Space is the last measurement of a disk. Its sizes are 0 if the file system reports none, and then nothing is refused.
+type Space struct {
+	FreeBytes, TotalBytes, ReservedBytes int64
+	// IsFull is set from a refused reservation until enough space is free again.
+	IsFull bool
+}
+
+// spaceLedger subtracts from the last measurement every reservation that it may not include.
+type spaceLedger struct {
+	mutex sync.Mutex
+	Space
+	// grantedBytes and releasedBytes sum all reservations so far. measuredBytes is releasedBytes at the start of the last
+	// measurement, and measurementNumber its position in the order of starts.
+	grantedBytes, releasedBytes, measuredBytes int64
+	startedCount, measurementNumber            int64
+	// refusedBytes is the size of the last refused reservation.
+	refusedBytes int64
+	exhaustedAt  time.Time
+}
+
+func (l *spaceLedger) getAvailableBytes() int64 {
+	return l.FreeBytes - (l.grantedBytes - l.measuredBytes)
+}
+
+func (l *spaceLedger) recordExhaustion() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.IsFull, l.exhaustedAt = true, time.Now()
+}
+
+// GetSpace returns the last measurement.
+func (m *Monitor) GetSpace() Space {
+	m.space.mutex.Lock()
+	defer m.space.mutex.Unlock()
+	return m.space.Space
+}
+
+// MeasureSpace reads the free space. If that fails, the previous measurement stands.
+func (m *Monitor) MeasureSpace() {
+	l := &m.space
+	l.mutex.Lock()
+	l.startedCount++
+	number, releasedBytes := l.startedCount, l.releasedBytes
+	l.mutex.Unlock()
+	usage, err := m.GetFS().GetDiskUsage(m.options.Directory)
+
+	l.mutex.Lock()
+	wasFull := l.IsFull
+	if err == nil && number > l.measurementNumber {
+		l.measurementNumber, l.measuredBytes = number, releasedBytes
+		l.FreeBytes, l.TotalBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
+		l.ReservedBytes = cmp.Or(m.options.ReservedSpace, min(l.TotalBytes/defaultReserveDivisor, maxDefaultReserve))
+	}
+	threshold := l.ReservedBytes
+	if wasFull {
+		threshold += max(l.ReservedBytes/resumeDivisor, l.refusedBytes)
+	}
+	l.IsFull = l.TotalBytes > 0 && l.FreeBytes < threshold || time.Since(l.exhaustedAt) < exhaustionDelay
+	space := l.Space
+	l.mutex.Unlock()
+	if space.IsFull != wasFull {
+		m.logSpace(space)
+	}
+}
+
+func (m *Monitor) logSpace(space Space) {
+	m.options.Logger.Warn("free space crossed the reserve", "is_full", space.IsFull, "free_bytes", space.FreeBytes,
+		"reserved_bytes", space.ReservedBytes)
+}
+
+// Reservation is space that no other writer gets until Release.
+type Reservation struct {
+	ledger    *spaceLedger
+	byteCount int64
+}
+
+// Release must be called once, after the write has ended. The next measurement then includes whatever it used.
+func (r Reservation) Release() {
+	r.ledger.mutex.Lock()
+	defer r.ledger.mutex.Unlock()
+	r.ledger.releasedBytes += r.byteCount
+}
+
+// Reserve sets aside the space for a write of byteCount bytes, or returns errcode.ErrNoSpace.
+func (m *Monitor) Reserve(purpose Purpose, byteCount int64) (Reservation, error) {
+	reservation := Reservation{&m.space, byteCount + allocationOverhead}
+	if m.space.tryGrant(purpose, reservation.byteCount) {
+		return reservation, nil
+	}
+	// The ledger counts neither deletions nor the unused part of earlier reservations.
+	if m.MeasureSpace(); m.space.tryGrant(purpose, reservation.byteCount) {
+		return reservation, nil
+	}
+	m.space.mutex.Lock()
+	wasFull := m.space.IsFull
+	m.space.IsFull, m.space.refusedBytes = true, reservation.byteCount
+	space := m.space.Space
+	m.space.mutex.Unlock()
+	if !wasFull {
+		m.logSpace(space)
+	}
+	return Reservation{}, errcode.New(errcode.NoSpace, "the disk is full: %d bytes do not fit in %d free bytes, of which %d are reserved",
+		byteCount, space.FreeBytes, space.ReservedBytes)
+}
+
+func (l *spaceLedger) tryGrant(purpose Purpose, byteCount int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	minimum := l.ReservedBytes
+	if purpose == ForReclamation {
+		// Other files may have taken a part of the reserve. Reclamation must work then too.
+		minimum = min(l.ReservedBytes, l.FreeBytes) / 2
+	}
+	if l.TotalBytes > 0 && l.getAvailableBytes()-byteCount < minimum {
+		return false
+	}
+	l.grantedBytes += byteCount
+	return true
+}

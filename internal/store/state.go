@@ -1,0 +1,57 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+
+	"github.com/tinmoor/coset/internal/codec"
+)
+
+// A state file has stateSize bytes: the CRC-32C of the rest, the length of the value in 4 bytes, the value (CBOR) and zeros.
+// It is overwritten in place, which needs no free space.
+const (
+	stateSize       = 512
+	stateHeaderSize = 8
+)
+
+// SaveState keeps a short value, such as the cursor of a background task, beside the shares. After a crash LoadState
+// may find an older value or none.
+func (s *Store) SaveState(name string, value any) error {
+	encoded, sector := codec.Marshal(value), make([]byte, stateSize)
+	if copy(sector[stateHeaderSize:], encoded) < len(encoded) {
+		panic("store: the state " + name + " does not fit in a sector")
+	}
+	binary.LittleEndian.PutUint32(sector[crc32.Size:], uint32(len(encoded)))
+	binary.LittleEndian.PutUint32(sector, crc32.Checksum(sector[crc32.Size:], checksumTable))
+	file, err := s.openForWriting(s.getPath(stateNameFormat, name))
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(sector, 0)
+	return errors.Join(err, file.Close())
+}
+
+// LoadState returns the value that SaveState kept, or the zero value if there is no valid one.
+func LoadState[Value any](s *Store, name string) Value {
+	var value Value
+	sector, err := s.readWholeFile(s.getPath(stateNameFormat, name))
+	if err != nil || len(sector) != stateSize || binary.LittleEndian.Uint32(sector) != crc32.Checksum(sector[crc32.Size:], checksumTable) {
+		return value
+	}
+	length := min(binary.LittleEndian.Uint32(sector[crc32.Size:]), stateSize-stateHeaderSize)
+	if codec.Unmarshal(sector[stateHeaderSize:][:length], &value) != nil {
+		return *new(Value)
+	}
+	return value
+}
+
+func (s *Store) readWholeFile(path string) ([]byte, error) {
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
