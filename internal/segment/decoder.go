@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"crypto/cipher"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tinmoor/coset/internal/errcode"
@@ -90,8 +91,8 @@ func (d *Decoder) decodeKey(keyBlocks [][]byte, available mrlrc.ShareSet) (*segm
 // that Layout.GetShareRange gives; a shorter one counts as absent.
 //
 // It returns errcode.ErrUnavailable if the shares have rank below k, and errcode.ErrCorrupt if a
-// chunk fails authentication, in which case RecoverRows may succeed with more shares. plaintext
-// never receives an unauthenticated byte. Fingerprints are not checked.
+// chunk fails authentication, in which case RecoverRows may succeed with more shares. On return, plaintext
+// holds no unauthenticated payload byte. Fingerprints are not checked.
 func (d *Decoder) DecodeRows(plaintext []byte, shares [][]byte, firstRow int64) error {
 	rowCount, err := d.countRows(plaintext, shares, firstRow)
 	if err != nil {
@@ -134,32 +135,35 @@ type rowBuffers struct {
 }
 
 func (d *Decoder) locateRow(plaintext []byte, shares [][]byte, firstRow, position int64) rowBuffers {
-	plaintext = plaintext[position*d.layout.GetRowPayloadSize():]
+	plaintext = slices.Clip(plaintext)[position*d.layout.GetRowPayloadSize():]
 	index, length := firstRow+position, min(len(plaintext), d.getRowSize())
 	row := payloadRow{index, index == d.layout.GetRowCount()-1, plaintext[:length]}
 	return rowBuffers{row, shares, int(position) * BlockSize, d.getBlockSize(index, length)}
 }
 
-// openRow decodes one row. It fills the row's plaintext, and returns true, only if the tag and the proof are valid and
-// the padding is zero.
+// openRow decodes one row, and reports whether its tag and proof are valid and its padding is zero. If not, it leaves
+// none of the row's bytes in plaintext. It may overwrite the start of the next row.
 func (d *Decoder) openRow(w *rowWorkspace, key *segmentKey, stripeDecoder *mrlrc.Decoder, row rowBuffers) bool {
 	w.prepareRow(d.rowFormat, row.payloadRow)
 	stripeDecoder.Decode(w.data, w.sliceShares(row.shares, row.shareOffset, row.blockSize-FingerprintSize))
 	length := len(row.plaintext)
 	sealedLength := length + d.getProofSize(row.index, length) + tagSize
+	// The proof spills into the next row's bytes, which saves a copy. The last row of a call has no such room.
+	opened, isInPlace := w.chunk[:sealedLength-tagSize], cap(row.plaintext) >= sealedLength-tagSize
+	if isInPlace {
+		opened = row.plaintext[:len(opened)]
+	}
 	// The tag comes first. Under a false payload length the supposed padding is ciphertext, so a branch on it would let
 	// a server that adds its guess to a share read that ciphertext from the timing.
-	opened, err := key.cipher.Open(w.chunk[:0], w.nonce[:], w.chunk[:sealedLength], d.additionalData[:])
-	if err != nil {
+	_, err := key.cipher.Open(opened[:0], w.nonce[:], w.chunk[:sealedLength], d.additionalData[:])
+	if padding := w.chunk[sealedLength:]; err != nil || bytes.Count(padding, []byte{0}) != len(padding) ||
+		d.isSigned && !d.verifyProof(payloadRow{row.index, row.isFinal, opened[:length]}, opened[length:]) {
+		clear(opened)
 		return false
 	}
-	if padding := w.chunk[sealedLength:]; bytes.Count(padding, []byte{0}) != len(padding) {
-		return false
+	if !isInPlace {
+		copy(row.plaintext, opened)
 	}
-	if d.isSigned && !d.verifyProof(payloadRow{row.index, row.isFinal, opened[:length]}, opened[length:]) {
-		return false
-	}
-	copy(row.plaintext, opened)
 	if !key.isAuthenticated.Load() {
 		key.isAuthenticated.Store(true)
 	}

@@ -39,15 +39,19 @@ func (s *encodedSegment) openChunk(t *testing.T, decoder *Decoder, row rowBuffer
 	return opened
 }
 
-// decodeForgedRow replaces a row in all 75 shares by a chunk with a valid tag, and decodes it.
-func (s *encodedSegment) decodeForgedRow(t *testing.T, decoder *Decoder, row rowBuffers, opened []byte) error {
+// encodeForgedRow returns the 75 blocks of a chunk with a valid tag.
+func (s *encodedSegment) encodeForgedRow(t *testing.T, decoder *Decoder, row rowBuffers, opened []byte) [][]byte {
 	w := new(rowWorkspace)
 	w.prepareRow(decoder.rowFormat, row.payloadRow)
 	decoder.key.Load().cipher.Seal(w.chunk[:0], w.nonce[:], opened, decoder.additionalData[:])
 	forger, shares := &Encoder{segmentContext: decoder.segmentContext, source: entropy.New(nil)}, allocateShares(row.blockSize)
 	require.NoError(t, forger.encodeBlocks(w, s.code, row.index+1, shares, 0, w.data))
+	return shares
+}
+
+func (s *encodedSegment) decodeForgedRow(t *testing.T, decoder *Decoder, row rowBuffers, opened []byte) error {
 	plaintext := make([]byte, len(row.plaintext))
-	err := decoder.DecodeRows(plaintext, shares, row.index)
+	err := decoder.DecodeRows(plaintext, s.encodeForgedRow(t, decoder, row, opened), row.index)
 	if err != nil {
 		require.Equal(t, make([]byte, len(plaintext)), plaintext)
 	}
@@ -89,6 +93,21 @@ func TestSegmentKeyCannotForgeSignedRow(t *testing.T) {
 			require.NoError(t, s.decodeForgedRow(t, decoder, row, authentic))
 		}
 	}
+}
+
+func TestForgedRowIsErasedFromLongerBuffer(t *testing.T) {
+	rowSize := getRowSize(t, 54)
+	s := encodeSegment(t, 54, 2*rowSize, 1)
+	decoder := s.newDecoder(t, s.shares)
+	row := decoder.locateRow(s.payload, nil, 0, 0)
+	forgery := s.openChunk(t, decoder, row)
+	forgery[0] ^= 1
+	for index, block := range s.encodeForgedRow(t, decoder, row, forgery) {
+		copy(s.shares[index][KeyBlockSize:], block)
+	}
+	plaintext := make([]byte, 2*rowSize)
+	require.ErrorIs(t, decoder.DecodeRows(plaintext, sliceFrom(s.shares, KeyBlockSize), 0), errcode.ErrCorrupt)
+	require.Equal(t, make([]byte, 2*rowSize), plaintext)
 }
 
 func TestSegmentKeyCannotTruncateOrRenameSignedSegment(t *testing.T) {

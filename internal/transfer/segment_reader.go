@@ -19,8 +19,8 @@ import (
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// decodingChunkRows take about half a millisecond to decode, far more than waking a thread.
-const decodingChunkRows = 16
+// decodingChunkRows take about half a millisecond to decode, far more than waking a thread, and usually share a signature.
+const decodingChunkRows = segment.MaxRunRows
 
 // rowSpan is a run of rows and, after readSpans, their payload bytes.
 type rowSpan struct {
@@ -155,18 +155,19 @@ func (s *openSegment) decodeSpans(decoder *segment.Decoder, spans []rowSpan, sha
 	return wrong, nil
 }
 
-// decodeInParallel decodes span in chunks of decodingChunkRows.
+// decodeInParallel decodes span in chunks that end at multiples of decodingChunkRows.
 func decodeInParallel(decoder *segment.Decoder, span *rowSpan, shares [][]byte) error {
 	if span.rowCount <= decodingChunkRows {
 		return decoder.DecodeRows(span.plaintext.Bytes, shares, span.firstRow)
 	}
 	var chunks errgroup.Group
-	row := int64(0)
-	for plaintext := range slices.Chunk(span.plaintext.Bytes, decodingChunkRows*int(decoder.GetLayout().GetRowPayloadSize())) {
-		firstRow, chunkShares := span.firstRow+row, slices.Clone(shares)
-		skipBytes(chunkShares, int(row)*segment.BlockSize)
+	for row, rest := span.firstRow, span.plaintext.Bytes; len(rest) > 0; {
+		firstRow, rowCount := row, decodingChunkRows-row%decodingChunkRows
+		_, length := decoder.GetLayout().GetPayloadRange(firstRow, rowCount)
+		plaintext, chunkShares := rest[:min(len(rest), int(length))], slices.Clone(shares)
+		skipBytes(chunkShares, int(firstRow-span.firstRow)*segment.BlockSize)
 		chunks.Go(func() error { return decoder.DecodeRows(plaintext, chunkShares, firstRow) })
-		row += decodingChunkRows
+		row, rest = row+rowCount, rest[len(plaintext):]
 	}
 	return chunks.Wait()
 }
