@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -41,6 +43,8 @@ type Client struct {
 	engine *transfer.Engine
 	// knownBuckets holds the names of buckets that existed when last written to.
 	knownBuckets sync.Map
+	// writeOnlyUploads holds the metadata of the uploads that this client created without the read grant.
+	writeOnlyUploads *lru.Cache[Upload, Metadata]
 }
 
 // Open reads the client configuration file at configPath. It contacts no server, so it succeeds while
@@ -70,7 +74,8 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	if err != nil {
 		return nil, err
 	}
-	return &Client{engine: transfer.NewEngine(transfer.Options{
+	writeOnlyUploads, _ := lru.New[Upload, Metadata](maxWriteOnlyUploadCount) // Fails only for a size below 1.
+	return &Client{writeOnlyUploads: writeOnlyUploads, engine: transfer.NewEngine(transfer.Options{
 		Session:     connections,
 		Entropy:     source,
 		Zone:        settings.Zone,

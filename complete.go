@@ -98,7 +98,7 @@ func (c *Client) resolveParts(ctx context.Context, upload Upload, parts []PartIn
 func isSamePart(a, b PartInfo) bool { return a.Number == b.Number && a.ID == b.ID }
 
 // checkCompletion returns nil if completed, the result of an earlier CompleteUpload, consists of parts.
-// Once that version is superseded, only the number of its parts is known.
+// Once that version is superseded, or without the read grant, only the number of its parts is known.
 func (c *Client) checkCompletion(ctx context.Context, upload Upload, parts []PartInfo, completed catalog.VersionSummary) error {
 	isSame := completed.PartCount == len(parts)
 	object, err := c.OpenObject(ctx, upload.Bucket, upload.Key)
@@ -107,7 +107,7 @@ func (c *Client) checkCompletion(ctx context.Context, upload Upload, parts []Par
 		if object.info.Version == completed.ID {
 			isSame = slices.EqualFunc(object.ListParts(), parts, isSamePart)
 		}
-	} else if !errors.Is(err, ErrNotFound) {
+	} else if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPermission) {
 		return err
 	}
 	if !isSame {

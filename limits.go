@@ -28,7 +28,16 @@ func validateName(bucket, key string) error {
 	return cmp.Or(catalog.ValidateBucketName(bucket), catalog.ValidateKey(key))
 }
 
-func validatePage(bucket string, limit int) error {
+// maxMarkerLength lets the catalog apply its exact limits, and refuses here only what might not fit in a request.
+const maxMarkerLength = 2 * MaxKeyLength
+
+// validatePage checks the limit of a listing, and the lengths of its prefix, delimiter and marker.
+func validatePage(bucket string, limit int, keyParts ...string) error {
+	for _, text := range keyParts {
+		if len(text) > maxMarkerLength {
+			return errcode.New(errcode.Invalid, "a prefix, delimiter or marker has %d bytes; a key has at most %d", len(text), MaxKeyLength)
+		}
+	}
 	if limit < 0 || limit > MaxPageSize {
 		return errcode.New(errcode.Invalid, "page limit is %d; expected 0 to %d", limit, MaxPageSize)
 	}

@@ -33,7 +33,7 @@ func newObjectInfo(bucket, key string, summary catalog.VersionSummary) ObjectInf
 
 // List returns one page of the keys of bucket.
 func (c *Client) List(ctx context.Context, bucket string, options ListOptions) (ListPage, error) {
-	if err := validatePage(bucket, options.Limit); err != nil {
+	if err := validatePage(bucket, options.Limit, options.Prefix, options.Delimiter, options.StartAfter); err != nil {
 		return ListPage{}, err
 	}
 	response, err := callCatalog(ctx, c, c.engine.Catalog.List, catalog.ListRequest{

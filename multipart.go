@@ -4,13 +4,24 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"io"
+	"maps"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/transfer"
 )
+
+const (
+	uploadTimeSize = 7
+	// maxWriteOnlyUploadCount limits the unfinished uploads whose metadata a client keeps because it cannot read it back.
+	maxWriteOnlyUploadCount = 4096
+)
+
+func (c *Client) canRead(bucket string) bool { return c.engine.Credentials.GetSelf().CanRead(bucket) }
 
 type partSource struct {
 	upload Upload
@@ -35,10 +46,12 @@ func newPartInfo(upload Upload, part catalog.Part) PartInfo {
 }
 
 // CreateUpload starts a multipart upload, whose parts may be sent in any order and by several clients.
-// An upload that is neither completed nor aborted expires.
+// Without the read grant, only this client can complete it. An upload that is neither completed nor aborted expires.
 func (c *Client) CreateUpload(ctx context.Context, bucket, key string, metadata Metadata) (Upload, error) {
 	upload := Upload{Bucket: bucket, Key: key}
-	rand.Read(upload.ID[:])
+	// The ID starts with the time in microseconds, so that the uploads of one key are listed in the order of their creation.
+	binary.BigEndian.PutUint64(upload.ID[:], uint64(time.Now().UnixMicro())<<8)
+	rand.Read(upload.ID[uploadTimeSize:])
 	err := c.writeSegment(ctx, transfer.WriteRequest{
 		Bucket: bucket, Binding: upload.newBinding(segment.RoleUploadMetadata, 0), Input: bytes.NewReader(nil),
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) error {
@@ -47,6 +60,9 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, metadata 
 	}, transfer.Trailer{Metadata: metadata}, nil)
 	if err != nil {
 		return Upload{}, err
+	}
+	if !c.canRead(bucket) {
+		c.writeOnlyUploads.Add(upload, maps.Clone(metadata))
 	}
 	return upload, nil
 }
@@ -94,7 +110,7 @@ func (c *Client) ListParts(ctx context.Context, upload Upload, startAfter, limit
 
 // ListUploads returns one page of the unfinished uploads of bucket.
 func (c *Client) ListUploads(ctx context.Context, bucket string, options ListUploadsOptions) (UploadPage, error) {
-	if err := validatePage(bucket, options.Limit); err != nil {
+	if err := validatePage(bucket, options.Limit, options.Prefix, options.StartAfterKey); err != nil {
 		return UploadPage{}, err
 	}
 	response, err := callCatalog(ctx, c, c.engine.Catalog.ListUploads, catalog.ListUploadsRequest{
@@ -125,6 +141,13 @@ func (c *Client) ReadUploadMetadata(ctx context.Context, upload Upload) (Metadat
 	}
 	if record.Completion != nil {
 		return nil, errcode.New(errcode.UploadNotFound, "upload %s is already complete", upload.ID)
+	}
+	if metadata, isKept := c.writeOnlyUploads.Get(upload); isKept {
+		return maps.Clone(metadata), nil
+	}
+	if !c.canRead(upload.Bucket) {
+		return nil, errcode.New(errcode.Permission, "upload %s was created by another process, and continuing it needs the read grant "+
+			"on bucket %q; start the upload again", upload.ID, upload.Bucket)
 	}
 	return c.readSegmentMetadata(ctx, upload.Bucket, upload.newBinding(segment.RoleUploadMetadata, 0), record.Metadata)
 }

@@ -45,7 +45,7 @@ func (d auditDocument) String() string {
 
 func newAuditLogCommand(flags *sharedFlags) *cobra.Command {
 	var query catalog.AuditQuery
-	var since time.Duration
+	var since time.Time
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "audit-log [--json] [BUCKET[/PREFIX]]",
@@ -62,13 +62,13 @@ func newAuditLogCommand(flags *sharedFlags) *cobra.Command {
 				path := parseRemotePath(arguments[0])
 				query.Bucket, query.KeyPrefix = path.bucket, path.key
 			}
-			if since > 0 {
-				query.Since = catalog.Timestamp(time.Now().Add(-since).UnixNano())
+			if !since.IsZero() {
+				query.Since = catalog.Timestamp(since.UnixNano())
 			}
 			return printListing(command.OutOrStdout(), isJSON, listAuditRecords(command.Context(), cluster.Catalog, query, flags.timeout), newAuditDocument)
 		}),
 	}
-	command.Flags().Var((*positiveDuration)(&since), "since", "only records of the last duration, such as 24h")
+	command.Flags().Var((*pastTime)(&since), "since", "only records after this `TIME`: "+pastTimeUsage)
 	command.Flags().Uint64Var(&query.AfterSequence, "after", 0, "only records after this `SEQUENCE` number, for incremental export")
 	command.Flags().StringVar(&query.Caller, "lab", "", "only the actions of this lab")
 	command.Flags().StringVar((*string)(&query.Action), "action", "", "only this action, such as read, write or delete")

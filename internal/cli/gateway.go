@@ -23,6 +23,7 @@ import (
 type gatewayFlags struct {
 	listenAddress, metricsAddress string
 	certificateFile, keyFile      string
+	keysFile, accessLogFile       string
 	domains                       []string
 	memoryLimit, md5SizeLimit     config.ByteSize
 	disableCache, isVerbose       bool
@@ -36,12 +37,14 @@ func newGatewayCommand(shared *sharedFlags) *cobra.Command {
 		Long: "Serve the S3 protocol in the foreground, and print the settings for each client.\n\n" +
 			"The gateway sees plaintext: run it on a lab's machine, never on a storage server. S3 clients sign\n" +
 			"with COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, or with access_key and secret_key from the\n" +
-			"[gateway] table of the configuration.",
+			"[gateway] table of the configuration, or with a key pair of the --keys file.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runGateway(command, shared, flags) },
 	}
 	set := command.Flags()
 	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:9000", "`HOST:PORT` of the S3 endpoint; any but a loopback address needs TLS")
+	set.StringVar(&flags.keysFile, "keys", "", "TOML `FILE` with key pairs and their limits; it is reloaded when it changes")
+	set.StringVar(&flags.accessLogFile, "access-log", "", "`FILE` to which one JSON line per request is appended; - is standard error, the default with a keys file")
 	set.StringSliceVar(&flags.domains, "domain", nil, "`NAME` under which clients reach the gateway; BUCKET.NAME is then virtual-hosted")
 	set.StringVar(&flags.certificateFile, "tls-certificate", "", "PEM `FILE` with the endpoint's certificate chain")
 	set.StringVar(&flags.keyFile, "tls-key", "", "PEM `FILE` with the endpoint's private key")
@@ -49,7 +52,7 @@ func newGatewayCommand(shared *sharedFlags) *cobra.Command {
 	set.Var(&flags.memoryLimit, "memory-limit", "memory budget (default: memory_limit of the configuration, or 512MB)")
 	set.Lookup("memory-limit").DefValue = "0"
 	set.Var(&flags.md5SizeLimit, "md5-size-limit", "compute an MD5, for rclone and s3cmd, of objects up to this size")
-	set.BoolVar(&flags.disableCache, "no-cache", false, "cache no data and no metadata in memory")
+	set.BoolVar(&flags.disableCache, "no-cache", false, "serve no read from a cache in memory")
 	set.BoolVar(&flags.isVerbose, "verbose", false, "also log requests that fail through the client's fault")
 	return command
 }
@@ -63,6 +66,16 @@ func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags)
 	options := flags.getOptions(command, settings)
 	if err := options.Validate(); err != nil {
 		return err
+	}
+	if flags.accessLogFile != "" && flags.accessLogFile != standardStream {
+		file, err := os.OpenFile(flags.accessLogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return errcode.New(errcode.Config, "--access-log: %w", err)
+		}
+		defer file.Close()
+		options.AccessLog = slog.New(slog.NewJSONHandler(file, nil))
+	} else if flags.accessLogFile != "" || options.KeysFile != "" {
+		options.AccessLog = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 	}
 	tlsConfig, err := httpserver.LoadTLSConfig(cmp.Or(flags.certificateFile, settings.Gateway.TLSCertificateFile), cmp.Or(flags.keyFile, settings.Gateway.TLSKeyFile))
 	if err != nil {
@@ -109,6 +122,7 @@ func (f gatewayFlags) getOptions(command *cobra.Command, settings config.Client)
 			AccessKey: cmp.Or(os.Getenv("COSET_S3_ACCESS_KEY"), settings.Gateway.AccessKey),
 			SecretKey: cmp.Or(os.Getenv("COSET_S3_SECRET_KEY"), settings.Gateway.SecretKey),
 		},
+		KeysFile:     cmp.Or(f.keysFile, settings.Gateway.KeysFile),
 		MemoryLimit:  int64(cmp.Or(f.memoryLimit, settings.MemoryLimit, gateway.DefaultMemoryLimit)),
 		MD5SizeLimit: int64(cmp.Or(f.md5SizeLimit, -1)), // in Options, 0 selects the default
 		DisableCache: f.disableCache,

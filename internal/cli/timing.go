@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/xhit/go-str2duration/v2"
 
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -24,9 +25,9 @@ func registerTimingFlags(command *cobra.Command, timing *topology.Timing) {
 type positiveDuration time.Duration
 
 func (d *positiveDuration) Set(text string) error {
-	duration, err := time.ParseDuration(text)
+	duration, err := str2duration.ParseDuration(text)
 	if err != nil || duration <= 0 {
-		return errors.New("expected a positive duration such as 90s, 15m or 24h")
+		return errors.New("expected a positive duration such as 90s, 15m, 24h or 30d")
 	}
 	*d = positiveDuration(duration)
 	return nil

@@ -26,6 +26,8 @@ type Client struct {
 type Gateway struct {
 	AccessKey string `toml:"access_key"`
 	SecretKey string `toml:"secret_key"`
+	// KeysFile lists further key pairs, each with its limits.
+	KeysFile string `toml:"keys_file"`
 	// TLSCertificateFile and TLSKeyFile are what S3 clients see. They are unrelated to the cluster's CA.
 	TLSCertificateFile string `toml:"tls_certificate_file"`
 	TLSKeyFile         string `toml:"tls_key_file"`
@@ -39,7 +41,7 @@ func LoadClient(path string) (Client, error) {
 		return Client{}, err
 	}
 	client.resolvePaths(directory)
-	resolvePaths(directory, &client.Gateway.TLSCertificateFile, &client.Gateway.TLSKeyFile)
+	resolvePaths(directory, &client.Gateway.TLSCertificateFile, &client.Gateway.TLSKeyFile, &client.Gateway.KeysFile)
 	if client.Zone < NoZone {
 		return Client{}, errcode.New(errcode.Config, "configuration file %s: zone is %d; zones count from 0", path, client.Zone)
 	}

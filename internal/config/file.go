@@ -3,9 +3,9 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/textfile"
 )
 
 // Default names of the credential files, in the directory of the configuration file.
@@ -23,7 +24,7 @@ const (
 )
 
 // MaxFileSize limits a configuration file, in bytes.
-const MaxFileSize = 1 << 20
+const MaxFileSize = textfile.MaxSize
 
 // Common holds the settings that servers and clients share. After loading, every path is absolute.
 type Common struct {
@@ -56,21 +57,26 @@ func resolvePaths(directory string, paths ...*string) {
 
 // decodeFile decodes the file into settings and returns the file's absolute directory.
 func decodeFile(path string, settings any) (string, error) {
-	info, err := os.Stat(path)
+	text, err := textfile.Read(path, MaxFileSize)
 	if err != nil {
 		return "", errcode.New(errcode.Config, "read the configuration file: %w", err)
 	}
-	if !info.Mode().IsRegular() || info.Size() > MaxFileSize {
-		return "", errcode.New(errcode.Config, "configuration %s is not a regular file of at most %d bytes", path, MaxFileSize)
-	}
-	metadata, err := toml.DecodeFile(path, settings)
-	if err != nil {
+	if err := DecodeTOML(text, settings); err != nil {
 		return "", errcode.New(errcode.Config, "configuration file %s: %w", path, err)
 	}
-	if unknown := metadata.Undecoded(); len(unknown) > 0 {
-		return "", errcode.New(errcode.Config, "configuration file %s: unknown setting %q; check its spelling, and that server and client files are not swapped", path, unknown[0])
-	}
 	return filepath.Abs(filepath.Dir(path))
+}
+
+// DecodeTOML decodes text into settings. An unknown setting is an error, and no error quotes a secret.
+func DecodeTOML(text []byte, settings any) error {
+	metadata, err := toml.Decode(string(text), settings)
+	if syntaxErr, isSyntax := errors.AsType[toml.ParseError](err); isSyntax && strings.Contains(strings.ToLower(syntaxErr.LastKey), "secret") {
+		return fmt.Errorf("line %d: the value of %s must be one string in quotes", syntaxErr.Position.Line, syntaxErr.LastKey)
+	}
+	if unknown := metadata.Undecoded(); err == nil && len(unknown) > 0 {
+		return fmt.Errorf("unknown setting %q; check its spelling, and that server and client files are not swapped", unknown[0])
+	}
+	return err
 }
 
 // ByteSize is a number of bytes, written as 4096, "10GB" or "10 GiB". It is also a command-line flag value.

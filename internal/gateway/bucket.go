@@ -71,6 +71,9 @@ func (g *Gateway) createBucket(r *request) error {
 	options := coset.BucketOptions{WriteOnce: strings.EqualFold(r.Header.Get(writeOnceHeader), "true")}
 	existing, err := g.client.StatBucket(r.Context(), r.bucket)
 	if errors.Is(err, coset.ErrBucketNotFound) {
+		if err := r.pair.requireAction(adminAction, r.bucket, ""); err != nil {
+			return err
+		}
 		existing.WriteOnce = options.WriteOnce
 		if err = g.client.CreateBucket(r.Context(), r.bucket, options); errors.Is(err, coset.ErrExists) {
 			existing, err = g.client.StatBucket(r.Context(), r.bucket)
@@ -124,7 +127,7 @@ func (g *Gateway) listBuckets(r *request) error {
 	}{Owner: gatewayOwner, Prefix: r.query.Get("prefix")}
 	lastName := r.query.Get("continuation-token")
 	for _, bucket := range buckets {
-		if bucket.Name <= lastName || !strings.HasPrefix(bucket.Name, result.Prefix) {
+		if bucket.Name <= lastName || !strings.HasPrefix(bucket.Name, result.Prefix) || !r.pair.isAllowed(anyAction, bucket.Name, "") {
 			continue
 		}
 		if len(result.Buckets.Bucket) == limit {

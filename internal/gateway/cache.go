@@ -11,22 +11,26 @@ import (
 const (
 	// readCacheLifetime bounds how long plaintext stays cached after a read.
 	readCacheLifetime = 10 * time.Second
-	// uploadCacheLifetime covers most multipart uploads. A miss costs one read of sealed metadata.
-	uploadCacheLifetime = time.Hour
+	// uploadCacheLifetime covers a multipart upload. A miss costs one read of sealed metadata, which needs the read grant.
+	uploadCacheLifetime = 7 * 24 * time.Hour
+	// recentWriteLifetime covers a client's retries.
+	recentWriteLifetime = 10 * time.Minute
 	uploadCacheSize     = 4096
 	hostCacheSize       = 64
+	recentWriteCount    = 1024
 	partCacheSize       = 2 * coset.MaxPartNumber
 )
 
-// caches holds immutable data under random IDs, so no entry can become stale.
+// caches holds data in memory. What reads use is immutable and under random IDs, so it cannot become stale.
 type caches struct {
 	// metadata and firstBlocks serve the repeated reads of a region query: header, index and end marker.
 	metadata    cache[versionKey, coset.Metadata]
 	firstBlocks cache[blockKey, []byte]
 	// uploads and parts let CompleteMultipartUpload verify checksums without reading each part's metadata.
-	uploads cache[coset.Upload, uploadChecksum]
-	parts   cache[coset.PartID, coset.Metadata]
-	// missingBuckets holds the first labels of host names that named no bucket. It is the one cache that can be stale.
+	uploads      cache[coset.Upload, uploadChecksum]
+	parts        cache[coset.PartID, coset.Metadata]
+	recentWrites cache[recentWriteKey, recentWrite]
+	// missingBuckets holds the first labels of host names that named no bucket.
 	missingBuckets cache[string, struct{}]
 }
 
@@ -45,17 +49,18 @@ func getVersionKey(info coset.ObjectInfo) versionKey {
 }
 
 func newCaches(options Options) *caches {
-	if options.DisableCache {
-		return &caches{}
-	}
-	entryCount := int(options.MemoryLimit / 16 / firstBlockSize)
-	return &caches{
-		metadata:       newCache[versionKey, coset.Metadata](entryCount, readCacheLifetime),
-		firstBlocks:    newCache[blockKey, []byte](entryCount, readCacheLifetime),
+	c := &caches{
 		uploads:        newCache[coset.Upload, uploadChecksum](uploadCacheSize, uploadCacheLifetime),
-		missingBuckets: newCache[string, struct{}](hostCacheSize, time.Second),
 		parts:          newCache[coset.PartID, coset.Metadata](partCacheSize, uploadCacheLifetime),
+		recentWrites:   newCache[recentWriteKey, recentWrite](recentWriteCount, recentWriteLifetime),
+		missingBuckets: newCache[string, struct{}](hostCacheSize, time.Second),
 	}
+	if !options.DisableCache {
+		entryCount := int(options.MemoryLimit / 16 / firstBlockSize)
+		c.metadata = newCache[versionKey, coset.Metadata](entryCount, readCacheLifetime)
+		c.firstBlocks = newCache[blockKey, []byte](entryCount, readCacheLifetime)
+	}
+	return c
 }
 
 // cache is a bounded map whose entries expire. Callers must not modify its values. The zero cache stores nothing.

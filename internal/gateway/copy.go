@@ -22,10 +22,10 @@ type copyResult struct {
 
 func (r *request) hasCopySource() bool { return len(r.Header["X-Amz-Copy-Source"]) > 0 }
 
-// parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which BUCKET/KEY is percent-encoded.
+// parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which BUCKET/KEY is percent-encoded and + is a space.
 func parseCopySource(text string) (bucket, key string, err error) {
 	encodedPath, versionID, _ := strings.Cut(text, "?versionId=")
-	path, err := url.PathUnescape(encodedPath)
+	path, err := url.QueryUnescape(encodedPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" || !utf8.ValidString(path) {
 		return "", "", s3error.InvalidArgument.Errorf("x-amz-copy-source must have the form BUCKET/KEY, in percent-encoded UTF-8.")
@@ -39,6 +39,10 @@ func (g *Gateway) openCopySource(r *request) (*coset.Object, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := r.pair.requireAction(readAction, bucket, key); err != nil {
+		return nil, err
+	}
+	r.setEncryptionHint()
 	source, err := g.client.OpenObject(r.Context(), bucket, key)
 	if err != nil {
 		return nil, err
@@ -77,7 +81,11 @@ func (g *Gateway) copyObject(r *request) error {
 		}
 	}
 	data := checksum.NewReader(reader, source.GetInfo().Size)
-	info, err := g.storeObject(r, data, metadata, algorithm)
+	var info coset.ObjectInfo
+	err = r.runWithKeepAlive(func() (err error) {
+		info, err = g.storeObject(r, data, metadata, algorithm)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -124,7 +132,12 @@ func (g *Gateway) copyPart(r *request) error {
 		return err
 	}
 	defer reader.Close()
-	part, value, err := g.storePart(r, checksum.NewReader(reader, selected.length), nil)
+	var part coset.PartInfo
+	var value checksum.Value
+	err = r.runWithKeepAlive(func() (err error) {
+		part, value, err = g.storePart(r, checksum.NewReader(reader, selected.length), nil)
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"net/http"
@@ -86,7 +87,10 @@ func (g *Gateway) deleteObjects(r *request) error {
 			s3Error := convertError(results[i])
 			outcome.Code, outcome.Message = s3Error.Code.Name, s3Error.Message
 			response.Error = append(response.Error, outcome)
-		} else if !document.Quiet {
+			continue
+		}
+		r.deletedKeys = append(r.deletedKeys, target.Key)
+		if !document.Quiet {
 			response.Deleted = append(response.Deleted, outcome)
 		}
 	}
@@ -124,7 +128,7 @@ func (g *Gateway) deleteTargets(r *request, targets []deleteTarget) ([]error, er
 // resolveDeletion evaluates the conditions of target and returns a deletion of the version for which they hold.
 func (g *Gateway) resolveDeletion(r *request, target deleteTarget) (coset.Deletion, error) {
 	deletion := coset.Deletion{Key: target.Key}
-	if err := checkVersionID(target.VersionID); err != nil {
+	if err := cmp.Or(r.pair.requireAction(deleteAction, r.bucket, target.Key), checkVersionID(target.VersionID)); err != nil {
 		return deletion, err
 	}
 	if (target.ETag == "" || target.ETag == "*") && target.Size == "" && target.LastModifiedTime == "" {

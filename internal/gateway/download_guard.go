@@ -54,7 +54,7 @@ func newDownloadGuard() *downloadGuard {
 
 func (r *request) getDownloadKey() downloadKey {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return downloadKey{r.verified.GetAccessKey(), host, r.UserAgent(), r.bucket, r.key}
+	return downloadKey{r.accessKey, host, r.UserAgent(), r.bucket, r.key}
 }
 
 // trackRequest takes a GET or HEAD that will be answered from info. It refuses a range that may belong to a download

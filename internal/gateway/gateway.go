@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -27,9 +28,14 @@ const (
 	DefaultMinPartSize  = 5 << 20
 )
 
-// Options configures a Gateway. A zero field selects its default; Credentials is required.
+// Options configures a Gateway. A zero field selects its default; Credentials or KeysFile is required.
 type Options struct {
+	// Credentials is a key pair without limits.
 	Credentials signature.Credentials
+	// KeysFile lists key pairs with their limits. It is reloaded when it changes.
+	KeysFile string
+	// AccessLog, if not nil, receives one record per request.
+	AccessLog *slog.Logger
 	// MemoryLimit is the budget in bytes of the gateway and its client together.
 	// The client must be opened with GetClientMemoryLimit(MemoryLimit).
 	MemoryLimit int64
@@ -47,11 +53,13 @@ type Options struct {
 
 // Gateway serves path-style and virtual-hosted S3 requests.
 type Gateway struct {
-	client    *coset.Client
-	options   Options
-	caches    *caches
-	metrics   *metrics
-	downloads *downloadGuard
+	client     *coset.Client
+	options    Options
+	caches     *caches
+	metrics    *metrics
+	downloads  *downloadGuard
+	keys       *keyring
+	digestSeed maphash.Seed
 
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *budget
@@ -73,7 +81,13 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
+	keys, err := newKeyring(options)
+	if err != nil {
+		return nil, err
+	}
 	return &Gateway{
+		keys:        keys,
+		digestSeed:  maphash.MakeSeed(),
 		client:      client,
 		options:     options,
 		caches:      newCaches(options),
@@ -86,9 +100,8 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 
 // Validate returns an error that wraps coset.ErrConfig if New would reject the options.
 func (o Options) Validate() error {
-	if o.Credentials.AccessKey == "" || o.Credentials.SecretKey == "" {
-		return fmt.Errorf("%w: the gateway needs an access key and a secret key: set COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, "+
-			"or access_key and secret_key in the [gateway] table of the configuration", coset.ErrConfig)
+	if _, err := newKeyring(o); err != nil {
+		return err
 	}
 	if o.MemoryLimit != 0 && o.MemoryLimit < MinMemoryLimit {
 		return fmt.Errorf("%w: the gateway's memory limit is %d bytes and must be at least %d", coset.ErrConfig, o.MemoryLimit, MinMemoryLimit)
@@ -99,11 +112,13 @@ func (o Options) Validate() error {
 func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Request) {
 	startedAt := time.Now()
 	r := newRequest(writer, httpRequest)
+	var err error
 	defer func() {
 		r.reservation.release()
+		g.logAccess(r, err, time.Since(startedAt))
 		g.metrics.recordRequest(r, time.Since(startedAt))
 	}()
-	err := g.dispatchRequest(r)
+	err = g.dispatchRequest(r)
 	if err != nil && r.Context().Err() == nil && !errors.Is(err, errClientGone) {
 		g.logFailure(r, err)
 	}
@@ -120,7 +135,7 @@ func (g *Gateway) dispatchRequest(r *request) error {
 	if err := r.parseTarget(); err != nil {
 		return err
 	}
-	if err := r.authenticate(g.options.Credentials); err != nil {
+	if err := r.authenticate(g.keys); err != nil {
 		return err
 	}
 	if err := g.resolveHost(r); err != nil {
@@ -131,7 +146,7 @@ func (g *Gateway) dispatchRequest(r *request) error {
 		return err
 	}
 	r.operation = selected.operation
-	if err := r.validate(); err != nil {
+	if err := cmp.Or(r.authorize(selected), r.validate()); err != nil {
 		return err
 	}
 	if err := g.admitRequest(r); err != nil {

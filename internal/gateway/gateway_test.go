@@ -49,6 +49,8 @@ func TestGateway(t *testing.T) {
 		"abandoned-range": checkAbandonedRange, "stalled-downloads": checkStalledDownloads,
 		"slow-downloads": checkSlowDownloads, "sdk": checkSDK,
 		"overwrite-during-download": checkOverwriteDuringDownload, "virtual-hosts": checkVirtualHosts,
+		"key-pairs": checkKeyPairs, "client-habits": checkClientHabits,
+		"repeated-writes": func(f *fixture) { checkRepeatedWrites(f, cluster.EnrolClient) },
 	} {
 		t.Run(name, func(t *testing.T) { run(newFixture(t, templates, name)) })
 	}

@@ -4,8 +4,10 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/xml"
+	"mime"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -19,6 +21,7 @@ import (
 // The gateway stores each entry of sealed metadata under the lower-case name of its header.
 const (
 	userMetadataPrefix = "x-amz-meta-"
+	defaultContentType = "binary/octet-stream"
 	contentMD5Name     = "content-md5"
 	rcloneMD5Name      = userMetadataPrefix + "md5chksum"
 	s3cmdAttributeName = userMetadataPrefix + "s3cmd-attrs"
@@ -65,13 +68,19 @@ func removeChunkedEncoding(value string) string {
 // setMetadataHeaders returns the content headers and user metadata of an object to the client.
 // Entries that the Go library stored under other names appear as user metadata.
 func (r *request) setMetadataHeaders(metadata coset.Metadata) {
-	r.setHeader("Content-Type", "binary/octet-stream")
+	r.setHeader("Content-Type", defaultContentType)
+	missingCount := 0
 	for name, value := range metadata {
 		switch name = strings.ToLower(name); {
 		case slices.Contains(contentHeaderNames, name):
 			r.setHeader(http.CanonicalHeaderKey(name), value)
-		case !isChecksumName(name):
-			r.setHeader(userMetadataPrefix+strings.TrimPrefix(name, userMetadataPrefix), value)
+		case isChecksumName(name):
+		case httpguts.ValidHeaderFieldName(name):
+			// As in S3, a value that is not printable ASCII is encoded by RFC 2047.
+			r.setHeader(userMetadataPrefix+strings.TrimPrefix(name, userMetadataPrefix), mime.BEncoding.Encode("UTF-8", value))
+		default:
+			missingCount++
+			r.setHeader("x-amz-missing-meta", strconv.Itoa(missingCount))
 		}
 	}
 	for _, name := range contentHeaderNames {

@@ -2,11 +2,11 @@ package gateway
 
 import (
 	"errors"
+	"io"
 	"net/http"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
-	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
 // earlyCheckSize is the body size in bytes from which a lookup of the bucket is cheap next to the upload that it may save.
@@ -31,6 +31,7 @@ func (g *Gateway) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.setEncryptionHint()
 	r.setHeader("ETag", formatETag(info.Version))
 	r.setChecksumHeader(body.GetValue(algorithm))
 	r.writeStatus(http.StatusOK)
@@ -42,39 +43,47 @@ func (g *Gateway) putObject(r *request) error {
 func (g *Gateway) storeObject(r *request, data *checksum.Reader, metadata coset.Metadata, algorithm *checksum.Algorithm) (coset.ObjectInfo, error) {
 	length := data.GetDeclaredLength()
 	conditions, err := g.resolveWriteConditions(r)
+	mayBeWriteOnce, existing := true, (*coset.ObjectInfo)(nil)
 	if err == nil && (length < 0 || length >= earlyCheckSize) {
-		err = g.checkKeyIsWritable(r)
+		mayBeWriteOnce, existing, err = g.findTakenKey(r)
 	}
 	if err != nil {
 		return coset.ObjectInfo{}, err
 	}
 	data.AddAlgorithm(algorithm)
-	info, err := g.client.Put(r.Context(), r.bucket, r.key, data, coset.PutOptions{
-		Conditions: conditions.Conditions,
-		Metadata:   metadata,
-		SizeHint:   max(0, length),
-		GetTrailingMetadata: func() coset.Metadata {
-			checksums := collectChecksums(data, algorithm)
-			if value := data.GetValue(checksum.MD5); value.Algorithm != nil {
-				checksums[contentMD5Name] = value.Text
-			}
-			return checksums
-		},
-	})
-	r.setEncryptionHint()
+	input, digest := io.Reader(data), g.newContentDigest()
+	if mayBeWriteOnce {
+		input = io.TeeReader(data, digest)
+	}
+	var info coset.ObjectInfo
+	switch {
+	case existing == nil:
+		info, err = g.client.Put(r.Context(), r.bucket, r.key, input, coset.PutOptions{
+			Conditions: conditions.Conditions, Metadata: metadata, SizeHint: max(0, length),
+			GetTrailingMetadata: func() coset.Metadata { return collectObjectChecksums(data, algorithm) },
+		})
+	case length >= 0 && length != existing.Size:
+		return info, errWriteOnce
+	default:
+		err = coset.ErrWriteOnce
+	}
+	if errors.Is(err, coset.ErrWriteOnce) && !conditions.IfNoneMatch {
+		if _, err := io.Copy(io.Discard, input); err != nil {
+			return info, err
+		}
+		return g.findRepeatedWrite(r, digest, metadata)
+	}
+	if err == nil && mayBeWriteOnce {
+		g.caches.recentWrites.add(r.getRecentWriteKey(digest), recentWrite{info, metadata})
+	}
 	return info, conditions.convertError(err)
 }
 
-// checkKeyIsWritable refuses, before its data is sent, a write that the commit would refuse.
-func (g *Gateway) checkKeyIsWritable(r *request) error {
-	bucket, err := g.client.StatBucket(r.Context(), r.bucket)
-	if err != nil || !bucket.WriteOnce {
-		return err
+// collectObjectChecksums returns the checksum of algorithm, and the MD5 if data has computed it.
+func collectObjectChecksums(data *checksum.Reader, algorithm *checksum.Algorithm) coset.Metadata {
+	checksums := collectChecksums(data, algorithm)
+	if value := data.GetValue(checksum.MD5); value.Algorithm != nil {
+		checksums[contentMD5Name] = value.Text
 	}
-	if _, err = g.client.Stat(r.Context(), r.bucket, r.key); errors.Is(err, coset.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return s3error.AccessDenied.Errorf("The key exists and the bucket is write-once. Use another key.")
+	return checksums
 }

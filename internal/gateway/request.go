@@ -13,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 )
@@ -23,12 +24,20 @@ type request struct {
 	writer http.ResponseWriter
 	id     string
 	status int // of the response; 0 until its header is written
+	// isKeptAlive is set once runWithKeepAlive has sent the response's header and XML declaration.
+	isKeptAlive bool
+	sentBytes   int64
 
 	bucket, key string
 	query       url.Values
 	operation   string
 	verified    *signature.Verified
 	reservation reservation
+	// accessKey is the known key that the request claims, and pair its entry. Both are verified once verified is set.
+	accessKey string
+	pair      *keyPair
+	// deletedKeys holds the keys of a DeleteObjects that were deleted.
+	deletedKeys []string
 }
 
 // unsupportedHeaders maps the prefixes of headers that ask for an unsupported feature to the values that are accepted anyway.
@@ -49,6 +58,10 @@ var unsupportedHeaders = map[string][]string{
 func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request {
 	r := &request{Request: httpRequest, writer: writer, id: rand.Text(), operation: "Unknown"}
 	r.setHeader("x-amz-request-id", r.id)
+	// net/http omits this for an empty body. Older versions of botocore then stall on the connection's next response.
+	if r.ContentLength == 0 && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
+		writer.WriteHeader(http.StatusContinue)
+	}
 	return r
 }
 
@@ -73,13 +86,23 @@ func (r *request) parseTarget() (err error) {
 }
 
 // authenticate verifies the signature, then moves x-amz-* parameters, which presigners use instead of headers, to the header.
-func (r *request) authenticate(credentials signature.Credentials) (err error) {
-	if r.verified, err = signature.VerifyRequest(r.Request, r.query, credentials, time.Now()); err != nil {
+func (r *request) authenticate(keys *keyring) (err error) {
+	r.verified, err = signature.VerifyRequest(r.Request, r.query, func(accessKey string) string {
+		if r.pair = keys.findPair(accessKey); r.pair == nil {
+			return ""
+		}
+		r.accessKey = accessKey
+		return r.pair.SecretKey
+	}, time.Now())
+	if err != nil {
 		return err
 	}
 	for name, values := range r.query {
 		if headerName := http.CanonicalHeaderKey(name); strings.HasPrefix(headerName, "X-Amz-") {
-			r.Header[headerName] = values
+			// The JavaScript SDK presigns a PUT with the checksum of an empty body, because it does not know the real one.
+			if !checksum.IsOfEmptyBody(name, values[0]) && headerName != checksum.SDKAlgorithmHeader {
+				r.Header[headerName] = values
+			}
 			delete(r.query, name)
 		}
 	}

@@ -38,7 +38,8 @@ func (r *request) writeStatus(status int) {
 
 func (r *request) writeBody(data []byte) error {
 	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
-	if _, err := r.writer.Write(data); err != nil {
+	count, err := r.writer.Write(data)
+	if r.sentBytes += int64(count); err != nil {
 		return fmt.Errorf("%w: %w", errClientGone, err)
 	}
 	return nil
@@ -53,6 +54,10 @@ func (r *request) writeXML(status int, rootName string, document any, attributes
 	body := bytes.NewBufferString(xml.Header)
 	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: xml.Name{Local: rootName}, Attr: attributes}); err != nil {
 		return err
+	}
+	if r.isKeptAlive {
+		r.status = status
+		return r.writeBody(body.Bytes()[len(xml.Header):])
 	}
 	r.setHeader("Content-Type", "application/xml")
 	r.setHeader("Content-Length", strconv.Itoa(body.Len()))

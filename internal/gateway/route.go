@@ -16,9 +16,11 @@ const (
 	objectResource
 )
 
-// route is one S3 operation. A request matches if it has the subresource and no parameter that the route does not list.
+// route is one S3 operation. A request matches if it has the subresource and no other selector than those that the route lists.
 type route struct {
-	operation   string
+	operation string
+	// action is what the key pair needs. With anyAction, the handler checks anything beyond the bucket.
+	action      action
 	method      string
 	resource    resourceKind
 	subresource string
@@ -39,36 +41,36 @@ func listParameters(names ...string) []string {
 }
 
 var routes = []route{
-	{"GetObject", http.MethodGet, objectResource, "", readParameters, (*Gateway).getObject},
-	{"HeadObject", http.MethodHead, objectResource, "", readParameters, (*Gateway).getObject},
-	{"PutObject", http.MethodPut, objectResource, "", nil, (*Gateway).putObject},
-	{"DeleteObject", http.MethodDelete, objectResource, "", versionParameters, (*Gateway).deleteObject},
-	{"GetObjectAttributes", http.MethodGet, objectResource, "attributes", versionParameters, (*Gateway).getObjectAttributes},
-	{"GetObjectTagging", http.MethodGet, objectResource, "tagging", versionParameters, serveConstant("Tagging", emptyTagging{})},
-	{"GetObjectAcl", http.MethodGet, objectResource, "acl", versionParameters, serveConstant("AccessControlPolicy", privatePolicy)},
+	{"GetObject", readAction, http.MethodGet, objectResource, "", readParameters, (*Gateway).getObject},
+	{"HeadObject", readAction, http.MethodHead, objectResource, "", readParameters, (*Gateway).getObject},
+	{"PutObject", writeAction, http.MethodPut, objectResource, "", nil, (*Gateway).putObject},
+	{"DeleteObject", deleteAction, http.MethodDelete, objectResource, "", versionParameters, (*Gateway).deleteObject},
+	{"GetObjectAttributes", readAction, http.MethodGet, objectResource, "attributes", versionParameters, (*Gateway).getObjectAttributes},
+	{"GetObjectTagging", readAction, http.MethodGet, objectResource, "tagging", versionParameters, serveConstant("Tagging", emptyTagging{})},
+	{"GetObjectAcl", readAction, http.MethodGet, objectResource, "acl", versionParameters, serveConstant("AccessControlPolicy", privatePolicy)},
 
-	{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", nil, (*Gateway).createUpload},
-	{"UploadPart", http.MethodPut, objectResource, "uploadId", []string{"partNumber"}, (*Gateway).uploadPart},
-	{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", nil, (*Gateway).completeUpload},
-	{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", nil, (*Gateway).abortUpload},
-	{"ListParts", http.MethodGet, objectResource, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, (*Gateway).listParts},
-	{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", listParameters("max-uploads", "key-marker", "upload-id-marker"), (*Gateway).listUploads},
+	{"CreateMultipartUpload", writeAction, http.MethodPost, objectResource, "uploads", nil, (*Gateway).createUpload},
+	{"UploadPart", writeAction, http.MethodPut, objectResource, "uploadId", []string{"partNumber"}, (*Gateway).uploadPart},
+	{"CompleteMultipartUpload", writeAction, http.MethodPost, objectResource, "uploadId", nil, (*Gateway).completeUpload},
+	{"AbortMultipartUpload", writeAction, http.MethodDelete, objectResource, "uploadId", nil, (*Gateway).abortUpload},
+	{"ListParts", writeAction, http.MethodGet, objectResource, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, (*Gateway).listParts},
+	{"ListMultipartUploads", listAction, http.MethodGet, bucketResource, "uploads", listParameters("max-uploads", "key-marker", "upload-id-marker"), (*Gateway).listUploads},
 
-	{"ListObjects", http.MethodGet, bucketResource, "", listParameters("max-keys", "marker"), (*Gateway).listObjectsV1},
-	{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", listParameters("max-keys", "continuation-token", "start-after", "fetch-owner"), (*Gateway).listObjectsV2},
-	{"ListObjectVersions", http.MethodGet, bucketResource, "versions", listParameters("max-keys", "key-marker", "version-id-marker"), (*Gateway).listObjectVersions},
-	{"DeleteObjects", http.MethodPost, bucketResource, "delete", nil, (*Gateway).deleteObjects},
+	{"ListObjects", listAction, http.MethodGet, bucketResource, "", listParameters("max-keys", "marker"), (*Gateway).listObjectsV1},
+	{"ListObjectsV2", listAction, http.MethodGet, bucketResource, "list-type", listParameters("max-keys", "continuation-token", "start-after", "fetch-owner"), (*Gateway).listObjectsV2},
+	{"ListObjectVersions", listAction, http.MethodGet, bucketResource, "versions", listParameters("max-keys", "key-marker", "version-id-marker"), (*Gateway).listObjectVersions},
+	{"DeleteObjects", anyAction, http.MethodPost, bucketResource, "delete", nil, (*Gateway).deleteObjects},
 
-	{"ListBuckets", http.MethodGet, serviceResource, "", []string{"max-buckets", "continuation-token", "prefix", "bucket-region"}, (*Gateway).listBuckets},
-	{"CreateBucket", http.MethodPut, bucketResource, "", nil, (*Gateway).createBucket},
-	{"HeadBucket", http.MethodHead, bucketResource, "", nil, (*Gateway).headBucket},
-	{"DeleteBucket", http.MethodDelete, bucketResource, "", nil, (*Gateway).deleteBucket},
-	{"GetBucketLocation", http.MethodGet, bucketResource, "location", nil, serveConstant("LocationConstraint", struct{}{})},
-	{"GetBucketVersioning", http.MethodGet, bucketResource, "versioning", nil, serveConstant("VersioningConfiguration", struct{}{})},
-	{"GetBucketAcl", http.MethodGet, bucketResource, "acl", nil, serveConstant("AccessControlPolicy", privatePolicy)},
+	{"ListBuckets", anyAction, http.MethodGet, serviceResource, "", []string{"max-buckets", "continuation-token", "prefix", "bucket-region"}, (*Gateway).listBuckets},
+	{"CreateBucket", anyAction, http.MethodPut, bucketResource, "", nil, (*Gateway).createBucket},
+	{"HeadBucket", anyAction, http.MethodHead, bucketResource, "", nil, (*Gateway).headBucket},
+	{"DeleteBucket", adminAction, http.MethodDelete, bucketResource, "", nil, (*Gateway).deleteBucket},
+	{"GetBucketLocation", anyAction, http.MethodGet, bucketResource, "location", nil, serveConstant("LocationConstraint", struct{}{})},
+	{"GetBucketVersioning", anyAction, http.MethodGet, bucketResource, "versioning", nil, serveConstant("VersioningConfiguration", struct{}{})},
+	{"GetBucketAcl", anyAction, http.MethodGet, bucketResource, "acl", nil, serveConstant("AccessControlPolicy", privatePolicy)},
 }
 
-// findRoute returns the route of r. Any unknown parameter may be a subresource, so it gives NotImplemented.
+// findRoute returns the route of r. An unknown subresource gives NotImplemented, and is never taken for a plain request.
 func findRoute(r *request) (*route, error) {
 	resource := serviceResource
 	if r.key != "" {
@@ -92,9 +94,29 @@ func findRoute(r *request) (*route, error) {
 
 func (candidate *route) matchesQuery(r *request) bool {
 	for name := range r.query {
-		if name != candidate.subresource && name != "x-id" && !slices.Contains(candidate.parameters, name) {
+		if name != candidate.subresource && !slices.Contains(candidate.parameters, name) && isSelector(name, r.query.Get(name)) {
 			return false
 		}
 	}
 	return candidate.subresource == "" || r.query.Has(candidate.subresource)
+}
+
+// selectorNames are the parameters by which S3 selects an operation or a version.
+var selectorNames = strings.Fields(`accelerate acl analytics attributes cors delete encryption intelligent-tiering inventory legal-hold
+	lifecycle list-type location logging metrics notification object-lock ownershipControls partNumber policy policyStatus publicAccessBlock
+	renameObject replication requestPayment restore retention select session tagging torrent uploadId uploads versionId versioning versions website`)
+
+// isSelector reports whether a parameter may be a subresource, which is sent without a value. Like S3, the gateway ignores other unknown ones.
+func isSelector(name, value string) bool { return value == "" || slices.Contains(selectorNames, name) }
+
+// authorize checks the request against the limits of its key pair.
+func (r *request) authorize(selected *route) error {
+	name := r.key
+	if selected.action == listAction {
+		name = r.query.Get("prefix")
+	}
+	if selected.resource == serviceResource {
+		return nil
+	}
+	return r.pair.requireAction(selected.action, r.bucket, name)
 }

@@ -10,15 +10,15 @@ import (
 type ClientSettings struct {
 	Address   string // HOST:PORT
 	UsesTLS   bool
-	AccessKey string
+	AccessKey string // empty if each user has their own
 }
 
 // settingsTemplate is a POSIX shell script. It names the variable that holds the secret key
 // instead of printing the key, because a service's output goes to its log.
 var settingsTemplate = template.Must(template.New("settings").Funcs(template.FuncMap{"quote": quoteShellWord}).Parse(
 	`{{$url := quote (print (or (and .UsesTLS "https") "http") "://" .Address) -}}
-# Coset S3 gateway at {{$url}}. Set COSET_S3_SECRET_KEY in your shell, then paste this into it.
-export AWS_ACCESS_KEY_ID={{quote .AccessKey}} AWS_SECRET_ACCESS_KEY="$COSET_S3_SECRET_KEY"
+# Coset S3 gateway at {{$url}}. Set {{if not .AccessKey}}COSET_S3_ACCESS_KEY and {{end}}COSET_S3_SECRET_KEY in your shell, then paste this into it.
+export AWS_ACCESS_KEY_ID={{or (and .AccessKey (quote .AccessKey)) "\"$COSET_S3_ACCESS_KEY\""}} AWS_SECRET_ACCESS_KEY="$COSET_S3_SECRET_KEY"
 export AWS_DEFAULT_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
 
 # samtools, bcftools, tabix: write URLs as {{if .UsesTLS}}s3{{else}}s3+http{{end}}://BUCKET/KEY

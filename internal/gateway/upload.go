@@ -107,8 +107,8 @@ func (g *Gateway) createUpload(r *request) error {
 	}
 	// htslib programs reliably fail only if their first request does. Other clients may expect a 412 from the completion.
 	if r.isFromHtslib() {
-		if err := g.checkKeyIsWritable(r); err != nil {
-			return err
+		if _, existing, err := g.findTakenKey(r); err != nil || existing != nil {
+			return cmp.Or[error](err, errWriteOnce)
 		}
 	}
 	upload, err := g.client.CreateUpload(r.Context(), r.bucket, r.key, metadata)
@@ -132,6 +132,7 @@ func (g *Gateway) uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.setEncryptionHint()
 	r.setHeader("ETag", formatETag(part.ID))
 	r.setChecksumHeader(value)
 	r.writeStatus(http.StatusOK)
@@ -166,7 +167,6 @@ func (g *Gateway) storePart(r *request, data *checksum.Reader, sentAlgorithm *ch
 		return part, value, err
 	}
 	g.caches.parts.add(part.ID, getChecksums())
-	r.setEncryptionHint()
 	return part, data.GetValue(cmp.Or(sentAlgorithm, settings.algorithm)), nil
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -142,9 +143,12 @@ func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed compl
 		return checksum.Value{}, err
 	}
 	if settings.algorithm == nil && len(sentValues) > 0 {
-		if settings, err = parseUploadChecksum(sentValues[0].Algorithm.Name, sentValues[0].GetType()); err != nil {
+		if settings, err = parseUploadChecksum(sentValues[0].Algorithm.Name, cmp.Or(r.Header.Get(checksumTypeName), sentValues[0].GetType())); err != nil {
 			return checksum.Value{}, err
 		}
+	}
+	if sentType := r.Header.Get(checksumTypeName); sentType != "" && settings.algorithm != nil && !strings.EqualFold(sentType, settings.checksumType) {
+		return checksum.Value{}, s3error.BadDigest.Errorf("x-amz-checksum-type differs from the type %s that the upload has.", settings.checksumType)
 	}
 	sizeText := r.Header.Get("X-Amz-Mp-Object-Size")
 	if settings.algorithm == nil && len(listed.checksums) == 0 && sizeText == "" {

@@ -7,23 +7,35 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/textfile"
 )
 
 const requestTimeout = time.Minute
 
-// LoadTLSConfig reads a PEM certificate chain and its key. It returns nil if both paths are empty.
+// LoadTLSConfig reads a PEM certificate chain and its key, and again whenever they are renewed. It returns nil if both paths are empty.
 func LoadTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
 	if certificateFile == "" && keyFile == "" {
 		return nil, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	var current atomic.Pointer[tls.Certificate]
+	reloader, err := textfile.NewReloader(func(contents [][]byte) error {
+		certificate, err := tls.X509KeyPair(contents[0], contents[1])
+		if err == nil {
+			current.Store(&certificate)
+		}
+		return err
+	}, certificateFile, keyFile)
 	if err != nil {
-		return nil, errcode.New(errcode.Config, "load --tls-certificate %q and --tls-key %q: %w", certificateFile, keyFile, err)
+		return nil, errcode.New(errcode.Config, "load --tls-certificate and --tls-key: %w", err)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		reloader.ReloadIfDue()
+		return current.Load(), nil
+	}}, nil
 }
 
 // Listen opens a listener for confidential traffic, with TLS unless tlsConfig is nil.

@@ -157,7 +157,7 @@ func (c *Credentials) CheckSelf() error {
 
 func (c *Credentials) getKeyPair() *keyPair {
 	if c.source != nil {
-		c.source.reloadIfDue(c)
+		c.source.reloader.ReloadIfDue()
 	}
 	return c.keyPair.Load()
 }

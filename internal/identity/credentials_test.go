@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/textfile"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -95,7 +96,7 @@ func TestReplacedCertificateIsReloaded(t *testing.T) {
 		require.NoError(t, err)
 		requireSerial := func(expected uint64) {
 			t.Helper()
-			time.Sleep(identity.ReloadInterval)
+			time.Sleep(textfile.ReloadInterval)
 			require.Equal(t, expected, credentials.GetSelf().Serial)
 		}
 

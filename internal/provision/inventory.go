@@ -17,7 +17,11 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-var hostNamePattern = regexp.MustCompile(`^[a-z0-9_][a-z0-9._-]{0,252}$`)
+var (
+	hostNamePattern = regexp.MustCompile(`^[a-z0-9_][a-z0-9._-]{0,252}$`)
+	// numericPattern matches a mistyped IPv4 address, or an empty label, which hostNamePattern would accept.
+	numericPattern = regexp.MustCompile(`^[0-9.]+$|\.[0-9]+\.?$|\.\.`)
+)
 
 // ServerEntry is one row of a server inventory.
 type ServerEntry struct {
@@ -50,9 +54,28 @@ func ReadServerInventory(path string) ([]ServerEntry, error) {
 			ListenAddress:  row["listen_address"],
 			MetricsAddress: row["metrics_address"],
 		})
-		return cmp.Or(addressErr, zoneErr, groupErr, slotErr)
+		return cmp.Or(addressErr, zoneErr, groupErr, slotErr, checkOptionalAddresses(row))
 	})
 	return entries, err
+}
+
+// checkOptionalAddresses validates the optional columns. A site may add columns of its own, but not one that resembles them.
+func checkOptionalAddresses(row tableRow) error {
+	for column, address := range row {
+		if !strings.HasPrefix(column, "listen") && !strings.HasPrefix(column, "metri") {
+			continue
+		}
+		if column != "listen_address" && column != "metrics_address" {
+			return fmt.Errorf("the column %q is unknown; expected listen_address or metrics_address", column)
+		}
+		if strings.HasPrefix(address, ":") {
+			address = "0.0.0.0" + address
+		}
+		if _, err := ParseAddress(address); address != "" && err != nil {
+			return fmt.Errorf("%s is %q; expected HOST:PORT or :PORT", column, row[column])
+		}
+	}
+	return nil
 }
 
 // ListTargetEntries returns the servers that targets name in the signed configuration at path.
@@ -102,8 +125,8 @@ func ParseAddress(address string) (string, error) {
 	host, portText, splitErr := net.SplitHostPort(strings.ToLower(address))
 	port, portErr := strconv.ParseUint(portText, 10, 16)
 	_, ipErr := netip.ParseAddr(host)
-	if splitErr != nil || portErr != nil || port == 0 || ipErr != nil && !hostNamePattern.MatchString(host) {
-		return "", errcode.New(errcode.Invalid, "address %q is not HOST:PORT with a port from 1 to 65535", address)
+	if splitErr != nil || portErr != nil || port == 0 || ipErr != nil && (!hostNamePattern.MatchString(host) || numericPattern.MatchString(host)) {
+		return "", errcode.New(errcode.Invalid, "address %q is not HOST:PORT with a valid host name or IP address, and a port from 1 to 65535", address)
 	}
 	return net.JoinHostPort(host, strconv.FormatUint(port, 10)), nil
 }

@@ -88,3 +88,16 @@ func TestReadClientInventory(t *testing.T) {
 		require.ErrorContains(t, err, "line 2", row)
 	}
 }
+
+func TestOptionalAddressesAreValidated(t *testing.T) {
+	const header = "address,zone,group,slot,"
+	require.Equal(t, ":9100", readServers(t, header+"Metrics-Address\ra.example:1,0,0,0,:9100\r")[0].MetricsAddress)
+	for inventory, message := range map[string]string{
+		"metrics_address\n127.0.0.300:1,0,0,0,\n":   "valid host name or IP address",
+		"metrics_address\na.example:1,0,0,0,9100\n": "expected HOST:PORT or :PORT",
+		"metric_address\na.example:1,0,0,0,:9100\n": `"metric_address" is unknown`,
+	} {
+		_, err := provision.ReadServerInventory(writeFile(t, header+inventory))
+		require.ErrorContains(t, err, message)
+	}
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/textfile"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -112,8 +113,8 @@ func (i *Issuer) loadFiles() (err error) {
 // loadAuthority makes the CA with the given DER certificate the signer.
 func (i *Issuer) loadAuthority(certificate []byte) (err error) {
 	certificateName, keyName := getAuthorityFileNames(certificate)
-	certificatePEM, certificateErr := os.ReadFile(filepath.Join(i.directory, certificateName))
-	keyPEM, keyErr := os.ReadFile(filepath.Join(i.directory, keyName))
+	certificatePEM, certificateErr := textfile.Read(filepath.Join(i.directory, certificateName), textfile.MaxSize)
+	keyPEM, keyErr := textfile.Read(filepath.Join(i.directory, keyName), textfile.MaxSize)
 	if err := errors.Join(certificateErr, keyErr); err != nil {
 		return err
 	}

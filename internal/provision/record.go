@@ -12,6 +12,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/textfile"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -104,7 +105,7 @@ func (i *Issuer) listNames() ([]string, error) {
 }
 
 func (i *Issuer) readRecord(path string) (Record, error) {
-	certificatePEM, err := os.ReadFile(path)
+	certificatePEM, err := textfile.Read(path, textfile.MaxSize)
 	if err != nil {
 		return Record{}, err
 	}

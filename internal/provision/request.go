@@ -4,12 +4,12 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/textfile"
 )
 
 const requestExtension = ".csr"
@@ -23,7 +23,7 @@ func CreateRequest(directory, name string) ([]byte, error) {
 	}
 	files := map[string][]byte{}
 	var key ed25519.PrivateKey
-	keyPEM, err := os.ReadFile(filepath.Join(directory, config.KeyFileName))
+	keyPEM, err := textfile.Read(filepath.Join(directory, config.KeyFileName), textfile.MaxSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		key, files[config.KeyFileName], err = identity.GenerateKey()
 	} else if err == nil {
@@ -42,7 +42,7 @@ func CreateRequest(directory, name string) ([]byte, error) {
 // request contributes nothing else: the CA decides the share index and the grants.
 func readSigningRequest(directory, name string) (ed25519.PublicKey, error) {
 	path := filepath.Join(directory, name+requestExtension)
-	requestPEM, err := os.ReadFile(path)
+	requestPEM, err := textfile.Read(path, textfile.MaxSize)
 	if err != nil {
 		return nil, errcode.New(errcode.Config, "no signing request for %s; run 'coset cluster request %s' on its machine: %w", name, name, err)
 	}

@@ -1,18 +1,16 @@
 package provision
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/textfile"
 )
 
 // Limits of an inventory file.
@@ -27,13 +25,11 @@ type tableRow map[string]string
 // readTable calls visit for each non-blank row of a CSV file whose first
 // non-blank row names the columns. Other columns than requiredColumns are allowed.
 func readTable(path string, requiredColumns []string, visit func(tableRow) error) error {
-	file, err := os.Open(path)
+	text, err := textfile.Read(path, MaxInventorySize)
 	if err != nil {
 		return errcode.New(errcode.Config, "read the inventory: %w", err)
 	}
-	defer file.Close()
-	limited := &io.LimitedReader{R: file, N: MaxInventorySize + 1}
-	reader := csv.NewReader(transform.NewReader(limited, unicode.BOMOverride(transform.Nop)))
+	reader := csv.NewReader(bytes.NewReader(text))
 	reader.FieldsPerRecord = -1
 	reader.TrimLeadingSpace = true
 
@@ -41,8 +37,8 @@ func readTable(path string, requiredColumns []string, visit func(tableRow) error
 	for rowCount := 0; ; {
 		record, err := reader.Read()
 		switch {
-		case limited.N == 0 || rowCount > MaxInventoryRowCount:
-			return errcode.New(errcode.Config, "inventory %s exceeds the limit of %d bytes or %d rows", path, MaxInventorySize, MaxInventoryRowCount)
+		case rowCount > MaxInventoryRowCount:
+			return errcode.New(errcode.Config, "inventory %s exceeds the limit of %d rows", path, MaxInventoryRowCount)
 		case errors.Is(err, io.EOF) && rowCount == 0:
 			return errcode.New(errcode.Config, "inventory %s has no rows; expected the header %s and one row per entry", path, strings.Join(requiredColumns, ","))
 		case errors.Is(err, io.EOF):
@@ -67,12 +63,12 @@ func readTable(path string, requiredColumns []string, visit func(tableRow) error
 func parseHeader(record, requiredColumns []string) ([]string, error) {
 	columns := make([]string, len(record))
 	for index, field := range record {
-		columns[index] = strings.Join(strings.Fields(strings.ToLower(field)), "_")
+		columns[index] = strings.Join(strings.Fields(strings.ReplaceAll(strings.ToLower(field), "-", " ")), "_")
 	}
 	for _, name := range requiredColumns {
 		index := slices.Index(columns, name)
 		if index < 0 {
-			return nil, fmt.Errorf("the header has no column %q; the first row must name the columns (%s), separated by commas, and rows must end in LF or CRLF",
+			return nil, fmt.Errorf("the header has no column %q; the first row must name the columns (%s), separated by commas",
 				name, strings.Join(requiredColumns, ","))
 		}
 		if slices.Contains(columns[index+1:], name) {

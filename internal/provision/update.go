@@ -4,11 +4,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/textfile"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -38,7 +38,7 @@ func (i *Issuer) AdoptConfig(current *topology.Config) error {
 
 // AdoptCertificate records the certificate at path, if a trusted CA issued it and it is its subject's newest.
 func (i *Issuer) AdoptCertificate(path string) error {
-	certificatePEM, err := os.ReadFile(path)
+	certificatePEM, err := textfile.Read(path, textfile.MaxSize)
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func (b *testbed) captureProcessOutput() (stop func()) {
 // runGateway sends S3 requests that succeed and fail, with digests of contents in every header that takes one.
 func (b *testbed) runGateway(client *coset.Client, contents []byte) {
 	defer b.captureProcessOutput()()
-	endpoint := gatewaytest.Start(b.T, client, gateway.Options{Logger: b.newLogger(), MinPartSize: 1, MD5SizeLimit: int64(len(contents))})
+	endpoint := gatewaytest.Start(b.T, client, gateway.Options{Logger: b.newLogger(), AccessLog: b.newLogger(), MinPartSize: 1, MD5SizeLimit: int64(len(contents))})
 	sendRequest := func(status int, method, target string, body []byte, headers ...string) gatewaytest.Response {
 		response, err := endpoint.Call(b.Context(), method, "/"+testcluster.Bucket+"/"+target, body, headers...)
 		require.NoError(b, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -89,12 +91,20 @@ func (b *testbed) compareFiles(workload func(client *coset.Client, contents []by
 	for file, values := range opaqueValues {
 		result.suspects = slices.AppendSeq(result.suspects, maps.Keys(d.suspects[file]))
 		for value, location := range values {
-			if _, isNonce := nonces.Load(value); !isNonce && opaqueValues[1-file][value] == "" {
+			if _, isNonce := nonces.Load(removeUploadTime(value)); !isNonce && opaqueValues[1-file][value] == "" {
 				result.unexplained = append(result.unexplained, fmt.Sprintf("%q in %s", value, location))
 			}
 		}
 	}
 	return result
+}
+
+// removeUploadTime returns the random part of an upload ID, which follows 7 bytes with the time. It returns other values unchanged.
+func removeUploadTime(value string) string {
+	if len(value) == 16 && time.Since(time.UnixMicro(int64(binary.BigEndian.Uint64([]byte(value))>>8))).Abs() < time.Hour {
+		return value[7:]
+	}
+	return value
 }
 
 func computeHash(parts ...[]byte) string {

@@ -15,7 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
-	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/textfile"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -121,7 +121,7 @@ func (o operator) drainGroup() {
 func (o operator) renewCertificates() {
 	before := o.inspectServers()
 	o.requireSuccess("cluster renew --dir DIR --all")
-	time.Sleep(identity.ReloadInterval)
+	time.Sleep(textfile.ReloadInterval)
 	for server, after := range o.inspectServers() {
 		require.Greater(o, after.Certificate.Serial, before[server].Certificate.Serial, server)
 		require.Equal(o, before[server].BootID, after.BootID, server)

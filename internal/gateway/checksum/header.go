@@ -13,6 +13,16 @@ import (
 // optionHeaderSuffixes are the x-amz-checksum-* headers that carry no checksum.
 var optionHeaderSuffixes = []string{"algorithm", "type", "mode"}
 
+// SDKAlgorithmHeader announces a checksum in a header or in the trailer.
+const SDKAlgorithmHeader = "X-Amz-Sdk-Checksum-Algorithm"
+
+// IsOfEmptyBody reports whether name is that of a checksum header, and text its value for no bytes.
+func IsOfEmptyBody(name, text string) bool {
+	suffix, isChecksum := strings.CutPrefix(strings.ToLower(name), HeaderPrefix)
+	algorithm, err := ParseAlgorithm(suffix)
+	return isChecksum && err == nil && text == encodeDigest(algorithm.newHash().Sum(nil))
+}
+
 // ParseHeaders returns the checksums in the x-amz-checksum-* headers, ordered by algorithm name.
 // A checksum of an unknown algorithm is an error, because it cannot be verified.
 func ParseHeaders(header http.Header) ([]Value, error) {
@@ -77,6 +87,9 @@ func (r *Reader) ExpectHeaders(header, trailer http.Header) (*Algorithm, error) 
 		}
 		r.AddAlgorithm(chosen)
 		r.trailerAlgorithms = append(r.trailerAlgorithms, chosen)
+	}
+	if header.Get(SDKAlgorithmHeader) != "" && chosen == nil {
+		return nil, s3error.InvalidRequest.Errorf("x-amz-sdk-checksum-algorithm is set, but no x-amz-checksum-* or x-amz-trailer header gives the checksum.")
 	}
 	return chosen, nil
 }

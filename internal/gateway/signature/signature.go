@@ -15,9 +15,11 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"github.com/minio/minio-go/v7/pkg/signer"
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
@@ -34,26 +36,27 @@ type Verified struct {
 	secretKey string
 }
 
-// GetAccessKey returns the access key that signed the request.
-func (v *Verified) GetAccessKey() string { return v.accessKey }
-
 // VerifyRequest checks the signature of request, whose parsed query is query, at the time now.
-// It accepts any signing region. Every error is an *s3error.Error.
-func VerifyRequest(request *http.Request, query url.Values, credentials Credentials, now time.Time) (*Verified, error) {
+// findSecretKey returns "" for an unknown access key. It accepts any signing region. Every error is an *s3error.Error.
+func VerifyRequest(request *http.Request, query url.Values, findSecretKey func(accessKey string) string, now time.Time) (*Verified, error) {
 	parsed, err := parseAuthorization(request.Header, query)
 	if err != nil {
 		return nil, err
 	}
-	if parsed.accessKey != credentials.AccessKey {
-		return nil, s3error.InvalidAccessKeyID.Errorf("The access key is not the gateway's access key.")
+	secretKey := findSecretKey(parsed.accessKey)
+	if secretKey == "" {
+		return nil, s3error.InvalidAccessKeyID.Errorf("The access key is not one of the gateway's.")
 	}
 	if err := parsed.checkTime(now); err != nil {
 		return nil, err
 	}
-	verified := &Verified{parsed, credentials.SecretKey}
+	verified := &Verified{parsed, secretKey}
 	// Some clients sign the path as they sent it instead of in its canonical encoding. Both name the same key.
-	if !verified.matchesRequest(request, s3utils.EncodePath(request.URL.Path), query) &&
-		!verified.matchesRequest(request, request.URL.EscapedPath(), query) {
+	isValid := func() bool {
+		return verified.matchesRequest(request, s3utils.EncodePath(request.URL.Path), query) ||
+			verified.matchesRequest(request, request.URL.EscapedPath(), query)
+	}
+	if !isValid() && (!decodeLatin1Headers(request.Header) || !isValid()) {
 		return nil, s3error.SignatureDoesNotMatch.Errorf("The signature does not match. Check the secret key.")
 	}
 	// An unsigned header such as x-amz-copy-source would change what a presigned URL permits.
@@ -68,6 +71,20 @@ func VerifyRequest(request *http.Request, query url.Values, credentials Credenti
 		verified.payloadHash = cmp.Or(request.Header.Get("X-Amz-Content-Sha256"), unsignedPayload)
 	}
 	return verified, nil
+}
+
+// decodeLatin1Headers converts the values that are not UTF-8, and reports whether there were any.
+// Node.js and Python send a header in Latin-1, while their SDKs sign it in UTF-8.
+func decodeLatin1Headers(header http.Header) (isChanged bool) {
+	for _, values := range header {
+		for index, value := range values {
+			if !utf8.ValidString(value) {
+				values[index], _ = charmap.ISO8859_1.NewDecoder().String(value) // Every byte is valid Latin-1.
+				isChanged = true
+			}
+		}
+	}
+	return isChanged
 }
 
 func (v *Verified) matchesRequest(request *http.Request, encodedPath string, query url.Values) bool {

@@ -48,7 +48,9 @@ func newSignedRequest(t testing.TB) *http.Request {
 }
 
 func verifyAt(request *http.Request, now time.Time) (*Verified, error) {
-	return VerifyRequest(request, request.URL.Query(), testCredentials, now)
+	return VerifyRequest(request, request.URL.Query(), func(accessKey string) string {
+		return map[string]string{testCredentials.AccessKey: testCredentials.SecretKey}[accessKey]
+	}, now)
 }
 
 func TestHeaderSignature(t *testing.T) {

@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"errors"
+	"time"
+)
+
+const pastTimeUsage = "an age such as 24h or 30d, a date such as 2027-01-31, or 2027-01-31T14:00:00Z; without a zone, UTC"
+
+// pastTime is a flag value that is an age or a point in time.
+type pastTime time.Time
+
+func (p *pastTime) String() string { return "" }
+func (p *pastTime) Type() string   { return "time" }
+
+func (p *pastTime) Set(text string) error {
+	var age positiveDuration
+	if age.Set(text) == nil {
+		*p = pastTime(time.Now().Add(-time.Duration(age)))
+		return nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04"} {
+		if parsed, err := time.Parse(layout, text); err == nil && parsed.After(time.Unix(0, 0)) && parsed.Year() < 2200 {
+			*p = pastTime(parsed)
+			return nil
+		}
+	}
+	return errors.New("expected " + pastTimeUsage)
+}

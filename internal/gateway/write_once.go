@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"errors"
+	"hash/maphash"
+	"io"
+	"maps"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+// A write-once bucket refuses to overwrite a key. But clients repeat a PUT whose response was lost, and Arrow
+// repeats directory markers. So a write of what the key already holds succeeds, and changes nothing.
+
+// rcloneTimeName is the metadata that rclone rewrites after a file was touched. A write-once object keeps its first value.
+const rcloneTimeName = userMetadataPrefix + "mtime"
+
+var errWriteOnce = s3error.AccessDenied.Errorf("The key exists with other contents or metadata, and the bucket is write-once. Use another key.")
+
+// contentDigest identifies contents within this process. Its seed is secret, so clients cannot construct a collision.
+type contentDigest struct {
+	hash maphash.Hash
+	size int64
+}
+
+func (g *Gateway) newContentDigest() *contentDigest {
+	digest := new(contentDigest)
+	digest.hash.SetSeed(g.digestSeed)
+	return digest
+}
+
+func (d *contentDigest) Write(data []byte) (int, error) {
+	d.size += int64(len(data))
+	return d.hash.Write(data)
+}
+
+// recentWriteKey identifies a write to a write-once bucket, for a key pair that cannot read it back.
+type recentWriteKey struct {
+	accessKey, bucket, key string
+	size                   int64
+	contentHash            uint64
+}
+
+type recentWrite struct {
+	info     coset.ObjectInfo
+	metadata coset.Metadata
+}
+
+func (r *request) getRecentWriteKey(digest *contentDigest) recentWriteKey {
+	return recentWriteKey{r.accessKey, r.bucket, r.key, digest.size, digest.hash.Sum64()}
+}
+
+// findTakenKey reports whether the request's bucket is write-once, and returns the key's version if it is
+// and the key is known to exist. A client without the read grant learns that only from the commit.
+func (g *Gateway) findTakenKey(r *request) (isWriteOnce bool, existing *coset.ObjectInfo, err error) {
+	bucket, err := g.client.StatBucket(r.Context(), r.bucket)
+	if err != nil || !bucket.WriteOnce {
+		return false, nil, err
+	}
+	info, err := g.client.Stat(r.Context(), r.bucket, r.key)
+	if errors.Is(err, coset.ErrNotFound) || errors.Is(err, coset.ErrPermission) {
+		return true, nil, nil
+	}
+	return true, &info, err
+}
+
+// findRepeatedWrite returns the current version of the request's key if it has the contents of digest and metadata, and otherwise errWriteOnce.
+func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata coset.Metadata) (coset.ObjectInfo, error) {
+	var object *coset.Object
+	// Without this check, a key pair could confirm a guess of contents that it may not read.
+	err := coset.ErrPermission
+	if r.pair.isAllowed(readAction, r.bucket, r.key) {
+		object, err = g.client.OpenObject(r.Context(), r.bucket, r.key)
+	}
+	if errors.Is(err, coset.ErrPermission) {
+		if recent, isFound := g.caches.recentWrites.get(r.getRecentWriteKey(digest)); isFound && isSameMetadata(recent.metadata, metadata) {
+			return recent.info, nil
+		}
+		return coset.ObjectInfo{}, errWriteOnce
+	} else if err != nil {
+		return coset.ObjectInfo{}, err
+	}
+	defer object.Close()
+	storedMetadata, err := g.readObjectMetadata(r.Context(), object)
+	if err != nil {
+		return coset.ObjectInfo{}, err
+	}
+	if object.GetInfo().Size != digest.size || !isSameMetadata(storedMetadata, metadata) {
+		return coset.ObjectInfo{}, errWriteOnce
+	}
+	reader, err := object.NewRangeReader(r.Context(), 0, -1)
+	if err != nil {
+		return coset.ObjectInfo{}, err
+	}
+	defer reader.Close()
+	stored := g.newContentDigest()
+	if _, err := io.Copy(stored, reader); err != nil {
+		return coset.ObjectInfo{}, err
+	}
+	if stored.hash.Sum64() != digest.hash.Sum64() {
+		return coset.ObjectInfo{}, errWriteOnce
+	}
+	return object.GetInfo(), nil
+}
+
+// isSameMetadata ignores the digests of the contents, a default content type, and rclone's time.
+func isSameMetadata(stored, written coset.Metadata) bool {
+	normalize := func(metadata coset.Metadata) coset.Metadata {
+		metadata = maps.Clone(metadata)
+		maps.DeleteFunc(metadata, func(name, value string) bool {
+			return isChecksumName(name) || name == rcloneMD5Name || name == rcloneTimeName || name == "content-type" && value == defaultContentType
+		})
+		return metadata
+	}
+	return maps.Equal(normalize(stored), normalize(written))
+}
