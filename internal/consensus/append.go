@@ -18,7 +18,7 @@ func (n *node) runAppender() error {
 		if messages == nil {
 			return nil
 		}
-		n.wakePump.notify() // Proposals wait while the queue is not empty.
+		n.wakeReadyLoop.notify() // Proposals wait while the queue is not empty.
 		for len(messages) > 0 {
 			if messages[0].GetSnapshot() != nil {
 				if err := n.installSnapshot(updateHardState(n.log.hardState, messages[0])); err != nil {

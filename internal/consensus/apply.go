@@ -1,14 +1,17 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 )
 
 // maxRetentionFactor bounds, as a multiple of RetainedEntryCount, the log that is kept for a member after a snapshot.
@@ -31,8 +34,8 @@ func (n *node) runApplier() error {
 }
 
 func (n *node) applyMessages(messages []*raftpb.Message) error {
-	n.applyMutex.Lock()
-	defer n.applyMutex.Unlock()
+	n.applyLock.Lock()
+	defer n.applyLock.Unlock()
 	var applied appliedRecord
 	var restoredIndex uint64
 	if err := n.withLock(func() error { applied, restoredIndex = n.log.applied, n.restoredIndex; return nil }); err != nil {
@@ -44,11 +47,11 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 			entries = append(entries, message.GetEntries()...)
 		}
 	}
-	applied, results, err := n.applyEntries(applied, entries)
+	applied, results, err := n.applyThroughCheckpoints(applied, entries)
 	if err != nil && !errors.Is(err, errSuperseded) {
 		return err
 	}
-	var truncation logPosition
+	var truncation quorum.LogPosition
 	err = n.withLock(func() error {
 		n.log.applied = applied
 		n.conflicts.removeThrough(applied.Position.Index)
@@ -64,11 +67,21 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 	return n.truncateLog(truncation)
 }
 
+// applyThroughCheckpoints applies entries, and ends a batch at each checkpoint in order to hash the state there.
+func (n *node) applyThroughCheckpoints(applied appliedRecord, entries []*raftpb.Entry) (_ appliedRecord, results []proposalResult, err error) {
+	for len(entries) > 0 && err == nil {
+		count := cmp.Or(slices.IndexFunc(entries, isCheckpoint)+1, len(entries))
+		var batchResults []proposalResult
+		if applied, batchResults, err = n.applyEntries(applied, entries[:count]); err == nil && isCheckpoint(entries[count-1]) {
+			err = n.startHashing(applied.Position.Index)
+		}
+		entries, results = entries[count:], append(results, batchResults...)
+	}
+	return applied, results, err
+}
+
 // applyEntries applies entries in one batch. After an error it returns previous.
 func (n *node) applyEntries(previous appliedRecord, entries []*raftpb.Entry) (appliedRecord, []proposalResult, error) {
-	if len(entries) == 0 {
-		return previous, nil, nil
-	}
 	batch := n.database.NewIndexedBatch()
 	applied := previous
 	var results []proposalResult
@@ -80,7 +93,7 @@ func (n *node) applyEntries(previous appliedRecord, entries []*raftpb.Entry) (ap
 		if id, command, ok := decodeProposal(entry); ok {
 			value, err := n.options.StateMachine.Apply(batch, entry.GetIndex(), command)
 			if err != nil {
-				return previous, nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+				return previous, nil, n.classifyApplyError(entry.GetIndex(), fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
 			}
 			results = append(results, proposalResult{id, value})
 		} else if entry.GetType() == raftpb.EntryConfChangeV2 {
@@ -117,10 +130,10 @@ func (n *node) applyMembershipChange(entry *raftpb.Entry, applied *appliedRecord
 
 // planTruncationLocked advances the start of the log once a tenth of the retained length can go, and returns the new
 // start. It returns the zero position if nothing is to be deleted.
-func (n *node) planTruncationLocked() logPosition {
+func (n *node) planTruncationLocked() quorum.LogPosition {
 	retainedCount, appliedIndex := n.options.RetainedEntryCount, n.log.applied.Position.Index
 	if appliedIndex < n.log.truncated.Index+retainedCount+retainedCount/10+1 || n.restoredIndex > appliedIndex {
-		return logPosition{}
+		return quorum.LogPosition{}
 	}
 	index := appliedIndex - retainedCount
 	for member, snapshotIndex := range n.snapshotIndexes {
@@ -133,17 +146,17 @@ func (n *node) planTruncationLocked() logPosition {
 		}
 	}
 	if index <= n.log.truncated.Index+retainedCount/10 {
-		return logPosition{}
+		return quorum.LogPosition{}
 	}
 	term, err := n.log.Term(index)
 	if err != nil {
 		panic(fmt.Sprintf("consensus: term of applied entry %d: %v", index, err))
 	}
-	n.log.truncated = logPosition{term, index}
+	n.log.truncated = quorum.LogPosition{Term: term, Index: index}
 	return n.log.truncated
 }
 
-func (n *node) truncateLog(position logPosition) error {
+func (n *node) truncateLog(position quorum.LogPosition) error {
 	batch := n.database.NewBatch()
 	err := errors.Join(
 		batch.DeleteRange(makeLogKey(0), makeLogKey(position.Index+1), nil),

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -28,7 +29,7 @@ const (
 
 type backupHeader struct {
 	FormatVersion int
-	Position      logPosition
+	Position      quorum.LogPosition
 	// ClusterID and Voters are set in a restore file only.
 	ClusterID uint64
 	Voters    []topology.ServerID

@@ -17,6 +17,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 )
 
 var entryCountFlag = flag.Int("entry-count", 1_000_000, "keys in the state of BenchmarkReplaceMember")
@@ -102,7 +104,7 @@ func BenchmarkReplaceMember(b *testing.B) {
 	c := newCluster(b, b.TempDir())
 	c.options.TickInterval = 0
 	path := filepath.Join(b.TempDir(), "restore")
-	writeLargeRestoreFile(b, path, backupHeader{formatVersion, logPosition{1, 1}, 2, c.options.InitialVoters[:oldVoterCount]})
+	writeLargeRestoreFile(b, path, backupHeader{formatVersion, quorum.LogPosition{Term: 1, Index: 1}, 2, c.options.InitialVoters[:oldVoterCount]})
 	var group sync.WaitGroup
 	for index := range oldVoterCount {
 		require.NoError(b, os.Link(path, filepath.Join(c.servers[index].directory, RestoreFileName)))

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
@@ -33,7 +34,7 @@ const (
 	testDataDirectory = "/data"
 )
 
-// keyValueMachine applies commands of the form key=value.
+// keyValueMachine applies commands of the form key=value. A command without "=" is a key that must exist.
 type keyValueMachine struct{}
 
 // Load reads one key and, like the catalog, does not wrap the error.
@@ -47,7 +48,14 @@ func (keyValueMachine) Load(reader pebble.Reader) error {
 func (keyValueMachine) Publish() {}
 
 func (keyValueMachine) Apply(batch *pebble.Batch, index uint64, command []byte) (any, error) {
-	key, value, _ := bytes.Cut(command, []byte("="))
+	key, value, isAssignment := bytes.Cut(command, []byte("="))
+	if !isAssignment {
+		_, closer, err := batch.Get(key)
+		if err != nil {
+			return nil, err
+		}
+		return index, closer.Close()
+	}
 	return index, batch.Set(key, value, nil)
 }
 
@@ -101,10 +109,15 @@ func listIndexes(first, last int) []int {
 
 // newCluster provisions the servers in memory, or under directory if it is not empty, and starts none.
 func newCluster(test testing.TB, directory string) *testCluster {
-	c := &testCluster{test: test, identities: identitytest.NewCluster(test, identitytest.NewConfig(5)), network: transporttest.NewNetwork(test)}
+	return newClusterOfGroups(test, directory, 5)
+}
+
+// newClusterOfGroups puts the server with index i into group i mod groupCount.
+func newClusterOfGroups(test testing.TB, directory string, groupCount int) *testCluster {
+	c := &testCluster{test: test, identities: identitytest.NewCluster(test, identitytest.NewConfig(groupCount)), network: transporttest.NewNetwork(test)}
 	c.options = Options{StateMachine: keyValueMachine{}, TickInterval: testTickInterval}
 	for index := range voterCount + 4 {
-		server := &testServer{id: topology.ServerID{Group: topology.GroupID(index % 5), Slot: uint8(index / 5)}}
+		server := &testServer{id: topology.ServerID{Group: topology.GroupID(index % groupCount), Slot: uint8(index / groupCount)}}
 		c.servers = append(c.servers, server)
 		if directory == "" {
 			c.wipe(index)
@@ -121,13 +134,24 @@ func newCluster(test testing.TB, directory string) *testCluster {
 	return c
 }
 
-// startCluster starts every server and commits a first command.
 func startCluster(test testing.TB) *testCluster {
 	c := newCluster(test, "")
+	c.startAll()
+	return c
+}
+
+// startAll starts every server and commits a first command.
+func (c *testCluster) startAll() {
 	c.start(listIndexes(0, len(c.servers)-1)...)
 	c.write("first", "1")
 	c.waitUntilHealthy()
-	return c
+}
+
+func (c *testCluster) getGatePhase(index int) gate.Phase {
+	n := c.getHost(index).current.Load()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.gate.GetPhase()
 }
 
 func (c *testCluster) wipe(indexes ...int) {

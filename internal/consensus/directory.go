@@ -58,7 +58,7 @@ func (h *Host) openStoredNode() (*node, error) {
 	}
 	n, err := h.openNode(initialize)
 	if errors.Is(err, errcode.ErrCorrupt) {
-		if err := h.setDatabaseAside(err); err != nil || initialize == nil {
+		if err := h.quarantineDatabase(err); err != nil || initialize == nil {
 			return nil, err
 		}
 		n, err = h.openNode(initialize)
@@ -140,7 +140,7 @@ func (n *node) loadState() (err error) {
 	if n.log, err = openLogStore(n.database); err != nil {
 		return classifyDamage(err)
 	}
-	n.identity, n.gate.membership = n.log.identity, n.log.applied.Membership
+	n.identity, n.knownMembership = n.log.identity, n.log.applied.Membership
 	if !n.hasStateLocked() {
 		return nil
 	}
@@ -163,12 +163,12 @@ func (n *node) bootstrap() error {
 	if err != nil || state.identity.Member != 0 {
 		return classifyDamage(err)
 	}
-	return n.createState(bootstrapClusterID, n.options.InitialVoters, logPosition{Term: 1, Index: 1}, func(*tableBuilder) error { return nil })
+	return n.createState(bootstrapClusterID, n.options.InitialVoters, quorum.LogPosition{Term: 1, Index: 1}, func(*tableBuilder) error { return nil })
 }
 
 // createState starts a Raft cluster whose log is truncated at position, so every later member gets a snapshot.
 // Every voter must do so with equal arguments.
-func (n *node) createState(clusterID uint64, voters []topology.ServerID, position logPosition, fill func(*tableBuilder) error) error {
+func (n *node) createState(clusterID uint64, voters []topology.ServerID, position quorum.LogPosition, fill func(*tableBuilder) error) error {
 	var members []quorum.MemberID
 	for _, voter := range voters {
 		members = append(members, quorum.NewMemberID(voter, clusterID))
@@ -212,7 +212,7 @@ func (h *Host) deleteDatabase() error {
 	return h.options.FS.RemoveAll(h.getPath(removedDirectoryName))
 }
 
-func (h *Host) setDatabaseAside(cause error) error {
+func (h *Host) quarantineDatabase(cause error) error {
 	h.options.Logger.Error("the catalog database is damaged; the server rejoins without it", "error", cause, "moved_to", h.getPath(damagedDirectoryName))
 	return h.moveDatabase(damagedDirectoryName)
 }

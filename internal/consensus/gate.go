@@ -1,96 +1,57 @@
 package consensus
 
 import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// gateState implements the restart gate. A restarted member cannot know whether its disk has been rolled back, so it
-// passes three phases:
-//
-//  1. It ignores Raft until voters that form a quorum with it have told it their terms and log positions.
-//  2. It adopts the highest term, in which it casts no vote, and takes the highest log position as its floor. It
-//     accepts entries, but votes only for candidates at or past the floor, does not campaign and serves no read.
-//  3. Once its own log has reached the floor, the gate is open.
-type gateState struct {
-	floor logPosition
-	// committed is the highest position that another member has reported as applied. The floor never falls below it.
-	committed logPosition
-	isOpen    bool
-	// membership is the newest one that this member has applied or heard of from another member.
-	membership quorum.Membership
-	// inviters are servers that asked this one to join. They are probed in case this member has been removed.
-	inviters []topology.ServerID
-	// acknowledged holds the newest term with a heartbeat and the highest commit index in that term's heartbeats.
-	// A leader sends no commit index above what this member has acknowledged to it.
-	acknowledged logPosition
-	// rolledBackTerm is a term whose leader counts on entries that this member's log has lost, or zero.
-	rolledBackTerm uint64
-}
+// gateWarningFactor is the time, in election timeouts, after which a member logs why its gate is closed.
+const gateWarningFactor = 20
 
-func (n *node) isRolledBackLocked() bool {
-	return n.gate.rolledBackTerm != 0 && n.gate.rolledBackTerm >= n.term
-}
+// gateAnswers holds the latest answer of each member, the prober's own included.
+type gateAnswers map[quorum.MemberID]gate.Answer
 
-func (n *node) checkGateLocked() error {
-	if !n.gate.isOpen || n.isRolledBackLocked() {
-		return errcode.New(errcode.Unavailable, "catalog member on %s is catching up after a restart", n.options.Self)
-	}
-	return nil
-}
+func (a gateAnswers) list() []gate.Answer { return slices.Collect(maps.Values(a)) }
 
-func (n *node) setFloorLocked(last logPosition) {
-	n.gate.floor = selectLater(last, n.gate.committed)
-	n.updateGateLocked()
-}
-
-func (n *node) updateGateLocked() {
-	if !n.gate.isOpen && !n.log.last.isBefore(n.gate.floor) {
-		n.gate.isOpen = true
-		n.logger.Info("catalog restart gate opened", "member", n.identity.Member, "index", n.log.last.Index)
-		n.broadcastChangeLocked()
-	}
-}
-
-func (n *node) learnMembershipLocked(membership quorum.Membership) {
-	if membership.Index <= n.gate.membership.Index {
-		return
-	}
-	n.gate.membership = membership
-	for member := range n.lastContact {
-		if !membership.HasMember(member) {
-			delete(n.lastContact, member)
-		}
-	}
-}
-
-// passGate runs the first phase of the gate. Answers from voters whose gates are open suffice at once. Answers from
-// other restarted voters could come from old disks too, so in a cold start the member waits two election timeouts
-// for the remaining voters: each further answer covers one more rolled-back disk.
+// passGate probes the other members until the phase gate.Probing ends. Each further answer covers one more rolled-back
+// disk, so unless the answers are conclusive, it waits two election timeouts for the remaining voters.
 func (n *node) passGate() error {
-	answers := probeAnswers{}
-	var coldStartTime time.Time
-	isConclusive := func() bool {
-		membership := n.getKnownMembership()
-		return answers.hasQuorum(n.identity, membership, true) || answers.hasAllVoters(n.identity, membership)
-	}
+	answers := gateAnswers{}
+	var coveredTime time.Time
+	warningTime := time.Now().Add(gateWarningFactor * n.getElectionTimeout())
 	for {
-		if err := n.probeMembers(answers, isConclusive); err != nil {
+		if err := n.probeMembers(answers, true); err != nil {
 			return err
 		}
-		if coldStartTime.IsZero() && answers.hasQuorum(n.identity, n.getKnownMembership(), false) {
-			coldStartTime = time.Now().Add(2 * n.getElectionTimeout())
+		var isPassed bool
+		err := n.withLock(func() error {
+			if coveredTime.IsZero() && gate.IncludesEveryCommit(n.knownMembership, answers.list()) {
+				coveredTime = time.Now()
+			}
+			if gate.IsConclusive(n.knownMembership, answers.list()) || !coveredTime.IsZero() && time.Since(coveredTime) > 2*n.getElectionTimeout() {
+				n.observeAnswersLocked(answers)
+			}
+			isPassed = n.gate.GetPhase() != gate.Probing
+			return nil
+		})
+		if isPassed || err != nil {
+			return err
 		}
-		if isConclusive() || time.Now().After(coldStartTime) && answers.hasQuorum(n.identity, n.getKnownMembership(), false) {
-			return n.enterCatchUp(answers.findNewest(n.getKnownMembership()))
+		if time.Now().After(warningTime) {
+			n.logger.Warn("too few catalog voters answer to exclude a rolled-back group; start the others, or run coset admin recover-catalog",
+				"answer_count", len(answers))
+			warningTime = time.Now().Add(10 * gateWarningFactor * n.getElectionTimeout())
 		}
 		if err := wait.Sleep(n.ctx, n.options.TickInterval); err != nil {
 			return err
@@ -98,69 +59,96 @@ func (n *node) passGate() error {
 	}
 }
 
-// enterCatchUp starts the second phase. The member may have voted in term before its disk was rolled back, so it
-// records a vote for itself, which it never uses.
-func (n *node) enterCatchUp(term uint64, floor logPosition) error {
-	state := n.log.hardState
-	if term > state.Term || state.Vote == 0 {
-		state.Term, state.Vote = max(term, state.Term), uint64(n.identity.Member)
-		if err := n.database.Set(hardStateKey, codec.Marshal(state), pebble.Sync); err != nil {
-			return err
-		}
+func (n *node) observeAnswersLocked(answers gateAnswers) {
+	if n.gate.ObserveAnswers(n.knownMembership, answers.list()) {
+		n.leaderContactTime = time.Now()
+		n.adoptTermLocked(n.gate.GetTerm())
+		n.updateGateLocked()
 	}
-	return n.withLock(func() error {
-		n.log.hardState, n.leaderContactTime = state, time.Now()
-		n.setFloorLocked(floor)
-		return n.startRaftLocked()
+}
+
+// adoptTermLocked makes the member a follower in term, unless its own term is at least as high.
+func (n *node) adoptTermLocked(term uint64) {
+	if term > n.raw.BasicStatus().GetTerm() {
+		// RawNode accepts a response without a member only from one of its local threads.
+		_ = n.raw.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+		n.wakeReadyLoop.notify()
+	}
+}
+
+func (n *node) updateGateLocked() {
+	if n.gate.ObserveLog(n.log.last) {
+		n.logger.Info("catalog restart gate opened", "member", n.identity.Member, "index", n.log.last.Index)
+		n.broadcastChangeLocked()
+	}
+}
+
+func (n *node) checkGateLocked() error {
+	switch {
+	case n.gate.GetPhase() != gate.Open || n.isRolledBackLocked():
+		return errcode.New(errcode.Unavailable, "catalog member on %s is catching up after a restart", n.options.Self)
+	case n.digests.isOutvoted:
+		return errcode.New(errcode.Unavailable, "the state of the catalog member on %s differs from the leader's", n.options.Self)
+	}
+	return nil
+}
+
+func (n *node) getGateAnswerLocked() gate.Answer {
+	status := n.raw.BasicStatus()
+	return gate.Answer{
+		Member: n.identity.Member, IsOpen: n.checkGateLocked() == nil, IsLeader: status.RaftState == raft.StateLeader,
+		Term: status.GetTerm(), Last: n.log.last, Applied: n.log.applied.Position,
+	}
+}
+
+// recordRestart ends everything that could still count a message which the restarted member sent before its restart.
+// It then waits until this member has applied the committed membership changes, which the answer must reflect.
+func (n *node) recordRestart(ctx context.Context, restart *restartNotice) error {
+	var requiredIndex uint64
+	err := n.withLock(func() error {
+		if server := restart.Member.GetServer(); n.bootIDs[server] != restart.BootID {
+			n.bootIDs[server], n.voteToken = restart.BootID, rand.Uint64()
+		}
+		requiredIndex = min(n.conflicts.membershipIndex, n.raw.BasicStatus().GetCommit())
+		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return n.waitUntil(ctx, func() (bool, error) { return n.log.applied.Position.Index >= requiredIndex, nil })
 }
 
 // admitMessageLocked applies the gate to a message of another member. It may lower the commit index of a heartbeat.
 func (n *node) admitMessageLocked(message *raftpb.Message) bool {
+	if n.gate.GetPhase() == gate.Probing {
+		return false
+	}
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return n.gate.isOpen || !(logPosition{message.GetLogTerm(), message.GetIndex()}).isBefore(n.gate.floor)
+		last := quorum.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		isCurrent := message.GetType() == raftpb.MsgPreVote || message.GetRejectHint() == n.voteToken
+		// The answer to a pre-vote for a term that has begun brings the sender to the current term.
+		isOutdated := message.GetType() == raftpb.MsgPreVote && message.GetTerm() <= n.term
+		return isOutdated || isCurrent && n.gate.AdmitsCandidate(message.GetTerm(), last)
+	case raftpb.MsgPreVoteResp:
+		n.peerVoteTokens[quorum.MemberID(message.GetFrom())] = message.GetRejectHint()
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
-		if message.GetTerm() < n.term {
-			return true // Raft answers with its own term.
-		}
-		n.leaderContactTime = time.Now()
-		if message.GetTerm() > n.gate.rolledBackTerm && n.revealsLostEntriesLocked(message) {
-			n.logger.Warn("the catalog log has lost acknowledged entries; the member must rejoin", "member", n.identity.Member, "last_index", n.log.last.Index)
-			n.gate.rolledBackTerm = message.GetTerm()
-		}
-		if message.GetType() == raftpb.MsgHeartbeat && n.log.last.Term != message.GetTerm() {
-			// Raft commits up to a heartbeat's index without comparing logs. A rolled-back log can hold other entries
-			// there, unless it ends with an entry of this leader. MsgApp carries the commit index too, and compares.
-			message.Commit = nil
-		}
-		return message.GetTerm() > n.gate.rolledBackTerm
+		return n.admitLeaderMessageLocked(message)
 	}
 	return true
 }
 
-// revealsLostEntriesLocked reports whether the leader's message relies on entries that this member acknowledged and
-// no longer has. The library would panic on such a heartbeat, and its leader never lowers a follower's match index.
-func (n *node) revealsLostEntriesLocked(message *raftpb.Message) bool {
-	acknowledged := &n.gate.acknowledged
+// addVoteTokenLocked stores a vote token in the field RejectHint, which Raft does not use in these messages.
+//
+// A member draws a new token whenever it learns of a restart, and votes only for a candidate that knew the token when
+// its candidacy began. So no candidate counts both a vote that a rolled-back member has forgotten, and the vote of a
+// member that answered the gate without knowing the candidate's term. That keeps a term from having two leaders.
+func (n *node) addVoteTokenLocked(message *raftpb.Message) *raftpb.Message {
 	switch message.GetType() {
-	case raftpb.MsgHeartbeat:
-		if position := (logPosition{message.GetTerm(), message.GetCommit()}); acknowledged.isBefore(position) {
-			*acknowledged = position
-		}
-		return message.GetCommit() > n.log.last.Index
-	case raftpb.MsgApp:
-		if message.GetTerm() != acknowledged.Term || message.GetIndex() > acknowledged.Index || message.GetIndex() <= n.restoredIndex {
-			return false
-		}
-		term, err := n.log.Term(message.GetIndex())
-		return err == nil && term != message.GetLogTerm()
+	case raftpb.MsgPreVoteResp:
+		message.RejectHint = new(n.voteToken)
+	case raftpb.MsgVote:
+		message.RejectHint = new(n.peerVoteTokens[quorum.MemberID(message.GetTo())])
 	}
-	return false
-}
-
-func (n *node) getKnownMembership() quorum.Membership {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.gate.membership
+	return message
 }

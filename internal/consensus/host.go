@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // Host runs this server's member of the Raft cluster, if it has one, and lets the leader give it a new one.
@@ -25,8 +25,8 @@ type Host struct {
 	options Options
 	current atomic.Pointer[node]
 
-	// mutex serializes the creation and the retirement of members.
-	mutex sync.Mutex
+	// lifecycleLock serializes the creation and the retirement of members.
+	lifecycleLock wait.Mutex
 	// terminalError is set once the Host is closed or its disk has failed.
 	terminalError error
 }
@@ -41,17 +41,18 @@ func Open(options Options) (*Host, error) {
 	options.TickInterval = cmp.Or(options.TickInterval, 50*time.Millisecond)
 	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, 100_000)
 	h := &Host{options: options}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.lifecycleLock.Lock()
+	defer h.lifecycleLock.Unlock()
 	n, err := h.openStoredNode()
+	if err == nil && n != nil {
+		err = h.startNodeLocked(n)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the catalog in %s: %w", options.DataDirectory, err)
 	}
-	if n != nil {
-		h.startNodeLocked(n, true)
-	}
 	options.Server.HandleInline(methodRaft, h.handleRaftMessage)
 	probeEndpoint.Handle(options.Server, h.handleProbe)
+	pollEndpoint.Handle(options.Server, h.handlePoll)
 	joinEndpoint.Handle(options.Server, h.handleJoin)
 	snapshotEndpoint.Handle(options.Server, h.handleSnapshot)
 	return h, nil
@@ -59,8 +60,8 @@ func Open(options Options) (*Host, error) {
 
 // Close stops the member and closes its database.
 func (h *Host) Close() error {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.lifecycleLock.Lock()
+	defer h.lifecycleLock.Unlock()
 	if h.terminalError != nil {
 		return nil
 	}
@@ -78,20 +79,19 @@ func (h *Host) getNode() (*node, error) {
 	return nil, errcode.New(errcode.NotLeader, "%s is not a catalog member", h.options.Self)
 }
 
-func (h *Host) startNodeLocked(n *node, needsGate bool) {
+func (h *Host) startNodeLocked(n *node) error {
+	if err := n.withLock(n.startRaftLocked); err != nil {
+		return errors.Join(err, n.close(err))
+	}
 	h.current.Store(n)
-	_ = n.withLock(func() error {
-		n.spawnLocked(func() error { return n.runMonitor(needsGate) })
-		n.spawnLocked(n.runScrubber)
-		return nil
-	})
 	context.AfterFunc(n.ctx, func() {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
+		h.lifecycleLock.Lock()
+		defer h.lifecycleLock.Unlock()
 		if h.current.Load() == n && h.terminalError == nil {
 			_ = h.retireNodeLocked(n, nil) // OnFailure reports the error.
 		}
 	})
+	return nil
 }
 
 // retireNodeLocked stops n, with cause unless it has stopped already. The state of a removed member is deleted and a
@@ -106,7 +106,7 @@ func (h *Host) retireNodeLocked(n *node, cause error) error {
 		h.options.Logger.Info("catalog member removed; deleting its state", "member", n.identity.Member)
 		err = h.deleteDatabase()
 	case isCorruption(err):
-		err = h.setDatabaseAside(err)
+		err = h.quarantineDatabase(err)
 	}
 	if err == nil {
 		h.current.Store(nil)
@@ -169,8 +169,8 @@ func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinR
 	if len(members) > maxMemberCount || !slices.Contains(quorum.ListServers(request.Membership.Voters), peer.Server) {
 		return nil, errcode.New(errcode.Invalid, "%s is not a voter of the catalog membership that it sent", peer.Server)
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.lifecycleLock.Lock()
+	defer h.lifecycleLock.Unlock()
 	if h.terminalError != nil {
 		return nil, errcode.New(errcode.Unavailable, "%s cannot join the catalog: %v", h.options.Self, h.terminalError)
 	}
@@ -191,21 +191,21 @@ func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinR
 	}
 	// The identity becomes durable with the first snapshot. Before that, a restart leaves an empty server.
 	n.identity = identityRecord{formatVersion, request.ClusterID, quorum.NewMemberID(h.options.Self, rand.Uint64())}
-	n.gate = gateState{membership: request.Membership, floor: logPosition{Term: 1, Index: 1}}
-	if err := n.withLock(n.startRaftLocked); err != nil {
-		return nil, errors.Join(err, n.close(err))
+	n.knownMembership = request.Membership
+	n.gate.RequirePosition(quorum.LogPosition{Term: 1, Index: 1})
+	if err := h.startNodeLocked(n); err != nil {
+		return nil, err
 	}
-	h.startNodeLocked(n, false)
 	return &joinResponse{n.identity.Member}, nil
 }
 
 // yieldToInvitationLocked returns nil if the member may be discarded in favor of a new one.
 func (n *node) yieldToInvitationLocked(peer *identity.Peer, request *joinRequest) error {
-	isMember := slices.Contains(quorum.ListServers(n.gate.membership.ListMembers()), peer.Server)
+	isMember := slices.Contains(quorum.ListServers(n.knownMembership.ListMembers()), peer.Server)
 	if !n.hasStateLocked() && n.restoredIndex == 0 || n.isRolledBackLocked() && isMember && request.ClusterID == n.identity.ClusterID {
 		return nil
 	}
-	n.gate.inviters = quorum.ListServers(request.Membership.Voters)
+	n.inviters = quorum.ListServers(request.Membership.Voters)
 	n.wakeMonitor.notify()
 	return errcode.New(errcode.Unavailable, "%s still holds the state of catalog member %s", n.options.Self, n.identity.Member)
 }

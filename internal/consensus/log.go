@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 )
 
 // The tail cache serves the applier and the followers that keep up.
@@ -23,7 +25,7 @@ type logStore struct {
 	storedState
 	database *pebble.DB
 	// last is the position of the last durable entry, or truncated if the log is empty.
-	last logPosition
+	last quorum.LogPosition
 	// tail holds the entries that end at last.
 	tail      []*raftpb.Entry
 	tailBytes int

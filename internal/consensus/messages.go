@@ -22,6 +22,7 @@ const methodRaft transport.Method = 0x300
 var (
 	probeEndpoint    = transport.Endpoint[probeRequest, probeResponse]{Method: 0x301, Priority: transport.Interactive}
 	joinEndpoint     = transport.Endpoint[joinRequest, joinResponse]{Method: 0x302, Priority: transport.Interactive}
+	pollEndpoint     = transport.Endpoint[struct{}, peerReport]{Method: 0x304, Priority: transport.Interactive}
 	snapshotEndpoint = transport.Endpoint[snapshotRequest, struct{}]{Method: 0x303, Priority: transport.Bulk}
 )
 
@@ -87,7 +88,7 @@ func (h *Host) handleRaftMessage(_ context.Context, request *transport.Request) 
 	return transport.Response{}, n.withLock(func() error {
 		if n.checkSenderLocked(request.Peer, clusterID, message) == nil && n.admitMessageLocked(message) && !n.repeatsProbeLocked(message) {
 			_ = n.raw.Step(message) // Fails only for a response of a member that has since been removed.
-			n.wakePump.notify()
+			n.wakeReadyLoop.notify()
 		}
 		return nil
 	})
@@ -115,10 +116,10 @@ func (n *node) checkSenderLocked(peer *identity.Peer, clusterID uint64, message 
 	if !peer.IsServer() || peer.Server != sender.GetServer() {
 		return errcode.New(errcode.Permission, "the certificate of %s does not match catalog member %s", peer.Name, sender)
 	}
-	if clusterID != n.identity.ClusterID || message.GetTo() != uint64(n.identity.Member) || n.raw == nil {
+	if clusterID != n.identity.ClusterID || message.GetTo() != uint64(n.identity.Member) {
 		return errcode.New(errcode.Unavailable, "%s does not run catalog member %s", n.options.Self, quorum.MemberID(message.GetTo()))
 	}
-	if !n.gate.membership.HasMember(sender) {
+	if !n.knownMembership.HasMember(sender) {
 		// If the sender has joined since, runMonitor learns that from the known members.
 		return errcode.New(errcode.Unavailable, "%s does not know catalog member %s", n.options.Self, sender)
 	}

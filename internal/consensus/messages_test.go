@@ -48,11 +48,16 @@ func TestGateFiltersMessages(t *testing.T) {
 	}
 	// The log ends with entry 10 of term 3, and the leader of term 5 has overwritten that entry.
 	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem()}, "")
-	n.log = &logStore{last: logPosition{3, 10}}
-	n.term, n.gate.floor = 5, logPosition{4, 12}
-	require.False(t, n.admitMessageLocked(newMessage(raftpb.MsgVote, 4, 11, 0)))
-	require.False(t, n.admitMessageLocked(newMessage(raftpb.MsgPreVote, 3, 99, 0)))
-	require.True(t, n.admitMessageLocked(newMessage(raftpb.MsgVote, 4, 12, 0)))
+	n.log = &logStore{last: quorum.LogPosition{Term: 3, Index: 10}}
+	n.term = 5
+	require.False(t, n.admitMessageLocked(newMessage(raftpb.MsgHeartbeat, 0, 0, 0)), "the gate is still probing")
+	n.gate.RequirePosition(quorum.LogPosition{Term: 4, Index: 12})
+	vote := newMessage(raftpb.MsgVote, 4, 12, 0)
+	require.False(t, n.admitMessageLocked(vote), "the candidate lacks the vote token")
+	vote.RejectHint = new(n.voteToken)
+	require.True(t, n.admitMessageLocked(vote))
+	vote.Index = new(uint64(11))
+	require.False(t, n.admitMessageLocked(vote))
 
 	heartbeat := newMessage(raftpb.MsgHeartbeat, 0, 0, 10)
 	require.True(t, n.admitMessageLocked(heartbeat))

@@ -13,20 +13,23 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
 // electionTickCount is the shortest election timeout, in ticks. The other timeouts of the package are multiples of it.
 const electionTickCount = 10
 
-// node is one incarnation of a member. Four goroutines share its RawNode under mutex:
+// node is one incarnation of a member. These goroutines share its RawNode under mutex:
 //
-//	runPump      ticks, batches proposals and reads, and distributes Raft's output
-//	runAppender  writes the log, with one fsync for everything that queued up during the previous one
-//	runApplier   applies committed entries
-//	runMonitor   passes the restart gate, detects removal, and makes wiped members rejoin
+//	runReadyLoop  ticks, batches proposals and reads, and distributes Raft's output
+//	runAppender   writes the log, with one fsync for everything that queued up during the previous one
+//	runApplier    applies committed entries
+//	runMonitor    passes the restart gate, detects removal, and makes wiped members rejoin
+//	runPeerPolls  compares this member with the other voters
 //
 // No goroutine waits for the disk or the network while it holds mutex, except to read old log entries.
 type node struct {
@@ -50,21 +53,33 @@ type node struct {
 	halted   chan struct{}
 	haltOnce sync.Once
 
-	wakePump, wakeAppender, wakeApplier, wakeMonitor signal
+	wakeReadyLoop, wakeAppender, wakeApplier, wakeMonitor signal
 
-	// applyMutex serializes changes of the state machine. It is taken before mutex.
-	applyMutex sync.Mutex
-	// transferMutex guards transfer. It is taken before applyMutex.
-	transferMutex sync.Mutex
-	transfer      *incomingSnapshot
-	// replacementSlot holds a value while this leader changes the membership.
-	replacementSlot chan struct{}
+	// applyLock serializes changes of the state machine. It is taken before mutex.
+	applyLock wait.Mutex
+	// transferLock guards transfer. It is taken before applyLock.
+	transferLock wait.Mutex
+	transfer     *incomingSnapshot
+	// membershipLock is held while this leader changes the membership.
+	membershipLock wait.Mutex
+	// bootID tells this run of the member from earlier ones.
+	bootID uint64
 
-	mutex sync.Mutex
-	// raw is nil until the restart gate has learned the newest term.
-	raw  *raft.RawNode
-	log  *logStore
-	gate gateState
+	mutex    sync.Mutex
+	raw      *raft.RawNode
+	log      *logStore
+	gate     gate.Gate
+	rollback rollbackDetector
+	digests  digestState
+	peers    map[quorum.MemberID]*peerState
+	// knownMembership is the newest one that this member has applied or heard of from another member.
+	knownMembership quorum.Membership
+	// inviters are servers that asked this one to join. They are probed in case this member has been removed.
+	inviters []topology.ServerID
+	// bootIDs holds the last restart that each member has announced. See addVoteTokenLocked for the tokens.
+	bootIDs        map[topology.ServerID]uint64
+	voteToken      uint64
+	peerVoteTokens map[quorum.MemberID]uint64
 	// changed is closed and replaced when the applied index, the leader or the gate changes.
 	changed     chan struct{}
 	leader      quorum.MemberID
@@ -103,9 +118,12 @@ var (
 func newNode(options *Options, directory string) *node {
 	n := &node{
 		options: options, logger: options.Logger, directory: directory,
-		wakePump: make(signal, 1), wakeAppender: make(signal, 1), wakeApplier: make(signal, 1), wakeMonitor: make(signal, 1),
-		halted:           make(chan struct{}),
-		replacementSlot:  make(chan struct{}, 1),
+		wakeReadyLoop: make(signal, 1), wakeAppender: make(signal, 1), wakeApplier: make(signal, 1), wakeMonitor: make(signal, 1),
+		halted: make(chan struct{}),
+		bootID: rand.Uint64(), voteToken: rand.Uint64(),
+		bootIDs:          map[topology.ServerID]uint64{},
+		peerVoteTokens:   map[quorum.MemberID]uint64{},
+		peers:            map[quorum.MemberID]*peerState{},
 		changed:          make(chan struct{}),
 		proposals:        proposalTable{nextID: rand.Uint64(), inFlight: map[uint64]*proposal{}},
 		reads:            readTable{nextID: rand.Uint64(), inFlight: map[uint64]*readBatch{}},
@@ -130,10 +148,10 @@ func (n *node) fail(err error) {
 
 func (n *node) getElectionTimeout() time.Duration { return electionTickCount * n.options.TickInterval }
 
-// spawnLocked runs task in the background unless the node has stopped. An error of task stops the node.
-func (n *node) spawnLocked(task func() error) {
+// spawnLocked runs task in the background and reports true, unless the node has stopped. An error of task stops the node.
+func (n *node) spawnLocked(task func() error) bool {
 	if n.ctx.Err() != nil {
-		return
+		return false
 	}
 	n.users.Go(func() {
 		if err := <-startGuarded(task); isDiskError(err) {
@@ -142,6 +160,7 @@ func (n *node) spawnLocked(task func() error) {
 			n.stop(err)
 		}
 	})
+	return true
 }
 
 // useDatabase runs operation unless the node has stopped, and keeps the database open meanwhile.
@@ -210,144 +229,4 @@ func (n *node) waitForChannel(ctx context.Context, channel <-chan struct{}) erro
 func (n *node) broadcastChangeLocked() {
 	close(n.changed)
 	n.changed = make(chan struct{})
-}
-
-// startRaftLocked creates the RawNode from the stored state and starts the goroutines that serve it.
-func (n *node) startRaftLocked() (err error) {
-	n.raw, err = raft.NewRawNode(&raft.Config{
-		ID:                        uint64(n.identity.Member),
-		ElectionTick:              electionTickCount,
-		HeartbeatTick:             1,
-		Storage:                   n.log,
-		Applied:                   n.log.applied.Position.Index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             512 << 10,
-		MaxCommittedSizePerReady:  4 << 20,
-		MaxUncommittedEntriesSize: maxProposalBytes,
-		MaxInflightMsgs:           256,
-		MaxInflightBytes:          4 << 20,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    newRaftLogger(n.logger),
-	})
-	if err != nil {
-		return err
-	}
-	n.term = n.log.hardState.Term
-	n.spawnLocked(n.runPump)
-	n.spawnLocked(n.runAppender)
-	n.spawnLocked(n.runApplier)
-	return nil
-}
-
-func newRaftLogger(logger *slog.Logger) raft.Logger {
-	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
-}
-
-func (n *node) runPump() error {
-	ticker := time.NewTicker(n.options.TickInterval)
-	defer ticker.Stop()
-	for {
-		isTick := false
-		select {
-		case <-n.ctx.Done():
-			return nil
-		case <-ticker.C:
-			isTick = true
-		case <-n.wakePump:
-		}
-		var outgoing []*raftpb.Message
-		err := n.withLock(func() error {
-			if isTick {
-				n.tickLocked()
-				n.retryReadsLocked()
-			}
-			n.flushProposalsLocked()
-			n.flushReadsLocked()
-			outgoing = n.processReadyLocked()
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		n.sendMessages(outgoing)
-	}
-}
-
-// processReadyLocked queues Raft's output for the appender and the applier, and returns the messages for other members.
-func (n *node) processReadyLocked() (outgoing []*raftpb.Message) {
-	if !n.raw.HasReady() {
-		return nil
-	}
-	ready := n.raw.Ready()
-	if ready.SoftState != nil || ready.HardState != nil && ready.GetTerm() != n.term {
-		n.updateLeaderLocked()
-	}
-	if !raft.IsEmptySnap(ready.Snapshot) {
-		n.restoredIndex = ready.Snapshot.GetMetadata().GetIndex()
-	}
-	n.completeReadsLocked(ready.ReadStates)
-	for _, message := range ready.Messages {
-		switch {
-		case message.GetTo() == raft.LocalAppendThread:
-			n.appendQueue = append(n.appendQueue, message)
-			n.wakeAppender.notify()
-		case message.GetTo() == raft.LocalApplyThread:
-			n.applyQueue = append(n.applyQueue, message)
-			n.wakeApplier.notify()
-		case message.GetType() == raftpb.MsgSnap:
-			n.startSnapshotLocked(message)
-		case message.GetType() == raftpb.MsgPreVote && !n.gate.isOpen:
-			// Without pre-votes, a member behind the restart gate never becomes a candidate.
-		default:
-			outgoing = append(outgoing, message)
-		}
-	}
-	return outgoing
-}
-
-func (n *node) updateLeaderLocked() {
-	status := n.raw.BasicStatus()
-	if leader := quorum.MemberID(status.Lead); leader != n.leader && leader != 0 {
-		n.logger.Info("catalog leader changed", "leader", leader, "term", status.GetTerm())
-	}
-	n.leader, n.term = quorum.MemberID(status.Lead), status.GetTerm()
-	n.isLeader = status.RaftState == raft.StateLeader
-	n.leaderChangeTime = time.Now()
-	n.abandonProposalsLocked()
-	clear(n.snapshotIndexes)
-	for id := range n.reads.inFlight {
-		n.requestReadIndexLocked(id)
-	}
-	n.broadcastChangeLocked()
-}
-
-// takeQueue waits for messages in queue, which mutex guards. It returns nil once the node has stopped.
-func (n *node) takeQueue(queue *[]*raftpb.Message, wake signal) (messages []*raftpb.Message) {
-	for len(messages) == 0 {
-		if n.waitForChannel(n.ctx, wake) != nil {
-			return nil
-		}
-		n.mutex.Lock()
-		messages, *queue = *queue, nil
-		n.mutex.Unlock()
-	}
-	return messages
-}
-
-// deliverResponsesLocked steps the local responses of completed storage messages, and returns the others.
-func (n *node) deliverResponsesLocked(messages []*raftpb.Message) (outgoing []*raftpb.Message) {
-	for _, message := range messages {
-		for _, response := range message.GetResponses() {
-			if response.GetTo() == uint64(n.identity.Member) {
-				_ = n.raw.Step(response) // Fails only for a member that has since been removed.
-			} else {
-				outgoing = append(outgoing, response)
-			}
-		}
-	}
-	n.wakePump.notify()
-	return outgoing
 }

@@ -95,7 +95,7 @@ func (h *Host) Propose(ctx context.Context, command []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.wakePump.notify()
+	n.wakeReadyLoop.notify()
 	if err := n.waitForChannel(ctx, pending.done); err != nil {
 		return nil, errcode.New(errcode.OutcomeUnknown, "the outcome of the catalog command is unknown: %w", err)
 	}

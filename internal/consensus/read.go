@@ -87,7 +87,7 @@ func (n *node) waitForReadIndex(ctx context.Context) error {
 		}
 		if n.reads.next == nil {
 			n.reads.next = &readBatch{done: make(chan struct{})}
-			n.wakePump.notify()
+			n.wakeReadyLoop.notify()
 		}
 		batch = n.reads.next
 		return nil
@@ -147,6 +147,6 @@ func (n *node) finishReadLocked(id, index uint64, err error) {
 	batch.index, batch.err = index, err
 	close(batch.done)
 	if n.reads.next != nil {
-		n.wakePump.notify()
+		n.wakeReadyLoop.notify()
 	}
 }

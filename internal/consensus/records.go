@@ -23,7 +23,7 @@ const formatVersion = 1
 //	00 'h'               hardStateRecord
 //	00 'i'               identityRecord; a database without it holds no state
 //	00 'l' index(8, BE)  raftpb.Entry
-//	00 't'               logPosition of the last truncated entry
+//	00 't'               quorum.LogPosition of the last truncated entry
 //	00 'z'               number of applied entries; see checkContinuity
 var (
 	appliedKey    = []byte{0, 'a'}
@@ -50,29 +50,12 @@ type hardStateRecord struct {
 }
 
 type appliedRecord struct {
-	Position   logPosition
+	Position   quorum.LogPosition
 	Membership quorum.Membership
 }
 
-// logPosition identifies a log entry.
-type logPosition struct {
-	Term, Index uint64
-}
-
-func getEntryPosition(entry *raftpb.Entry) logPosition {
-	return logPosition{entry.GetTerm(), entry.GetIndex()}
-}
-
-// isBefore reports whether a log that ends at p is less up to date than one that ends at other (Raft, section 5.4.1).
-func (p logPosition) isBefore(other logPosition) bool {
-	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
-}
-
-func selectLater(a, b logPosition) logPosition {
-	if a.isBefore(b) {
-		return b
-	}
-	return a
+func getEntryPosition(entry *raftpb.Entry) quorum.LogPosition {
+	return quorum.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
 }
 
 // storedState is the set of Raft records of one member.
@@ -80,7 +63,7 @@ type storedState struct {
 	applied   appliedRecord
 	hardState hardStateRecord
 	identity  identityRecord
-	truncated logPosition
+	truncated quorum.LogPosition
 }
 
 type keyedRecord struct {

@@ -30,12 +30,10 @@ func (h *Host) ReplaceMember(ctx context.Context, oldServer, newServer topology.
 	if err != nil {
 		return err
 	}
-	select {
-	case n.replacementSlot <- struct{}{}:
-		defer func() { <-n.replacementSlot }()
-	default:
+	if !n.membershipLock.TryLock() {
 		return errcode.New(errcode.Unavailable, "another change of the catalog membership is in progress")
 	}
+	defer n.membershipLock.Unlock()
 	return n.replaceMember(ctx, oldServer, newServer)
 }
 
@@ -128,7 +126,7 @@ func (n *node) changeMembership(ctx context.Context, isDone func(quorum.Membersh
 	if err != nil {
 		return err
 	}
-	n.wakePump.notify()
+	n.wakeReadyLoop.notify()
 	return n.waitUntil(ctx, func() (bool, error) {
 		if isDone(n.log.applied.Membership) {
 			return true, nil
@@ -177,11 +175,8 @@ func (n *node) repairMembership() {
 			silentServers = append(silentServers, progress.Member.GetServer())
 		}
 	}
-	if len(n.replacementSlot) > 0 {
-		return
-	}
 	var lostServers []topology.ServerID
-	n.probeServers(silentServers, func(server topology.ServerID, answer *probeResponse) bool {
+	n.probeServers(silentServers, new(probeRequest), func(server topology.ServerID, answer *probeResponse) bool {
 		if answer.IsRolledBack || !slices.Contains(status.Membership.Voters, answer.Member) {
 			lostServers = append(lostServers, server)
 		}
@@ -190,12 +185,10 @@ func (n *node) repairMembership() {
 	if len(lostServers) == 0 && len(status.Membership.Learners) == 0 {
 		return
 	}
-	select {
-	case n.replacementSlot <- struct{}{}:
-		defer func() { <-n.replacementSlot }()
-	default:
+	if !n.membershipLock.TryLock() {
 		return
 	}
+	defer n.membershipLock.Unlock()
 	if _, err := n.settleMembership(n.ctx); err != nil {
 		return
 	}

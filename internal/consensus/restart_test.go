@@ -16,19 +16,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-func TestFirstBootNeedsAQuorumOfBootstrapFiles(t *testing.T) {
+func TestFirstBootNeedsSevenBootstrapFiles(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "")
-	c.start(0, 1, 2, 3, 4, 10, 11, 12, 13)
+	c.start(0, 1, 2, 3, 4, 5, 10, 11, 12, 13)
 	c.requireNoService()
 	require.False(t, c.getStatus(0).IsGateOpen)
 	require.Zero(t, c.getStatus(10).Member)
-	c.start(5)
+	c.start(6)
 	c.write("key", "value")
-	c.start(6, 7, 8, 9)
+	c.start(7, 8, 9)
 	c.waitUntilHealthy()
 	c.requireLocalValue(9, "key", "value")
 	hasFile, err := c.getHost(9).hasFile(BootstrapFileName)
@@ -36,17 +37,39 @@ func TestFirstBootNeedsAQuorumOfBootstrapFiles(t *testing.T) {
 	require.False(t, hasFile)
 }
 
-func TestColdStartWithAZonePlusTwoVotersDown(t *testing.T) {
+// With one voter per group, a zone plus 2 servers may be down. Only two of the six voters that start hold the write.
+func TestColdStartWithSixVotersInDifferentGroups(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := newClusterOfGroups(t, "", 10)
+	c.startAll()
 	followers := c.listFollowers()
 	c.crash(followers[:4]...)
 	c.write("key", "on six voters")
 	c.crash(listIndexes(0, voterCount-1)...)
-	// Only two of these six voters hold the write.
 	c.start(followers[:6]...)
 	c.requireValue("key", "on six voters")
 	c.write("key", "later")
+}
+
+// Four voters miss a write, and the two voters of another group lose it. These six must not serve until a seventh starts.
+func TestColdStartWithOneGroupRolledBack(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	lagging, rolledBack, holders := []int{1, 6, 3, 8}, []int{2, 7}, []int{0, 5, 4, 9}
+	oldDisks := []vfs.FS{c.copyDisk(2), c.copyDisk(7)}
+	c.crash(lagging...)
+	c.write("key", "new")
+	termOfWrite := c.getStatus(c.waitForLeader()).Term
+	c.crash(listIndexes(0, voterCount-1)...)
+	c.servers[2].disk, c.servers[7].disk = oldDisks[0], oldDisks[1]
+	c.start(slices.Concat(lagging, rolledBack)...)
+	c.requireNoService()
+	c.start(holders[0])
+	c.requireValue("key", "new")
+	require.Greater(t, c.getStatus(c.waitForLeader()).Term, termOfWrite)
+	c.start(holders[1:]...)
+	c.waitUntilHealthy()
+	c.requireLocalValue(2, "key", "new")
 }
 
 func TestOneOfSixVotersRestarts(t *testing.T) {
@@ -109,35 +132,32 @@ func TestVoterRolledBackUnderOneLeaderRejoins(t *testing.T) {
 	c.requireLocalValue(follower, "key", "new")
 }
 
-// Six voters lack a committed write: four missed it and two were rolled back. They form a quorum, and only the gate
-// keeps them from answering reads and electing one of their own.
+// Six voters lack a committed write: four missed it and two of different groups were rolled back, which exceeds what
+// the answers of six can reveal. The two have heard of the write's application, and so must keep the six from serving.
 func TestGateHoldsBackAQuorumOfOldLogs(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := newClusterOfGroups(t, "", 10)
+	c.startAll()
 	followers := c.listFollowers()
 	rolledBack, holder := followers[4:6], followers[6]
 	oldDisks := []vfs.FS{c.copyDisk(rolledBack[0]), c.copyDisk(rolledBack[1])}
 	c.crash(followers[:4]...)
 	c.write("key", "new")
-	c.waitUntil("the holder has applied the write", func() bool {
-		return c.getStatus(holder).AppliedIndex == c.getStatus(c.waitForLeader()).AppliedIndex
-	})
+	appliedIndex := c.getStatus(c.waitForLeader()).AppliedIndex
+	c.waitUntil("the holder has applied the write", func() bool { return c.getStatus(holder).AppliedIndex >= appliedIndex })
 	c.crash(slices.DeleteFunc(listIndexes(0, voterCount-1), func(index int) bool { return index == holder })...)
-	appliedIndex := c.getStatus(holder).AppliedIndex
 	for position, index := range rolledBack {
 		c.servers[index].disk = oldDisks[position]
 		c.start(index)
 		c.waitUntil("the voter has heard from the holder", func() bool {
-			n := c.getHost(index).current.Load()
-			n.mutex.Lock()
-			defer n.mutex.Unlock()
-			return n.gate.committed.Index >= appliedIndex
+			answers := gateAnswers{}
+			return c.getHost(index).current.Load().probeMembers(answers, false) == nil && answers[c.getStatus(holder).Member].Member != 0
 		})
 	}
 	c.crash(holder)
 	c.start(followers[:4]...)
 	c.requireNoService()
-	c.requireNoService() // Outlasts a renewal of the floor.
+	c.requireNoService() // Outlasts a renewal of the minimum position.
 	c.start(holder)
 	c.requireValue("key", "new")
 }
@@ -157,8 +177,8 @@ func TestVoterRolledBackToItsBootstrapFile(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
-// A floor that came from a voter that died must not block elections permanently.
-func TestFloorOfADeadVoterIsRenewed(t *testing.T) {
+// A minimum position that came from a voter that died must not block elections permanently.
+func TestMinimumPositionOfADeadVoterIsRenewed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	followers, leader := c.listFollowers(), c.waitForLeader()
@@ -167,8 +187,8 @@ func TestFloorOfADeadVoterIsRenewed(t *testing.T) {
 	require.Error(t, err)
 	c.servers[leader].client.Close() // It answers probes, and cannot campaign.
 	c.start(followers...)
-	c.waitUntil("the voters have their floors", func() bool {
-		return !slices.ContainsFunc(followers, func(index int) bool { return c.getStatus(index).Term == 0 })
+	c.waitUntil("the voters have their minimum positions", func() bool {
+		return !slices.ContainsFunc(followers, func(index int) bool { return c.getGatePhase(index) == gate.Probing })
 	})
 	c.crash(leader)
 	c.requireValue("key", "")

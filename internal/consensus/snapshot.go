@@ -64,8 +64,8 @@ func (n *node) startSnapshotLocked(message *raftpb.Message) {
 
 // takeSnapshot returns a view of the database that includes every membership change that Raft has applied.
 func (n *node) takeSnapshot() *pebble.Snapshot {
-	n.applyMutex.Lock()
-	defer n.applyMutex.Unlock()
+	n.applyLock.Lock()
+	defer n.applyLock.Unlock()
 	return n.database.NewSnapshot()
 }
 
@@ -127,8 +127,8 @@ func (h *Host) handleSnapshot(_ context.Context, peer *identity.Peer, request *s
 }
 
 func (n *node) receiveChunk(request *snapshotRequest, message *raftpb.Message) error {
-	n.transferMutex.Lock()
-	defer n.transferMutex.Unlock()
+	n.transferLock.Lock()
+	defer n.transferLock.Unlock()
 	if n.ctx.Err() != nil {
 		return n.getStopError() // The appender may still use the files of the previous transfer.
 	}
@@ -192,8 +192,8 @@ func (n *node) offerSnapshot(transfer *incomingSnapshot, message *raftpb.Message
 
 // installSnapshot runs on the appender.
 func (n *node) installSnapshot(hardState hardStateRecord) error {
-	n.applyMutex.Lock()
-	defer n.applyMutex.Unlock()
+	n.applyLock.Lock()
+	defer n.applyLock.Unlock()
 	var transfer *incomingSnapshot
 	if err := n.withLock(func() error { transfer, n.staged = n.staged, nil; return nil }); err != nil {
 		return err

@@ -62,7 +62,12 @@ func (m Membership) ListMembers() []MemberID {
 
 // HasMember reports whether id is a voter or a learner.
 func (m Membership) HasMember(id MemberID) bool {
-	return slices.Contains(m.Voters, id) || slices.Contains(m.OutgoingVoters, id) || slices.Contains(m.Learners, id)
+	return m.HasVoter(id) || slices.Contains(m.Learners, id)
+}
+
+// HasVoter reports whether id is a voter or an outgoing voter.
+func (m Membership) HasVoter(id MemberID) bool {
+	return slices.Contains(m.Voters, id) || slices.Contains(m.OutgoingVoters, id)
 }
 
 // HasQuorum reports whether members include a majority of the voters and, if joint, of the outgoing voters.
@@ -77,7 +82,7 @@ func hasMajority(voters, members []MemberID) bool {
 			count++
 		}
 	}
-	return count > len(voters)/2
+	return count >= GetSize(len(voters))
 }
 
 // Stamp accompanies one voter's answer to a leaderless read. It states that the voter has passed the restart gate,

@@ -1,0 +1,63 @@
+package gate
+
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// IncludesEveryCommit reports whether one of answers holds each committed entry, even if the restarted voters of any
+// one group have been rolled back. A commit is on a quorum, so the answers that remain must outnumber the other voters.
+func IncludesEveryCommit(membership quorum.Membership, answers []Answer) bool {
+	return holdsForEachVoterSet(membership, answers, func(count answerCount) bool {
+		return count.total == count.voters || count.total-count.maxClosedInGroup > count.voters-quorum.GetSize(count.voters)
+	})
+}
+
+// IsConclusive reports whether further answers would add nothing: every voter has answered, or the answers with open
+// gates include every commit, however many other disks have been rolled back.
+func IsConclusive(membership quorum.Membership, answers []Answer) bool {
+	return holdsForEachVoterSet(membership, answers, func(count answerCount) bool {
+		return count.total == count.voters || count.open > count.voters-quorum.GetSize(count.voters)
+	})
+}
+
+// answerCount counts the answers of one set of voters.
+type answerCount struct {
+	voters, total, open, maxClosedInGroup int
+}
+
+func holdsForEachVoterSet(membership quorum.Membership, answers []Answer, condition func(answerCount) bool) bool {
+	return condition(countAnswers(membership.Voters, answers)) && condition(countAnswers(membership.OutgoingVoters, answers))
+}
+
+func countAnswers(voters []quorum.MemberID, answers []Answer) answerCount {
+	count := answerCount{voters: len(voters)}
+	closedCounts := map[topology.GroupID]int{}
+	for _, voter := range voters {
+		index := slices.IndexFunc(answers, func(answer Answer) bool { return answer.Member == voter })
+		if index < 0 {
+			continue
+		}
+		count.total++
+		if group := voter.GetServer().Group; answers[index].IsOpen {
+			count.open++
+		} else {
+			closedCounts[group]++
+			count.maxClosedInGroup = max(count.maxClosedInGroup, closedCounts[group])
+		}
+	}
+	return count
+}
+
+// findNewest returns the highest term and the highest log position of the voters that answered. Learners do not count,
+// because a log that only a learner holds can win no election.
+func findNewest(membership quorum.Membership, answers []Answer) (term uint64, last quorum.LogPosition) {
+	for _, answer := range answers {
+		if membership.HasVoter(answer.Member) {
+			term, last = max(term, answer.Term), quorum.SelectLater(last, answer.Last)
+		}
+	}
+	return term, last
+}

@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// peerReport is what members tell each other periodically, outside Raft.
+type peerReport struct {
+	ClusterID uint64
+	Member    quorum.MemberID
+	VoteToken uint64
+	Digest    stateDigest
+}
+
+// peerState is this member's view of another voter.
+type peerState struct {
+	report     peerReport
+	isInFlight bool
+}
+
+func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (*peerReport, error) {
+	if err := peer.RequireServer(); err != nil {
+		return nil, err
+	}
+	n, err := h.getNode()
+	if err != nil {
+		return nil, err
+	}
+	report := &peerReport{ClusterID: n.identity.ClusterID, Member: n.identity.Member}
+	return report, n.withLock(func() error {
+		report.VoteToken, report.Digest = n.voteToken, n.digests.own
+		return nil
+	})
+}
+
+// runPeerPolls asks each other voter for its report twice per election timeout. The pauses are random, so that the
+// polls do not fall into step with a periodic stall.
+func (n *node) runPeerPolls() error {
+	for {
+		interval := n.getElectionTimeout() / 2
+		if wait.Sleep(n.ctx, interval/2+rand.N(interval)) != nil {
+			return nil
+		}
+		if err := n.withLock(func() error {
+			n.startPollsLocked()
+			n.proposeCheckpointLocked()
+			return n.compareDigestsLocked()
+		}); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *node) startPollsLocked() {
+	for _, voter := range slices.Concat(n.knownMembership.Voters, n.knownMembership.OutgoingVoters) {
+		if voter == n.identity.Member {
+			continue
+		}
+		if n.peers[voter] == nil {
+			n.peers[voter] = new(peerState)
+		}
+		if peer := n.peers[voter]; !peer.isInFlight {
+			peer.isInFlight = true
+			n.spawnLocked(func() error { return n.pollPeer(voter, peer) })
+		}
+	}
+}
+
+func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
+	ctx, cancel := context.WithTimeout(n.ctx, maxSlowdown*n.getElectionTimeout())
+	defer cancel()
+	report, err := pollEndpoint.Call(ctx, n.options.Client, voter.GetServer(), &struct{}{})
+	if err == nil && (report.ClusterID != n.identity.ClusterID || report.Member != voter) {
+		err = errcode.ErrUnavailable
+	}
+	return n.withLock(func() error {
+		if peer.isInFlight = false; err != nil {
+			*peer = peerState{}
+			return nil
+		}
+		peer.report, n.peerVoteTokens[voter] = *report, report.VoteToken
+		return nil
+	})
+}

@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tinmoor/coset/internal/consensus/gate"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+)
+
+// startRaftLocked creates the RawNode from the stored state and starts the goroutines that serve it.
+func (n *node) startRaftLocked() (err error) {
+	n.raw, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(n.identity.Member),
+		ElectionTick:              electionTickCount,
+		HeartbeatTick:             1,
+		Storage:                   n.log,
+		Applied:                   n.log.applied.Position.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             512 << 10,
+		MaxCommittedSizePerReady:  4 << 20,
+		MaxUncommittedEntriesSize: maxProposalBytes,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          4 << 20,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    newRaftLogger(n.logger),
+	})
+	if err != nil {
+		return err
+	}
+	n.term = n.log.hardState.Term
+	for _, task := range []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runScrubber} {
+		n.spawnLocked(task)
+	}
+	return nil
+}
+
+func newRaftLogger(logger *slog.Logger) raft.Logger {
+	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+}
+
+func (n *node) runReadyLoop() error {
+	ticker := time.NewTicker(n.options.TickInterval)
+	defer ticker.Stop()
+	for {
+		isTick := false
+		select {
+		case <-n.ctx.Done():
+			return nil
+		case <-ticker.C:
+			isTick = true
+		case <-n.wakeReadyLoop:
+		}
+		var outgoing []*raftpb.Message
+		err := n.withLock(func() error {
+			if isTick && n.gate.GetPhase() != gate.Probing {
+				n.tickLocked()
+				n.retryReadsLocked()
+			}
+			n.flushProposalsLocked()
+			n.flushReadsLocked()
+			outgoing = n.processReadyLocked()
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		n.sendMessages(outgoing)
+	}
+}
+
+// processReadyLocked queues Raft's output for the appender and the applier, and returns the messages for other members.
+func (n *node) processReadyLocked() (outgoing []*raftpb.Message) {
+	if !n.raw.HasReady() {
+		return nil
+	}
+	ready := n.raw.Ready()
+	if ready.SoftState != nil || ready.HardState != nil && ready.GetTerm() != n.term {
+		n.updateLeaderLocked()
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		n.restoredIndex = ready.Snapshot.GetMetadata().GetIndex()
+	}
+	n.completeReadsLocked(ready.ReadStates)
+	for _, message := range ready.Messages {
+		switch {
+		case message.GetTo() == raft.LocalAppendThread:
+			n.appendQueue = append(n.appendQueue, message)
+			n.wakeAppender.notify()
+		case message.GetTo() == raft.LocalApplyThread:
+			n.applyQueue = append(n.applyQueue, message)
+			n.wakeApplier.notify()
+		case message.GetType() == raftpb.MsgSnap:
+			n.startSnapshotLocked(message)
+		case message.GetType() == raftpb.MsgPreVote && n.gate.GetPhase() != gate.Open:
+			// Without pre-votes, a member behind the restart gate never becomes a candidate.
+		default:
+			outgoing = append(outgoing, n.addVoteTokenLocked(message))
+		}
+	}
+	return outgoing
+}
+
+func (n *node) updateLeaderLocked() {
+	status := n.raw.BasicStatus()
+	if leader := quorum.MemberID(status.Lead); leader != n.leader && leader != 0 {
+		n.logger.Info("catalog leader changed", "leader", leader, "term", status.GetTerm())
+	}
+	n.leader, n.term = quorum.MemberID(status.Lead), status.GetTerm()
+	n.isLeader = status.RaftState == raft.StateLeader
+	n.leaderChangeTime = time.Now()
+	n.abandonProposalsLocked()
+	clear(n.snapshotIndexes)
+	for id := range n.reads.inFlight {
+		n.requestReadIndexLocked(id)
+	}
+	n.broadcastChangeLocked()
+}
+
+// takeQueue waits for messages in queue, which mutex guards. It returns nil once the node has stopped.
+func (n *node) takeQueue(queue *[]*raftpb.Message, wake signal) (messages []*raftpb.Message) {
+	for len(messages) == 0 {
+		if n.waitForChannel(n.ctx, wake) != nil {
+			return nil
+		}
+		n.mutex.Lock()
+		messages, *queue = *queue, nil
+		n.mutex.Unlock()
+	}
+	return messages
+}
+
+// deliverResponsesLocked steps the local responses of completed storage messages, and returns the others.
+func (n *node) deliverResponsesLocked(messages []*raftpb.Message) (outgoing []*raftpb.Message) {
+	for _, message := range messages {
+		for _, response := range message.GetResponses() {
+			if response.GetTo() == uint64(n.identity.Member) {
+				_ = n.raw.Step(response) // Fails only for a member that has since been removed.
+			} else {
+				outgoing = append(outgoing, n.addVoteTokenLocked(response))
+			}
+		}
+	}
+	n.wakeReadyLoop.notify()
+	return outgoing
+}

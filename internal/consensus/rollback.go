@@ -1,0 +1,57 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+)
+
+// rollbackDetector finds out that a leader counts on entries which this member's log does not hold.
+type rollbackDetector struct {
+	// acknowledged holds the newest term with a heartbeat and the highest commit index in that term's heartbeats.
+	// A leader sends no commit index above what this member has acknowledged to it.
+	acknowledged quorum.LogPosition
+	// term is that of such a leader, or zero.
+	term uint64
+}
+
+func (n *node) isRolledBackLocked() bool { return n.rollback.term != 0 && n.rollback.term >= n.term }
+
+func (n *node) admitLeaderMessageLocked(message *raftpb.Message) bool {
+	if message.GetTerm() < n.term {
+		return true // Raft answers with its own term.
+	}
+	n.leaderContactTime = time.Now()
+	if message.GetTerm() > n.rollback.term && n.revealsLostEntriesLocked(message) {
+		n.logger.Warn("the catalog log lacks acknowledged entries; the member must rejoin", "member", n.identity.Member, "last_index", n.log.last.Index)
+		n.rollback.term = message.GetTerm()
+	}
+	if message.GetType() == raftpb.MsgHeartbeat && n.log.last.Term != message.GetTerm() {
+		// Raft commits up to a heartbeat's index without comparing logs. A rolled-back log can hold other entries
+		// there, unless it ends with an entry of this leader. MsgApp carries the commit index too, and compares.
+		message.Commit = nil
+	}
+	return message.GetTerm() > n.rollback.term
+}
+
+// revealsLostEntriesLocked reports whether the leader's message relies on entries that this member acknowledged and
+// no longer has, or contradicts an entry that it has applied. The library would panic on such a heartbeat, and its
+// leader never lowers a follower's match index.
+func (n *node) revealsLostEntriesLocked(message *raftpb.Message) bool {
+	acknowledged := &n.rollback.acknowledged
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		*acknowledged = quorum.SelectLater(*acknowledged, quorum.LogPosition{Term: message.GetTerm(), Index: message.GetCommit()})
+		return message.GetCommit() > n.log.last.Index
+	case raftpb.MsgApp:
+		isAcknowledged := message.GetTerm() == acknowledged.Term && message.GetIndex() <= acknowledged.Index
+		if !isAcknowledged && message.GetIndex() > n.log.applied.Position.Index || message.GetIndex() <= n.restoredIndex {
+			return false
+		}
+		term, err := n.log.Term(message.GetIndex())
+		return err == nil && term != message.GetLogTerm()
+	}
+	return false
+}
