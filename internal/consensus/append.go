@@ -86,6 +86,9 @@ func (n *node) appendMessages(messages []*raftpb.Message) error {
 	}
 	var outgoing []*raftpb.Message
 	err := n.withLock(func() error {
+		if hardState.Term != n.log.hardState.Term {
+			n.broadcastChangeLocked()
+		}
 		n.log.hardState = hardState
 		for _, message := range messages {
 			n.log.recordAppend(message.GetEntries())

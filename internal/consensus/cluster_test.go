@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -29,7 +30,7 @@ import (
 
 const (
 	voterCount        = 10
-	testTickInterval  = 20 * time.Millisecond
+	testTickInterval  = 50 * time.Millisecond
 	testTimeout       = 60 * time.Second
 	testDataDirectory = "/data"
 )
@@ -87,16 +88,20 @@ type testServer struct {
 	server     *transport.Server
 	client     *transport.Client
 	failsSyncs atomic.Bool
-	failure    atomic.Pointer[error]
+	// logSyncDelay is added to each fsync of the write-ahead log. A change ends the delays in progress.
+	logSyncDelay atomic.Int64
+	failure      atomic.Pointer[error]
 }
 
 // testCluster has voterCount initial voters and 4 spare servers, connected by the real transport.
 type testCluster struct {
 	test       testing.TB
 	identities *identitytest.Cluster
-	network    *transporttest.Network
-	servers    []*testServer
-	options    Options
+	network    testNetwork
+	// memoryNetwork is nil in a benchmark.
+	memoryNetwork *memoryNetwork
+	servers       []*testServer
+	options       Options
 }
 
 func listIndexes(first, last int) []int {
@@ -107,14 +112,20 @@ func listIndexes(first, last int) []int {
 	return indexes
 }
 
-// newCluster provisions the servers in memory, or under directory if it is not empty, and starts none.
+// newCluster provisions the servers in memory, or under directory and on loopback ports if it is not empty, and starts none.
 func newCluster(test testing.TB, directory string) *testCluster {
 	return newClusterOfGroups(test, directory, 5)
 }
 
 // newClusterOfGroups puts the server with index i into group i mod groupCount.
 func newClusterOfGroups(test testing.TB, directory string, groupCount int) *testCluster {
-	c := &testCluster{test: test, identities: identitytest.NewCluster(test, identitytest.NewConfig(groupCount)), network: transporttest.NewNetwork(test)}
+	c := &testCluster{test: test, identities: identitytest.NewCluster(test, identitytest.NewConfig(groupCount))}
+	if directory == "" {
+		c.memoryNetwork = newMemoryNetwork(test)
+		c.network = c.memoryNetwork
+	} else {
+		c.network = transporttest.NewNetwork(test)
+	}
 	c.options = Options{StateMachine: keyValueMachine{}, TickInterval: testTickInterval}
 	for index := range voterCount + 4 {
 		server := &testServer{id: topology.ServerID{Group: topology.GroupID(index % groupCount), Slot: uint8(index / groupCount)}}
@@ -191,6 +202,7 @@ func (c *testCluster) openHost(index int, injector errorfs.Injector) error {
 	options.OnFailure = func(err error) { server.failure.Store(&err) }
 	host, err := Open(options)
 	if err != nil {
+		server.server.Close()
 		return err
 	}
 	rpcServer, listener := server.server, c.network.Listen(server.id)
@@ -203,11 +215,23 @@ func (c *testCluster) start(indexes ...int) {
 	for _, index := range indexes {
 		server := c.servers[index]
 		require.NoError(c.test, c.openHost(index, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if server.failsSyncs.Load() && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+			if operation.Kind != errorfs.OpFileSync && operation.Kind != errorfs.OpFileSyncData {
+				return nil
+			}
+			for start := time.Now(); strings.HasSuffix(operation.Path, ".log") && time.Since(start) < time.Duration(server.logSyncDelay.Load()); {
+				time.Sleep(5 * time.Millisecond)
+			}
+			if server.failsSyncs.Load() {
 				return syscall.EIO
 			}
 			return nil
 		})))
+	}
+}
+
+func (c *testCluster) setSyncDelay(delay time.Duration, indexes ...int) {
+	for _, index := range indexes {
+		c.servers[index].logSyncDelay.Store(int64(delay))
 	}
 }
 
@@ -223,6 +247,7 @@ func (c *testCluster) crash(indexes ...int) {
 	for index, host := range hosts {
 		c.servers[index].server.Close()
 		c.servers[index].disk = c.copyDisk(index)
+		c.servers[index].logSyncDelay.Store(0)
 		_ = host.Close() // Fails after an injected disk error.
 	}
 }
@@ -349,7 +374,7 @@ func (c *testCluster) requireLocalValue(index int, key, expected string) {
 // requireNoService checks for several election timeouts that no server leads or accepts a leaderless read.
 func (c *testCluster) requireNoService() {
 	c.test.Helper()
-	for deadline := time.Now().Add(6 * electionTickCount * testTickInterval); time.Now().Before(deadline); time.Sleep(testTickInterval) {
+	for deadline := time.Now().Add(10 * electionTickCount * testTickInterval); time.Now().Before(deadline); time.Sleep(testTickInterval) {
 		require.Equal(c.test, -1, c.findLeader())
 		_, isAccepted := c.readByQuorum(context.Background(), "first")
 		require.False(c.test, isAccepted)

@@ -13,15 +13,17 @@ import (
 func TestDivergedReplicasAreRebuilt(t *testing.T) {
 	for _, divergedCount := range []int{1, 4, 5} {
 		t.Run(fmt.Sprint(divergedCount, " followers"), func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t)
-			c.requireRebuild(c.listFollowers()[:divergedCount])
+			runInVirtualTime(t, func(t *testing.T) {
+				c := startCluster(t)
+				c.requireRebuild(c.listFollowers()[:divergedCount])
+			})
 		})
 	}
 	t.Run("leader", func(t *testing.T) {
-		t.Parallel()
-		c := startCluster(t)
-		c.requireRebuild([]int{c.waitForLeader()})
+		runInVirtualTime(t, func(t *testing.T) {
+			c := startCluster(t)
+			c.requireRebuild([]int{c.waitForLeader()})
+		})
 	})
 }
 
@@ -46,28 +48,30 @@ func (c *testCluster) requireRebuild(diverged []int) {
 }
 
 func TestReplicaThatAloneFailsToApplyIsRebuilt(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	follower := c.listFollowers()[0]
-	oldMember := c.getStatus(follower).Member
-	require.NoError(t, c.getHost(follower).current.Load().database.Delete([]byte("first"), pebble.Sync))
-	c.runOnLeader("require the key", func(ctx context.Context, host *Host) error {
-		_, err := host.Propose(ctx, []byte("first"))
-		return err
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		follower := c.listFollowers()[0]
+		oldMember := c.getStatus(follower).Member
+		require.NoError(t, c.getHost(follower).current.Load().database.Delete([]byte("first"), pebble.Sync))
+		c.runOnLeader("require the key", func(ctx context.Context, host *Host) error {
+			_, err := host.Propose(ctx, []byte("first"))
+			return err
+		})
+		c.waitUntil("the voter rejoins", func() bool { return c.getStatus(follower).IsGateOpen && c.getStatus(follower).Member != oldMember })
+		c.requireLocalValue(follower, "first", "1")
+		require.Nil(t, c.servers[follower].failure.Load())
 	})
-	c.waitUntil("the voter rejoins", func() bool { return c.getStatus(follower).IsGateOpen && c.getStatus(follower).Member != oldMember })
-	c.requireLocalValue(follower, "first", "1")
-	require.Nil(t, c.servers[follower].failure.Load())
 }
 
 func TestCommandThatFailsEverywhereDiscardsNoState(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	leader := c.waitForLeader()
-	_, err := c.getHost(leader).Propose(context.Background(), []byte("absent"))
-	require.Error(t, err)
-	c.waitUntil("the failure is reported", func() bool { return c.servers[leader].failure.Load() != nil })
-	hasDatabase, err := c.getHost(leader).hasFile(DatabaseDirectoryName)
-	require.NoError(t, err)
-	require.True(t, hasDatabase)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		leader := c.waitForLeader()
+		_, err := c.getHost(leader).Propose(context.Background(), []byte("absent"))
+		require.Error(t, err)
+		c.waitUntil("the failure is reported", func() bool { return c.servers[leader].failure.Load() != nil })
+		hasDatabase, err := c.getHost(leader).hasFile(DatabaseDirectoryName)
+		require.NoError(t, err)
+		require.True(t, hasDatabase)
+	})
 }

@@ -64,6 +64,8 @@ func (n *node) observeAnswersLocked(answers gateAnswers) {
 		n.leaderContactTime = time.Now()
 		n.adoptTermLocked(n.gate.GetTerm())
 		n.updateGateLocked()
+	} else if n.gate.GetPhase() != gate.Open {
+		n.adoptTermLocked(n.gate.GetFenceTerm())
 	}
 }
 
@@ -95,27 +97,47 @@ func (n *node) checkGateLocked() error {
 
 func (n *node) getGateAnswerLocked() gate.Answer {
 	status := n.raw.BasicStatus()
-	return gate.Answer{
+	answer := gate.Answer{
 		Member: n.identity.Member, IsOpen: n.checkGateLocked() == nil, IsLeader: status.RaftState == raft.StateLeader,
 		Term: status.GetTerm(), Last: n.log.last, Applied: n.log.applied.Position,
 	}
+	if answer.IsLeader {
+		// Followers acknowledge entries that are not durable on the leader yet.
+		answer.Last = quorum.SelectLater(answer.Last, n.lastQueued)
+	}
+	return answer
 }
 
 // recordRestart ends everything that could still count a message which the restarted member sent before its restart.
-// It then waits until this member has applied the committed membership changes, which the answer must reflect.
+// It then waits until the fence term is durable and the committed membership changes are applied.
 func (n *node) recordRestart(ctx context.Context, restart *restartNotice) error {
 	var requiredIndex uint64
 	err := n.withLock(func() error {
 		if server := restart.Member.GetServer(); n.bootIDs[server] != restart.BootID {
 			n.bootIDs[server], n.voteToken = restart.BootID, rand.Uint64()
 		}
+		if n.countsLostAcknowledgementLocked(restart) {
+			n.adoptTermLocked(n.raw.BasicStatus().GetTerm() + 1)
+		}
+		n.adoptTermLocked(restart.FenceTerm)
 		requiredIndex = min(n.conflicts.membershipIndex, n.raw.BasicStatus().GetCommit())
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return n.waitUntil(ctx, func() (bool, error) { return n.log.applied.Position.Index >= requiredIndex, nil })
+	return n.waitUntil(ctx, func() (bool, error) {
+		return n.log.applied.Position.Index >= requiredIndex && n.log.hardState.Term >= restart.FenceTerm, nil
+	})
+}
+
+// countsLostAcknowledgementLocked reports whether this member leads, and would count the restarted member for an
+// uncommitted entry that it has lost. Raft never lowers a match index, so the leader must then step down.
+func (n *node) countsLostAcknowledgementLocked(restart *restartNotice) bool {
+	status := n.raw.BasicStatus()
+	progress, _ := n.getProgressLocked(restart.Member)
+	return status.RaftState == raft.StateLeader && progress.Match > status.GetCommit() &&
+		restart.Last.IsBefore(quorum.LogPosition{Term: status.GetTerm(), Index: progress.Match})
 }
 
 // admitMessageLocked applies the gate to a message of another member. It may lower the commit index of a heartbeat.

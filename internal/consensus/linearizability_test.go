@@ -39,7 +39,7 @@ var registerModel = porcupine.Model{
 func (c *testCluster) runRegisterClient(ctx context.Context, clientIndex int, startTime time.Time) (history []porcupine.Operation) {
 	random := rand.New(rand.NewPCG(*seedFlag, uint64(clientIndex)))
 	for sequence := 0; ctx.Err() == nil; sequence++ {
-		time.Sleep(time.Millisecond)
+		time.Sleep(5 * time.Millisecond)
 		kind, index := random.IntN(4), random.IntN(len(c.servers))
 		if kind == 0 {
 			index = max(c.findLeader(), 0)
@@ -75,76 +75,82 @@ func (c *testCluster) runRegisterClient(ctx context.Context, clientIndex int, st
 }
 
 func TestLinearizabilityUnderFaults(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, "")
-	c.options.RetainedEntryCount = 50
-	all := listIndexes(0, len(c.servers)-1)
-	c.start(all...)
-	ctx, cancel := context.WithCancel(context.Background())
-	var group sync.WaitGroup
-	defer group.Wait()
-	defer cancel()
-	histories, startTime := make([][]porcupine.Operation, 4), time.Now()
-	for clientIndex := range histories {
-		group.Go(func() { histories[clientIndex] = c.runRegisterClient(ctx, clientIndex, startTime) })
-	}
-	random := rand.New(rand.NewPCG(*seedFlag, math.MaxUint64))
-	oldDisks := make([]vfs.FS, len(all))
-	for range *faultCountFlag {
-		c.waitUntilVotersServe()
-		crashedIndexes := random.Perm(len(all))[:4]
-		for _, index := range all {
-			if oldDisks[index] == nil || random.IntN(4) == 0 {
-				oldDisks[index] = c.copyDisk(index)
-			}
+	runInVirtualTime(t, func(t *testing.T) {
+		c := newCluster(t, "")
+		c.options.RetainedEntryCount = 50
+		all := listIndexes(0, len(c.servers)-1)
+		c.start(all...)
+		ctx, cancel := context.WithCancel(context.Background())
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer cancel()
+		histories, startTime := make([][]porcupine.Operation, 4), time.Now()
+		for clientIndex := range histories {
+			group.Go(func() { histories[clientIndex] = c.runRegisterClient(ctx, clientIndex, startTime) })
 		}
-		switch random.IntN(6) {
-		case 0:
-			crashedIndexes = all
-		case 1:
-			crashedIndexes = []int{c.waitForLeader()}
-		case 2:
-			c.crash(crashedIndexes...)
-			c.wipe(crashedIndexes...)
-		case 3:
-			c.crash(crashedIndexes...)
-			for _, index := range crashedIndexes {
-				c.servers[index].disk, oldDisks[index] = oldDisks[index], nil
+		random := rand.New(rand.NewPCG(*seedFlag, math.MaxUint64))
+		oldDisks := make([]vfs.FS, len(all))
+		for range *faultCountFlag {
+			c.waitUntilVotersServe()
+			crashedIndexes := random.Perm(len(all))[:4]
+			for _, index := range all {
+				if oldDisks[index] == nil || random.IntN(4) == 0 {
+					oldDisks[index] = c.copyDisk(index)
+				}
 			}
-		case 4:
-			// The leader crashes at some step of a replacement.
-			leader := c.waitForLeader()
-			host, oldServer, newServer := c.getHost(leader), c.servers[crashedIndexes[0]].id, c.servers[10+random.IntN(4)].id
-			group.Go(func() { _ = host.ReplaceMember(ctx, oldServer, newServer) })
-			time.Sleep(time.Duration(random.IntN(30_000)) * time.Microsecond)
-			crashedIndexes = []int{leader}
+			switch random.IntN(8) {
+			case 0:
+				crashedIndexes = all
+			case 1:
+				crashedIndexes = []int{c.waitForLeader()}
+			case 2:
+				c.crash(crashedIndexes...)
+				c.wipe(crashedIndexes...)
+			case 3:
+				c.crash(crashedIndexes...)
+				for _, index := range crashedIndexes {
+					c.servers[index].disk, oldDisks[index] = oldDisks[index], nil
+				}
+			case 5, 6:
+				// The partition ends while the crashed servers are down, or after their restart.
+				c.partition(random.Perm(voterCount)[:1+random.IntN(5)]...)
+				time.Sleep(time.Duration(random.IntN(40)) * testTickInterval)
+				time.AfterFunc(time.Duration(random.IntN(60))*testTickInterval, c.heal)
+			case 4:
+				// The leader crashes at some step of a replacement.
+				leader := c.waitForLeader()
+				host, oldServer, newServer := c.getHost(leader), c.servers[crashedIndexes[0]].id, c.servers[10+random.IntN(4)].id
+				group.Go(func() { _ = host.ReplaceMember(ctx, oldServer, newServer) })
+				time.Sleep(time.Duration(random.IntN(30_000)) * time.Microsecond)
+				crashedIndexes = []int{leader}
+			}
+			c.crash(crashedIndexes...)
+			time.Sleep(time.Duration(random.IntN(20)) * testTickInterval)
+			c.start(crashedIndexes...)
 		}
-		c.crash(crashedIndexes...)
-		time.Sleep(time.Duration(random.IntN(20)) * testTickInterval)
-		c.start(crashedIndexes...)
-	}
-	cancel()
-	group.Wait()
-	c.waitUntilHealthy()
+		cancel()
+		group.Wait()
+		c.waitUntilHealthy()
 
-	// A write with an unknown outcome that nobody read can be ordered last, so it is left out.
-	readValues := map[any]bool{}
-	var history []porcupine.Operation
-	for _, operations := range histories {
-		for _, operation := range operations {
-			readValues[operation.Output] = true
-		}
-	}
-	for _, operations := range histories {
-		for _, operation := range operations {
-			if operation.Return != math.MaxInt64 || readValues[operation.Input] {
-				history = append(history, operation)
+		// A write with an unknown outcome that nobody read can be ordered last, so it is left out.
+		readValues := map[any]bool{}
+		var history []porcupine.Operation
+		for _, operations := range histories {
+			for _, operation := range operations {
+				readValues[operation.Output] = true
 			}
 		}
-	}
-	t.Logf("checking %d operations", len(history))
-	require.Greater(t, len(readValues), 2)
-	require.True(t, porcupine.CheckOperations(registerModel, history))
+		for _, operations := range histories {
+			for _, operation := range operations {
+				if operation.Return != math.MaxInt64 || readValues[operation.Input] {
+					history = append(history, operation)
+				}
+			}
+		}
+		t.Logf("checking %d operations", len(history))
+		require.Greater(t, len(readValues), 2)
+		require.True(t, porcupine.CheckOperations(registerModel, history))
+	})
 }
 
 // waitUntilVotersServe waits until every voter of a non-joint membership answers linearizable reads.
@@ -163,15 +169,16 @@ func (c *testCluster) waitUntilVotersServe() {
 
 // With exactly six voters alive, an entry that one of them holds unapplied must block the leaderless read of its key.
 func TestLeaderlessReadWaitsForPendingEntries(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	followers, leader := c.listFollowers(), c.getHost(c.waitForLeader())
-	c.crash(followers[:5]...)
-	_, err := leader.Propose(context.Background(), []byte("key=pending"))
-	require.ErrorIs(t, err, errcode.ErrOutcomeUnknown)
-	follower := c.getHost(followers[5])
-	_, err = follower.ReadStamped(context.Background(), []string{"key"}, newValueReader("key", new(string)))
-	require.ErrorIs(t, err, errcode.ErrUnavailable)
-	_, err = follower.ReadStamped(context.Background(), []string{"first"}, newValueReader("first", new(string)))
-	require.NoError(t, err, "other keys need no leader")
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		followers, leader := c.listFollowers(), c.getHost(c.waitForLeader())
+		c.crash(followers[:5]...)
+		_, err := leader.Propose(context.Background(), []byte("key=pending"))
+		require.ErrorIs(t, err, errcode.ErrOutcomeUnknown)
+		follower := c.getHost(followers[5])
+		_, err = follower.ReadStamped(context.Background(), []string{"key"}, newValueReader("key", new(string)))
+		require.ErrorIs(t, err, errcode.ErrUnavailable)
+		_, err = follower.ReadStamped(context.Background(), []string{"first"}, newValueReader("first", new(string)))
+		require.NoError(t, err, "other keys need no leader")
+	})
 }

@@ -26,105 +26,109 @@ func (c *testCluster) replace(oldIndex, newIndex int) {
 }
 
 func TestReplacedVotersDropTheirState(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	largeValue := strings.Repeat("v", chunkSize*2/3)
-	for index := range 3 {
-		c.write(fmt.Sprint("large", index), largeValue)
-	}
-	dead, leader := c.listFollowers()[0], c.waitForLeader()
-	c.crash(dead)
-	c.replace(dead, 10)
-	c.replace(leader, 11)
-	c.start(dead)
-	c.waitUntilHealthy()
-	for _, index := range []int{dead, leader} {
-		c.waitUntil("the database is deleted", func() bool {
-			names, err := c.servers[index].disk.List(testDataDirectory)
-			return err == nil && len(names) == 0
-		})
-	}
-	c.requireLocalValue(11, "large2", largeValue)
-	err := c.getHost(c.waitForLeader()).ReplaceMember(context.Background(), c.servers[10].id, c.servers[11].id)
-	require.ErrorIs(t, err, errcode.ErrPrecondition)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		largeValue := strings.Repeat("v", chunkSize*2/3)
+		for index := range 3 {
+			c.write(fmt.Sprint("large", index), largeValue)
+		}
+		dead, leader := c.listFollowers()[0], c.waitForLeader()
+		c.crash(dead)
+		c.replace(dead, 10)
+		c.replace(leader, 11)
+		c.start(dead)
+		c.waitUntilHealthy()
+		for _, index := range []int{dead, leader} {
+			c.waitUntil("the database is deleted", func() bool {
+				names, err := c.servers[index].disk.List(testDataDirectory)
+				return err == nil && len(names) == 0
+			})
+		}
+		c.requireLocalValue(11, "large2", largeValue)
+		err := c.getHost(c.waitForLeader()).ReplaceMember(context.Background(), c.servers[10].id, c.servers[11].id)
+		require.ErrorIs(t, err, errcode.ErrPrecondition)
+	})
 }
 
 func TestLaggingVoterCatchesUpAfterTruncation(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, "")
-	c.options.RetainedEntryCount = 10
-	c.start(listIndexes(0, len(c.servers)-1)...)
-	c.write("key", "old")
-	c.waitUntilHealthy()
-	followers := c.listFollowers()
-	member := c.getStatus(followers[0]).Member
-	c.crash(followers[0])
-	c.replace(followers[1], 10)
-	for index := range 50 {
-		c.write("key", fmt.Sprint(index))
-	}
-	n := c.getHost(c.waitForLeader()).current.Load()
-	require.NoError(t, n.withLock(func() error {
-		require.LessOrEqual(t, n.log.last.Index-n.log.truncated.Index, uint64(15))
-		return nil
-	}))
-	c.start(followers[0])
-	c.waitUntilHealthy()
-	c.crash(followers[0])
-	c.start(followers[0])
-	require.Equal(t, member, c.getStatus(followers[0]).Member)
-	c.requireLocalValue(followers[0], "key", "49")
+	runInVirtualTime(t, func(t *testing.T) {
+		c := newCluster(t, "")
+		c.options.RetainedEntryCount = 10
+		c.start(listIndexes(0, len(c.servers)-1)...)
+		c.write("key", "old")
+		c.waitUntilHealthy()
+		followers := c.listFollowers()
+		member := c.getStatus(followers[0]).Member
+		c.crash(followers[0])
+		c.replace(followers[1], 10)
+		for index := range 50 {
+			c.write("key", fmt.Sprint(index))
+		}
+		n := c.getHost(c.waitForLeader()).current.Load()
+		require.NoError(t, n.withLock(func() error {
+			require.LessOrEqual(t, n.log.last.Index-n.log.truncated.Index, uint64(15))
+			return nil
+		}))
+		c.start(followers[0])
+		c.waitUntilHealthy()
+		c.crash(followers[0])
+		c.start(followers[0])
+		require.Equal(t, member, c.getStatus(followers[0]).Member)
+		c.requireLocalValue(followers[0], "key", "49")
+	})
 }
 
 func TestInvitationDoesNotEraseAVoter(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	liar := c.servers[10]
-	before := c.getStatus(0)
-	forged := quorum.Membership{Index: 1 << 40, Voters: []quorum.MemberID{quorum.NewMemberID(liar.id, 7)}}
-	_, err := joinEndpoint.Call(context.Background(), liar.client, c.servers[0].id, &joinRequest{before.ClusterID, forged})
-	require.ErrorContains(t, err, "still holds the state")
-	c.write("key", "value")
-	c.waitUntilHealthy()
-	require.Equal(t, before.Member, c.getStatus(0).Member)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		liar := c.servers[10]
+		before := c.getStatus(0)
+		forged := quorum.Membership{Index: 1 << 40, Voters: []quorum.MemberID{quorum.NewMemberID(liar.id, 7)}}
+		_, err := joinEndpoint.Call(context.Background(), liar.client, c.servers[0].id, &joinRequest{before.ClusterID, forged})
+		require.ErrorContains(t, err, "still holds the state")
+		c.write("key", "value")
+		c.waitUntilHealthy()
+		require.Equal(t, before.Member, c.getStatus(0).Member)
+	})
 }
 
 func TestRestoreAfterTheLossOfEveryVoter(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	c.write("key", "in the backup")
-	var backup, restoreFile bytes.Buffer
-	c.runOnLeader("backup", func(ctx context.Context, host *Host) error {
-		backup.Reset()
-		return host.Backup(ctx, &backup)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.write("key", "in the backup")
+		var backup, restoreFile bytes.Buffer
+		c.runOnLeader("backup", func(ctx context.Context, host *Host) error {
+			backup.Reset()
+			return host.Backup(ctx, &backup)
+		})
+		c.write("key", "after the backup")
+		all, newVoters := listIndexes(0, len(c.servers)-1), listIndexes(4, 13)
+		c.crash(all...)
+		var voters []topology.ServerID
+		for _, index := range newVoters {
+			voters = append(voters, c.servers[index].id)
+		}
+		require.NoError(t, WriteRestoreFile(&restoreFile, bytes.NewReader(backup.Bytes()), voters))
+
+		c.writeFile(4, RestoreFileName, restoreFile.Bytes())
+		require.ErrorIs(t, c.openHost(4, errorfs.Any()), errcode.ErrConfig, "an existing database must not be overwritten")
+		c.wipe(newVoters...)
+		c.writeFile(4, RestoreFileName, restoreFile.Bytes()[:restoreFile.Len()-1])
+		require.ErrorIs(t, c.openHost(4, errorfs.Any()), errcode.ErrInvalid)
+		for _, index := range newVoters {
+			c.writeFile(index, RestoreFileName, restoreFile.Bytes())
+		}
+		c.start(all...) // Four voters of the old cluster return too.
+		c.requireValue("key", "in the backup")
+		c.write("key", "restored")
+		require.NotEqual(t, c.getStatus(0).ClusterID, c.getStatus(4).ClusterID)
+		require.False(t, c.getStatus(0).IsGateOpen)
+
+		for offset := range backup.Len() {
+			damaged := slices.Clone(backup.Bytes())
+			damaged[offset] ^= 1
+			_, err := VerifyBackup(bytes.NewReader(damaged))
+			require.ErrorIs(t, err, errcode.ErrInvalid, "bit flip at offset %d", offset)
+		}
 	})
-	c.write("key", "after the backup")
-	all, newVoters := listIndexes(0, len(c.servers)-1), listIndexes(4, 13)
-	c.crash(all...)
-	var voters []topology.ServerID
-	for _, index := range newVoters {
-		voters = append(voters, c.servers[index].id)
-	}
-	require.NoError(t, WriteRestoreFile(&restoreFile, bytes.NewReader(backup.Bytes()), voters))
-
-	c.writeFile(4, RestoreFileName, restoreFile.Bytes())
-	require.ErrorIs(t, c.openHost(4, errorfs.Any()), errcode.ErrConfig, "an existing database must not be overwritten")
-	c.wipe(newVoters...)
-	c.writeFile(4, RestoreFileName, restoreFile.Bytes()[:restoreFile.Len()-1])
-	require.ErrorIs(t, c.openHost(4, errorfs.Any()), errcode.ErrInvalid)
-	for _, index := range newVoters {
-		c.writeFile(index, RestoreFileName, restoreFile.Bytes())
-	}
-	c.start(all...) // Four voters of the old cluster return too.
-	c.requireValue("key", "in the backup")
-	c.write("key", "restored")
-	require.NotEqual(t, c.getStatus(0).ClusterID, c.getStatus(4).ClusterID)
-	require.False(t, c.getStatus(0).IsGateOpen)
-
-	for offset := range backup.Len() {
-		damaged := slices.Clone(backup.Bytes())
-		damaged[offset] ^= 1
-		_, err := VerifyBackup(bytes.NewReader(damaged))
-		require.ErrorIs(t, err, errcode.ErrInvalid, "bit flip at offset %d", offset)
-	}
 }

@@ -18,28 +18,29 @@ import (
 )
 
 func TestMessagesNeedTheCertificateOfAMember(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	const forgedTerm = 1 << 30
-	target, other, outsider := c.getStatus(0), c.getStatus(1).Member, c.servers[10]
-	labClient := c.network.NewClient(transport.ClientOptions{Credentials: c.identities.NewAdministratorCredentials()})
-	sendHeartbeat := func(client *transport.Client, clusterID uint64, sender quorum.MemberID) {
-		message := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(sender)), To: new(uint64(target.Member)), Term: new(uint64(forgedTerm))}
-		_, err := client.Call(context.Background(), c.servers[0].id, transport.Message{Method: methodRaft, Header: encodeMessage(clusterID, message)})
-		require.NoError(t, err)
-	}
-	sendHeartbeat(outsider.client, target.ClusterID, other)
-	sendHeartbeat(outsider.client, target.ClusterID, quorum.NewMemberID(outsider.id, 1))
-	sendHeartbeat(labClient, target.ClusterID, other)
-	sendHeartbeat(c.servers[1].client, target.ClusterID+1, other)
-	c.write("key", "value")
-	c.waitUntilHealthy()
-	require.Less(t, c.getStatus(0).Term, uint64(forgedTerm))
-	_, err := probeEndpoint.Call(context.Background(), labClient, c.servers[0].id, &probeRequest{})
-	require.ErrorIs(t, err, errcode.ErrPermission)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		const forgedTerm = 1 << 30
+		target, other, outsider := c.getStatus(0), c.getStatus(1).Member, c.servers[10]
+		labClient := c.network.NewClient(transport.ClientOptions{Credentials: c.identities.NewAdministratorCredentials()})
+		sendHeartbeat := func(client *transport.Client, clusterID uint64, sender quorum.MemberID) {
+			message := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(sender)), To: new(uint64(target.Member)), Term: new(uint64(forgedTerm))}
+			_, err := client.Call(context.Background(), c.servers[0].id, transport.Message{Method: methodRaft, Header: encodeMessage(clusterID, message)})
+			require.NoError(t, err)
+		}
+		sendHeartbeat(outsider.client, target.ClusterID, other)
+		sendHeartbeat(outsider.client, target.ClusterID, quorum.NewMemberID(outsider.id, 1))
+		sendHeartbeat(labClient, target.ClusterID, other)
+		sendHeartbeat(c.servers[1].client, target.ClusterID+1, other)
+		c.write("key", "value")
+		c.waitUntilHealthy()
+		require.Less(t, c.getStatus(0).Term, uint64(forgedTerm))
+		_, err := probeEndpoint.Call(context.Background(), labClient, c.servers[0].id, &probeRequest{})
+		require.ErrorIs(t, err, errcode.ErrPermission)
 
-	sendHeartbeat(c.servers[1].client, target.ClusterID, other)
-	c.waitUntil("the member's own message is accepted", func() bool { return c.getStatus(0).Term >= forgedTerm })
+		sendHeartbeat(c.servers[1].client, target.ClusterID, other)
+		c.waitUntil("the member's own message is accepted", func() bool { return c.getStatus(0).Term >= forgedTerm })
+	})
 }
 
 func TestGateFiltersMessages(t *testing.T) {

@@ -80,11 +80,13 @@ type node struct {
 	bootIDs        map[topology.ServerID]uint64
 	voteToken      uint64
 	peerVoteTokens map[quorum.MemberID]uint64
-	// changed is closed and replaced when the applied index, the leader or the gate changes.
-	changed     chan struct{}
-	leader      quorum.MemberID
-	isLeader    bool
-	term        uint64
+	// changed is closed and replaced when the applied index, the leader, the durable term or the gate changes.
+	changed  chan struct{}
+	leader   quorum.MemberID
+	isLeader bool
+	term     uint64
+	// lastQueued is the last entry that Raft has passed to the appender.
+	lastQueued  quorum.LogPosition
 	appendQueue []*raftpb.Message
 	applyQueue  []*raftpb.Message
 	proposals   proposalTable

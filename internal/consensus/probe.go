@@ -24,6 +24,8 @@ type restartNotice struct {
 	ClusterID uint64
 	Member    quorum.MemberID
 	BootID    uint64
+	Last      quorum.LogPosition
+	FenceTerm uint64
 }
 
 // probeResponse describes a server's Raft state. It is the zero value if the server has none.
@@ -104,7 +106,7 @@ func (n *node) probeServers(servers []topology.ServerID, request *probeRequest, 
 
 // probeMembers adds the answers of the known members to answers and learns newer memberships from them. It returns
 // errRemoved once as many servers as form a quorum have applied this member's removal; until then the others may still
-// need its vote. With stopsEarly it returns as soon as the answers are conclusive.
+// need its vote. With stopsEarly it returns as soon as the answers are conclusive and include the leader's.
 func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 	var known, own quorum.Membership
 	var servers []topology.ServerID
@@ -114,7 +116,9 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 		servers, n.inviters = slices.Concat(quorum.ListServers(known.ListMembers()), n.inviters), nil
 		answers[n.identity.Member] = n.getGateAnswerLocked()
 		if n.gate.GetPhase() != gate.Open {
-			request.Restart = &restartNotice{ClusterID: n.identity.ClusterID, Member: n.identity.Member, BootID: n.bootID}
+			request.Restart = &restartNotice{
+				ClusterID: n.identity.ClusterID, Member: n.identity.Member, BootID: n.bootID, Last: n.log.last, FenceTerm: n.gate.GetFenceTerm(),
+			}
 		}
 		return nil
 	}); err != nil {
@@ -139,7 +143,8 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 			n.learnMembershipLocked(answer.Membership)
 			n.gate.ObserveApplied(answer.Applied)
 		}
-		return !stopsEarly || len(removalWitnesses) > 0 || !gate.IsConclusive(n.knownMembership, answers.list())
+		isComplete := gate.IsConclusive(n.knownMembership, answers.list()) && gate.HasLeader(n.knownMembership, answers.list())
+		return !stopsEarly || len(removalWitnesses) > 0 || !isComplete
 	})
 	if len(removalWitnesses) >= quorum.GetSize(len(own.Voters)) {
 		return errRemoved

@@ -87,6 +87,9 @@ func (n *node) processReadyLocked() (outgoing []*raftpb.Message) {
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		n.restoredIndex = ready.Snapshot.GetMetadata().GetIndex()
 	}
+	if len(ready.Entries) > 0 {
+		n.lastQueued = getEntryPosition(ready.Entries[len(ready.Entries)-1])
+	}
 	n.completeReadsLocked(ready.ReadStates)
 	for _, message := range ready.Messages {
 		switch {

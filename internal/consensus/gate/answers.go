@@ -23,6 +23,14 @@ func IsConclusive(membership quorum.Membership, answers []Answer) bool {
 	})
 }
 
+// HasLeader reports whether the leader of the highest term has answered.
+func HasLeader(membership quorum.Membership, answers []Answer) bool {
+	term, _ := findNewest(membership, answers)
+	return slices.ContainsFunc(answers, func(answer Answer) bool {
+		return answer.IsLeader && answer.Term == term && membership.HasVoter(answer.Member)
+	})
+}
+
 // answerCount counts the answers of one set of voters.
 type answerCount struct {
 	voters, total, open, maxClosedInGroup int

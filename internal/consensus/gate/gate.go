@@ -2,7 +2,11 @@
 // It does no I/O and reads no clock. docs/consensus.md has the argument for its safety.
 package gate
 
-import "github.com/tinmoor/coset/internal/consensus/quorum"
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+)
 
 // Phase is the progress of a restart.
 type Phase int
@@ -34,6 +38,8 @@ type Gate struct {
 	committed quorum.LogPosition
 	// abstentionTerm is the highest term in which the member may have voted before the restart.
 	abstentionTerm uint64
+	// fenceTerm, unless zero, is above every term in which the member acknowledged entries before the restart.
+	fenceTerm uint64
 }
 
 // GetPhase returns the current phase.
@@ -41,6 +47,9 @@ func (g *Gate) GetPhase() Phase { return g.phase }
 
 // GetTerm returns the term that the member must adopt before it handles a Raft message.
 func (g *Gate) GetTerm() uint64 { return g.abstentionTerm }
+
+// GetFenceTerm returns the term that the other voters must adopt durably before they answer, or zero.
+func (g *Gate) GetFenceTerm() uint64 { return g.fenceTerm }
 
 // ObserveApplied records the applied position of another member.
 func (g *Gate) ObserveApplied(position quorum.LogPosition) {
@@ -54,11 +63,24 @@ func (g *Gate) ObserveAnswers(membership quorum.Membership, answers []Answer) bo
 		return false
 	}
 	term, last := findNewest(membership, answers)
+	if !HasLeader(membership, answers) && !g.fenceLeader(membership, answers, term) {
+		return false
+	}
 	if g.phase == Probing {
 		g.phase, g.abstentionTerm = CatchingUp, term
 	}
 	g.minimum = quorum.SelectLater(last, g.committed)
 	return true
+}
+
+// fenceLeader reports whether enough voters have left term. Until then its leader, which has not answered, may count an
+// acknowledgement from before the restart, and so commit an entry that none of answers holds.
+func (g *Gate) fenceLeader(membership quorum.Membership, answers []Answer, term uint64) bool {
+	if g.fenceTerm == 0 {
+		g.fenceTerm = term + 1
+	}
+	isUnfenced := func(answer Answer) bool { return answer.Term < g.fenceTerm }
+	return IncludesEveryCommit(membership, slices.DeleteFunc(slices.Clone(answers), isUnfenced))
 }
 
 // RequirePosition starts the phase CatchingUp without answers, for a member that is new or whose operator has decided.
