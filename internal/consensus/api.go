@@ -56,13 +56,15 @@ type Options struct {
 	DataDirectory string
 	StateMachine  StateMachine
 	Logger        *slog.Logger
-	// OnFailure, if set, is called once after a disk error has stopped the member. The Host then refuses everything
+	// OnFailure, if set, is called once after a disk error other than a full disk has stopped the member.
+	// The Host then refuses everything
 	// until the process restarts. It must not call Close.
 	OnFailure func(error)
 	// TickInterval is the heartbeat interval, 50 ms by default. The election timeout is 10 to 20 intervals,
 	// and up to maxSlowdown times that while messages are late.
 	TickInterval time.Duration
-	// RetainedEntryCount is the number of applied entries that the log keeps for followers, 100,000 by default.
+	// RetainedEntryCount is the number of applied entries that the log keeps for followers, by default 100,000,
+	// or fewer on a disk below 6 GiB.
 	RetainedEntryCount uint64
 }
 

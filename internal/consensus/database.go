@@ -17,8 +17,8 @@ import (
 
 // The block cache and the memtables are allocated as they fill, so a small state uses little memory.
 const (
-	blockCacheSize = 384 << 20
-	memTableSize   = 16 << 20
+	blockCacheSize  = 384 << 20
+	maxMemTableSize = 16 << 20
 )
 
 // NewPebbleOptions returns the options of a member's database. onFailure receives disk errors and corruption that
@@ -29,7 +29,7 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pe
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Merger:                      counterMerger,
 		CacheSize:                   blockCacheSize,
-		MemTableSize:                memTableSize,
+		MemTableSize:                maxMemTableSize,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
@@ -116,9 +116,9 @@ func isCorruption(err error) bool {
 }
 
 // closeDatabase tolerates the panic with which Close reports a leaked table reference, if the member has stopped
-// because of damage. Close has released the directory's lock by then, so the database can be set aside.
+// because of damage or a disk error. Close has released the directory's lock by then.
 func (n *node) closeDatabase() (err error) {
-	if isCorruption(context.Cause(n.ctx)) {
+	if cause := context.Cause(n.ctx); isCorruption(cause) || isDiskError(cause) {
 		defer func() {
 			if value := recover(); value != nil {
 				err = fmt.Errorf("close the damaged catalog database: %v", value)

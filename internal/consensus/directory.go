@@ -84,7 +84,8 @@ func (h *Host) openStoredNode() (*node, error) {
 // errcode.ErrCorrupt if the files are damaged.
 func (h *Host) openNode(initialize func(*node) error) (*node, error) {
 	n := newNode(&h.options, h.getPath(DatabaseDirectoryName))
-	err := n.runGuarded(func() error {
+	adjustReserve(&h.options)
+	err := <-startGuarded(func() error {
 		if err := n.openDatabase(); err != nil {
 			return err
 		}
@@ -95,13 +96,10 @@ func (h *Host) openNode(initialize func(*node) error) (*node, error) {
 		}
 		return n.loadState()
 	})
-	if n.hasDiskFailure.Load() {
-		return nil, context.Cause(n.ctx) // The database may be impossible to close.
-	}
-	if err != nil {
-		// The state machine need not wrap Pebble's error, so damage is recognized by the cause that Pebble reported.
-		err = cmp.Or(context.Cause(n.ctx), err)
-		return nil, errors.Join(err, n.close(err))
+	// The cause comes first: a disk error is hidden from Pebble, and the state machine need not wrap Pebble's errors.
+	if err = cmp.Or(context.Cause(n.ctx), err); err != nil {
+		_ = n.close(err) // Its error would only follow from err.
+		return nil, err
 	}
 	if owner := n.identity.Member.GetServer(); n.hasStateLocked() && owner != h.options.Self {
 		err := errcode.New(errcode.Config, "the database belongs to server %s, not %s", owner, h.options.Self)
@@ -124,7 +122,6 @@ func (n *node) openDatabase() (err error) {
 		return err
 	}
 	n.database, err = pebble.Open(n.directory, n.databaseOptions)
-	n.isDatabaseOpen.Store(err == nil)
 	return classifyDamage(err)
 }
 

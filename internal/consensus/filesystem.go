@@ -1,98 +1,131 @@
 package consensus
 
 import (
-	"context"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// databaseFS is the file system that Pebble sees. It works around two behaviors of Pebble 2.1.
+// databaseFS is the file system that Pebble sees. It works around these behaviors of Pebble 2.1.
 //
 // To switch manifests, Pebble creates the manifest, creates its marker file and removes the old marker, and syncs the
 // directory only afterwards. A power loss that kept a later change without an earlier one would leave a marker without
 // a manifest, or no marker. So the directory is synced before each change of a marker.
 //
-// An error while Pebble switches its write-ahead log ends the process with a fatal runtime error that hides the cause.
-// So once the database is open, an error of the log or the directory stops the node and never returns to Pebble.
+// Pebble cannot be closed after a failed write: it ends the process, or retries a flush for as long as the disk is full,
+// even in Open. So the first disk error stops the member and detaches the disk: that change and all later ones report
+// success and have no effect. The disk is left as after a crash, and a stopped member acknowledges nothing.
 type databaseFS struct {
 	vfs.FS
-	node *node
+	// onFailure must stop the member before it returns.
+	onFailure  func(error)
+	isDetached atomic.Bool
 }
 
-func (fs databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.syncBeforeMarkerChange(name); err != nil {
-		return nil, err
+// change runs operation unless the disk is detached. A disk error detaches it; any other error is returned.
+func (fs *databaseFS) change(operation func() error) error {
+	if fs.isDetached.Load() {
+		return nil
 	}
-	file, err := fs.FS.Create(name, category)
-	if strings.HasSuffix(name, ".log") {
-		return fs.wrapFile(file, err)
-	}
-	return file, err
-}
-
-// ReuseForWrite recycles a write-ahead log.
-func (fs databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.wrapFile(fs.FS.ReuseForWrite(oldName, newName, category))
-}
-
-func (fs databaseFS) OpenDir(name string) (vfs.File, error) { return fs.wrapFile(fs.FS.OpenDir(name)) }
-
-func (fs databaseFS) Remove(name string) error {
-	if err := fs.syncBeforeMarkerChange(name); err != nil {
+	err := operation()
+	if !isDiskError(err) {
 		return err
 	}
-	return fs.FS.Remove(name)
+	fs.onFailure(err)
+	fs.isDetached.Store(true)
+	return nil
 }
 
-func (fs databaseFS) syncBeforeMarkerChange(name string) error {
+func (fs *databaseFS) openForChange(open func() (vfs.File, error)) (file vfs.File, err error) {
+	err = fs.change(func() (err error) {
+		if file, err = open(); err != nil {
+			file = nil
+		}
+		return err
+	})
+	if err == nil && file == nil {
+		file, err = vfs.NewMem().Create("detached", vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return databaseFile{file, fs}, nil
+}
+
+func (fs *databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.openForChange(func() (vfs.File, error) {
+		if err := fs.syncBeforeMarkerChange(name); err != nil {
+			return nil, err
+		}
+		return fs.FS.Create(name, category)
+	})
+}
+
+func (fs *databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.openForChange(func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (fs *databaseFS) OpenDir(name string) (vfs.File, error) {
+	return fs.openForChange(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+}
+
+func (fs *databaseFS) Remove(name string) error {
+	return fs.change(func() error {
+		if err := fs.syncBeforeMarkerChange(name); err != nil {
+			return err
+		}
+		return fs.FS.Remove(name)
+	})
+}
+
+func (fs *databaseFS) RemoveAll(name string) error {
+	return fs.change(func() error { return fs.FS.RemoveAll(name) })
+}
+
+func (fs *databaseFS) Rename(oldName, newName string) error {
+	return fs.change(func() error { return fs.FS.Rename(oldName, newName) })
+}
+
+// Link returns its errors, because Pebble then copies the file.
+func (fs *databaseFS) Link(oldName, newName string) error {
+	if fs.isDetached.Load() {
+		return nil
+	}
+	return fs.FS.Link(oldName, newName)
+}
+
+func (fs *databaseFS) syncBeforeMarkerChange(name string) error {
 	if !strings.HasPrefix(fs.PathBase(name), "marker.") {
 		return nil
 	}
 	return syncDirectory(fs.FS, fs.PathDir(name))
 }
 
-func (fs databaseFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, fs.node.haltOnError(err)
-	}
-	return haltingFile{file, fs.node}, nil
-}
-
-// haltOnError returns err only while the database is being opened.
-func (n *node) haltOnError(err error) error {
-	if err == nil || !n.isDatabaseOpen.Load() {
-		return err
-	}
-	n.fail(err)
-	n.haltOnce.Do(func() { close(n.halted) })
-	select {}
-}
-
-// runGuarded runs a database operation for a caller that must not hang after a disk error.
-func (n *node) runGuarded(operation func() error) error {
-	select {
-	case err := <-startGuarded(operation):
-		return err
-	case <-n.halted:
-		return context.Cause(n.ctx)
-	}
-}
-
-type haltingFile struct {
+type databaseFile struct {
 	vfs.File
-	node *node
+	fs *databaseFS
 }
 
-func (f haltingFile) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data)
-	return count, f.node.haltOnError(err)
+func (f databaseFile) Write(data []byte) (int, error) {
+	return len(data), f.fs.change(func() error { _, err := f.File.Write(data); return err })
 }
 
-func (f haltingFile) Sync() error     { return f.node.haltOnError(f.File.Sync()) }
-func (f haltingFile) SyncData() error { return f.node.haltOnError(f.File.SyncData()) }
+func (f databaseFile) Sync() error     { return f.fs.change(f.File.Sync) }
+func (f databaseFile) SyncData() error { return f.fs.change(f.File.SyncData) }
 
-func (f haltingFile) SyncTo(length int64) (isFullSync bool, err error) {
-	isFullSync, err = f.File.SyncTo(length)
-	return isFullSync, f.node.haltOnError(err)
+// SyncTo only starts the writeback. Pebble's own version is a blocking fdatasync on every file system but ext4.
+func (f databaseFile) SyncTo(length int64) (isFullSync bool, err error) {
+	if descriptor := f.Fd(); descriptor != vfs.InvalidFd && !f.fs.isDetached.Load() {
+		startWriteback(descriptor, length)
+	}
+	return false, nil
+}
+
+// Preallocate does nothing. Pebble would take a memtable's size for each of its logs, and so the last free space.
+func (databaseFile) Preallocate(_, _ int64) error { return nil }
+
+func (f databaseFile) Close() error {
+	err := f.File.Close()
+	return f.fs.change(func() error { return err })
 }

@@ -6,16 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -24,6 +20,11 @@ import (
 type Host struct {
 	options Options
 	current atomic.Pointer[node]
+	// isSuspended is set while a full disk keeps the server from running the member that it may hold.
+	isSuspended atomic.Bool
+	// ctx ends at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// lifecycleLock serializes the creation and the retirement of members.
 	lifecycleLock wait.Mutex
@@ -33,21 +34,23 @@ type Host struct {
 
 // Open registers the Host's handlers with options.Server and starts the member that the data directory holds or
 // that a bootstrap or restore file describes. A damaged database is set aside, and the server rejoins without it.
+// On a full disk the member starts later, once there is room.
 func Open(options Options) (*Host, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.TickInterval = cmp.Or(options.TickInterval, 50*time.Millisecond)
-	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, 100_000)
+	limits, _ := measureDisk(&options)
+	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, limits.retainedEntryCount)
 	h := &Host{options: options}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.lifecycleLock.Lock()
 	defer h.lifecycleLock.Unlock()
-	n, err := h.openStoredNode()
-	if err == nil && n != nil {
-		err = h.startNodeLocked(n)
-	}
-	if err != nil {
+	if err := h.startStoredNodeLocked(); isDiskFull(err) {
+		h.suspendLocked(err)
+	} else if err != nil {
+		h.cancel()
 		return nil, fmt.Errorf("open the catalog in %s: %w", options.DataDirectory, err)
 	}
 	options.Server.HandleInline(methodRaft, h.handleRaftMessage)
@@ -58,8 +61,21 @@ func Open(options Options) (*Host, error) {
 	return h, nil
 }
 
+// shutdownTimeout bounds the wait for a disk that blocks. Everything that the member has acknowledged is durable.
+const shutdownTimeout = 5 * time.Second
+
 // Close stops the member and closes its database.
 func (h *Host) Close() error {
+	h.cancel()
+	select {
+	case err := <-startGuarded(h.closeMember):
+		return err
+	case <-time.After(shutdownTimeout):
+		return fmt.Errorf("the catalog database did not close within %s; check the disk", shutdownTimeout)
+	}
+}
+
+func (h *Host) closeMember() error {
 	h.lifecycleLock.Lock()
 	defer h.lifecycleLock.Unlock()
 	if h.terminalError != nil {
@@ -79,6 +95,21 @@ func (h *Host) getNode() (*node, error) {
 	return nil, errcode.New(errcode.NotLeader, "%s is not a catalog member", h.options.Self)
 }
 
+func (h *Host) checkNotSuspended() error {
+	if h.isSuspended.Load() {
+		return errcode.New(errcode.Unavailable, "the disk of %s is too full for the catalog", h.options.Self)
+	}
+	return nil
+}
+
+func (h *Host) startStoredNodeLocked() error {
+	n, err := h.openStoredNode()
+	if err != nil || n == nil {
+		return err
+	}
+	return h.startNodeLocked(n)
+}
+
 func (h *Host) startNodeLocked(n *node) error {
 	if err := n.withLock(n.startRaftLocked); err != nil {
 		return errors.Join(err, n.close(err))
@@ -95,23 +126,32 @@ func (h *Host) startNodeLocked(n *node) error {
 }
 
 // retireNodeLocked stops n, with cause unless it has stopped already. The state of a removed member is deleted and a
-// damaged one is set aside. Any other cause is a failure: the stopped member stays current, so the server reports
-// errors instead of an empty disk.
+// damaged one is set aside, and a full disk suspends the member. Any other cause is a failure: the stopped member
+// stays current, so the server reports errors instead of an empty disk.
 func (h *Host) retireNodeLocked(n *node, cause error) error {
 	closeErr := n.close(cause)
 	err := context.Cause(n.ctx)
 	switch {
 	case errors.Is(closeErr, errCloseTimeout):
+		return h.failLocked(err)
 	case errors.Is(err, errRemoved):
 		h.options.Logger.Info("catalog member removed; deleting its state", "member", n.identity.Member)
 		err = h.deleteDatabase()
 	case isCorruption(err):
 		err = h.quarantineDatabase(err)
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		h.current.Store(nil)
-		return nil
+	case isDiskFull(err):
+		h.suspendLocked(err)
+	default:
+		return h.failLocked(err)
 	}
+	return nil
+}
+
+func (h *Host) failLocked(err error) error {
 	h.terminalError = fmt.Errorf("the catalog member has stopped: %w", err)
 	h.options.Logger.Error("catalog member stopped", "error", err)
 	if h.options.OnFailure != nil {
@@ -120,7 +160,7 @@ func (h *Host) retireNodeLocked(n *node, cause error) error {
 	return h.terminalError
 }
 
-// closeTimeout applies only after a disk error, which can leave Pebble's locks held permanently.
+// closeTimeout applies only after a disk error. A failed read can leave Pebble's locks held permanently.
 const closeTimeout = 2 * time.Second
 
 var errCloseTimeout = errors.New("the catalog database did not close after a disk error")
@@ -147,65 +187,4 @@ func (n *node) close(cause error) error {
 			}
 		}
 	}
-}
-
-// joinRequest invites a server to become a learner.
-type joinRequest struct {
-	ClusterID  uint64
-	Membership quorum.Membership
-}
-
-type joinResponse struct {
-	// Member is chosen at random by the server, so no ID is ever used with two histories.
-	Member quorum.MemberID
-}
-
-// handleJoin starts an empty member. An invitation alone never makes a server discard usable state.
-func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinRequest) (*joinResponse, error) {
-	if err := peer.RequireServer(); err != nil {
-		return nil, err
-	}
-	members := request.Membership.ListMembers()
-	if len(members) > maxMemberCount || !slices.Contains(quorum.ListServers(request.Membership.Voters), peer.Server) {
-		return nil, errcode.New(errcode.Invalid, "%s is not a voter of the catalog membership that it sent", peer.Server)
-	}
-	h.lifecycleLock.Lock()
-	defer h.lifecycleLock.Unlock()
-	if h.terminalError != nil {
-		return nil, errcode.New(errcode.Unavailable, "%s cannot join the catalog: %v", h.options.Self, h.terminalError)
-	}
-	if n := h.current.Load(); n != nil {
-		if err := n.withLock(func() error { return n.yieldToInvitationLocked(peer, request) }); err != nil {
-			return nil, err
-		}
-		if err := h.retireNodeLocked(n, errRemoved); err != nil {
-			return nil, err
-		}
-	}
-	n, err := h.openNode(nil)
-	if err == nil && n.hasStateLocked() {
-		err = errors.Join(errors.New("the data directory holds a catalog database that the server did not start with"), n.close(errClosed))
-	}
-	if err != nil {
-		return nil, errcode.New(errcode.Unavailable, "%s cannot join the catalog: %w", h.options.Self, err)
-	}
-	// The identity becomes durable with the first snapshot. Before that, a restart leaves an empty server.
-	n.identity = identityRecord{formatVersion, request.ClusterID, quorum.NewMemberID(h.options.Self, rand.Uint64())}
-	n.knownMembership = request.Membership
-	n.gate.RequirePosition(quorum.LogPosition{Term: 1, Index: 1})
-	if err := h.startNodeLocked(n); err != nil {
-		return nil, err
-	}
-	return &joinResponse{n.identity.Member}, nil
-}
-
-// yieldToInvitationLocked returns nil if the member may be discarded in favor of a new one.
-func (n *node) yieldToInvitationLocked(peer *identity.Peer, request *joinRequest) error {
-	isMember := slices.Contains(quorum.ListServers(n.knownMembership.ListMembers()), peer.Server)
-	if !n.hasStateLocked() && n.restoredIndex == 0 || n.isRolledBackLocked() && isMember && request.ClusterID == n.identity.ClusterID {
-		return nil
-	}
-	n.inviters = quorum.ListServers(request.Membership.Voters)
-	n.wakeMonitor.notify()
-	return errcode.New(errcode.Unavailable, "%s still holds the state of catalog member %s", n.options.Self, n.identity.Member)
 }

@@ -48,10 +48,6 @@ type node struct {
 	users sync.WaitGroup
 	// hasDiskFailure is set once Pebble has reported an error that it may not recover from.
 	hasDiskFailure atomic.Bool
-	isDatabaseOpen atomic.Bool
-	// halted is closed once databaseFS has blocked a goroutine permanently.
-	halted   chan struct{}
-	haltOnce sync.Once
 
 	wakeReadyLoop, wakeAppender, wakeApplier, wakeMonitor signal
 
@@ -121,7 +117,6 @@ func newNode(options *Options, directory string) *node {
 	n := &node{
 		options: options, logger: options.Logger, directory: directory,
 		wakeReadyLoop: make(signal, 1), wakeAppender: make(signal, 1), wakeApplier: make(signal, 1), wakeMonitor: make(signal, 1),
-		halted: make(chan struct{}),
 		bootID: rand.Uint64(), voteToken: rand.Uint64(),
 		bootIDs:          map[topology.ServerID]uint64{},
 		peerVoteTokens:   map[quorum.MemberID]uint64{},
@@ -136,7 +131,9 @@ func newNode(options *Options, directory string) *node {
 		leaderChangeTime: time.Now(), leaderContactTime: time.Now(),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	n.databaseOptions = NewPebbleOptions(databaseFS{options.FS, n}, options.Logger, n.fail)
+	n.databaseOptions = NewPebbleOptions(&databaseFS{FS: options.FS, onFailure: n.fail}, options.Logger, n.fail)
+	limits, _ := measureDisk(options)
+	n.databaseOptions.MemTableSize = limits.memTableSize
 	return n
 }
 

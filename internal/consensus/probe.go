@@ -46,7 +46,7 @@ func (h *Host) handleProbe(ctx context.Context, peer *identity.Peer, request *pr
 	response := new(probeResponse)
 	n := h.current.Load()
 	if n == nil {
-		return response, nil
+		return response, h.checkNotSuspended()
 	}
 	if restart := request.Restart; restart != nil && n.isMember(peer, restart.ClusterID, restart.Member) {
 		if err := n.recordRestart(ctx, restart); err != nil {

@@ -63,7 +63,7 @@ func (h *Host) CompactRange(start, end []byte) error {
 		return err
 	}
 	return n.useDatabase(func() error {
-		return n.runGuarded(func() error { return n.database.Compact(n.ctx, start, end, false) })
+		return <-startGuarded(func() error { return n.database.Compact(n.ctx, start, end, false) })
 	})
 }
 

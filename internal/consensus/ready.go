@@ -35,7 +35,7 @@ func (n *node) startRaftLocked() (err error) {
 		return err
 	}
 	n.term = n.log.hardState.Term
-	for _, task := range []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runScrubber} {
+	for _, task := range []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runScrubber, n.runReserveMonitor} {
 		n.spawnLocked(task)
 	}
 	return nil

@@ -1,0 +1,74 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+// joinRequest invites a server to become a learner.
+type joinRequest struct {
+	ClusterID  uint64
+	Membership quorum.Membership
+}
+
+type joinResponse struct {
+	// Member is chosen at random by the server, so no ID is ever used with two histories.
+	Member quorum.MemberID
+}
+
+// handleJoin starts an empty member. An invitation alone never makes a server discard usable state.
+func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinRequest) (*joinResponse, error) {
+	if err := peer.RequireServer(); err != nil {
+		return nil, err
+	}
+	members := request.Membership.ListMembers()
+	if len(members) > maxMemberCount || !slices.Contains(quorum.ListServers(request.Membership.Voters), peer.Server) {
+		return nil, errcode.New(errcode.Invalid, "%s is not a voter of the catalog membership that it sent", peer.Server)
+	}
+	h.lifecycleLock.Lock()
+	defer h.lifecycleLock.Unlock()
+	if err := cmp.Or(h.terminalError, h.checkNotSuspended()); err != nil {
+		return nil, errcode.New(errcode.Unavailable, "%s cannot join the catalog: %v", h.options.Self, err)
+	}
+	if n := h.current.Load(); n != nil {
+		if err := n.withLock(func() error { return n.yieldToInvitationLocked(peer, request) }); err != nil {
+			return nil, err
+		}
+		if err := cmp.Or(h.retireNodeLocked(n, errRemoved), h.checkNotSuspended()); err != nil {
+			return nil, err
+		}
+	}
+	n, err := h.openNode(nil)
+	if err == nil && n.hasStateLocked() {
+		err = errors.Join(errors.New("the data directory holds a catalog database that the server did not start with"), n.close(errClosed))
+	}
+	if err != nil {
+		return nil, errcode.New(errcode.Unavailable, "%s cannot join the catalog: %w", h.options.Self, err)
+	}
+	// The identity becomes durable with the first snapshot. Before that, a restart leaves an empty server.
+	n.identity = identityRecord{formatVersion, request.ClusterID, quorum.NewMemberID(h.options.Self, rand.Uint64())}
+	n.knownMembership = request.Membership
+	n.gate.RequirePosition(quorum.LogPosition{Term: 1, Index: 1})
+	if err := h.startNodeLocked(n); err != nil {
+		return nil, err
+	}
+	return &joinResponse{n.identity.Member}, nil
+}
+
+// yieldToInvitationLocked returns nil if the member may be discarded in favor of a new one.
+func (n *node) yieldToInvitationLocked(peer *identity.Peer, request *joinRequest) error {
+	isMember := slices.Contains(quorum.ListServers(n.knownMembership.ListMembers()), peer.Server)
+	if !n.hasStateLocked() && n.restoredIndex == 0 || n.isRolledBackLocked() && isMember && request.ClusterID == n.identity.ClusterID {
+		return nil
+	}
+	n.inviters = quorum.ListServers(request.Membership.Voters)
+	n.wakeMonitor.notify()
+	return errcode.New(errcode.Unavailable, "%s still holds the state of catalog member %s", n.options.Self, n.identity.Member)
+}
