@@ -71,7 +71,8 @@ type Options struct {
 // Status is a member's view of the Raft cluster. On a server that is no member, it is the zero value.
 type Status struct {
 	Member quorum.MemberID
-	// ClusterID is 1 for a bootstrapped cluster and random after each restore.
+	// ClusterID is 1 for a bootstrapped cluster and random after each restore, and after a recovery that may
+	// have lost commits.
 	ClusterID uint64
 	// IsGateOpen reports whether the member has passed the restart gate.
 	IsGateOpen bool
@@ -83,12 +84,17 @@ type Status struct {
 	Membership   quorum.Membership
 	// Progress has one element for each other member on the leader, and none elsewhere.
 	Progress []Progress
+	// SlowVoters have had much longer delays than the others for some seconds, as most voters see it.
+	SlowVoters []quorum.MemberID
 }
 
 // Progress is the leader's view of another member.
 type Progress struct {
 	Member     quorum.MemberID
 	MatchIndex uint64
-	// Silence is the time since the member's last Raft message, counted at most from the start of this leadership.
-	Silence time.Duration
+	// UnresponsiveDuration is the time since the member's last Raft message, counted at most from the start of this
+	// leadership, or the time by which its disk trails the leader's if that is longer.
+	UnresponsiveDuration time.Duration
+	// IsResponsive reports whether UnresponsiveDuration is within the election timeout, which grows under load.
+	IsResponsive bool
 }

@@ -77,7 +77,10 @@ func (n *node) appendMessages(messages []*raftpb.Message) error {
 		if err := batch.Set(hardStateKey, codec.Marshal(hardState), nil); err != nil {
 			return err
 		}
-		if err := batch.Commit(pebble.Sync); err != nil {
+		finishMeasurement := n.appendMeter.startOperation()
+		err := batch.Commit(pebble.Sync)
+		finishMeasurement()
+		if err != nil {
 			return err
 		}
 	}

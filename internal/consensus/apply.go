@@ -82,6 +82,7 @@ func (n *node) applyThroughCheckpoints(applied appliedRecord, entries []*raftpb.
 
 // applyEntries applies entries in one batch. After an error it returns previous.
 func (n *node) applyEntries(previous appliedRecord, entries []*raftpb.Entry) (appliedRecord, []proposalResult, error) {
+	defer n.applyMeter.startOperation()()
 	batch := n.database.NewIndexedBatch()
 	applied := previous
 	var results []proposalResult

@@ -32,9 +32,11 @@ func (c *electionClock) observeGap(gap float64) {
 	}
 }
 
+func (c *electionClock) getSlowdown() float64 { return min(max(3*c.peakGap, 1), maxSlowdown) }
+
 // advance runs on every tick, and reports whether Raft's timers advance too.
 func (c *electionClock) advance() bool {
-	c.credit += 1 / min(max(3*c.peakGap, 1), maxSlowdown)
+	c.credit += 1 / c.getSlowdown()
 	c.peakGap *= gapDecay
 	if c.credit < 1 {
 		return false

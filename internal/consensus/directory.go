@@ -171,7 +171,7 @@ func (n *node) createState(clusterID uint64, voters []topology.ServerID, positio
 		members = append(members, quorum.NewMemberID(voter, clusterID))
 	}
 	state := storedState{
-		applied:   appliedRecord{position, quorum.Membership{Index: position.Index, Voters: convertIDs[quorum.MemberID](members)}},
+		applied:   appliedRecord{Position: position, Membership: quorum.Membership{Index: position.Index, Voters: convertIDs[quorum.MemberID](members)}},
 		hardState: hardStateRecord{Term: position.Term, Commit: position.Index},
 		identity:  identityRecord{formatVersion, clusterID, quorum.NewMemberID(n.options.Self, clusterID)},
 		truncated: position,

@@ -147,11 +147,17 @@ func (n *node) admitMessageLocked(message *raftpb.Message) bool {
 	}
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if string(message.GetContext()) == campaignTransfer {
+			n.handovers.recordHandover()
+		}
 		last := quorum.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}
 		isCurrent := message.GetType() == raftpb.MsgPreVote || message.GetRejectHint() == n.voteToken
 		// The answer to a pre-vote for a term that has begun brings the sender to the current term.
 		isOutdated := message.GetType() == raftpb.MsgPreVote && message.GetTerm() <= n.term
 		return isOutdated || isCurrent && n.gate.AdmitsCandidate(message.GetTerm(), last)
+	case raftpb.MsgTimeoutNow:
+		n.handovers.recordHandover()
+		return n.checkGateLocked() == nil
 	case raftpb.MsgPreVoteResp:
 		n.peerVoteTokens[quorum.MemberID(message.GetFrom())] = message.GetRejectHint()
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:

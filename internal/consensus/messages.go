@@ -30,7 +30,7 @@ var (
 var peerMessageTypes = []raftpb.MessageType{
 	raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
 	raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp,
-	raftpb.MsgReadIndex, raftpb.MsgReadIndexResp,
+	raftpb.MsgReadIndex, raftpb.MsgReadIndexResp, raftpb.MsgTimeoutNow,
 }
 
 func encodeMessage(clusterID uint64, message *raftpb.Message) []byte {

@@ -57,7 +57,8 @@ type node struct {
 	transferLock wait.Mutex
 	transfer     *incomingSnapshot
 	// membershipLock is held while this leader changes the membership.
-	membershipLock wait.Mutex
+	membershipLock          wait.Mutex
+	appendMeter, applyMeter latencyMeter
 	// bootID tells this run of the member from earlier ones.
 	bootID uint64
 
@@ -68,6 +69,9 @@ type node struct {
 	rollback rollbackDetector
 	digests  digestState
 	peers    map[quorum.MemberID]*peerState
+	// slowSince holds the voters that most others judge slow.
+	slowSince map[quorum.MemberID]time.Time
+	handovers handoverHistory
 	// knownMembership is the newest one that this member has applied or heard of from another member.
 	knownMembership quorum.Membership
 	// inviters are servers that asked this one to join. They are probed in case this member has been removed.
@@ -120,6 +124,7 @@ func newNode(options *Options, directory string) *node {
 		bootID: rand.Uint64(), voteToken: rand.Uint64(),
 		bootIDs:          map[topology.ServerID]uint64{},
 		peerVoteTokens:   map[quorum.MemberID]uint64{},
+		slowSince:        map[quorum.MemberID]time.Time{},
 		peers:            map[quorum.MemberID]*peerState{},
 		changed:          make(chan struct{}),
 		proposals:        proposalTable{nextID: rand.Uint64(), inFlight: map[uint64]*proposal{}},

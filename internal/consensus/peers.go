@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -13,16 +14,22 @@ import (
 
 // peerReport is what members tell each other periodically, outside Raft.
 type peerReport struct {
-	ClusterID uint64
-	Member    quorum.MemberID
-	VoteToken uint64
-	Digest    stateDigest
+	ClusterID  uint64
+	Member     quorum.MemberID
+	VoteToken  uint64
+	Digest     stateDigest
+	IsGateOpen bool
+	DiskDelay  time.Duration
+	SlowPeers  []quorum.MemberID
 }
 
 // peerState is this member's view of another voter.
 type peerState struct {
 	report     peerReport
 	isInFlight bool
+	// delay is the round trip of the last poll plus the disk delay that it reported.
+	delay    time.Duration
+	slowness slownessDetector
 }
 
 func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (*peerReport, error) {
@@ -33,9 +40,10 @@ func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (
 	if err != nil {
 		return nil, err
 	}
-	report := &peerReport{ClusterID: n.identity.ClusterID, Member: n.identity.Member}
+	report := &peerReport{ClusterID: n.identity.ClusterID, Member: n.identity.Member, DiskDelay: n.getDiskDelay()}
 	return report, n.withLock(func() error {
 		report.VoteToken, report.Digest = n.voteToken, n.digests.own
+		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.listSlowPeersLocked()
 		return nil
 	})
 }
@@ -76,16 +84,32 @@ func (n *node) startPollsLocked() {
 func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
 	ctx, cancel := context.WithTimeout(n.ctx, maxSlowdown*n.getElectionTimeout())
 	defer cancel()
+	startTime := time.Now()
 	report, err := pollEndpoint.Call(ctx, n.options.Client, voter.GetServer(), &struct{}{})
+	roundTrip := time.Since(startTime)
 	if err == nil && (report.ClusterID != n.identity.ClusterID || report.Member != voter) {
 		err = errcode.ErrUnavailable
 	}
 	return n.withLock(func() error {
-		if peer.isInFlight = false; err != nil {
+		peer.isInFlight = false
+		if err != nil || n.peers[voter] != peer {
 			*peer = peerState{}
 			return nil
 		}
 		peer.report, n.peerVoteTokens[voter] = *report, report.VoteToken
+		peer.delay = roundTrip + report.DiskDelay
+		peer.slowness.addSample(peer.delay, n.listPeerDelaysLocked())
+		n.updateSlowVotersLocked()
+		n.handOverIfSlowLocked()
 		return nil
 	})
+}
+
+func (n *node) listPeerDelaysLocked() (delays []time.Duration) {
+	for _, peer := range n.peers {
+		if peer.report.Member != 0 {
+			delays = append(delays, peer.delay)
+		}
+	}
+	return delays
 }

@@ -161,6 +161,7 @@ func (n *node) learnMembershipLocked(membership quorum.Membership) {
 	forgetOtherMembers(n.probeTimes, membership)
 	forgetOtherMembers(n.peerVoteTokens, membership)
 	forgetOtherMembers(n.peers, membership)
+	forgetOtherMembers(n.slowSince, membership)
 }
 
 func forgetOtherMembers[Value any](values map[quorum.MemberID]Value, membership quorum.Membership) {

@@ -52,6 +52,8 @@ type hardStateRecord struct {
 type appliedRecord struct {
 	Position   quorum.LogPosition
 	Membership quorum.Membership
+	// HistoryID is drawn by a recovery that may have lost commits, and is zero before the first.
+	HistoryID uint64 `cbor:",omitempty"`
 }
 
 func getEntryPosition(entry *raftpb.Entry) quorum.LogPosition {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -150,7 +149,7 @@ func (n *node) waitForLearner(ctx context.Context, learner quorum.MemberID) erro
 			}
 			progress, _ := n.getProgressLocked(learner)
 			isCaughtUp = progress.State == tracker.StateReplicate && progress.Match+maxLearnerLag >= n.log.applied.Position.Index
-			if silence := min(n.getSilenceLocked(learner), time.Since(startTime)); silence > joinTimeoutFactor*n.getElectionTimeout() {
+			if silence := min(time.Since(n.lastContact[learner].time), time.Since(startTime)); silence > joinTimeoutFactor*n.getElectionTimeout() {
 				return errcode.New(errcode.Unavailable, "catalog learner %s has been silent for %s", learner, silence.Round(time.Second))
 			}
 			return nil
@@ -171,7 +170,7 @@ func (n *node) repairMembership() {
 	status := n.getStatus()
 	var silentServers []topology.ServerID
 	for _, progress := range status.Progress {
-		if progress.Silence > n.getElectionTimeout() && slices.Contains(status.Membership.Voters, progress.Member) {
+		if !progress.IsResponsive && slices.Contains(status.Membership.Voters, progress.Member) {
 			silentServers = append(silentServers, progress.Member.GetServer())
 		}
 	}
@@ -197,44 +196,4 @@ func (n *node) repairMembership() {
 			n.logger.Warn("catalog voter cannot rejoin yet", "server", server, "error", err)
 		}
 	}
-}
-
-func (n *node) getProgressLocked(member quorum.MemberID) (progress tracker.Progress, found bool) {
-	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, candidate tracker.Progress) {
-		if id == uint64(member) {
-			progress, found = candidate, true
-		}
-	})
-	return progress, found
-}
-
-func (n *node) getSilenceLocked(member quorum.MemberID) time.Duration {
-	return min(time.Since(n.lastContact[member].time), time.Since(n.leaderChangeTime))
-}
-
-// GetStatus returns this server's view of the Raft cluster.
-func (h *Host) GetStatus() Status {
-	if n := h.current.Load(); n != nil {
-		return n.getStatus()
-	}
-	return Status{}
-}
-
-func (n *node) getStatus() (status Status) {
-	_ = n.withLock(func() error {
-		status = Status{
-			Member: n.identity.Member, ClusterID: n.identity.ClusterID, IsGateOpen: n.checkGateLocked() == nil,
-			IsLeader: n.isLeader, Leader: n.leader, Term: n.term,
-			AppliedIndex: n.log.applied.Position.Index, Membership: n.log.applied.Membership,
-		}
-		if n.isLeader {
-			n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-				if member := quorum.MemberID(id); member != n.identity.Member {
-					status.Progress = append(status.Progress, Progress{member, progress.Match, n.getSilenceLocked(member)})
-				}
-			})
-		}
-		return nil
-	})
-	return status
 }

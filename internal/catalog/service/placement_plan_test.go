@@ -132,7 +132,7 @@ func TestReturningZoneKeepsItsPlacementsAndVoters(t *testing.T) {
 	for _, voter := range c.Config.InitialVoters {
 		status.Membership.Voters = append(status.Membership.Voters, quorum.NewMemberID(voter, 1))
 	}
-	status.Progress = []consensus.Progress{{Member: status.Membership.Voters[0], Silence: time.Hour}}
+	status.Progress = []consensus.Progress{{Member: status.Membership.Voters[0], UnresponsiveDuration: time.Hour}}
 	groups := c.Config.ListZoneGroups(0)
 	for _, group := range groups {
 		c.setUpCount(group, 0)

@@ -48,7 +48,7 @@ func planVoterReplacement(summary *state.Summary, status *consensus.Status, heal
 		return now-health[group].lastDownAt > getSettlingTime(timing)
 	}
 	for _, progress := range status.Progress {
-		if slices.Contains(status.Membership.Voters, progress.Member) && progress.Silence > getSettlingTime(timing) {
+		if slices.Contains(status.Membership.Voters, progress.Member) && progress.UnresponsiveDuration > getSettlingTime(timing) {
 			if replacement := selectCandidate(progress.Member.GetServer(), hasBeenUp); replacement != nil {
 				return replacement
 			}

@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+)
+
+// slowReportFactor is how long, in election timeouts, a voter must be slow before Status lists it.
+const slowReportFactor = 6
+
+// GetStatus returns this server's view of the Raft cluster.
+func (h *Host) GetStatus() Status {
+	if n := h.current.Load(); n != nil {
+		return n.getStatus()
+	}
+	return Status{}
+}
+
+func (n *node) getStatus() (status Status) {
+	_ = n.withLock(func() error {
+		status = Status{
+			Member: n.identity.Member, ClusterID: cmp.Or(n.log.applied.HistoryID, n.identity.ClusterID), IsGateOpen: n.checkGateLocked() == nil,
+			IsLeader: n.isLeader, Leader: n.leader, Term: n.term,
+			AppliedIndex: n.log.applied.Position.Index, Membership: n.log.applied.Membership,
+		}
+		if n.isLeader {
+			status.Progress = n.listProgressLocked()
+		}
+		for voter, since := range n.slowSince {
+			if time.Since(since) > slowReportFactor*n.getElectionTimeout() {
+				status.SlowVoters = append(status.SlowVoters, voter)
+			}
+		}
+		slices.Sort(status.SlowVoters)
+		return nil
+	})
+	return status
+}
+
+func (n *node) listProgressLocked() (list []Progress) {
+	timeout, ownDiskDelay := time.Duration(n.clock.getSlowdown()*float64(n.getElectionTimeout())), n.getDiskDelay()
+	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		member := quorum.MemberID(id)
+		if member == n.identity.Member {
+			return
+		}
+		duration := min(time.Since(n.lastContact[member].time), time.Since(n.leaderChangeTime))
+		if peer := n.peers[member]; peer != nil {
+			// A member whose disk blocks still answers heartbeats.
+			duration = max(duration, peer.report.DiskDelay-ownDiskDelay)
+		}
+		list = append(list, Progress{Member: member, MatchIndex: progress.Match, UnresponsiveDuration: duration, IsResponsive: duration <= timeout})
+	})
+	return list
+}
+
+func (n *node) getProgressLocked(member quorum.MemberID) (progress tracker.Progress, found bool) {
+	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, candidate tracker.Progress) {
+		if id == uint64(member) {
+			progress, found = candidate, true
+		}
+	})
+	return progress, found
+}
