@@ -92,9 +92,10 @@ type Status struct {
 type Progress struct {
 	Member     quorum.MemberID
 	MatchIndex uint64
-	// UnresponsiveDuration is the time since the member's last Raft message, counted at most from the start of this
-	// leadership, or the time by which its disk trails the leader's if that is longer.
+	// UnresponsiveDuration is the time since the member's last Raft message, or the time by which its disk trails
+	// the leader's if that is longer. Before this leadership, an answer to a poll counts as a message.
 	UnresponsiveDuration time.Duration
-	// IsResponsive reports whether UnresponsiveDuration is within the election timeout, which grows under load.
+	// IsResponsive reports whether the member is connected, and UnresponsiveDuration is within the election timeout,
+	// which grows under load.
 	IsResponsive bool
 }

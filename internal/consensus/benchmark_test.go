@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 var entryCountFlag = flag.Int("entry-count", 1_000_000, "keys in the state of BenchmarkReplaceMember")
@@ -120,7 +121,7 @@ func BenchmarkReplaceMember(b *testing.B) {
 	replaced := make(chan error, 1)
 	b.ResetTimer()
 	go func() {
-		replaced <- leader.ReplaceMember(context.Background(), c.servers[(leaderIndex+1)%oldVoterCount].id, c.servers[voterCount].id)
+		replaced <- leader.ChangeVoters(context.Background(), []topology.ServerID{c.servers[(leaderIndex+1)%oldVoterCount].id}, []topology.ServerID{c.servers[voterCount].id})
 	}()
 	var writeLatencies, readLatencies []time.Duration
 	for len(replaced) == 0 {

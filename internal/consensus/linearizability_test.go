@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 var (
@@ -120,7 +121,7 @@ func TestLinearizabilityUnderFaults(t *testing.T) {
 				// The leader crashes at some step of a replacement.
 				leader := c.waitForLeader()
 				host, oldServer, newServer := c.getHost(leader), c.servers[crashedIndexes[0]].id, c.servers[10+random.IntN(4)].id
-				group.Go(func() { _ = host.ReplaceMember(ctx, oldServer, newServer) })
+				group.Go(func() { _ = host.ChangeVoters(ctx, []topology.ServerID{oldServer}, []topology.ServerID{newServer}) })
 				time.Sleep(time.Duration(random.IntN(30_000)) * time.Microsecond)
 				crashedIndexes = []int{leader}
 			}

@@ -21,7 +21,7 @@ func (c *testCluster) replace(oldIndex, newIndex int) {
 		if slices.Contains(quorum.ListServers(host.GetStatus().Membership.Voters), c.servers[newIndex].id) {
 			return nil
 		}
-		return host.ReplaceMember(ctx, c.servers[oldIndex].id, c.servers[newIndex].id)
+		return host.ChangeVoters(ctx, []topology.ServerID{c.servers[oldIndex].id}, []topology.ServerID{c.servers[newIndex].id})
 	})
 }
 
@@ -45,7 +45,7 @@ func TestReplacedVotersDropTheirState(t *testing.T) {
 			})
 		}
 		c.requireLocalValue(11, "large2", largeValue)
-		err := c.getHost(c.waitForLeader()).ReplaceMember(context.Background(), c.servers[10].id, c.servers[11].id)
+		err := c.getHost(c.waitForLeader()).ChangeVoters(context.Background(), []topology.ServerID{c.servers[10].id}, []topology.ServerID{c.servers[11].id})
 		require.ErrorIs(t, err, errcode.ErrPrecondition)
 	})
 }

@@ -27,6 +27,8 @@ type peerReport struct {
 type peerState struct {
 	report     peerReport
 	isInFlight bool
+	// answerTime starts at the first poll.
+	answerTime time.Time
 	// delay is the round trip of the last poll plus the disk delay that it reported.
 	delay    time.Duration
 	slowness slownessDetector
@@ -72,7 +74,7 @@ func (n *node) startPollsLocked() {
 			continue
 		}
 		if n.peers[voter] == nil {
-			n.peers[voter] = new(peerState)
+			n.peers[voter] = &peerState{answerTime: time.Now()}
 		}
 		if peer := n.peers[voter]; !peer.isInFlight {
 			peer.isInFlight = true
@@ -93,11 +95,11 @@ func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
 	return n.withLock(func() error {
 		peer.isInFlight = false
 		if err != nil || n.peers[voter] != peer {
-			*peer = peerState{}
+			*peer = peerState{answerTime: peer.answerTime}
 			return nil
 		}
 		peer.report, n.peerVoteTokens[voter] = *report, report.VoteToken
-		peer.delay = roundTrip + report.DiskDelay
+		peer.answerTime, peer.delay = time.Now(), roundTrip+report.DiskDelay
 		peer.slowness.addSample(peer.delay, n.listPeerDelaysLocked())
 		n.updateSlowVotersLocked()
 		n.handOverIfSlowLocked()

@@ -52,10 +52,13 @@ func (n *node) listProgressLocked() (list []Progress) {
 		}
 		duration := min(time.Since(n.lastContact[member].time), time.Since(n.leaderChangeTime))
 		if peer := n.peers[member]; peer != nil {
+			// The polls tell a new leader who was dead before the election.
+			duration = max(duration, min(time.Since(n.lastContact[member].time), time.Since(peer.answerTime)))
 			// A member whose disk blocks still answers heartbeats.
 			duration = max(duration, peer.report.DiskDelay-ownDiskDelay)
 		}
-		list = append(list, Progress{Member: member, MatchIndex: progress.Match, UnresponsiveDuration: duration, IsResponsive: duration <= timeout})
+		isResponsive := duration <= timeout && n.options.Client.GetLoad(member.GetServer()).IsConnected
+		list = append(list, Progress{Member: member, MatchIndex: progress.Match, UnresponsiveDuration: duration, IsResponsive: isResponsive})
 	})
 	return list
 }

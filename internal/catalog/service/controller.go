@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -48,8 +47,7 @@ type controller struct {
 	hasBacklog          bool
 	offeredConfigSerial uint64
 	health              healthTracker
-	isReplacingVoter    atomic.Bool
-	replacement         sync.WaitGroup
+	voters              voterChanger
 }
 
 func newController(service *Service, status consensus.Status) *controller {
@@ -59,7 +57,7 @@ func newController(service *Service, status consensus.Status) *controller {
 // run returns when the term or ctx ends.
 func (c *controller) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	defer c.replacement.Wait()
+	defer c.voters.task.Wait()
 	defer cancel()
 	// Once this command is applied, so are all those of earlier terms.
 	initialization := &state.Initialization{ClusterID: c.initial.ClusterID}
@@ -104,7 +102,7 @@ func (c *controller) runStep(ctx context.Context) error {
 	c.mutex.Lock()
 	c.expectedChanges = expectedChanges
 	c.mutex.Unlock()
-	c.startVoterReplacement(ctx, summary, &status)
+	c.updateVoters(ctx, summary, &status)
 	for _, command := range c.planCommands(summary, &status) {
 		result, err := c.service.proposeCommand(ctx, command)
 		if err != nil {
@@ -161,24 +159,4 @@ func (c *controller) planConfigUpdate(summary *state.Summary) *state.Command {
 	c.offeredConfigSerial = serial
 	mutation := catalog.Mutation{RequestID: catalog.NewRequestID(summary.Map), ApplyConfig: &catalog.ApplyConfigRequest{Signed: credentials.GetSignedConfig()}}
 	return &state.Command{Request: &state.Request{Mutation: mutation, Caller: credentials.GetSelf().GetSubject()}}
-}
-
-// startVoterReplacement runs at most one replacement at a time, beside the steps, because the new
-// voter may need minutes to catch up.
-func (c *controller) startVoterReplacement(ctx context.Context, summary *state.Summary, status *consensus.Status) {
-	if c.isReplacingVoter.Load() {
-		return
-	}
-	replacement := planVoterReplacement(summary, status, c.health, c.now)
-	if replacement == nil {
-		return
-	}
-	c.isReplacingVoter.Store(true)
-	c.replacement.Go(func() {
-		defer c.isReplacingVoter.Store(false)
-		if err := c.service.host.ReplaceMember(ctx, replacement.oldServer, replacement.newServer); err != nil && ctx.Err() == nil {
-			c.service.options.Logger.Warn("cannot replace a catalog voter", "old", replacement.oldServer, "new", replacement.newServer, "error", err)
-			_ = wait.Sleep(ctx, voterRetryDelay)
-		}
-	})
 }

@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog/state"
-	"github.com/tinmoor/coset/internal/consensus"
-	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -126,13 +124,8 @@ func TestNothingMovesInMaintenanceOrWithoutAnotherGroup(t *testing.T) {
 	require.NotEmpty(t, c.advanceClock(time.Hour))
 }
 
-func TestReturningZoneKeepsItsPlacementsAndVoters(t *testing.T) {
+func TestReturningZoneKeepsItsPlacements(t *testing.T) {
 	c := newPlannedCluster(40, 40)
-	status := new(consensus.Status)
-	for _, voter := range c.Config.InitialVoters {
-		status.Membership.Voters = append(status.Membership.Voters, quorum.NewMemberID(voter, 1))
-	}
-	status.Progress = []consensus.Progress{{Member: status.Membership.Voters[0], UnresponsiveDuration: time.Hour}}
 	groups := c.Config.ListZoneGroups(0)
 	for _, group := range groups {
 		c.setUpCount(group, 0)
@@ -141,10 +134,8 @@ func TestReturningZoneKeepsItsPlacementsAndVoters(t *testing.T) {
 	for _, group := range groups[1:] {
 		c.setUpCount(group, 15)
 		require.Empty(t, c.advanceClock(time.Second))
-		require.Nil(t, planVoterReplacement(&c.Summary, status, c.health, c.now))
 	}
 	require.Len(t, c.advanceClock(c.Config.Timing.GracePeriod), topology.PlacementsPerGroup, "the group that stays away moves")
-	require.Equal(t, c.Config.InitialVoters[0], planVoterReplacement(&c.Summary, status, c.health, c.now).oldServer)
 }
 
 func TestAddedGroupsGetPlacements(t *testing.T) {

@@ -121,6 +121,11 @@ func (s *Service) isInitialized(status *consensus.Status) bool {
 }
 
 func (s *Service) proposeCommand(ctx context.Context, command *state.Command) (*state.Result, error) {
+	if command.Request != nil && command.Request.Mutation.GetWrittenSegment() != nil {
+		if err := s.waitForVoterMargin(ctx); err != nil {
+			return nil, err
+		}
+	}
 	command.Time = getWallTime()
 	result, err := s.host.Propose(ctx, codec.Marshal(command))
 	if err != nil {

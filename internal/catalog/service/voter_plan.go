@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,86 +12,148 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// voterRetryDelay is the pause after a failed replacement.
-const voterRetryDelay = time.Second
+const (
+	// urgentReplacementDelay is how long a voter must be unresponsive before it is replaced, if the others would not
+	// survive the loss of a group plus 2 servers. Otherwise the settling time applies.
+	urgentReplacementDelay = 2 * time.Second
+	// extraVoterCount is added while a zone has no voters. Four zones of one group each survive the loss of a group
+	// plus 2 servers with 12 voters, and not with 10.
+	extraVoterCount = 2
+)
 
-type voterReplacement struct{ oldServer, newServer topology.ServerID }
-
-// planVoterReplacement returns the most urgent replacement, or nil: first of a dead voter, then of one
-// in a draining group, then of one that shares its group with another. A voter stays in its zone.
-func planVoterReplacement(summary *state.Summary, status *consensus.Status, health healthTracker, now time.Duration) *voterReplacement {
-	voters := quorum.ListServers(status.Membership.Voters)
-	// selectCandidate prefers a group without another voter. It draws among equals, so that a server
-	// that cannot join is not chosen again and again.
-	selectCandidate := func(voter topology.ServerID, isEligible func(group topology.GroupID, hasVoter bool) bool) *voterReplacement {
-		var preferred, others []topology.ServerID
-		for _, server := range listVoterCandidates(summary, voter, voters) {
-			hasVoter := hasOtherVoter(voters, server.Group, voter)
-			switch {
-			case !isEligible(server.Group, hasVoter):
-			case hasVoter:
-				others = append(others, server)
-			default:
-				preferred = append(preferred, server)
-			}
-		}
-		if len(preferred) == 0 {
-			preferred = others
-		}
-		if len(preferred) == 0 {
-			return nil
-		}
-		return &voterReplacement{oldServer: voter, newServer: preferred[rand.IntN(len(preferred))]}
-	}
-	timing := &summary.Config.Timing
-	// A server that has only just returned is no evidence that the rest of its zone will stay away.
-	hasBeenUp := func(group topology.GroupID, _ bool) bool {
-		return now-health[group].lastDownAt > getSettlingTime(timing)
-	}
-	for _, progress := range status.Progress {
-		if slices.Contains(status.Membership.Voters, progress.Member) && progress.UnresponsiveDuration > getSettlingTime(timing) {
-			if replacement := selectCandidate(progress.Member.GetServer(), hasBeenUp); replacement != nil {
-				return replacement
-			}
-		}
-	}
-	for _, voter := range voters {
-		var replacement *voterReplacement
-		if group := summary.Map.FindGroup(voter.Group); group != nil && group.State == topology.GroupDraining {
-			replacement = selectCandidate(voter, func(topology.GroupID, bool) bool { return true })
-		} else if hasOtherVoter(voters, voter.Group, voter) && voter != status.Member.GetServer() {
-			replacement = selectCandidate(voter, func(group topology.GroupID, hasVoter bool) bool {
-				return !hasVoter && health.isSettled(group, now, timing)
-			})
-		}
-		if replacement != nil {
-			return replacement
-		}
-	}
-	return nil
+// voterPlanner decides which servers should be the voters. It does no I/O.
+type voterPlanner struct {
+	summary *state.Summary
+	status  *consensus.Status
+	health  healthTracker
+	now     time.Duration
+	// isReporting tells whether a group's report is recent. The map has a lost group up for some seconds more.
+	isReporting func(topology.GroupID) bool
 }
 
-func hasOtherVoter(voters []topology.ServerID, group topology.GroupID, except topology.ServerID) bool {
-	return slices.ContainsFunc(voters, func(voter topology.ServerID) bool { return voter.Group == group && voter != except })
+// voterChange is a change of the voters.
+type voterChange struct {
+	removed, added []topology.ServerID
+	// isUrgent means that the responsive voters would not survive the loss of a group plus 2 servers.
+	isUrgent bool
 }
 
-// listVoterCandidates returns the live servers of voter's zone that could take its seat. It leaves out
-// each group's lowest live slot, which coordinates the group.
-func listVoterCandidates(summary *state.Summary, voter topology.ServerID, voters []topology.ServerID) []topology.ServerID {
-	voterGroup := summary.Config.FindGroup(voter.Group)
-	if voterGroup == nil {
+func (p *voterPlanner) listVoters() []topology.ServerID {
+	return quorum.ListServers(p.status.Membership.Voters)
+}
+
+// getUnresponsiveDuration returns 0 for a responsive voter.
+func (p *voterPlanner) getUnresponsiveDuration(voter topology.ServerID) time.Duration {
+	for _, progress := range p.status.Progress {
+		if progress.Member.GetServer() == voter && p.status.Membership.HasVoter(progress.Member) && !progress.IsResponsive {
+			return max(progress.UnresponsiveDuration, time.Nanosecond)
+		}
+	}
+	return 0
+}
+
+// isLive also holds for a voter that has never started, so that the first start of a cluster keeps its initial voters.
+func (p *voterPlanner) isLive(voter topology.ServerID) bool {
+	duration := p.getUnresponsiveDuration(voter)
+	return duration == 0 || p.summary.Map.GetServer(voter).Disk == 0 && duration <= getSettlingTime(&p.summary.Config.Timing)
+}
+
+// survivesGroupLoss reports whether the catalog would keep its quorum after the loss of any group plus 2 servers.
+func (p *voterPlanner) survivesGroupLoss() bool {
+	membership := p.status.Membership
+	return quorum.SurvivesGroupLoss(p.listVoters(), p.isLive) &&
+		(!membership.IsJoint() || quorum.SurvivesGroupLoss(quorum.ListServers(membership.OutgoingVoters), p.isLive))
+}
+
+// mustDelayWrites reports whether the catalog would not survive the loss of a group plus 2 servers, and a change of
+// the voters can restore that.
+func (p *voterPlanner) mustDelayWrites() bool {
+	if p.survivesGroupLoss() {
+		return false
+	}
+	return quorum.SurvivesGroupLoss(p.selectVoters(p.isLive, func(topology.GroupID) bool { return true }), p.isLive)
+}
+
+// planChange returns nil if the voters should stay. Dead voters and those of draining groups are replaced from any
+// live group. Moves that only spread the voters, as after the return of a zone, wait until the group has settled.
+func (p *voterPlanner) planChange() *voterChange {
+	timing, voters := &p.summary.Config.Timing, p.listVoters()
+	change := &voterChange{isUrgent: !p.survivesGroupLoss()}
+	delay := getSettlingTime(timing)
+	if change.isUrgent {
+		delay = urgentReplacementDelay
+	}
+	isRetained := func(voter topology.ServerID) bool {
+		group := p.summary.Map.FindGroup(voter.Group)
+		return (p.isLive(voter) || p.getUnresponsiveDuration(voter) <= delay) && group != nil && group.State != topology.GroupDraining
+	}
+	needsRepair := change.isUrgent || slices.ContainsFunc(voters, func(voter topology.ServerID) bool { return !isRetained(voter) })
+	selected := p.selectVoters(isRetained, func(group topology.GroupID) bool {
+		return p.isReporting(group) && (needsRepair || p.health.isSettled(group, p.now, timing))
+	})
+	change.removed, change.added = subtractServers(voters, selected), subtractServers(selected, voters)
+	if len(change.removed) == 0 && len(change.added) == 0 {
 		return nil
 	}
-	var candidates []topology.ServerID
-	for _, id := range summary.Config.ListZoneGroups(voterGroup.Zone) {
-		group := summary.Map.FindGroup(id)
+	return change
+}
+
+// selectVoters spreads the voters evenly over the zones, and within a zone over its groups. Among equals it prefers the
+// leader, then other retained voters, and otherwise draws, so that a server that cannot join is not chosen every time.
+func (p *voterPlanner) selectVoters(isRetained func(topology.ServerID) bool, acceptsNewVoters func(topology.GroupID) bool) []topology.ServerID {
+	config, voters := p.summary.Config, p.listVoters()
+	var retained []topology.ServerID
+	for _, voter := range voters {
+		if !isRetained(voter) || config.FindGroup(voter.Group) == nil {
+			continue
+		}
+		if retained = append(retained, voter); voter == p.status.Member.GetServer() {
+			retained[0], retained[len(retained)-1] = voter, retained[0]
+		}
+	}
+	pool := append(retained, p.listCandidates(acceptsNewVoters)...)
+	getZone := func(server topology.ServerID) int { return config.FindGroup(server.Group).Zone }
+	poolCounts := make([]int, config.Shape.ZoneCount)
+	for _, server := range pool {
+		poolCounts[getZone(server)]++
+	}
+	voterCount := topology.VotersPerZone * config.Shape.ZoneCount
+	if slices.Min(poolCounts) < topology.VotersPerZone && len(pool) >= voterCount+extraVoterCount {
+		voterCount += extraVoterCount
+	}
+	var selected []topology.ServerID
+	zoneCounts, groupCounts := make([]int, config.Shape.ZoneCount), map[topology.GroupID]int{}
+	for len(selected) < voterCount && len(pool) > 0 {
+		best := slices.MinFunc(pool, func(a, b topology.ServerID) int {
+			return cmp.Or(cmp.Compare(zoneCounts[getZone(a)], zoneCounts[getZone(b)]), cmp.Compare(groupCounts[a.Group], groupCounts[b.Group]))
+		})
+		zoneCounts[getZone(best)]++
+		groupCounts[best.Group]++
+		selected, pool = append(selected, best), subtractServers(pool, []topology.ServerID{best})
+	}
+	// Without enough servers, voters that should go stay: fewer voters would lose the overlap of two between quorums.
+	others := subtractServers(voters, selected)
+	return append(selected, others[:min(len(others), voterCount-len(selected))]...)
+}
+
+// listCandidates returns, in random order, the servers that could become voters. It leaves out each group's lowest live
+// slot, which coordinates the group.
+func (p *voterPlanner) listCandidates(acceptsNewVoters func(topology.GroupID) bool) (candidates []topology.ServerID) {
+	for _, group := range p.summary.Map.Groups {
+		if group.State != topology.GroupActive || !acceptsNewVoters(group.ID) {
+			continue
+		}
 		coordinatorSlot := slices.IndexFunc(group.Servers, func(server topology.ServerStatus) bool { return server.Up })
 		for slot, server := range group.Servers {
-			candidate := topology.ServerID{Group: id, Slot: uint8(slot)}
-			if group.State == topology.GroupActive && server.Up && !server.Full && slot != coordinatorSlot && !slices.Contains(voters, candidate) {
-				candidates = append(candidates, candidate)
+			if server.Up && !server.Full && slot != coordinatorSlot {
+				candidates = append(candidates, topology.ServerID{Group: group.ID, Slot: uint8(slot)})
 			}
 		}
 	}
-	return candidates
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	return subtractServers(candidates, p.listVoters())
+}
+
+func subtractServers(servers, excluded []topology.ServerID) []topology.ServerID {
+	return slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return slices.Contains(excluded, server) })
 }

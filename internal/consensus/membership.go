@@ -21,55 +21,81 @@ const (
 	maxLearnerLag = 1000
 )
 
-// ReplaceMember replaces the voter on oldServer by a new member on newServer, which may be the same server. The new
-// member catches up as a learner and then takes the old one's seat by joint consensus, so the number of voters never
-// changes. Only the leader accepts the call, one at a time. After an error the replacement may still complete.
-func (h *Host) ReplaceMember(ctx context.Context, oldServer, newServer topology.ServerID) error {
+// ChangeVoters removes the voters on the servers in removed, and adds new ones on those in added. A server in both
+// rejoins under a new ID. The new members catch up as learners, and then one joint consensus makes the whole change.
+// Only the leader accepts the call, and runs one at a time. After an error the change may still complete.
+func (h *Host) ChangeVoters(ctx context.Context, removed, added []topology.ServerID) error {
 	n, err := h.getNode()
 	if err != nil {
 		return err
 	}
-	if !n.membershipLock.TryLock() {
-		return errcode.New(errcode.Unavailable, "another change of the catalog membership is in progress")
+	for !n.membershipLock.TryLock() {
+		if err := wait.Sleep(ctx, n.options.TickInterval); err != nil {
+			return errcode.New(errcode.Unavailable, "another change of the catalog membership is in progress: %w", err)
+		}
 	}
 	defer n.membershipLock.Unlock()
-	return n.replaceMember(ctx, oldServer, newServer)
+	return n.changeVoters(ctx, removed, added)
 }
 
-func (n *node) replaceMember(ctx context.Context, oldServer, newServer topology.ServerID) error {
+func (n *node) changeVoters(ctx context.Context, removed, added []topology.ServerID) error {
 	membership, err := n.settleMembership(ctx)
 	if err != nil {
 		return err
 	}
-	servers := quorum.ListServers(membership.Voters)
-	oldIndex := slices.Index(servers, oldServer)
-	if oldIndex < 0 || newServer != oldServer && slices.Contains(servers, newServer) {
-		return errcode.New(errcode.Precondition, "cannot replace %s by %s: the catalog voters are %v", oldServer, newServer, servers)
+	var changes []*raftpb.ConfChangeSingle
+	for _, voter := range membership.Voters {
+		if slices.Contains(removed, voter.GetServer()) {
+			changes = append(changes, newChange(raftpb.ConfChangeRemoveNode, voter))
+		} else if slices.Contains(added, voter.GetServer()) {
+			return errcode.New(errcode.Precondition, "%s is a catalog voter already", voter.GetServer())
+		}
 	}
-	oldMember := membership.Voters[oldIndex]
-	joinContext, cancel := context.WithTimeout(ctx, joinTimeoutFactor*n.getElectionTimeout())
-	defer cancel()
-	response, err := joinEndpoint.Call(joinContext, n.options.Client, newServer, &joinRequest{ClusterID: n.identity.ClusterID, Membership: membership})
+	if len(changes) != len(removed) {
+		return errcode.New(errcode.Precondition, "cannot remove %v: the catalog voters are %v", removed, membership.Voters)
+	}
+	learners, err := n.addLearners(ctx, membership, added)
 	if err != nil {
 		return err
 	}
-	newMember := response.Member
-	if newMember != quorum.NewMemberID(newServer, uint64(newMember)>>24) || membership.HasMember(newMember) {
-		return errcode.New(errcode.Invalid, "%s chose the invalid catalog member ID %s", newServer, newMember)
+	for _, learner := range learners {
+		changes = append(changes, newChange(raftpb.ConfChangeAddNode, learner))
 	}
-	isAdded := func(m quorum.Membership) bool { return m.HasMember(newMember) }
-	if err := n.changeMembership(ctx, isAdded, newChange(raftpb.ConfChangeAddLearnerNode, newMember)); err != nil {
+	previousIndex := n.getStatus().Membership.Index
+	isChanged := func(m quorum.Membership) bool { return m.Index > previousIndex && !m.IsJoint() }
+	if len(changes) == 0 {
+		return nil
+	}
+	if err := n.changeMembership(ctx, isChanged, changes...); err != nil {
 		return err
 	}
-	if err := n.waitForLearner(ctx, newMember); err != nil {
-		return err
-	}
-	isReplaced := func(m quorum.Membership) bool { return !m.HasMember(oldMember) }
-	if err := n.changeMembership(ctx, isReplaced, newChange(raftpb.ConfChangeAddNode, newMember), newChange(raftpb.ConfChangeRemoveNode, oldMember)); err != nil {
-		return err
-	}
-	n.logger.Info("catalog voter replaced", "old", oldMember, "new", newMember)
+	n.logger.Info("catalog voters changed", "removed", removed, "added", learners)
 	return nil
+}
+
+// addLearners starts a new member on each of servers, and returns once all of them follow the log closely.
+func (n *node) addLearners(ctx context.Context, membership quorum.Membership, servers []topology.ServerID) (learners []quorum.MemberID, err error) {
+	joinContext, cancel := context.WithTimeout(ctx, joinTimeoutFactor/2*n.getElectionTimeout())
+	defer cancel()
+	request := &joinRequest{ClusterID: n.identity.ClusterID, Membership: membership}
+	callServers(joinContext, n.options.Client, joinEndpoint, servers, request, func(server topology.ServerID, response *joinResponse, callErr error) bool {
+		if err = callErr; err != nil {
+			return false
+		}
+		if member := response.Member; member != quorum.NewMemberID(server, uint64(member)>>24) || membership.HasMember(member) {
+			err = errcode.New(errcode.Invalid, "%s chose the invalid catalog member ID %s", server, member)
+		}
+		learners = append(learners, response.Member)
+		return err == nil
+	})
+	for index := 0; index < len(learners) && err == nil; index++ {
+		isAdded := func(m quorum.Membership) bool { return m.HasMember(learners[index]) }
+		err = n.changeMembership(ctx, isAdded, newChange(raftpb.ConfChangeAddLearnerNode, learners[index]))
+	}
+	for index := 0; index < len(learners) && err == nil; index++ {
+		err = n.waitForLearner(ctx, learners[index])
+	}
+	return learners, err
 }
 
 // settleMembership confirms the leadership, completes a joint membership, removes the learners of abandoned
@@ -188,12 +214,14 @@ func (n *node) repairMembership() {
 		return
 	}
 	defer n.membershipLock.Unlock()
-	if _, err := n.settleMembership(n.ctx); err != nil {
-		return
+	if n.getStatus().Membership.Index != status.Membership.Index {
+		return // The answers may be from before another change.
 	}
-	for _, server := range lostServers {
-		if err := n.replaceMember(n.ctx, server, server); err != nil {
-			n.logger.Warn("catalog voter cannot rejoin yet", "server", server, "error", err)
+	// One server that cannot join must not hold up the others for good, so a failure is followed by single attempts.
+	if err := n.changeVoters(n.ctx, lostServers, lostServers); err != nil {
+		n.logger.Warn("catalog voters cannot rejoin yet", "servers", lostServers, "error", err)
+		for index := 0; index < len(lostServers) && len(lostServers) > 1; index++ {
+			_ = n.changeVoters(n.ctx, lostServers[index:index+1], lostServers[index:index+1]) // The next round reports it.
 		}
 	}
 }

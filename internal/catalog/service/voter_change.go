@@ -1,0 +1,127 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// voterPlanInterval is the time between two plans while the catalog survives the loss of a group plus 2 servers.
+	voterPlanInterval = time.Second
+	// voterRetryDelay is the pause after a failed change.
+	voterRetryDelay = 500 * time.Millisecond
+	// maxDelayingFailureCount is the number of consecutive failed changes after which writes no longer wait.
+	maxDelayingFailureCount = 5
+	// maxWriteDelay is how long one request waits for a change of the voters. The client then sends it again.
+	maxWriteDelay = 5 * time.Second
+	// maxReportAge is the age of its last report up to which a group is given new voters.
+	maxReportAge = catalog.GroupReportInterval * 3 / 2
+)
+
+// voterChanger runs one change of the voters at a time, beside the controller's steps, because a new voter may need
+// minutes to catch up.
+type voterChanger struct {
+	isRunning atomic.Bool
+	// writePermit is nil while writes must wait. Otherwise it holds the unresponsive members with which they may proceed.
+	writePermit  atomic.Pointer[[]quorum.MemberID]
+	failureCount atomic.Int64
+	task         sync.WaitGroup
+	// cancelUrgent ends the running change if that is urgent. Only the controller's goroutine uses it and plannedAt.
+	cancelUrgent context.CancelFunc
+	plannedAt    time.Duration
+}
+
+func (c *controller) updateVoters(ctx context.Context, summary *state.Summary, status *consensus.Status) {
+	planner, changer := &voterPlanner{summary: summary, status: status, health: c.health, now: c.now, isReporting: c.isReporting}, &c.voters
+	survivesGroupLoss := planner.survivesGroupLoss()
+	if survivesGroupLoss {
+		changer.failureCount.Store(0)
+		if changer.cancelUrgent != nil && len(status.Membership.Learners) > 0 {
+			changer.cancelUrgent() // The voters have returned before their successors caught up.
+		}
+	}
+	if changer.failureCount.Load() < maxDelayingFailureCount && planner.mustDelayWrites() {
+		changer.writePermit.Store(nil)
+	} else {
+		changer.writePermit.Store(new(listUnresponsiveVoters(status)))
+	}
+	// At the start of a term, the groups need time to report.
+	awaitsReports := c.now < urgentReplacementDelay && slices.ContainsFunc(summary.Map.Groups, func(group topology.GroupStatus) bool {
+		return !c.isReporting(group.ID)
+	})
+	if changer.isRunning.Load() || awaitsReports || survivesGroupLoss && c.now-changer.plannedAt < voterPlanInterval {
+		return
+	}
+	changer.plannedAt = c.now
+	if change := planner.planChange(); change != nil {
+		c.startVoterChange(ctx, change)
+	}
+}
+
+func (c *controller) startVoterChange(ctx context.Context, change *voterChange) {
+	changer := &c.voters
+	ctx, cancel := context.WithCancel(ctx)
+	if changer.cancelUrgent = nil; change.isUrgent {
+		changer.cancelUrgent = cancel
+	}
+	changer.isRunning.Store(true)
+	changer.task.Go(func() {
+		defer changer.isRunning.Store(false)
+		defer cancel()
+		if err := c.service.host.ChangeVoters(ctx, change.removed, change.added); err != nil && ctx.Err() == nil {
+			c.service.options.Logger.Warn("cannot change the catalog voters", "removed", change.removed, "added", change.added, "error", err)
+			changer.failureCount.Add(1)
+			_ = wait.Sleep(ctx, voterRetryDelay)
+		}
+	})
+}
+
+func listUnresponsiveVoters(status *consensus.Status) (voters []quorum.MemberID) {
+	for _, progress := range status.Progress {
+		if !progress.IsResponsive && status.Membership.HasVoter(progress.Member) {
+			voters = append(voters, progress.Member)
+		}
+	}
+	return voters
+}
+
+// permitsWrites is also false if a voter has become unresponsive since the controller's last step.
+func (v *voterChanger) permitsWrites(status *consensus.Status) bool {
+	permit := v.writePermit.Load()
+	return permit != nil && !slices.ContainsFunc(listUnresponsiveVoters(status), func(voter quorum.MemberID) bool {
+		return !slices.Contains(*permit, voter)
+	})
+}
+
+func (c *controller) isReporting(group topology.GroupID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.reports[group] != nil && c.now-c.reports[group].receivedAt <= maxReportAge
+}
+
+// waitForVoterMargin delays a write while dead voters are being replaced, so that the catalog survives the loss of a
+// group plus 2 servers after the acknowledgement.
+func (s *Service) waitForVoterMargin(ctx context.Context) error {
+	for deadline := time.Now().Add(maxWriteDelay); ; {
+		leader := s.controller.Load()
+		switch {
+		case leader == nil:
+			return errNotServing
+		case leader.voters.permitsWrites(new(s.host.GetStatus())):
+			return nil
+		case time.Now().After(deadline) || wait.Sleep(ctx, stepInterval/4) != nil:
+			return errcode.New(errcode.Overloaded, "writes wait until the catalog has replaced its dead voters")
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package service
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// plannedVoters applies the voter planner's changes at once. A voter is unresponsive while the map has it down.
+type plannedVoters struct {
+	*plannedCluster
+	voters []topology.ServerID
+}
+
+func newPlannedVoters(groupCount int) *plannedVoters {
+	c := &plannedVoters{plannedCluster: newPlannedCluster(groupCount, groupCount)}
+	c.voters = c.Config.InitialVoters
+	for _, server := range c.Config.ListServers() {
+		c.setUp(true, server)
+	}
+	return c
+}
+
+func (c *plannedVoters) setUp(isUp bool, servers ...topology.ServerID) {
+	for _, server := range servers {
+		c.Map.FindGroup(server.Group).Servers[server.Slot] = topology.ServerStatus{Up: isUp, Disk: 1}
+	}
+	c.health.updateGroups(&c.Summary, c.now)
+}
+
+func (c *plannedVoters) setZoneUp(isUp bool, zone int) {
+	for _, group := range c.Config.ListZoneGroups(zone) {
+		c.setUp(isUp, c.Config.ListGroupServers(group)...)
+	}
+}
+
+func (c *plannedVoters) isUp(server topology.ServerID) bool { return c.Map.GetServer(server).Up }
+
+func (c *plannedVoters) newPlanner(unresponsiveDuration time.Duration) *voterPlanner {
+	status := new(consensus.Status)
+	for _, voter := range c.voters {
+		member := quorum.NewMemberID(voter, 1)
+		status.Membership.Voters = append(status.Membership.Voters, member)
+		status.Progress = append(status.Progress, consensus.Progress{Member: member, IsResponsive: c.isUp(voter), UnresponsiveDuration: unresponsiveDuration})
+	}
+	return &voterPlanner{summary: &c.Summary, status: status, health: c.health, now: c.now, isReporting: func(topology.GroupID) bool { return true }}
+}
+
+// applyPlan advances the clock by elapsed, applies one change, and requires that no second one follows.
+func (c *plannedVoters) applyPlan(t *testing.T, elapsed time.Duration) (isChanged bool) {
+	c.now += elapsed
+	change := c.newPlanner(elapsed).planChange()
+	if change != nil {
+		c.voters = append(subtractServers(c.voters, change.removed), change.added...)
+		require.Nil(t, c.newPlanner(elapsed).planChange())
+	}
+	return change != nil
+}
+
+func (c *plannedVoters) countByZone() []int {
+	counts := make([]int, c.Config.Shape.ZoneCount)
+	for _, voter := range c.voters {
+		counts[c.Config.FindGroup(voter.Group).Zone]++
+	}
+	return counts
+}
+
+func TestVotersLeaveADeadZoneAndReturnWithIt(t *testing.T) {
+	for _, groupCount := range []int{5, 7, 10, 20, 40} {
+		c := newPlannedVoters(groupCount)
+		require.False(t, c.applyPlan(t, time.Hour))
+		c.setZoneUp(false, 1)
+		require.True(t, c.newPlanner(time.Second).mustDelayWrites())
+		require.False(t, c.applyPlan(t, time.Second))
+		require.True(t, c.applyPlan(t, 3*time.Second))
+		require.Equal(t, []int{3, 0, 3, 3, 3}, c.countByZone(), "%d groups", groupCount)
+		require.True(t, quorum.SurvivesGroupLoss(c.voters, c.isUp))
+		require.False(t, c.newPlanner(0).mustDelayWrites())
+
+		c.setZoneUp(true, 1)
+		require.False(t, c.applyPlan(t, time.Second), "the zone has not settled")
+		require.True(t, c.applyPlan(t, time.Hour))
+		require.Equal(t, []int{2, 2, 2, 2, 2}, c.countByZone(), "%d groups", groupCount)
+	}
+}
+
+func TestDeadVoterIsUrgentOnlyWithoutMargin(t *testing.T) {
+	for groupCount, isUrgent := range map[int]bool{5: true, 10: false} {
+		c := newPlannedVoters(groupCount)
+		c.setUp(false, c.voters[0])
+		require.Equal(t, isUrgent, c.newPlanner(time.Second).mustDelayWrites())
+		require.Equal(t, isUrgent, c.applyPlan(t, 3*time.Second))
+		require.Equal(t, !isUrgent, c.applyPlan(t, 2*time.Minute))
+		require.Equal(t, []int{2, 2, 2, 2, 2}, c.countByZone())
+	}
+}
+
+func TestWritesDoNotWaitForAnImpossibleReplacement(t *testing.T) {
+	c := newPlannedVoters(5)
+	for _, server := range c.Config.ListServers() {
+		c.Map.FindGroup(server.Group).Servers[server.Slot].Full = true
+	}
+	c.setUp(false, c.voters[0])
+	require.False(t, c.newPlanner(time.Hour).mustDelayWrites())
+	require.False(t, c.applyPlan(t, time.Hour))
+}
+
+func TestVoterPlanConvergesUnderRandomLosses(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, groupCount := range []int{5, 8, 10, 40} {
+		c := newPlannedVoters(groupCount)
+		for range 100 {
+			c.setUp(true, c.Config.ListServers()...)
+			if random.IntN(2) == 0 {
+				c.setZoneUp(false, random.IntN(5))
+			}
+			c.setUp(false, c.voters[random.IntN(len(c.voters))], c.voters[random.IntN(len(c.voters))])
+			c.applyPlan(t, time.Hour)
+			require.Contains(t, []int{10, 12}, len(c.voters))
+			require.False(t, slices.ContainsFunc(c.voters, func(voter topology.ServerID) bool { return !c.isUp(voter) }))
+			require.True(t, quorum.SurvivesGroupLoss(c.voters, c.isUp), "voters %v", c.voters)
+		}
+	}
+}
