@@ -60,6 +60,8 @@ type Options struct {
 	// The Host then refuses everything
 	// until the process restarts. It must not call Close.
 	OnFailure func(error)
+	// GetCommandTime, if set, returns the wall-clock time of a command, which a recovery reports.
+	GetCommandTime func(command []byte) time.Time
 	// TickInterval is the heartbeat interval, 50 ms by default. The election timeout is 10 to 20 intervals,
 	// and up to maxSlowdown times that while messages are late.
 	TickInterval time.Duration

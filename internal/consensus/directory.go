@@ -20,6 +20,8 @@ const (
 	DatabaseDirectoryName = "catalog"
 	// damagedDirectoryName keeps the last database that could not be used, for the operator.
 	damagedDirectoryName = "catalog-damaged"
+	// fencedDirectoryName keeps the database of a voter that a recovery left out. It may hold commits that were lost.
+	fencedDirectoryName  = "catalog-fenced"
 	removedDirectoryName = "catalog-removed"
 	// stagingDirectoryName, inside the database directory, holds a snapshot during its transfer.
 	stagingDirectoryName = "staging"

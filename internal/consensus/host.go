@@ -56,6 +56,9 @@ func Open(options Options) (*Host, error) {
 	options.Server.HandleInline(methodRaft, h.handleRaftMessage)
 	probeEndpoint.Handle(options.Server, h.handleProbe)
 	pollEndpoint.Handle(options.Server, h.handlePoll)
+	surveyEndpoint.Handle(options.Server, h.handleSurvey)
+	fenceEndpoint.Handle(options.Server, h.handleFence)
+	rebuildEndpoint.Handle(options.Server, h.handleRebuild)
 	joinEndpoint.Handle(options.Server, h.handleJoin)
 	snapshotEndpoint.Handle(options.Server, h.handleSnapshot)
 	return h, nil
@@ -126,7 +129,7 @@ func (h *Host) startNodeLocked(n *node) error {
 }
 
 // retireNodeLocked stops n, with cause unless it has stopped already. The state of a removed member is deleted and a
-// damaged one is set aside, and a full disk suspends the member. Any other cause is a failure: the stopped member
+// damaged or fenced one is set aside, and a full disk suspends the member. Any other cause is a failure: the stopped member
 // stays current, so the server reports errors instead of an empty disk.
 func (h *Host) retireNodeLocked(n *node, cause error) error {
 	closeErr := n.close(cause)
@@ -137,6 +140,9 @@ func (h *Host) retireNodeLocked(n *node, cause error) error {
 	case errors.Is(err, errRemoved):
 		h.options.Logger.Info("catalog member removed; deleting its state", "member", n.identity.Member)
 		err = h.deleteDatabase()
+	case errors.Is(err, errFenced):
+		h.options.Logger.Warn("the catalog has been recovered without this member", "member", n.identity.Member, "moved_to", h.getPath(fencedDirectoryName))
+		err = h.moveDatabase(fencedDirectoryName)
 	case isCorruption(err):
 		err = h.quarantineDatabase(err)
 	}

@@ -23,6 +23,9 @@ var (
 	probeEndpoint    = transport.Endpoint[probeRequest, probeResponse]{Method: 0x301, Priority: transport.Interactive}
 	joinEndpoint     = transport.Endpoint[joinRequest, joinResponse]{Method: 0x302, Priority: transport.Interactive}
 	pollEndpoint     = transport.Endpoint[struct{}, peerReport]{Method: 0x304, Priority: transport.Interactive}
+	surveyEndpoint   = transport.Endpoint[struct{}, surveyResponse]{Method: 0x305, Priority: transport.Interactive}
+	fenceEndpoint    = transport.Endpoint[recoveryRequest, surveyResponse]{Method: 0x306, Priority: transport.Interactive}
+	rebuildEndpoint  = transport.Endpoint[recoveryRequest, struct{}]{Method: 0x307, Priority: transport.Interactive}
 	snapshotEndpoint = transport.Endpoint[snapshotRequest, struct{}]{Method: 0x303, Priority: transport.Bulk}
 )
 

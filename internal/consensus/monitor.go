@@ -11,7 +11,7 @@ func (n *node) runMonitor() error {
 	ticker := time.NewTicker(n.getElectionTimeout() / 2)
 	defer ticker.Stop()
 	for {
-		var isProbing, isLeader, hasState, hasInviters bool
+		var isProbing, isLeader, hasState, hasInviters, hasMissedRecovery bool
 		var leaderSilence time.Duration
 		err := n.withLock(func() error {
 			if isLeader = n.isLeader; isLeader {
@@ -19,19 +19,20 @@ func (n *node) runMonitor() error {
 			}
 			isProbing, hasState = n.gate.GetPhase() == gate.Probing, n.hasStateLocked()
 			hasInviters, leaderSilence = len(n.inviters) > 0, time.Since(n.leaderContactTime)
+			hasMissedRecovery, n.hasMissedRecovery = n.hasMissedRecovery, false
 			return nil
 		})
 		switch {
 		case err != nil:
 		case isProbing:
 			err = n.passGate()
-		case isLeader:
+		case isLeader && !hasMissedRecovery:
 			n.repairMembership()
 		case !hasState:
 			if leaderSilence > joinTimeoutFactor*n.getElectionTimeout() {
 				err = errRemoved
 			}
-		case hasInviters || leaderSilence > 4*n.getElectionTimeout():
+		case hasInviters || hasMissedRecovery || leaderSilence > 4*n.getElectionTimeout():
 			err = n.probeWithoutLeader()
 		}
 		if err != nil {

@@ -76,6 +76,8 @@ type node struct {
 	knownMembership quorum.Membership
 	// inviters are servers that asked this one to join. They are probed in case this member has been removed.
 	inviters []topology.ServerID
+	// hasMissedRecovery makes runMonitor probe the members, even on a leader.
+	hasMissedRecovery bool
 	// bootIDs holds the last restart that each member has announced. See addVoteTokenLocked for the tokens.
 	bootIDs        map[topology.ServerID]uint64
 	voteToken      uint64

@@ -7,20 +7,21 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
 // peerReport is what members tell each other periodically, outside Raft.
 type peerReport struct {
-	ClusterID  uint64
-	Member     quorum.MemberID
-	VoteToken  uint64
-	Digest     stateDigest
-	IsGateOpen bool
-	DiskDelay  time.Duration
-	SlowPeers  []quorum.MemberID
+	ClusterID uint64
+	Member    quorum.MemberID
+	VoteToken uint64
+	Digest    stateDigest
+	// MembershipIndex is that of the applied membership.
+	MembershipIndex uint64
+	IsGateOpen      bool
+	DiskDelay       time.Duration
+	SlowPeers       []quorum.MemberID
 }
 
 // peerState is this member's view of another voter.
@@ -45,6 +46,7 @@ func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (
 	report := &peerReport{ClusterID: n.identity.ClusterID, Member: n.identity.Member, DiskDelay: n.getDiskDelay()}
 	return report, n.withLock(func() error {
 		report.VoteToken, report.Digest = n.voteToken, n.digests.own
+		report.MembershipIndex = n.log.applied.Membership.Index
 		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.listSlowPeersLocked()
 		return nil
 	})
@@ -89,12 +91,13 @@ func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
 	startTime := time.Now()
 	report, err := pollEndpoint.Call(ctx, n.options.Client, voter.GetServer(), &struct{}{})
 	roundTrip := time.Since(startTime)
-	if err == nil && (report.ClusterID != n.identity.ClusterID || report.Member != voter) {
-		err = errcode.ErrUnavailable
-	}
+	isSameCluster := err == nil && report.ClusterID == n.identity.ClusterID
 	return n.withLock(func() error {
 		peer.isInFlight = false
-		if err != nil || n.peers[voter] != peer {
+		if isSameCluster && countRecoveries(report.MembershipIndex) > countRecoveries(n.knownMembership.Index) {
+			n.hasMissedRecovery = true
+		}
+		if !isSameCluster || report.Member != voter || n.peers[voter] != peer {
 			*peer = peerState{answerTime: peer.answerTime}
 			return nil
 		}

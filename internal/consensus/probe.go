@@ -43,24 +43,32 @@ func (h *Host) handleProbe(ctx context.Context, peer *identity.Peer, request *pr
 	if err := peer.RequireServer(); err != nil {
 		return nil, err
 	}
-	response := new(probeResponse)
 	n := h.current.Load()
 	if n == nil {
-		return response, h.checkNotSuspended()
+		return new(probeResponse), h.checkNotSuspended()
 	}
-	if restart := request.Restart; restart != nil && n.isMember(peer, restart.ClusterID, restart.Member) {
+	restart := request.Restart
+	recordsRestart := restart != nil && n.isMember(peer, restart.ClusterID, restart.Member)
+	if recordsRestart {
 		if err := n.recordRestart(ctx, restart); err != nil {
 			return nil, err
 		}
-		response.IsRestartRecorded = true
 	}
+	response := new(probeResponse)
 	return response, n.withLock(func() error {
-		if n.hasStateLocked() {
-			response.Answer, response.IsRolledBack = n.getGateAnswerLocked(), n.isRolledBackLocked()
-			response.ClusterID, response.Membership = n.identity.ClusterID, n.log.applied.Membership
-		}
+		*response = n.describeStateLocked()
+		response.IsRestartRecorded = recordsRestart
 		return nil
 	})
+}
+
+func (n *node) describeStateLocked() probeResponse {
+	if !n.hasStateLocked() {
+		return probeResponse{}
+	}
+	return probeResponse{
+		Answer: n.getGateAnswerLocked(), ClusterID: n.identity.ClusterID, IsRolledBack: n.isRolledBackLocked(), Membership: n.log.applied.Membership,
+	}
 }
 
 // isMember reports whether peer holds the certificate of member, and member is known in this cluster.
@@ -146,16 +154,21 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 		isComplete := gate.IsConclusive(n.knownMembership, answers.list()) && gate.HasLeader(n.knownMembership, answers.list())
 		return !stopsEarly || len(removalWitnesses) > 0 || !isComplete
 	})
-	if len(removalWitnesses) >= quorum.GetSize(len(own.Voters)) {
+	switch known = n.getKnownMembership(); {
+	case len(removalWitnesses) < quorum.GetSize(len(own.Voters)):
+		return nil
+	case countRecoveries(known.Index) > countRecoveries(own.Index):
+		return errFenced
+	default:
 		return errRemoved
 	}
-	return nil
 }
 
 func (n *node) learnMembershipLocked(membership quorum.Membership) {
 	if membership.Index <= n.knownMembership.Index {
 		return
 	}
+	n.observeRecoveryLocked(membership)
 	n.knownMembership = membership
 	forgetOtherMembers(n.lastContact, membership)
 	forgetOtherMembers(n.probeTimes, membership)

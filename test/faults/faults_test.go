@@ -5,11 +5,13 @@ package faults
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog/recovery"
 	"github.com/tinmoor/coset/internal/netfault"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -160,12 +162,23 @@ func (c *campaign) injectMoveDuringRepair(targets []string) {
 	c.injectMove(targets[topology.ExtraLossCount:])
 }
 
-// injectColdStart restarts everything except the targets, and requires service before they return.
+// injectColdStart restarts everything except the targets, and requires service before they return. If the voters that
+// start could be a rolled-back group and four voters that missed a commit, it first requires a refusal, and then has
+// the operator confirm.
 func (c *campaign) injectColdStart(targets []string) {
-	c.waitForVoters()
 	all, late := c.config.ListServers(), c.resolveTargets(targets)
+	voters := c.waitForVoters()
 	c.crashServers(all)
 	c.startServers(excludeServers(all, late))
+	started := excludeServers(voters, late)
+	if slices.ContainsFunc(started, func(voter topology.ServerID) bool {
+		return len(excludeServers(started, c.config.ListGroupServers(voter.Group))) < len(voters)/2
+	}) {
+		options := recovery.Options{Timeout: recoveryTimeout, Output: io.Discard}
+		require.ErrorContains(c.test, recovery.RecoverCatalog(c.test.Context(), c.session, options), "--confirm", "the catalog must refuse to serve")
+		options.IsConfirmed = true
+		require.NoError(c.test, recovery.RecoverCatalog(c.test.Context(), c.session, options))
+	}
 	c.waitForAcknowledgement()
 	c.startServers(late)
 }

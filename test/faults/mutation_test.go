@@ -31,7 +31,8 @@ func TestMutations(t *testing.T) {
 			overlay.NewEdit("../../internal/consensus/quorum/quorum.go", "if !hasMajority(stamp.Voters, members) {", "if len(members) == 0 {"),
 		}},
 		"restart-gate": {"stale-quorum:all", []overlay.Edit{
-			overlay.NewEdit("../../internal/consensus/probe.go", "if err := n.passGate(); err != nil {", "if err := n.enterCatchUp(0, logPosition{}); err != nil {"),
+			overlay.NewEdit("../../internal/consensus/monitor.go", "err = n.passGate()",
+				"err = n.withLock(func() error { n.gate.RequirePosition(n.log.last); n.updateGateLocked(); return nil })"),
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -72,7 +72,7 @@ func New(options Options) (*Service, error) {
 	s.host, err = consensus.Open(consensus.Options{
 		Self: s.getSelf(), InitialVoters: options.Credentials.GetConfig().InitialVoters,
 		Server: options.Server, Client: options.Client, FS: options.FS, DataDirectory: options.DataDirectory,
-		StateMachine: s.machine, Logger: options.Logger, OnFailure: options.OnFailure,
+		StateMachine: s.machine, Logger: options.Logger, OnFailure: options.OnFailure, GetCommandTime: getCommandTime,
 	})
 	if err != nil {
 		return nil, err
@@ -149,6 +149,14 @@ func (s *Service) watchLeadership() {
 			return
 		}
 	}
+}
+
+func getCommandTime(encoded []byte) time.Time {
+	var command state.Command
+	if codec.Unmarshal(encoded, &command) != nil {
+		return time.Time{}
+	}
+	return command.Time.ToTime()
 }
 
 func getWallTime() catalog.Timestamp { return catalog.Timestamp(time.Now().UnixNano()) }

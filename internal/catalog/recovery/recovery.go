@@ -1,0 +1,91 @@
+// Package recovery rebuilds the catalog from its surviving voters after the loss of its quorum.
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/session"
+)
+
+// electionWait is how long a catalog may take to elect a leader by itself.
+const electionWait = 5 * time.Second
+
+// Options configures RecoverCatalog.
+type Options struct {
+	// IsConfirmed accepts that commits may be lost.
+	IsConfirmed bool
+	// Timeout bounds the recovery itself, and the wait for the new leader.
+	Timeout time.Duration
+	// Output receives the findings.
+	Output io.Writer
+}
+
+// RecoverCatalog returns nil once the catalog answers. It changes nothing if the catalog answers already. If commits may
+// be lost and options.IsConfirmed is false, it reports the last recovered one and fails with errcode.ErrInvalid.
+func RecoverCatalog(ctx context.Context, cluster *session.Session, options Options) error {
+	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
+		return err
+	}
+	if status, err := FindRunningCatalog(ctx, cluster); err != nil {
+		return err
+	} else if status != nil {
+		_, err := fmt.Fprintf(options.Output, "The catalog is running, with the leader %s. Nothing needs to be recovered.\n", status.Leader)
+		return err
+	}
+	plan, err := consensus.PlanRecovery(ctx, cluster.Transport, cluster.Credentials.GetConfig().ListServers())
+	if err != nil {
+		return err
+	}
+	fmt.Fprint(options.Output, describePlan(plan))
+	if (!plan.IsLossless || plan.HasQuorum) && !options.IsConfirmed {
+		return errcode.New(errcode.Invalid, "nothing was changed; start the missing voters, or repeat the command with --confirm to continue without them")
+	}
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	if err := plan.Execute(ctx); err != nil {
+		return err
+	}
+	status, err := cluster.Catalog.GetStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("the catalog is rebuilt, and the survivors are still copying it; follow that with coset status: %w", err)
+	}
+	fmt.Fprintf(options.Output, "The catalog is running, with the leader %s. It adds new voters by itself.\n", status.Leader)
+	if !plan.IsLossless {
+		fmt.Fprintln(options.Output, "Servers keep the shares of any lost commits until 'coset admin release-lost-shares'.")
+	}
+	return nil
+}
+
+// FindRunningCatalog returns the status of the catalog, or nil if it does not answer within the time of some elections.
+func FindRunningCatalog(ctx context.Context, cluster *session.Session) (*catalog.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	status, err := cluster.Catalog.GetStatus(ctx)
+	if err != nil && errcode.IsRetryable(err) {
+		return nil, nil
+	}
+	return status, err
+}
+
+func describePlan(plan *consensus.RecoveryPlan) string {
+	lastCommit := fmt.Sprintf("entry %d", plan.LastIndex)
+	if !plan.LastCommandTime.IsZero() {
+		lastCommit += " of " + plan.LastCommandTime.UTC().Format(time.RFC3339)
+	}
+	verdict := "A quorum of voters is missing, so later commits may be lost."
+	switch {
+	case plan.IsLossless && plan.HasQuorum:
+		verdict = "The survivors hold every commit and should elect a leader by themselves; check the network between them."
+	case plan.IsLossless:
+		verdict = "The survivors hold every commit, so nothing is lost."
+	case len(plan.Missing) <= (len(plan.Missing)+len(plan.Survivors))/2:
+		verdict = "Later commits are lost only if a survivor was restarted from an old copy of its disk, which too few voters are left to exclude."
+	}
+	return fmt.Sprintf("Surviving voters: %v\nMissing voters: %v\nThe last recovered commit is %s.\n%s\n", plan.Survivors, plan.Missing, lastCommit, verdict)
+}

@@ -1,0 +1,173 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+// recoveryIndexStep divides the log indexes into ranges, one for each recovery. No log fills one, so the membership
+// that a recovery makes is newer than any that a missing voter holds, and its index tells that a recovery happened.
+const recoveryIndexStep = 1 << 40
+
+// maxSurveyedEntryCount bounds the search for the last command in the log.
+const maxSurveyedEntryCount = 64
+
+var errFenced = errors.New("the catalog has been recovered without this member")
+
+func countRecoveries(index uint64) uint64 { return index / recoveryIndexStep }
+
+// surveyResponse describes a server's Raft state to an administrator.
+type surveyResponse struct {
+	probeResponse
+	// KnownIndex is that of the newest membership that the member has heard of.
+	KnownIndex uint64
+	// LastCommandTime is zero if the end of the log holds no command.
+	LastCommandTime time.Time
+}
+
+// recoveryRequest describes the state in which a recovery ends.
+type recoveryRequest struct {
+	ClusterID uint64
+	// Applied has the survivors as its voters. Its HistoryID is zero if no commit can be lost.
+	Applied appliedRecord
+}
+
+func (h *Host) handleSurvey(_ context.Context, peer *identity.Peer, _ *struct{}) (*surveyResponse, error) {
+	if err := peer.RequireAdministrator(); err != nil {
+		return nil, err
+	}
+	if n := h.current.Load(); n != nil {
+		return n.surveyState()
+	}
+	return new(surveyResponse), h.checkNotSuspended()
+}
+
+func (n *node) surveyState() (*surveyResponse, error) {
+	response := new(surveyResponse)
+	return response, n.withLock(func() error {
+		response.probeResponse, response.KnownIndex = n.describeStateLocked(), n.knownMembership.Index
+		lastIndex := n.log.last.Index
+		for index := lastIndex; index > n.log.truncated.Index && lastIndex-index < maxSurveyedEntryCount; index-- {
+			entries, err := n.log.Entries(index, index+1, 0)
+			if err != nil {
+				return err
+			}
+			if _, command, ok := decodeProposal(entries[0]); ok && n.options.GetCommandTime != nil {
+				response.LastCommandTime = n.options.GetCommandTime(command)
+				break
+			}
+		}
+		return nil
+	})
+}
+
+func (h *Host) getSurvivor(peer *identity.Peer, request *recoveryRequest) (*node, error) {
+	n, err := h.getNode()
+	if err = cmp.Or(peer.RequireAdministrator(), err); err != nil {
+		return nil, err
+	}
+	membership := request.Applied.Membership
+	if request.ClusterID != n.identity.ClusterID || !membership.HasVoter(n.identity.Member) || len(membership.ListMembers()) > maxMemberCount ||
+		membership.Index < n.getKnownMembership().Index {
+		return nil, errcode.New(errcode.Stale, "the catalog member on %s has changed since the survey; run the command again", h.options.Self)
+	}
+	return n, nil
+}
+
+// handleFence is the first step of a recovery. The member stops serving and ignores the missing voters, so that they
+// can commit nothing with it. The response has the final end of its log.
+func (h *Host) handleFence(ctx context.Context, peer *identity.Peer, request *recoveryRequest) (*surveyResponse, error) {
+	n, err := h.getSurvivor(peer, request)
+	if err != nil {
+		return nil, err
+	}
+	position := request.Applied.Position
+	err = n.withLock(func() error {
+		n.learnMembershipLocked(request.Applied.Membership)
+		n.gate.RequirePosition(position)
+		n.adoptTermLocked(position.Term)
+		return nil
+	})
+	if err == nil {
+		err = n.waitUntil(ctx, func() (bool, error) { return n.log.hardState.Term >= position.Term, nil })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n.surveyState()
+}
+
+// handleRebuild is the second step, on the survivor with the most up-to-date log. It applies that whole log and adopts
+// the new membership. Only it can then win an election, and the others get its state as a snapshot.
+func (h *Host) handleRebuild(_ context.Context, peer *identity.Peer, request *recoveryRequest) (*struct{}, error) {
+	h.lifecycleLock.Lock()
+	defer h.lifecycleLock.Unlock()
+	n, err := h.getSurvivor(peer, request)
+	if err = cmp.Or(err, h.terminalError); err != nil {
+		return nil, err
+	}
+	if err = n.close(errClosed); err == nil {
+		n, err = h.openNode(func(n *node) error { return n.rebuildState(request.Applied) })
+	}
+	if err == nil {
+		n.gate.RequirePosition(request.Applied.Position)
+		err = h.startNodeLocked(n)
+	}
+	if isDiskFull(err) {
+		h.suspendLocked(err)
+	} else if err != nil {
+		err = h.failLocked(err)
+	}
+	return &struct{}{}, err
+}
+
+// rebuildState runs before Raft starts. It writes one batch, so a crash leaves the old state or the new one.
+func (n *node) rebuildState(target appliedRecord) error {
+	if err := n.loadState(); err != nil {
+		return err
+	}
+	batch := n.database.NewIndexedBatch()
+	var applyErr error
+	err := n.log.scanEntries(n.log.applied.Position.Index+1, n.log.last.Index+1, func(entry *raftpb.Entry) bool {
+		if _, command, ok := decodeProposal(entry); ok {
+			_, applyErr = n.options.StateMachine.Apply(batch, entry.GetIndex(), command)
+		}
+		return applyErr == nil
+	})
+	if err = cmp.Or(err, applyErr); err != nil {
+		return err
+	}
+	target.HistoryID = cmp.Or(target.HistoryID, n.log.applied.HistoryID)
+	position := target.Position
+	state := storedState{
+		applied: target, identity: n.identity, truncated: position,
+		hardState: hardStateRecord{Term: max(position.Term, n.log.hardState.Term), Vote: uint64(n.identity.Member), Commit: position.Index},
+	}
+	err = errors.Join(batch.DeleteRange(makeLogKey(0), makeLogKey(math.MaxUint64), nil), batch.Set(entryCountKey, encodeCounter(position.Index), nil))
+	for _, item := range state.listRecords() {
+		err = errors.Join(err, batch.Set(item.key, codec.Marshal(item.record), nil))
+	}
+	if err != nil {
+		return err
+	}
+	n.logger.Warn("catalog recovered from this member's log", "last_index", n.log.last.Index, "voters", target.Membership.Voters)
+	return errors.Join(batch.Commit(pebble.Sync), batch.Close())
+}
+
+// observeRecoveryLocked closes the gate of a member that learns of a recovery whose state it lacks.
+func (n *node) observeRecoveryLocked(membership quorum.Membership) {
+	if countRecoveries(membership.Index) > countRecoveries(n.knownMembership.Index) && !membership.HasMember(n.identity.Member) {
+		n.gate.RequirePosition(quorum.LogPosition{Term: math.MaxUint64})
+	}
+}

@@ -1,0 +1,153 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+func (c *testCluster) listServerIDs(indexes ...int) (ids []topology.ServerID) {
+	for _, index := range indexes {
+		ids = append(ids, c.servers[index].id)
+	}
+	return ids
+}
+
+// planRecovery runs on the host of server 0.
+func (c *testCluster) planRecovery() (*RecoveryPlan, error) {
+	client := c.network.NewClient(transport.ClientOptions{Credentials: c.identities.NewAdministratorCredentials()})
+	return PlanRecovery(context.Background(), client, c.listServerIDs(listIndexes(0, len(c.servers)-1)...))
+}
+
+// recoverCluster executes a recovery after the old leader has stepped down.
+func (c *testCluster) recoverCluster() *RecoveryPlan {
+	time.Sleep(2 * time.Second)
+	plan, err := c.planRecovery()
+	require.NoError(c.test, err)
+	require.NoError(c.test, plan.Execute(context.Background()))
+	return plan
+}
+
+func (c *testCluster) addVoters(indexes ...int) {
+	c.runOnLeader("add voters", func(ctx context.Context, host *Host) error {
+		return host.ChangeVoters(ctx, nil, c.listServerIDs(indexes...))
+	})
+}
+
+func (c *testCluster) waitUntilFenced(indexes ...int) {
+	for _, index := range indexes {
+		c.waitUntil("the old voter has set its database aside", func() bool {
+			isFenced, _ := c.getHost(index).hasFile(fencedDirectoryName)
+			return isFenced && c.getStatus(index).Member == 0
+		})
+	}
+}
+
+// One of the five survivors holds the last write, and may not know that it is committed.
+func TestRecoveryWithHalfOfTheVotersLosesNothing(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		before := c.getStatus(0)
+		c.partition(1, 2, 3, 4)
+		c.write("key", "value")
+		c.crash(5, 6, 7, 8, 9)
+		c.heal()
+		plan := c.recoverCluster()
+		require.True(t, plan.IsLossless)
+		require.False(t, plan.HasQuorum)
+		require.Len(t, plan.Missing, 5)
+		c.addVoters(10, 11, 12, 13)
+		require.Equal(t, before.ClusterID, c.getStatus(0).ClusterID)
+		c.start(5, 6, 7, 8, 9)
+		c.waitUntilFenced(5, 6, 7, 8, 9)
+		c.addVoters(5)
+		c.waitUntilHealthy()
+		c.requireValue("key", "value")
+
+		all := listIndexes(0, len(c.servers)-1)
+		c.crash(all...)
+		c.start(all...)
+		c.requireValue("key", "value")
+	})
+}
+
+func TestRecoveryFromOneSurvivor(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.crash(listIndexes(1, 9)...)
+		require.False(t, c.recoverCluster().IsLossless)
+		c.wipe(listIndexes(1, 9)...)
+		c.start(listIndexes(1, 9)...)
+		c.addVoters(listIndexes(1, 9)...)
+		c.waitUntilHealthy()
+		c.requireValue("first", "1")
+		require.NotEqual(t, uint64(bootstrapClusterID), c.getStatus(9).ClusterID)
+	})
+}
+
+// The operator confirms on the wrong side of a partition. The old quorum must stop as soon as it hears of that.
+func TestRecoveryFencesARunningQuorum(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.partition(0, 1, 2, 3, 10, 11, 12, 13)
+		require.False(t, c.recoverCluster().IsLossless)
+		c.heal()
+		c.waitUntil("the old quorum has stopped", func() bool {
+			return !slices.ContainsFunc(listIndexes(4, 9), func(index int) bool { return c.getStatus(index).IsGateOpen || c.getStatus(index).IsLeader })
+		})
+		c.addVoters(10, 11, 12, 13)
+		c.waitUntilFenced(listIndexes(4, 9)...)
+	})
+}
+
+func TestRecoveryEndsAnAmbiguousColdStart(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		term := c.getStatus(0).Term
+		c.crash(listIndexes(0, voterCount-1)...)
+		c.start(0, 1, 2, 3, 4, 5)
+		c.requireNoService()
+		plan := c.recoverCluster()
+		require.True(t, plan.HasQuorum)
+		require.False(t, plan.IsLossless)
+		c.addVoters(10, 11, 12, 13)
+		c.requireValue("first", "1")
+		require.Greater(t, c.getStatus(0).Term, term+recoveryTermStep)
+	})
+}
+
+func TestInterruptedRecoveryCanBeRepeated(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.crash(5, 6, 7, 8, 9)
+		time.Sleep(2 * time.Second)
+		plan, err := c.planRecovery()
+		require.NoError(t, err)
+		c.crash(4)
+		require.Error(t, plan.Execute(context.Background()))
+		c.start(4)
+		c.recoverCluster()
+		c.write("key", "value")
+		c.requireLocalValue(c.waitForLeader(), "first", "1")
+	})
+}
+
+func TestRecoveryNeedsAnAdministratorAndNoLeader(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		_, err := c.planRecovery()
+		require.ErrorContains(t, err, "leads the catalog")
+		request := &recoveryRequest{ClusterID: bootstrapClusterID, Applied: appliedRecord{Membership: c.getStatus(0).Membership}}
+		_, err = fenceEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, request)
+		require.ErrorIs(t, err, errcode.ErrPermission)
+		_, err = rebuildEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, request)
+		require.ErrorIs(t, err, errcode.ErrPermission)
+	})
+}

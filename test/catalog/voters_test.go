@@ -1,0 +1,119 @@
+package catalog_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog/recovery"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func listVoters(t *testing.T, cluster *clustertest.Cluster) []topology.ServerID {
+	status, err := cluster.Session.Catalog.GetStatus(t.Context())
+	require.NoError(t, err)
+	return status.Map.Voters
+}
+
+func recoverCatalog(t *testing.T, cluster *clustertest.Cluster, isConfirmed bool) (string, error) {
+	var output bytes.Buffer
+	err := recovery.RecoverCatalog(t.Context(), cluster.Session, recovery.Options{IsConfirmed: isConfirmed, Timeout: time.Minute, Output: &output})
+	return output.String(), err
+}
+
+// The write begins as the zone dies, and the second loss follows its acknowledgement at once.
+func TestWriteAfterAZoneLossSurvivesAGroupPlusTwoVoters(t *testing.T) {
+	for name, groupCount := range map[string]int{"5 groups": 5, "10 groups": 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			clustertest.Run(t, clustertest.Options{GroupCount: groupCount}, func(t *testing.T, cluster *clustertest.Cluster) {
+				client := clienttest.Open(t, cluster, coset.Options{})
+				cluster.Wipe("z1")
+				objects := clienttest.PutObjects(t, client, "degraded", 1, 5000)
+				voters := listVoters(t, cluster)
+				require.Len(t, voters, 12)
+				others := slices.DeleteFunc(voters, func(voter topology.ServerID) bool { return voter.Group == 2 })
+				cluster.Wipe(append(clustertest.FormatTargets(others[:2]...), "g02")...)
+				clienttest.RequireObjects(t, client, objects)
+
+				cluster.Start("all")
+				cluster.WaitUntil(3*time.Minute, "each zone has two voters", func() bool {
+					counts := make([]int, 5)
+					for _, voter := range listVoters(t, cluster) {
+						counts[voter.Group%5]++
+					}
+					return slices.Equal(counts, []int{2, 2, 2, 2, 2})
+				})
+			})
+		})
+	}
+}
+
+func TestRecoveryAfterTheLossOfHalfOfTheVotersNeedsNoConfirmation(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		objects := clienttest.PutObjects(t, client, "key", 3, 5000)
+		output, err := recoverCatalog(t, cluster, false)
+		require.NoError(t, err)
+		require.Contains(t, output, "Nothing needs to be recovered")
+
+		cluster.Wipe("g00s14", "g01s14", "g02s14", "g03s14", "g04s14")
+		output, err = recoverCatalog(t, cluster, false)
+		require.NoError(t, err)
+		require.Contains(t, output, "nothing is lost")
+		clienttest.RequireObjects(t, client, objects)
+		clienttest.PutObjects(t, client, "later", 1, 5000)
+		require.Len(t, listVoters(t, cluster), 10)
+	})
+}
+
+func TestRecoveryAfterTheLossOfAQuorumReportsTheLastCommitFirst(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		objects := clienttest.PutObjects(t, client, "key", 3, 5000)
+		time.Sleep(10 * time.Second)
+		lossMinute := time.Now().UTC().Format("2006-01-02T15:04")
+		cluster.Kill(clustertest.FormatTargets(listVoters(t, cluster)[:8]...)...)
+		output, err := recoverCatalog(t, cluster, false)
+		require.ErrorIs(t, err, errcode.ErrInvalid)
+		require.Regexp(t, `last recovered commit is entry \d+ of `+lossMinute, output)
+		require.Contains(t, output, "may be lost")
+
+		_, err = recoverCatalog(t, cluster, true)
+		require.NoError(t, err)
+		clienttest.RequireObjects(t, client, objects)
+		cluster.Start("all")
+		clienttest.PutObjects(t, client, "later", 1, 5000)
+		cluster.WaitUntilHealthy()
+	})
+}
+
+func TestColdStartWithAGroupRolledBackNeverServesAnOldVersion(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{Timeout: 10 * time.Second})
+		clienttest.PutData(t, client, "key", []byte("old"))
+		time.Sleep(time.Second)
+		images := cluster.CopyDisks("g02")
+		cluster.Kill("g01", "g03s13", "g03s14")
+		_, err := client.Put(t.Context(), clustertest.Bucket, "key", strings.NewReader("new"), coset.PutOptions{})
+		require.NoError(t, err)
+		cluster.Kill("all")
+		cluster.RollBackDisks(images)
+		cluster.Launch("g01", "g02", "g03")
+		_, err = client.Stat(t.Context(), clustertest.Bucket, "key")
+		require.ErrorIs(t, err, coset.ErrUnavailable)
+		cluster.Start("all")
+		clienttest.RequireData(t, client, "key", []byte("new"))
+	})
+}
