@@ -18,11 +18,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset"
-	"github.com/tinmoor/coset/internal/testcluster"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/devcluster"
+	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 )
 
 func TestHealthyCluster(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := clustertest.Start(t, clustertest.Options{})
 	for name, test := range map[string]func(*testing.T, *coset.Client){
 		"sizes": testSizes, "ranges": testRanges, "fetched bytes": testFetchedBytes, "metadata": testMetadata,
 		"parallel output": testParallelOutput, "conditions": testConditions, "input errors": testInputErrors, "invalid arguments": testInvalidArguments,
@@ -36,7 +39,6 @@ func TestHealthyCluster(t *testing.T) {
 	}
 	t.Run("memory limit", func(t *testing.T) { testMemoryLimit(t, cluster) })
 	t.Run("changing file", func(t *testing.T) { testChangingFile(t, openClient(t, cluster, coset.Options{})) })
-	t.Run("examples", func(t *testing.T) { testExamples(t, cluster) })
 	t.Run("grants", func(t *testing.T) { testGrants(t, cluster) })
 	t.Run("stuck entropy", func(t *testing.T) {
 		healthy := io.LimitReader(rand.NewChaCha8([32]byte{}), 100_000)
@@ -53,8 +55,12 @@ func requireBudgetReleased(t *testing.T, client *coset.Client) {
 	require.Eventually(t, func() bool { return client.GetStatistics().BufferedBytes == 0 }, time.Minute, time.Millisecond)
 }
 
-func testExamples(t *testing.T, cluster *testcluster.Cluster) {
-	t.Setenv("COSET_CONFIG", cluster.GetClientConfigPath())
+// TestExamples needs real sockets, because the examples open their own clients.
+func TestExamples(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts 75 processes")
+	}
+	t.Setenv("COSET_CONFIG", devclustertest.StartCluster(t, devcluster.Options{}).GetClientConfigPath())
 	file, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	require.NoError(t, err)
 	defer file.Close()
@@ -314,7 +320,7 @@ func testBucketsAndListings(t *testing.T, client *coset.Client) {
 }
 
 // testMemoryLimit copies objects through one Client while stalled readers hold its whole budget.
-func testMemoryLimit(t *testing.T, cluster *testcluster.Cluster) {
+func testMemoryLimit(t *testing.T, cluster *clustertest.Cluster) {
 	const limit, stalledCount, copyCount, overdraft = 4 << 20, 4, 4, 1 << 20
 	client, data := openClient(t, cluster, coset.Options{MemoryLimit: limit}), generateData(6_000_000, 6)
 	putData(t, client, "source", data)
@@ -341,19 +347,15 @@ func testMemoryLimit(t *testing.T, cluster *testcluster.Cluster) {
 	requireObjectData(t, client, "copy0", data)
 }
 
-func testGrants(t *testing.T, cluster *testcluster.Cluster) {
+func testGrants(t *testing.T, cluster *clustertest.Cluster) {
 	putData(t, openClient(t, cluster, coset.Options{}), "granted", []byte("data"))
-	reader, err := coset.Open(t.Context(), cluster.EnrolClient("reader", bucket+":read"), coset.Options{})
-	require.NoError(t, err)
-	defer reader.Close()
+	reader := clienttest.OpenOnLab(t, cluster.NewLab(clustertest.LabOptions{Grants: bucket + ":read"}), coset.Options{})
 	requireObjectData(t, reader, "granted", []byte("data"))
-	_, err = reader.Put(t.Context(), bucket, "granted", strings.NewReader("other"), coset.PutOptions{})
+	_, err := reader.Put(t.Context(), bucket, "granted", strings.NewReader("other"), coset.PutOptions{})
 	require.ErrorIs(t, err, coset.ErrPermission)
 	require.ErrorIs(t, reader.Delete(t.Context(), bucket, "granted"), coset.ErrPermission)
 
-	writer, err := coset.Open(t.Context(), cluster.EnrolClient("writer", bucket+":write"), coset.Options{})
-	require.NoError(t, err)
-	defer writer.Close()
+	writer := clienttest.OpenOnLab(t, cluster.NewLab(clustertest.LabOptions{Grants: bucket + ":write"}), coset.Options{})
 	putData(t, writer, "granted", []byte("other"))
 	_, err = writer.Get(t.Context(), bucket, "granted")
 	require.ErrorIs(t, err, coset.ErrPermission)

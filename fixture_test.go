@@ -9,20 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
-	"github.com/tinmoor/coset/internal/testcluster"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 )
 
 const (
-	bucket = testcluster.Bucket
+	bucket = clustertest.Bucket
 	// rowSize is the number of file bytes in a row at the full dimension.
 	rowSize = 42*1016 - 16
 )
 
-func openClient(t testing.TB, cluster *testcluster.Cluster, options coset.Options) *coset.Client {
-	client, err := coset.Open(t.Context(), cluster.GetClientConfigPath(), options)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, client.Close()) })
-	return client
+func openClient(t testing.TB, cluster *clustertest.Cluster, options coset.Options) *coset.Client {
+	return clienttest.Open(t, cluster, options)
 }
 
 // generateData returns bytes that depend on size and seed.

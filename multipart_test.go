@@ -12,9 +12,9 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/server"
-	"github.com/tinmoor/coset/internal/testcluster"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -94,31 +94,35 @@ func testMultipartErrors(t *testing.T, client *coset.Client) {
 }
 
 func TestInterruptedRepetitionDoesNotReportAMissingUpload(t *testing.T) {
-	repetitionContext, cancelRepetition := context.WithCancel(t.Context())
-	defer cancelRepetition()
+	t.Parallel()
+	var cancelRepetition context.CancelFunc
 	var remainingLookups atomic.Int64
-	cluster := testcluster.Start(t, testcluster.Options{ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
+	clustertest.Run(t, clustertest.Options{ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
 		options.Tap = func(event transport.TapEvent) {
 			if event.Method == catalog.UploadEndpoint.Method && !event.IsResponse && remainingLookups.Add(-1) == 0 {
 				cancelRepetition()
 			}
 		}
-	}})
-	client := openClient(t, cluster, coset.Options{})
-	upload, err := client.CreateUpload(t.Context(), bucket, "key", nil)
-	require.NoError(t, err)
-	part, err := client.PutPart(t.Context(), upload, 1, strings.NewReader("part"), coset.PartOptions{})
-	require.NoError(t, err)
-	expected, err := client.CompleteUpload(t.Context(), upload, []coset.PartInfo{part}, coset.CompleteOptions{})
-	require.NoError(t, err)
+	}}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := openClient(t, cluster, coset.Options{})
+		upload, err := client.CreateUpload(t.Context(), bucket, "key", nil)
+		require.NoError(t, err)
+		part, err := client.PutPart(t.Context(), upload, 1, strings.NewReader("part"), coset.PartOptions{})
+		require.NoError(t, err)
+		expected, err := client.CompleteUpload(t.Context(), upload, []coset.PartInfo{part}, coset.CompleteOptions{})
+		require.NoError(t, err)
 
-	// The first lookup finds no unfinished upload, and the second fetches its result.
-	remainingLookups.Store(2)
-	repeated, err := client.CompleteUpload(repetitionContext, upload, []coset.PartInfo{part}, coset.CompleteOptions{})
-	require.Error(t, repetitionContext.Err())
-	if err != nil {
-		require.ErrorIs(t, err, context.Canceled)
-	} else {
-		require.Equal(t, expected, repeated)
-	}
+		// The first lookup finds no unfinished upload, and the second fetches its result.
+		var repetitionContext context.Context
+		repetitionContext, cancelRepetition = context.WithCancel(t.Context())
+		defer cancelRepetition()
+		remainingLookups.Store(2)
+		repeated, err := client.CompleteUpload(repetitionContext, upload, []coset.PartInfo{part}, coset.CompleteOptions{})
+		require.Error(t, repetitionContext.Err())
+		if err != nil {
+			require.ErrorIs(t, err, context.Canceled)
+		} else {
+			require.Equal(t, expected, repeated)
+		}
+	})
 }

@@ -40,7 +40,7 @@ func (f *sharedFlags) openClientWithOptions(ctx context.Context, options coset.O
 	if err != nil {
 		return nil, err
 	}
-	options.Timeout = f.timeout
+	options.Timeout, options.DialContext = f.timeout, getDialContext(ctx)
 	if f.zone != config.NoZone {
 		options.Zone = &f.zone
 	}

@@ -13,14 +13,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/testcluster"
+	"github.com/tinmoor/coset/internal/clustertest"
 )
 
 // runWithInput runs a command, requires exitCode and returns standard output and standard error.
 func runWithInput(t *testing.T, exitCode int, input string, arguments ...string) (string, string) {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
-	actual := RunCommand(t.Context(), arguments, struct{ *bytes.Buffer }{bytes.NewBufferString(input)}, &stdout, &stderr)
+	actual := RunCommand(WithDialContext(t.Context(), clusterDialContext), arguments, struct{ *bytes.Buffer }{bytes.NewBufferString(input)}, &stdout, &stderr)
 	require.Equal(t, exitCode, actual, "coset %.200q: %s", arguments, &stderr)
 	return stdout.String(), stderr.String()
 }
@@ -46,12 +46,18 @@ func readTree(t *testing.T, directory string) map[string]string {
 	return files
 }
 
+// clusterDialContext reaches the cluster that configVariable names.
+var clusterDialContext DialContext
+
 func TestObjectCommands(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{})
-	t.Setenv(configVariable, cluster.GetClientConfigPath())
+	cluster := clustertest.Start(t, clustertest.Options{})
+	t.Setenv(configVariable, cluster.Administrator.ConfigPath)
+	clusterDialContext = cluster.Administrator.DialContext
 	for name, test := range map[string]func(*testing.T){
 		"files": testFileCommands, "trees": testTreeCommands, "unsafe keys": testUnsafeKeys, "interrupt": testInterruptedPut, "bench": testBenchCommand,
-		"bad input": func(t *testing.T) { testBadObjectInput(t, cluster.EnrolClient("reader", "genomes:read")) },
+		"bad input": func(t *testing.T) {
+			testBadObjectInput(t, cluster.NewLab(clustertest.LabOptions{Name: "reader", Grants: "genomes:read"}).ConfigPath)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())
@@ -132,7 +138,7 @@ func testInterruptedPut(t *testing.T) {
 		_, _ = producer.Write([]byte("the start of a stream"))
 		cancel()
 	}()
-	require.Equal(t, exitFailure, RunCommand(ctx, []string{"put", "-", "genomes/interrupted"}, input, io.Discard, io.Discard))
+	require.Equal(t, exitFailure, RunCommand(WithDialContext(ctx, clusterDialContext), []string{"put", "-", "genomes/interrupted"}, input, io.Discard, io.Discard))
 	runWithInput(t, exitNotFound, "", "stat", "genomes/interrupted")
 }
 

@@ -18,6 +18,7 @@ func runWithSession(flags *sharedFlags, run sessionCommand) func(*cobra.Command,
 		if err != nil {
 			return err
 		}
+		settings.DialContext = getDialContext(command.Context())
 		cluster, err := session.Open(settings)
 		if err != nil {
 			return err

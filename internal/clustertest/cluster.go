@@ -59,8 +59,9 @@ type Cluster struct {
 	Network *memnet.Network
 	// Identity is the CA and the signed configuration.
 	Identity *identitytest.Cluster
-	// Session is an administrator's. No partition cuts it off from the servers outside the partition's targets.
-	Session *session.Session
+	// Administrator is the lab "admin", outside all zones and with every grant. Session is one of its sessions.
+	Administrator *Lab
+	Session       *session.Session
 
 	test    testing.TB
 	options Options
@@ -74,7 +75,8 @@ type Cluster struct {
 	cuts   []cut
 }
 
-// Start returns a cluster that accepts writes to Bucket. It must be called within RunBubble, and stops when the test ends.
+// Start returns a cluster that accepts writes to Bucket. It stops when the test ends. Outside RunBubble it runs in real
+// time, for a test that also needs real sockets or devices.
 func Start(test testing.TB, options Options) *Cluster {
 	test.Helper()
 	c := New(test, options)
@@ -104,7 +106,8 @@ func New(test testing.TB, options Options) *Cluster {
 		require.NoError(test, c.nodes[id].disk.CreateDirectory(DataDirectory, config.BootstrapFileName))
 	}
 	test.Cleanup(func() { c.Kill(AllServers) })
-	c.Session = c.NewLab(LabOptions{}).OpenSession()
+	c.Administrator = c.NewLab(LabOptions{Name: "admin"})
+	c.Session = c.Administrator.OpenSession()
 	return c
 }
 

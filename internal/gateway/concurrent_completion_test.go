@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/server"
-	"github.com/tinmoor/coset/internal/testcluster"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -23,7 +23,7 @@ import (
 func TestConcurrentConditionalCompletion(t *testing.T) {
 	var lookupHook atomic.Pointer[func()]
 	var partsBarrier atomic.Pointer[chan struct{}]
-	cluster := testcluster.Start(t, testcluster.Options{ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
+	cluster := clustertest.Start(t, clustertest.Options{ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
 		options.Tap = func(event transport.TapEvent) {
 			switch {
 			case event.IsResponse:

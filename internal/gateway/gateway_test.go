@@ -11,10 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/httpserver"
-	"github.com/tinmoor/coset/internal/testcluster"
 )
 
 const minPartSize = 1000
@@ -31,7 +32,7 @@ type fixture struct {
 
 // TestGateway runs the cases on one cluster, each in its own bucket.
 func TestGateway(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := clustertest.Start(t, clustertest.Options{})
 	var templates [2]fixture
 	for i := range templates {
 		client := openClient(t, cluster, time.Minute)
@@ -57,13 +58,10 @@ func TestGateway(t *testing.T) {
 	t.Run("cluster-loss", func(t *testing.T) { checkClusterLoss(newFixture(t, templates, "cluster-loss"), cluster) })
 }
 
-func openClient(t *testing.T, cluster *testcluster.Cluster, timeout time.Duration) *coset.Client {
-	client, err := coset.Open(t.Context(), cluster.GetClientConfigPath(), coset.Options{
+func openClient(t *testing.T, cluster *clustertest.Cluster, timeout time.Duration) *coset.Client {
+	return clienttest.Open(t, cluster, coset.Options{
 		Timeout: timeout, MemoryLimit: gateway.GetClientMemoryLimit(gateway.MinMemoryLimit),
 	})
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = client.Close() })
-	return client
 }
 
 func newFixture(t *testing.T, templates [2]fixture, bucket string) *fixture {

@@ -16,9 +16,9 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
-	"github.com/tinmoor/coset/internal/testcluster"
 )
 
 func checkRefusedWrites(f *fixture) {
@@ -210,7 +210,7 @@ func checkSlowDownloads(f *fixture) {
 }
 
 // checkClusterLoss loses too many servers during a download: the client must see an error, never a short body.
-func checkClusterLoss(f *fixture, cluster *testcluster.Cluster) {
+func checkClusterLoss(f *fixture, cluster *clustertest.Cluster) {
 	f.putObject("key", generateBytes(1, streamSize))
 	f.endpoint = gatewaytest.Start(f, openClient(f.T, cluster, time.Second), gateway.Options{DisableCache: true})
 	body := f.openResponse(f.sendRaw(0, "GET", "key", nil), http.StatusOK)

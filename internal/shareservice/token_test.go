@@ -5,24 +5,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/shareapi"
-	"github.com/tinmoor/coset/internal/testcluster"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
 // The attacker has the writer's certificate, and the tokens of the servers that cooperate with it.
 func TestWriterCertificateCannotAddShareWithoutToken(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 6})
+	cluster := clustertest.Start(t, clustertest.Options{GroupCount: 6})
 	config := cluster.Session.Credentials.GetConfig()
 	clusterMap, err := cluster.Session.Catalog.RefreshMap(t.Context())
 	require.NoError(t, err)
 	code, err := config.GetCode(config.Dimension)
 	require.NoError(t, err)
 	unsigned := segment.Descriptor{
-		Writer: cluster.Session.Credentials.GetSelf().Name, Bucket: testcluster.Bucket,
+		Writer: cluster.Session.Credentials.GetSelf().Name, Bucket: clustertest.Bucket,
 		Dimension: config.Dimension, UploadEpoch: clusterMap.UploadEpoch,
 	}
 	servers := config.ListServers()[:config.CountShares()]

@@ -11,16 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
-	"github.com/tinmoor/coset/internal/testcluster"
 )
 
 // storeSegment writes a segment and does not register it.
 func storeSegment(t *testing.T, engine *Engine, binding segment.Binding, data []byte, trailer Trailer) (record catalog.SegmentRecord) {
 	require.NoError(t, engine.WriteSegment(t.Context(), WriteRequest{
-		Bucket: testcluster.Bucket, Binding: binding, Input: bytes.NewReader(data),
+		Bucket: clustertest.Bucket, Binding: binding, Input: bytes.NewReader(data),
 		GetTrailer: func() (Trailer, error) { return trailer, nil },
 		Commit: func(_ context.Context, written catalog.WrittenSegment) error {
 			record = written.Record
@@ -46,10 +46,10 @@ func changeRecord(record catalog.SegmentRecord, change func(*catalog.SegmentReco
 }
 
 func TestLyingCatalogYieldsNoBytes(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := clustertest.Start(t, clustertest.Options{})
 	engine := NewEngine(Options{Session: cluster.Session, Entropy: entropy.New(nil), Zone: -1, Timeout: time.Minute, MemoryLimit: 64 << 20})
 	readVersion := func(record *catalog.Version) ([]byte, error) {
-		version, err := engine.OpenVersion(testcluster.Bucket, "key", record)
+		version, err := engine.OpenVersion(clustertest.Bucket, "key", record)
 		if err != nil {
 			return nil, err
 		}

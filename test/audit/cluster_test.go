@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/shareapi"
-	"github.com/tinmoor/coset/internal/testcluster"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -57,7 +57,7 @@ func TestCluster(t *testing.T) {
 	b.runSubtest("control: stuck entropy source", func() {
 		b.takeRecording()
 		b.runClient(stuckSource{}, func(client *coset.Client) {
-			_, err := client.Put(b.Context(), testcluster.Bucket, "stuck", bytes.NewReader(b.drawBytes(fileSize)), coset.PutOptions{})
+			_, err := client.Put(b.Context(), clustertest.Bucket, "stuck", bytes.NewReader(b.drawBytes(fileSize)), coset.PutOptions{})
 			require.ErrorIs(b, err, entropy.ErrUnhealthy)
 		})
 		require.False(b, slices.ContainsFunc(b.takeRecording().messages, func(m message) bool { return m.method == shareapi.Write.Method }))
@@ -76,7 +76,7 @@ func (b *testbed) putFiles(client *coset.Client, prefix string, count int) {
 }
 
 func (b *testbed) requireContents(client *coset.Client, key string, expected []byte) {
-	reader, err := client.Get(b.Context(), testcluster.Bucket, key)
+	reader, err := client.Get(b.Context(), clustertest.Bucket, key)
 	require.NoError(b, err)
 	defer reader.Close()
 	actual, err := io.ReadAll(reader)
@@ -149,7 +149,7 @@ func (c *campaign) runAutomaticRepair(causeLoss func()) {
 }
 
 func (b *testbed) putMultipart(client *coset.Client, key string, part []byte, metadata coset.Metadata) {
-	upload, err := client.CreateUpload(b.Context(), testcluster.Bucket, key, metadata)
+	upload, err := client.CreateUpload(b.Context(), clustertest.Bucket, key, metadata)
 	require.NoError(b, err)
 	parts := make([]coset.PartInfo, 2)
 	for i := range parts {

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/server"
-	"github.com/tinmoor/coset/internal/testcluster"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -50,15 +50,15 @@ func TestEntropyDevice(t *testing.T) {
 	const size = 4_200_000
 	serverDevice, serverByteCount := startDevice(t)
 	clientDevice, clientByteCount := startDevice(t)
-	cluster := testcluster.Start(t, testcluster.Options{ConfigureServer: func(_ topology.ServerID, settings *config.Server, _ *server.Options) {
+	cluster := clustertest.Start(t, clustertest.Options{ConfigureServer: func(_ topology.ServerID, settings *config.Server, _ *server.Options) {
 		settings.EntropyDevice = serverDevice
 	}})
-	settings, err := os.ReadFile(cluster.GetClientConfigPath())
+	settings, err := os.ReadFile(cluster.Administrator.ConfigPath)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(cluster.GetClientConfigPath(), fmt.Appendf(nil, "entropy_device = %q\n%s", clientDevice, settings), 0o600))
-	client, err := coset.Open(t.Context(), cluster.GetClientConfigPath(), coset.Options{})
+	require.NoError(t, os.WriteFile(cluster.Administrator.ConfigPath, fmt.Appendf(nil, "entropy_device = %q\n%s", clientDevice, settings), 0o600))
+	client, err := coset.Open(t.Context(), cluster.Administrator.ConfigPath, coset.Options{DialContext: cluster.Administrator.DialContext})
 	require.NoError(t, err)
-	_, err = client.Put(t.Context(), testcluster.Bucket, "file", bytes.NewReader(make([]byte, size)), coset.PutOptions{})
+	_, err = client.Put(t.Context(), clustertest.Bucket, "file", bytes.NewReader(make([]byte, size)), coset.PutOptions{})
 	require.NoError(t, err)
 	require.NoError(t, client.Close())
 	require.GreaterOrEqual(t, clientByteCount.Load(), int64(size/42*12))

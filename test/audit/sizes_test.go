@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/shareapi"
-	"github.com/tinmoor/coset/internal/testcluster"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -92,7 +92,7 @@ func TestRealSizes(t *testing.T) {
 	contents := b.drawBases(selectSize(6_000_001, 50_000_001))
 	for name, isSeekable := range map[string]bool{"seekable": true, "streamed": false} {
 		putContents := func(ctx context.Context, client *coset.Client, interrupt func() error) error {
-			_, err := client.Put(ctx, testcluster.Bucket, "large", newInput(contents, isSeekable, interrupt), coset.PutOptions{})
+			_, err := client.Put(ctx, clustertest.Bucket, "large", newInput(contents, isSeekable, interrupt), coset.PutOptions{})
 			return b.recordError(err)
 		}
 		b.runSubtest(name+" writes that succeed or fail", func() {
@@ -106,7 +106,7 @@ func TestRealSizes(t *testing.T) {
 				require.ErrorIs(b, putContents(b.Context(), client, func() error { isEntropyFailing.Store(true); return nil }), errEntropyFailure)
 				for _, size := range []int{100, 22_000, 300_000} {
 					b.requireContents(client, "small0", nil)
-					_, err := client.Put(b.Context(), testcluster.Bucket, "failing", bytes.NewReader(contents[:size]), coset.PutOptions{})
+					_, err := client.Put(b.Context(), clustertest.Bucket, "failing", bytes.NewReader(contents[:size]), coset.PutOptions{})
 					require.ErrorIs(b, b.recordError(err), errEntropyFailure)
 				}
 			})

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/entropy"
@@ -23,7 +23,6 @@ import (
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/store"
-	"github.com/tinmoor/coset/internal/testcluster"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -56,7 +55,7 @@ type testbed struct {
 	// getNode returns nil for a stopped server.
 	getNode func(topology.ServerID) *repairtest.Node
 	// cluster is nil if the servers run only repair and the share store.
-	cluster *testcluster.Cluster
+	cluster *clustertest.Cluster
 	// metricsAddress is that of one catalog voter of cluster.
 	metricsAddress string
 	// allSegments holds every segment that a client has written to cluster.
@@ -70,8 +69,7 @@ func startCluster(t *testing.T, groupCount int) *testbed {
 	require.NoError(t, err)
 	t.Cleanup(releasePorts)
 	b.metricsAddress = fmt.Sprintf("127.0.0.1:%d", metricsPort)
-	var network pipeNetwork
-	b.cluster = testcluster.Start(t, testcluster.Options{
+	b.cluster = clustertest.Start(t, clustertest.Options{
 		GroupCount: groupCount,
 		Timing:     topology.Timing{GracePeriod: time.Hour, SweepInterval: time.Hour},
 		ConfigureServer: func(id topology.ServerID, settings *config.Server, options *server.Options) {
@@ -80,9 +78,6 @@ func startCluster(t *testing.T, groupCount int) *testbed {
 			if id == (topology.ServerID{Group: 4, Slot: 14}) {
 				settings.MetricsAddress = b.metricsAddress
 			}
-			listener, err := network.listen(id, settings.ListenAddress)
-			assert.NoError(t, err)
-			options.Listener, options.Dial = listener, network.dial
 			settings.RepairCPUShare, settings.DirectAggregation = 1, id.Group%2 != 0
 		},
 	})
@@ -174,8 +169,9 @@ func (b *testbed) setRepairPaused(isPaused bool) {
 
 // runClient runs operations on a production client, whose entropy is recorded, and waits for its last shares.
 func (b *testbed) runClient(source entropy.Source, operations func(*coset.Client)) {
-	client, err := coset.Open(b.Context(), b.cluster.GetClientConfigPath(), coset.Options{
-		Entropy: entropy.NewUnmixed(recordingSource{b.recorder, clientID, source}), Timeout: waitTimeout,
+	client, err := coset.Open(b.Context(), b.cluster.Administrator.ConfigPath, coset.Options{
+		DialContext: b.cluster.Administrator.DialContext,
+		Entropy:     entropy.NewUnmixed(recordingSource{b.recorder, clientID, source}), Timeout: waitTimeout,
 	})
 	require.NoError(b, err)
 	defer client.Close()
@@ -183,7 +179,7 @@ func (b *testbed) runClient(source entropy.Source, operations func(*coset.Client
 }
 
 func (b *testbed) putFile(client *coset.Client, key string, contents []byte, metadata coset.Metadata) {
-	_, err := client.Put(b.Context(), testcluster.Bucket, key, bytes.NewReader(contents), coset.PutOptions{Metadata: metadata})
+	_, err := client.Put(b.Context(), clustertest.Bucket, key, bytes.NewReader(contents), coset.PutOptions{Metadata: metadata})
 	require.NoError(b, err)
 }
 

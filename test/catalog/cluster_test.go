@@ -5,7 +5,6 @@ package catalog_test
 import (
 	"bytes"
 	"crypto/rand"
-	"io"
 	"maps"
 	"strings"
 	"testing"
@@ -15,42 +14,32 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/cli"
-	"github.com/tinmoor/coset/internal/devcluster"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/segment"
-	"github.com/tinmoor/coset/internal/testcluster"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 const (
-	bucket      = testcluster.Bucket
+	bucket      = clustertest.Bucket
 	waitTimeout = 2 * time.Minute
 )
 
 // fixture is a cluster, a client, and the contents that each key must have.
 type fixture struct {
 	*testing.T
-	*testcluster.Cluster
+	*clustertest.Cluster
 	client   *coset.Client
 	contents map[string][]byte
 }
 
-// startFixture starts a cluster that collects garbage within seconds. The tests do not run in parallel,
-// because the connections of several clusters exceed the file descriptor limit of one process.
-func startFixture(t *testing.T, groupCount int, changeTiming func(*topology.Timing)) *fixture {
-	if testing.Short() {
-		t.Skip("starts a whole cluster")
-	}
-	timing := devcluster.DefaultTiming
-	timing.Retention, timing.SweepInterval = time.Second, time.Second
-	if changeTiming != nil {
-		changeTiming(&timing)
-	}
-	f := &fixture{T: t, Cluster: testcluster.Start(t, testcluster.Options{GroupCount: groupCount, Timing: timing}), contents: map[string][]byte{}}
-	var err error
-	f.client, err = coset.Open(t.Context(), f.GetClientConfigPath(), coset.Options{})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, f.client.Close()) })
-	return f
+// runWithFixture calls test in virtual time, with a cluster that collects garbage within seconds.
+func runWithFixture(t *testing.T, groupCount int, timing topology.Timing, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	timing = topology.Timing{Retention: time.Second, SweepInterval: time.Second}.Override(timing)
+	clustertest.Run(t, clustertest.Options{GroupCount: groupCount, Timing: timing}, func(t *testing.T, cluster *clustertest.Cluster) {
+		test(t, &fixture{t, cluster, clienttest.OpenOnLab(t, cluster.Administrator, coset.Options{}), map[string][]byte{}})
+	})
 }
 
 func makeContents() []byte { return bytes.Repeat([]byte(rand.Text()), 200) }
@@ -72,14 +61,7 @@ func (f *fixture) deleteObject(key string) {
 
 func (f *fixture) requireContents() {
 	f.Helper()
-	for key, expected := range f.contents {
-		reader, err := f.client.Get(f.Context(), bucket, key)
-		require.NoError(f, err, key)
-		actual, err := io.ReadAll(reader)
-		require.NoError(f, err, key)
-		require.NoError(f, reader.Close())
-		require.True(f, bytes.Equal(expected, actual), key)
-	}
+	clienttest.RequireObjects(f, f.client, f.contents)
 }
 
 type segmentSet = map[segment.ID]bool
@@ -118,7 +100,7 @@ func (f *fixture) waitUntilOnlyLiveSharesRemain() {
 	f.Helper()
 	f.waitUntil("the servers store exactly the live shares", func() bool {
 		live := f.listLiveSegments()
-		for _, id := range f.ResolveTargets(devcluster.AllServers) {
+		for _, id := range f.ResolveTargets(clustertest.AllServers) {
 			if f.GetServer(id) != nil && !maps.Equal(live[id.Group], f.listStoredShares(id)) {
 				return false
 			}
@@ -130,16 +112,15 @@ func (f *fixture) waitUntilOnlyLiveSharesRemain() {
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(100 * time.Millisecond) {
-		require.True(f, time.Now().Before(deadline), "timeout until %s", description)
-	}
+	f.WaitUntil(waitTimeout, description, condition)
 }
 
 // runCommand runs coset with the administrator's configuration, and returns its output and error text.
 func (f *fixture) runCommand(expectedExitCode int, arguments ...string) string {
 	f.Helper()
 	var output bytes.Buffer
-	exitCode := cli.RunCommand(f.Context(), append(arguments, "--config", f.GetClientConfigPath()), strings.NewReader(""), &output, &output)
+	ctx := cli.WithDialContext(f.Context(), f.Administrator.DialContext)
+	exitCode := cli.RunCommand(ctx, append(arguments, "--config", f.Administrator.ConfigPath), strings.NewReader(""), &output, &output)
 	require.Equal(f, expectedExitCode, exitCode, output.String())
 	return output.String()
 }

@@ -48,40 +48,41 @@ func (f *fixture) writeUnregisteredShare(target string) {
 }
 
 func TestGarbageIsFreedOnEveryServerAndLiveSharesStay(t *testing.T) {
-	f := startFixture(t, 5, func(timing *topology.Timing) { timing.UploadWindow, timing.UploadExpiry = 8*time.Second, 8*time.Second })
-	f.putObjects("kept", "overwritten", "deleted")
-	f.WaitUntilHealthy()
-	const awayServer = "g02s05"
-	f.Stop(awayServer)
+	runWithFixture(t, 5, topology.Timing{UploadWindow: 8 * time.Second, UploadExpiry: 8 * time.Second}, func(t *testing.T, f *fixture) {
+		f.putObjects("kept", "overwritten", "deleted")
+		f.WaitUntilHealthy()
+		const awayServer = "g02s05"
+		f.Stop(awayServer)
 
-	f.putObjects("overwritten")
-	f.deleteObject("deleted")
-	_, err := f.client.Put(f.Context(), bucket, "kept", bytes.NewReader(makeContents()), coset.PutOptions{Conditions: coset.Conditions{IfNoneMatch: true}})
-	require.Error(t, err)
-	interrupted := io.MultiReader(io.LimitReader(rand.Reader, 6<<20), iotest.ErrReader(errors.New("the source failed")))
-	_, err = f.client.Put(f.Context(), bucket, "interrupted", interrupted, coset.PutOptions{})
-	require.Error(t, err)
-	f.writeUnregisteredShare("g01s03")
+		f.putObjects("overwritten")
+		f.deleteObject("deleted")
+		_, err := f.client.Put(f.Context(), bucket, "kept", bytes.NewReader(makeContents()), coset.PutOptions{Conditions: coset.Conditions{IfNoneMatch: true}})
+		require.Error(t, err)
+		interrupted := io.MultiReader(io.LimitReader(rand.Reader, 6<<20), iotest.ErrReader(errors.New("the source failed")))
+		_, err = f.client.Put(f.Context(), bucket, "interrupted", interrupted, coset.PutOptions{})
+		require.Error(t, err)
+		f.writeUnregisteredShare("g01s03")
 
-	completed := f.createUpload("completed")
-	f.contents["completed"] = makeContents()
-	f.putPart(completed, 1, makeContents())
-	f.putPart(completed, 2, makeContents())
-	_, err = f.client.CompleteUpload(f.Context(), completed, []coset.PartInfo{f.putPart(completed, 1, f.contents["completed"])}, coset.CompleteOptions{})
-	require.NoError(t, err)
-	aborted := f.createUpload("aborted")
-	f.putPart(aborted, 1, makeContents())
-	require.NoError(t, f.client.AbortUpload(f.Context(), aborted))
-	f.putPart(f.createUpload("expired"), 1, makeContents())
+		completed := f.createUpload("completed")
+		f.contents["completed"] = makeContents()
+		f.putPart(completed, 1, makeContents())
+		f.putPart(completed, 2, makeContents())
+		_, err = f.client.CompleteUpload(f.Context(), completed, []coset.PartInfo{f.putPart(completed, 1, f.contents["completed"])}, coset.CompleteOptions{})
+		require.NoError(t, err)
+		aborted := f.createUpload("aborted")
+		f.putPart(aborted, 1, makeContents())
+		require.NoError(t, f.client.AbortUpload(f.Context(), aborted))
+		f.putPart(f.createUpload("expired"), 1, makeContents())
 
-	f.waitUntilOnlyLiveSharesRemain()
-	f.Start(awayServer)
-	f.waitUntilOnlyLiveSharesRemain()
+		f.waitUntilOnlyLiveSharesRemain()
+		f.Start(awayServer)
+		f.waitUntilOnlyLiveSharesRemain()
 
-	// With repair paused, a share that a sweep deleted by mistake would stay missing.
-	require.NoError(t, f.Session.Catalog.SetRepairLimits(f.Context(), topology.RepairLimits{Paused: true}))
-	f.waitForSweeps()
-	f.waitUntilOnlyLiveSharesRemain()
+		// With repair paused, a share that a sweep deleted by mistake would stay missing.
+		require.NoError(t, f.Session.Catalog.SetRepairLimits(f.Context(), topology.RepairLimits{Paused: true}))
+		f.waitForSweeps()
+		f.waitUntilOnlyLiveSharesRemain()
+	})
 }
 
 func (f *fixture) waitForSweeps() {
@@ -89,54 +90,56 @@ func (f *fixture) waitForSweeps() {
 }
 
 func TestReaderKeepsADeletedVersionBeyondTheRetention(t *testing.T) {
-	f := startFixture(t, 5, func(timing *topology.Timing) { timing.Retention = 3 * time.Second })
-	f.putObjects("pinned", "other")
-	expected := f.contents["pinned"]
-	object, err := f.client.OpenObject(f.Context(), bucket, "pinned")
-	require.NoError(t, err)
-	f.WaitUntilHealthy()
-	f.deleteObject("pinned")
-	f.deleteObject("other")
-	server := f.ResolveTargets("g00s00")[0]
-	f.waitUntil("the other version is freed", func() bool { return len(f.listStoredShares(server)) <= 1 })
-	f.waitForSweeps()
+	runWithFixture(t, 5, topology.Timing{Retention: 3 * time.Second}, func(t *testing.T, f *fixture) {
+		f.putObjects("pinned", "other")
+		expected := f.contents["pinned"]
+		object, err := f.client.OpenObject(f.Context(), bucket, "pinned")
+		require.NoError(t, err)
+		f.WaitUntilHealthy()
+		f.deleteObject("pinned")
+		f.deleteObject("other")
+		server := f.ResolveTargets("g00s00")[0]
+		f.waitUntil("the other version is freed", func() bool { return len(f.listStoredShares(server)) <= 1 })
+		f.waitForSweeps()
 
-	actual := make([]byte, len(expected))
-	_, err = object.ReadAt(actual, 0)
-	require.NoError(t, err)
-	require.Equal(t, expected, actual)
-	require.NoError(t, object.Close())
-	f.waitUntilOnlyLiveSharesRemain()
+		actual := make([]byte, len(expected))
+		_, err = object.ReadAt(actual, 0)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		require.NoError(t, object.Close())
+		f.waitUntilOnlyLiveSharesRemain()
+	})
 }
 
 func TestMovedSharesAreFreedAndSharesThatMoveBackStay(t *testing.T) {
-	f := startFixture(t, 6, func(timing *topology.Timing) { timing.GracePeriod = 2 * time.Second })
-	for index := range 24 {
-		f.putObjects(fmt.Sprint("key", index))
-	}
-	f.WaitUntilHealthy()
-	require.NotEmpty(t, f.listLiveSegments()[0])
-	waitUntilUnused := func(group topology.GroupID) {
-		f.waitUntil(fmt.Sprint(group, " is in no placement"), func() bool {
-			clusterMap, err := f.Session.Catalog.RefreshMap(f.Context())
-			return err == nil && !slices.ContainsFunc(clusterMap.Placements, func(placement topology.Placement) bool { return placement.HasGroup(group) })
-		})
-	}
+	runWithFixture(t, 6, topology.Timing{GracePeriod: 2 * time.Second}, func(t *testing.T, f *fixture) {
+		for index := range 24 {
+			f.putObjects(fmt.Sprint("key", index))
+		}
+		f.WaitUntilHealthy()
+		require.NotEmpty(t, f.listLiveSegments()[0])
+		waitUntilUnused := func(group topology.GroupID) {
+			f.waitUntil(fmt.Sprint(group, " is in no placement"), func() bool {
+				clusterMap, err := f.Session.Catalog.RefreshMap(f.Context())
+				return err == nil && !slices.ContainsFunc(clusterMap.Placements, func(placement topology.Placement) bool { return placement.HasGroup(group) })
+			})
+		}
 
-	// Group 0 is away during its move, so it returns with old copies and unread statements while they move back.
-	f.Stop("g00")
-	waitUntilUnused(0)
-	require.NoError(t, f.Session.Catalog.SetGroupState(f.Context(), 5, topology.GroupDraining))
-	f.Start("g00")
-	waitUntilUnused(5)
-	require.NoError(t, f.Session.Catalog.SetRepairLimits(f.Context(), topology.RepairLimits{Paused: true}))
-	f.waitForSweeps()
-	// With repair paused and these servers down, a read needs the shares of group 0.
-	f.Stop("g01", "g02s00", "g02s01")
-	f.requireContents()
-	f.Start("g01", "g02")
+		// Group 0 is away during its move, so it returns with old copies and unread statements while they move back.
+		f.Stop("g00")
+		waitUntilUnused(0)
+		require.NoError(t, f.Session.Catalog.SetGroupState(f.Context(), 5, topology.GroupDraining))
+		f.Start("g00")
+		waitUntilUnused(5)
+		require.NoError(t, f.Session.Catalog.SetRepairLimits(f.Context(), topology.RepairLimits{Paused: true}))
+		f.waitForSweeps()
+		// With repair paused and these servers down, a read needs the shares of group 0.
+		f.Stop("g01", "g02s00", "g02s01")
+		f.requireContents()
+		f.Start("g01", "g02")
 
-	require.NoError(t, f.Session.Catalog.SetRepairLimits(f.Context(), topology.RepairLimits{}))
-	f.waitUntilOnlyLiveSharesRemain()
-	require.Empty(t, f.listStoredShares(f.ResolveTargets("g05s00")[0]))
+		require.NoError(t, f.Session.Catalog.SetRepairLimits(f.Context(), topology.RepairLimits{}))
+		f.waitUntilOnlyLiveSharesRemain()
+		require.Empty(t, f.listStoredShares(f.ResolveTargets("g05s00")[0]))
+	})
 }
