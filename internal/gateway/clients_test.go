@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
@@ -53,12 +55,11 @@ func checkClientHabits(f *fixture) {
 	require.Equal(f, created, f.requireStatus(http.StatusOK, "GET", "?uploads&prefix=ordered", nil).ListElements("UploadId"))
 }
 
-func checkRepeatedWrites(f *fixture, enrolClient func(name, grants string) string) {
+func checkRepeatedWrites(f *fixture, cluster *clustertest.Cluster) {
 	f.bucket += "-once"
 	f.requireStatus(http.StatusOK, "PUT", "", nil, "X-Amz-Coset-Write-Once", "true")
-	client, err := coset.Open(f.Context(), enrolClient("sequencer", f.bucket+":write"), coset.Options{Timeout: time.Minute})
-	require.NoError(f, err)
-	f.Cleanup(func() { _ = client.Close() })
+	lab := cluster.NewLab(clustertest.LabOptions{Name: "sequencer", Grants: f.bucket + ":write"})
+	client := clienttest.OpenOnLab(f, lab, coset.Options{Timeout: time.Minute})
 	writeOnly := *f
 	writeOnly.endpoint = gatewaytest.Start(f.T, client, gateway.Options{MinPartSize: minPartSize, DisableCache: true})
 	for name, writer := range map[string]*fixture{"admin": f, "write-only": &writeOnly} {

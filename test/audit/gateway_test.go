@@ -21,11 +21,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/shareapi"
-	"github.com/tinmoor/coset/internal/testcluster"
 )
 
 // TestGatewayLogsAndMetrics shows that nothing which leaves the gateway, other than its S3 responses, depends on contents or metadata.
@@ -79,7 +79,7 @@ func (b *testbed) runGateway(client *coset.Client, contents []byte) {
 	defer b.captureProcessOutput()()
 	endpoint := gatewaytest.Start(b.T, client, gateway.Options{Logger: b.newLogger(), AccessLog: b.newLogger(), MinPartSize: 1, MD5SizeLimit: int64(len(contents))})
 	sendRequest := func(status int, method, target string, body []byte, headers ...string) gatewaytest.Response {
-		response, err := endpoint.Call(b.Context(), method, "/"+testcluster.Bucket+"/"+target, body, headers...)
+		response, err := endpoint.Call(b.Context(), method, "/"+clustertest.Bucket+"/"+target, body, headers...)
 		require.NoError(b, err)
 		require.Equal(b, status, response.Status, "%s %s: %.300s", method, target, response.Body)
 		return response
@@ -99,7 +99,7 @@ func (b *testbed) runGateway(client *coset.Client, contents []byte) {
 	etag := sendRequest(http.StatusOK, "PUT", upload+"&partNumber=1", contents, headers...).Header.Get("ETag")
 	completion := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
 	sendRequest(http.StatusOK, "POST", upload, []byte(completion))
-	sendRequest(http.StatusOK, "PUT", "copy", nil, "X-Amz-Copy-Source", testcluster.Bucket+"/object")
+	sendRequest(http.StatusOK, "PUT", "copy", nil, "X-Amz-Copy-Source", clustertest.Bucket+"/object")
 	for _, key := range []string{"plain", "object", "parts", "copy"} {
 		require.True(b, bytes.Equal(contents, sendRequest(http.StatusOK, "GET", key, nil, "X-Amz-Checksum-Mode", "ENABLED").Body), key)
 		sendRequest(http.StatusOK, "HEAD", key, nil)

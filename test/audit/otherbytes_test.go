@@ -20,9 +20,9 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/segment"
-	"github.com/tinmoor/coset/internal/testcluster"
 )
 
 // maxRunPairCount bounds a comparison. A token that occurs at random survives with probability at most 4^-12.
@@ -120,7 +120,7 @@ func (b *testbed) auditOtherBytes() {
 		b.putMultipart(client, "compared-parts", contents, metadata)
 		b.requireContents(client, "compared", contents)
 		b.requireContents(client, "compared-parts", slices.Concat(contents, contents))
-		_, err := client.List(b.Context(), testcluster.Bucket, coset.ListOptions{Prefix: "compared"})
+		_, err := client.List(b.Context(), clustertest.Bucket, coset.ListOptions{Prefix: "compared"})
 		require.NoError(b, err)
 	}, func(segments []*writtenSegment) {
 		code, err := b.config.GetCode(segments[0].descriptor.Dimension)
