@@ -14,8 +14,6 @@ type IndexEntry struct {
 	ID          segment.ID
 	Descriptor  segment.Descriptor
 	ShareLength int64
-	// MissingCount is the number of shares that were not acknowledged when the entry was added.
-	MissingCount int
 }
 
 // IndexPage is a page of the per-placement index, in ascending order of sequence.
@@ -33,6 +31,16 @@ type PlacementTotals struct {
 	LastSequence uint64 `cbor:"3,keyasint"` // highest sequence assigned so far
 	// SegmentCounts holds the number of segments by dimension.
 	SegmentCounts map[int]int64 `cbor:"4,keyasint"`
+	// The entries up to RestoredSequence come from a backup. The leader has probed for those up to ExaminedSequence.
+	RestoredSequence uint64 `cbor:"5,keyasint,omitempty"`
+	ExaminedSequence uint64 `cbor:"6,keyasint,omitempty"`
+	// UnconfirmedCount counts the examined entries for which it has found too few shares for the write rule.
+	UnconfirmedCount int64 `cbor:"7,keyasint,omitempty"`
+}
+
+// HasUnexaminedSegments reports whether the leader has yet to look for the shares of some restored segments.
+func (t PlacementTotals) HasUnexaminedSegments() bool {
+	return t.SegmentCount > 0 && t.ExaminedSequence < t.RestoredSequence
 }
 
 // MoveRequest switches up to MaxSegmentBatchSize segments from a placement to its successor.

@@ -58,9 +58,11 @@ func newController(service *Service, status consensus.Status) *controller {
 func (c *controller) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.voters.task.Wait()
+	var locator sync.WaitGroup
+	defer locator.Wait()
 	defer cancel()
 	// Once this command is applied, so are all those of earlier terms.
-	initialization := &state.Initialization{ClusterID: c.initial.ClusterID}
+	initialization := &state.Initialization{ClusterID: c.initial.ClusterID, FormatVersion: state.FormatVersion}
 	if c.service.machine.GetSummary() == nil {
 		initialization.SignedConfig = c.service.options.Credentials.GetSignedConfig()
 	}
@@ -73,6 +75,7 @@ func (c *controller) run(ctx context.Context) error {
 	}
 	c.service.controller.Store(c)
 	defer c.service.controller.Store(nil)
+	locator.Go(func() { c.service.runLocator(ctx) })
 	for lastStep := time.Now(); ; {
 		elapsed := time.Since(lastStep)
 		lastStep = lastStep.Add(elapsed)
@@ -158,5 +161,5 @@ func (c *controller) planConfigUpdate(summary *state.Summary) *state.Command {
 	}
 	c.offeredConfigSerial = serial
 	mutation := catalog.Mutation{RequestID: catalog.NewRequestID(summary.Map), ApplyConfig: &catalog.ApplyConfigRequest{Signed: credentials.GetSignedConfig()}}
-	return &state.Command{Request: &state.Request{Mutation: mutation, Caller: credentials.GetSelf().GetSubject()}}
+	return &state.Command{Request: &state.Request{Mutation: mutation, Caller: credentials.GetSelf().GetSubject(), IsLeaderConfig: true}}
 }

@@ -32,8 +32,9 @@ func (t *transaction) editCluster() *clusterRecord {
 func (t *transaction) initializeCluster(initialization *Initialization) error {
 	if t.cluster != nil {
 		if t.cluster.ClusterID != initialization.ClusterID {
-			t.finishRestore(initialization.ClusterID)
+			t.finishRestore(initialization)
 		}
+		t.upgradeFormat(initialization.FormatVersion)
 		return nil
 	}
 	config, err := identity.ParseSignedConfig(initialization.SignedConfig)
@@ -41,11 +42,24 @@ func (t *transaction) initializeCluster(initialization *Initialization) error {
 		return err
 	}
 	placements := topology.GeneratePlacements(config)
-	t.cluster = &clusterRecord{FormatVersion: formatVersion, ClusterID: initialization.ClusterID, Map: topology.Map{
+	t.cluster = &clusterRecord{FormatVersion: max(1, initialization.FormatVersion), ClusterID: initialization.ClusterID, Map: topology.Map{
 		UploadEpoch: 1, FirstOpenEpoch: 1, Placements: placements, LastPlacementID: placements[len(placements)-1].ID, Voters: config.InitialVoters,
 	}}
 	t.storeConfig(config, initialization.SignedConfig)
 	return nil
+}
+
+// upgradeFormat brings the state, which may just have been restored, to formatVersion.
+func (t *transaction) upgradeFormat(formatVersion int) {
+	if t.cluster.FormatVersion < formatVersion {
+		t.editCluster().FormatVersion = formatVersion
+	}
+	if t.cluster.FormatVersion > 1 && t.cluster.ProtectedSequence > 0 {
+		t.editCluster().ProtectedSequence = 0
+		for _, placement := range t.cluster.Map.Placements {
+			t.markUnexamined(placement.ID)
+		}
+	}
 }
 
 // applyConfig stores a configuration whose signer the leader has verified.
@@ -57,15 +71,18 @@ func (t *transaction) applyConfig(signed []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := t.checkConfigChange(config); err != nil {
+	// The history that a restore has lost may have drained and removed groups.
+	isFromLostHistory := t.request.IsLeaderConfig && len(t.cluster.ProtectedEpochs) > 0
+	if err := t.checkConfigChange(config, isFromLostHistory); err != nil {
 		return err
 	}
+	t.replaceRemovedGroups(config)
 	t.storeConfig(config, signed)
 	t.appendAudit(catalog.AuditApplyConfig, "", "", fmt.Sprintf("serial=%d", config.Serial))
 	return nil
 }
 
-func (t *transaction) checkConfigChange(next *topology.Config) error {
+func (t *transaction) checkConfigChange(next *topology.Config, mayRemoveUsedGroups bool) error {
 	current := t.config
 	if next.Serial <= current.Serial {
 		return errcode.New(errcode.Precondition, "the configuration has serial %d, and the cluster already has another with serial %d", next.Serial, current.Serial)
@@ -78,7 +95,7 @@ func (t *transaction) checkConfigChange(next *topology.Config) error {
 		switch {
 		case kept != nil && kept.Zone != group.Zone:
 			return errcode.New(errcode.Invalid, "group %s cannot change from zone %d to zone %d", group.ID, group.Zone, kept.Zone)
-		case kept != nil:
+		case kept != nil || mayRemoveUsedGroups:
 		case slices.ContainsFunc(t.cluster.Map.Placements, func(placement topology.Placement) bool { return placement.HasGroup(group.ID) }):
 			return errcode.New(errcode.Precondition, "group %s is still in a placement; drain it before it is removed", group.ID)
 		case slices.ContainsFunc(t.cluster.Map.Voters, func(voter topology.ServerID) bool { return voter.Group == group.ID }):

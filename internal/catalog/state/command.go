@@ -22,6 +22,7 @@ type Command struct {
 	Tick            *time.Duration   `cbor:"5,keyasint,omitempty"`
 	UpdateServers   *ServerUpdate    `cbor:"6,keyasint,omitempty"`
 	ChangePlacement *PlacementChange `cbor:"7,keyasint,omitempty"`
+	UpdateLocations *LocationUpdate  `cbor:"8,keyasint,omitempty"`
 }
 
 // Request is a mutation that the leader has validated and authorized.
@@ -35,12 +36,17 @@ type Request struct {
 	MayDeleteWriteOnce bool `cbor:"4,keyasint,omitempty"`
 	// ShareLength belongs to the segment that the mutation registers.
 	ShareLength int64 `cbor:"5,keyasint,omitempty"`
+	// IsLeaderConfig is set if the mutation applies a configuration under which the leader already runs.
+	IsLeaderConfig bool `cbor:"6,keyasint,omitempty"`
 }
 
-// Initialization is the first command of a consensus cluster, whether new or restored from a backup.
+// Initialization is the first command of each term. It creates the state, adapts a restored one, or upgrades its format.
 type Initialization struct {
 	ClusterID    uint64
 	SignedConfig []byte
+	// FormatVersion is the leader's, or 0 for format 1. The log decides when the state is upgraded, so that a replay
+	// of older entries gives the same records on every release.
+	FormatVersion int `cbor:",omitempty"`
 }
 
 // ServerUpdate changes the liveness and disks of some groups, and the voters.

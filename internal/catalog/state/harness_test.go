@@ -83,7 +83,7 @@ func newHarness(t testing.TB) *harness {
 	h := &harness{replica: newReplica(t), config: config}
 	h.View = &View{reader: h.database}
 	t.Cleanup(func() { require.NoError(t, h.err) })
-	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 1, SignedConfig: signed}})
+	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 1, SignedConfig: signed, FormatVersion: FormatVersion}})
 	for _, server := range config.ListServers() {
 		h.replaceDisk(server)
 	}

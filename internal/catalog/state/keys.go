@@ -25,6 +25,7 @@ const (
 	tableUpload          = 'u' // bucket, 0, shifted key, 0, upload ID -> uploadRecord
 	tableDeadLogBounds   = 'D' // group -> deadLogBounds
 	tablePlacementTotals = 'I' // placement -> catalog.PlacementTotals
+	tableUnconfirmed     = 'L' // placement, sequence -> true
 	tableRetiredDisk     = 'X' // disk ID -> true
 )
 

@@ -36,6 +36,8 @@ type Summary struct {
 	ClusterID uint64
 	Map       *topology.Map
 	Config    *topology.Config
+	// WasRestored means that placements may have unconfirmed segments.
+	WasRestored bool
 }
 
 // Result is the result of a command.
@@ -58,8 +60,8 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	if !view.loadRecord(clusterKey, cluster) {
 		return view.err
 	}
-	if cluster.FormatVersion > formatVersion {
-		return errcode.New(errcode.Config, "the catalog has format version %d, and this release reads up to version %d", cluster.FormatVersion, formatVersion)
+	if cluster.FormatVersion > FormatVersion {
+		return errcode.New(errcode.Config, "the catalog has format version %d, and this release reads up to version %d", cluster.FormatVersion, FormatVersion)
 	}
 	view.requireRecord(countersKey, &m.counters)
 	view.requireRecord(configKey, &m.signedConfig)
@@ -84,7 +86,7 @@ func (m *Machine) Publish() {
 	if m.OnConfig != nil && (previous == nil || previous.Config != m.config) {
 		m.OnConfig(m.signedConfig)
 	}
-	m.published.Store(&Summary{ClusterID: m.cluster.ClusterID, Map: &m.cluster.Map, Config: m.config})
+	m.published.Store(&Summary{ClusterID: m.cluster.ClusterID, Map: &m.cluster.Map, Config: m.config, WasRestored: m.cluster.WasRestored})
 }
 
 // Apply implements consensus.StateMachine. Its result is a *Result.
@@ -139,6 +141,8 @@ func (t *transaction) executeCommand(command *Command) error {
 		t.updateServers(command.UpdateServers)
 	case command.ChangePlacement != nil:
 		return t.changePlacement(command.ChangePlacement)
+	case command.UpdateLocations != nil:
+		return t.updateLocations(command.UpdateLocations)
 	default:
 		t.err = errUnknownOperation
 	}

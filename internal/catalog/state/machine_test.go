@@ -24,7 +24,6 @@ func TestCommitCountsOnlyCurrentDisks(t *testing.T) {
 		h.replaceDisk(topology.ServerID{Group: group})
 	}
 	h.requireCode(errcode.OK, makeCommit("key", tolerated))
-	require.Equal(t, 5, h.ListPlacementSegments(&catalog.IndexRequest{Placement: placement.ID}).Entries[0].MissingCount)
 	h.replaceDisk(topology.ServerID{Group: placement.Groups[0], Slot: 1})
 	require.False(t, h.requireCode(errcode.Stale, makeCommit("key", refused)).IsProvisional)
 	require.Equal(t, catalog.FateDead, h.classifyShare(placement.Groups[0], refused.Record).Fate)
@@ -162,7 +161,7 @@ func TestRestoreProtectsSharesOfLostCommits(t *testing.T) {
 	kept, lost := h.commitKey("kept", 1), h.newSegment(1)
 	lost.Record.Descriptor.UploadEpoch += 1000
 	before := h.getMap()
-	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 2}})
+	h.restoreState()
 	require.Greater(t, h.getMap().Version, before.Version+1<<30)
 	require.Greater(t, h.getMap().LastPlacementID, before.LastPlacementID+1<<16)
 	require.True(t, h.ListDeadSegments(&catalog.DeadLogRequest{Group: 0, Cursor: 12345}).WasTrimmed)
@@ -173,7 +172,7 @@ func TestRestoreProtectsSharesOfLostCommits(t *testing.T) {
 	require.Equal(t, catalog.FateUnknown, h.classifyShare(0, lost.Record).Fate)
 	require.Equal(t, catalog.FateUnknown, h.classifyShare(5, kept).Fate, "a lost move may have filled this group")
 	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
-	require.Equal(t, catalog.FateMovedAway, h.classifyShare(5, kept).Fate)
+	require.Equal(t, catalog.FateUnknown, h.classifyShare(5, kept).Fate, "the segment has not been located")
 	require.Equal(t, catalog.FateDead, h.classifyShare(0, lost.Record).Fate)
 }
 
@@ -191,7 +190,7 @@ func TestDamagedRecordIsAnErrorAndNeverAStatement(t *testing.T) {
 
 func TestLoadRefusesANewerFormat(t *testing.T) {
 	h := newHarness(t)
-	require.NoError(t, h.database.Set(clusterKey, codec.Marshal(clusterRecord{FormatVersion: formatVersion + 1}), pebble.NoSync))
+	require.NoError(t, h.database.Set(clusterKey, codec.Marshal(clusterRecord{FormatVersion: FormatVersion + 1}), pebble.NoSync))
 	require.ErrorIs(t, new(Machine).Load(h.database), errcode.ErrConfig)
 }
 

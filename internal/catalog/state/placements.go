@@ -10,22 +10,35 @@ import (
 // changePlacement adds a placement. If it replaces another, everything that was moving to that one
 // moves to the new one instead, so a successor never has a successor.
 func (t *transaction) changePlacement(change *PlacementChange) error {
-	added := topology.Placement{ID: t.cluster.Map.LastPlacementID + 1, Groups: change.Groups}
-	if err := added.Validate(t.config); err != nil {
+	if err := (&topology.Placement{ID: t.cluster.Map.LastPlacementID + 1, Groups: change.Groups}).Validate(t.config); err != nil {
 		return err
 	}
 	if replaced := t.cluster.Map.FindPlacement(change.Replaces); change.Replaces != 0 && (replaced == nil || replaced.Successor != 0) {
 		return errcode.New(errcode.Stale, "placement %d has already been replaced", change.Replaces)
 	}
+	if added := t.addPlacement(change.Groups); change.Replaces != 0 {
+		t.setSuccessor(change.Replaces, added.ID)
+		t.removeIfEmptied(change.Replaces)
+	}
+	return nil
+}
+
+func (t *transaction) addPlacement(groups []topology.GroupID) *topology.Placement {
 	clusterMap := &t.editCluster().Map
-	for index := range clusterMap.Placements {
-		if placement := &clusterMap.Placements[index]; change.Replaces != 0 && (placement.ID == change.Replaces || placement.Successor == change.Replaces) {
-			placement.Successor = added.ID
+	clusterMap.LastPlacementID++
+	added := topology.Placement{ID: clusterMap.LastPlacementID, Groups: groups}
+	clusterMap.Placements = append(clusterMap.Placements, added)
+	return &added
+}
+
+// setSuccessor makes the segments of replaced, and those that were moving to it, move to successor.
+func (t *transaction) setSuccessor(replaced, successor topology.PlacementID) {
+	placements := t.editCluster().Map.Placements
+	for index := range placements {
+		if placement := &placements[index]; placement.ID == replaced || placement.Successor == replaced {
+			placement.Successor = successor
 		}
 	}
-	clusterMap.Placements, clusterMap.LastPlacementID = append(clusterMap.Placements, added), added.ID
-	t.removeIfEmptied(change.Replaces)
-	return nil
 }
 
 // removeIfEmptied removes a replaced placement without segments. It can gain none, because it refuses
@@ -52,7 +65,11 @@ func (t *transaction) advanceMoves(budget int) int {
 					break
 				}
 				id := entry.Descriptor.ComputeID()
-				t.switchPlacement(id, t.requireSegment(id), &from, to, entry.MissingCount)
+				record := t.requireSegment(id)
+				// No probe precedes this move, so it confirms nothing.
+				isUnconfirmed := t.isUnconfirmed(record)
+				t.switchPlacement(id, record, &from, to, entry.MissingCount)
+				t.setUnconfirmed(record, isUnconfirmed)
 				budget--
 			}
 		}

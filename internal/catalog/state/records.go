@@ -8,8 +8,9 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// formatVersion is the version of the keys and records. A catalog of a newer format is refused.
-const formatVersion = 1
+// FormatVersion is the version of the keys and records. A catalog of a newer format is refused. Format 2 only adds to
+// format 1: signed descriptors, and the records of unconfirmed segments.
+const FormatVersion = 2
 
 // clusterRecord is the state that changes rarely.
 type clusterRecord struct {
@@ -22,9 +23,12 @@ type clusterRecord struct {
 	// ProtectedEpochs are closed epochs whose commits a restore may have lost. Their unregistered
 	// shares are not declared dead.
 	ProtectedEpochs []epochRange
-	// ProtectedSequence covers the index entries from a restored backup. A lost move may have taken
-	// their shares to any group, so none is declared moved away.
+	// ProtectedSequence is format 1's record of a restore: the index entries up to it are unconfirmed. It is 0 in format 2.
 	ProtectedSequence uint64
+	// WasRestored means that placements may have unconfirmed segments.
+	WasRestored bool `cbor:",omitempty"`
+	// RestoredTo is the leader's wall clock at the last command of the most recently restored backup, or 0.
+	RestoredTo catalog.Timestamp `cbor:",omitempty"`
 }
 
 // epochRange is the upload epochs from First up to, but not including, End.
@@ -87,10 +91,15 @@ type segmentRecord struct {
 }
 
 type indexRecord struct {
-	_            struct{} `cbor:",toarray"`
-	Descriptor   segment.Descriptor
-	ShareLength  int64
+	_           struct{} `cbor:",toarray"`
+	Descriptor  segment.Descriptor
+	ShareLength int64
+	// MissingCount is the number of shares that were not acknowledged. Nothing reads it, but it is part of the stored format.
 	MissingCount int
+}
+
+func (r *indexRecord) makeEntry(sequence uint64) catalog.IndexEntry {
+	return catalog.IndexEntry{Sequence: sequence, ID: r.Descriptor.ComputeID(), Descriptor: r.Descriptor, ShareLength: r.ShareLength}
 }
 
 type uploadRecord struct {

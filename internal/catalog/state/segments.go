@@ -30,10 +30,7 @@ func (v *View) ListPlacementSegments(request *catalog.IndexRequest) *catalog.Ind
 		if page.IsTruncated = len(page.Entries) == limit; page.IsTruncated {
 			break
 		}
-		page.Entries = append(page.Entries, catalog.IndexEntry{
-			Sequence: getLastNumber(key), ID: record.Descriptor.ComputeID(), Descriptor: record.Descriptor,
-			ShareLength: record.ShareLength, MissingCount: record.MissingCount,
-		})
+		page.Entries = append(page.Entries, record.makeEntry(getLastNumber(key)))
 	}
 	return page
 }
@@ -104,6 +101,9 @@ func (t *transaction) insertSegment(id segment.ID, record *segmentRecord, missin
 
 func (t *transaction) removeIndexEntry(record *segmentRecord) {
 	t.deleteRecord(makeIndexKey(record.Record.Placement, record.Sequence))
+	if t.cluster.WasRestored {
+		t.setUnconfirmed(record, false)
+	}
 	t.countSegment(record, -1)
 }
 
@@ -116,7 +116,11 @@ func (t *transaction) countSegment(record *segmentRecord, sign int64) {
 	if totals.SegmentCounts[dimension] += sign; totals.SegmentCounts[dimension] == 0 {
 		delete(totals.SegmentCounts, dimension)
 	}
-	t.storeRecord(makeKey(tablePlacementTotals, uint64(record.Record.Placement)), &totals)
+	t.storePlacementTotals(record.Record.Placement, &totals)
+}
+
+func (t *transaction) storePlacementTotals(placement topology.PlacementID, totals *catalog.PlacementTotals) {
+	t.storeRecord(makeKey(tablePlacementTotals, uint64(placement)), totals)
 }
 
 func (t *transaction) moveSegments(request *catalog.MoveRequest) error {

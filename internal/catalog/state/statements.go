@@ -51,7 +51,7 @@ func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statem
 			statement.Fate = catalog.FateUnknown
 		case slices.Contains(listHoldingGroups(&cluster.Map, record.Record.Placement), request.Group):
 			statement.Fate = catalog.FateLive
-		case record.Sequence <= cluster.ProtectedSequence:
+		case record.Sequence <= cluster.ProtectedSequence || v.isUnconfirmed(record):
 			statement.Fate = catalog.FateUnknown
 		default:
 			statement.Fate, statement.Placement = catalog.FateMovedAway, record.Record.Placement

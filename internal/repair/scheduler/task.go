@@ -62,7 +62,8 @@ func (s *Scheduler) refreshTasks(view membership.View) {
 		}
 		key := taskKey{source.ID, destination.ID}
 		current := s.tasks[key]
-		if current == nil {
+		// Only a restore changes the groups of a placement.
+		if current == nil || !slices.Equal(current.source.Groups, source.Groups) || !slices.Equal(current.destination.Groups, destination.Groups) {
 			current = &task{source: source, destination: *destination, ordinal: s.getOrdinal(clusterMap, &source)}
 		}
 		current.survey.needsRestart = current.survey.needsRestart || needsRestart
