@@ -55,19 +55,18 @@ func newRestoreCatalogCommand(flags *sharedFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore-catalog [--confirm] [--voters SERVER,...] BACKUP OUTPUT",
 		Short: "Prepare a new catalog from a backup, after the loss of the voters",
-		Long: "Verify BACKUP and say from when commits are missing. With --confirm, also write OUTPUT, from which each\n" +
+		Long: "Verify BACKUP and state the time to which it returns. With --confirm, also write OUTPUT, from which each\n" +
 			"new voter starts. The command refuses while the cluster's catalog answers.",
 		Args: cobra.ExactArgs(2),
 		RunE: runWithSession(flags, restore.run),
 	}
 	command.Flags().BoolVar(&restore.isConfirmed, "confirm", false, "accept the loss of the commits after the backup")
-	command.Flags().StringSliceVar(&restore.voterNames, "voters", nil, "the new voters, 2 per zone (default: the cluster's initial voters)")
+	command.Flags().StringSliceVar(&restore.voterNames, "voters", nil, "the new voters, 2 per zone (default: servers that answer)")
 	return command
 }
 
 func (r *restoreCommand) run(command *cobra.Command, cluster *session.Session, arguments []string) error {
-	config := cluster.Credentials.GetConfig()
-	voters, err := r.parseVoters(config)
+	voters, err := r.parseVoters()
 	if err != nil {
 		return err
 	}
@@ -76,9 +75,9 @@ func (r *restoreCommand) run(command *cobra.Command, cluster *session.Session, a
 		return err
 	}
 	defer source.Close()
-	var header *backup.Header
+	var restore *backup.Restore
 	convert := func(destination io.Writer) (err error) {
-		header, err = backup.WriteRestoreFile(destination, source, config, voters)
+		restore, err = backup.WriteRestoreFile(command.Context(), cluster, destination, source, voters)
 		return err
 	}
 	if !r.isConfirmed {
@@ -89,22 +88,34 @@ func (r *restoreCommand) run(command *cobra.Command, cluster *session.Session, a
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "The backup is intact: %s.\nWrites and deletes after that time are missing from the restored catalog.\n", describeBackup(header))
+	fmt.Fprintf(command.OutOrStdout(), `The backup is intact: %s.
+The restore returns every key to %s:
+  - A key that was created later does not exist.
+  - A key that was overwritten or deleted later has its OLD contents again, or is unreadable if its shares are gone.
+`, describeBackup(&restore.Header), restore.StartedAt.Format(time.RFC3339))
 	if !r.isConfirmed {
 		return errcode.New(errcode.Invalid, "nothing was written; to accept that loss, repeat the command with --confirm")
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), `Wrote %s. Next:
+	return printRestoreSteps(command.OutOrStdout(), arguments[1], restore)
+}
+
+func printRestoreSteps(output io.Writer, path string, restore *backup.Restore) error {
+	fmt.Fprintf(output, "Wrote %s. Of its %d voters, %d answer now.\n", path, len(restore.Voters), restore.LiveVoterCount)
+	if restore.LiveVoterCount < len(restore.Voters) {
+		fmt.Fprintln(output, "If the others cannot be started, start the servers that can and repeat this command, or use --voters.")
+	}
+	_, err := fmt.Fprintf(output, `Next:
   1. Stop the new voters, and every server that still has catalog state. Move the directory %q out of their data directories.
   2. Copy the file into the data directory of each new voter, under the name %q: %v
-  3. Start the servers. They keep the shares written after the backup until 'coset admin release-lost-shares'.
-`, arguments[1], consensus.DatabaseDirectoryName, consensus.RestoreFileName, voters)
+  3. Start the servers. The catalog finds the shares that have moved since the backup.
+  4. Run 'coset admin list-unreadable', and write again or delete the keys that it lists.
+  5. Repeat the writes, deletes, drains and quota changes that came after the backup.
+  6. Run 'coset admin release-lost-shares --confirm' once no newer backup can turn up.
+`, consensus.DatabaseDirectoryName, consensus.RestoreFileName, restore.Voters)
 	return err
 }
 
-func (r *restoreCommand) parseVoters(config *topology.Config) ([]topology.ServerID, error) {
-	if len(r.voterNames) == 0 {
-		return config.InitialVoters, nil
-	}
+func (r *restoreCommand) parseVoters() ([]topology.ServerID, error) {
 	voters := make([]topology.ServerID, len(r.voterNames))
 	for index, name := range r.voterNames {
 		if err := voters[index].UnmarshalText([]byte(name)); err != nil {
@@ -133,6 +144,7 @@ func newReleaseLostSharesCommand(flags *sharedFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "release-lost-shares --confirm",
 		Short: "Let servers delete the shares that were written after a restored backup",
+		Long:  "Let servers delete the shares of writes that the restored catalog does not know. No share of a key in the catalog is affected.",
 		Args:  cobra.NoArgs,
 		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
 			if !isConfirmed {

@@ -47,6 +47,7 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 	admin.AddCommand(
 		newAuditLogCommand(flags),
 		newBackupCatalogCommand(flags),
+		newListUnreadableCommand(flags),
 		newQuotaCommand(flags),
 		newReleaseLostSharesCommand(flags),
 		newRestoreCatalogCommand(flags),

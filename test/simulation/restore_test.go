@@ -81,7 +81,7 @@ func (s *simulation) moveGroups() {
 func (s *simulation) installBackup(file []byte) []topology.ServerID {
 	var restoreFile bytes.Buffer
 	voters := s.config.InitialVoters
-	_, err := backup.WriteRestoreFile(&restoreFile, bytes.NewReader(file), s.config, voters)
+	_, err := backup.WriteRestoreFile(s.test.Context(), s.Session, &restoreFile, bytes.NewReader(file), voters)
 	s.requireNoError(err)
 	stopped := voters
 	for _, id := range excludeServers(s.config.ListServers(), voters) {

@@ -23,6 +23,8 @@ const (
 	formatVersion = 1
 	// maxWindowSize bounds the memory that decompression takes.
 	maxWindowSize = 64 << 20
+	// maxHeaderSize bounds the first line, which holds the signed configuration.
+	maxHeaderSize = 16 << 20
 )
 
 // Header describes a backup.
@@ -33,6 +35,8 @@ type Header struct {
 	StartedAt    time.Time `json:"started_at"`
 	ObjectCount  int64     `json:"object_count"`
 	LogicalBytes int64     `json:"logical_bytes"`
+	// SignedConfig is the cluster's configuration at StartedAt. Older backups have none.
+	SignedConfig []byte `json:"signed_config,omitempty"`
 }
 
 // Write streams a backup of a running catalog to destination, and verifies its checksum on the way.
@@ -40,13 +44,17 @@ type Header struct {
 func Write(ctx context.Context, cluster *session.Session, destination io.Writer, timeout time.Duration) (*Header, error) {
 	startContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	// This fetches the newest signed configuration.
+	if _, err := cluster.Catalog.RefreshMap(startContext); err != nil {
+		return nil, err
+	}
 	started, err := cluster.Catalog.StartBackup(startContext)
 	if err != nil {
 		return nil, err
 	}
 	header := &Header{
 		FormatVersion: formatVersion, ClusterID: cluster.Credentials.GetConfig().ClusterID, StartedAt: started.StartedAt.ToTime(),
-		ObjectCount: started.Totals.ObjectCount, LogicalBytes: started.Totals.LogicalBytes,
+		ObjectCount: started.Totals.ObjectCount, LogicalBytes: started.Totals.LogicalBytes, SignedConfig: cluster.Credentials.GetSignedConfig(),
 	}
 	compressor, err := zstd.NewWriter(destination, zstd.WithEncoderLevel(zstd.SpeedFastest))
 	if err != nil {
@@ -61,36 +69,62 @@ func Write(ctx context.Context, cluster *session.Session, destination io.Writer,
 	return header, cmp.Or(err, compressor.Close())
 }
 
-// WriteRestoreFile verifies a backup of the cluster of config, and writes the file from which voters start
-// a new catalog. After an error the output is incomplete and must be discarded.
-func WriteRestoreFile(destination io.Writer, source io.Reader, config *topology.Config, voters []topology.ServerID) (*Header, error) {
-	if err := checkVoters(config, voters); err != nil {
-		return nil, err
-	}
+// Restore describes a restore file.
+type Restore struct {
+	Header
+	// Voters are the servers that must start from the file. LiveVoterCount of them answered.
+	Voters         []topology.ServerID
+	LiveVoterCount int
+}
+
+// WriteRestoreFile verifies a backup of cluster, and writes the file from which voters start a new catalog. If voters
+// is empty it selects them. After an error the output is incomplete and must be discarded.
+func WriteRestoreFile(ctx context.Context, cluster *session.Session, destination io.Writer, source io.Reader,
+	voters []topology.ServerID) (*Restore, error) {
 	decompressor, err := zstd.NewReader(source, zstd.WithDecoderMaxWindow(maxWindowSize))
 	if err != nil {
 		return nil, err
 	}
 	defer decompressor.Close()
-	contents, header := bufio.NewReader(decompressor), new(Header)
-	line, err := contents.ReadSlice('\n')
-	if err = cmp.Or(err, json.Unmarshal(line, header)); err != nil {
-		return nil, errcode.New(errcode.Invalid, "the file is not an intact catalog backup: %v", err)
+	contents, restore := bufio.NewReaderSize(decompressor, maxHeaderSize), &Restore{Voters: voters}
+	if err := readHeader(contents, &restore.Header, cluster.Credentials.GetConfig().ClusterID); err != nil {
+		return nil, err
 	}
-	if header.FormatVersion != formatVersion {
-		return nil, errcode.New(errcode.Invalid, "the backup has format version %d, and this release reads version %d", header.FormatVersion, formatVersion)
+	// The administrator's copy may be older or newer, and the backup's may be absent or from before a change of the CA.
+	_ = cluster.Credentials.ApplySignedConfig(restore.SignedConfig)
+	isLive := findLiveServers(ctx, cluster)
+	if len(voters) == 0 {
+		restore.Voters = selectVoters(cluster.Credentials.GetConfig(), isLive)
+	} else if err := checkVoters(cluster.Credentials.GetConfig(), voters); err != nil {
+		return nil, err
 	}
-	if header.ClusterID != config.ClusterID {
-		return nil, errcode.New(errcode.Invalid, "the backup is of cluster %q, but the configuration is for cluster %q", header.ClusterID, config.ClusterID)
+	for _, voter := range restore.Voters {
+		if isLive[voter] {
+			restore.LiveVoterCount++
+		}
 	}
-	if err := consensus.WriteRestoreFile(destination, contents, voters); err != nil {
+	if err := consensus.WriteRestoreFile(destination, contents, restore.Voters); err != nil {
 		return nil, err
 	}
 	// The checksum of the compressed stream, which also covers the header, is at its end.
 	if _, err := io.Copy(io.Discard, contents); err != nil {
 		return nil, errcode.New(errcode.Invalid, "the backup is damaged: %v", err)
 	}
-	return header, nil
+	return restore, nil
+}
+
+func readHeader(contents *bufio.Reader, header *Header, clusterID string) error {
+	line, err := contents.ReadSlice('\n')
+	if err = cmp.Or(err, json.Unmarshal(line, header)); err != nil {
+		return errcode.New(errcode.Invalid, "the file is not an intact catalog backup: %v", err)
+	}
+	if header.FormatVersion != formatVersion {
+		return errcode.New(errcode.Invalid, "the backup has format version %d, and this release reads version %d", header.FormatVersion, formatVersion)
+	}
+	if header.ClusterID != clusterID {
+		return errcode.New(errcode.Invalid, "the backup is of cluster %q, but the configuration is for cluster %q", header.ClusterID, clusterID)
+	}
+	return nil
 }
 
 func checkVoters(config *topology.Config, voters []topology.ServerID) error {

@@ -26,16 +26,16 @@ func (s *Service) registerHandlers() {
 }
 
 func (s *Service) handleMap(_ context.Context, _ *identity.Peer, request *catalog.MapRequest) (*catalog.MapResponse, error) {
-	clusterMap := s.getMap()
-	if clusterMap == nil {
-		return nil, errNotServing
-	}
 	response := new(catalog.MapResponse)
-	if clusterMap.Version > request.KnownVersion {
-		response.Map = clusterMap
-	}
 	if s.options.Credentials.GetConfig().Serial > request.KnownConfigSerial {
 		response.SignedConfig = s.options.Credentials.GetSignedConfig()
+	}
+	// A server without a map still passes its configuration on, which a restore needs to select voters.
+	switch clusterMap := s.getMap(); {
+	case clusterMap == nil && response.SignedConfig == nil:
+		return nil, errNotServing
+	case clusterMap != nil && clusterMap.Version > request.KnownVersion:
+		response.Map = clusterMap
 	}
 	return response, nil
 }
@@ -107,6 +107,13 @@ func (s *Service) registerSegmentQueries() {
 		func(peer *identity.Peer, _ *catalog.IndexRequest) error { return requireServerOrAdministrator(peer) },
 		func(view *state.View, _ *identity.Peer, request *catalog.IndexRequest) (*catalog.IndexPage, error) {
 			return view.ListPlacementSegments(request), nil
+		})
+	registerQuery(s, catalog.ReferencesEndpoint,
+		func(peer *identity.Peer, request *catalog.ReferencesRequest) error {
+			return cmp.Or(peer.RequireAdministrator(), catalog.ValidateBucketName(request.Bucket))
+		},
+		func(view *state.View, _ *identity.Peer, request *catalog.ReferencesRequest) (*catalog.ReferencesPage, error) {
+			return view.ListSegmentReferences(request), nil
 		})
 	registerQuery(s, catalog.DeadLogEndpoint,
 		func(peer *identity.Peer, request *catalog.DeadLogRequest) error {

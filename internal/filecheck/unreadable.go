@@ -1,0 +1,169 @@
+package filecheck
+
+import (
+	"context"
+	"encoding/hex"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/shareapi"
+	"github.com/tinmoor/coset/internal/survey"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// probeTimeout is the time after which a silent server counts as holding nothing.
+const probeTimeout = 5 * time.Second
+
+// UnreadableKey is a current version or an unfinished upload with a segment whose shares have a rank below k.
+type UnreadableKey struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+	// UploadID is empty for a version.
+	UploadID string `json:"upload_id,omitempty"`
+	// Rank, Dimension and SilentServerCount describe the first such segment.
+	Rank              int `json:"rank"`
+	Dimension         int `json:"dimension"`
+	SilentServerCount int `json:"silent_server_count"`
+}
+
+// unreadableSegments holds, by bucket and segment, an UnreadableKey without its key.
+type unreadableSegments map[string]map[segment.ID]UnreadableKey
+
+// ListUnreadableKeys probes every segment, and yields the keys that cannot be read now. After a restore it first waits
+// until the catalog has looked for all shares. It fails after timeout without progress.
+func ListUnreadableKeys(ctx context.Context, cluster *session.Session, timeout time.Duration) iter.Seq2[UnreadableKey, error] {
+	return func(yield func(UnreadableKey, error) bool) {
+		unreadable, err := findUnreadableSegments(ctx, cluster, timeout)
+		if err != nil {
+			yield(UnreadableKey{}, err)
+			return
+		}
+		for _, bucket := range slices.Sorted(maps.Keys(unreadable)) {
+			if !unreadable.yieldKeys(ctx, cluster, bucket, timeout, yield) {
+				return
+			}
+		}
+	}
+}
+
+func findUnreadableSegments(ctx context.Context, cluster *session.Session, timeout time.Duration) (unreadableSegments, error) {
+	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
+		return nil, err
+	}
+	clusterMap, err := waitUntilExamined(ctx, cluster, timeout)
+	if err != nil {
+		return nil, err
+	}
+	unreadable := unreadableSegments{}
+	// A segment that leaves its placement during the scan is readable, because the catalog moves no other.
+	for _, placement := range clusterMap.Placements {
+		err := health.VisitIndexPages(ctx, cluster, placement.ID, func(entries []catalog.IndexEntry, request *shareapi.ProbeRequest) error {
+			return unreadable.probePage(ctx, cluster, &placement, entries, request, timeout)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return unreadable, nil
+}
+
+// waitUntilExamined returns a map in which no placement has unexamined segments.
+func waitUntilExamined(ctx context.Context, cluster *session.Session, timeout time.Duration) (*topology.Map, error) {
+	var previous map[topology.PlacementID]uint64
+	for deadline := time.Now().Add(timeout); ; {
+		statusContext, cancel := context.WithTimeout(ctx, timeout)
+		status, err := cluster.Catalog.GetStatus(statusContext)
+		if err == nil {
+			// The map brings the signed configuration that its placements need.
+			_, err = cluster.Catalog.RefreshMap(statusContext)
+		}
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		cursors := map[topology.PlacementID]uint64{}
+		for id, totals := range status.Placements {
+			if totals.HasUnexaminedSegments() {
+				cursors[id] = totals.ExaminedSequence
+			}
+		}
+		switch {
+		case len(cursors) == 0:
+			return status.Map, nil
+		case !maps.Equal(cursors, previous):
+			previous, deadline = cursors, time.Now().Add(timeout)
+		case time.Now().After(deadline):
+			return nil, errcode.New(errcode.Unavailable, "the restored catalog has yet to locate the shares of %d placements, "+
+				"and made no progress for %s; see coset doctor", len(cursors), timeout)
+		}
+		if err := wait.Sleep(ctx, catalog.GroupReportInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (u unreadableSegments) probePage(ctx context.Context, cluster *session.Session, placement *topology.Placement,
+	entries []catalog.IndexEntry, request *shareapi.ProbeRequest, timeout time.Duration) error {
+	config := cluster.Credentials.GetConfig()
+	if err := placement.Validate(config); err != nil {
+		return err
+	}
+	result := survey.ProbeServers(ctx, cluster.Transport, config, placement.ListServers(config), request, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// A segment that has moved or died since it was listed lacks its shares here.
+	placements, err := cluster.Catalog.GetSegments(ctx, request.Segments)
+	if err != nil {
+		return err
+	}
+	for position, entry := range entries {
+		bucket, rank := entry.Descriptor.Bucket, config.Shape.GetRank(result.Holders[position])
+		if rank >= entry.Descriptor.Dimension || placements[position] != placement.ID {
+			continue
+		}
+		if u[bucket] == nil {
+			u[bucket] = map[segment.ID]UnreadableKey{}
+		}
+		u[bucket][entry.ID] = UnreadableKey{Bucket: bucket, Rank: rank, Dimension: entry.Descriptor.Dimension, SilentServerCount: len(result.Failures)}
+	}
+	return nil
+}
+
+// yieldKeys yields the keys of bucket that refer to an unreadable segment, and reports whether the iteration goes on.
+func (u unreadableSegments) yieldKeys(ctx context.Context, cluster *session.Session, bucket string, timeout time.Duration,
+	yield func(UnreadableKey, error) bool) bool {
+	segments := u[bucket]
+	for request := (catalog.ReferencesRequest{Bucket: bucket}); ; {
+		pageContext, cancel := context.WithTimeout(ctx, timeout)
+		page, err := cluster.Catalog.ListSegmentReferences(pageContext, request)
+		cancel()
+		if err != nil {
+			yield(UnreadableKey{}, err)
+			return false
+		}
+		for _, reference := range page.References {
+			position := slices.IndexFunc(reference.Segments, func(id segment.ID) bool { return segments[id].Dimension > 0 })
+			if position < 0 {
+				continue
+			}
+			key := segments[reference.Segments[position]]
+			if key.Key = reference.Key; reference.Upload != nil {
+				key.UploadID = hex.EncodeToString(reference.Upload[:])
+			}
+			if !yield(key, nil) {
+				return false
+			}
+		}
+		if request.Cursor = page.NextCursor; request.Cursor == nil {
+			return true
+		}
+	}
+}
