@@ -1,0 +1,148 @@
+package backup_test
+
+import (
+	"bytes"
+	"maps"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog/backup"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/filecheck"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	timeout       = time.Minute
+	sweepInterval = 4 * time.Second
+)
+
+// fixture is a cluster with two groups in zones 0 and 1, objects, and a backup that has them all.
+type fixture struct {
+	*clustertest.Cluster
+	t       *testing.T
+	client  *coset.Client
+	objects map[string][]byte
+	backup  bytes.Buffer
+}
+
+func runFixture(t *testing.T, test func(f *fixture)) {
+	t.Parallel()
+	timing := topology.Timing{GracePeriod: time.Minute, Retention: time.Second, SweepInterval: sweepInterval}
+	clustertest.Run(t, clustertest.Options{GroupCount: 7, Timing: timing}, func(t *testing.T, cluster *clustertest.Cluster) {
+		f := &fixture{Cluster: cluster, t: t, client: clienttest.Open(t, cluster, coset.Options{})}
+		f.objects = clienttest.PutObjects(t, f.client, "key", 24, 2000)
+		_, err := backup.Write(t.Context(), cluster.Session, &f.backup, timeout)
+		require.NoError(t, err)
+		test(f)
+	})
+}
+
+// drainGroups returns when the groups hold no placement, voter or share.
+func (f *fixture) drainGroups(groups ...topology.GroupID) {
+	for _, group := range groups {
+		require.NoError(f.t, f.Session.Catalog.SetGroupState(f.t.Context(), group, topology.GroupDraining))
+	}
+	f.WaitUntil(5*time.Minute, "the groups are empty", func() bool {
+		clusterMap, err := f.Session.Catalog.RefreshMap(f.t.Context())
+		return err == nil && !slices.ContainsFunc(groups, func(group topology.GroupID) bool {
+			return f.GetServer(topology.ServerID{Group: group, Slot: 3}).Store.GetUsage().ShareCount > 0 ||
+				slices.ContainsFunc(clusterMap.Placements, func(placement topology.Placement) bool { return placement.HasGroup(group) }) ||
+				slices.ContainsFunc(clusterMap.Voters, func(voter topology.ServerID) bool { return voter.Group == group })
+		})
+	})
+}
+
+// restoreCatalog erases the catalog on all servers, starts only targets, and restores the backup with the session of lab.
+func (f *fixture) restoreCatalog(lab *clustertest.Lab, targets ...string) *backup.Restore {
+	f.Kill(clustertest.AllServers)
+	for _, server := range f.GetConfig().ListServers() {
+		require.NoError(f.t, f.GetDisk(server).GetFiles().RemoveAll(path.Join(clustertest.DataDirectory, consensus.DatabaseDirectoryName)))
+	}
+	f.Launch(targets...)
+	var restoreFile bytes.Buffer
+	restore, err := backup.WriteRestoreFile(f.t.Context(), lab.OpenSession(), &restoreFile, &f.backup, nil)
+	require.NoError(f.t, err)
+	f.Kill(clustertest.FormatTargets(restore.Voters...)...)
+	for _, voter := range restore.Voters {
+		file, err := f.GetDisk(voter).GetFiles().Create(path.Join(clustertest.DataDirectory, consensus.RestoreFileName), vfs.WriteCategoryUnspecified)
+		require.NoError(f.t, err)
+		_, err = file.Write(slices.Clone(restoreFile.Bytes()))
+		require.NoError(f.t, err)
+		require.NoError(f.t, file.Close())
+	}
+	f.Start(targets...)
+	return restore
+}
+
+func (f *fixture) listUnreadableKeys() (keys []string) {
+	for key, err := range filecheck.ListUnreadableKeys(f.t.Context(), f.Session, timeout) {
+		require.NoError(f.t, err)
+		keys = append(keys, key.Key)
+	}
+	return keys
+}
+
+func (f *fixture) releaseLostShares() {
+	require.NoError(f.t, f.Session.Catalog.ReleaseLostShares(f.t.Context()))
+	time.Sleep(2 * sweepInterval)
+}
+
+func TestRestoreFindsSharesAfterMovesAndRemovalOfGroup(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		outdatedLab := f.NewLab(clustertest.LabOptions{})
+		clienttest.PutData(f.t, f.client, "key3", []byte("overwritten after the backup"))
+		f.drainGroups(0, 1)
+		signed := f.Identity.UpdateConfig(func(config *topology.Config) { config.Groups = config.Groups[1:] })
+		require.NoError(f.t, f.Session.Catalog.ApplyConfig(f.t.Context(), signed))
+		time.Sleep(3 * time.Second)
+
+		// g06s14 is a first choice for a voter, and stays down.
+		targets := slices.DeleteFunc(clustertest.FormatTargets(f.GetConfig().ListServers()[15:]...), func(name string) bool { return name == "g06s14" })
+		restore := f.restoreCatalog(outdatedLab, targets...)
+		require.Equal(f.t, len(restore.Voters), restore.LiveVoterCount)
+		require.Equal(f.t, []string{"key3"}, f.listUnreadableKeys())
+		f.releaseLostShares()
+		require.NoError(f.t, f.client.Delete(f.t.Context(), clustertest.Bucket, "key3"))
+		delete(f.objects, "key3")
+		clienttest.RequireObjects(f.t, f.client, f.objects)
+		f.Start("g06s14")
+		f.WaitUntilHealthy()
+	})
+}
+
+func TestReleaseKeepsSharesThatAreNotYetLocated(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.drainGroups(0, 1)
+		// Without g05 and g06 no object is readable, and without zone 2 no placement satisfies the write rule.
+		f.restoreCatalog(f.NewLab(clustertest.LabOptions{}), "g00", "g01", "z3", "z4")
+		require.ElementsMatch(f.t, slices.Collect(maps.Keys(f.objects)), f.listUnreadableKeys())
+		f.releaseLostShares()
+
+		f.Start("g05", "g06")
+		f.WaitUntil(timeout, "every key is readable", func() bool { return len(f.listUnreadableKeys()) == 0 })
+		time.Sleep(2 * sweepInterval)
+		clienttest.RequireObjects(f.t, f.client, f.objects)
+
+		f.Start("z2")
+		f.WaitUntilHealthy()
+		f.WaitUntil(timeout, "every segment is confirmed", func() bool {
+			status, err := f.Session.Catalog.GetStatus(f.t.Context())
+			require.NoError(f.t, err)
+			for _, totals := range status.Placements {
+				if totals.UnconfirmedCount > 0 {
+					return false
+				}
+			}
+			return true
+		})
+	})
+}
