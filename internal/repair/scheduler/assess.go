@@ -56,7 +56,7 @@ func (s *Scheduler) assessEntries(ctx context.Context, task *task, entries []cat
 		all[position] = &entries[position]
 	}
 	members := s.probeEntries(ctx, s.listLiveMembers(), task.destination.ID, all)
-	expected := s.getExpectedIndexes(config.Shape).Union(members.Answered)
+	expected := s.getExpectedIndexes().Union(members.Answered)
 	result := assessment{holders: members.Holders}
 	for server, err := range members.Failures {
 		result.failure = fmt.Errorf("%s does not answer probes: %w", server, err)
@@ -85,7 +85,10 @@ func (s *Scheduler) probeOtherGroups(ctx context.Context, task *task, losses []l
 			globalLosses, entries = append(globalLosses, loss), append(entries, loss.entry)
 		}
 	}
-	if len(entries) == 0 {
+	s.mutex.Lock()
+	isSuspended := task.isSuspended
+	s.mutex.Unlock()
+	if len(entries) == 0 || isSuspended {
 		return
 	}
 	// task.source has the successor that it had when the task began.

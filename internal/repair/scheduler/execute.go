@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 const (
@@ -22,7 +24,10 @@ const (
 	roundDuration = 15 * time.Second
 )
 
-var errPaused = errors.New("repair is paused")
+var (
+	errPaused   = errors.New("repair is paused")
+	errDiskFull = errors.New("the disk is too full for rebuilt shares")
+)
 
 // repairSpan runs one round on a claimed span, releases it, and reports whether the round made progress.
 func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bool {
@@ -44,7 +49,8 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 	remaining, hasRemovedEntries := s.removeUnlistedLosses(ctx, task, covered, final.losses)
 	lossCount := len(remaining)
 	if task.isMove() {
-		remaining, err = s.moveSegments(ctx, task, remaining, claimed.failureCount >= stuckFailureCount)
+		acceptsMissingShares := claimed.failureCount >= stuckFailureCount || len(batches) == 0 && errors.Is(failure, errDiskFull)
+		remaining, err = s.moveSegments(ctx, task, remaining, acceptsMissingShares)
 		failure = cmp.Or(failure, err)
 	}
 	failure, lostShareErr := cmp.Or(failure, final.failure, initial.failure), s.takeLostShareError(task)
@@ -61,28 +67,29 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 	return false
 }
 
-// planBatches returns the batches of a round that follows failureCount rounds without progress.
+// planBatches returns the batches of a round that follows failureCount rounds without progress. It leaves out the
+// targets whose disks are full. After a failure it also defers the suspects, unless a loss has no other target: one
+// that cannot store its share ends the batch, which would keep the others from completing theirs.
 func (s *Scheduler) planBatches(losses []loss, failureCount int) ([]*batch, error) {
-	if failureCount > 0 {
-		losses = s.deferSuspectTargets(losses)
-	}
-	return buildBatches(s.options.Credentials.GetConfig(), losses, failureCount >= globalFailureCount)
-}
-
-// deferSuspectTargets returns losses without the targets that are suspects, unless a loss has no other. A target that
-// cannot store its share ends the batch, which would keep the other targets from completing theirs.
-func (s *Scheduler) deferSuspectTargets(losses []loss) []loss {
-	var suspected mrlrc.ShareSet
+	config, full := s.options.Credentials.GetConfig(), s.getFullIndexes()
+	var suspected, excluded mrlrc.ShareSet
 	for server := range s.suspects.getFailureTimes() {
-		if server.Group == s.group {
-			suspected.Add(s.options.Credentials.GetConfig().Shape.GetIndex(s.zone, int(server.Slot)))
+		if server.Group == s.group && failureCount > 0 {
+			suspected.Add(config.Shape.GetIndex(s.zone, int(server.Slot)))
 		}
 	}
 	losses = slices.Clone(losses)
 	for position := range losses {
-		losses[position].targets = cmp.Or(losses[position].targets.Subtract(suspected), losses[position].targets)
+		targets := losses[position].targets.Subtract(full)
+		excluded = excluded.Union(losses[position].targets.Intersect(full))
+		losses[position].targets = cmp.Or(targets.Subtract(suspected), targets)
 	}
-	return losses
+	batches, failure := buildBatches(config, losses, failureCount >= globalFailureCount)
+	if failure == nil && !excluded.IsEmpty() {
+		server := topology.ServerID{Group: s.group, Slot: uint8(config.Shape.GetSlot(excluded.ListIndexes()[0]))}
+		failure = fmt.Errorf("%s: %w", server, errDiskFull)
+	}
+	return batches, failure
 }
 
 // findEntry returns the position of sequence in entries, which are in ascending order, and whether it is there.

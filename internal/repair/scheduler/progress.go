@@ -58,13 +58,18 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 		IsConnecting: s.connectingCount.Load() > 0,
 	}
 	var downMembers []topology.ServerID
+	progress.Surveys = s.listSurveys()
 	for slot, member := range s.members {
+		progress.Generations = append(progress.Generations, member.GetGeneration())
 		if !member.Up {
 			downMembers = append(downMembers, topology.ServerID{Group: s.group, Slot: uint8(slot)})
 		}
 	}
 	margin := math.MaxInt
 	for _, task := range s.tasks {
+		if task.isSuspended {
+			continue
+		}
 		total := task.summarizeSpans()
 		if total.segmentCount > 0 {
 			margin = min(margin, total.margin)
@@ -74,7 +79,6 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 		}
 		if totals := s.totals[task.source.ID]; len(downMembers) > 0 && totals.SegmentCount > 0 {
 			total.segmentCount = totals.SegmentCount
-			total.remainingBytes += int64(len(downMembers)) * totals.ShareBytes
 			margin = min(margin, s.estimateMargin(task, totals))
 		}
 		progress.IsSurveyComplete = progress.IsSurveyComplete && task.survey.isComplete()
@@ -92,6 +96,25 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 		progress.StallReason = fmt.Sprintf("waiting for %v to start", downMembers)
 	}
 	return progress
+}
+
+// listSurveys returns the complete surveys of the placements that contain the group.
+func (s *Scheduler) listSurveys() map[topology.PlacementID]catalog.PlacementSurvey {
+	surveys := map[topology.PlacementID]catalog.PlacementSurvey{}
+	for _, task := range s.tasks {
+		if task.isMove() || !task.survey.isComplete() {
+			continue
+		}
+		survey := catalog.PlacementSurvey{Sequence: task.survey.followedSequence}
+		if task.claimed != nil {
+			survey.MaxMissingCount = task.claimed.maxMissingCount
+		}
+		for _, queued := range task.spans {
+			survey.MaxMissingCount = max(survey.MaxMissingCount, queued.maxMissingCount)
+		}
+		surveys[task.source.ID] = survey
+	}
+	return surveys
 }
 
 // summarizeSpans sums the task's claimed and queued spans. A queued span that repeats the claimed one counts once.

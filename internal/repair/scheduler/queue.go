@@ -14,10 +14,18 @@ const (
 	maxRetryDelay = 5 * time.Second
 )
 
+// listActiveSpans returns the queued spans that workers may claim.
+func (t *task) listActiveSpans() spanQueue {
+	if t.isSuspended {
+		return nil
+	}
+	return t.spans
+}
+
 func (s *Scheduler) countQueuedTasks() int {
 	count := 0
 	for _, task := range s.tasks {
-		if len(task.spans) > 0 || task.claimed != nil {
+		if len(task.listActiveSpans()) > 0 || task.claimed != nil {
 			count++
 		}
 	}
@@ -33,7 +41,7 @@ func (s *Scheduler) claimSpan() (*task, span) {
 	var owner *task
 	var best *span
 	for _, task := range s.tasks {
-		for _, candidate := range task.spans {
+		for _, candidate := range task.listActiveSpans() {
 			if task.claimed == nil && !now.Before(candidate.retryAt) && (best == nil || comparePriority(candidate, best) < 0) {
 				owner, best = task, candidate
 			}
@@ -59,7 +67,7 @@ func (s *Scheduler) getLowestQueuedMargin(limit int) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, task := range s.tasks {
-		for _, queued := range task.spans {
+		for _, queued := range task.listActiveSpans() {
 			if queued.failureCount == 0 {
 				limit = min(limit, queued.margin)
 			}

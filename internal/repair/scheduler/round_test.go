@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -90,4 +92,30 @@ func TestHelperThatLosesItsShareIsNamed(t *testing.T) {
 	f.startScheduler(0)
 	f.waitForShares(0, written)
 	require.Contains(t, warnings.String(), "a helper lost its share after the probe: repair participant g00s04")
+}
+
+func TestFullMemberIsNoTargetUntilItHasSpace(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	written := f.writeSegment(dimension, smallLength, getServer(0, 2), getServer(0, 3))
+	f.members[3].IsFull = true
+	f.startScheduler(0)
+	progress := f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.StallReason != "" })
+	require.Contains(t, progress.StallReason, "g00s03: the disk is too full")
+	require.Equal(t, 1, progress.Surveys[1].MaxMissingCount)
+	require.NoError(t, f.CheckShares([]topology.ServerID{getServer(0, 2)}, written))
+	require.Zero(t, f.Nodes[getServer(0, 3)].Store.GetUsage().ShareCount)
+	f.update(func() { f.members[3].IsFull = false })
+	require.Zero(t, f.waitForShares(0, written).Surveys[1].MaxMissingCount)
+}
+
+func TestGroupThatReturnsEmptyDuringItsMoveOnlySurveysItself(t *testing.T) {
+	f := newFixture(t, 10, repairtest.Options{})
+	f.writeSegment(dimension, smallLength, f.Config.ListGroupServers(0)...)
+	f.startMove(5, 1, 2, 3, 4)
+	f.startScheduler(0)
+	progress := f.waitForProgress(func(progress catalog.RepairProgress) bool { return len(progress.Surveys) > 0 })
+	require.Equal(t, f.Config.Shape.GroupSize, progress.Surveys[1].MaxMissingCount)
+	require.Equal(t, f.members[2].GetGeneration(), progress.Generations[2])
+	require.Zero(t, progress.DegradedSegmentCount)
+	require.Zero(t, f.Nodes[getServer(0, 0)].Client.GetTraffic(transport.ShareMethods, transport.CrossGroupLink).SentBytes)
 }

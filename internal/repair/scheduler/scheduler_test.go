@@ -77,6 +77,7 @@ func TestGroupIsRebuiltLowestMarginFirst(t *testing.T) {
 
 	progress := f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.StallReason != "" })
 	require.Equal(t, catalog.RepairProgress{
+		Generations: progress.Generations, Surveys: map[topology.PlacementID]catalog.PlacementSurvey{1: {Sequence: f.lastSequence, MaxMissingCount: 5}},
 		IsSurveyComplete: true, DegradedSegmentCount: 3, RemainingBytes: 5 * (2*smallLength + largeLength), StallReason: "repair is paused",
 	}, progress)
 	require.Zero(t, f.CountRepairBytes(transport.CrossGroupLink))

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type task struct {
 	// ordinal is the position of source among the placements of its group in this zone. It spreads the dealers.
 	ordinal int
 
+	// isSuspended means that the group is leaving source. It repairs nothing there, but its survey still bounds the margin.
+	isSuspended     bool
 	survey          surveyState
 	isSurveyRunning bool
 	spans           spanQueue
@@ -57,15 +60,18 @@ func (s *Scheduler) refreshTasks(view membership.View) {
 			continue
 		}
 		destination := findDestination(config, clusterMap, &source, s.group)
-		if destination == nil {
+		isSuspended := destination == nil
+		if isSuspended && !source.HasGroup(s.group) {
 			continue
 		}
+		destination = cmp.Or(destination, &source)
 		key := taskKey{source.ID, destination.ID}
 		current := s.tasks[key]
 		// Only a restore changes the groups of a placement.
 		if current == nil || !slices.Equal(current.source.Groups, source.Groups) || !slices.Equal(current.destination.Groups, destination.Groups) {
 			current = &task{source: source, destination: *destination, ordinal: s.getOrdinal(clusterMap, &source)}
 		}
+		current.isSuspended = isSuspended
 		current.survey.needsRestart = current.survey.needsRestart || needsRestart
 		current.survey.observeSequence(s.totals[source.ID].LastSequence, now)
 		tasks[key] = current
@@ -94,6 +100,8 @@ func (s *Scheduler) observeMembers(members []membership.Member, now time.Time) (
 		}
 		hasDownMember = hasDownMember || !member.Up
 		hasArrival = hasArrival || member.Up && (!previous.Up || member.BootID != previous.BootID)
+		// A disk that fills has lost nothing.
+		previous.IsFull = member.IsFull
 		mayLackShares = mayLackShares || member.Up && member != previous
 	}
 	s.members = slices.Clone(members)
@@ -109,16 +117,24 @@ func (s *Scheduler) observeMembers(members []membership.Member, now time.Time) (
 	return mayLackShares
 }
 
-// getExpectedIndexes returns the share indexes of the members that were up at the last call of refreshTasks.
-func (s *Scheduler) getExpectedIndexes(shape mrlrc.Shape) (indexes mrlrc.ShareSet) {
+// selectMembers returns the share indexes of the members that were up at the last call of refreshTasks and satisfy isSelected.
+func (s *Scheduler) selectMembers(isSelected func(membership.Member) bool) (indexes mrlrc.ShareSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for slot, member := range s.members {
-		if member.Up {
-			indexes.Add(shape.GetIndex(s.zone, slot))
+		if member.Up && isSelected(member) {
+			indexes.Add(s.options.Credentials.GetConfig().Shape.GetIndex(s.zone, slot))
 		}
 	}
 	return indexes
+}
+
+func (s *Scheduler) getExpectedIndexes() mrlrc.ShareSet {
+	return s.selectMembers(func(membership.Member) bool { return true })
+}
+
+func (s *Scheduler) getFullIndexes() mrlrc.ShareSet {
+	return s.selectMembers(func(member membership.Member) bool { return member.IsFull })
 }
 
 // listLiveMembers returns the members that are up.
