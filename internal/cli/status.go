@@ -63,6 +63,7 @@ func printStatus(output io.Writer, report *health.Report) error {
 	if report.CatalogError == "" {
 		fmt.Fprintf(table, "Files:\t%s (%s)\n", humanize.Comma(report.ObjectCount), health.FormatBytes(report.LogicalBytes))
 		fmt.Fprintf(table, "Catalog:\tleader %s, %d voters\n", report.Leader, len(report.Voters))
+		fmt.Fprintf(table, "Margin:\tshares %d, catalog quorum %d\n", report.FileSurvivableLosses, report.CatalogSurvivableLosses)
 		fmt.Fprintf(table, "Repair:\t%s\n", formatRepair(report))
 	}
 	for _, stall := range report.Repair.Stalls {

@@ -22,7 +22,7 @@ const (
 
 // Report is the state of a cluster. Its JSON form is the output of coset status --json.
 type Report struct {
-	// Healthy means that the catalog answers, every server of every placement is up, and no segment lacks a share.
+	// Healthy means that the catalog answers with all its voters, every server of every placement is up, and no segment lacks a share.
 	Healthy      bool `json:"healthy"`
 	ServersTotal int  `json:"servers_total"`
 	ServersUp    int  `json:"servers_up"`
@@ -30,7 +30,10 @@ type Report struct {
 	CatalogError string              `json:"catalog_error,omitempty"`
 	Leader       *topology.ServerID  `json:"catalog_leader,omitempty"`
 	Voters       []topology.ServerID `json:"catalog_voters"`
-	ConfigSerial uint64              `json:"config_serial"`
+	// MissingVoters do not vote now. SlowVoters have much longer delays than the others.
+	MissingVoters []topology.ServerID `json:"missing_catalog_voters,omitempty"`
+	SlowVoters    []topology.ServerID `json:"slow_catalog_voters,omitempty"`
+	ConfigSerial  uint64              `json:"config_serial"`
 
 	ObjectCount  int64 `json:"object_count"`
 	LogicalBytes int64 `json:"logical_bytes"`
@@ -44,11 +47,14 @@ type Report struct {
 	SegmentCount int64 `json:"segment_count"`
 	// DegradedSegmentCount counts a segment once for each group that reports it, up to SegmentCount.
 	DegradedSegmentCount int64 `json:"degraded_segment_count"`
-	// SurvivableLosses is a lower bound on how many more servers, chosen in the worst way, the worst file can lose.
+	// SurvivableLosses is a lower bound on how many more servers, chosen in the worst way, the worst file can lose
+	// and stay readable without an operator: the smaller of FileSurvivableLosses and CatalogSurvivableLosses.
 	// It is negative if a file is unreadable now.
-	SurvivableLosses int           `json:"survivable_losses"`
-	Repair           RepairReport  `json:"repair"`
-	Groups           []GroupReport `json:"groups"`
+	SurvivableLosses        int           `json:"survivable_losses"`
+	FileSurvivableLosses    int           `json:"file_survivable_losses"`
+	CatalogSurvivableLosses int           `json:"catalog_survivable_losses"`
+	Repair                  RepairReport  `json:"repair"`
+	Groups                  []GroupReport `json:"groups"`
 }
 
 // RepairReport sums the repair of all groups.
@@ -130,6 +136,7 @@ func FetchReport(ctx context.Context, cluster *session.Session) (*Report, error)
 	switch {
 	case catalogErr == nil:
 		report.addCatalogStatus(config, status)
+		report.addVoters(config)
 	case report.ServersUp > 0:
 		report.CatalogError = catalogErr.Error()
 	default:

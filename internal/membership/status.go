@@ -31,6 +31,9 @@ type Status struct {
 	CrossGroupRepairBytes int64 `json:"repair_cross_group_bytes"`
 	// IsVoting reports whether the server is a catalog member that has passed the restart gate.
 	IsVoting bool `json:"voting,omitempty"`
+	// SlowVoters and UnresponsiveVoters are the view of the catalog's leader, and empty on other servers.
+	SlowVoters         []topology.ServerID `json:"-" cbor:"SlowVoters"`
+	UnresponsiveVoters []topology.ServerID `json:"-" cbor:"UnresponsiveVoters"`
 
 	// Clock is the server's wall clock at the time of its answer.
 	Clock  time.Time     `json:"-" cbor:"Clock"`

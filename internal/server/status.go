@@ -44,6 +44,7 @@ func (s *Server) getStatus() *membership.Status {
 		Certificate:           *s.Credentials.GetSelf(),
 		ReadLatency:           s.shares.Reads.Latency.GetCounts(),
 	}
+	status.SlowVoters, status.UnresponsiveVoters = s.CatalogService.ListImpairedVoters()
 	if clusterMap := s.Catalog.GetCachedMap(); clusterMap != nil {
 		status.MapVersion = clusterMap.Version
 	}

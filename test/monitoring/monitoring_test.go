@@ -44,7 +44,7 @@ func TestMonitoring(t *testing.T) {
 	devclustertest.RequireSuccess(t, cluster, "admin", "wait-healthy", "--timeout", "2m")
 	report := fetchStatus(t, cluster)
 	require.True(t, report.Healthy)
-	require.Equal(t, 18, report.SurvivableLosses)
+	require.Equal(t, []int{18, 4, 4}, []int{report.FileSurvivableLosses, report.CatalogSurvivableLosses, report.SurvivableLosses})
 	require.EqualValues(t, len(content), report.LogicalBytes)
 
 	t.Run("CheckFindsBitRotInAParity", func(t *testing.T) { checkBitRot(t, cluster) })
@@ -53,7 +53,7 @@ func TestMonitoring(t *testing.T) {
 	t.Run("StatusShowsTheLossAtOnce", func(t *testing.T) {
 		report := fetchStatus(t, cluster)
 		require.False(t, report.Healthy)
-		require.Equal(t, []int{59, 2, 1}, []int{report.ServersUp, report.SurvivableLosses, int(report.DegradedSegmentCount)})
+		require.Equal(t, []int{59, 2, 1}, []int{report.ServersUp, report.FileSurvivableLosses, int(report.DegradedSegmentCount)})
 		require.Equal(t, 4, devclustertest.RunCommand(t, cluster, "status", "--check").ExitCode)
 		require.Equal(t, 4, devclustertest.RunCommand(t, cluster, "admin", "wait-healthy", "--timeout", "1s").ExitCode)
 	})

@@ -87,6 +87,20 @@ func (c *controller) startVoterChange(ctx context.Context, change *voterChange) 
 	})
 }
 
+// ListImpairedVoters returns, on the leader, the voters that are slow and those that have been unresponsive for seconds.
+func (s *Service) ListImpairedVoters() (slow, unresponsive []topology.ServerID) {
+	status := s.host.GetStatus()
+	if !status.IsLeader {
+		return nil, nil
+	}
+	for _, progress := range status.Progress {
+		if !progress.IsResponsive && progress.UnresponsiveDuration > urgentReplacementDelay && status.Membership.HasVoter(progress.Member) {
+			unresponsive = append(unresponsive, progress.Member.GetServer())
+		}
+	}
+	return quorum.ListServers(status.SlowVoters), unresponsive
+}
+
 func listUnresponsiveVoters(status *consensus.Status) (voters []quorum.MemberID) {
 	for _, progress := range status.Progress {
 		if !progress.IsResponsive && status.Membership.HasVoter(progress.Member) {

@@ -1,0 +1,45 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// addVoters counts the catalog in the report's margin and health. It runs after the shares have been counted.
+func (r *Report) addVoters(config *topology.Config) {
+	servers := map[topology.ServerID]*ServerReport{}
+	for server := range r.AllServers() {
+		servers[server.ID] = server
+	}
+	var unresponsive []topology.ServerID
+	if leader := servers[*r.Leader]; leader != nil {
+		r.SlowVoters, unresponsive = leader.SlowVoters, leader.UnresponsiveVoters
+	}
+	isLive := func(voter topology.ServerID) bool {
+		server := servers[voter]
+		return server != nil && server.Up && server.IsVoting && !slices.Contains(unresponsive, voter)
+	}
+	r.MissingVoters = slices.DeleteFunc(slices.Clone(r.Voters), isLive)
+	r.FileSurvivableLosses, r.CatalogSurvivableLosses = r.SurvivableLosses, quorum.CountSurvivableLosses(r.Voters, isLive)
+	// The catalog has answered, so it had a quorum, even if some voters have not answered this caller.
+	r.SurvivableLosses = min(r.FileSurvivableLosses, max(0, r.CatalogSurvivableLosses))
+	r.Healthy = r.Healthy && len(r.MissingVoters) == 0 && len(r.Voters) >= topology.VotersPerZone*config.Shape.ZoneCount
+}
+
+func (r *Report) listVoterFindings(config *topology.Config) (findings []Finding) {
+	expectedCount := max(len(r.Voters), topology.VotersPerZone*config.Shape.ZoneCount)
+	if liveCount := len(r.Voters) - len(r.MissingVoters); liveCount < expectedCount {
+		findings = append(findings, Finding{
+			fmt.Sprintf("%d of %d catalog voters are up; missing: %v", liveCount, expectedCount, r.MissingVoters),
+			"the catalog replaces them by itself from live servers that have free space",
+		})
+	}
+	var slow []string
+	for _, voter := range r.SlowVoters {
+		slow = append(slow, voter.String())
+	}
+	return appendFinding(findings, "slow catalog voter", slow, "check its disk, load and network; it hands the leadership over while it is slow")
+}
