@@ -69,34 +69,48 @@ func (c *cluster) generate(ctx context.Context, basePort int) (err error) {
 	return os.Rename(c.getSeedPath()+".partial", c.getSeedPath())
 }
 
-func (c *cluster) writeEntries(ctx context.Context, database *pebble.DB, config *topology.Config, signedConfig []byte) error {
+// initializeCatalog applies the commands that create an empty bucket and register the disks.
+func initializeCatalog(batch *pebble.Batch, config *topology.Config, signedConfig []byte, now catalog.Timestamp) (*state.Machine, error) {
 	update := &state.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{}}
 	for _, server := range config.ListServers() {
 		update.Groups[server.Group] = append(update.Groups[server.Group], topology.ServerStatus{Disk: getDiskID(server)})
 	}
 	creation := catalog.Mutation{RequestID: catalog.RequestID{UploadEpoch: 1}, CreateBucket: &catalog.CreateBucketRequest{Name: devcluster.Bucket}}
-	machine, batch := new(state.Machine), database.NewIndexedBatch()
-	defer batch.Close()
+	machine := new(state.Machine)
 	for _, command := range []state.Command{
-		{Initialize: &state.Initialization{ClusterID: 1, SignedConfig: signedConfig}},
+		{Initialize: &state.Initialization{ClusterID: 1, SignedConfig: signedConfig, FormatVersion: state.FormatVersion}},
 		{UpdateServers: update},
-		{Time: catalog.Timestamp(time.Now().UnixNano()), Request: &state.Request{Caller: "admin", Mutation: creation}},
+		{Time: now, Request: &state.Request{Caller: "admin", Mutation: creation}},
 	} {
 		if _, err := machine.Apply(batch, 0, codec.Marshal(command)); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	machine.Publish()
-	makeObject := func(entry int) *state.SyntheticObject {
-		head := newHead(config, machine.GetSummary().Map, entry, ^uint64(entry)*multiplier)
-		return &state.SyntheticObject{Number: uint64(entry + 1), Key: getKey(entry), Head: head, ShareLength: objectSize / 42}
+	return machine, nil
+}
+
+func (c *cluster) writeEntries(ctx context.Context, database *pebble.DB, config *topology.Config, signedConfig []byte) error {
+	batch := database.NewIndexedBatch()
+	defer batch.Close()
+	machine, err := initializeCatalog(batch, config, signedConfig, catalog.Timestamp(time.Now().UnixNano()))
+	if err != nil {
+		return err
 	}
-	for table := range state.SyntheticTableCount {
-		source := func(entry int) ([]byte, any) { return machine.MakeRecord(makeObject(entry), table) }
+	counters, err := readRecord[catalogCounters](batch, []byte("N"))
+	if err != nil {
+		return err
+	}
+	makeObject := func(entry int) *syntheticObject {
+		head := newHead(config, machine.GetSummary().Map, entry, ^uint64(entry)*multiplier)
+		return &syntheticObject{number: uint64(entry + 1), key: getKey(entry), head: head, shareLength: objectSize / 42}
+	}
+	for table := range syntheticTableCount {
+		source := func(entry int) ([]byte, any) { return makeObject(entry).makeRecord(counters, table) }
 		if err := ingestRecords(ctx, database, c.getSeedPath(), c.entryCount, source); err != nil {
 			return err
 		}
-		fmt.Printf("%d entries: generated table %d of %d\n", c.entryCount, table+1, state.SyntheticTableCount)
+		fmt.Printf("%d entries: generated table %d of %d\n", c.entryCount, table+1, syntheticTableCount)
 	}
-	return cmp.Or(machine.CountSyntheticObjects(batch, makeObject(c.entryCount-1)), batch.Commit(pebble.Sync))
+	return cmp.Or(countObjects(batch, makeObject(c.entryCount-1)), batch.Commit(pebble.Sync))
 }

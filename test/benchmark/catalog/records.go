@@ -1,0 +1,116 @@
+package main
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/codec"
+)
+
+// syntheticTableCount is the number of tables in which a syntheticObject has a record.
+const syntheticTableCount = 4
+
+// syntheticObject describes the lasting records of one commit, in the format of "Catalog" in docs/formats.md. Writing
+// them as sorted tables is much faster than applying tens of millions of commits.
+type syntheticObject struct {
+	// number counts from 1.
+	number      uint64
+	key         string
+	head        catalog.SegmentRecord
+	shareLength int64
+}
+
+// catalogCounters is the record N.
+type catalogCounters struct {
+	Clock         time.Duration     `cbor:"1,keyasint"`
+	Time          catalog.Timestamp `cbor:"2,keyasint"`
+	Sequence      uint64            `cbor:"3,keyasint"`
+	AuditSequence uint64            `cbor:"4,keyasint"`
+	QueueCursor   []byte            `cbor:"5,keyasint"`
+	Totals        catalog.Totals    `cbor:"6,keyasint"`
+}
+
+// bucketCounters is a record of the table b.
+type bucketCounters struct {
+	catalog.Bucket
+	UploadCount int64 `cbor:"16,keyasint"`
+}
+
+func makeNumberKey(table string, numbers ...uint64) []byte {
+	key := []byte(table)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+// makeRecord returns the object's key and record in a table from 0 to syntheticTableCount-1. Its sequences continue from counters.
+func (o *syntheticObject) makeRecord(counters *catalogCounters, table int) (key []byte, record any) {
+	descriptor, sequence := o.head.Descriptor, counters.Sequence+o.number
+	id := descriptor.ComputeID()
+	switch table {
+	case 0:
+		charges := []any{[]any{descriptor.Writer, o.head.DataLength}}
+		return []byte("o" + descriptor.Bucket + "\x00" + o.key), []any{id, o.head.DataLength, counters.Time, 0, 0, charges}
+	case 1:
+		return append([]byte("s"), id[:]...), []any{o.head, sequence, o.shareLength, 0}
+	case 2:
+		return makeNumberKey("i", uint64(o.head.Placement), sequence), []any{descriptor, o.shareLength, 0}
+	default:
+		tag := catalog.GetTag(id)
+		return makeNumberKey("a", counters.AuditSequence+o.number), &catalog.AuditRecord{
+			Time: counters.Time, Caller: descriptor.Writer, Action: catalog.AuditWrite, Bucket: descriptor.Bucket, Key: o.key,
+			Detail: hex.EncodeToString(tag[:]),
+		}
+	}
+}
+
+// readRecord returns the zero Record if key does not exist.
+func readRecord[Record any](batch *pebble.Batch, key []byte) (*Record, error) {
+	record := new(Record)
+	value, closer, err := batch.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return record, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return record, cmp.Or(codec.Unmarshal(value, record), closer.Close())
+}
+
+func updateRecord[Record any](batch *pebble.Batch, key []byte, update func(*Record)) error {
+	record, err := readRecord[Record](batch, key)
+	if err != nil {
+		return err
+	}
+	update(record)
+	return batch.Set(key, codec.Marshal(record), nil)
+}
+
+// countObjects enters the objects from 1 to last.number into the counters of a catalog without objects. They must
+// differ from last only in their keys and nonces.
+func countObjects(batch *pebble.Batch, last *syntheticObject) error {
+	descriptor, objectCount := last.head.Descriptor, int64(last.number)
+	logicalBytes, lastSequence := objectCount*last.head.DataLength, uint64(0)
+	return cmp.Or(
+		updateRecord(batch, []byte("N"), func(counters *catalogCounters) {
+			counters.Sequence += last.number
+			counters.AuditSequence += last.number
+			counters.Totals.ObjectCount, counters.Totals.LogicalBytes, lastSequence = objectCount, logicalBytes, counters.Sequence
+		}),
+		updateRecord(batch, []byte("b"+descriptor.Bucket), func(bucket *bucketCounters) {
+			bucket.ObjectCount, bucket.LogicalBytes = objectCount, logicalBytes
+		}),
+		updateRecord(batch, []byte("l"+descriptor.Writer), func(usage *catalog.Usage) {
+			usage.Lab, usage.ObjectCount, usage.ObjectBytes = descriptor.Writer, objectCount, logicalBytes
+		}),
+		updateRecord(batch, makeNumberKey("I", uint64(last.head.Placement)), func(totals *catalog.PlacementTotals) {
+			totals.SegmentCount, totals.ShareBytes, totals.LastSequence = objectCount, objectCount*last.shareLength, lastSequence
+			totals.SegmentCounts = map[int]int64{descriptor.Dimension: objectCount}
+		}))
+}

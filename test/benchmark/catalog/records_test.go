@@ -1,0 +1,65 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+)
+
+// dumpRecords omits the results of requests, which do not last.
+func dumpRecords(t *testing.T, batch *pebble.Batch) map[string]string {
+	records := map[string]string{}
+	iterator, err := batch.NewIter(nil)
+	require.NoError(t, err)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if iterator.Key()[0] != 'r' {
+			records[string(iterator.Key())] = string(iterator.Value())
+		}
+	}
+	require.NoError(t, iterator.Close())
+	return records
+}
+
+func TestSyntheticObjectsEqualCommittedOnes(t *testing.T) {
+	const now = 1234
+	config := identitytest.NewConfig(5)
+	signedConfig := identitytest.NewCluster(t, config).GetSignedConfig()
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer database.Close()
+	committed, synthetic := database.NewIndexedBatch(), database.NewIndexedBatch()
+	machine, err := initializeCatalog(committed, config, signedConfig, now)
+	require.NoError(t, err)
+	require.NoError(t, synthetic.Apply(committed, nil))
+	counters, err := readRecord[catalogCounters](synthetic, []byte("N"))
+	require.NoError(t, err)
+
+	clusterMap, peer := machine.GetSummary().Map, identity.NewClientPeer("admin", identity.Grants{identity.AllBuckets: identity.Admin})
+	var object *syntheticObject
+	for entry := range 3 {
+		commit := &catalog.CommitRequest{Key: getKey(entry), Head: catalog.WrittenSegment{Record: newHead(config, clusterMap, entry, 0)}}
+		for _, server := range clusterMap.Placements[0].ListServers(config) {
+			commit.Head.Acknowledgements = append(commit.Head.Acknowledgements, getDiskID(server))
+		}
+		command, err := state.NewRequestCommand(config, &peer, &catalog.Mutation{Commit: commit})
+		require.NoError(t, err)
+		command.Time = now
+		_, err = machine.Apply(committed, 0, codec.Marshal(command))
+		require.NoError(t, err)
+		object = &syntheticObject{number: uint64(entry + 1), key: commit.Key, head: commit.Head.Record, shareLength: command.Request.ShareLength}
+		for table := range syntheticTableCount {
+			key, record := object.makeRecord(counters, table)
+			require.NoError(t, synthetic.Set(key, codec.Marshal(record), nil))
+		}
+	}
+	require.NoError(t, countObjects(synthetic, object))
+	require.Equal(t, dumpRecords(t, committed), dumpRecords(t, synthetic))
+}
