@@ -13,8 +13,6 @@ const (
 	admissionSlotCount = 768
 	// admissionLease frees the slot of an operation that waits for its input or for a failed server.
 	admissionLease = 3 * time.Second
-	// maxAdmittedWriteSize is the largest write that needs admission. The memory budget paces larger ones.
-	maxAdmittedWriteSize = 1 << 20
 )
 
 // Admission bounds the operations of one kind that a client has in progress, and queues the others in order.

@@ -12,29 +12,31 @@ const (
 	minBatchRows = 4
 	// maxBatchRows gives each server messages of just under 256 KiB, the most that the transport writes at once.
 	maxBatchRows = 255
-	// A transfer divides its window into batchesPerWindow batches, unless they would have fewer than
+	// A transfer divides its allowance into batchesPerAllowance batches, unless they would have fewer than
 	// efficientBatchRows: the cost per message then outweighs the overlap, which other transfers provide.
-	batchesPerWindow   = 3
-	efficientBatchRows = 48
-	// A transfer holds at most linkWindowCount times the bytes of the client's window, but may always hold two batches.
-	linkWindowCount = 6
+	batchesPerAllowance = 3
+	efficientBatchRows  = 48
+	// A transfer holds at most allowanceWindowCount times the bytes of the client's window, but may always hold two batches.
+	allowanceWindowCount = 6
 )
 
 // budget bounds the buffers of all transfers of one Engine.
 //
-// It never blocks. A transfer that is refused waits for its own batches, and one that has none in
-// flight overdraws the budget by a batch of minBatchRows. No transfer therefore waits for another,
-// which would deadlock when a write consumes a read, or when a caller stops consuming.
+// The methods in this file never block, because their bytes wait for a caller: a read's for its consumer, and a stream's
+// for its producer. Waiting for those would deadlock when a write consumes a read, or when a caller stops. So a transfer
+// that is refused waits for its own batches, and one that has none in flight overdraws the budget by minBatchRows.
+// budget_queue.go has the reservations that wait.
 type budget struct {
 	window        *window.Window
 	limitBytes    int64
 	usedBytes     atomic.Int64
 	peakBytes     atomic.Int64
 	transferCount atomic.Int64
+	queue         reservationQueue
 }
 
-// getWindow returns the bytes that one transfer may hold: an equal part of the limit.
-func (b *budget) getWindow() int64 {
+// getEqualPart returns one transfer's part of the limit.
+func (b *budget) getEqualPart() int64 {
 	return b.limitBytes / max(1, b.transferCount.Load())
 }
 
@@ -55,7 +57,11 @@ func (b *budget) tryReserve(byteCount int64) bool {
 // reserve reserves byteCount bytes, beyond the limit if necessary.
 func (b *budget) reserve(byteCount int64) { raiseMaximum(&b.peakBytes, b.usedBytes.Add(byteCount)) }
 
-func (b *budget) release(byteCount int64) { b.usedBytes.Add(-byteCount) }
+func (b *budget) release(byteCount int64) {
+	if b.usedBytes.Add(-byteCount); b.queue.waiterCount.Load() > 0 {
+		b.grantReservations()
+	}
+}
 
 // raiseMaximum sets maximum to value if that is larger.
 func raiseMaximum(maximum *atomic.Int64, value int64) {
@@ -67,24 +73,34 @@ func raiseMaximum(maximum *atomic.Int64, value int64) {
 	}
 }
 
+// planBatch returns the size of a transfer's next batch, at most maxRowCount rows of bytesPerRow, and the bytes that
+// the transfer may hold with it. Both follow the memory limit and the client's link.
+func (b *budget) planBatch(maxRowCount int, bytesPerRow int64) (rowCount int, allowance int64) {
+	equalPart, estimate := b.getEqualPart(), b.window.GetEstimate()
+	partRowCount, linkRowCount := int(equalPart/bytesPerRow), estimate.GetCallSize()/segment.BlockSize
+	rowCount = min(maxRowCount, linkRowCount, max(minBatchRows, partRowCount/batchesPerAllowance, min(partRowCount, efficientBatchRows)))
+	return rowCount, min(equalPart, max(2*int64(linkRowCount)*bytesPerRow, allowanceWindowCount*estimate.Limit))
+}
+
 // reserveRows reserves a batch of at most maxRowCount rows of bytesPerRow for a transfer that holds
 // heldBytes, and returns its row count. It returns 0 if there is no room, unless isIdle is set.
 func (b *budget) reserveRows(maxRowCount int, bytesPerRow, heldBytes int64, isIdle bool) int {
-	window, estimate := b.getWindow(), b.window.GetEstimate()
-	windowRowCount, linkRowCount := int(window/bytesPerRow), estimate.GetCallSize()/segment.BlockSize
-	rowCount := min(maxRowCount, linkRowCount, max(minBatchRows, windowRowCount/batchesPerWindow, min(windowRowCount, efficientBatchRows)))
-	window = min(window, max(2*int64(linkRowCount)*bytesPerRow, linkWindowCount*estimate.Limit))
+	rowCount, allowance := b.planBatch(maxRowCount, bytesPerRow)
 	if isIdle {
-		rowCount = min(rowCount, int((b.limitBytes-b.usedBytes.Load())/bytesPerRow))
+		return b.reserveSomeRows(rowCount, bytesPerRow)
 	}
-	byteCount := int64(rowCount) * bytesPerRow
-	if rowCount >= min(maxRowCount, minBatchRows) && heldBytes+byteCount <= window && b.tryReserve(byteCount) {
-		return rowCount
-	}
-	if !isIdle {
+	if byteCount := int64(rowCount) * bytesPerRow; heldBytes+byteCount > allowance || !b.tryReserve(byteCount) {
 		return 0
 	}
-	rowCount = min(maxRowCount, minBatchRows)
-	b.reserve(int64(rowCount) * bytesPerRow)
+	return rowCount
+}
+
+// reserveSomeRows reserves as many of maxRowCount rows as fit, and at least minBatchRows of them. It returns their number.
+func (b *budget) reserveSomeRows(maxRowCount int, bytesPerRow int64) int {
+	rowCount := min(maxRowCount, int((b.limitBytes-b.usedBytes.Load())/bytesPerRow))
+	if rowCount < minBatchRows || !b.tryReserve(int64(rowCount)*bytesPerRow) {
+		rowCount = min(maxRowCount, minBatchRows)
+		b.reserve(int64(rowCount) * bytesPerRow)
+	}
 	return rowCount
 }

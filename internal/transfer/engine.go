@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tinmoor/coset/internal/client/window"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/session"
@@ -60,14 +62,15 @@ type Statistics struct {
 type Engine struct {
 	Options
 	// CatalogAdmission admits the catalog requests that start an operation.
-	CatalogAdmission              Admission
-	readAdmission, writeAdmission Admission
+	CatalogAdmission Admission
+	readAdmission    Admission
 
 	window     *window.Window
 	budget     budget
 	health     health
 	hedgeRatio hedgeRatio
-	// mapRefreshTime is when a write last asked for a newer map.
+	// mapRefreshTime is when mapRefresh last succeeded.
+	mapRefresh     singleflight.Group
 	mapRefreshTime atomic.Int64
 	// backgroundCount counts the batches and reports that a server has yet to answer.
 	backgroundCount atomic.Int64
@@ -82,7 +85,7 @@ type Engine struct {
 func NewEngine(options Options) *Engine {
 	engine := &Engine{
 		Options: options, CatalogAdmission: newAdmission(options.Timeout),
-		readAdmission: newAdmission(options.Timeout), writeAdmission: newAdmission(options.Timeout),
+		readAdmission: newAdmission(options.Timeout),
 	}
 	engine.window = window.New(options.Transport)
 	engine.budget.limitBytes, engine.budget.window = options.MemoryLimit, engine.window
@@ -102,11 +105,12 @@ func (e *Engine) GetStatistics() Statistics {
 // Drain waits briefly for the shares of finished writes that are still in flight, each of which
 // would otherwise need a repair.
 func (e *Engine) Drain() {
+	lateDelay := e.window.GetEstimate().GetLateDelay()
 	deadline := wait.GetMonotonicTime() + drainTimeout
 	for delay := time.Millisecond / 4; e.backgroundCount.Load() > 0 && wait.GetMonotonicTime() < deadline; delay += delay / 4 {
 		isAnyResponsive := false
 		for _, server := range e.Credentials.GetConfig().ListServers() {
-			if load := e.Transport.GetLoad(server); load.PendingCallCount > 0 && load.Silence < drainSilence {
+			if load := e.Transport.GetLoad(server); load.PendingCallCount > 0 && load.Silence < max(drainSilence, lateDelay) {
 				isAnyResponsive = true
 				if load.Silence > drainSilence/8 {
 					e.Transport.Ping(server)

@@ -20,7 +20,7 @@ const (
 	suspectSilence       = 20 * time.Millisecond
 	suspectLatencyFactor = 4
 	// frozenSilence is the silence after which writes do without a server. It is longer than
-	// suspectSilence because a wrong guess costs a repair or a lower dimension.
+	// suspectSilence because a wrong guess costs a repair or another attempt. The link's late delay is added to it.
 	frozenSilence = 750 * time.Millisecond
 
 	// The times for which a server is avoided after a refusal and after a wrong share.
@@ -31,7 +31,7 @@ const (
 // health records the servers that answered late or wrongly. The transport knows the silent and the
 // unreachable ones. Every entry expires, so no server is avoided permanently.
 type health struct {
-	readPenalties, writePenalties penalties
+	readPenalties penalties
 }
 
 // penalties maps a server to the time until which it is avoided.
@@ -68,6 +68,10 @@ func (e *Engine) getLoad(server topology.ServerID) transport.Load {
 	return load
 }
 
+func isUnresponsive(load transport.Load, frozenDelay time.Duration) bool {
+	return load.IsDown || load.Silence > frozenDelay
+}
+
 // getProgressTime returns when bytes last moved on behalf of the pending calls of flight, or 0. While they wait for the window,
 // the bytes of other flights count.
 func (e *Engine) getProgressTime(flight *window.Flight, servers []topology.ServerID, pending mrlrc.ShareSet) time.Duration {
@@ -87,7 +91,7 @@ func (e *Engine) classifyServers(servers []topology.ServerID) (suspects, down mr
 	for index, server := range servers {
 		load := e.getLoad(server)
 		switch {
-		case load.IsDown || load.Silence > frozenSilence+lateDelay || clusterMap != nil && !clusterMap.GetServer(server).Up:
+		case isUnresponsive(load, frozenSilence+lateDelay) || clusterMap != nil && !clusterMap.GetServer(server).Up:
 			down.Add(index)
 		case load.Silence > max(suspectSilence+suspectLatencyFactor*load.Latency, lateDelay) || e.health.readPenalties.has(server, now):
 			suspects.Add(index)

@@ -28,7 +28,10 @@ type input struct {
 	// sizeHint is the expected number of bytes, or -1.
 	sizeHint int64
 
-	seeker      io.Seeker // nil if reader cannot seek
+	// head holds the start of a stream; see bufferHead.
+	head *buffer.Buffer
+
+	seeker      io.ReadSeeker // nil if reader cannot seek
 	startOffset int64
 	// readerAt, if not nil, lets the encoding workers read the first sizeHint bytes in parallel.
 	readerAt io.ReaderAt
@@ -50,7 +53,7 @@ func newInput(reader io.Reader, sizeHint int64, budget *budget) (*input, error) 
 	if sizeHint > 0 {
 		in.sizeHint = sizeHint
 	}
-	seeker, isSeeker := reader.(io.Seeker)
+	seeker, isSeeker := reader.(io.ReadSeeker)
 	// Devices accept Seek but do not repeat their bytes.
 	if file, isFile := reader.(fs.File); isSeeker && isFile {
 		info, err := file.Stat()
@@ -75,19 +78,35 @@ func newInput(reader io.Reader, sizeHint int64, budget *budget) (*input, error) 
 	return in, in.rewind()
 }
 
-// canReadAt reports whether the next length bytes may be skipped and read with readAt.
-func (in *input) canReadAt(length int64) bool {
-	return in.readerAt != nil && !in.isSequential && in.skippedBytes+length <= in.sizeHint
-}
+// canReadAt reports whether the bytes that skipBytes has just passed over must be read with readAt.
+func (in *input) canReadAt() bool { return in.readerAt != nil && !in.isSequential }
 
-// skipBytes returns the offset of the next length bytes, and passes over them.
-func (in *input) skipBytes(length int64) int64 {
-	in.skippedBytes += length
-	return in.skippedBytes - length
+// skipBytes passes over the next length bytes, or fewer at the end of the input, and returns their range. It skips
+// nothing, and makes canReadAt false, if the input does not end where its initial size says.
+func (in *input) skipBytes(length int) (offset int64, count int, err error) {
+	if !in.canReadAt() {
+		return 0, 0, nil
+	}
+	offset, count = in.skippedBytes, int(min(int64(length), in.sizeHint-in.skippedBytes))
+	if count < length {
+		lastCount := min(1, in.sizeHint)
+		readCount, err := in.readerAt.ReadAt(make([]byte, 2), in.startOffset+in.sizeHint-lastCount)
+		if in.isAtEnd = err == io.EOF && int64(readCount) == lastCount; !in.isAtEnd {
+			in.isSequential, count = true, 0
+		}
+		if _, err := in.seeker.Seek(in.startOffset+offset+int64(count), io.SeekStart); err != nil {
+			return 0, 0, in.recordFailure(err)
+		}
+	}
+	in.skippedBytes += int64(count)
+	return offset, count, nil
 }
 
 // readAt reads skipped bytes. It is safe for concurrent use.
 func (in *input) readAt(destination []byte, offset int64) error {
+	if len(destination) == 0 {
+		return nil
+	}
 	count, err := in.readerAt.ReadAt(destination, in.startOffset+offset)
 	if count == len(destination) {
 		return nil
@@ -106,12 +125,6 @@ func (in *input) recordFailure(err error) error {
 // readInto reads until destination is full or the input ends, and sets isAtEnd in the second case.
 // Unlike io.ReadFull, it does not confuse a reader's own io.ErrUnexpectedEOF with the end.
 func (in *input) readInto(destination []byte) (int, error) {
-	if !in.isSequential && in.skippedBytes > 0 {
-		if _, err := in.seeker.Seek(in.startOffset+in.skippedBytes, io.SeekStart); err != nil {
-			return 0, in.recordFailure(err)
-		}
-	}
-	in.isSequential = true
 	length := 0
 	for length < len(destination) && !in.isAtEnd {
 		count, err := in.reader.Read(destination[length:])
@@ -132,7 +145,7 @@ func (in *input) keepCopy(data []byte) {
 	size := int64(len(data))
 	if len(in.copies) == 0 && size <= guaranteedReplayBytes {
 		in.budget.reserve(size)
-	} else if in.copiedBytes+size > min(maxReplayBytes, in.budget.getWindow()/2) || !in.budget.tryReserve(size) {
+	} else if in.copiedBytes+size > min(maxReplayBytes, in.budget.getEqualPart()/2) || !in.budget.tryReserve(size) {
 		in.releaseCopies()
 		in.isCopyDropped = true
 		return
@@ -159,7 +172,7 @@ func (in *input) rewind() error {
 		return errors.New("the input stream cannot be read again")
 	}
 	if in.seeker != nil {
-		in.isAtEnd, in.isSequential, in.skippedBytes = false, false, 0
+		in.reader, in.isAtEnd, in.isSequential, in.skippedBytes = in.seeker, false, false, 0
 		if _, err := in.seeker.Seek(in.startOffset, io.SeekStart); err != nil {
 			return fmt.Errorf("seek input to offset %d: %w", in.startOffset, err)
 		}

@@ -2,13 +2,12 @@ package transfer
 
 import (
 	"context"
-	"runtime"
-	"sync"
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -22,9 +21,9 @@ const (
 	maxDataLength = catalog.MaxDataLength
 )
 
-// payloadReader cuts the input, followed by the trailer, into the batches and chunks of an upload.
+// payloadReader cuts the input, followed by the trailer, into the batches and chunks of an attempt.
 type payloadReader struct {
-	upload     *upload
+	attempt    *attempt
 	input      *input
 	getTrailer func() (Trailer, error)
 	rowSize    int
@@ -35,153 +34,178 @@ type payloadReader struct {
 	workers workerPool
 }
 
-// chunk is a run of rows that one worker encodes.
+// chunk is a run of rows that one worker encodes: dataLength bytes of the input, then trailerPart.
 type chunk struct {
-	batch    *writeBatch
-	firstRow int64
-	length   int
-	isFinal  bool
-	// plaintext holds the payload bytes. If it is nil, the worker reads them at inputOffset of the input.
+	firstRow    int64
+	dataLength  int
+	trailerPart []byte
+	isFinal     bool
+	// plaintext holds the data and is reserved in the budget. If it is nil, the worker reads it at inputOffset of the input.
 	plaintext   *buffer.Buffer
 	inputOffset int64
 }
 
+func (c *chunk) getLength() int { return c.dataLength + len(c.trailerPart) }
+
 // sendPayload reads the input and starts its encoding. When it returns, the input is no longer in use.
-func (u *upload) sendPayload(ctx context.Context, in *input, getTrailer func() (Trailer, error)) error {
-	p := &payloadReader{upload: u, input: in, getTrailer: getTrailer, rowSize: u.encoder.GetRowPayloadSize()}
+func (a *attempt) sendPayload(ctx context.Context, getTrailer func() (Trailer, error)) error {
+	p := &payloadReader{attempt: a, input: a.input, getTrailer: getTrailer, rowSize: a.encoder.GetRowPayloadSize()}
 	defer p.workers.running.Wait()
 	for isFinal := false; !isFinal; {
-		batch := &writeBatch{upload: u, firstRow: p.nextRow}
-		if !in.canReadAt(int64(p.rowSize)) {
-			batch.plaintextBytesPerRow = p.rowSize
-		}
-		err := u.reserveBatch(ctx, batch, p.getBatchRowCount(), !in.canRewind())
+		chunks, err := p.readBatch(ctx)
 		if err == nil {
-			isFinal, err = p.fillBatch(batch)
-			batch.finishInput(isFinal, err)
+			isFinal = chunks[len(chunks)-1].isFinal
+			err = p.startBatch(ctx, chunks)
 		}
 		if err != nil {
-			u.abort(err)
+			for index := range chunks {
+				p.releaseChunk(&chunks[index])
+			}
+			a.abort(err)
 			return err
 		}
 	}
 	return nil
 }
 
-// getBatchRowCount returns the preferred size of the next batch.
-func (p *payloadReader) getBatchRowCount() int {
-	expectedRowCount := (p.input.sizeHint+trailerAlignment)/int64(p.rowSize) + 1
-	if p.input.sizeHint < 0 || p.nextRow >= expectedRowCount {
-		return int(min(max(minBatchRows, 3*p.nextRow), maxBatchRows))
+// countRemainingRows returns the rows that the size hint leaves, or 0 if there is no hint or it was too low.
+func (p *payloadReader) countRemainingRows() int64 {
+	if p.input.sizeHint < 0 {
+		return 0
 	}
-	return int(min(expectedRowCount-p.nextRow, max(singleBatchRows, expectedRowCount/minBatchCount+1), maxBatchRows))
+	return max(0, (p.input.sizeHint+trailerAlignment)/int64(p.rowSize)+1-p.nextRow)
 }
 
-func (p *payloadReader) fillBatch(batch *writeBatch) (isFinal bool, err error) {
-	for endRow := p.nextRow + int64(batch.reservedRowCount); p.nextRow < endRow && !isFinal; {
-		rowCount := min(endRow-p.nextRow, maxChunkRows)
-		c := chunk{batch: batch, firstRow: p.nextRow, length: int(rowCount) * p.rowSize}
-		if err := p.readChunk(&c); err != nil {
-			c.plaintext.Release()
-			return false, err
-		}
-		isFinal = c.isFinal
-		p.nextRow += rowCount
-		batch.addChunk(c)
-		if isFinal {
-			c.encode(p.input)
-		} else {
-			p.workers.run(func() { c.encode(p.input) })
-		}
+// getPreferredRowCount returns the size of the next batch, if memory and the link allow it.
+func (p *payloadReader) getPreferredRowCount() int {
+	if remainingCount := p.countRemainingRows(); remainingCount > 0 {
+		return int(min(remainingCount, max(singleBatchRows, (p.nextRow+remainingCount)/minBatchCount+maxChunkRows), maxBatchRows))
 	}
-	return isFinal, nil
+	return int(min(max(minBatchRows, 3*p.nextRow), maxBatchRows))
 }
 
-// readChunk fills c, or shortens it at the end of the payload.
-func (p *payloadReader) readChunk(c *chunk) (err error) {
-	record, length := &p.upload.record, 0
-	if p.input.canReadAt(int64(c.length)) {
-		c.inputOffset = p.input.skipBytes(int64(c.length))
-		return p.addDataLength(c.length)
+// alignRowCount shortens a batch to end where a chunk does. Each chunk has a signature, which every read must verify.
+func (p *payloadReader) alignRowCount(rowCount int) int {
+	if excess := (int(p.nextRow) + rowCount) % maxChunkRows; excess < rowCount && int64(rowCount) != p.countRemainingRows() {
+		return rowCount - excess
 	}
-	c.plaintext = buffer.GetPlaintext(c.length)
+	return rowCount
+}
+
+// readBatch waits until the attempt's allowance has room, and returns the next chunks, also after an error.
+func (p *payloadReader) readBatch(ctx context.Context) (chunks []chunk, err error) {
+	a, budget, isStream := p.attempt, &p.attempt.engine.budget, !p.input.canReadAt()
+	bytesPerRow, rowCount := int64(len(a.servers)*segment.BlockSize), 0
+	if isStream {
+		bytesPerRow += int64(p.rowSize)
+	}
+	if err := a.waitUntil(ctx, nil, func() bool {
+		var allowance int64
+		rowCount, allowance = budget.planBatch(p.getPreferredRowCount(), bytesPerRow)
+		heldBytes := a.state.CountUnsettledBytes() * int64(len(a.servers))
+		return heldBytes == 0 || heldBytes+int64(rowCount)*bytesPerRow <= allowance
+	}); err != nil {
+		return nil, err
+	}
+	var reservedBytes int64
+	if isStream {
+		rowCount = budget.reserveSomeRows(rowCount, int64(p.rowSize))
+		reservedBytes = int64(rowCount * p.rowSize)
+	}
+	rowCount = p.alignRowCount(rowCount)
+	defer a.excludeWait(wait.GetMonotonicTime())
+	for isFinal := false; rowCount > 0 && !isFinal && err == nil; rowCount -= maxChunkRows {
+		c := chunk{firstRow: p.nextRow}
+		err = p.readChunk(&c, min(rowCount, maxChunkRows)*p.rowSize)
+		p.nextRow += int64(min(rowCount, maxChunkRows))
+		reservedBytes -= int64(len(c.plaintext.GetBytes()))
+		chunks, isFinal = append(chunks, c), c.isFinal
+	}
+	// A stream may have ended early, and a file may have grown into a stream.
+	if reservedBytes < 0 {
+		budget.reserve(-reservedBytes)
+	} else if reservedBytes > 0 {
+		budget.release(reservedBytes)
+	}
+	return chunks, err
+}
+
+// readChunk gives c length bytes of the payload, or fewer at its end.
+func (p *payloadReader) readChunk(c *chunk, length int) (err error) {
+	record := &p.attempt.record
+	isTruncated := p.trailer == nil && p.attempt.isSpool()
+	if p.trailer == nil && !isTruncated {
+		if c.inputOffset, c.dataLength, err = p.input.skipBytes(length); err == nil && !p.input.canReadAt() {
+			c.plaintext = buffer.GetPlaintext(length)
+			c.dataLength, err = p.input.readInto(c.plaintext.Bytes)
+		}
+		if record.DataLength += int64(c.dataLength); record.DataLength > maxDataLength {
+			return errcode.New(errcode.Invalid, "the input exceeds the limit of %d bytes per segment", int64(maxDataLength))
+		}
+		if err != nil || !p.input.isAtEnd {
+			return err
+		}
+	}
 	if p.trailer == nil {
-		trailer := Trailer{IsTruncated: true}
-		if !p.upload.isSpooling() {
-			if length, err = p.input.readInto(c.plaintext.Bytes); err == nil {
-				err = p.addDataLength(length)
-			}
-			if err != nil || !p.input.isAtEnd {
-				return err
-			}
-			if trailer, err = p.getTrailer(); err != nil {
-				return err
-			}
-		}
-		if p.trailer, err = encodeTrailer(trailer); err != nil {
+		if err := p.prepareTrailer(isTruncated); err != nil {
 			return err
 		}
-		record.TrailerLength = int64(len(p.trailer))
 	}
-	trailerLength := copy(c.plaintext.Bytes[length:], p.trailer)
-	p.trailer = p.trailer[trailerLength:]
-	c.length, c.isFinal = length+trailerLength, len(p.trailer) == 0
+	partLength := min(length-c.dataLength, len(p.trailer))
+	c.trailerPart, p.trailer, c.isFinal = p.trailer[:partLength], p.trailer[partLength:], partLength == len(p.trailer)
 	return nil
 }
 
-func (p *payloadReader) addDataLength(length int) error {
-	if p.upload.record.DataLength += int64(length); p.upload.record.DataLength > maxDataLength {
-		return errcode.New(errcode.Invalid, "the input exceeds the limit of %d bytes per segment", int64(maxDataLength))
+func (p *payloadReader) prepareTrailer(isTruncated bool) (err error) {
+	trailer := Trailer{IsTruncated: true}
+	if !isTruncated {
+		if trailer, err = p.getTrailer(); err != nil {
+			return err
+		}
+	}
+	p.trailer, err = encodeTrailer(trailer)
+	p.attempt.record.TrailerLength = int64(len(p.trailer))
+	return err
+}
+
+// startBatch waits for the memory of the shares, and starts to encode chunks. The last worker to finish sends the batch.
+func (p *payloadReader) startBatch(ctx context.Context, chunks []chunk) error {
+	batch, err := p.attempt.admitBatch(ctx, chunks)
+	if err != nil {
+		return err
+	}
+	for index := range chunks {
+		if c := &chunks[index]; c.isFinal {
+			batch.finishChunk(p.encodeChunk(batch, c))
+		} else {
+			p.workers.run(func() { batch.finishChunk(p.encodeChunk(batch, c)) })
+		}
 	}
 	return nil
 }
 
-// encode writes the chunk's part of every share, and draws its random symbols.
-func (c chunk) encode(in *input) {
-	u := c.batch.upload
-	plaintext, err := c.plaintext, u.getError()
+// encodeChunk writes the chunk's part of every share, and draws its random symbols.
+func (p *payloadReader) encodeChunk(batch *writeBatch, c *chunk) error {
+	defer p.releaseChunk(c)
+	encoder, plaintext, err := p.attempt.encoder, c.plaintext, p.attempt.getError()
 	if err == nil && plaintext == nil {
-		plaintext = buffer.GetPlaintext(c.length)
-		err = in.readAt(plaintext.Bytes, c.inputOffset)
+		plaintext = buffer.GetPlaintext(c.getLength())
+		defer plaintext.Release()
+		err = p.input.readAt(plaintext.Bytes[:c.dataLength], c.inputOffset)
 	}
-	if err == nil {
-		err = u.encoder.EncodeRows(c.batch.sliceShares(c.firstRow), plaintext.Bytes[:c.length], c.firstRow, c.isFinal)
+	if err == nil && c.firstRow == 0 {
+		err = encoder.EncodeKey(batch.shares)
 	}
-	plaintext.Release()
-	c.batch.finishStep(err)
+	if err != nil {
+		return err
+	}
+	copy(plaintext.Bytes[c.dataLength:], c.trailerPart)
+	return encoder.EncodeRows(batch.sliceShares(c.firstRow), plaintext.Bytes[:c.getLength()], c.firstRow, c.isFinal)
 }
 
-// workerPool runs tasks in order on at most one goroutine per core. It has no goroutine while idle.
-type workerPool struct {
-	mutex       sync.Mutex
-	tasks       []func()
-	workerCount int
-	running     sync.WaitGroup
-}
-
-func (p *workerPool) run(task func()) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.tasks = append(p.tasks, task)
-	if p.workerCount < runtime.GOMAXPROCS(0) {
-		p.workerCount++
-		p.running.Go(func() {
-			for task := p.takeTask(); task != nil; task = p.takeTask() {
-				task()
-			}
-		})
+func (p *payloadReader) releaseChunk(c *chunk) {
+	if c.plaintext != nil {
+		p.attempt.engine.budget.release(int64(len(c.plaintext.Bytes)))
+		c.plaintext.Release()
 	}
-}
-
-// takeTask returns nil, and counts the worker as gone, if there is no task.
-func (p *workerPool) takeTask() func() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.tasks) == 0 {
-		p.workerCount--
-		return nil
-	}
-	task := p.tasks[0]
-	p.tasks = p.tasks[1:]
-	return task
 }

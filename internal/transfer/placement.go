@@ -2,23 +2,25 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
-	// Before a write settles for a lower dimension, it takes up to recheckTimeout to learn whether
-	// servers have returned. A client does so at most once per recheckInterval.
-	recheckTimeout  = 200 * time.Millisecond
-	recheckInterval = 500 * time.Millisecond
-	// maxPendingBytes is the backlog above which a server gets no share of a new segment.
-	maxPendingBytes = 64 << 20
+	// A write accepts a lower dimension only from a map that was confirmed within maxReducingMapAge.
+	maxReducingMapAge = 500 * time.Millisecond
+	// A server with a backlog above maxPendingBytes or maxPendingCallCount gets no share of a new segment.
+	maxPendingBytes     = 64 << 20
+	maxPendingCallCount = 8192
 )
 
 // target is where and how a segment is written.
@@ -28,12 +30,15 @@ type target struct {
 	placement  topology.PlacementID
 	servers    []topology.ServerID
 	dimension  int
-	// recipients are the shares to send. They include servers that are believed down but would fail at
-	// once, since a share that arrives after all saves a repair.
-	recipients mrlrc.ShareSet
+	// usable holds the servers that the map and this client both expect to accept a share. recipients also holds those
+	// that are believed down but would fail at once, since a share that arrives after all saves a repair.
+	usable, recipients mrlrc.ShareSet
+	// needsAvoidedServers is set if the write rule depends on servers that have a penalty.
+	needsAvoidedServers bool
 }
 
-// selectTarget returns a random placement among those that can carry the highest dimension.
+// selectTarget returns a placement with the highest dimension that the cluster's map allows. What this client can reach
+// selects among such placements, and never lowers the dimension: the segment would keep it for life.
 func (e *Engine) selectTarget(ctx context.Context) (target, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, e.Timeout, ErrTimeout)
 	defer cancel()
@@ -41,73 +46,128 @@ func (e *Engine) selectTarget(ctx context.Context) (target, error) {
 	if err != nil {
 		return target{}, err
 	}
-	best, err := e.findBestTarget(clusterMap)
-	if err == nil && best.dimension == best.config.Dimension {
+	if best, err := e.findBestTarget(clusterMap); err == nil && best.dimension == best.config.Dimension {
 		return best, nil
 	}
-	now := wait.GetMonotonicTime()
-	if last := e.mapRefreshTime.Load(); last != 0 && now-time.Duration(last) < recheckInterval {
-		return best, err
+	select {
+	case result := <-e.startMapRefresh():
+		err = result.Err
+	case <-ctx.Done():
+		err = errcode.New(errcode.Unavailable, "the catalog did not confirm the map: %w", context.Cause(ctx))
 	}
-	defer func() { e.mapRefreshTime.Store(int64(wait.GetMonotonicTime())) }()
-	return e.findBestTarget(e.recheckServers(ctx))
+	if err != nil {
+		return target{}, err
+	}
+	return e.findBestTarget(e.Catalog.GetCachedMap())
 }
 
-// recheckServers refreshes the map, and dials the servers that it shows as up but that were unreachable.
-func (e *Engine) recheckServers(ctx context.Context) *topology.Map {
-	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
-	defer cancel()
-	// After a failure, the cached map is the best knowledge.
-	_, _ = e.Catalog.RefreshMap(ctx)
-	clusterMap := e.Catalog.GetCachedMap()
-	for _, server := range e.Credentials.GetConfig().ListServers() {
-		if clusterMap.GetServer(server).Up && e.Transport.GetLoad(server).IsDown {
-			_ = e.Transport.Connect(ctx, server, transport.Interactive)
+// startMapRefresh confirms or replaces the cached map unless that has just happened. Concurrent callers share one request.
+func (e *Engine) startMapRefresh() <-chan singleflight.Result {
+	return e.mapRefresh.DoChan("", func() (any, error) {
+		if wait.GetMonotonicTime()-time.Duration(e.mapRefreshTime.Load()) < maxReducingMapAge {
+			return nil, nil
 		}
-	}
-	return clusterMap
+		ctx, cancel := context.WithTimeoutCause(context.Background(), e.Timeout/2, ErrTimeout)
+		defer cancel()
+		_, err := e.Catalog.RefreshMap(ctx)
+		if err == nil {
+			e.mapRefreshTime.Store(int64(wait.GetMonotonicTime()))
+		}
+		return nil, err
+	})
 }
 
+// findBestTarget is selectTarget for a given map, without I/O.
 func (e *Engine) findBestTarget(clusterMap *topology.Map) (target, error) {
-	config, now := e.Credentials.GetConfig(), wait.GetMonotonicTime()
+	config := e.Credentials.GetConfig()
 	var best target
-	isSpaceTheCause, mostUsable := false, 0
+	var bestListed mrlrc.ShareSet
+	bestScore, isSpaceTheCause, mostListed := 0, false, 0
 	for _, position := range rand.Perm(len(clusterMap.Placements)) {
 		placement := &clusterMap.Placements[position]
 		if placement.Successor != 0 || placement.Validate(config) != nil {
 			continue
 		}
 		candidate := target{config: config, clusterMap: clusterMap, placement: placement.ID, servers: placement.ListServers(config)}
-		var usable, full mrlrc.ShareSet
-		for index, server := range candidate.servers {
-			load, status := e.getLoad(server), clusterMap.GetServer(server)
-			if load.Silence > frozenSilence || load.PendingBytes > maxPendingBytes {
-				continue
-			}
-			candidate.recipients.Add(index)
-			if status.Up && status.Full {
-				full.Add(index)
-			} else if status.Up && !load.IsDown && !e.health.writePenalties.has(server, now) {
-				usable.Add(index)
-			}
+		listed, full := candidate.classifyByMap()
+		mostListed, isSpaceTheCause = max(mostListed, listed.Count()), isSpaceTheCause || config.SelectDimension(listed.Union(full)) != 0
+		if candidate.dimension = config.SelectDimension(listed); candidate.dimension < max(best.dimension, 1) {
+			continue
 		}
-		candidate.dimension = config.SelectDimension(usable)
-		if candidate.dimension == config.Dimension {
+		score := e.scoreTarget(&candidate, listed)
+		if score == perfectScore && candidate.dimension == config.Dimension {
 			return candidate, nil
 		}
-		if candidate.dimension > best.dimension {
-			best = candidate
+		if candidate.dimension > best.dimension || score > bestScore {
+			best, bestListed, bestScore = candidate, listed, score
 		}
-		mostUsable = max(mostUsable, usable.Count())
-		isSpaceTheCause = isSpaceTheCause || config.SelectDimension(usable.Union(full)) != 0
 	}
 	switch {
-	case best.dimension != 0:
+	case bestScore > unreachableScore:
 		return best, nil
+	case best.dimension != 0:
+		return best, newUnreachableError(config, best.servers, bestListed.Subtract(best.usable))
 	case isSpaceTheCause:
 		return best, errcode.New(errcode.NoSpace, "too many servers are full; delete objects or add a group")
 	}
 	return best, errcode.New(errcode.Unavailable,
 		"too few servers accept shares for a write that survives the loss of a group plus %d servers: at most %d of a placement's %d",
-		topology.ExtraLossCount, mostUsable, config.CountShares())
+		topology.ExtraLossCount, mostListed, config.CountShares())
+}
+
+// classifyByMap returns the servers that the map lists as able to store a share, and those that are up but full.
+func (t *target) classifyByMap() (listed, full mrlrc.ShareSet) {
+	for index, server := range t.servers {
+		if status := t.clusterMap.GetServer(server); status.Up && status.Full {
+			full.Add(index)
+		} else if status.Up {
+			listed.Add(index)
+		}
+	}
+	return listed, full
+}
+
+// The results of scoreTarget.
+const (
+	unreachableScore = iota + 1
+	avoidedScore
+	perfectScore
+)
+
+// scoreTarget completes candidate with what this client knows about its servers.
+func (e *Engine) scoreTarget(candidate *target, listed mrlrc.ShareSet) int {
+	now, frozenDelay := wait.GetMonotonicTime(), frozenSilence+e.window.GetEstimate().GetLateDelay()
+	var avoided mrlrc.ShareSet
+	for index, server := range candidate.servers {
+		load := e.getLoad(server)
+		if load.Silence > frozenDelay || load.PendingBytes > maxPendingBytes || load.PendingCallCount > maxPendingCallCount {
+			continue
+		}
+		if candidate.recipients.Add(index); listed.Has(index) && !load.IsDown {
+			candidate.usable.Add(index)
+		}
+		if e.health.readPenalties.has(server, now) {
+			avoided.Add(index)
+		}
+	}
+	if candidate.config.SatisfiesWriteRule(candidate.usable.Subtract(avoided), candidate.dimension) {
+		return perfectScore
+	}
+	if candidate.needsAvoidedServers = true; candidate.config.SatisfiesWriteRule(candidate.usable, candidate.dimension) {
+		return avoidedScore
+	}
+	return unreachableScore
+}
+
+// newUnreachableError names the servers at the share indexes missing, zone by zone.
+func newUnreachableError(config *topology.Config, servers []topology.ServerID, missing mrlrc.ShareSet) error {
+	var zones []string
+	for zone := range config.Shape.ZoneCount {
+		if indexes := missing.Intersect(config.Shape.GetZoneShares(zone)).ListIndexes(); len(indexes) > 0 {
+			address, _ := config.GetAddress(servers[indexes[0]])
+			zones = append(zones, fmt.Sprintf("%d in zone %d, such as %s at %s", len(indexes), zone, servers[indexes[0]], address))
+		}
+	}
+	return errcode.New(errcode.Unavailable, "this machine gets no answer from servers that the write needs and the cluster lists as up (%s)",
+		strings.Join(zones, "; "))
 }

@@ -73,7 +73,7 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 }
 
 func newTimeoutError(timeout time.Duration, cause error) error {
-	return errcode.New(errcode.Unavailable, "no progress for %s: %v; check 'coset status' and try again", timeout, cause)
+	return errcode.New(errcode.Unavailable, "no progress for %s: %v; run 'coset doctor' on this machine, and try again", timeout, cause)
 }
 
 // tryReadSpans makes one fetch. With isRecovery it fetches every share and the key blocks, and decodes around wrong ones.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -8,39 +9,38 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/client/upload"
+	"github.com/tinmoor/coset/internal/client/window"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
-// writeBatch is a run of rows of an upload that goes to each server as one message.
+// messageOverhead is the memory of a message's header and call, in bytes.
+const messageOverhead = 512
+
+// writeBatch encodes and sends one upload.Batch.
 type writeBatch struct {
-	upload   *upload
-	firstRow int64
-	// The batch has reserved the shares of reservedRowCount rows, and plaintextBytesPerRow for each.
-	reservedRowCount, plaintextBytesPerRow int
-	// stepCount counts the chunks that are being encoded, plus one while more may follow.
-	// The goroutine that takes it to zero sends the batch.
-	stepCount atomic.Int32
-
-	// The fields below are constant once the batch is sent. batchMessages is nil before the first chunk.
+	upload.Batch
 	*batchMessages
-	// messageSize is the length of each share of the batch.
-	messageSize int
-	// payloadEnd is the payload offset at which the batch ends.
-	payloadEnd int64
-	isFinal    bool
+	attempt *attempt
+	// shareOffset is where the batch starts in each share.
+	shareOffset int64
+	isFinal     bool
+	// chunkCount counts the chunks that are being encoded. The goroutine that takes it to zero sends the batch.
+	chunkCount atomic.Int32
 
-	// upload.mutex guards the fields below.
-	sendTime          time.Duration
-	pending, accepted mrlrc.ShareSet
-	overloadCount     int
+	// attempt.mutex guards these fields. Both are zero until a message has to be sent again.
+	backoffs         []wait.Backoff // by share index
+	firstFailureTime time.Duration
 }
 
 // batchMessages holds the per-server state of a batch, by share index, and is pooled.
 type batchMessages struct {
+	flight window.Flight
 	calls  []transport.Call
 	shares [][]byte
 	// A bulk batch has one buffer per share, so that a slow server pins only its own. A small batch has slab.
@@ -50,29 +50,31 @@ type batchMessages struct {
 
 var batchMessagesPool = sync.Pool{New: func() any { return new(batchMessages) }}
 
-func (b *writeBatch) getPlaintextReservation() int64 {
-	return int64(b.reservedRowCount * b.plaintextBytesPerRow)
-}
-
-func (b *writeBatch) getShareReservation() int64 {
-	return int64(b.reservedRowCount * segment.BlockSize)
-}
-
-func (b *writeBatch) getShareOffset() int64 {
-	if b.firstRow == 0 {
-		return 0
+// newWriteBatch describes the batch that consists of chunks. It has no memory yet.
+func newWriteBatch(a *attempt, chunks []chunk) *writeBatch {
+	last := &chunks[len(chunks)-1]
+	b := &writeBatch{attempt: a, isFinal: last.isFinal}
+	if chunks[0].firstRow > 0 {
+		b.shareOffset = segment.GetRowOffset(chunks[0].firstRow)
 	}
-	return segment.GetRowOffset(b.firstRow)
+	b.MessageSize = int(segment.GetRowOffset(last.firstRow)-b.shareOffset) + a.encoder.GetEncodedLength(last.firstRow, last.getLength())
+	b.PayloadEnd = last.firstRow*int64(a.encoder.GetRowPayloadSize()) + int64(last.getLength())
+	b.chunkCount.Store(int32(len(chunks)))
+	return b
 }
 
-func (b *writeBatch) allocateShares(size int) {
-	shareCount := len(b.upload.servers)
-	b.upload.engine.backgroundCount.Add(1)
+func (b *writeBatch) getBytesPerMessage() int64 { return int64(b.MessageSize + messageOverhead) }
+
+func (b *writeBatch) isBulk() bool {
+	return b.shareOffset > 0 || !b.isFinal || b.MessageSize > bulkMessageSize
+}
+
+func (b *writeBatch) allocateShares() {
+	shareCount, size := len(b.attempt.servers), b.MessageSize
+	b.attempt.engine.backgroundCount.Add(1)
 	b.batchMessages = batchMessagesPool.Get().(*batchMessages)
 	if len(b.calls) != shareCount {
-		*b.batchMessages = batchMessages{
-			calls: make([]transport.Call, shareCount), shares: make([][]byte, shareCount), buffers: make([]*buffer.Buffer, shareCount),
-		}
+		b.calls, b.shares, b.buffers = make([]transport.Call, shareCount), make([][]byte, shareCount), make([]*buffer.Buffer, shareCount)
 	}
 	if size <= bulkMessageSize {
 		b.slab = buffer.Get(shareCount * size)
@@ -87,117 +89,116 @@ func (b *writeBatch) allocateShares(size int) {
 	}
 }
 
-// addChunk extends the batch by c, which must then call finishStep.
-func (b *writeBatch) addChunk(c chunk) {
-	encoder := b.upload.encoder
-	b.messageSize = int(segment.GetRowOffset(c.firstRow)-b.getShareOffset()) + encoder.GetEncodedLength(c.firstRow, c.length)
-	b.payloadEnd = c.firstRow*int64(encoder.GetRowPayloadSize()) + int64(c.length)
-	if b.batchMessages == nil && c.isFinal {
-		b.allocateShares(b.messageSize)
-	} else if b.batchMessages == nil {
-		b.allocateShares(int(segment.GetRowOffset(b.firstRow+int64(b.reservedRowCount)) - b.getShareOffset()))
-	}
-	b.stepCount.Add(1)
-}
-
 // sliceShares returns the part of every share that starts at row.
 func (b *writeBatch) sliceShares(row int64) [][]byte {
 	shares := slices.Clone(b.shares)
-	skipBytes(shares, int(segment.GetRowOffset(row)-b.getShareOffset()))
+	skipBytes(shares, int(segment.GetRowOffset(row)-b.shareOffset))
 	return shares
 }
 
-// finishInput says that no chunk follows. After an error, the batch is freed and not sent.
-func (b *writeBatch) finishInput(isFinal bool, err error) {
-	b.isFinal = isFinal
-	if b.batchMessages == nil {
-		b.allocateShares(0)
-	}
-	if err == nil && b.firstRow == 0 {
-		err = b.upload.encoder.EncodeKey(b.shares)
-	}
-	b.finishStep(err)
-}
-
-func (b *writeBatch) finishStep(err error) {
+// finishChunk records the result of one chunk's encoding. After an error, the batch is freed and not sent.
+func (b *writeBatch) finishChunk(err error) {
 	if err != nil {
-		b.upload.abort(err)
+		b.attempt.abort(err)
 	}
-	if b.stepCount.Add(-1) == 0 {
+	if b.chunkCount.Add(-1) == 0 {
 		b.send()
 	}
 }
 
-// releaseShare frees the share of index, which no call borrows any more.
-func (b *writeBatch) releaseShare(index int) {
-	b.buffers[index].Release()
-	b.buffers[index], b.calls[index].Request.Body = nil, nil
-	b.upload.engine.budget.release(b.getShareReservation())
+func (b *writeBatch) send() {
+	a, shareLength := b.attempt, int64(shareapi.UnknownLength)
+	if b.isFinal {
+		shareLength = b.shareOffset + int64(b.MessageSize)
+	}
+	onDone := b.recordResponse
+	for index, share := range b.shares {
+		b.calls[index] = transport.Call{Request: a.newMessage(index, b.shareOffset, shareLength, share), Tag: index, OnDone: onDone}
+		if b.isBulk() {
+			b.calls[index].Request.Priority = transport.Bulk
+		}
+	}
+	// The messages stay allocated until the last call is done.
+	if flight, recipients := &b.flight, b.start(); !recipients.IsEmpty() {
+		a.engine.sentBytes.Add(int64(recipients.Count() * b.MessageSize))
+		flight.Send(recipients)
+	}
 }
 
-// releaseMessages follows the releaseShare of every index.
-func (b *writeBatch) releaseMessages() {
+// start returns the servers that get the batch, and frees the shares of the others.
+func (b *writeBatch) start() mrlrc.ShareSet {
+	a := b.attempt
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if b.isBulk() && a.cancel == nil {
+		a.callContext, a.cancel = context.WithCancel(a.callContext)
+	}
+	b.flight.Reset(a.callContext, a.engine.window, a.servers, b.calls, b.MessageSize)
+	a.sentBatches = append(a.sentBatches, b)
+	maxBacklogBytes := max(minBacklogBytes, a.engine.budget.getEqualPart()/backlogDivisor)
+	recipients := a.state.StartBatch(&b.Batch, maxBacklogBytes, wait.GetMonotonicTime())
+	b.releaseSharesLocked(a.config.Shape.GetAllShares().Subtract(recipients))
+	return recipients
+}
+
+// releaseSharesLocked frees the shares at indexes, which no call borrows any more, and the rest of the batch after its last call.
+func (b *writeBatch) releaseSharesLocked(indexes mrlrc.ShareSet) {
+	a := b.attempt
+	for index := range indexes.All() {
+		b.buffers[index].Release()
+		b.buffers[index], b.calls[index] = nil, transport.Call{}
+	}
+	a.engine.budget.releaseGranted(shareReservation, int64(indexes.Count())*b.getBytesPerMessage())
+	if !b.GetPending().IsEmpty() {
+		return
+	}
 	b.slab.Release()
 	b.slab = nil
 	clear(b.shares)
 	batchMessagesPool.Put(b.batchMessages)
-	b.upload.engine.backgroundCount.Add(-1)
-}
-
-func (b *writeBatch) isBulk() bool {
-	return b.firstRow > 0 || !b.isFinal || b.messageSize > bulkMessageSize
-}
-
-// send queues one message per server.
-func (b *writeBatch) send() {
-	u := b.upload
-	request := shareapi.WriteRequest{Descriptor: u.descriptor, Offset: b.getShareOffset(), ShareLength: shareapi.UnknownLength}
-	if b.isFinal {
-		request.ShareLength = request.Offset + int64(b.messageSize)
-	}
-	onDone := b.recordResponse
-	for index, share := range b.shares {
-		request.Token = u.encoder.GetWriteToken(index)
-		message := shareapi.Write.NewMessage(&request, share[:b.messageSize])
-		if b.isBulk() {
-			message.Priority = transport.Bulk
-		}
-		b.calls[index] = transport.Call{Request: message, Tag: index, OnDone: onDone}
-	}
-	callContext, recipients := u.startSending(b)
-	u.engine.sentBytes.Add(int64(recipients.Count() * b.messageSize))
-	// The messages stay allocated until the last of these calls is done.
-	calls := b.calls
-	for index := range recipients.All() {
-		u.engine.Transport.Go(callContext, u.servers[index], &calls[index], nil)
-	}
+	a.engine.backgroundCount.Add(-1)
+	a.removeBatchLocked(b)
 }
 
 func (b *writeBatch) recordResponse(call *transport.Call) {
+	b.flight.Complete(call)
 	call.Response.Body.Release()
-	u, err := b.upload, call.Err
+	a, index, err, now := b.attempt, call.Tag, call.Err, wait.GetMonotonicTime()
 	var response *shareapi.WriteResponse
 	if err == nil {
 		response, err = shareapi.Write.DecodeResponse(call.Response.Header)
 	}
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	// Sending the same bytes to the same server again reveals nothing, and is cheaper than a repair.
-	if errors.Is(err, errcode.ErrOverloaded) && u.live.Has(call.Tag) && u.callContext.Err() == nil && b.overloadCount < maxResendCount*len(u.servers) {
-		time.AfterFunc(getRetryDelay(b.overloadCount/len(u.servers)), func() { u.engine.Transport.Go(u.getCallContext(), call.Server, call, nil) })
-		b.overloadCount++
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch {
+	case err == nil:
+		if a.state.RecordAcceptance(&b.Batch, index, response.Disk, a.clusterMap.GetServer(call.Server).Disk, now) {
+			wait.SendSignal(a.signal)
+		}
+	case b.scheduleResendLocked(index, err, now):
 		return
+	default:
+		a.recordErrorLocked(index, err)
+		a.state.RecordFailure(&b.Batch, index, now)
+		wait.SendSignal(a.signal)
 	}
-	if err != nil {
-		u.recordFailure(call.Tag, err)
-	} else {
-		u.recordAcceptance(b, call.Tag, response.Disk)
+	b.releaseSharesLocked(mrlrc.NewShareSet(index))
+}
+
+// scheduleResendLocked repeats a message whose failure leaves the server's earlier ranges intact, and reports whether it does.
+// Sending the same bytes to the same server again reveals nothing, and is cheaper than a repair or another attempt.
+func (b *writeBatch) scheduleResendLocked(index int, err error, now time.Duration) bool {
+	a := b.attempt
+	isTransient := errors.Is(err, errcode.ErrOverloaded) || errors.Is(err, transport.ErrNoAnswer) && a.usable.Has(index)
+	if !isTransient || !a.state.GetLive().Has(index) || a.callContext.Err() != nil {
+		return false
 	}
-	u.backlogBytes[call.Tag] -= int64(b.messageSize)
-	b.pending.Remove(call.Tag)
-	b.releaseShare(call.Tag)
-	if b.pending.IsEmpty() {
-		b.releaseMessages()
-		u.completeBatch()
+	if b.backoffs == nil {
+		b.backoffs, b.firstFailureTime = make([]wait.Backoff, len(a.servers)), now
 	}
+	if elapsed := now - b.firstFailureTime; elapsed > a.engine.Timeout || elapsed > drainTimeout && a.state.IsFinished() {
+		return false
+	}
+	time.AfterFunc(b.backoffs[index].GetNextDelay(maxRetryDelay), func() { b.flight.Send(mrlrc.NewShareSet(index)) })
+	return true
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/upload"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/wait"
@@ -36,121 +37,114 @@ type WriteRequest struct {
 // A long stream is replayed from the cluster: when the write rule can no longer hold, the segment is
 // ended on the remaining servers, never registered, and read back as the start of the next attempt.
 func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
-	if request.SizeHint > 0 && request.SizeHint <= maxAdmittedWriteSize {
-		release, err := e.writeAdmission.Acquire(ctx)
-		if err != nil {
-			return err
-		}
-		defer release()
-	}
-	e.budget.transferCount.Add(1)
-	defer e.budget.transferCount.Add(-1)
 	in, err := newInput(request.Input, request.SizeHint, &e.budget)
 	if err != nil {
 		return err
 	}
-	defer in.releaseCopies()
-	// An attempt is progress only if it gets further than all before it.
-	progressTime, furthestLength := wait.GetMonotonicTime(), int64(0)
-	for attempt := 0; ; attempt++ {
-		var u *upload
-		target, err := e.selectTarget(ctx)
-		if err == nil {
-			if u, err = e.newUpload(target, &request); err != nil {
-				return err
-			}
-			err = e.runAttempt(ctx, u, in, &request)
-			if settledLength, settleTime := u.getProgress(); settledLength > furthestLength {
-				furthestLength, progressTime = settledLength, settleTime
-			}
-		}
-		switch {
-		case err == nil || errors.Is(err, errcode.ErrOutcomeUnknown) || in.hasFailed.Load():
+	defer in.release()
+	if err := in.bufferHead(ctx); err != nil {
+		return err
+	}
+	e.budget.transferCount.Add(1)
+	defer e.budget.transferCount.Add(-1)
+	deadline := upload.NewDeadline(e.Timeout, wait.GetMonotonicTime())
+	for retryCount := 0; ; retryCount++ {
+		a, err := e.runAttempt(ctx, in, &request, deadline)
+		if err == nil || errors.Is(err, errcode.ErrOutcomeUnknown) {
+			a.stopRenewals()
 			return err
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case !errcode.IsRetryable(err):
-			return err
-		case wait.GetMonotonicTime() > progressTime+e.Timeout:
-			return newTimeoutError(e.Timeout, fmt.Errorf("nothing was stored: %w", err))
 		}
-		if u != nil {
+		if finalErr := e.findFinalError(ctx, in, deadline, err); finalErr != nil {
+			a.discard()
+			return finalErr
+		}
+		if a != nil {
 			e.retryCount.Add(1)
-			readBack, rewindErr := e.rewindInput(ctx, u, in, &request)
+			release, rewindErr := a.rewindInput(ctx, &request)
 			if rewindErr != nil {
 				return errcode.New(errcode.Unavailable, "nothing was stored: %v; %v, so send it again", err, rewindErr)
 			}
-			if readBack != nil {
-				defer readBack.Close()
-				progressTime = wait.GetMonotonicTime()
-			}
+			defer release()
 		}
-		if err := waitBeforeRetry(ctx, attempt); err != nil {
+		if err := waitBeforeRetry(ctx, retryCount); err != nil {
 			return err
 		}
 	}
 }
 
-// rewindInput prepares in for another attempt. It returns the reader of u's segment, if it opened one.
-func (e *Engine) rewindInput(ctx context.Context, u *upload, in *input, request *WriteRequest) (*Reader, error) {
-	if in.canRewind() || !u.isReadable() || !e.Credentials.GetSelf().CanRead(request.Bucket) {
-		return nil, in.rewind()
+// findFinalError returns the error that ends a write whose attempt has failed with cause, or nil if it may retry.
+func (e *Engine) findFinalError(ctx context.Context, in *input, deadline *upload.Deadline, cause error) error {
+	switch {
+	case in.hasFailed.Load():
+		return cause
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case !errcode.IsRetryable(cause):
+		return cause
+	case !deadline.AllowsRetry(wait.GetMonotonicTime()):
+		return newTimeoutError(e.Timeout, fmt.Errorf("nothing was stored: %w", cause))
 	}
-	version, err := e.OpenSegment(request.Bucket, request.Binding, u.record)
-	if err != nil {
-		return nil, err
-	}
-	version.head.isUnregistered, version.head.servers = true, u.servers
-	reader := version.NewReader(ctx, 0, version.GetSize(), false)
-	in.restart(reader)
-	return reader, nil
+	return nil
 }
 
-func (e *Engine) newUpload(target target, request *WriteRequest) (*upload, error) {
-	code, err := target.config.GetCode(target.dimension)
-	if err != nil {
-		return nil, err
-	}
-	record := catalog.SegmentRecord{
-		Descriptor: segment.Descriptor{
-			Writer: e.Credentials.GetSelf().Name, Bucket: request.Bucket,
-			Dimension: target.dimension, UploadEpoch: target.clusterMap.UploadEpoch,
-		},
-		Placement: target.placement, PartNumber: request.Binding.PartNumber, Upload: request.Binding.Upload,
-	}
-	encoder, err := segment.NewEncoder(code, record.Descriptor, target.servers, request.Binding, e.Entropy)
-	if err != nil {
-		return nil, err
-	}
-	record.Descriptor = encoder.GetDescriptor()
-	return newUpload(e, target, code, encoder, record), nil
-}
-
-func (e *Engine) runAttempt(ctx context.Context, u *upload, in *input, request *WriteRequest) error {
+// runAttempt stores and commits the segment once. The attempt is nil if it has not used the input.
+func (e *Engine) runAttempt(ctx context.Context, in *input, request *WriteRequest, deadline *upload.Deadline) (*attempt, error) {
 	startTime := wait.GetMonotonicTime()
-	err := u.sendPayload(ctx, in, request.GetTrailer)
-	if err == nil {
-		err = u.waitUntilStored(ctx, !in.canRewind())
-	}
-	u.finish(err == nil || u.isReadable())
+	target, err := e.selectTarget(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	a, err := e.newAttempt(target, request, in, deadline)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { e.budget.releaseGranted(shareReservation, a.commitBytes) }()
+	if err = a.sendPayload(ctx, request.GetTrailer); err == nil {
+		err = a.waitUntilStored(ctx)
+	}
+	if a.finish(err == nil || !in.canRewind() && a.isReadable()); err != nil {
+		return a, err
+	}
+	return a, a.commit(ctx, request, wait.GetMonotonicTime()-startTime > longWriteTime)
+}
+
+func (a *attempt) commit(ctx context.Context, request *WriteRequest, isLong bool) error {
+	e := a.engine
 	ctx, cancel := context.WithTimeoutCause(ctx, e.Timeout, ErrTimeout)
 	defer cancel()
 	// The catalog frees a segment that it refuses, and this may be the only copy of the stream.
-	if !in.canRewind() && wait.GetMonotonicTime()-startTime > longWriteTime {
+	if isLong && !a.input.canRewind() {
 		if clusterMap, err := e.Catalog.RefreshMap(ctx); err == nil {
-			if placement := clusterMap.FindPlacement(u.placement); placement == nil || placement.Successor != 0 {
-				return errcode.New(errcode.Stale, "placement %d was replaced during the write", u.placement)
+			if placement := clusterMap.FindPlacement(a.placement); placement == nil || placement.Successor != 0 {
+				return errcode.New(errcode.Stale, "placement %d was replaced during the write", a.placement)
 			}
 		}
 	}
-	if err := request.Commit(ctx, catalog.WrittenSegment{Record: u.record, Acknowledgements: u.listAcknowledgements()}); err != nil {
-		return err
-	}
-	if u.dimension < u.config.Dimension {
+	err := request.Commit(ctx, a.getWrittenSegment())
+	if err == nil && a.dimension < a.config.Dimension {
 		e.degradedCount.Add(1)
 	}
-	return nil
+	return err
+}
+
+// rewindInput prepares the input for another attempt, and discards a once that is possible. The caller must call
+// release at the end of the write.
+func (a *attempt) rewindInput(ctx context.Context, request *WriteRequest) (release func(), err error) {
+	e, in := a.engine, a.input
+	if in.canRewind() || !a.isReadable() || !e.Credentials.GetSelf().CanRead(request.Bucket) {
+		a.discard()
+		return func() {}, in.rewind()
+	}
+	version, err := e.OpenSegment(request.Bucket, request.Binding, a.record)
+	if err != nil {
+		a.discard()
+		return nil, err
+	}
+	version.head.isUnregistered, version.head.servers = true, a.servers
+	reader := version.NewReader(ctx, 0, version.GetSize(), false)
+	in.restart(reader)
+	return func() {
+		_ = reader.Close() // It never fails.
+		a.discard()
+	}, nil
 }

@@ -1,0 +1,135 @@
+package upload_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/client/upload"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	timeout                     = 30 * time.Second
+	frozenDelay                 = time.Second
+	dimension                   = 54
+	messageSize                 = 1000
+	disk        topology.DiskID = 7
+)
+
+var (
+	config      = identitytest.NewConfig(5)
+	all         = config.Shape.GetAllShares()
+	onePerGroup = mrlrc.NewShareSet(0, 16, 32, 48, 64)
+)
+
+func newState() *upload.State {
+	return new(upload.NewState(config, dimension, all, upload.NewDeadline(timeout, 0)))
+}
+
+// sendBatch has every recipient that is not in silent accept a batch at time 0.
+func sendBatch(state *upload.State, silent mrlrc.ShareSet, reportedDisk topology.DiskID) *upload.Batch {
+	batch := &upload.Batch{MessageSize: messageSize}
+	state.AddBatch(batch)
+	for index := range state.StartBatch(batch, 2*messageSize, 0).Subtract(silent).All() {
+		state.RecordAcceptance(batch, index, reportedDisk, disk, 0)
+	}
+	return batch
+}
+
+func TestOneSilentServerPerGroupDelaysNothingAndIsDropped(t *testing.T) {
+	state := newState()
+	for range 4 {
+		sendBatch(state, onePerGroup, 0)
+		require.Zero(t, state.CountUnsettledBytes())
+	}
+	require.Equal(t, all.Subtract(onePerGroup), state.GetLive())
+	sendBatch(state, onePerGroup, disk)
+	require.Equal(t, upload.Stored, state.GetOutcome())
+}
+
+func TestServerThatTheRuleNeedsIsNotDroppedForItsBacklog(t *testing.T) {
+	state := newState()
+	for range 10 {
+		sendBatch(state, mrlrc.NewShareSet(0, 1), 0)
+	}
+	require.Equal(t, 74, state.GetLive().Count())
+	require.EqualValues(t, 10*messageSize, state.CountUnsettledBytes())
+}
+
+func TestBlockers(t *testing.T) {
+	pair, group := mrlrc.NewShareSet(0, 1), config.Shape.GetZoneShares(2)
+	var none mrlrc.ShareSet
+	for name, c := range map[string]struct {
+		late, unresponsive, expected mrlrc.ShareSet
+		now                          time.Duration
+		canSpool                     bool
+	}{
+		"too early":                {late: pair, unresponsive: pair, now: frozenDelay / 2},
+		"frozen":                   {late: pair, unresponsive: pair, now: 2 * frozenDelay, expected: pair},
+		"slow disks":               {late: pair, unresponsive: none, now: 2 * frozenDelay},
+		"blocked disks":            {late: pair, unresponsive: none, now: timeout - 1, expected: pair},
+		"own link":                 {late: all.Subtract(group), unresponsive: all, now: timeout - 1},
+		"spool keeps rank":         {late: group, unresponsive: all, now: timeout - 1, canSpool: true, expected: group},
+		"spool would lose rank 54": {late: group.Union(config.Shape.GetZoneShares(3)), unresponsive: all, now: timeout - 1, canSpool: true},
+	} {
+		state := newState()
+		sendBatch(state, c.late, 0)
+		require.Equal(t, c.expected, state.SelectBlockers(c.unresponsive, frozenDelay, c.now, c.canSpool), name)
+	}
+}
+
+func TestSpoolIsNeverStored(t *testing.T) {
+	state := newState()
+	state.DropServers(config.Shape.GetZoneShares(1), 0)
+	require.False(t, state.CheckViability(false))
+	require.True(t, state.CheckViability(true))
+	sendBatch(state, mrlrc.ShareSet{}, disk)
+	require.Equal(t, upload.Failed, state.GetOutcome())
+	require.True(t, state.IsReadable())
+}
+
+func TestOutcomeFollowsWriteRuleInAnyOrderOfResponses(t *testing.T) {
+	storedCount := 0
+	for seed := range uint64(500) {
+		random, state := rand.New(rand.NewPCG(seed, 0)), newState()
+		batch := sendBatch(state, all, disk)
+		var durable mrlrc.ShareSet
+		for _, index := range random.Perm(all.Count()) {
+			if random.IntN(25) == 0 {
+				state.RecordFailure(batch, index, 0)
+			} else {
+				durable.Add(index)
+				state.RecordAcceptance(batch, index, disk, disk, 0)
+			}
+			require.Equal(t, config.SatisfiesWriteRule(durable, dimension), state.GetOutcome() == upload.Stored, "seed %d", seed)
+		}
+		require.NotEqual(t, upload.Pending, state.GetOutcome())
+		if state.GetOutcome() == upload.Stored {
+			storedCount++
+		}
+	}
+	require.InDelta(t, 250, storedCount, 200, "both outcomes must occur")
+}
+
+func TestDeadline(t *testing.T) {
+	deadline := upload.NewDeadline(timeout, 0)
+	deadline.ExcludePeriod(time.Second, time.Hour+time.Second)
+	require.False(t, deadline.IsExpired(time.Hour+timeout))
+	require.True(t, deadline.IsExpired(time.Hour+timeout+1))
+
+	// Only the first attempt to settle 100 bytes is progress. The second keeps itself alive, but allows no third.
+	for _, now := range []time.Duration{2 * time.Hour, 3 * time.Hour} {
+		state, batch := upload.NewState(config, dimension, all, deadline), &upload.Batch{MessageSize: messageSize, PayloadEnd: 100}
+		state.AddBatch(batch)
+		for index := range state.StartBatch(batch, 0, now).All() {
+			state.RecordAcceptance(batch, index, 0, disk, now)
+		}
+		require.False(t, deadline.IsExpired(now))
+		require.Equal(t, now == 2*time.Hour, deadline.AllowsRetry(now))
+	}
+}

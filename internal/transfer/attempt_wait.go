@@ -1,0 +1,143 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tinmoor/coset/internal/client/upload"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// A waiting attempt checks its progress every checkInterval, or every idleCheckInterval while it has sent nothing.
+	checkInterval     = 100 * time.Millisecond
+	idleCheckInterval = time.Second
+	// stallPenalty is how long a server that has held a write up is avoided.
+	stallPenalty = 10 * time.Second
+)
+
+// waitUntilStored returns nil once the durable shares satisfy the write rule.
+func (a *attempt) waitUntilStored(ctx context.Context) error {
+	outcome := upload.Pending
+	err := a.waitUntil(ctx, nil, func() bool {
+		outcome = a.state.GetOutcome()
+		return outcome != upload.Pending
+	})
+	if err != nil || outcome == upload.Stored {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.explainShortageLocked(a.state.GetStored())
+}
+
+// waitUntil waits until isReady, which it calls under the mutex, or until the attempt fails.
+// memory is the reservation for which it waits, or nil.
+func (a *attempt) waitUntil(ctx context.Context, memory *reservation, isReady func() bool) error {
+	var timer *time.Timer
+	for checkTime := wait.GetMonotonicTime(); ; {
+		isDone, interval, err := a.pollState(isReady)
+		if isDone || err != nil {
+			return err
+		}
+		if timer == nil {
+			timer = time.NewTimer(interval)
+			defer timer.Stop()
+		}
+		select {
+		case <-a.signal:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			if err := a.checkProgress(checkTime, memory != nil); err != nil {
+				return err
+			}
+			checkTime = wait.GetMonotonicTime()
+			timer.Reset(interval)
+		}
+	}
+}
+
+func (a *attempt) pollState(isReady func() bool) (isDone bool, interval time.Duration, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch {
+	case a.err != nil:
+		return false, 0, a.err
+	case !a.state.CheckViability(!a.input.canRewind()):
+		return false, 0, a.explainShortageLocked(a.state.GetLive())
+	case a.state.IsIdle():
+		return isReady(), idleCheckInterval, nil
+	}
+	return isReady(), checkInterval, nil
+}
+
+// checkProgress updates the deadline, and drops the servers that hold the attempt up if that helps: if it can do without
+// them, or if another placement or the map's lower dimension can. Otherwise the attempt keeps waiting for them.
+func (a *attempt) checkProgress(previousCheckTime time.Duration, isWaitingForMemory bool) error {
+	blockers, canSpare, err := a.findBlockers(previousCheckTime, isWaitingForMemory)
+	if err != nil || blockers.IsEmpty() {
+		return err
+	}
+	if !canSpare {
+		a.engine.startMapRefresh()
+		for index := range blockers.All() {
+			a.engine.health.readPenalties.add(a.servers[index], refusalPenalty)
+		}
+		if other, err := a.engine.findBestTarget(a.engine.Catalog.GetCachedMap()); err != nil || other.needsAvoidedServers {
+			return nil
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index := range blockers.All() {
+		a.engine.health.readPenalties.add(a.servers[index], stallPenalty)
+		a.recordErrorLocked(index, errcode.New(errcode.Unavailable, "no answer to a write"))
+	}
+	a.state.DropServers(blockers, wait.GetMonotonicTime())
+	return nil
+}
+
+func (a *attempt) findBlockers(previousCheckTime time.Duration, isQueued bool) (blockers mrlrc.ShareSet, canSpare bool, err error) {
+	e, now := a.engine, wait.GetMonotonicTime()
+	frozenDelay := frozenSilence + e.window.GetEstimate().GetLateDelay()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	isSent := true
+	for _, batch := range a.sentBatches {
+		isSent = isSent && !batch.flight.IsQueued()
+		a.deadline.RecordActivity(e.getProgressTime(&batch.flight, a.servers, batch.GetPending()))
+	}
+	if (isQueued || !isSent) && now-e.window.GetDeliveryTime() < frozenDelay {
+		a.deadline.ExcludePeriod(previousCheckTime, now)
+	}
+	waiting := a.state.GetWaiting()
+	switch isExpired := a.deadline.IsExpired(now); {
+	case isExpired && !waiting.IsEmpty():
+		return blockers, false, newUnreachableError(a.config, a.servers, waiting)
+	case isExpired && isQueued:
+		return blockers, false, errcode.New(errcode.Unavailable, "it waited for memory behind other writes, which made no progress either")
+	case !isSent || a.deadline.GetIdleTime(now) < checkInterval:
+		return blockers, false, nil
+	}
+	var unresponsive mrlrc.ShareSet
+	for index := range waiting.All() {
+		if isUnresponsive(e.getLoad(a.servers[index]), frozenDelay) {
+			unresponsive.Add(index)
+		}
+		// The pong tells a slow disk from a frozen server.
+		e.Transport.Ping(a.servers[index])
+	}
+	blockers = a.state.SelectBlockers(unresponsive, frozenDelay, now, !a.input.canRewind())
+	return blockers, a.state.CanSpare(blockers), nil
+}
+
+func (a *attempt) explainShortageLocked(shares mrlrc.ShareSet) error {
+	return a.failures.newSummaryError(a.config.Shape, fmt.Sprintf(
+		"only %d of %d servers accept the shares, too few to survive the loss of a group plus %d servers",
+		shares.Count(), len(a.servers), topology.ExtraLossCount))
+}
