@@ -33,7 +33,7 @@ func newStatusCommand(flags *sharedFlags) *cobra.Command {
 			}
 			switch {
 			case err == nil && report.CatalogError != "":
-				return errcode.New(errcode.Unavailable, "the catalog does not answer; start the servers that are down: %s", report.CatalogError)
+				return errcode.New(errcode.Unavailable, "the catalog does not answer (%s); %s", report.CatalogError, report.AdviseOnQuorum())
 			case err == nil && isCheck && !report.Healthy:
 				return errcode.New(errcode.Unavailable, "the cluster is degraded")
 			default:
@@ -51,19 +51,16 @@ func printStatus(output io.Writer, report *health.Report) error {
 	switch {
 	case report.CatalogError != "":
 		fmt.Fprintf(table, "State:\tunavailable (no catalog quorum)\n")
-	case report.SurvivableLosses < 0:
-		fmt.Fprintf(table, "State:\tdegraded; some files are unreadable until servers return\n")
 	case report.Healthy:
-		fmt.Fprintf(table, "State:\thealthy; the worst file survives any %d more server losses\n", report.SurvivableLosses)
+		fmt.Fprintf(table, "State:\thealthy; %s\n", report.DescribeMargin())
 	default:
-		fmt.Fprintf(table, "State:\tdegraded; the worst file survives any %d more server losses\n", report.SurvivableLosses)
+		fmt.Fprintf(table, "State:\tdegraded; %s\n", report.DescribeMargin())
 	}
 	fmt.Fprintf(table, "Servers:\t%d of %d up\n", report.ServersUp, report.ServersTotal)
 	fmt.Fprintf(table, "Space:\t%s stored, %s free of %s\n", health.FormatBytes(report.StoredBytes), health.FormatBytes(report.FreeBytes), health.FormatBytes(report.TotalBytes))
 	if report.CatalogError == "" {
 		fmt.Fprintf(table, "Files:\t%s (%s)\n", humanize.Comma(report.ObjectCount), health.FormatBytes(report.LogicalBytes))
 		fmt.Fprintf(table, "Catalog:\tleader %s, %d voters\n", report.Leader, len(report.Voters))
-		fmt.Fprintf(table, "Margin:\tshares %d, catalog quorum %d\n", report.FileSurvivableLosses, report.CatalogSurvivableLosses)
 		fmt.Fprintf(table, "Repair:\t%s\n", formatRepair(report))
 	}
 	for _, stall := range report.Repair.Stalls {
@@ -102,6 +99,8 @@ func formatRepair(report *health.Report) string {
 	if repair.EstimatedSeconds > 0 {
 		parts = append(parts, fmt.Sprintf("%s left at %s/s, about %s", health.FormatBytes(repair.RemainingBytes),
 			health.FormatBytes(repair.BytesPerSecond), time.Duration(repair.EstimatedSeconds)*time.Second))
+	} else if repair.RemainingBytes > 0 {
+		parts = append(parts, health.FormatBytes(repair.RemainingBytes)+" left, no estimate yet")
 	}
 	if repair.MovingPlacementCount > 0 {
 		parts = append(parts, fmt.Sprintf("%d placements moving", repair.MovingPlacementCount))

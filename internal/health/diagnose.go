@@ -2,9 +2,11 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // Diagnose returns the problems of the cluster, the gravest first, and those of the caller's own certificate.
@@ -16,12 +18,11 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		}
 	}
 	if report.CatalogError != "" {
-		addFinding(true, "start the voters that are down, or run coset admin recover-catalog; if every voter's disk is lost, restore a backup",
-			"the catalog does not answer: %s", report.CatalogError)
+		addFinding(true, report.AdviseOnQuorum(), "the catalog does not answer: %s", report.CatalogError)
 	} else {
-		addFinding(report.SurvivableLosses < 0, "start the servers that are down, with their disks", "some files are unreadable")
+		addFinding(report.SurvivableLosses < 0, report.adviseOnUnreadableFiles(), "some files are unreadable")
 		addFinding(report.DegradedSegmentCount > 0, "follow the repair with coset status; stop no more servers until it ends",
-			"%d segments lack shares; the worst file survives any %d more losses", report.DegradedSegmentCount, max(0, report.FileSurvivableLosses))
+			"%d segments lack shares; %s", report.DegradedSegmentCount, report.DescribeMargin())
 		addFinding(report.Repair.IsPaused, "run coset admin repair resume", "repair is paused")
 		findings = appendFinding(findings, "repair is stalled", report.Repair.Stalls, "remove the cause; repair then continues by itself")
 		findings = append(findings, report.listVoterFindings(credentials.GetConfig())...)
@@ -29,4 +30,42 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 	self := credentials.GetSelf()
 	addFinding(self.NotAfter.Sub(now) < certificateWarningAge, "renew it", "the certificate of client %s expires on %s", self.Name, self.NotAfter.Format(time.DateOnly))
 	return append(findings, report.ListServerFindings(now)...)
+}
+
+// AdviseOnQuorum returns the next step for a catalog that does not answer. Voters is then that of the servers' newest map.
+func (r *Report) AdviseOnQuorum() string {
+	const recovery = "run coset admin recover-catalog, or if no voter has a disk left, restore a backup"
+	downVoters := slices.DeleteFunc(slices.Clone(r.Voters), func(voter topology.ServerID) bool {
+		server := r.FindServer(voter)
+		return server == nil || server.Up || server.HasRevocation
+	})
+	switch {
+	case len(downVoters) > 0:
+		return fmt.Sprintf("start the voters %v with their disks; if those are lost, %s", downVoters, recovery)
+	case len(r.Voters) == 0 && r.ServersUp < r.ServersTotal:
+		return "start the servers that are down, because no server knows the voters yet; if their disks are lost, " + recovery
+	default:
+		return "no voter can be started; check the network between the voters and their logs, and if they have lost their state " +
+			"or wait for a confirmation, " + recovery
+	}
+}
+
+func (r *Report) adviseOnUnreadableFiles() string {
+	if r.ServersUp < r.ServersTotal {
+		return "start the servers that are down, with their disks"
+	}
+	return "every server is up, so the shares are lost unless the old disks return; find the files with coset admin check"
+}
+
+// DescribeMargin returns a clause about SurvivableLosses.
+func (r *Report) DescribeMargin() string {
+	switch {
+	case r.IsMarginUnknown:
+		return "the safety margin is unknown until the servers are surveyed"
+	case r.SurvivableLosses < 0:
+		return "some files are unreadable"
+	default:
+		return fmt.Sprintf("every file survives any %d more server losses (shares %d, catalog %d)",
+			r.SurvivableLosses, r.FileSurvivableLosses, r.CatalogSurvivableLosses)
+	}
 }

@@ -39,13 +39,17 @@ func describeIf(isAffected bool, server *ServerReport, format string, arguments 
 
 func (r *Report) listServerChecks(now time.Time) []serverCheck {
 	return []serverCheck{
+		{"slow disk or process", "check the disk and the machine's load; the group works around the server meanwhile", func(s *ServerReport) string {
+			return describeIf(s.IsSlow, s, " (%s per disk operation, timers %s late)",
+				s.DiskServiceTime.Round(time.Millisecond), s.SchedulingDelay.Round(time.Millisecond))
+		}},
 		{"clock skew", "synchronize the clocks; skew affects certificate checks and displayed times, never the order of versions", func(s *ServerReport) string {
 			return describeIf(math.Abs(s.ClockSkew) > maxClockSkew.Seconds(), s, " (%+.0f s)", s.ClockSkew)
 		}},
 		{"certificate expires within 30 days", "renew the certificates", func(s *ServerReport) string {
 			return describeIf(s.CertificateExpiresAt.Sub(now) < certificateWarningAge, s, " (%s)", s.CertificateExpiresAt.Format(time.DateOnly))
 		}},
-		{"disk full, writes refused", "delete files or add a group", func(s *ServerReport) string {
+		{"disk full, writes and repair refused", "delete files or add a group", func(s *ServerReport) string {
 			return describeIf(s.Full, s, "")
 		}},
 		{"low disk space", "add a group before the disks are full", func(s *ServerReport) string {
@@ -63,23 +67,14 @@ func (r *Report) listServerChecks(now time.Time) []serverCheck {
 // ListServerFindings returns the problems of single servers, one finding for each kind.
 func (r *Report) ListServerFindings(now time.Time) (findings []Finding) {
 	var live []*ServerReport
-	var down []string
 	versionCounts := map[string]int{}
-	for _, group := range r.Groups {
-		if group.ServersUp == 0 {
-			down = append(down, group.ID+" (whole group)")
-			continue
-		}
-		for slot, server := range group.Servers {
-			if server.Up {
-				live = append(live, &group.Servers[slot])
-				versionCounts[server.Version]++
-			} else {
-				down = append(down, server.ID.String())
-			}
+	for server := range r.AllServers() {
+		if server.Up {
+			live = append(live, server)
+			versionCounts[server.Version]++
 		}
 	}
-	findings = appendFinding(findings, "unreachable", down, "start or replace the servers; coset status --json has each error")
+	findings = r.listOutageFindings()
 	for _, check := range r.listServerChecks(now) {
 		var affected []string
 		for _, server := range live {
@@ -97,6 +92,32 @@ func (r *Report) ListServerFindings(now time.Time) (findings []Finding) {
 		findings = appendFinding(findings, "mixed versions", versions, "finish the rolling upgrade")
 	}
 	return findings
+}
+
+// listOutageFindings separates the servers that are not up by their next step.
+func (r *Report) listOutageFindings() (findings []Finding) {
+	var failed, revoked, silent []string
+	for _, group := range r.Groups {
+		var silentMembers []string
+		for _, server := range group.Servers {
+			switch {
+			case server.DiskFailure != "":
+				failed = append(failed, fmt.Sprintf("%s (%s)", server.ID, server.DiskFailure))
+			case server.HasRevocation:
+				revoked = append(revoked, server.ID.String())
+			case !server.Up:
+				silentMembers = append(silentMembers, server.ID.String())
+			}
+		}
+		if len(silentMembers) == len(group.Servers) {
+			silentMembers = []string{group.ID + " (whole group)"}
+		}
+		silent = append(silent, silentMembers...)
+	}
+	findings = appendFinding(findings, "disk failed", failed, "replace or remount the disk and restart the server; repair rebuilds its shares")
+	findings = appendFinding(findings, "unreachable after a revocation", revoked,
+		"the revoked machine cannot return: run coset cluster replace-server, or if that is done, check the replacement")
+	return appendFinding(findings, "unreachable", silent, "start or replace the servers; coset status --json has each error")
 }
 
 func appendFinding(findings []Finding, problem string, affected []string, action string) []Finding {

@@ -63,7 +63,12 @@ func probePlacement(ctx context.Context, cluster *session.Session, placement *to
 // VisitIndexPages calls visit with each page of a placement's segments, and with the request that probes for them.
 func VisitIndexPages(ctx context.Context, cluster *session.Session, placement topology.PlacementID,
 	visit func([]catalog.IndexEntry, *shareapi.ProbeRequest) error) error {
-	for sequence := uint64(0); ; {
+	return visitIndexAfter(ctx, cluster, placement, 0, visit)
+}
+
+func visitIndexAfter(ctx context.Context, cluster *session.Session, placement topology.PlacementID, sequence uint64,
+	visit func([]catalog.IndexEntry, *shareapi.ProbeRequest) error) error {
+	for {
 		listContext, cancel := context.WithTimeout(ctx, catalogTimeout)
 		page, err := cluster.Catalog.ListPlacementSegments(listContext, placement, sequence, 0)
 		cancel()

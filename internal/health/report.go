@@ -2,22 +2,15 @@
 package health
 
 import (
-	"context"
-	"errors"
+	"cmp"
+	"encoding/json"
 	"iter"
+	"slices"
 	"time"
 
-	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/membership"
-	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/topology"
-)
-
-const (
-	// inspectionTimeout is how long a server may take to answer before a report shows it as down.
-	inspectionTimeout = 2 * time.Second
-	// catalogTimeout covers an election.
-	catalogTimeout = 5 * time.Second
 )
 
 // Report is the state of a cluster. Its JSON form is the output of coset status --json.
@@ -47,14 +40,32 @@ type Report struct {
 	SegmentCount int64 `json:"segment_count"`
 	// DegradedSegmentCount counts a segment once for each group that reports it, up to SegmentCount.
 	DegradedSegmentCount int64 `json:"degraded_segment_count"`
-	// SurvivableLosses is a lower bound on how many more servers, chosen in the worst way, the worst file can lose
-	// and stay readable without an operator: the smaller of FileSurvivableLosses and CatalogSurvivableLosses.
-	// It is negative if a file is unreadable now.
-	SurvivableLosses        int           `json:"survivable_losses"`
-	FileSurvivableLosses    int           `json:"file_survivable_losses"`
-	CatalogSurvivableLosses int           `json:"catalog_survivable_losses"`
-	Repair                  RepairReport  `json:"repair"`
-	Groups                  []GroupReport `json:"groups"`
+	// SurvivableLosses is a lower bound on how many more servers, chosen in the worst way, can be lost with every file
+	// readable without an operator. It is the lower of the next two, and negative only if a file is unreadable now.
+	SurvivableLosses int `json:"survivable_losses"`
+	// FileSurvivableLosses keeps the rank of the worst segment, and CatalogSurvivableLosses a quorum.
+	FileSurvivableLosses    int `json:"file_survivable_losses"`
+	CatalogSurvivableLosses int `json:"catalog_survivable_losses"`
+	// IsMarginUnknown voids SurvivableLosses and FileSurvivableLosses, which are then 0, and null in JSON.
+	IsMarginUnknown bool          `json:"margin_unknown,omitempty"`
+	Repair          RepairReport  `json:"repair"`
+	Groups          []GroupReport `json:"groups"`
+
+	// answerCount counts the servers that answered, with or without a working disk.
+	answerCount int
+}
+
+// MarshalJSON writes an unknown margin as null.
+func (r *Report) MarshalJSON() ([]byte, error) {
+	type fields Report
+	if !r.IsMarginUnknown {
+		return json.Marshal((*fields)(r))
+	}
+	return json.Marshal(struct {
+		*fields
+		SurvivableLosses     *int `json:"survivable_losses"`
+		FileSurvivableLosses *int `json:"file_survivable_losses"`
+	}{fields: (*fields)(r)})
 }
 
 // RepairReport sums the repair of all groups.
@@ -66,7 +77,7 @@ type RepairReport struct {
 	IsConnecting   bool  `json:"connecting"`
 	RemainingBytes int64 `json:"remaining_bytes"`
 	BytesPerSecond int64 `json:"bytes_per_second"`
-	// EstimatedSeconds is 0 if nothing is being rebuilt.
+	// EstimatedSeconds is 0 unless the rebuild runs at a steady rate.
 	EstimatedSeconds int64 `json:"estimated_seconds"`
 	// SentBytes and CrossGroupBytes are the transports' counters, summed over the servers that are up.
 	SentBytes       int64 `json:"sent_bytes"`
@@ -85,6 +96,11 @@ type GroupReport struct {
 	PlacementCount       int            `json:"placement_count"`
 	DegradedSegmentCount int64          `json:"degraded_segment_count"`
 	Servers              []ServerReport `json:"servers"`
+
+	// lastReport is zero unless the group has reported within catalog.GroupSilenceTimeout.
+	lastReport catalog.GroupReport
+	// segmentCount is what each server should hold. stayingSegmentCount leaves out the placements that move away.
+	segmentCount, stayingSegmentCount int64
 }
 
 // ServerReport is the state of one server, from the server itself.
@@ -93,6 +109,8 @@ type ServerReport struct {
 	// Up means that the server answered and that its disk works. Error says why it does not.
 	Up    bool   `json:"up"`
 	Error string `json:"error,omitempty"`
+	// HasRevocation is set for a silent server if the configuration revokes a certificate of its name.
+	HasRevocation bool `json:"revoked,omitempty"`
 	// IsSlow is the verdict of the group's coordinator.
 	IsSlow bool `json:"slow,omitempty"`
 	// IsCatchingUp is set while the server holds fewer shares than its placements have segments.
@@ -102,6 +120,9 @@ type ServerReport struct {
 	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
 	// Status is zero if the server did not answer.
 	membership.Status
+
+	// isExcluded is set while the group treats a slow server as down.
+	isExcluded bool
 }
 
 // AllServers iterates over the servers in ascending order.
@@ -117,69 +138,20 @@ func (r *Report) AllServers() iter.Seq[*ServerReport] {
 	}
 }
 
-// FetchReport asks the catalog and every server. It fails only if the caller is no administrator or nothing answers.
-func FetchReport(ctx context.Context, cluster *session.Session) (*Report, error) {
-	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
-		return nil, err
+// FindServer returns nil for a server that is not in the configuration.
+func (r *Report) FindServer(id topology.ServerID) *ServerReport {
+	if group := r.findGroup(id.Group); group != nil && int(id.Slot) < len(group.Servers) {
+		return &group.Servers[id.Slot]
 	}
-	catalogContext, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
-	status, catalogErr := cluster.Catalog.GetStatus(catalogContext)
-	if catalogErr == nil && status.Map.ConfigSerial > cluster.Credentials.GetConfig().Serial {
-		_, catalogErr = cluster.Catalog.RefreshMap(catalogContext)
-	}
-	if errors.Is(catalogErr, errcode.ErrPermission) {
-		return nil, catalogErr
-	}
-	config := cluster.Credentials.GetConfig()
-	report := newReport(config, membership.InspectServers(ctx, cluster.Transport, config.ListServers(), inspectionTimeout))
-	switch {
-	case catalogErr == nil:
-		report.addCatalogStatus(config, status)
-		report.addVoters(config)
-	case report.ServersUp > 0:
-		report.CatalogError = catalogErr.Error()
-	default:
-		return nil, errcode.New(errcode.Unavailable, "none of the %d servers answers; check that the cluster runs: %v", report.ServersTotal, catalogErr)
-	}
-	return report, nil
+	return nil
 }
 
-// newReport summarizes inspections, which are in the order of config.ListServers.
-func newReport(config *topology.Config, inspections []membership.Inspection) *Report {
-	report := &Report{ServersTotal: len(inspections), ConfigSerial: config.Serial, Repair: RepairReport{Stalls: []string{}}}
-	for index, group := range config.Groups {
-		groupReport := GroupReport{ID: group.ID.String(), Zone: group.Zone}
-		for _, inspection := range inspections[index*config.Shape.GroupSize:][:config.Shape.GroupSize] {
-			server := newServerReport(inspection)
-			if server.Up {
-				groupReport.ServersUp++
-				report.StoredBytes += server.StoredBytes + server.IncompleteBytes
-				report.IncompleteBytes += server.IncompleteBytes
-				report.FreeBytes += server.FreeBytes
-				report.TotalBytes += server.TotalBytes
-			}
-			report.Repair.SentBytes += server.RepairBytes
-			report.Repair.CrossGroupBytes += server.CrossGroupRepairBytes
-			groupReport.Servers = append(groupReport.Servers, server)
-		}
-		report.ServersUp += groupReport.ServersUp
-		report.Groups = append(report.Groups, groupReport)
+func (r *Report) findGroup(id topology.GroupID) *GroupReport {
+	index, found := slices.BinarySearchFunc(r.Groups, id, func(group GroupReport, id topology.GroupID) int {
+		return cmp.Compare(group.Servers[0].ID.Group, id)
+	})
+	if !found {
+		return nil
 	}
-	return report
-}
-
-func newServerReport(inspection membership.Inspection) ServerReport {
-	if inspection.Err != nil {
-		return ServerReport{ID: inspection.Server, Error: inspection.Err.Error()}
-	}
-	status := inspection.Status
-	report := ServerReport{
-		ID: inspection.Server, Up: status.DiskFailure == "", Status: *status, CertificateExpiresAt: status.Certificate.NotAfter,
-		ClockSkew: (max(0, status.Clock.Sub(inspection.ReceivedAt)) + min(0, status.Clock.Sub(inspection.SentAt))).Seconds(),
-	}
-	if !report.Up {
-		report.Error = "disk failed: " + status.DiskFailure
-	}
-	return report
+	return &r.Groups[index]
 }

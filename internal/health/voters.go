@@ -10,22 +10,18 @@ import (
 
 // addVoters counts the catalog in the report's margin and health. It runs after the shares have been counted.
 func (r *Report) addVoters(config *topology.Config) {
-	servers := map[topology.ServerID]*ServerReport{}
-	for server := range r.AllServers() {
-		servers[server.ID] = server
-	}
 	var unresponsive []topology.ServerID
-	if leader := servers[*r.Leader]; leader != nil {
+	if leader := r.FindServer(*r.Leader); leader != nil {
 		r.SlowVoters, unresponsive = leader.SlowVoters, leader.UnresponsiveVoters
 	}
 	isLive := func(voter topology.ServerID) bool {
-		server := servers[voter]
+		server := r.FindServer(voter)
 		return server != nil && server.Up && server.IsVoting && !slices.Contains(unresponsive, voter)
 	}
 	r.MissingVoters = slices.DeleteFunc(slices.Clone(r.Voters), isLive)
-	r.FileSurvivableLosses, r.CatalogSurvivableLosses = r.SurvivableLosses, quorum.CountSurvivableLosses(r.Voters, isLive)
 	// The catalog has answered, so it had a quorum, even if some voters have not answered this caller.
-	r.SurvivableLosses = min(r.FileSurvivableLosses, max(0, r.CatalogSurvivableLosses))
+	r.CatalogSurvivableLosses = max(0, quorum.CountSurvivableLosses(r.Voters, isLive))
+	r.SurvivableLosses = min(r.FileSurvivableLosses, r.CatalogSurvivableLosses)
 	r.Healthy = r.Healthy && len(r.MissingVoters) == 0 && len(r.Voters) >= topology.VotersPerZone*config.Shape.ZoneCount
 }
 

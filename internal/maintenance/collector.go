@@ -80,7 +80,7 @@ func (c *Collector) Run(ctx context.Context) {
 // ClaimShares protects the shares of ids from statements that precede placement. After it returns, each share either is
 // deleted already or stays until a newer statement. A probe names only registered segments, so it also confirms them.
 func (c *Collector) ClaimShares(placement topology.PlacementID, ids []segment.ID) {
-	c.unconfirmed.addShares(c.store.TakeNewIDs(), time.Now())
+	c.unconfirmed.addShares(c.store.TakeNewIDs(), true, time.Now())
 	c.unconfirmed.removeShares(ids)
 	c.originMutex.Lock()
 	defer c.originMutex.Unlock()

@@ -95,7 +95,7 @@ func (c *Collector) sweepBatch(ctx context.Context, ids []segment.ID, next *swee
 		switch info, isStored := c.store.Stat(id); {
 		case !isStored:
 		case info.Descriptor.UploadEpoch >= firstOpenEpoch:
-			c.unconfirmed.addShares([]segment.ID{id}, time.Now())
+			c.unconfirmed.addShares([]segment.ID{id}, false, time.Now())
 		default:
 			next.CheckedEpoch = min(next.CheckedEpoch, info.Descriptor.UploadEpoch)
 		}

@@ -31,11 +31,12 @@ type unconfirmedShares struct {
 	checks map[segment.ID]registrationCheck
 }
 
-func (u *unconfirmedShares) addShares(ids []segment.ID, now time.Time) {
+// addShares starts the checks of ids. With isRenewal it also restarts those that have begun.
+func (u *unconfirmedShares) addShares(ids []segment.ID, isRenewal bool, now time.Time) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for _, id := range ids {
-		if _, exists := u.checks[id]; !exists && len(u.checks) < maxUnconfirmedCount {
+		if _, exists := u.checks[id]; exists && isRenewal || !exists && len(u.checks) < maxUnconfirmedCount {
 			u.checks[id] = registrationCheck{since: now}
 		}
 	}
@@ -91,7 +92,7 @@ func (u *unconfirmedShares) forgetAnswers() {
 // the catalog at half the abandon timeout and again at its end, and then has the catalog exclude the registration.
 func (c *Collector) runRegistrationChecks(ctx context.Context) {
 	for wait.Sleep(ctx, registrationCheckInterval) == nil {
-		c.unconfirmed.addShares(c.store.TakeNewIDs(), time.Now())
+		c.unconfirmed.addShares(c.store.TakeNewIDs(), true, time.Now())
 		due := c.unconfirmed.listDue(c.credentials.GetConfig().Timing.GetAbandonTimeout()/2, time.Now())
 		for ids := range slices.Chunk(due, catalog.MaxAbandonCount) {
 			if err := c.checkRegistrations(ctx, ids); err != nil {

@@ -42,6 +42,8 @@ type Status struct {
 	Certificate identity.Peer `json:"-" cbor:"Certificate"`
 	// MapVersion is 0 until the server has reached the catalog, and so serves clients.
 	MapVersion uint64 `json:"-" cbor:"MapVersion"`
+	// Voters are those of that map.
+	Voters []topology.ServerID `json:"-" cbor:"Voters"`
 	// ReadLatency counts the share reads since the server started.
 	ReadLatency latency.Counts `json:"-" cbor:"ReadLatency"`
 }

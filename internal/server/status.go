@@ -46,7 +46,7 @@ func (s *Server) getStatus() *membership.Status {
 	}
 	status.SlowVoters, status.UnresponsiveVoters = s.CatalogService.ListImpairedVoters()
 	if clusterMap := s.Catalog.GetCachedMap(); clusterMap != nil {
-		status.MapVersion = clusterMap.Version
+		status.MapVersion, status.Voters = clusterMap.Version, clusterMap.Voters
 	}
 	return status
 }

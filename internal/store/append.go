@@ -125,8 +125,8 @@ func (s *Store) indexBatch(log *logFile, batch *batch, hasNewShares bool) {
 		added.entry.log = log
 		added.entry.recordOffset += uint32(log.length)
 		s.addRecord(&added.record)
-		if hasNewShares && len(s.newIDs) < maxNewIDCount {
-			s.newIDs = append(s.newIDs, added.id)
+		if hasNewShares {
+			s.addNewID(added.id)
 		}
 	}
 	log.length += batch.length

@@ -160,7 +160,14 @@ func (s *Store) isCurrent(id segment.ID, expected *entry) bool {
 	return current == *expected
 }
 
-// TakeNewIDs returns the shares that were stored since the last call.
+// addNewID needs entryMutex.
+func (s *Store) addNewID(id segment.ID) {
+	if len(s.newIDs) < maxNewIDCount {
+		s.newIDs = append(s.newIDs, id)
+	}
+}
+
+// TakeNewIDs returns the shares that were stored, or renewed by their writer, since the last call.
 func (s *Store) TakeNewIDs() []segment.ID {
 	s.entryMutex.Lock()
 	defer s.entryMutex.Unlock()

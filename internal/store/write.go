@@ -31,22 +31,27 @@ const (
 // Write verifies and stores a block-aligned range of a share. shareLength is negative while it is unknown. Ranges may
 // come in any order and may repeat. isStored is true only if the whole share is durable; a stored share never changes.
 // After an error other than errcode.ErrInvalid and errcode.ErrCorrupt, the earlier ranges may be lost.
-// An empty range with an unknown length renews an incomplete share; without one it gives errcode.ErrStale.
+// An empty range with an unknown length renews a share, complete or not; without one it gives errcode.ErrStale.
 func (s *Store) Write(descriptor segment.Descriptor, origin Origin, offset int64, data []byte, shareLength int64) (bool, error) {
 	return s.writeRange(&descriptor, origin, false, offset, data, shareLength)
 }
 
 func (s *Store) writeRange(descriptor *segment.Descriptor, origin Origin, isUnverified bool, offset int64, data []byte,
 	shareLength int64) (isStored bool, err error) {
-	key := stagingKey{descriptor.ComputeID(), origin}
+	key, isRenewal := stagingKey{descriptor.ComputeID(), origin}, len(data) == 0 && shareLength < 0
 	if err := s.CheckHealth(); err != nil {
 		return false, err
 	}
 	if _, isStored, err := s.findEntry(key.id); err != nil || isStored && origin != FromReplacement {
 		s.Abort(key.id, origin)
+		if isStored && isRenewal {
+			s.entryMutex.Lock()
+			s.addNewID(key.id)
+			s.entryMutex.Unlock()
+		}
 		return isStored, err
 	}
-	if len(data) == 0 && shareLength < 0 {
+	if isRenewal {
 		return false, s.renewStaging(key)
 	}
 	if err := s.checkWrite(key.id, descriptor.Dimension, offset, data, shareLength); err != nil {

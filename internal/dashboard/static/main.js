@@ -37,7 +37,7 @@ function describeRepair({ repair, degraded_segment_count: degradedCount }) {
 function showFigures(report) {
   const fromCatalog = (value) => (report.catalog_error ? "unknown" : value);
   const figures = [
-    ["Safety margin", fromCatalog(report.survivable_losses < 0 ? "unreadable" : `${report.survivable_losses} servers`), "more losses that the worst file survives"],
+    ["Safety margin", fromCatalog(report.margin_unknown ? "unknown" : report.survivable_losses < 0 ? "unreadable" : `${report.survivable_losses} servers`), "more losses that the worst file survives"],
     ["Servers up", `${report.servers_up} of ${report.servers_total}`, `in ${report.groups.length} groups`],
     ["Degraded segments", fromCatalog(formatCount(report.degraded_segment_count)), `repair: ${fromCatalog(describeRepair(report))}`],
     ["Files", fromCatalog(formatCount(report.object_count)), fromCatalog(formatBytes(report.logical_bytes))],

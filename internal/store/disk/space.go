@@ -13,7 +13,7 @@ const (
 	defaultReserveDivisor = 20
 	maxDefaultReserve     = 1 << 30
 	// A full disk takes client writes again with 1/resumeDivisor of the reserve free beyond the reserve.
-	resumeDivisor = 32
+	resumeDivisor = 512
 	// allocationOverhead is added to each reservation, for a partial block at each end.
 	allocationOverhead = 8 << 10
 	// exhaustionDelay is how long a disk counts as full after the file system refused a write. It may lack inodes or

@@ -1,0 +1,59 @@
+package disks
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const retention = 40 * time.Second
+
+var abandonOptions = clustertest.Options{Timing: topology.Timing{Retention: retention}}
+
+func TestUnregisteredSharesAreErasedWithinTheRetention(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, abandonOptions, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		objects := clienttest.PutObjects(t, client, "kept", 2, 5000)
+		config, servers := cluster.GetConfig(), cluster.ResolveTargets("g03")
+		code, err := config.GetCode(config.Dimension)
+		require.NoError(t, err)
+		abandoned := segment.Descriptor{
+			Writer: "lab", Bucket: clustertest.Bucket, Dimension: config.Dimension, UploadEpoch: cluster.Session.Catalog.GetCachedMap().UploadEpoch,
+		}
+		renewed := abandoned
+		renewed.Nonce[0] = 1
+		for _, id := range servers {
+			for _, descriptor := range []segment.Descriptor{abandoned, renewed} {
+				share := make([]byte, segment.GetRowOffset(2))
+				index, _ := config.GetShareIndex(id)
+				require.NoError(t, segment.WriteFingerprints(code, descriptor.ComputeID(), index, 0, share))
+				_, err := cluster.GetServer(id).Store.Write(descriptor, store.FromClient, 0, share, int64(len(share)))
+				require.NoError(t, err)
+			}
+		}
+		cluster.Kill("g03s04")
+		cluster.Start("g03s04")
+		for range 8 {
+			for _, id := range servers {
+				_, err := cluster.GetServer(id).Store.Write(renewed, store.FromClient, 0, nil, -1)
+				require.NoError(t, err)
+			}
+			time.Sleep(retention / 10)
+		}
+		for _, id := range servers {
+			_, isStored := cluster.GetServer(id).Store.Stat(abandoned.ComputeID())
+			require.False(t, isStored, id)
+			require.EqualValues(t, len(objects)+1, cluster.GetServer(id).Store.GetUsage().ShareCount)
+		}
+		clienttest.RequireObjects(t, client, objects)
+	})
+}
