@@ -44,6 +44,13 @@ func (w *Workload) Populate(ctx context.Context, concurrency int) (*Result, erro
 	return w.visitObjects(ctx, concurrency, false)
 }
 
+// AdoptObjects replaces Populate if that has run with the same Dataset, and nothing has been written since.
+func (w *Workload) AdoptObjects() {
+	for object := range w.histories {
+		w.histories[object].confirmVersion(w.histories[object].startWrite())
+	}
+}
+
 // Verify reads every object once, with concurrency workers.
 func (w *Workload) Verify(ctx context.Context, concurrency int) (*Result, error) {
 	return w.visitObjects(ctx, concurrency, true)

@@ -34,6 +34,7 @@ type benchReport struct {
 
 	// configPattern matches one configuration file for each client, and samplesPath receives every operation.
 	configPattern, samplesPath string
+	adoptsObjects              bool
 }
 
 func newBenchCommand(flags *sharedFlags) *cobra.Command {
@@ -83,6 +84,7 @@ with the latency of --timeout. The last line of the output is JSON. The objects 
 	options.IntVar(&report.ClientCount, "clients", 1, "number of independent clients, each with its own connections")
 	options.StringVar(&report.configPattern, "client-configs", "", "run one client for each configuration file that the glob `PATTERN` matches")
 	options.StringVar(&report.samplesPath, "samples", "", "write each operation's start time and latency to this CSV `FILE`")
+	options.BoolVar(&report.adoptsObjects, "existing", false, "skip the initial writes: a read-only run with the same prefix, seed and sizes made them")
 	command.MarkFlagsMutuallyExclusive("clients", "client-configs")
 	return command
 }
@@ -124,10 +126,14 @@ func runBench(ctx context.Context, flags *sharedFlags, report *benchReport, outp
 	if err != nil {
 		return err
 	}
-	if report.Populate, err = workload.Populate(ctx, report.Load.Concurrency); err != nil {
-		return err
+	if report.adoptsObjects {
+		workload.AdoptObjects()
+	} else {
+		if report.Populate, err = workload.Populate(ctx, report.Load.Concurrency); err != nil {
+			return err
+		}
+		printOperations(output, "initial writes", report.Populate.Writes)
 	}
-	printOperations(output, "initial writes", report.Populate.Writes)
 	if report.Result, err = workload.Run(ctx, report.Load); err != nil {
 		return err
 	}

@@ -17,6 +17,10 @@ func testBenchCommand(t *testing.T) {
 	require.Equal(t, 40, report.Reads.Count+report.Writes.Count)
 	require.Positive(t, report.Reads.FirstByte.P50)
 
+	dataset := []string{"bench", "--prefix", "ranges/", "--objects", "2", "--size", "50KB", "--range-size", "1KB-10KB", "--operations", "10"}
+	runSuccessfully(t, dataset...)
+	require.NotContains(t, runSuccessfully(t, append(dataset, "--existing")...), "initial writes")
+
 	for _, flag := range []string{"--size=2KB-1KB", "--size=big", "--objects=0", "--clients=0", "--read-share=2", "--rate=-1"} {
 		runWithInput(t, exitUsage, "", "bench", flag)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/pidfile"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/server"
 )
 
@@ -42,7 +43,7 @@ func runServer(command *cobra.Command, settings config.Server) error {
 		defer file.Release() //nolint:errcheck // The lock also ends with the process.
 		markReady = file.MarkReady
 	}
-	running, err := server.Start(settings, server.Options{Logger: slog.Default()})
+	running, err := server.Start(settings, server.Options{Logger: slog.Default(), Machine: throttle.NewMachine()})
 	if err != nil {
 		return err
 	}

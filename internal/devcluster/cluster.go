@@ -131,7 +131,8 @@ func Provision(options Options) (*Cluster, error) {
 	}
 	settings := map[string]any{"pid_file": pidFileName, "network_fault_file": "../../" + faultFileName}
 	maps.Copy(settings, options.ServerSettings)
-	issuer, err := provision.InitCluster(cluster.directory, provision.ClusterPlan{Servers: servers, Timing: DefaultTiming, ServerSettings: settings}, provision.Options{})
+	plan := provision.ClusterPlan{Servers: servers, Timing: DefaultTiming, ServerSettings: settings}
+	issuer, err := provision.InitCluster(cluster.directory, plan, provision.Options{AllowSharedHosts: options.ZoneHosts != nil})
 	if err != nil {
 		return nil, err
 	}

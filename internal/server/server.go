@@ -35,7 +35,7 @@ import (
 // ShareDirectoryName is the share store's directory within the data directory.
 const ShareDirectoryName = "shares"
 
-// Options replace a server's environment. The zero value is that of production, without a log.
+// Options replace a server's environment. The zero value is that of production, without a log and a Machine.
 type Options struct {
 	Logger   *slog.Logger
 	FS       vfs.FS
@@ -43,6 +43,8 @@ type Options struct {
 	Tap      transport.Tap
 	Listener net.Listener
 	Dial     transport.DialFunc
+	// Machine measures the cores for repair's throttle. Nil, which suits several servers in one process, leaves them without a limit.
+	Machine throttle.Machine
 	// InlineLength is store.Options.InlineLength. It lets a test create share files from small objects.
 	InlineLength int64
 }
@@ -162,7 +164,10 @@ func (s *Server) startServices() (err error) {
 		ObserveGroupUpdate: func(update *catalog.GroupUpdate) { s.Scheduler.ObserveGroupUpdate(update) },
 	})
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
-	s.throttle = throttle.New(throttle.Options{NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate)})
+	s.throttle = throttle.New(s.ctx, throttle.Options{
+		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, GetMap: s.Catalog.GetCachedMap, Machine: s.options.Machine,
+		MinCPUShare: s.config.RepairCPUShare, NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
+	})
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
 		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, ClaimShares: collector.ClaimShares,

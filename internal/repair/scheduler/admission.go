@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/throttle"
@@ -28,7 +29,7 @@ func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, rang
 
 // getPriority describes a job of batch to the participants' throttles.
 func getPriority(batch *batch, retryLevel int) throttle.Priority {
-	return throttle.Priority{RiskLevel: throttle.GetRiskLevel(batch.margin), RetryLevel: retryLevel}
+	return throttle.Priority{RiskLevel: throttle.GetRiskLevel(batch.margin), RetryLevel: retryLevel, StartNanoseconds: time.Now().UnixNano()}
 }
 
 func (s *Scheduler) newCoordinator() repair.Coordinator {

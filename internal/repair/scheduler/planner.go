@@ -71,13 +71,23 @@ func (p *jobPlanner) buildJob(batch *batch, ranges *jobRanges, rotation int) (jo
 		rotation += p.ordinal
 	}
 	plan.Processors = repair.SelectProcessors(plan.Helpers, rotation)
-	// A forwarded value ends its path in the targets' group, if that helps.
-	slices.Reverse(plan.Processors)
+	p.orderProcessors(&plan, rotation)
 	job = repair.NewJob(plan, ranges.items, ranges.descriptors)
 	if job.Plan.DataBytes > 0 {
 		job.Plan.Dealers, err = p.selectDealers(&job.Plan)
 	}
 	return job, err
+}
+
+// orderProcessors gives each job's forwarded value another path, so that the jobs load all links between zones equally.
+// The path ends in the targets' group, if that helps.
+func (p *jobPlanner) orderProcessors(plan *repair.Plan, rotation int) {
+	slices.Reverse(plan.Processors)
+	path := plan.Processors
+	if last := len(path) - 1; path[last].Group == plan.Targets[0].Group {
+		path = path[:last]
+	}
+	rand.New(rand.NewPCG(uint64(p.ordinal), uint64(rotation))).Shuffle(len(path), func(a, b int) { path[a], path[b] = path[b], path[a] })
 }
 
 // selectHelpers returns independent holders that determine the batch's targets.

@@ -29,6 +29,9 @@ type Priority struct {
 	RiskLevel int
 	// RetryLevel counts the failures of earlier attempts.
 	RetryLevel int
+	// StartNanoseconds is the Unix time at which the coordinator planned the job. Of two jobs with equal levels the older goes
+	// first, on all servers alike.
+	StartNanoseconds int64
 }
 
 // maxLevel is the risk level at a margin of 0.
@@ -43,7 +46,7 @@ type Work struct {
 	Peer      topology.ServerID
 	ByteCount int
 	Priority  Priority
-	// JobStart is the time at which this server accepted the job. Of two jobs with equal priority, the older goes first.
+	// JobStart is the time at which this server accepted the job. It replaces a Priority.StartNanoseconds of 0.
 	JobStart time.Time
 }
 

@@ -1,13 +1,20 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/bench"
 )
 
 // nominalCrossingBytes is the number of bytes that cross zones per rebuilt byte of a group, if every job commits: 4 masked
 // values, and the four fifths of 7 pad bytes whose dealer is in another zone.
 const nominalCrossingBytes = 9.6
+
+// calibrationDuration is the length of each run that measures the link bytes per read byte.
+const calibrationDuration = 3 * time.Second
 
 // linkReport describes the busiest link while the group is rebuilt.
 type linkReport struct {
@@ -20,6 +27,29 @@ type linkReport struct {
 	MegabytesPerSecond float64 `json:"rebuilt_megabytes_per_second"`
 	// CrossingBytes is the number of bytes that crossed groups per rebuilt byte of the group.
 	CrossingBytes float64 `json:"crossing_bytes_per_rebuilt_byte"`
+}
+
+// calibrateLinkLoad returns load at the rate that fills the readers' share of each link, packet headers included.
+func (t *trial) calibrateLinkLoad(ctx context.Context, load bench.Load) (bench.Load, error) {
+	sample := load
+	sample.Duration = calibrationDuration
+	// The first run opens the connections.
+	var result *bench.Result
+	var before []int64
+	for range 2 {
+		var err error
+		before = t.network.readLinkBytes()
+		if result, err = t.workload.Run(ctx, sample); err != nil {
+			return load, err
+		}
+	}
+	// Each byte crosses two links.
+	var totalBytes int64
+	for link, linkBytes := range t.network.readLinkBytes() {
+		totalBytes += linkBytes - before[link]
+	}
+	load.Rate *= float64(2*result.Reads.Bytes) / float64(totalBytes)
+	return load, result.GetError()
 }
 
 // computeLinkReport takes the usage at the start of the healthy period, at the loss and at full redundancy.

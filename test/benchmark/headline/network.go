@@ -19,8 +19,6 @@ const (
 	zoneCount          = 5
 	// linkRoundTrip is the round trip between two zones.
 	linkRoundTrip = 20 * time.Millisecond
-	// linkBytesPerReadByte is what a gateway receives from other zones per byte that it reads: 40 of 54 shares, and packet headers.
-	linkBytesPerReadByte = 1.1
 	// A link passes a burst of burstDuration at once, and at least minBurstBytes.
 	burstDuration = 500 * time.Microsecond
 	minBurstBytes = 16 << 10
@@ -36,10 +34,10 @@ type linkOptions struct {
 func (o linkOptions) isLimited() bool            { return o.megabitsPerSecond > 0 }
 func (o linkOptions) getBytesPerSecond() float64 { return o.megabitsPerSecond * 1e6 / 8 }
 
-// getReadRate returns the range reads per second of all zones that fill readerShare of each link.
+// getReadRate returns the range reads per second of all zones whose own bytes equal readerShare of each link.
 func (o linkOptions) getReadRate() float64 {
 	meanRangeSize := (maxRangeSize - minRangeSize) / math.Log(float64(maxRangeSize)/minRangeSize)
-	return zoneCount * o.readerShare * o.getBytesPerSecond() / linkBytesPerReadByte / meanRangeSize
+	return zoneCount * o.readerShare * o.getBytesPerSecond() / meanRangeSize
 }
 
 func isInOwnNetwork() bool { return os.Getenv(ownNetworkVariable) != "" }

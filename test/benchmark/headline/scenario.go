@@ -131,6 +131,9 @@ func (t *trial) selectLoad(ctx context.Context) (bench.Load, error) {
 		}
 		return 1
 	}
+	if t.network != nil {
+		return t.calibrateLinkLoad(ctx, load)
+	}
 	if t.saturationShare == 0 {
 		return load, nil
 	}

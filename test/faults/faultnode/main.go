@@ -26,6 +26,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/pidfile"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/test/faults/hook"
 )
@@ -82,6 +83,7 @@ func runServer(configPath string) error {
 	}()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: serverConfig.LogLevel}))
 	options := server.Options{Logger: logger, FS: errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Tap: n.tapMessage}
+	options.Machine = throttle.NewMachine()
 	// The directory's name ends in the slot. The same objects then have shares in files and long shares in logs.
 	if isEvenSlot := n.directory[len(n.directory)-1]%2 == 0; isEvenSlot {
 		options.InlineLength = 64 << 10

@@ -1,0 +1,90 @@
+package throttle
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// arbiter holds the shared limits for the servers that select this one. It has no durable state: a successor starts
+// with small windows, and two arbiters at once share a link like two zones.
+type arbiter struct {
+	// links is indexed by the receivers' zone.
+	links         []*gate[*linkPolicy]
+	cores         gate[*corePolicy]
+	machine       Machine
+	isReadingWait atomic.Bool
+}
+
+func newArbiter(zoneCount int, machine Machine, limits coreLimits) *arbiter {
+	a := &arbiter{machine: machine, cores: gate[*corePolicy]{policy: newCorePolicy(limits)}}
+	for range zoneCount {
+		a.links = append(a.links, &gate[*linkPolicy]{policy: newLinkPolicy()})
+	}
+	return a
+}
+
+func (a *arbiter) findLink(id gateID) (*gate[*linkPolicy], error) {
+	if id < 0 || int(id) >= len(a.links) {
+		return nil, errcode.New(errcode.Invalid, "throttle gate %d is not one of the %d zones", id, len(a.links))
+	}
+	return a.links[id], nil
+}
+
+func (a *arbiter) acquire(ctx context.Context, request *acquireRequest) (*grant, error) {
+	if request.Gate == coreGate {
+		a.measureCoreWait()
+		return new(a.cores.acquire(ctx, request)), nil
+	}
+	link, err := a.findLink(request.Gate)
+	if err != nil {
+		return nil, err
+	}
+	return new(link.acquire(ctx, request)), nil
+}
+
+func (a *arbiter) release(request *releaseRequest) error {
+	link, err := a.findLink(request.Gate)
+	if err == nil {
+		link.update(func(now time.Time) { link.policy.releaseLease(now, request) })
+	}
+	return err
+}
+
+// measureCoreWait reads the machine's statistics, outside the mutex, if an adjustment is due.
+func (a *arbiter) measureCoreWait() {
+	if a.machine == nil || a.isReadingWait.Swap(true) {
+		return
+	}
+	defer a.isReadingWait.Store(false)
+	var isDue bool
+	a.cores.update(func(now time.Time) { isDue = a.cores.policy.controller.isAdjustmentDue(now) })
+	if isDue {
+		wait := a.machine.ReadCoreWait()
+		a.cores.update(func(now time.Time) { a.cores.policy.observeWait(now, wait) })
+	}
+}
+
+func (t *Throttle) registerHandlers(server *transport.Server) {
+	acquireEndpoint.Handle(server, func(ctx context.Context, peer *identity.Peer, request *acquireRequest) (*grant, error) {
+		if err := peer.RequireServer(); err != nil {
+			return nil, err
+		}
+		return t.arbiter.acquire(ctx, request)
+	})
+	server.HandleInline(releaseEndpoint.Method, releaseEndpoint.NewHandler(
+		func(_ context.Context, peer *identity.Peer, request *releaseRequest) (*struct{}, error) {
+			if err := peer.RequireServer(); err != nil {
+				return nil, err
+			}
+			return &struct{}{}, t.arbiter.release(request)
+		}))
+	server.HandleInline(probeEndpoint.Method, func(_ context.Context, request *transport.Request) (transport.Response, error) {
+		return transport.Response{Header: codec.Marshal(probeResponse{HasClients: t.hasClients()})}, request.Peer.RequireServer()
+	})
+}
