@@ -1,0 +1,46 @@
+package repair_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/repair/throttle"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// fragmentingThrottle admits messages in fragments that do not end at a symbol's boundary.
+type fragmentingThrottle struct{ openPermitCount, sentBytes atomic.Int64 }
+
+func (f *fragmentingThrottle) AdmitWork(_ context.Context, work throttle.Work) (throttle.Permit, error) {
+	f.openPermitCount.Add(1)
+	if work.Kind == throttle.Send {
+		work.ByteCount = min(work.ByteCount, 301)
+		f.sentBytes.Add(int64(work.ByteCount))
+	}
+	return throttle.Permit{ByteCount: work.ByteCount, Finish: func(error) { f.openPermitCount.Add(-1) }}, nil
+}
+
+func TestEverySymbolIsSentInAnAdmittedFragment(t *testing.T) {
+	var admitted fragmentingThrottle
+	var sentBytes atomic.Int64
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{
+		AdjustParticipant: func(_ topology.ServerID, options *repair.Options) { options.Throttle = &admitted },
+		Tap: func(event transport.TapEvent) {
+			if event.IsOutgoing && event.Method == repair.DeliverEndpoint.Method {
+				sentBytes.Add(int64(len(event.Body)))
+			}
+		},
+	})
+	plan := newGlobalPlan(fleet.Config)
+	written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
+	require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
+	require.NoError(t, fleet.CheckShares(plan.Targets, written))
+	require.Equal(t, admitted.sentBytes.Load(), sentBytes.Load())
+	require.Zero(t, admitted.openPermitCount.Load())
+}
