@@ -97,6 +97,7 @@ func (s *simulation) recordDiskChange(servers []topology.ServerID, fault diskFau
 	defer s.mutex.Unlock()
 	for _, id := range servers {
 		s.diskChangeTimes[id], s.diskFaults[id] = time.Now(), fault
+		s.faultyDiskServers[id] = s.faultyDiskServers[id] || fault.isSet()
 	}
 }
 
@@ -104,6 +105,12 @@ func (s *simulation) getDiskFault(id topology.ServerID) diskFault {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.diskFaults[id]
+}
+
+func (s *simulation) hasHadDiskFault(id topology.ServerID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.faultyDiskServers[id]
 }
 
 // hasDiskChangedSince reports whether the server's disk has been wiped, rolled back or faulty at or after startTime.

@@ -10,12 +10,8 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-const (
-	// recoveryTimeout bounds every recovery that waits for no grace period.
-	recoveryTimeout = 8 * time.Minute
-	// operatorDelay is how long the catalog gets to recover unaided before the operator considers recover-catalog.
-	operatorDelay = 30 * time.Second
-)
+// recoveryTimeout bounds every recovery that waits for no grace period.
+const recoveryTimeout = 8 * time.Minute
 
 // getRecoveryTimeout allows for two grace periods, because a new leader starts them afresh.
 func (s *simulation) getRecoveryTimeout() time.Duration {
@@ -43,25 +39,6 @@ func (s *simulation) requireRecovery() {
 		s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
 	}
 	s.logger.Warn("STEP recovered")
-}
-
-// requireCatalog waits until the catalog answers. The operator steps in only where the product may ask for that.
-func (s *simulation) requireCatalog() {
-	startTime := time.Now()
-	s.requireWithin(recoveryTimeout, func() error {
-		_, err := s.takeCensus()
-		if err != nil && time.Since(startTime) > operatorDelay && s.countVoters().needsOperator() {
-			return errors.Join(err, s.recoverCatalog())
-		}
-		return err
-	})
-}
-
-// needsOperator reports whether the quorum is lost, or a cold start has too few voters to exclude a rolled-back group.
-func (v voterCensus) needsOperator() bool {
-	spareCount := v.countSpareVoters(v.withState, excludeNone)
-	requiredCount := len(v.membership.Voters) - v.getQuorumSize() + v.getMostVotersInGroup() + 1
-	return spareCount < 0 || v.countSpareVoters(v.withOpenGate, excludeNone) < 0 && v.getQuorumSize()+spareCount < requiredCount
 }
 
 // checkTolerance returns an error unless the voters keep a quorum after the loss of any group plus 2 servers.

@@ -43,6 +43,7 @@ func (m *monitor) run(ctx context.Context) {
 		m.followRestores()
 		m.checkLeaders()
 		m.checkExits()
+		m.checkQuarantines()
 		stepCount := m.stepCount.Load()
 		before := m.observe()
 		if before == nil {
@@ -104,7 +105,7 @@ func (m *monitor) checkLeaders() {
 // checkExits reports a server that has stopped itself although its disk never had a fault.
 func (m *monitor) checkExits() {
 	for _, id := range m.config.ListServers() {
-		if err := m.GetFailure(id); err != nil && !m.hasDiskChangedSince(id, time.Unix(0, 0)) {
+		if err := m.GetFailure(id); err != nil && !m.hasHadDiskFault(id) {
 			m.reportViolation(liveness, "server %s: %v", id, err)
 		}
 	}

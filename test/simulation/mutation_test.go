@@ -29,6 +29,22 @@ var mutations = map[string]mutation{
 			`range []mrlrc.ShareSet{missing} {
 				if first := mrlrc.NewShareSet(missing.ListIndexes()[0]); !code.CanDetermine(stored.Subtract(first), first) { break }`),
 	}},
+	"dead-zone-voters": {`violation of liveness: .*(catalog did not answer|do not survive a group plus 2)`, []overlay.Edit{
+		overlay.NewEdit("../../internal/catalog/service/voter_plan.go",
+			"for len(selected) < voterCount && len(pool) > 0 {", "for len(selected) < voterCount && len(pool) > 0 && slices.Min(poolCounts) > 0 {"),
+	}},
+	"cold-start-with-quorum": {`violation of safety`, []overlay.Edit{
+		overlay.NewEdit("../../internal/consensus/gate/answers.go",
+			"count.total-count.maxClosedInGroup > count.voters-quorum.GetSize(count.voters)", "count.total >= quorum.GetSize(count.voters)"),
+	}},
+	"acknowledgement-before-restart": {`violation of safety`, []overlay.Edit{
+		overlay.NewEdit("../../internal/consensus/gate/gate.go",
+			"if !HasLeader(membership, answers) && !g.fenceLeader(membership, answers, term) {", "if false {"),
+	}},
+	"restore-after-moves": {`violation of (safety|liveness)`, []overlay.Edit{
+		overlay.NewEdit("../../internal/catalog/service/controller.go", "c.service.runLocator(ctx)", "_ = ctx"),
+		overlay.NewEdit("../../internal/catalog/state/statements.go", "|| v.isUnconfirmed(record)", ""),
+	}},
 }
 
 // TestMutations shows that the search finds defects by itself. Each case removes one safeguard from the source, for

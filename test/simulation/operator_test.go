@@ -1,6 +1,32 @@
 package simulation
 
-import "errors"
+import (
+	"io"
+	"time"
 
-// recoverCatalog fails, because the product has no command that recovers a catalog from its surviving voters.
-func (s *simulation) recoverCatalog() error { return errors.New("the catalog needs an operator") }
+	"github.com/tinmoor/coset/internal/catalog/recovery"
+)
+
+// operatorDelay is how long the catalog gets to recover unaided before the operator considers recover-catalog.
+const operatorDelay = 30 * time.Second
+
+// requireCatalog waits until the catalog answers. The operator steps in only where the product may ask for that.
+func (s *simulation) requireCatalog() {
+	startTime := time.Now()
+	s.requireWithin(recoveryTimeout, func() error {
+		_, err := s.takeCensus()
+		if voters := s.countVoters(); err != nil && time.Since(startTime) > operatorDelay && voters.needsOperator() {
+			s.recordStep("recover the catalog from %v of %+v", voters.withState, voters.membership)
+			options := recovery.Options{IsConfirmed: true, Timeout: time.Minute, Output: io.Discard}
+			return recovery.RecoverCatalog(s.test.Context(), s.Session, options)
+		}
+		return err
+	})
+}
+
+// needsOperator reports whether the quorum is lost, or a cold start has too few voters to exclude a rolled-back group.
+func (v voterCensus) needsOperator() bool {
+	spareCount := v.countSpareVoters(v.withState, excludeNone)
+	requiredCount := len(v.membership.Voters) - v.getQuorumSize() + v.getMostVotersInGroup() + 1
+	return spareCount < 0 || v.countSpareVoters(v.withOpenGate, excludeNone) < 0 && v.getQuorumSize()+spareCount < requiredCount
+}

@@ -51,6 +51,8 @@ type simulation struct {
 	diskFaults map[topology.ServerID]diskFault
 	// diskChangeTimes holds when each server's disk was last wiped, rolled back or faulty.
 	diskChangeTimes map[topology.ServerID]time.Time
+	// faultyDiskServers holds the servers whose disks have ever had a fault.
+	faultyDiskServers map[topology.ServerID]bool
 	// restoreCount counts the restores of the catalog, each of which starts a new history.
 	restoreCount int
 }
@@ -64,6 +66,7 @@ func runScenario(t *testing.T, scenario scenario, logger *slog.Logger, outputDir
 			Cluster: cluster, test: t, scenario: scenario, config: cluster.GetConfig(), logger: logger,
 			random: rand.New(rand.NewPCG(scenario.seed, 1)), destroyed: map[topology.ServerID]bool{}, nextStep: make(chan struct{}),
 			diskFaults: map[topology.ServerID]diskFault{}, diskChangeTimes: map[topology.ServerID]time.Time{},
+			faultyDiskServers: map[topology.ServerID]bool{},
 		}
 		startTime := time.Now()
 		defer func() { duration = time.Since(startTime) }()
@@ -74,6 +77,7 @@ func runScenario(t *testing.T, scenario scenario, logger *slog.Logger, outputDir
 			}
 		}()
 		s.runWithClients(s.runEpisodes)
+		s.checkReplicasEqual()
 	})
 	return duration
 }
@@ -94,7 +98,9 @@ func (s *simulation) runWithClients(run func()) {
 func (s *simulation) runEpisodes() {
 	s.recordStep("start %s", s.scenario)
 	s.writeArchive(8)
-	for _, name := range s.scenario.episodeNames {
+	for index, name := range s.scenario.episodeNames {
+		// The number of draws depends on the interleaving of goroutines, which must not change the later episodes.
+		s.random = rand.New(rand.NewPCG(s.scenario.seed, uint64(2+index)))
 		s.recordStep("episode %s", name)
 		episodes[name].run(s)
 		s.endTransientFaults()

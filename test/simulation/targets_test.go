@@ -38,16 +38,23 @@ func excludeServers(servers []topology.ServerID, excluded ...[]topology.ServerID
 	return slices.DeleteFunc(slices.Clone(servers), func(id topology.ServerID) bool { return slices.Contains(all, id) })
 }
 
-// drawVoterGroup returns the servers of a group with the most voters.
-func (s *simulation) drawVoterGroup() []topology.ServerID {
-	voters := s.countVoters()
-	servers := voters.listServers()
-	for _, voter := range drawSubset(s.random, servers, len(servers)) {
-		if group := s.config.ListGroupServers(voter.Group); len(servers)-len(excludeServers(servers, group)) == voters.getMostVotersInGroup() {
-			return group
+// drawVoterGroup returns the servers of a group with the most voters, among the groups without a server in excluded.
+func (s *simulation) drawVoterGroup(excluded []topology.ServerID) []topology.ServerID {
+	voters, best := s.countVoters().listServers(), []topology.ServerID(nil)
+	for _, group := range drawSubset(s.random, s.config.Groups, len(s.config.Groups)) {
+		servers := s.config.ListGroupServers(group.ID)
+		isEligible := len(excludeServers(servers, excluded)) == len(servers)
+		if isEligible && (best == nil || len(excludeServers(voters, servers)) < len(excludeServers(voters, best))) {
+			best = servers
 		}
 	}
-	return s.drawGroupServers()
+	return best
+}
+
+// drawGroupPlusTwoVoters returns the group plus 2 servers, outside excluded, that have the most voters.
+func (s *simulation) drawGroupPlusTwoVoters(excluded []topology.ServerID) []topology.ServerID {
+	group := s.drawVoterGroup(excluded)
+	return append(group, drawSubset(s.random, excludeServers(s.countVoters().listServers(), group, excluded), topology.ExtraLossCount)...)
 }
 
 // drawSpareVoters returns voters outside excluded whose absence leaves exactly a quorum.
@@ -68,8 +75,7 @@ func (s *simulation) drawToleratedSet() []topology.ServerID {
 	case 3:
 		return s.drawGroupServers()
 	case 4:
-		group := s.drawVoterGroup()
-		return append(group, drawSubset(s.random, excludeServers(s.countVoters().listServers(), group), 2)...)
+		return s.drawGroupPlusTwoVoters(nil)
 	default:
 		group := s.drawGroupServers()
 		return append(group, drawSubset(s.random, excludeServers(s.drawGroupServers(), group), 2)...)

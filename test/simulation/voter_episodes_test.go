@@ -40,37 +40,27 @@ func (s *simulation) runLossDuringReplacement() {
 	s.injectSecondFault(s.waitForReplacementPhase())
 }
 
-// runZoneLoss destroys a zone, writes, and loses a further group plus 2 voters: after the zone's voters have been
-// replaced, which must then be survived unaided, or earlier, which may need recover-catalog.
+// runZoneLoss takes a zone down and then a group plus 2 voters. After a write has been acknowledged without the zone,
+// the catalog must survive that unaided. Before, it may need recover-catalog. The servers keep their shares, because
+// the older objects have dimension 54 and would not survive both losses.
 func (s *simulation) runZoneLoss() {
 	zone := s.listZoneServers(s.random.IntN(s.config.Shape.ZoneCount))
-	// The archive has dimension 54, so it survives the second loss only because this zone keeps its shares.
 	s.stopServers(zone)
-	s.sleepBetween(5*time.Second, 15*time.Second)
-	s.writeArchive(4)
-	isEarly := s.drawChance(40)
-	if !isEarly {
-		s.requireWithin(recoveryTimeout, func() error { return s.countVoters().checkTolerance() })
-	} else if s.drawChance(50) {
-		s.waitForReplacementPhase()
-	}
-	keys := *s.workload.archiveKeys.Load()
-	s.writeArchive(2)
 	if s.drawChance(50) {
 		s.destroyCatalogs(zone)
 	}
-	voters := excludeServers(s.countVoters().listServers(), zone)
-	group := s.config.ListGroupServers(drawElement(s.random, voters).Group)
-	if preferred := s.drawVoterGroup(); !slices.Contains(zone, preferred[0]) {
-		group = preferred
+	if s.drawChance(40) {
+		if s.drawChance(50) {
+			s.waitForReplacementPhase()
+		}
+		s.loseQuorum(s.drawGroupPlusTwoVoters(zone))
+		return
 	}
-	lost := append(group, drawSubset(s.random, excludeServers(voters, group), 2)...)
-	if isEarly {
-		s.loseQuorum(lost)
-	} else {
-		s.stopServers(lost)
-		s.requireDegradedReads((*s.workload.archiveKeys.Load())[len(keys):])
-	}
+	s.sleepBetween(5*time.Second, 90*time.Second)
+	s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
+	keys := *s.workload.archiveKeys.Load()
+	s.stopServers(s.drawGroupPlusTwoVoters(zone))
+	s.requireDegradedReads(keys[len(keys)-1:])
 }
 
 // requireDegradedReads requires the catalog to work unaided, and keys to be readable.
@@ -113,7 +103,7 @@ func (s *simulation) loseQuorum(servers []topology.ServerID) {
 // runColdStart restarts everything with one group rolled back, after writes that only a quorum of voters has. The
 // servers start in waves, and those that have the writes often come last.
 func (s *simulation) runColdStart() {
-	group := s.drawVoterGroup()
+	group := s.drawVoterGroup(nil)
 	s.recordStep("copy the disks of %v", group)
 	images := s.CopyDisks(formatTargets(group)...)
 	lagging := s.drawSpareVoters(group)
@@ -121,8 +111,9 @@ func (s *simulation) runColdStart() {
 		lagging = drawSubset(s.random, lagging, s.random.IntN(len(lagging)+1))
 	}
 	s.makeUnavailable(lagging)
-	s.sleepBetween(time.Second, 8*time.Second)
-	s.writeArchive(2)
+	// The catalog delays writes as soon as it has noticed the loss, and replaces the voters.
+	s.sleepBetween(time.Millisecond, 4*time.Second)
+	s.writeArchive(1 + s.random.IntN(2))
 	late := excludeServers(s.countVoters().listServers(), group, lagging)
 	if s.drawChance(30) {
 		late = drawSubset(s.random, s.countVoters().listServers(), s.random.IntN(6))
@@ -142,10 +133,7 @@ func (s *simulation) runColdStart() {
 func (s *simulation) runRollbackDuringCommit() {
 	defer suspend(s.workload.writePermits)()
 	voters, leader := s.countVoters(), []topology.ServerID{s.WaitForLeader()}
-	group := s.drawVoterGroup()
-	for slices.Contains(group, leader[0]) {
-		group = s.config.ListGroupServers(drawElement(s.random, voters.listServers()).Group)
-	}
+	group := s.drawVoterGroup(leader)
 	others := excludeServers(voters.listServers(), group, leader)
 	delayed := drawSubset(s.random, others, voters.getQuorumSize()-(len(voters.membership.Voters)-len(others)))
 	lagging := excludeServers(others, delayed)
