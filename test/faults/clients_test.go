@@ -5,6 +5,7 @@ package faults
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -98,6 +99,8 @@ type s3Client struct {
 
 // call maps the response to the library's errors. S3 does not say whether a failed change took effect.
 func (c s3Client) call(ctx context.Context, method, target string, body []byte, headers ...string) (gatewaytest.Response, error) {
+	// The requests are independent. With one user agent, the gateway would take a HEAD and a range for one download.
+	headers = append(headers, "User-Agent", rand.Text())
 	response, err := c.gateway.Load().Call(ctx, method, "/"+bucket+target, body, headers...)
 	code := response.GetElement("Code")
 	switch {
