@@ -40,7 +40,8 @@ type Options struct {
 
 // Client is a connection to one cluster. It is safe for concurrent use.
 type Client struct {
-	engine *transfer.Engine
+	engine   *transfer.Engine
+	versions *transfer.VersionCache
 	// knownBuckets holds the names of buckets that existed when last written to.
 	knownBuckets sync.Map
 	// writeOnlyUploads holds the metadata of the uploads that this client created without the read grant.
@@ -75,18 +76,20 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 		return nil, err
 	}
 	writeOnlyUploads, _ := lru.New[Upload, Metadata](maxWriteOnlyUploadCount) // Fails only for a size below 1.
-	return &Client{writeOnlyUploads: writeOnlyUploads, engine: transfer.NewEngine(transfer.Options{
+	engine := transfer.NewEngine(transfer.Options{
 		Session:     connections,
 		Entropy:     source,
 		Zone:        settings.Zone,
 		Timeout:     cmp.Or(options.Timeout, DefaultTimeout),
 		MemoryLimit: cmp.Or(options.MemoryLimit, int64(settings.MemoryLimit), DefaultMemoryLimit),
-	})}, nil
+	})
+	return &Client{engine: engine, versions: transfer.NewVersionCache(engine), writeOnlyUploads: writeOnlyUploads}, nil
 }
 
 // Close waits briefly for the last shares of acknowledged writes, which saves the cluster from
 // repairing them, and closes every connection. End all operations first.
 func (c *Client) Close() error {
+	c.versions.Close()
 	c.engine.Drain()
 	c.engine.Close()
 	return nil

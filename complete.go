@@ -68,7 +68,7 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 			summary, err = c.engine.Catalog.CompleteUpload(ctx, request)
 			return err
 		},
-	}, transfer.Trailer{Metadata: metadata, PartsHash: transfer.HashParts(records...)}, nil)
+	}, transfer.NewHeadTrailer(metadata, records), nil)
 	return summary, err
 }
 

@@ -11,19 +11,19 @@ import (
 
 // Stat describes the current version of key, on the word of the catalog alone.
 func (c *Client) Stat(ctx context.Context, bucket, key string) (ObjectInfo, error) {
-	version, err := c.lookUpVersion(ctx, bucket, key)
+	version, err := c.lookUpVersion(ctx, bucket, key, catalog.PartSelection{IsPartial: true})
 	if err != nil {
 		return ObjectInfo{}, err
 	}
 	return newObjectInfo(bucket, key, version.VersionSummary), nil
 }
 
-func (c *Client) lookUpVersion(ctx context.Context, bucket, key string) (*catalog.Version, error) {
+func (c *Client) lookUpVersion(ctx context.Context, bucket, key string, parts catalog.PartSelection) (*catalog.Version, error) {
 	if err := validateName(bucket, key); err != nil {
 		return nil, err
 	}
 	return callCatalog(ctx, c, func(ctx context.Context, key string) (*catalog.Version, error) {
-		return c.engine.Catalog.Lookup(ctx, bucket, key)
+		return c.engine.Catalog.LookupParts(ctx, bucket, key, parts)
 	}, key)
 }
 

@@ -40,6 +40,7 @@ type LookupRequest struct {
 	_      struct{} `cbor:",toarray"`
 	Bucket string
 	Key    string
+	Parts  PartSelection
 }
 
 // StampedLookupRequest is one voter's part of a leaderless lookup.
@@ -49,6 +50,7 @@ type StampedLookupRequest struct {
 	Key    string
 	// IncludesVersion asks for the version's segments, and so records a read in the audit log.
 	IncludesVersion bool
+	Parts           PartSelection
 }
 
 // StampedLookupResponse is one voter's answer, which is valid only together with a quorum of others.

@@ -26,13 +26,18 @@ const (
 // It asks a quorum of voters directly, which takes one round trip and needs no leader. If they do
 // not agree on their membership, it falls back to ReadIndex.
 func (c *Client) Lookup(ctx context.Context, bucket, key string) (*Version, error) {
+	return c.LookupParts(ctx, bucket, key, PartSelection{})
+}
+
+// LookupParts is Lookup that returns only the selected parts.
+func (c *Client) LookupParts(ctx context.Context, bucket, key string, parts PartSelection) (*Version, error) {
 	if err := cmp.Or(ValidateBucketName(bucket), ValidateKey(key)); err != nil {
 		return nil, err
 	}
-	lookup := &leaderlessLookup{client: c, request: StampedLookupRequest{Bucket: bucket, Key: key}}
+	lookup := &leaderlessLookup{client: c, request: StampedLookupRequest{Bucket: bucket, Key: key, Parts: parts}}
 	switch answer := lookup.run(ctx); {
 	case answer == nil:
-		return queryVoter(ctx, c, LookupEndpoint, &LookupRequest{Bucket: bucket, Key: key})
+		return queryVoter(ctx, c, LookupEndpoint, &LookupRequest{Bucket: bucket, Key: key, Parts: parts})
 	case answer.Code != errcode.OK:
 		return nil, NewLookupError(answer.Code, bucket, key)
 	default:

@@ -59,6 +59,8 @@ type Version struct {
 	VersionSummary
 	Head  SegmentRecord   `cbor:"5,keyasint"`
 	Parts []SegmentRecord `cbor:"6,keyasint"` // in ascending order of part number
+	// Pages takes the place of Parts if the lookup's PartSelection permits it.
+	Pages []PartPage `cbor:"7,keyasint,omitempty"`
 }
 
 // Condition restricts a mutation to certain current versions. The zero value always holds.

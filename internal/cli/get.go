@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -79,7 +80,11 @@ func (g *getCommand) getObject(command *cobra.Command, source remotePath, destin
 	if err := source.requireKey(); err != nil {
 		return err
 	}
-	object, err := g.client.OpenObject(command.Context(), source.bucket, source.key)
+	options := coset.PinOptions{Offset: g.byteRange.offset, Length: math.MaxInt64}
+	if g.byteRange.isSet && g.byteRange.length >= 0 {
+		options.Length = g.byteRange.length
+	}
+	object, err := g.client.PinVersion(command.Context(), source.bucket, source.key, options)
 	if err != nil {
 		return err
 	}
@@ -119,7 +124,7 @@ func (r *byteRange) getLength(objectSize int64) (int64, error) {
 }
 
 // newDownload returns a function that writes length bytes of object from offset.
-func newDownload(ctx context.Context, object *coset.Object, offset, length int64, progress *progress) func(io.Writer) error {
+func newDownload(ctx context.Context, object *coset.PinnedVersion, offset, length int64, progress *progress) func(io.Writer) error {
 	return func(output io.Writer) error {
 		reader, err := object.NewRangeReader(ctx, offset, length)
 		if err != nil {
@@ -198,7 +203,7 @@ func (g *getCommand) getTreeEntry(ctx context.Context, root *os.Root, object cos
 	if isDirectory {
 		return root.MkdirAll(name, 0o777)
 	}
-	current, err := g.client.OpenObject(ctx, source.bucket, source.key)
+	current, err := g.client.PinVersion(ctx, source.bucket, source.key, coset.PinOptions{Length: math.MaxInt64})
 	if err != nil {
 		return err
 	}

@@ -51,9 +51,13 @@ func (g *Gateway) admitRequest(r *request) error {
 // reserveMemory replaces the reservation by one for a request that buffers bufferedSize bytes.
 // A request whose response has started is never refused.
 func (r *request) reserveMemory(bufferedSize int64) error {
-	r.reservation.release()
 	budget := r.reservation.budget
 	size := min(baseRequestSize+bufferedSize, budget.size)
+	if size == r.reservation.size && r.status == 0 {
+		// A download whose prefetch is running keeps its position in the queue.
+		return nil
+	}
+	r.reservation.release()
 	if !budget.bytes.TryAcquire(size) {
 		budget.waiterCount.Add(1)
 		defer budget.waiterCount.Add(-1)

@@ -28,7 +28,7 @@ func (g *Gateway) getObjectAttributes(r *request) error {
 		return err
 	}
 	defer object.Close()
-	metadata, err := g.readObjectMetadata(r.Context(), object)
+	metadata, err := object.ReadMetadata(r.Context())
 	if err != nil {
 		return err
 	}

@@ -23,8 +23,7 @@ const (
 
 // caches holds data in memory. What reads use is immutable and under random IDs, so it cannot become stale.
 type caches struct {
-	// metadata and firstBlocks serve the repeated reads of a region query: header, index and end marker.
-	metadata    cache[versionKey, coset.Metadata]
+	// firstBlocks serves the repeated reads of a region query: header, index and end marker.
 	firstBlocks cache[blockKey, []byte]
 	// uploads and parts let CompleteMultipartUpload verify checksums without reading each part's metadata.
 	uploads      cache[coset.Upload, uploadChecksum]
@@ -57,7 +56,6 @@ func newCaches(options Options) *caches {
 	}
 	if !options.DisableCache {
 		entryCount := int(options.MemoryLimit / 16 / firstBlockSize)
-		c.metadata = newCache[versionKey, coset.Metadata](entryCount, readCacheLifetime)
 		c.firstBlocks = newCache[blockKey, []byte](entryCount, readCacheLifetime)
 	}
 	return c

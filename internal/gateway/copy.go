@@ -66,7 +66,7 @@ func (g *Gateway) copyObject(r *request) error {
 		return err
 	}
 	defer reader.Close()
-	sourceMetadata, err := g.readObjectMetadata(r.Context(), source)
+	sourceMetadata, err := source.ReadMetadata(r.Context())
 	if err != nil {
 		return err
 	}

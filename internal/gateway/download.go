@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"io"
+	"net"
 	"time"
 
 	"github.com/tinmoor/coset"
@@ -46,7 +47,8 @@ const (
 type download struct {
 	gateway    *Gateway
 	request    *request
-	object     *coset.Object
+	object     *coset.PinnedVersion
+	info       coset.ObjectInfo
 	remaining  byteRange     // not yet read from the cluster or the cache
 	reader     *coset.Reader // at remaining.offset; nil while suspended
 	openedAt   time.Time     // of reader
@@ -55,10 +57,10 @@ type download struct {
 }
 
 func (d *download) getFirstBlockKey() blockKey {
-	return blockKey{getVersionKey(d.object.GetInfo()), d.remaining.offset, min(d.remaining.length, firstBlockSize)}
+	return blockKey{getVersionKey(d.info), d.remaining.offset, min(d.remaining.length, firstBlockSize)}
 }
 
-// start begins to fetch the range, unless its first block is cached. It does not wait for data.
+// start begins to fetch what is not cached of the range. It does not wait for data.
 func (d *download) start() error {
 	if d.remaining.length == 0 {
 		return nil
@@ -69,16 +71,21 @@ func (d *download) start() error {
 			return s3error.SlowDown.Errorf("The gateway already serves %d long downloads. Send fewer at once, or raise its memory limit.", limit)
 		}
 	}
-	if block, ok := d.gateway.caches.firstBlocks.get(d.getFirstBlockKey()); ok {
-		d.firstBlock = block
-		d.consumeBytes(len(block))
+	if d.takeCachedBlock(); d.remaining.length == 0 {
 		return nil
 	}
 	return d.openReader()
 }
 
+func (d *download) takeCachedBlock() {
+	if block, ok := d.gateway.caches.firstBlocks.get(d.getFirstBlockKey()); ok {
+		d.firstBlock = block
+		d.consumeBytes(len(block))
+	}
+}
+
 func (d *download) readFirstBlock() error {
-	if d.reader == nil {
+	if d.reader == nil || d.firstBlock != nil {
 		return nil
 	}
 	key := d.getFirstBlockKey()
@@ -102,12 +109,18 @@ func (d *download) writeBlocks() error {
 	}
 	storage := buffer.GetPlaintext(blockSize)
 	defer storage.Release()
-	rawtcp.LimitUnsentBytes(d.request.getConnection(), maxUnsentSize)
+	d.limitUnsentBytes(maxUnsentSize)
 	if err := d.copyBytes(slowStartSize, storage.Bytes[:smallBlockSize]); err != nil {
 		return err
 	}
-	rawtcp.LimitUnsentBytes(d.request.getConnection(), 0)
+	d.limitUnsentBytes(0)
 	return d.copyBytes(d.remaining.length, storage.Bytes)
+}
+
+func (d *download) limitUnsentBytes(limit int) {
+	if connection, isTCP := d.request.getConnection().(*net.TCPConn); isTCP {
+		rawtcp.LimitUnsentBytes(connection, limit)
+	}
 }
 
 // copyBytes sends the next byteCount bytes, or fewer if the range ends, through storage.
@@ -165,17 +178,25 @@ func (d *download) writeBlock(block []byte) error {
 }
 
 func (d *download) openReader() (err error) {
-	if err := d.request.reserveMemory(min(d.remaining.length, maxBufferedSize)); err != nil {
+	if err := d.reserveMemory(); err != nil {
 		return err
 	}
 	d.openedAt = time.Now()
-	// htslib abandons ranges that reach the end of the object. A negative length keeps their read-ahead small.
-	length := d.remaining.length
-	if length > largeBlockSize && d.remaining.offset+length == d.object.GetInfo().Size {
-		length = -1
-	}
-	d.reader, err = d.object.NewRangeReader(d.request.Context(), d.remaining.offset, length)
+	d.reader, err = d.object.NewRangeReader(d.request.Context(), d.remaining.offset, d.getReadLength())
 	return err
+}
+
+func (d *download) reserveMemory() error {
+	return d.request.reserveMemory(min(d.remaining.length, maxBufferedSize))
+}
+
+// getReadLength returns the length for the reader of the remaining range. htslib abandons ranges that reach the end of
+// the object, and a negative length keeps their read-ahead small.
+func (d *download) getReadLength() int64 {
+	if d.remaining.length > largeBlockSize && d.remaining.offset+d.remaining.length == d.info.Size {
+		return -1
+	}
+	return d.remaining.length
 }
 
 func (d *download) close() {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"strconv"
@@ -18,9 +17,9 @@ type selection struct {
 	part      *coset.PartInfo // set if the request names a part of a multipart object
 }
 
-// getObject serves GetObject and HeadObject. The whole response comes from the version that OpenObject pins.
+// getObject serves GetObject and HeadObject. The whole response comes from the version that pinObject returns.
 func (g *Gateway) getObject(r *request) error {
-	object, err := g.client.OpenObject(r.Context(), r.bucket, r.key)
+	object, parts, err := g.pinObject(r)
 	if errors.Is(err, coset.ErrNotFound) {
 		r.setHeader("x-amz-delete-marker", "false")
 	}
@@ -43,14 +42,14 @@ func (g *Gateway) getObject(r *request) error {
 		return err
 	}
 	defer func() { finishTracking(sent) }()
-	selected, err := r.selectBytes(object)
+	selected, err := r.selectBytes(info, parts)
 	if err != nil {
 		if s3error.GetCode(err) == s3error.InvalidRange {
 			r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
 		}
 		return err
 	}
-	body := &download{gateway: g, request: r, object: object}
+	body := &download{gateway: g, request: r, object: object, info: info}
 	defer body.close()
 	if r.Method == http.MethodGet {
 		body.remaining = selected.byteRange
@@ -60,7 +59,7 @@ func (g *Gateway) getObject(r *request) error {
 	if err := body.start(); err != nil {
 		return err
 	}
-	metadata, err := g.readObjectMetadata(r.Context(), object)
+	metadata, err := object.ReadMetadata(r.Context())
 	if err != nil {
 		return err
 	}
@@ -78,20 +77,45 @@ func (g *Gateway) getObject(r *request) error {
 	return err
 }
 
-func (g *Gateway) readObjectMetadata(ctx context.Context, object *coset.Object) (coset.Metadata, error) {
-	return g.caches.metadata.getOrLoad(getVersionKey(object.GetInfo()), func() (coset.Metadata, error) {
-		return object.ReadMetadata(ctx)
-	})
+// pinObject returns the current version, and its parts if the request names one.
+func (g *Gateway) pinObject(r *request) (*coset.PinnedVersion, []coset.PartInfo, error) {
+	if r.query.Has("partNumber") {
+		object, err := g.client.OpenObject(r.Context(), r.bucket, r.key)
+		if err != nil {
+			return nil, nil, err
+		}
+		return object.PinnedVersion, object.ListParts(), nil
+	}
+	var options coset.PinOptions
+	if r.Method == http.MethodGet {
+		options.Offset, options.Length = estimateRange(r.Header.Get("Range"))
+		options.SelectPrefetch = func(lastSeen coset.ObjectInfo) (offset, length int64) { return g.selectPrefetch(r, lastSeen) }
+	}
+	version, err := g.client.PinVersion(r.Context(), r.bucket, r.key, options)
+	return version, nil, err
 }
 
-func (r *request) selectBytes(object *coset.Object) (selection, error) {
-	info := object.GetInfo()
+// selectPrefetch returns the range that the download of r reads from the cluster if lastSeen is still current.
+func (g *Gateway) selectPrefetch(r *request, lastSeen coset.ObjectInfo) (offset, length int64) {
+	status := evaluateReadConditions(r.Header, "", lastSeen)
+	selected, err := r.selectBytes(lastSeen, nil)
+	if err != nil || status == http.StatusPreconditionFailed || status == http.StatusNotModified {
+		return 0, 0
+	}
+	d := download{gateway: g, request: r, info: lastSeen, remaining: selected.byteRange}
+	if d.takeCachedBlock(); d.remaining.length == 0 || d.reserveMemory() != nil {
+		return 0, 0
+	}
+	return d.remaining.offset, d.getReadLength()
+}
+
+func (r *request) selectBytes(info coset.ObjectInfo, parts []coset.PartInfo) (selection, error) {
 	rangeText := r.Header.Get("Range")
 	if r.query.Has("partNumber") {
 		if rangeText != "" {
 			return selection{}, s3error.InvalidRequest.Errorf("A request cannot have both Range and partNumber.")
 		}
-		return r.selectPart(object)
+		return r.selectPart(info, parts)
 	}
 	// A date in If-Range is not a strong validator, so only the ETag keeps the range.
 	if ifRange := r.Header.Get("If-Range"); rangeText == "" || ifRange != "" && parseETag[coset.VersionID](ifRange) != info.Version {
@@ -102,16 +126,15 @@ func (r *request) selectBytes(object *coset.Object) (selection, error) {
 }
 
 // selectPart selects a part by its position. An object that was not assembled from parts is its own first part.
-func (r *request) selectPart(object *coset.Object) (selection, error) {
+func (r *request) selectPart(info coset.ObjectInfo, parts []coset.PartInfo) (selection, error) {
 	number, err := r.parsePartNumber()
 	if err != nil {
 		return selection{}, err
 	}
-	parts := object.ListParts()
 	if number > max(1, len(parts)) {
 		return selection{}, s3error.InvalidPart.Errorf("The object has no part %d.", number)
 	}
-	selected := selection{byteRange: byteRange{0, object.GetInfo().Size}}
+	selected := selection{byteRange: byteRange{0, info.Size}}
 	if len(parts) > 0 {
 		for _, part := range parts[:number-1] {
 			selected.offset += part.Size

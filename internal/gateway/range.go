@@ -80,6 +80,20 @@ func parseRange(text string, size int64) (byteRange, error) {
 	return byteRange{first, last - first + 1}, nil
 }
 
+// estimateRange returns the value of a Range header in the form of coset.PinOptions, before the size is known.
+func estimateRange(text string) (offset, length int64) {
+	switch first, last, ok := splitRange(text); {
+	case !ok:
+		return 0, -1
+	case first < 0:
+		return -last, last
+	case last < 0 || last == math.MaxInt64:
+		return first, -1
+	default:
+		return first, last - first + 1
+	}
+}
+
 // parseCopyRange resolves x-amz-copy-source-range, which must lie inside the source. An empty text selects all of it.
 func parseCopyRange(text string, size int64) (byteRange, error) {
 	if text == "" {

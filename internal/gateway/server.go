@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -34,14 +35,14 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, getTCPConnection(connection))
+			return context.WithValue(ctx, connectionKey{}, unwrapTLS(connection))
 		},
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			switch {
 			case state == http.StateClosed:
 				connectionCount.Add(-1)
 			case state == http.StateNew && connectionCount.Add(1) > maxConnectionCount:
-				closeWithReset(getTCPConnection(connection))
+				closeWithReset(unwrapTLS(connection))
 			}
 		},
 	}
@@ -67,24 +68,28 @@ func (r *request) resetConnection() {
 	panic(http.ErrAbortHandler)
 }
 
-func (r *request) getConnection() *net.TCPConn {
-	return r.Context().Value(connectionKey{}).(*net.TCPConn)
-}
+func (r *request) getConnection() net.Conn { return r.Context().Value(connectionKey{}).(net.Conn) }
 
 // newConnectionProbe returns a function that reports whether the connection of r is still open.
 func (r *request) newConnectionProbe() func() bool {
-	connection, err := r.getConnection().SyscallConn()
+	socket, isSocket := r.getConnection().(syscall.Conn)
+	if !isSocket {
+		return func() bool { return true }
+	}
+	connection, err := socket.SyscallConn()
 	return func() bool { return err == nil && connection.Control(func(uintptr) {}) == nil }
 }
 
-func closeWithReset(connection *net.TCPConn) {
-	_ = connection.SetLinger(0)
+func closeWithReset(connection net.Conn) {
+	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
+		_ = tcpConnection.SetLinger(0)
+	}
 	_ = connection.Close()
 }
 
-func getTCPConnection(connection net.Conn) *net.TCPConn {
+func unwrapTLS(connection net.Conn) net.Conn {
 	if tlsConnection, ok := connection.(*tls.Conn); ok {
-		connection = tlsConnection.NetConn()
+		return tlsConnection.NetConn()
 	}
-	return connection.(*net.TCPConn)
+	return connection
 }

@@ -124,7 +124,7 @@ func (g *Gateway) readCompletedChecksum(ctx context.Context, info coset.ObjectIn
 		return checksum.Value{}
 	}
 	defer object.Close()
-	metadata, err := g.readObjectMetadata(ctx, object)
+	metadata, err := object.ReadMetadata(ctx)
 	if err != nil || object.GetInfo().Version != info.Version {
 		return checksum.Value{}
 	}

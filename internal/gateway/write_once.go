@@ -82,7 +82,7 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 		return coset.ObjectInfo{}, err
 	}
 	defer object.Close()
-	storedMetadata, err := g.readObjectMetadata(r.Context(), object)
+	storedMetadata, err := object.ReadMetadata(r.Context())
 	if err != nil {
 		return coset.ObjectInfo{}, err
 	}

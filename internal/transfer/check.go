@@ -23,14 +23,26 @@ type SegmentCheck struct {
 	Failed mrlrc.ShareSet
 }
 
+func (v *Version) listSegments() []*openSegment {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	segments := []*openSegment{v.head}
+	for _, run := range v.runs {
+		for index := range run.records {
+			segments = append(segments, v.openPartLocked(run, index))
+		}
+	}
+	return segments
+}
+
 // CheckShares fetches every row from every server that answers, parities included, authenticates it, and reports the
-// wrong shares to their servers.
+// wrong shares to their servers. HasAllParts must hold.
 func (v *Version) CheckShares(ctx context.Context) ([]SegmentCheck, error) {
 	if _, err := v.ReadTrailer(ctx); err != nil {
 		return nil, err
 	}
 	var checks []SegmentCheck
-	for _, s := range v.segments {
+	for _, s := range v.listSegments() {
 		servers, err := s.resolveServers(ctx, false, v.engine.Timeout)
 		if err != nil {
 			return nil, err

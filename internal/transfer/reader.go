@@ -1,22 +1,15 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"io/fs"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
-)
-
-const (
-	// An eager range of at most singleBatchBytes is one batch.
-	singleBatchBytes = 1 << 20
-	// A reader that may be abandoned requests ahead as much as it has consumed, plus readAheadFactor
-	// times what it has consumed beyond slowStartBytes.
-	slowStartBytes  = 2 << 20
-	readAheadFactor = 8
 )
 
 // Reader streams a range of a Version. Each batch of rows is fetched and decoded by its own goroutine;
@@ -30,12 +23,19 @@ type Reader struct {
 	// The file bytes from startOffset to readOffset are consumed, and those up to nextOffset scheduled.
 	startOffset, readOffset, nextOffset, endOffset int64
 	isEager                                        bool
-	batches                                        []*readBatch
+	// isPrefetch is set until Confirm. owner is the context whose end cancels ctx, and stopWatch ends that link.
+	isPrefetch bool
+	owner      context.Context
+	stopWatch  func() bool
+	// isWaitingForPages is set while batches has an empty one that loads pages.
+	isWaitingForPages bool
+	batches           []*readBatch
 	// heldBytes is the reservation of batches, which shrinks as each is decoded.
 	heldBytes atomic.Int64
 	err       error
 }
 
+// readBatch is rows of one segment. It is empty if it only waits for pages of parts.
 type readBatch struct {
 	span rowSpan
 	// The bytes from offset to end of the span's plaintext are in the range and not yet consumed.
@@ -49,49 +49,49 @@ type readBatch struct {
 // NewReader starts reading length bytes at offset, which must lie within the version. isEager says that the
 // caller will consume all of them. The caller must close the Reader.
 func (v *Version) NewReader(ctx context.Context, offset, length int64, isEager bool) *Reader {
-	r := &Reader{version: v, startOffset: offset, readOffset: offset, nextOffset: offset, endOffset: offset + length, isEager: isEager}
+	return v.startReader(ctx, &Reader{startOffset: offset, endOffset: offset + length, isEager: isEager})
+}
+
+// Prefetch is NewReader for a version that no lookup has confirmed yet. It fetches only the start of the range, and
+// returns nil if that needs the catalog. The Reader yields nothing before Confirm.
+func (v *Version) Prefetch(offset, length int64, isEager bool) *Reader {
+	if v.findMissingOffset(offset, offset+1) == offset {
+		return nil
+	}
+	return v.startReader(context.Background(), &Reader{startOffset: offset, endOffset: offset + length, isEager: isEager, isPrefetch: true})
+}
+
+func (v *Version) startReader(ctx context.Context, r *Reader) *Reader {
+	r.version, r.owner, r.readOffset, r.nextOffset = v, ctx, r.startOffset, r.startOffset
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	v.engine.budget.transferCount.Add(1)
 	r.scheduleBatches()
 	return r
 }
 
-// getBatchLimit returns the most file bytes to request next, or 0 if the read-ahead is used up.
-func (r *Reader) getBatchLimit() int64 {
-	length, consumed := r.endOffset-r.startOffset, r.readOffset-r.startOffset
-	if r.isEager && length <= singleBatchBytes {
-		return length
+// Confirm turns the result of Prefetch into that of version.NewReader with the same arguments, given that a lookup has
+// returned version. It returns false if the prefetch is of no use, and the caller must then close it.
+func (r *Reader) Confirm(ctx context.Context, version *Version, offset, length int64, isEager bool) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.version != version || r.startOffset != offset || r.endOffset != offset+length || version.hasFailed.Load() {
+		return false
 	}
-	// The first batch is short, for a quick first byte. Each later one costs a message per server, so they are few.
-	scheduled, limit := r.nextOffset-r.startOffset, max(singleBatchBytes, length/minBatchCount)
-	if r.isEager && scheduled > 0 {
-		return limit
-	}
-	readAhead := consumed + readAheadFactor*max(0, consumed-slowStartBytes)
-	if r.nextOffset-r.readOffset > readAhead/2 {
-		return 0
-	}
-	return max(1, min(limit, readAhead/2))
+	r.isPrefetch, r.isEager, r.owner, r.stopWatch = false, isEager, ctx, context.AfterFunc(ctx, r.cancel)
+	r.scheduleBatches()
+	return true
 }
 
 func (r *Reader) scheduleBatches() {
-	for limit := r.getBatchLimit(); limit > 0 && r.nextOffset < r.endOffset; limit = r.getBatchLimit() {
+	for r.nextOffset < r.endOffset && (!r.isPrefetch || r.nextOffset-r.startOffset < maxPrefetchBytes) {
 		s, offset := r.version.locateOffset(r.nextOffset)
-		length := min(r.endOffset-r.nextOffset, s.record.DataLength-offset)
-		rowSize := s.layout.GetRowPayloadSize()
-		firstRow, rowCount := s.layout.GetRows(offset, length)
-		_, maxRowCount := s.layout.GetRows(offset, limit)
-		maxRowCount = min(max(maxRowCount, minBatchRows), maxBatchRows)
-		shareBytesPerRow := int64(s.code.GetDimension() * segment.BlockSize)
-		rowCount = int64(r.version.engine.budget.reserveRows(int(min(rowCount, maxRowCount)), rowSize+shareBytesPerRow, r.heldBytes.Load(), len(r.batches) == 0))
-		if rowCount == 0 {
+		if s == nil {
+			r.startPageLoad()
 			return
 		}
-		batch := &readBatch{
-			span:   rowSpan{firstRow: firstRow, rowCount: rowCount},
-			offset: int(offset - firstRow*rowSize), end: int(min(offset+length-firstRow*rowSize, rowCount*rowSize)),
-			shareBytes: rowCount * shareBytesPerRow, plaintextBytes: rowCount * rowSize,
-			done: make(chan struct{}),
+		batch := r.reserveBatch(s, offset)
+		if batch == nil {
+			return
 		}
 		r.batches = append(r.batches, batch)
 		r.heldBytes.Add(batch.shareBytes + batch.plaintextBytes)
@@ -104,11 +104,54 @@ func (r *Reader) scheduleBatches() {
 	}
 }
 
+// reserveBatch returns the next batch, which starts at offset of s, or nil if the read-ahead or the budget is used up.
+func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
+	engine, rowSize := r.version.engine, s.layout.GetRowPayloadSize()
+	limit := readAhead{
+		length: r.endOffset - r.startOffset, consumedBytes: r.readOffset - r.startOffset,
+		scheduledBytes: r.nextOffset - r.startOffset, isEager: r.isEager,
+	}.getBatchBytes(engine.window.GetEstimate(), rowSize)
+	if limit == 0 {
+		return nil
+	}
+	length := min(r.endOffset-r.nextOffset, s.record.DataLength-offset)
+	firstRow, rowCount := s.layout.GetRows(offset, length)
+	if maxRowCount := max(minBatchRows, (limit+rowSize-1)/rowSize); limit < length {
+		rowCount = min(rowCount, alignRowCount(firstRow, maxRowCount))
+	}
+	shareBytesPerRow := int64(s.code.GetDimension() * segment.BlockSize)
+	rowCount = int64(engine.budget.reserveRows(int(min(rowCount, maxBatchRows)), rowSize+shareBytesPerRow, r.heldBytes.Load(), len(r.batches) == 0))
+	if rowCount == 0 {
+		return nil
+	}
+	return &readBatch{
+		span:   rowSpan{firstRow: firstRow, rowCount: rowCount},
+		offset: int(offset - firstRow*rowSize), end: int(min(offset+length-firstRow*rowSize, rowCount*rowSize)),
+		shareBytes: rowCount * shareBytesPerRow, plaintextBytes: rowCount * rowSize,
+		done: make(chan struct{}),
+	}
+}
+
+// startPageLoad appends an empty batch that is done once the page of nextOffset is loaded.
+func (r *Reader) startPageLoad() {
+	if r.isWaitingForPages || r.isPrefetch {
+		return
+	}
+	version, offset, batch := r.version, r.nextOffset, &readBatch{done: make(chan struct{})}
+	r.batches, r.isWaitingForPages = append(r.batches, batch), true
+	go func() {
+		defer close(batch.done)
+		batch.err = version.loadPages(r.ctx, offset, r.endOffset)
+		version.recordFailure(batch.err)
+	}()
+}
+
 // runBatch fills batch. It also completes load, unless that is nil.
 func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 	defer close(batch.done)
 	v := r.version
 	defer r.releaseBytes(batch.shareBytes)
+	defer func() { v.recordFailure(batch.err) }()
 	if load != nil && s == v.head {
 		batch.err = v.readWithTrailer(r.ctx, load, &batch.span)
 		return
@@ -127,6 +170,9 @@ func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 
 // peekBytes waits for the next authenticated bytes. The caller holds the mutex.
 func (r *Reader) peekBytes() ([]byte, error) {
+	if r.isPrefetch {
+		return nil, errcode.New(errcode.Internal, "read of a prefetched version that no lookup has confirmed")
+	}
 	if r.err != nil {
 		return nil, r.err
 	}
@@ -141,14 +187,24 @@ func (r *Reader) peekBytes() ([]byte, error) {
 	}
 	batch := r.batches[0]
 	<-batch.done
-	if r.err = batch.err; r.err == nil {
-		r.err = r.ctx.Err()
-	}
+	r.err = r.explainError(batch.err)
 	if r.err != nil {
 		r.cancel()
 		return nil, r.err
 	}
+	if batch.end == 0 {
+		r.consumeBytes(0)
+		return r.peekBytes()
+	}
 	return batch.span.plaintext.Bytes[batch.offset:batch.end], nil
+}
+
+// explainError returns the error that ends the Reader after a batch with the result err, or nil if it goes on.
+func (r *Reader) explainError(err error) error {
+	if err != nil && !isContextError(err) {
+		return err
+	}
+	return cmp.Or(r.owner.Err(), r.ctx.Err(), err)
 }
 
 func (r *Reader) consumeBytes(byteCount int) {
@@ -162,7 +218,7 @@ func (r *Reader) consumeBytes(byteCount int) {
 
 func (r *Reader) releaseFirstBatch() {
 	batch := r.batches[0]
-	r.batches = r.batches[1:]
+	r.batches, r.isWaitingForPages = r.batches[1:], r.isWaitingForPages && batch.end != 0
 	batch.span.plaintext.Release()
 	r.releaseBytes(batch.plaintextBytes)
 }
@@ -217,11 +273,14 @@ func (r *Reader) Close() error {
 	if r.version == nil {
 		return nil
 	}
+	if r.stopWatch != nil {
+		r.stopWatch()
+	}
 	for len(r.batches) > 0 {
 		<-r.batches[0].done
 		r.releaseFirstBatch()
 	}
 	r.version.engine.budget.transferCount.Add(-1)
-	r.version, r.err = nil, fs.ErrClosed
+	r.version, r.err, r.isPrefetch = nil, fs.ErrClosed, false
 	return nil
 }

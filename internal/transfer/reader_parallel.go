@@ -18,14 +18,12 @@ func (r *Reader) WriteToAt(destination io.WriterAt) error {
 	// writes holds the writes of the first batches, and offset is where those of the next one start.
 	var writes []*errgroup.Group
 	var offset int64
-	for r.err == nil && len(r.batches) > 0 {
+	for r.err == nil && !r.isPrefetch && len(r.batches) > 0 {
 		for _, batch := range r.batches[len(writes):] {
 			writes = append(writes, startWrites(batch, destination, offset))
 			offset += int64(batch.end - batch.offset)
 		}
-		if r.err = writes[0].Wait(); r.err == nil {
-			r.err = r.ctx.Err()
-		}
+		r.err = r.explainError(writes[0].Wait())
 		if writes = writes[1:]; r.err == nil {
 			r.consumeBytes(r.batches[0].end - r.batches[0].offset)
 		}
@@ -48,7 +46,7 @@ func startWrites(batch *readBatch, destination io.WriterAt, offset int64) *errgr
 		if <-batch.done; batch.err != nil {
 			return batch.err
 		}
-		for data := range slices.Chunk(batch.span.plaintext.Bytes[batch.offset:batch.end], parallelWriteSize) {
+		for data := range slices.Chunk(batch.span.plaintext.GetBytes()[batch.offset:batch.end], parallelWriteSize) {
 			dataOffset := offset
 			group.Go(func() error {
 				_, err := destination.WriteAt(data, dataOffset)

@@ -29,6 +29,8 @@ type Trailer struct {
 	PartsHash []byte `cbor:"3,keyasint,omitempty"`
 	// IsTruncated marks a segment that its writer ended early. It is never part of a version.
 	IsTruncated bool `cbor:"4,keyasint,omitempty"`
+	// PartTreeHash is the catalog.PartTree.Hash of a version with more than one page of parts.
+	PartTreeHash []byte `cbor:"5,keyasint,omitempty"`
 }
 
 func getTrailerLength(recordLength int) int {

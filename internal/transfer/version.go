@@ -3,32 +3,42 @@ package transfer
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
 )
 
+// These estimate the memory of a part's record, and of a segment with its decoder.
+const (
+	partRecordBytes  = 200
+	openSegmentBytes = 3000
+)
+
 // Version reads one version. It is safe for concurrent use.
 //
-// The catalog's record is not trusted. The GCM tags bind each segment to its bucket, key, role, upload
+// The catalog's record is not trusted. Tags and signatures bind each segment to its bucket, key, role, upload
 // and part number, and the head's trailer fixes the size and the list of parts. No byte and no end of
 // file reaches a caller before that trailer is verified.
 type Version struct {
 	engine *Engine
-	head   *openSegment
-	// segments holds the file bytes in order: the head, or the parts. endOffsets has the end of each.
-	segments   []*openSegment
-	endOffsets []int64
-	partsHash  []byte // nil without parts
+	// head holds the file bytes if partCount is 0.
+	head      *openSegment
+	size      int64
+	partCount int
+	// The trailer must seal partsHash if the version was opened with all parts, or partTreeHash if with pages.
+	partsHash, partTreeHash []byte
+	// hasFailed is set after a failed read. The catalog's record may be the cause, so no later lookup reuses it.
+	hasFailed atomic.Bool
 
 	mutex       sync.Mutex
 	trailerLoad *trailerLoad // nil unless in progress or successful
+	// runs holds the known parts, in order.
+	runs                          []*partRun
+	knownPartCount, openPartCount int
 }
 
 type trailerLoad struct {
@@ -37,67 +47,83 @@ type trailerLoad struct {
 	err     error
 }
 
-// HashParts returns the hash of the IDs, numbers and lengths of parts, in order.
-func HashParts(parts ...catalog.SegmentRecord) []byte {
-	encoded := []byte("coset part list v1")
-	for _, part := range parts {
-		id := part.Descriptor.ComputeID()
-		encoded = append(encoded, id[:]...)
-		for _, value := range []int64{int64(part.PartNumber), part.DataLength, part.TrailerLength} {
-			encoded = binary.LittleEndian.AppendUint64(encoded, uint64(value))
-		}
-	}
-	hash := sha256.Sum256(encoded)
-	return hash[:]
-}
-
 // OpenSegment returns a Version that consists of one segment. It does no I/O.
 func (e *Engine) OpenSegment(bucket string, binding segment.Binding, record catalog.SegmentRecord) (*Version, error) {
 	code, err := e.checkRecord(&record, bucket)
 	if err != nil {
 		return nil, err
 	}
-	head := e.newOpenSegment(record, code, binding)
-	return &Version{engine: e, head: head, segments: []*openSegment{head}, endOffsets: []int64{record.DataLength}}, nil
+	return &Version{engine: e, head: e.newOpenSegment(record, code, binding), size: record.DataLength}, nil
 }
 
 // OpenVersion checks the catalog's answer to a lookup of bucket and key. It does no I/O.
 func (e *Engine) OpenVersion(bucket, key string, record *catalog.Version) (*Version, error) {
-	binding := segment.Binding{Key: key, Upload: record.Head.Upload, Role: segment.RoleObject}
-	v, err := e.OpenSegment(bucket, binding, record.Head)
+	v, err := e.OpenSegment(bucket, segment.Binding{Key: key, Upload: record.Head.Upload, Role: segment.RoleObject}, record.Head)
 	if err != nil {
 		return nil, err
 	}
-	if len(record.Parts) > catalog.MaxPartCount || len(record.Parts) != record.PartCount {
+	isPaged := len(record.Pages) > 0 && len(record.Parts) == 0
+	if record.PartCount > catalog.MaxPartCount || !isPaged && len(record.Parts) != record.PartCount || isPaged && record.PartCount < 1 {
 		return nil, errcode.New(errcode.Corrupt, "the catalog returned %d parts for a version of %d", len(record.Parts), record.PartCount)
 	}
-	binding.Role = segment.RolePart
-	for _, part := range record.Parts {
-		code, err := e.checkRecord(&part, bucket)
-		if err != nil {
-			return nil, err
-		}
-		binding.PartNumber = part.PartNumber
-		v.segments = append(v.segments, e.newOpenSegment(part, code, binding))
-		v.endOffsets = append(v.endOffsets, v.GetSize()+part.DataLength)
+	if v.partCount = record.PartCount; isPaged {
+		v.size = record.Size
+		err = v.addPages(record.Pages)
+	} else if v.partCount > 0 {
+		err = v.setAllParts(record.Parts)
 	}
-	if len(record.Parts) > 0 {
-		v.partsHash = HashParts(record.Parts...)
+	if err != nil {
+		return nil, err
 	}
-	if record.Size != v.GetSize() || record.ID != catalog.GetTag(v.head.id) {
+	if record.Size != v.size || v.size < 0 || v.partCount > 0 && record.Head.DataLength != 0 || record.ID != v.GetID() {
 		return nil, errcode.New(errcode.Corrupt, "the catalog's size or ID of the version differs from its segments")
 	}
 	return v, nil
 }
 
-// GetSize returns the number of file bytes.
-func (v *Version) GetSize() int64 { return v.endOffsets[len(v.endOffsets)-1] }
+func (v *Version) setAllParts(parts []catalog.SegmentRecord) error {
+	run, err := v.newPartRun(0, 0, parts)
+	if err == nil {
+		v.runs, v.knownPartCount, v.size, v.partsHash = []*partRun{run}, len(parts), run.getEnd(), HashParts(parts...)
+	}
+	return err
+}
 
-// locateOffset returns the segment that holds the file byte at offset, and the offset within it.
-func (v *Version) locateOffset(offset int64) (*openSegment, int64) {
-	index := sort.Search(len(v.endOffsets), func(i int) bool { return v.endOffsets[i] > offset })
-	s := v.segments[index]
-	return s, offset - (v.endOffsets[index] - s.record.DataLength)
+// mergeRecord reports whether record, the answer to a later lookup, names v and asks for no part that v cannot take.
+// It then takes the record's placements and pages.
+func (v *Version) mergeRecord(record *catalog.Version) bool {
+	if record.ID != v.GetID() || record.Size != v.size || record.PartCount != v.partCount ||
+		len(record.Parts) > 0 && !v.HasAllParts() {
+		return false
+	}
+	v.head.setPlacement(record.Head.Placement)
+	v.mutex.Lock()
+	v.updatePlacementsLocked(0, record.Parts)
+	v.mutex.Unlock()
+	return v.addPages(record.Pages) == nil
+}
+
+// GetID returns the ID of the version.
+func (v *Version) GetID() catalog.Tag { return catalog.GetTag(v.head.id) }
+
+// GetSize returns the number of file bytes.
+func (v *Version) GetSize() int64 { return v.size }
+
+func (v *Version) estimateMemory() int64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.head.record.TrailerLength + int64(v.knownPartCount*partRecordBytes+(1+v.openPartCount)*openSegmentBytes)
+}
+
+// recordFailure takes the result of a read. The end of a caller's context is no failure.
+func (v *Version) recordFailure(err error) {
+	if err != nil && !isContextError(err) {
+		v.hasFailed.Store(true)
+	}
+}
+
+func isContextError(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
 }
 
 // claimTrailer returns the load of the trailer. If isOwner is set, the caller must call readWithTrailer.
@@ -123,7 +149,7 @@ func (v *Version) ReadTrailer(ctx context.Context) (Trailer, error) {
 			return Trailer{}, ctx.Err()
 		}
 		// The end of another caller's context is not this caller's failure.
-		if isOwner || !errors.Is(load.err, context.Canceled) && !errors.Is(load.err, context.DeadlineExceeded) {
+		if isOwner || !isContextError(load.err) {
 			return load.trailer, load.err
 		}
 	}
@@ -153,6 +179,7 @@ func (v *Version) readWithTrailer(ctx context.Context, load *trailerLoad, data *
 		span.plaintext.Release()
 	}
 	if load.err != nil {
+		v.recordFailure(load.err)
 		v.mutex.Lock()
 		v.trailerLoad = nil
 		v.mutex.Unlock()
@@ -168,7 +195,7 @@ func (v *Version) verifyTrailer(encoded []byte) (Trailer, error) {
 		return Trailer{}, err
 	case trailer.IsTruncated && !v.head.isUnregistered:
 		return Trailer{}, errcode.New(errcode.Corrupt, "the catalog returned a segment that its writer abandoned")
-	case !bytes.Equal(trailer.PartsHash, v.partsHash):
+	case v.HasAllParts() && !bytes.Equal(trailer.PartsHash, v.partsHash), !v.HasAllParts() && !bytes.Equal(trailer.PartTreeHash, v.partTreeHash):
 		return Trailer{}, errcode.New(errcode.Corrupt, "the catalog's list of parts differs from the one that the writer sealed")
 	}
 	return trailer, nil

@@ -16,6 +16,7 @@ func (s *Service) registerHandlers() {
 	registerHandler(s, catalog.MutateEndpoint, s.handleMutation)
 	registerHandler(s, catalog.LookupEndpoint, s.handleLookup)
 	s.registerStampedLookup()
+	s.registerPartPages()
 	registerHandler(s, catalog.ReportGroupEndpoint, s.handleGroupReport)
 	registerHandler(s, catalog.StatusEndpoint, s.handleStatus)
 	registerHandler(s, catalog.StartBackupEndpoint, s.handleStartBackup)

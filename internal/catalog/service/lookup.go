@@ -20,12 +20,19 @@ func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request
 		return nil, err
 	}
 	version, err := readLinearizable(ctx, s, func(view *state.View) (*catalog.Version, error) {
-		return view.GetVersion(request.Bucket, request.Key)
+		return view.GetVersionParts(request.Bucket, request.Key, request.Parts)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return version, s.recordRead(peer, request.Key, version)
+}
+
+func (s *Service) registerPartPages() {
+	registerQuery(s, catalog.PartPagesEndpoint, requireClient,
+		func(view *state.View, peer *identity.Peer, request *catalog.PartPagesRequest) (*[]catalog.PartPage, error) {
+			return new(view.GetPartPages(request, peer.CanRead)), nil
+		})
 }
 
 // After a lookup on a read loop has taken slowLookupTime, probably for the disk, the next
@@ -89,7 +96,7 @@ func answerStampedLookup(view *state.View, request *catalog.StampedLookupRequest
 		id, err := view.GetVersionID(request.Bucket, request.Key)
 		return &catalog.StampedLookupResponse{Code: errcode.GetCode(err), VersionID: id}
 	}
-	version, err := view.GetVersion(request.Bucket, request.Key)
+	version, err := view.GetVersionParts(request.Bucket, request.Key, request.Parts)
 	if err != nil {
 		return &catalog.StampedLookupResponse{Code: errcode.GetCode(err)}
 	}

@@ -94,6 +94,9 @@ func (t *transaction) endRetention(due *task, budget int) int {
 			return budget
 		}
 		t.unregisterSegment(due.Segment, record)
+		if due.PartList != 0 {
+			t.deletePages(due.Segment)
+		}
 	}
 	if due.PartList == 0 {
 		return budget

@@ -18,6 +18,7 @@ const (
 	tableIndex           = 'i' // placement, sequence -> indexRecord
 	tableUsage           = 'l' // lab -> catalog.Usage
 	tableObject          = 'o' // bucket, 0, key -> objectRecord
+	tablePage            = 'g' // head segment ID, end offset, page index -> pageRecord
 	tablePart            = 'p' // part list, part number -> partRecord
 	tableQueue           = 'q' // due time, sequence -> task
 	tableResult          = 'r' // upload epoch, caller, 0, nonce -> catalog.MutationResult

@@ -199,6 +199,6 @@ func (m *model) checkEverythingIsFreed() {
 	require.Equal(m, catalog.Totals{}, m.GetStatus().Totals)
 	require.Len(m, m.getMap().Placements, len(m.listWritablePlacements()))
 	for key := range m.dumpRecords() {
-		require.NotContains(m, []byte{tableBucket, tableCompletedUpload, tableIndex, tableObject, tablePart, tableQueue, tableResult, tableSegment, tableUpload}, key[0])
+		require.NotContains(m, []byte{tableBucket, tableCompletedUpload, tableIndex, tableObject, tablePage, tablePart, tableQueue, tableResult, tableSegment, tableUpload}, key[0])
 	}
 }

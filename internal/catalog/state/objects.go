@@ -18,16 +18,17 @@ func (v *View) GetVersionID(bucket, key string) (catalog.Tag, error) {
 
 // GetVersion returns the current version of a key.
 func (v *View) GetVersion(bucket, key string) (*catalog.Version, error) {
+	return v.GetVersionParts(bucket, key, catalog.PartSelection{})
+}
+
+// GetVersionParts is GetVersion with only the selected parts.
+func (v *View) GetVersionParts(bucket, key string, selection catalog.PartSelection) (*catalog.Version, error) {
 	object, err := v.getObject(bucket, key)
 	if err != nil {
 		return nil, err
 	}
 	version := &catalog.Version{VersionSummary: object.getSummary(), Head: v.requireSegment(object.Head).Record}
-	if object.PartList != 0 {
-		for _, part := range scanAfter[partRecord](v, tablePart, object.PartList, 0) {
-			version.Parts = append(version.Parts, v.requireSegment(part.ID).Record)
-		}
-	}
+	v.selectVersionParts(version, object, selection)
 	return version, nil
 }
 

@@ -124,7 +124,7 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 	}
 	object := newObjectRecord(head)
 	object.PartList = upload.PartList
-	unselected, err := t.selectParts(object, request.Parts)
+	selected, unselected, err := t.selectParts(object, request.Parts)
 	if err != nil {
 		return err
 	}
@@ -142,6 +142,9 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 		t.deleteRecord(key)
 		t.retireSegments(part.ID, 0)
 	}
+	if catalog.HasPages(head.Descriptor, len(selected)) {
+		t.storePages(object, selected)
+	}
 	t.removeUpload(bucket, upload, 0)
 	t.replaceObject(bucket, request.Upload.Key, previous, object)
 	upload.Upload.Completion = &catalog.Completion{Version: object.getSummary(), PartsHash: partsHash}
@@ -150,8 +153,10 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 	return nil
 }
 
-// selectParts adds the selected parts of object's part list to it, and returns the numbers of the others.
-func (v *View) selectParts(object *objectRecord, selection []catalog.PartReference) (unselected []uint64, err error) {
+// selectParts adds the selected parts of object's part list to it. It returns them, and the numbers of the others.
+func (v *View) selectParts(
+	object *objectRecord, selection []catalog.PartReference,
+) (selected []catalog.PartSummary, unselected []uint64, err error) {
 	for key, part := range scanAfter[partRecord](v, tablePart, object.PartList, 0) {
 		number := getLastNumber(key)
 		if len(selection) == 0 || selection[0].Number != int(number) || selection[0].Tag != catalog.GetTag(part.ID) {
@@ -159,14 +164,15 @@ func (v *View) selectParts(object *objectRecord, selection []catalog.PartReferen
 			continue
 		}
 		selection = selection[1:]
+		selected = append(selected, catalog.PartSummary{ID: part.ID, Number: int(number), DataLength: part.Charge.Bytes})
 		object.PartCount++
 		object.Size += part.Charge.Bytes
 		object.Charges = addCharge(object.Charges, part.Charge.Lab, part.Charge.Bytes)
 	}
 	if len(selection) > 0 {
-		return nil, errcode.New(errcode.InvalidPart, "the upload has no part %d with the ETag %x", selection[0].Number, selection[0].Tag)
+		return nil, nil, errcode.New(errcode.InvalidPart, "the upload has no part %d with the ETag %x", selection[0].Number, selection[0].Tag)
 	}
-	return unselected, nil
+	return selected, unselected, nil
 }
 
 func (t *transaction) abortUpload(reference *catalog.UploadReference) error {

@@ -1,0 +1,72 @@
+package transfer
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/client/window"
+	"github.com/tinmoor/coset/internal/segment"
+)
+
+const (
+	// An eager range of at most singleBatchBytes is one batch. A longer one has at most maxEagerBatchCount after its first.
+	singleBatchBytes   = 1 << 20
+	maxEagerBatchCount = 4
+	// maxPrefetchBytes is the most that a Reader requests before a lookup has confirmed its version.
+	maxPrefetchBytes = 8 << 20
+
+	// Beyond slowStartBytes, each consumed byte adds lateGrowthFactor more bytes of read-ahead.
+	slowStartBytes   = 2 << 20
+	lateGrowthFactor = 8
+	// From longRoundTrip on, a round trip costs more than fetching a batch in vain.
+	longRoundTrip = 3 * time.Millisecond
+)
+
+// readAhead decides how much of a range to request. It does no I/O.
+type readAhead struct {
+	length, consumedBytes, scheduledBytes int64
+	// isEager says that the caller will consume the whole range.
+	isEager bool
+}
+
+// getBatchBytes returns the most file bytes to request next, or 0 if the read-ahead is used up.
+func (a readAhead) getBatchBytes(link window.Estimate, rowSize int64) int64 {
+	// Each batch costs a message per server, so they are few.
+	maxBytes := max(singleBatchBytes, a.length/maxEagerBatchCount)
+	if a.isEager && (a.length <= singleBatchBytes || a.scheduledBytes > 0) {
+		return maxBytes
+	}
+	// The first batch of a long range is short, for a quick first byte.
+	if a.isEager {
+		return minBatchRows * rowSize
+	}
+	target := a.getTarget(link, rowSize)
+	room := target - (a.scheduledBytes - a.consumedBytes)
+	if room < target/2 {
+		return 0
+	}
+	// Two batches per target keep one in flight while the caller consumes the other.
+	if a.consumedBytes > slowStartBytes {
+		room = target / 2
+	}
+	return min(room, maxBytes)
+}
+
+// getTarget returns how far a range that may be abandoned is requested ahead of its consumer. What has been requested
+// doubles in each round trip, or triples if round trips are long and the link would be idle during them. It never
+// exceeds two of the link's windows, which keep the link busy.
+func (a readAhead) getTarget(link window.Estimate, rowSize int64) int64 {
+	growthFactor, minBytes := int64(1), minBatchRows*rowSize
+	if (link.RoundTrip == 0 || link.RoundTrip >= longRoundTrip) && link.Limit >= 4*minBytes {
+		growthFactor = 2
+	}
+	target := growthFactor*max(minBytes, a.consumedBytes) + lateGrowthFactor*max(0, a.consumedBytes-slowStartBytes)
+	return min(target, max(minBytes, 2*link.Limit))
+}
+
+// alignRowCount shortens a batch that does not end its range to the end of a run, which then needs one verification.
+func alignRowCount(firstRow, rowCount int64) int64 {
+	if rowCount < 2*segment.MaxRunRows {
+		return rowCount
+	}
+	return rowCount - (firstRow+rowCount)%segment.MaxRunRows
+}

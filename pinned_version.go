@@ -1,0 +1,125 @@
+package coset
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/transfer"
+)
+
+// PinnedVersion is one version of a key. It stays readable until it is closed, even if the key is
+// overwritten or deleted. A superseded version expires after 24 hours, and can expire if the client does
+// not reach the catalog for over half the cluster's retention; reads then return ErrVersionExpired.
+// It is safe for concurrent use.
+type PinnedVersion struct {
+	client  *Client
+	ctx     context.Context
+	info    ObjectInfo
+	record  *catalog.Version
+	version *transfer.Version
+
+	mutex sync.Mutex
+	// renewal is nil once the PinnedVersion is closed.
+	renewal *time.Timer
+	// prefetch is what was fetched beside the lookup, until the first Reader takes it.
+	prefetch *transfer.Reader
+}
+
+func (v *PinnedVersion) getRenewalInterval() time.Duration {
+	return max(v.client.engine.Credentials.GetConfig().Timing.Retention/3, 100*time.Millisecond)
+}
+
+// renewRetention keeps the shares of a superseded version from being deleted.
+func (v *PinnedVersion) renewRetention() {
+	err := runCatalog(v.ctx, v.client, v.client.engine.Catalog.ExtendRetention, v.record)
+	interval := v.getRenewalInterval()
+	if err != nil {
+		// At the usual interval, two failures would outlast the retention.
+		interval /= 10
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.renewal != nil && v.ctx.Err() == nil && !errors.Is(err, ErrNotFound) {
+		v.renewal.Reset(interval)
+	}
+}
+
+// Close unpins the version. Close its Readers too.
+func (v *PinnedVersion) Close() error {
+	closePrefetch(v.takePrefetch())
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.renewal != nil {
+		v.renewal.Stop()
+		v.renewal = nil
+	}
+	return nil
+}
+
+// GetInfo describes the version. Its size is authenticated by the first successful read or ReadMetadata.
+func (v *PinnedVersion) GetInfo() ObjectInfo { return v.info }
+
+// ReadMetadata returns the sealed metadata. It costs one round trip, once, and none after or during a read.
+func (v *PinnedVersion) ReadMetadata(ctx context.Context) (Metadata, error) {
+	trailer, err := v.version.ReadTrailer(ctx)
+	return maps.Clone(trailer.Metadata), err
+}
+
+// NewRangeReader starts to fetch length bytes at offset, and does not block. A negative length, or one
+// that passes the end, reads to the end. The caller must close the Reader.
+//
+// A negative length suits a caller that may stop early: read-ahead then starts small and grows with
+// what is consumed.
+func (v *PinnedVersion) NewRangeReader(ctx context.Context, offset, length int64) (*Reader, error) {
+	if offset < 0 || offset > v.info.Size {
+		return nil, errcode.New(errcode.Invalid, "offset %d is outside the object, whose size is %d bytes", offset, v.info.Size)
+	}
+	length, isEager := resolveLength(v.info.Size-offset, length)
+	reader := v.takePrefetch()
+	if reader == nil || !reader.Confirm(ctx, v.version, offset, length, isEager) {
+		closePrefetch(reader)
+		reader = v.version.NewReader(ctx, offset, length, isEager)
+	}
+	return &Reader{version: v, reader: reader}, nil
+}
+
+// resolveLength interprets the length of NewRangeReader, given the bytes from its offset to the end.
+func resolveLength(remainingBytes, length int64) (byteCount int64, isEager bool) {
+	if length < 0 {
+		return remainingBytes, false
+	}
+	return min(length, remainingBytes), true
+}
+
+func (v *PinnedVersion) takePrefetch() (prefetch *transfer.Reader) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	prefetch, v.prefetch = v.prefetch, nil
+	return prefetch
+}
+
+func closePrefetch(prefetch *transfer.Reader) {
+	if prefetch != nil {
+		_ = prefetch.Close()
+	}
+}
+
+// ReadAt implements io.ReaderAt. Each call fetches only the rows that it covers.
+func (v *PinnedVersion) ReadAt(destination []byte, offset int64) (int, error) {
+	reader, err := v.NewRangeReader(v.ctx, min(offset, v.info.Size), int64(len(destination)))
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	count, err := io.ReadFull(reader, destination)
+	if err == io.ErrUnexpectedEOF { //nolint:errorlint // Only ReadFull's own result means the end of the object.
+		err = io.EOF
+	}
+	return count, err
+}

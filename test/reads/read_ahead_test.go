@@ -1,0 +1,45 @@
+package reads
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+)
+
+const largeFileSize = 24 << 20
+
+func TestOpenEndedRangeNeitherCrawlsNorWastes(t *testing.T) {
+	runWithLab(t, clustertest.Options{}, func(lab *distantLab, writer *coset.Client, cluster *clustertest.Cluster) {
+		data := clienttest.GenerateData("file", largeFileSize)
+		clienttest.PutData(lab, writer, "file", data)
+		// The client's window opens with use.
+		for range 2 {
+			lab.measureRange("file", data, 0, largeFileSize, largeFileSize)
+		}
+		for _, limit := range []struct {
+			readLength, byteCount int64
+			roundTripCount        int
+		}{{100, 470_000, 1}, {400_000, 1_600_000, 2}, {1 << 20, 4_000_000, 3}, {4 << 20, 16_000_000, 4}} {
+			cost := lab.measureRange("file", data, 1_000_000, -1, limit.readLength)
+			lab.Logf("open-ended, %d bytes read: %v, %d bytes on the link", limit.readLength, cost.duration, cost.byteCount)
+			require.LessOrEqual(lab, cost.countRoundTrips(), limit.roundTripCount)
+			require.Less(lab, cost.byteCount, limit.byteCount)
+		}
+		require.Equal(lab, 1, lab.measureRange("file", data, 1_000_000, 4<<20, 4<<20).countRoundTrips())
+
+		// On a slow link the range gets the link's rate, and what it leaves behind is soon sent.
+		const bitsPerSecond, readLength = 20_000_000, 4 << 20
+		slowLab := openLab(lab.T, cluster, bitsPerSecond)
+		slowLab.measureRange("file", data, 0, readLength, readLength)
+		cost := slowLab.measureRange("file", data, 1_000_000, -1, readLength)
+		lab.Logf("open-ended at 20 Mbit/s: %v, %d bytes on the link", cost.duration, cost.byteCount)
+		const shareBytes = readLength * 54 / 42
+		require.Less(lab, cost.duration, time.Second*shareBytes*8/bitsPerSecond*5/4)
+		require.Less(lab, cost.byteCount, int64(shareBytes*5/4))
+	})
+}
