@@ -150,7 +150,7 @@ func (m *monitor) hasFailedDisk(id topology.ServerID, now time.Time) bool {
 
 // checkReport requires that report claims no more than the better of the censuses before and after it.
 func (m *monitor) checkReport(report *health.Report, before, after *census) {
-	if report.CatalogError != "" || report.SurvivableLosses < 0 {
+	if report.CatalogError != "" || report.IsMarginUnknown || report.SurvivableLosses < 0 {
 		return
 	}
 	isFailed := func(id topology.ServerID) bool { return m.hasFailedDisk(id, before.time) }
