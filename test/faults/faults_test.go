@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/recovery"
 	"github.com/tinmoor/coset/internal/netfault"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/test/faults/hook"
 )
 
 // fault is one kind of failure. Its inject function also ends it: afterwards every server runs and is reachable.
@@ -52,6 +53,8 @@ func (c *faultCluster) listFaults() (faults []fault) {
 	add("move", (*campaign).injectMove, hasSpareGroups, afterRepair, groupPlusTwo, leaderGroupPlusTwo)
 	add("move-during-repair", (*campaign).injectMoveDuringRepair, hasSpareGroups, afterRepair, groupPlusTwo)
 	add("cold-start", (*campaign).injectColdStart, isAnyCluster, atOnce, zonePlusTwo)
+	add("then-group+2", (*campaign).injectZoneThenGroupLoss, isAnyCluster, atOnce, zone)
+	add("slow", (*campaign).injectSlowLeader, isAnyCluster, atOnce, leader)
 	add("gateway-crash", (*campaign).injectGatewayCrashes, isAnyCluster, atOnce, oneServer)
 	add("client-crash", (*campaign).injectClientCrashes, isAnyCluster, atOnce, oneServer)
 
@@ -66,6 +69,9 @@ func (c *faultCluster) listFaults() (faults []fault) {
 	add("crash-at-disk-operation", (*campaign).injectCrashAtDiskOperation, hasHooks, atOnce, leaderGroupPlusTwo, allServers)
 	add("fsync-failure", (*campaign).injectSyncFailure, hasHooks, atOnce, leader, zonePlusTwo, allServers)
 	add("full-disk", (*campaign).injectFullDisk, hasHooks, atOnce, leaderGroupPlusTwo, allServers)
+	add("slow-disk", newDiskDegradation(hook.Settings{DiskDelay: 300 * time.Millisecond}), hasHooks, atOnce, leader, leaderGroupPlusTwo)
+	add("blocked-disk", newDiskDegradation(hook.Settings{BlocksDisk: true}), hasHooks, atOnce, leader, leaderGroupPlusTwo)
+	add("failed-disk", newDiskDegradation(hook.Settings{FailsDisk: true}), hasHooks, afterRepair, leaderGroupPlusTwo)
 	add("clock-jump", (*campaign).injectClockJumps, hasJumpingClocks, atOnce, leader, zonePlusTwo, allServers)
 	add("crash-at-repair-step", (*campaign).injectCrashAtRepairStep, hasHooks, afterRepair, groupPlusTwo, groupPlusTwo)
 	add("lie", (*campaign).injectLies, hasHooks, afterRepair, groupPlusTwo)

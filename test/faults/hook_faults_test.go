@@ -52,9 +52,6 @@ func (c *campaign) holdDiskFault(servers []topology.ServerID, settings hook.Sett
 	c.holdFault()
 	if c.random.IntN(2) == 0 {
 		c.setHooks(servers, hook.Settings{CrashesNow: true})
-	} else {
-		c.setHooks(servers, hook.Settings{})
-		time.Sleep(3 * time.Second) // A voter with a failed disk exits, and its supervisor restarts it.
 	}
 	c.startServers(servers)
 }

@@ -10,23 +10,27 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tinmoor/coset/test/faults/hook"
 )
 
 // loadDisk copies the data directory into memory, where all of it counts as synced.
 func (n *node) loadDisk() error {
-	n.disk = vfs.NewCrashableMem()
-	if err := n.disk.MkdirAll(n.dataDirectory, 0o700); err != nil {
+	disk := vfs.NewCrashableMem()
+	n.disk.Store(disk)
+	if err := disk.MkdirAll(n.dataDirectory, 0o700); err != nil {
 		return err
 	}
-	if _, err := vfs.Clone(vfs.Default, n.disk, n.dataDirectory, n.dataDirectory, vfs.CloneSync); err != nil {
+	if _, err := vfs.Clone(vfs.Default, disk, n.dataDirectory, n.dataDirectory, vfs.CloneSync); err != nil {
 		return err
 	}
 	for path := n.dataDirectory; path != "/"; {
 		path = filepath.Dir(path)
-		directory, err := n.disk.OpenDir(path)
+		directory, err := disk.OpenDir(path)
 		if err != nil {
 			return err
 		}
@@ -37,9 +41,13 @@ func (n *node) loadDisk() error {
 	return nil
 }
 
+func (n *node) cloneDisk(unsyncedPercent int) *vfs.MemFS {
+	return n.disk.Load().CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+}
+
 // saveDisk replaces the data directory by what survives a crash.
 func (n *node) saveDisk(unsyncedPercent int) error {
-	survivor := n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+	survivor := n.cloneDisk(unsyncedPercent)
 	if err := os.RemoveAll(n.dataDirectory); err != nil {
 		return err
 	}
@@ -66,10 +74,24 @@ func saveTree(source vfs.FS, path string) error {
 
 func (n *node) injectDiskFault(operation errorfs.Op) error {
 	settings := n.checkPower()
+	for time.Sleep(settings.DiskDelay); settings.BlocksDisk; settings = n.checkPower() {
+		time.Sleep(10 * time.Millisecond)
+	}
 	if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && n.writeCount.Add(1) == settings.CrashOperation {
 		n.crash(fmt.Sprintf("before disk operation %d on %s", settings.CrashOperation, operation.Path))
 	}
-	switch operation.Kind {
+	err := selectDiskError(settings, operation.Kind)
+	if err != nil {
+		n.injectedErrorCount.Add(1)
+	}
+	return err
+}
+
+func selectDiskError(settings *hook.Settings, kind errorfs.OpKind) error {
+	if settings.FailsDisk {
+		return syscall.EIO
+	}
+	switch kind {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
 		if settings.FailsSyncs {
 			return syscall.EIO
@@ -80,4 +102,17 @@ func (n *node) injectDiskFault(operation errorfs.Op) error {
 		}
 	}
 	return nil
+}
+
+// reportingDisk reports the free space that the settings select.
+type reportingDisk struct {
+	vfs.FS
+	node *node
+}
+
+func (d reportingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.node.settings.Load().IsDiskFull {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, UsedBytes: 1 << 40}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39, UsedBytes: 1 << 39}, nil
 }

@@ -22,7 +22,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/pidfile"
@@ -49,10 +48,11 @@ func main() {
 // real disk is read at the start and replaced at the exit.
 type node struct {
 	directory, dataDirectory string
-	disk                     *vfs.MemFS
+	disk                     atomic.Pointer[vfs.MemFS]
 	settings                 atomic.Pointer[hook.Settings]
 	server                   atomic.Pointer[server.Server]
 	writeCount               atomic.Int64
+	injectedErrorCount       atomic.Int64
 	// power is locked permanently when the process starts to exit. No message and no disk operation passes it afterwards.
 	power sync.RWMutex
 }
@@ -82,17 +82,12 @@ func runServer(configPath string) error {
 		}
 	}()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: serverConfig.LogLevel}))
-	options := server.Options{Logger: logger, FS: errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Tap: n.tapMessage}
-	options.Machine = throttle.NewMachine()
+	options := server.Options{Logger: logger, Tap: n.tapMessage, Machine: throttle.NewMachine()}
 	// The directory's name ends in the slot. The same objects then have shares in files and long shares in logs.
 	if isEvenSlot := n.directory[len(n.directory)-1]%2 == 0; isEvenSlot {
 		options.InlineLength = 64 << 10
 	}
-	running, err := server.Start(serverConfig, options)
-	if err == nil {
-		n.server.Store(running)
-		err = errors.Join(lock.MarkReady(), running.Wait(ctx))
-	}
+	err = n.superviseServer(ctx, serverConfig, options, lock.MarkReady)
 	logger.Info("server ended", "error", err)
 	n.exit(100, 0)
 	return lock.Release()
@@ -113,11 +108,6 @@ func (n *node) readSettings() error {
 		n.crash("on request")
 	}
 	setClockOffset(settings.ClockOffset)
-	usage := vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39, UsedBytes: 1 << 39}
-	if settings.IsDiskFull {
-		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
-	}
-	n.disk.TestingSetDiskUsage(usage)
 	if running := n.server.Load(); settings.ForgesShares && running != nil {
 		if err := forgeShares(running); err != nil {
 			return err

@@ -34,6 +34,10 @@ type Settings struct {
 
 	FailsSyncs bool
 	IsDiskFull bool
+	// DiskDelay is added to every disk operation. BlocksDisk blocks each until the settings change, and FailsDisk fails each.
+	DiskDelay  time.Duration
+	BlocksDisk bool
+	FailsDisk  bool
 	// ClockOffset shifts the wall clock, in a binary built with the clockjump tag and its overlay.
 	ClockOffset time.Duration
 
