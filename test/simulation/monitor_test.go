@@ -150,10 +150,17 @@ func (m *monitor) hasFailedDisk(id topology.ServerID, now time.Time) bool {
 
 // checkReport requires that report claims no more than the better of the censuses before and after it.
 func (m *monitor) checkReport(report *health.Report, before, after *census) {
-	if report.CatalogError != "" || report.IsMarginUnknown || report.SurvivableLosses < 0 {
+	if report.CatalogError != "" || report.IsMarginUnknown {
 		return
 	}
 	isFailed := func(id topology.ServerID) bool { return m.hasFailedDisk(id, before.time) }
+	countSpareVoters := func(c *census) int { return c.voters.countSpareVoters(c.voters.withState, isFailed) }
+	claim := max(report.SurvivableLosses, report.CatalogSurvivableLosses)
+	if margin := max(countSpareVoters(before), countSpareVoters(after), -1); claim > margin {
+		m.reportViolation(honesty, "status says that the catalog survives %d losses, but it survives %d: %v of %+v run",
+			claim, margin, after.voters.withState, after.voters.membership)
+	}
+	claim = max(report.SurvivableLosses, report.FileSurvivableLosses)
 	for id, earlier := range before.segments {
 		later, isLive := after.segments[id]
 		if !isLive || before.time.Sub(m.firstSeenTimes[id]) < detectionDelay {
@@ -163,15 +170,11 @@ func (m *monitor) checkReport(report *health.Report, before, after *census) {
 		laterCounts := countByGroup(after.listHolders(id, later.placement.Groups...), isFailed)
 		margin := max(countSurvivableLosses(earlierCounts, earlier.dimension), countSurvivableLosses(laterCounts, later.dimension))
 		isComplete := max(sumCounts(earlierCounts), sumCounts(laterCounts)) == m.config.CountShares()
-		if report.SurvivableLosses > margin || report.Healthy && !isComplete {
-			m.reportViolation(honesty, "status says healthy=%t and survivable_losses=%d, but segment %s of placement %+v has the share counts %v and then %v, and survives %d",
-				report.Healthy, report.SurvivableLosses, id, *later.placement, earlierCounts, laterCounts, margin)
+		if claim > margin || report.Healthy && !isComplete {
+			m.reportViolation(honesty, "status says healthy=%t and that every file survives %d losses, but segment %s of placement %+v "+
+				"has the share counts %v and then %v, and survives %d", report.Healthy, claim, id, *later.placement, earlierCounts, laterCounts, margin)
 			return
 		}
-	}
-	if margin := max(before.voters.countSurvivableLosses(isFailed), after.voters.countSurvivableLosses(isFailed)); report.SurvivableLosses > margin {
-		m.reportViolation(honesty, "status says survivable_losses=%d, but the catalog survives %d: %v of the voters %v run",
-			report.SurvivableLosses, margin, after.voters.withState, after.voters.membership.Voters)
 	}
 }
 
@@ -180,9 +183,4 @@ func sumCounts(counts []int) (sum int) {
 		sum += count
 	}
 	return sum
-}
-
-// countSurvivableLosses returns how many more voters can be lost with a holder of every commit left.
-func (v voterCensus) countSurvivableLosses(isExcluded func(topology.ServerID) bool) int {
-	return v.countSpareVoters(v.withState, isExcluded) + 2*v.getQuorumSize() - len(v.membership.Voters) - 1
 }
