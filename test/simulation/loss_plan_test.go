@@ -20,9 +20,7 @@ type lossPlan struct {
 	*simulation
 	census      *census
 	constraints []rankConstraint
-	// minSpareVoters is the least number of voters beyond a quorum that must be left. It is negative if the quorum may be lost.
-	minSpareVoters int
-	lost           map[topology.ServerID]bool
+	lost        map[topology.ServerID]bool
 }
 
 // planLoss lets choose fill a plan, and passes its servers to apply at the same virtual instant. No write is in progress
@@ -35,7 +33,7 @@ func (s *simulation) planLoss(choose func(*lossPlan), apply func([]topology.Serv
 		census, err = s.takeCensus()
 	}
 	if err != nil {
-		s.recordStep("skip a loss: %v", err)
+		s.recordCoverage("loss skipped, because the catalog does not answer")
 		return
 	}
 	synctest.Wait()
@@ -43,9 +41,17 @@ func (s *simulation) planLoss(choose func(*lossPlan), apply func([]topology.Serv
 	plan := &lossPlan{simulation: s, census: census, lost: map[topology.ServerID]bool{}}
 	plan.addConstraints()
 	choose(plan)
-	if len(plan.lost) > 0 {
-		apply(slices.SortedFunc(maps.Keys(plan.lost), topology.ServerID.Compare))
+	if len(plan.lost) == 0 {
+		s.recordCoverage("loss skipped, because none is recoverable")
+		return
 	}
+	if slices.ContainsFunc(plan.constraints, func(constraint rankConstraint) bool { return plan.getMargin(constraint) == 0 }) {
+		s.recordCoverage("loss leaves exactly rank k")
+	}
+	if plan.countSpareVoters() == 0 {
+		s.recordCoverage("loss leaves exactly a quorum")
+	}
+	apply(slices.SortedFunc(maps.Keys(plan.lost), topology.ServerID.Compare))
 }
 
 // addConstraints protects each live segment at its placement, and at each successor as if the move had ended, because
@@ -85,7 +91,7 @@ func (p *lossPlan) tryAdd(servers ...topology.ServerID) bool {
 		p.lost[id] = true
 	}
 	isBelowRank := func(constraint rankConstraint) bool { return p.getMargin(constraint) < 0 }
-	if p.countSpareVoters() < p.minSpareVoters || slices.ContainsFunc(p.constraints, isBelowRank) {
+	if p.countSpareVoters() < 0 || slices.ContainsFunc(p.constraints, isBelowRank) {
 		p.lost = previous
 		return false
 	}
@@ -119,7 +125,7 @@ func (p *lossPlan) extendToRankBoundary() {
 	}
 }
 
-// extendToQuorumBoundary adds voters until only minSpareVoters more than a quorum are left.
+// extendToQuorumBoundary adds voters until exactly a quorum is left.
 func (p *lossPlan) extendToQuorumBoundary() {
 	voters := p.census.voters.listServers()
 	p.addEach(drawSubset(p.random, voters, len(voters)))

@@ -17,6 +17,7 @@ func (s *simulation) requireCatalog() {
 		_, err := s.takeCensus()
 		if voters := s.countVoters(); err != nil && time.Since(startTime) > operatorDelay && voters.needsOperator() {
 			s.recordStep("recover the catalog from %v of %+v", voters.withState, voters.membership)
+			s.recordCoverage("recover-catalog")
 			options := recovery.Options{IsConfirmed: true, Timeout: time.Minute, Output: io.Discard}
 			return recovery.RecoverCatalog(s.test.Context(), s.Session, options)
 		}

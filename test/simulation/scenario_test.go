@@ -38,6 +38,8 @@ type scenario struct {
 	seed           uint64
 	clusterOptions clustertest.Options
 	episodeNames   []string
+	// startsWithoutZone destroys a zone before the first write. It returns after the first episode.
+	startsWithoutZone bool
 }
 
 // restartDelay is RestartSec of the systemd unit.
@@ -69,7 +71,8 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string) scenar
 	if episodeNames == nil {
 		episodeNames = drawEpisodeNames(random, options.GroupCount)
 	}
-	return scenario{seed, options, episodeNames}
+	toleratesLostZone := slices.Contains([]string{"rank-loss", "replacement", "cold-start", "pending-commit", "transient-faults"}, episodeNames[0])
+	return scenario{seed, options, episodeNames, random.IntN(5) == 0 && toleratesLostZone}
 }
 
 func drawEpisodeNames(random *rand.Rand, groupCount int) (names []string) {
@@ -90,7 +93,11 @@ func (s scenario) String() string {
 	if s.clusterOptions.Timing == shortTiming {
 		timing = "short"
 	}
-	return fmt.Sprintf("seed=%d groups=%d timing=%s episodes=%s", s.seed, s.clusterOptions.GroupCount, timing, strings.Join(s.episodeNames, ","))
+	episodes := strings.Join(s.episodeNames, ",")
+	if s.startsWithoutZone {
+		episodes += " without-zone"
+	}
+	return fmt.Sprintf("seed=%d groups=%d timing=%s episodes=%s", s.seed, s.clusterOptions.GroupCount, timing, episodes)
 }
 
 // drawWeighted returns a key of weights with a probability proportional to its value.

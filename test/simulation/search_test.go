@@ -77,13 +77,15 @@ func TestSearch(t *testing.T) {
 	require.NoError(t, err)
 	var runs errgroup.Group
 	var failureCount atomic.Int64
+	coverage := &coverageCounts{seedCounts: map[string]int{}}
+	defer coverage.printCounts()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	runs.SetLimit(*jobsFlag)
 	for _, seed := range seeds {
 		scenario, directory := generateScenarioWithFlags(t, seed), getOutputDirectory(t)
 		runs.Go(func() error {
-			hasFailed, err := runSeedProcess(ctx, scenario, directory)
+			hasFailed, err := runSeedProcess(ctx, scenario, directory, coverage)
 			if hasFailed && failureCount.Add(1) > 0 && *failFastFlag {
 				stop()
 			}
@@ -100,7 +102,7 @@ var (
 )
 
 // runSeedProcess prints the result of scenario, unless ctx ends first. It keeps the log of a failure in outputDirectory.
-func runSeedProcess(ctx context.Context, scenario scenario, outputDirectory string) (hasFailed bool, err error) {
+func runSeedProcess(ctx context.Context, scenario scenario, outputDirectory string, coverage *coverageCounts) (hasFailed bool, err error) {
 	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeed$", "-test.timeout="+seedTimeout.String(), "-output="+outputDirectory,
 		fmt.Sprint("-seed=", scenario.seed), fmt.Sprint("-groups=", *groupsFlag), "-episodes="+*episodesFlag, "-ignore="+*ignoreFlag)
 	// Virtual time advances only when every goroutine is blocked, so more threads would mostly spin.
@@ -112,6 +114,7 @@ func runSeedProcess(ctx context.Context, scenario scenario, outputDirectory stri
 	if command.ProcessState == nil {
 		return false, err
 	}
+	coverage.addLog(output)
 	cpuTime := (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Round(time.Second)
 	if err == nil {
 		fmt.Printf("ok   %s %s cpu=%s\n", scenario, durationPattern.Find(output), cpuTime)

@@ -15,11 +15,11 @@ const phasePollInterval = 20 * time.Millisecond
 func (s *simulation) waitForPhase(name string, timeout time.Duration, isReached func() bool) {
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(phasePollInterval) {
 		if isReached() {
-			s.recordStep("reached the phase: %s", name)
+			s.recordCoverage("phase reached: " + name)
 			return
 		}
 	}
-	s.recordStep("missed the phase: %s", name)
+	s.recordCoverage("phase missed: " + name)
 }
 
 // writeWithFewestAcknowledgements writes archive objects while one server of many groups is absent, and sometimes every

@@ -97,6 +97,11 @@ func (s *simulation) runWithClients(run func()) {
 
 func (s *simulation) runEpisodes() {
 	s.recordStep("start %s", s.scenario)
+	if s.scenario.startsWithoutZone {
+		s.destroyServers(s.listZoneServers(s.random.IntN(s.config.Shape.ZoneCount)))
+		s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
+		s.recordCoverage("every write has a reduced dimension")
+	}
 	s.writeArchive(8)
 	for index, name := range s.scenario.episodeNames {
 		// The number of draws depends on the interleaving of goroutines, which must not change the later episodes.
@@ -124,6 +129,9 @@ func (s *simulation) recordStep(format string, arguments ...any) {
 	close(s.nextStep)
 	s.lastStepTime, s.nextStep = time.Now(), make(chan struct{})
 }
+
+// recordCoverage logs that the run has reached a boundary that the generator aims at. TestSearch counts the seeds of each.
+func (s *simulation) recordCoverage(boundary string) { s.logger.Warn(coveragePrefix + boundary) }
 
 func (s *simulation) stopAfterViolation() {
 	if s.test.Failed() {

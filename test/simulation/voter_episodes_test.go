@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -18,8 +19,8 @@ const replacementStartTimeout = 90 * time.Second
 func (s *simulation) waitForReplacementPhase() []topology.ServerID {
 	initial := s.countVoters().membership
 	// A change of voters takes several entries: it adds learners, enters the joint membership, and leaves it.
-	changeCount, current := 1+s.random.IntN(4), initial
-	s.waitForPhase("the membership changes", replacementStartTimeout, func() bool {
+	changeCount, current := 1+s.random.IntN(3), initial
+	s.waitForPhase(fmt.Sprintf("change %d of the membership", changeCount), replacementStartTimeout, func() bool {
 		if membership := s.countVoters().membership; membership.Index > current.Index {
 			current, changeCount = membership, changeCount-1
 		}
@@ -35,8 +36,9 @@ func (s *simulation) runLossDuringReplacement() {
 	}
 	voters := drawSubset(s.random, s.countVoters().listServers(), 1+s.random.IntN(4))
 	s.planLoss(func(plan *lossPlan) { plan.addEach(voters) }, s.destroyServers)
-	s.writeArchive(2)
-	s.replaceSomeServers()
+	if s.drawChance(30) {
+		s.replaceServers(drawSubset(s.random, s.listDestroyedServers(), 1+s.random.IntN(len(voters))))
+	}
 	s.injectSecondFault(s.waitForReplacementPhase())
 }
 
@@ -107,13 +109,17 @@ func (s *simulation) runColdStart() {
 	s.recordStep("copy the disks of %v", group)
 	images := s.CopyDisks(formatTargets(group)...)
 	lagging := s.drawSpareVoters(group)
+	spareCount := len(lagging)
 	if s.drawChance(20) {
 		lagging = drawSubset(s.random, lagging, s.random.IntN(len(lagging)+1))
 	}
 	s.makeUnavailable(lagging)
 	// The catalog delays writes as soon as it has noticed the loss, and replaces the voters.
 	s.sleepBetween(time.Millisecond, 4*time.Second)
-	s.writeArchive(1 + s.random.IntN(2))
+	membership := s.countVoters().membership
+	if s.workload.putArchiveObject() == nil && s.countVoters().membership.Index == membership.Index && len(lagging) == spareCount {
+		s.recordCoverage("cold start after a write on exactly a quorum")
+	}
 	late := excludeServers(s.countVoters().listServers(), group, lagging)
 	if s.drawChance(30) {
 		late = drawSubset(s.random, s.countVoters().listServers(), s.random.IntN(6))
@@ -142,7 +148,11 @@ func (s *simulation) runRollbackDuringCommit() {
 	images := s.CopyDisks(formatTargets(group)...)
 	s.setDiskFault(others, diskFault{Fault: memdisk.Fault{IsBlocked: true, Operations: memdisk.Writes, PathContains: consensus.DatabaseDirectoryName}})
 	var write sync.WaitGroup
-	write.Go(func() { _ = s.workload.putArchiveObject() }) // The history has the outcome.
+	write.Go(func() {
+		if s.workload.putArchiveObject() == nil {
+			s.recordCoverage("write acknowledged across a rollback")
+		}
+	})
 	defer write.Wait()
 	s.sleepBetween(50*time.Millisecond, 500*time.Millisecond)
 	s.rollBackDisks(images)
