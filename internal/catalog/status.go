@@ -51,6 +51,7 @@ type RepairProgress struct {
 	Generations []uint64
 	// Surveys has the placements that contain the group, except those whose survey must restart.
 	Surveys map[topology.PlacementID]PlacementSurvey
+	Scrub   ScrubProgress
 }
 
 // GroupReport is what a group's coordinator sends to the catalog leader periodically, and at once

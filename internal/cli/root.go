@@ -62,6 +62,8 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 		newRebalanceCommand(flags),
 		newRepairCommand(flags),
 		newRestartCommand(flags),
+		newScrubCommand(flags),
+		newRecoverCatalogCommand(flags),
 	)
 	return admin
 }

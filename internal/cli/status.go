@@ -62,6 +62,7 @@ func printStatus(output io.Writer, report *health.Report) error {
 		fmt.Fprintf(table, "Files:\t%s (%s)\n", humanize.Comma(report.ObjectCount), health.FormatBytes(report.LogicalBytes))
 		fmt.Fprintf(table, "Catalog:\tleader %s, %d voters\n", report.Leader, len(report.Voters))
 		fmt.Fprintf(table, "Repair:\t%s\n", formatRepair(report))
+		fmt.Fprintf(table, "Scrub:\t%s\n", report.Scrub.Format(time.Now()))
 	}
 	for _, stall := range report.Repair.Stalls {
 		fmt.Fprintf(table, "Stalled:\t%s\n", stall)

@@ -23,6 +23,8 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		addFinding(report.SurvivableLosses < 0, report.adviseOnUnreadableFiles(), "some files are unreadable")
 		addFinding(report.DegradedSegmentCount > 0, "follow the repair with coset status; stop no more servers until it ends",
 			"%d segments lack shares; %s", report.DegradedSegmentCount, report.DescribeMargin())
+		addFinding(report.Scrub.InconsistentSegmentCount > 0, "run coset admin check on each file; the coordinators' logs name the segments and servers",
+			"%d segments have wrong shares that the servers cannot replace without a client", report.Scrub.InconsistentSegmentCount)
 		addFinding(report.Repair.IsPaused, "run coset admin repair resume", "repair is paused")
 		findings = appendFinding(findings, "repair is stalled", report.Repair.Stalls, "remove the cause; repair then continues by itself")
 		findings = append(findings, report.listVoterFindings(credentials.GetConfig())...)

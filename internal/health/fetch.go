@@ -39,6 +39,7 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 	switch {
 	case catalogErr == nil:
 		placements := report.addCatalogStatus(config, status)
+		report.addScrubStatus(status)
 		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))
 		report.addVoters(config)
 	case report.answerCount > 0:
@@ -84,6 +85,7 @@ func newReport(config *topology.Config, inspections []membership.Inspection) *Re
 				report.StoredBytes += server.StoredBytes + server.IncompleteBytes
 				report.IncompleteBytes += server.IncompleteBytes
 				report.FreeBytes += server.FreeBytes
+				report.Scrub.UnverifiedShareCount += server.UnverifiedCount
 				report.TotalBytes += server.TotalBytes
 			}
 			report.Repair.SentBytes += server.RepairBytes

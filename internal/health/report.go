@@ -49,6 +49,7 @@ type Report struct {
 	// IsMarginUnknown voids SurvivableLosses and FileSurvivableLosses, which are then 0, and null in JSON.
 	IsMarginUnknown bool          `json:"margin_unknown,omitempty"`
 	Repair          RepairReport  `json:"repair"`
+	Scrub           ScrubReport   `json:"scrub"`
 	Groups          []GroupReport `json:"groups"`
 
 	// answerCount counts the servers that answered, with or without a working disk.

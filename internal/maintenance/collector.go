@@ -31,7 +31,8 @@ type Catalog interface {
 	AbandonSegments(ctx context.Context, request catalog.AbandonRequest) error
 }
 
-// Collector deletes the shares that the catalog states to be dead on this server.
+// Collector deletes the shares that the catalog states to be dead on this server. One that has moved away stays until
+// its successor is verified.
 //
 // A moved-away statement can become false, because the segment can move back. A move commits only after a probe has
 // found the share, so it is enough to order deletions and probes: the Collector registers a share before it asks for a
@@ -40,6 +41,7 @@ type Collector struct {
 	credentials *identity.Credentials
 	store       *store.Store
 	catalog     Catalog
+	probeServer ProbeFunc
 	logger      *slog.Logger
 
 	deadLogEnd atomic.Uint64
@@ -47,6 +49,7 @@ type Collector struct {
 	trimCount                                    atomic.Uint64
 	deadLogSignal, sweepSignal, compactionSignal chan struct{}
 	unconfirmed                                  unconfirmedShares
+	retained                                     retainedShares
 
 	// classifyMutex allows one classification at a time.
 	classifyMutex wait.Mutex
@@ -57,11 +60,12 @@ type Collector struct {
 }
 
 // NewCollector returns a Collector, which does nothing until Run.
-func NewCollector(credentials *identity.Credentials, store *store.Store, catalog Catalog, logger *slog.Logger) *Collector {
+func NewCollector(credentials *identity.Credentials, store *store.Store, catalog Catalog, probeServer ProbeFunc, logger *slog.Logger) *Collector {
 	return &Collector{
-		credentials: credentials, store: store, catalog: catalog, logger: logger,
+		credentials: credentials, store: store, catalog: catalog, probeServer: probeServer, logger: logger,
 		deadLogSignal: make(chan struct{}, 1), sweepSignal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1),
 		unconfirmed: unconfirmedShares{checks: map[segment.ID]registrationCheck{}},
+		retained:    retainedShares{ids: map[segment.ID]struct{}{}, signal: make(chan struct{}, 1)},
 	}
 }
 
@@ -71,7 +75,7 @@ func (c *Collector) Run(ctx context.Context) {
 	c.trimCount.Store(saved.TrimCount)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for _, run := range []func(context.Context){c.runSweeps, c.runRegistrationChecks, c.runCheckpoints, c.runCompactions} {
+	for _, run := range []func(context.Context){c.runSweeps, c.runRegistrationChecks, c.runRetainedChecks, c.runCheckpoints, c.runCompactions} {
 		tasks.Go(func() { run(ctx) })
 	}
 	c.followDeadLog(ctx, saved.Cursor)
@@ -114,6 +118,7 @@ func (c *Collector) collectShares(ctx context.Context, ids []segment.ID) (unknow
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	statements, err := c.catalog.ClassifyShares(ctx, c.credentials.GetSelf().Server.Group, references)
+	hasVerifiedSuccessor := c.findVerifiedSuccessors(ctx, statements)
 
 	c.originMutex.Lock()
 	defer c.originMutex.Unlock()
@@ -121,15 +126,18 @@ func (c *Collector) collectShares(ctx context.Context, ids []segment.ID) (unknow
 	if err != nil {
 		return nil, err
 	}
-	var deleted []segment.ID
+	var deleted, retained []segment.ID
 	for _, statement := range statements {
 		switch origin, wasAsked := origins[statement.ID]; {
+		case wasAsked && statement.Fate == catalog.FateMovedAway && !hasVerifiedSuccessor[statement.ID]:
+			retained = append(retained, statement.ID)
 		case wasAsked && statement.PermitsDeletion(origin):
 			deleted = append(deleted, statement.ID)
 		case wasAsked && statement.Fate == catalog.FateUnknown:
 			unknown = append(unknown, statement.ID)
 		}
 	}
+	c.retained.addShares(retained)
 	return unknown, c.deleteShares(deleted)
 }
 

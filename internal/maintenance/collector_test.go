@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -33,7 +34,9 @@ func (c *scriptedCatalog) ClassifyShares(context.Context, topology.GroupID, []ca
 	return []catalog.Statement{c.statement}, c.err
 }
 
-func (c *scriptedCatalog) GetCachedMap() *topology.Map { return new(topology.Map) }
+func (c *scriptedCatalog) GetCachedMap() *topology.Map {
+	return &topology.Map{Placements: []topology.Placement{{ID: 7, Groups: []topology.GroupID{5, 1, 2, 3, 4}}}}
+}
 
 func (c *scriptedCatalog) AbandonSegments(context.Context, catalog.AbandonRequest) error {
 	return errors.ErrUnsupported
@@ -53,24 +56,34 @@ func openStoreWithShare(t *testing.T, fs vfs.FS, directory string) *store.Store 
 }
 
 func TestCollectorDeletesOnlyOnACurrentStatement(t *testing.T) {
-	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{})
+	credentials := identitytest.NewCluster(t, identitytest.NewConfig(6)).NewServerCredentials(topology.ServerID{})
 	id, logger := descriptor.ComputeID(), slog.New(slog.DiscardHandler)
 	movedAway := catalog.Statement{ID: id, Fate: catalog.FateMovedAway, Placement: 7}
+	var verified, unverified shareapi.ProbeResponse
+	verified.AddShare(0, false)
+	unverified.AddShare(0, true)
 	for name, example := range map[string]struct {
 		catalog         scriptedCatalog
 		probedPlacement topology.PlacementID
+		successor       shareapi.ProbeResponse
 		isDeleted       bool
 	}{
 		"live":                  {catalog: scriptedCatalog{statement: catalog.Statement{ID: id, Fate: catalog.FateLive}}},
 		"unknown":               {catalog: scriptedCatalog{statement: catalog.Statement{ID: id, Fate: catalog.FateUnknown}}},
 		"no answer":             {catalog: scriptedCatalog{statement: movedAway, err: errors.New("no quorum")}},
 		"dead":                  {catalog: scriptedCatalog{statement: catalog.Statement{ID: id, Fate: catalog.FateDead}}, isDeleted: true},
-		"moved away":            {catalog: scriptedCatalog{statement: movedAway}, probedPlacement: 6, isDeleted: true},
-		"moved back in transit": {catalog: scriptedCatalog{statement: movedAway}, probedPlacement: 8},
+		"moved away":            {catalog: scriptedCatalog{statement: movedAway}, probedPlacement: 6, successor: verified, isDeleted: true},
+		"moved back in transit": {catalog: scriptedCatalog{statement: movedAway}, probedPlacement: 8, successor: verified},
+		"successor missing":     {catalog: scriptedCatalog{statement: movedAway}},
+		"successor unverified":  {catalog: scriptedCatalog{statement: movedAway}, successor: unverified},
 	} {
 		t.Run(name, func(t *testing.T) {
 			shares := openStoreWithShare(t, vfs.NewMem(), "/data/shares")
-			collector := NewCollector(credentials, shares, &example.catalog, logger)
+			collector := NewCollector(credentials, shares, &example.catalog,
+				func(_ context.Context, server topology.ServerID, _ *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
+					require.Equal(t, topology.ServerID{Group: 5}, server)
+					return &example.successor, nil
+				}, logger)
 			example.catalog.whileInTransit = func() { collector.ClaimShares(example.probedPlacement, []segment.ID{id}) }
 			// The dead log's entry may be arbitrarily old, so it only makes the collector ask.
 			example.catalog.deadLog = []catalog.Statement{movedAway}

@@ -54,7 +54,7 @@ func TestSweepClassifiesNewSharesAndAQuotaOfOldOnes(t *testing.T) {
 		writeShares(t, shares, oldCount-1, 1)
 		writeShares(t, shares, newCount, 5)
 		require.NoError(t, shares.Checkpoint())
-		collector, state := NewCollector(credentials, shares, recorder, slog.New(slog.DiscardHandler)), sweepState{}
+		collector, state := NewCollector(credentials, shares, recorder, nil, slog.New(slog.DiscardHandler)), sweepState{}
 		runSweep := func() (askedCount int) {
 			var err error
 			recorder.asked = map[segment.ID]bool{}

@@ -16,6 +16,8 @@ type Status struct {
 	Heartbeat
 	ShareCount  int64 `json:"share_count"`
 	StoredBytes int64 `json:"stored_bytes"`
+	// UnverifiedCount counts the rebuilt shares that no codeword check has verified yet.
+	UnverifiedCount int64 `json:"unverified_share_count"`
 	// IncompleteCount and IncompleteBytes count the shares of unfinished writes and repairs.
 	IncompleteCount int64  `json:"incomplete_share_count"`
 	IncompleteBytes int64  `json:"incomplete_bytes"`

@@ -2,13 +2,17 @@ package repair
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -22,17 +26,41 @@ type attempt struct {
 	self, coordinator topology.ServerID
 	shareIndex        int
 
-	isDealer, isHelper, isTarget bool
+	// isHelper implies isHolder. isVerifier is set for each of plan.verifiers.
+	isDealer, isHolder, isHelper, isTarget, isVerifier bool
 	// processorPosition is the position of this server in plan.Processors, or -1.
 	processorPosition int
 
 	pacer         pacer
 	inboxes       [kindCount]*inbox
 	reservedBytes int
-	expiry        *time.Timer
-	// isClaimed is set by whoever runs or aborts the attempt first, who then removes it.
-	isClaimed atomic.Bool
+
+	nonce Nonce
+	gate  runGate
+	// Run sets the fields below, and Check reads them.
+	run   *RunRequest
+	runID RunID
+	// ranges holds a holder's ranges as it read them, or a target's as it rebuilt them: the key blocks, then the data blocks.
+	ranges *buffer.Buffer
+	// storedShares describes the share from which a holder read each range.
+	storedShares []store.Info
+	masks        [projectionBytes]byte
+
+	// The participant's mutex guards the fields below.
+	phase     phase
+	isAborted bool
+	expiry    *time.Timer
 }
+
+// phase is the request that an attempt waits for.
+type phase uint8
+
+const (
+	awaitingRun phase = iota
+	awaitingCheck
+	// busy means that a request or an abort owns the attempt, and either removes it or sets the next phase.
+	busy
+)
 
 // newAttempt checks job against the signed configuration and the store.
 func newAttempt(participant *Participant, coordinator topology.ServerID, job *Job) (*attempt, error) {
@@ -45,6 +73,8 @@ func newAttempt(participant *Participant, coordinator topology.ServerID, job *Jo
 		participant: participant, id: plan.ComputeID(), plan: plan, items: job.Items, descriptors: job.Descriptors,
 		self: self.Server, coordinator: coordinator, shareIndex: config.Shape.GetIndex(self.Zone, int(self.Server.Slot)),
 		isDealer:          slices.Contains(plan.Dealers, self.Server),
+		isHolder:          slices.Contains(plan.holders, self.Server),
+		isVerifier:        slices.Contains(plan.verifiers, self.Server),
 		isHelper:          slices.Contains(plan.Helpers, self.Server),
 		isTarget:          slices.Contains(plan.Targets, self.Server),
 		pacer:             participant.newPacer(job.Priority),
@@ -53,12 +83,13 @@ func newAttempt(participant *Participant, coordinator topology.ServerID, job *Jo
 	if err := a.validateRoles(job); err != nil {
 		return nil, err
 	}
+	rand.Read(a.nonce[:])
 	a.createInboxes()
 	return a, nil
 }
 
 func (a *attempt) validateRoles(job *Job) error {
-	if !a.isHelper && !a.isTarget {
+	if !a.isHolder && !a.isTarget {
 		if !a.isDealer {
 			return newPlanError("%s has no role", a.self)
 		}
@@ -75,29 +106,27 @@ func (a *attempt) validateRoles(job *Job) error {
 
 func (a *attempt) getJobBytes() int { return a.plan.KeyBytes + a.plan.DataBytes }
 
-// createInboxes opens a mailbox for each message that the protocol sends to this server, and sums the memory of its roles.
-func (a *attempt) createInboxes() {
+// isChecked reports whether this server is a member of a codeword check.
+func (a *attempt) isChecked() bool { return !a.plan.isLocal && (a.isHolder || a.isTarget) }
+
+// listSenders returns, for each kind, the servers from which the protocol sends this server a message.
+func (a *attempt) listSenders() (senders [kindCount][]topology.ServerID) {
 	plan := a.plan
-	var senders [kindCount][]topology.ServerID
-	if a.isHelper || a.isTarget {
-		senders[KindDataPad] = plan.Dealers
-		if plan.KeyBytes > 0 {
-			senders[KindKeyPad] = plan.listKeyDealers(a.self)
-		}
-		a.reservedBytes += 2 * a.getJobBytes()
+	var keyDealers []topology.ServerID
+	if plan.KeyBytes > 0 {
+		keyDealers = plan.listKeyDealers(a.self)
 	}
-	if a.isHelper {
-		a.reservedBytes += len(plan.listKeyReceivers(a.self)) * plan.KeyBytes
+	if len(plan.Targets) > 0 && (a.isHelper || a.isTarget) {
+		senders[KindKeyPad], senders[KindDataPad] = keyDealers, plan.Dealers
 	}
-	if a.isDealer {
-		a.reservedBytes += len(plan.receivers) * plan.dealtBytes
+	if a.isChecked() {
+		senders[KindKeyMask], senders[KindDataMask] = keyDealers, plan.maskDealers
 	}
 	if a.processorPosition >= 0 {
 		senders[KindBlindedShare] = listGroupMembers(plan.helpers, a.self.Group)
 		if plan.IsForwarded && a.processorPosition > 0 {
 			senders[KindPartialSum] = plan.Processors[a.processorPosition-1:][:1]
 		}
-		a.reservedBytes += len(plan.targets) * a.getJobBytes()
 	}
 	if a.isTarget {
 		senders[KindAggregate] = plan.Processors
@@ -105,40 +134,110 @@ func (a *attempt) createInboxes() {
 			senders[KindAggregate] = plan.Processors[len(plan.Processors)-1:]
 		}
 	}
+	if a.isVerifier {
+		senders[KindProjection] = plan.holders
+	}
+	return senders
+}
+
+// createInboxes opens a mailbox for each message that the protocol sends to this server, and sums the memory of its roles.
+func (a *attempt) createInboxes() {
+	plan, senders := a.plan, a.listSenders()
 	a.inboxes = [kindCount]*inbox{
 		KindKeyPad:       newInbox(senders[KindKeyPad], 1, plan.KeyBytes),
 		KindDataPad:      newInbox(senders[KindDataPad], 1, plan.dealtBytes),
 		KindBlindedShare: newInbox(senders[KindBlindedShare], 1, a.getJobBytes()),
 		KindPartialSum:   newInbox(senders[KindPartialSum], len(plan.targets), a.getJobBytes()),
 		KindAggregate:    newInbox(senders[KindAggregate], 1, a.getJobBytes()),
+		KindKeyMask:      newInbox(senders[KindKeyMask], 1, maskBytes),
+		KindDataMask:     newInbox(senders[KindDataMask], 1, maskBytes),
+		KindProjection:   newInbox(senders[KindProjection], 1, getProjectionMessageBytes(len(a.items))),
 	}
-	a.inboxes[KindKeyPad].isSummed, a.inboxes[KindAggregate].isSummed = true, true
+	for _, kind := range []Kind{KindKeyPad, KindAggregate, KindKeyMask, KindDataMask} {
+		a.inboxes[kind].isSummed = true
+	}
+	for padKind, maskKind := range maskKinds {
+		a.inboxes[padKind].maskSenders, a.inboxes[padKind].masks = senders[maskKind], a.inboxes[maskKind]
+	}
 	for _, inbox := range a.inboxes {
 		a.reservedBytes += inbox.getCapacityBytes()
 	}
-}
-
-// run performs the server's roles concurrently. The first failure cancels the others.
-func (a *attempt) run(ctx context.Context) (*Outcome, error) {
-	roles, ctx := errgroup.WithContext(ctx)
-	outcome := &Outcome{}
-	if a.isDealer {
-		roles.Go(func() error { return a.dealDataPads(ctx) })
+	if a.isHolder || a.isTarget {
+		a.reservedBytes += a.getJobBytes()
 	}
-	if a.isHelper && a.plan.KeyBytes > 0 {
-		roles.Go(func() error { return a.dealKeyPads(ctx) })
+	if len(plan.Targets) == 0 {
+		return
 	}
 	if a.isHelper {
-		if a.plan.targets[0].Group != a.self.Group {
-			a.participant.globalHelperJobCount.Add(1)
-		}
-		roles.Go(func() error { return a.blindShares(ctx) })
+		a.reservedBytes += a.getJobBytes() + len(plan.listKeyReceivers(a.self))*plan.KeyBytes
+	}
+	if a.isDealer {
+		a.reservedBytes += len(plan.receivers) * plan.dealtBytes
 	}
 	if a.processorPosition >= 0 {
-		roles.Go(func() error { return a.aggregateShares(ctx) })
+		a.reservedBytes += len(plan.targets) * a.getJobBytes()
 	}
-	if a.isTarget {
-		roles.Go(func() error { return a.unblindShares(ctx, outcome) })
+}
+
+// getCommitment returns the commitment to this server's nonce.
+func (a *attempt) getCommitment() Commitment { return computeCommitment(a.id, a.self, a.nonce) }
+
+// acceptRun makes request the attempt's run. A member's own commitment must be part of it: the member's nonce then makes the
+// challenge unpredictable, and all who exchange messages with the member have the same challenge.
+func (a *attempt) acceptRun(request *RunRequest) error {
+	expectedCount := len(a.plan.members)
+	if a.plan.isLocal {
+		expectedCount = 0
 	}
-	return outcome, roles.Wait()
+	if len(request.Commitments) != expectedCount ||
+		a.isChecked() && request.Commitments[slices.Index(a.plan.members, a.self)] != a.getCommitment() {
+		return errcode.New(errcode.Invalid, "the %d commitments of repair job %s are not %d, or lack that of %s",
+			len(request.Commitments), a.id, expectedCount, a.self)
+	}
+	a.run, a.runID = request, request.ComputeID()
+	return a.gate.setRunID(a.runID)
+}
+
+// runRoles performs the server's roles concurrently, up to the check. The first failure cancels the others.
+func (a *attempt) runRoles(ctx context.Context, request *RunRequest) (*Outcome, error) {
+	if err := a.acceptRun(request); err != nil {
+		return nil, err
+	}
+	roles, roleContext := errgroup.WithContext(ctx)
+	startRole := func(hasRole bool, role func(context.Context) error) {
+		if hasRole {
+			roles.Go(func() error { return role(roleContext) })
+		}
+	}
+	if a.isHelper && len(a.plan.targets) > 0 && a.plan.targets[0].Group != a.self.Group {
+		a.participant.globalHelperJobCount.Add(1)
+	}
+	startRole(a.isDealer, a.dealDataWords)
+	startRole(a.isHelper && a.plan.KeyBytes > 0, a.dealKeyWords)
+	startRole(a.isHolder, a.contributeShares)
+	startRole(a.processorPosition >= 0, a.aggregateShares)
+	startRole(a.isTarget, a.unblindShares)
+	startRole(a.isChecked(), a.fixMasks)
+	if err := roles.Wait(); err != nil {
+		return nil, err
+	}
+	outcome := &Outcome{}
+	if a.isChecked() {
+		outcome.Nonce = &a.nonce
+	} else if a.isTarget {
+		return outcome, a.pacer.runStep(ctx, throttle.Disk, a.getJobBytes(), func() error {
+			outcome.setStoreFailure(a.storeShares(slices.Repeat([]store.RepairMode{store.Unverified}, len(a.items))))
+			return nil
+		})
+	}
+	return outcome, nil
+}
+
+// eraseSecrets destroys the attempt's messages, masks and ranges. No role may be running.
+func (a *attempt) eraseSecrets() {
+	for _, inbox := range a.inboxes {
+		inbox.erase()
+	}
+	clear(a.masks[:])
+	eraseBuffer(a.ranges)
 }

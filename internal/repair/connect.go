@@ -21,7 +21,7 @@ const stragglerDivisor = 12
 
 var errStragglersRemain = errors.New("only stragglers are still connecting")
 
-// OpenConnections makes the helpers and dealers of plan connect to the servers to which they deal, as their
+// OpenConnections makes the participants of plan connect to the servers to which they deal or send projections, as their
 // throttles allow. It ignores failures: a job dials whatever is still missing, and reports whom it cannot reach.
 func (c Coordinator) OpenConnections(ctx context.Context, plan *Plan) {
 	ctx, cancel := context.WithTimeout(ctx, MaxJobDuration)
@@ -38,6 +38,22 @@ func (c Coordinator) OpenConnections(ctx context.Context, plan *Plan) {
 	})
 }
 
+// listPeers returns the servers to which server deals or sends projections, each once.
+func (p *validPlan) listPeers(server topology.ServerID) (peers []topology.ServerID) {
+	switch {
+	case slices.Contains(p.maskDealers, server):
+		peers = p.members
+	case slices.Contains(p.Dealers, server):
+		peers = p.receivers
+	case slices.Contains(p.Helpers, server) && p.KeyBytes > 0:
+		peers = slices.Concat(p.listKeyReceivers(server), p.Witnesses)
+	}
+	if slices.Contains(p.holders, server) {
+		peers = slices.Concat(peers, p.verifiers)
+	}
+	return slices.Compact(slices.SortedFunc(slices.Values(peers), topology.ServerID.Compare))
+}
+
 func (p *Participant) handleConnect(ctx context.Context, peer *identity.Peer, request *Plan) (*empty, error) {
 	if err := peer.RequireServer(); err != nil {
 		return nil, err
@@ -47,13 +63,7 @@ func (p *Participant) handleConnect(ctx context.Context, peer *identity.Peer, re
 		return nil, err
 	}
 	self := p.options.Credentials.GetSelf().Server
-	var receivers []topology.ServerID
-	switch {
-	case slices.Contains(plan.Dealers, self):
-		receivers = plan.receivers
-	case slices.Contains(plan.Helpers, self) && plan.KeyBytes > 0:
-		receivers = plan.listKeyReceivers(self)
-	}
+	receivers := plan.listPeers(self)
 	pacer := p.newPacer(throttle.Priority{})
 	var dials sync.WaitGroup
 	for _, receiver := range rotateRandomly(receivers) {

@@ -1,9 +1,9 @@
 package repair
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -11,9 +11,6 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
-
-// ErrMismatch means that a rebuilt range failed its fingerprint check: an unknown participant sent wrong symbols.
-var ErrMismatch = errors.New("a participant sent wrong symbols")
 
 // JobError is the first failure of a job.
 type JobError struct {
@@ -33,74 +30,131 @@ type Coordinator struct {
 	Client *transport.Client
 }
 
-// RunJob prepares job on all its participants and runs it. When it returns nil, every target has stored its
-// ranges, and the shares that these complete are durable. A failure is a *JobError and aborts all participants;
-// a retry needs a new Job.
+// RunJob prepares job on all its participants, runs it and checks it. When it returns nil, every target has stored its
+// ranges, and the shares that these complete are durable. A failure is a *JobError or a *MismatchError, and aborts all
+// participants; a retry needs a new Job.
 func (c Coordinator) RunJob(ctx context.Context, job *Job) error {
 	participants := job.Plan.ListParticipants()
-	reference := &JobReference{Job: job.Plan.ComputeID()}
-	err := c.prepareJob(ctx, job, participants)
+	run, err := c.prepareJob(ctx, job, participants)
 	if err == nil {
-		err = c.startJob(ctx, reference, participants)
+		err = c.runPhases(ctx, job, run, participants)
 	}
 	if err != nil {
 		for _, server := range participants {
-			// A participant that misses the message ends the job after startTimeout.
-			_ = AbortEndpoint.Send(c.Client, server, reference)
+			// A participant that misses the message ends the job after a timeout.
+			_ = AbortEndpoint.Send(c.Client, server, &JobReference{Job: run.Job})
 		}
 	}
 	return err
 }
 
-func (c Coordinator) prepareJob(ctx context.Context, job *Job, participants []topology.ServerID) error {
+func (c Coordinator) prepareJob(ctx context.Context, job *Job, participants []topology.ServerID) (*RunRequest, error) {
+	members := job.Plan.ListMembers()
 	targetMessage := PrepareEndpoint.NewMessage(job, nil)
-	helperMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Priority: job.Priority, Items: job.Items}, nil)
+	holderMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Priority: job.Priority, Items: job.Items}, nil)
 	dealerMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Priority: job.Priority}, nil)
 	getMessage := func(server topology.ServerID) transport.Message {
 		switch {
 		case slices.Contains(job.Plan.Targets, server):
 			return targetMessage
-		case slices.Contains(job.Plan.Helpers, server):
-			return helperMessage
+		case slices.Contains(members, server):
+			return holderMessage
 		default:
 			return dealerMessage
 		}
 	}
+	run := &RunRequest{Job: job.Plan.ComputeID(), Commitments: make([]Commitment, len(members))}
 	// An Abort that overtook its Prepare would leave the reservation until startTimeout, so no call is cancelled.
 	var firstErr error
 	_ = c.callParticipants(ctx, participants, getMessage, func(call *transport.Call) error {
-		if call.Err != nil && firstErr == nil {
-			firstErr = &JobError{call.Server, call.Err}
+		preparation, err := decodeReply(PrepareEndpoint, call)
+		if position := slices.Index(members, call.Server); err == nil && position >= 0 {
+			run.Commitments[position] = preparation.Commitment
 		}
+		firstErr = cmp.Or(firstErr, err)
 		return nil
 	})
-	return firstErr
+	return run, firstErr
 }
 
-func (c Coordinator) startJob(ctx context.Context, reference *JobReference, participants []topology.ServerID) error {
-	message := RunEndpoint.NewMessage(reference, nil)
-	var storeErr error
-	err := c.callParticipants(ctx, participants, func(topology.ServerID) transport.Message { return message }, func(call *transport.Call) error {
-		if call.Err != nil {
-			return &JobError{call.Server, call.Err}
-		}
-		outcome, err := RunEndpoint.DecodeResponse(call.Response.Header)
-		switch {
-		case err != nil:
-			return &JobError{call.Server, err}
-		case outcome.Unreachable != nil:
-			return &JobError{*outcome.Unreachable, errcode.New(cmp.Or(outcome.Code, errcode.Unavailable), "%s: %.300s", call.Server, outcome.Failure)}
-		case outcome.HasMismatch:
-			storeErr = &JobError{call.Server, fmt.Errorf("%w: %.300s", ErrMismatch, outcome.Failure)}
-		case outcome.Failure != "" && storeErr == nil:
-			storeErr = &JobError{call.Server, errcode.New(errcode.Unavailable, "%.300s", outcome.Failure)}
-		}
-		return nil
+func decodeReply[In, Out any](endpoint transport.Endpoint[In, Out], call *transport.Call) (reply *Out, err error) {
+	if err = call.Err; err == nil {
+		reply, err = endpoint.DecodeResponse(call.Response.Header)
+	}
+	if err != nil {
+		return nil, &JobError{call.Server, err}
+	}
+	return reply, nil
+}
+
+func (c Coordinator) runPhases(ctx context.Context, job *Job, run *RunRequest, participants []topology.ServerID) error {
+	plan, err := validatePlan(c.Client.GetCredentials().GetConfig(), &job.Plan)
+	if err != nil {
+		return err
+	}
+	if plan.isLocal {
+		run.Commitments = nil
+	}
+	outcomes, err := c.runPhase(ctx, RunEndpoint.NewMessage(run, nil), participants, plan.members, func(position int, outcome *Outcome) bool {
+		return plan.isLocal || outcome.Nonce != nil && computeCommitment(run.Job, plan.members[position], *outcome.Nonce) == run.Commitments[position]
 	})
 	if err != nil {
 		return err
 	}
-	return storeErr
+	if !plan.isLocal {
+		check, messageBytes := &CheckRequest{Job: run.Job}, getProjectionMessageBytes(len(job.Items))
+		for _, outcome := range outcomes {
+			check.Nonces = append(check.Nonces, *outcome.Nonce)
+		}
+		outcomes, err = c.runPhase(ctx, CheckEndpoint.NewMessage(check, nil), plan.members, plan.members, func(_ int, outcome *Outcome) bool {
+			return len(outcome.Projections) >= messageBytes
+		})
+		if err != nil {
+			return err
+		}
+		if mismatch := plan.diagnoseCheck(outcomes, messageBytes); mismatch != nil {
+			return mismatch
+		}
+	}
+	return plan.findStoreFailure(outcomes)
+}
+
+// findStoreFailure returns the failure of the members that have accepted a job's check, or that had none.
+func (p *validPlan) findStoreFailure(outcomes []*Outcome) (err error) {
+	var rejecters []topology.ServerID
+	for position, outcome := range outcomes {
+		if member := p.members[position]; outcome.HasMismatch && slices.Contains(p.Targets, member) {
+			rejecters = append(rejecters, member)
+		} else if outcome.Failure != "" && err == nil {
+			err = &JobError{member, errcode.New(errcode.Unavailable, "%.300s", outcome.Failure)}
+		}
+	}
+	if len(rejecters) > 0 {
+		return &MismatchError{Rejecters: rejecters}
+	}
+	return err
+}
+
+// runPhase sends message, whose reply is an Outcome, to servers. It returns the outcome of each of members, which must satisfy isValid.
+func (c Coordinator) runPhase(ctx context.Context, message transport.Message, servers, members []topology.ServerID,
+	isValid func(position int, outcome *Outcome) bool) ([]*Outcome, error) {
+	outcomes := make([]*Outcome, len(members))
+	return outcomes, c.callParticipants(ctx, servers, func(topology.ServerID) transport.Message { return message }, func(call *transport.Call) error {
+		outcome, err := decodeReply(RunEndpoint, call)
+		if err != nil {
+			return err
+		}
+		if outcome.Culprit != nil {
+			return &JobError{*outcome.Culprit, errcode.New(cmp.Or(outcome.Code, errcode.Unavailable), "%s: %.300s", call.Server, outcome.Failure)}
+		}
+		outcome.Projections = bytes.Clone(call.Response.Body.GetBytes())
+		if position := slices.Index(members, call.Server); position >= 0 {
+			if outcomes[position] = outcome; !isValid(position, outcome) {
+				return &JobError{call.Server, errcode.New(errcode.Unavailable, "the reply lacks the committed nonce or the projections")}
+			}
+		}
+		return nil
+	})
 }
 
 // callParticipants calls all servers concurrently. The first error of handleReply cancels the remaining calls.
@@ -114,8 +168,8 @@ func (c Coordinator) callParticipants(ctx context.Context, servers []topology.Se
 	}
 	for range servers {
 		call := <-done
-		call.Response.Body.Release()
-		if err := handleReply(call); err != nil {
+		err := handleReply(call)
+		if call.Response.Body.Release(); err != nil {
 			return err
 		}
 	}

@@ -11,40 +11,103 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// dealDataPads draws uniformly random words of C(k) and sends each helper and target its own index's symbols.
-func (a *attempt) dealDataPads(ctx context.Context) error {
-	storage, words := allocateSlices(len(a.plan.receivers), a.plan.dealtBytes)
-	defer eraseBuffer(storage)
-	sampler := a.plan.code.NewSampler(a.plan.helperIndexes.Union(a.plan.targetIndexes))
-	err := a.pacer.runStep(ctx, throttle.Compute, len(storage.Bytes), func() error {
-		return sampler.Sample(words, a.participant.options.Entropy)
-	})
-	if err != nil {
-		return err
+// words holds a dealer's symbols by share index. The other indexes have nil.
+type words [][]byte
+
+// drawFunc fills the symbols at indexes with words of C(k).
+type drawFunc func(symbols words, indexes mrlrc.ShareSet) error
+
+// dealDataWords deals uniformly random words of C(k).
+func (a *attempt) dealDataWords(ctx context.Context) error {
+	var maskReceivers []topology.ServerID
+	if slices.Contains(a.plan.maskDealers, a.self) {
+		maskReceivers = a.plan.members
 	}
-	return a.sendSymbols(ctx, KindDataPad, a.plan.receivers, words)
+	return a.dealWords(ctx, KindDataPad, a.plan.dealtBytes, a.plan.receivers, maskReceivers, func(symbols words, indexes mrlrc.ShareSet) error {
+		return a.plan.code.NewSampler(indexes).Sample(symbols.selectIndexes(indexes), a.participant.options.Entropy)
+	})
 }
 
-// dealKeyPads draws words of C(k) that are uniformly random at this helper and those before it in Plan.Helpers, and
+// dealKeyWords deals words of C(k) that are uniformly random at this helper and those before it in Plan.Helpers, and
 // zero at the later ones. The word of the last helper outside an adversary's set is then random at all the helpers
-// outside it, which is all that the pad needs; see docs/secrecy.md.
-func (a *attempt) dealKeyPads(ctx context.Context) error {
-	receivers := a.plan.listKeyReceivers(a.self)
-	helperCount := len(receivers) - len(a.plan.targets)
-	matrix, err := a.plan.selectRepairColumns(receivers[:helperCount])
-	if err != nil {
-		return err
+// outside it, which is all that a pad or mask needs; see docs/secrecy.md.
+func (a *attempt) dealKeyWords(ctx context.Context) error {
+	plan := a.plan
+	helpers := plan.Helpers[:slices.Index(plan.Helpers, a.self)+1]
+	var maskReceivers []topology.ServerID
+	if !plan.isLocal {
+		maskReceivers = slices.Concat(helpers, plan.Witnesses, plan.Targets)
 	}
-	storage, words := allocateSlices(len(receivers), a.plan.KeyBytes)
+	return a.dealWords(ctx, KindKeyPad, plan.KeyBytes, plan.listKeyReceivers(a.self), maskReceivers, func(symbols words, indexes mrlrc.ShareSet) error {
+		inputs, dependent := make([][]byte, len(helpers)), indexes
+		for position, index := range plan.memberIndexes[:len(helpers)] {
+			inputs[position] = symbols[index]
+			dependent.Remove(index)
+		}
+		matrix, err := plan.selectColumns(helpers, dependent)
+		if err == nil {
+			err = entropy.FillBuffers(a.participant.options.Entropy, inputs)
+		}
+		if err == nil {
+			matrix.Apply(symbols.selectIndexes(dependent), inputs)
+		}
+		return err
+	})
+}
+
+// dealWords draws a pad of padBytes bytes for padReceivers, if the job has targets, and an independent mask for
+// maskReceivers, which is empty or contains padReceivers. It sends each server only its own index's symbols, in one message.
+func (a *attempt) dealWords(ctx context.Context, padKind Kind, padBytes int, padReceivers, maskReceivers []topology.ServerID, draw drawFunc) error {
+	plan, receivers, trailerBytes := a.plan, maskReceivers, maskBytes
+	if len(plan.targets) == 0 {
+		padReceivers, padBytes = nil, 0
+	}
+	if len(maskReceivers) == 0 {
+		receivers, trailerBytes = padReceivers, 0
+	}
+	padIndexes, maskIndexes := plan.config.GetShareIndexes(padReceivers), plan.config.GetShareIndexes(maskReceivers)
+	storage := buffer.Get(padIndexes.Count()*padBytes + maskIndexes.Count()*maskBytes)
 	defer eraseBuffer(storage)
-	err = a.pacer.runStep(ctx, throttle.Compute, len(storage.Bytes), func() error {
-		return entropy.FillBuffers(a.participant.options.Entropy, words[:helperCount])
+	pads, masks, messages := make(words, plan.config.CountShares()), make(words, plan.config.CountShares()), make(words, plan.config.CountShares())
+	remaining := storage.Bytes
+	for index := range padIndexes.Union(maskIndexes).All() {
+		length := 0
+		if padIndexes.Has(index) {
+			length = padBytes
+		}
+		messages[index], remaining = remaining[:length+trailerBytes], remaining[length+trailerBytes:]
+		pads[index], masks[index] = messages[index][:length], messages[index][length:]
+	}
+	err := a.pacer.runStep(ctx, throttle.Compute, len(storage.Bytes), func() (err error) {
+		if !padIndexes.IsEmpty() {
+			err = draw(pads, padIndexes)
+		}
+		if !maskIndexes.IsEmpty() && err == nil {
+			err = draw(masks, maskIndexes)
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	matrix.Apply(words[helperCount:], words[:helperCount])
-	return a.sendSymbols(ctx, KindKeyPad, receivers, words)
+	return a.sendMessages(ctx, receivers, func(position int) (Delivery, []byte) {
+		index, _ := plan.config.GetShareIndex(receivers[position])
+		if slices.Contains(padReceivers, receivers[position]) {
+			return Delivery{Kind: padKind}, messages[index]
+		}
+		return Delivery{Kind: maskKinds[padKind]}, masks[index]
+	})
+}
+
+// maskKinds maps the kind of a pad to that of the mask that its message may carry.
+var maskKinds = map[Kind]Kind{KindKeyPad: KindKeyMask, KindDataPad: KindDataMask}
+
+// selectIndexes returns the symbols at indexes, in ascending order.
+func (w words) selectIndexes(indexes mrlrc.ShareSet) (selected [][]byte) {
+	for index := range indexes.All() {
+		selected = append(selected, w[index])
+	}
+	return selected
 }
 
 // listKeyReceivers returns the helpers up to helper, and then the targets.
@@ -52,7 +115,7 @@ func (p *validPlan) listKeyReceivers(helper topology.ServerID) []topology.Server
 	return slices.Concat(p.Helpers[:slices.Index(p.Helpers, helper)+1], p.targets)
 }
 
-// listKeyDealers returns the helpers from receiver on, or all of them for a target.
+// listKeyDealers returns the helpers from receiver on, or all of them for another member.
 func (p *validPlan) listKeyDealers(receiver topology.ServerID) []topology.ServerID {
 	return p.Helpers[max(0, slices.Index(p.Helpers, receiver)):]
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// DealerRule decides which servers may deal for a plan's helpers and targets, and how many pads they yield.
+// DealerRule decides which servers may deal for a plan's members, and how many pads they yield.
 type DealerRule struct {
-	// IsLocal means that all helpers and targets are in one group.
+	// IsLocal means that all members are in one group.
 	IsLocal     bool
 	randomCount int
 	// trunkCount is the number of trunks that the adversary may observe, each in place of one server.
@@ -19,13 +19,13 @@ type DealerRule struct {
 	dealerCounts   map[topology.GroupID]int
 }
 
-// NewDealerRule returns the rule for the helpers and targets of plan, with no dealer admitted yet.
+// NewDealerRule returns the rule for the members of plan, with no dealer admitted yet.
 func NewDealerRule(config *topology.Config, plan *Plan) *DealerRule {
 	rule := &DealerRule{
 		randomCount: config.RandomCount, receiverGroups: map[topology.GroupID]bool{},
 		dealers: map[topology.ServerID]bool{}, dealerCounts: map[topology.GroupID]int{},
 	}
-	for _, server := range slices.Concat(plan.Helpers, plan.Targets) {
+	for _, server := range plan.ListMembers() {
 		rule.receiverGroups[server.Group] = true
 	}
 	rule.IsLocal = len(rule.receiverGroups) == 1
@@ -109,7 +109,18 @@ func GetPadCount(config *topology.Config, plan *Plan) (int, error) {
 	return rule.getPadCount(), nil
 }
 
-// SelectDealers returns dealers for the helpers and targets of plan that yield about padCount pads, or as many as
+// listMaskDealers returns the fewest first dealers of a valid plan of which the adversary cannot observe all. Their sum is a mask.
+func listMaskDealers(config *topology.Config, plan *Plan) []topology.ServerID {
+	rule := NewDealerRule(config, plan)
+	for position, dealer := range plan.Dealers {
+		if rule.addDealer(dealer); position >= config.RandomCount && rule.getPadCount() > 0 {
+			return plan.Dealers[:position+1]
+		}
+	}
+	return plan.Dealers
+}
+
+// SelectDealers returns dealers for the members of plan that yield about padCount pads, or as many as
 // candidates allow. It prefers the earlier candidates, and returns nil if they yield no pad.
 func SelectDealers(config *topology.Config, plan *Plan, candidates []topology.ServerID, padCount int) []topology.ServerID {
 	rule := NewDealerRule(config, plan)

@@ -2,6 +2,8 @@ package repair
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 
 	"github.com/tinmoor/coset/internal/buffer"
@@ -22,6 +24,9 @@ type inbox struct {
 	messageBytes int
 	// isSummed makes the inbox add each message to the first, and keep only that one.
 	isSummed bool
+	// The message of each of maskSenders ends in maskBytes more bytes, which go to masks.
+	maskSenders []topology.ServerID
+	masks       *inbox
 	// complete is closed once every mailbox is filled.
 	complete chan struct{}
 
@@ -52,6 +57,13 @@ func newInbox(senders []topology.ServerID, positionCount, messageBytes int) *inb
 // getCapacityBytes counts every mailbox also for a sum, because the fragments of all messages may be incomplete at once.
 func (b *inbox) getCapacityBytes() int { return len(b.bodies) * b.messageBytes }
 
+func (b *inbox) getMessageBytes(key mailboxKey) int {
+	if slices.Contains(b.maskSenders, key.sender) {
+		return b.messageBytes + maskBytes
+	}
+	return b.messageBytes
+}
+
 // deliverFragment is deliver for the next part of a message.
 func (b *inbox) deliverFragment(key mailboxKey, delivery *Delivery, fragment *buffer.Buffer) error {
 	if delivery.Offset == 0 && delivery.RemainingBytes == 0 {
@@ -72,12 +84,12 @@ func (b *inbox) appendFragment(key mailboxKey, delivery *Delivery, fragment []by
 	body := b.partial[key]
 	_, isExpected := b.empty[key]
 	if !isExpected || delivery.Offset != len(body.GetBytes()) ||
-		delivery.RemainingBytes < 0 || delivery.RemainingBytes != b.messageBytes-delivery.Offset-len(fragment) {
+		delivery.RemainingBytes < 0 || delivery.RemainingBytes != b.getMessageBytes(key)-delivery.Offset-len(fragment) {
 		return nil, errcode.New(errcode.Invalid, "unexpected or repeated repair fragment of %d bytes at offset %d from %s",
 			len(fragment), delivery.Offset, key.sender)
 	}
 	if body == nil {
-		body = buffer.Get(b.messageBytes)
+		body = buffer.Get(b.getMessageBytes(key))
 		body.Bytes, b.partial[key] = body.Bytes[:0], body
 	}
 	body.Bytes = append(body.Bytes, fragment...)
@@ -93,9 +105,15 @@ func (b *inbox) deliver(key mailboxKey, body *buffer.Buffer) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	position, isExpected := b.empty[key]
-	if length := len(body.GetBytes()); !isExpected || length != b.messageBytes {
+	if length := len(body.GetBytes()); !isExpected || length != b.getMessageBytes(key) {
 		eraseBuffer(body)
 		return errcode.New(errcode.Invalid, "unexpected or repeated repair message of %d bytes from %s", length, key.sender)
+	}
+	if mask := body.Bytes[b.messageBytes:]; len(mask) > 0 {
+		// A sender that has delivered another mask before keeps that one.
+		_ = b.masks.deliver(key, cloneToBuffer(mask))
+		clear(mask)
+		body.Bytes = body.Bytes[:b.messageBytes]
 	}
 	switch {
 	case !b.isSummed:
@@ -118,13 +136,27 @@ func (b *inbox) wait(ctx context.Context) ([][]byte, error) {
 	select {
 	case <-b.complete:
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return nil, b.explainFailure(context.Cause(ctx))
 	}
 	messages := make([][]byte, len(b.bodies))
 	for position, body := range b.bodies {
 		messages[position] = body.Bytes
 	}
 	return messages, nil
+}
+
+// errMessageTimeout, as the cause of a context, makes wait name a sender whose message is missing.
+var errMessageTimeout = errcode.New(errcode.Unavailable, "no repair message arrived in time")
+
+func (b *inbox) explainFailure(cause error) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if errors.Is(cause, errMessageTimeout) {
+		for key := range b.empty {
+			return &participantError{key.sender, cause}
+		}
+	}
+	return cause
 }
 
 // erase destroys the messages. The inbox accepts no more.

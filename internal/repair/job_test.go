@@ -70,13 +70,15 @@ func runJob(t *testing.T, fleet *repairtest.Fleet, job *repair.Job) error {
 	return repair.Coordinator{Client: fleet.Nodes[getServer(0, 0)].Client}.RunJob(t.Context(), job)
 }
 
-func requireFailure(t *testing.T, fleet *repairtest.Fleet, job *repair.Job, expected error) topology.ServerID {
+func requireFailure(t *testing.T, fleet *repairtest.Fleet, job *repair.Job, expected error) (culprit topology.ServerID) {
 	t.Helper()
 	err := runJob(t, fleet, job)
 	require.ErrorIs(t, err, expected)
 	requireNothingStored(t, fleet, job)
-	failure, _ := errors.AsType[*repair.JobError](err)
-	return failure.Server
+	if failure, isFailure := errors.AsType[*repair.JobError](err); isFailure {
+		culprit = failure.Server
+	}
+	return culprit
 }
 
 func requireNothingStored(t *testing.T, fleet *repairtest.Fleet, job *repair.Job) {
@@ -142,8 +144,13 @@ func TestNoSymbolIsSentTwiceOrUnblinded(t *testing.T) {
 	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{Tap: func(event transport.TapEvent) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if event.IsOutgoing {
-			bodies = append(bodies, bytes.Clone(event.Body))
+		if event.IsOutgoing && !event.IsResponse && event.Method == repair.DeliverEndpoint.Method {
+			// Every target gets the same projections, so those for the first stand for all.
+			if delivery, _ := repair.DeliverEndpoint.DecodeRequest(event.Header); delivery.Kind != repair.KindProjection {
+				bodies = append(bodies, bytes.Clone(event.Body))
+			} else if event.Peer.Server == getServer(0, 0) {
+				bodies = append(bodies, bytes.Clone(event.Body[:len(event.Body)&^7]))
+			}
 		}
 	}})
 	plan := newGlobalPlan(fleet.Config)

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"errors"
+
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -21,6 +23,12 @@ const (
 	KindPartialSum
 	// KindAggregate is a masked value that a processing node sends to a target.
 	KindAggregate
+	// KindKeyMask and KindDataMask are like the pads, for the projections of a codeword check. A dealer that sends the
+	// receiver a pad appends the mask to that message instead.
+	KindKeyMask
+	KindDataMask
+	// KindProjection is a holder's masked projections, sent to each verifier.
+	KindProjection
 
 	kindCount = iota
 )
@@ -29,6 +37,7 @@ const (
 type Delivery struct {
 	_    struct{} `cbor:",toarray"`
 	Job  JobID
+	Run  RunID
 	Kind Kind
 	// Position is, for KindPartialSum, the target's position in ascending order of share index.
 	Position int
@@ -43,16 +52,51 @@ type JobReference struct {
 	Job JobID
 }
 
-// Outcome is a participant's reply when it has performed its roles or could not reach another participant.
+// Preparation is the reply to Prepare.
+type Preparation struct {
+	_ struct{} `cbor:",toarray"`
+	// Commitment is that to a fresh nonce of a member of a check, and otherwise zero.
+	Commitment Commitment
+}
+
+// RunRequest starts a prepared job.
+type RunRequest struct {
+	_   struct{} `cbor:",toarray"`
+	Job JobID
+	// Commitments holds one for each of Plan.ListMembers, or none in a local job.
+	Commitments []Commitment
+}
+
+// CheckRequest discloses the challenge of a job's codeword check.
+type CheckRequest struct {
+	_   struct{} `cbor:",toarray"`
+	Job JobID
+	// Nonces opens RunRequest.Commitments.
+	Nonces []Nonce
+}
+
+// Outcome is a participant's reply when it has performed its roles in a phase, or another participant kept it from doing so.
 type Outcome struct {
-	// Unreachable is the participant that did not accept a message, for the reason in Failure.
-	Unreachable *topology.ServerID `cbor:",omitempty"`
-	// Code is the category of the error that Unreachable gave.
+	// Culprit is the participant that did not accept or send a message, for the reason in Failure.
+	Culprit *topology.ServerID `cbor:",omitempty"`
+	// Code is the category of that reason.
 	Code errcode.Code `cbor:",omitempty"`
-	// Failure without Unreachable says why a target did not store every range.
+	// Failure without Culprit says why a target or verifier did not act on every range.
 	Failure string `cbor:",omitempty"`
-	// HasMismatch means that a target's fingerprint check failed: some participant sent wrong symbols.
+	// HasMismatch means that the codeword check or a fingerprint failed.
 	HasMismatch bool `cbor:",omitempty"`
+	// Nonce is a member's, in the reply to Run.
+	Nonce *Nonce `cbor:",omitempty"`
+	// Projections is the body of a reply to Check: the member's message of KindProjection and then, if it is a verifier that
+	// found a mismatch, those that it got from the holders.
+	Projections []byte `cbor:"-"`
+}
+
+// setStoreFailure records err, which may be nil. It is no error of the job, because it must not abort the other targets.
+func (o *Outcome) setStoreFailure(err error) {
+	if err != nil {
+		o.Failure, o.HasMismatch = err.Error(), errors.Is(err, errcode.ErrCorrupt)
+	}
 }
 
 type empty struct{}
@@ -60,9 +104,11 @@ type empty struct{}
 // The repair methods. Only servers may call them.
 var (
 	// PrepareEndpoint validates a job and reserves memory for it.
-	PrepareEndpoint = transport.Endpoint[Job, empty]{Method: transport.RepairMethods, Priority: transport.Background}
-	// RunEndpoint performs the receiver's roles in a job that the caller prepared. Cancellation aborts the job.
-	RunEndpoint = transport.Endpoint[JobReference, Outcome]{Method: transport.RepairMethods + 1, Priority: transport.Background}
+	PrepareEndpoint = transport.Endpoint[Job, Preparation]{Method: transport.RepairMethods, Priority: transport.Background}
+	// RunEndpoint performs the receiver's roles in a job that the caller prepared, up to its check. Cancellation aborts the job.
+	RunEndpoint = transport.Endpoint[RunRequest, Outcome]{Method: transport.RepairMethods + 1, Priority: transport.Background}
+	// CheckEndpoint performs a member's part of the codeword check, and ends the job.
+	CheckEndpoint = transport.Endpoint[CheckRequest, Outcome]{Method: transport.RepairMethods + 8, Priority: transport.Background}
 	// AbortEndpoint ends a job that the caller prepared.
 	AbortEndpoint = transport.Endpoint[JobReference, empty]{Method: transport.RepairMethods + 2, Priority: transport.Background}
 	// DeliverEndpoint carries symbols from one participant to another.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -39,11 +41,12 @@ type Options struct {
 	MemoryLimit int
 }
 
-// Participant performs one server's roles in repair jobs: dealer, helper, processing node and target.
+// Participant performs one server's roles in repair jobs: dealer, helper, witness, processing node, target and verifier.
 // It has no goroutine of its own; closing Options.Server ends its work.
 type Participant struct {
 	options              Options
 	globalHelperJobCount atomic.Int64
+	coverage             coverage
 
 	mutex         sync.Mutex
 	attempts      map[JobID]*attempt
@@ -58,6 +61,7 @@ func NewParticipant(options Options) *Participant {
 	p := &Participant{options: options, attempts: map[JobID]*attempt{}}
 	PrepareEndpoint.Handle(options.Server, p.handlePrepare)
 	RunEndpoint.Handle(options.Server, p.handleRun)
+	options.Server.Handle(CheckEndpoint.Method, p.handleCheck)
 	AbortEndpoint.Handle(options.Server, p.handleAbort)
 	StatisticsEndpoint.Handle(options.Server, p.handleStatistics)
 	ConnectEndpoint.Handle(options.Server, p.handleConnect)
@@ -65,7 +69,7 @@ func NewParticipant(options Options) *Participant {
 	return p
 }
 
-func (p *Participant) handlePrepare(_ context.Context, peer *identity.Peer, job *Job) (*empty, error) {
+func (p *Participant) handlePrepare(_ context.Context, peer *identity.Peer, job *Job) (*Preparation, error) {
 	if err := peer.RequireServer(); err != nil {
 		return nil, err
 	}
@@ -86,7 +90,10 @@ func (p *Participant) handlePrepare(_ context.Context, peer *identity.Peer, job 
 	p.attempts[a.id] = a
 	p.reservedBytes += a.reservedBytes
 	a.expiry = time.AfterFunc(startTimeout, func() { p.abortAttempt(a) })
-	return &empty{}, nil
+	if !a.isChecked() {
+		return &Preparation{}, nil
+	}
+	return &Preparation{Commitment: a.getCommitment()}, nil
 }
 
 func (p *Participant) findAttempt(peer *identity.Peer, id JobID) (*attempt, error) {
@@ -109,23 +116,71 @@ func (p *Participant) findCoordinatedAttempt(peer *identity.Peer, id JobID) (*at
 	return a, err
 }
 
-func (p *Participant) handleRun(ctx context.Context, peer *identity.Peer, request *JobReference) (*Outcome, error) {
-	a, err := p.findCoordinatedAttempt(peer, request.Job)
+func (p *Participant) handleRun(ctx context.Context, peer *identity.Peer, request *RunRequest) (*Outcome, error) {
+	a, err := p.claimAttempt(peer, request.Job, awaitingRun)
 	if err != nil {
 		return nil, err
 	}
-	if a.isClaimed.Swap(true) {
-		return nil, errcode.New(errcode.Exists, "repair job %s has already started", a.id)
+	runContext, cancel := context.WithTimeoutCause(ctx, MaxJobDuration, errMessageTimeout)
+	defer cancel()
+	outcome, err := a.runRoles(runContext, request)
+	if err != nil || !a.isChecked() || !p.awaitCheck(a) {
+		p.removeAttempt(a)
+	}
+	return p.reportOutcome(ctx, a, outcome, err)
+}
+
+func (p *Participant) handleCheck(ctx context.Context, request *transport.Request) (transport.Response, error) {
+	check, err := CheckEndpoint.DecodeRequest(request.Header)
+	if err != nil {
+		return transport.Response{}, err
+	}
+	a, err := p.claimAttempt(request.Peer, check.Job, awaitingCheck)
+	if err != nil {
+		return transport.Response{}, err
 	}
 	defer p.removeAttempt(a)
-	ctx, cancel := context.WithTimeoutCause(ctx, MaxJobDuration, errcode.New(errcode.Unavailable, "repair job %s exceeded %s", a.id, MaxJobDuration))
-	defer cancel()
-	outcome, err := a.run(ctx)
+	outcome, err := a.runCheck(ctx, check.Nonces)
+	if outcome, err = p.reportOutcome(ctx, a, outcome, err); err != nil {
+		return transport.Response{}, err
+	}
+	return transport.Response{Header: codec.Marshal(outcome), Body: buffer.Wrap(outcome.Projections)}, nil
+}
+
+// claimAttempt makes the caller the owner of an attempt that is in the expected phase. So each phase runs at most once.
+func (p *Participant) claimAttempt(peer *identity.Peer, id JobID, expected phase) (*attempt, error) {
+	a, err := p.findCoordinatedAttempt(peer, id)
+	if err != nil {
+		return nil, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if a.phase != expected {
+		return nil, errcode.New(errcode.Exists, "repair job %s has already passed this phase, or has not reached it", id)
+	}
+	a.phase = busy
+	a.expiry.Stop()
+	return a, nil
+}
+
+// awaitCheck passes an attempt on to its check, and reports false if it has been aborted.
+func (p *Participant) awaitCheck(a *attempt) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !a.isAborted {
+		a.phase = awaitingCheck
+		a.expiry.Reset(MaxJobDuration)
+	}
+	return !a.isAborted
+}
+
+// reportOutcome turns the fault of another participant into an Outcome that names it.
+func (p *Participant) reportOutcome(ctx context.Context, a *attempt, outcome *Outcome, err error) (*Outcome, error) {
 	if err != nil && ctx.Err() == nil {
 		p.options.Logger.Debug("repair job failed", "job", a.id.String(), "coordinator", a.coordinator.String(), "error", err)
 	}
-	if failure, isUnreachable := errors.AsType[*unreachableError](err); isUnreachable {
-		return &Outcome{Unreachable: &failure.server, Code: errcode.GetCode(failure.cause), Failure: failure.Error()}, nil
+	if failure, hasCulprit := errors.AsType[*participantError](err); hasCulprit {
+		return &Outcome{Culprit: &failure.server, Code: errcode.GetCode(failure.cause), Failure: failure.Error()}, nil
 	}
 	return outcome, err
 }
@@ -139,17 +194,19 @@ func (p *Participant) handleAbort(_ context.Context, peer *identity.Peer, reques
 	return &empty{}, nil
 }
 
-// abortAttempt ends an attempt that has not started. One that runs ends with its request.
+// abortAttempt ends an attempt that waits for a request. One that is busy ends with its request.
 func (p *Participant) abortAttempt(a *attempt) {
-	if !a.isClaimed.Swap(true) {
+	p.mutex.Lock()
+	isWaiting := a.phase != busy
+	a.phase, a.isAborted = busy, true
+	p.mutex.Unlock()
+	if isWaiting {
 		p.removeAttempt(a)
 	}
 }
 
 func (p *Participant) removeAttempt(a *attempt) {
-	for _, inbox := range a.inboxes {
-		inbox.erase()
-	}
+	a.eraseSecrets()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	a.expiry.Stop()
@@ -162,12 +219,9 @@ func (p *Participant) handleDelivery(_ context.Context, request *transport.Reque
 	if err != nil {
 		return transport.Response{}, err
 	}
-	if delivery.Kind >= kindCount {
-		return transport.Response{}, errcode.New(errcode.Invalid, "repair message kind %d is not defined", delivery.Kind)
-	}
 	a, err := p.findAttempt(request.Peer, delivery.Job)
 	if err != nil {
 		return transport.Response{}, err
 	}
-	return transport.Response{}, a.inboxes[delivery.Kind].deliverFragment(mailboxKey{request.Peer.Server, delivery.Position}, delivery, request.TakeBody())
+	return transport.Response{}, a.receiveMessage(request.Peer.Server, delivery, request.TakeBody())
 }

@@ -1,5 +1,5 @@
-// Package repair rebuilds shares without revealing them: deal, extract, blind, aggregate, unblind.
-// One protocol serves local repair, global repair and moves. See docs/repair.md.
+// Package repair rebuilds and checks shares without revealing them: deal, extract, blind, aggregate, unblind, check.
+// One protocol serves local repair, global repair, moves and the scrub. See docs/repair.md.
 //
 // A coordinator builds a Job and calls RunJob. Every server runs a Participant, which trusts the
 // signed configuration, the certificates and its own store, and nothing that a coordinator says.
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
@@ -26,6 +27,8 @@ const (
 	MaxJobBytes = 4 << 20
 	// MaxDealerCount is the largest number of dealers.
 	MaxDealerCount = 128
+	// MaxWitnessCount is the largest number of witnesses: a placement and its successor have fewer servers.
+	MaxWitnessCount = 2 * mrlrc.MaxShareCount
 	// MaxJobDuration is the time from Prepare after which a participant abandons a job.
 	MaxJobDuration = 2 * time.Minute
 )
@@ -37,14 +40,23 @@ type JobID [sha256.Size]byte
 func (id JobID) String() string { return hex.EncodeToString(id[:6]) }
 
 // Plan names the participants of one attempt. A retry needs a new Plan.
+//
+// A job that spans groups ends in a codeword check among its members: the holders (helpers and witnesses) and the targets.
+// A plan without targets is that check alone.
 type Plan struct {
 	Dimension int
 	// Helpers hold linearly independent shares that determine those of Targets. No share index occurs twice in the two
 	// lists. Each helper deals key pads to the helpers before it and to the targets.
 	Helpers, Targets []topology.ServerID
+	// Witnesses are the other holders in the check. The helpers determine their shares. Their indexes may repeat any other.
+	Witnesses []topology.ServerID `cbor:",omitempty"`
+	// Verifiers, in a plan without targets, are the holders that clear the marks of their unverified shares if the check allows it.
+	Verifiers []topology.ServerID `cbor:",omitempty"`
+	// IsReplacement makes the targets overwrite their shares if the check allows it.
+	IsReplacement bool `cbor:",omitempty"`
 	// Processors holds the processing node of each helping group, which is one of its helpers.
 	Processors []topology.ServerID
-	// Dealers deal the pads for data blocks. The helpers deal those for key blocks.
+	// Dealers deal the pads and masks for data blocks. The helpers deal those for key blocks.
 	Dealers []topology.ServerID
 	// IsForwarded makes each processing node pass its sum to the next of Processors, and only the last to the targets.
 	IsForwarded bool
@@ -58,11 +70,16 @@ type Plan struct {
 }
 
 // ComputeID returns the hash of the plan.
-func (p *Plan) ComputeID() JobID { return computeHash("coset repair plan v2", p) }
+func (p *Plan) ComputeID() JobID { return computeHash("coset repair plan v3", p) }
+
+// ListMembers returns the helpers, the witnesses and the targets, in this order.
+func (p *Plan) ListMembers() []topology.ServerID {
+	return slices.Concat(p.Helpers, p.Witnesses, p.Targets)
+}
 
 // ListParticipants returns every server with a role, once, in ascending order.
 func (p *Plan) ListParticipants() []topology.ServerID {
-	servers := slices.Concat(p.Helpers, p.Targets, p.Dealers)
+	servers := slices.Concat(p.ListMembers(), p.Dealers)
 	slices.SortFunc(servers, topology.ServerID.Compare)
 	return slices.Compact(servers)
 }
@@ -87,7 +104,7 @@ type Job struct {
 	Plan Plan
 	// Priority goes to all participants, for their throttles.
 	Priority throttle.Priority
-	// Items goes to helpers and targets.
+	// Items goes to the members.
 	Items []Item `cbor:",omitempty"`
 	// Descriptors holds the descriptor of each item. It goes to targets.
 	Descriptors []segment.Descriptor `cbor:",omitempty"`

@@ -2,21 +2,19 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/buffer"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/gf64"
+	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// blindShares sends share + pad to the group's processing node.
-func (a *attempt) blindShares(ctx context.Context) error {
-	shares := buffer.Get(a.getJobBytes())
-	defer shares.Release()
-	if err := a.pacer.runStep(ctx, throttle.Disk, len(shares.Bytes), func() error { return a.readShares(shares.Bytes) }); err != nil {
+// contributeShares reads a holder's ranges. A helper of targets then sends share + pad to its group's processing node.
+func (a *attempt) contributeShares(ctx context.Context) error {
+	a.ranges = buffer.Get(a.getJobBytes())
+	if err := a.pacer.runStep(ctx, throttle.Disk, a.getJobBytes(), a.readShares); err != nil || !a.isHelper || len(a.plan.targets) == 0 {
 		return err
 	}
 	pad, err := a.extractPad(ctx)
@@ -24,7 +22,7 @@ func (a *attempt) blindShares(ctx context.Context) error {
 		return err
 	}
 	defer eraseBuffer(pad)
-	gf64.Add(pad.Bytes, shares.Bytes)
+	gf64.Add(pad.Bytes, a.ranges.Bytes)
 	processor := a.plan.Processors[findProcessor(a.plan.Processors, a.self.Group)]
 	return a.sendSymbols(ctx, KindBlindedShare, []topology.ServerID{processor}, [][]byte{pad.Bytes})
 }
@@ -32,7 +30,7 @@ func (a *attempt) blindShares(ctx context.Context) error {
 // aggregateShares combines the group's blinded shares into one masked value per target.
 func (a *attempt) aggregateShares(ctx context.Context) error {
 	plan := a.plan
-	matrix, err := plan.selectRepairColumns(listGroupMembers(plan.helpers, a.self.Group))
+	matrix, err := plan.selectColumns(listGroupMembers(plan.helpers, a.self.Group), plan.targetIndexes)
 	if err != nil {
 		return err
 	}
@@ -58,9 +56,9 @@ func (a *attempt) aggregateShares(ctx context.Context) error {
 	return a.sendSymbols(ctx, KindAggregate, plan.targets, sums)
 }
 
-// selectRepairColumns returns the columns of the repair matrix that belong to helpers, in their order.
-func (p *validPlan) selectRepairColumns(helpers []topology.ServerID) (*gf64.Matrix, error) {
-	rows, err := p.code.GetRepairCoefficients(p.helperIndexes, p.targetIndexes)
+// selectColumns returns the columns of the repair matrix for indexes that belong to helpers, in their order.
+func (p *validPlan) selectColumns(helpers []topology.ServerID, indexes mrlrc.ShareSet) (*gf64.Matrix, error) {
+	rows, err := p.code.GetRepairCoefficients(p.helperIndexes, indexes)
 	if err != nil {
 		return nil, err
 	}
@@ -74,24 +72,16 @@ func (p *validPlan) selectRepairColumns(helpers []topology.ServerID) (*gf64.Matr
 	return gf64.NewMatrix(len(rows), len(helpers), coefficients), nil
 }
 
-// unblindShares removes the pad from the sum of the masked values and stores the result. A failure to store is
-// reported in outcome, because it must not abort the other targets.
-func (a *attempt) unblindShares(ctx context.Context, outcome *Outcome) error {
-	shares, err := a.extractPad(ctx)
-	if err != nil {
+// unblindShares removes the pad from the sum of the masked values.
+func (a *attempt) unblindShares(ctx context.Context) (err error) {
+	if a.ranges, err = a.extractPad(ctx); err != nil {
 		return err
 	}
-	defer eraseBuffer(shares)
 	aggregateSum, err := a.inboxes[KindAggregate].wait(ctx)
 	if err != nil {
 		return err
 	}
-	gf64.Add(shares.Bytes, aggregateSum[0])
+	gf64.Add(a.ranges.Bytes, aggregateSum[0])
 	a.inboxes[KindAggregate].erase()
-	return a.pacer.runStep(ctx, throttle.Disk, len(shares.Bytes), func() error {
-		if err := a.storeShares(shares.Bytes); err != nil {
-			*outcome = Outcome{Failure: err.Error(), HasMismatch: errors.Is(err, errcode.ErrCorrupt)}
-		}
-		return nil
-	})
+	return nil
 }

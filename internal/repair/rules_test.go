@@ -41,7 +41,19 @@ func TestHelperRejectsForgedPlan(t *testing.T) {
 		{"helper index in two groups", "both have share index", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, getServer(6, 1)) }},
 		{"target with a helper's index", "both have share index", func(j *repair.Job) { j.Plan.Targets[0] = getServer(6, 1) }},
 		{"unknown target", "not in configuration", func(j *repair.Job) { j.Plan.Targets[0] = getServer(0, 5) }},
-		{"no target", "at least one", func(j *repair.Job) { j.Plan.Targets = nil }},
+		{"no other member", "there are none", func(j *repair.Job) { j.Plan.Targets = nil }},
+		{"witness that is a helper", "is repeated", func(j *repair.Job) { j.Plan.Witnesses = j.Plan.Helpers[:1] }},
+		{"unknown witness", "not in configuration", func(j *repair.Job) { j.Plan.Witnesses = []topology.ServerID{getServer(20, 0)} }},
+		{"dealers behind the trunks of witnesses", "can expose all", func(j *repair.Job) {
+			j.Plan.Dealers = j.Plan.Dealers[:config.RandomCount+1]
+			j.Plan.Witnesses = []topology.ServerID{getServer(19, 1), getServer(18, 1)}
+		}},
+		{"witness that the helpers do not determine", "do not determine", func(j *repair.Job) {
+			useLocalPlan(j)
+			j.Plan.Witnesses = []topology.ServerID{getServer(1, 0)}
+		}},
+		{"verifier in a plan with targets", "verifier", func(j *repair.Job) { j.Plan.Verifiers = j.Plan.Helpers[:1] }},
+		{"local replacement", "cannot check", func(j *repair.Job) { useLocalPlan(j); j.Plan.IsReplacement = true }},
 		{"too few helpers", "do not determine", func(j *repair.Job) { j.Plan.Helpers = j.Plan.Helpers[:config.Dimension-1] }},
 		{"dependent helpers", "independent helpers", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, getServer(1, 0)) }},
 		{"processing node that is no helper", "not a helper", func(j *repair.Job) { j.Plan.Processors[0] = getServer(9, 0) }},
@@ -99,12 +111,12 @@ func TestMailboxAcceptsOneExactMessage(t *testing.T) {
 	require.NoError(t, deliver(processor, aggregate, shareLength))
 	require.ErrorIs(t, deliver(processor, aggregate, shareLength), errcode.ErrInvalid)
 
-	reference := &repair.JobReference{Job: id}
-	_, err = repair.RunEndpoint.Call(t.Context(), processor, target, reference)
+	reference, run := &repair.JobReference{Job: id}, &repair.RunRequest{Job: id}
+	_, err = repair.RunEndpoint.Call(t.Context(), processor, target, run)
 	require.ErrorIs(t, err, errcode.ErrPermission)
 	_, err = repair.AbortEndpoint.Call(t.Context(), coordinator, target, reference)
 	require.NoError(t, err)
-	_, err = repair.RunEndpoint.Call(t.Context(), coordinator, target, reference)
+	_, err = repair.RunEndpoint.Call(t.Context(), coordinator, target, run)
 	require.ErrorIs(t, err, errcode.ErrNotFound)
 }
 

@@ -31,47 +31,66 @@ func (a *attempt) splitRanges(symbols []byte) iter.Seq2[int, itemRange] {
 	}
 }
 
-// checkStoredShares rejects a plan whose dimension or lengths differ from this helper's shares.
-// A pad of a lower dimension would not hide the share.
+// checkStoredShares rejects a plan whose dimension or lengths differ from this holder's shares.
+// A pad or mask of a lower dimension would not hide the share.
 func (a *attempt) checkStoredShares() error {
-	for _, item := range a.items {
-		info, isStored := a.participant.options.Store.Stat(item.ID)
-		if !isStored {
-			return errcode.New(errcode.NotFound, "no share of segment %s", item.ID)
-		}
-		if info.Descriptor.Dimension != a.plan.Dimension || info.Length != item.ShareLength {
-			return newPlanError("the share of segment %s has dimension %d and length %d, not %d and %d",
-				item.ID, info.Descriptor.Dimension, info.Length, a.plan.Dimension, item.ShareLength)
+	for position := range a.items {
+		if _, err := a.checkStoredShare(&a.items[position]); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// readShares fills symbols with the items' ranges. The store checks the fingerprints and drops a corrupt share.
+func (a *attempt) checkStoredShare(item *Item) (store.Info, error) {
+	info, isStored := a.participant.options.Store.Stat(item.ID)
+	if !isStored {
+		return info, errcode.New(errcode.NotFound, "no share of segment %s", item.ID)
+	}
+	if info.Descriptor.Dimension != a.plan.Dimension || info.Length != item.ShareLength {
+		return info, newPlanError("the share of segment %s has dimension %d and length %d, not %d and %d",
+			item.ID, info.Descriptor.Dimension, info.Length, a.plan.Dimension, item.ShareLength)
+	}
+	return info, nil
+}
+
+// readShares fills a.ranges and a.storedShares. The store checks the fingerprints and drops a corrupt share.
 // It reads on after a failure, so that one attempt finds all corrupt shares.
-func (a *attempt) readShares(symbols []byte) error {
+func (a *attempt) readShares() error {
 	var firstErr error
-	for position, parts := range a.splitRanges(symbols) {
-		item := &a.items[position]
-		if len(parts.key) > 0 {
-			firstErr = cmp.Or(firstErr, a.participant.options.Store.ReadAt(item.ID, parts.key, 0))
-		}
-		if len(parts.data) > 0 {
-			firstErr = cmp.Or(firstErr, a.participant.options.Store.ReadAt(item.ID, parts.data, item.Offset+int64(len(parts.key))))
-		}
+	a.storedShares = make([]store.Info, len(a.items))
+	for position, parts := range a.splitRanges(a.ranges.Bytes) {
+		firstErr = cmp.Or(firstErr, a.readShare(position, parts))
 	}
 	return firstErr
 }
 
-// storeShares writes every range whose fingerprints the store accepts, and returns the first failure.
-func (a *attempt) storeShares(symbols []byte) error {
+func (a *attempt) readShare(position int, parts itemRange) error {
+	item, shares := &a.items[position], a.participant.options.Store
+	before, err := a.checkStoredShare(item)
+	if err == nil && len(parts.key) > 0 {
+		err = shares.ReadAt(item.ID, parts.key, 0)
+	}
+	if err == nil && len(parts.data) > 0 {
+		err = shares.ReadAt(item.ID, parts.data, item.Offset+int64(len(parts.key)))
+	}
+	// The mark that this holder reports, and the one that it may clear, must belong to the bytes that it has read.
+	if after, _ := shares.Stat(item.ID); err == nil && after.Generation != before.Generation {
+		err = errcode.New(errcode.NotFound, "the share of segment %s changed while it was read", item.ID)
+	}
+	a.storedShares[position] = before
+	return err
+}
+
+// storeShares writes every range whose fingerprints the store accepts, each in its mode, and returns the first failure.
+func (a *attempt) storeShares(modes []store.RepairMode) error {
 	var writes errgroup.Group
 	writes.SetLimit(storeConcurrency)
-	for position, parts := range a.splitRanges(symbols) {
+	for position, parts := range a.splitRanges(a.ranges.Bytes) {
 		item := &a.items[position]
 		writeRange := func(offset int64, data []byte) (err error) {
 			if len(data) > 0 {
-				_, err = a.participant.options.Store.Write(a.descriptors[position], store.FromRepair, offset, data, item.ShareLength)
+				_, err = a.participant.options.Store.WriteRepaired(a.descriptors[position], offset, data, item.ShareLength, modes[position])
 			}
 			return err
 		}

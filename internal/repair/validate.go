@@ -14,15 +14,26 @@ import (
 // with the values that a participant derives from the two.
 type validPlan struct {
 	*Plan
+	config                       *topology.Config
 	code                         *mrlrc.Code
 	helperIndexes, targetIndexes mrlrc.ShareSet
 	// helpers, targets and receivers (their union) are in ascending order of share index.
 	helpers, targets, receivers []topology.ServerID
-	isLocal                     bool
+	// isLocal means that the members are in one group, which cannot check them. All other jobs end in a check.
+	isLocal bool
 	// padCount is the number of pads that one symbol from every dealer yields.
 	padCount int
 	// dealtBytes is the length of a dealer's message: padCount of these cover DataBytes.
 	dealtBytes int
+
+	// members is the result of ListMembers, holders its part without targets, and memberIndexes their share indexes.
+	members, holders []topology.ServerID
+	memberIndexes    []int
+	// verifiers receive the holders' projections.
+	verifiers, maskDealers []topology.ServerID
+	// extension maps a word's symbols at helperIndexes to those at extensionIndexes, the other indexes of members.
+	extension        *gf64.Matrix
+	extensionIndexes mrlrc.ShareSet
 }
 
 func newPlanError(format string, arguments ...any) error {
@@ -40,12 +51,12 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	valid := &validPlan{Plan: plan, code: code, isLocal: NewDealerRule(config, plan).IsLocal}
-	if err := valid.resolveIndexes(config); err != nil {
+	valid := &validPlan{Plan: plan, config: config, code: code, isLocal: NewDealerRule(config, plan).IsLocal}
+	if err := valid.resolveIndexes(); err != nil {
 		return nil, err
 	}
-	if !code.CanDetermine(valid.helperIndexes, valid.targetIndexes) {
-		return nil, newPlanError("helpers %v do not determine targets %v", valid.helperIndexes, valid.targetIndexes)
+	if err := valid.resolveMembers(); err != nil {
+		return nil, err
 	}
 	// Key pads are words of C(k) only if the symbols of the helpers can be chosen freely.
 	if rank := code.GetColumnRank(valid.helperIndexes); rank != len(plan.Helpers) {
@@ -68,14 +79,48 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 		return nil, err
 	}
 	valid.dealtBytes = (plan.DataBytes/gf64.SymbolSize + valid.padCount - 1) / valid.padCount * gf64.SymbolSize
+	if !valid.isLocal {
+		valid.maskDealers = listMaskDealers(config, plan)
+	}
 	return valid, nil
 }
 
-// resolveIndexes rejects a repeated share index: two servers with one index would blind with the same pad symbol.
-func (p *validPlan) resolveIndexes(config *topology.Config) error {
-	if len(p.Helpers) == 0 || len(p.Targets) == 0 {
-		return newPlanError("%d helpers and %d targets; expected at least one of each", len(p.Helpers), len(p.Targets))
+// resolveMembers checks the roles of the codeword check.
+func (p *validPlan) resolveMembers() (err error) {
+	if len(p.Witnesses) > MaxWitnessCount || len(p.Verifiers) > MaxWitnessCount {
+		return newPlanError("%d witnesses and %d verifiers; the limit is %d", len(p.Witnesses), len(p.Verifiers), MaxWitnessCount)
 	}
+	if p.isLocal && (len(p.Targets) == 0 || len(p.Witnesses) > 0 || p.IsReplacement) {
+		return newPlanError("one group cannot check its shares; expected at least one target, and no witness or replacement")
+	}
+	p.members = p.ListMembers()
+	p.holders = p.members[:len(p.members)-len(p.Targets)]
+	for position, member := range p.members {
+		index, exists := p.config.GetShareIndex(member)
+		if !exists || slices.Contains(p.members[:position], member) {
+			return newPlanError("member %s is repeated, or is not in configuration %d", member, p.config.Serial)
+		}
+		if p.memberIndexes = append(p.memberIndexes, index); !p.helperIndexes.Has(index) {
+			p.extensionIndexes.Add(index)
+		}
+	}
+	for position, verifier := range p.Verifiers {
+		if len(p.Targets) > 0 || !slices.Contains(p.holders, verifier) || slices.Contains(p.Verifiers[:position], verifier) {
+			return newPlanError("verifier %s is repeated, is not a holder, or is in a plan with targets", verifier)
+		}
+	}
+	if !p.isLocal {
+		p.verifiers = slices.Concat(p.Targets, p.Verifiers)
+	}
+	if p.extension, err = p.code.GetRepairMatrix(p.helperIndexes, p.extensionIndexes); err != nil || p.extensionIndexes.IsEmpty() {
+		return newPlanError("helpers %v do not determine the other members %v, or there are none", p.helperIndexes, p.extensionIndexes)
+	}
+	return nil
+}
+
+// resolveIndexes rejects a repeated share index: two servers with one index would blind with the same pad symbol.
+func (p *validPlan) resolveIndexes() error {
+	config := p.config
 	var indexes mrlrc.ShareSet
 	servers := make([]topology.ServerID, config.CountShares())
 	for position, server := range slices.Concat(p.Helpers, p.Targets) {
@@ -105,6 +150,12 @@ func (p *validPlan) resolveIndexes(config *topology.Config) error {
 }
 
 func validateProcessors(plan *Plan) error {
+	if len(plan.Targets) == 0 {
+		if len(plan.Processors) > 0 {
+			return newPlanError("%d processing nodes; expected at least one target for them", len(plan.Processors))
+		}
+		return nil
+	}
 	for position, processor := range plan.Processors {
 		if !slices.Contains(plan.Helpers, processor) || findProcessor(plan.Processors, processor.Group) != position {
 			return newPlanError("processing node %s is not a helper, or not the only one of its group", processor)

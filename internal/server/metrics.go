@@ -102,6 +102,7 @@ func (c metricsCollector) collectStorage(sink metricSink) {
 	sink.addGauge("incomplete_bytes", "Bytes of the shares of unfinished writes and repairs.", float64(status.IncompleteBytes), nil)
 	sink.addCounter("corrupt_shares_total", "Corrupt shares that were dropped for repair.", int64(status.DamageCount), nil)
 	sink.addCounter("reported_shares_total", "Wrong shares that clients reported.", c.shares.GetReportCount(), nil)
+	sink.addGauge("unverified_shares", "Rebuilt shares that no codeword check has verified yet.", float64(status.UnverifiedCount), nil)
 	sink.addGauge("scrub_timestamp_seconds", "Start of the last complete scrub, or 0 if none has ended since the server started.",
 		convertToSeconds(status.ScrubbedAt), nil)
 }

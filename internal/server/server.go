@@ -25,10 +25,13 @@ import (
 	"github.com/tinmoor/coset/internal/netfault"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/scheduler"
+	"github.com/tinmoor/coset/internal/repair/scrub"
 	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/shareservice"
 	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -59,6 +62,7 @@ type Server struct {
 	CatalogService  *service.Service
 	Participant     *repair.Participant
 	Scheduler       *scheduler.Scheduler
+	ClusterScrubber *scrub.Scrubber
 	Monitor         *membership.Monitor
 
 	config    config.Server
@@ -154,12 +158,12 @@ func (s *Server) startServices() (err error) {
 		return errors.Join(fmt.Errorf("open the catalog: %w", err), listener.Close())
 	}
 
-	collector := maintenance.NewCollector(s.Credentials, s.Store, s.Catalog, logger)
+	collector := maintenance.NewCollector(s.Credentials, s.Store, s.Catalog, s.probeServer, logger)
 	s.scrubber = maintenance.NewScrubber(s.Credentials, s.Store, logger)
 	s.Monitor = membership.New(membership.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
 		GetHeartbeat:       s.getHeartbeat,
-		GetRepairProgress:  func() catalog.RepairProgress { return s.Scheduler.GetProgress() },
+		GetRepairProgress:  s.getRepairProgress,
 		SetDeadLogEnd:      collector.SetDeadLogEnd,
 		ObserveGroupUpdate: func(update *catalog.GroupUpdate) { s.Scheduler.ObserveGroupUpdate(update) },
 	})
@@ -178,19 +182,33 @@ func (s *Server) startServices() (err error) {
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store,
 		Entropy: s.options.Entropy, Logger: logger, Throttle: s.throttle, MemoryLimit: int(s.config.MemoryLimit),
 	})
+	s.ClusterScrubber = scrub.New(scrub.Options{
+		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
+		IsCoordinator: func() bool { return s.Monitor.GetView().IsCoordinator },
+	})
 	s.Scheduler = scheduler.New(scheduler.Options{
 		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger, GetGroupView: s.Monitor.GetView,
-		IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
+		Scrubber: s.ClusterScrubber, IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
 	})
 
 	for _, run := range []func(context.Context){
-		s.monitorDisk, s.Monitor.Run, s.Scheduler.Run, s.scrubber.Run, collector.Run,
+		s.monitorDisk, s.Monitor.Run, s.Scheduler.Run, s.ClusterScrubber.Run, s.scrubber.Run, collector.Run,
 	} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}
 	s.tasks.Go(func() { s.stop(s.TransportServer.Serve(listener)) })
 	logger.Info("server started", "address", listener.Addr(), "share_count", s.Store.GetUsage().ShareCount)
 	return nil
+}
+
+func (s *Server) probeServer(ctx context.Context, peer topology.ServerID, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
+	return shareapi.Probe.Call(ctx, s.TransportClient, peer, request)
+}
+
+func (s *Server) getRepairProgress() catalog.RepairProgress {
+	progress := s.Scheduler.GetProgress()
+	progress.Scrub = s.ClusterScrubber.GetProgress()
+	return progress
 }
 
 // Wait blocks until ctx ends or the server fails, closes the server, and returns the failure, if any.

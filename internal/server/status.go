@@ -29,6 +29,7 @@ func (s *Server) getStatus() *membership.Status {
 		Heartbeat:             s.getHeartbeat(),
 		ShareCount:            usage.ShareCount,
 		StoredBytes:           usage.ShareBytes,
+		UnverifiedCount:       usage.UnverifiedCount,
 		IncompleteCount:       usage.IncompleteCount,
 		IncompleteBytes:       usage.IncompleteBytes,
 		FreeBytes:             space.FreeBytes,

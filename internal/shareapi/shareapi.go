@@ -77,11 +77,31 @@ type ProbeResponse struct {
 	Disk topology.DiskID
 	// Stored has bit i%8 of byte i/8 set if the share of Segments[i] is durable on Disk.
 	Stored []byte
+	// Unverified has the same bits for the stored shares that no codeword check has verified since their repair.
+	Unverified []byte `cbor:",omitempty"`
 }
 
 // IsStored reports whether the server holds the share of the request's Segments[index].
-func (r *ProbeResponse) IsStored(index int) bool {
-	return index/8 < len(r.Stored) && r.Stored[index/8]&(1<<(index%8)) != 0
+func (r *ProbeResponse) IsStored(index int) bool { return hasBit(r.Stored, index) }
+
+// IsUnverified reports whether that share is unverified.
+func (r *ProbeResponse) IsUnverified(index int) bool { return hasBit(r.Unverified, index) }
+
+// AddShare records that the server holds the share of the request's Segments[index].
+func (r *ProbeResponse) AddShare(index int, isUnverified bool) {
+	if r.Stored = setBit(r.Stored, index); isUnverified {
+		r.Unverified = setBit(r.Unverified, index)
+	}
+}
+
+func hasBit(bits []byte, index int) bool {
+	return index/8 < len(bits) && bits[index/8]&(1<<(index%8)) != 0
+}
+
+func setBit(bits []byte, index int) []byte {
+	bits = append(bits, make([]byte, max(0, index/8+1-len(bits)))...)
+	bits[index/8] |= 1 << (index % 8)
+	return bits
 }
 
 // ReportCorruptRequest names the share of Segment on the receiving server.

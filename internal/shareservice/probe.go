@@ -19,6 +19,9 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 	if len(request.Segments) > shareapi.MaxProbeCount {
 		return nil, errcode.New(errcode.Invalid, "a probe names %d segments; the limit is %d", len(request.Segments), shareapi.MaxProbeCount)
 	}
+	if err := s.options.Store.CheckHealth(); err != nil {
+		return nil, err
+	}
 	s.options.ClaimShares(request.Placement, request.Segments)
 	// An administrator acts on the answer, so it must describe the disk. The group's continuous survey reads only the index.
 	if !peer.IsServer() {
@@ -33,8 +36,8 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 				return nil, err
 			}
 		}
-		if _, isStored := s.options.Store.Stat(id); isStored {
-			response.Stored[index/8] |= 1 << (index % 8)
+		if info, isStored := s.options.Store.Stat(id); isStored {
+			response.AddShare(index, !info.UnverifiedSince.IsZero())
 		}
 	}
 	return response, nil

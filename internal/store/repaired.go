@@ -20,15 +20,17 @@ const (
 	// Replacement is Verified for a share that supersedes the stored one when it is complete. A crash leaves one of the two.
 	// Its ranges do not combine with those of the other modes.
 	Replacement
+	// UnverifiedReplacement is Replacement for a range that is Unverified.
+	UnverifiedReplacement
 )
 
 // WriteRepaired is Write for a range that repair has rebuilt.
 func (s *Store) WriteRepaired(descriptor segment.Descriptor, offset int64, data []byte, shareLength int64, mode RepairMode) (bool, error) {
 	origin := FromRepair
-	if mode == Replacement {
+	if mode == Replacement || mode == UnverifiedReplacement {
 		origin = FromReplacement
 	}
-	return s.writeRange(&descriptor, origin, mode == Unverified, offset, data, shareLength)
+	return s.writeRange(&descriptor, origin, mode == Unverified || mode == UnverifiedReplacement, offset, data, shareLength)
 }
 
 // replaceRecord appends added and erases the share's previous record. The caller holds the share's commit lock.

@@ -16,6 +16,8 @@ import (
 type Result struct {
 	// Holders holds, for each probed segment, the share indexes whose servers store it.
 	Holders []mrlrc.ShareSet
+	// Unverified holds, for each probed segment, the Holders whose shares no codeword check has verified since their repair.
+	Unverified []mrlrc.ShareSet
 	// Answered holds the share indexes whose servers answered. Nothing is known about the others.
 	Answered mrlrc.ShareSet
 	// Disks holds, by share index, the disk that answered, or 0.
@@ -35,9 +37,10 @@ func ProbeServers(ctx context.Context, client *transport.Client, config *topolog
 func ProbeAdmittedServers(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
 	request *shareapi.ProbeRequest, timeout time.Duration, admit func(topology.ServerID)) *Result {
 	result := &Result{
-		Holders:  make([]mrlrc.ShareSet, len(request.Segments)),
-		Disks:    make([]topology.DiskID, config.CountShares()),
-		Failures: map[topology.ServerID]error{},
+		Holders:    make([]mrlrc.ShareSet, len(request.Segments)),
+		Unverified: make([]mrlrc.ShareSet, len(request.Segments)),
+		Disks:      make([]topology.DiskID, config.CountShares()),
+		Failures:   map[topology.ServerID]error{},
 	}
 	message := shareapi.Probe.NewMessage(request, nil)
 	done := make(chan *transport.Call, len(servers))
@@ -74,9 +77,17 @@ func (r *Result) addAnswer(config *topology.Config, call *transport.Call) error 
 	for position := range r.Holders {
 		if response.IsStored(position) {
 			r.Holders[position].Add(index)
+			if response.IsUnverified(position) {
+				r.Unverified[position].Add(index)
+			}
 		}
 	}
 	return nil
+}
+
+// GetVerified returns the holders of the segment at position whose shares are verified.
+func (r *Result) GetVerified(position int) mrlrc.ShareSet {
+	return r.Holders[position].Subtract(r.Unverified[position])
 }
 
 // ListAcknowledgements returns, by share index, the disks of holders, and 0 for the other indexes.

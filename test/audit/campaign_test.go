@@ -97,7 +97,14 @@ func (c *campaign) analyseRecording() {
 	c.waitUntilIdle()
 	recorded, keepsTranscripts := c.takeRecording(), c.keepsTranscripts
 	c.analyses.Go(func() error {
-		transcripts, err := splitRecording(c.config, c.segments, recorded)
+		repairs, checks, err := splitChecks(c.config, c.segments, recorded)
+		if err != nil {
+			return err
+		}
+		for _, t := range checks {
+			c.addTranscript(t, keepsTranscripts)
+		}
+		transcripts, err := splitRecording(c.config, c.segments, repairs)
 		if err != nil {
 			return err
 		}
@@ -136,6 +143,8 @@ func (c *campaign) countJobs(recorded *recording) {
 		switch {
 		case repair.NewDealerRule(c.config, &job.Plan).IsLocal:
 			c.counts["local jobs"]++
+		case len(job.Plan.Targets) == 0:
+			c.counts["scrub jobs"]++
 		case job.Plan.IsForwarded:
 			c.counts["forwarded global jobs"]++
 		default:

@@ -36,7 +36,7 @@ func newJobFromOffset(plan repair.Plan, segments []*writtenSegment, offset int64
 }
 
 func (c *campaign) runJob(ctx context.Context, job *repair.Job) error {
-	return repair.Coordinator{Client: c.getNode(job.Plan.Targets[0]).Client}.RunJob(ctx, job)
+	return repair.Coordinator{Client: c.getNode(slices.Concat(job.Plan.Targets, job.Plan.Helpers)[0]).Client}.RunJob(ctx, job)
 }
 
 // completeJob rebuilds the batch's shares from offset on. On a busy machine a connection can time out, so it
@@ -100,7 +100,7 @@ func (c *campaign) runAbortedAttempt(plan repair.Plan) {
 	c.analyseRecording()
 }
 
-// runRepairs completes count repairs of the batch, and precedes every third by an aborted attempt.
+// runRepairs completes count repairs of the batch, precedes every third by an aborted attempt, and follows every fifth by a scrub.
 // The adversaries take turns as the author of the plans.
 func (c *campaign) runRepairs(count int) {
 	for i := range count {
@@ -110,6 +110,9 @@ func (c *campaign) runRepairs(count int) {
 			c.runAbortedAttempt(c.drawPlan(shape, author))
 		}
 		c.runRepair(c.drawPlan(shape, author))
+		if shape == directRepair {
+			c.runScrub(c.drawScrubPlan(author))
+		}
 		if (i+1)%100 == 0 {
 			c.Logf("%d of %d repairs", i+1, count)
 		}

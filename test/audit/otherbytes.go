@@ -117,9 +117,9 @@ func (d *distinguisher) addRuns(runs [2]map[token]bool) int {
 
 // collectOpaqueValues returns the header values that could hold a salted hash, from all that the client
 // sends and from the share and repair methods: strings of at least 4 bytes, and integers above 32 bits other
-// than the time. It omits the identifiers that it can recompute from public values. The map's values say
+// than the time. It omits the identifiers that it can recompute from public values and nonces. The map's values say
 // where each was found.
-func collectOpaqueValues(r *recording, segments map[segment.ID]*writtenSegment) (map[string]string, error) {
+func collectOpaqueValues(r *recording, segments map[segment.ID]*writtenSegment, nonces []repair.Nonce) (map[string]string, error) {
 	values := map[string]string{}
 	for _, m := range r.messages {
 		if m.isError || len(m.header) == 0 || m.sender != clientID && !m.isRepair() && m.method&^0xff != transport.ShareMethods {
@@ -149,6 +149,9 @@ func collectOpaqueValues(r *recording, segments map[segment.ID]*writtenSegment) 
 		id, itemsHash := job.Plan.ComputeID(), repair.NewJob(job.Plan, job.Items, nil).Plan.ItemsHash
 		delete(values, string(id[:]))
 		delete(values, string(itemsHash[:]))
+		for _, value := range recomputeRunValues(&job.Plan, values, nonces) {
+			delete(values, string(value[:]))
+		}
 	}
 	return values, err
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/segment"
 )
 
@@ -36,11 +37,22 @@ type nonceRecorder struct{ io.Reader }
 func (r nonceRecorder) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	if n <= 32 {
-		nonces.Store(string(p[:n]), nil)
+		nonces.Store(string(p[:n]), n == len(repair.Nonce{}))
 	} else if n == segment.WriteSeedSize {
 		writeSeeds.Store([segment.WriteSeedSize]byte(p), nil)
 	}
 	return n, err
+}
+
+// takeCheckNonces returns the results of crypto/rand since its last call that have the length of a check's nonce.
+func takeCheckNonces() (taken []repair.Nonce) {
+	for value, isNew := range nonces.Range {
+		if isNew.(bool) {
+			nonces.Store(value, false)
+			taken = append(taken, repair.Nonce([]byte(value.(string))))
+		}
+	}
+	return taken
 }
 
 func TestMain(m *testing.M) {
@@ -63,6 +75,7 @@ func (b *testbed) compareFiles(workload func(client *coset.Client, contents []by
 	files := [2][]byte{bytes.Repeat([]byte("ACGT"), fileSize/4), b.drawBytes(fileSize)}
 	owners, opaqueValues := shareOwners{}, [2]map[string]string{{}, {}}
 	var d distinguisher
+	takeCheckNonces()
 	for pairCount := 1; pairCount <= maxRunPairCount; pairCount++ {
 		var runs [2]map[token]bool
 		for _, file := range b.random.Perm(2) {
@@ -75,9 +88,10 @@ func (b *testbed) compareFiles(workload func(client *coset.Client, contents []by
 			runRepairs(segments)
 			b.waitUntilIdle()
 			runs[file] = map[token]bool{}
+			checkNonces := takeCheckNonces()
 			for _, recorded := range []*recording{written, b.takeRecording()} {
 				maps.Copy(runs[file], collectTokens(b.config, owners, recorded))
-				values, err := collectOpaqueValues(recorded, b.allSegments)
+				values, err := collectOpaqueValues(recorded, b.allSegments, checkNonces)
 				require.NoError(b, err)
 				b.removeWriteKeyValues(values)
 				maps.Copy(opaqueValues[file], values)

@@ -65,6 +65,9 @@ func (c *campaign) drawPlan(shape repairShape, author *adversary) repair.Plan {
 	helpers, ok := c.code.SelectHelpers(preference, targets)
 	require.True(c, ok)
 	plan.Helpers = slices.DeleteFunc(holders, func(s topology.ServerID) bool { return !helpers.Has(c.getShareIndex(s)) })
+	if len(plan.Helpers) == plan.Dimension {
+		plan.Witnesses = slices.DeleteFunc(c.listHolders(c.batch[0]), func(s topology.ServerID) bool { return slices.Contains(plan.ListMembers(), s) })
+	}
 	plan.Processors = repair.SelectProcessors(c.orderServers(plan.Helpers, author), 0)
 	rule, dealerCount := repair.NewDealerRule(c.config, &plan), c.config.RandomCount+1+c.random.IntN(maxPadCount)
 	for _, candidate := range c.orderServers(c.config.ListServers(), author) {

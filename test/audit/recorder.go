@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,6 +50,8 @@ type recorder struct {
 	current *recording
 	// observeRepairSymbols, if set, is called for each repair message with a body.
 	observeRepairSymbols func()
+	// changeMessage, if set, may change each message between servers as it arrives.
+	changeMessage atomic.Pointer[transport.Tap]
 }
 
 func newRecorder() *recorder {
@@ -77,6 +80,8 @@ func (r *recorder) callAfterSymbols(count int, action func()) {
 		}
 	}
 }
+
+func (r *recorder) setMessageChange(change transport.Tap) { r.changeMessage.Store(&change) }
 
 func (r *recorder) recordText(text []byte) {
 	r.mutex.Lock()
@@ -115,6 +120,9 @@ func getProcessID(peer *identity.Peer) topology.ServerID {
 // sent, and a client's when it is received.
 func (r *recorder) recordMessage(event transport.TapEvent) {
 	if !event.IsOutgoing && event.Peer.IsServer() {
+		if change := r.changeMessage.Load(); change != nil {
+			(*change)(event)
+		}
 		return
 	}
 	m := message{getProcessID(event.Self), getProcessID(event.Peer), event.Method, event.IsResponse, event.IsError, bytes.Clone(event.Header), bytes.Clone(event.Body)}

@@ -141,7 +141,7 @@ func (r *recording) findStraySymbols() (err error) {
 	}
 	for _, m := range r.messages {
 		if m.hasSymbols() {
-			visitSymbols(m.body, checkSymbol)
+			visitSymbols(m.getSymbols(), checkSymbol)
 		}
 	}
 	return err
@@ -189,7 +189,7 @@ func (r *recording) findPadsOnDisks() error {
 		}
 		for _, m := range r.messages {
 			if m.isRepair() && (m.sender == server || m.receiver == server) {
-				visitSymbols(m.body, addSymbol)
+				visitSymbols(m.getSymbols(), addSymbol)
 			}
 		}
 		for written := slices.Concat(writes...); len(transient) > 0 && len(written) >= gf64.SymbolSize; written = written[1:] {

@@ -116,20 +116,28 @@ func splitRecording(config *topology.Config, segments map[segment.ID]*writtenSeg
 	return s.transcripts, nil
 }
 
-func (s *splitter) addJob(job *repair.Job) error {
-	var shares [secretKindCount][][]uint64
+// collectJobShares returns the symbols of a job's ranges, by kind and share index.
+func collectJobShares(config *topology.Config, segments map[segment.ID]*writtenSegment, job *repair.Job) (shares [secretKindCount][][]uint64, err error) {
 	for kind := range shares {
-		shares[kind] = make([][]uint64, s.config.CountShares())
+		shares[kind] = make([][]uint64, config.CountShares())
 	}
 	for _, item := range job.Items {
-		if s.segments[item.ID] == nil {
-			return fmt.Errorf("a job repairs segment %s, which is not under audit", item.ID)
+		if segments[item.ID] == nil {
+			return shares, fmt.Errorf("a job repairs segment %s, which is not under audit", item.ID)
 		}
 		dataOffset := max(item.Offset, segment.KeyBlockSize)
-		for index, share := range s.segments[item.ID].shares {
+		for index, share := range segments[item.ID].shares {
 			shares[keySecret][index] = append(shares[keySecret][index], decodeSymbols(share[item.Offset:dataOffset])...)
 			shares[payloadSecret][index] = append(shares[payloadSecret][index], decodeSymbols(share[dataOffset:item.Offset+item.Length])...)
 		}
+	}
+	return shares, nil
+}
+
+func (s *splitter) addJob(job *repair.Job) error {
+	shares, err := collectJobShares(s.config, s.segments, job)
+	if err != nil || len(job.Plan.Targets) == 0 {
+		return err
 	}
 	keyParts := s.addLanes(keySecret, shares[keySecret], 1)
 	// A job without data blocks has no dealers. The linear forms do not fit unless the participants used the same count.

@@ -19,6 +19,7 @@ import (
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/transport/transporttest"
@@ -96,6 +97,13 @@ func (c *testCluster) startServer(id topology.ServerID, fileName string, content
 		FS: fs, DataDirectory: "data", Logger: slog.New(slog.NewTextHandler(&c.log, nil)),
 	})
 	require.NoError(c, err)
+	shareapi.Probe.Handle(server, func(_ context.Context, _ *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
+		response := &shareapi.ProbeResponse{Disk: getDiskID(id)}
+		for position := range request.Segments {
+			response.AddShare(position, false)
+		}
+		return response, nil
+	})
 	listener := c.network.Listen(id)
 	go func() { _ = server.Serve(listener) }()
 	stop := sync.OnceFunc(func() {

@@ -8,6 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/segment"
 )
 
 // handleMutation logs the category of a failure but not its message, which may contain an object key.
@@ -40,9 +41,18 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
+	var refused []segment.ID
+	if move := command.Request.Mutation.Move; move != nil {
+		if refused, err = s.confirmMove(ctx, move); err != nil {
+			return nil, err
+		}
+	}
 	result, err := s.proposeCommand(ctx, command)
 	switch errcode.GetCode(err) {
 	case errcode.OK:
+		if result.Move != nil {
+			result.Move.Refused = append(result.Move.Refused, refused...)
+		}
 		return &result.MutationResult, nil
 	case errcode.OutcomeUnknown, errcode.Overloaded, errcode.Invalid:
 		return nil, err

@@ -103,10 +103,10 @@ func (f *Fleet) startNode(server topology.ServerID, options Options) *Node {
 }
 
 func (n *Node) handleProbe(_ context.Context, _ *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
-	response := &shareapi.ProbeResponse{Disk: n.Store.GetDiskID(), Stored: make([]byte, len(request.Segments)/8+1)}
+	response := &shareapi.ProbeResponse{Disk: n.Store.GetDiskID()}
 	for position, id := range request.Segments {
-		if _, isStored := n.Store.Stat(id); isStored {
-			response.Stored[position/8] |= 1 << (position % 8)
+		if info, isStored := n.Store.Stat(id); isStored {
+			response.AddShare(position, !info.UnverifiedSince.IsZero())
 		}
 	}
 	return response, nil

@@ -20,7 +20,7 @@ func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, rang
 	if err := s.jobBytes.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	job, err := s.planJob(task, batch, ranges, 0)
+	job, err := s.planJob(task, batch, ranges, 0, s.getEvidence(task, batch))
 	if err != nil {
 		s.jobBytes.Release(weight)
 	}

@@ -56,6 +56,7 @@ func (s *Scheduler) assessEntries(ctx context.Context, task *task, entries []cat
 		all[position] = &entries[position]
 	}
 	members := s.probeEntries(ctx, s.listLiveMembers(), task.destination.ID, all)
+	s.queueUnverified(task, all, members)
 	expected := s.getExpectedIndexes().Union(members.Answered)
 	result := assessment{holders: members.Holders}
 	for server, err := range members.Failures {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -26,15 +25,21 @@ const (
 // runJob rebuilds ranges, from which it removes the segments that a helper has lost since the probe.
 // job is the first attempt. Every other has a new plan, which avoids the servers that failed before.
 func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges, job *repair.Job) (err error) {
-	start, failureCount := time.Now(), 0
+	start, failureCount, current := time.Now(), 0, s.getEvidence(task, batch)
 	for delay := attemptDelay; ranges.byteCount > 0; delay, job = min(2*delay, maxAttemptDelay), nil {
 		if job == nil {
-			if job, err = s.planJob(task, batch, ranges, failureCount); err != nil {
+			if job, err = s.planJob(task, batch, ranges, failureCount, current); err != nil {
 				return err
 			}
 		}
 		if err = s.newCoordinator().RunJob(ctx, job); err == nil || ctx.Err() != nil {
+			if err == nil && failureCount > 0 {
+				s.keepEvidence(task, batch, current)
+			}
 			return cmp.Or(err, ctx.Err())
+		}
+		if mismatch, isMismatch := errors.AsType[*repair.MismatchError](err); isMismatch && s.handleMismatch(task, batch, job, mismatch, &current) {
+			return nil
 		}
 		s.options.Logger.Debug("repair job failed", "placement", task.source.ID, "failure_count", failureCount, "error", err)
 		if !errors.Is(err, errcode.ErrOverloaded) || time.Since(start) > repair.MaxJobDuration {
@@ -44,7 +49,7 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 				// A delay would let the next deletion fail the job again.
 				continue
 			}
-			if !s.handleJobFailure(task, batch, job, err) || failureCount >= maxFailureCount {
+			if !s.handleJobFailure(batch, job, err, &current) || failureCount >= maxFailureCount {
 				return err
 			}
 		}
@@ -97,17 +102,16 @@ func (s *Scheduler) removeLostSegments(ctx context.Context, task *task, job *rep
 }
 
 // handleJobFailure records what err says about the participants, and reports whether another plan may succeed without a new probe.
-func (s *Scheduler) handleJobFailure(task *task, batch *batch, job *repair.Job, err error) bool {
-	failure, _ := errors.AsType[*repair.JobError](err)
+func (s *Scheduler) handleJobFailure(batch *batch, job *repair.Job, err error, current *evidence) bool {
+	failure, isFailure := errors.AsType[*repair.JobError](err)
 	hasOtherHelpers := !batch.others.IsEmpty()
-	if errors.Is(err, repair.ErrMismatch) {
-		if hasOtherHelpers {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			task.variation = rand.Uint64()
-		}
-		return hasOtherHelpers
+	if !isFailure {
+		return hasOtherHelpers && errors.Is(err, repair.ErrMismatch)
 	}
 	s.suspects.addServer(failure.Server)
+	if slices.Contains(job.Plan.Witnesses, failure.Server) {
+		current.accusations.AddServers(failure.Server)
+		return true
+	}
 	return hasOtherHelpers && !errors.Is(err, errcode.ErrInvalid) && !slices.Contains(job.Plan.Targets, failure.Server)
 }

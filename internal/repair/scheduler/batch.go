@@ -29,15 +29,23 @@ const (
 
 // batch is a set of segments with one dimension, the same targets and common holders that determine them.
 type batch struct {
+	config  *topology.Config
 	code    *mrlrc.Code
 	targets mrlrc.ShareSet
 	// members and others are the possible helpers in this group and in the others. They share no index with each
 	// other or with targets.
-	members    mrlrc.ShareSet
-	others     remoteHolders
+	members mrlrc.ShareSet
+	others  remoteHolders
+	// allMembers and allOthers also have the holders that cannot help. All take part in the check.
+	allMembers mrlrc.ShareSet
+	allOthers  remoteHolders
 	margin     int
 	entries    []*catalog.IndexEntry
 	shareBytes int64
+
+	// The scheduler's mutex guards evidence, and rejecters, the targets that have rejected a job that others accepted.
+	evidence  evidence
+	rejecters []topology.ServerID
 }
 
 // buildBatches groups losses, lowest margin first. The error describes a loss that cannot be repaired now.
@@ -87,7 +95,10 @@ func newBatch(config *topology.Config, loss loss, avoidsLocalRepair bool) (*batc
 	if err != nil {
 		return nil, fmt.Errorf("segment %s: %w", loss.entry.ID, err)
 	}
-	b := &batch{code: code, members: loss.members, margin: loss.margin, entries: []*catalog.IndexEntry{loss.entry}, shareBytes: loss.entry.ShareLength}
+	b := &batch{
+		config: config, code: code, members: loss.members, allMembers: loss.members, allOthers: loss.others,
+		margin: loss.margin, entries: []*catalog.IndexEntry{loss.entry}, shareBytes: loss.entry.ShareLength,
+	}
 	if avoidsLocalRepair && code.CanDetermine(loss.others.GetIndexes().Subtract(loss.targets), loss.targets) {
 		b.members = mrlrc.ShareSet{}
 	}
@@ -106,7 +117,7 @@ func (b *batch) tryMerge(other *batch) bool {
 	return b.targets == other.targets && b.margin == other.margin && b.others.IsEmpty() == other.others.IsEmpty() && b.tryCombine(other)
 }
 
-// tryCombine adds the entries and targets of other if one set of helpers serves both batches, and reports whether it did.
+// tryCombine adds the entries and targets of other if one set of holders serves both batches, and reports whether it did.
 func (b *batch) tryCombine(other *batch) bool {
 	if b.code != other.code || len(b.entries)+len(other.entries) > repair.MaxItemCount || b.shareBytes >= maxBatchBytes {
 		return false
@@ -116,9 +127,19 @@ func (b *batch) tryCombine(other *batch) bool {
 	if (members != b.members || others != b.others || targets != b.targets) && !b.code.CanDetermine(members.Union(others.GetIndexes()), targets) {
 		return false
 	}
-	b.members, b.others, b.targets = members, others, targets
+	allMembers, allOthers := b.allMembers.Intersect(other.allMembers), b.allOthers.Intersect(other.allOthers)
+	if (allMembers != b.allMembers || allOthers != b.allOthers || allMembers != other.allMembers || allOthers != other.allOthers) &&
+		!b.canVerify(allMembers, allOthers) && (b.canVerify(b.allMembers, b.allOthers) || b.canVerify(other.allMembers, other.allOthers)) {
+		return false
+	}
+	b.members, b.others, b.targets, b.allMembers, b.allOthers = members, others, targets, allMembers, allOthers
 	b.entries, b.shareBytes = append(b.entries, other.entries...), b.shareBytes+other.shareBytes
 	return true
+}
+
+// canVerify reports whether a check among the given holders can verify the batch's shares.
+func (b *batch) canVerify(members mrlrc.ShareSet, others remoteHolders) bool {
+	return repair.CanVerify(b.config, members.Union(others.GetIndexes()), b.code.GetDimension())
 }
 
 // selectEntries returns a batch with the same holders for a part of b's entries.

@@ -15,7 +15,7 @@ import (
 func (s *Scheduler) openConnections(ctx context.Context, task *task, batch *batch) {
 	ranges := &jobRanges{items: []repair.Item{{Length: segment.KeyBlockSize + divideRoundingUp(batch.getJobBytes(), segment.BlockSize)*segment.BlockSize}}}
 	// The jobs report a lack of dealers.
-	if job, err := s.newJobPlanner(task).buildJob(batch, ranges, 0); err == nil {
+	if job, err := s.newJobPlanner(task, batch, s.getEvidence(task, batch)).buildJob(batch, ranges, 0); err == nil {
 		s.connectingCount.Add(1)
 		defer s.connectingCount.Add(-1)
 		s.newCoordinator().OpenConnections(ctx, &job.Plan)
@@ -59,10 +59,11 @@ func (s *Scheduler) predictBatch(move catalog.ExpectedMove) (*task, *batch) {
 		return nil, nil
 	}
 	targets := clusterMap.GetLiveShares(config, &destination).Intersect(config.Shape.GetZoneShares(s.zone))
-	others := clusterMap.GetLiveShares(config, source).Subtract(targets)
-	if targets.IsEmpty() || !code.CanDetermine(others, targets) {
+	all := remoteHolders{atSource: clusterMap.GetLiveShares(config, source)}
+	others := all.Subtract(targets)
+	if targets.IsEmpty() || !code.CanDetermine(others.atSource, targets) {
 		return nil, nil
 	}
 	return &task{source: *source, destination: destination, ordinal: s.getOrdinal(clusterMap, source)},
-		&batch{code: code, targets: targets, others: remoteHolders{atSource: others}, shareBytes: min(max(0, move.ShareBytes), maxBatchBytes)}
+		&batch{config: config, code: code, targets: targets, others: others, allOthers: all, shareBytes: min(max(0, move.ShareBytes), maxBatchBytes)}
 }

@@ -32,7 +32,7 @@ func (s *Scheduler) moveSegments(ctx context.Context, task *task, losses []loss,
 	result := s.probeEntries(ctx, append(s.listLiveMembers(), s.listLiveServers(otherGroups)...), task.destination.ID, entries)
 	config := s.options.Credentials.GetConfig()
 	segmentsByHolders := map[mrlrc.ShareSet][]segment.ID{}
-	var failure error
+	failure := s.verifyMovedShares(ctx, task, entries, result)
 	for position, entry := range entries {
 		if holders := result.Holders[position]; config.SatisfiesWriteRule(holders, entry.Descriptor.Dimension) {
 			segmentsByHolders[holders] = append(segmentsByHolders[holders], entry.ID)

@@ -30,42 +30,41 @@ type jobPlanner struct {
 	config              *topology.Config
 	clusterMap          *topology.Map
 	source, destination *topology.Placement
-	// ordinal and variation are those of the task.
+	// ordinal is that of the task, and rejecters that of the batch.
 	ordinal   int
-	variation uint64
+	rejecters []topology.ServerID
+	evidence
 	// failedAt holds the suspects.
 	failedAt    map[topology.ServerID]time.Time
 	isForwarded bool
 }
 
-func (s *Scheduler) newJobPlanner(task *task) *jobPlanner {
+func (s *Scheduler) newJobPlanner(task *task, batch *batch, current evidence) *jobPlanner {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return &jobPlanner{
 		config: s.options.Credentials.GetConfig(), clusterMap: s.options.Catalog.GetCachedMap(),
-		source: &task.source, destination: &task.destination, ordinal: task.ordinal, variation: task.variation,
+		source: &task.source, destination: &task.destination, ordinal: task.ordinal, rejecters: batch.rejecters, evidence: current,
 		failedAt: s.suspects.getFailureTimes(), isForwarded: s.options.IsForwarded,
 	}
 }
 
 // planJob plans the attempt that follows failureCount failed ones.
-func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges, failureCount int) (*repair.Job, error) {
+func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges, failureCount int, current evidence) (*repair.Job, error) {
 	s.mutex.Lock()
 	rotation := task.rotation
 	task.rotation++
 	retryLevel := failureCount + task.claimed.failureCount
 	s.mutex.Unlock()
-	job, err := s.newJobPlanner(task).buildJob(batch, ranges, rotation)
+	job, err := s.newJobPlanner(task, batch, current).buildJob(batch, ranges, rotation)
 	job.Priority = getPriority(batch, retryLevel)
 	return job, err
 }
 
 // buildJob returns the job for ranges of batch. After an error the job has no dealers.
 func (p *jobPlanner) buildJob(batch *batch, ranges *jobRanges, rotation int) (job *repair.Job, err error) {
-	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: p.isForwarded, Helpers: p.selectHelpers(batch)}
-	for index := range batch.targets.All() {
-		plan.Targets = append(plan.Targets, p.destination.GetServer(p.config, index))
-	}
+	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: p.isForwarded, Targets: p.selectTargets(batch), Helpers: p.selectHelpers(batch)}
+	plan.Witnesses = p.selectWitnesses(batch, plan.Helpers)
 	if batch.others.IsEmpty() {
 		// A group's placements have the same local helpers.
 		rotation += p.ordinal
@@ -74,6 +73,13 @@ func (p *jobPlanner) buildJob(batch *batch, ranges *jobRanges, rotation int) (jo
 	p.orderProcessors(&plan, rotation)
 	job = repair.NewJob(plan, ranges.items, ranges.descriptors)
 	if job.Plan.DataBytes > 0 {
+		job.Plan.Dealers, err = p.selectDealers(&job.Plan)
+	}
+	if err != nil {
+		// A group with only witnesses may be the one that the dealers lack.
+		job.Plan.Witnesses = slices.DeleteFunc(job.Plan.Witnesses, func(witness topology.ServerID) bool {
+			return !slices.ContainsFunc(plan.Helpers, func(helper topology.ServerID) bool { return helper.Group == witness.Group })
+		})
 		job.Plan.Dealers, err = p.selectDealers(&job.Plan)
 	}
 	return job, err
@@ -92,14 +98,22 @@ func (p *jobPlanner) orderProcessors(plan *repair.Plan, rotation int) {
 
 // selectHelpers returns independent holders that determine the batch's targets.
 func (p *jobPlanner) selectHelpers(batch *batch) []topology.ServerID {
-	candidates := p.listHolders(batch)
+	candidates := p.removeExcluded(batch.code, p.listHolders(batch.members, batch.others), batch.targets)
 	p.orderCandidates(candidates)
+	for _, server := range p.wrongHelpers {
+		moveToEnd(candidates, server)
+	}
 	preference := make([]int, len(candidates))
 	for position, server := range candidates {
 		preference[position], _ = p.config.GetShareIndex(server)
 	}
 	// A batch's holders always determine its targets.
 	selected, _ := batch.code.SelectHelpers(preference, batch.targets)
+	basis := p.config.Shape.SelectIndependent(preference, batch.code.GetDimension())
+	if !selected.Subtract(batch.members).IsEmpty() && basis.Count() == batch.code.GetDimension() {
+		// The zone's other group may suffice, but only k helpers determine the witnesses.
+		selected = basis
+	}
 	var helpers []topology.ServerID
 	for position, server := range candidates {
 		if selected.Has(preference[position]) {
@@ -112,10 +126,10 @@ func (p *jobPlanner) selectHelpers(batch *batch) []topology.ServerID {
 
 // listHolders returns this group's holders, then the fuller group of each zone, then the zones' other groups, so that
 // few masked values cross groups.
-func (p *jobPlanner) listHolders(batch *batch) []topology.ServerID {
-	shape, others := p.config.Shape, batch.others
+func (p *jobPlanner) listHolders(members mrlrc.ShareSet, others remoteHolders) []topology.ServerID {
+	shape := p.config.Shape
 	var first, last []topology.ServerID
-	for index := range batch.members.All() {
+	for index := range members.All() {
 		first = append(first, p.destination.GetServer(p.config, index))
 	}
 	listServers := func(placement *topology.Placement, indexes mrlrc.ShareSet, zone int) (servers []topology.ServerID) {
@@ -190,12 +204,16 @@ func (p *jobPlanner) orderCandidates(servers []topology.ServerID) {
 		rand.New(rand.NewPCG(p.variation, 0)).Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
 	}
 	for _, voter := range p.clusterMap.Voters {
-		if position := slices.Index(servers, voter); position >= 0 {
-			copy(servers[position:], servers[position+1:])
-			servers[len(servers)-1] = voter
-		}
+		moveToEnd(servers, voter)
 	}
 	if len(p.failedAt) > 0 {
 		slices.SortStableFunc(servers, func(a, b topology.ServerID) int { return p.failedAt[a].Compare(p.failedAt[b]) })
+	}
+}
+
+func moveToEnd(servers []topology.ServerID, server topology.ServerID) {
+	if position := slices.Index(servers, server); position >= 0 {
+		copy(servers[position:], servers[position+1:])
+		servers[len(servers)-1] = server
 	}
 }

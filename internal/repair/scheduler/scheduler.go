@@ -54,6 +54,8 @@ type Options struct {
 	Catalog      Catalog
 	Logger       *slog.Logger
 	GetGroupView func() membership.View
+	// Scrubber verifies the shares that repair could not. Nil leaves them unverified.
+	Scrubber Scrubber
 	// MemoryLimit is that of the participants, which the coordinator assumes to equal its own. Zero selects the default.
 	MemoryLimit int
 	// IsForwarded selects forwarded aggregation for global repairs. See "Aggregation" in docs/repair.md.

@@ -1,0 +1,73 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/shareapi"
+	"github.com/tinmoor/coset/internal/survey"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// moveProbeTimeout is the time after which a silent server confirms nothing.
+const moveProbeTimeout = 3 * time.Second
+
+// confirmMove reduces request to what the servers of the new groups tell this server themselves, because a lying coordinator
+// can state any acknowledgement. It returns the segments that it has removed, of which those groups confirm no share.
+//
+// An unverified share counts only if the segment has too few verified ones to verify it. Its source then keeps its copy.
+func (s *Service) confirmMove(ctx context.Context, request *catalog.MoveRequest) (refused []segment.ID, err error) {
+	config, clusterMap := s.options.Credentials.GetConfig(), s.getMap()
+	if clusterMap == nil {
+		return nil, errNotServing
+	}
+	from, to := clusterMap.FindPlacement(request.From), clusterMap.FindPlacement(request.To)
+	if from == nil || to == nil {
+		return nil, errcode.New(errcode.Stale, "placement %d or %d does not exist", request.From, request.To)
+	}
+	probeServers := func(placement *topology.Placement, isProbed func(index int, server topology.ServerID) bool) *survey.Result {
+		var servers []topology.ServerID
+		for index, server := range placement.ListServers(config) {
+			if isProbed(index, server) {
+				servers = append(servers, server)
+			}
+		}
+		return survey.ProbeServers(ctx, s.options.Client, config, servers, &shareapi.ProbeRequest{Segments: request.Segments}, moveProbeTimeout)
+	}
+	var claimed mrlrc.ShareSet
+	added := probeServers(to, func(index int, server topology.ServerID) bool {
+		if !from.HasGroup(server.Group) && index < len(request.Acknowledgements) && request.Acknowledgements[index] != 0 {
+			claimed.Add(index)
+		}
+		return claimed.Has(index)
+	})
+	if slices.ContainsFunc(added.Unverified, func(indexes mrlrc.ShareSet) bool { return !indexes.IsEmpty() }) {
+		source := probeServers(from, func(_ int, server topology.ServerID) bool { return clusterMap.GetServer(server).Up })
+		for position := range request.Segments {
+			if repair.CanVerify(config, added.GetVerified(position).Union(source.GetVerified(position)), config.Dimension) {
+				added.Holders[position] = added.GetVerified(position)
+			}
+		}
+	}
+	confirmed, segments := claimed, request.Segments
+	request.Segments = nil
+	for position, id := range segments {
+		if holders := added.Holders[position]; holders.IsEmpty() && !claimed.IsEmpty() {
+			refused = append(refused, id)
+		} else {
+			confirmed, request.Segments = confirmed.Intersect(holders), append(request.Segments, id)
+		}
+	}
+	for index := range claimed.All() {
+		if !confirmed.Has(index) || added.Disks[index] != request.Acknowledgements[index] {
+			request.Acknowledgements[index] = 0
+		}
+	}
+	return refused, nil
+}

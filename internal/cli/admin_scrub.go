@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/repair/scrub"
+	"github.com/tinmoor/coset/internal/session"
+)
+
+func newScrubCommand(flags *sharedFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "scrub",
+		Short: "Start checking that the shares of every segment agree",
+		Long: "Start the periodic codeword check of every placement now, unverified shares first. It rebuilds wrong shares, and no server " +
+			"learns another's share. Follow it with coset status.",
+		Args: cobra.NoArgs,
+		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
+			defer cancel()
+			clusterMap, err := cluster.Catalog.RefreshMap(ctx)
+			if err == nil {
+				err = scrub.StartPasses(ctx, cluster.Transport, clusterMap)
+			}
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), "the scrub has started; coset status shows the time of the last complete check")
+			}
+			return err
+		}),
+	}
+}

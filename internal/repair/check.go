@@ -1,0 +1,197 @@
+package repair
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/repair/throttle"
+	"github.com/tinmoor/coset/internal/store"
+)
+
+// projectionTimeout is the time for which a verifier waits for the holders' projections.
+const projectionTimeout = 20 * time.Second
+
+// A holder's message in a check is its masked projections and then one bit for each item, set if its share is unverified.
+
+func getProjectionMessageBytes(itemCount int) int { return projectionBytes + (itemCount+7)/8 }
+
+func isMarkedUnverified(message []byte, itemPosition int) bool {
+	return message[projectionBytes+itemPosition/8]&(1<<(itemPosition%8)) != 0
+}
+
+// fixMasks waits for this member's masks, and opens the connections for its projections. The member's nonce may be
+// disclosed only afterwards: a dealer that knew the challenge could choose a mask that cancels an error.
+func (a *attempt) fixMasks(ctx context.Context) error {
+	for _, verifier := range rotateRandomly(a.plan.verifiers) {
+		if !a.isHolder || verifier == a.self {
+			continue
+		}
+		if err := a.pacer.openConnection(ctx, verifier); err != nil {
+			return cmp.Or[error](context.Cause(ctx), &participantError{verifier, err})
+		}
+	}
+	for part, kind := range []Kind{KindKeyMask, KindDataMask} {
+		sum, err := a.inboxes[kind].wait(ctx)
+		if err != nil {
+			return err
+		}
+		if len(sum) > 0 {
+			copy(a.masks[part*maskBytes:], sum[0])
+		}
+	}
+	return nil
+}
+
+// runCheck sends this member's masked projections to the verifiers. A verifier then acts on the holders' projections.
+func (a *attempt) runCheck(ctx context.Context, nonces []Nonce) (*Outcome, error) {
+	challenge, err := openChallenge(a.run, a.plan.members, nonces)
+	if err != nil {
+		return nil, err
+	}
+	message := make([]byte, getProjectionMessageBytes(len(a.items)))
+	copy(message, a.masks[:])
+	challenge.addProjections(message[:maskBytes], a.ranges.Bytes[:a.plan.KeyBytes])
+	challenge.addProjections(message[maskBytes:projectionBytes], a.ranges.Bytes[a.plan.KeyBytes:])
+	if a.isHolder {
+		for position, info := range a.storedShares {
+			if !info.UnverifiedSince.IsZero() {
+				message[projectionBytes+position/8] |= 1 << (position % 8)
+			}
+		}
+		a.sendProjections(message)
+	}
+	outcome := &Outcome{Projections: message}
+	if !a.isVerifier {
+		return outcome, nil
+	}
+	return outcome, a.verifyProjections(ctx, outcome)
+}
+
+// sendProjections asks for no acknowledgement, so that no verifier can delay another. One that misses the message names this holder.
+func (a *attempt) sendProjections(message []byte) {
+	delivery := DeliverEndpoint.NewMessage(&Delivery{Job: a.id, Run: a.runID, Kind: KindProjection}, message)
+	for _, verifier := range a.plan.verifiers {
+		if verifier == a.self {
+			_ = a.inboxes[KindProjection].deliver(mailboxKey{sender: a.self}, cloneToBuffer(message))
+		} else {
+			_ = a.participant.options.Client.Send(verifier, delivery)
+		}
+	}
+}
+
+// verifyProjections stores or verifies this server's ranges if its projections and those of all holders form a word of C(k).
+// Those of the other targets do not count, so a lying target cannot fail an honest one.
+func (a *attempt) verifyProjections(ctx context.Context, outcome *Outcome) error {
+	waitContext, cancel := context.WithTimeoutCause(ctx, projectionTimeout, errMessageTimeout)
+	defer cancel()
+	messages, err := a.inboxes[KindProjection].wait(waitContext)
+	if err != nil {
+		return err
+	}
+	indexes := append(slices.Clone(a.plan.memberIndexes[:len(messages)]), a.shareIndex)
+	if !a.plan.isCodeword(indexes, append(slices.Clone(messages), outcome.Projections)) {
+		outcome.Failure, outcome.HasMismatch = "the projections of the holders and of this server are not a codeword", true
+		outcome.Projections = slices.Concat(outcome.Projections, slices.Concat(messages...))
+		return nil
+	}
+	verified := a.listVerifiedIndexes(messages)
+	return a.pacer.runStep(ctx, throttle.Disk, a.getJobBytes(), func() error {
+		if a.isTarget {
+			outcome.setStoreFailure(a.storeCheckedRanges(verified))
+		} else {
+			outcome.setStoreFailure(a.markCheckedRanges(verified))
+		}
+		return nil
+	})
+}
+
+// isCodeword reports whether the projections in messages, which start with those of Plan.Helpers, are words of C(k) at indexes.
+func (p *validPlan) isCodeword(indexes []int, messages [][]byte) bool {
+	words := make([][]byte, p.code.GetShape().GetShareCount())
+	for position, index := range indexes[:len(p.Helpers)] {
+		words[index] = messages[position][:projectionBytes]
+	}
+	var inputs [][]byte
+	for index := range p.helperIndexes.All() {
+		inputs = append(inputs, words[index])
+	}
+	outputs := splitBytes(make([]byte, p.extension.GetRowCount()*projectionBytes), p.extension.GetRowCount(), projectionBytes)
+	p.extension.Apply(outputs, inputs)
+	for row, index := range p.extensionIndexes.ListIndexes() {
+		words[index] = outputs[row]
+	}
+	for position, index := range indexes {
+		if !bytes.Equal(words[index], messages[position][:projectionBytes]) {
+			return false
+		}
+	}
+	return true
+}
+
+// listVerifiedIndexes returns, for each item, the indexes of the holders whose shares are verified. Unverified shares must
+// not vouch for others: the errors of one zone can be chosen to form a codeword with three more zones.
+func (a *attempt) listVerifiedIndexes(messages [][]byte) []mrlrc.ShareSet {
+	verified := make([]mrlrc.ShareSet, len(a.items))
+	for holderPosition, message := range messages {
+		for position := range verified {
+			if !isMarkedUnverified(message, position) {
+				verified[position].Add(a.plan.memberIndexes[holderPosition])
+			}
+		}
+	}
+	return verified
+}
+
+// storeCheckedRanges stores a target's ranges, as verified where the holders allow it.
+func (a *attempt) storeCheckedRanges(verified []mrlrc.ShareSet) error {
+	modes := make([]store.RepairMode, len(a.items))
+	for position, item := range a.items {
+		info, isStored := a.participant.options.Store.Stat(item.ID)
+		liarCount := a.plan.config.CountSurvivableLosses(verified[position], a.plan.Dimension)
+		isReplacement := a.plan.IsReplacement && isStored
+		if requiredCount := getReplacementLiarCount(a.plan.config, info.UnverifiedSince.IsZero()); isReplacement && liarCount < requiredCount {
+			return errcode.New(errcode.Unavailable, "%d verified holders are too few to replace the share of segment %s despite %d liars",
+				verified[position].Count(), item.ID, requiredCount)
+		}
+		modes[position] = selectRepairMode(isReplacement, liarCount >= VerifiedLiarCount)
+	}
+	return a.storeShares(modes)
+}
+
+func selectRepairMode(isReplacement, isVerified bool) store.RepairMode {
+	switch {
+	case isReplacement && isVerified:
+		return store.Replacement
+	case isReplacement:
+		return store.UnverifiedReplacement
+	case isVerified:
+		return store.Verified
+	default:
+		return store.Unverified
+	}
+}
+
+// markCheckedRanges clears the mark of each of a holder's unverified shares whose ranges have now all been verified.
+func (a *attempt) markCheckedRanges(verified []mrlrc.ShareSet) error {
+	holders := mrlrc.NewShareSet(a.plan.memberIndexes[:len(a.plan.holders)]...)
+	var errs []error
+	for position, info := range a.storedShares {
+		item := &a.items[position]
+		if info.UnverifiedSince.IsZero() || !CanVerify(a.plan.config, verified[position], a.plan.Dimension) &&
+			!canAcceptUnverified(a.plan.config, holders, info.UnverifiedSince) {
+			continue
+		}
+		if a.participant.coverage.addItem(item, info.Generation) {
+			// Its ranges were admitted under the rule for an unverified share.
+			a.participant.options.Store.Abort(item.ID, store.FromReplacement)
+			errs = append(errs, a.participant.options.Store.MarkVerified(item.ID, info.Generation))
+		}
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,163 @@
+package liars
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// rebuildAndDrain rebuilds zone 2 and then drains zones 0 and 1. Wrong shares in these three would lose every file.
+// beforeRepair, if set, is called with repair paused before each step, with the group that lacks its shares.
+func (f *fixture) rebuildAndDrain(beforeRepair func(target topology.GroupID)) {
+	for _, target := range []topology.GroupID{2, 5, 6} {
+		f.setRepairPaused(true)
+		if target == 2 {
+			f.rebuildServers("g02")
+		} else {
+			f.startDrain(target - 5)
+			f.WaitUntil(waitTimeout, "the moves have begun", func() bool {
+				return !slices.ContainsFunc(f.fetchMap().Placements, func(p topology.Placement) bool { return p.HasGroup(target-5) && p.Successor == 0 })
+			})
+		}
+		if beforeRepair != nil {
+			beforeRepair(target)
+		}
+		f.setRepairPaused(false)
+		if f.waitUntilComplete(target); target != 2 {
+			f.waitUntilUnused(target - 5)
+		}
+		clienttest.RequireObjects(f.t, f.client, f.objects)
+	}
+	f.requireIntactAfterScrub()
+}
+
+func TestRepairFinishesWithoutOneLiar(t *testing.T) {
+	for name, lie := range map[string]repairtest.Lie{
+		"dealer": repairtest.WrongPads, "dealer of masks": repairtest.WrongMasks, "helper": repairtest.WrongBlindedShares,
+		"processing node": repairtest.WrongSums, "target": repairtest.WrongResults,
+		"holder": repairtest.WrongProjections, "equivocating holder": repairtest.Equivocation,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, selectCode, func(f *fixture) {
+				f.liars.RecruitLiars(lie)
+				f.rebuildAndDrain(nil)
+				require.Len(f.t, f.liars.ListActiveLiars(), 1)
+			})
+		})
+	}
+}
+
+func TestRepairFinishesWithoutWrongShare(t *testing.T) {
+	runFixture(t, selectCode, func(f *fixture) {
+		f.plantWrongShares(getServer(3, 1))
+		f.rebuildAndDrain(nil)
+	})
+}
+
+// forgeRepair is the work of a lying coordinator: a job for all of target without witnesses, in which it is a helper with
+// wrong shares, and a request to commit the move at once.
+func (f *fixture) forgeRepair(liar topology.ServerID, target topology.GroupID) {
+	source := f.getPlacement()
+	plan := repair.Plan{Dimension: f.config.Dimension, Targets: f.config.ListGroupServers(target), Helpers: []topology.ServerID{liar}}
+	for _, holder := range source.ListServers(f.config) {
+		if holder.Slot != 0 && holder != liar && holder.Group%5 != target%5 && len(plan.Helpers) < plan.Dimension {
+			plan.Helpers = append(plan.Helpers, holder)
+		}
+	}
+	plan.Processors, plan.Dealers = repair.SelectProcessors(plan.Helpers, 0), plan.Helpers[:f.config.RandomCount+1]
+	f.forgeMove(liar)
+	f.plantWrongShares(liar)
+	for _, entry := range f.entries {
+		ranges := repair.Ranges{}
+		ranges.AddItem(repair.Item{ID: entry.ID, ShareLength: entry.ShareLength, Length: entry.ShareLength}, entry.Descriptor)
+		// Other liars may fail the job.
+		_ = repair.Coordinator{Client: f.GetServer(liar).TransportClient}.RunJob(f.t.Context(), repair.NewJob(plan, ranges.Items, ranges.Descriptors))
+	}
+	f.forgeMove(liar)
+}
+
+// forgeMove claims that every server of the successor holds all shares, and requires that the catalog moves no segment.
+func (f *fixture) forgeMove(liar topology.ServerID) {
+	clusterMap := f.fetchMap()
+	for _, source := range clusterMap.Placements {
+		request := catalog.MoveRequest{From: source.ID, To: source.Successor}
+		for _, entry := range f.listEntries(source.ID) {
+			request.Segments = append(request.Segments, entry.ID)
+		}
+		if source.Successor == 0 || len(request.Segments) == 0 {
+			continue
+		}
+		for _, holder := range clusterMap.FindPlacement(source.Successor).ListServers(f.config) {
+			request.Acknowledgements = append(request.Acknowledgements, f.GetServer(holder).Store.GetDiskID())
+		}
+		response, err := f.GetServer(liar).Catalog.MoveSegments(f.t.Context(), request)
+		require.NoError(f.t, err)
+		require.ElementsMatch(f.t, request.Segments, response.Refused)
+	}
+}
+
+func TestRepairFinishesDespiteLyingCoordinator(t *testing.T) {
+	runFixture(t, selectCode, func(f *fixture) {
+		liar := getServer(3, 1)
+		f.ignored = append(f.ignored, liar)
+		f.rebuildAndDrain(func(target topology.GroupID) {
+			f.forgeRepair(liar, target)
+			require.Equal(f.t, shareCounts{wrongUnverified: f.countGroupEntries()}, f.countGroupShares(target))
+		})
+	})
+}
+
+func TestRepairFinishesWithoutThreeLiars(t *testing.T) {
+	for name, test := range map[string]func(*fixture){
+		"dealer, helper and processing node": func(f *fixture) {
+			f.liars.RecruitLiars(repairtest.WrongPads, repairtest.WrongBlindedShares, repairtest.WrongSums)
+			f.rebuildAndDrain(nil)
+		},
+		"target, holder and coordinator": func(f *fixture) {
+			f.liars.RecruitLiars(repairtest.WrongResults)
+			f.liars.AddLiar(getServer(4, 2), repairtest.WrongProjections)
+			f.ignored = append(f.ignored, getServer(3, 1))
+			f.rebuildAndDrain(func(target topology.GroupID) { f.forgeRepair(getServer(3, 1), target) })
+		},
+		"three holders": func(f *fixture) {
+			for _, liar := range []topology.ServerID{getServer(0, 3), getServer(3, 1), getServer(4, 2)} {
+				f.plantWrongShares(liar)
+				f.liars.AddLiar(liar, repairtest.WrongProjections)
+			}
+			f.rebuildAndDrain(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, selectCode, func(f *fixture) {
+				test(f)
+				require.Len(f.t, slices.Concat(f.liars.ListActiveLiars(), f.ignored), 3)
+			})
+		})
+	}
+}
+
+// Without two holders of one group, the others have rank k + 1: enough to find the right shares, but not to verify them.
+func TestTwoLiarsOfOneGroupLeaveRightUnverifiedShares(t *testing.T) {
+	runFixture(t, selectCode, func(f *fixture) {
+		f.ignored = []topology.ServerID{getServer(3, 1), getServer(3, 2)}
+		f.setRepairPaused(true)
+		f.rebuildServers("g02")
+		f.forgeRepair(f.ignored[0], 2)
+		f.plantWrongShares(f.ignored[1])
+		f.setRepairPaused(false)
+		f.WaitUntil(waitTimeout, "group 2 has the right shares", func() bool {
+			f.startScrub()
+			time.Sleep(20 * time.Second)
+			return f.countGroupShares(2) == shareCounts{unverified: f.countGroupEntries()}
+		})
+		clienttest.RequireObjects(f.t, f.client, f.objects)
+	})
+}
