@@ -86,6 +86,7 @@ func (c *Client) DeleteObjects(ctx context.Context, bucket string, deletions []D
 	results := convertSlice(deletions, func(deletion Deletion) error {
 		err := catalog.ValidateKey(deletion.Key)
 		if err == nil {
+			c.versions.Remove(bucket, deletion.Key)
 			request.Targets = append(request.Targets, catalog.DeleteTarget{Key: deletion.Key, IfMatch: toOptionalTag(deletion.IfMatch)})
 		}
 		return err

@@ -68,7 +68,8 @@ type fetchState struct {
 	// mutex guards the fields below, and bodies.
 	requested, received, failed mrlrc.ShareSet
 	// refused holds the failed shares whose server answered. It is constant once isFinished is set.
-	refused mrlrc.ShareSet
+	// missing holds those of them that it does not have.
+	refused, missing mrlrc.ShareSet
 	// late holds the shares that were outstanding at a hedge.
 	late           mrlrc.ShareSet
 	suspects, down mrlrc.ShareSet
@@ -104,7 +105,7 @@ func newFetch(s *openSegment, servers []topology.ServerID, ranges []shareapi.Ran
 		f.calls, f.bodies = make([]transport.Call, len(servers)), make([][]byte, len(servers))
 	}
 	f.suspects, f.down = s.engine.classifyServers(servers)
-	f.suspects = f.suspects.Union(s.getFailedShares())
+	f.suspects = f.suspects.Union(s.getFailedShares()).Union(s.getDepartingShares())
 	return f
 }
 
@@ -230,10 +231,7 @@ func (f *fetch) recordResponse(call *transport.Call) {
 		f.failed.Add(call.Tag)
 		if !f.isFinished {
 			f.failures.recordFailure(call.Server, err)
-			if errcode.GetCode(err) != errcode.Unavailable {
-				f.refused.Add(call.Tag)
-				f.engine.health.readPenalties.add(call.Server, refusalPenalty)
-			}
+			f.recordRefusal(call, errcode.GetCode(err))
 			wait.SendSignal(f.signal)
 		}
 	}
@@ -241,6 +239,18 @@ func (f *fetch) recordResponse(call *transport.Call) {
 	f.mutex.Unlock()
 	if isUnused {
 		fetchPool.Put(f)
+	}
+}
+
+func (f *fetch) recordRefusal(call *transport.Call, code errcode.Code) {
+	if code == errcode.Unavailable {
+		return
+	}
+	f.refused.Add(call.Tag)
+	if code == errcode.NotFound {
+		f.missing.Add(call.Tag)
+	} else {
+		f.engine.health.readPenalties.add(call.Server, refusalPenalty)
 	}
 }
 
@@ -271,6 +281,10 @@ func (f *fetch) finish() {
 		return
 	}
 	f.engine.hedgeRatio.recordFetch(hasHedged)
+	// Only a complete fetch shows that the segment exists, and so that these servers lack shares.
+	for index := range f.missing.All() {
+		f.engine.health.missingShares.recordMiss(f.servers[index])
+	}
 	for index := range overtaken.All() {
 		f.engine.health.readPenalties.add(f.servers[index], min(latePenaltyFactor*(wait.GetMonotonicTime()-f.startTime), maxLatePenalty))
 	}

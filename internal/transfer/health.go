@@ -32,6 +32,7 @@ const (
 // unreachable ones. Every entry expires, so no server is avoided permanently.
 type health struct {
 	readPenalties penalties
+	missingShares missingShares
 }
 
 // penalties maps a server to the time until which it is avoided.
@@ -93,7 +94,8 @@ func (e *Engine) classifyServers(servers []topology.ServerID) (suspects, down mr
 		switch {
 		case isUnresponsive(load, frozenSilence+lateDelay) || clusterMap != nil && !clusterMap.GetServer(server).Up:
 			down.Add(index)
-		case load.Silence > max(suspectSilence+suspectLatencyFactor*load.Latency, lateDelay) || e.health.readPenalties.has(server, now):
+		case load.Silence > max(suspectSilence+suspectLatencyFactor*load.Latency, lateDelay) || e.health.readPenalties.has(server, now) ||
+			e.health.missingShares.has(server, now):
 			suspects.Add(index)
 		}
 	}
