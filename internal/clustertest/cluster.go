@@ -67,6 +67,8 @@ type Cluster struct {
 	options Options
 	config  *topology.Config
 	nodes   map[topology.ServerID]*node
+	// labDirectory holds a directory for each lab, on the real disk.
+	labDirectory string
 
 	// mutex guards the fields below, and the processes of the nodes.
 	mutex  sync.Mutex
@@ -105,7 +107,11 @@ func New(test testing.TB, options Options) *Cluster {
 	for _, id := range c.config.InitialVoters {
 		require.NoError(test, c.nodes[id].disk.CreateDirectory(DataDirectory, config.BootstrapFileName))
 	}
-	test.Cleanup(func() { c.Kill(AllServers) })
+	c.labDirectory = test.TempDir()
+	test.Cleanup(func() {
+		c.Kill(AllServers)
+		time.Sleep(time.Millisecond) // The goroutines of closed connections end before the labs' files are removed.
+	})
 	c.Administrator = c.NewLab(LabOptions{Name: "admin"})
 	c.Session = c.Administrator.OpenSession()
 	return c

@@ -60,7 +60,8 @@ func (l *Lab) writeFiles(grantsText string) {
 	peer := identity.NewClientPeer(l.Name, grants)
 	peer.NotAfter = time.Now().Add(certificateLifetime)
 	certificatePEM, keyPEM := l.cluster.Identity.IssueKeyPair(peer)
-	directory := test.TempDir()
+	directory := filepath.Join(l.cluster.labDirectory, l.Name)
+	require.NoError(test, os.Mkdir(directory, 0o700))
 	l.ConfigPath = filepath.Join(directory, "client.toml")
 	for name, contents := range map[string][]byte{
 		config.CertificateFileName:  certificatePEM,
