@@ -65,3 +65,22 @@ number. The shares were stored. Three things raised the number or left it equal:
 - All segments of the round's only batch were deleted meanwhile.
 
 Progress is now counted per segment and index, a deletion is progress, and a helper that lost its share is named. The first two have tests.
+
+## A slow coordinator
+
+The coordinator of a group ran for 15 ms in every 1.2 s while one server's 300 shares of 97 kB were rebuilt, on 75 processes of a busy machine.
+With slow servers merely reported down, that took 77 s, against 11 s with the coordinator dead (one run each). The role went back and forth:
+the slow server missed the polls that renewed its resignation, took the role back, and ended its successor's jobs, whose verdict then began anew.
+
+A server now stays resigned until its own delays are low, says so in its heartbeat, and an attempt ends when a participant is reported down.
+Together these gave 19 s against 9 s. About 8 s of the difference pass before the first verdict, because the run starts the slowness and the loss
+at the same moment. Ignoring the polls of any much slower coordinator would be quicker, but one slow fsync would then create two coordinators.
+
+The exclusion counts live servers, not shares, so it can take the last needed share from a segment. A round that has failed for lack of rank
+therefore also asks the servers that count as down.
+
+## Slow reads after a group returns empty
+
+Reads became slower when a lost group returned with empty disks during its moves. The scheduler is not the cause: the returning group runs no
+job, and the effect remains with repair paused. In virtual time, none of 600 small reads got an error reply while the group and 2 more servers
+were down, and 38 to 40 did once they were up and empty, at the cost of another round trip.

@@ -100,8 +100,10 @@ func (m *Monitor) recordPoll(server topology.ServerID, heartbeat *Heartbeat, err
 		isOutlier := isGroupOutlier(m.members, int(server.Slot))
 		// The comparison with other groups finds a group whose disks are slow together.
 		record.slowness.recordSample(isOutlier || m.clusterServiceTime != nil && exceedsMedian(heartbeat.DiskServiceTime, *m.clusterServiceTime), now)
+		// A member that has resigned was an outlier for slowOnsetDelay before this server became its coordinator.
+		record.slowness.isSlow = record.slowness.isSlow || isOutlier && heartbeat.HasResigned
 		if server == m.self && isOutlier && record.slowness.isSlow {
-			m.resignedUntil = now.Add(2 * resignationDelay)
+			m.resignation.resign(now, 2*resignationDelay)
 		}
 	}
 	hasChange := m.updateUpSlots(now)

@@ -27,8 +27,6 @@ const (
 	// A server becomes coordinator after takeoverTimeout plus takeoverStep per slot without a poll from a lower slot.
 	takeoverTimeout = 1500 * time.Millisecond
 	takeoverStep    = 100 * time.Millisecond
-	// resignationDelay is how long a server stays out of the role after a poll that calls it impaired.
-	resignationDelay = 5 * time.Second
 	// fetchTimeout bounds one fetch of the map.
 	fetchTimeout = 2 * time.Second
 )
@@ -71,8 +69,9 @@ type Monitor struct {
 
 	mutex sync.Mutex
 	// lastPoll is when poller, which this server follows, last polled it.
-	lastPoll, resignedUntil time.Time
-	poller                  topology.ServerID
+	lastPoll    time.Time
+	poller      topology.ServerID
+	resignation resignation
 	// members is indexed by slot. It is nil unless this server is a coordinator.
 	members           []member
 	update            pollRequest
@@ -114,12 +113,13 @@ func (m *Monitor) Run(ctx context.Context) {
 
 // getTakeoverDelay returns the time until this server is a coordinator, unless a lower slot polls it first.
 func (m *Monitor) getTakeoverDelay() time.Duration {
-	if m.options.GetHeartbeat().DiskFailure != "" {
+	heartbeat := m.options.GetHeartbeat()
+	if heartbeat.DiskFailure != "" {
 		return pollInterval
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	delay := time.Until(m.resignedUntil)
+	delay := min(m.resignation.updateDelay(&heartbeat, m.lastPoll, time.Now()), pollInterval)
 	if m.self.Slot > 0 {
 		delay = max(delay, takeoverTimeout+time.Duration(m.self.Slot)*takeoverStep-time.Since(m.lastPoll))
 	}
@@ -130,16 +130,21 @@ func (m *Monitor) handlePoll(_ context.Context, peer *identity.Peer, request *po
 	if !peer.IsServer() || peer.Server.Group != m.self.Group {
 		return nil, errcode.New(errcode.Permission, "%s is not a server of group %s", peer.GetSubject(), m.self.Group)
 	}
-	if peer.Server.Slot < m.self.Slot || request.IsImpaired {
-		m.mutex.Lock()
+	heartbeat := m.options.GetHeartbeat()
+	m.mutex.Lock()
+	if request.IsImpaired && peer.Server.Slot > m.self.Slot {
+		m.resignation.resign(time.Now(), resignationDelay)
+	}
+	heartbeat.HasResigned = m.resignation.isActive
+	isFollowing := peer.Server.Slot < m.self.Slot || heartbeat.HasResigned
+	if isFollowing {
 		m.lastPoll, m.poller = time.Now(), peer.Server
-		if peer.Server.Slot > m.self.Slot {
-			m.resignedUntil = m.lastPoll.Add(resignationDelay)
-		}
-		m.mutex.Unlock()
+	}
+	m.mutex.Unlock()
+	if isFollowing {
 		m.applyUpdate(request)
 	}
-	return new(m.options.GetHeartbeat()), nil
+	return &heartbeat, nil
 }
 
 func (m *Monitor) applyUpdate(update *pollRequest) {

@@ -32,7 +32,7 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 				return err
 			}
 		}
-		if err = s.newCoordinator().RunJob(ctx, job); err == nil || ctx.Err() != nil {
+		if err = s.runAttempt(ctx, job); err == nil || ctx.Err() != nil {
 			if err == nil && failureCount > 0 {
 				s.keepEvidence(task, batch, current)
 			}

@@ -38,6 +38,9 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 	}
 	initial := s.assessEntries(ctx, task, entries, claimed.failureCount >= globalFailureCount)
 	s.narrowClaim(task, covered.last, summarizeLosses(initial.losses))
+	if claimed.failureCount > 0 {
+		s.addExcludedHolders(ctx, task, initial.losses)
+	}
 	batches, failure := s.planBatches(initial.losses, claimed.failureCount)
 	final := initial
 	if len(batches) > 0 {

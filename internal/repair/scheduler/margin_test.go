@@ -81,3 +81,12 @@ func TestFailingTargetDoesNotBlockOtherTargets(t *testing.T) {
 	f.startScheduler(0)
 	f.waitForProgress(func(catalog.RepairProgress) bool { return f.CheckShares(others, written) == nil })
 }
+
+func TestServersThatAreExcludedAsSlowHelpIfTheRankNeedsThem(t *testing.T) {
+	f := newFixture(t, 5, repairtest.Options{})
+	lost := slices.Concat(f.Config.ListGroupServers(0)[:4], f.Config.ListGroupServers(1)[:4])
+	written := f.writeSegment(dimension, smallLength, lost...)
+	f.members[4].Up, f.clusterMap.Groups[0].Servers[4].Up, f.clusterMap.Groups[1].Servers[4].Up = false, false, false
+	f.startScheduler(0)
+	f.waitForProgress(func(catalog.RepairProgress) bool { return f.CheckShares(f.Config.ListGroupServers(0), written) == nil })
+}

@@ -93,7 +93,7 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 	if s.getLimits().Paused {
 		progress.StallReason = errPaused.Error()
 	} else if s.countQueuedTasks() == 0 {
-		progress.StallReason = fmt.Sprintf("waiting for %v to start", downMembers)
+		progress.StallReason = fmt.Sprintf("waiting for %v, down or excluded as slow", downMembers)
 	}
 	return progress
 }

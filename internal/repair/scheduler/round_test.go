@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -118,4 +119,24 @@ func TestGroupThatReturnsEmptyDuringItsMoveOnlySurveysItself(t *testing.T) {
 	require.Equal(t, f.members[2].GetGeneration(), progress.Generations[2])
 	require.Zero(t, progress.DegradedSegmentCount)
 	require.Zero(t, f.Nodes[getServer(0, 0)].Client.GetTraffic(transport.ShareMethods, transport.CrossGroupLink).SentBytes)
+}
+
+func TestJobDoesNotWaitForServerThatIsExcludedAsSlow(t *testing.T) {
+	slow := getServer(0, 4)
+	var f *fixture
+	f = newFixture(t, 5, repairtest.Options{Tap: func(event transport.TapEvent) {
+		if event.Method == repair.RunEndpoint.Method && event.Self.Server == slow && event.IsResponse {
+			f.update(func() { f.members[slow.Slot].Up = false })
+			f.updateMap(func(m *topology.Map) {
+				m.Groups = slices.Clone(m.Groups)
+				m.Groups[0].Servers = []topology.ServerStatus{{Up: true}, {Up: true}, {Up: true}, {Up: true}, {}}
+			})
+			<-t.Context().Done()
+		}
+	}})
+	written := f.writeSegment(dimension, smallLength, getServer(0, 2))
+	f.startScheduler(0)
+	// Only a round that has ended counts its shares.
+	f.waitForProgress(func(progress catalog.RepairProgress) bool { return progress.RebuiltShares == 1 })
+	require.NoError(t, f.CheckShares([]topology.ServerID{getServer(0, 2)}, written))
 }
