@@ -40,10 +40,22 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 	clustertest.Run(t, clustertest.Options{GroupCount: 7, Timing: timing}, func(t *testing.T, cluster *clustertest.Cluster) {
 		f := &fixture{Cluster: cluster, t: t, client: clienttest.Open(t, cluster, coset.Options{})}
 		f.objects = clienttest.PutObjects(t, f.client, "key", 24, 2000)
-		_, err := backup.Write(t.Context(), cluster.Session, &f.backup, timeout)
-		require.NoError(t, err)
+		f.writeBackup()
 		test(f)
 	})
+}
+
+func (f *fixture) writeBackup() {
+	f.backup.Reset()
+	_, err := backup.Write(f.t.Context(), f.Session, &f.backup, timeout)
+	require.NoError(f.t, err)
+}
+
+// setGroups applies a configuration with groups, and gives the servers time to fetch it.
+func (f *fixture) setGroups(groups []topology.Group) {
+	signed := f.Identity.UpdateConfig(func(config *topology.Config) { config.Groups = groups })
+	require.NoError(f.t, f.Session.Catalog.ApplyConfig(f.t.Context(), signed))
+	time.Sleep(3 * time.Second)
 }
 
 // drainGroups returns when the groups hold no placement, voter or share.
@@ -101,9 +113,7 @@ func TestRestoreFindsSharesAfterMovesAndRemovalOfGroup(t *testing.T) {
 		outdatedLab := f.NewLab(clustertest.LabOptions{})
 		clienttest.PutData(f.t, f.client, "key3", []byte("overwritten after the backup"))
 		f.drainGroups(0, 1)
-		signed := f.Identity.UpdateConfig(func(config *topology.Config) { config.Groups = config.Groups[1:] })
-		require.NoError(f.t, f.Session.Catalog.ApplyConfig(f.t.Context(), signed))
-		time.Sleep(3 * time.Second)
+		f.setGroups(f.GetConfig().Groups[1:])
 
 		// g06s14 is a first choice for a voter, and stays down.
 		targets := slices.DeleteFunc(clustertest.FormatTargets(f.GetConfig().ListServers()[15:]...), func(name string) bool { return name == "g06s14" })
@@ -144,5 +154,22 @@ func TestReleaseKeepsSharesThatAreNotYetLocated(t *testing.T) {
 			}
 			return true
 		})
+	})
+}
+
+func TestRestoreFindsSharesInGroupThatWasAddedLater(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		groups := f.GetConfig().Groups
+		f.drainGroups(6)
+		f.Wipe("g06")
+		f.setGroups(groups[:6])
+		f.writeBackup()
+		f.setGroups(groups)
+		f.Start("g06")
+		f.drainGroups(0, 1)
+		f.restoreCatalog(f.NewLab(clustertest.LabOptions{}), clustertest.AllServers)
+		require.Empty(f.t, f.listUnreadableKeys())
+		f.releaseLostShares()
+		clienttest.RequireObjects(f.t, f.client, f.objects)
 	})
 }
