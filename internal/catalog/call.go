@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -21,9 +22,8 @@ const (
 	attemptTimeout = 10 * time.Second
 	// backgroundRefreshTimeout bounds a fetch of the map that has no caller's context.
 	backgroundRefreshTimeout = 3 * time.Second
-	// The pause between two rounds over the servers doubles from minRetryDelay to maxRetryDelay.
-	minRetryDelay = 10 * time.Millisecond
-	maxRetryDelay = 250 * time.Millisecond
+	// maxRetryDelay bounds the backoff between two rounds over the servers.
+	maxRetryDelay = 350 * time.Millisecond
 	// suspectSilence is how long a server may leave calls unanswered before others are preferred.
 	suspectSilence = 100 * time.Millisecond
 	// fallbackServerCount is the number of random servers that each round asks for the map after the voters.
@@ -82,13 +82,12 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 	defer cancel()
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
-	retryDelay := minRetryDelay
+	var backoff wait.Backoff
 	c.candidates = c.client.listCandidates(c.route)
 	for ctx.Err() == nil {
 		isRoundOver := !c.startAttempt(ctx)
 		if isRoundOver {
-			timer.Reset(retryDelay/2 + rand.N(retryDelay))
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+			timer.Reset(backoff.GetNextDelay(maxRetryDelay))
 		} else {
 			timer.Reset(hedgeDelay)
 		}

@@ -116,7 +116,7 @@ func (a *attempt) recordErrorLocked(index int, err error) {
 	}
 	a.failures.recordFailure(a.servers[index], err)
 	if code := errcode.GetCode(err); code != errcode.Permission && code != errcode.Stale {
-		a.engine.health.readPenalties.add(a.servers[index], refusalPenalty)
+		a.engine.health.penalties.add(a.servers[index], refusalPenalty)
 	}
 }
 

@@ -86,7 +86,7 @@ func (a *attempt) checkProgress(previousCheckTime time.Duration, isWaitingForMem
 	if !canSpare {
 		a.engine.startMapRefresh()
 		for index := range blockers.All() {
-			a.engine.health.readPenalties.add(a.servers[index], refusalPenalty)
+			a.engine.health.penalties.add(a.servers[index], refusalPenalty)
 		}
 		if other, err := a.engine.findBestTarget(a.engine.Catalog.GetCachedMap()); err != nil || other.needsAvoidedServers {
 			return nil
@@ -95,7 +95,7 @@ func (a *attempt) checkProgress(previousCheckTime time.Duration, isWaitingForMem
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for index := range blockers.All() {
-		a.engine.health.readPenalties.add(a.servers[index], stallPenalty)
+		a.engine.health.penalties.add(a.servers[index], stallPenalty)
 		a.recordErrorLocked(index, errcode.New(errcode.Unavailable, "no answer to a write"))
 	}
 	a.state.DropServers(blockers, wait.GetMonotonicTime())

@@ -24,7 +24,6 @@ const (
 	// be withdrawn. Smaller messages cost less than their cancellation.
 	bulkMessageSize = 8 << 10
 
-	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
 
 	// Drain waits at most drainTimeout, and not for a server that is silent for drainSilence.
@@ -124,15 +123,10 @@ func (e *Engine) Drain() {
 	}
 }
 
-// getRetryDelay returns the jittered exponential backoff after failureCount earlier failures.
-func getRetryDelay(failureCount int) time.Duration {
-	return wait.ApplyJitter(min(minRetryDelay<<min(failureCount, 10), maxRetryDelay))
-}
-
-// waitBeforeRetry waits for the backoff of attempt. The first retry is immediate.
-func waitBeforeRetry(ctx context.Context, attempt int) error {
-	if attempt == 0 {
+// waitBeforeRetry waits for the backoff after retryCount earlier retries. The first retry is immediate.
+func waitBeforeRetry(ctx context.Context, backoff *wait.Backoff, retryCount int) error {
+	if retryCount == 0 {
 		return ctx.Err()
 	}
-	return wait.Sleep(ctx, getRetryDelay(attempt-1))
+	return wait.Sleep(ctx, backoff.GetNextDelay(maxRetryDelay))
 }

@@ -250,7 +250,7 @@ func (f *fetch) recordRefusal(call *transport.Call, code errcode.Code) {
 	if code == errcode.NotFound {
 		f.missing.Add(call.Tag)
 	} else {
-		f.engine.health.readPenalties.add(call.Server, refusalPenalty)
+		f.engine.health.penalties.add(call.Server, refusalPenalty)
 	}
 }
 
@@ -286,7 +286,7 @@ func (f *fetch) finish() {
 		f.engine.health.missingShares.recordMiss(f.servers[index])
 	}
 	for index := range overtaken.All() {
-		f.engine.health.readPenalties.add(f.servers[index], min(latePenaltyFactor*(wait.GetMonotonicTime()-f.startTime), maxLatePenalty))
+		f.engine.health.penalties.add(f.servers[index], min(latePenaltyFactor*(wait.GetMonotonicTime()-f.startTime), maxLatePenalty))
 	}
 }
 

@@ -31,7 +31,7 @@ const (
 // health records the servers that answered late or wrongly. The transport knows the silent and the
 // unreachable ones. Every entry expires, so no server is avoided permanently.
 type health struct {
-	readPenalties penalties
+	penalties     penalties
 	missingShares missingShares
 }
 
@@ -94,7 +94,7 @@ func (e *Engine) classifyServers(servers []topology.ServerID) (suspects, down mr
 		switch {
 		case isUnresponsive(load, frozenSilence+lateDelay) || clusterMap != nil && !clusterMap.GetServer(server).Up:
 			down.Add(index)
-		case load.Silence > max(suspectSilence+suspectLatencyFactor*load.Latency, lateDelay) || e.health.readPenalties.has(server, now) ||
+		case load.Silence > max(suspectSilence+suspectLatencyFactor*load.Latency, lateDelay) || e.health.penalties.has(server, now) ||
 			e.health.missingShares.has(server, now):
 			suspects.Add(index)
 		}

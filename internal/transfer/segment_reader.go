@@ -41,6 +41,7 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 		return max(startTime, time.Duration(s.progressTime.Load())) + s.engine.Timeout
 	}
 	isRecovery := false
+	var backoff wait.Backoff
 	for attempt := 0; ; attempt++ {
 		// A refresh leaves time to try the known servers again if the catalog does not answer.
 		timeout := s.engine.Timeout
@@ -66,7 +67,7 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 		case wait.GetMonotonicTime() > getDeadline():
 			return newTimeoutError(s.engine.Timeout, err)
 		}
-		if err := waitBeforeRetry(ctx, attempt); err != nil {
+		if err := waitBeforeRetry(ctx, &backoff, attempt); err != nil {
 			return err
 		}
 	}
@@ -188,7 +189,7 @@ func (s *openSegment) reportWrongShares(servers []topology.ServerID, wrong mrlrc
 	s.addFailedShares(wrong)
 	message := shareapi.ReportCorrupt.NewMessage(&shareapi.ReportCorruptRequest{Segment: s.id}, nil)
 	for index := range wrong.All() {
-		e.health.readPenalties.add(servers[index], wrongSharePenalty)
+		e.health.penalties.add(servers[index], wrongSharePenalty)
 		e.backgroundCount.Add(1)
 		e.Transport.Go(context.Background(), servers[index], &transport.Call{Request: message, OnDone: func(call *transport.Call) {
 			call.Response.Body.Release()

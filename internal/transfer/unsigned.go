@@ -28,7 +28,7 @@ func (s *openSegment) verifyUnsigned(ctx context.Context, query *witnessQuery, b
 	if !segment.IsCodeword(s.code, bodies, agreeing, query.digests, query.answered) {
 		// Recovery finds wrong shares, but not a witness that lies only in its digests.
 		for index := range query.answered.All() {
-			s.engine.health.readPenalties.add(query.servers[index], wrongSharePenalty)
+			s.engine.health.penalties.add(query.servers[index], wrongSharePenalty)
 		}
 		return errcode.New(errcode.Corrupt, "the holders of segment %s contradict each other", s.id)
 	}

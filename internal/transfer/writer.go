@@ -48,6 +48,7 @@ func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
 	e.budget.transferCount.Add(1)
 	defer e.budget.transferCount.Add(-1)
 	deadline := upload.NewDeadline(e.Timeout, wait.GetMonotonicTime())
+	var backoff wait.Backoff
 	for retryCount := 0; ; retryCount++ {
 		a, err := e.runAttempt(ctx, in, &request, deadline)
 		if err == nil || errors.Is(err, errcode.ErrOutcomeUnknown) {
@@ -66,7 +67,7 @@ func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
 			}
 			defer release()
 		}
-		if err := waitBeforeRetry(ctx, retryCount); err != nil {
+		if err := waitBeforeRetry(ctx, &backoff, retryCount); err != nil {
 			return err
 		}
 	}

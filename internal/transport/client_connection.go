@@ -189,7 +189,8 @@ func (c *clientConnection) sendPingLocked() {
 
 // recordProgressLocked records that the server has sent bytes.
 func (c *clientConnection) recordProgressLocked(now time.Duration) {
-	c.waitStart, c.isUnconfirmed, c.remote.backoff = 0, false, 0
+	c.waitStart, c.isUnconfirmed = 0, false
+	c.remote.backoff.Reset()
 	if len(c.calls) > 0 {
 		c.waitStart = now
 	}

@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	minimumBackoff = 25 * time.Millisecond
-	maximumBackoff = time.Second
+	maxDialBackoff = time.Second
 	// latencySmoothing is the reciprocal of the weight of a new sample in Load.Latency.
 	latencySmoothing = 8
 )
@@ -46,7 +45,7 @@ type remote struct {
 	latency time.Duration
 	// Until retryTime, calls fail with failure, without a dial.
 	failure   error
-	backoff   time.Duration
+	backoff   wait.Backoff
 	retryTime time.Duration
 }
 
@@ -67,8 +66,7 @@ func (r *remote) getConnectionLocked(priority Priority) (*clientConnection, erro
 
 func (r *remote) recordFailureLocked(err error) {
 	r.failure = err
-	r.backoff = min(max(2*r.backoff, minimumBackoff), maximumBackoff)
-	r.retryTime = wait.GetMonotonicTime() + wait.ApplyJitter(r.backoff)
+	r.retryTime = wait.GetMonotonicTime() + r.backoff.GetNextDelay(maxDialBackoff)
 }
 
 // smoothLatency adds sample to a moving average, which is zero before the first sample.
