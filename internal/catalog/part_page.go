@@ -35,6 +35,14 @@ type ByteRange struct {
 	Offset, Length int64
 }
 
+// GetStart returns the first byte of the range in a version of size bytes, or -1 if that is empty.
+func (r ByteRange) GetStart(size int64) int64 {
+	if r.Offset < 0 {
+		return min(max(0, r.Offset+size), size-1)
+	}
+	return min(r.Offset, size-1)
+}
+
 // PartSelection limits the parts in the answer to a lookup. The zero value selects all of them.
 type PartSelection struct {
 	_ struct{} `cbor:",toarray"`
@@ -42,9 +50,8 @@ type PartSelection struct {
 	Range ByteRange
 	// IsPartial permits pages in place of all parts.
 	IsPartial bool
-	// CompleteVersion names a version of which the caller has all parts. The answer for it has only the pages of
-	// Range, or no part at all if a head of format 1 has more than PartsPerPage.
-	CompleteVersion *Tag
+	// KnownVersion names a version of which the caller has the parts that it needs. The answer for it has none.
+	KnownVersion *Tag
 }
 
 // PartPagesRequest selects the pages that hold Range, up to MaxPageCount. Only a lookup, which is audited, discloses Head.

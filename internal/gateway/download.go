@@ -26,7 +26,7 @@ const (
 	smallBlockSize          = 32 << 10
 	largeBlockDownloadCount = 64
 
-	// For the first slowStartSize bytes of a response, writes are small and block once the kernel holds
+	// For the first slowStartSize bytes of an open-ended response, writes are small and block once the kernel holds
 	// maxUnsentSize unsent bytes. Otherwise it accepts megabytes of a range that htslib is about to drop,
 	// and the read-ahead grows as if they had been consumed. See journal/gateway.md.
 	slowStartSize = 2 << 20
@@ -89,11 +89,15 @@ func (d *download) readFirstBlock() error {
 		return nil
 	}
 	key := d.getFirstBlockKey()
+	// The parts of a parallel download are read once, and would only displace the blocks that queries read again.
+	isCached := d.getReadLength() < longDownloadSize
 	d.firstBlock = make([]byte, key.length)
 	if err := d.readBlock(d.firstBlock); err != nil {
 		return err
 	}
-	d.gateway.caches.firstBlocks.add(key, d.firstBlock)
+	if isCached {
+		d.gateway.caches.firstBlocks.add(key, d.firstBlock)
+	}
 	return nil
 }
 
@@ -109,11 +113,13 @@ func (d *download) writeBlocks() error {
 	}
 	storage := buffer.GetPlaintext(blockSize)
 	defer storage.Release()
-	d.limitUnsentBytes(maxUnsentSize)
-	if err := d.copyBytes(slowStartSize, storage.Bytes[:smallBlockSize]); err != nil {
-		return err
+	if d.getReadLength() < 0 {
+		d.limitUnsentBytes(maxUnsentSize)
+		if err := d.copyBytes(slowStartSize, storage.Bytes[:smallBlockSize]); err != nil {
+			return err
+		}
+		d.limitUnsentBytes(0)
 	}
-	d.limitUnsentBytes(0)
 	return d.copyBytes(d.remaining.length, storage.Bytes)
 }
 

@@ -125,6 +125,14 @@ func (v *Version) findRunLocked(offset int64) *partRun {
 	return v.runs[runCount-1]
 }
 
+// findPartLocked returns the run and the index of the part that holds offset, or a nil run.
+func (v *Version) findPartLocked(offset int64) (run *partRun, index int) {
+	if run = v.findRunLocked(offset); run != nil {
+		index = sort.Search(len(run.endOffsets), func(index int) bool { return run.endOffsets[index] > offset })
+	}
+	return run, index
+}
+
 // locateOffset returns the segment that holds the file byte at offset, and the offset within it. It returns nil if
 // the page of that segment is not loaded.
 func (v *Version) locateOffset(offset int64) (*openSegment, int64) {
@@ -133,11 +141,10 @@ func (v *Version) locateOffset(offset int64) (*openSegment, int64) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	run := v.findRunLocked(offset)
+	run, index := v.findPartLocked(offset)
 	if run == nil {
 		return nil, 0
 	}
-	index := sort.Search(len(run.endOffsets), func(index int) bool { return run.endOffsets[index] > offset })
 	return v.openPartLocked(run, index), offset - (run.endOffsets[index] - run.records[index].DataLength)
 }
 
@@ -194,6 +201,37 @@ func (v *Version) hasScatteredPages() bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return len(v.runs) > 1 && v.runs[len(v.runs)-1].firstPosition-v.runs[0].firstPosition >= len(v.runs)*catalog.PartsPerPage
+}
+
+// HasCurrentParts reports whether a lookup could add nothing to the selected parts: they are loaded, and the map shows
+// none of them moving.
+func (v *Version) HasCurrentParts(selection catalog.PartSelection) bool {
+	start, end := int64(0), v.size
+	if selection.IsPartial {
+		start = max(0, selection.Range.GetStart(v.size))
+		end = start + min(max(1, selection.Range.Length), v.size-start)
+	}
+	clusterMap := v.engine.Catalog.GetCachedMap()
+	if clusterMap == nil || !selection.IsPartial && !v.HasAllParts() {
+		return false
+	}
+	// A lookup would return all these parts. A read finds the new placement of those that it needs.
+	if v.partCount > catalog.PartsPerPage && !v.head.record.Descriptor.IsSigned {
+		return true
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for offset := start; offset < end && v.partCount > 0; {
+		run, index := v.findPartLocked(offset)
+		if run == nil {
+			return false
+		}
+		if placement := clusterMap.FindPlacement(run.records[index].Placement); placement == nil || placement.Successor != 0 {
+			return false
+		}
+		offset = run.endOffsets[index]
+	}
+	return true
 }
 
 // HasAllParts reports whether the version has no parts, or was opened with all of them.

@@ -11,6 +11,8 @@ const (
 	// An eager range of at most singleBatchBytes is one batch. A longer one has at most maxEagerBatchCount after its first.
 	singleBatchBytes   = 1 << 20
 	maxEagerBatchCount = 4
+	// firstBatchDuration is how long the first batch of a long range occupies the link, and so delays the first byte.
+	firstBatchDuration = 2 * time.Millisecond
 	// maxPrefetchBytes is the most that a Reader requests before a lookup has confirmed its version.
 	maxPrefetchBytes = 8 << 20
 
@@ -35,9 +37,8 @@ func (a readAhead) getBatchBytes(link window.Estimate, rowSize int64) int64 {
 	if a.isEager && (a.length <= singleBatchBytes || a.scheduledBytes > 0) {
 		return maxBytes
 	}
-	// The first batch of a long range is short, for a quick first byte.
 	if a.isEager {
-		return minBatchRows * rowSize
+		return min(maxBytes, max(minBatchRows*rowSize, int64(link.BytesPerSecond*firstBatchDuration.Seconds())))
 	}
 	target := a.getTarget(link, rowSize)
 	room := target - (a.scheduledBytes - a.consumedBytes)

@@ -42,16 +42,11 @@ func (t *transaction) deletePages(head segment.ID) {
 
 // selectVersionParts adds the parts of object that selection asks for to version.
 func (v *View) selectVersionParts(version *catalog.Version, object *objectRecord, selection catalog.PartSelection) {
-	isComplete := selection.CompleteVersion != nil && *selection.CompleteVersion == version.ID
 	switch {
-	case object.PartList == 0:
-	case (selection.IsPartial || isComplete) && catalog.HasPages(version.Head.Descriptor, object.PartCount):
-		offset := selection.Range.Offset
-		if offset < 0 {
-			offset = max(0, offset+object.Size)
-		}
-		version.Pages = v.listPages(object.Head, min(offset, object.Size-1), selection.Range.Length)
-	case !isComplete || object.PartCount <= catalog.PartsPerPage:
+	case object.PartList == 0 || selection.KnownVersion != nil && *selection.KnownVersion == version.ID:
+	case selection.IsPartial && catalog.HasPages(version.Head.Descriptor, object.PartCount):
+		version.Pages = v.listPages(object.Head, selection.Range.GetStart(object.Size), selection.Range.Length)
+	default:
 		version.Parts = v.listVersionParts(object.PartList, 1, object.PartCount)
 	}
 }

@@ -55,8 +55,8 @@ func TestLookupSelectsParts(t *testing.T) {
 	}
 	require.Equal(t, parts, lookUp("signed", catalog.PartSelection{}).Parts)
 	require.Len(t, lookUp("short", catalog.PartSelection{IsPartial: true}).Parts, catalog.PartsPerPage)
-	require.Len(t, lookUp("unsigned", catalog.PartSelection{IsPartial: true, CompleteVersion: new(catalog.Tag{1})}).Parts, partCount)
-	require.Empty(t, lookUp("unsigned", catalog.PartSelection{CompleteVersion: new(catalog.GetTag(unsignedHead.Descriptor.ComputeID()))}).Parts)
+	require.Len(t, lookUp("unsigned", catalog.PartSelection{IsPartial: true, KnownVersion: new(catalog.Tag{1})}).Parts, partCount)
+	require.Empty(t, lookUp("unsigned", catalog.PartSelection{KnownVersion: new(catalog.GetTag(unsignedHead.Descriptor.ComputeID()))}).Parts)
 }
 
 func TestPagesLastAsLongAsTheirHead(t *testing.T) {
