@@ -33,17 +33,28 @@ groups:
         annotations:
           summary: "A file of group {{ $labels.group }} has margin {{ $value }}. Stop no more servers."
       - alert: CosetGroupDown
-        expr: count by (group) (max_over_time(coset_ready[1h])) unless count by (group) (coset_ready)
+        expr: max(coset_down_groups) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "No server of group {{ $labels.group }} answers."
+          summary: "{{ $value }} groups have no server that is up. coset status names them."
       - alert: CosetRepairStalled
         expr: max by (group) (coset_group_repair_stalled) == 1
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "The repair of group {{ $labels.group }} is stalled. coset status gives the reason."
+      - alert: CosetDiskFailed
+        expr: coset_disk_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.server }} has failed. coset doctor gives the error."
+      - alert: CosetDiskSlow
+        expr: coset_disk_service_time_seconds > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.server }} takes {{ $value | humanizeDuration }} per operation."
       - alert: CosetDiskFull
         expr: coset_disk_full == 1
         labels: {severity: critical}
@@ -66,7 +77,8 @@ groups:
         annotations:
           summary: "A client found wrong shares on {{ $labels.server }}. Run coset admin check on the file."
       - alert: CosetScrubOverdue
-        expr: time() - (coset_scrub_timestamp_seconds > 0) > 30 * 86400
+        expr: time() - coset_scrub_timestamp_seconds > 30 * 86400
+        for: 1h
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.server }} has shares that were last checked more than 30 days ago."

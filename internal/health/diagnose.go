@@ -53,10 +53,14 @@ func (r *Report) AdviseOnQuorum() string {
 }
 
 func (r *Report) adviseOnUnreadableFiles() string {
-	if r.ServersUp < r.ServersTotal {
-		return "start the servers that are down, with their disks"
+	switch {
+	case r.Repair.IsLocatingShares:
+		return "wait; the restored catalog is still locating shares"
+	case r.ServersUp < r.ServersTotal:
+		return "start the servers that are down, with their disks; coset admin list-unreadable names the files"
+	default:
+		return "every server is up, so run coset admin list-unreadable, then write those keys again or delete them"
 	}
-	return "every server is up, so the shares are lost unless the old disks return; find the files with coset admin check"
 }
 
 // DescribeMargin returns a clause about SurvivableLosses.

@@ -75,6 +75,7 @@ func (r *Report) addPlacement(config *topology.Config, status *catalog.Status, p
 			group.stayingSegmentCount += state.totals.SegmentCount
 		}
 	}
+	r.Repair.IsLocatingShares = r.Repair.IsLocatingShares || state.totals.HasUnexaminedSegments()
 	r.SegmentCount += state.totals.SegmentCount
 	if state.live.Count() < config.CountShares() {
 		r.Healthy = false

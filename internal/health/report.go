@@ -74,6 +74,8 @@ type RepairReport struct {
 	// IsSurveyComplete is false while a group is still checking what its servers hold.
 	IsSurveyComplete bool `json:"survey_complete"`
 	IsPaused         bool `json:"paused"`
+	// IsLocatingShares is true while a restored catalog searches for the shares that moved after its backup.
+	IsLocatingShares bool `json:"locating_shares,omitempty"`
 	// IsConnecting is true while the servers of a rebuild open their connections, before it has rebuilt a byte.
 	IsConnecting   bool  `json:"connecting"`
 	RemainingBytes int64 `json:"remaining_bytes"`

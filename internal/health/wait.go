@@ -44,7 +44,7 @@ func WaitUntilHealthy(ctx context.Context, cluster *session.Session, timeout tim
 			return err
 		}
 		if time.Now().After(deadline) {
-			return errcode.New(errcode.Unavailable, "repair made no progress for %s: %v; see coset status", timeout, err)
+			return errcode.New(errcode.Unavailable, "repair made no progress for %s: %v; coset doctor gives the next step", timeout, err)
 		}
 		if err := wait.Sleep(ctx, waitInterval); err != nil {
 			return err

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/httpserver"
 	"github.com/tinmoor/coset/internal/latency"
 	"github.com/tinmoor/coset/internal/shareservice"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -103,7 +105,7 @@ func (c metricsCollector) collectStorage(sink metricSink) {
 	sink.addCounter("corrupt_shares_total", "Corrupt shares that were dropped for repair.", int64(status.DamageCount), nil)
 	sink.addCounter("reported_shares_total", "Wrong shares that clients reported.", c.shares.GetReportCount(), nil)
 	sink.addGauge("unverified_shares", "Rebuilt shares that no codeword check has verified yet.", float64(status.UnverifiedCount), nil)
-	sink.addGauge("scrub_timestamp_seconds", "Start of the last complete scrub, or 0 if none has ended since the server started.",
+	sink.addGauge("scrub_timestamp_seconds", "Start of the last complete scrub, or 0 if none has ended.",
 		convertToSeconds(status.ScrubbedAt), nil)
 }
 
@@ -141,6 +143,7 @@ func (c metricsCollector) collectRoles(sink metricSink) {
 	consensus := c.CatalogService.GetConsensusStatus()
 	sink.addFlag("catalog_voter", "1 on a catalog member that has passed the restart gate.", consensus.IsGateOpen)
 	sink.addFlag("catalog_leader", "1 on the catalog leader.", consensus.IsLeader)
+	sink.addGauge("down_groups", "Groups of the map without a server that is up.", float64(countDownGroups(c.Catalog.GetCachedMap())), nil)
 	if !c.Monitor.GetView().IsCoordinator {
 		return
 	}
@@ -152,4 +155,16 @@ func (c metricsCollector) collectRoles(sink metricSink) {
 	if progress.DegradedSegmentCount > 0 {
 		sink.addGauge("group_minimum_margin", "Lowest rank minus k among the group's degraded segments.", float64(progress.MinimumMargin), nil)
 	}
+}
+
+func countDownGroups(clusterMap *topology.Map) (count int) {
+	if clusterMap == nil {
+		return 0
+	}
+	for _, group := range clusterMap.Groups {
+		if !slices.ContainsFunc(group.Servers, func(server topology.ServerStatus) bool { return server.Up }) {
+			count++
+		}
+	}
+	return count
 }

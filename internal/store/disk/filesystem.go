@@ -98,5 +98,5 @@ func (o *observedFile) Sync() error { return o.monitor.observeCall(syncOperation
 func (o *observedFile) SyncData() error { return o.monitor.observeCall(syncOperation, o.File.SyncData) }
 
 func (o *observedFile) SyncTo(length int64) (isFullSync bool, err error) {
-	return observeOperation(o.monitor, writeOperation, 0, func() (bool, error) { return o.File.SyncTo(length) })
+	return observeOperation(o.monitor, writeOperation, 0, func() (bool, error) { return startWriteback(o.File, length) })
 }
