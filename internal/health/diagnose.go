@@ -30,7 +30,8 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		findings = append(findings, report.listVoterFindings(credentials.GetConfig())...)
 	}
 	self := credentials.GetSelf()
-	addFinding(self.NotAfter.Sub(now) < certificateWarningAge, "renew it", "the certificate of client %s expires on %s", self.Name, self.NotAfter.Format(time.DateOnly))
+	addFinding(self.NotAfter.Sub(now) < certificateWarningAge, "renew it",
+		"the certificate of client %s expires on %s", self.Name, self.NotAfter.Format(time.DateOnly))
 	return append(findings, report.ListServerFindings(now)...)
 }
 

@@ -39,13 +39,15 @@ func describeIf(isAffected bool, server *ServerReport, format string, arguments 
 
 func (r *Report) listServerChecks(now time.Time) []serverCheck {
 	return []serverCheck{
-		{"slow disk or process", "check the disk and the machine's load; the group works around the server meanwhile", func(s *ServerReport) string {
-			return describeIf(s.IsSlow, s, " (%s per disk operation, timers %s late)",
-				s.DiskServiceTime.Round(time.Millisecond), s.SchedulingDelay.Round(time.Millisecond))
-		}},
-		{"clock skew", "synchronize the clocks; skew affects certificate checks and displayed times, never the order of versions", func(s *ServerReport) string {
-			return describeIf(math.Abs(s.ClockSkew) > maxClockSkew.Seconds(), s, " (%+.0f s)", s.ClockSkew)
-		}},
+		{"slow disk or process", "check the disk and the machine's load; the group works around the server meanwhile",
+			func(s *ServerReport) string {
+				return describeIf(s.IsSlow, s, " (%s per disk operation, timers %s late)",
+					s.DiskServiceTime.Round(time.Millisecond), s.SchedulingDelay.Round(time.Millisecond))
+			}},
+		{"clock skew", "synchronize the clocks; skew affects certificate checks and displayed times, never the order of versions",
+			func(s *ServerReport) string {
+				return describeIf(math.Abs(s.ClockSkew) > maxClockSkew.Seconds(), s, " (%+.0f s)", s.ClockSkew)
+			}},
 		{"certificate expires within 30 days", "renew the certificates", func(s *ServerReport) string {
 			return describeIf(s.CertificateExpiresAt.Sub(now) < certificateWarningAge, s, " (%s)", s.CertificateExpiresAt.Format(time.DateOnly))
 		}},
@@ -55,12 +57,14 @@ func (r *Report) listServerChecks(now time.Time) []serverCheck {
 		{"low disk space", "add a group before the disks are full", func(s *ServerReport) string {
 			return describeIf(!s.Full && s.FreeBytes < s.TotalBytes/100*lowSpacePercent, s, " (%d%% free)", 100*s.FreeBytes/max(1, s.TotalBytes))
 		}},
-		{"corrupt shares dropped since start", "check the disk and replace the server if the count grows; repair rebuilds the shares", func(s *ServerReport) string {
-			return describeIf(s.DamageCount > 0, s, " (%d)", s.DamageCount)
-		}},
-		{"old signed configuration", "check that the server reaches the catalog; until then it lacks the newest revocations", func(s *ServerReport) string {
-			return describeIf(s.ConfigSerial < r.ConfigSerial, s, " (serial %d)", s.ConfigSerial)
-		}},
+		{"corrupt shares dropped since start", "check the disk and replace the server if the count grows; repair rebuilds the shares",
+			func(s *ServerReport) string {
+				return describeIf(s.DamageCount > 0, s, " (%d)", s.DamageCount)
+			}},
+		{"old signed configuration", "check that the server reaches the catalog; until then it lacks the newest revocations",
+			func(s *ServerReport) string {
+				return describeIf(s.ConfigSerial < r.ConfigSerial, s, " (serial %d)", s.ConfigSerial)
+			}},
 	}
 }
 

@@ -92,7 +92,8 @@ type marginMeter struct {
 }
 
 // measureMargin returns the margin of the worst segment. Without mayProbe it uses the surveys alone.
-func measureMargin(ctx context.Context, cluster *session.Session, config *topology.Config, placements []placementState, mayProbe bool) margin {
+func measureMargin(ctx context.Context, cluster *session.Session, config *topology.Config, placements []placementState,
+	mayProbe bool) margin {
 	meter, recountQuota := marginMeter{cluster: cluster, config: config}, int64(0)
 	if mayProbe {
 		meter.probeQuota.Store(maxProbeLength)

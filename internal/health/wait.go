@@ -71,7 +71,8 @@ func waitForLiveness(ctx context.Context, cluster *session.Session, report *Repo
 }
 
 // progressTracker recognizes progress: the opening of a rebuild's connections, more repair traffic, or fewer degraded
-// segments or more live servers than ever. Traffic counts only while shares are being rebuilt, so that failing jobs do not extend the wait.
+// segments or more live servers than ever. Traffic counts only while shares are being rebuilt,
+// so that failing jobs do not extend the wait.
 type progressTracker struct {
 	isStarted         bool
 	fewestDegraded    int64

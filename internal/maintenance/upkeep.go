@@ -19,7 +19,9 @@ const (
 func (c *Collector) runCheckpoints(ctx context.Context) {
 	for wait.Sleep(ctx, checkpointInterval) == nil {
 		timing := c.credentials.GetConfig().Timing
-		c.store.ExpireIncomplete(store.StagingTimeouts{Idle: idleUploadTimeout, Client: timing.UploadWindow, Repair: timing.UploadWindow})
+		c.store.ExpireIncomplete(store.StagingTimeouts{
+			Idle: idleUploadTimeout, Client: timing.GetAbandonTimeout(), Repair: timing.UploadWindow,
+		})
 		c.runOnWorkingDisk("checkpoint the share index", c.store.Checkpoint)
 	}
 }

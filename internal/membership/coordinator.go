@@ -99,7 +99,8 @@ func (m *Monitor) recordPoll(server topology.ServerID, heartbeat *Heartbeat, err
 		record.heartbeat = *heartbeat
 		isOutlier := isGroupOutlier(m.members, int(server.Slot))
 		// The comparison with other groups finds a group whose disks are slow together.
-		record.slowness.recordSample(isOutlier || m.clusterServiceTime != nil && exceedsMedian(heartbeat.DiskServiceTime, *m.clusterServiceTime), now)
+		isClusterOutlier := m.clusterServiceTime != nil && exceedsMedian(heartbeat.DiskServiceTime, *m.clusterServiceTime)
+		record.slowness.recordSample(isOutlier || isClusterOutlier, now)
 		// A member that has resigned was an outlier for slowOnsetDelay before this server became its coordinator.
 		record.slowness.isSlow = record.slowness.isSlow || isOutlier && heartbeat.HasResigned
 		if server == m.self && isOutlier && record.slowness.isSlow {

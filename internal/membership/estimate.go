@@ -25,15 +25,19 @@ type timeEstimator struct{ samples []progressSample }
 // recordProgress returns the time left, or 0 unless the rate is steady. A rebuild starts with connections and small
 // jobs, whose rate would predict hours for the work of seconds.
 func (e *timeEstimator) recordProgress(progress *catalog.RepairProgress, now time.Time) time.Duration {
-	if progress.RemainingBytes == 0 || progress.StallReason != "" || len(e.samples) == 1 && e.samples[0].rebuiltBytes == progress.RebuiltBytes {
+	isWaiting := len(e.samples) == 1 && e.samples[0].rebuiltBytes == progress.RebuiltBytes
+	if isWaiting || progress.RemainingBytes == 0 || progress.StallReason != "" {
 		e.samples = nil
 	}
 	e.samples = append(e.samples, progressSample{now, progress.RebuiltBytes})
 	for now.Sub(e.samples[0].time) > maxEstimateWindow {
 		e.samples = e.samples[1:]
 	}
+	if !progress.IsSurveyComplete {
+		return 0
+	}
 	// Each shorter window leaves out more of a ramp, or of the time before a change of rate.
-	for window := e.samples; progress.IsSurveyComplete && now.Sub(window[0].time) >= minEstimateWindow; window = window[max(1, len(window)/4):] {
+	for window := e.samples; now.Sub(window[0].time) >= minEstimateWindow; window = window[max(1, len(window)/4):] {
 		first, middle, last := window[0], window[len(window)/2], window[len(window)-1]
 		early, late := computeRate(first, middle), computeRate(middle, last)
 		if min(early, late) > 0 && max(early, late) <= maxRateRatio*min(early, late) {

@@ -22,7 +22,9 @@ import (
 
 func TestUnreadableShareIsDroppedOnlyWhileTheDiskWorks(t *testing.T) {
 	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG, syscall.EILSEQ, syscall.EACCES} {
-		for failingPath, expected := range map[string]error{"share-": errcode.ErrCorrupt, "log-": errcode.ErrCorrupt, "": errcode.ErrUnavailable} {
+		for failingPath, expected := range map[string]error{
+			"share-": errcode.ErrCorrupt, "log-": errcode.ErrCorrupt, "": errcode.ErrUnavailable,
+		} {
 			device := memdisk.New()
 			store, share := openStore(t, device.GetFS()), newShare(1, largeLength)
 			share.requireWritten(t, store)

@@ -10,7 +10,8 @@ import (
 
 // punchHole frees a range of file, which then reads as zeros, and reports whether the file system did so.
 func punchHole(file vfs.File, offset, length int64) bool {
-	return file.Fd() != vfs.InvalidFd && unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length) == nil
+	return file.Fd() != vfs.InvalidFd &&
+		unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length) == nil
 }
 
 // getAllocatedSize returns the space that a file takes, which excludes its holes.

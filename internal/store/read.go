@@ -90,7 +90,8 @@ func (s *Store) isDamage(err error) bool {
 func checkRange(offset, length, shareLength int64) error {
 	if offset < 0 || offset > shareLength || length > shareLength-offset || !isBlockBoundary(offset, shareLength) ||
 		!isBlockBoundary(offset+length, shareLength) {
-		return errcode.New(errcode.Invalid, "range of %d bytes at offset %d is not whole blocks of a share of %d bytes", length, offset, shareLength)
+		return errcode.New(errcode.Invalid, "range of %d bytes at offset %d is not whole blocks of a share of %d bytes",
+			length, offset, shareLength)
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package disks
 
 import (
+	"context"
+	"io"
 	"testing"
 	"time"
 
@@ -55,5 +57,33 @@ func TestUnregisteredSharesAreErasedWithinTheRetention(t *testing.T) {
 			require.EqualValues(t, len(objects)+1, cluster.GetServer(id).Store.GetUsage().ShareCount)
 		}
 		clienttest.RequireObjects(t, client, objects)
+	})
+}
+
+func TestIdleUploadIsKeptUntilItsClientCrashes(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, abandonOptions, func(t *testing.T, cluster *clustertest.Cluster) {
+		lab := cluster.NewLab(clustertest.LabOptions{})
+		client := clienttest.OpenOnLab(t, lab, coset.Options{})
+		ctx, cancel := context.WithCancel(t.Context())
+		reader, writer := io.Pipe()
+		done := make(chan error)
+		go func() {
+			_, err := client.Put(ctx, clustertest.Bucket, "stream", reader, coset.PutOptions{})
+			done <- err
+		}()
+		_, err := writer.Write(make([]byte, 12_000_000))
+		require.NoError(t, err)
+		time.Sleep(2 * retention)
+		report := cluster.FetchReport()
+		require.Greater(t, report.IncompleteBytes, int64(10_000_000))
+		require.Equal(t, report.IncompleteBytes, report.StoredBytes)
+
+		lab.Crash()
+		time.Sleep(retention)
+		require.Zero(t, cluster.FetchReport().StoredBytes)
+		cancel()
+		writer.CloseWithError(context.Canceled)
+		require.Error(t, <-done)
 	})
 }
