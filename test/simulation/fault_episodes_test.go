@@ -52,22 +52,40 @@ func (s *simulation) runDiskFaults() {
 // runTransientFaults injects a quick sequence of faults that destroy nothing.
 func (s *simulation) runTransientFaults() {
 	for range 3 + s.random.IntN(6) {
-		switch s.random.IntN(9) {
-		case 0, 1:
-			s.stopServers(s.drawAnySet())
-		case 2, 3:
-			s.partitionServers(s.drawAnySet())
-		case 4:
-			s.dropConnections(s.drawAnySet())
-		case 5:
-			s.limitLinks()
-		case 6:
-			s.startServers(s.drawAnySet())
-		default:
-			s.endTransientFaults()
-		}
-		s.sleepBetween(20*time.Millisecond, 20*time.Second)
+		s.injectTransientFault()
 	}
+}
+
+// interruptRecovery sometimes injects transient faults into the recovery from an episode, and ends them.
+func (s *simulation) interruptRecovery() {
+	if !s.drawChance(30) {
+		return
+	}
+	s.sleepBetween(5*time.Millisecond, 5*time.Second)
+	for range 1 + s.random.IntN(2) {
+		s.injectTransientFault()
+	}
+	s.endTransientFaults()
+}
+
+func (s *simulation) injectTransientFault() {
+	switch s.random.IntN(10) {
+	case 0, 1, 2:
+		s.stopServers(s.drawAnySet())
+	case 3, 4:
+		s.partitionServers(s.drawAnySet())
+	case 5:
+		s.dropConnections(s.drawAnySet())
+	case 6:
+		s.limitLinks()
+	case 7:
+		s.setDiskFault(s.drawAnySet(), diskFault{Fault: memdisk.Fault{Operations: memdisk.Syncs, Delay: drawDuration(s.random, time.Millisecond, time.Second)}})
+	case 8:
+		s.startServers(s.drawAnySet())
+	default:
+		s.endTransientFaults()
+	}
+	s.sleepBetween(20*time.Millisecond, 20*time.Second)
 }
 
 func (s *simulation) dropConnections(servers []topology.ServerID) {

@@ -117,3 +117,11 @@ func (s *simulation) requireHealthyReport() {
 		return err
 	})
 }
+
+// requireReadsWithoutZone reads the archive from four zones, which needs nearly all their shares to be right.
+func (s *simulation) requireReadsWithoutZone() {
+	zone := s.listZoneServers(s.random.IntN(s.config.Shape.ZoneCount))
+	s.recordStep("partition the first client from %v", zone)
+	s.DropTraffic(formatTargets(zone), []string{s.workload.labs[0].Name})
+	s.requireWithin(failoverTimeout, s.workload.readArchive)
+}

@@ -71,6 +71,7 @@ func (s *simulation) moveGroups() {
 		} else {
 			s.stopServers(s.config.ListGroupServers(source))
 		}
+		s.waitForMoveStart(source)
 		s.waitForMoveEnd(source)
 		s.startServers(s.config.ListGroupServers(source))
 		s.sleepBetween(time.Second, 20*time.Second)

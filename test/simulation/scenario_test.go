@@ -11,6 +11,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -55,6 +57,13 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string) scenar
 	options := clustertest.Options{
 		GroupCount:   drawWeighted(random, map[int]int{5: 46, 10: 46, 20: 6, 40: 2}),
 		RestartDelay: restartDelay,
+		ConfigureServer: func(id topology.ServerID, settings *config.Server, options *server.Options) {
+			settings.DirectAggregation = seed%4 == 0
+			// Small objects then have shares in files of their own as well as in logs.
+			if id.Slot%2 == 0 {
+				options.InlineLength = 8 << 10
+			}
+		},
 		Network: memnet.Options{
 			Seed:      seed,
 			ZoneDelay: drawDuration(random, 200*time.Microsecond, 20*time.Millisecond),

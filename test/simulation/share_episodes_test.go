@@ -120,26 +120,31 @@ func (s *simulation) startMove(source topology.GroupID) {
 	}
 }
 
-// getLeaderMap returns the map that the catalog leader has cached, or an empty one.
-func (s *simulation) getLeaderMap() *topology.Map {
-	for _, leader := range s.listLeader() {
-		if running := s.GetServer(leader); running != nil && running.Catalog.GetCachedMap() != nil {
-			return running.Catalog.GetCachedMap()
-		}
+// fetchLeaderMap returns the catalog leader's map, or an empty one if there is no answer.
+func (s *simulation) fetchLeaderMap() *topology.Map {
+	ctx, cancel := context.WithTimeout(s.test.Context(), censusTimeout)
+	defer cancel()
+	status, err := s.Session.Catalog.GetStatus(ctx)
+	if err != nil {
+		return new(topology.Map)
 	}
-	return new(topology.Map)
+	return status.Map
 }
 
 // waitForMoveStart returns a group to which a placement of source moves.
 func (s *simulation) waitForMoveStart(source topology.GroupID) (target topology.GroupID) {
 	zone := s.config.FindGroup(source).Zone
 	target = drawElement(s.random, slices.DeleteFunc(s.config.ListZoneGroups(zone), func(group topology.GroupID) bool { return group == source }))
-	lastPlacementID := s.getLeaderMap().LastPlacementID
-	s.waitForPhase("the move is recorded", s.config.Timing.GracePeriod+time.Minute, func() bool {
-		clusterMap := s.getLeaderMap()
-		if newest := clusterMap.FindPlacement(clusterMap.LastPlacementID); newest != nil && newest.ID > lastPlacementID {
-			target = newest.Groups[zone]
-			return true
+	if status := s.fetchLeaderMap().FindGroup(source); status != nil && status.State == topology.GroupActive {
+		time.Sleep(s.config.Timing.GracePeriod - 5*time.Second)
+	}
+	s.waitForPhase("the move is recorded", time.Minute, func() bool {
+		clusterMap := s.fetchLeaderMap()
+		for _, placement := range clusterMap.Placements {
+			if successor := clusterMap.FindPlacement(placement.Successor); successor != nil && placement.HasGroup(source) {
+				target = successor.Groups[zone]
+				return true
+			}
 		}
 		return false
 	})
@@ -147,19 +152,40 @@ func (s *simulation) waitForMoveStart(source topology.GroupID) (target topology.
 }
 
 func (s *simulation) waitForMoveEnd(source topology.GroupID) {
-	s.waitForPhase("the move has ended", s.config.Timing.GracePeriod+2*time.Minute, func() bool {
-		placements := s.getLeaderMap().Placements
+	s.waitForPhase("the move has ended", 2*time.Minute, func() bool {
+		placements := s.fetchLeaderMap().Placements
 		return placements != nil && !slices.ContainsFunc(placements, func(placement topology.Placement) bool { return placement.HasGroup(source) })
 	})
 }
 
-func (s *simulation) countGroupShares(group topology.GroupID) (count int64) {
-	for _, id := range s.config.ListGroupServers(group) {
-		if running := s.GetServer(id); running != nil {
+// countReceiverShares returns the number of shares in the groups to which the placements of source can move.
+func (s *simulation) countReceiverShares(source topology.GroupID) (count int64) {
+	for _, id := range s.listZoneServers(s.config.FindGroup(source).Zone) {
+		if running := s.GetServer(id); running != nil && id.Group != source {
 			count += running.Store.GetUsage().ShareCount
 		}
 	}
 	return count
+}
+
+// waitForMovePhase waits for a random phase of the move from source. It returns the target, or source if there is none yet.
+func (s *simulation) waitForMovePhase(source topology.GroupID) topology.GroupID {
+	if s.drawChance(15) {
+		s.sleepBetween(time.Second, s.config.Timing.GracePeriod)
+		return source
+	}
+	target := s.waitForMoveStart(source)
+	shareCount := s.countReceiverShares(source)
+	switch phase := s.random.IntN(4); phase {
+	case 1, 2:
+		s.waitForPhase("the target stores shares", 20*time.Second, func() bool { return s.countReceiverShares(source) > shareCount })
+		if phase == 2 {
+			s.sleepBetween(time.Millisecond, time.Second)
+		}
+	case 3:
+		s.waitForMoveEnd(source)
+	}
+	return target
 }
 
 // runLossDuringMove injects a second fault in a random phase of a move.
@@ -170,22 +196,9 @@ func (s *simulation) runLossDuringMove() {
 	if s.drawChance(40) {
 		s.writeWithFewestAcknowledgements()
 	}
-	source, phase := s.drawGroup(), s.random.IntN(5)
+	source := s.drawGroup()
 	s.startMove(source)
-	target := source
-	if phase == 0 {
-		s.sleepBetween(time.Second, s.config.Timing.GracePeriod)
-	} else {
-		target = s.waitForMoveStart(source)
-	}
-	if shareCount := s.countGroupShares(target); phase == 2 || phase == 3 {
-		s.waitForPhase("the target stores shares", 20*time.Second, func() bool { return s.countGroupShares(target) > shareCount })
-	}
-	if phase == 3 {
-		s.sleepBetween(time.Millisecond, time.Second)
-	} else if phase == 4 {
-		s.waitForMoveEnd(source)
-	}
+	target := s.waitForMovePhase(source)
 	if s.drawChance(25) {
 		s.startServers(s.config.ListGroupServers(source))
 	}

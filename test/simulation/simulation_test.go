@@ -102,20 +102,23 @@ func (s *simulation) runEpisodes() {
 		s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
 		s.recordCoverage("every write has a reduced dimension")
 	}
-	s.writeArchive(8)
+	s.writeArchive(4 + len(s.config.Groups))
 	for index, name := range s.scenario.episodeNames {
 		// The number of draws depends on the interleaving of goroutines, which must not change the later episodes.
 		s.random = rand.New(rand.NewPCG(s.scenario.seed, uint64(2+index)))
 		s.recordStep("episode %s", name)
 		episodes[name].run(s)
 		s.endTransientFaults()
+		s.interruptRecovery()
 		s.requireRecovery()
 		if len(s.destroyed) > 0 {
 			s.replaceDestroyedServers()
+			s.interruptRecovery()
 			s.requireRecovery()
 		}
 	}
 	s.requireHealthyReport()
+	s.requireReadsWithoutZone()
 }
 
 // recordStep logs a fault or an operator's action, and raises the rates of the clients and the monitor. It ends the

@@ -102,11 +102,11 @@ func (w *workload) runOperation(clientIndex int, random *rand.Rand) {
 	}
 }
 
-// generateContents returns the bytes of a write. One in 64 has many rows.
+// generateContents returns the bytes of a write. One in 16 has many rows.
 func generateContents(value history.Value) []byte {
 	size := int(value) * 7919 % 50_000
-	if value%64 == 0 {
-		size += 1 << 20
+	if value%16 == 0 {
+		size += 200_000 << (value / 16 % 4)
 	}
 	// The size modulo 1,000 is the value's, so that a listing identifies the write.
 	size += 2000 - size%1000 + int(value)%1000
