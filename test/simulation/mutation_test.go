@@ -3,6 +3,7 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -48,7 +49,7 @@ var mutations = map[string]mutation{
 }
 
 // TestMutations shows that the search finds defects by itself. Each case removes one safeguard from the source, for
-// one build only, and searches the ordinary seeds in order until one fails.
+// one build only, and searches the ordinary seeds in order until one fails, which must pass without it.
 func TestMutations(t *testing.T) {
 	for name, mutation := range mutations {
 		t.Run(name, func(t *testing.T) {
@@ -61,10 +62,13 @@ func TestMutations(t *testing.T) {
 			require.NoError(t, err, "%s", output)
 			output, err = exec.CommandContext(t.Context(), executable, "-test.run=TestSearch", "-seeds=1-2000", "-stop",
 				fmt.Sprint("-jobs=", *jobsFlag), "-ignore="+*ignoreFlag, "-output="+directory).CombinedOutput()
-			failure := regexp.MustCompile(`(?m)^FAIL seed=.*`).Find(output)
-			require.Error(t, err)
-			require.Regexp(t, mutation.expectedFailure, string(failure))
-			t.Logf("%s", failure)
+			require.Error(t, err, "no seed has failed")
+			failure := regexp.MustCompile(`(?m)^FAIL seed=(\d+).*`).FindSubmatch(output)
+			require.NotNil(t, failure, "%s", output)
+			t.Logf("%s", failure[0])
+			require.Regexp(t, mutation.expectedFailure, string(failure[0]))
+			output, err = exec.CommandContext(t.Context(), os.Args[0], "-test.run=TestSearch", "-seeds="+string(failure[1])).CombinedOutput()
+			require.NoError(t, err, "the seed also fails without the mutation: %s", output)
 		})
 	}
 }
