@@ -69,7 +69,11 @@ func (n *node) updateSlowVotersLocked() {
 
 // handOverIfSlowLocked makes a slow leader transfer the leadership to the fastest of the most up-to-date voters.
 func (n *node) handOverIfSlowLocked() {
-	isDue := time.Since(n.handovers.lastTime) > n.handovers.pause || n.getDiskDelay() > n.getElectionTimeout()
+	pause := n.handovers.pause
+	if len(n.log.applied.Membership.Learners) > 0 {
+		pause = 2 * maxHandoverPause // A handover restarts the learners' snapshots, which may be what slows the leader.
+	}
+	isDue := time.Since(n.handovers.lastTime) > pause || n.getDiskDelay() > n.getElectionTimeout()
 	if !n.isLeader || n.slowSince[n.identity.Member].IsZero() || !isDue || n.raw.BasicStatus().LeadTransferee != 0 {
 		return
 	}

@@ -37,21 +37,23 @@ type voterChanger struct {
 	writePermit  atomic.Pointer[[]quorum.MemberID]
 	failureCount atomic.Int64
 	task         sync.WaitGroup
-	// cancelUrgent ends the running change if that is urgent. Only the controller's goroutine uses it and plannedAt.
+	// cancelUrgent ends the running change if that is urgent. Only the controller's goroutine uses it and the times.
 	cancelUrgent context.CancelFunc
-	plannedAt    time.Duration
+	// lastMarginAt is when the catalog would last have survived the loss of a group plus 2 servers.
+	lastMarginAt, plannedAt time.Duration
 }
 
 func (c *controller) updateVoters(ctx context.Context, summary *state.Summary, status *consensus.Status) {
 	planner, changer := &voterPlanner{summary: summary, status: status, health: c.health, now: c.now, isReporting: c.isReporting}, &c.voters
 	survivesGroupLoss := planner.survivesGroupLoss()
 	if survivesGroupLoss {
+		changer.lastMarginAt = c.now
 		changer.failureCount.Store(0)
 		if changer.cancelUrgent != nil && len(status.Membership.Learners) > 0 {
 			changer.cancelUrgent() // The voters have returned before their successors caught up.
 		}
 	}
-	if changer.failureCount.Load() < maxDelayingFailureCount && planner.mustDelayWrites() {
+	if changer.failureCount.Load() < maxDelayingFailureCount && planner.mustDelayWrites(c.now-changer.lastMarginAt) {
 		changer.writePermit.Store(nil)
 	} else {
 		changer.writePermit.Store(new(listUnresponsiveVoters(status)))

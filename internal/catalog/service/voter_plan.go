@@ -19,6 +19,9 @@ const (
 	// extraVoterCount is added while a zone has no voters. Four zones of one group each survive the loss of a group
 	// plus 2 servers with 12 voters, and not with 10.
 	extraVoterCount = 2
+	// maxRecoverableDelay bounds the delay of writes if the loss of a group plus 2 servers would still leave voters from
+	// which a recovery provably loses nothing. A large catalog needs minutes to reach its new voters.
+	maxRecoverableDelay = 15 * time.Second
 )
 
 // voterPlanner decides which servers should be the voters. It does no I/O.
@@ -66,9 +69,10 @@ func (p *voterPlanner) survivesGroupLoss() bool {
 }
 
 // mustDelayWrites reports whether the catalog would not survive the loss of a group plus 2 servers, and a change of
-// the voters can restore that.
-func (p *voterPlanner) mustDelayWrites() bool {
-	if p.survivesGroupLoss() {
+// the voters can restore that. riskDuration is the time for which it has lacked that margin.
+func (p *voterPlanner) mustDelayWrites(riskDuration time.Duration) bool {
+	isRecoverable := quorum.CountMarginAfterGroupLoss(p.listVoters(), p.isLive) >= -1
+	if p.survivesGroupLoss() || isRecoverable && riskDuration > maxRecoverableDelay {
 		return false
 	}
 	return quorum.SurvivesGroupLoss(p.selectVoters(p.isLive, func(topology.GroupID) bool { return true }), p.isLive)

@@ -77,12 +77,15 @@ func TestVotersLeaveADeadZoneAndReturnWithIt(t *testing.T) {
 		c := newPlannedVoters(groupCount)
 		require.False(t, c.applyPlan(t, time.Hour))
 		c.setZoneUp(false, 1)
-		require.True(t, c.newPlanner(time.Second).mustDelayWrites())
+		require.True(t, c.newPlanner(time.Second).mustDelayWrites(0))
+		if groupCount != 7 {
+			require.Equal(t, groupCount == 5, c.newPlanner(time.Second).mustDelayWrites(time.Hour), "only 5 groups could be left with 4 voters")
+		}
 		require.False(t, c.applyPlan(t, time.Second))
 		require.True(t, c.applyPlan(t, 3*time.Second))
 		require.Equal(t, []int{3, 0, 3, 3, 3}, c.countByZone(), "%d groups", groupCount)
 		require.True(t, quorum.SurvivesGroupLoss(c.voters, c.isUp))
-		require.False(t, c.newPlanner(0).mustDelayWrites())
+		require.False(t, c.newPlanner(0).mustDelayWrites(0))
 
 		c.setZoneUp(true, 1)
 		require.False(t, c.applyPlan(t, time.Second), "the zone has not settled")
@@ -95,7 +98,7 @@ func TestDeadVoterIsUrgentOnlyWithoutMargin(t *testing.T) {
 	for groupCount, isUrgent := range map[int]bool{5: true, 10: false} {
 		c := newPlannedVoters(groupCount)
 		c.setUp(false, c.voters[0])
-		require.Equal(t, isUrgent, c.newPlanner(time.Second).mustDelayWrites())
+		require.Equal(t, isUrgent, c.newPlanner(time.Second).mustDelayWrites(0))
 		require.Equal(t, isUrgent, c.applyPlan(t, 3*time.Second))
 		require.Equal(t, !isUrgent, c.applyPlan(t, 2*time.Minute))
 		require.Equal(t, []int{2, 2, 2, 2, 2}, c.countByZone())
@@ -108,7 +111,7 @@ func TestWritesDoNotWaitForAnImpossibleReplacement(t *testing.T) {
 		c.Map.FindGroup(server.Group).Servers[server.Slot].Full = true
 	}
 	c.setUp(false, c.voters[0])
-	require.False(t, c.newPlanner(time.Hour).mustDelayWrites())
+	require.False(t, c.newPlanner(time.Hour).mustDelayWrites(0))
 	require.False(t, c.applyPlan(t, time.Hour))
 }
 

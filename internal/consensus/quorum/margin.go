@@ -9,11 +9,16 @@ func CountSurvivableLosses(voters []topology.ServerID, isLive func(topology.Serv
 	return liveCount - GetSize(len(voters))
 }
 
-// SurvivesGroupLoss reports whether the live voters keep a quorum after the loss of any group and
-// topology.ExtraLossCount more servers.
-func SurvivesGroupLoss(voters []topology.ServerID, isLive func(topology.ServerID) bool) bool {
+// CountMarginAfterGroupLoss is CountSurvivableLosses after the worst loss of a group and topology.ExtraLossCount more
+// servers. At -1, half of an even number of voters is left, which still includes a holder of every commit.
+func CountMarginAfterGroupLoss(voters []topology.ServerID, isLive func(topology.ServerID) bool) int {
 	liveCount, maxGroupCount := countByGroup(voters, isLive)
-	return liveCount-maxGroupCount-topology.ExtraLossCount >= GetSize(len(voters))
+	return liveCount - maxGroupCount - topology.ExtraLossCount - GetSize(len(voters))
+}
+
+// SurvivesGroupLoss reports whether the live voters keep a quorum after that loss.
+func SurvivesGroupLoss(voters []topology.ServerID, isLive func(topology.ServerID) bool) bool {
+	return CountMarginAfterGroupLoss(voters, isLive) >= 0
 }
 
 // GetSize returns the size of a quorum of voterCount voters.
