@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 )
 
 // maxRetentionFactor bounds, as a multiple of RetainedEntryCount, the log that is kept for a member after a snapshot.
@@ -36,9 +35,9 @@ func (n *node) runApplier() error {
 func (n *node) applyMessages(messages []*raftpb.Message) error {
 	n.applyLock.Lock()
 	defer n.applyLock.Unlock()
-	var applied appliedRecord
+	var applied storage.Applied
 	var restoredIndex uint64
-	if err := n.withLock(func() error { applied, restoredIndex = n.log.applied, n.restoredIndex; return nil }); err != nil {
+	if err := n.withLock(func() error { applied, restoredIndex = n.log.Applied, n.restoredIndex; return nil }); err != nil {
 		return err
 	}
 	var entries []*raftpb.Entry
@@ -53,7 +52,7 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 	}
 	var truncation quorum.LogPosition
 	err = n.withLock(func() error {
-		n.log.applied = applied
+		n.log.Applied = applied
 		n.conflicts.removeThrough(applied.Position.Index)
 		n.completeProposalsLocked(results)
 		n.deliverResponsesLocked(messages)
@@ -64,11 +63,11 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 	if err != nil || truncation.Index == 0 {
 		return err
 	}
-	return n.truncateLog(truncation)
+	return storage.DeleteEntries(n.database, truncation)
 }
 
 // applyThroughCheckpoints applies entries, and ends a batch at each checkpoint in order to hash the state there.
-func (n *node) applyThroughCheckpoints(applied appliedRecord, entries []*raftpb.Entry) (_ appliedRecord, results []proposalResult, err error) {
+func (n *node) applyThroughCheckpoints(applied storage.Applied, entries []*raftpb.Entry) (_ storage.Applied, results []proposalResult, err error) {
 	for len(entries) > 0 && err == nil {
 		count := cmp.Or(slices.IndexFunc(entries, isCheckpoint)+1, len(entries))
 		var batchResults []proposalResult
@@ -81,7 +80,7 @@ func (n *node) applyThroughCheckpoints(applied appliedRecord, entries []*raftpb.
 }
 
 // applyEntries applies entries in one batch. After an error it returns previous.
-func (n *node) applyEntries(previous appliedRecord, entries []*raftpb.Entry) (appliedRecord, []proposalResult, error) {
+func (n *node) applyEntries(previous storage.Applied, entries []*raftpb.Entry) (storage.Applied, []proposalResult, error) {
 	defer n.applyMeter.startOperation()()
 	batch := n.database.NewIndexedBatch()
 	applied := previous
@@ -90,7 +89,7 @@ func (n *node) applyEntries(previous appliedRecord, entries []*raftpb.Entry) (ap
 		if entry.GetIndex() != applied.Position.Index+1 {
 			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", entry.GetIndex(), applied.Position.Index))
 		}
-		applied.Position = getEntryPosition(entry)
+		applied.Position = storage.GetEntryPosition(entry)
 		if id, command, ok := decodeProposal(entry); ok {
 			value, err := n.options.StateMachine.Apply(batch, entry.GetIndex(), command)
 			if err != nil {
@@ -103,18 +102,14 @@ func (n *node) applyEntries(previous appliedRecord, entries []*raftpb.Entry) (ap
 			}
 		}
 	}
-	err := errors.Join(batch.Set(appliedKey, codec.Marshal(applied), nil), batch.Merge(entryCountKey, encodeCounter(uint64(len(entries))), nil))
-	if err != nil {
-		return previous, nil, err
-	}
-	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+	if err := storage.CommitApplied(batch, applied, len(entries)); err != nil {
 		return previous, nil, err
 	}
 	n.options.StateMachine.Publish()
 	return applied, results, nil
 }
 
-func (n *node) applyMembershipChange(entry *raftpb.Entry, applied *appliedRecord) error {
+func (n *node) applyMembershipChange(entry *raftpb.Entry, applied *storage.Applied) error {
 	change := new(raftpb.ConfChangeV2)
 	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
 		return fmt.Errorf("decode membership change at index %d: %w", entry.GetIndex(), err)
@@ -123,7 +118,7 @@ func (n *node) applyMembershipChange(entry *raftpb.Entry, applied *appliedRecord
 		if entry.GetIndex() <= n.restoredIndex {
 			return errSuperseded
 		}
-		applied.Membership = makeMembership(entry.GetIndex(), n.raw.ApplyConfChange(change))
+		applied.Membership = storage.MakeMembership(entry.GetIndex(), n.raw.ApplyConfChange(change))
 		n.learnMembershipLocked(applied.Membership)
 		return nil
 	})
@@ -132,8 +127,8 @@ func (n *node) applyMembershipChange(entry *raftpb.Entry, applied *appliedRecord
 // planTruncationLocked advances the start of the log once a tenth of the retained length can go, and returns the new
 // start. It returns the zero position if nothing is to be deleted.
 func (n *node) planTruncationLocked() quorum.LogPosition {
-	retainedCount, appliedIndex := n.options.RetainedEntryCount, n.log.applied.Position.Index
-	if appliedIndex < n.log.truncated.Index+retainedCount+retainedCount/10+1 || n.restoredIndex > appliedIndex {
+	retainedCount, appliedIndex := n.options.RetainedEntryCount, n.log.Applied.Position.Index
+	if appliedIndex < n.log.Truncated.Index+retainedCount+retainedCount/10+1 || n.restoredIndex > appliedIndex {
 		return quorum.LogPosition{}
 	}
 	index := appliedIndex - retainedCount
@@ -146,24 +141,13 @@ func (n *node) planTruncationLocked() quorum.LogPosition {
 			delete(n.snapshotIndexes, member)
 		}
 	}
-	if index <= n.log.truncated.Index+retainedCount/10 {
+	if index <= n.log.Truncated.Index+retainedCount/10 {
 		return quorum.LogPosition{}
 	}
 	term, err := n.log.Term(index)
 	if err != nil {
 		panic(fmt.Sprintf("consensus: term of applied entry %d: %v", index, err))
 	}
-	n.log.truncated = quorum.LogPosition{Term: term, Index: index}
-	return n.log.truncated
-}
-
-func (n *node) truncateLog(position quorum.LogPosition) error {
-	batch := n.database.NewBatch()
-	err := errors.Join(
-		batch.DeleteRange(makeLogKey(0), makeLogKey(position.Index+1), nil),
-		batch.Set(truncatedKey, codec.Marshal(position), nil))
-	if err != nil {
-		return err
-	}
-	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	n.log.Truncated = quorum.LogPosition{Term: term, Index: index}
+	return n.log.Truncated
 }

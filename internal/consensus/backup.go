@@ -15,6 +15,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -39,13 +40,13 @@ type backupHeader struct {
 // can serve it while the cluster runs. It ends early if ctx ends.
 func (h *Host) Backup(ctx context.Context, destination io.Writer) error {
 	return h.ReadLinearizable(ctx, func(reader pebble.Reader) error {
-		var applied appliedRecord
-		if err := readRecord(reader, appliedKey, &applied); err != nil {
+		applied, err := storage.ReadApplied(reader)
+		if err != nil {
 			return err
 		}
-		header := backupHeader{FormatVersion: formatVersion, Position: applied.Position}
+		header := backupHeader{FormatVersion: storage.FormatVersion, Position: applied.Position}
 		return writeBackup(destination, header, func(writeChunk func([]byte) error) error {
-			return scanChunks(reader, func(chunk []byte) error {
+			return storage.ScanChunks(reader, func(chunk []byte) error {
 				if err := ctx.Err(); err != nil {
 					return err
 				}
@@ -98,15 +99,15 @@ func (n *node) restoreFromFile(path string) error {
 	if header.ClusterID == 0 {
 		return errcode.New(errcode.Config, "%s is a plain backup; convert it with the restore command", path)
 	}
-	state, err := readStoredState(n.database)
+	state, err := storage.ReadState(n.database)
 	switch {
-	case err != nil || state.identity.ClusterID == header.ClusterID:
-		return classifyDamage(err)
-	case state.identity.Member != 0:
+	case err != nil || state.Identity.ClusterID == header.ClusterID:
+		return storage.ClassifyDamage(err)
+	case state.Identity.Member != 0:
 		return errcode.New(errcode.Config, "both %s and the database %s exist; remove one of them", path, n.directory)
 	}
-	return n.createState(header.ClusterID, header.Voters, header.Position, func(builder *tableBuilder) error {
-		return reader.readChunks(builder.addChunk)
+	return n.createState(header.ClusterID, header.Voters, header.Position, func(builder *storage.TableBuilder) error {
+		return reader.readChunks(builder.AddChunk)
 	})
 }
 
@@ -148,8 +149,8 @@ func openBackup(source io.Reader) (reader *backupReader, header backupHeader, er
 	if err := codec.Unmarshal(reader.frame, &header); err != nil {
 		return nil, header, err
 	}
-	if header.FormatVersion != formatVersion {
-		return nil, header, errcode.New(errcode.Invalid, "the catalog backup has format version %d, but this program reads version %d", header.FormatVersion, formatVersion)
+	if header.FormatVersion != storage.FormatVersion {
+		return nil, header, errcode.New(errcode.Invalid, "the catalog backup has format version %d, but this program reads version %d", header.FormatVersion, storage.FormatVersion)
 	}
 	return reader, header, nil
 }

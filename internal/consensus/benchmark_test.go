@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -105,7 +106,7 @@ func BenchmarkReplaceMember(b *testing.B) {
 	c := newCluster(b, b.TempDir())
 	c.options.TickInterval = 0
 	path := filepath.Join(b.TempDir(), "restore")
-	writeLargeRestoreFile(b, path, backupHeader{formatVersion, quorum.LogPosition{Term: 1, Index: 1}, 2, c.options.InitialVoters[:oldVoterCount]})
+	writeLargeRestoreFile(b, path, backupHeader{storage.FormatVersion, quorum.LogPosition{Term: 1, Index: 1}, 2, c.options.InitialVoters[:oldVoterCount]})
 	var group sync.WaitGroup
 	for index := range oldVoterCount {
 		require.NoError(b, os.Link(path, filepath.Join(c.servers[index].directory, RestoreFileName)))
@@ -153,8 +154,8 @@ func writeLargeRestoreFile(b *testing.B, path string, header backupHeader) {
 			for offset := 0; offset < len(value); offset += 4 {
 				binary.LittleEndian.PutUint32(value[offset:], rand.Uint32())
 			}
-			chunk = appendField(appendField(chunk, makeLargeStateKey(index)), value)
-			if len(chunk) >= chunkSize || index == *entryCountFlag-1 {
+			chunk = storage.AppendRecord(chunk, makeLargeStateKey(index), value)
+			if len(chunk) >= storage.ChunkSize || index == *entryCountFlag-1 {
 				if err := writeChunk(chunk); err != nil {
 					return err
 				}

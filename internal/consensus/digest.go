@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
@@ -68,11 +69,11 @@ func (n *node) startHashing(index uint64) error {
 func (n *node) hashState(snapshot *pebble.Snapshot, index uint64) error {
 	defer snapshot.Close()
 	startTime, hash := time.Now(), sha256.New()
-	if err := scanChunks(snapshot, func(chunk []byte) error {
+	if err := storage.ScanChunks(snapshot, func(chunk []byte) error {
 		hash.Write(chunk)
 		return wait.Sleep(n.ctx, time.Duration(len(chunk))*time.Second/scrubBytesPerSecond)
 	}); err != nil {
-		return classifyDamage(err)
+		return storage.ClassifyDamage(err)
 	}
 	interval := min(max(checkpointCostFactor*time.Since(startTime), minCheckpointFactor*n.getElectionTimeout()), scrubInterval)
 	return n.withLock(func() error {
@@ -94,7 +95,7 @@ func (n *node) compareDigestsLocked() error {
 			digests[member] = peer.report.Digest
 		}
 	}
-	switch quorum.CompareReplicas(n.identity.Member, n.leader, n.log.applied.Membership.Voters, digests) {
+	switch quorum.CompareReplicas(n.identity.Member, n.leader, n.log.Applied.Membership.Voters, digests) {
 	case quorum.ReplicaMatches:
 		n.digests.isOutvoted = false
 	case quorum.ReplicaMustWait:
@@ -109,7 +110,7 @@ func (n *node) compareDigestsLocked() error {
 // classifyApplyError marks the failure to apply the entry at index as corruption if a quorum of voters has applied it.
 // A command that fails everywhere is a fault of the program, and must not make the members discard their state.
 func (n *node) classifyApplyError(index uint64, err error) error {
-	for attempt := 0; attempt < 4 && !isDiskError(err) && wait.Sleep(n.ctx, n.getElectionTimeout()) == nil; attempt++ {
+	for attempt := 0; attempt < 4 && !storage.IsDiskError(err) && wait.Sleep(n.ctx, n.getElectionTimeout()) == nil; attempt++ {
 		membership := n.getKnownMembership()
 		var appliers []quorum.MemberID
 		n.probeServers(quorum.ListServers(membership.Voters), new(probeRequest), func(server topology.ServerID, answer *probeResponse) bool {

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -74,7 +76,7 @@ func (h *Host) openStoredNode() (*node, error) {
 	if initialize != nil {
 		// The files must be gone before the member votes, or the loss of its database would bootstrap it again.
 		fs := h.options.FS
-		err := errors.Join(fs.RemoveAll(h.getPath(BootstrapFileName)), fs.RemoveAll(h.getPath(RestoreFileName)), syncDirectory(fs, h.options.DataDirectory))
+		err := errors.Join(fs.RemoveAll(h.getPath(BootstrapFileName)), fs.RemoveAll(h.getPath(RestoreFileName)), storage.SyncDirectory(fs, h.options.DataDirectory))
 		if err != nil {
 			return nil, errors.Join(err, n.close(err))
 		}
@@ -120,76 +122,68 @@ func (n *node) openDatabase() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(lock.Close(), syncDirectory(fs, n.options.DataDirectory), fs.RemoveAll(fs.PathJoin(n.directory, stagingDirectoryName))); err != nil {
+	if err := errors.Join(lock.Close(), storage.SyncDirectory(fs, n.options.DataDirectory), fs.RemoveAll(fs.PathJoin(n.directory, stagingDirectoryName))); err != nil {
 		return err
 	}
 	n.database, err = pebble.Open(n.directory, n.databaseOptions)
-	return classifyDamage(err)
-}
-
-// classifyDamage marks an error from reading the database as corruption unless the disk or the configuration caused it.
-func classifyDamage(err error) error {
-	if err == nil || isDiskError(err) || errors.Is(err, errcode.ErrConfig) {
-		return err
-	}
-	return errcode.New(errcode.Corrupt, "%w", err)
+	return storage.ClassifyDamage(err)
 }
 
 func (n *node) loadState() (err error) {
-	if n.log, err = openLogStore(n.database); err != nil {
-		return classifyDamage(err)
+	if n.log, err = storage.OpenLog(n.database); err != nil {
+		return storage.ClassifyDamage(err)
 	}
-	n.identity, n.knownMembership = n.log.identity, n.log.applied.Membership
+	n.identity, n.knownMembership = n.log.Identity, n.log.Applied.Membership
 	if !n.hasStateLocked() {
 		return nil
 	}
-	if err := checkContinuity(n.database, n.log.applied.Position.Index); err != nil {
-		return classifyDamage(err)
+	if err := storage.CheckContinuity(n.database, n.log.Applied.Position.Index); err != nil {
+		return storage.ClassifyDamage(err)
 	}
-	err = n.log.scanEntries(n.log.applied.Position.Index+1, n.log.last.Index+1, func(entry *raftpb.Entry) bool {
+	err = n.log.ScanEntries(n.log.Applied.Position.Index+1, n.log.Last.Index+1, func(entry *raftpb.Entry) bool {
 		n.conflicts.addEntries(n.findConflicts(entry))
 		return true
 	})
 	if err != nil {
-		return classifyDamage(err)
+		return storage.ClassifyDamage(err)
 	}
 	return n.options.StateMachine.Load(n.database)
 }
 
 // bootstrap writes the first state of an initial voter, unless an earlier start has.
 func (n *node) bootstrap() error {
-	state, err := readStoredState(n.database)
-	if err != nil || state.identity.Member != 0 {
-		return classifyDamage(err)
+	state, err := storage.ReadState(n.database)
+	if err != nil || state.Identity.Member != 0 {
+		return storage.ClassifyDamage(err)
 	}
-	return n.createState(bootstrapClusterID, n.options.InitialVoters, quorum.LogPosition{Term: 1, Index: 1}, func(*tableBuilder) error { return nil })
+	return n.createState(bootstrapClusterID, n.options.InitialVoters, quorum.LogPosition{Term: 1, Index: 1}, func(*storage.TableBuilder) error { return nil })
 }
 
 // createState starts a Raft cluster whose log is truncated at position, so every later member gets a snapshot.
 // Every voter must do so with equal arguments.
-func (n *node) createState(clusterID uint64, voters []topology.ServerID, position quorum.LogPosition, fill func(*tableBuilder) error) error {
+func (n *node) createState(clusterID uint64, voters []topology.ServerID, position quorum.LogPosition, fill func(*storage.TableBuilder) error) error {
 	var members []quorum.MemberID
 	for _, voter := range voters {
 		members = append(members, quorum.NewMemberID(voter, clusterID))
 	}
-	state := storedState{
-		applied:   appliedRecord{Position: position, Membership: quorum.Membership{Index: position.Index, Voters: convertIDs[quorum.MemberID](members)}},
-		hardState: hardStateRecord{Term: position.Term, Commit: position.Index},
-		identity:  identityRecord{formatVersion, clusterID, quorum.NewMemberID(n.options.Self, clusterID)},
-		truncated: position,
+	state := storage.State{
+		Applied:   storage.Applied{Position: position, Membership: quorum.Membership{Index: position.Index, Voters: slices.Sorted(slices.Values(members))}},
+		HardState: storage.HardState{Term: position.Term, Commit: position.Index},
+		Identity:  storage.Identity{FormatVersion: storage.FormatVersion, ClusterID: clusterID, Member: quorum.NewMemberID(n.options.Self, clusterID)},
+		Truncated: position,
 	}
-	if !state.applied.Membership.HasMember(state.identity.Member) {
+	if !state.Applied.Membership.HasMember(state.Identity.Member) {
 		return errcode.New(errcode.Config, "%s has a bootstrap or restore file, but the voters are %v; remove the file", n.options.Self, voters)
 	}
 	builder, err := n.newTableBuilder()
 	if err != nil {
 		return err
 	}
-	defer builder.discard()
+	defer builder.Discard()
 	if err := fill(builder); err != nil {
 		return err
 	}
-	return builder.ingest(n.database, state)
+	return builder.Ingest(n.database, state)
 }
 
 // moveDatabase renames the database directory, so that a crash never leaves a part of it in use.
@@ -201,7 +195,7 @@ func (h *Host) moveDatabase(name string) error {
 	if err := fs.Rename(h.getPath(DatabaseDirectoryName), h.getPath(name)); err != nil {
 		return err
 	}
-	return syncDirectory(fs, h.options.DataDirectory)
+	return storage.SyncDirectory(fs, h.options.DataDirectory)
 }
 
 func (h *Host) deleteDatabase() error {

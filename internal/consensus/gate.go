@@ -79,8 +79,8 @@ func (n *node) adoptTermLocked(term uint64) {
 }
 
 func (n *node) updateGateLocked() {
-	if n.gate.ObserveLog(n.log.last) {
-		n.logger.Info("catalog restart gate opened", "member", n.identity.Member, "index", n.log.last.Index)
+	if n.gate.ObserveLog(n.log.Last) {
+		n.logger.Info("catalog restart gate opened", "member", n.identity.Member, "index", n.log.Last.Index)
 		n.broadcastChangeLocked()
 	}
 }
@@ -99,7 +99,7 @@ func (n *node) getGateAnswerLocked() gate.Answer {
 	status := n.raw.BasicStatus()
 	answer := gate.Answer{
 		Member: n.identity.Member, IsOpen: n.checkGateLocked() == nil, IsLeader: status.RaftState == raft.StateLeader,
-		Term: status.GetTerm(), Last: n.log.last, Applied: n.log.applied.Position,
+		Term: status.GetTerm(), Last: n.log.Last, Applied: n.log.Applied.Position,
 	}
 	if answer.IsLeader {
 		// Followers acknowledge entries that are not durable on the leader yet.
@@ -127,7 +127,7 @@ func (n *node) recordRestart(ctx context.Context, restart *restartNotice) error 
 		return err
 	}
 	return n.waitUntil(ctx, func() (bool, error) {
-		return n.log.applied.Position.Index >= requiredIndex && n.log.hardState.Term >= restart.FenceTerm, nil
+		return n.log.Applied.Position.Index >= requiredIndex && n.log.HardState.Term >= restart.FenceTerm, nil
 	})
 }
 

@@ -70,7 +70,7 @@ func (n *node) updateSlowVotersLocked() {
 // handOverIfSlowLocked makes a slow leader transfer the leadership to the fastest of the most up-to-date voters.
 func (n *node) handOverIfSlowLocked() {
 	pause := n.handovers.pause
-	if len(n.log.applied.Membership.Learners) > 0 {
+	if len(n.log.Applied.Membership.Learners) > 0 {
 		pause = 2 * maxHandoverPause // A handover restarts the learners' snapshots, which may be what slows the leader.
 	}
 	isDue := time.Since(n.handovers.lastTime) > pause || n.getDiskDelay() > n.getElectionTimeout()
@@ -80,7 +80,7 @@ func (n *node) handOverIfSlowLocked() {
 	candidates := slices.DeleteFunc(n.listProgressLocked(), func(progress Progress) bool {
 		peer := n.peers[progress.Member]
 		return peer == nil || !peer.report.IsGateOpen || !progress.IsResponsive || !n.slowSince[progress.Member].IsZero() ||
-			!slices.Contains(n.log.applied.Membership.Voters, progress.Member)
+			!slices.Contains(n.log.Applied.Membership.Voters, progress.Member)
 	})
 	if len(candidates) == 0 {
 		return

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -143,7 +144,7 @@ func (h *Host) retireNodeLocked(n *node, cause error) error {
 	case errors.Is(err, errFenced):
 		h.options.Logger.Warn("the catalog has been recovered without this member", "member", n.identity.Member, "moved_to", h.getPath(fencedDirectoryName))
 		err = h.moveDatabase(fencedDirectoryName)
-	case isCorruption(err):
+	case storage.IsCorruption(err):
 		err = h.quarantineDatabase(err)
 	}
 	switch {

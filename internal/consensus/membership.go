@@ -109,7 +109,7 @@ func (n *node) settleMembership(ctx context.Context) (membership quorum.Membersh
 	}
 	for {
 		err := n.waitUntil(ctx, func() (bool, error) {
-			membership = n.log.applied.Membership
+			membership = n.log.Applied.Membership
 			return !membership.IsJoint(), n.checkLeaderLocked()
 		})
 		if err != nil || len(membership.Learners) == 0 {
@@ -140,7 +140,7 @@ func (n *node) changeMembership(ctx context.Context, isDone func(quorum.Membersh
 	defer cancel()
 	err := n.withLock(func() error {
 		// A learner that an unapplied entry removes or promotes must not be changed again.
-		if n.conflicts.membershipIndex > n.log.applied.Position.Index {
+		if n.conflicts.membershipIndex > n.log.Applied.Position.Index {
 			return errcode.New(errcode.Unavailable, "an earlier change of the catalog membership is not applied yet")
 		}
 		if n.raw.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes}) != nil {
@@ -153,7 +153,7 @@ func (n *node) changeMembership(ctx context.Context, isDone func(quorum.Membersh
 	}
 	n.wakeReadyLoop.notify()
 	return n.waitUntil(ctx, func() (bool, error) {
-		if isDone(n.log.applied.Membership) {
+		if isDone(n.log.Applied.Membership) {
 			return true, nil
 		}
 		return false, n.checkLeaderLocked()
@@ -174,7 +174,7 @@ func (n *node) waitForLearner(ctx context.Context, learner quorum.MemberID) erro
 				return n.newNotLeaderError()
 			}
 			progress, _ := n.getProgressLocked(learner)
-			isCaughtUp = progress.State == tracker.StateReplicate && progress.Match+maxLearnerLag >= n.log.applied.Position.Index
+			isCaughtUp = progress.State == tracker.StateReplicate && progress.Match+maxLearnerLag >= n.log.Applied.Position.Index
 			if silence := min(time.Since(n.lastContact[learner].time), time.Since(startTime)); silence > joinTimeoutFactor*n.getElectionTimeout() {
 				return errcode.New(errcode.Unavailable, "catalog learner %s has been silent for %s", learner, silence.Round(time.Second))
 			}

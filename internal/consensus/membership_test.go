@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -28,7 +29,7 @@ func (c *testCluster) replace(oldIndex, newIndex int) {
 func TestReplacedVotersDropTheirState(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t)
-		largeValue := strings.Repeat("v", chunkSize*2/3)
+		largeValue := strings.Repeat("v", storage.ChunkSize*2/3)
 		for index := range 3 {
 			c.write(fmt.Sprint("large", index), largeValue)
 		}
@@ -66,7 +67,7 @@ func TestLaggingVoterCatchesUpAfterTruncation(t *testing.T) {
 		}
 		n := c.getHost(c.waitForLeader()).current.Load()
 		require.NoError(t, n.withLock(func() error {
-			require.LessOrEqual(t, n.log.last.Index-n.log.truncated.Index, uint64(15))
+			require.LessOrEqual(t, n.log.Last.Index-n.log.Truncated.Index, uint64(15))
 			return nil
 		}))
 		c.start(followers[0])

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -49,7 +50,7 @@ func TestGateFiltersMessages(t *testing.T) {
 	}
 	// The log ends with entry 10 of term 3, and the leader of term 5 has overwritten that entry.
 	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem()}, "")
-	n.log = &logStore{last: quorum.LogPosition{Term: 3, Index: 10}}
+	n.log = &storage.Log{Last: quorum.LogPosition{Term: 3, Index: 10}}
 	n.term = 5
 	require.False(t, n.admitMessageLocked(newMessage(raftpb.MsgHeartbeat, 0, 0, 0)), "the gate is still probing")
 	n.gate.RequirePosition(quorum.LogPosition{Term: 4, Index: 12})
@@ -111,16 +112,16 @@ func FuzzDecodeMessage(f *testing.F) {
 
 func FuzzReadBackup(f *testing.F) {
 	var seed bytes.Buffer
-	chunk := appendField(appendField(nil, []byte("key")), []byte("value"))
-	require.NoError(f, writeBackup(&seed, backupHeader{FormatVersion: formatVersion}, func(write func([]byte) error) error { return write(chunk) }))
+	chunk := storage.AppendRecord(nil, []byte("key"), []byte("value"))
+	require.NoError(f, writeBackup(&seed, backupHeader{FormatVersion: storage.FormatVersion}, func(write func([]byte) error) error { return write(chunk) }))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, backup []byte) {
 		builder, err := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem()}, "catalog").newTableBuilder()
 		require.NoError(t, err)
-		defer builder.discard()
+		defer builder.Discard()
 		reader, _, err := openBackup(bytes.NewReader(backup))
 		if err == nil {
-			err = reader.readChunks(builder.addChunk)
+			err = reader.readChunks(builder.AddChunk)
 		}
 		if err != nil {
 			require.ErrorIs(t, err, errcode.ErrInvalid)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
@@ -35,7 +36,7 @@ const electionTickCount = 10
 type node struct {
 	options   *Options
 	logger    *slog.Logger
-	identity  identityRecord
+	identity  storage.Identity
 	directory string
 
 	database        *pebble.DB
@@ -64,7 +65,7 @@ type node struct {
 
 	mutex    sync.Mutex
 	raw      *raft.RawNode
-	log      *logStore
+	log      *storage.Log
 	gate     gate.Gate
 	rollback rollbackDetector
 	digests  digestState
@@ -138,7 +139,7 @@ func newNode(options *Options, directory string) *node {
 		leaderChangeTime: time.Now(), leaderContactTime: time.Now(),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	n.databaseOptions = NewPebbleOptions(&databaseFS{FS: options.FS, onFailure: n.fail}, options.Logger, n.fail)
+	n.databaseOptions = storage.NewPebbleOptions(storage.WrapFS(options.FS, n.fail), options.Logger, n.fail)
 	limits, _ := measureDisk(options)
 	n.databaseOptions.MemTableSize = limits.memTableSize
 	return n
@@ -160,7 +161,7 @@ func (n *node) spawnLocked(task func() error) bool {
 		return false
 	}
 	n.users.Go(func() {
-		if err := <-startGuarded(task); isDiskError(err) {
+		if err := <-startGuarded(task); storage.IsDiskError(err) {
 			n.fail(err)
 		} else if err != nil {
 			n.stop(err)
@@ -187,11 +188,11 @@ func (n *node) withLock(operation func() error) (err error) {
 	}
 	defer func() {
 		if value := recover(); value != nil {
-			readError, ok := value.(logReadError)
+			readError, ok := value.(storage.LogReadError)
 			if !ok {
 				panic(value)
 			}
-			n.stop(readError.error)
+			n.stop(readError.Cause)
 			err = n.getStopError()
 		}
 	}()

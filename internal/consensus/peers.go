@@ -46,7 +46,7 @@ func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (
 	report := &peerReport{ClusterID: n.identity.ClusterID, Member: n.identity.Member, DiskDelay: n.getDiskDelay()}
 	return report, n.withLock(func() error {
 		report.VoteToken, report.Digest = n.voteToken, n.digests.own
-		report.MembershipIndex = n.log.applied.Membership.Index
+		report.MembershipIndex = n.log.Applied.Membership.Index
 		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.listSlowPeersLocked()
 		return nil
 	})

@@ -67,7 +67,7 @@ func (n *node) describeStateLocked() probeResponse {
 		return probeResponse{}
 	}
 	return probeResponse{
-		Answer: n.getGateAnswerLocked(), ClusterID: n.identity.ClusterID, IsRolledBack: n.isRolledBackLocked(), Membership: n.log.applied.Membership,
+		Answer: n.getGateAnswerLocked(), ClusterID: n.identity.ClusterID, IsRolledBack: n.isRolledBackLocked(), Membership: n.log.Applied.Membership,
 	}
 }
 
@@ -77,7 +77,7 @@ func (n *node) isMember(peer *identity.Peer, clusterID uint64, member quorum.Mem
 }
 
 // hasStateLocked is false for a member that has joined and not yet installed its first snapshot.
-func (n *node) hasStateLocked() bool { return n.log.applied.Position.Index > 0 }
+func (n *node) hasStateLocked() bool { return n.log.Applied.Position.Index > 0 }
 
 // callServers sends request to servers concurrently, and passes each response to visit until it returns false.
 func callServers[Request, Response any](ctx context.Context, client *transport.Client, endpoint transport.Endpoint[Request, Response],
@@ -120,12 +120,12 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 	var servers []topology.ServerID
 	request := new(probeRequest)
 	if err := n.withLock(func() error {
-		known, own = n.knownMembership, n.log.applied.Membership
+		known, own = n.knownMembership, n.log.Applied.Membership
 		servers, n.inviters = slices.Concat(quorum.ListServers(known.ListMembers()), n.inviters), nil
 		answers[n.identity.Member] = n.getGateAnswerLocked()
 		if n.gate.GetPhase() != gate.Open {
 			request.Restart = &restartNotice{
-				ClusterID: n.identity.ClusterID, Member: n.identity.Member, BootID: n.bootID, Last: n.log.last, FenceTerm: n.gate.GetFenceTerm(),
+				ClusterID: n.identity.ClusterID, Member: n.identity.Member, BootID: n.bootID, Last: n.log.Last, FenceTerm: n.gate.GetFenceTerm(),
 			}
 		}
 		return nil

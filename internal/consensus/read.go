@@ -101,7 +101,7 @@ func (n *node) waitForReadIndex(ctx context.Context) error {
 	if batch.err != nil {
 		return batch.err
 	}
-	return n.waitUntil(ctx, func() (bool, error) { return n.log.applied.Position.Index >= batch.index, nil })
+	return n.waitUntil(ctx, func() (bool, error) { return n.log.Applied.Position.Index >= batch.index, nil })
 }
 
 func (n *node) flushReadsLocked() {

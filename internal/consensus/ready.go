@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 )
 
 // startRaftLocked creates the RawNode from the stored state and starts the goroutines that serve it.
@@ -18,7 +19,7 @@ func (n *node) startRaftLocked() (err error) {
 		ElectionTick:              electionTickCount,
 		HeartbeatTick:             1,
 		Storage:                   n.log,
-		Applied:                   n.log.applied.Position.Index,
+		Applied:                   n.log.Applied.Position.Index,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             512 << 10,
 		MaxCommittedSizePerReady:  4 << 20,
@@ -34,7 +35,7 @@ func (n *node) startRaftLocked() (err error) {
 	if err != nil {
 		return err
 	}
-	n.term = n.log.hardState.Term
+	n.term = n.log.HardState.Term
 	for _, task := range []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runScrubber, n.runReserveMonitor} {
 		n.spawnLocked(task)
 	}
@@ -88,7 +89,7 @@ func (n *node) processReadyLocked() (outgoing []*raftpb.Message) {
 		n.restoredIndex = ready.Snapshot.GetMetadata().GetIndex()
 	}
 	if len(ready.Entries) > 0 {
-		n.lastQueued = getEntryPosition(ready.Entries[len(ready.Entries)-1])
+		n.lastQueued = storage.GetEntryPosition(ready.Entries[len(ready.Entries)-1])
 	}
 	n.completeReadsLocked(ready.ReadStates)
 	for _, message := range ready.Messages {

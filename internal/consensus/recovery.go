@@ -7,11 +7,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -40,7 +39,7 @@ type surveyResponse struct {
 type recoveryRequest struct {
 	ClusterID uint64
 	// Applied has the survivors as its voters. Its HistoryID is zero if no commit can be lost.
-	Applied appliedRecord
+	Applied storage.Applied
 }
 
 func (h *Host) handleSurvey(_ context.Context, peer *identity.Peer, _ *struct{}) (*surveyResponse, error) {
@@ -57,8 +56,8 @@ func (n *node) surveyState() (*surveyResponse, error) {
 	response := new(surveyResponse)
 	return response, n.withLock(func() error {
 		response.probeResponse, response.KnownIndex = n.describeStateLocked(), n.knownMembership.Index
-		lastIndex := n.log.last.Index
-		for index := lastIndex; index > n.log.truncated.Index && lastIndex-index < maxSurveyedEntryCount; index-- {
+		lastIndex := n.log.Last.Index
+		for index := lastIndex; index > n.log.Truncated.Index && lastIndex-index < maxSurveyedEntryCount; index-- {
 			entries, err := n.log.Entries(index, index+1, 0)
 			if err != nil {
 				return err
@@ -100,7 +99,7 @@ func (h *Host) handleFence(ctx context.Context, peer *identity.Peer, request *re
 		return nil
 	})
 	if err == nil {
-		err = n.waitUntil(ctx, func() (bool, error) { return n.log.hardState.Term >= position.Term, nil })
+		err = n.waitUntil(ctx, func() (bool, error) { return n.log.HardState.Term >= position.Term, nil })
 	}
 	if err != nil {
 		return nil, err
@@ -133,13 +132,13 @@ func (h *Host) handleRebuild(_ context.Context, peer *identity.Peer, request *re
 }
 
 // rebuildState runs before Raft starts. It writes one batch, so a crash leaves the old state or the new one.
-func (n *node) rebuildState(target appliedRecord) error {
+func (n *node) rebuildState(target storage.Applied) error {
 	if err := n.loadState(); err != nil {
 		return err
 	}
 	batch := n.database.NewIndexedBatch()
 	var applyErr error
-	err := n.log.scanEntries(n.log.applied.Position.Index+1, n.log.last.Index+1, func(entry *raftpb.Entry) bool {
+	err := n.log.ScanEntries(n.log.Applied.Position.Index+1, n.log.Last.Index+1, func(entry *raftpb.Entry) bool {
 		if _, command, ok := decodeProposal(entry); ok {
 			_, applyErr = n.options.StateMachine.Apply(batch, entry.GetIndex(), command)
 		}
@@ -148,21 +147,14 @@ func (n *node) rebuildState(target appliedRecord) error {
 	if err = cmp.Or(err, applyErr); err != nil {
 		return err
 	}
-	target.HistoryID = cmp.Or(target.HistoryID, n.log.applied.HistoryID)
+	target.HistoryID = cmp.Or(target.HistoryID, n.log.Applied.HistoryID)
 	position := target.Position
-	state := storedState{
-		applied: target, identity: n.identity, truncated: position,
-		hardState: hardStateRecord{Term: max(position.Term, n.log.hardState.Term), Vote: uint64(n.identity.Member), Commit: position.Index},
+	state := storage.State{
+		Applied: target, Identity: n.identity, Truncated: position,
+		HardState: storage.HardState{Term: max(position.Term, n.log.HardState.Term), Vote: uint64(n.identity.Member), Commit: position.Index},
 	}
-	err = errors.Join(batch.DeleteRange(makeLogKey(0), makeLogKey(math.MaxUint64), nil), batch.Set(entryCountKey, encodeCounter(position.Index), nil))
-	for _, item := range state.listRecords() {
-		err = errors.Join(err, batch.Set(item.key, codec.Marshal(item.record), nil))
-	}
-	if err != nil {
-		return err
-	}
-	n.logger.Warn("catalog recovered from this member's log", "last_index", n.log.last.Index, "voters", target.Membership.Voters)
-	return errors.Join(batch.Commit(pebble.Sync), batch.Close())
+	n.logger.Warn("catalog recovered from this member's log", "last_index", n.log.Last.Index, "voters", target.Membership.Voters)
+	return storage.CommitWithoutLog(batch, state)
 }
 
 // observeRecoveryLocked closes the gate of a member that learns of a recovery whose state it lacks.

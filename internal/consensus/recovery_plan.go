@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -89,7 +90,7 @@ func newRecoveryPlan(states []*surveyResponse) *RecoveryPlan {
 		LastIndex: source.Last.Index, LastCommandTime: source.LastCommandTime,
 	}
 	plan.request.ClusterID = source.ClusterID
-	plan.request.Applied = appliedRecord{Position: position, Membership: quorum.Membership{Index: position.Index, Voters: survivors}}
+	plan.request.Applied = storage.Applied{Position: position, Membership: quorum.Membership{Index: position.Index, Voters: survivors}}
 	if !plan.IsLossless {
 		plan.request.Applied.HistoryID = rand.Uint64() | 1<<63
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -144,7 +145,7 @@ func TestRecoveryNeedsAnAdministratorAndNoLeader(t *testing.T) {
 		c := startCluster(t)
 		_, err := c.planRecovery()
 		require.ErrorContains(t, err, "leads the catalog")
-		request := &recoveryRequest{ClusterID: bootstrapClusterID, Applied: appliedRecord{Membership: c.getStatus(0).Membership}}
+		request := &recoveryRequest{ClusterID: bootstrapClusterID, Applied: storage.Applied{Membership: c.getStatus(0).Membership}}
 		_, err = fenceEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, request)
 		require.ErrorIs(t, err, errcode.ErrPermission)
 		_, err = rebuildEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, request)

@@ -297,7 +297,7 @@ func checkBitFlipInTable(t *testing.T, key string) {
 		c.write(key, string(value))
 		c.waitUntilHealthy()
 		oldMember := c.getStatus(3).Member
-		require.NoError(t, c.getHost(3).current.Load().database.Compact(t.Context(), []byte{0}, stateEndKey, false))
+		require.NoError(t, c.getHost(3).current.Load().database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 		c.crash(3)
 		disk := c.servers[3].disk.(*vfs.MemFS)
 		names, err := disk.List(testDataDirectory + "/catalog")

@@ -25,10 +25,10 @@ func (n *node) admitLeaderMessageLocked(message *raftpb.Message) bool {
 	}
 	n.leaderContactTime = time.Now()
 	if message.GetTerm() > n.rollback.term && n.revealsLostEntriesLocked(message) {
-		n.logger.Warn("the catalog log lacks acknowledged entries; the member must rejoin", "member", n.identity.Member, "last_index", n.log.last.Index)
+		n.logger.Warn("the catalog log lacks acknowledged entries; the member must rejoin", "member", n.identity.Member, "last_index", n.log.Last.Index)
 		n.rollback.term = message.GetTerm()
 	}
-	if message.GetType() == raftpb.MsgHeartbeat && n.log.last.Term != message.GetTerm() {
+	if message.GetType() == raftpb.MsgHeartbeat && n.log.Last.Term != message.GetTerm() {
 		// Raft commits up to a heartbeat's index without comparing logs. A rolled-back log can hold other entries
 		// there, unless it ends with an entry of this leader. MsgApp carries the commit index too, and compares.
 		message.Commit = nil
@@ -44,10 +44,10 @@ func (n *node) revealsLostEntriesLocked(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		*acknowledged = quorum.SelectLater(*acknowledged, quorum.LogPosition{Term: message.GetTerm(), Index: message.GetCommit()})
-		return message.GetCommit() > n.log.last.Index
+		return message.GetCommit() > n.log.Last.Index
 	case raftpb.MsgApp:
 		isAcknowledged := message.GetTerm() == acknowledged.Term && message.GetIndex() <= acknowledged.Index
-		if !isAcknowledged && message.GetIndex() > n.log.applied.Position.Index || message.GetIndex() <= n.restoredIndex {
+		if !isAcknowledged && message.GetIndex() > n.log.Applied.Position.Index || message.GetIndex() <= n.restoredIndex {
 			return false
 		}
 		term, err := n.log.Term(message.GetIndex())

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -27,7 +28,7 @@ func (n *node) runScrubber() error {
 		for _, tables := range levels {
 			for _, table := range tables {
 				if err := n.verifyTable(table); err != nil {
-					return classifyDamage(err)
+					return storage.ClassifyDamage(err)
 				}
 				if wait.Sleep(n.ctx, time.Duration(table.Size)*time.Second/scrubBytesPerSecond) != nil {
 					return nil

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/wait"
@@ -26,7 +27,7 @@ type snapshotRequest struct {
 	Term       uint64
 	TransferID uint64
 	Sequence   int
-	Applied    appliedRecord
+	Applied    storage.Applied
 	Chunk      []byte
 }
 
@@ -34,8 +35,8 @@ type snapshotRequest struct {
 type incomingSnapshot struct {
 	transferID   uint64
 	nextSequence int
-	applied      appliedRecord
-	builder      *tableBuilder
+	applied      storage.Applied
+	builder      *storage.TableBuilder
 	installed    chan struct{}
 }
 
@@ -74,7 +75,8 @@ func (n *node) sendSnapshot(member quorum.MemberID, term uint64) error {
 	snapshot := n.takeSnapshot()
 	defer snapshot.Close()
 	request := snapshotRequest{ClusterID: n.identity.ClusterID, From: n.identity.Member, To: member, Term: term, TransferID: rand.Uint64()}
-	if err := readRecord(snapshot, appliedKey, &request.Applied); err != nil {
+	var err error
+	if request.Applied, err = storage.ReadApplied(snapshot); err != nil {
 		return err
 	}
 	sendChunk := func(chunk []byte) error {
@@ -86,7 +88,7 @@ func (n *node) sendSnapshot(member quorum.MemberID, term uint64) error {
 		return err
 	}
 	var inTransit errgroup.Group
-	err := scanChunks(snapshot, func(chunk []byte) error {
+	err = storage.ScanChunks(snapshot, func(chunk []byte) error {
 		if err := inTransit.Wait(); err != nil {
 			return err
 		}
@@ -109,7 +111,7 @@ func (h *Host) handleSnapshot(_ context.Context, peer *identity.Peer, request *s
 	}
 	message := &raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(request.From)), To: new(uint64(request.To)), Term: new(request.Term),
-		Snapshot: request.Applied.makeSnapshot(),
+		Snapshot: request.Applied.MakeSnapshot(),
 	}
 	err = n.withLock(func() error {
 		if err := n.checkSenderLocked(peer, request.ClusterID, message); err != nil {
@@ -146,7 +148,7 @@ func (n *node) receiveChunk(request *snapshotRequest, message *raftpb.Message) e
 	}
 	transfer.nextSequence++
 	if len(request.Chunk) > 0 {
-		err := transfer.builder.addChunk(request.Chunk)
+		err := transfer.builder.AddChunk(request.Chunk)
 		if err != nil {
 			n.discardTransfer()
 		}
@@ -159,9 +161,13 @@ func (n *node) receiveChunk(request *snapshotRequest, message *raftpb.Message) e
 	return nil
 }
 
+func (n *node) newTableBuilder() (*storage.TableBuilder, error) {
+	return storage.NewTableBuilder(n.databaseOptions, n.options.FS.PathJoin(n.directory, stagingDirectoryName))
+}
+
 func (n *node) discardTransfer() {
 	if n.transfer != nil {
-		n.transfer.builder.discard()
+		n.transfer.builder.Discard()
 		n.transfer = nil
 	}
 }
@@ -170,7 +176,7 @@ func (n *node) discardTransfer() {
 func (n *node) offerSnapshot(transfer *incomingSnapshot, message *raftpb.Message) error {
 	var outgoing []*raftpb.Message
 	var isAccepted bool
-	message.Snapshot = transfer.applied.makeSnapshot()
+	message.Snapshot = transfer.applied.MakeSnapshot()
 	err := n.withLock(func() error {
 		previousIndex := n.restoredIndex
 		if err := n.raw.Step(message); err != nil {
@@ -191,7 +197,7 @@ func (n *node) offerSnapshot(transfer *incomingSnapshot, message *raftpb.Message
 }
 
 // installSnapshot runs on the appender.
-func (n *node) installSnapshot(hardState hardStateRecord) error {
+func (n *node) installSnapshot(hardState storage.HardState) error {
 	n.applyLock.Lock()
 	defer n.applyLock.Unlock()
 	var transfer *incomingSnapshot
@@ -200,8 +206,8 @@ func (n *node) installSnapshot(hardState hardStateRecord) error {
 	}
 	position := transfer.applied.Position
 	hardState.Commit = position.Index // Later entries of the same message are not durable yet.
-	state := storedState{applied: transfer.applied, hardState: hardState, identity: n.identity, truncated: position}
-	if err := transfer.builder.ingest(n.database, state); err != nil {
+	state := storage.State{Applied: transfer.applied, HardState: hardState, Identity: n.identity, Truncated: position}
+	if err := transfer.builder.Ingest(n.database, state); err != nil {
 		return err
 	}
 	if err := n.options.StateMachine.Load(n.database); err != nil {
@@ -209,9 +215,9 @@ func (n *node) installSnapshot(hardState hardStateRecord) error {
 	}
 	n.logger.Info("catalog snapshot installed", "member", n.identity.Member, "index", position.Index)
 	return n.withLock(func() error {
-		n.log.recordSnapshot(state)
+		n.log.RecordSnapshot(state)
 		n.conflicts.removeThrough(position.Index)
-		n.learnMembershipLocked(state.applied.Membership)
+		n.learnMembershipLocked(state.Applied.Membership)
 		n.broadcastChangeLocked()
 		close(transfer.installed)
 		return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -25,8 +26,8 @@ func measureDisk(options *Options) (limits spaceLimits, freeBytes uint64) {
 		usage = vfs.DiskUsage{AvailBytes: math.MaxUint64, TotalBytes: math.MaxUint64}
 	}
 	return spaceLimits{
-		memTableSize:       min(max(usage.TotalBytes/256, 1<<20), maxMemTableSize),
-		reserveSize:        min(max(usage.TotalBytes/128, 4<<20), 2*maxMemTableSize),
+		memTableSize:       min(max(usage.TotalBytes/256, 1<<20), storage.MaxMemTableSize),
+		reserveSize:        min(max(usage.TotalBytes/128, 4<<20), 2*storage.MaxMemTableSize),
 		retainedEntryCount: min(max(usage.TotalBytes>>16, 1000), 100_000),
 	}, usage.AvailBytes
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -20,16 +21,16 @@ func (h *Host) ReadStamped(ctx context.Context, conflictKeys []string, read func
 		return quorum.Stamp{}, err
 	}
 	var requiredIndex uint64
-	var applied appliedRecord
+	var applied storage.Applied
 	err = n.withLock(func() error {
-		requiredIndex, applied = n.conflicts.getLastIndex(conflictKeys), n.log.applied
+		requiredIndex, applied = n.conflicts.getLastIndex(conflictKeys), n.log.Applied
 		return n.checkGateLocked()
 	})
 	if err == nil && applied.Position.Index < requiredIndex {
 		ctx, cancel := context.WithTimeout(ctx, n.getElectionTimeout()/2)
 		defer cancel()
 		err = n.waitUntil(ctx, func() (bool, error) {
-			applied = n.log.applied
+			applied = n.log.Applied
 			return applied.Position.Index >= requiredIndex, nil
 		})
 	}

@@ -25,9 +25,9 @@ func (h *Host) GetStatus() Status {
 func (n *node) getStatus() (status Status) {
 	_ = n.withLock(func() error {
 		status = Status{
-			Member: n.identity.Member, ClusterID: cmp.Or(n.log.applied.HistoryID, n.identity.ClusterID), IsGateOpen: n.checkGateLocked() == nil,
+			Member: n.identity.Member, ClusterID: cmp.Or(n.log.Applied.HistoryID, n.identity.ClusterID), IsGateOpen: n.checkGateLocked() == nil,
 			IsLeader: n.isLeader, Leader: n.leader, Term: n.term,
-			AppliedIndex: n.log.applied.Position.Index, Membership: n.log.applied.Membership,
+			AppliedIndex: n.log.Applied.Position.Index, Membership: n.log.Applied.Membership,
 		}
 		if n.isLeader {
 			status.Progress = n.listProgressLocked()

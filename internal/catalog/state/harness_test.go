@@ -13,7 +13,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
-	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
@@ -36,7 +36,7 @@ type replica struct {
 }
 
 func newReplica(t testing.TB) *replica {
-	database, err := pebble.Open("", consensus.NewPebbleOptions(vfs.NewMem(), slog.Default(), func(err error) { t.Error(err) }))
+	database, err := pebble.Open("", storage.NewPebbleOptions(vfs.NewMem(), slog.Default(), func(err error) { t.Error(err) }))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	return &replica{TB: t, database: database, machine: new(Machine)}

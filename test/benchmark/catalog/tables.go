@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/codec"
-	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 )
 
 func newDatabaseOptions() *pebble.Options {
-	return consensus.NewPebbleOptions(vfs.Default, slog.Default(), func(err error) { log.Fatal(err) })
+	return storage.NewPebbleOptions(vfs.Default, slog.Default(), func(err error) { log.Fatal(err) })
 }
 
 func openDatabase(path string) (*pebble.DB, error) { return pebble.Open(path, newDatabaseOptions()) }

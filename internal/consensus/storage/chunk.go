@@ -1,4 +1,4 @@
-package consensus
+package storage
 
 import (
 	"bytes"
@@ -20,13 +20,13 @@ import (
 //
 //	chunk = { uvarint key length, key, uvarint value length, value }
 const (
-	chunkSize     = 1 << 20
+	ChunkSize     = 1 << 20
 	tableFileSize = 64 << 20
 )
 
-// scanChunks passes the state machine's keys to visit, which owns each chunk. A chunk exceeds chunkSize only if it
+// ScanChunks passes the state machine's keys to visit, which owns each chunk. A chunk exceeds ChunkSize only if it
 // holds a single key.
-func scanChunks(reader pebble.Reader, visit func(chunk []byte) error) error {
+func ScanChunks(reader pebble.Reader, visit func(chunk []byte) error) error {
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: stateStartKey, UpperBound: stateEndKey})
 	if err != nil {
 		return err
@@ -38,18 +38,23 @@ func scanChunks(reader pebble.Reader, visit func(chunk []byte) error) error {
 		if err != nil {
 			return err
 		}
-		if len(chunk) > 0 && len(chunk)+len(iterator.Key())+len(value)+2*binary.MaxVarintLen32 > chunkSize {
+		if len(chunk) > 0 && len(chunk)+len(iterator.Key())+len(value)+2*binary.MaxVarintLen32 > ChunkSize {
 			if err := visit(chunk); err != nil {
 				return err
 			}
-			chunk = make([]byte, 0, chunkSize)
+			chunk = make([]byte, 0, ChunkSize)
 		}
-		chunk = appendField(appendField(chunk, iterator.Key()), value)
+		chunk = AppendRecord(chunk, iterator.Key(), value)
 	}
 	if err := iterator.Error(); err != nil || len(chunk) == 0 {
 		return err
 	}
 	return visit(chunk)
+}
+
+// AppendRecord appends one key and its value to a chunk.
+func AppendRecord(chunk, key, value []byte) []byte {
+	return appendField(appendField(chunk, key), value)
 }
 
 func appendField(chunk, field []byte) []byte {
@@ -64,9 +69,9 @@ func cutField(chunk []byte) (field, rest []byte, ok bool) {
 	return chunk[size : size+int(length)], chunk[size+int(length):], true
 }
 
-// tableBuilder turns chunks into table files that replace the whole database in one atomic ingestion: each file holds
+// TableBuilder turns chunks into table files that replace the whole database in one atomic ingestion: each file holds
 // a range deletion of its part of the key space, which does not affect the file's own keys.
-type tableBuilder struct {
+type TableBuilder struct {
 	options   *pebble.Options
 	directory string
 	paths     []string
@@ -76,17 +81,16 @@ type tableBuilder struct {
 	lastKey  []byte
 }
 
-// newTableBuilder starts a build in the node's staging directory, which it empties.
-func (n *node) newTableBuilder() (*tableBuilder, error) {
-	fs := n.options.FS
-	builder := &tableBuilder{options: n.databaseOptions, directory: fs.PathJoin(n.directory, stagingDirectoryName)}
+// NewTableBuilder starts a build in directory, which it empties. options are those of the database.
+func NewTableBuilder(options *pebble.Options, directory string) (*TableBuilder, error) {
+	fs, builder := options.FS, &TableBuilder{options: options, directory: directory}
 	if err := errors.Join(fs.RemoveAll(builder.directory), fs.MkdirAll(builder.directory, 0o700)); err != nil {
 		return nil, err
 	}
 	return builder, builder.startTable(stateStartKey)
 }
 
-func (b *tableBuilder) startTable(startKey []byte) error {
+func (b *TableBuilder) startTable(startKey []byte) error {
 	path := b.options.FS.PathJoin(b.directory, fmt.Sprintf("%06d.sst", len(b.paths)))
 	file, err := b.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -100,14 +104,14 @@ func (b *tableBuilder) startTable(startKey []byte) error {
 	return nil
 }
 
-func (b *tableBuilder) finishTable(endKey []byte) error {
+func (b *TableBuilder) finishTable(endKey []byte) error {
 	writer := b.writer
 	b.writer = nil
 	return errors.Join(writer.DeleteRange(b.startKey, endKey), writer.Close())
 }
 
-// addChunk returns errcode.ErrInvalid for a malformed chunk.
-func (b *tableBuilder) addChunk(chunk []byte) error {
+// AddChunk returns errcode.ErrInvalid for a malformed chunk.
+func (b *TableBuilder) AddChunk(chunk []byte) error {
 	for isFirst := true; len(chunk) > 0; isFirst = false {
 		key, rest, hasKey := cutField(chunk)
 		value, rest, hasValue := cutField(rest)
@@ -127,8 +131,8 @@ func (b *tableBuilder) addChunk(chunk []byte) error {
 	return nil
 }
 
-// ingest replaces the contents of database by the chunks and state, atomically and durably.
-func (b *tableBuilder) ingest(database *pebble.DB, state storedState) error {
+// Ingest replaces the contents of database by the chunks and state, atomically and durably.
+func (b *TableBuilder) Ingest(database *pebble.DB, state State) error {
 	if err := b.finishTable(stateEndKey); err != nil {
 		return err
 	}
@@ -140,14 +144,14 @@ func (b *tableBuilder) ingest(database *pebble.DB, state storedState) error {
 			return err
 		}
 	}
-	if err := errors.Join(b.writer.Set(entryCountKey, encodeCounter(state.applied.Position.Index)), b.finishTable(stateStartKey)); err != nil {
+	if err := errors.Join(b.writer.Set(entryCountKey, encodeCounter(state.Applied.Position.Index)), b.finishTable(stateStartKey)); err != nil {
 		return err
 	}
 	return database.Ingest(context.Background(), b.paths)
 }
 
-// discard removes the staging directory.
-func (b *tableBuilder) discard() {
+// Discard removes the staging directory.
+func (b *TableBuilder) Discard() {
 	if b.writer != nil {
 		_ = b.writer.Close()
 		b.writer = nil

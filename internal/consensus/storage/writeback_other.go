@@ -1,6 +1,6 @@
 //go:build !linux
 
-package consensus
+package storage
 
 // startWriteback leaves the writeback to the next fsync.
 func startWriteback(uintptr, int64) {}

@@ -1,4 +1,4 @@
-package consensus
+package storage
 
 import (
 	"strings"
@@ -23,13 +23,18 @@ type databaseFS struct {
 	isDetached atomic.Bool
 }
 
+// WrapFS returns the file system for a database on fs. onFailure receives the first disk error.
+func WrapFS(fs vfs.FS, onFailure func(error)) vfs.FS {
+	return &databaseFS{FS: fs, onFailure: onFailure}
+}
+
 // change runs operation unless the disk is detached. A disk error detaches it; any other error is returned.
 func (fs *databaseFS) change(operation func() error) error {
 	if fs.isDetached.Load() {
 		return nil
 	}
 	err := operation()
-	if !isDiskError(err) {
+	if !IsDiskError(err) {
 		return err
 	}
 	fs.onFailure(err)
@@ -99,7 +104,7 @@ func (fs *databaseFS) syncBeforeMarkerChange(name string) error {
 	if !strings.HasPrefix(fs.PathBase(name), "marker.") {
 		return nil
 	}
-	return syncDirectory(fs.FS, fs.PathDir(name))
+	return SyncDirectory(fs.FS, fs.PathDir(name))
 }
 
 type databaseFile struct {

@@ -1,7 +1,6 @@
-package consensus
+package storage
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,8 +16,9 @@ import (
 
 // The block cache and the memtables are allocated as they fill, so a small state uses little memory.
 const (
+	// MaxMemTableSize is the memtable size on a disk that is not small.
+	MaxMemTableSize = 16 << 20
 	blockCacheSize  = 384 << 20
-	maxMemTableSize = 16 << 20
 )
 
 // NewPebbleOptions returns the options of a member's database. onFailure receives disk errors and corruption that
@@ -29,14 +29,14 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pe
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Merger:                      counterMerger,
 		CacheSize:                   blockCacheSize,
-		MemTableSize:                maxMemTableSize,
+		MemTableSize:                MaxMemTableSize,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{logger, onFailure},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if isDiskError(err) {
+				if IsDiskError(err) {
 					onFailure(err)
 				}
 			},
@@ -51,8 +51,8 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pe
 	return options
 }
 
-// isDiskError reports whether the operating system refused an operation, as opposed to a file being damaged or missing.
-func isDiskError(err error) bool {
+// IsDiskError reports whether the operating system refused an operation, as opposed to a file being damaged or missing.
+func IsDiskError(err error) bool {
 	errno, ok := errors.AsType[syscall.Errno](err)
 	return ok && errno != syscall.ENOENT
 }
@@ -80,30 +80,8 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	runtime.Goexit()
 }
 
-var errDatabaseAborted = errors.New("the catalog database aborted the operation after a disk error")
-
-// startGuarded runs operation in a goroutine of its own, which Pebble may end through Fatalf or with a panic that
-// carries a disk error. The channel receives exactly one value.
-func startGuarded(operation func() error) <-chan error {
-	result := make(chan error, 1)
-	go func() {
-		err := errDatabaseAborted
-		defer func() {
-			if value := recover(); value != nil {
-				cause, ok := value.(error)
-				if !ok || !isDiskError(cause) {
-					panic(value)
-				}
-				err = cause
-			}
-			result <- err
-		}()
-		err = operation()
-	}()
-	return result
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(fs vfs.FS, path string) error {
 	directory, err := fs.OpenDir(path)
 	if err != nil {
 		return err
@@ -111,19 +89,15 @@ func syncDirectory(fs vfs.FS, path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func isCorruption(err error) bool {
+// IsCorruption reports whether err means that the database is damaged.
+func IsCorruption(err error) bool {
 	return errors.Is(err, errcode.ErrCorrupt) || pebble.IsCorruptionError(err)
 }
 
-// closeDatabase tolerates the panic with which Close reports a leaked table reference, if the member has stopped
-// because of damage or a disk error. Close has released the directory's lock by then.
-func (n *node) closeDatabase() (err error) {
-	if cause := context.Cause(n.ctx); isCorruption(cause) || isDiskError(cause) {
-		defer func() {
-			if value := recover(); value != nil {
-				err = fmt.Errorf("close the damaged catalog database: %v", value)
-			}
-		}()
+// ClassifyDamage marks an error from reading the database as corruption unless the disk or the configuration caused it.
+func ClassifyDamage(err error) error {
+	if err == nil || IsDiskError(err) || errors.Is(err, errcode.ErrConfig) {
+		return err
 	}
-	return n.database.Close()
+	return errcode.New(errcode.Corrupt, "%w", err)
 }

@@ -1,4 +1,4 @@
-package consensus
+package storage
 
 import (
 	"encoding/binary"
@@ -40,8 +40,8 @@ func (s *counterSum) Finish(bool) ([]byte, io.Closer, error) {
 	return encodeCounter(uint64(*s)), nil, nil
 }
 
-// checkContinuity returns an error unless the state holds the effects of all entries up to appliedIndex.
-func checkContinuity(reader pebble.Reader, appliedIndex uint64) error {
+// CheckContinuity returns an error unless the state holds the effects of all entries up to appliedIndex.
+func CheckContinuity(reader pebble.Reader, appliedIndex uint64) error {
 	var sum counterSum
 	value, closer, err := reader.Get(entryCountKey)
 	if err == nil {

@@ -1,4 +1,6 @@
-package consensus
+// Package storage holds the durable state of one Raft member in Pebble: its records, its log, and the chunks that
+// snapshots and backups carry. It starts no goroutine of its own.
+package storage
 
 import (
 	"encoding/binary"
@@ -14,17 +16,17 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-// formatVersion covers the records below, the log entries and the backup stream.
-const formatVersion = 1
+// FormatVersion covers the records below, the log entries and the backup stream.
+const FormatVersion = 1
 
 // The database holds Raft's records under the prefix 0x00 and the state machine's keys after them:
 //
-//	00 'a'               appliedRecord
-//	00 'h'               hardStateRecord
-//	00 'i'               identityRecord; a database without it holds no state
+//	00 'a'               Applied
+//	00 'h'               HardState
+//	00 'i'               Identity; a database without it holds no state
 //	00 'l' index(8, BE)  raftpb.Entry
 //	00 't'               quorum.LogPosition of the last truncated entry
-//	00 'z'               number of applied entries; see checkContinuity
+//	00 'z'               number of applied entries; see CheckContinuity
 var (
 	appliedKey    = []byte{0, 'a'}
 	hardStateKey  = []byte{0, 'h'}
@@ -39,33 +41,37 @@ func makeLogKey(index uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 10), 0, 'l'), index)
 }
 
-type identityRecord struct {
+// Identity names the member that owns the database.
+type Identity struct {
 	FormatVersion int
 	ClusterID     uint64
 	Member        quorum.MemberID
 }
 
-type hardStateRecord struct {
+// HardState is Raft's persistent state.
+type HardState struct {
 	Term, Vote, Commit uint64
 }
 
-type appliedRecord struct {
+// Applied describes the log up to the last applied entry.
+type Applied struct {
 	Position   quorum.LogPosition
 	Membership quorum.Membership
 	// HistoryID is drawn by a recovery that may have lost commits, and is zero before the first.
 	HistoryID uint64 `cbor:",omitempty"`
 }
 
-func getEntryPosition(entry *raftpb.Entry) quorum.LogPosition {
+// GetEntryPosition returns the term and index of entry.
+func GetEntryPosition(entry *raftpb.Entry) quorum.LogPosition {
 	return quorum.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
 }
 
-// storedState is the set of Raft records of one member.
-type storedState struct {
-	applied   appliedRecord
-	hardState hardStateRecord
-	identity  identityRecord
-	truncated quorum.LogPosition
+// State is the set of Raft records of one member.
+type State struct {
+	Applied   Applied
+	HardState HardState
+	Identity  Identity
+	Truncated quorum.LogPosition
 }
 
 type keyedRecord struct {
@@ -74,19 +80,19 @@ type keyedRecord struct {
 }
 
 // listRecords returns pointers to the records, in key order.
-func (s *storedState) listRecords() []keyedRecord {
-	return []keyedRecord{{appliedKey, &s.applied}, {hardStateKey, &s.hardState}, {identityKey, &s.identity}, {truncatedKey, &s.truncated}}
+func (s *State) listRecords() []keyedRecord {
+	return []keyedRecord{{appliedKey, &s.Applied}, {hardStateKey, &s.HardState}, {identityKey, &s.Identity}, {truncatedKey, &s.Truncated}}
 }
 
-// readStoredState returns the zero state if the database has no identity record.
-func readStoredState(reader pebble.Reader) (state storedState, err error) {
-	if err := readRecord(reader, identityKey, &state.identity); errors.Is(err, pebble.ErrNotFound) {
+// ReadState returns the zero state if the database has no identity record.
+func ReadState(reader pebble.Reader) (state State, err error) {
+	if err := readRecord(reader, identityKey, &state.Identity); errors.Is(err, pebble.ErrNotFound) {
 		return state, nil
 	} else if err != nil {
 		return state, err
 	}
-	if version := state.identity.FormatVersion; version != formatVersion {
-		return state, errcode.New(errcode.Config, "catalog database has format version %d, but this program reads version %d", version, formatVersion)
+	if version := state.Identity.FormatVersion; version != FormatVersion {
+		return state, errcode.New(errcode.Config, "catalog database has format version %d, but this program reads version %d", version, FormatVersion)
 	}
 	for _, item := range state.listRecords() {
 		if err := readRecord(reader, item.key, item.record); err != nil {
@@ -94,8 +100,14 @@ func readStoredState(reader pebble.Reader) (state storedState, err error) {
 		}
 	}
 	// The commit index is written only together with entries, so it can be behind the applied index.
-	state.hardState.Commit = max(state.hardState.Commit, state.applied.Position.Index)
+	state.HardState.Commit = max(state.HardState.Commit, state.Applied.Position.Index)
 	return state, nil
+}
+
+// ReadApplied returns the applied record of a database that holds state.
+func ReadApplied(reader pebble.Reader) (applied Applied, err error) {
+	err = readRecord(reader, appliedKey, &applied)
+	return applied, err
 }
 
 func readRecord(reader pebble.Reader, key []byte, record any) error {
@@ -107,7 +119,8 @@ func readRecord(reader pebble.Reader, key []byte, record any) error {
 	return codec.Unmarshal(value, record)
 }
 
-func (a appliedRecord) makeSnapshot() *raftpb.Snapshot {
+// MakeSnapshot returns the metadata of a snapshot of the applied state.
+func (a Applied) MakeSnapshot() *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		Index:     new(a.Position.Index),
 		Term:      new(a.Position.Term),
@@ -125,7 +138,8 @@ func makeConfState(membership quorum.Membership) *raftpb.ConfState {
 	}
 }
 
-func makeMembership(index uint64, state *raftpb.ConfState) quorum.Membership {
+// MakeMembership converts the configuration that the entry at index made.
+func MakeMembership(index uint64, state *raftpb.ConfState) quorum.Membership {
 	return quorum.Membership{
 		Index:          index,
 		Voters:         convertIDs[quorum.MemberID](state.GetVoters()),

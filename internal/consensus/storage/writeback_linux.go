@@ -1,4 +1,4 @@
-package consensus
+package storage
 
 import "golang.org/x/sys/unix"
 
