@@ -94,8 +94,8 @@ type Status struct {
 type Progress struct {
 	Member     quorum.MemberID
 	MatchIndex uint64
-	// UnresponsiveDuration is the time since the member's last Raft message, or the time by which its disk trails
-	// the leader's if that is longer. Before this leadership, an answer to a poll counts as a message.
+	// UnresponsiveDuration is the time since the member's last Raft message, or the time for which its disk has
+	// been blocked if that is longer. Before this leadership, an answer to a poll counts as a message.
 	UnresponsiveDuration time.Duration
 	// IsResponsive reports whether the member is connected, and UnresponsiveDuration is within the election timeout,
 	// which grows under load.

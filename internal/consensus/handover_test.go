@@ -68,7 +68,7 @@ func TestFollowerWithABlockedDiskIsUnresponsive(t *testing.T) {
 		c := startCluster(t)
 		blocked := c.listFollowers()[0]
 		c.setSyncDelay(time.Hour, blocked)
-		c.countCommits(2 * time.Second)
+		c.countCommits(3 * time.Second)
 		for _, progress := range c.getStatus(c.waitForLeader()).Progress {
 			require.Equal(t, progress.Member != c.getStatus(blocked).Member, progress.IsResponsive, "member %s", progress.Member)
 		}

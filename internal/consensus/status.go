@@ -11,8 +11,13 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 )
 
-// slowReportFactor is how long, in election timeouts, a voter must be slow before Status lists it.
-const slowReportFactor = 6
+// Durations in election timeouts.
+const (
+	// slowReportFactor is how long a voter must be slow before Status lists it.
+	slowReportFactor = 6
+	// blockedDiskFactor is the time by which a member's disk must trail the leader's to count as blocked.
+	blockedDiskFactor = 4
+)
 
 // GetStatus returns this server's view of the Raft cluster.
 func (h *Host) GetStatus() Status {
@@ -54,8 +59,10 @@ func (n *node) listProgressLocked() (list []Progress) {
 		if peer := n.peers[member]; peer != nil {
 			// The polls tell a new leader who was dead before the election.
 			duration = max(duration, min(time.Since(n.lastContact[member].time), time.Since(peer.answerTime)))
-			// A member whose disk blocks still answers heartbeats.
-			duration = max(duration, peer.report.DiskDelay-ownDiskDelay)
+			// A member whose disk blocks still answers heartbeats. One whose disk is merely slow still counts.
+			if diskLag := peer.report.DiskDelay - ownDiskDelay; diskLag > blockedDiskFactor*n.getElectionTimeout() {
+				duration = max(duration, diskLag)
+			}
 		}
 		isResponsive := duration <= timeout && n.options.Client.GetLoad(member.GetServer()).IsConnected
 		list = append(list, Progress{Member: member, MatchIndex: progress.Match, UnresponsiveDuration: duration, IsResponsive: isResponsive})

@@ -45,6 +45,37 @@ func TestLeaderWithABlockedDiskIsReplaced(t *testing.T) {
 	})
 }
 
+func TestNoVoterDelaysPutsForLong(t *testing.T) {
+	for name, impair := range map[string]func(*testing.T, *clustertest.Cluster, string){
+		"slow disk": func(_ *testing.T, cluster *clustertest.Cluster, voter string) {
+			cluster.SetDiskFault(memdisk.Fault{PathContains: consensus.DatabaseDirectoryName, Delay: 350 * time.Millisecond}, voter)
+		},
+		"crash loop": func(t *testing.T, cluster *clustertest.Cluster, voter string) {
+			for range 10 {
+				cluster.Kill(voter)
+				time.Sleep(1200 * time.Millisecond)
+				cluster.Launch(voter)
+				time.Sleep(300 * time.Millisecond)
+			}
+			require.NotContains(t, fmt.Sprint(listVoters(t, cluster)), voter)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+				client, leader := clienttest.Open(t, cluster, coset.Options{}), cluster.WaitForLeader()
+				impair(t, cluster, topology.ServerID{Group: (leader.Group + 1) % 5, Slot: 14}.String())
+				for range 20 {
+					time.Sleep(250 * time.Millisecond)
+					startTime := time.Now()
+					clienttest.PutData(t, client, "key", []byte("data"))
+					require.Less(t, time.Since(startTime), 200*time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
 func TestVotersOnFullDisksKeepTheirServersAndResume(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {

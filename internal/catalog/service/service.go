@@ -122,7 +122,7 @@ func (s *Service) isInitialized(status *consensus.Status) bool {
 
 func (s *Service) proposeCommand(ctx context.Context, command *state.Command) (*state.Result, error) {
 	if command.Request != nil && command.Request.Mutation.GetWrittenSegment() != nil {
-		if err := s.waitForVoterMargin(ctx); err != nil {
+		if err := s.checkVoterMargin(); err != nil {
 			return nil, err
 		}
 	}

@@ -23,8 +23,10 @@ const (
 	voterRetryDelay = 500 * time.Millisecond
 	// maxDelayingFailureCount is the number of consecutive failed changes after which writes no longer wait.
 	maxDelayingFailureCount = 5
-	// maxWriteDelay is how long one request waits for a change of the voters. The client then sends it again.
-	maxWriteDelay = 5 * time.Second
+	// A voter that keeps delaying writes is replaced even if it responds in between. Its delays add up to at most
+	// maxAccumulatedDelay, and are forgotten delayDecayDivisor times as slowly.
+	maxAccumulatedDelay = 2 * urgentReplacementDelay
+	delayDecayDivisor   = 4
 	// maxReportAge is the age of its last report up to which a group is given new voters.
 	maxReportAge = catalog.GroupReportInterval * 3 / 2
 )
@@ -37,19 +39,22 @@ type voterChanger struct {
 	writePermit  atomic.Pointer[[]quorum.MemberID]
 	failureCount atomic.Int64
 	task         sync.WaitGroup
-	// cancelUrgent ends the running change if that is urgent. Only the controller's goroutine uses it and the times.
+	// cancelUrgent ends the running change if that is urgent. Only the controller's goroutine uses this and the later fields.
 	cancelUrgent context.CancelFunc
 	// lastMarginAt is when the catalog would last have survived the loss of a group plus 2 servers.
-	lastMarginAt, plannedAt time.Duration
+	lastMarginAt, plannedAt, steppedAt time.Duration
+	// accumulatedDelays holds, for each voter, the recent time for which it was unresponsive while that margin was lacking.
+	accumulatedDelays map[quorum.MemberID]time.Duration
 }
 
 func (c *controller) updateVoters(ctx context.Context, summary *state.Summary, status *consensus.Status) {
 	planner, changer := &voterPlanner{summary: summary, status: status, health: c.health, now: c.now, isReporting: c.isReporting}, &c.voters
 	survivesGroupLoss := planner.survivesGroupLoss()
+	changer.accumulateDelays(status, c.now, !survivesGroupLoss)
 	if survivesGroupLoss {
 		changer.lastMarginAt = c.now
 		changer.failureCount.Store(0)
-		if changer.cancelUrgent != nil && len(status.Membership.Learners) > 0 {
+		if changer.cancelUrgent != nil && len(status.Membership.Learners) > 0 && len(changer.accumulatedDelays) == 0 {
 			changer.cancelUrgent() // The voters have returned before their successors caught up.
 		}
 	}
@@ -69,6 +74,22 @@ func (c *controller) updateVoters(ctx context.Context, summary *state.Summary, s
 	if change := planner.planChange(); change != nil {
 		c.startVoterChange(ctx, change)
 	}
+}
+
+// accumulateDelays raises the unresponsive durations in status to the accumulated ones.
+func (v *voterChanger) accumulateDelays(status *consensus.Status, now time.Duration, lacksMargin bool) {
+	elapsed, delays := now-v.steppedAt, map[quorum.MemberID]time.Duration{}
+	for index := range status.Progress {
+		progress := &status.Progress[index]
+		delay := v.accumulatedDelays[progress.Member] - elapsed/delayDecayDivisor
+		if lacksMargin && !progress.IsResponsive {
+			delay = min(v.accumulatedDelays[progress.Member]+elapsed, maxAccumulatedDelay)
+		}
+		if delay > 0 {
+			delays[progress.Member], progress.UnresponsiveDuration = delay, max(progress.UnresponsiveDuration, delay)
+		}
+	}
+	v.steppedAt, v.accumulatedDelays = now, delays
 }
 
 func (c *controller) startVoterChange(ctx context.Context, change *voterChange) {
@@ -126,18 +147,15 @@ func (c *controller) isReporting(group topology.GroupID) bool {
 	return c.reports[group] != nil && c.now-c.reports[group].receivedAt <= maxReportAge
 }
 
-// waitForVoterMargin delays a write while dead voters are being replaced, so that the catalog survives the loss of a
-// group plus 2 servers after the acknowledgement.
-func (s *Service) waitForVoterMargin(ctx context.Context) error {
-	for deadline := time.Now().Add(maxWriteDelay); ; {
-		leader := s.controller.Load()
-		switch {
-		case leader == nil:
-			return errNotServing
-		case leader.voters.permitsWrites(new(s.host.GetStatus())):
-			return nil
-		case time.Now().After(deadline) || wait.Sleep(ctx, stepInterval/4) != nil:
-			return errcode.New(errcode.Overloaded, "writes wait until the catalog has replaced its dead voters")
-		}
+// checkVoterMargin refuses a write while dead voters are being replaced, so that the catalog survives the loss of a
+// group plus 2 servers after the acknowledgement. The client sends the write again.
+func (s *Service) checkVoterMargin() error {
+	switch leader := s.controller.Load(); {
+	case leader == nil:
+		return errNotServing
+	case leader.voters.permitsWrites(new(s.host.GetStatus())):
+		return nil
+	default:
+		return errcode.New(errcode.Overloaded, "writes wait until the catalog has replaced its dead voters")
 	}
 }
