@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -40,7 +41,7 @@ func (s *simulation) checkReplicasEqual() {
 
 // hashCatalog returns the hash of the state machine's keys and values on a stopped server.
 func (s *simulation) hashCatalog(id topology.ServerID) [sha256.Size]byte {
-	options := consensus.NewPebbleOptions(s.GetDisk(id).GetFiles(), s.logger, func(err error) { s.test.Error(err) })
+	options := storage.NewPebbleOptions(s.GetDisk(id).GetFiles(), s.logger, func(err error) { s.test.Error(err) })
 	options.ReadOnly = true
 	database, err := pebble.Open(getDataPath(consensus.DatabaseDirectoryName), options)
 	s.requireNoError(err)
