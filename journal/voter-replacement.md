@@ -26,6 +26,9 @@ Wrong guesses:
 - **Silence would reveal the loss in time.** The first test acknowledged a put within the 0.5 s before the voters counted as
   silent, because the connections were refused at once. A closed connection now counts immediately, and a put compares the
   leader's present view with the one that the controller last approved.
+- **An unresponsive voter would soon be a dead one.** The simulation gave one voter a disk delay of 340 ms. It was late whenever a put
+  arrived and never for 2 s, so no put succeeded and nobody was replaced. A disk now counts only once it blocks for 2 s, and the
+  times for which a voter delays writes add up, which also catches a crash loop.
 - **Puts could always wait.** A new voter needs 4.5 minutes at 50 million files. The wait is now unbounded only where the
   second loss could leave too few voters to prove a recovery lossless, and 15 s otherwise.
 

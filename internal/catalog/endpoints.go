@@ -55,11 +55,11 @@ type StampedLookupRequest struct {
 
 // StampedLookupResponse is one voter's answer, which is valid only together with a quorum of others.
 type StampedLookupResponse struct {
-	_         struct{} `cbor:",toarray"`
-	Stamp     quorum.Stamp
-	Code      errcode.Code // OK, NotFound or BucketNotFound
-	VersionID Tag
-	Version   *Version
+	_       struct{} `cbor:",toarray"`
+	Stamp   quorum.Stamp
+	Code    errcode.Code // OK, NotFound or BucketNotFound
+	Digest  VersionDigest
+	Version *Version
 }
 
 // BucketsRequest selects a page of the buckets that the caller has a grant for.

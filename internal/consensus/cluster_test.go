@@ -329,7 +329,7 @@ func (c *testCluster) write(key, value string) {
 
 // readByQuorum makes one attempt at a leaderless read.
 func (c *testCluster) readByQuorum(ctx context.Context, key string) (result string, isAccepted bool) {
-	var tally quorum.Tally[string]
+	var answers quorum.ReadQuorum[string]
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for index, server := range c.servers {
@@ -340,7 +340,9 @@ func (c *testCluster) readByQuorum(ctx context.Context, key string) (result stri
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err == nil && !isAccepted {
-					result, isAccepted = tally.Add(server.id, stamp, value, voterCount)
+					var witnesses []topology.ServerID
+					result, witnesses = answers.Add(server.id, stamp, value, voterCount)
+					isAccepted = witnesses != nil
 				}
 			})
 		}

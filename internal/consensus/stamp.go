@@ -12,7 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-// ReadStamped serves this voter's part of a leaderless read; quorum.Tally combines the parts. It first waits, for at
+// ReadStamped serves this voter's part of a leaderless read; quorum.ReadQuorum combines the parts. It first waits, for at
 // most half an election timeout, until every entry in the local log that has one of conflictKeys or changes the
 // membership is applied. It sends no message and needs no leader. The reader is as in ReadLinearizable.
 func (h *Host) ReadStamped(ctx context.Context, conflictKeys []string, read func(pebble.Reader) error) (quorum.Stamp, error) {

@@ -28,7 +28,7 @@ func TestMutations(t *testing.T) {
 			overlay.NewEdit("../../internal/consensus/append.go", "pebble.Sync", "pebble.NoSync"),
 		}},
 		"linearizable-lookup": {"partition:zone,partition:two-zones", []overlay.Edit{
-			overlay.NewEdit("../../internal/consensus/quorum/quorum.go", "if !hasMajority(stamp.Voters, members) {", "if len(members) == 0 {"),
+			overlay.NewEdit("../../internal/consensus/quorum/read.go", "quorumSize := GetSize(len(stamp.Voters))", "quorumSize := 2"),
 		}},
 		"restart-gate": {"stale-quorum:all", []overlay.Edit{
 			overlay.NewEdit("../../internal/consensus/monitor.go", "err = n.passGate()",

@@ -92,15 +92,15 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer, 
 
 // answerStampedLookup puts "not found" into the response, because that answer needs a quorum too.
 func answerStampedLookup(view *state.View, request *catalog.StampedLookupRequest) *catalog.StampedLookupResponse {
-	if !request.IncludesVersion {
-		id, err := view.GetVersionID(request.Bucket, request.Key)
-		return &catalog.StampedLookupResponse{Code: errcode.GetCode(err), VersionID: id}
-	}
 	version, err := view.GetVersionParts(request.Bucket, request.Key, request.Parts)
 	if err != nil {
 		return &catalog.StampedLookupResponse{Code: errcode.GetCode(err)}
 	}
-	return &catalog.StampedLookupResponse{VersionID: version.ID, Version: version}
+	response := &catalog.StampedLookupResponse{Digest: version.ComputeDigest()}
+	if request.IncludesVersion {
+		response.Version = version
+	}
+	return response
 }
 
 // recordRead audits the disclosure of a version's segments, without which no share can be requested.

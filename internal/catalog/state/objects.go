@@ -7,15 +7,6 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-// GetVersionID returns the ID of the current version of a key.
-func (v *View) GetVersionID(bucket, key string) (catalog.Tag, error) {
-	object, err := v.getObject(bucket, key)
-	if err != nil {
-		return catalog.Tag{}, err
-	}
-	return catalog.GetTag(object.Head), nil
-}
-
 // GetVersion returns the current version of a key.
 func (v *View) GetVersion(bucket, key string) (*catalog.Version, error) {
 	return v.GetVersionParts(bucket, key, catalog.PartSelection{})

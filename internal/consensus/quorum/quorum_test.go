@@ -16,13 +16,14 @@ func newVoters(count int, incarnation uint64) (voters []MemberID) {
 	return voters
 }
 
-func TestTallyTakesTheNewestAnswerOfAMajority(t *testing.T) {
+func TestReadQuorumTakesTheNewestAnswerOfAMajority(t *testing.T) {
 	voters := newVoters(10, 1)
-	var tally Tally[uint64]
+	var answers ReadQuorum[uint64]
 	addAnswer := func(member MemberID, appliedIndex uint64, voters []MemberID) (uint64, bool) {
-		return tally.Add(member.GetServer(), Stamp{Member: member, AppliedIndex: appliedIndex, Voters: voters}, appliedIndex, 10)
+		value, witnesses := answers.Add(member.GetServer(), Stamp{Member: member, AppliedIndex: appliedIndex, Voters: voters}, appliedIndex, 10)
+		return value, witnesses != nil
 	}
-	for index, appliedIndex := range []uint64{4, 9, 4, 5, 6} {
+	for index, appliedIndex := range []uint64{4, 9, 4, 9, 6} {
 		_, isAccepted := addAnswer(voters[index], appliedIndex, voters)
 		require.False(t, isAccepted)
 	}
@@ -37,11 +38,44 @@ func TestTallyTakesTheNewestAnswerOfAMajority(t *testing.T) {
 		_, isAccepted := addAnswer(stamp.Member, stamp.AppliedIndex, stamp.Voters)
 		require.False(t, isAccepted, name)
 	}
-	_, isAccepted := tally.Add(voters[0].GetServer(), Stamp{Member: voters[6], Voters: voters}, 0, 10)
-	require.False(t, isAccepted, "stamp of another server")
+	_, witnesses := answers.Add(voters[7].GetServer(), Stamp{Member: voters[6], Voters: voters}, 0, 10)
+	require.Nil(t, witnesses, "stamp of another server")
 	answer, isAccepted := addAnswer(voters[6], 1, voters)
 	require.True(t, isAccepted)
 	require.Equal(t, uint64(9), answer)
+}
+
+// A write is on voters 0 to 5. For every liar, claimed index and set of answers, a result must be the new value, and
+// any seven answers must decide.
+func TestOneLiarCannotDecideARead(t *testing.T) {
+	const oldIndex, newIndex = 10, 20
+	voters := newVoters(10, 1)
+	for liar := range voters {
+		for _, claimedIndex := range []uint64{0, oldIndex, 15, newIndex, 99} {
+			for answered := range 1 << len(voters) {
+				var answers ReadQuorum[string]
+				answerCount, isDecided := 0, false
+				for index, voter := range slices.Backward(voters) {
+					stamp, value := Stamp{Member: voter, AppliedIndex: oldIndex, Voters: voters}, "old"
+					if answered>>index&1 == 0 {
+						continue
+					} else if index == liar {
+						stamp.AppliedIndex = claimedIndex
+					} else if index < 6 {
+						stamp.AppliedIndex, value = newIndex, "new"
+					}
+					answerCount++
+					if result, witnesses := answers.Add(voter.GetServer(), stamp, value, 10); witnesses != nil {
+						require.Equal(t, "new", result, "liar %d claims %d; answers %b", liar, claimedIndex, answered)
+						isDecided = true
+					}
+				}
+				if answerCount >= 7 && !isDecided {
+					t.Fatalf("liar %d claims %d; the answers %b decide nothing", liar, claimedIndex, answered)
+				}
+			}
+		}
+	}
 }
 
 func TestJointMembershipNeedsBothMajorities(t *testing.T) {

@@ -1,0 +1,76 @@
+package service_test
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// startFalseVoter makes later connections to server reach a mock that gives lie, or "not found" if lie is nil.
+func (c *testCluster) startFalseVoter(server topology.ServerID, stamped catalog.StampedLookupResponse, lie *catalog.Version) {
+	mock := c.network.StartServer(transport.ServerOptions{Credentials: c.identities.NewServerCredentials(server)})
+	if stamped.Code, stamped.Version = errcode.NotFound, lie; lie != nil {
+		stamped.Code = errcode.OK
+	}
+	catalog.StampedLookupEndpoint.Handle(mock,
+		func(context.Context, *identity.Peer, *catalog.StampedLookupRequest) (*catalog.Reply[catalog.StampedLookupResponse], error) {
+			return &catalog.Reply[catalog.StampedLookupResponse]{Value: &stamped}, nil
+		})
+	catalog.LookupEndpoint.Handle(mock, func(context.Context, *identity.Peer, *catalog.LookupRequest) (*catalog.Reply[catalog.Version], error) {
+		if lie == nil {
+			return nil, errcode.ErrNotFound
+		}
+		return &catalog.Reply[catalog.Version]{Value: lie}, nil
+	})
+}
+
+func TestOneLyingFollowerCannotDecideALookup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 10, nil)
+	var versions []*catalog.Version
+	for size := range int64(2) {
+		c.commitKey("key", size+1)
+		version, err := c.admin.Lookup(c.ctx, testBucket, "key")
+		require.NoError(t, err)
+		versions = append(versions, version)
+	}
+	old, current, falsified := versions[0], versions[1], *versions[1]
+	falsified.Head.DataLength++
+	status := c.getStatus()
+	followers := slices.DeleteFunc(slices.Clone(status.Map.Voters), func(voter topology.ServerID) bool { return voter == status.Leader })
+	liar := followers[0]
+	reply, err := catalog.StampedLookupEndpoint.Call(c.ctx, c.newTransport(c.identities.NewAdministratorCredentials(), nil), liar,
+		&catalog.StampedLookupRequest{Bucket: testBucket, Key: "key"})
+	require.NoError(t, err)
+	stamp := reply.Value.Stamp
+	stamp.AppliedIndex = math.MaxUint64
+
+	requireTrueLookups := func() {
+		for _, lie := range []struct {
+			digest  catalog.VersionDigest
+			version *catalog.Version
+		}{{old.ComputeDigest(), old}, {current.ComputeDigest(), &falsified}, {}} {
+			c.startFalseVoter(liar, catalog.StampedLookupResponse{Stamp: stamp, Digest: lie.digest}, lie.version)
+			// Each client has its own order of voters, so some ask the liar first.
+			connections := c.newTransport(c.identities.NewAdministratorCredentials(), nil)
+			for range 60 {
+				version, err := catalog.NewClient(connections, c.identities.NewAdministratorCredentials()).Lookup(c.ctx, testBucket, "key")
+				require.NoError(t, err)
+				require.Equal(t, current, version)
+			}
+		}
+	}
+	requireTrueLookups()
+	// The true voter on the liar's server still votes. Five honest answers are no quorum, so lookups fall back to ReadIndex.
+	c.setDown(true, followers[1:5]...)
+	requireTrueLookups()
+}
