@@ -49,6 +49,7 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 		newBackupCatalogCommand(flags),
 		newListUnreadableCommand(flags),
 		newQuotaCommand(flags),
+		newRecoverCatalogCommand(flags),
 		newReleaseLostSharesCommand(flags),
 		newRestoreCatalogCommand(flags),
 		newUsageCommand(flags),

@@ -63,7 +63,11 @@ func (fs *databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 		if err := fs.syncBeforeMarkerChange(name); err != nil {
 			return nil, err
 		}
-		return fs.FS.Create(name, category)
+		file, err := fs.FS.Create(name, category)
+		if err == nil && strings.HasSuffix(name, ".sst") {
+			file = tableFile{file, func() error { return fs.FS.Remove(name) }}
+		}
+		return file, err
 	})
 }
 
@@ -105,6 +109,20 @@ func (fs *databaseFS) syncBeforeMarkerChange(name string) error {
 		return nil
 	}
 	return SyncDirectory(fs.FS, fs.PathDir(name))
+}
+
+// tableFile deletes itself if a write fails. No manifest names it yet, and it would keep the last free space.
+type tableFile struct {
+	vfs.File
+	remove func() error
+}
+
+func (f tableFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	if err != nil {
+		_ = f.remove() // Otherwise the next successful Open deletes it.
+	}
+	return count, err
 }
 
 type databaseFile struct {
