@@ -106,4 +106,4 @@ bench-headline: build
 
 # The full secrecy audit; see docs/secrecy.md.
 audit:
-	go test ./test/audit -count=1 -timeout 2h -v -full
+	go test ./test/audit ./test/liars -count=1 -timeout 2h -v -full

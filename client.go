@@ -98,6 +98,9 @@ func (c *Client) Close() error {
 // GetMemoryLimit returns the effective Options.MemoryLimit, in bytes.
 func (c *Client) GetMemoryLimit() int64 { return c.engine.MemoryLimit }
 
+// GetCertificateExpiry returns when the client's certificate expires. The client installs a published renewal by itself.
+func (c *Client) GetCertificateExpiry() time.Time { return c.engine.Credentials.GetSelf().NotAfter }
+
 // GetStatistics returns the client's counters.
 func (c *Client) GetStatistics() Statistics { return Statistics(c.engine.GetStatistics()) }
 

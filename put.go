@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/segment"
@@ -70,6 +71,12 @@ func (c *Client) writeSegment(ctx context.Context, request transfer.WriteRequest
 func (c *Client) checkWritable(ctx context.Context, bucket, key string) error {
 	if err := validateName(bucket, key); err != nil {
 		return err
+	}
+	if !c.engine.Credentials.GetSelf().CanWrite(bucket) {
+		// The operator may have published a certificate with the grant. If the catalog cannot tell, the refusal stands.
+		renewalContext, cancel := context.WithTimeout(ctx, min(c.engine.Timeout, 2*time.Second))
+		_ = c.engine.Catalog.RenewCertificate(renewalContext)
+		cancel()
 	}
 	self := c.engine.Credentials.GetSelf()
 	if err := self.RequireGrant(self.CanWrite(bucket), "write", bucket); err != nil {

@@ -5,26 +5,27 @@ type AuditAction string
 
 // The audited actions. Only successful ones are recorded.
 const (
-	AuditRead              AuditAction = "read"
-	AuditWrite             AuditAction = "write"
-	AuditDelete            AuditAction = "delete"
-	AuditCreateUpload      AuditAction = "create-upload"
-	AuditAbortUpload       AuditAction = "abort-upload"
-	AuditCreateBucket      AuditAction = "create-bucket"
-	AuditDeleteBucket      AuditAction = "delete-bucket"
-	AuditApplyConfig       AuditAction = "apply-config"
-	AuditSetGroupState     AuditAction = "set-group-state"
-	AuditSetRepairLimits   AuditAction = "set-repair-limits"
-	AuditSetQuota          AuditAction = "set-quota"
-	AuditBackup            AuditAction = "backup"
-	AuditRestore           AuditAction = "restore"
-	AuditReleaseLostShares AuditAction = "release-lost-shares"
+	AuditRead                AuditAction = "read"
+	AuditWrite               AuditAction = "write"
+	AuditDelete              AuditAction = "delete"
+	AuditCreateUpload        AuditAction = "create-upload"
+	AuditAbortUpload         AuditAction = "abort-upload"
+	AuditCreateBucket        AuditAction = "create-bucket"
+	AuditDeleteBucket        AuditAction = "delete-bucket"
+	AuditApplyConfig         AuditAction = "apply-config"
+	AuditSetGroupState       AuditAction = "set-group-state"
+	AuditSetRepairLimits     AuditAction = "set-repair-limits"
+	AuditSetQuota            AuditAction = "set-quota"
+	AuditBackup              AuditAction = "backup"
+	AuditRestore             AuditAction = "restore"
+	AuditReleaseLostShares   AuditAction = "release-lost-shares"
+	AuditPublishCertificates AuditAction = "publish-certificates"
 )
 
 // AuditActions lists every action.
 var AuditActions = []AuditAction{
 	AuditRead, AuditWrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket, AuditApplyConfig,
-	AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares,
+	AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 }
 
 // AuditRecord is one entry of the audit log.

@@ -39,6 +39,8 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return m.Abandon.authorize(peer)
 	case m.Move != nil, m.RecordReads != nil:
 		return peer.RequireServer()
+	case m.ConfirmCertificate != nil && m.ConfirmCertificate.Subject == peer.GetSubject():
+		return nil
 	default:
 		return peer.RequireAdministrator()
 	}

@@ -37,6 +37,12 @@ type Client struct {
 	// mutex serializes changes of clusterMap and refresh.
 	mutex   sync.Mutex
 	refresh *mapRefresh // the background refresh in progress, or nil
+	// certificateEpoch is the last epoch in which the process looked for its renewal. certificateCheck is closed when the
+	// check in progress ends, and is nil if there is none.
+	certificateEpoch uint64
+	certificateCheck chan struct{}
+	// hasReply is set once the catalog has answered.
+	hasReply atomic.Bool
 }
 
 // mapRefresh is one fetch of the map that several callers may wait for.
@@ -176,6 +182,7 @@ func (c *Client) storeMapReply(reply *Reply[MapResponse], minimumVersion uint64)
 		return errcode.New(errcode.Unavailable, "the server has map %d; expected at least %d", reply.MapVersion, expected)
 	}
 	c.confirmMap()
+	c.startCertificateCheckLocked(c.GetCachedMap().CertificateEpoch)
 	return nil
 }
 
@@ -183,6 +190,9 @@ func (c *Client) confirmMap() { c.mapConfirmedAt.Store(int64(time.Since(c.create
 
 // observeMapVersion handles the map version in a reply.
 func (c *Client) observeMapVersion(version uint64) {
+	if c.GetCachedMap() == nil {
+		c.hasReply.Store(true)
+	}
 	switch cachedVersion := c.getMapVersion(); {
 	case version > cachedVersion:
 		c.startRefresh(0)

@@ -47,6 +47,10 @@ type Mutation struct {
 	// ReleaseLostShares ends the protection of the shares that a restore left unregistered.
 	ReleaseLostShares *Empty          `cbor:"17,keyasint,omitempty"`
 	Abandon           *AbandonRequest `cbor:"18,keyasint,omitempty"`
+
+	PublishCertificates *[]PublishedCertificate `cbor:"30,keyasint,omitempty"`
+	// ConfirmCertificate states that the caller has stored its published certificate.
+	ConfirmCertificate *CertificateReference `cbor:"31,keyasint,omitempty"`
 }
 
 // GetWrittenSegment returns the segment that the mutation registers, or nil.

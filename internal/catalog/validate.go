@@ -45,6 +45,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return checkRange("repair limit in bytes per second", m.SetRepairLimits.BytesPerSecond, 0, 1<<62)
 	case m.SetQuota != nil:
 		return cmp.Or(identity.ValidateClientName(m.SetQuota.Lab), checkRange("quota in bytes", m.SetQuota.QuotaBytes, 0, 1<<62))
+	case m.PublishCertificates != nil:
+		return validateCertificates(*m.PublishCertificates)
 	case m.RecordReads != nil:
 		return validateAuditRecords(*m.RecordReads)
 	default:

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -45,11 +47,18 @@ func registerMarginFlag(command *cobra.Command, margin *uint8) *cobra.Command {
 
 func newApplyConfigCommand(flags *sharedFlags) *cobra.Command {
 	var isForced bool
-	command := newOperatorCommand(flags, "apply-config FILE", "Put a signed configuration into force on all servers", cobra.ExactArgs(1),
+	command := newOperatorCommand(flags, "apply-config FILE", "Put a signed configuration into force on all servers, after publishing the certificates in issued/ beside it", cobra.ExactArgs(1),
 		func(ctx context.Context, operator *fleet.Operator, arguments []string) error {
 			signed, _, err := provision.ReadSignedConfig(arguments[0])
 			if err != nil {
 				return err
+			}
+			// A configuration that withdraws a grant revokes the lab's certificate, so its successor must be published first.
+			directory := filepath.Join(filepath.Dir(arguments[0]), provision.IssuedDirectoryName)
+			if _, err := os.Stat(directory); err == nil {
+				if err := operator.PublishCertificates(ctx, directory); err != nil {
+					return err
+				}
 			}
 			return operator.ApplyConfig(ctx, signed, isForced)
 		})

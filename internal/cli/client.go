@@ -21,6 +21,7 @@ func (f *sharedFlags) runWithClient(run func(*cobra.Command, *coset.Client, []st
 		if err != nil {
 			return err
 		}
+		defer func() { warnBeforeExpiry(command.ErrOrStderr(), client.GetCertificateExpiry()) }()
 		defer client.Close()
 		// The heap is mostly pooled buffers, so collect only at the limit. That also spares a short command every collection.
 		defer debug.SetMemoryLimit(debug.SetMemoryLimit(client.GetMemoryLimit() + runtimeMemoryBytes))

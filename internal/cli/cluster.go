@@ -90,6 +90,8 @@ func (f *issuerFlags) newChangeCommand(use, short string, arguments cobra.Positi
 		}
 		if issuer.IsConfigChanged() && !f.isDryRun {
 			fmt.Fprintf(command.OutOrStdout(), "Next: coset admin apply-config %s\n", f.getSignedConfigPath())
+		} else if issuer.CountCertificates() > 0 && !f.isDryRun {
+			fmt.Fprintf(command.OutOrStdout(), "Next: coset admin publish-certificates %s\n", filepath.Join(f.getAuthorityDirectory(), provision.IssuedDirectoryName))
 		}
 		return nil
 	}}

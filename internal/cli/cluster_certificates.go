@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"text/tabwriter"
 	"time"
@@ -54,18 +55,45 @@ func newEnrolCommand(flags *issuerFlags) *cobra.Command {
 }
 
 func newSetGrantsCommand(flags *issuerFlags) *cobra.Command {
-	var grants string
-	command := flags.newChangeCommand("set-grants NAME --grants LIST", "Replace a lab's grants; withdrawing one revokes its earlier certificates", cobra.ExactArgs(1),
+	var grants, added, removed string
+	var command *cobra.Command
+	command = flags.newChangeCommand("set-grants NAME {--grants LIST | --add LIST | --remove LIST}",
+		"Replace, add or remove a lab's grants; withdrawing one revokes its earlier certificates", cobra.ExactArgs(1),
 		func(issuer *provision.Issuer, arguments []string) error {
+			record, err := issuer.FindRecord(arguments[0])
+			if err != nil {
+				return err
+			}
+			if !command.Flags().Changed("grants") {
+				if grants, err = changeGrants(record.Grants, added, removed); err != nil {
+					return err
+				}
+			}
 			entry, err := provision.ParseClientEntry(arguments[0], grants)
 			if err != nil {
 				return err
 			}
+			fmt.Fprintf(command.OutOrStdout(), "Grants of %s: %s\n  gains: %s\n  loses: %s\n", entry.Name, entry.Grants,
+				cmp.Or(entry.Grants.Subtract(record.Grants).String(), "nothing"), cmp.Or(record.Grants.Subtract(entry.Grants).String(), "nothing"))
 			return issuer.SetGrants(entry)
 		})
 	command.Flags().StringVar(&grants, "grants", "", grantsUsage)
-	requireFlags(command, "grants")
+	command.Flags().StringVar(&added, "add", "", "`LIST` of grants to add")
+	command.Flags().StringVar(&removed, "remove", "", "`LIST` of grants to remove")
+	command.MarkFlagsOneRequired("grants", "add", "remove")
+	command.MarkFlagsMutuallyExclusive("grants", "add")
+	command.MarkFlagsMutuallyExclusive("grants", "remove")
 	return flags.registerCertificateFlags(command)
+}
+
+func changeGrants(current identity.Grants, addedText, removedText string) (string, error) {
+	added, addedErr := identity.ParseGrants(addedText)
+	removed, removedErr := identity.ParseGrants(removedText)
+	if err := cmp.Or(addedErr, removedErr); err != nil {
+		return "", err
+	}
+	changed, err := current.Change(added, removed)
+	return changed.String(), err
 }
 
 func newRenewCommand(flags *issuerFlags) *cobra.Command {

@@ -93,6 +93,7 @@ func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags)
 		return err
 	}
 	defer client.Close()
+	warnBeforeExpiry(command.ErrOrStderr(), client.GetCertificateExpiry())
 	publicAddress := getPublicAddress(flags.listenAddress, listener)
 	publicHost, _, _ := net.SplitHostPort(publicAddress)
 	options.Domains = append(flags.domains, publicHost)

@@ -23,6 +23,7 @@ func runWithSession(flags *sharedFlags, run sessionCommand) func(*cobra.Command,
 		if err != nil {
 			return err
 		}
+		defer func() { warnBeforeExpiry(command.ErrOrStderr(), cluster.Credentials.GetSelf().NotAfter) }()
 		defer cluster.Close()
 		return run(command, cluster, arguments)
 	}

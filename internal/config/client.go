@@ -49,9 +49,9 @@ func LoadClient(path string) (Client, error) {
 }
 
 // LoadCredentials reads the client's credentials. A newer cluster configuration
-// replaces SignedConfigFile if its directory is writable.
+// replaces SignedConfigFile, and a renewed certificate CertificateFile, if its directory is writable.
 func (c Client) LoadCredentials() (*identity.Credentials, error) {
-	credentials, err := c.loadCredentials(identity.Client, c.SignedConfigFile)
+	credentials, err := c.loadCredentials(identity.Client, c.SignedConfigFile, c.CertificateFile)
 	if err != nil {
 		return nil, err
 	}

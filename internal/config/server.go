@@ -5,8 +5,6 @@ import (
 	"net"
 	"path/filepath"
 
-	"github.com/BurntSushi/toml"
-
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -66,24 +64,25 @@ func ReadServerSettings(path string) (map[string]any, error) {
 		return nil, err
 	}
 	var settings map[string]any
-	_, err := toml.DecodeFile(path, &settings)
+	_, err := decodeFile(path, &settings)
 	return settings, err
 }
 
-// LoadCredentials reads the server's credentials. They store newer cluster configurations in DataDirectory.
+// LoadCredentials reads the server's credentials. They store newer cluster configurations and certificates in DataDirectory.
 func (s Server) LoadCredentials() (*identity.Credentials, error) {
 	if s.Credentials != nil {
 		return s.Credentials, nil
 	}
-	return s.loadCredentials(identity.Server, filepath.Join(s.DataDirectory, SignedConfigFileName))
+	return s.loadCredentials(identity.Server, filepath.Join(s.DataDirectory, SignedConfigFileName), filepath.Join(s.DataDirectory, CertificateFileName))
 }
 
-func (c Common) loadCredentials(kind identity.Kind, storedConfigFile string) (*identity.Credentials, error) {
+func (c Common) loadCredentials(kind identity.Kind, storedConfigFile, storedCertificateFile string) (*identity.Credentials, error) {
 	credentials, err := identity.LoadCredentials(identity.Files{
-		Certificate:  c.CertificateFile,
-		Key:          c.KeyFile,
-		SignedConfig: c.SignedConfigFile,
-		StoredConfig: storedConfigFile,
+		Certificate:       c.CertificateFile,
+		Key:               c.KeyFile,
+		SignedConfig:      c.SignedConfigFile,
+		StoredConfig:      storedConfigFile,
+		StoredCertificate: storedCertificateFile,
 	})
 	if err != nil {
 		return nil, err

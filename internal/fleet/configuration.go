@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
+
+const renewalTimeout = 10 * time.Second
 
 // ApplyConfig prints what a signed configuration changes, stores it in the catalog, and waits
 // until every server that answers uses it. Unless isForced, it refuses a configuration
@@ -29,6 +33,9 @@ func (o *Operator) ApplyConfig(ctx context.Context, signed []byte, isForced bool
 			"or bring a restored ca/ up to date with 'coset cluster update-ca'", next.Serial, state.Map.ConfigSerial)
 	}
 	if next.Serial > state.Map.ConfigSerial {
+		if !isForced && !o.IsDryRun {
+			o.waitForRenewals(ctx, state, next)
+		}
 		if err := o.checkConfig(ctx, state, next, isForced); err != nil {
 			return err
 		}
@@ -76,7 +83,7 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 		case details.Certificate.IsRevoked(next):
 			revoked = append(revoked, server)
 		case !isIssuerTrusted(&details.Certificate, next):
-			return errcode.New(errcode.Precondition, "server %s still uses a certificate of the CA that configuration %d retires; install its renewed certificate.pem first", server, next.Serial)
+			return errcode.New(errcode.Precondition, "server %s still uses a certificate of the CA that configuration %d retires; renew and publish its certificate first", server, next.Serial)
 		}
 	}
 	if len(revoked) == 0 {
@@ -111,6 +118,20 @@ func (o *Operator) fetchAppliedConfig(ctx context.Context, state *clusterState) 
 	return reply.Value.SignedConfig, nil
 }
 
+// waitForRenewals gives the servers whose CA next retires a few seconds to install a certificate that was just published.
+// It updates state.
+func (o *Operator) waitForRenewals(ctx context.Context, state *clusterState, next *topology.Config) {
+	for deadline := time.Now().Add(min(o.Timeout, renewalTimeout)); time.Now().Before(deadline); {
+		outdated := slices.DeleteFunc(next.ListServers(), func(server topology.ServerID) bool {
+			return state.servers[server] == nil || isIssuerTrusted(&state.servers[server].Certificate, next)
+		})
+		if len(outdated) == 0 || wait.Sleep(ctx, renewalTimeout/20) != nil {
+			return
+		}
+		maps.Copy(state.servers, o.inspectServers(ctx, outdated))
+	}
+}
+
 func isIssuerTrusted(peer *identity.Peer, config *topology.Config) bool {
 	return slices.Contains(listAuthorityNames(config), peer.Issuer)
 }
@@ -125,6 +146,8 @@ func listAuthorityNames(config *topology.Config) []string {
 
 func (o *Operator) waitForConfig(ctx context.Context, next *topology.Config) error {
 	pending := next.ListServers()
+	// This closes the connections that began under a certificate which next no longer trusts.
+	o.inspectServers(ctx, pending)
 	var unreachable []topology.ServerID
 	err := o.waitUntilDone(ctx, o.Timeout, func() (string, error) {
 		answers := o.inspectServers(ctx, pending)

@@ -25,6 +25,7 @@ type Credentials struct {
 type keyPair struct {
 	certificate tls.Certificate
 	self        *Peer
+	keyPEM      []byte
 }
 
 // NewCredentials returns credentials that exist only in memory. signedConfig is
@@ -45,6 +46,12 @@ func NewCredentials(certificatePEM, keyPEM, signedConfig []byte) (*Credentials, 
 // ReplaceCertificate makes new connections use another certificate of the same
 // subject and share index. After an error, the previous certificate stays in use.
 func (c *Credentials) ReplaceCertificate(certificatePEM, keyPEM []byte) error {
+	return c.replaceKeyPair(certificatePEM, keyPEM, false)
+}
+
+// replaceKeyPair also takes an expired, revoked or retired certificate of this cluster if mayBeOutdated is set.
+// The process can then only ask for a renewal.
+func (c *Credentials) replaceKeyPair(certificatePEM, keyPEM []byte, mayBeOutdated bool) error {
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
 	if err != nil {
 		return errcode.New(errcode.Config, "invalid certificate or key: %v", err)
@@ -55,13 +62,15 @@ func (c *Credentials) ReplaceCertificate(certificatePEM, keyPEM []byte) error {
 	}
 	self, err := c.GetPeer(tls.ConnectionState{PeerCertificates: chain})
 	if err != nil {
-		return err
+		if self, _ = ParseClaims(chain[0]); !mayBeOutdated || self == nil || !c.trust.Load().isFromThisCluster(self) || time.Now().Before(chain[0].NotBefore) {
+			return err
+		}
 	}
 	if previous := c.keyPair.Load(); previous != nil && (previous.self.GetSubject() != self.GetSubject() || previous.self.Zone != self.Zone) {
 		return errcode.New(errcode.Config, "the new certificate is for %s in zone %d, but this process is %s in zone %d",
 			self.GetSubject(), self.Zone, previous.self.GetSubject(), previous.self.Zone)
 	}
-	c.keyPair.Store(&keyPair{certificate: certificate, self: self})
+	c.keyPair.Store(&keyPair{certificate: certificate, self: self, keyPEM: keyPEM})
 	return nil
 }
 

@@ -109,8 +109,10 @@ func TestReplacedCertificateIsReloaded(t *testing.T) {
 
 		time.Sleep(25 * time.Hour)
 		require.ErrorContains(t, credentials.CheckPeer(credentials.GetSelf()), "expired")
-		_, err = identity.LoadCredentials(files)
-		require.ErrorIs(t, err, errcode.ErrPermission)
+		// A process loads an expired certificate only to ask for its renewal.
+		credentials, err = identity.LoadCredentials(files)
+		require.NoError(t, err)
+		require.ErrorIs(t, credentials.CheckSelf(), errcode.ErrPermission)
 	})
 }
 

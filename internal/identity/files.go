@@ -19,6 +19,8 @@ type Files struct {
 	SignedConfig string
 	// StoredConfig receives newer configurations. It may be equal to SignedConfig.
 	StoredConfig string
+	// StoredCertificate receives renewed certificates. It may be equal to Certificate.
+	StoredCertificate string
 }
 
 // fileSource holds the files behind credentials.
@@ -37,12 +39,15 @@ func LoadCredentials(files Files) (*Credentials, error) {
 	credentials := new(Credentials)
 	credentials.trust.Store(state)
 	reloader, err := textfile.NewReloader(func(contents [][]byte) error {
-		return credentials.ReplaceCertificate(contents[0], contents[1])
+		return credentials.replaceKeyPair(contents[0], contents[1], credentials.keyPair.Load() == nil)
 	}, files.Certificate, files.Key)
 	if errors.Is(err, errcode.ErrPermission) {
 		return nil, err
 	} else if err != nil {
 		return nil, errcode.New(errcode.Config, "load credentials: %v", err)
+	}
+	if renewed, err := os.ReadFile(files.StoredCertificate); err == nil && files.StoredCertificate != files.Certificate {
+		_, _ = credentials.InstallRenewal(renewed) // It stores nothing while source is nil.
 	}
 	credentials.source = &fileSource{files, reloader}
 	return credentials, nil

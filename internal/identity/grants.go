@@ -41,15 +41,41 @@ func (g Grants) hasPermission(bucket string, permission Permission) bool {
 }
 
 // Includes reports whether g allows everything that other allows.
-func (g Grants) Includes(other Grants) bool {
-	for bucket, permissions := range other {
+func (g Grants) Includes(other Grants) bool { return len(other.Subtract(g)) == 0 }
+
+// Change returns g with the permissions of added and without those of removed. It fails if g does not list one of removed,
+// or if another grant would still allow it.
+func (g Grants) Change(added, removed Grants) (Grants, error) {
+	changed := Grants{}
+	for bucket, permissions := range g {
+		if remaining := permissions &^ removed[bucket]; remaining != 0 {
+			changed[bucket] = remaining
+		}
+	}
+	for bucket, permissions := range added {
+		changed[bucket] |= permissions
+	}
+	for bucket, permissions := range removed {
+		if grant := (Grants{bucket: permissions}); g[bucket]&permissions != permissions {
+			return nil, errcode.New(errcode.Invalid, "the grant %s cannot be removed, because the lab's grants are %s", grant, g)
+		} else if changed.Includes(grant) && !added.Includes(grant) {
+			return nil, errcode.New(errcode.Invalid, "removing %s has no effect, because the remaining grants %s allow it", grant, changed)
+		}
+	}
+	return changed, nil
+}
+
+// Subtract returns the permissions of g that other does not allow.
+func (g Grants) Subtract(other Grants) Grants {
+	difference := Grants{}
+	for bucket, permissions := range g {
 		for _, permission := range []Permission{Read, Write, Admin} {
-			if permissions&permission != 0 && !g.hasPermission(bucket, permission) {
-				return false
+			if permissions&permission != 0 && !other.hasPermission(bucket, permission) {
+				difference[bucket] |= permission
 			}
 		}
 	}
-	return true
+	return difference
 }
 
 // ParseGrants parses a list such as "genomes:read+write,reference:read".

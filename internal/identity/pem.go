@@ -84,6 +84,12 @@ func ParseCertificates(certificatePEM []byte) ([]*x509.Certificate, error) {
 	return parseCertificateList(blocks)
 }
 
+// ExtractCertificates returns the certificates of a PEM file in PEM, without its other blocks and text.
+func ExtractCertificates(text []byte) []byte {
+	blocks, _ := decodeBlocks(certificateBlockType, text) // A file without a certificate gives no bytes.
+	return encodeBlocks(certificateBlockType, blocks...)
+}
+
 func parseCertificateList(encoded [][]byte) ([]*x509.Certificate, error) {
 	certificates := make([]*x509.Certificate, len(encoded))
 	for index := range encoded {

@@ -35,10 +35,11 @@ import (
 const (
 	// AuthorityDirectoryName is the CA directory inside the output directory of InitCluster.
 	AuthorityDirectoryName = "ca"
+	// IssuedDirectoryName, in the CA directory, holds only public certificates.
+	IssuedDirectoryName = "issued"
 
 	serialFileName         = "last-serial"
 	serverSettingsFileName = "server-settings.toml"
-	issuedDirectoryName    = "issued"
 	sharedHostsFileName    = "allow-shared-hosts"
 	lockFileName           = "lock"
 )

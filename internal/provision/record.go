@@ -54,7 +54,7 @@ func ParseSubject(name string) (identity.Kind, string, error) {
 }
 
 func getRecordName(subject string) string {
-	return filepath.Join(issuedDirectoryName, subject+recordExtension)
+	return filepath.Join(IssuedDirectoryName, subject+recordExtension)
 }
 
 // FindRecord returns the record of a server ID or lab name, or errcode.ErrNotFound.
@@ -91,7 +91,7 @@ func (i *Issuer) ListRecords(names []string) (records []Record, err error) {
 func (i *Issuer) listNames() ([]string, error) {
 	var names []string
 	for _, kind := range []identity.Kind{identity.Server, identity.Client} {
-		entries, err := os.ReadDir(filepath.Join(i.directory, issuedDirectoryName, kind.String()))
+		entries, err := os.ReadDir(filepath.Join(i.directory, IssuedDirectoryName, kind.String()))
 		if err != nil {
 			return nil, err
 		}

@@ -145,11 +145,15 @@ func (s *Server) startServices() (err error) {
 			return errcode.New(errcode.Config, "listen_address: %w", err)
 		}
 	}
-	s.TransportServer = transport.NewServer(transport.ServerOptions{
-		Credentials: s.Credentials, Tap: s.options.Tap, Logger: logger, MaxRequestMemory: int64(s.config.MemoryLimit),
-	})
 	s.TransportClient = transport.NewClient(transport.ClientOptions{Credentials: s.Credentials, Dial: s.options.Dial, Tap: s.options.Tap})
 	s.Catalog = catalog.NewClient(s.TransportClient, s.Credentials)
+	s.TransportServer = transport.NewServer(transport.ServerOptions{
+		Credentials: s.Credentials, Tap: s.options.Tap, Logger: logger, MaxRequestMemory: int64(s.config.MemoryLimit),
+		FindCertificate: s.Catalog.FindCertificate,
+	})
+	if err := s.renewOutdatedCertificate(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	s.CatalogService, err = service.New(service.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog,
 		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Logger: logger, OnFailure: s.stop,

@@ -4,6 +4,7 @@ package session
 import (
 	"context"
 	"net"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/config"
@@ -43,5 +44,11 @@ func newDial(client config.Client) (transport.DialFunc, error) {
 	}, nil
 }
 
+// renewalTimeout is how long Close waits for the installation of a renewed certificate.
+const renewalTimeout = time.Second
+
 // Close closes the connections.
-func (s *Session) Close() { s.Transport.Close() }
+func (s *Session) Close() {
+	s.Catalog.WaitForCertificateCheck(renewalTimeout)
+	s.Transport.Close()
+}

@@ -24,6 +24,8 @@ type Map struct {
 	// Voters are the members of the catalog's Raft cluster.
 	Voters []ServerID
 	Repair RepairLimits
+	// CertificateEpoch grows whenever certificates are published. Each process then looks for its own.
+	CertificateEpoch uint64 `cbor:",omitempty"`
 }
 
 // GroupState is the operator's intent for a group.

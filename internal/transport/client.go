@@ -57,6 +57,7 @@ type Client struct {
 	busyTime atomic.Int64
 	// sweepTime is when the connections were last verified because one had been dropped.
 	sweepTime atomic.Int64
+	renewal   renewalState
 }
 
 // NewClient returns a Client, which the caller must close.

@@ -254,7 +254,11 @@ func (c *clientConnection) handleMessage(frame *frameHeader, header []byte, body
 	c.recordMessage(TapEvent{Method: call.Request.Method, IsResponse: true, IsError: frame.kind == kindError, Header: header, Body: body.GetBytes()})
 	if frame.kind == kindError {
 		body.Release()
-		call.finish(Response{}, c.reviseRefusal(decodeError(frame.method, header)))
+		if err := decodeError(frame.method, header); errcode.GetCode(err) == errcode.Permission {
+			go func() { call.finish(Response{}, c.reviseRefusal(err)) }()
+		} else {
+			call.finish(Response{}, err)
+		}
 	} else {
 		call.finish(Response{Header: header, Body: body}, nil)
 	}

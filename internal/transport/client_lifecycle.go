@@ -29,7 +29,7 @@ func (c *clientConnection) connect() {
 	c.waitForDialPermit()
 	conn, peer, err := c.dial()
 	if err != nil {
-		c.dialErr = c.classifyError(err)
+		c.dialErr = c.reviseRefusal(c.classifyError(err))
 		c.close(c.dialErr)
 		return
 	}
@@ -56,7 +56,7 @@ func (c *clientConnection) attachLocked(conn *tls.Conn, peer *identity.Peer) {
 	go func() {
 		receiver := receiver{plaintext: conn, handler: c, expectedSize: &socket.expectedSize}
 		socket.beforeRead = func() { c.reportProgress(&receiver) }
-		c.close(c.classifyError(receiver.run()))
+		c.close(c.reviseRefusal(c.classifyError(receiver.run())))
 	}()
 }
 
@@ -135,14 +135,32 @@ func (c *clientConnection) classifyError(err error) error {
 	return errcode.New(errcode.Unavailable, "server %s: %v", c.remote.server, err)
 }
 
-// reviseRefusal makes a refusal of a certificate that has since been replaced retryable, and closes the
-// connection, so that the retry presents the new certificate. It returns any other error unchanged.
-func (c *clientConnection) reviseRefusal(err error) error {
-	if errcode.GetCode(err) != errcode.Permission || c.remote.client.options.Credentials.GetSelf().Serial == c.ownSerial {
-		return err
+// reviseRefusal asks for a renewed certificate after a refusal, and so may block. It makes the refusal of a certificate that has
+// since been replaced retryable, and closes the connection, so that the retry presents the new one. Other errors stay unchanged.
+func (c *clientConnection) reviseRefusal(refusal error) error {
+	if errcode.GetCode(refusal) != errcode.Permission {
+		return refusal
 	}
-	err = errcode.New(errcode.Unavailable, "server %s refused a certificate that has since been replaced: %v", c.remote.server, err)
-	c.close(err)
+	credentials := c.remote.client.options.Credentials
+	var renewalErr error
+	if credentials.GetSelf().Serial == c.ownSerial {
+		renewalErr = c.remote.client.renewCertificate(c.remote.server)
+	}
+	var err error
+	switch {
+	case credentials.GetSelf().Serial != c.ownSerial:
+		err = errcode.New(errcode.Unavailable, "server %s refused a certificate that has since been replaced: %v", c.remote.server, refusal)
+	case renewalErr != nil && credentials.CheckPeer(credentials.GetSelf()) != nil:
+		err = errcode.New(errcode.Unavailable, "%v; server %s: %v", refusal, c.remote.server, renewalErr)
+	default:
+		return refusal
+	}
+	if errors.As(refusal, new(notSentError)) {
+		err = notSentError{err}
+	}
+	c.remote.mutex.Lock()
+	defer c.remote.mutex.Unlock()
+	c.closeLocked(err, credentials.GetSelf().Serial == c.ownSerial)
 	return err
 }
 

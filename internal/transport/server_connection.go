@@ -86,6 +86,11 @@ func (c *serverConnection) serve() {
 	conn := tls.Server(c.socket, c.selectTLSConfig())
 	ctx, cancel := context.WithTimeout(c.ctx, c.server.options.StallTimeout)
 	defer cancel()
+	if conn.HandshakeContext(ctx) == nil && conn.ConnectionState().NegotiatedProtocol == renewalProtocolName {
+		c.server.serveRenewal(ctx, conn)
+		c.close()
+		return
+	}
 	peer, err := authenticatePeer(ctx, conn, c.server.options.Credentials)
 	if err != nil {
 		c.server.options.Logger.Debug("handshake failed", "address", c.socket.RemoteAddr(), "error", err)

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -71,10 +72,15 @@ func TestAccessControl(t *testing.T) {
 
 	t.Run("withdrawn grant", func(t *testing.T) {
 		o := operator{t, o.cluster}
+		earlier, err := os.ReadFile(o.getPath("clients/other/certificate.pem"))
+		require.NoError(t, err)
 		o.requireSuccess("cluster set-grants --dir DIR other --grants genomes:read --out DIR/changed")
 		o.applyConfig()
-		o.requireFailure("ls genomes "+getLabFlag("other"), exitPermission, "revoked")
-		o.renameFile("changed/clients/other/certificate.pem", "clients/other/certificate.pem")
+		owner := o.openLabSession("owner")
+		_, err = owner.Catalog.RefreshMap(t.Context())
+		require.NoError(t, err)
+		_, err = owner.Credentials.VerifyCertificate(earlier)
+		require.ErrorContains(t, err, "revoked")
 		o.requireSuccess("ls genomes " + getLabFlag("other"))
 		o.requireFailure("put DIR/sample.vcf genomes/new "+getLabFlag("other"), exitPermission, "grant")
 	})

@@ -20,6 +20,7 @@ import (
 const (
 	exitFailure    = 1
 	exitUsage      = 2
+	exitNotFound   = 3
 	exitRefused    = 4
 	exitPermission = 5
 )

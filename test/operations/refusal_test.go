@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,6 +72,8 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 		rotation := signChange("rotation", "rotate-ca begin", "renew --all", "rotate-ca finish")
 		o.copyDirectory("clients/admin", "renewed")
 		o.renameFile("rotation/clients/admin/certificate.pem", "renewed/certificate.pem")
+		// With issued/, the command would first publish the servers' certificates.
+		require.NoError(t, os.RemoveAll(o.getPath("rotation/ca/issued")))
 		o.requireFailure(rotation+" --config DIR/renewed/client.toml", exitFailure, "still uses a certificate")
 		require.Equal(t, "chr1 12345 A G\n", o.requireSuccess("get genomes/sample.vcf -"))
 	})

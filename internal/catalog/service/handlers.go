@@ -24,6 +24,7 @@ func (s *Service) registerHandlers() {
 	s.registerBucketQueries()
 	s.registerUploadQueries()
 	s.registerSegmentQueries()
+	s.registerCertificateQueries()
 }
 
 func (s *Service) handleMap(_ context.Context, _ *identity.Peer, request *catalog.MapRequest) (*catalog.MapResponse, error) {

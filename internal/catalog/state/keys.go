@@ -24,6 +24,7 @@ const (
 	tableResult          = 'r' // upload epoch, caller, 0, nonce -> catalog.MutationResult
 	tableSegment         = 's' // segment ID -> segmentRecord
 	tableUpload          = 'u' // bucket, 0, shifted key, 0, upload ID -> uploadRecord
+	tableCertificate     = 't' // subject -> catalog.PublishedCertificate
 	tableDeadLogBounds   = 'D' // group -> deadLogBounds
 	tablePlacementTotals = 'I' // placement -> catalog.PlacementTotals
 	tableUnconfirmed     = 'L' // placement, sequence -> true

@@ -209,6 +209,10 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 		return t.setGroupState(mutation.SetGroupState)
 	case mutation.SetRepairLimits != nil:
 		t.setRepairLimits(*mutation.SetRepairLimits)
+	case mutation.PublishCertificates != nil:
+		t.publishCertificates(*mutation.PublishCertificates)
+	case mutation.ConfirmCertificate != nil:
+		t.confirmCertificate(mutation.ConfirmCertificate)
 	case mutation.SetQuota != nil:
 		t.setQuota(mutation.SetQuota)
 	case mutation.RecordReads != nil:

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/fleet"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/session"
+)
+
+func newPublishCertificatesCommand(flags *sharedFlags) *cobra.Command {
+	return newOperatorCommand(flags, "publish-certificates DIRECTORY",
+		"Publish the certificates below DIRECTORY, such as ca/issued; each lab and server then installs its own", cobra.ExactArgs(1),
+		func(ctx context.Context, operator *fleet.Operator, arguments []string) error {
+			return operator.PublishCertificates(ctx, arguments[0])
+		})
+}
+
+type certificateDocument struct {
+	Subject   string    `json:"subject"`
+	Serial    uint64    `json:"serial"`
+	ExpiresAt time.Time `json:"expires_at"`
+	// State is "installed", "pending" or "revoked".
+	State string `json:"state"`
+}
+
+func (d certificateDocument) String() string {
+	return fmt.Sprintf("%-9s %s %s", d.State, d.ExpiresAt.Format(time.DateOnly), d.Subject)
+}
+
+func newPublishedCertificatesCommand(flags *sharedFlags) *cobra.Command {
+	var isPendingOnly, isJSON bool
+	command := &cobra.Command{
+		Use:   "certificates [--pending] [--json]",
+		Short: "List the published certificates, and who has not installed theirs",
+		Long:  "Print one line per lab and server: the state of its newest published certificate, that certificate's expiry, and the subject.",
+		Args:  cobra.NoArgs,
+		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
+			if _, err := cluster.Catalog.RefreshMap(command.Context()); err != nil {
+				return err
+			}
+			published, err := cluster.Catalog.ListCertificates(command.Context())
+			if err != nil {
+				return err
+			}
+			var documents []certificateDocument
+			for _, certificate := range published {
+				state := certificate.GetState(cluster.Credentials.GetConfig())
+				if !isPendingOnly || state == catalog.CertificatePending {
+					documents = append(documents, certificateDocument{certificate.Subject, certificate.Serial, certificate.NotAfter.ToTime(), state})
+				}
+			}
+			return printListing(command.OutOrStdout(), isJSON, func(yield func(certificateDocument, error) bool) {
+				slices.Values(documents)(func(document certificateDocument) bool { return yield(document, nil) })
+			}, func(document certificateDocument) certificateDocument { return document })
+		}),
+	}
+	command.Flags().BoolVar(&isPendingOnly, "pending", false, "only those who still use an older certificate, or have not connected since")
+	command.Flags().BoolVar(&isJSON, "json", false, "print a JSON array, with one element per line")
+	return command
+}
+
+// warnBeforeExpiry prints a warning if the certificate of this process, which expires at expiresAt, needs a renewal soon.
+func warnBeforeExpiry(output io.Writer, expiresAt time.Time) {
+	if remaining := time.Until(expiresAt); remaining > 0 && remaining < identity.ExpiryWarningPeriod {
+		fmt.Fprintf(output, "coset: warning: this client's certificate expires on %s; ask the cluster's operator to renew and publish it\n",
+			expiresAt.UTC().Format(time.DateOnly))
+	}
+}

@@ -1,0 +1,96 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/textfile"
+)
+
+// ListCertificates returns the published certificates, without their PEM.
+func (o *Operator) ListCertificates(ctx context.Context) ([]catalog.PublishedCertificate, error) {
+	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
+	defer cancel()
+	return o.Session.Catalog.ListCertificates(ctx)
+}
+
+// PublishCertificates stores the valid certificates below directory that the catalog lacks. Their subjects then fetch and install them.
+func (o *Operator) PublishCertificates(ctx context.Context, directory string) error {
+	published, err := o.ListCertificates(ctx)
+	if err != nil {
+		return err
+	}
+	serials := map[string]uint64{}
+	for _, certificate := range published {
+		serials[certificate.Subject] = certificate.Serial
+	}
+	certificates, invalidCount, err := o.readCertificates(directory)
+	if err != nil {
+		return err
+	}
+	batches, batchSize, count := [][]catalog.PublishedCertificate(nil), catalog.MaxCertificateBatchSize, 0
+	for _, certificate := range certificates {
+		if certificate.Serial <= serials[certificate.Subject] {
+			continue
+		}
+		if batchSize += len(certificate.PEM); batchSize > catalog.MaxCertificateBatchSize {
+			batches, batchSize = append(batches, nil), len(certificate.PEM)
+		}
+		batches[len(batches)-1], count = append(batches[len(batches)-1], certificate), count+1
+	}
+	o.printLine("Certificates in %s: %d to publish, %d published before, %d revoked, expired or from another CA.",
+		directory, count, len(certificates)-count, invalidCount)
+	if count == 0 || o.IsDryRun {
+		return nil
+	}
+	for _, batch := range batches {
+		if err := o.commitChange(ctx, func(ctx context.Context) error { return o.Session.Catalog.PublishCertificates(ctx, batch) }); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
+	defer cancel()
+	// The next configuration may retire the certificate that this command runs with. A file that cannot be written does not matter for that.
+	if err := o.Session.Catalog.RenewCertificate(ctx); !errors.Is(err, errcode.ErrConfig) {
+		return err
+	}
+	return nil
+}
+
+// readCertificates reads the *.pem files below directory. It opens no file that is named like a key or a CA.
+func (o *Operator) readCertificates(directory string) (certificates []catalog.PublishedCertificate, invalidCount int, err error) {
+	err = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || filepath.Ext(path) != ".pem" || entry.Name() == config.KeyFileName || strings.HasPrefix(entry.Name(), "coset-ca-") {
+			return err
+		}
+		text, err := textfile.Read(path, textfile.MaxSize)
+		if err != nil {
+			return err
+		}
+		peer, err := o.Session.Credentials.VerifyCertificate(text)
+		switch {
+		case errors.Is(err, errcode.ErrPermission):
+			invalidCount++
+		case err != nil:
+			return fmt.Errorf("%s: %w", path, err)
+		default:
+			// Encoding the certificates anew leaves out anything else that the file holds, such as a key.
+			certificates = append(certificates, catalog.PublishedCertificate{
+				Subject: peer.GetSubject(), Serial: peer.Serial, NotAfter: catalog.Timestamp(peer.NotAfter.UnixNano()), PEM: identity.ExtractCertificates(text),
+			})
+		}
+		return nil
+	})
+	if err == nil && len(certificates)+invalidCount == 0 {
+		err = errcode.New(errcode.NotFound, "%s holds no certificate; name the CA's issued/ directory", directory)
+	}
+	return certificates, invalidCount, err
+}
