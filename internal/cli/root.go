@@ -57,6 +57,8 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 		newCheckCommand(flags),
 		newApplyConfigCommand(flags),
 		newFetchConfigCommand(flags),
+		newPublishCertificatesCommand(flags),
+		newPublishedCertificatesCommand(flags),
 		newCanStopCommand(flags),
 		newMaintenanceCommand(flags),
 		newDrainCommand(flags),
