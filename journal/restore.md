@@ -25,6 +25,7 @@ deleted after the backup would have stopped it for good.
 - After `remove-group`, the restored catalog refused the newer configuration, because the group was still in its placements. It would never have
   learned of groups added since, or stored later revocations. The leader's own configuration is now accepted until `release-lost-shares`, and any
   group of the zone stands in for a removed one until the shares are found.
+- A first `list-unreadable` probed only the placement, and so advised deleting a key whose shares were in a group that was down. It now asks every server.
 - The default voters were the initial ones, from the administrator's copy of the configuration. They now come from the servers that answer.
 
 Format 2 begins with a field of the leader's first command, not with the binary. Otherwise a voter that replays an older entry would write other

@@ -108,7 +108,7 @@ func printRestoreSteps(output io.Writer, path string, restore *backup.Restore) e
   1. Stop the new voters, and every server that still has catalog state. Move the directory %q out of their data directories.
   2. Copy the file into the data directory of each new voter, under the name %q: %v
   3. Start the servers. The catalog finds the shares that have moved since the backup.
-  4. Run 'coset admin list-unreadable', and write again or delete the keys that it lists.
+  4. Run 'coset admin list-unreadable', and write again or delete the keys that it lists as lost.
   5. Repeat the writes, deletes, drains and quota changes that came after the backup.
   6. Run 'coset admin release-lost-shares --confirm' once no newer backup can turn up.
 `, consensus.DatabaseDirectoryName, consensus.RestoreFileName, restore.Voters)

@@ -10,14 +10,20 @@ import (
 	"github.com/tinmoor/coset/internal/session"
 )
 
-type unreadableKeyDocument filecheck.UnreadableKey
+type unreadableKeyDocument struct {
+	filecheck.UnreadableKey
+	IsLost bool `json:"lost"`
+}
 
 func (d unreadableKeyDocument) String() string {
-	kind := "version"
+	state, kind := "unavailable", "version"
+	if d.IsLost {
+		state = "lost"
+	}
 	if d.UploadID != "" {
 		kind = "upload " + d.UploadID
 	}
-	return fmt.Sprintf("rank %2d of %d  %s  %s", d.Rank, d.Dimension, kind, quoteKey(d.Bucket+"/"+d.Key))
+	return fmt.Sprintf("%-11s  rank %2d of %d  %s  %s", state, d.Rank, d.Dimension, kind, quoteKey(d.Bucket+"/"+d.Key))
 }
 
 func newListUnreadableCommand(flags *sharedFlags) *cobra.Command {
@@ -29,20 +35,26 @@ func newListUnreadableCommand(flags *sharedFlags) *cobra.Command {
 			"Exits with code 4 if there are any.",
 		Args: cobra.NoArgs,
 		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
-			keyCount, hasSilentServers := 0, false
+			keyCount, lostCount, silentServerCount := 0, 0, 0
 			keys := filecheck.ListUnreadableKeys(command.Context(), cluster, flags.timeout)
 			err := printListing(command.OutOrStdout(), isJSON, keys, func(key filecheck.UnreadableKey) unreadableKeyDocument {
-				keyCount, hasSilentServers = keyCount+1, hasSilentServers || key.SilentServerCount > 0
-				return unreadableKeyDocument(key)
+				keyCount, silentServerCount = keyCount+1, max(silentServerCount, key.SilentServerCount)
+				if key.IsLost() {
+					lostCount++
+				}
+				return unreadableKeyDocument{key, key.IsLost()}
 			})
 			switch {
 			case err != nil:
 				return err
-			case hasSilentServers:
-				return errcode.New(errcode.Unavailable, "unreadable keys: %d; some of their servers do not answer, so start these with their disks "+
-					"before you delete a key", keyCount)
+			case silentServerCount > 0:
+				return errcode.New(errcode.Unavailable, "unreadable keys: %d; servers that do not answer and may hold their shares: %d; "+
+					"start those with their disks before you delete a key", keyCount, silentServerCount)
+			case lostCount < keyCount:
+				return errcode.New(errcode.Unavailable, "unreadable keys: %d, of which lost: %d; other groups hold the shares of the rest, "+
+					"so keep those keys and repeat the command later", keyCount, lostCount)
 			case keyCount > 0:
-				return errcode.New(errcode.Unavailable, "unreadable keys: %d; all their servers answer, so write the keys again or delete them, "+
+				return errcode.New(errcode.Unavailable, "lost keys: %d; every server answers, so write them again or delete them, "+
 					"and abort the uploads", keyCount)
 			}
 			_, err = fmt.Fprintln(command.ErrOrStderr(), "Every key is readable.")

@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/shareapi"
@@ -28,11 +29,17 @@ type UnreadableKey struct {
 	Key    string `json:"key"`
 	// UploadID is empty for a version.
 	UploadID string `json:"upload_id,omitempty"`
-	// Rank, Dimension and SilentServerCount describe the first such segment.
-	Rank              int `json:"rank"`
-	Dimension         int `json:"dimension"`
+	// The fields below describe the segment with the lowest ClusterRank. Rank is that at its placement, and ClusterRank
+	// that of its shares in all groups, which is higher until a restored catalog has located them.
+	Rank        int `json:"rank"`
+	ClusterRank int `json:"cluster_rank"`
+	Dimension   int `json:"dimension"`
+	// SilentServerCount counts the servers of the cluster that did not answer, and so may hold further shares.
 	SilentServerCount int `json:"silent_server_count"`
 }
+
+// IsLost reports whether every server has answered, and all their shares together do not suffice.
+func (k *UnreadableKey) IsLost() bool { return k.SilentServerCount == 0 && k.ClusterRank < k.Dimension }
 
 // unreadableSegments holds, by bucket and segment, an UnreadableKey without its key.
 type unreadableSegments map[string]map[segment.ID]UnreadableKey
@@ -117,24 +124,56 @@ func (u unreadableSegments) probePage(ctx context.Context, cluster *session.Sess
 		return err
 	}
 	result := survey.ProbeServers(ctx, cluster.Transport, config, placement.ListServers(config), request, probeTimeout)
+	var ids []segment.ID
+	var keys []UnreadableKey
+	for position, entry := range entries {
+		if rank := config.Shape.GetRank(result.Holders[position]); rank < entry.Descriptor.Dimension {
+			ids = append(ids, entry.ID)
+			keys = append(keys, UnreadableKey{Bucket: entry.Descriptor.Bucket, Rank: rank, Dimension: entry.Descriptor.Dimension})
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	holders, silentServerCount := probeAllGroups(ctx, cluster, ids)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// A segment that has moved or died since it was listed lacks its shares here.
-	placements, err := cluster.Catalog.GetSegments(ctx, request.Segments)
+	placements, err := cluster.Catalog.GetSegments(ctx, ids)
 	if err != nil {
 		return err
 	}
-	for position, entry := range entries {
-		bucket, rank := entry.Descriptor.Bucket, config.Shape.GetRank(result.Holders[position])
-		if rank >= entry.Descriptor.Dimension || placements[position] != placement.ID {
+	for position, key := range keys {
+		if placements[position] != placement.ID {
 			continue
 		}
-		if u[bucket] == nil {
-			u[bucket] = map[segment.ID]UnreadableKey{}
+		if u[key.Bucket] == nil {
+			u[key.Bucket] = map[segment.ID]UnreadableKey{}
 		}
-		u[bucket][entry.ID] = UnreadableKey{Bucket: bucket, Rank: rank, Dimension: entry.Descriptor.Dimension, SilentServerCount: len(result.Failures)}
+		key.ClusterRank, key.SilentServerCount = config.Shape.GetRank(holders[position]), silentServerCount
+		u[key.Bucket][ids[position]] = key
 	}
 	return nil
+}
+
+// probeAllGroups returns the share indexes of each of ids that any server stores.
+func probeAllGroups(ctx context.Context, cluster *session.Session, ids []segment.ID) (holders []mrlrc.ShareSet, silentServerCount int) {
+	config, request := cluster.Credentials.GetConfig(), &shareapi.ProbeRequest{Segments: ids}
+	results := make(chan *survey.Result, len(config.Groups))
+	for _, group := range config.Groups {
+		go func() {
+			results <- survey.ProbeServers(ctx, cluster.Transport, config, config.ListGroupServers(group.ID), request, probeTimeout)
+		}()
+	}
+	holders = make([]mrlrc.ShareSet, len(ids))
+	for range config.Groups {
+		result := <-results
+		silentServerCount += len(result.Failures)
+		for position, shares := range result.Holders {
+			holders[position] = holders[position].Union(shares)
+		}
+	}
+	return holders, silentServerCount
 }
 
 // yieldKeys yields the keys of bucket that refer to an unreadable segment, and reports whether the iteration goes on.
@@ -150,11 +189,15 @@ func (u unreadableSegments) yieldKeys(ctx context.Context, cluster *session.Sess
 			return false
 		}
 		for _, reference := range page.References {
-			position := slices.IndexFunc(reference.Segments, func(id segment.ID) bool { return segments[id].Dimension > 0 })
-			if position < 0 {
+			var key UnreadableKey
+			for _, id := range reference.Segments {
+				if candidate, isUnreadable := segments[id]; isUnreadable && (key.Dimension == 0 || candidate.ClusterRank < key.ClusterRank) {
+					key = candidate
+				}
+			}
+			if key.Dimension == 0 {
 				continue
 			}
-			key := segments[reference.Segments[position]]
 			if key.Key = reference.Key; reference.Upload != nil {
 				key.UploadID = hex.EncodeToString(reference.Upload[:])
 			}

@@ -84,8 +84,9 @@ func (f *fixture) restoreCatalog(lab *clustertest.Lab, targets ...string) *backu
 	restore, err := backup.WriteRestoreFile(f.t.Context(), lab.OpenSession(), &restoreFile, &f.backup, nil)
 	require.NoError(f.t, err)
 	f.Kill(clustertest.FormatTargets(restore.Voters...)...)
+	restorePath := path.Join(clustertest.DataDirectory, consensus.RestoreFileName)
 	for _, voter := range restore.Voters {
-		file, err := f.GetDisk(voter).GetFiles().Create(path.Join(clustertest.DataDirectory, consensus.RestoreFileName), vfs.WriteCategoryUnspecified)
+		file, err := f.GetDisk(voter).GetFiles().Create(restorePath, vfs.WriteCategoryUnspecified)
 		require.NoError(f.t, err)
 		_, err = file.Write(slices.Clone(restoreFile.Bytes()))
 		require.NoError(f.t, err)
@@ -95,10 +96,12 @@ func (f *fixture) restoreCatalog(lab *clustertest.Lab, targets ...string) *backu
 	return restore
 }
 
-func (f *fixture) listUnreadableKeys() (keys []string) {
+// listUnreadableKeys returns, for each unreadable key, whether it is lost.
+func (f *fixture) listUnreadableKeys() map[string]bool {
+	keys := map[string]bool{}
 	for key, err := range filecheck.ListUnreadableKeys(f.t.Context(), f.Session, timeout) {
 		require.NoError(f.t, err)
-		keys = append(keys, key.Key)
+		keys[key.Key] = key.IsLost()
 	}
 	return keys
 }
@@ -116,15 +119,17 @@ func TestRestoreFindsSharesAfterMovesAndRemovalOfGroup(t *testing.T) {
 		f.setGroups(f.GetConfig().Groups[1:])
 
 		// g06s14 is a first choice for a voter, and stays down.
-		targets := slices.DeleteFunc(clustertest.FormatTargets(f.GetConfig().ListServers()[15:]...), func(name string) bool { return name == "g06s14" })
+		targets := clustertest.FormatTargets(f.GetConfig().ListServers()[15:]...)
+		targets = slices.DeleteFunc(targets, func(name string) bool { return name == "g06s14" })
 		restore := f.restoreCatalog(outdatedLab, targets...)
 		require.Equal(f.t, len(restore.Voters), restore.LiveVoterCount)
-		require.Equal(f.t, []string{"key3"}, f.listUnreadableKeys())
+		require.Equal(f.t, map[string]bool{"key3": false}, f.listUnreadableKeys())
+		f.Start("g06s14")
+		require.Equal(f.t, map[string]bool{"key3": true}, f.listUnreadableKeys())
 		f.releaseLostShares()
 		require.NoError(f.t, f.client.Delete(f.t.Context(), clustertest.Bucket, "key3"))
 		delete(f.objects, "key3")
 		clienttest.RequireObjects(f.t, f.client, f.objects)
-		f.Start("g06s14")
 		f.WaitUntilHealthy()
 	})
 }
@@ -134,7 +139,9 @@ func TestReleaseKeepsSharesThatAreNotYetLocated(t *testing.T) {
 		f.drainGroups(0, 1)
 		// Without g05 and g06 no object is readable, and without zone 2 no placement satisfies the write rule.
 		f.restoreCatalog(f.NewLab(clustertest.LabOptions{}), "g00", "g01", "z3", "z4")
-		require.ElementsMatch(f.t, slices.Collect(maps.Keys(f.objects)), f.listUnreadableKeys())
+		unreadable := f.listUnreadableKeys()
+		require.Len(f.t, unreadable, len(f.objects))
+		require.NotContains(f.t, slices.Collect(maps.Values(unreadable)), true, "a key whose servers are down counts as lost")
 		f.releaseLostShares()
 
 		f.Start("g05", "g06")

@@ -57,11 +57,14 @@ func (s *Service) locateEntries(ctx context.Context, placement *topology.Placeme
 }
 
 // probeGroups adds the answers of the live servers of groups to holders.
-func (s *Service) probeGroups(ctx context.Context, summary *state.Summary, groups []topology.GroupID, request *shareapi.ProbeRequest, holders groupHolders) {
+func (s *Service) probeGroups(ctx context.Context, summary *state.Summary, groups []topology.GroupID,
+	request *shareapi.ProbeRequest, holders groupHolders) {
 	results := make([]*survey.Result, len(groups))
 	var probes sync.WaitGroup
 	for position, group := range groups {
-		servers := slices.DeleteFunc(summary.Config.ListGroupServers(group), func(server topology.ServerID) bool { return !summary.Map.GetServer(server).Up })
+		servers := slices.DeleteFunc(summary.Config.ListGroupServers(group), func(server topology.ServerID) bool {
+			return !summary.Map.GetServer(server).Up
+		})
 		probes.Go(func() {
 			results[position] = survey.ProbeServers(ctx, s.options.Client, summary.Config, servers, request, locatorProbeTimeout)
 		})

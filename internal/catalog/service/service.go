@@ -106,8 +106,9 @@ func (s *Service) applyConfig(signed []byte) {
 
 // getMap returns the newest map that this server knows, or nil.
 func (s *Service) getMap() *topology.Map {
-	cached := s.options.Catalog.GetCachedMap()
-	if summary := s.machine.GetSummary(); summary != nil && (cached == nil || summary.Map.Version >= cached.Version) {
+	cached, summary := s.options.Catalog.GetCachedMap(), s.machine.GetSummary()
+	// The map of a backup that no leader has adapted yet has closed epochs and stale liveness.
+	if summary != nil && summary.ClusterID == s.host.GetStatus().ClusterID && (cached == nil || summary.Map.Version >= cached.Version) {
 		return summary.Map
 	}
 	return cached

@@ -35,7 +35,8 @@ func (v *View) ListSegmentReferences(request *catalog.ReferencesRequest) *catalo
 	prefix = makeBucketPrefix(tableUpload, request.Bucket)
 	for key, record := range scanRecords[uploadRecord](v, getStart(prefix), makePrefixEnd(prefix)) {
 		upload := &record.Upload
-		if !addReference(key, catalog.SegmentReference{Key: upload.Key, Upload: &upload.ID}, upload.Metadata.Descriptor.ComputeID(), record.PartList) {
+		reference := catalog.SegmentReference{Key: upload.Key, Upload: &upload.ID}
+		if !addReference(key, reference, upload.Metadata.Descriptor.ComputeID(), record.PartList) {
 			break
 		}
 	}

@@ -29,7 +29,8 @@ func (h remoteHolders) Subtract(excluded mrlrc.ShareSet) remoteHolders {
 
 // Intersect returns the servers that are in both h and other, which must come from one assessment.
 func (h remoteHolders) Intersect(other remoteHolders) remoteHolders {
-	return remoteHolders{h.atSource.Intersect(other.atSource), h.atSuccessor.Intersect(other.atSuccessor), cmp.Or(h.successor, other.successor)}
+	successor := cmp.Or(h.successor, other.successor)
+	return remoteHolders{h.atSource.Intersect(other.atSource), h.atSuccessor.Intersect(other.atSuccessor), successor}
 }
 
 // selectTargets returns a maximal part of missing that one job can rebuild from the indexes in stored.
@@ -61,7 +62,8 @@ func findSuccessor(config *topology.Config, clusterMap *topology.Map, source *to
 }
 
 // findDestination returns the placement for which group must hold the segments of source, or nil.
-func findDestination(config *topology.Config, clusterMap *topology.Map, source *topology.Placement, group topology.GroupID) *topology.Placement {
+func findDestination(config *topology.Config, clusterMap *topology.Map, source *topology.Placement,
+	group topology.GroupID) *topology.Placement {
 	successor := findSuccessor(config, clusterMap, source)
 	isInSuccessor := successor != nil && successor.HasGroup(group)
 	switch {

@@ -47,7 +47,8 @@ func summarizeLosses(losses []loss) *span {
 	total := &span{sequenceRange: sequenceRange{losses[0].entry.Sequence - 1, losses[len(losses)-1].entry.Sequence}, margin: losses[0].margin}
 	for _, loss := range losses {
 		total.addCounts(&span{
-			segmentCount: 1, remainingBytes: int64(loss.targets.Count()) * loss.entry.ShareLength, margin: loss.margin, maxMissingCount: loss.missingCount,
+			segmentCount: 1, remainingBytes: int64(loss.targets.Count()) * loss.entry.ShareLength,
+			margin: loss.margin, maxMissingCount: loss.missingCount,
 		})
 	}
 	return total

@@ -130,7 +130,8 @@ func (s *Scheduler) surveyPage(ctx context.Context, task *task) bool {
 func (s *Scheduler) listEntries(ctx context.Context, task *task, requested sequenceRange) ([]catalog.IndexEntry, sequenceRange, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	page, err := s.options.Catalog.ListPlacementSegments(ctx, task.source.ID, requested.after, int(min(pageLength, requested.last-requested.after)))
+	limit := int(min(pageLength, requested.last-requested.after))
+	page, err := s.options.Catalog.ListPlacementSegments(ctx, task.source.ID, requested.after, limit)
 	if err != nil {
 		return nil, sequenceRange{}, err
 	}

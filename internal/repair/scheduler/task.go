@@ -68,7 +68,8 @@ func (s *Scheduler) refreshTasks(view membership.View) {
 		key := taskKey{source.ID, destination.ID}
 		current := s.tasks[key]
 		// Only a restore changes the groups of a placement.
-		if current == nil || !slices.Equal(current.source.Groups, source.Groups) || !slices.Equal(current.destination.Groups, destination.Groups) {
+		if current == nil || !slices.Equal(current.source.Groups, source.Groups) ||
+			!slices.Equal(current.destination.Groups, destination.Groups) {
 			current = &task{source: source, destination: *destination, ordinal: s.getOrdinal(clusterMap, &source)}
 		}
 		current.isSuspended = isSuspended
