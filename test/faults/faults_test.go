@@ -177,9 +177,10 @@ func (c *campaign) injectColdStart(targets []string) {
 	c.crashServers(all)
 	c.startServers(excludeServers(all, late))
 	started := excludeServers(voters, late)
-	if slices.ContainsFunc(started, func(voter topology.ServerID) bool {
+	isAmbiguous := slices.ContainsFunc(started, func(voter topology.ServerID) bool {
 		return len(excludeServers(started, c.config.ListGroupServers(voter.Group))) < len(voters)/2
-	}) {
+	})
+	if isAmbiguous {
 		options := recovery.Options{Timeout: recoveryTimeout, Output: io.Discard}
 		require.ErrorContains(c.test, recovery.RecoverCatalog(c.test.Context(), c.session, options), "--confirm", "the catalog must refuse to serve")
 		options.IsConfirmed = true
@@ -187,6 +188,9 @@ func (c *campaign) injectColdStart(targets []string) {
 	}
 	c.waitForAcknowledgement()
 	c.startServers(late)
+	if isAmbiguous {
+		c.waitUntil("the operator has released the shares of interrupted writes", c.session.Catalog.ReleaseLostShares)
+	}
 }
 
 // waitForAcknowledgement returns once the clients have completed further changes.
