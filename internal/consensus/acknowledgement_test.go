@@ -39,7 +39,8 @@ func checkRollbackBeforeCommit(t *testing.T, reachesLeader bool) {
 	time.Sleep(testTickInterval)
 	c.crash(rolledBack...)
 	c.dropTraffic(func(sender, receiver int) bool {
-		return !reachesLeader && (sender == leader && slices.Contains(rolledBack, receiver) || receiver == leader && slices.Contains(rolledBack, sender))
+		return !reachesLeader && (sender == leader && slices.Contains(rolledBack, receiver) || receiver == leader &&
+			slices.Contains(rolledBack, sender))
 	})
 	for position, index := range rolledBack {
 		c.servers[index].disk = oldDisks[position]

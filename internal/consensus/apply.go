@@ -67,7 +67,8 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 }
 
 // applyThroughCheckpoints applies entries, and ends a batch at each checkpoint in order to hash the state there.
-func (n *node) applyThroughCheckpoints(applied storage.Applied, entries []*raftpb.Entry) (_ storage.Applied, results []proposalResult, err error) {
+func (n *node) applyThroughCheckpoints(applied storage.Applied, entries []*raftpb.Entry) (_ storage.Applied, results []proposalResult,
+	err error) {
 	for len(entries) > 0 && err == nil {
 		count := cmp.Or(slices.IndexFunc(entries, isCheckpoint)+1, len(entries))
 		var batchResults []proposalResult

@@ -150,7 +150,8 @@ func openBackup(source io.Reader) (reader *backupReader, header backupHeader, er
 		return nil, header, err
 	}
 	if header.FormatVersion != storage.FormatVersion {
-		return nil, header, errcode.New(errcode.Invalid, "the catalog backup has format version %d, but this program reads version %d", header.FormatVersion, storage.FormatVersion)
+		return nil, header, errcode.New(errcode.Invalid, "the catalog backup has format version %d, but this program reads version %d",
+			header.FormatVersion, storage.FormatVersion)
 	}
 	return reader, header, nil
 }

@@ -106,7 +106,8 @@ func BenchmarkReplaceMember(b *testing.B) {
 	c := newCluster(b, b.TempDir())
 	c.options.TickInterval = 0
 	path := filepath.Join(b.TempDir(), "restore")
-	writeLargeRestoreFile(b, path, backupHeader{storage.FormatVersion, quorum.LogPosition{Term: 1, Index: 1}, 2, c.options.InitialVoters[:oldVoterCount]})
+	writeLargeRestoreFile(b, path, backupHeader{storage.FormatVersion, quorum.LogPosition{Term: 1, Index: 1}, 2,
+		c.options.InitialVoters[:oldVoterCount]})
 	var group sync.WaitGroup
 	for index := range oldVoterCount {
 		require.NoError(b, os.Link(path, filepath.Join(c.servers[index].directory, RestoreFileName)))
@@ -122,7 +123,8 @@ func BenchmarkReplaceMember(b *testing.B) {
 	replaced := make(chan error, 1)
 	b.ResetTimer()
 	go func() {
-		replaced <- leader.ChangeVoters(context.Background(), []topology.ServerID{c.servers[(leaderIndex+1)%oldVoterCount].id}, []topology.ServerID{c.servers[voterCount].id})
+		replaced <- leader.ChangeVoters(context.Background(), []topology.ServerID{c.servers[(leaderIndex+1)%oldVoterCount].id},
+			[]topology.ServerID{c.servers[voterCount].id})
 	}()
 	var writeLatencies, readLatencies []time.Duration
 	for len(replaced) == 0 {

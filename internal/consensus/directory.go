@@ -76,7 +76,8 @@ func (h *Host) openStoredNode() (*node, error) {
 	if initialize != nil {
 		// The files must be gone before the member votes, or the loss of its database would bootstrap it again.
 		fs := h.options.FS
-		err := errors.Join(fs.RemoveAll(h.getPath(BootstrapFileName)), fs.RemoveAll(h.getPath(RestoreFileName)), storage.SyncDirectory(fs, h.options.DataDirectory))
+		err := errors.Join(fs.RemoveAll(h.getPath(BootstrapFileName)), fs.RemoveAll(h.getPath(RestoreFileName)),
+			storage.SyncDirectory(fs, h.options.DataDirectory))
 		if err != nil {
 			return nil, errors.Join(err, n.close(err))
 		}
@@ -122,7 +123,8 @@ func (n *node) openDatabase() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(lock.Close(), storage.SyncDirectory(fs, n.options.DataDirectory), fs.RemoveAll(fs.PathJoin(n.directory, stagingDirectoryName))); err != nil {
+	stagingPath := fs.PathJoin(n.directory, stagingDirectoryName)
+	if err := errors.Join(lock.Close(), storage.SyncDirectory(fs, n.options.DataDirectory), fs.RemoveAll(stagingPath)); err != nil {
 		return err
 	}
 	n.database, err = pebble.Open(n.directory, n.databaseOptions)
@@ -156,20 +158,24 @@ func (n *node) bootstrap() error {
 	if err != nil || state.Identity.Member != 0 {
 		return storage.ClassifyDamage(err)
 	}
-	return n.createState(bootstrapClusterID, n.options.InitialVoters, quorum.LogPosition{Term: 1, Index: 1}, func(*storage.TableBuilder) error { return nil })
+	return n.createState(bootstrapClusterID, n.options.InitialVoters, quorum.LogPosition{Term: 1, Index: 1},
+		func(*storage.TableBuilder) error { return nil })
 }
 
 // createState starts a Raft cluster whose log is truncated at position, so every later member gets a snapshot.
 // Every voter must do so with equal arguments.
-func (n *node) createState(clusterID uint64, voters []topology.ServerID, position quorum.LogPosition, fill func(*storage.TableBuilder) error) error {
+func (n *node) createState(clusterID uint64, voters []topology.ServerID, position quorum.LogPosition,
+	fill func(*storage.TableBuilder) error) error {
 	var members []quorum.MemberID
 	for _, voter := range voters {
 		members = append(members, quorum.NewMemberID(voter, clusterID))
 	}
 	state := storage.State{
-		Applied:   storage.Applied{Position: position, Membership: quorum.Membership{Index: position.Index, Voters: slices.Sorted(slices.Values(members))}},
+		Applied: storage.Applied{Position: position,
+			Membership: quorum.Membership{Index: position.Index, Voters: slices.Sorted(slices.Values(members))}},
 		HardState: storage.HardState{Term: position.Term, Commit: position.Index},
-		Identity:  storage.Identity{FormatVersion: storage.FormatVersion, ClusterID: clusterID, Member: quorum.NewMemberID(n.options.Self, clusterID)},
+		Identity: storage.Identity{FormatVersion: storage.FormatVersion, ClusterID: clusterID,
+			Member: quorum.NewMemberID(n.options.Self, clusterID)},
 		Truncated: position,
 	}
 	if !state.Applied.Membership.HasMember(state.Identity.Member) {
@@ -206,6 +212,7 @@ func (h *Host) deleteDatabase() error {
 }
 
 func (h *Host) quarantineDatabase(cause error) error {
-	h.options.Logger.Error("the catalog database is damaged; the server rejoins without it", "error", cause, "moved_to", h.getPath(damagedDirectoryName))
+	h.options.Logger.Error("the catalog database is damaged; the server rejoins without it", "error", cause, "moved_to",
+		h.getPath(damagedDirectoryName))
 	return h.moveDatabase(damagedDirectoryName)
 }

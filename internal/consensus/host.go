@@ -142,7 +142,8 @@ func (h *Host) retireNodeLocked(n *node, cause error) error {
 		h.options.Logger.Info("catalog member removed; deleting its state", "member", n.identity.Member)
 		err = h.deleteDatabase()
 	case errors.Is(err, errFenced):
-		h.options.Logger.Warn("the catalog has been recovered without this member", "member", n.identity.Member, "moved_to", h.getPath(fencedDirectoryName))
+		h.options.Logger.Warn("the catalog has been recovered without this member", "member", n.identity.Member, "moved_to",
+			h.getPath(fencedDirectoryName))
 		err = h.moveDatabase(fencedDirectoryName)
 	case storage.IsCorruption(err):
 		err = h.quarantineDatabase(err)

@@ -54,7 +54,8 @@ func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinR
 		return nil, errcode.New(errcode.Unavailable, "%s cannot join the catalog: %w", h.options.Self, err)
 	}
 	// The identity becomes durable with the first snapshot. Before that, a restart leaves an empty server.
-	n.identity = storage.Identity{FormatVersion: storage.FormatVersion, ClusterID: request.ClusterID, Member: quorum.NewMemberID(h.options.Self, rand.Uint64())}
+	n.identity = storage.Identity{FormatVersion: storage.FormatVersion, ClusterID: request.ClusterID,
+		Member: quorum.NewMemberID(h.options.Self, rand.Uint64())}
 	n.knownMembership = request.Membership
 	n.gate.RequirePosition(quorum.LogPosition{Term: 1, Index: 1})
 	if err := h.startNodeLocked(n); err != nil {

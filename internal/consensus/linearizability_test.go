@@ -160,7 +160,8 @@ func (c *testCluster) waitUntilVotersServe() {
 	c.waitUntil("all voters serve", func() bool {
 		membership, servingCount := c.getStatus(c.waitForLeader()).Membership, 0
 		for index := range c.servers {
-			if membership.HasMember(c.getStatus(index).Member) && c.getHost(index).ReadLinearizable(context.Background(), func(pebble.Reader) error { return nil }) == nil {
+			if membership.HasMember(c.getStatus(index).Member) &&
+				c.getHost(index).ReadLinearizable(context.Background(), func(pebble.Reader) error { return nil }) == nil {
 				servingCount++
 			}
 		}

@@ -74,20 +74,22 @@ func (n *node) changeVoters(ctx context.Context, removed, added []topology.Serve
 }
 
 // addLearners starts a new member on each of servers, and returns once all of them follow the log closely.
-func (n *node) addLearners(ctx context.Context, membership quorum.Membership, servers []topology.ServerID) (learners []quorum.MemberID, err error) {
+func (n *node) addLearners(ctx context.Context, membership quorum.Membership, servers []topology.ServerID) (learners []quorum.MemberID,
+	err error) {
 	joinContext, cancel := context.WithTimeout(ctx, joinTimeoutFactor/2*n.getElectionTimeout())
 	defer cancel()
 	request := &joinRequest{ClusterID: n.identity.ClusterID, Membership: membership}
-	callServers(joinContext, n.options.Client, joinEndpoint, servers, request, func(server topology.ServerID, response *joinResponse, callErr error) bool {
-		if err = callErr; err != nil {
-			return false
-		}
-		if member := response.Member; member != quorum.NewMemberID(server, uint64(member)>>24) || membership.HasMember(member) {
-			err = errcode.New(errcode.Invalid, "%s chose the invalid catalog member ID %s", server, member)
-		}
-		learners = append(learners, response.Member)
-		return err == nil
-	})
+	callServers(joinContext, n.options.Client, joinEndpoint, servers, request,
+		func(server topology.ServerID, response *joinResponse, callErr error) bool {
+			if err = callErr; err != nil {
+				return false
+			}
+			if member := response.Member; member != quorum.NewMemberID(server, uint64(member)>>24) || membership.HasMember(member) {
+				err = errcode.New(errcode.Invalid, "%s chose the invalid catalog member ID %s", server, member)
+			}
+			learners = append(learners, response.Member)
+			return err == nil
+		})
 	for index := 0; index < len(learners) && err == nil; index++ {
 		isAdded := func(m quorum.Membership) bool { return m.HasMember(learners[index]) }
 		err = n.changeMembership(ctx, isAdded, newChange(raftpb.ConfChangeAddLearnerNode, learners[index]))

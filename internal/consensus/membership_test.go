@@ -46,7 +46,8 @@ func TestReplacedVotersDropTheirState(t *testing.T) {
 			})
 		}
 		c.requireLocalValue(11, "large2", largeValue)
-		err := c.getHost(c.waitForLeader()).ChangeVoters(context.Background(), []topology.ServerID{c.servers[10].id}, []topology.ServerID{c.servers[11].id})
+		err := c.getHost(c.waitForLeader()).ChangeVoters(context.Background(), []topology.ServerID{c.servers[10].id},
+			[]topology.ServerID{c.servers[11].id})
 		require.ErrorIs(t, err, errcode.ErrPrecondition)
 	})
 }

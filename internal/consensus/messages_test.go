@@ -25,8 +25,10 @@ func TestMessagesNeedTheCertificateOfAMember(t *testing.T) {
 		target, other, outsider := c.getStatus(0), c.getStatus(1).Member, c.servers[10]
 		labClient := c.network.NewClient(transport.ClientOptions{Credentials: c.identities.NewAdministratorCredentials()})
 		sendHeartbeat := func(client *transport.Client, clusterID uint64, sender quorum.MemberID) {
-			message := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(sender)), To: new(uint64(target.Member)), Term: new(uint64(forgedTerm))}
-			_, err := client.Call(context.Background(), c.servers[0].id, transport.Message{Method: methodRaft, Header: encodeMessage(clusterID, message)})
+			message := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(sender)), To: new(uint64(target.Member)),
+				Term: new(uint64(forgedTerm))}
+			_, err := client.Call(context.Background(), c.servers[0].id,
+				transport.Message{Method: methodRaft, Header: encodeMessage(clusterID, message)})
 			require.NoError(t, err)
 		}
 		sendHeartbeat(outsider.client, target.ClusterID, other)
@@ -102,7 +104,8 @@ func TestDelayedHeartbeatResponsesCauseOneProbe(t *testing.T) {
 }
 
 func FuzzDecodeMessage(f *testing.F) {
-	f.Add(encodeMessage(1, &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(uint64(1)), Term: new(uint64(1)), Entries: []*raftpb.Entry{{Index: new(uint64(1))}}}))
+	f.Add(encodeMessage(1, &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(uint64(1)), Term: new(uint64(1)),
+		Entries: []*raftpb.Entry{{Index: new(uint64(1))}}}))
 	f.Fuzz(func(t *testing.T, header []byte) {
 		if _, message, err := decodeMessage(header); err == nil {
 			require.Contains(t, peerMessageTypes, message.GetType())
@@ -113,7 +116,8 @@ func FuzzDecodeMessage(f *testing.F) {
 func FuzzReadBackup(f *testing.F) {
 	var seed bytes.Buffer
 	chunk := storage.AppendRecord(nil, []byte("key"), []byte("value"))
-	require.NoError(f, writeBackup(&seed, backupHeader{FormatVersion: storage.FormatVersion}, func(write func([]byte) error) error { return write(chunk) }))
+	require.NoError(f, writeBackup(&seed, backupHeader{FormatVersion: storage.FormatVersion},
+		func(write func([]byte) error) error { return write(chunk) }))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, backup []byte) {
 		builder, err := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem()}, "catalog").newTableBuilder()

@@ -39,7 +39,8 @@ type memoryNetwork struct {
 
 func newMemoryNetwork(test testing.TB) *memoryNetwork {
 	network := memnet.New(memnet.Options{Jitter: 200 * time.Microsecond})
-	return &memoryNetwork{Network: network, test: test, hosts: map[topology.ServerID]*memnet.Host{}, listeners: map[topology.ServerID]net.Listener{}}
+	return &memoryNetwork{Network: network, test: test, hosts: map[topology.ServerID]*memnet.Host{},
+		listeners: map[topology.ServerID]net.Listener{}}
 }
 
 func (n *memoryNetwork) getHost(server topology.ServerID) *memnet.Host {

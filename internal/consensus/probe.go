@@ -67,7 +67,8 @@ func (n *node) describeStateLocked() probeResponse {
 		return probeResponse{}
 	}
 	return probeResponse{
-		Answer: n.getGateAnswerLocked(), ClusterID: n.identity.ClusterID, IsRolledBack: n.isRolledBackLocked(), Membership: n.log.Applied.Membership,
+		Answer: n.getGateAnswerLocked(), ClusterID: n.identity.ClusterID, IsRolledBack: n.isRolledBackLocked(),
+		Membership: n.log.Applied.Membership,
 	}
 }
 
@@ -135,7 +136,8 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 	servers = slices.DeleteFunc(servers, func(server topology.ServerID) bool { return server == n.options.Self })
 	removalWitnesses := map[topology.ServerID]bool{}
 	n.probeServers(servers, request, func(server topology.ServerID, answer *probeResponse) bool {
-		if answer.ClusterID != n.identity.ClusterID || answer.Member.GetServer() != server || len(answer.Membership.ListMembers()) > maxMemberCount {
+		if answer.ClusterID != n.identity.ClusterID || answer.Member.GetServer() != server ||
+			len(answer.Membership.ListMembers()) > maxMemberCount {
 			return true
 		}
 		if answer.IsRestartRecorded {

@@ -83,7 +83,8 @@ func (h *Host) Propose(ctx context.Context, command []byte) (any, error) {
 			return n.newNotLeaderError()
 		}
 		if len(table.inFlight) >= maxProposalCount || table.byteCount+len(data) > maxProposalBytes {
-			return errcode.New(errcode.Overloaded, "the catalog leader has %d commands of %d bytes in progress", len(table.inFlight), table.byteCount)
+			return errcode.New(errcode.Overloaded, "the catalog leader has %d commands of %d bytes in progress", len(table.inFlight),
+				table.byteCount)
 		}
 		table.nextID++
 		binary.BigEndian.PutUint64(data, table.nextID)
@@ -129,6 +130,7 @@ func (n *node) completeProposalsLocked(results []proposalResult) {
 func (n *node) abandonProposalsLocked() {
 	n.proposals.refuseQueued(n.newNotLeaderError())
 	for id := range n.proposals.inFlight {
-		n.proposals.complete(id, nil, errcode.New(errcode.OutcomeUnknown, "%s lost the catalog leadership, so the outcome of the command is unknown", n.options.Self))
+		n.proposals.complete(id, nil, errcode.New(errcode.OutcomeUnknown,
+			"%s lost the catalog leadership, so the outcome of the command is unknown", n.options.Self))
 	}
 }

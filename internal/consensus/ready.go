@@ -36,7 +36,8 @@ func (n *node) startRaftLocked() (err error) {
 		return err
 	}
 	n.term = n.log.HardState.Term
-	for _, task := range []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runScrubber, n.runReserveMonitor} {
+	tasks := []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runScrubber, n.runReserveMonitor}
+	for _, task := range tasks {
 		n.spawnLocked(task)
 	}
 	return nil

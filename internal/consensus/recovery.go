@@ -77,7 +77,8 @@ func (h *Host) getSurvivor(peer *identity.Peer, request *recoveryRequest) (*node
 		return nil, err
 	}
 	membership := request.Applied.Membership
-	if request.ClusterID != n.identity.ClusterID || !membership.HasVoter(n.identity.Member) || len(membership.ListMembers()) > maxMemberCount ||
+	if request.ClusterID != n.identity.ClusterID || !membership.HasVoter(n.identity.Member) ||
+		len(membership.ListMembers()) > maxMemberCount ||
 		membership.Index < n.getKnownMembership().Index {
 		return nil, errcode.New(errcode.Stale, "the catalog member on %s has changed since the survey; run the command again", h.options.Self)
 	}

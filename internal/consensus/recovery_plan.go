@@ -58,7 +58,8 @@ func PlanRecovery(ctx context.Context, client *transport.Client, servers []topol
 			return nil, errcode.New(errcode.Unavailable, "%s leads the catalog; check that it is reachable, and try again", state.Member.GetServer())
 		}
 		if state.ClusterID != states[0].ClusterID {
-			return nil, errcode.New(errcode.Precondition, "%s and %s hold different catalogs; stop the servers whose state predates the last restore",
+			return nil, errcode.New(errcode.Precondition,
+				"%s and %s hold different catalogs; stop the servers whose state predates the last restore",
 				states[0].Member.GetServer(), state.Member.GetServer())
 		}
 	}
@@ -68,7 +69,8 @@ func PlanRecovery(ctx context.Context, client *transport.Client, servers []topol
 }
 
 func newRecoveryPlan(states []*surveyResponse) *RecoveryPlan {
-	membership := slices.MaxFunc(states, func(a, b *surveyResponse) int { return cmp.Compare(a.Membership.Index, b.Membership.Index) }).Membership
+	membership := slices.MaxFunc(states,
+		func(a, b *surveyResponse) int { return cmp.Compare(a.Membership.Index, b.Membership.Index) }).Membership
 	source := selectSource(states)
 	var answers []gate.Answer
 	var survivors []quorum.MemberID

@@ -101,7 +101,8 @@ func TestRecoveryFencesARunningQuorum(t *testing.T) {
 		require.False(t, c.recoverCluster().IsLossless)
 		c.heal()
 		c.waitUntil("the old quorum has stopped", func() bool {
-			return !slices.ContainsFunc(listIndexes(4, 9), func(index int) bool { return c.getStatus(index).IsGateOpen || c.getStatus(index).IsLeader })
+			return !slices.ContainsFunc(listIndexes(4, 9),
+				func(index int) bool { return c.getStatus(index).IsGateOpen || c.getStatus(index).IsLeader })
 		})
 		c.addVoters(10, 11, 12, 13)
 		c.waitUntilFenced(listIndexes(4, 9)...)

@@ -25,7 +25,8 @@ func (n *node) admitLeaderMessageLocked(message *raftpb.Message) bool {
 	}
 	n.leaderContactTime = time.Now()
 	if message.GetTerm() > n.rollback.term && n.revealsLostEntriesLocked(message) {
-		n.logger.Warn("the catalog log lacks acknowledged entries; the member must rejoin", "member", n.identity.Member, "last_index", n.log.Last.Index)
+		n.logger.Warn("the catalog log lacks acknowledged entries; the member must rejoin", "member", n.identity.Member, "last_index",
+			n.log.Last.Index)
 		n.rollback.term = message.GetTerm()
 	}
 	if message.GetType() == raftpb.MsgHeartbeat && n.log.Last.Term != message.GetTerm() {

@@ -37,5 +37,6 @@ func (r *Report) listVoterFindings(config *topology.Config) (findings []Finding)
 	for _, voter := range r.SlowVoters {
 		slow = append(slow, voter.String())
 	}
-	return appendFinding(findings, "slow catalog voter", slow, "check its disk, load and network; it hands the leadership over while it is slow")
+	return appendFinding(findings, "slow catalog voter", slow,
+		"check its disk, load and network; it hands the leadership over while it is slow")
 }

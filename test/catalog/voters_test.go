@@ -25,7 +25,8 @@ func listVoters(t *testing.T, cluster *clustertest.Cluster) []topology.ServerID 
 
 func recoverCatalog(t *testing.T, cluster *clustertest.Cluster, isConfirmed bool) (string, error) {
 	var output bytes.Buffer
-	err := recovery.RecoverCatalog(t.Context(), cluster.Session, recovery.Options{IsConfirmed: isConfirmed, Timeout: time.Minute, Output: &output})
+	err := recovery.RecoverCatalog(t.Context(), cluster.Session,
+		recovery.Options{IsConfirmed: isConfirmed, Timeout: time.Minute, Output: &output})
 	return output.String(), err
 }
 

@@ -44,7 +44,8 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 	}
 	fmt.Fprint(options.Output, describePlan(plan))
 	if (!plan.IsLossless || plan.HasQuorum) && !options.IsConfirmed {
-		return errcode.New(errcode.Invalid, "nothing was changed; start the missing voters, or repeat the command with --confirm to continue without them")
+		return errcode.New(errcode.Invalid,
+			"nothing was changed; start the missing voters, or repeat the command with --confirm to continue without them")
 	}
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
@@ -85,7 +86,8 @@ func describePlan(plan *consensus.RecoveryPlan) string {
 	case plan.IsLossless:
 		verdict = "The survivors hold every commit, so nothing is lost."
 	case len(plan.Missing) <= (len(plan.Missing)+len(plan.Survivors))/2:
-		verdict = "Later commits are lost only if a survivor was restarted from an old copy of its disk, which too few voters are left to exclude."
+		verdict = "Later commits are lost only if survivors restarted from old disks. Too few voters answer to exclude that."
 	}
-	return fmt.Sprintf("Surviving voters: %v\nMissing voters: %v\nThe last recovered commit is %s.\n%s\n", plan.Survivors, plan.Missing, lastCommit, verdict)
+	return fmt.Sprintf("Surviving voters: %v\nMissing voters: %v\nThe last recovered commit is %s.\n%s\n", plan.Survivors, plan.Missing,
+		lastCommit, verdict)
 }

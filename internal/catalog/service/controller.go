@@ -142,7 +142,8 @@ func (c *controller) planCommands(summary *state.Summary, status *consensus.Stat
 
 func (c *controller) planServerUpdate(clusterMap *topology.Map, status *consensus.Status) *state.ServerUpdate {
 	update := &state.ServerUpdate{Groups: c.findSilentGroups(clusterMap)}
-	if voters := slices.SortedFunc(slices.Values(quorum.ListServers(status.Membership.Voters)), topology.ServerID.Compare); !slices.Equal(voters, clusterMap.Voters) {
+	voters := slices.SortedFunc(slices.Values(quorum.ListServers(status.Membership.Voters)), topology.ServerID.Compare)
+	if !slices.Equal(voters, clusterMap.Voters) {
 		update.Voters = voters
 	}
 	if len(update.Groups) == 0 && update.Voters == nil {
@@ -160,6 +161,7 @@ func (c *controller) planConfigUpdate(summary *state.Summary) *state.Command {
 		return nil
 	}
 	c.offeredConfigSerial = serial
-	mutation := catalog.Mutation{RequestID: catalog.NewRequestID(summary.Map), ApplyConfig: &catalog.ApplyConfigRequest{Signed: credentials.GetSignedConfig()}}
+	mutation := catalog.Mutation{RequestID: catalog.NewRequestID(summary.Map),
+		ApplyConfig: &catalog.ApplyConfigRequest{Signed: credentials.GetSignedConfig()}}
 	return &state.Command{Request: &state.Request{Mutation: mutation, Caller: credentials.GetSelf().GetSubject(), IsLeaderConfig: true}}
 }

@@ -14,13 +14,15 @@ import (
 
 var errNotServing = errcode.New(errcode.NotLeader, "this server cannot serve the catalog now")
 
-func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]], handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
+func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
+	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
 	s.options.Server.Handle(endpoint.Method, newReplyHandler(s, endpoint, handler))
 }
 
 // newReplyHandler wraps the result of handler in a catalog.Reply. errcode.ErrNotLeader becomes a
 // reply without a value, which tells the client that nothing was executed.
-func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]], handler func(context.Context, *identity.Peer, *Request) (*Value, error)) transport.Handler {
+func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
+	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) transport.Handler {
 	return endpoint.NewHandler(func(ctx context.Context, peer *identity.Peer, request *Request) (*catalog.Reply[Value], error) {
 		value, err := handler(ctx, peer, request)
 		if err != nil && errcode.GetCode(err) != errcode.NotLeader {

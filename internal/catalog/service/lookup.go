@@ -66,7 +66,8 @@ func (s *Service) registerStampedLookup() {
 	s.options.Server.Register(catalog.StampedLookupEndpoint.Method, transport.Handlers{Inline: inline, Blocking: handler})
 }
 
-func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer, request *catalog.StampedLookupRequest) (*catalog.StampedLookupResponse, error) {
+func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
+	request *catalog.StampedLookupRequest) (*catalog.StampedLookupResponse, error) {
 	if err := authorizeLookup(peer, request.Bucket, request.Key); err != nil {
 		return nil, err
 	}

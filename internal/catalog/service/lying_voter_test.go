@@ -25,12 +25,13 @@ func (c *testCluster) startFalseVoter(server topology.ServerID, stamped catalog.
 		func(context.Context, *identity.Peer, *catalog.StampedLookupRequest) (*catalog.Reply[catalog.StampedLookupResponse], error) {
 			return &catalog.Reply[catalog.StampedLookupResponse]{Value: &stamped}, nil
 		})
-	catalog.LookupEndpoint.Handle(mock, func(context.Context, *identity.Peer, *catalog.LookupRequest) (*catalog.Reply[catalog.Version], error) {
-		if lie == nil {
-			return nil, errcode.ErrNotFound
-		}
-		return &catalog.Reply[catalog.Version]{Value: lie}, nil
-	})
+	catalog.LookupEndpoint.Handle(mock,
+		func(context.Context, *identity.Peer, *catalog.LookupRequest) (*catalog.Reply[catalog.Version], error) {
+			if lie == nil {
+				return nil, errcode.ErrNotFound
+			}
+			return &catalog.Reply[catalog.Version]{Value: lie}, nil
+		})
 }
 
 func TestOneLyingFollowerCannotDecideALookup(t *testing.T) {

@@ -104,7 +104,8 @@ func (p *voterPlanner) planChange() *voterChange {
 
 // selectVoters spreads the voters evenly over the zones, and within a zone over its groups. Among equals it prefers the
 // leader, then other retained voters, and otherwise draws, so that a server that cannot join is not chosen every time.
-func (p *voterPlanner) selectVoters(isRetained func(topology.ServerID) bool, acceptsNewVoters func(topology.GroupID) bool) []topology.ServerID {
+func (p *voterPlanner) selectVoters(isRetained func(topology.ServerID) bool,
+	acceptsNewVoters func(topology.GroupID) bool) []topology.ServerID {
 	config, voters := p.summary.Config, p.listVoters()
 	var retained []topology.ServerID
 	for _, voter := range voters {

@@ -48,9 +48,11 @@ func (c *plannedVoters) newPlanner(unresponsiveDuration time.Duration) *voterPla
 	for _, voter := range c.voters {
 		member := quorum.NewMemberID(voter, 1)
 		status.Membership.Voters = append(status.Membership.Voters, member)
-		status.Progress = append(status.Progress, consensus.Progress{Member: member, IsResponsive: c.isUp(voter), UnresponsiveDuration: unresponsiveDuration})
+		status.Progress = append(status.Progress,
+			consensus.Progress{Member: member, IsResponsive: c.isUp(voter), UnresponsiveDuration: unresponsiveDuration})
 	}
-	return &voterPlanner{summary: &c.Summary, status: status, health: c.health, now: c.now, isReporting: func(topology.GroupID) bool { return true }}
+	return &voterPlanner{summary: &c.Summary, status: status, health: c.health, now: c.now,
+		isReporting: func(topology.GroupID) bool { return true }}
 }
 
 // applyPlan advances the clock by elapsed, applies one change, and requires that no second one follows.

@@ -98,7 +98,8 @@ func (s *scenario) parseAnswers(t *testing.T, input string) (answers []Answer) {
 
 func (s *scenario) describeGate() string {
 	phase := []string{"probing", "catching-up", "open"}[s.gate.GetPhase()]
-	return fmt.Sprintf("%s minimum=%d/%d term=%d fence=%d", phase, s.gate.minimum.Term, s.gate.minimum.Index, s.gate.GetTerm(), s.gate.GetFenceTerm())
+	return fmt.Sprintf("%s minimum=%d/%d term=%d fence=%d", phase, s.gate.minimum.Term, s.gate.minimum.Index, s.gate.GetTerm(),
+		s.gate.GetFenceTerm())
 }
 
 // For every set of restarted voters, the rule must accept exactly if no quorum of holders and no rolled-back group

@@ -34,14 +34,16 @@ type stampedValue[Value comparable] struct {
 // answer is recent enough unless it ranks below the two highest of that quorum. Of two equal answers, one is honest.
 //
 // The caller must ask only servers that it knows as voters, and at least minVoterCount voters must make up the set.
-func (q *ReadQuorum[Value]) Add(server topology.ServerID, stamp Stamp, value Value, minVoterCount int) (result Value, servers []topology.ServerID) {
+func (q *ReadQuorum[Value]) Add(server topology.ServerID, stamp Stamp, value Value, minVoterCount int) (result Value,
+	servers []topology.ServerID) {
 	hasAnswered := slices.ContainsFunc(q.answers, func(answer stampedValue[Value]) bool { return answer.Member.GetServer() == server })
 	if hasAnswered || stamp.Member.GetServer() != server || !slices.Contains(stamp.Voters, stamp.Member) ||
 		len(stamp.Voters) < minVoterCount || len(ListServers(stamp.Voters)) != len(stamp.Voters) {
 		return result, nil
 	}
 	q.answers = append(q.answers, stampedValue[Value]{stamp, value})
-	answers := slices.DeleteFunc(slices.Clone(q.answers), func(answer stampedValue[Value]) bool { return !slices.Equal(answer.Voters, stamp.Voters) })
+	answers := slices.DeleteFunc(slices.Clone(q.answers),
+		func(answer stampedValue[Value]) bool { return !slices.Equal(answer.Voters, stamp.Voters) })
 	quorumSize := GetSize(len(stamp.Voters))
 	if len(answers) < quorumSize {
 		return result, nil

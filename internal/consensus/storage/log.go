@@ -38,7 +38,8 @@ func OpenLog(database *pebble.DB) (*Log, error) {
 		return nil, err
 	}
 	store := &Log{State: state, database: database, Last: state.Truncated}
-	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: makeLogKey(state.Truncated.Index + 1), UpperBound: makeLogKey(math.MaxUint64)})
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: makeLogKey(state.Truncated.Index + 1),
+		UpperBound: makeLogKey(math.MaxUint64)})
 	if err != nil {
 		return nil, err
 	}

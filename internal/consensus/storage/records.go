@@ -92,7 +92,8 @@ func ReadState(reader pebble.Reader) (state State, err error) {
 		return state, err
 	}
 	if version := state.Identity.FormatVersion; version != FormatVersion {
-		return state, errcode.New(errcode.Config, "catalog database has format version %d, but this program reads version %d", version, FormatVersion)
+		return state, errcode.New(errcode.Config, "catalog database has format version %d, but this program reads version %d", version,
+			FormatVersion)
 	}
 	for _, item := range state.listRecords() {
 		if err := readRecord(reader, item.key, item.record); err != nil {
