@@ -20,6 +20,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 	"github.com/tinmoor/coset/internal/provision"
@@ -31,9 +32,13 @@ var createPath = flag.String("create", "", "write a new fixture to this path")
 const (
 	bucket       = devcluster.Bucket
 	multipartKey = "multipart"
-	degradedKey  = "written without zone 1"
-	deletedKey   = "deleted"
-	partSize     = 3000
+	// pagedKey has more than one page of parts. Only the fixtures of share format 2 have it.
+	pagedKey    = "many parts"
+	degradedKey = "written without zone 1"
+	deletedKey  = "deleted"
+	// unsignedFixture has store format 2 and share format 1.
+	unsignedFixture = "format-2.zip"
+	partSize        = 3000
 )
 
 var (
@@ -41,6 +46,7 @@ var (
 	contents = map[string]bench.Content{
 		"empty": {Seed: 1}, "one byte": {Seed: 2, Size: 1}, "runs/é.bam": {Seed: 3, Size: 50_000},
 		multipartKey: {Seed: 4, Size: 2 * partSize}, degradedKey: {Seed: 5, Size: 4000},
+		pagedKey: {Seed: 6, Size: catalog.PartsPerPage + 1},
 	}
 )
 
@@ -61,15 +67,15 @@ func TestFixturesOpen(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			cluster := startFixture(t, path)
-			client := openClient(t, cluster)
-			checkContents(t, client)
+			client, hasPages := openClient(t, cluster), filepath.Base(path) != unsignedFixture
+			checkContents(t, client, hasPages)
 			// Repair must accept the old shares as helpers.
 			require.NoError(t, cluster.Kill(t.Context(), "g02"))
 			require.NoError(t, cluster.Wipe("g02"))
 			require.NoError(t, cluster.Start(t.Context()))
 			devclustertest.RequireSuccess(t, cluster, "admin", "wait-healthy", "--timeout", "2m")
 			require.NoError(t, cluster.Kill(t.Context(), "g00"))
-			checkContents(t, client)
+			checkContents(t, client, hasPages)
 		})
 	}
 }
@@ -105,12 +111,12 @@ func startFixture(t *testing.T, path string) *devcluster.Cluster {
 	return cluster
 }
 
-func checkContents(t *testing.T, client *coset.Client) {
+func checkContents(t *testing.T, client *coset.Client, hasPages bool) {
 	keyCount := 0
 	for info, err := range client.ListAll(t.Context(), bucket, "") {
 		require.NoError(t, err)
 		require.Contains(t, contents, info.Key)
-		object, err := client.OpenObject(t.Context(), bucket, info.Key)
+		object, err := client.PinVersion(t.Context(), bucket, info.Key, coset.PinOptions{})
 		require.NoError(t, err)
 		actualMetadata, err := object.ReadMetadata(t.Context())
 		require.NoError(t, err)
@@ -119,7 +125,23 @@ func checkContents(t *testing.T, client *coset.Client) {
 		require.NoError(t, object.Close())
 		keyCount++
 	}
+	if !hasPages {
+		keyCount++
+	}
 	require.Len(t, contents, keyCount)
+}
+
+func putParts(t *testing.T, client *coset.Client, key string, partSize int64) {
+	upload, err := client.CreateUpload(t.Context(), bucket, key, metadata)
+	require.NoError(t, err)
+	parts := make([]coset.PartInfo, contents[key].Size/partSize)
+	for index := range parts {
+		data := io.NewSectionReader(contents[key], int64(index)*partSize, partSize)
+		parts[index], err = client.PutPart(t.Context(), upload, index+1, data, coset.PartOptions{})
+		require.NoError(t, err)
+	}
+	_, err = client.CompleteUpload(t.Context(), upload, parts, coset.CompleteOptions{Metadata: metadata})
+	require.NoError(t, err)
 }
 
 func TestCreateFixture(t *testing.T) {
@@ -137,18 +159,11 @@ func TestCreateFixture(t *testing.T) {
 	for key, content := range contents {
 		putFile(key, content)
 	}
-	upload, err := client.CreateUpload(ctx, bucket, multipartKey, metadata)
-	require.NoError(t, err)
-	parts := make([]coset.PartInfo, 2)
-	for index := range parts {
-		parts[index], err = client.PutPart(ctx, upload, index+1, io.NewSectionReader(contents[multipartKey], int64(index*partSize), partSize), coset.PartOptions{})
-		require.NoError(t, err)
-	}
-	_, err = client.CompleteUpload(ctx, upload, parts, coset.CompleteOptions{Metadata: metadata})
-	require.NoError(t, err)
+	putParts(t, client, multipartKey, partSize)
+	putParts(t, client, pagedKey, 1)
 	require.NoError(t, cluster.Stop(ctx, "z1"))
 	putFile(degradedKey, contents[degradedKey])
-	checkContents(t, client)
+	checkContents(t, client, true)
 	require.NoError(t, cluster.Stop(ctx))
 
 	logs, err := filepath.Glob(filepath.Join(cluster.GetDirectory(), "servers", "*", "*.log"))
