@@ -61,6 +61,10 @@ func (c *Client) writeSegment(ctx context.Context, request transfer.WriteRequest
 		return trailer, err
 	})
 	err := c.engine.WriteSegment(ctx, request)
+	if request.Binding.Role == segment.RoleObject {
+		// The next read would prefetch the old version in vain.
+		c.versions.Remove(request.Bucket, request.Binding.Key)
+	}
 	if errors.Is(err, ErrBucketNotFound) {
 		c.knownBuckets.Delete(request.Bucket)
 	}
