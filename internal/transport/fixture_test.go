@@ -42,7 +42,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, options transport.ServerOptions) *fixture {
-	f := &fixture{Network: transporttest.NewNetwork(t), cluster: identitytest.NewCluster(t, identitytest.NewConfig(5))}
+	f := &fixture{Network: transporttest.NewLoopbackNetwork(t), cluster: identitytest.NewCluster(t, identitytest.NewConfig(5))}
 	f.serverCredentials = f.cluster.NewServerCredentials(serverID)
 	f.clientCredentials = f.cluster.NewClientCredentials("lab1", "genomes:read")
 	f.startServer(options)

@@ -24,7 +24,6 @@ import (
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/store"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/transport"
 )
 
 var isFull = flag.Bool("full", false, "run the full audit")
@@ -96,26 +95,15 @@ func startCluster(t *testing.T, groupCount int) *testbed {
 // newSource, if set, replaces each server's entropy source and its health tests.
 func startFleet(t *testing.T, clusterConfig *topology.Config, newSource func() entropy.Source) *testbed {
 	b := &testbed{T: t, recorder: newRecorder(), random: rand.New(rand.NewPCG(1, 2)), config: clusterConfig}
-	var network pipeNetwork
-	clients := map[topology.ServerID]*transport.Client{}
 	fleet := repairtest.NewFleet(t, clusterConfig, repairtest.Options{
 		Tap: b.recordMessage,
 		AdjustParticipant: func(id topology.ServerID, options *repair.Options) {
-			listener, err := network.listen(id, "127.0.0.1:0")
-			require.NoError(t, err)
-			go func() { _ = options.Server.Serve(listener) }()
-			options.Client = transport.NewClient(transport.ClientOptions{Credentials: options.Credentials, Dial: network.dial, Tap: b.recordMessage})
-			t.Cleanup(options.Client.Close)
-			clients[id] = options.Client
 			if newSource != nil {
 				options.Entropy = newSource()
 			}
 			options.Entropy = recordingSource{b.recorder, id, options.Entropy}
 		},
 	})
-	for id, node := range fleet.Nodes {
-		node.Client = clients[id]
-	}
 	b.getNode = func(id topology.ServerID) *repairtest.Node { return fleet.Nodes[id] }
 	return b
 }

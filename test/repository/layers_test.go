@@ -61,15 +61,22 @@ func listProductFiles(t *testing.T) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") })
 }
 
+// isTestSupport reports whether a package, or a parent of it, is for tests, as clustertest and identitytest are.
+func isTestSupport(importPath string) bool { return strings.Contains(importPath+"/", "test/") }
+
 func TestImportsPointDownward(t *testing.T) {
 	layers, present := readLayers(t), map[string]bool{}
 	for _, name := range listProductFiles(t) {
 		importer := getTableName(path.Join(modulePath, path.Dir(name)))
 		present[importer] = true
+		if isTestSupport(path.Dir(name)) {
+			continue
+		}
 		file, err := parser.ParseFile(token.NewFileSet(), name, readFile(t, name), parser.ImportsOnly)
 		require.NoError(t, err)
 		for _, specification := range file.Imports {
 			if imported := strings.Trim(specification.Path.Value, `"`); strings.HasPrefix(imported, modulePath) {
+				assert.False(t, isTestSupport(imported), "%s imports the test package %s", name, imported)
 				layer, isListed := layers[getTableName(imported)]
 				assert.True(t, isListed && layer >= layers[importer], "%s imports %s, which is not in its row or a lower one", name, imported)
 			}

@@ -42,7 +42,7 @@ type testCluster struct {
 	admin      *catalog.Client
 	log        logBuffer
 
-	mutex   sync.Mutex
+	mutex   wait.Mutex
 	running map[topology.ServerID]*testServer
 	isDown  map[topology.ServerID]bool
 }

@@ -1,4 +1,4 @@
-// Package transporttest runs transport servers and clients in one test process, on loopback ports.
+// Package transporttest runs transport servers and clients in one test process.
 package transporttest
 
 import (
@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -19,14 +21,35 @@ import (
 type Network struct {
 	test      testing.TB
 	addresses sync.Map // topology.ServerID to string
+	listen    func() (net.Listener, error)
+	dial      func(ctx context.Context, address string) (net.Conn, error)
 }
 
-// NewNetwork returns a Network without servers.
-func NewNetwork(test testing.TB) *Network { return &Network{test: test} }
+// NewNetwork returns a Network without servers. It is in memory, so it also works under testing/synctest and needs
+// no file descriptors. A benchmark gets loopback sockets, because it must pay for their system calls.
+func NewNetwork(test testing.TB) *Network {
+	if _, isBenchmark := test.(*testing.B); isBenchmark {
+		return NewLoopbackNetwork(test)
+	}
+	var lastPort atomic.Int64
+	endpoint := memnet.New(memnet.Options{}).AddHost("host", 0).NewEndpoint()
+	return &Network{test: test, listen: func() (net.Listener, error) { return endpoint.Listen(int(lastPort.Add(1))) }, dial: endpoint.Dial}
+}
+
+// NewLoopbackNetwork is NewNetwork on real sockets.
+func NewLoopbackNetwork(test testing.TB) *Network {
+	return &Network{
+		test:   test,
+		listen: func() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") },
+		dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	}
+}
 
 // Listen opens a port for server. It replaces any earlier one.
 func (n *Network) Listen(server topology.ServerID) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := n.listen()
 	require.NoError(n.test, err)
 	n.addresses.Store(server, listener.Addr().String())
 	n.test.Cleanup(func() { _ = listener.Close() })
@@ -39,7 +62,7 @@ func (n *Network) Dial(ctx context.Context, server topology.ServerID, _ string) 
 	if !isStarted {
 		return nil, fmt.Errorf("server %s has not been started", server)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", address.(string))
+	return n.dial(ctx, address.(string))
 }
 
 // StartServer starts a server under the ID in options.Credentials. Handlers can be added afterwards.
