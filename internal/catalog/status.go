@@ -3,6 +3,7 @@ package catalog
 import (
 	"time"
 
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -105,7 +106,9 @@ type Totals struct {
 
 // Status is the catalog leader's view of the cluster.
 type Status struct {
-	Leader     topology.ServerID
+	Leader topology.ServerID
+	// Membership is the one that the leader has applied. Map.Voters follows it with a later entry.
+	Membership quorum.Membership
 	Map        *topology.Map
 	Totals     Totals
 	Placements map[topology.PlacementID]PlacementTotals

@@ -41,7 +41,7 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 		placements := report.addCatalogStatus(config, status)
 		report.addScrubStatus(status)
 		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))
-		report.addVoters(config)
+		report.addVoters(config, status.Membership)
 	case report.answerCount > 0:
 		report.CatalogError, report.IsMarginUnknown = catalogErr.Error(), true
 	default:

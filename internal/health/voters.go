@@ -9,7 +9,8 @@ import (
 )
 
 // addVoters counts the catalog in the report's margin and health. It runs after the shares have been counted.
-func (r *Report) addVoters(config *topology.Config) {
+func (r *Report) addVoters(config *topology.Config, membership quorum.Membership) {
+	r.Voters = slices.SortedFunc(slices.Values(quorum.ListServers(membership.Voters)), topology.ServerID.Compare)
 	var unresponsive []topology.ServerID
 	if leader := r.FindServer(*r.Leader); leader != nil {
 		r.SlowVoters, unresponsive = leader.SlowVoters, leader.UnresponsiveVoters
@@ -19,8 +20,12 @@ func (r *Report) addVoters(config *topology.Config) {
 		return server != nil && server.Up && server.IsVoting && !slices.Contains(unresponsive, voter)
 	}
 	r.MissingVoters = slices.DeleteFunc(slices.Clone(r.Voters), isLive)
+	margin := quorum.CountSurvivableLosses(r.Voters, isLive)
+	if membership.IsJoint() {
+		margin = min(margin, quorum.CountSurvivableLosses(quorum.ListServers(membership.OutgoingVoters), isLive))
+	}
 	// The catalog has answered, so it had a quorum, even if some voters have not answered this caller.
-	r.CatalogSurvivableLosses = max(0, quorum.CountSurvivableLosses(r.Voters, isLive))
+	r.CatalogSurvivableLosses = max(0, margin)
 	r.SurvivableLosses = min(r.FileSurvivableLosses, r.CatalogSurvivableLosses)
 	r.Healthy = r.Healthy && len(r.MissingVoters) == 0 && len(r.Voters) >= topology.VotersPerZone*config.Shape.ZoneCount
 }

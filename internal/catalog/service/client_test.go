@@ -18,39 +18,38 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
+// This test runs in real time, because its closed-loop readers would make thousands of lookups in each virtual second.
 func TestLookupSeesEveryAcknowledgedCommitWhileTheLeaderDies(t *testing.T) {
 	t.Parallel()
-	clustertest.RunBubble(t, func(t *testing.T) {
-		c := startCluster(t, 5, nil)
-		var acknowledgedSize atomic.Int64
-		var isDone atomic.Bool
-		var readers sync.WaitGroup
-		c.commitKey("hot", 0)
-		for range 3 {
-			client := c.newClient(c.identities.NewClientCredentials("reader", "genomes:read"), nil)
-			readers.Go(func() {
-				for lastSize := int64(0); !isDone.Load(); {
-					minimum := max(lastSize, acknowledgedSize.Load())
-					version, err := client.Lookup(c.ctx, testBucket, "hot")
-					if !assert.NoError(t, err) || !assert.GreaterOrEqual(t, version.Size, minimum) {
-						return
-					}
-					lastSize = version.Size
+	c := startCluster(t, 5, nil)
+	var acknowledgedSize atomic.Int64
+	var isDone atomic.Bool
+	var readers sync.WaitGroup
+	c.commitKey("hot", 0)
+	for range 3 {
+		client := c.newClient(c.identities.NewClientCredentials("reader", "genomes:read"), nil)
+		readers.Go(func() {
+			for lastSize := int64(0); !isDone.Load(); {
+				minimum := max(lastSize, acknowledgedSize.Load())
+				version, err := client.Lookup(c.ctx, testBucket, "hot")
+				if !assert.NoError(t, err) || !assert.GreaterOrEqual(t, version.Size, minimum) {
+					return
 				}
-			})
-		}
-		defer readers.Wait()
-		defer isDone.Store(true)
-		for size := int64(1); size <= 150; size++ {
-			c.commitKey("hot", size)
-			acknowledgedSize.Store(size)
-			if size%40 == 0 {
-				leader := c.getStatus().Leader
-				readers.Go(func() { c.setDown(true, leader) })
+				lastSize = version.Size
 			}
+		})
+	}
+	defer readers.Wait()
+	defer isDone.Store(true)
+	for size := int64(1); size <= 150; size++ {
+		c.commitKey("hot", size)
+		acknowledgedSize.Store(size)
+		if size%40 == 0 {
+			leader := c.getStatus().Leader
+			readers.Go(func() { c.setDown(true, leader) })
 		}
-		require.Equal(t, catalog.Totals{BucketCount: 1, ObjectCount: 1, LogicalBytes: 150}, c.getStatus().Totals)
-	})
+	}
+	require.Equal(t, catalog.Totals{BucketCount: 1, ObjectCount: 1, LogicalBytes: 150}, c.getStatus().Totals)
 }
 
 // mutedConn holds back what it receives while isMuted returns true.

@@ -166,6 +166,7 @@ func (s *Service) handleStatus(ctx context.Context, peer *identity.Peer, _ *cata
 		return nil, err
 	}
 	status.Leader, status.Groups = s.getSelf(), leader.listGroupStatuses(status.Map)
+	status.Membership = s.host.GetStatus().Membership
 	return status, nil
 }
 

@@ -1,0 +1,32 @@
+package health
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func TestCatalogMarginFollowsMembershipAndNotMap(t *testing.T) {
+	config := identitytest.NewConfig(5)
+	servers := config.ListGroupServers(0)
+	group := GroupReport{ID: topology.GroupID(0).String()}
+	var members []quorum.MemberID
+	for slot, id := range servers {
+		members = append(members, quorum.NewMemberID(id, 1))
+		group.Servers = append(group.Servers, ServerReport{ID: id, Up: slot < 12, Status: membership.Status{IsVoting: true}})
+	}
+	for expected, applied := range map[int]quorum.Membership{
+		5: {Voters: members[:12]},
+		4: {Voters: members[:10]},
+		1: {Voters: members[:12], OutgoingVoters: members[5:]},
+	} {
+		report := &Report{Leader: &servers[0], Voters: servers[:12], Groups: []GroupReport{group}, FileSurvivableLosses: 18}
+		report.addVoters(config, applied)
+		require.Equal(t, expected, report.SurvivableLosses)
+	}
+}
