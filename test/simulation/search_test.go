@@ -58,7 +58,9 @@ func TestSeed(t *testing.T) {
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: shortenTime}))
 	duration := runScenario(t, generateScenarioWithFlags(t, *seedFlag), logger, getOutputDirectory(t))
-	fmt.Printf("virtual=%s\n", duration.Round(time.Second))
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	fmt.Printf("virtual=%s memory=%dMB\n", duration.Round(time.Second), memory.Sys/1e6)
 }
 
 func shortenTime(_ []string, attribute slog.Attr) slog.Attr {
@@ -98,7 +100,7 @@ func TestSearch(t *testing.T) {
 
 var (
 	failurePattern  = regexp.MustCompile(`(?m)^ +\w+\.go:\d+: (violation of .*)|^((?:panic|fatal error): .*)|^\s+Error:\s+(.*)`)
-	durationPattern = regexp.MustCompile(`virtual=\S+`)
+	durationPattern = regexp.MustCompile(`virtual=\S+ memory=\S+`)
 )
 
 // runSeedProcess prints the result of scenario, unless ctx ends first. It keeps the log of a failure in outputDirectory.

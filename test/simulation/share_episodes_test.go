@@ -41,7 +41,7 @@ func (s *simulation) writeWithFewestAcknowledgements() {
 		s.stopServers(absent)
 	}
 	s.sleepBetween(10*time.Millisecond, 6*time.Second)
-	s.writeArchive(4 + len(s.config.Groups)/2)
+	s.writeArchive(s.getBatchSize())
 }
 
 // destroyToRankBoundary destroys servers, often a whole group among them, until a segment has exactly rank k.

@@ -102,7 +102,7 @@ func (s *simulation) runEpisodes() {
 		s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
 		s.recordCoverage("every write has a reduced dimension")
 	}
-	s.writeArchive(4 + len(s.config.Groups))
+	s.writeArchive(s.getBatchSize())
 	for index, name := range s.scenario.episodeNames {
 		// The number of draws depends on the interleaving of goroutines, which must not change the later episodes.
 		s.random = rand.New(rand.NewPCG(s.scenario.seed, uint64(2+index)))

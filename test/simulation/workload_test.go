@@ -82,7 +82,8 @@ func (w *workload) runClient(ctx context.Context, clientIndex int) {
 
 func (w *workload) runOperation(clientIndex int, random *rand.Rand) {
 	key, percent := fmt.Sprintf("hot/%d/%d", w.generation.Load(), random.IntN(hotKeyCount)), random.IntN(100)
-	if percent < 30 && w.writePermits.TryAcquire(1) {
+	mayWrite := len(w.simulation.config.Groups) < largeGroupCount || random.IntN(8) == 0
+	if percent < 30 && mayWrite && w.writePermits.TryAcquire(1) {
 		defer w.writePermits.Release(1)
 		if percent < 4 {
 			w.deleteObject(clientIndex, key)
@@ -205,6 +206,18 @@ func (w *workload) putArchiveObject() error {
 		w.archiveKeys.Store(new(append(slices.Clone(*w.archiveKeys.Load()), key)))
 	}
 	return err
+}
+
+// largeGroupCount is the cluster size from which the clients write less. Each placement that holds data costs a
+// rebuild thousands of connections, and with all 64 placements of 40 groups that takes over 6 GB.
+const largeGroupCount = 40
+
+// getBatchSize returns the number of archive objects that are written in a row.
+func (s *simulation) getBatchSize() int {
+	if len(s.config.Groups) >= largeGroupCount {
+		return 5
+	}
+	return 10
 }
 
 // writeArchive writes up to objectCount new keys, and stops at the first refusal.
