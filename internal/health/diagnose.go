@@ -29,6 +29,9 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		findings = appendFinding(findings, "repair is stalled", report.Repair.Stalls, "remove the cause; repair then continues by itself")
 		findings = append(findings, report.listVoterFindings(credentials.GetConfig())...)
 	}
+	if err := credentials.GetConfig().ValidateTrunkLayout(); err != nil {
+		addFinding(true, "run coset cluster add-group", "the zones are too uneven: %v", err)
+	}
 	self := credentials.GetSelf()
 	addFinding(self.NotAfter.Sub(now) < certificateWarningAge, "renew it",
 		"the certificate of client %s expires on %s", self.Name, self.NotAfter.Format(time.DateOnly))

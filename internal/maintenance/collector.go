@@ -45,7 +45,8 @@ type Collector struct {
 	logger      *slog.Logger
 
 	deadLogEnd atomic.Uint64
-	// trimCount counts the gaps in the dead log, each of which calls for a full sweep. It is saved with the cursor.
+	// trimCount counts the pages of the dead log that followed a gap or left a share retained, each of which makes the next
+	// sweep a full one. It is saved with the cursor.
 	trimCount                                    atomic.Uint64
 	deadLogSignal, sweepSignal, compactionSignal chan struct{}
 	unconfirmed                                  unconfirmedShares

@@ -72,6 +72,9 @@ func (c *Collector) applyDeadLogPage(ctx context.Context, cursor uint64) (nextCu
 	if err := c.deleteShares(dead); err != nil {
 		return 0, err
 	}
-	_, err = c.collectShares(ctx, moved)
+	additionCount := c.retained.additionCount.Load()
+	if _, err = c.collectShares(ctx, moved); len(moved) > 0 && c.retained.additionCount.Load() != additionCount {
+		c.trimCount.Add(1)
+	}
 	return page.NextCursor, err
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -30,6 +31,8 @@ type retainedShares struct {
 	mutex  sync.Mutex
 	ids    map[segment.ID]struct{}
 	signal chan struct{}
+	// additionCount changes whenever a share is retained. The set itself does not survive a restart.
+	additionCount atomic.Uint64
 }
 
 func (r *retainedShares) addShares(ids []segment.ID) {
@@ -39,6 +42,7 @@ func (r *retainedShares) addShares(ids []segment.ID) {
 		r.ids[id] = struct{}{}
 	}
 	if len(ids) > 0 {
+		r.additionCount.Add(1)
 		wait.SendSignal(r.signal)
 	}
 }

@@ -61,7 +61,7 @@ func (c *Collector) sweepShares(ctx context.Context, previous sweepState, quota 
 	}
 	next := sweepState{CheckedEpoch: clusterMap.FirstOpenEpoch, TrimCount: c.trimCount.Load()}
 	var batch []segment.ID
-	skippedCount := 0
+	skippedCount, additionCount := 0, c.retained.additionCount.Load()
 	err := c.store.VisitShares(func(share store.Listing) bool {
 		isSelected := share.IsRecent || share.UploadEpoch >= previous.CheckedEpoch || next.TrimCount != previous.TrimCount
 		if !isSelected && quota > 0 && bytes.Compare(share.ID[:], previous.Cursor[:]) > 0 {
@@ -82,6 +82,9 @@ func (c *Collector) sweepShares(ctx context.Context, previous sweepState, quota 
 		return wait.Sleep(ctx, sweepPause) == nil
 	})
 	c.sweepBatch(ctx, batch, &next, clusterMap.FirstOpenEpoch)
+	if c.retained.additionCount.Load() != additionCount {
+		next.CheckedEpoch = 0 // The dead log will not name a retained share again.
+	}
 	return next, cmp.Or(err, ctx.Err())
 }
 

@@ -17,10 +17,11 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// recordingCatalog has closed the epochs below 5, and says that every share is live.
+// recordingCatalog has closed the epochs below 5, and says that every share but movedID is live.
 type recordingCatalog struct {
 	scriptedCatalog
-	asked map[segment.ID]bool
+	asked   map[segment.ID]bool
+	movedID segment.ID
 }
 
 func (c *recordingCatalog) GetCachedMap() *topology.Map { return &topology.Map{FirstOpenEpoch: 5} }
@@ -29,7 +30,11 @@ func (c *recordingCatalog) ClassifyShares(_ context.Context, _ topology.GroupID,
 	statements []catalog.Statement, err error) {
 	for _, share := range shares {
 		c.asked[share.ID] = true
-		statements = append(statements, catalog.Statement{ID: share.ID, Fate: catalog.FateLive})
+		statement := catalog.Statement{ID: share.ID, Fate: catalog.FateLive}
+		if share.ID == c.movedID {
+			statement.Fate = catalog.FateMovedAway
+		}
+		statements = append(statements, statement)
 	}
 	return statements, nil
 }
@@ -68,5 +73,14 @@ func TestSweepClassifiesNewSharesAndAQuotaOfOldOnes(t *testing.T) {
 		}
 		collector.trimCount.Add(1)
 		require.Equal(t, oldCount+newCount, runSweep(), "after a gap in the dead log")
+
+		// Only memory holds a moved-away share that waits for its successor, so a restart must find it by a sweep.
+		recorder.deadLog = []catalog.Statement{{ID: descriptor.ComputeID(), Fate: catalog.FateMovedAway}}
+		recorder.movedID = descriptor.ComputeID()
+		_, err := collector.applyDeadLogPage(t.Context(), 0)
+		require.NoError(t, err)
+		for range 2 {
+			require.Equal(t, oldCount+newCount, runSweep(), "with a retained share")
+		}
 	})
 }

@@ -87,21 +87,17 @@ func (s *Service) readRanges(request *transport.Request, isCachedOnly bool) (tra
 
 // fillBody tries the page cache in either mode: a request also leaves its read loop when that is busy.
 func (s *Service) fillBody(read *shareapi.ReadRequest, body []byte, isCachedOnly bool) error {
-	uncached := make([]store.ReadRange, 0, shareapi.MaxRangeCount)
+	ranges, remaining := make([]store.ReadRange, 0, shareapi.MaxRangeCount), body
 	for _, shareRange := range read.Ranges {
-		destination := body[:shareRange.Length]
-		body = body[shareRange.Length:]
-		// A miss starts a read of the disk, so after the first, ReadRanges gets all the remaining ranges.
-		if len(uncached) > 0 || len(destination) > maxCachedReadLength || !s.options.Store.TryReadAt(read.Segment, destination, shareRange.Offset) {
-			uncached = append(uncached, store.ReadRange{Offset: shareRange.Offset, Destination: destination})
-		}
+		ranges = append(ranges, store.ReadRange{Offset: shareRange.Offset, Destination: remaining[:shareRange.Length]})
+		remaining = remaining[shareRange.Length:]
 	}
 	switch {
-	case len(uncached) == 0:
+	case len(body) <= maxCachedReadLength && s.options.Store.TryReadRanges(read.Segment, ranges...):
 		return nil
 	case isCachedOnly:
 		return transport.ErrWouldBlock
 	default:
-		return s.options.Store.ReadRanges(read.Segment, uncached...)
+		return s.options.Store.ReadRanges(read.Segment, ranges...)
 	}
 }

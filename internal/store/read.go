@@ -117,7 +117,7 @@ func (s *Store) readEntryRanges(id segment.ID, entry *entry, ranges []ReadRange)
 	}
 	for remaining := ranges; len(remaining) > 0; {
 		count := countNearRanges(remaining)
-		if err := readNearRanges(file, shareOffset, remaining[:count]); err != nil {
+		if err := s.readNearRanges(file, shareOffset, remaining[:count]); err != nil {
 			return err
 		}
 		remaining = remaining[count:]
@@ -141,15 +141,18 @@ func countNearRanges(ranges []ReadRange) int {
 	return len(ranges)
 }
 
-func readNearRanges(file io.ReaderAt, shareOffset int64, ranges []ReadRange) error {
+func (s *Store) readNearRanges(file *openFile, shareOffset int64, ranges []ReadRange) error {
 	start := ranges[0].Offset
 	if len(ranges) == 1 {
 		return readFull(file, ranges[0].Destination, shareOffset+start)
 	}
 	covering := buffer.Get(int(ranges[len(ranges)-1].getEnd() - start))
 	defer covering.Release()
-	if err := readFull(file, covering.Bytes, shareOffset+start); err != nil {
-		return err
+	isCached := readCached(file.Fd(), covering.Bytes, shareOffset+start)
+	if s.recordCacheResult(isCached); !isCached {
+		if err := readFull(file, covering.Bytes, shareOffset+start); err != nil {
+			return err
+		}
 	}
 	for _, part := range ranges {
 		copy(part.Destination, covering.Bytes[part.Offset-start:])

@@ -78,6 +78,8 @@ type Store struct {
 	directory   vfs.File
 	files       fileCache
 	damageCount atomic.Uint64
+	// coldness is the number of hits in the page cache that TryReadRanges waits for after a miss.
+	coldness atomic.Int32
 
 	// maintenanceMutex serializes deletion, replacement, compaction and every change of index.
 	maintenanceMutex wait.Mutex

@@ -63,23 +63,31 @@ func TestCachedReadReturnsOnlyVerifiedBytes(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 	share, data := newShare(1, smallLength), make([]byte, smallLength)
-	require.False(t, store.TryReadAt(share.id, data, 0), "absent share")
+	require.False(t, store.TryReadRanges(share.id, ReadRange{0, data}), "absent share")
 	share.requireWritten(t, store)
 	share.requireReadable(t, store)
-	if !store.TryReadAt(share.id, data, 0) {
+	if !store.TryReadRanges(share.id, ReadRange{0, data}) {
 		t.Skip("the file system of the temporary directory does not support RWF_NOWAIT")
 	}
 	require.Equal(t, share.data, data)
-	require.False(t, store.TryReadAt(share.id, data[:8], 0), "partial block")
+	require.False(t, store.TryReadRanges(share.id, ReadRange{0, data[:8]}), "partial block")
 
 	large, block := newShare(2, largeLength), make([]byte, segment.BlockSize)
 	large.requireWritten(t, store)
-	require.False(t, store.TryReadAt(large.id, block, segment.KeyBlockSize), "the opening of a file may wait for the disk")
+	require.False(t, store.TryReadRanges(large.id, ReadRange{segment.KeyBlockSize, block}), "the opening of a file may wait for the disk")
 	large.requireReadable(t, store)
-	require.True(t, store.TryReadAt(large.id, block, segment.KeyBlockSize))
+	require.True(t, store.TryReadRanges(large.id, ReadRange{segment.KeyBlockSize, block}))
 	require.Equal(t, large.data[segment.KeyBlockSize:][:segment.BlockSize], block)
+
+	near := []ReadRange{{0, make([]byte, segment.KeyBlockSize)}, {segment.GetRowOffset(9), block}}
+	store.recordCacheResult(false)
+	for range maxColdness {
+		require.False(t, store.TryReadRanges(large.id, near...), "after a miss, the ranges are read together")
+		require.NoError(t, store.ReadRanges(large.id, near...))
+	}
+	require.True(t, store.TryReadRanges(large.id, near...))
 
 	entry := getEntry(t, store, share.id)
 	flipBit(t, vfs.Default, entry.log.path, entry.getInlineOffset()+100)
-	require.False(t, store.TryReadAt(share.id, data, 0), "corrupt share")
+	require.False(t, store.TryReadRanges(share.id, ReadRange{0, data}), "corrupt share")
 }

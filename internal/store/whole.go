@@ -5,28 +5,6 @@ import (
 	"github.com/tinmoor/coset/internal/segment"
 )
 
-// TryReadAt is ReadAt for a range that is in the page cache, of a file that was read recently. It never waits for the disk.
-// It returns false in every other case, errors included, which ReadAt then handles.
-func (s *Store) TryReadAt(id segment.ID, destination []byte, offset int64) bool {
-	entry, found := s.findCachedEntry(id)
-	if !found || len(destination) == 0 || checkRange(offset, int64(len(destination)), entry.shareLength) != nil ||
-		!s.readCachedEntry(&entry, destination, offset) || s.options.VerifyBlocks(id, entry.owner.Value().Dimension, offset, destination) != nil {
-		return false
-	}
-	// A deletion may have erased the bytes during the read.
-	current, _ := s.findCachedEntry(id)
-	return current == entry
-}
-
-func (s *Store) readCachedEntry(entry *entry, destination []byte, offset int64) bool {
-	file, _ := s.files.findFile(entry.getFileKey())
-	if file == nil {
-		return false
-	}
-	defer s.files.releaseFile(file)
-	return readCached(file.Fd(), destination, entry.getShareOffset()+offset)
-}
-
 // WholeShare is an argument and a result of WriteWholeShares.
 type WholeShare struct {
 	Descriptor *segment.Descriptor
