@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxCachedEntryCount is the size of Store.entries above which entries of sealed logs are evicted.
-	maxCachedEntryCount = 1 << 19
+	maxCachedEntryCount = 1 << 18
 	// maxNewIDCount bounds Store.newIDs if nobody takes them.
 	maxNewIDCount = 1 << 18
 )

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	indexCacheSize    = 128 << 20
+	indexCacheSize    = 96 << 20
 	indexMemTableSize = 16 << 20
 	// Beyond these backlogs the index takes no more logs until its flushes and compactions have caught up.
 	maxMemTableCount   = 4
@@ -90,15 +90,16 @@ func (s *Store) checkIndexRead(index *diskIndex, err error) error {
 }
 
 func (s *Store) readIndexEntry(index *diskIndex, id segment.ID) (entry, bool, error) {
-	value, closer, err := index.database.Get(makeShareKey(id))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return entry{}, false, nil
-	}
+	// Get ignores the filters of the last level, so each lookup of an absent share would read a block of it.
+	iterator, err := index.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return entry{}, false, s.checkIndexRead(index, err)
 	}
-	defer closer.Close()
-	decoded, err := s.decodeEntry(value)
+	var decoded entry
+	if iterator.SeekPrefixGE(makeShareKey(id)) {
+		decoded, err = s.decodeEntry(iterator.Value())
+	}
+	err = errors.Join(err, iterator.Close())
 	return decoded, err == nil && decoded.log != nil, s.checkIndexRead(index, err)
 }
 

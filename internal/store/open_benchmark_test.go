@@ -66,8 +66,10 @@ func BenchmarkPopulation(b *testing.B) {
 }
 
 func fillStore(b *testing.B, store *Store) {
-	for first := int(store.GetUsage().ShareCount); first < *populationSize; first += maxLogRecordCount {
-		writeTinyShares(b, store, first, min(first+maxLogRecordCount, *populationSize))
+	const batchSize = 1024
+	for first := int(store.GetUsage().ShareCount); first < *populationSize; first += batchSize {
+		writeTinyShares(b, store, first, min(first+batchSize, *populationSize))
+		store.TakeNewIDs()
 		require.NoError(b, store.Checkpoint())
 		for index := store.index.Load(); index != nil && index.isBacklogged(); {
 			time.Sleep(backlogPollInterval)
