@@ -161,55 +161,8 @@ func (g *getCommand) getTree(command *cobra.Command, source remotePath, director
 	case len(page.Objects) == 0 && prefix != "":
 		return errcode.New(errcode.NotFound, "no key starts with %s", source)
 	}
-	if err := os.MkdirAll(directory, 0o777); err != nil {
-		return err
-	}
-	// The root also keeps a symbolic link below the directory from redirecting a write.
-	root, err := os.OpenRoot(directory)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	progress := startProgress(command.ErrOrStderr(), source.String(), unknownSize)
-	defer progress.stop()
-	tree := newTreeTransfer(command.Context(), command.ErrOrStderr())
-	for object, err := range g.client.ListAll(tree.ctx, source.bucket, prefix) {
-		if err == nil {
-			err = tree.startFile(object.Size, func(ctx context.Context) error {
-				return g.getTreeEntry(ctx, root, object, strings.TrimPrefix(object.Key, prefix), progress)
-			})
-		}
-		if err != nil {
-			return tree.finish(err)
-		}
-	}
-	return tree.finish(nil)
-}
-
-func (g *getCommand) getTreeEntry(ctx context.Context, root *os.Root, object coset.ObjectInfo, relativeKey string, progress *progress) error {
-	source := remotePath{object.Bucket, object.Key}
-	// S3 tools mark a directory with an empty object whose key ends in a slash.
-	isDirectory := object.Size == 0 && strings.HasSuffix(object.Key, "/")
-	if isDirectory {
-		if relativeKey == "" {
-			return nil
-		}
-		relativeKey = strings.TrimSuffix(relativeKey, "/")
-	}
-	name, err := localizeKey(source, relativeKey)
-	if err != nil {
-		return err
-	}
-	if isDirectory {
-		return root.MkdirAll(name, 0o777)
-	}
-	current, err := g.client.PinVersion(ctx, source.bucket, source.key, coset.PinOptions{Length: math.MaxInt64})
-	if err != nil {
-		return err
-	}
-	defer current.Close()
-	if err := root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
-		return err
-	}
-	return replaceFile(root, name, newDownload(ctx, current, 0, current.GetInfo().Size, progress))
+	return transferRemoteTree(command, g.client, source, directory, false,
+		func(ctx context.Context, object *coset.PinnedVersion, root *os.Root, name string, progress *progress) error {
+			return replaceFile(root, name, newDownload(ctx, object, 0, object.GetInfo().Size, progress))
+		})
 }

@@ -55,6 +55,7 @@ func TestObjectCommands(t *testing.T) {
 	clusterDialContext = cluster.Administrator.DialContext
 	for name, test := range map[string]func(*testing.T){
 		"files": testFileCommands, "trees": testTreeCommands, "unsafe keys": testUnsafeKeys, "interrupt": testInterruptedPut, "bench": testBenchCommand,
+		"sync": testSync, "md5": testCheckMD5,
 		"bad input": func(t *testing.T) {
 			testBadObjectInput(t, cluster.NewLab(clustertest.LabOptions{Name: "reader", Grants: "genomes:read"}).ConfigPath)
 		},

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -62,32 +63,43 @@ func replaceFileIn(directory, name string, write func(io.Writer) error) error {
 // replaceFile writes and syncs a temporary file and renames it to name, so that name has its previous or its new
 // contents, also after a power loss. It keeps the mode, group and access control list of a file that it replaces.
 func replaceFile(root *os.Root, name string, write func(io.Writer) error) error {
-	path, mode := filepath.Join(root.Name(), name), os.FileMode(0o666)
-	previous, statErr := root.Stat(name)
-	if statErr == nil {
-		mode = 0o600
-	}
-	temporaryName := filepath.Join(filepath.Dir(name), ".coset-"+rand.Text())
-	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
-		return fmt.Errorf("create %q: %w", path, err)
-	}
-	if statErr == nil {
-		if err = cmp.Or(copyOwner(file, previous), copyAccessList(file, path), file.Chmod(previous.Mode().Perm())); err != nil {
-			err = fmt.Errorf("keep the group and mode of %q; remove it, or name another file: %w", path, err)
-		}
-	}
+	temporaryName := filepath.Join(filepath.Dir(name), temporaryPrefix+rand.Text())
+	file, err := openReplacement(root, name, temporaryName, os.O_CREATE|os.O_EXCL)
 	if err == nil {
-		err = write(&newFile{file: file})
-	}
-	if err == nil {
-		err = file.Sync()
-	}
-	if err = cmp.Or(err, file.Close()); err == nil {
-		err = root.Rename(temporaryName, name)
+		err = file.finish(root, temporaryName, name, write(file))
 	}
 	if err != nil {
 		_ = root.Remove(temporaryName)
 	}
 	return err
+}
+
+// openReplacement opens temporaryName for writing, and gives it the permissions of name if that exists.
+func openReplacement(root *os.Root, name, temporaryName string, flags int) (*newFile, error) {
+	path, mode := filepath.Join(root.Name(), name), os.FileMode(0o666)
+	previous, statErr := root.Stat(name)
+	if statErr == nil {
+		mode = 0o600
+	}
+	file, err := root.OpenFile(temporaryName, os.O_WRONLY|flags, mode)
+	if err != nil {
+		return nil, fmt.Errorf("create %q: %w", path, err)
+	}
+	if statErr == nil {
+		if err := cmp.Or(copyOwner(file, previous), copyAccessList(file, path), file.Chmod(previous.Mode().Perm())); err != nil {
+			return nil, errors.Join(fmt.Errorf("keep the group and mode of %q; remove it, or name another file: %w", path, err), file.Close())
+		}
+	}
+	return &newFile{file: file}, nil
+}
+
+// finish closes the file. Unless writeErr is set, it first syncs it, and then renames it from temporaryName to name.
+func (f *newFile) finish(root *os.Root, temporaryName, name string, writeErr error) error {
+	if writeErr != nil {
+		return cmp.Or(writeErr, f.file.Close())
+	}
+	if err := cmp.Or(f.file.Sync(), f.file.Close()); err != nil {
+		return err
+	}
+	return root.Rename(temporaryName, name)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -154,38 +153,9 @@ func (p *putCommand) putStream(ctx context.Context, stream *progressReader, targ
 	}
 }
 
-// putTree stores the regular files below directory. It follows links to files, but not to directories.
 func (p *putCommand) putTree(command *cobra.Command, directory string, target remotePath) error {
 	if _, err := p.client.StatBucket(command.Context(), target.bucket); err != nil {
 		return err
 	}
-	directory, err := filepath.EvalSymlinks(directory)
-	if err != nil {
-		return err
-	}
-	progress := startProgress(command.ErrOrStderr(), target.String(), unknownSize)
-	defer progress.stop()
-	tree := newTreeTransfer(command.Context(), command.ErrOrStderr())
-	return tree.finish(filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			return nil
-		}
-		var info fs.FileInfo
-		if err == nil {
-			info, err = os.Stat(path)
-		}
-		if err == nil && !info.Mode().IsRegular() {
-			err = errcode.New(errcode.Invalid, "%q is not a regular file, and was not stored", path)
-		}
-		if err != nil {
-			tree.recordResult(err)
-			return nil
-		}
-		relativePath, err := filepath.Rel(directory, path)
-		if err != nil {
-			return err
-		}
-		fileTarget := remotePath{target.bucket, target.getDirectoryPrefix() + filepath.ToSlash(relativePath)}
-		return tree.startFile(info.Size(), func(ctx context.Context) error { return p.putFile(ctx, path, fileTarget, progress) })
-	}))
+	return transferLocalTree(command, directory, target, p.putFile)
 }

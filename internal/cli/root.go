@@ -24,6 +24,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newPutCommand(flags),
 		newGetCommand(flags),
+		newSyncCommand(flags),
+		newCheckMD5Command(flags),
 		newListCommand(flags),
 		newStatCommand(flags),
 		newRemoveCommand(flags),

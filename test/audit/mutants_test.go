@@ -58,7 +58,7 @@ var mutants = map[string]mutant{
 		"entropy.Open(s.config.EntropyDevice)", `entropy.Open("")`)},
 	"a client ignores entropy_device": {"TestEntropyDevice", `is not greater than or equal`, newEdit("client.go",
 		"entropy.Open(settings.EntropyDevice)", `entropy.Open("")`)},
-	"the generator has a fixed key": {"TestRealSizes", `repeated a symbol`, newEdit("internal/entropy/chacha.go",
+	"the generator has a fixed key": {"TestRealSizes", `repeated a symbol|cycle test`, newEdit("internal/entropy/chacha.go",
 		"chacha20poly1305.New(fromKernel[:chacha20poly1305.KeySize])", "chacha20poly1305.New(make([]byte, chacha20poly1305.KeySize))")},
 	"the extractor's threshold is 11": {"TestLargestJobs", unexplainedOrLeaked + `|fits no job`, newEdit("internal/repair/dealers.go",
 		"return len(r.dealers) - r.getThreshold() }", "return len(r.dealers) - r.getThreshold() + 1 }")},

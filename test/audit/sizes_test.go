@@ -159,7 +159,6 @@ func (b *testbed) auditWrites(operations func(client *coset.Client, isEntropyFai
 	require.NoError(b, cmp.Or(recorded.findPlaintext(), recorded.findStraySymbols(), recorded.findRepeatedSymbols(nil)))
 	segments, err := collectSegments(b.config, b.allSegments, recorded.messages)
 	require.NoError(b, err)
-	b.requireOwnSharesInReads(segments, recorded.messages)
 	code, err := b.config.GetCode(b.config.Dimension)
 	require.NoError(b, err)
 	c := b.newWriteCampaign(code, segments, recorded.draws[clientID])
@@ -168,6 +167,7 @@ func (b *testbed) auditWrites(operations func(client *coset.Client, isEntropyFai
 	for name, leakedRank := range c.measureLeakage() {
 		require.Zero(b, leakedRank, name)
 	}
+	b.requireOwnSharesInReads(segments, recorded.messages)
 	return c
 }
 

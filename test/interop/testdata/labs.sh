@@ -11,3 +11,4 @@ small_files="run-0412/patient-17_S1_L001_R1_001.fastq.gz run-0412/Patient-17/cal
 for name in $small_files; do echo ACGT > "$name"; done
 coset bucket create incoming
 aws --endpoint-url "$AWS_ENDPOINT_URL" s3api create-multipart-upload --bucket incoming --key patient-17_S1.cram
+(cd run-0412 && find . -type f -exec md5sum {} +) > run-0412.md5
