@@ -52,7 +52,7 @@ func (c *faultCluster) listFaults() (faults []fault) {
 	add("flap", (*campaign).injectFlapping, isAnyCluster, atOnce, leaderGroupPlusTwo, twoZones)
 	add("move", (*campaign).injectMove, hasSpareGroups, afterRepair, groupPlusTwo, leaderGroupPlusTwo)
 	add("move-during-repair", (*campaign).injectMoveDuringRepair, hasSpareGroups, afterRepair, groupPlusTwo)
-	add("cold-start", (*campaign).injectColdStart, isAnyCluster, atOnce, zonePlusTwo)
+	add("cold-start", (*campaign).injectColdStart, isAnyCluster, atOnce, zonePlusTwo, zonePlusTwoVoters)
 	add("then-group+2", (*campaign).injectZoneThenGroupLoss, isAnyCluster, atOnce, zone)
 	add("slow", (*campaign).injectSlowLeader, isAnyCluster, atOnce, leader)
 	add("gateway-crash", (*campaign).injectGatewayCrashes, isAnyCluster, atOnce, oneServer)

@@ -35,6 +35,12 @@ var (
 	zone        = scope{"zone", func(c *faultCluster) []string { return c.selectZones(1) }}
 	zonePlusTwo = scope{"zone+2", func(c *faultCluster) []string { return append(c.selectZones(1), c.selectServers(2)...) }}
 	twoZones    = scope{"two-zones", func(c *faultCluster) []string { return c.selectZones(2) }}
+	// zonePlusTwoVoters leaves exactly a quorum of voters.
+	zonePlusTwoVoters = scope{"zone+2-voters", func(c *faultCluster) []string {
+		targets := c.selectZones(1)
+		others := excludeServers(c.waitForVoters(), c.resolveTargets(targets))
+		return append(targets, listNames(c.selectAmong(others, topology.ExtraLossCount))...)
+	}}
 	// halfOfVoters leaves no quorum on either side.
 	halfOfVoters = scope{"half-of-voters", func(c *faultCluster) []string {
 		voters := c.fetchStatus().Map.Voters
