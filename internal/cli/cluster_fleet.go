@@ -43,6 +43,7 @@ func newClusterInitCommand(flags *issuerFlags) *cobra.Command {
 	command.Flags().StringVar(&inventoryPath, "inventory", "", serverInventoryUsage)
 	command.Flags().StringVar(&settingsPath, "server-settings", "", "TOML `FILE` with settings for every server.toml, later ones included")
 	registerTimingFlags(command, &plan.Timing)
+	registerThresholdFlag(command, &plan.LocalRepairThreshold)
 	registerDryRunFlag(command, &flags.isDryRun)
 	requireFlags(command, "inventory")
 	return flags.registerServerFlags(command)
@@ -148,8 +149,8 @@ func newShowClusterCommand(flags *issuerFlags) *cobra.Command {
 			}
 			output := command.OutOrStdout()
 			fmt.Fprintf(output, "cluster %s, configuration %d\n", signed.ClusterID, signed.Serial)
-			fmt.Fprintf(output, "code: %d shares, dimension %d, %d random symbols; trunk guarantee: %t\n",
-				signed.CountShares(), signed.Dimension, signed.RandomCount, signed.TrunkGuarantee)
+			fmt.Fprintf(output, "code: %d shares, dimension %d, %d random symbols; trunk guarantee: %t; local repair threshold: %d\n",
+				signed.CountShares(), signed.Dimension, signed.RandomCount, signed.TrunkGuarantee, signed.GetLocalRepairThreshold())
 			fmt.Fprintf(output, "timing: %+v\n", signed.Timing)
 			for _, authority := range signed.Authorities {
 				fmt.Fprintln(output, "CA", identity.GetAuthorityName(authority))

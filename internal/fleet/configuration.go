@@ -204,6 +204,9 @@ func listConfigChanges(current, next *topology.Config) []string {
 	if current.TrunkGuarantee != next.TrunkGuarantee {
 		add("set the trunk guarantee to %t", next.TrunkGuarantee)
 	}
+	if current.GetLocalRepairThreshold() != next.GetLocalRepairThreshold() {
+		add("set the local repair threshold to %d", next.GetLocalRepairThreshold())
+	}
 	if current.Timing != next.Timing {
 		add("set the timing to %+v", next.Timing)
 	}

@@ -34,6 +34,8 @@ type attempt struct {
 	pacer         pacer
 	inboxes       [kindCount]*inbox
 	reservedBytes int
+	// layout is nil unless the job is local.
+	layout *laneLayout
 
 	nonce Nonce
 	gate  runGate
@@ -84,7 +86,14 @@ func newAttempt(participant *Participant, coordinator topology.ServerID, job *Jo
 		return nil, err
 	}
 	rand.Read(a.nonce[:])
-	a.createInboxes()
+	if plan.isLocal {
+		a.createLocalInboxes()
+	} else {
+		a.createInboxes()
+	}
+	for _, inbox := range a.inboxes {
+		a.reservedBytes += inbox.getCapacityBytes()
+	}
 	return a, nil
 }
 
@@ -152,15 +161,14 @@ func (a *attempt) createInboxes() {
 		KindKeyMask:      newInbox(senders[KindKeyMask], 1, maskBytes),
 		KindDataMask:     newInbox(senders[KindDataMask], 1, maskBytes),
 		KindProjection:   newInbox(senders[KindProjection], 1, getProjectionMessageBytes(len(a.items))),
+		KindPackedShare:  newInbox(nil, 0, 0),
+		KindPackedSum:    newInbox(nil, 0, 0),
 	}
 	for _, kind := range []Kind{KindKeyPad, KindAggregate, KindKeyMask, KindDataMask} {
 		a.inboxes[kind].isSummed = true
 	}
 	for padKind, maskKind := range maskKinds {
 		a.inboxes[padKind].maskSenders, a.inboxes[padKind].masks = senders[maskKind], a.inboxes[maskKind]
-	}
-	for _, inbox := range a.inboxes {
-		a.reservedBytes += inbox.getCapacityBytes()
 	}
 	if a.isHolder || a.isTarget {
 		a.reservedBytes += a.getJobBytes()
@@ -204,20 +212,14 @@ func (a *attempt) runRoles(ctx context.Context, request *RunRequest) (*Outcome, 
 		return nil, err
 	}
 	roles, roleContext := errgroup.WithContext(ctx)
-	startRole := func(hasRole bool, role func(context.Context) error) {
-		if hasRole {
-			roles.Go(func() error { return role(roleContext) })
+	for _, role := range a.listRoles() {
+		if role.isAssigned {
+			roles.Go(func() error { return role.perform(roleContext) })
 		}
 	}
 	if a.isHelper && len(a.plan.targets) > 0 && a.plan.targets[0].Group != a.self.Group {
 		a.participant.globalHelperJobCount.Add(1)
 	}
-	startRole(a.isDealer, a.dealDataWords)
-	startRole(a.isHelper && a.plan.KeyBytes > 0, a.dealKeyWords)
-	startRole(a.isHolder, a.contributeShares)
-	startRole(a.processorPosition >= 0, a.aggregateShares)
-	startRole(a.isTarget, a.unblindShares)
-	startRole(a.isChecked(), a.fixMasks)
 	if err := roles.Wait(); err != nil {
 		return nil, err
 	}
@@ -231,6 +233,21 @@ func (a *attempt) runRoles(ctx context.Context, request *RunRequest) (*Outcome, 
 		})
 	}
 	return outcome, nil
+}
+
+type role struct {
+	isAssigned bool
+	perform    func(context.Context) error
+}
+
+func (a *attempt) listRoles() []role {
+	if a.plan.isLocal {
+		return []role{{a.isHelper, a.splitShares}, {true, a.addValues}, {a.isTarget, a.combineSums}}
+	}
+	return []role{
+		{a.isDealer, a.dealDataWords}, {a.isHelper && a.plan.KeyBytes > 0, a.dealKeyWords}, {a.isHolder, a.contributeShares},
+		{a.processorPosition >= 0, a.aggregateShares}, {a.isTarget, a.unblindShares}, {a.isChecked(), a.fixMasks},
+	}
 }
 
 // eraseSecrets destroys the attempt's messages, masks and ranges. No role may be running.

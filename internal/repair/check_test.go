@@ -259,7 +259,7 @@ func TestReplacementNeedsPassedCheck(t *testing.T) {
 	require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
 	require.NoError(t, fleet.CheckShares(plan.Targets, written))
 	liars.AddLiar(plan.Dealers[0], repairtest.WrongPads)
-	requireMismatch(t, runJob(t, fleet, newWholeShareJob(plan, written)))
+	require.ErrorIs(t, runJob(t, fleet, newWholeShareJob(plan, written)), repair.ErrMismatch)
 	require.NoError(t, fleet.CheckShares(plan.Targets, written))
 }
 

@@ -34,10 +34,7 @@ func (a *attempt) dealDataWords(ctx context.Context) error {
 func (a *attempt) dealKeyWords(ctx context.Context) error {
 	plan := a.plan
 	helpers := plan.Helpers[:slices.Index(plan.Helpers, a.self)+1]
-	var maskReceivers []topology.ServerID
-	if !plan.isLocal {
-		maskReceivers = slices.Concat(helpers, plan.Witnesses, plan.Targets)
-	}
+	maskReceivers := slices.Concat(helpers, plan.Witnesses, plan.Targets)
 	return a.dealWords(ctx, KindKeyPad, plan.KeyBytes, plan.listKeyReceivers(a.self), maskReceivers, func(symbols words, indexes mrlrc.ShareSet) error {
 		inputs, dependent := make([][]byte, len(helpers)), indexes
 		for position, index := range plan.memberIndexes[:len(helpers)] {

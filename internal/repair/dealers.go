@@ -7,10 +7,8 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// DealerRule decides which servers may deal for a plan's members, and how many pads they yield.
+// DealerRule decides which servers may deal for the members of a global job, and how many pads they yield.
 type DealerRule struct {
-	// IsLocal means that all members are in one group.
-	IsLocal     bool
 	randomCount int
 	// trunkCount is the number of trunks that the adversary may observe, each in place of one server.
 	trunkCount     int
@@ -28,8 +26,7 @@ func NewDealerRule(config *topology.Config, plan *Plan) *DealerRule {
 	for _, server := range plan.ListMembers() {
 		rule.receiverGroups[server.Group] = true
 	}
-	rule.IsLocal = len(rule.receiverGroups) == 1
-	if config.TrunkGuarantee && !rule.IsLocal {
+	if config.TrunkGuarantee {
 		rule.trunkCount = config.GetTrunkCount()
 	}
 	return rule
@@ -42,9 +39,9 @@ func (r *DealerRule) Admit(dealer topology.ServerID) bool {
 	return !isSharingTrunk && r.addDealer(dealer)
 }
 
-// addDealer adds dealer unless it is repeated, or outside the group of a local repair.
+// addDealer adds dealer unless it is repeated.
 func (r *DealerRule) addDealer(dealer topology.ServerID) bool {
-	if r.dealers[dealer] || r.IsLocal && !r.receiverGroups[dealer.Group] {
+	if r.dealers[dealer] {
 		return false
 	}
 	r.dealers[dealer] = true
@@ -99,7 +96,7 @@ func GetPadCount(config *topology.Config, plan *Plan) (int, error) {
 			return 0, newPlanError("dealer %s is not in configuration %d", dealer, config.Serial)
 		}
 		if !rule.addDealer(dealer) {
-			return 0, newPlanError("dealer %s is repeated, or is not a server of its group in a local repair", dealer)
+			return 0, newPlanError("dealer %s is repeated", dealer)
 		}
 	}
 	if rule.getPadCount() < 1 {

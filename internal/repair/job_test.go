@@ -30,10 +30,7 @@ func getServer(group, slot int) topology.ServerID {
 // newLocalPlan rebuilds slot 0 of group 0.
 func newLocalPlan(config *topology.Config) repair.Plan {
 	members := config.ListGroupServers(0)
-	return repair.Plan{
-		Dimension: config.Dimension, Helpers: members[1:], Targets: members[:1],
-		Processors: repair.SelectProcessors(members[1:], 1), Dealers: slices.Clone(members),
-	}
+	return repair.Plan{Dimension: config.Dimension, Helpers: members[1:], Targets: members[:1], Threshold: config.GetLocalRepairThreshold()}
 }
 
 // newGlobalPlan rebuilds group 0 from groups 1 to 4. The dealers are in the last groups.
@@ -127,9 +124,6 @@ func TestShareSpansJobs(t *testing.T) {
 	end := int64(shareLength)
 	for _, offset := range []int64{segment.GetRowOffset(1), segment.KeyBlockSize, 0} {
 		require.Error(t, fleet.CheckShares(plan.Targets, written))
-		if offset == 0 {
-			plan.Dealers = nil
-		}
 		item := repair.Item{ID: written.ID, ShareLength: shareLength, Offset: offset, Length: end - offset}
 		require.NoError(t, runJob(t, fleet, repair.NewJob(plan, []repair.Item{item}, []segment.Descriptor{written.Descriptor})))
 		end = offset

@@ -29,6 +29,10 @@ const (
 	KindDataMask
 	// KindProjection is a holder's masked projections, sent to each verifier.
 	KindProjection
+	// KindPackedShare is, in a local job, the values of a helper's polynomials at the receiver's slot.
+	KindPackedShare
+	// KindPackedSum is the sum of the values that a slot has received, sent to the target.
+	KindPackedSum
 
 	kindCount = iota
 )

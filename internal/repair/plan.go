@@ -1,5 +1,5 @@
-// Package repair rebuilds and checks shares without revealing them: deal, extract, blind, aggregate, unblind, check.
-// One protocol serves local repair, global repair, moves and the scrub. See docs/repair.md.
+// Package repair rebuilds and checks shares without revealing them. Global repair, moves and the scrub deal, extract, blind,
+// aggregate, unblind and check. Local repair is a packed secure sum. See docs/repair.md.
 //
 // A coordinator builds a Job and calls RunJob. Every server runs a Participant, which trusts the
 // signed configuration, the certificates and its own store, and nothing that a coordinator says.
@@ -41,7 +41,7 @@ func (id JobID) String() string { return hex.EncodeToString(id[:6]) }
 
 // Plan names the participants of one attempt. A retry needs a new Plan.
 //
-// A job that spans groups ends in a codeword check among its members: the holders (helpers and witnesses) and the targets.
+// A local job has only helpers, one target and a threshold. A job that spans groups ends in a codeword check among its members: the holders (helpers and witnesses) and the targets.
 // A plan without targets is that check alone.
 type Plan struct {
 	Dimension int
@@ -54,6 +54,8 @@ type Plan struct {
 	Verifiers []topology.ServerID `cbor:",omitempty"`
 	// IsReplacement makes the targets overwrite their shares if the check allows it.
 	IsReplacement bool `cbor:",omitempty"`
+	// Threshold, in a local job, is the configuration's local repair threshold.
+	Threshold int `cbor:",omitempty"`
 	// Processors holds the processing node of each helping group, which is one of its helpers.
 	Processors []topology.ServerID
 	// Dealers deal the pads and masks for data blocks. The helpers deal those for key blocks.
@@ -75,6 +77,12 @@ func (p *Plan) ComputeID() JobID { return computeHash("coset repair plan v3", p)
 // ListMembers returns the helpers, the witnesses and the targets, in this order.
 func (p *Plan) ListMembers() []topology.ServerID {
 	return slices.Concat(p.Helpers, p.Witnesses, p.Targets)
+}
+
+// IsLocal reports whether all members are in one group.
+func (p *Plan) IsLocal() bool {
+	members := p.ListMembers()
+	return !slices.ContainsFunc(members, func(member topology.ServerID) bool { return member.Group != members[0].Group })
 }
 
 // ListParticipants returns every server with a role, once, in ascending order.

@@ -35,8 +35,6 @@ func TestHelperRejectsForgedPlan(t *testing.T) {
 		{"dealers in two helping groups", "can expose", useDealers(getServer(1, 0), getServer(2, 0), getServer(18, 0))},
 		{"dealers in the target group and a helping one", "can expose", useDealers(getServer(0, 0), getServer(1, 0), getServer(18, 0))},
 		{"unknown dealer", "not in configuration", func(j *repair.Job) { j.Plan.Dealers[0] = getServer(20, 0) }},
-		{"local dealer in another group", "of its group", func(j *repair.Job) { useLocalPlan(j); j.Plan.Dealers[0] = getServer(9, 0) }},
-		{"repeated local dealer", "of its group", func(j *repair.Job) { useLocalPlan(j); j.Plan.Dealers[0] = j.Plan.Dealers[1] }},
 		{"repeated helper", "both have share index", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, j.Plan.Helpers[0]) }},
 		{"helper index in two groups", "both have share index", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, getServer(6, 1)) }},
 		{"target with a helper's index", "both have share index", func(j *repair.Job) { j.Plan.Targets[0] = getServer(6, 1) }},
@@ -53,6 +51,10 @@ func TestHelperRejectsForgedPlan(t *testing.T) {
 			j.Plan.Witnesses = []topology.ServerID{getServer(1, 0)}
 		}},
 		{"verifier in a plan with targets", "verifier", func(j *repair.Job) { j.Plan.Verifiers = j.Plan.Helpers[:1] }},
+		{"local dealer", "cannot check", func(j *repair.Job) { useLocalPlan(j); j.Plan.Dealers = j.Plan.Targets }},
+		{"local threshold below the signed one", "threshold 1", func(j *repair.Job) { useLocalPlan(j); j.Plan.Threshold = 1 }},
+		{"local job without a slot", "do not determine", func(j *repair.Job) { useLocalPlan(j); j.Plan.Helpers = j.Plan.Helpers[:3] }},
+		{"local job with another group's slot", "processing node", func(j *repair.Job) { useLocalPlan(j); j.Plan.Helpers[1] = getServer(5, 2) }},
 		{"local replacement", "cannot check", func(j *repair.Job) { useLocalPlan(j); j.Plan.IsReplacement = true }},
 		{"too few helpers", "do not determine", func(j *repair.Job) { j.Plan.Helpers = j.Plan.Helpers[:config.Dimension-1] }},
 		{"dependent helpers", "independent helpers", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, getServer(1, 0)) }},
@@ -89,7 +91,7 @@ func TestTargetRejectsForeignDescriptor(t *testing.T) {
 
 func TestMailboxAcceptsOneExactMessage(t *testing.T) {
 	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
-	plan := newLocalPlan(fleet.Config)
+	plan := newGlobalPlan(fleet.Config)
 	job := newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers))
 	coordinator, target, processor := fleet.Nodes[getServer(0, 1)].Client, plan.Targets[0], fleet.Nodes[plan.Processors[0]].Client
 	_, err := repair.PrepareEndpoint.Call(t.Context(), coordinator, target, job)
@@ -104,7 +106,7 @@ func TestMailboxAcceptsOneExactMessage(t *testing.T) {
 	id := job.Plan.ComputeID()
 	aggregate := repair.Delivery{Job: id, Kind: repair.KindAggregate}
 	require.ErrorIs(t, deliver(processor, repair.Delivery{Kind: repair.KindAggregate}, shareLength), errcode.ErrNotFound)
-	require.ErrorIs(t, deliver(processor, repair.Delivery{Job: id, Kind: 9}, shareLength), errcode.ErrInvalid)
+	require.ErrorIs(t, deliver(processor, repair.Delivery{Job: id, Kind: 99}, shareLength), errcode.ErrInvalid)
 	require.ErrorIs(t, deliver(processor, repair.Delivery{Job: id, Kind: repair.KindBlindedShare}, shareLength), errcode.ErrInvalid)
 	require.ErrorIs(t, deliver(processor, aggregate, shareLength-8), errcode.ErrInvalid)
 	require.ErrorIs(t, deliver(coordinator, aggregate, shareLength), errcode.ErrInvalid)

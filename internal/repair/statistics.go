@@ -13,7 +13,7 @@ type Statistics struct {
 	SameGroup, CrossGroup transport.Traffic
 	// GlobalHelperJobCount counts the jobs that the server has run as a helper of targets in another group.
 	GlobalHelperJobCount int64
-	// JobCount counts the prepared and running jobs, and ProcessingJobCount the global ones in which the server is a processing node.
+	// JobCount counts the prepared and running jobs, and ProcessingJobCount those in which the server is a processing node.
 	JobCount, ProcessingJobCount int
 	ReservedBytes                int
 }
@@ -33,7 +33,7 @@ func (p *Participant) GetStatistics() Statistics {
 		GlobalHelperJobCount: p.globalHelperJobCount.Load(), JobCount: len(p.attempts), ReservedBytes: p.reservedBytes,
 	}
 	for _, a := range p.attempts {
-		if a.processorPosition >= 0 && !a.plan.isLocal {
+		if a.processorPosition >= 0 {
 			statistics.ProcessingJobCount++
 		}
 	}

@@ -51,7 +51,7 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	valid := &validPlan{Plan: plan, config: config, code: code, isLocal: NewDealerRule(config, plan).IsLocal}
+	valid := &validPlan{Plan: plan, config: config, code: code, isLocal: plan.IsLocal()}
 	if err := valid.resolveIndexes(); err != nil {
 		return nil, err
 	}
@@ -62,36 +62,39 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	if rank := code.GetColumnRank(valid.helperIndexes); rank != len(plan.Helpers) {
 		return nil, newPlanError("%d helpers have rank %d; expected independent helpers", len(plan.Helpers), rank)
 	}
-	if err := validateProcessors(plan); err != nil {
-		return nil, err
-	}
 	if min(plan.KeyBytes, plan.DataBytes) < 0 || plan.KeyBytes > MaxItemCount*segment.KeyBlockSize || plan.DataBytes > MaxJobBytes-plan.KeyBytes ||
 		plan.KeyBytes%segment.KeyBlockSize != 0 || plan.DataBytes%gf64.SymbolSize != 0 || plan.KeyBytes+plan.DataBytes == 0 {
 		return nil, newPlanError("%d key bytes and %d data bytes; expected whole blocks, 1 to %d bytes in all", plan.KeyBytes, plan.DataBytes, MaxJobBytes)
 	}
-	if plan.DataBytes == 0 {
-		if len(plan.Dealers) > 0 {
-			return nil, newPlanError("%d dealers but no data block", len(plan.Dealers))
+	if valid.isLocal {
+		return valid, valid.resolveLocalPlan()
+	}
+	return valid, valid.resolveGlobalPlan()
+}
+
+// resolveGlobalPlan checks the processing nodes and the dealers.
+func (p *validPlan) resolveGlobalPlan() (err error) {
+	p.verifiers = slices.Concat(p.Targets, p.Verifiers)
+	if err := validateProcessors(p.Plan); err != nil {
+		return err
+	}
+	if p.DataBytes == 0 {
+		if len(p.Dealers) > 0 {
+			return newPlanError("%d dealers but no data block", len(p.Dealers))
 		}
-		return valid, nil
+		return nil
 	}
-	if valid.padCount, err = GetPadCount(config, plan); err != nil {
-		return nil, err
+	if p.padCount, err = GetPadCount(p.config, p.Plan); err != nil {
+		return err
 	}
-	valid.dealtBytes = (plan.DataBytes/gf64.SymbolSize + valid.padCount - 1) / valid.padCount * gf64.SymbolSize
-	if !valid.isLocal {
-		valid.maskDealers = listMaskDealers(config, plan)
-	}
-	return valid, nil
+	p.dealtBytes, p.maskDealers = getLaneWidth(p.DataBytes, p.padCount), listMaskDealers(p.config, p.Plan)
+	return nil
 }
 
 // resolveMembers checks the roles of the codeword check.
 func (p *validPlan) resolveMembers() (err error) {
 	if len(p.Witnesses) > MaxWitnessCount || len(p.Verifiers) > MaxWitnessCount {
 		return newPlanError("%d witnesses and %d verifiers; the limit is %d", len(p.Witnesses), len(p.Verifiers), MaxWitnessCount)
-	}
-	if p.isLocal && (len(p.Targets) == 0 || len(p.Witnesses) > 0 || p.IsReplacement) {
-		return newPlanError("one group cannot check its shares; expected at least one target, and no witness or replacement")
 	}
 	p.members = p.ListMembers()
 	p.holders = p.members[:len(p.members)-len(p.Targets)]
@@ -108,9 +111,6 @@ func (p *validPlan) resolveMembers() (err error) {
 		if len(p.Targets) > 0 || !slices.Contains(p.holders, verifier) || slices.Contains(p.Verifiers[:position], verifier) {
 			return newPlanError("verifier %s is repeated, is not a holder, or is in a plan with targets", verifier)
 		}
-	}
-	if !p.isLocal {
-		p.verifiers = slices.Concat(p.Targets, p.Verifiers)
 	}
 	if p.extension, err = p.code.GetRepairMatrix(p.helperIndexes, p.extensionIndexes); err != nil || p.extensionIndexes.IsEmpty() {
 		return newPlanError("helpers %v do not determine the other members %v, or there are none", p.helperIndexes, p.extensionIndexes)

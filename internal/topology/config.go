@@ -33,6 +33,8 @@ type Config struct {
 	RandomCount int
 	// TrunkGuarantee hides the pads of a global repair from GetTrunkCount trunks as well; see repair.DealerRule.
 	TrunkGuarantee bool
+	// LocalRepairThreshold is 0 for RandomCount, or half of that; see GetLocalRepairThreshold.
+	LocalRepairThreshold int `cbor:",omitempty"`
 
 	// Groups is sorted by ID.
 	Groups []Group
@@ -142,7 +144,7 @@ func (c *Config) Validate() error {
 			return errcode.New(errcode.Config, "zone %d has no group; each of the %d zones needs one", zone, c.Shape.ZoneCount)
 		}
 	}
-	return nil
+	return c.validateLocalRepair()
 }
 
 // FindGroup returns the group with the given ID, or nil.

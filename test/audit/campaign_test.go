@@ -15,7 +15,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/mrlrc"
-	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -141,7 +140,7 @@ func (c *campaign) countJobs(recorded *recording) {
 	defer c.mutex.Unlock()
 	for _, job := range jobs {
 		switch {
-		case repair.NewDealerRule(c.config, &job.Plan).IsLocal:
+		case job.Plan.IsLocal():
 			c.counts["local jobs"]++
 		case len(job.Plan.Targets) == 0:
 			c.counts["scrub jobs"]++

@@ -107,7 +107,7 @@ func splitChecks(config *topology.Config, segments map[segment.ID]*writtenSegmen
 	s := &checkSplitter{r, map[repair.JobID][secretKindCount]*checkPart{}, map[*byte]bool{}}
 	jobs, err := listJobs(r.messages)
 	for _, job := range jobs {
-		if err == nil && !repair.NewDealerRule(config, &job.Plan).IsLocal {
+		if err == nil && !job.Plan.IsLocal() {
 			err = s.addJob(config, segments, job)
 		}
 	}
@@ -227,7 +227,9 @@ func (s *checkSplitter) addMask(part *checkPart, m message, symbols []uint64) er
 		return fmt.Errorf("from %s to %s: %w", m.sender, m.receiver, errUnexplainedMask)
 	}
 	part.masks[m.receiver] = append(part.masks[m.receiver], m.sender)
-	part.transcript.vectors = append(part.transcript.vectors, &sentVector{m.sender, m.receiver, symbols, linearForm{m.sender: word.coefficients[index]}})
+	part.transcript.vectors = append(part.transcript.vectors, &sentVector{
+		sender: m.sender, receiver: m.receiver, symbols: symbols, form: linearForm{m.sender: word.coefficients[index]},
+	})
 	return nil
 }
 

@@ -39,10 +39,19 @@ func (s *replayingSource) Fill(p []byte) error {
 	return err
 }
 
-// newLocalPlan returns a repair of slot 14 of zone 0 in which slot 0 is the processing node.
-func (c *campaign) newLocalPlan(dealerCount int) repair.Plan {
+// newLocalPlan returns a local repair of slot 14 of zone 0.
+func (c *campaign) newLocalPlan() repair.Plan {
 	servers := c.config.ListGroupServers(c.batch[0].groups[0])
-	return repair.Plan{Dimension: c.code.GetDimension(), Helpers: servers[:14], Targets: servers[14:], Processors: servers[:1], Dealers: servers[:dealerCount]}
+	return repair.Plan{Dimension: c.code.GetDimension(), Helpers: servers[:14], Targets: servers[14:], Threshold: c.config.GetLocalRepairThreshold()}
+}
+
+// newPadPlan returns a move of slot 14 of zone 0, in a cluster of 6 groups. Its group helps and deals, and slot 0 is the processing node.
+func (c *campaign) newPadPlan(dealerCount int) repair.Plan {
+	servers := c.config.ListGroupServers(c.batch[0].groups[0])
+	return repair.Plan{
+		Dimension: c.code.GetDimension(), Helpers: servers[:14], Targets: []topology.ServerID{{Group: 5, Slot: 14}},
+		Processors: servers[:1], Dealers: servers[:dealerCount],
+	}
 }
 
 func (c *campaign) addFirstSlotsAdversary(name string, serverCount int) {
@@ -50,16 +59,16 @@ func (c *campaign) addFirstSlotsAdversary(name string, serverCount int) {
 }
 
 func TestControlNoBlinding(t *testing.T) {
-	c := startFleet(t, identitytest.NewConfig(5), func() entropy.Source { return stuckSource{} }).newEncodedCampaign(12)
+	c := startFleet(t, identitytest.NewConfig(6), func() entropy.Source { return stuckSource{} }).newEncodedCampaign(12)
 	c.addFirstSlotsAdversary("processing node", 1)
-	c.runRepair(c.newLocalPlan(15))
+	c.runRepair(c.newPadPlan(15))
 	require.Equal(t, 2, c.measureLeakage()["processing node"])
 }
 
 func TestControlPadReusedByRetry(t *testing.T) {
-	c := startFleet(t, identitytest.NewConfig(5), func() entropy.Source { return &replayingSource{} }).newEncodedCampaign(12)
+	c := startFleet(t, identitytest.NewConfig(6), func() entropy.Source { return &replayingSource{} }).newEncodedCampaign(12)
 	c.addFirstSlotsAdversary("processing node", 1)
-	plan, reordered := c.newLocalPlan(13), slices.Concat(c.batch[1:], c.batch[:1])
+	plan, reordered := c.newPadPlan(13), slices.Concat(c.batch[1:], c.batch[:1])
 	for _, segments := range [][]*writtenSegment{c.batch, reordered} {
 		require.NoError(t, c.runJob(t.Context(), newJob(plan, segments)))
 	}
@@ -68,18 +77,18 @@ func TestControlPadReusedByRetry(t *testing.T) {
 }
 
 func TestControlPadNotDrawnForItsJob(t *testing.T) {
-	c := startFleet(t, identitytest.NewConfig(5), nil).newEncodedCampaign(12)
-	require.NoError(t, c.runJob(t.Context(), newJob(c.newLocalPlan(13), c.batch)))
+	c := startFleet(t, identitytest.NewConfig(6), nil).newEncodedCampaign(12)
+	require.NoError(t, c.runJob(t.Context(), newJob(c.newPadPlan(15), c.batch)))
 	// This is the recording of a dealer that expands a seed, or that kept its pads from an earlier job.
 	c.waitUntilIdle()
-	delete(c.current.draws, c.getServer(0, 5))
+	delete(c.current.draws, c.getServer(0, 14))
 	c.analyseRecording()
 	require.ErrorIs(t, c.analyses.Wait(), errUnexplained)
 }
 
 func TestControlPadOnDisk(t *testing.T) {
-	c := startFleet(t, identitytest.NewConfig(5), nil).newEncodedCampaign(12)
-	require.NoError(t, c.runJob(t.Context(), newJob(c.newLocalPlan(13), c.batch)))
+	c := startFleet(t, identitytest.NewConfig(6), nil).newEncodedCampaign(12)
+	require.NoError(t, c.runJob(t.Context(), newJob(c.newPadPlan(13), c.batch)))
 	c.waitUntilIdle()
 	dealer := c.getServer(0, 5)
 	recordingFS{recorder: c.recorder, server: dealer}.recordWrite(append([]byte("log"), c.current.draws[dealer][0][:8]...))
@@ -89,11 +98,11 @@ func TestControlPadOnDisk(t *testing.T) {
 
 func TestControlDealerThreshold6(t *testing.T) {
 	// The servers take their threshold from this configuration, while the stripes keep 12 random symbols.
-	config := identitytest.NewConfig(5)
+	config := identitytest.NewConfig(6)
 	config.RandomCount = 6
 	c := startFleet(t, config, nil).newEncodedCampaign(12)
 	c.addFirstSlotsAdversary("7 dealers", 7)
-	c.runRepair(c.newLocalPlan(7))
+	c.runRepair(c.newPadPlan(7))
 	c.addGreedyAdversary("12 servers from a greedy search", 12, 0)
 	require.Equal(t, map[string]int{"7 dealers": 2, "12 servers from a greedy search": 2}, c.measureLeakage())
 }

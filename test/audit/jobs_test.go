@@ -86,7 +86,9 @@ func (c *campaign) runAbortedAttempt(plan repair.Plan) {
 	defer cancel()
 	padMessageCount := len(plan.Helpers)*(len(plan.Helpers)-1)/2 + len(plan.Helpers)*len(plan.Targets) + len(plan.Dealers)*(len(plan.Helpers)+len(plan.Targets)-1)
 	count := padMessageCount + c.random.IntN(len(plan.Helpers)-len(plan.Processors)+1)
-	if c.random.IntN(3) == 0 {
+	if plan.IsLocal() {
+		count = 1 + c.random.IntN(len(plan.Helpers)*(len(plan.Helpers)+1))
+	} else if c.random.IntN(3) == 0 {
 		count = 1 + c.random.IntN(padMessageCount)
 	}
 	c.callAfterSymbols(count, cancel)

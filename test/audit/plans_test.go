@@ -65,6 +65,10 @@ func (c *campaign) drawPlan(shape repairShape, author *adversary) repair.Plan {
 	helpers, ok := c.code.SelectHelpers(preference, targets)
 	require.True(c, ok)
 	plan.Helpers = slices.DeleteFunc(holders, func(s topology.ServerID) bool { return !helpers.Has(c.getShareIndex(s)) })
+	if plan.IsLocal() {
+		plan.Threshold = c.config.GetLocalRepairThreshold()
+		return plan
+	}
 	if len(plan.Helpers) == plan.Dimension {
 		plan.Witnesses = slices.DeleteFunc(c.listHolders(c.batch[0]), func(s topology.ServerID) bool { return slices.Contains(plan.ListMembers(), s) })
 	}

@@ -25,6 +25,8 @@ type sentVector struct {
 	symbols          []uint64
 	// form is set by recoverForms.
 	form linearForm
+	// isLocal is set in a local job, which has no blinded values.
+	isLocal bool
 }
 
 // transcript is the part of a recording whose vectors have one width. The audit assumes only how
@@ -47,6 +49,7 @@ type drawnVector struct {
 type bodyPart struct {
 	transcript *transcript
 	length     int
+	isLocal    bool
 }
 
 // splitter cuts the repair messages of a recording into transcripts.
@@ -104,7 +107,7 @@ func splitRecording(config *topology.Config, segments map[segment.ID]*writtenSeg
 			return nil, fmt.Errorf("%s sent a repair body of %d bytes that fits no job", m.sender, len(m.body))
 		}
 		for _, part := range s.bodyParts[len(symbols)] {
-			part.transcript.vectors = append(part.transcript.vectors, &sentVector{sender: m.sender, receiver: m.receiver, symbols: symbols[:part.length]})
+			part.transcript.vectors = append(part.transcript.vectors, &sentVector{sender: m.sender, receiver: m.receiver, symbols: symbols[:part.length], isLocal: part.isLocal})
 			sentWidths[symbols[0]], symbols = part.transcript.width, symbols[part.length:]
 		}
 	}
@@ -139,11 +142,63 @@ func (s *splitter) addJob(job *repair.Job) error {
 	if err != nil || len(job.Plan.Targets) == 0 {
 		return err
 	}
+	if job.Plan.IsLocal() {
+		return s.addLocalJob(job, shares)
+	}
 	keyParts := s.addLanes(keySecret, shares[keySecret], 1)
 	// A job without data blocks has no dealers. The linear forms do not fit unless the participants used the same count.
 	padCount, _ := repair.GetPadCount(s.config, &job.Plan)
 	dataParts := s.addLanes(payloadSecret, shares[payloadSecret], padCount)
-	for _, parts := range [][]bodyPart{keyParts, dataParts[:min(1, len(dataParts))], slices.Concat(keyParts, dataParts)} {
+	return s.addBodies(keyParts, dataParts[:min(1, len(dataParts))], slices.Concat(keyParts, dataParts))
+}
+
+// addLocalJob cuts shares into the lanes of docs/secrecy.md. A message has one lane's width of each part.
+func (s *splitter) addLocalJob(job *repair.Job, shares [secretKindCount][][]uint64) error {
+	groupSize, standard := s.config.Shape.GroupSize, shares[payloadSecret]
+	var reduced [][]uint64
+	if job.Plan.Threshold < s.config.RandomCount {
+		standard, reduced = splitReducedSymbols(job, standard, groupSize-job.Plan.Threshold)
+	}
+	var body []bodyPart
+	for _, lanes := range [][]bodyPart{
+		s.addLanes(keySecret, shares[keySecret], 2), s.addLanes(payloadSecret, standard, groupSize-s.config.RandomCount),
+	} {
+		body = append(body, lanes[:min(1, len(lanes))]...)
+	}
+	if len(reduced) > 0 && len(reduced[0]) > 0 {
+		body = append(body, s.addLanes(payloadSecret, reduced, groupSize-job.Plan.Threshold)[0])
+	}
+	for position := range body {
+		body[position].isLocal = true
+	}
+	return s.addBodies(body)
+}
+
+// splitReducedSymbols returns the symbols of data that keep the standard threshold, and the others lane by lane.
+func splitReducedSymbols(job *repair.Job, data [][]uint64, laneCount int) (standard, reduced [][]uint64) {
+	const blockWidth = segment.BlockSize / gf64.SymbolSize
+	runWidth := (blockWidth - 2) / laneCount
+	for _, symbols := range data {
+		var rest []uint64
+		lanes := make([][]uint64, laneCount)
+		for _, item := range job.Items {
+			width := int(item.Offset+item.Length-max(item.Offset, segment.KeyBlockSize)) / gf64.SymbolSize
+			for block := range slices.Chunk(symbols[:width], blockWidth) {
+				for lane := 0; lane < laneCount && len(block)+lane*runWidth == blockWidth; lane++ {
+					lanes[lane], block = append(lanes[lane], block[:runWidth]...), block[runWidth:]
+				}
+				rest = append(rest, block...)
+			}
+			symbols = symbols[width:]
+		}
+		standard, reduced = append(standard, rest), append(reduced, slices.Concat(lanes...))
+	}
+	return standard, reduced
+}
+
+// addBodies records the parts of each of a job's kinds of body.
+func (s *splitter) addBodies(bodies ...[]bodyPart) error {
+	for _, parts := range bodies {
 		length := 0
 		for _, part := range parts {
 			length += part.length
@@ -168,7 +223,7 @@ func (s *splitter) addLanes(kind secretKind, shares [][]uint64, laneCount int) (
 		for _, share := range shares {
 			added.shares = append(added.shares, share[start:end])
 		}
-		t.lanes, parts = append(t.lanes, added), append(parts, bodyPart{t, end - start})
+		t.lanes, parts = append(t.lanes, added), append(parts, bodyPart{transcript: t, length: end - start})
 		start = end
 	}
 	return parts

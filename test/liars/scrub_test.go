@@ -98,9 +98,9 @@ func TestScrubReplacesEightWrongShares(t *testing.T) {
 func TestLocallyRepairedSharesAreCheckedFirst(t *testing.T) {
 	// The first pass starts after 10 minutes, and unverified shares wait for 5.
 	runFixture(t, useScrubInterval(time.Hour), func(f *fixture) {
-		f.liars.AddLiar(getServer(2, 1), repairtest.WrongBlindedShares)
+		f.plantWrongShares(getServer(2, 1))
 		f.rebuildServers("g02s03")
-		f.waitUntilComplete(2)
+		f.WaitUntilHealthy()
 		require.Positive(f.t, f.countGroupShares(2).wrongUnverified)
 		require.GreaterOrEqual(f.t, f.FetchReport().Scrub.UnverifiedShareCount, int64(len(f.entries)))
 		f.waitUntilIntact(6 * time.Minute)

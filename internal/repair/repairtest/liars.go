@@ -20,7 +20,7 @@ import (
 // Lie is a way in which a server deviates from the protocol.
 type Lie int
 
-// The lies. No fingerprint detects any of them in a block that starts a message.
+// The lies. No fingerprint detects any of them in a block that starts a message of a global job.
 const (
 	// WrongPads is a dealer that sends wrong data pads.
 	WrongPads Lie = iota + 1
@@ -125,7 +125,7 @@ func (l *Liars) ChangeMessage(event transport.TapEvent) {
 	}
 	switch kind := delivery.Kind; {
 	case kind == repair.KindDataPad && l.isLying(sender, WrongPads),
-		kind == repair.KindBlindedShare && l.isLying(sender, WrongBlindedShares),
+		(kind == repair.KindBlindedShare || kind == repair.KindPackedShare) && l.isLying(sender, WrongBlindedShares),
 		(kind == repair.KindPartialSum || kind == repair.KindAggregate) && l.isLying(sender, WrongSums),
 		kind == repair.KindAggregate && l.isLying(receiver, WrongResults):
 		AddUndetectedError(event.Body)

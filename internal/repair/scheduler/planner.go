@@ -64,11 +64,11 @@ func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges, failure
 // buildJob returns the job for ranges of batch. After an error the job has no dealers.
 func (p *jobPlanner) buildJob(batch *batch, ranges *jobRanges, rotation int) (job *repair.Job, err error) {
 	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: p.isForwarded, Targets: p.selectTargets(batch), Helpers: p.selectHelpers(batch)}
-	plan.Witnesses = p.selectWitnesses(batch, plan.Helpers)
-	if batch.others.IsEmpty() {
-		// A group's placements have the same local helpers.
-		rotation += p.ordinal
+	if plan.IsLocal() {
+		plan.Threshold = p.config.GetLocalRepairThreshold()
+		return repair.NewJob(plan, ranges.items, ranges.descriptors), nil
 	}
+	plan.Witnesses = p.selectWitnesses(batch, plan.Helpers)
 	plan.Processors = repair.SelectProcessors(plan.Helpers, rotation)
 	p.orderProcessors(&plan, rotation)
 	job = repair.NewJob(plan, ranges.items, ranges.descriptors)
@@ -152,10 +152,7 @@ func (p *jobPlanner) listHolders(members mrlrc.ShareSet, others remoteHolders) [
 }
 
 func (p *jobPlanner) selectDealers(plan *repair.Plan) ([]topology.ServerID, error) {
-	candidates := p.config.ListGroupServers(plan.Targets[0].Group)
-	if !repair.NewDealerRule(p.config, plan).IsLocal {
-		candidates = p.listGlobalDealers()
-	}
+	candidates := p.listGlobalDealers()
 	p.orderCandidates(candidates)
 	padCount := getPadCount(p.config.RandomCount, plan.DataBytes)
 	// A suspect that is its group's only candidate would be selected despite its position.
