@@ -32,7 +32,11 @@ func TestEverySymbolIsSentInAnAdmittedFragment(t *testing.T) {
 	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{
 		AdjustParticipant: func(_ topology.ServerID, options *repair.Options) { options.Throttle = &admitted },
 		Tap: func(event transport.TapEvent) {
-			if event.IsOutgoing && event.Method == repair.DeliverEndpoint.Method {
+			if !event.IsOutgoing || event.IsResponse || event.Method != repair.DeliverEndpoint.Method {
+				return
+			}
+			// A check's projections are smaller than the requests that start a job, and like those they bypass the throttle.
+			if delivery, _ := repair.DeliverEndpoint.DecodeRequest(event.Header); delivery.Kind != repair.KindProjection {
 				sentBytes.Add(int64(len(event.Body)))
 			}
 		},
