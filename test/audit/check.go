@@ -102,7 +102,7 @@ type checkSplitter struct {
 	usedDraws map[*byte]bool
 }
 
-// splitChecks returns r without the symbols of codeword checks, and the transcripts of those with their forms.
+// splitChecks returns r with whole messages and without the symbols of codeword checks, and the transcripts of those with their forms.
 func splitChecks(config *topology.Config, segments map[segment.ID]*writtenSegment, r *recording) (*recording, []*transcript, error) {
 	s := &checkSplitter{r, map[repair.JobID][secretKindCount]*checkPart{}, map[*byte]bool{}}
 	jobs, err := listJobs(r.messages)
@@ -118,7 +118,7 @@ func splitChecks(config *topology.Config, segments map[segment.ID]*writtenSegmen
 	}
 	remaining := *r
 	remaining.messages = nil
-	for _, m := range r.messages {
+	for _, m := range joinFragments(r.messages) {
 		if err == nil {
 			m.body, err = s.takeSymbols(m)
 		}
