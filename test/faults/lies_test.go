@@ -4,12 +4,15 @@ package faults
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/test/faults/hook"
 )
 
@@ -66,12 +69,28 @@ func TestLies(t *testing.T) {
 	require.Zero(t, countRefusals(writer))
 	require.Positive(t, writer.GetStatistics().RecoveryCount)
 
-	// Forged helpers make a repair store wrong shares with valid fingerprints.
-	c.setHooks(c.resolveTargets([]string{"g01s02", "g01s03", "g02s04", "g02s05", "g03s06", "g03s07"}), hook.Settings{ForgesShares: true})
+	// Repair finds those two, and rebuilds a group without them.
 	wiped := c.resolveTargets([]string{"g04"})
-	c.crashServers(wiped)
-	require.NoError(t, c.Wipe("g04"))
-	c.startServers(wiped)
+	wipeGroup := func() {
+		c.crashServers(wiped)
+		require.NoError(t, c.Wipe("g04"))
+		c.startServers(wiped)
+	}
+	wipeGroup()
 	c.waitForFullRedundancy()
-	t.Logf("%d of %d reads are refused after a repair from forged shares", countRefusals(c.openClient(4, time.Second)), len(objects))
+	require.Zero(t, countRefusals(c.openClient(4, 0)))
+
+	// With 8 more forged shares in the other groups, the right ones are below rank k. Repair must then stall, and store nothing.
+	c.setHooks(c.resolveTargets([]string{"g01s02", "g01s03", "g01s04", "g02s04", "g02s05", "g02s06", "g03s06", "g03s07"}), hook.Settings{ForgesShares: true})
+	wipeGroup()
+	var report *health.Report
+	require.Eventually(t, func() bool {
+		var err error
+		report, err = health.FetchReport(ctx, c.session)
+		return err == nil && strings.Contains(strings.Join(report.Repair.Stalls, " "), repair.ErrMismatch.Error())
+	}, recoveryTimeout, time.Second)
+	for _, server := range wiped {
+		require.Zero(t, report.FindServer(server).ShareCount)
+	}
+	require.Equal(t, len(objects), countRefusals(c.openClient(4, time.Second)))
 }
