@@ -102,7 +102,7 @@ func New(test testing.TB, options Options) *Cluster {
 	}
 	c.Identity = identitytest.NewCluster(test, c.config)
 	for _, id := range c.config.ListServers() {
-		c.nodes[id] = &node{id: id, host: c.Network.AddHost(id.String(), c.config.FindGroup(id.Group).Zone), disk: memdisk.New()}
+		c.nodes[id] = &node{id: id, host: c.Network.AddHost(getHostName(id), c.config.FindGroup(id.Group).Zone), disk: memdisk.New()}
 	}
 	for _, id := range c.config.InitialVoters {
 		require.NoError(test, c.nodes[id].disk.CreateDirectory(DataDirectory, config.BootstrapFileName))
@@ -117,10 +117,13 @@ func New(test testing.TB, options Options) *Cluster {
 	return c
 }
 
+// getHostName returns a name with an empty label. If a test forgets DialContext, its dial fails without a DNS query.
+func getHostName(id topology.ServerID) string { return id.String() + "..invalid" }
+
 func newConfig(options Options) *topology.Config {
 	config := identitytest.NewConfig(max(options.GroupCount, 5))
 	for _, id := range config.ListServers() {
-		config.FindGroup(id.Group).Addresses[id.Slot] = fmt.Sprintf("%s:%d", id, serverPort)
+		config.FindGroup(id.Group).Addresses[id.Slot] = fmt.Sprintf("%s:%d", getHostName(id), serverPort)
 	}
 	config.Timing = config.Timing.Override(options.Timing)
 	if options.ConfigureCluster != nil {
