@@ -110,7 +110,7 @@ func testFileCommands(t *testing.T) {
 
 	runWithInput(t, exitFailure, "", "bucket", "delete", "files")
 	runSuccessfully(t, "rm", "files/line\nbreak")
-	runSuccessfully(t, "rm", "-r", "files")
+	runSuccessfully(t, "rm", "-r", "--force", "files")
 	runSuccessfully(t, "bucket", "delete", "files")
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -15,33 +17,65 @@ import (
 // deletionConcurrency pages are deleted while the next is listed. More gain little, and delay other clients' commits.
 const deletionConcurrency = 2
 
+// removal is one run of rm.
+type removal struct {
+	client                          *coset.Client
+	output                          io.Writer
+	isRecursive, isDryRun, isForced bool
+}
+
 func newRemoveCommand(flags *sharedFlags) *cobra.Command {
-	var isRecursive bool
+	var r removal
 	command := &cobra.Command{
-		Use:   "rm [-r] BUCKET/KEY",
+		Use:   "rm [-r] [--dry-run] [--force] BUCKET/KEY",
 		Short: "Delete an object, or a tree of objects",
-		Long:  "Delete KEY. With -r, also delete every key under KEY/, or every key of BUCKET if KEY is empty.",
+		Long:  "Delete KEY. With -r, also delete every key under KEY/. With an empty KEY that is the whole bucket, which needs --force.",
 		Args:  cobra.ExactArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
+			r.client, r.output = client, command.OutOrStdout()
 			path := parseRemotePath(arguments[0])
-			if isRecursive {
-				return removeTree(command.Context(), client, path)
-			}
-			if err := path.requireKey(); err != nil {
+			if err := r.checkPath(path); err != nil {
 				return err
 			}
-			return client.Delete(command.Context(), path.bucket, path.key)
+			if r.isRecursive {
+				return r.removeTree(command.Context(), path)
+			}
+			return r.removeKey(command.Context(), path)
 		}),
 	}
-	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "delete every key under KEY/")
+	command.Flags().BoolVarP(&r.isRecursive, "recursive", "r", false, "delete every key under KEY/")
+	command.Flags().BoolVar(&r.isDryRun, "dry-run", false, "print what would be deleted, and delete nothing")
+	command.Flags().BoolVar(&r.isForced, "force", false, "with -r, permit the deletion of every key of BUCKET")
 	return command
 }
 
-func removeTree(ctx context.Context, client *coset.Client, path remotePath) error {
+// checkPath refuses the path that an empty shell variable leaves.
+func (r *removal) checkPath(path remotePath) error {
+	if !r.isRecursive {
+		return path.requireKey()
+	}
+	if path.key == "" && !r.isForced && !r.isDryRun {
+		return errcode.New(errcode.Invalid, "%q names every key of the bucket; list them with --dry-run, or delete them with --force", path.String())
+	}
+	return nil
+}
+
+func (r *removal) removeKey(ctx context.Context, path remotePath) error {
+	if !r.isDryRun {
+		return r.client.Delete(ctx, path.bucket, path.key)
+	}
+	if _, err := r.client.Stat(ctx, path.bucket, path.key); err != nil {
+		return err
+	}
+	fmt.Fprintln(r.output, "would delete", path)
+	return nil
+}
+
+func (r *removal) removeTree(ctx context.Context, path remotePath) error {
 	options := coset.ListOptions{Prefix: path.getDirectoryPrefix()}
 	isFound := path.key == ""
 	if options.Prefix != path.key {
-		err := client.Delete(ctx, path.bucket, path.key)
+		err := r.removeKey(ctx, path)
 		if isFound = err == nil; !isFound && !errors.Is(err, coset.ErrNotFound) {
 			return err
 		}
@@ -50,14 +84,19 @@ func removeTree(ctx context.Context, client *coset.Client, path remotePath) erro
 	deletions.SetLimit(deletionConcurrency)
 	var listErr error
 	for page := (coset.ListPage{Truncated: true}); page.Truncated && listErr == nil; options.StartAfter = page.NextStartAfter {
-		page, listErr = client.List(deletionContext, path.bucket, options)
-		keys := make([]coset.Deletion, len(page.Objects))
-		for index, object := range page.Objects {
-			keys[index].Key, isFound = object.Key, true
+		page, listErr = r.client.List(deletionContext, path.bucket, options)
+		isFound = isFound || len(page.Objects) > 0
+		var keys []coset.Deletion
+		for _, object := range page.Objects {
+			if r.isDryRun {
+				fmt.Fprintln(r.output, "would delete", remotePath{path.bucket, object.Key})
+			} else {
+				keys = append(keys, coset.Deletion{Key: object.Key})
+			}
 		}
 		deletions.Go(func() error {
 			// The only result for a single key is that another client deleted it first.
-			_, err := client.DeleteObjects(ctx, path.bucket, keys)
+			_, err := r.client.DeleteObjects(ctx, path.bucket, keys)
 			return err
 		})
 	}
