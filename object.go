@@ -76,7 +76,9 @@ func (o PinOptions) startPrefetch(version *transfer.Version, lastSeen ObjectInfo
 }
 
 // pinVersion makes the lookup. cached, which may be nil, is reused only if that returns its ID.
-func (c *Client) pinVersion(ctx context.Context, bucket, key string, cached *transfer.Version, parts catalog.PartSelection) (*PinnedVersion, error) {
+func (c *Client) pinVersion(
+	ctx context.Context, bucket, key string, cached *transfer.Version, parts catalog.PartSelection,
+) (*PinnedVersion, error) {
 	c.engine.Catalog.PrefetchMap()
 	if cached != nil && cached.HasCurrentParts(parts) {
 		parts.KnownVersion = new(cached.GetID())

@@ -20,7 +20,8 @@ type segmentContext struct {
 
 func newSegmentContext(code *mrlrc.Code, descriptor Descriptor, binding Binding) (segmentContext, error) {
 	if descriptor.Dimension != code.GetDimension() {
-		return segmentContext{}, errcode.New(errcode.Invalid, "descriptor has dimension %d, but the code has %d", descriptor.Dimension, code.GetDimension())
+		return segmentContext{}, errcode.New(errcode.Invalid, "descriptor has dimension %d, but the code has %d",
+			descriptor.Dimension, code.GetDimension())
 	}
 	id := descriptor.ComputeID()
 	return segmentContext{rowFormat{code, descriptor.IsSigned}, id, binding.computeDigest(id)}, nil

@@ -47,7 +47,8 @@ func IsCodeword(code *mrlrc.Code, ranges [][]byte, rangeSet mrlrc.ShareSet, dige
 	matrix.Apply(outputs, inputs)
 	for position, index := range compared.ListIndexes() {
 		expected := outputs[position]
-		if rangeSet.Has(index) && !bytes.Equal(expected, ranges[index]) || digestSet.Has(index) && ComputeRangeDigest(expected) != digests[index] {
+		if rangeSet.Has(index) && !bytes.Equal(expected, ranges[index]) ||
+			digestSet.Has(index) && ComputeRangeDigest(expected) != digests[index] {
 			return false
 		}
 	}

@@ -44,7 +44,9 @@ func setFingerprint(block []byte, fingerprint uint64) {
 }
 
 // visitBlocks calls visit with each block of data and its computed fingerprint, until it returns false.
-func visitBlocks(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, data []byte, visit func(block []byte, fingerprint uint64) bool) error {
+func visitBlocks(
+	code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, data []byte, visit func(block []byte, fingerprint uint64) bool,
+) error {
 	if shareIndex < 0 || shareIndex >= code.GetShape().GetShareCount() {
 		return errcode.New(errcode.Invalid, "share index is %d, expected 0 to %d", shareIndex, code.GetShape().GetShareCount()-1)
 	}
@@ -62,7 +64,8 @@ func visitBlocks(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, dat
 			blockIndex, size = keyBlockIndex, KeyBlockSize
 		}
 		if !visit(data[:size], fingerprinter.computeFingerprint(getBlockFactor(&id, blockIndex), data[:size])) {
-			return errcode.New(errcode.Corrupt, "share %d of segment %s has a wrong fingerprint in the block at offset %d", shareIndex, id, shareOffset)
+			return errcode.New(errcode.Corrupt, "share %d of segment %s has a wrong fingerprint in the block at offset %d",
+				shareIndex, id, shareOffset)
 		}
 		shareOffset, data = shareOffset+int64(size), data[size:]
 	}

@@ -74,7 +74,8 @@ func TestSegmentKeyCannotForgeSignedRow(t *testing.T) {
 		var run signedRun
 		changedRow := payloadRow{0, row.isFinal, changed[:len(row.plaintext)]}
 		forger.signRun(&run, changedRow.plaintext, 0, row.isFinal)
-		forgeries := map[string][]byte{"changed payload": changed, "own key": forger.appendProof(slices.Clone(changedRow.plaintext), &run, changedRow)}
+		forgeries := map[string][]byte{"changed payload": changed}
+		forgeries["own key"] = forger.appendProof(slices.Clone(changedRow.plaintext), &run, changedRow)
 		for position := len(row.plaintext); position < len(authentic); position += 8 {
 			forgery := slices.Clone(authentic)
 			forgery[position] ^= 1

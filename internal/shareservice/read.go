@@ -62,7 +62,8 @@ func (s *Service) readRanges(request *transport.Request, isCachedOnly bool) (tra
 		return transport.Response{}, err
 	}
 	if len(read.Ranges) == 0 || len(read.Ranges) > shareapi.MaxRangeCount {
-		return transport.Response{}, errcode.New(errcode.Invalid, "a read has %d ranges; expected 1 to %d", len(read.Ranges), shareapi.MaxRangeCount)
+		return transport.Response{}, errcode.New(errcode.Invalid, "a read has %d ranges; expected 1 to %d",
+			len(read.Ranges), shareapi.MaxRangeCount)
 	}
 	var totalLength int64
 	for _, shareRange := range read.Ranges {

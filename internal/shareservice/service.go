@@ -57,9 +57,10 @@ type Service struct {
 func New(options Options) *Service {
 	s := &Service{options: options}
 	options.Server.Register(shareapi.Write.Method, s.newWriteHandlers())
-	options.Server.Register(shareapi.Read.Method, transport.Handlers{Inline: s.handleCachedRead, Blocking: s.wrapTransfer(&s.Reads, s.handleRead)})
+	handleRead := s.wrapTransfer(&s.Reads, s.handleRead)
+	options.Server.Register(shareapi.Read.Method, transport.Handlers{Inline: s.handleCachedRead, Blocking: handleRead})
 	options.Server.Register(shareapi.ReadDigest.Method, transport.Handlers{
-		Inline: replaceBodyByDigest(s.handleCachedRead), Blocking: replaceBodyByDigest(s.wrapTransfer(&s.Reads, s.handleRead)),
+		Inline: replaceBodyByDigest(s.handleCachedRead), Blocking: replaceBodyByDigest(handleRead),
 	})
 	shareapi.Abort.Handle(options.Server, s.handleAbort)
 	shareapi.Probe.Handle(options.Server, s.handleProbe)

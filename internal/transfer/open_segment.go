@@ -53,7 +53,8 @@ func (e *Engine) checkRecord(record *catalog.SegmentRecord, bucket string) (*mrl
 	}
 	if record.TrailerLength < trailerAlignment || record.TrailerLength > maxTrailerLength ||
 		record.DataLength < 0 || record.DataLength > segment.MaxPayloadLength-record.TrailerLength {
-		return nil, errcode.New(errcode.Corrupt, "the catalog returned a segment with data length %d and trailer length %d", record.DataLength, record.TrailerLength)
+		return nil, errcode.New(errcode.Corrupt, "the catalog returned a segment with data length %d and trailer length %d",
+			record.DataLength, record.TrailerLength)
 	}
 	code, err := e.Credentials.GetConfig().GetCode(record.Descriptor.Dimension)
 	if err != nil {

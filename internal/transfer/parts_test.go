@@ -19,7 +19,8 @@ import (
 func newPagedRecord(head catalog.SegmentRecord, parts []catalog.SegmentRecord, index int) *catalog.Version {
 	record, tree := newVersionRecord(head, parts...), catalog.NewPartTree(catalog.SummarizeParts(parts))
 	pageParts := slices.Clone(slices.Collect(slices.Chunk(parts, catalog.PartsPerPage))[index])
-	record.Parts, record.Pages = nil, []catalog.PartPage{{Index: index, Offset: tree.Offsets[index], Parts: pageParts, Path: tree.GetPath(index)}}
+	record.Parts = nil
+	record.Pages = []catalog.PartPage{{Index: index, Offset: tree.Offsets[index], Parts: pageParts, Path: tree.GetPath(index)}}
 	return record
 }
 

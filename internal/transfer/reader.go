@@ -120,7 +120,8 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 		rowCount = min(rowCount, alignRowCount(firstRow, maxRowCount))
 	}
 	shareBytesPerRow := int64(s.code.GetDimension() * segment.BlockSize)
-	rowCount = int64(engine.budget.reserveRows(int(min(rowCount, maxBatchRows)), rowSize+shareBytesPerRow, r.heldBytes.Load(), len(r.batches) == 0))
+	rowCount = min(rowCount, maxBatchRows)
+	rowCount = int64(engine.budget.reserveRows(int(rowCount), rowSize+shareBytesPerRow, r.heldBytes.Load(), len(r.batches) == 0))
 	if rowCount == 0 {
 		return nil
 	}

@@ -144,7 +144,8 @@ func (s *openSegment) decodeSpans(decoder *segment.Decoder, spans []rowSpan, sha
 		if f.isExhaustive {
 			spanWrong, err := decoder.RecoverRows(span.plaintext.Bytes, shares, f.bodies, span.firstRow)
 			if err != nil {
-				return wrong, fmt.Errorf("no subset of %d shares is authentic, so the shares or the catalog's record are wrong: %w", f.received.Count(), err)
+				return wrong, fmt.Errorf("no subset of %d shares is authentic, so the shares or the catalog's record are wrong: %w",
+					f.received.Count(), err)
 			}
 			wrong = wrong.Union(spanWrong)
 		} else if err := decodeInParallel(decoder, span, shares); err != nil {

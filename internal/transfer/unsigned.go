@@ -20,7 +20,9 @@ const holderSearchInterval = time.Minute
 // verifyUnsigned returns nil if the bodies at agreeing, which decode with valid tags, may be delivered from a segment of
 // format 1. disagreeing holds the fetched shares that differ from that decode. It returns errcode.ErrCorrupt if shares
 // or digests contradict each other.
-func (s *openSegment) verifyUnsigned(ctx context.Context, query *witnessQuery, bodies [][]byte, agreeing, disagreeing mrlrc.ShareSet) error {
+func (s *openSegment) verifyUnsigned(
+	ctx context.Context, query *witnessQuery, bodies [][]byte, agreeing, disagreeing mrlrc.ShareSet,
+) error {
 	shape := s.code.GetShape()
 	if err := query.collectDigests(ctx, agreeing, shape.GetAllShares().Subtract(disagreeing)); err != nil {
 		return err

@@ -195,7 +195,8 @@ func (v *Version) verifyTrailer(encoded []byte) (Trailer, error) {
 		return Trailer{}, err
 	case trailer.IsTruncated && !v.head.isUnregistered:
 		return Trailer{}, errcode.New(errcode.Corrupt, "the catalog returned a segment that its writer abandoned")
-	case v.HasAllParts() && !bytes.Equal(trailer.PartsHash, v.partsHash), !v.HasAllParts() && !bytes.Equal(trailer.PartTreeHash, v.partTreeHash):
+	case v.HasAllParts() && !bytes.Equal(trailer.PartsHash, v.partsHash),
+		!v.HasAllParts() && !bytes.Equal(trailer.PartTreeHash, v.partTreeHash):
 		return Trailer{}, errcode.New(errcode.Corrupt, "the catalog's list of parts differs from the one that the writer sealed")
 	}
 	return trailer, nil

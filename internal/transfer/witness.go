@@ -73,7 +73,8 @@ func (q *witnessQuery) requestShortfall(expected, candidates mrlrc.ShareSet) {
 	suspects, down := s.engine.classifyServers(q.servers)
 	unhealthy := suspects.Union(down).Union(s.getFailedShares())
 	order := appendPreference(expected.ListIndexes(), s.code, s.engine.Zone, candidates.Subtract(unhealthy), unhealthy, down)
-	if selected := shape.SelectIndependent(order, s.code.GetDimension()+toleratedLiarCount); s.countToleratedLiars(selected) == toleratedLiarCount {
+	selected := shape.SelectIndependent(order, s.code.GetDimension()+toleratedLiarCount)
+	if s.countToleratedLiars(selected) == toleratedLiarCount {
 		candidates = candidates.Intersect(selected)
 	}
 	q.requestDigests(candidates)
