@@ -18,7 +18,9 @@ const (
 
 	// Beyond slowStartBytes, each consumed byte adds lateGrowthFactor more bytes of read-ahead.
 	slowStartBytes   = 2 << 20
-	lateGrowthFactor = 8
+	lateGrowthFactor = 2
+	// The read-ahead is refilled once one of stepsPerTarget parts of it has been consumed.
+	stepsPerTarget = 6
 	// From longRoundTrip on, a round trip costs more than fetching a batch in vain.
 	longRoundTrip = 3 * time.Millisecond
 )
@@ -42,12 +44,13 @@ func (a readAhead) getBatchBytes(link window.Estimate, rowSize int64) int64 {
 	}
 	target := a.getTarget(link, rowSize)
 	room := target - (a.scheduledBytes - a.consumedBytes)
-	if room < target/2 {
+	step := max(minBatchRows*rowSize, target/stepsPerTarget)
+	if room < step {
 		return 0
 	}
-	// Two batches per target keep one in flight while the caller consumes the other.
+	// One batch per round trip is the fastest start. Later, short ones keep the link busy while the caller consumes.
 	if a.consumedBytes > slowStartBytes {
-		room = target / 2
+		room = step
 	}
 	return min(room, maxBytes)
 }
