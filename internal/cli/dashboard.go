@@ -37,7 +37,10 @@ func newDashboardCommand(flags *sharedFlags) *cobra.Command {
 			}
 			defer listener.Close()
 			token := cmp.Or(os.Getenv(dashboardTokenVariable), rand.Text())
-			page, err := dashboard.Start(command.Context(), token, func(ctx context.Context) (*health.Report, error) { return health.FetchReport(ctx, cluster) })
+			page, err := dashboard.Start(command.Context(), dashboard.Options{
+				Token: token, Credentials: cluster.Credentials,
+				FetchReport: func(ctx context.Context) (*health.Report, error) { return health.FetchReport(ctx, cluster) },
+			})
 			if err != nil {
 				return err
 			}

@@ -11,14 +11,18 @@ import (
 // maxSampleCount covers about five minutes.
 const maxSampleCount = 150
 
-// sample is one point of the plots. The latencies are nil if no share was read.
+// sample is one point of the plots. A value is nil if it is unknown, as the latencies are if no share was read.
 type sample struct {
 	UnixMilliseconds         int64    `json:"time"`
 	ReadMedianMilliseconds   *float64 `json:"read_p50_ms"`
 	ReadP99Milliseconds      *float64 `json:"read_p99_ms"`
-	RepairBytesPerSecond     float64  `json:"repair_rate"`
-	CrossGroupBytesPerSecond float64  `json:"cross_group_rate"`
-	DegradedSegmentCount     int64    `json:"degraded_segments"`
+	RepairBytesPerSecond     *float64 `json:"repair_rate"`
+	CrossGroupBytesPerSecond *float64 `json:"cross_group_rate"`
+	DegradedSegmentCount     *int64   `json:"degraded_segments"`
+}
+
+func appendSample(samples []sample, added sample) []sample {
+	return append(samples[max(0, len(samples)+1-maxSampleCount):], added)
 }
 
 // newSample sums what each server counted between two reports. It skips a server that was down or restarted.
@@ -27,15 +31,18 @@ func newSample(previous, current *health.Report, now time.Time, elapsed time.Dur
 	for server := range previous.AllServers() {
 		earlier[server.ID] = server
 	}
-	result := sample{UnixMilliseconds: now.UnixMilli(), DegradedSegmentCount: current.DegradedSegmentCount}
+	result := sample{UnixMilliseconds: now.UnixMilli(), RepairBytesPerSecond: new(0.0), CrossGroupBytesPerSecond: new(0.0)}
+	if current.CatalogError == "" {
+		result.DegradedSegmentCount = new(current.DegradedSegmentCount)
+	}
 	var reads latency.Counts
 	for server := range current.AllServers() {
 		before := earlier[server.ID]
 		if before == nil || !before.Up || !server.Up || before.BootID != server.BootID {
 			continue
 		}
-		result.RepairBytesPerSecond += float64(server.RepairBytes-before.RepairBytes) / elapsed.Seconds()
-		result.CrossGroupBytesPerSecond += float64(server.CrossGroupRepairBytes-before.CrossGroupRepairBytes) / elapsed.Seconds()
+		*result.RepairBytesPerSecond += float64(server.RepairBytes-before.RepairBytes) / elapsed.Seconds()
+		*result.CrossGroupBytesPerSecond += float64(server.CrossGroupRepairBytes-before.CrossGroupRepairBytes) / elapsed.Seconds()
 		for bucket := range reads {
 			reads[bucket] += server.ReadLatency[bucket] - before.ReadLatency[bucket]
 		}

@@ -177,9 +177,9 @@ func checkDashboard(t *testing.T, cluster *devcluster.Cluster) {
 
 	t.Run("Browser", func(t *testing.T) {
 		page := renderPage(t, pageURL)
-		require.Contains(t, page, ">Degraded<")
+		require.Contains(t, page, ">Degraded: 16 of 75 servers are down<")
 		require.Contains(t, page, "59 of 75")
-		require.Len(t, regexp.MustCompile(`class="server down" title="g\d\ds\d\d`).FindAllString(page, -1), 16)
+		require.Len(t, regexp.MustCompile(`class="server down" type="button" data-server="g\d\ds\d\d`).FindAllString(page, -1), 16)
 		require.Equal(t, 3, strings.Count(page, "<svg"))
 		require.NotContains(t, renderPage(t, baseURL), "g00")
 	})

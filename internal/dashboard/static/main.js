@@ -1,27 +1,19 @@
-import { createElement } from "./elements.js";
+import { createElement, setChildren } from "./elements.js";
+import { formatBytes, formatCount, formatDigits, formatDuration } from "./format.js";
 import { createPlot } from "./plot.js";
+import { createDetails, createZones, findServer } from "./servers.js";
 
 const refreshMilliseconds = 2000;
-const formatCount = (count) => count.toLocaleString("en");
-const formatDigits = (value) => String(Number(value.toPrecision(3)));
+const requestTimeoutMilliseconds = 5000;
+// A report is due every 2 s, and takes longer while servers do not answer.
+const maxAgeMilliseconds = 12_000;
 
-function formatBytes(count) {
-  const units = ["B", "kB", "MB", "GB", "TB", "PB"];
-  const exponent = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(1, count)) / 3));
-  return `${formatDigits(count / 1000 ** exponent)} ${units[exponent]}`;
-}
+// latest is the last document from the dashboard, and receivedAt its time on both of the browser's clocks.
+let latest, receivedAt, requestError, selectedID, refreshTimer;
 
-function formatDuration(seconds) {
-  if (seconds < 120) return `${seconds} s`;
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${formatDigits(seconds / 3600)} h`;
-}
-
-function setChildren(id, children) {
-  document.getElementById(id).replaceChildren(...children);
-}
-
-function showState(className, text) {
-  Object.assign(document.getElementById("state"), { className, textContent: text });
+// getAge uses the wall clock too, because the monotonic one stops while a laptop sleeps.
+function getAge() {
+  return latest.age_ms + Math.max(performance.now() - receivedAt.monotonic, Date.now() - receivedAt.wall);
 }
 
 function describeRepair({ repair, degraded_segment_count: degradedCount }) {
@@ -34,46 +26,46 @@ function describeRepair({ repair, degraded_segment_count: degradedCount }) {
   return degradedCount > 0 ? "waiting" : "idle";
 }
 
-function showFigures(report) {
-  const fromCatalog = (value) => (report.catalog_error ? "unknown" : value);
+function describeMargin(report) {
+  if (report.margin_unknown) return "unknown";
+  return report.survivable_losses < 0 ? "unreadable" : `${report.survivable_losses} servers`;
+}
+
+function showFigures(report, isStale) {
+  const fromServers = (value) => (isStale ? "unknown" : value);
+  const fromCatalog = (value) => (isStale || report.catalog_error ? "unknown" : value);
   const figures = [
-    ["Safety margin", fromCatalog(report.margin_unknown ? "unknown" : report.survivable_losses < 0 ? "unreadable" : `${report.survivable_losses} servers`), "more losses that the worst file survives"],
-    ["Servers up", `${report.servers_up} of ${report.servers_total}`, `in ${report.groups.length} groups`],
+    ["Safety margin", fromCatalog(describeMargin(report)), "more losses that every file survives"],
+    ["Servers up", fromServers(`${report.servers_up} of ${report.servers_total}`), `in ${report.groups.length} groups`],
     ["Degraded segments", fromCatalog(formatCount(report.degraded_segment_count)), `repair: ${fromCatalog(describeRepair(report))}`],
     ["Files", fromCatalog(formatCount(report.object_count)), fromCatalog(formatBytes(report.logical_bytes))],
-    ["Stored", formatBytes(report.stored_bytes), `${formatBytes(report.free_bytes)} free of ${formatBytes(report.total_bytes)}`],
+    ["Stored", fromServers(formatBytes(report.stored_bytes)), fromServers(`${formatBytes(report.free_bytes)} free of ${formatBytes(report.total_bytes)}`)],
   ];
   setChildren("figures", figures.map(([title, value, detail]) => createElement("div", { class: "panel" },
     createElement("h3", {}, title), createElement("div", { class: "value" }, value), createElement("div", { class: "detail" }, detail))));
 }
 
-function createServer(server) {
-  let className = "up";
-  if (!server.up) className = "down";
-  else if (server.full) className = "full";
-  else if (server.catching_up) className = "rebuilding";
-  const detail = server.up ? `${formatCount(server.share_count)} shares, ${formatBytes(server.free_bytes)} free` : server.error;
-  return createElement("i", { class: `server ${className}${server.voting ? " voter" : ""}`, title: `${server.id}: ${detail}` });
+function showState(level, text) {
+  document.getElementById("state").className = level;
+  setChildren("state", [text]);
 }
 
-function createGroup(group) {
-  const state = group.state === "active" && group.placement_count === 0 ? "unused" : group.state;
-  return createElement("div", { class: `group ${state}` },
-    createElement("span", { title: `${state}, ${group.placement_count} placements` }, group.id),
-    createElement("span", { class: "slots" }, ...group.servers.map(createServer)));
-}
-
-function showCluster({ report, findings, samples, error }) {
-  if (error) showState("unavailable", `Out of date: ${error}`);
-  else if (report.catalog_error) showState("unavailable", "No catalog quorum");
-  else if (report.healthy) showState("healthy", "Healthy");
-  else showState("degraded", "Degraded");
-  setChildren("catalog", report.catalog_leader ? [`Catalog leader ${report.catalog_leader}`] : []);
-  showFigures(report);
-  const warnings = [...(findings ?? []).map((finding) => finding.problem), ...report.repair.stalls.map((stall) => `repair stalled: ${stall}`)];
-  setChildren("findings", warnings.map((warning) => createElement("li", {}, warning)));
-  setChildren("zones", Object.entries(Object.groupBy(report.groups, (group) => group.zone)).map(([zone, groups]) =>
-    createElement("div", {}, createElement("h3", {}, `Zone ${zone}`), ...groups.map(createGroup))));
+// showPage runs after every change and once a second, so that old data turns stale without any answer.
+function showPage() {
+  if (!latest) return showState(requestError ? "critical" : "", requestError ?? "Loading");
+  const { report, verdict, findings, samples } = latest;
+  const staleCause = requestError ?? latest.error ?? (getAge() > maxAgeMilliseconds ? "the dashboard has no newer report" : undefined);
+  document.body.classList.toggle("stale", staleCause !== undefined);
+  if (staleCause) showState("critical", `Out of date: ${staleCause}`);
+  else showState(verdict.level, verdict.text);
+  setChildren("age", [`Updated ${formatDuration(Math.round(getAge() / 1000))} ago`]);
+  setChildren("catalog", report.catalog_leader && !staleCause ? [`Catalog leader ${report.catalog_leader}`] : []);
+  showFigures(report, staleCause !== undefined);
+  const staleFinding = { problem: "the cluster's state is unknown", action: "check that coset dashboard runs, and run coset doctor" };
+  setChildren("findings", (staleCause ? [staleFinding] : findings).map(({ problem, action }) =>
+    createElement("li", {}, problem, createElement("div", { class: "detail" }, `Next step: ${action}`))));
+  setChildren("zones", createZones(report, selectedID));
+  setChildren("details", createDetails(latest, selectedID));
   setChildren("plots", [
     createPlot("Share read latency", samples, [["read_p99_ms", "p99"], ["read_p50_ms", "median"]], (value) => `${formatDigits(value)} ms`),
     createPlot("Repair traffic", samples, [["repair_rate", "all"], ["cross_group_rate", "across groups"]], (value) => `${formatBytes(value)}/s`),
@@ -82,19 +74,42 @@ function showCluster({ report, findings, samples, error }) {
 }
 
 async function refreshPage() {
+  clearTimeout(refreshTimer);
+  // An answer may have waited in a suspended process or a network, so its age counts from the request.
+  const requestedAt = { monotonic: performance.now(), wall: Date.now() };
   try {
-    const response = await fetch("state", { headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` } });
-    if (response.ok) showCluster(await response.json());
-    else showState("unavailable", await response.text());
+    const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token"))}` };
+    const response = await fetch("state", { headers, signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
+    if (response.ok) [latest, receivedAt, requestError] = [await response.json(), requestedAt, undefined];
+    else requestError = (await response.text()).trim() || `the dashboard answered with status ${response.status}`;
   } catch (error) {
-    showState("unavailable", `Out of date: ${error.message}`);
+    requestError = `the dashboard does not answer (${error.message})`;
   }
-  setTimeout(refreshPage, refreshMilliseconds);
+  showPage();
+  clearTimeout(refreshTimer);
+  refreshTimer = setTimeout(refreshPage, refreshMilliseconds);
 }
 
-// The token leaves the address bar, so that bookmarks and screenshots do not hold it.
-if (location.hash) {
-  sessionStorage.setItem("token", decodeURIComponent(location.hash.slice(1)));
-  history.replaceState(null, "", location.pathname);
+// takeToken removes the token from the address bar, so that bookmarks and screenshots do not hold it.
+function takeToken() {
+  if (location.hash) {
+    // Unlike decodeURIComponent, this accepts a stray percent sign.
+    sessionStorage.setItem("token", new URLSearchParams(`token=${location.hash.slice(1).replace(/[+&]/g, encodeURIComponent)}`).get("token"));
+    history.replaceState(null, "", location.pathname);
+  }
+  refreshPage();
 }
-refreshPage();
+
+function selectServer(id) {
+  selectedID = id ?? selectedID;
+  showPage();
+}
+
+for (const type of ["click", "focusin"]) {
+  document.getElementById("zones").addEventListener(type, (event) => selectServer(event.target.closest(".server")?.dataset.server));
+}
+document.getElementById("search").addEventListener("input", (event) => latest && selectServer(findServer(latest.servers, event.target.value)));
+addEventListener("hashchange", takeToken);
+document.addEventListener("visibilitychange", showPage);
+setInterval(showPage, 1000);
+takeToken();

@@ -1,0 +1,54 @@
+// The grid of servers, and the details of the selected one.
+import { createElement } from "./elements.js";
+import { formatBytes, formatCount } from "./format.js";
+
+function getServerState(server) {
+  if (!server.up) return ["down", server.disk_failure ? "disk failed" : "down"];
+  if (server.slow) return ["slow", "slow"];
+  if (server.full) return ["full", "full"];
+  return server.catching_up ? ["rebuilding", "lacks shares"] : ["up", "up"];
+}
+
+function createServer(server, slot, selectedID) {
+  const [className, description] = getServerState(server);
+  const attributes = {
+    class: `server ${className}${server.voting ? " voter" : ""}`, type: "button", "data-server": server.id,
+    title: `${server.id}: ${description}`, "aria-label": `${server.id}: ${description}`, "aria-pressed": server.id === selectedID,
+  };
+  // The hidden name lets the browser's own search find the server.
+  return createElement("button", attributes, String(slot), createElement("span", { class: "name" }, ` ${server.id}`));
+}
+
+function createGroup(group, selectedID) {
+  const state = group.state === "active" && group.placement_count === 0 ? "unused" : group.state;
+  return createElement("div", { class: `group ${state}` },
+    createElement("div", {}, group.id, createElement("span", { class: "detail" }, state === "active" ? "" : ` ${state}`)),
+    createElement("div", { class: "slots" }, ...group.servers.map((server, slot) => createServer(server, slot, selectedID))));
+}
+
+export function createZones(report, selectedID) {
+  return Object.entries(Object.groupBy(report.groups, (group) => group.zone)).map(([zone, groups]) =>
+    createElement("div", {}, createElement("h3", {}, `Zone ${zone}`), ...groups.map((group) => createGroup(group, selectedID))));
+}
+
+// findServer takes a name or an address, and returns the ID or undefined.
+export function findServer(servers, text) {
+  const query = text.trim().toLowerCase();
+  return Object.keys(servers).find((id) => [id, servers[id].address, servers[id].address.replace(/:\d+$/, "")].includes(query));
+}
+
+export function createDetails({ report, servers }, id) {
+  const server = report.groups.flatMap((group) => group.servers).find((candidate) => candidate.id === id);
+  if (!server) return [];
+  const history = servers[id];
+  const rows = [
+    ["Server", id], ["State", getServerState(server)[1]], ["Address", history.address], ["Version", history.version ?? "unknown"],
+    ["Last error", history.last_error ? `${history.last_error} (${new Date(history.last_error_at).toLocaleString()})` : "none"],
+  ];
+  if (server.up) {
+    rows.push(["Shares", `${formatCount(server.share_count)}, ${formatBytes(server.stored_bytes)}`], ["Free", formatBytes(server.free_bytes)],
+      ["Catalog voter", server.voting ? "yes" : "no"], ["Certificate expires", server.certificate_expires_at?.slice(0, 10) ?? "unknown"],
+      ["Last scrub", server.scrubbed_at?.slice(0, 10) ?? "none yet"]);
+  }
+  return rows.map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)));
+}

@@ -1,0 +1,161 @@
+package browser
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/dashboard"
+	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const token = "a token with é, + and 100%"
+
+// fixture is a dashboard of 10 groups whose reports the test writes. test/monitoring has one of a running cluster.
+type fixture struct {
+	page
+	url string
+	// change edits each healthy report.
+	change atomic.Pointer[func(context.Context, *health.Report) error]
+	// suspension is held while the dashboard answers no request.
+	suspension sync.RWMutex
+}
+
+func newHealthyReport(config *topology.Config) *health.Report {
+	report := &health.Report{Healthy: true, ServersTotal: 150, ServersUp: 150, SurvivableLosses: 4, Repair: health.RepairReport{IsSurveyComplete: true}}
+	report.Voters = config.InitialVoters
+	for _, group := range config.Groups {
+		groupReport := health.GroupReport{ID: group.ID.String(), Zone: group.Zone, State: "active", PlacementCount: 2}
+		for _, id := range config.ListGroupServers(group.ID) {
+			server := health.ServerReport{ID: id, Up: true, CertificateExpiresAt: time.Now().AddDate(1, 0, 0)}
+			server.Version = "v1.2.3"
+			groupReport.Servers = append(groupReport.Servers, server)
+		}
+		report.Groups = append(report.Groups, groupReport)
+	}
+	return report
+}
+
+func startDashboard(t *testing.T, fragment string) *fixture {
+	t.Parallel()
+	f, credentials := new(fixture), identitytest.NewCluster(t, identitytest.NewConfig(10)).NewAdministratorCredentials()
+	f.setReport(func(*health.Report) {})
+	handler, err := dashboard.Start(t.Context(), dashboard.Options{Token: token, Credentials: credentials, FetchReport: func(ctx context.Context) (*health.Report, error) {
+		report := newHealthyReport(credentials.GetConfig())
+		return report, (*f.change.Load())(ctx, report)
+	}})
+	require.NoError(t, err)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		f.suspension.RLock()
+		defer f.suspension.RUnlock()
+		handler.ServeHTTP(response, request)
+	}))
+	t.Cleanup(server.Close)
+	f.url, f.page = server.URL+"/", openPage(t, server.URL+"/"+fragment)
+	return f
+}
+
+const tokenFragment = "#a%20token%20with%20%C3%A9,%20+%20and%20100%25"
+
+func (f *fixture) setReport(change func(*health.Report)) {
+	f.change.Store(new(func(_ context.Context, report *health.Report) error { change(report); return nil }))
+}
+
+func TestOldDataIsNeverGreen(t *testing.T) {
+	f := startDashboard(t, tokenFragment)
+	requireStale := func(cause string) {
+		f.waitForText("state", "Out of date: "+cause)
+		require.Regexp(t, `^Updated \d+ s ago$`, f.getText("age"))
+		require.NotRegexp(t, `150 of 150|4 servers`, f.getText("figures"))
+		require.NotEqual(t, f.getBackground(".legend .server.up"), f.getBackground("#zones .server.up"))
+	}
+	f.waitForText("state", "Healthy")
+	require.Equal(t, f.getBackground(".legend .server.up"), f.getBackground("#zones .server.up"))
+	func() {
+		f.suspension.Lock()
+		defer f.suspension.Unlock()
+		requireStale("the dashboard")
+	}()
+	f.waitForText("state", "Healthy")
+
+	f.change.Store(new(func(context.Context, *health.Report) error { return errors.New("none of the 150 servers answers") }))
+	requireStale("none of the 150 servers answers")
+	f.setReport(func(*health.Report) {})
+	f.waitForText("state", "Healthy")
+
+	f.change.Store(new(func(context.Context, *health.Report) error { <-t.Context().Done(); return nil }))
+	requireStale("the dashboard has no newer report")
+}
+
+func TestEachStateHasItsReasonAndNextStep(t *testing.T) {
+	f := startDashboard(t, tokenFragment)
+	f.setReport(func(report *health.Report) {
+		report.Healthy, report.Repair.MovingPlacementCount, report.Groups[3].State = false, 2, "maintenance"
+		report.Repair.RemainingBytes = 5_000_000
+	})
+	f.waitForText("state", "Degraded: 2 placements are moving")
+	require.Contains(t, f.getText("zones"), "g03 maintenance")
+	require.Contains(t, f.getText("figures"), "repair: 5 MB leftFiles", "no estimate is shown before the rate is steady")
+	degradedColor := f.getBackground("#state")
+
+	f.setReport(func(report *health.Report) { report.Healthy, report.SurvivableLosses = false, -1 })
+	f.waitForText("state", "Some files are unreadable")
+	require.NotEqual(t, degradedColor, f.getBackground("#state"))
+	require.Contains(t, f.getText("findings"), "Next step: every server is up, so run coset admin list-unreadable")
+
+	f.setReport(func(report *health.Report) { report.Healthy, report.CatalogError = false, "no leader" })
+	f.waitForText("state", "No catalog quorum")
+	require.NotEqual(t, degradedColor, f.getBackground("#state"))
+	require.Contains(t, f.getText("findings"), "coset admin recover-catalog")
+	require.Contains(t, f.getText("plots"), "Degraded segmentsnow –")
+}
+
+func TestServerCanBeFoundInEveryWay(t *testing.T) {
+	f := startDashboard(t, tokenFragment)
+	f.waitForText("state", "Healthy")
+	f.setReport(func(report *health.Report) {
+		report.Healthy, report.ServersUp = false, 149
+		report.Groups[7].Servers[11] = health.ServerReport{ID: topology.ServerID{Group: 7, Slot: 11}, Error: "<b>connection refused</b>"}
+	})
+	f.waitForText("state", "Degraded: 1 of 150 servers are down")
+	f.runSteps(chromedp.Click(`[data-server="g07s10"]`))
+	f.waitForText("details", "g07s10")
+	f.runSteps(chromedp.KeyEvent(kb.Tab))
+	for _, expected := range []string{"Serverg07s11", "g07s11..invalid:1", "v1.2.3", "<b>connection refused</b>"} {
+		f.waitForText("details", expected)
+	}
+	require.Equal(t, "11", f.evaluate(`document.activeElement.firstChild.data`))
+
+	// Refreshes keep the focus and the selection.
+	f.evaluate(`getSelection().selectAllChildren(document.querySelector("#findings li:last-child"))`)
+	selection := f.evaluate(`getSelection()`)
+	require.Contains(t, selection, "unreachable: g07s11")
+	time.Sleep(5 * time.Second)
+	require.Equal(t, []string{"g07s11", selection}, []string{f.evaluate(`document.activeElement.dataset.server`), f.evaluate(`getSelection()`)})
+
+	require.Equal(t, "true", f.evaluate(`find("g09s04", false, false, true)`))
+	f.runSteps(chromedp.SendKeys("#search", "G02S03"))
+	f.waitForText("details", "Serverg02s03")
+	f.runSteps(chromedp.EmulateViewport(360, 700))
+	require.Equal(t, "true", f.evaluate(`innerWidth === 360 && document.documentElement.scrollWidth <= 360`))
+}
+
+func TestTokenIsTakenWithoutAReload(t *testing.T) {
+	f := startDashboard(t, "#abc%")
+	f.waitForText("state", "it ends in the access token")
+	require.Empty(t, f.getText("zones"))
+	f.evaluate(`location.assign("` + f.url + tokenFragment + `")`)
+	f.waitForText("state", "Healthy")
+	require.Equal(t, f.url, f.evaluate(`location.href`))
+}

@@ -1,0 +1,2 @@
+// Package browser tests the dashboard, and reads through the gateway from another origin, in Chromium.
+package browser
