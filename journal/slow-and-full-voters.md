@@ -13,7 +13,7 @@ puts 7 to 13 times slower than a dead one.
 | Voters poll each other, and compare each peer with the median | Chosen. One measure covers disk, CPU and network. |
 
 The leader is always the busiest voter, so a saturated cluster could pass the leadership around forever. The pause between
-handovers doubles: `TestHandoversBackOffIfEveryLeaderIsSlow` sees about 5 in a minute. A voter that is merely slow stays a voter,
+handovers doubles: `TestHandoversBackOffIfEveryLeaderIsSlow` allows at most 6 in 30 s. A voter that is merely slow stays a voter,
 because it costs nothing as a follower.
 
 ## Full disks

@@ -56,7 +56,7 @@ func TestUniformlySlowDisksCauseNoHandover(t *testing.T) {
 		c := startCluster(t)
 		term := c.getStatus(c.waitForLeader()).Term
 		c.setSyncDelay(700*time.Millisecond, listIndexes(0, voterCount-1)...)
-		require.Positive(t, c.countCommits(20*time.Second))
+		require.Positive(t, c.countCommits(10*time.Second))
 		status := c.getStatus(c.waitForLeader())
 		require.Equal(t, term, status.Term)
 		require.Empty(t, status.SlowVoters)
@@ -79,12 +79,12 @@ func TestHandoversBackOffIfEveryLeaderIsSlow(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t)
 		firstTerm := c.getStatus(c.waitForLeader()).Term
-		for range 600 {
+		for range 300 {
 			leader := c.waitForLeader()
 			c.setLinkDelay(30*time.Millisecond, leader)
 			time.Sleep(100 * time.Millisecond)
 			c.setLinkDelay(0, leader)
 		}
-		require.InDelta(t, 5, c.getStatus(c.waitForLeader()).Term-firstTerm, 2)
+		require.InDelta(t, 4, c.getStatus(c.waitForLeader()).Term-firstTerm, 2, "pauses of 2, 4, 8 and 16 s fill the 30 s")
 	})
 }

@@ -99,7 +99,11 @@ func (h *Host) getNode() (*node, error) {
 	return nil, errcode.New(errcode.NotLeader, "%s is not a catalog member", h.options.Self)
 }
 
+// checkNotSuspended returns an error if the server may hold state although it runs no member.
 func (h *Host) checkNotSuspended() error {
+	if h.ctx.Err() != nil {
+		return errcode.New(errcode.Unavailable, "%s is stopping", h.options.Self)
+	}
 	if h.isSuspended.Load() {
 		return errcode.New(errcode.Unavailable, "the disk of %s is too full for the catalog", h.options.Self)
 	}

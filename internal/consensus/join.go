@@ -33,7 +33,10 @@ func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinR
 	if len(members) > maxMemberCount || !slices.Contains(quorum.ListServers(request.Membership.Voters), peer.Server) {
 		return nil, errcode.New(errcode.Invalid, "%s is not a voter of the catalog membership that it sent", peer.Server)
 	}
-	h.lifecycleLock.Lock()
+	// A disk that blocks can keep the lock held, and a handler that waited for it would keep the server from stopping.
+	if !h.lifecycleLock.TryLock() {
+		return nil, errcode.New(errcode.Unavailable, "%s is starting or stopping a catalog member", h.options.Self)
+	}
 	defer h.lifecycleLock.Unlock()
 	if err := cmp.Or(h.terminalError, h.checkNotSuspended()); err != nil {
 		return nil, errcode.New(errcode.Unavailable, "%s cannot join the catalog: %v", h.options.Self, err)
