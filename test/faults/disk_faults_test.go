@@ -82,6 +82,10 @@ func (c *campaign) injectColdRollback(targets []string) {
 // injectStaleQuorum leaves six voters running that all lack acknowledged writes: four missed them and two are rolled
 // back. The latter have reached one voter with the writes, so the restart gate must keep the six from serving.
 func (c *campaign) injectStaleQuorum([]string) {
+	c.waitForVoters()
+	// Groups in maintenance get no new voters, so the four are not replaced before the writes.
+	c.setAllGroupStates(topology.GroupMaintenance)
+	defer c.setAllGroupStates(topology.GroupActive)
 	rolledBack := c.selectAmong(c.waitForVoters(), 2)
 	c.copyDisks(rolledBack, false)
 	voters := c.waitForVoters()
@@ -103,6 +107,12 @@ func (c *campaign) injectStaleQuorum([]string) {
 	c.startServers(lagging)
 	time.Sleep(5 * time.Second)
 	c.startServers(holders)
+}
+
+func (c *faultCluster) setAllGroupStates(state topology.GroupState) {
+	for _, group := range c.config.Groups {
+		c.waitUntil("the group's state is set", func(ctx context.Context) error { return c.session.Catalog.SetGroupState(ctx, group.ID, state) })
+	}
 }
 
 // damageFiles flips bits in the files under directory, and truncates some.

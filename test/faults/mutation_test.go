@@ -32,7 +32,7 @@ func TestMutations(t *testing.T) {
 		}},
 		"restart-gate": {"stale-quorum:all", []overlay.Edit{
 			overlay.NewEdit("../../internal/consensus/monitor.go", "err = n.passGate()",
-				"err = n.withLock(func() error { n.gate.RequirePosition(n.log.last); n.updateGateLocked(); return nil })"),
+				"err = n.withLock(func() error { n.gate.RequirePosition(n.log.Last); n.updateGateLocked(); return nil })"),
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
