@@ -8,6 +8,25 @@ import (
 	"github.com/tinmoor/coset/internal/repair/throttle"
 )
 
+// globalWeightDivisor lets a group run the global jobs of several placements at once, because these share only their
+// targets, which hold a quarter of what the busiest participant does. A job spends seconds on its way through the zones,
+// so fewer would leave links idle.
+const globalWeightDivisor = 4
+
+// getJobLimit returns the number of a batch's jobs that the memory of its participants allows at once.
+func (s *Scheduler) getJobLimit(batch *batch) int {
+	return int(max(1, s.maxRunningBytes/max(batch.getJobBytes(), s.maxRunningBytes/maxRunningJobCount)))
+}
+
+// getWeight returns a job's part of Scheduler.jobBytes.
+func (s *Scheduler) getWeight(batch *batch, ranges *jobRanges) int64 {
+	byteCount := ranges.byteCount
+	if !batch.others.IsEmpty() {
+		byteCount /= globalWeightDivisor
+	}
+	return max(byteCount, s.maxRunningBytes/maxRunningJobCount)
+}
+
 // admitJob waits for the operator's limits, acquires weight, and plans the first attempt.
 func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges, weight int64) (*repair.Job, error) {
 	rebuiltBytes := ranges.byteCount * int64(batch.targets.Count())

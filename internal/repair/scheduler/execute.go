@@ -175,8 +175,9 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 	if isFirstRound && !batch.others.IsEmpty() && !s.getLimits().Paused {
 		s.openConnections(ctx, task, batch)
 	}
+	jobs.SetLimit(s.getJobLimit(batch))
 	for ranges := range batch.splitJobs {
-		weight := max(ranges.byteCount, s.maxRunningBytes/maxRunningJobCount)
+		weight := s.getWeight(batch, ranges)
 		job, err := s.admitJob(jobContext, task, batch, ranges, weight)
 		if err != nil {
 			return cmp.Or(jobs.Wait(), err)
