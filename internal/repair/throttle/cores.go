@@ -54,9 +54,10 @@ type coreLimits struct {
 
 // corePolicy grants CPU time to all servers of one machine, evenly spaced. It performs no I/O.
 type corePolicy struct {
-	limits      coreLimits
-	controller  timeController
-	floor       float64
+	limits     coreLimits
+	controller timeController
+	floor      float64
+	// roundTrip is that to another zone, or 0 until it is known.
 	roundTrip   time.Duration
 	nextGrantAt time.Time
 }
@@ -65,11 +66,7 @@ func newCorePolicy(limits coreLimits) *corePolicy {
 	return &corePolicy{limits: limits, floor: limits.floor}
 }
 
-func (p *corePolicy) observeRequest(_ time.Time, request *acquireRequest) {
-	if request.RoundTripMicroseconds > 0 {
-		p.roundTrip = time.Duration(request.RoundTripMicroseconds) * time.Microsecond
-	}
-}
+func (*corePolicy) observeRequest(time.Time, *acquireRequest) {}
 
 // observeWait records the mean time for which a runnable thread has waited for a core.
 func (p *corePolicy) observeWait(now time.Time, wait time.Duration) {

@@ -100,9 +100,6 @@ func (s *linkSender) startProbe(lease *heldLease, peer topology.ServerID) {
 		cancel()
 		call.Response.Body.Release()
 		response, err := probeEndpoint.DecodeResponse(call.Response.Header)
-		if err == nil && int(s.gate) != s.throttle.self.Zone {
-			s.throttle.observeZoneRoundTrip(microseconds)
-		}
 		lease.removeUser(func(release *releaseRequest) {
 			if err == nil || hasTimedOut {
 				release.SenderGroup, release.ProbedGroup = s.throttle.self.Server.Group, peer.Group

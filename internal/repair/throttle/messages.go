@@ -22,8 +22,6 @@ type acquireRequest struct {
 	Level            int
 	OrderNanoseconds int64
 	HasClients       bool
-	// RoundTripMicroseconds is the sender's round trip to other zones, or 0 if it knows none.
-	RoundTripMicroseconds int32
 }
 
 // grant answers an acquireRequest. Amount is in bytes or microseconds, and is 0 if the sender must ask again.

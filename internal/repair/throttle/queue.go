@@ -9,7 +9,7 @@ import (
 )
 
 // levelLead is the time by which each level of priority moves a job ahead in a queue. A finite lead starves no job.
-const levelLead = 5 * time.Second
+const levelLead = time.Minute
 
 // precedence is a request's position in a queue.
 type precedence struct {

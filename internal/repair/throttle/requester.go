@@ -108,7 +108,7 @@ func (r *requester[T]) fetchGrant(order precedence, byteCount int) {
 	arbiter := r.selector.selectArbiter()
 	granted, err := r.throttle.callArbiter(arbiter, &acquireRequest{
 		Gate: r.gate, ByteCount: byteCount, Level: order.level, OrderNanoseconds: order.orderTime.UnixNano(),
-		HasClients: r.throttle.hasClients(), RoundTripMicroseconds: r.throttle.zoneRoundTripMicroseconds.Load(),
+		HasClients: r.throttle.hasClients(),
 	})
 	if err != nil {
 		r.selector.recordFailure(arbiter)

@@ -74,16 +74,16 @@ type Throttle struct {
 	disk                        *diskPacer
 	networkLimiter, diskLimiter wait.Limiter
 
-	prepaidBytes              atomic.Int64
-	lastClientNanoseconds     atomic.Int64
-	zoneRoundTripMicroseconds atomic.Int32
+	prepaidBytes          atomic.Int64
+	lastClientNanoseconds atomic.Int64
 }
 
 // New registers the throttle's methods with options.Server. The Throttle works until ctx ends.
 func New(ctx context.Context, options Options) *Throttle {
 	config := options.Credentials.GetConfig()
 	t := &Throttle{ctx: ctx, options: options, self: options.Credentials.GetSelf(), disk: newDiskPacer()}
-	t.arbiter = newArbiter(config.Shape.ZoneCount, options.Machine, getCoreLimits(config, t.self.Server, options.MinCPUShare, runtime.NumCPU()))
+	t.arbiter = newArbiter(config.Shape.ZoneCount, getCoreLimits(config, t.self.Server, options.MinCPUShare, runtime.NumCPU()))
+	t.arbiter.machine, t.arbiter.measureRoundTrip = options.Machine, t.measureZoneRoundTrip
 	zoneSelector := t.newSelector(func(config *topology.Config, server topology.ServerID) bool {
 		return config.FindGroup(server.Group).Zone == t.self.Zone
 	})
@@ -132,13 +132,6 @@ func (t *Throttle) ObserveClientRequest(isRead bool, latency time.Duration) {
 
 func (t *Throttle) hasClients() bool {
 	return time.Since(time.Unix(0, t.lastClientNanoseconds.Load())).Abs() < clientIdleTimeout
-}
-
-// observeZoneRoundTrip keeps the lowest round trip to another zone.
-func (t *Throttle) observeZoneRoundTrip(microseconds int32) {
-	if lowest := t.zoneRoundTripMicroseconds.Load(); lowest == 0 || microseconds < lowest {
-		t.zoneRoundTripMicroseconds.Store(microseconds)
-	}
 }
 
 // AdmitWork returns when work may start.

@@ -78,7 +78,7 @@ func TestCoresFollowTheWaitForACore(t *testing.T) {
 		machine.coreWait.Store(int64(2 * saturationWait))
 		require.InEpsilon(t, floor/2, measureBusyShare(throttle, Work{}, latency), 0.1, "on a saturated machine")
 		require.InEpsilon(t, 4, measureBusyShare(throttle, Work{}, 0), 0.01, "without clients")
-		throttle.observeZoneRoundTrip(int32((4 * waitDivisor * saturationWait).Microseconds()))
+		throttle.arbiter.measureRoundTrip = func() time.Duration { return 4 * waitDivisor * saturationWait }
 		require.InEpsilon(t, 2, measureBusyShare(throttle, Work{}, latency), 0.2, "with distant zones")
 	})
 }
