@@ -31,7 +31,7 @@ type attempt struct {
 	// processorPosition is the position of this server in plan.Processors, or -1.
 	processorPosition int
 
-	pacer         pacer
+	pacer         *pacer
 	inboxes       [kindCount]*inbox
 	reservedBytes int
 	// layout is nil unless the job is local.

@@ -37,7 +37,10 @@ func (c Coordinator) RunJob(ctx context.Context, job *Job) error {
 	participants := job.Plan.ListParticipants()
 	run, err := c.prepareJob(ctx, job, participants)
 	if err == nil {
+		extensionContext, stopExtensions := context.WithCancel(ctx)
+		go c.extendJob(extensionContext, run.Job, participants)
 		err = c.runPhases(ctx, job, run, participants)
+		stopExtensions()
 	}
 	if err != nil {
 		for _, server := range participants {

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/repair/throttle"
@@ -29,18 +30,30 @@ type pacer struct {
 	client   *transport.Client
 	priority throttle.Priority
 	start    time.Time
+
+	waitingCount atomic.Int32
+	wasAdmitted  atomic.Bool
 }
 
-func (p *Participant) newPacer(priority throttle.Priority) pacer {
-	return pacer{throttle: p.options.Throttle, client: p.options.Client, priority: priority, start: time.Now()}
+func (p *Participant) newPacer(priority throttle.Priority) *pacer {
+	return &pacer{throttle: p.options.Throttle, client: p.options.Client, priority: priority, start: time.Now()}
 }
 
-func (p pacer) admitWork(ctx context.Context, kind throttle.Kind, peer topology.ServerID, byteCount int) (throttle.Permit, error) {
+func (p *pacer) admitWork(ctx context.Context, kind throttle.Kind, peer topology.ServerID, byteCount int) (throttle.Permit, error) {
+	p.waitingCount.Add(1)
+	defer p.waitingCount.Add(-1)
+	defer p.wasAdmitted.Store(true)
 	return p.throttle.AdmitWork(ctx, throttle.Work{Kind: kind, Peer: peer, ByteCount: byteCount, Priority: p.priority, JobStart: p.start})
 }
 
+// takeActivity reports whether a step waits for the throttle, or has left it since the previous call.
+func (p *pacer) takeActivity() bool {
+	isWaiting := p.waitingCount.Load() > 0
+	return p.wasAdmitted.Swap(false) || isWaiting
+}
+
 // runStep runs step, which is of kind Compute or Disk and must not wait for a message, once the throttle admits it.
-func (p pacer) runStep(ctx context.Context, kind throttle.Kind, byteCount int, step func() error) error {
+func (p *pacer) runStep(ctx context.Context, kind throttle.Kind, byteCount int, step func() error) error {
 	permit, err := p.admitWork(ctx, kind, topology.ServerID{}, byteCount)
 	if err == nil {
 		err = step()
@@ -50,7 +63,7 @@ func (p pacer) runStep(ctx context.Context, kind throttle.Kind, byteCount int, s
 }
 
 // openConnection returns once there is a connection to peer.
-func (p pacer) openConnection(ctx context.Context, peer topology.ServerID) error {
+func (p *pacer) openConnection(ctx context.Context, peer topology.ServerID) error {
 	if p.client.GetLoad(peer).IsConnected {
 		return nil
 	}
@@ -64,7 +77,7 @@ func (p pacer) openConnection(ctx context.Context, peer topology.ServerID) error
 
 // sendFragments sends body to peer in consecutive fragments of the sizes that the throttle admits, each in the message that
 // newMessage returns, and waits until all have been accepted. The transport keeps their order.
-func (p pacer) sendFragments(ctx context.Context, peer topology.ServerID, body []byte,
+func (p *pacer) sendFragments(ctx context.Context, peer topology.ServerID, body []byte,
 	newMessage func(offset int, fragment []byte) transport.Message) error {
 	if err := p.openConnection(ctx, peer); err != nil {
 		return err

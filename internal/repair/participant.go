@@ -64,6 +64,7 @@ func NewParticipant(options Options) *Participant {
 	options.Server.Handle(CheckEndpoint.Method, p.handleCheck)
 	AbortEndpoint.Handle(options.Server, p.handleAbort)
 	StatisticsEndpoint.Handle(options.Server, p.handleStatistics)
+	extendEndpoint.Handle(options.Server, p.handleExtend)
 	ConnectEndpoint.Handle(options.Server, p.handleConnect)
 	options.Server.HandleInline(DeliverEndpoint.Method, p.handleDelivery)
 	return p
@@ -121,9 +122,9 @@ func (p *Participant) handleRun(ctx context.Context, peer *identity.Peer, reques
 	if err != nil {
 		return nil, err
 	}
-	runContext, cancel := context.WithTimeoutCause(ctx, MaxJobDuration, errMessageTimeout)
-	defer cancel()
+	runContext, stop := p.limitRun(ctx, a)
 	outcome, err := a.runRoles(runContext, request)
+	stop()
 	if err != nil || !a.isChecked() || !p.awaitCheck(a) {
 		p.removeAttempt(a)
 	}

@@ -29,7 +29,7 @@ const (
 	MaxDealerCount = 128
 	// MaxWitnessCount is the largest number of witnesses: a placement and its successor have fewer servers.
 	MaxWitnessCount = 2 * mrlrc.MaxShareCount
-	// MaxJobDuration is the time from Prepare after which a participant abandons a job.
+	// MaxJobDuration is the time after which a participant abandons a running job, unless its coordinator extends it.
 	MaxJobDuration = 2 * time.Minute
 )
 

@@ -1,0 +1,77 @@
+package repair_test
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/repair/throttle"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// busyLinkThrottle delays every message by its value.
+type busyLinkThrottle time.Duration
+
+func (delay busyLinkThrottle) AdmitWork(ctx context.Context, work throttle.Work) (permit throttle.Permit, err error) {
+	if work.Kind == throttle.Send {
+		err = wait.Sleep(ctx, time.Duration(delay))
+	}
+	return throttle.Permit{ByteCount: work.ByteCount, Finish: func(error) {}}, err
+}
+
+// runJobWithDealer runs a global job in virtual time, after adjustDealer has changed its first dealer.
+func runJobWithDealer(t *testing.T, adjustDealer func(*repair.Options)) (duration time.Duration, err error) {
+	clustertest.RunBubble(t, func(t *testing.T) {
+		config, network := repairtest.NewSmallConfig(20), memnet.New(memnet.Options{})
+		plan := newGlobalPlan(config)
+		fleet := repairtest.NewFleet(t, config, repairtest.Options{
+			Connect: func(server topology.ServerID) (net.Listener, transport.DialFunc) {
+				endpoint := network.AddHost(server.String(), 0).NewEndpoint()
+				listener, err := endpoint.Listen(1)
+				require.NoError(t, err)
+				return listener, func(ctx context.Context, peer topology.ServerID, _ string) (net.Conn, error) {
+					return endpoint.Dial(ctx, peer.String()+":1")
+				}
+			},
+			AdjustParticipant: func(server topology.ServerID, options *repair.Options) {
+				if server == plan.Dealers[0] {
+					adjustDealer(options)
+				}
+			},
+		})
+		written, start := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers), time.Now()
+		err = repair.Coordinator{Client: fleet.Nodes[plan.Targets[0]].Client}.RunJob(t.Context(), newWholeShareJob(plan, written))
+		duration = time.Since(start)
+		require.Equal(t, err == nil, fleet.CheckShares(plan.Targets, written) == nil)
+	})
+	return duration, err
+}
+
+func TestBusyLinkAbortsNoJob(t *testing.T) {
+	const delay = 5 * repair.MaxJobDuration
+	duration, err := runJobWithDealer(t, func(options *repair.Options) { options.Throttle = busyLinkThrottle(delay) })
+	require.NoError(t, err)
+	require.Greater(t, duration, delay)
+}
+
+func TestStalledJobTimesOut(t *testing.T) {
+	source := entropy.New(nil)
+	duration, err := runJobWithDealer(t, func(options *repair.Options) {
+		options.Entropy = sourceFunc(func(data []byte) error {
+			time.Sleep(3 * repair.MaxJobDuration)
+			return source.Fill(data)
+		})
+	})
+	require.Error(t, err)
+	require.Less(t, duration, 2*repair.MaxJobDuration)
+}
