@@ -19,6 +19,9 @@ import (
 // restarted, or replaces another, lacks all its connections and would alone take as long as all did together.
 const stragglerDivisor = 12
 
+// lostGroupMargin is the margin of a complete segment that has lost a group, and gives connections their priority.
+const lostGroupMargin = 2
+
 var errStragglersRemain = errors.New("only stragglers are still connecting")
 
 // OpenConnections makes the participants of plan connect to the servers to which they deal or send projections, as their
@@ -64,7 +67,7 @@ func (p *Participant) handleConnect(ctx context.Context, peer *identity.Peer, re
 	}
 	self := p.options.Credentials.GetSelf().Server
 	receivers := plan.listPeers(self)
-	pacer := p.newPacer(throttle.Priority{})
+	pacer := p.newPacer(throttle.Priority{RiskLevel: throttle.GetRiskLevel(lostGroupMargin)})
 	var dials sync.WaitGroup
 	for _, receiver := range rotateRandomly(receivers) {
 		if receiver != self {

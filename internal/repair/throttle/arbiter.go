@@ -47,16 +47,16 @@ func (a *arbiter) findLink(id gateID) (*gate[*linkPolicy], error) {
 	return a.links[id], nil
 }
 
-func (a *arbiter) acquire(ctx context.Context, request *acquireRequest) (*grant, error) {
+func (a *arbiter) acquire(ctx context.Context, sender topology.ServerID, request *acquireRequest) (*grant, error) {
 	if request.Gate == coreGate {
 		a.measureCoreWait()
-		return new(a.cores.acquire(ctx, request)), nil
+		return new(a.cores.acquire(ctx, sender, request)), nil
 	}
 	link, err := a.findLink(request.Gate)
 	if err != nil {
 		return nil, err
 	}
-	return new(link.acquire(ctx, request)), nil
+	return new(link.acquire(ctx, sender, request)), nil
 }
 
 func (a *arbiter) release(request *releaseRequest) error {
@@ -122,7 +122,7 @@ func (t *Throttle) registerHandlers(server *transport.Server) {
 		if err := peer.RequireServer(); err != nil {
 			return nil, err
 		}
-		return t.arbiter.acquire(ctx, request)
+		return t.arbiter.acquire(ctx, peer.Server, request)
 	})
 	server.HandleInline(releaseEndpoint.Method, releaseEndpoint.NewHandler(
 		func(_ context.Context, peer *identity.Peer, request *releaseRequest) (*struct{}, error) {

@@ -1,12 +1,16 @@
 package throttle
 
-import "time"
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
 
 const (
 	// cpuQuantum is the CPU time of one grant.
 	cpuQuantum = 4 * time.Millisecond
 	// A read takes at least one round trip between zones. The mean wait for a core may be that time over waitDivisor, or minTargetWait.
-	waitDivisor   = 40
+	waitDivisor   = 100
 	minTargetWait = 15 * time.Microsecond
 	// At a mean wait of saturationWait, every core that repair takes lengthens the clients' queues, and the floor halves.
 	saturationWait = time.Millisecond
@@ -15,8 +19,6 @@ const (
 	minLimitFactor, maxLimitFactor = 0.5, 1.25
 	// limitResetTimeout is the time without work after which a limit returns to its floor.
 	limitResetTimeout = time.Minute
-	// politeLevel is the highest level that does not raise the floor of cores and disks. Each further level doubles it.
-	politeLevel = 2
 )
 
 // timeController sizes the seconds per second for which repair may occupy a resource. It performs no I/O.
@@ -43,7 +45,7 @@ func (c *timeController) adjustLimit(now time.Time, delay, target time.Duration,
 }
 
 // getFloorFactor returns the factor by which level raises the floor of cores and disks.
-func getFloorFactor(level int) float64 { return float64(int(1) << max(0, level-politeLevel)) }
+func getFloorFactor(level int) float64 { return [maxLevel + 1]float64{1, 1, 1.2, 2, 4}[level] }
 
 // coreLimits holds numbers of cores.
 type coreLimits struct {
@@ -68,6 +70,8 @@ func newCorePolicy(limits coreLimits) *corePolicy {
 
 func (*corePolicy) observeRequest(time.Time, *acquireRequest) {}
 
+func (*corePolicy) hasFullShare(topology.ServerID) bool { return false }
+
 // observeWait records the mean time for which a runnable thread has waited for a core.
 func (p *corePolicy) observeWait(now time.Time, wait time.Duration) {
 	target := max(minTargetWait, p.roundTrip/waitDivisor)
@@ -78,7 +82,7 @@ func (p *corePolicy) observeWait(now time.Time, wait time.Duration) {
 	p.controller.adjustLimit(now, wait, target, p.floor, p.limits.total)
 }
 
-func (p *corePolicy) tryGrant(now time.Time, level, _ int) (granted grant, retryAt time.Time) {
+func (p *corePolicy) tryGrant(now time.Time, _ topology.ServerID, level, _ int) (granted grant, retryAt time.Time) {
 	if retryAt = p.nextGrantAt.Add(-timerAllowance); now.Before(retryAt) {
 		p.controller.isLimited = true
 		return grant{}, retryAt

@@ -2,8 +2,11 @@ package throttle
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // maxAcquireWait is the time after which an arbiter answers without a grant, which shows that it is alive.
@@ -12,8 +15,10 @@ const maxAcquireWait = 2 * time.Second
 // policy decides when a resource is free. It performs no I/O.
 type policy interface {
 	observeRequest(now time.Time, request *acquireRequest)
+	// hasFullShare reports whether the requests of other senders should pass those of sender.
+	hasFullShare(sender topology.ServerID) bool
 	// tryGrant returns a grant with a positive amount, or the time at which to try again.
-	tryGrant(now time.Time, level, byteCount int) (granted grant, retryAt time.Time)
+	tryGrant(now time.Time, sender topology.ServerID, level, byteCount int) (granted grant, retryAt time.Time)
 }
 
 // gate is an arbiter's queue of the requests for one resource.
@@ -25,12 +30,13 @@ type gate[P policy] struct {
 }
 
 // acquire returns an empty grant after maxAcquireWait, or when ctx ends.
-func (g *gate[P]) acquire(ctx context.Context, request *acquireRequest) grant {
+func (g *gate[P]) acquire(ctx context.Context, sender topology.ServerID, request *acquireRequest) grant {
 	var queued *waiter[grant]
 	g.update(func(now time.Time) {
 		g.policy.observeRequest(now, request)
 		order := precedence{level: min(maxLevel, max(0, request.Level)), orderTime: time.Unix(0, request.OrderNanoseconds)}
 		queued = g.requests.add(order, max(1, request.ByteCount))
+		queued.sender = sender
 	})
 	ctx, cancel := context.WithTimeout(ctx, maxAcquireWait)
 	defer cancel()
@@ -44,13 +50,15 @@ func (g *gate[P]) update(change func(now time.Time)) {
 	defer g.mutex.Unlock()
 	now := time.Now()
 	change(now)
-	for first := g.requests.getFirst(); first != nil; first = g.requests.getFirst() {
-		granted, retryAt := g.policy.tryGrant(now, first.level, first.amount)
+	for len(g.requests.waiters) > 0 {
+		position := max(0, slices.IndexFunc(g.requests.waiters, func(next *waiter[grant]) bool { return !g.policy.hasFullShare(next.sender) }))
+		next := g.requests.waiters[position]
+		granted, retryAt := g.policy.tryGrant(now, next.sender, next.level, next.amount)
 		if granted.Amount == 0 {
 			g.scheduleRetry(retryAt.Sub(now))
 			return
 		}
-		g.requests.finishFirst(granted)
+		g.requests.finishWaiter(position, granted)
 	}
 }
 

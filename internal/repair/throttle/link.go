@@ -3,6 +3,8 @@ package throttle
 import (
 	"slices"
 	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 const (
@@ -11,6 +13,9 @@ const (
 	// pacingGain is the rate of grants over that which the window sustains. timerAllowance is the time by which a grant may be early.
 	pacingGain     = 1.5
 	timerAllowance = 2 * time.Millisecond
+	// While others wait, a sender gets the window over senderShareDivisor. The whole window would form a queue on its own
+	// uplink, which the probes of the other senders do not see.
+	senderShareDivisor = 8
 	// holdSmoothing is the reciprocal of the weight of one lease in the mean hold time.
 	holdSmoothing = 16
 	// There are up to probesPerHold probes per mean hold time, at least minProbeInterval apart.
@@ -29,6 +34,7 @@ const (
 )
 
 type lease struct {
+	sender           topology.ServerID
 	id               uint64
 	byteCount, level int
 	grantedAt        time.Time
@@ -41,6 +47,7 @@ type linkPolicy struct {
 	leases        []lease
 	lastLeaseID   uint64
 	inFlightBytes int
+	senderBytes   map[topology.ServerID]int
 	// holdTime is the mean time from a grant to its release.
 	holdTime                              time.Duration
 	nextGrantAt, lastGrantAt, lastProbeAt time.Time
@@ -52,7 +59,7 @@ type linkPolicy struct {
 }
 
 func newLinkPolicy() *linkPolicy {
-	return &linkPolicy{controller: windowController{window: initialWindow}, holdTime: minTargetDelay}
+	return &linkPolicy{controller: windowController{window: initialWindow}, holdTime: minTargetDelay, senderBytes: map[topology.ServerID]int{}}
 }
 
 func (p *linkPolicy) hasClients(now time.Time) bool {
@@ -65,7 +72,7 @@ func (p *linkPolicy) observeRequest(now time.Time, request *acquireRequest) {
 	}
 }
 
-func (p *linkPolicy) tryGrant(now time.Time, level, byteCount int) (granted grant, retryAt time.Time) {
+func (p *linkPolicy) tryGrant(now time.Time, sender topology.ServerID, level, byteCount int) (granted grant, retryAt time.Time) {
 	p.expireLeases(now)
 	window := p.controller.getWindow(now)
 	rate := p.controller.window / p.holdTime.Seconds()
@@ -81,7 +88,8 @@ func (p *linkPolicy) tryGrant(now time.Time, level, byteCount int) (granted gran
 		return grant{}, retryAt
 	}
 	p.lastLeaseID++
-	p.leases, p.inFlightBytes = append(p.leases, lease{p.lastLeaseID, byteCount, level, now}), p.inFlightBytes+byteCount
+	p.leases = append(p.leases, lease{sender, p.lastLeaseID, byteCount, level, now})
+	p.addInFlightBytes(sender, byteCount)
 	// The grants of the floor must not delay later ones.
 	pacedAt := getEarlier(getLater(now, p.nextGrantAt), now.Add(timerAllowance))
 	p.lastGrantAt, p.nextGrantAt = now, pacedAt.Add(convertSeconds(float64(byteCount)/rate/pacingGain))
@@ -92,6 +100,18 @@ func (p *linkPolicy) tryGrant(now time.Time, level, byteCount int) (granted gran
 	return granted, time.Time{}
 }
 
+func (p *linkPolicy) hasFullShare(sender topology.ServerID) bool {
+	return float64(p.senderBytes[sender]) > p.controller.window/senderShareDivisor
+}
+
+func (p *linkPolicy) addInFlightBytes(sender topology.ServerID, byteCount int) {
+	p.inFlightBytes += byteCount
+	p.senderBytes[sender] += byteCount
+	if p.senderBytes[sender] == 0 {
+		delete(p.senderBytes, sender)
+	}
+}
+
 func (p *linkPolicy) getFloorRate(level int) float64 {
 	return max(lowestFloorRate, lowestFloorShare*p.peakRate) * float64(int(1)<<level)
 }
@@ -100,7 +120,7 @@ func (p *linkPolicy) getFloorRate(level int) float64 {
 func (p *linkPolicy) expireLeases(now time.Time) {
 	timeout := max(minLeaseTimeout, leaseTimeoutFactor*p.holdTime)
 	for len(p.leases) > 0 && now.Sub(p.leases[0].grantedAt) > timeout {
-		p.inFlightBytes -= p.leases[0].byteCount
+		p.addInFlightBytes(p.leases[0].sender, -p.leases[0].byteCount)
 		p.leases = p.leases[1:]
 	}
 }
@@ -111,7 +131,8 @@ func (p *linkPolicy) releaseLease(now time.Time, release *releaseRequest) {
 		return
 	}
 	released := p.leases[position]
-	p.leases, p.inFlightBytes = slices.Delete(p.leases, position, position+1), p.inFlightBytes-released.byteCount
+	p.leases = slices.Delete(p.leases, position, position+1)
+	p.addInFlightBytes(released.sender, -released.byteCount)
 	if release.HasClients {
 		p.lastClientAt = now
 	}

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 const wideRoundTrip = 20 * time.Millisecond
@@ -92,9 +95,28 @@ func TestOwnQueueDoesNotBecomeTheBaseDelay(t *testing.T) {
 func TestLeaseOfADeadSenderExpires(t *testing.T) {
 	sender := newLinkPolicy()
 	for granted := (grant{Amount: 1}); granted.Amount > 0; {
-		granted, _ = sender.tryGrant(modelStart, 0, maxFragmentBytes)
+		granted, _ = sender.tryGrant(modelStart, topology.ServerID{}, 0, maxFragmentBytes)
 	}
 	require.Positive(t, sender.inFlightBytes)
-	granted, _ := sender.tryGrant(modelStart.Add(2*minLeaseTimeout), 0, maxFragmentBytes)
+	granted, _ := sender.tryGrant(modelStart.Add(2*minLeaseTimeout), topology.ServerID{}, 0, maxFragmentBytes)
 	require.Equal(t, granted.Amount, sender.inFlightBytes)
+}
+
+func TestWaitingSenderPassesOneWithItsShare(t *testing.T) {
+	link := &gate[*linkPolicy]{policy: newLinkPolicy()}
+	busy, other := topology.ServerID{Slot: 1}, topology.ServerID{Slot: 2}
+	link.policy.addInFlightBytes(busy, minFragmentBytes)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(drainDuration)
+		var older, younger *waiter[grant]
+		link.update(func(now time.Time) {
+			link.policy.lastGrantAt = now
+			link.policy.addInFlightBytes(topology.ServerID{}, int(initialWindow)-2*minFragmentBytes)
+			older, younger = link.requests.add(precedence{}, minFragmentBytes), link.requests.add(precedence{orderTime: now}, minFragmentBytes)
+			older.sender, younger.sender = busy, other
+		})
+		require.Len(t, younger.result, 1)
+		require.Empty(t, older.result)
+		link.timer.Stop()
+	})
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 var modelStart = time.Date(2027, 1, 1, 0, 0, 1, 0, time.UTC)
@@ -83,8 +85,8 @@ func (m *linkModel) addSender(sender modelPolicy) {
 	var timerAt time.Time
 	sendFragments = func() {
 		sender.observeRequest(m.now, &acquireRequest{HasClients: m.readerShare > 0})
-		granted, retryAt := sender.tryGrant(m.now, m.level, maxFragmentBytes)
-		for ; granted.Amount > 0; granted, retryAt = sender.tryGrant(m.now, m.level, maxFragmentBytes) {
+		granted, retryAt := sender.tryGrant(m.now, topology.ServerID{}, m.level, maxFragmentBytes)
+		for ; granted.Amount > 0; granted, retryAt = sender.tryGrant(m.now, topology.ServerID{}, m.level, maxFragmentBytes) {
 			first, last := m.transmitBytes(float64(granted.Amount))
 			release := &releaseRequest{Lease: granted.Lease, SentBytes: granted.Amount}
 			if granted.NeedsProbe {

@@ -6,6 +6,8 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // levelLead is the time by which each level of priority moves a job ahead in a queue. A finite lead starves no job.
@@ -32,6 +34,8 @@ type waiter[T any] struct {
 	precedence
 	// amount is in the unit of the resource.
 	amount int
+	// sender is set in an arbiter's queue.
+	sender topology.ServerID
 	result chan T
 }
 
@@ -53,9 +57,11 @@ func (q *queue[T]) getFirst() *waiter[T] {
 	return q.waiters[0]
 }
 
-func (q *queue[T]) finishFirst(result T) {
-	q.waiters[0].result <- result
-	q.waiters[0], q.waiters = nil, q.waiters[1:]
+func (q *queue[T]) finishFirst(result T) { q.finishWaiter(0, result) }
+
+func (q *queue[T]) finishWaiter(position int, result T) {
+	q.waiters[position].result <- result
+	q.waiters = slices.Delete(q.waiters, position, position+1)
 }
 
 // wait returns the result of queued, or removes it when ctx ends. mutex, which guards q, must not be held.

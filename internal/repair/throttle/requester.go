@@ -125,7 +125,7 @@ func (r *requester[T]) fetchGrant(order precedence, byteCount int) {
 
 func (t *Throttle) callArbiter(arbiter topology.ServerID, request *acquireRequest) (*grant, error) {
 	if arbiter == t.self.Server {
-		return t.arbiter.acquire(t.ctx, request)
+		return t.arbiter.acquire(t.ctx, arbiter, request)
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, acquireTimeout)
 	defer cancel()

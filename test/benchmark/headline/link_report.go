@@ -29,7 +29,7 @@ type linkReport struct {
 	CrossingBytes float64 `json:"crossing_bytes_per_rebuilt_byte"`
 }
 
-// calibrateLinkLoad returns load at the rate that fills the readers' share of each link, packet headers included.
+// calibrateLinkLoad returns load at the rate that fills the readers' share of the busiest link, packet headers included.
 func (t *trial) calibrateLinkLoad(ctx context.Context, load bench.Load) (bench.Load, error) {
 	sample := load
 	sample.Duration = calibrationDuration
@@ -43,12 +43,13 @@ func (t *trial) calibrateLinkLoad(ctx context.Context, load bench.Load) (bench.L
 			return load, err
 		}
 	}
-	// Each byte crosses two links.
-	var totalBytes int64
-	for link, linkBytes := range t.network.readLinkBytes() {
-		totalBytes += linkBytes - before[link]
+	// Reads prefer some zones, whose outgoing links are the busiest. The incoming ones are equally busy in a longer run.
+	after, busiestBytes := t.network.readLinkBytes(), int64(0)
+	for zone := range zoneCount {
+		outgoing, _ := getLinkIndexes(zone)
+		busiestBytes = max(busiestBytes, after[outgoing]-before[outgoing])
 	}
-	load.Rate *= float64(2*result.Reads.Bytes) / float64(totalBytes)
+	load.Rate *= float64(result.Reads.Bytes) / zoneCount / float64(busiestBytes)
 	return load, result.GetError()
 }
 
