@@ -2,20 +2,17 @@ package repair_test
 
 import (
 	"context"
-	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -32,17 +29,9 @@ func (delay busyLinkThrottle) AdmitWork(ctx context.Context, work throttle.Work)
 // runJobWithDealer runs a global job in virtual time, after adjustDealer has changed its first dealer.
 func runJobWithDealer(t *testing.T, adjustDealer func(*repair.Options)) (duration time.Duration, err error) {
 	clustertest.RunBubble(t, func(t *testing.T) {
-		config, network := repairtest.NewSmallConfig(20), memnet.New(memnet.Options{})
+		config := repairtest.NewSmallConfig(20)
 		plan := newGlobalPlan(config)
 		fleet := repairtest.NewFleet(t, config, repairtest.Options{
-			Connect: func(server topology.ServerID) (net.Listener, transport.DialFunc) {
-				endpoint := network.AddHost(server.String(), 0).NewEndpoint()
-				listener, err := endpoint.Listen(1)
-				require.NoError(t, err)
-				return listener, func(ctx context.Context, peer topology.ServerID, _ string) (net.Conn, error) {
-					return endpoint.Dial(ctx, peer.String()+":1")
-				}
-			},
 			AdjustParticipant: func(server topology.ServerID, options *repair.Options) {
 				if server == plan.Dealers[0] {
 					adjustDealer(options)

@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
-	"net"
 	"testing"
 	"time"
 
@@ -43,8 +42,6 @@ func NewSmallConfig(groupCount int) *topology.Config {
 // Options configures a Fleet. All fields are optional.
 type Options struct {
 	Tap transport.Tap
-	// Connect, if set, replaces the loopback network, for tests in virtual time.
-	Connect func(topology.ServerID) (net.Listener, transport.DialFunc)
 	// AdjustParticipant may change a server's options before it starts.
 	AdjustParticipant func(topology.ServerID, *repair.Options)
 }
@@ -94,7 +91,8 @@ func (f *Fleet) startNode(server topology.ServerID, options Options) *Node {
 			return segment.VerifyBlocks(code, id, shareIndex, offset, data)
 		}})
 	require.NoError(f.test, err)
-	f.connectNode(node, server, options)
+	node.Server = f.Network.StartServer(transport.ServerOptions{Credentials: node.Credentials, Tap: options.Tap, StallTimeout: stallTimeout})
+	node.Client = f.Network.NewClient(transport.ClientOptions{Credentials: node.Credentials, Tap: options.Tap, StallTimeout: stallTimeout})
 	participantOptions := repair.Options{Credentials: node.Credentials, Server: node.Server, Client: node.Client, Store: node.Store, Entropy: entropy.New(nil)}
 	if options.AdjustParticipant != nil {
 		options.AdjustParticipant(server, &participantOptions)
@@ -102,21 +100,6 @@ func (f *Fleet) startNode(server topology.ServerID, options Options) *Node {
 	node.Participant = repair.NewParticipant(participantOptions)
 	shareapi.Probe.Handle(node.Server, node.handleProbe)
 	return node
-}
-
-func (f *Fleet) connectNode(node *Node, server topology.ServerID, options Options) {
-	serverOptions := transport.ServerOptions{Credentials: node.Credentials, Tap: options.Tap, StallTimeout: stallTimeout}
-	clientOptions := transport.ClientOptions{Credentials: node.Credentials, Tap: options.Tap, StallTimeout: stallTimeout}
-	if options.Connect == nil {
-		node.Server = f.Network.StartServer(serverOptions)
-	} else {
-		var listener net.Listener
-		listener, clientOptions.Dial = options.Connect(server)
-		node.Server = transport.NewServer(serverOptions)
-		go func() { _ = node.Server.Serve(listener) }()
-		f.test.Cleanup(node.Server.Close)
-	}
-	node.Client = f.Network.NewClient(clientOptions)
 }
 
 func (n *Node) handleProbe(_ context.Context, _ *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
