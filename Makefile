@@ -97,10 +97,27 @@ bench: bench-headline
 HEADLINE := go run ./test/benchmark/headline -output "$(PLOTS)"
 bench-headline: build
 	$(HEADLINE) -scenarios zipf,cold,leader,frozen,crashes,saturation,in-place
+	$(HEADLINE) -gateways -scenarios late-return
+	$(HEADLINE) -groups 10 -files 60 -min-size 50MB -max-size 100MB -gateways -ranges -rate 400
 	$(HEADLINE) -groups 66
 	$(HEADLINE) -files 192 -min-size 50MB -max-size 60MB -rate 10 -read-share 1 -healthy-duration 60s -scenarios cold
 	$(HEADLINE) -groups 5 -files 200 -min-size 50MB -max-size 60MB -scenarios idle-group,idle-server
 	for groups in 5 40 66; do $(HEADLINE) -groups $$groups -files 300 -scenarios idle-server || exit; done
+
+.PHONY: bench-links
+bench: bench-links
+
+# Needs Linux with ip and tc. Each entry of LINKS is a rate in Mbit/s and the number of files, which make a rebuild last about a minute.
+LINKS ?= 100:13 300:24 1000:64
+bench-links: build
+	for link in $(LINKS); do \
+		run="$(HEADLINE) -groups 5 -min-size 50MB -max-size 100MB -healthy-duration 50s -link-rate $${link%:*} -files $${link#*:}"; \
+		for queue in 10ms 100ms; do for control in cubic bbr; do for load in 0.1 0.3; do \
+			$$run -link-queue $$queue -congestion-control $$control -link-load $$load || exit; \
+		done; done; done; \
+		$$run -link-load 0.3 -scenarios doubling,idle-group || exit; \
+	done
+	$(HEADLINE) -groups 5 -files 4 -min-size 1GB -max-size 2GB -link-rate 1000
 
 .PHONY: audit
 
