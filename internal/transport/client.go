@@ -55,6 +55,8 @@ type Client struct {
 	remotes         sync.Map // topology.ServerID to *remote
 	// busyTime is when a dial or a response last showed an overloaded link.
 	busyTime atomic.Int64
+	// peakTransit is the longest recent transit time above minPingDelay/2, observed at peakTime.
+	peakTransit, peakTime atomic.Int64
 	// sweepTime is when the connections were last verified because one had been dropped.
 	sweepTime atomic.Int64
 	renewal   renewalState
@@ -191,6 +193,13 @@ func (c *Client) Connect(ctx context.Context, server topology.ServerID, priority
 func (c *Client) StartDial(server topology.ServerID, priority Priority) {
 	// A later call reports the failure.
 	_ = c.useConnection(server, priority, func(*clientConnection) error { return nil })
+}
+
+// StartDialUnlessBusy is StartDial ahead of need. It does nothing while recent transit times show a slow or congested link.
+func (c *Client) StartDialUnlessBusy(server topology.ServerID) {
+	if c.getPeakTransit() == 0 {
+		c.StartDial(server, Bulk)
+	}
 }
 
 // useConnection calls use with the connection to server, under the remote's mutex.

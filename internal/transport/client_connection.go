@@ -42,9 +42,9 @@ type clientConnection struct {
 	holder       requestHolder
 	// waitStart is the time since which the server has been expected to send a frame; zero if none is expected.
 	waitStart time.Duration
-	// transitTime is a moving average of Call.TransitTime, and progressTime is Load.ProgressTime.
-	transitTime, progressTime time.Duration
-	verifier                  connectionVerifier
+	// progressTime is Load.ProgressTime.
+	progressTime time.Duration
+	verifier     connectionVerifier
 	// isPingPending is true between a ping and its pong.
 	isPingPending bool
 	// isUnconfirmed is true if a one-way message was queued since the last received frame.
@@ -242,7 +242,7 @@ func (c *clientConnection) handleMessage(frame *frameHeader, header []byte, body
 	c.recordProgressLocked(now)
 	if call != nil {
 		call.TransitTime = frame.getTransitTime(now - max(call.startTime, c.connectTime))
-		c.recordTransitLocked(call.TransitTime)
+		c.remote.client.observeTransit(call.TransitTime)
 		// A refusal can arrive while the request is still being sent.
 		c.startFlush(c.sender.reclaim(&call.message))
 	}

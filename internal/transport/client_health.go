@@ -13,22 +13,32 @@ const (
 	// connections in retransmission backoff for many seconds, so for the next busyStallFactor timeouts none of them counts.
 	busyTransitDivisor = 8
 	busyStallFactor    = 4
+	peakLifetime       = 10 * time.Second
 	// defaultMaxConnectionBytes keeps one AES-GCM key below a tenth of the limit in RFC 8446, section 5.5.
 	// crypto/tls cannot send a key update, so the connection is replaced.
 	defaultMaxConnectionBytes = 32 << 30
 )
 
-func (c *clientConnection) recordTransitLocked(transitTime time.Duration) {
-	if transitTime > 0 {
-		c.transitTime = smoothLatency(c.transitTime, transitTime)
-		c.remote.client.observeTransit(transitTime)
+func (c *Client) observeTransit(transitTime time.Duration) {
+	if transitTime <= minPingDelay/2 {
+		return
+	}
+	now := int64(wait.GetMonotonicTime())
+	if int64(transitTime) > c.peakTransit.Load() || now-c.peakTime.Load() > int64(peakLifetime/2) {
+		c.peakTransit.Store(int64(transitTime))
+		c.peakTime.Store(now)
+	}
+	if transitTime > c.options.StallTimeout/busyTransitDivisor {
+		c.busyTime.Store(now)
 	}
 }
 
-func (c *Client) observeTransit(transitTime time.Duration) {
-	if transitTime > c.options.StallTimeout/busyTransitDivisor {
-		c.busyTime.Store(int64(wait.GetMonotonicTime()))
+// getPeakTransit returns about the longest transit time of the last peakLifetime, or 0 if all were short.
+func (c *Client) getPeakTransit() time.Duration {
+	if wait.GetMonotonicTime()-time.Duration(c.peakTime.Load()) > peakLifetime {
+		return 0
 	}
+	return time.Duration(c.peakTransit.Load())
 }
 
 // getStallFactor returns the multiple of ClientOptions.StallTimeout that applies now.
@@ -44,7 +54,8 @@ func (c *Client) newDialContext() (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(c.ctx)
 	go func() {
 		for periodCount := 1; wait.Sleep(ctx, c.options.StallTimeout) == nil; periodCount++ {
-			if periodCount >= c.getStallFactor() {
+			// A lab's callers repeat their calls, and a new dial escapes the backoff of this one.
+			if periodCount >= c.getStallFactor() || !c.options.Credentials.GetSelf().IsServer() {
 				cancel(fmt.Errorf("%w to a dial within %s", ErrNoAnswer, time.Duration(periodCount)*c.options.StallTimeout))
 			}
 		}
@@ -70,10 +81,10 @@ func (c *clientConnection) checkHealth() {
 		c.closeLocked(err, true)
 	case stalledCount >= stallCheckCount*stallFactor:
 		c.closeLocked(c.classifyError(errStalled), true)
-	case stalledCount == stallCheckCount*stallFactor/2:
-		c.startReplacementLocked()
 	case stalledCount > 0:
-		c.sendPingLocked()
+		if c.sendPingLocked(); stalledCount >= stallCheckCount/2*min(stallFactor, 2) {
+			c.startReplacementLocked()
+		}
 	case remote.connection == c && c.socket.byteCount.Load() >= options.MaxConnectionBytes:
 		remote.connection, remote.retired = nil, append(remote.retired, c)
 	case !isWaiting && (idleTime >= options.IdleTimeout || remote.connection != c && !c.sender.isBusy()):

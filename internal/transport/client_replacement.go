@@ -11,7 +11,7 @@ import (
 // server and from a busy link by experiment: it pings, then dials a second connection, and replaces the first only if
 // the whole handshake overtakes the pong.
 const (
-	// A ping follows a call after minPingDelay or twice the transit time, and the dial follows after twice that.
+	// A ping follows a call after minPingDelay or twice the longest recent transit time, and the dial follows after twice that.
 	minPingDelay = 100 * time.Millisecond
 	// A connection that was unused for minEvictionAge may have been dropped alone. A younger one is dialed this early
 	// only if all connections are silent, because otherwise it has merely lost a packet.
@@ -30,14 +30,14 @@ type connectionVerifier struct {
 	isSuspect bool
 }
 
-func (c *clientConnection) getPingDelayLocked() time.Duration {
-	return max(minPingDelay, 2*c.transitTime)
+func (c *clientConnection) getPingDelay() time.Duration {
+	return max(minPingDelay, 2*c.remote.client.getPeakTransit())
 }
 
 // startVerificationLocked follows the start of a call.
 func (c *clientConnection) startVerificationLocked() {
 	if !c.verifier.isArmed && c.peer != nil && !c.remote.client.options.Credentials.GetSelf().IsServer() {
-		c.armVerifierLocked(c.getPingDelayLocked())
+		c.armVerifierLocked(c.getPingDelay())
 	}
 }
 
@@ -52,15 +52,17 @@ func (c *clientConnection) armVerifierLocked(delay time.Duration) {
 func (c *clientConnection) sendVerificationPingLocked() {
 	c.verifier.pingTime = wait.GetMonotonicTime()
 	c.sendPingLocked()
-	c.armVerifierLocked(2 * c.getPingDelayLocked())
+	c.armVerifierLocked(2 * c.getPingDelay())
 }
 
 func (c *clientConnection) advanceVerification() {
 	c.remote.mutex.Lock()
 	pingTime, isSuspect, readTime := c.verifier.pingTime, c.verifier.isSuspect, c.socket.getReadTime()
 	c.verifier.isArmed, c.verifier.pingTime, c.verifier.isSuspect = false, 0, false
-	if pingTime == 0 && c.waitStart != 0 && !c.isClosed {
-		if remaining := c.getPingDelayLocked() - c.getSilenceLocked(); remaining > 0 {
+	// The pauses within a slow message are as long as its link needs for a packet.
+	isSlow := wait.GetMonotonicTime()-c.progressTime < peakLifetime
+	if pingTime == 0 && c.waitStart != 0 && !c.isClosed && !isSlow {
+		if remaining := c.getPingDelay() - c.getSilenceLocked(); remaining > 0 {
 			c.armVerifierLocked(remaining)
 		} else {
 			c.sendVerificationPingLocked()

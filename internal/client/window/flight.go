@@ -56,8 +56,14 @@ func (f *Flight) Send(indexes mrlrc.ShareSet) {
 	w, ctx, servers, calls := f.window, f.ctx, f.servers, f.calls
 	w.mutex.Lock()
 	if w.queue.Len() > 0 || w.countBytesInFlight()+int64(count)*f.size > w.controller.getLimit() {
+		isUnmeasured := w.controller.minDelay == 0
 		f.enqueueLocked(indexes)
-		w.releaseCallsAndUnlock(false)
+		if w.releaseCallsAndUnlock(false); isUnmeasured {
+			// Otherwise each of the first rounds would wait for handshakes of its own.
+			for index := range indexes.All() {
+				w.sender.StartDialUnlessBusy(servers[index])
+			}
+		}
 		return
 	}
 	for index := range indexes.All() {

@@ -24,6 +24,8 @@ func (q *fairQueue) add(entry *queuedCalls) {
 	heap.Push(q, entry)
 }
 
+func (q *fairQueue) getNextSize() int64 { return q.entries[0].flight.size }
+
 // takeCall removes the next call. The queue must not be empty.
 func (q *fairQueue) takeCall() (flight *Flight, index int) {
 	entry := q.entries[0]

@@ -22,7 +22,10 @@ type round struct {
 	sentBytes, selectedBytes, peakBytes int64
 	selectedCount                       int
 	isSelectionClosed, isLimited        bool
-	transitTimes, serviceTimes          []time.Duration
+	// selectionTime is when the last call was selected, and timeoutCount counts the round timeouts since.
+	selectionTime              time.Duration
+	timeoutCount               int
+	transitTimes, serviceTimes []time.Duration
 }
 
 // selectCall reports whether the next call, of size bytes, is sampled. While the window is full, the samples spread over limit bytes.

@@ -8,6 +8,7 @@ package window
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,14 +30,17 @@ const (
 	maxCallDuration = 4 * time.Millisecond
 	minCallSize     = 16 << 10
 	// maxProbeDelay bounds the backoff between the single calls that a full window sends while nothing completes.
-	maxProbeDelay = time.Second
-	// maxRoundDuration, plus twice the late delay, is how long a round waits for its calls.
-	maxRoundDuration = 5 * time.Second
+	// Before the first measurement, the delay is at least initialProbeDelay.
+	initialProbeDelay = 500 * time.Millisecond
+	maxProbeDelay     = 4 * time.Second
+	// A round is given up after maxTimeoutCount timeouts, because most of its calls may have gone to silent servers.
+	maxTimeoutCount = 3
 )
 
 // Sender starts calls as transport.Client does.
 type Sender interface {
 	Go(ctx context.Context, server topology.ServerID, call *transport.Call, done chan<- *transport.Call)
+	StartDialUnlessBusy(server topology.ServerID)
 }
 
 // Estimate is what a Window has measured. All but Limit are zero before the first measurement.
@@ -81,8 +85,11 @@ type Window struct {
 	// are waiting for their servers and not for the link, and stop counting.
 	current, previous *generation
 	rotationTime      time.Duration
-	probeTimer        *time.Timer
-	probeBackoff      wait.Backoff
+	// No queued call leaves before sendTime, at which sendTimer fires unless it is nil.
+	sendTime     time.Duration
+	sendTimer    *time.Timer
+	probeTimer   *time.Timer
+	probeBackoff wait.Backoff
 }
 
 // New returns a Window whose calls go to sender.
@@ -108,6 +115,10 @@ func (w *Window) startRoundLocked(now time.Duration) {
 		transitTimes: w.round.transitTimes[:0], serviceTimes: w.round.serviceTimes[:0],
 	}
 	w.roundID.Store(w.round.id)
+	w.publishEstimateLocked()
+}
+
+func (w *Window) publishEstimateLocked() {
 	c := &w.controller
 	w.estimate.Store(&Estimate{Limit: int64(c.limit), BytesPerSecond: c.bytesPerSecond, RoundTrip: c.minDelay, TransitTime: c.delay})
 }
@@ -117,7 +128,8 @@ func (w *Window) chargeLocked(flight *Flight, index int) {
 	w.sentBytes += flight.size
 	flight.charges[index] = charge{generation: w.current}
 	if w.round.selectCall(flight.size, w.controller.getLimit()) {
-		flight.charges[index] = charge{generation: w.current, roundID: w.round.id, sendTime: wait.GetMonotonicTime()}
+		w.round.selectionTime = wait.GetMonotonicTime()
+		flight.charges[index] = charge{generation: w.current, roundID: w.round.id, sendTime: w.round.selectionTime}
 	}
 	w.round.peakBytes = max(w.round.peakBytes, w.countBytesInFlight())
 }
@@ -125,10 +137,15 @@ func (w *Window) chargeLocked(flight *Flight, index int) {
 func (w *Window) recordCompletionLocked(charge charge, transitTime, now time.Duration) {
 	if round := &w.round; charge.roundID == round.id && round.recordSample(transitTime, now-charge.sendTime) {
 		median, deliveredBytes := round.getMedian(round.transitTimes), w.sentBytes-w.countBytesInFlight()-round.startDeliveredBytes
+		bytesPerSecond := float64(deliveredBytes) / max(now-round.startTime, median).Seconds()
+		if w.controller.minDelay == 0 {
+			// The first round includes the handshakes, but half of its bytes have crossed the link within the median.
+			bytesPerSecond = max(bytesPerSecond, float64(round.peakBytes/2)/median.Seconds())
+		}
 		w.controller.recordRound(measurement{
 			endTime: now, transitTime: median, serviceTime: round.getMedian(round.serviceTimes),
-			bytesPerSecond: float64(deliveredBytes) / max(now-round.startTime, median).Seconds(),
-			peakBytes:      round.peakBytes, isLimited: round.isLimited,
+			minTransitTime: slices.Min(round.transitTimes), bytesPerSecond: bytesPerSecond,
+			peakBytes: round.peakBytes, isLimited: round.isLimited,
 		})
 		w.startRoundLocked(now)
 	}
@@ -136,7 +153,7 @@ func (w *Window) recordCompletionLocked(charge charge, transitTime, now time.Dur
 		return
 	}
 	w.probeBackoff.Reset()
-	overtakeDelay := max(minLateDelay, overtakeFactor*max(w.controller.delay, transitTime))
+	overtakeDelay := max(minLateDelay, overtakeFactor*max(w.controller.minDelay, transitTime))
 	if charge.generation == w.current && now-w.rotationTime > overtakeDelay && w.previous.byteCount.Load() > 0 {
 		w.previous = new(generation)
 	}
@@ -153,15 +170,11 @@ func (w *Window) releaseCallsAndUnlock(isProbe bool) {
 	// This precedes the count of the bytes in flight, so a concurrent Complete either sees it or is counted.
 	w.isBlocked.Store(w.queue.Len() > 0)
 	if w.queue.Len() > 0 {
-		// A round cannot end if most of its calls went to silent servers.
-		isStuck := w.round.isSelectionClosed && now-w.round.startTime > maxRoundDuration+2*w.GetEstimate().GetLateDelay()
-		if w.controller.startDrainIfDue(time.Now()) || isStuck {
-			w.startRoundLocked(now)
-		}
-		w.round.isLimited = true
+		w.superviseRoundLocked(now)
 	}
-	for ; w.queue.Len() > 0 && (isProbe || w.countBytesInFlight() < w.controller.getLimit()); isProbe = false {
+	for ; w.queue.Len() > 0 && w.hasRoomLocked(now, isProbe); isProbe = false {
 		flight, index := w.queue.takeCall()
+		w.sendTime = now + w.controller.getSendInterval(flight.size)
 		w.chargeLocked(flight, index)
 		flight.releaseTime.Store(int64(now))
 		flight.queuedCount.Add(-1)
@@ -172,7 +185,7 @@ func (w *Window) releaseCallsAndUnlock(isProbe bool) {
 		w.previous, w.current, w.rotationTime = w.current, w.previous, now
 	}
 	if w.queue.Len() > 0 && w.probeTimer == nil {
-		w.probeTimer = time.AfterFunc(w.GetEstimate().GetLateDelay(), w.sendProbe)
+		w.probeTimer = time.AfterFunc(w.getProbeDelayLocked(), w.sendProbe)
 	}
 	w.mutex.Unlock()
 	for _, call := range released {
@@ -180,10 +193,46 @@ func (w *Window) releaseCallsAndUnlock(isProbe bool) {
 	}
 }
 
+// superviseRoundLocked runs while calls wait.
+func (w *Window) superviseRoundLocked(now time.Duration) {
+	round := &w.round
+	if waitTime := now - round.selectionTime; round.isSelectionClosed && waitTime > time.Duration(round.timeoutCount+1)*w.controller.getRoundTimeout() {
+		round.timeoutCount++
+		w.controller.recordTimeout(waitTime)
+		w.publishEstimateLocked()
+	}
+	if round.timeoutCount == maxTimeoutCount || w.controller.startDrainIfDue(time.Now()) {
+		w.startRoundLocked(now)
+	}
+	round.isLimited = true
+}
+
+// hasRoomLocked reports whether the first queued call may leave. If only the time prevents it, it starts sendTimer.
+func (w *Window) hasRoomLocked(now time.Duration, isProbe bool) bool {
+	if byteCount := w.countBytesInFlight(); !isProbe && byteCount > 0 && byteCount+w.queue.getNextSize()/2 > w.controller.getLimit() {
+		return false
+	}
+	if now < w.sendTime && w.sendTimer == nil {
+		w.sendTimer = time.AfterFunc(w.sendTime-now, func() {
+			w.mutex.Lock()
+			w.sendTimer = nil
+			w.releaseCallsAndUnlock(false)
+		})
+	}
+	return now >= w.sendTime
+}
+
+func (w *Window) getProbeDelayLocked() time.Duration {
+	if w.controller.minDelay == 0 {
+		return initialProbeDelay
+	}
+	return min(w.GetEstimate().GetLateDelay(), maxProbeDelay)
+}
+
 // sendProbe exceeds the window by one call if nothing completes, because all calls in flight may be to silent servers.
 func (w *Window) sendProbe() {
 	w.mutex.Lock()
-	delay := w.GetEstimate().GetLateDelay()
+	delay := w.getProbeDelayLocked()
 	isStalled := wait.GetMonotonicTime()-w.GetDeliveryTime() >= delay
 	if isStalled {
 		delay = max(delay, w.probeBackoff.GetNextDelay(maxProbeDelay))

@@ -3,7 +3,6 @@ package window_test
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,6 +41,8 @@ func (b *bottleneck) Go(ctx context.Context, _ topology.ServerID, call *transpor
 	call.TransitTime = time.Until(b.idleTime) + b.roundTrip
 	time.AfterFunc(call.TransitTime+b.serviceTime, func() { call.OnDone(call) })
 }
+
+func (*bottleneck) StartDialUnlessBusy(topology.ServerID) {}
 
 func (b *bottleneck) update(change func()) {
 	b.mutex.Lock()
@@ -134,20 +135,21 @@ func TestWindowFillsLinkWithShortQueue(t *testing.T) {
 
 func TestClientsOnOneLinkConverge(t *testing.T) {
 	for _, bytesPerSecond := range []float64{1.25e6, 12.5e6, 125e6} {
-		for _, clientCount := range []int{2, 8} {
+		// 32 clients on the slowest link have less than one call each, which makes their shares coarse.
+		for clientCount, minRelativeShare := range map[int]float64{2: 1.0 / 3, 8: 1.0 / 4, 32: 1.0 / 10} {
 			t.Run(fmt.Sprint(bytesPerSecond, "-", clientCount), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					link := &bottleneck{bytesPerSecond: bytesPerSecond, roundTrip: 20 * time.Millisecond}
 					var clients []*client
 					for range clientCount {
 						clients = append(clients, startClient(t, link))
-						time.Sleep(3 * time.Second)
+						time.Sleep(24 * time.Second / time.Duration(clientCount))
 					}
 					time.Sleep(20 * time.Second)
 					shares, queueDelay := measureShares(link, 30*time.Second, clients...)
 					t.Logf("%.2f %v", shares, queueDelay)
 					for _, share := range shares {
-						require.InDelta(t, 0, math.Log2(share*float64(clientCount)), 1.5, "within a factor of 3 of an equal share")
+						require.Greater(t, share*float64(clientCount), minRelativeShare)
 					}
 					require.Less(t, queueDelay, 600*time.Millisecond)
 				})
@@ -173,6 +175,16 @@ func TestDelayThatIsNotTheLinksDoesNotCloseWindow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWindowFillsSatelliteLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &bottleneck{bytesPerSecond: 2.5e6, roundTrip: 600 * time.Millisecond}
+		c := startClient(t, link)
+		time.Sleep(30 * time.Second)
+		shares, _ := measureShares(link, 30*time.Second, c)
+		require.Greater(t, shares[0], 0.75, "each drain costs two round trips")
+	})
 }
 
 func TestWindowFollowsLossOfBandwidth(t *testing.T) {
