@@ -46,7 +46,7 @@ func (r bodyReader) Read(p []byte) (int, error) {
 // openBody returns a reader that verifies the body's length, signatures and the checksums in
 // checksumHeader, and the checksum algorithm that the client chose, if any.
 func (r *request) openBody(checksumHeader http.Header) (*checksum.Reader, *checksum.Algorithm, error) {
-	payload, err := r.verified.OpenPayload(r.Request, bodyReader{r.Body, http.NewResponseController(r.writer)})
+	payload, err := r.verified.OpenPayload(r.Request, bodyReader{r.reportProgress(r.Body), http.NewResponseController(r.writer)})
 	if err != nil {
 		return nil, nil, err
 	}
