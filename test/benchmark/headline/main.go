@@ -31,6 +31,7 @@ type options struct {
 	isDirect                               bool
 	usesGateways, readsRanges              bool
 	links                                  linkOptions
+	labs                                   labOptions
 	timeout                                time.Duration
 	scenarioNames                          []string
 }
@@ -60,7 +61,10 @@ func parseOptions() (*options, error) {
 	flag.DurationVar(&o.links.queueDuration, "link-queue", 100*time.Millisecond, "length of a link's queue")
 	flag.Float64Var(&o.links.readerShare, "link-load", 0.1, "fraction of each link that the readers use, in place of -rate")
 	flag.StringVar(&o.links.congestionControl, "congestion-control", "cubic", "TCP congestion control on the links")
-	known := strings.Join(slices.Sorted(maps.Keys(scenarios)), ", ")
+	flag.DurationVar(&o.labs.duration, "lab-duration", time.Minute, "time for which the writes of each lab case need the whole link")
+	flag.StringVar(&o.labs.casePattern, "lab-cases", "", "regular expression that selects lab cases by name")
+	flag.IntVar(&o.labs.parallelCount, "lab-parallel", len(labCases), "number of lab cases that run at once, each behind its own link")
+	known := strings.Join(append(slices.Sorted(maps.Keys(scenarios)), labScenario), ", ")
 	names := flag.String("scenarios", "zipf", "comma-separated list of "+known)
 	flag.Parse()
 	o.dataset.MinSize, o.dataset.MaxSize, o.scenarioNames = int64(minSize), int64(maxSize), strings.Split(*names, ",")
@@ -68,7 +72,7 @@ func parseOptions() (*options, error) {
 		o.usesGateways, o.readsRanges, o.rate = true, true, o.links.getReadRate()
 	}
 	for _, name := range o.scenarioNames {
-		if _, isKnown := scenarios[name]; !isKnown {
+		if _, isKnown := scenarios[name]; !isKnown && name != labScenario {
 			return nil, fmt.Errorf("scenario %q is not one of %s", name, known)
 		}
 	}
@@ -108,6 +112,9 @@ func runScenarios() error {
 func runOnNewCluster(ctx context.Context, options options, name string) (err error) {
 	testbed := &testbed{options: &options}
 	defer func() { err = errors.Join(err, testbed.close()) }()
+	if testbed.hasLabs = name == labScenario; testbed.hasLabs {
+		return testbed.runLabScenario(ctx)
+	}
 	if err := testbed.start(ctx); err != nil {
 		return err
 	}

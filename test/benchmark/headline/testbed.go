@@ -36,6 +36,8 @@ type testbed struct {
 	workload *bench.Workload
 	// network is nil on loopback.
 	network *network
+	// hasLabs puts labs behind the links, in place of the zones.
+	hasLabs bool
 	// closers run in reverse order.
 	closers []func() error
 }
@@ -103,10 +105,15 @@ func (t *testbed) startCluster(ctx context.Context) error {
 			return err
 		}
 	}
+	if t.hasLabs {
+		clusterOptions.ZoneHosts = slices.Repeat([]string{labServerHost}, zoneCount)
+	}
 	if t.cluster, err = devcluster.Provision(clusterOptions); err != nil {
 		return err
 	}
-	t.cluster.EnterZone = t.enterZone
+	if !t.hasLabs {
+		t.cluster.EnterZone = t.enterZone
+	}
 	t.closers = append(t.closers, func() error { return t.cluster.Kill(context.WithoutCancel(ctx), devcluster.AllServers) })
 	start := time.Now()
 	if err := t.cluster.Start(ctx); err != nil {
