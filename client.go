@@ -29,8 +29,8 @@ type Options struct {
 	Zone *int
 	// Timeout is how long an operation retries without progress.
 	Timeout time.Duration
-	// MemoryLimit bounds the buffers of all transfers together, in bytes. When it is reached, each
-	// further transfer proceeds slowly with less than 1 MB of its own, so none waits for another.
+	// MemoryLimit bounds the buffers of all transfers together, in bytes. A write waits until its shares fit.
+	// Buffers that wait for the caller can exceed the limit, so that a caller that stalls stops no other transfer.
 	MemoryLimit int64
 	// Entropy is a hardware source, in place of entropy_device. It is XORed into the default generator at full length.
 	Entropy io.Reader

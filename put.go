@@ -35,7 +35,7 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 }
 
 func (c Conditions) toCatalog() catalog.Condition {
-	return catalog.Condition{IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch}
+	return catalog.Condition{IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch, IsRewrite: c.isRewrite}
 }
 
 func toOptionalTag[ID VersionID | UploadID](id ID) *catalog.Tag {

@@ -72,6 +72,9 @@ type Conditions struct {
 	IfMatch VersionID
 	// IfNoneMatch requires that the key does not exist.
 	IfNoneMatch bool
+
+	// isRewrite is set by Rewrite.
+	isRewrite bool
 }
 
 // PutOptions configures Put.

@@ -7,6 +7,7 @@ type AuditAction string
 const (
 	AuditRead                AuditAction = "read"
 	AuditWrite               AuditAction = "write"
+	AuditRewrite             AuditAction = "rewrite"
 	AuditDelete              AuditAction = "delete"
 	AuditCreateUpload        AuditAction = "create-upload"
 	AuditAbortUpload         AuditAction = "abort-upload"
@@ -24,8 +25,8 @@ const (
 
 // AuditActions lists every action.
 var AuditActions = []AuditAction{
-	AuditRead, AuditWrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket, AuditApplyConfig,
-	AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
+	AuditRead, AuditWrite, AuditRewrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket,
+	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 }
 
 // AuditRecord is one entry of the audit log.

@@ -69,6 +69,8 @@ type Version struct {
 type Condition struct {
 	IfMatch     *Tag `cbor:",omitempty"` // the current version must have this ID
 	IfNoneMatch bool `cbor:",omitempty"` // the key must not exist
+	// IsRewrite, with IfMatch, states that the new version has the contents of the current one.
+	IsRewrite bool `cbor:",omitempty"`
 }
 
 // CommitRequest registers Head and makes it the current version of Key in its descriptor's bucket.

@@ -3,7 +3,9 @@ package cli
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,14 +17,18 @@ import (
 )
 
 func newDoctorCommand(flags *sharedFlags) *cobra.Command {
-	var isJSON bool
+	var isJSON, isLabCheck bool
 	var bundlePath string
 	command := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check reachability, clocks, certificates, disks, the catalog and redundancy",
-		Long:  "Check the cluster and print each problem with its next step. Exits with code 1 if there is a problem.",
-		Args:  cobra.NoArgs,
+		Long: "Check the cluster and print each problem with its next step. Exits with code 1 if there is a problem.\n" +
+			"Without an administrator's grant, or with --lab, check this machine's certificate and its link to each zone.",
+		Args: cobra.NoArgs,
 		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
+			if isLabCheck || bundlePath == "" && cluster.Credentials.GetSelf().RequireAdministrator() != nil {
+				return runLabCheck(command, cluster, flags.timeout, isJSON)
+			}
 			report, err := health.FetchReport(command.Context(), cluster)
 			if err != nil {
 				return err
@@ -36,20 +42,30 @@ func newDoctorCommand(flags *sharedFlags) *cobra.Command {
 			if isJSON {
 				err = printJSON(command.OutOrStdout(), findings)
 			} else {
-				for _, finding := range findings {
-					fmt.Fprintf(command.OutOrStdout(), "%s\n  Next: %s\n", finding.Problem, finding.Action)
-				}
+				printFindings(command.OutOrStdout(), findings)
 				_, err = fmt.Fprintf(command.OutOrStdout(), "Checked %d servers; problems: %d\n", report.ServersTotal, len(findings))
 			}
-			if err == nil && len(findings) > 0 {
-				return fmt.Errorf("problems found: %d", len(findings))
-			}
-			return err
+			return cmp.Or(err, newFindingsError(findings))
 		}),
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	command.Flags().StringVar(&bundlePath, "bundle", "", "also write a support bundle, a ZIP `FILE` without secrets or file names")
+	command.Flags().BoolVar(&isLabCheck, "lab", false, "check this machine's connection, as for a lab, in place of the cluster")
+	command.MarkFlagsMutuallyExclusive("lab", "bundle")
 	return command
+}
+
+func printFindings(output io.Writer, findings []health.Finding) {
+	for _, finding := range findings {
+		fmt.Fprintf(output, "%s\n  Next: %s\n", finding.Problem, finding.Action)
+	}
+}
+
+func newFindingsError(findings []health.Finding) error {
+	if len(findings) == 0 {
+		return nil
+	}
+	return fmt.Errorf("problems found: %d", len(findings))
 }
 
 // writeSupportBundle stores the report, the findings and the cluster's shape. None holds a key, a share or a file name.

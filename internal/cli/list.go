@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 type objectDocument struct {
@@ -39,16 +40,22 @@ func formatListLine(timestamp time.Time, size int64, name string) string {
 }
 
 func newListCommand(flags *sharedFlags) *cobra.Command {
-	var isJSON bool
+	var isJSON, isReducedOnly bool
 	command := &cobra.Command{
-		Use:   "ls [--json] [BUCKET[/PREFIX]]",
+		Use:   "ls [--json] [--reduced] [BUCKET[/PREFIX]]",
 		Short: "List the buckets, or the keys that start with a prefix",
 		Long:  "Print one line per bucket or key: the time in UTC, the size in bytes and the name.",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			if len(arguments) == 1 {
-				path := parseRemotePath(arguments[0])
-				return printListing(command.OutOrStdout(), isJSON, client.ListAll(command.Context(), path.bucket, path.key), newObjectDocument)
+				path, list := parseRemotePath(arguments[0]), client.ListAll
+				if isReducedOnly {
+					list = client.ListReduced
+				}
+				return printListing(command.OutOrStdout(), isJSON, list(command.Context(), path.bucket, path.key), newObjectDocument)
+			}
+			if isReducedOnly {
+				return errcode.New(errcode.Invalid, "--reduced needs a BUCKET")
 			}
 			buckets, err := client.ListBuckets(command.Context())
 			if err != nil {
@@ -64,5 +71,6 @@ func newListCommand(flags *sharedFlags) *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print a JSON array, with one element per line")
+	command.Flags().BoolVar(&isReducedOnly, "reduced", false, "list only the keys that are stored below the full dimension")
 	return command
 }

@@ -29,6 +29,7 @@ func newRootCommand() *cobra.Command {
 		newListCommand(flags),
 		newStatCommand(flags),
 		newRemoveCommand(flags),
+		newRewriteCommand(flags),
 		newBucketCommand(flags),
 		newAdminCommand(flags),
 		newGatewayCommand(flags),

@@ -64,6 +64,9 @@ func printStatus(output io.Writer, report *health.Report) error {
 		fmt.Fprintf(table, "Repair:\t%s\n", formatRepair(report))
 		fmt.Fprintf(table, "Scrub:\t%s\n", report.Scrub.Format(time.Now()))
 	}
+	if count := report.ReducedDimensionSegmentCount; count > 0 {
+		fmt.Fprintf(table, "Reduced:\t%s segments are below the full dimension; see coset rewrite --reduced-only\n", humanize.Comma(count))
+	}
 	for _, stall := range report.Repair.Stalls {
 		fmt.Fprintf(table, "Stalled:\t%s\n", stall)
 	}

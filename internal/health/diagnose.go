@@ -25,6 +25,9 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 			"%d segments lack shares; %s", report.DegradedSegmentCount, report.DescribeMargin())
 		addFinding(report.Scrub.InconsistentSegmentCount > 0, "run coset admin check on each file; the coordinators' logs name the segments and servers",
 			"%d segments have wrong shares that the servers cannot replace without a client", report.Scrub.InconsistentSegmentCount)
+		addFinding(report.ReducedDimensionSegmentCount > 0,
+			"once all zones are up, run coset rewrite -r --reduced-only on each bucket; replaced segments count until their retention ends",
+			"%d segments are stored below dimension %d", report.ReducedDimensionSegmentCount, credentials.GetConfig().Dimension)
 		addFinding(report.Repair.IsPaused, "run coset admin repair resume", "repair is paused")
 		findings = appendFinding(findings, "repair is stalled", report.Repair.Stalls, "remove the cause; repair then continues by itself")
 		findings = append(findings, report.listVoterFindings(credentials.GetConfig())...)

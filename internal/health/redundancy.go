@@ -77,6 +77,7 @@ func (r *Report) addPlacement(config *topology.Config, status *catalog.Status, p
 	}
 	r.Repair.IsLocatingShares = r.Repair.IsLocatingShares || state.totals.HasUnexaminedSegments()
 	r.SegmentCount += state.totals.SegmentCount
+	r.ReducedDimensionSegmentCount += state.totals.CountReducedSegments(config.Dimension)
 	if state.live.Count() < config.CountShares() {
 		r.Healthy = false
 		r.DegradedSegmentCount += state.totals.SegmentCount

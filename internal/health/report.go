@@ -40,6 +40,8 @@ type Report struct {
 	SegmentCount int64 `json:"segment_count"`
 	// DegradedSegmentCount counts a segment once for each group that reports it, up to SegmentCount.
 	DegradedSegmentCount int64 `json:"degraded_segment_count"`
+	// ReducedDimensionSegmentCount counts the segments below the full dimension, superseded ones until their retention ends.
+	ReducedDimensionSegmentCount int64 `json:"reduced_dimension_segment_count"`
 	// SurvivableLosses is a lower bound on how many more servers, chosen in the worst way, can be lost with every file
 	// readable without an operator. It is the lower of the next two, and negative only if a file is unreadable now.
 	SurvivableLosses int `json:"survivable_losses"`

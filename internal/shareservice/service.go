@@ -62,6 +62,7 @@ func New(options Options) *Service {
 	options.Server.Register(shareapi.ReadDigest.Method, transport.Handlers{
 		Inline: replaceBodyByDigest(s.handleCachedRead), Blocking: replaceBodyByDigest(handleRead),
 	})
+	options.Server.HandleInline(shareapi.MeasureLink.Method, handleMeasureLink)
 	shareapi.Abort.Handle(options.Server, s.handleAbort)
 	shareapi.Probe.Handle(options.Server, s.handleProbe)
 	shareapi.ReportCorrupt.Handle(options.Server, s.handleReportCorrupt)

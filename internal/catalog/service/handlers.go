@@ -43,10 +43,14 @@ func (s *Service) handleMap(_ context.Context, _ *identity.Peer, request *catalo
 }
 
 func (s *Service) registerBucketQueries() {
-	registerQuery(s, catalog.ListEndpoint,
-		func(peer *identity.Peer, request *catalog.ListRequest) error {
-			return cmp.Or(request.Validate(), requireReader(peer, request.Bucket))
-		},
+	authorizeListing := func(peer *identity.Peer, request *catalog.ListRequest) error {
+		return cmp.Or(request.Validate(), requireReader(peer, request.Bucket))
+	}
+	registerQuery(s, catalog.ListReducedEndpoint, authorizeListing,
+		func(view *state.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
+			return view.ListReducedObjects(request, s.options.Credentials.GetConfig().Dimension)
+		})
+	registerQuery(s, catalog.ListEndpoint, authorizeListing,
 		func(view *state.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
 			return view.ListObjects(request)
 		})

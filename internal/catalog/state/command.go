@@ -32,8 +32,8 @@ type Request struct {
 	Caller string `cbor:"2,keyasint"`
 	// Server is set if the caller is a server.
 	Server *topology.ServerID `cbor:"3,keyasint,omitempty"`
-	// MayDeleteWriteOnce is set if the caller administers the bucket of a delete.
-	MayDeleteWriteOnce bool `cbor:"4,keyasint,omitempty"`
+	// IsBucketAdministrator is set if the caller administers the bucket of a delete or of a written segment.
+	IsBucketAdministrator bool `cbor:"4,keyasint,omitempty"`
 	// ShareLength belongs to the segment that the mutation registers.
 	ShareLength int64 `cbor:"5,keyasint,omitempty"`
 	// IsLeaderConfig is set if the mutation applies a configuration under which the leader already runs.
@@ -75,13 +75,14 @@ func NewRequestCommand(config *topology.Config, peer *identity.Peer, mutation *c
 	if peer.IsServer() {
 		request.Caller, request.Server = peer.GetSubject(), &peer.Server
 	}
-	request.MayDeleteWriteOnce = mutation.Delete != nil && peer.CanAdminister(mutation.Delete.Bucket)
+	request.IsBucketAdministrator = mutation.Delete != nil && peer.CanAdminister(mutation.Delete.Bucket)
 	if written := mutation.GetWrittenSegment(); written != nil {
 		code, err := config.GetCode(written.Record.Descriptor.Dimension)
 		if err != nil {
 			return nil, err
 		}
 		record := &written.Record
+		request.IsBucketAdministrator = peer.CanAdminister(record.Descriptor.Bucket)
 		request.ShareLength = segment.NewLayout(code, record.Descriptor, record.DataLength+record.TrailerLength).GetShareLength()
 	}
 	return &Command{Request: request, ConflictKeys: listMutationConflictKeys(mutation)}, nil

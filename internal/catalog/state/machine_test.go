@@ -149,7 +149,7 @@ func TestWriteOnceBucketRefusesOverwritesAndDeletesByLabs(t *testing.T) {
 	h.requireCode(errcode.WriteOnce, makeCommit("key", h.newSegment(2)))
 	h.requireCode(errcode.NotEmpty, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
 	labDelete := h.newCommand(makeDelete("key"))
-	labDelete.Request.MayDeleteWriteOnce = false
+	labDelete.Request.IsBucketAdministrator = false
 	require.Equal(t, errcode.WriteOnce, h.applyCommand(labDelete).Code)
 	h.requireCode(errcode.OK, makeDelete("key"))
 }

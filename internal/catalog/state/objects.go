@@ -48,10 +48,10 @@ func (t *transaction) commitVersion(request *catalog.CommitRequest) error {
 		return err
 	}
 	previous := t.findObject(bucket.Name, request.Key)
-	if err := checkCondition(bucket, request.Key, previous, request.Condition); err != nil {
+	object := newObjectRecord(head)
+	if err := t.checkReplacement(bucket, request.Key, previous, object, request.Condition); err != nil {
 		return err
 	}
-	object := newObjectRecord(head)
 	var replacedCharges []charge
 	if previous != nil {
 		replacedCharges = previous.Charges
@@ -89,13 +89,17 @@ func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, 
 	if previous != nil {
 		t.retireObject(bucket, previous)
 	}
-	object.ModifiedAt = t.counters.Time
+	// Only the object of a rewrite has a time already; see checkReplacement.
+	action := catalog.AuditRewrite
+	if object.ModifiedAt == 0 {
+		action, object.ModifiedAt = catalog.AuditWrite, t.counters.Time
+	}
 	t.countObject(bucket, object, +1)
 	t.storeRecord(makeObjectKey(bucket.Name, key), object)
 	t.storeBucket(bucket)
 	summary := object.getSummary()
 	t.result.Version = &summary
-	t.appendAudit(catalog.AuditWrite, bucket.Name, key, hex.EncodeToString(summary.ID[:]))
+	t.appendAudit(action, bucket.Name, key, hex.EncodeToString(summary.ID[:]))
 }
 
 func (t *transaction) retireObject(bucket *bucketRecord, object *objectRecord) {
@@ -108,7 +112,7 @@ func (t *transaction) deleteObjects(request *catalog.DeleteRequest) error {
 	if err != nil {
 		return err
 	}
-	if bucket.IsWriteOnce && !t.request.MayDeleteWriteOnce {
+	if bucket.IsWriteOnce && !t.request.IsBucketAdministrator {
 		return errcode.New(errcode.WriteOnce, "bucket %q is write-once; a delete needs its admin grant", bucket.Name)
 	}
 	for _, target := range request.Targets {

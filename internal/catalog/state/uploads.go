@@ -129,7 +129,7 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 		return err
 	}
 	previous := t.findObject(bucket.Name, request.Upload.Key)
-	if err := checkCondition(bucket, request.Upload.Key, previous, request.Condition); err != nil {
+	if err := t.checkReplacement(bucket, request.Upload.Key, previous, object, request.Condition); err != nil {
 		return err
 	}
 	if err := t.registerSegment(&request.Head); err != nil {

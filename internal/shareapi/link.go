@@ -1,0 +1,12 @@
+package shareapi
+
+import "github.com/tinmoor/coset/internal/transport"
+
+// MaxPaddingLength is the longest response body of MeasureLink.
+const MaxPaddingLength = 256 << 10
+
+// MeasureLink discards the request body and returns zeros, so that any client can measure its link. It needs no grant.
+var MeasureLink = transport.Endpoint[MeasureLinkRequest, struct{}]{Method: 0x110, Priority: transport.Bulk}
+
+// MeasureLinkRequest asks for a response body of ResponseLength bytes.
+type MeasureLinkRequest struct{ ResponseLength int }

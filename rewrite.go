@@ -1,0 +1,151 @@
+package coset
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// rewriteConcurrency is the number of parts that Rewrite transfers at a time.
+const rewriteConcurrency = 4
+
+// RewriteOptions configures Rewrite.
+type RewriteOptions struct {
+	// ReducedOnly leaves a version alone unless it has a segment below the full dimension.
+	ReducedOnly bool
+}
+
+// Rewrite encodes the current version of key again, with new keys and randomness, and reports whether it did. The new
+// version keeps the contents, parts, metadata and modification time, and counts for the same lab's quota. Its ID is new.
+// The old shares are erased after the cluster's retention.
+//
+// It needs the read and write grants, and in a write-once bucket the admin grant. It returns ErrPrecondition or
+// ErrNotFound if the key changes meanwhile, and ErrUnavailable while the cluster can only write at a lower dimension.
+func (c *Client) Rewrite(ctx context.Context, bucket, key string, options RewriteOptions) (info ObjectInfo, isRewritten bool, err error) {
+	object, err := c.OpenObject(ctx, bucket, key)
+	if err != nil {
+		return ObjectInfo{}, false, err
+	}
+	defer object.Close()
+	dimension := object.record.Head.Descriptor.Dimension
+	for _, part := range object.record.Parts {
+		dimension = min(dimension, part.Descriptor.Dimension)
+	}
+	if fullDimension := c.engine.Credentials.GetConfig().Dimension; options.ReducedOnly {
+		if dimension == fullDimension {
+			return object.info, false, nil
+		}
+		dimension = fullDimension
+	}
+	if err := c.checkRewritable(ctx, bucket, key, dimension); err != nil {
+		return ObjectInfo{}, false, err
+	}
+	metadata, err := object.ReadMetadata(ctx)
+	if err != nil {
+		return ObjectInfo{}, false, err
+	}
+	conditions := Conditions{IfMatch: object.info.Version, isRewrite: true}
+	if len(object.record.Parts) > 0 {
+		info, err = c.rewriteParts(ctx, object, metadata, conditions)
+	} else {
+		err = object.useRange(ctx, 0, object.info.Size, func(data io.Reader) (err error) {
+			info, err = c.Put(ctx, bucket, key, data, PutOptions{Conditions: conditions, Metadata: metadata, SizeHint: object.info.Size})
+			return err
+		})
+	}
+	return info, err == nil, err
+}
+
+// checkRewritable refuses before the transfer what the commit would refuse, and a rewrite below minDimension.
+func (c *Client) checkRewritable(ctx context.Context, bucket, key string, minDimension int) error {
+	if err := c.checkWritable(ctx, bucket, key); err != nil {
+		return err
+	}
+	if !c.engine.Credentials.GetSelf().CanAdminister(bucket) {
+		info, err := c.StatBucket(ctx, bucket)
+		if err != nil {
+			return err
+		}
+		if info.WriteOnce {
+			return errcode.New(errcode.WriteOnce, "bucket %q is write-once; a rewrite needs its admin grant", bucket)
+		}
+	}
+	return c.engine.RequireDimension(ctx, minDimension)
+}
+
+func (o *Object) useRange(ctx context.Context, offset, length int64, use func(io.Reader) error) error {
+	reader, err := o.NewRangeReader(ctx, offset, length)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return use(reader)
+}
+
+// rewriteParts keeps the parts as they are, because S3 checksums and requests by part number depend on them.
+func (c *Client) rewriteParts(ctx context.Context, object *Object, metadata Metadata, conditions Conditions) (ObjectInfo, error) {
+	upload, err := c.CreateUpload(ctx, object.info.Bucket, object.info.Key, metadata)
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	transfers, transferContext := errgroup.WithContext(ctx)
+	transfers.SetLimit(rewriteConcurrency)
+	parts, nextOffset := object.ListParts(), int64(0)
+	for index, part := range parts {
+		offset := nextOffset
+		nextOffset += part.Size
+		transfers.Go(func() error {
+			partMetadata, err := c.ReadPartMetadata(transferContext, part)
+			if err != nil {
+				return err
+			}
+			return object.useRange(transferContext, offset, part.Size, func(data io.Reader) (err error) {
+				parts[index], err = c.PutPart(transferContext, upload, part.Number, data, PartOptions{Metadata: partMetadata, SizeHint: part.Size})
+				return err
+			})
+		})
+	}
+	var info ObjectInfo
+	if err = transfers.Wait(); err == nil {
+		info, err = c.CompleteUpload(ctx, upload, parts, CompleteOptions{Conditions: conditions})
+	} else if errors.Is(err, ErrOutcomeUnknown) {
+		err = errcode.New(errcode.Unavailable, "the key is unchanged, because a part failed: %v", err)
+	}
+	if err != nil {
+		// If this fails, the upload expires.
+		_ = c.AbortUpload(context.WithoutCancel(ctx), upload)
+	}
+	return info, err
+}
+
+// ListReduced is ListAll for the objects that have a segment below the full dimension, because they were written while a zone
+// was down. They need fewer servers to rebuild, and more space, until Rewrite encodes them again.
+func (c *Client) ListReduced(ctx context.Context, bucket, prefix string) iter.Seq2[ObjectInfo, error] {
+	return func(yield func(ObjectInfo, error) bool) {
+		request := catalog.ListRequest{Bucket: bucket, Prefix: prefix}
+		for err := validatePage(bucket, 0, prefix); ; {
+			var page *catalog.ListResponse
+			if err == nil {
+				page, err = callCatalog(ctx, c, c.engine.Catalog.ListReduced, request)
+			}
+			if err != nil {
+				yield(ObjectInfo{}, err)
+				return
+			}
+			for _, object := range page.Objects {
+				if !yield(newObjectInfo(bucket, object.Key, object.VersionSummary), nil) {
+					return
+				}
+			}
+			if request.StartAfter = page.NextStartAfter; !page.IsTruncated {
+				return
+			}
+		}
+	}
+}
