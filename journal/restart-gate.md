@@ -1,5 +1,7 @@
 # The restart gate and leaderless reads
 
+[rolled-back-group.md](rolled-back-group.md) later tightened the cold start and the rule for lookups.
+
 ## Problem
 
 Raft assumes that a disk never forgets. A restored virtual machine, a replaced disk or a torn write-ahead log breaks that,
@@ -17,7 +19,7 @@ group holds the leader: 534 ms at the median in `BenchmarkElection`, against a h
 Wrong guesses on the way:
 
 - **The floor could be kept for good.** It may be an uncommitted entry of a voter that then dies, and nobody could be
-  elected again (`TestFloorOfADeadVoterIsRenewed`). So it is renewed after 2 s without a leader.
+  elected again (`TestMinimumPositionOfADeadVoterIsRenewed`). So it is renewed after 2 s without a leader.
 - **Renewing it was harmless.** While designing the campaign's `stale-quorum` fault I saw that a renewal forgets a committed
   entry as soon as its holder is silent for 2 s. Applied positions are now a lower bound that never falls.
 - **Intercepting the heartbeat past the log was enough.** The library also commits up to a heartbeat's index without
