@@ -36,12 +36,13 @@ func linkPrograms(t *testing.T) string {
 		t.Logf("%s: %s", path, version)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("#!/bin/sh\nexec '"+path+"' \"$@\"\n"), 0o755))
 	}
+	missing = append(missing, linkTools(t, directory)...)
 	if len(missing) > 0 {
 		report := t.Skipf
 		if os.Getenv("COSET_INTEROP_REQUIRED") != "" {
 			report = t.Fatalf
 		}
-		report("missing programs: %s\nOn Debian or Ubuntu, run .ci/install-programs, or:\n"+
+		report("missing programs: %s\nOn Debian or Ubuntu, run .ci/install-programs, which needs micromamba for Arrow. The others are in:\n"+
 			"  apt-get install samtools bcftools tabix awscli python3-boto3 rclone s3cmd openssl", strings.Join(missing, ", "))
 	}
 	return directory
@@ -58,4 +59,28 @@ func findProgram(name string, arguments []string) (path, version string) {
 		}
 	}
 	return "", ""
+}
+
+// linkTools adds wrappers for the clients that .ci/install-programs puts into bin/tools, and returns those that are missing.
+func linkTools(t *testing.T, directory string) (missing []string) {
+	tools, err := filepath.Abs("../../bin/tools")
+	require.NoError(t, err)
+	node, _ := exec.LookPath("node")
+	for name, tool := range map[string]struct{ description, command, check string }{
+		"arrow-python": {"pyarrow", "exec '" + tools + "/arrow/bin/python'", "import pyarrow; print(pyarrow.__version__)"},
+		"aws-node": {
+			"the AWS SDK for JavaScript", "NODE_PATH='" + tools + "/javascript/node_modules' exec '" + node + "'",
+			`console.log(require("@aws-sdk/client-s3/package.json").version)`,
+		},
+	} {
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.WriteFile(path, []byte("#!/bin/sh\n"+tool.command+" \"$@\"\n"), 0o755))
+		command := exec.Command("sh", path, "-")
+		command.Stdin = strings.NewReader(tool.check)
+		version, err := command.Output()
+		if t.Logf("%s: %s", tool.description, version); err != nil {
+			missing = append(missing, tool.description)
+		}
+	}
+	return missing
 }
