@@ -124,3 +124,12 @@ bench-links: build
 # The full secrecy audit; see docs/secrecy.md.
 audit:
 	go test ./test/audit ./test/liars -count=1 -timeout 2h -v -full
+
+.PHONY: upgrade
+
+# Upgrades a running cluster of the previous release, which it builds from the repository's history.
+RELEASED_COMMIT := 0d2f5db
+upgrade:
+	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(RELEASED_COMMIT) | tar -x -C "$$source" && \
+		go -C "$$source" build -buildvcs=false -o "$(CURDIR)/bin/tools/coset-$(RELEASED_COMMIT)" ./cmd/coset
+	go test ./test/compatibility -count=1 -timeout 20m -run TestUpgrade -released "$(CURDIR)/bin/tools/coset-$(RELEASED_COMMIT)"

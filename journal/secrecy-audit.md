@@ -58,3 +58,18 @@ are not codewords, a lying processing node that makes a target store garbage, an
 One limit was found. The helpers deal the key pad to each other, so at k = 40 the 6 trunks between the 4 groups of a job show every dealer's word on rank 40,
 and hence the key (`TestTrunksCanRevealDegradedKey`). No promise is broken: those trunks show nothing of the ciphertext. Adding a data pad to the key
 pad would close it, at the price of 13 more participants in every key job. It is a stated limit instead.
+
+## Real sizes, failures and texts
+
+A review showed five mutants that survived, because the audit ran kilobytes, successful writes and no gateway.
+
+- **The exact analysis already scaled.** Its cost is linear in the width of a vector, so a 50 MB file and a 4 MiB job needed only new
+  workloads. The one change was to complete shares block by block, because an abandoned attempt leaves blocks that reached fewer than k servers.
+- **Those blocks cannot be explained linearly**, so scans cover them: fingerprints, a marker in pooled buffers, runs of bases, repeated symbols.
+- **Comparing two files under the same entropy has a blind spot.** The key is then the same in both runs, so a key in a log or a header
+  distinguished nothing. The scan for drawn symbols closes it; the mutant that puts the key into an error message shows that.
+- **Windows of 4 bytes do not suit logs**, where 4 digits occur by chance. Texts are compared word by word.
+- **A mutant must die for its leak.** Two of the first twelve failed an earlier assertion, one in a health test and one in the check of reads. Each
+  mutant now names the finding that it expects.
+
+Plaintext has a buffer pool of its own, so the stale-buffer mutant could no longer send another file. The marker is what kills it.

@@ -34,6 +34,9 @@ func newDoctorCommand(flags *sharedFlags) *cobra.Command {
 				return err
 			}
 			findings := health.Diagnose(report, cluster.Credentials, time.Now())
+			if report.CatalogError == "" {
+				findings = append(findings, health.CheckLabCertificates(command.Context(), cluster, flags.timeout)...)
+			}
 			if bundlePath != "" {
 				if err := writeSupportBundle(bundlePath, cluster, report, findings); err != nil {
 					return err

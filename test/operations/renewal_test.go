@@ -39,6 +39,8 @@ func TestCertificatesNeedNoDelivery(t *testing.T) {
 	o.requireSuccess("cluster enrol --dir DIR expiring --grants genomes:read --lifetime 7d")
 	require.Contains(t, devclustertest.RunCommand(o, o.cluster, o.expandLine("ls "+getLabFlag("expiring"))...).Stderr, "certificate expires on")
 	o.requireFailure("ls "+getLabFlag("expired"), exitPermission, "expired")
+	o.requireSuccess("admin publish-certificates DIR/ca/issued")
+	require.Contains(t, devclustertest.RunCommand(o, o.cluster, "doctor").Stdout, "lab certificate expires within 30 days: expiring (")
 	stopLabs := o.startLabs(*runningLabCount)
 
 	o.requireSuccess("cluster renew --all" + undelivered)

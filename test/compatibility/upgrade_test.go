@@ -1,0 +1,166 @@
+package compatibility
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
+	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+)
+
+var releasedPath = flag.String("released", "", "the binary of the previous release, from which TestUpgrade starts; see make upgrade")
+
+// release runs one binary on the cluster in directory. In a command line, DIR stands for that directory.
+type release struct {
+	*testing.T
+	executable, directory string
+}
+
+func (r release) runCommand(input []byte, line string) (stdout, stderr string, err error) {
+	command := exec.Command(r.executable, strings.Fields(strings.ReplaceAll(line, "DIR", r.directory))...)
+	var output, errorOutput bytes.Buffer
+	command.Env, command.Stdin, command.Stdout, command.Stderr = append(os.Environ(), "COSET_CONFIG="+r.getConfigPath()), bytes.NewReader(input), &output, &errorOutput
+	err = command.Run()
+	return output.String(), errorOutput.String(), err
+}
+
+func (r release) getConfigPath() string { return filepath.Join(r.directory, "client.toml") }
+
+func (r release) requireSuccess(lines ...string) (stdout string) {
+	for _, line := range lines {
+		stdout = r.requireSuccessWithInput(nil, line)
+	}
+	return stdout
+}
+
+func (r release) requireSuccessWithInput(input []byte, line string) string {
+	stdout, stderr, err := r.runCommand(input, line)
+	require.NoError(r, err, "coset %s: %s", line, stderr)
+	return stdout
+}
+
+func (r release) requireFailure(line, message string) {
+	_, stderr, err := r.runCommand(nil, line)
+	require.Error(r, err, line)
+	require.Contains(r, stderr, message, line)
+}
+
+func (r release) requireFiles(files map[string][]byte) {
+	for path, expected := range files {
+		require.True(r, string(expected) == r.requireSuccess("get --timeout 2m "+path+" -"), path)
+	}
+}
+
+// startGateway returns a function that sends an S3 request which must succeed.
+func (r release) startGateway() func(method, target string, body []byte) gatewaytest.Response {
+	process, err := gatewaytest.StartProcess(r.executable, r.getConfigPath(), io.Discard)
+	require.NoError(r, err)
+	r.Cleanup(process.Kill)
+	return func(method, target string, body []byte) gatewaytest.Response {
+		response, err := process.Call(r.Context(), method, target, body)
+		require.NoError(r, err)
+		require.Equal(r, http.StatusOK, response.Status, "%s", response.Body)
+		return response
+	}
+}
+
+func generateContents(seed uint64, size int64) []byte {
+	contents, _ := io.ReadAll(bench.Content{Seed: seed, Size: size}.NewReader())
+	return contents
+}
+
+func formatPart(number int, response gatewaytest.Response) string {
+	return fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", number, response.Header.Get("ETag"))
+}
+
+func formatCompletion(parts ...string) []byte {
+	return []byte("<CompleteMultipartUpload>" + strings.Join(parts, "") + "</CompleteMultipartUpload>")
+}
+
+// startWrites puts new keys until the returned function is called, which returns the acknowledged ones.
+func (r release) startWrites() (stop func() map[string][]byte) {
+	ctx, cancel := context.WithCancel(r.Context())
+	result := make(chan map[string][]byte)
+	go func() {
+		acknowledged := map[string][]byte{}
+		for index := uint64(0); ctx.Err() == nil; index++ {
+			path, contents := fmt.Sprint("genomes/load/", index), generateContents(100+index, 30_000)
+			if _, _, err := r.runCommand(contents, "put --timeout 3s - "+path); err == nil {
+				acknowledged[path] = contents
+			}
+		}
+		result <- acknowledged
+	}()
+	return func() map[string][]byte { cancel(); return <-result }
+}
+
+// TestUpgrade follows the steps of CHANGELOG.md, from a cluster that the previous release wrote and that is being written to.
+func TestUpgrade(t *testing.T) {
+	if *releasedPath == "" {
+		t.Skip("needs -released")
+	}
+	previous, current := release{t, *releasedPath, t.TempDir()}, release{t, devclustertest.BuildExecutable(t), ""}
+	current.directory = previous.directory
+	t.Cleanup(func() { current.requireSuccess("dev kill --dir DIR all") })
+	previous.requireSuccess(fmt.Sprint("dev start --dir DIR --base-port ", devclustertest.ReservePorts(t, 75)), "bucket create --write-once runs",
+		"cluster enrol --dir DIR lab --grants genomes:read", "cluster enrol --dir DIR withdrawn --grants genomes:read", "cluster revoke --dir DIR withdrawn",
+		"admin apply-config DIR/ca/cluster.signed", "admin quota lab 3TB")
+	files, part := map[string][]byte{}, generateContents(9, 5<<20)
+	for path, size := range map[string]int64{"genomes/empty": 0, "genomes/small": 5000, "runs/medium": 5_000_000, "genomes/large": 120_000_000, "genomes/deleted": 10} {
+		files[path] = generateContents(uint64(size), size)
+		previous.requireSuccessWithInput(files[path], "put --metadata sample=NA12878 - "+path)
+	}
+	previous.requireSuccess("rm genomes/deleted", "dev stop --dir DIR z1")
+	delete(files, "genomes/deleted")
+	files["genomes/degraded"], files["genomes/parts"], files["genomes/unfinished"] = generateContents(8, 70_000), bytes.Repeat(part, 2), bytes.Repeat(part, 2)
+	previous.requireSuccessWithInput(files["genomes/degraded"], "put - genomes/degraded")
+	previous.requireSuccess("dev start --dir DIR")
+	send, uploads, firstParts := previous.startGateway(), map[string]string{}, map[string]string{}
+	for _, path := range []string{"genomes/parts", "genomes/unfinished"} {
+		uploads[path] = "/" + path + "?uploadId=" + send("POST", "/"+path+"?uploads", nil).GetElement("UploadId")
+		firstParts[path] = formatPart(1, send("PUT", uploads[path]+"&partNumber=1", part))
+	}
+	completeUpload := func(path string) {
+		send("POST", uploads[path], formatCompletion(firstParts[path], formatPart(2, send("PUT", uploads[path]+"&partNumber=2", part))))
+	}
+	completeUpload("genomes/parts")
+	stopWrites := previous.startWrites()
+	previous.requireSuccess("admin backup-catalog DIR/backup", "get genomes/large /dev/null", "dev stop --dir DIR")
+
+	current.requireSuccess("dev start --dir DIR")
+	acknowledged := stopWrites()
+	require.NotEmpty(t, acknowledged)
+	previous.requireFailure("ls --timeout 5s genomes", "CHANGELOG.md")
+	send = current.startGateway()
+	completeUpload("genomes/unfinished")
+	current.requireFiles(files)
+	current.requireFiles(acknowledged)
+	require.Contains(t, current.requireSuccess("stat runs/medium"), "sample=NA12878")
+	require.Regexp(t, `lab .* 3.0 TB`, current.requireSuccess("admin usage"))
+	require.Contains(t, current.requireSuccess("ls --reduced genomes"), "degraded")
+	current.requireSuccess("get --config DIR/clients/lab/client.toml genomes/small -")
+	current.requireFailure("ls --config DIR/clients/withdrawn/client.toml genomes", "revoked")
+	current.requireFailure("get genomes/deleted -", "does not exist")
+	current.requireFailure("put - runs/medium", "write-once")
+
+	// The old shares are repaired, scrubbed and rewritten.
+	current.requireSuccess("admin wait-healthy --timeout 5m", "dev kill --dir DIR g02 g03s01 g04s05", "dev wipe --dir DIR g02 g03s01 g04s05")
+	current.requireFiles(files)
+	current.requireSuccess("dev start --dir DIR", "admin wait-healthy --timeout 5m", "admin scrub", "admin check genomes/large",
+		"rewrite -r --reduced-only genomes", "dev kill --dir DIR g00")
+	require.Empty(t, current.requireSuccess("ls --reduced genomes"))
+	current.requireFiles(files)
+	previous.requireFailure("server --config DIR/servers/g00s00/server.toml", "install a newer release")
+}
