@@ -171,9 +171,12 @@ func (s *Store) zeroExtents(log *logFile, extents []extent) (err error) {
 		return err
 	}
 	var freedBytes int64
+	isFull := s.monitor.GetSpace().IsFull
 	for _, erased := range extents {
 		erased.end = min(erased.end, before.Size())
-		if erased.end-erased.start >= minHoleLength && punchHole(file, erased.start, erased.end-erased.start) {
+		// A disk without a free block cannot compact, so there every block counts.
+		length := erased.end - erased.start
+		if (length >= minHoleLength || isFull && erased.getWholeBlockBytes() > 0) && punchHole(file, erased.start, length) {
 			freedBytes += erased.getWholeBlockBytes()
 		} else if err := writeZeros(file, erased); err != nil {
 			return err

@@ -67,3 +67,26 @@ func TestCompactionCountsHolesAfterARestart(t *testing.T) {
 		})
 	}
 }
+
+func TestFullDiskFreesSmallSharesWithoutCompaction(t *testing.T) {
+	const length = segment.KeyBlockSize + 12*segment.BlockSize
+	options := newOptions(vfs.Default, t.TempDir())
+	store, err := Open(options)
+	require.NoError(t, err)
+	for seed := range 3 {
+		newShare(seed, length).requireWritten(t, store)
+	}
+	logPath := store.activeLog.path
+	require.NoError(t, store.Close())
+
+	options.ReservedSpace = 1 << 60
+	store, err = Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	var before, after unix.Stat_t
+	require.NoError(t, unix.Stat(logPath, &before))
+	require.NoError(t, store.Delete(newShare(1, length).id))
+	require.NoError(t, unix.Stat(logPath, &after))
+	require.Less(t, after.Blocks, before.Blocks)
+	newShare(2, length).requireReadable(t, store)
+}

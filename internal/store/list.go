@@ -16,8 +16,8 @@ type Listing struct {
 	IsRecent bool
 }
 
-// VisitShares calls visit, until it returns false, for each share that is stored throughout the call: first the recent
-// ones, and then the others in ascending order of ID. It may repeat a share. It holds no lock or iterator during visit.
+// VisitShares calls visit, until it returns false, for the recent shares, and then for the others in ascending order of ID.
+// It may repeat a share, and miss one that is written or compacted meanwhile. It holds no lock or iterator during visit.
 func (s *Store) VisitShares(visit func(Listing) bool) error {
 	const pageLength = 8192
 	var page []Listing
