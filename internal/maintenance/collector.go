@@ -2,8 +2,10 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,7 +56,7 @@ type Collector struct {
 
 	// classifyMutex allows one classification at a time.
 	classifyMutex wait.Mutex
-	// originMutex guards origins, and is held while the shares in it are deleted.
+	// originMutex guards origins, and is held while the moved shares in it are deleted.
 	originMutex wait.Mutex
 	// origins has a key for each share whose statement is in transit.
 	origins map[segment.ID]topology.PlacementID
@@ -100,11 +102,11 @@ func (c *Collector) ClaimShares(placement topology.PlacementID, ids []segment.ID
 // shares that the catalog neither lists nor excludes.
 func (c *Collector) collectShares(ctx context.Context, ids []segment.ID) (unknown []segment.ID, err error) {
 	var references []catalog.ShareReference
-	origins := map[segment.ID]topology.PlacementID{}
+	asked := map[segment.ID]topology.PlacementID{}
 	for _, id := range ids {
 		if info, isStored := c.store.Stat(id); isStored {
 			references = append(references, catalog.ShareReference{ID: id, UploadEpoch: info.Descriptor.UploadEpoch})
-			origins[id] = 0
+			asked[id] = 0
 		}
 	}
 	if len(references) == 0 {
@@ -113,7 +115,7 @@ func (c *Collector) collectShares(ctx context.Context, ids []segment.ID) (unknow
 	c.classifyMutex.Lock()
 	defer c.classifyMutex.Unlock()
 	c.originMutex.Lock()
-	c.origins = origins
+	c.origins = maps.Clone(asked)
 	c.originMutex.Unlock()
 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -121,25 +123,41 @@ func (c *Collector) collectShares(ctx context.Context, ids []segment.ID) (unknow
 	statements, err := c.catalog.ClassifyShares(ctx, c.credentials.GetSelf().Server.Group, references)
 	hasVerifiedSuccessor := c.findVerifiedSuccessors(ctx, statements)
 
-	c.originMutex.Lock()
-	defer c.originMutex.Unlock()
-	c.origins = nil
 	if err != nil {
-		return nil, err
+		statements = nil
 	}
-	var deleted, retained []segment.ID
+	var dead, retained []segment.ID
+	var moved []catalog.Statement
 	for _, statement := range statements {
-		switch origin, wasAsked := origins[statement.ID]; {
-		case wasAsked && statement.Fate == catalog.FateMovedAway && !hasVerifiedSuccessor[statement.ID]:
+		switch _, wasAsked := asked[statement.ID]; {
+		case !wasAsked:
+		case statement.Fate == catalog.FateDead:
+			dead = append(dead, statement.ID)
+		case statement.Fate == catalog.FateMovedAway && hasVerifiedSuccessor[statement.ID]:
+			moved = append(moved, statement)
+		case statement.Fate == catalog.FateMovedAway:
 			retained = append(retained, statement.ID)
-		case wasAsked && statement.PermitsDeletion(origin):
-			deleted = append(deleted, statement.ID)
-		case wasAsked && statement.Fate == catalog.FateUnknown:
+		case statement.Fate == catalog.FateUnknown:
 			unknown = append(unknown, statement.ID)
 		}
 	}
 	c.retained.addShares(retained)
-	return unknown, c.deleteShares(deleted)
+	// No probe can revive a dead share, so its deletion delays none.
+	return unknown, cmp.Or(err, c.deleteMovedShares(moved), c.deleteShares(dead))
+}
+
+// deleteMovedShares ends a classification. It deletes the shares that no probe has claimed since that began.
+func (c *Collector) deleteMovedShares(statements []catalog.Statement) error {
+	c.originMutex.Lock()
+	defer c.originMutex.Unlock()
+	var deleted []segment.ID
+	for _, statement := range statements {
+		if statement.PermitsDeletion(c.origins[statement.ID]) {
+			deleted = append(deleted, statement.ID)
+		}
+	}
+	c.origins = nil
+	return c.deleteShares(deleted)
 }
 
 func (c *Collector) deleteShares(ids []segment.ID) error {

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/shareapi"
@@ -94,4 +97,25 @@ func TestCollectorDeletesOnlyOnACurrentStatement(t *testing.T) {
 			require.Equal(t, example.isDeleted, !isStored)
 		})
 	}
+}
+
+func TestProbeDoesNotWaitForTheDeletionOfDeadShares(t *testing.T) {
+	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{})
+	synctest.Test(t, func(t *testing.T) {
+		device, ids := memdisk.New(), []segment.ID{descriptor.ComputeID()}
+		shares := openStoreWithShare(t, device.GetFS(), "/data/shares")
+		scripted := &scriptedCatalog{statement: catalog.Statement{ID: ids[0], Fate: catalog.FateDead}, whileInTransit: func() {}}
+		collector := NewCollector(credentials, shares, scripted, nil, slog.New(slog.DiscardHandler))
+		device.SetFault(memdisk.Fault{Operations: memdisk.Syncs, Delay: time.Minute})
+		start, done := time.Now(), make(chan error)
+		go func() {
+			_, err := collector.collectShares(t.Context(), ids)
+			done <- err
+		}()
+		synctest.Wait()
+		collector.ClaimShares(1, ids)
+		require.Zero(t, time.Since(start))
+		require.NoError(t, <-done)
+		require.Equal(t, time.Minute, time.Since(start))
+	})
 }

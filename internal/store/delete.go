@@ -4,12 +4,16 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/segment"
 )
 
 // minHoleLength is the length from which an erased range's blocks are freed, not overwritten.
 const minHoleLength = 32 << 10
+
+// erasureConcurrency is the number of logs that one deletion erases and syncs at once.
+const erasureConcurrency = 16
 
 // erasures holds sorted, disjoint ranges by log.
 type erasures map[*logFile][]extent
@@ -92,15 +96,17 @@ func (s *Store) eraseShares(records []record) error {
 // maintenanceMutex.
 func (s *Store) retireRecords(records []record, ranges erasures) error {
 	sealed := s.removeEntries(records)
-	var errs []error
+	var indexErr error
 	if len(sealed) > 0 {
-		errs = append(errs, s.deleteIndexEntries(sealed, ranges))
+		indexErr = s.deleteIndexEntries(sealed, ranges)
 	}
 	// The bytes go even if the index has failed: deletion is what frees a full disk.
+	var logs errgroup.Group
+	logs.SetLimit(erasureConcurrency)
 	for log, extents := range ranges {
-		errs = append(errs, s.eraseExtents(log, extents))
+		logs.Go(func() error { return s.eraseExtents(log, extents) })
 	}
-	return errors.Join(errs...)
+	return errors.Join(indexErr, logs.Wait())
 }
 
 // removeEntries returns those of records that the index on disk has.
