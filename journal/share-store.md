@@ -7,7 +7,7 @@ A write makes 75 servers each store one share and fsync. A 4 KB file gives share
 
 ## Options
 
-`go test ./internal/store -run '^$' -bench Alternatives -benchtime 1x`, three runs on an idle 8-vCPU AMD EPYC virtual
+`go test ./internal/store -run '^$' -bench Alternatives -benchtime 1x` at commit 0d2f5db, three runs on an idle 8-vCPU AMD EPYC virtual
 machine with ext4, in durable shares per second. Only the first row also verifies fingerprints.
 
 | Design | 152 B, 1 writer | 152 B, 64 writers | 1.2 MB, 8 writers |
@@ -36,7 +36,7 @@ rooflines; the comparison above was made afterwards and agrees with it.
 ## Cost
 
 The index is in memory, so a server's memory and start time grow with its share count. Many small S3 parts make that worse than
-whole files do.
+whole files do. [share-index.md](share-index.md) has the index on disk that replaced it and the summaries.
 
 ## Shares of S3 parts
 
