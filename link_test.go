@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 func runOnCluster(t *testing.T, groupCount int, test func(*testing.T, *clustertest.Cluster)) {
@@ -168,6 +169,18 @@ func TestTimeInCallersReaderDoesNotCount(t *testing.T) {
 	}
 }
 
+func TestStreamOutlastsAbandonTimeoutInCallersReader(t *testing.T) {
+	t.Parallel()
+	timing := topology.Timing{Retention: 30 * time.Second}
+	clustertest.Run(t, clustertest.Options{Timing: timing}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client, data := clienttest.Open(t, cluster, coset.Options{}), clienttest.GenerateData("data", 2e6)
+		pause := callbackReader(func() { time.Sleep(3 * timing.GetAbandonTimeout()) })
+		require.NoError(t, putStream(t, client, "key", io.MultiReader(newStream(data[:1e6]), pause, newStream(data[1e6:]))))
+		require.Zero(t, client.GetStatistics().RetryCount, "the servers have discarded the ranges")
+		clienttest.RequireData(t, client, "key", data)
+	})
+}
+
 // testManyPuts runs putCount writes of data at once, each from the reader that open returns.
 func testManyPuts(t *testing.T, cluster *clustertest.Cluster, putCount int, data []byte, open func(index int) io.Reader) {
 	memoryLimit := int64(putCount) * coset.DefaultMemoryLimit / 10_000
@@ -197,7 +210,8 @@ func TestManyConcurrentPutsStayWithinMemoryLimit(t *testing.T) {
 func TestOneProducerFeedsManyPipes(t *testing.T) {
 	runOnCluster(t, 5, func(t *testing.T, cluster *clustertest.Cluster) {
 		const putCount, pieceSize = 1000, 1024
-		data, readers, writers := clienttest.GenerateData("data", 4*pieceSize), make([]io.Reader, putCount), make([]*io.PipeWriter, putCount)
+		data := clienttest.GenerateData("data", 4*pieceSize)
+		readers, writers := make([]io.Reader, putCount), make([]*io.PipeWriter, putCount)
 		for index := range putCount {
 			readers[index], writers[putCount-1-index] = io.Pipe()
 		}

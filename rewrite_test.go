@@ -47,14 +47,16 @@ func describeObject(t *testing.T, client *coset.Client, key string) string {
 
 func TestRewriteRestoresFullDimensionAndErasesOldShares(t *testing.T) {
 	t.Parallel()
-	clustertest.Run(t, clustertest.Options{Timing: topology.Timing{Retention: time.Minute}}, func(t *testing.T, cluster *clustertest.Cluster) {
+	options := clustertest.Options{Timing: topology.Timing{Retention: time.Minute}}
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		lab, admin := openLabClient(t, cluster, "sequencer", "genomes:read+write"), clienttest.Open(t, cluster, coset.Options{})
 		data := clienttest.GenerateData("data", 600_000)
 		full := clienttest.PutData(t, lab, "full", data)
 		upload, err := lab.CreateUpload(t.Context(), clustertest.Bucket, "parts", coset.Metadata{"sample": "17"})
 		require.NoError(t, err)
 		putPart := func(number int, data []byte) coset.PartInfo {
-			part, err := lab.PutPart(t.Context(), upload, number, bytes.NewReader(data), coset.PartOptions{Metadata: coset.Metadata{"n": fmt.Sprint(number)}})
+			part, err := lab.PutPart(t.Context(), upload, number, bytes.NewReader(data),
+				coset.PartOptions{Metadata: coset.Metadata{"n": fmt.Sprint(number)}})
 			require.NoError(t, err)
 			return part
 		}
@@ -62,7 +64,8 @@ func TestRewriteRestoresFullDimensionAndErasesOldShares(t *testing.T) {
 
 		cluster.Kill("g02")
 		parts = append(parts, putPart(5, data[400_000:]))
-		_, err = lab.Put(t.Context(), clustertest.Bucket, "single", newStream(data), coset.PutOptions{Metadata: coset.Metadata{"sample": "18"}})
+		_, err = lab.Put(t.Context(), clustertest.Bucket, "single", newStream(data),
+			coset.PutOptions{Metadata: coset.Metadata{"sample": "18"}})
 		require.NoError(t, err)
 		for key, options := range map[string]coset.RewriteOptions{"full": {}, "single": {ReducedOnly: true}} {
 			_, _, err = admin.Rewrite(t.Context(), clustertest.Bucket, key, options)
@@ -76,7 +79,8 @@ func TestRewriteRestoresFullDimensionAndErasesOldShares(t *testing.T) {
 		require.Equal(t, []string{"parts", "single"}, listReducedKeys(t, lab))
 		report := cluster.FetchReport()
 		require.EqualValues(t, 2, report.ReducedDimensionSegmentCount)
-		require.Contains(t, fmt.Sprint(health.Diagnose(report, cluster.Session.Credentials, time.Now())), "2 segments are stored below dimension 54")
+		require.Contains(t, fmt.Sprint(health.Diagnose(report, cluster.Session.Credentials, time.Now())),
+			"2 segments are stored below dimension 54")
 		labReport, err := health.CheckLab(t.Context(), cluster.NewLab(clustertest.LabOptions{
 			Grants: "genomes:read", Link: memnet.Link{BitsPerSecond: 10e6},
 		}).OpenSession(), time.Minute)
@@ -115,14 +119,16 @@ func TestRewriteInWriteOnceBucketNeedsAdminGrant(t *testing.T) {
 		rewritten, _, err := owner.Rewrite(t.Context(), archive, "key", coset.RewriteOptions{})
 		require.NoError(t, err)
 		require.NotEqual(t, original.Version, rewritten.Version)
-		_, err = owner.Put(t.Context(), archive, "key", newStream(nil), coset.PutOptions{Conditions: coset.Conditions{IfMatch: rewritten.Version}})
+		_, err = owner.Put(t.Context(), archive, "key", newStream(nil),
+			coset.PutOptions{Conditions: coset.Conditions{IfMatch: rewritten.Version}})
 		require.ErrorIs(t, err, coset.ErrWriteOnce)
 	})
 }
 
 func TestRewriteLosesAgainstConcurrentWrite(t *testing.T) {
 	runOnCluster(t, 5, func(t *testing.T, cluster *clustertest.Cluster) {
-		writer, rewriter := clienttest.Open(t, cluster, coset.Options{}), clienttest.OpenOnLab(t, newLimitedLab(cluster, 10e6), coset.Options{})
+		writer, rewriter := clienttest.Open(t, cluster, coset.Options{}), clienttest.OpenOnLab(t, newLimitedLab(cluster, 10e6),
+			coset.Options{})
 		clienttest.PutData(t, writer, "key", clienttest.GenerateData("older", 3e6))
 		result := make(chan error, 1)
 		go func() {

@@ -96,7 +96,8 @@ func callServers(ctx context.Context, cluster *session.Session) []*transport.Cal
 }
 
 // checkZones returns the servers that answered. clusterMap is nil if the catalog did not.
-func (r *LabReport) checkZones(cluster *session.Session, clusterMap *topology.Map, calls []*transport.Call) (reachable []topology.ServerID) {
+func (r *LabReport) checkZones(cluster *session.Session, clusterMap *topology.Map,
+	calls []*transport.Call) (reachable []topology.ServerID) {
 	config := cluster.Credentials.GetConfig()
 	for zone := range config.Shape.ZoneCount {
 		var roundTrips []time.Duration
@@ -151,7 +152,8 @@ func (r *LabReport) countReducedFiles(ctx context.Context, cluster *session.Sess
 		}
 		count := 0
 		for page := (&catalog.ListResponse{IsTruncated: true}); err == nil && page.IsTruncated; {
-			if page, err = cluster.Catalog.ListReduced(ctx, catalog.ListRequest{Bucket: bucket.Name, StartAfter: page.NextStartAfter}); err == nil {
+			request := catalog.ListRequest{Bucket: bucket.Name, StartAfter: page.NextStartAfter}
+			if page, err = cluster.Catalog.ListReduced(ctx, request); err == nil {
 				count += len(page.Objects)
 			}
 		}
@@ -160,7 +162,8 @@ func (r *LabReport) countReducedFiles(ctx context.Context, cluster *session.Sess
 				"%d files of bucket %s are stored below dimension %d", count, bucket.Name, cluster.Credentials.GetConfig().Dimension)
 		}
 		if err != nil {
-			r.addFinding("run coset ls --reduced on it and on the later buckets", "the search for files of a lower dimension ended in bucket %s: %v",
+			r.addFinding("run coset ls --reduced on it and on the later buckets",
+				"the search for files of a lower dimension ended in bucket %s: %v",
 				bucket.Name, err)
 			break
 		}

@@ -14,7 +14,8 @@ import (
 func TestLabCheckMeasuresLinkAndNamesBlockedZone(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
-		lab := cluster.NewLab(clustertest.LabOptions{Grants: "genomes:write", Link: memnet.Link{BitsPerSecond: 80e6, Delay: 10 * time.Millisecond}})
+		lab := cluster.NewLab(clustertest.LabOptions{Grants: "genomes:write",
+			Link: memnet.Link{BitsPerSecond: 80e6, Delay: 10 * time.Millisecond}})
 		report, err := health.CheckLab(t.Context(), lab.OpenSession(), time.Minute)
 		require.NoError(t, err)
 		require.Empty(t, report.Findings)

@@ -36,7 +36,8 @@ func (a Admission) Acquire(ctx context.Context) (release func(), err error) {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-time.After(a.timeout):
-			return nil, errcode.New(errcode.Overloaded, "the operation waited %s behind others of this client and was not started; start fewer at once", a.timeout)
+			return nil, errcode.New(errcode.Overloaded,
+				"the operation waited %s behind others of this client and was not started; start fewer at once", a.timeout)
 		}
 	}
 	freeSlot := func() { <-a.slots }

@@ -57,7 +57,8 @@ func (e *Engine) newAttempt(target target, request *WriteRequest, in *input, dea
 		return nil, err
 	}
 	descriptor := segment.Descriptor{
-		Writer: e.Credentials.GetSelf().Name, Bucket: request.Bucket, Dimension: target.dimension, UploadEpoch: target.clusterMap.UploadEpoch,
+		Writer: e.Credentials.GetSelf().Name, Bucket: request.Bucket,
+		Dimension: target.dimension, UploadEpoch: target.clusterMap.UploadEpoch,
 	}
 	encoder, err := segment.NewEncoder(code, descriptor, target.servers, request.Binding, e.Entropy)
 	if err != nil {

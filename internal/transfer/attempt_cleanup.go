@@ -92,6 +92,7 @@ func (a *attempt) discard() {
 		defer e.backgroundCount.Add(-1)
 		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 		defer cancel()
-		_ = e.Catalog.AbandonSegments(ctx, catalog.AbandonRequest{Descriptors: []segment.Descriptor{a.record.Descriptor}, Placement: a.placement})
+		request := catalog.AbandonRequest{Descriptors: []segment.Descriptor{a.record.Descriptor}, Placement: a.placement}
+		_ = e.Catalog.AbandonSegments(ctx, request)
 	}()
 }

@@ -69,7 +69,8 @@ func (e *Engine) RequireDimension(ctx context.Context, minDimension int) error {
 		return err
 	}
 	if best.dimension < minDimension {
-		return errcode.New(errcode.Unavailable, "servers are down, so a write would get dimension %d in place of %d; try again when they are back",
+		return errcode.New(errcode.Unavailable,
+			"servers are down, so a write would get dimension %d in place of %d; try again when they are back",
 			best.dimension, minDimension)
 	}
 	return nil
@@ -182,6 +183,7 @@ func newUnreachableError(config *topology.Config, servers []topology.ServerID, m
 			zones = append(zones, fmt.Sprintf("%d in zone %d, such as %s at %s", len(indexes), zone, servers[indexes[0]], address))
 		}
 	}
-	return errcode.New(errcode.Unavailable, "this machine gets no answer from servers that the write needs and the cluster lists as up (%s)",
+	return errcode.New(errcode.Unavailable,
+		"this machine gets no answer from servers that the write needs and the cluster lists as up (%s)",
 		strings.Join(zones, "; "))
 }

@@ -251,7 +251,8 @@ func (c *clientConnection) handleMessage(frame *frameHeader, header []byte, body
 		body.Release()
 		return nil
 	}
-	c.recordMessage(TapEvent{Method: call.Request.Method, IsResponse: true, IsError: frame.kind == kindError, Header: header, Body: body.GetBytes()})
+	c.recordMessage(TapEvent{Method: call.Request.Method, IsResponse: true, IsError: frame.kind == kindError, Header: header,
+		Body: body.GetBytes()})
 	if frame.kind == kindError {
 		body.Release()
 		if err := decodeError(frame.method, header); errcode.GetCode(err) == errcode.Permission {

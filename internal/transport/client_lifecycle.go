@@ -117,7 +117,7 @@ func (c *clientConnection) classifyError(err error) error {
 		return ownErr
 	}
 	if errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ETIMEDOUT) {
-		err = fmt.Errorf("%w: %v", ErrNoAnswer, err)
+		err = fmt.Errorf("%w: %s", ErrNoAnswer, err.Error())
 	}
 	if errors.Is(err, ErrOutdatedServer) || errors.Is(err, ErrNoAnswer) {
 		return errcode.New(errcode.Unavailable, "server %s: %w", c.remote.server, err)
@@ -129,7 +129,8 @@ func (c *clientConnection) classifyError(err error) error {
 	if failure, isNetwork := errors.AsType[*net.OpError](err); isNetwork && failure.Op == "remote error" &&
 		strings.Contains(failure.Err.Error(), "certificate") {
 		// In TLS 1.3 the alert arrives after this side's handshake has ended, but the server has read no request.
-		return notSentError{errcode.New(errcode.Permission, "server %s refused this certificate (%v): check that it is neither revoked nor expired",
+		return notSentError{errcode.New(errcode.Permission,
+			"server %s refused this certificate (%v): check that it is neither revoked nor expired",
 			c.remote.server, failure.Err)}
 	}
 	return errcode.New(errcode.Unavailable, "server %s: %v", c.remote.server, err)

@@ -113,7 +113,8 @@ func TestConnectionIsReplacedAfterItsVolumeWithoutFailingCalls(t *testing.T) {
 		for range 4 {
 			callers.Go(func() {
 				for range 50 {
-					if _, err := f.client.Call(t.Context(), serverID, transport.Message{Method: echoMethod, Body: make([]byte, 100_000)}); err != nil {
+					if _, err := f.client.Call(t.Context(), serverID,
+						transport.Message{Method: echoMethod, Body: make([]byte, 100_000)}); err != nil {
 						t.Error(err)
 					}
 				}

@@ -196,7 +196,8 @@ func (w *Window) releaseCallsAndUnlock(isProbe bool) {
 // superviseRoundLocked runs while calls wait.
 func (w *Window) superviseRoundLocked(now time.Duration) {
 	round := &w.round
-	if waitTime := now - round.selectionTime; round.isSelectionClosed && waitTime > time.Duration(round.timeoutCount+1)*w.controller.getRoundTimeout() {
+	waitTime := now - round.selectionTime
+	if round.isSelectionClosed && waitTime > time.Duration(round.timeoutCount+1)*w.controller.getRoundTimeout() {
 		round.timeoutCount++
 		w.controller.recordTimeout(waitTime)
 		w.publishEstimateLocked()
