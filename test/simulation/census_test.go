@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -90,6 +91,12 @@ func (c *census) countServers(s *simulation) {
 			}
 		}
 	}
+}
+
+// removeServers makes the census count servers as down.
+func (c *census) removeServers(isRemoved func(topology.ServerID) bool) {
+	maps.DeleteFunc(c.shares, func(id topology.ServerID, _ map[segment.ID]bool) bool { return isRemoved(id) })
+	c.voters.withOpenGate = slices.DeleteFunc(c.voters.withOpenGate, func(member quorum.MemberID) bool { return isRemoved(member.GetServer()) })
 }
 
 func (s *simulation) countVoters() (voters voterCensus) {

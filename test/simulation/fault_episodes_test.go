@@ -38,7 +38,12 @@ func (s *simulation) runDiskFaults() {
 	})
 	s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
 	s.requireWithin(failoverTimeout, s.workload.readArchive)
-	s.sleepBetween(time.Second, 3*time.Minute)
+	if len(faulty) > 0 && s.getDiskFault(faulty[0]).hasFailed() && s.drawChance(60) {
+		s.recordCoverage("recovery with failed disks")
+		s.requireRecovery()
+	} else {
+		s.sleepBetween(time.Second, 3*time.Minute)
+	}
 	s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
 	switch s.random.IntN(3) {
 	case 0:

@@ -24,8 +24,21 @@ func formatTargets(servers []topology.ServerID) []string {
 	return clustertest.FormatTargets(servers...)
 }
 
-// stopServers takes servers down with their disks intact, by SIGKILL or a power loss.
+// hasFailed reports whether the disk completes no write.
+func (f diskFault) hasFailed() bool { return f.IsBlocked || f.Err != nil }
+
+// stopServers takes servers down with their disks intact, sometimes cleanly.
 func (s *simulation) stopServers(servers []topology.ServerID) {
+	if s.drawChance(85) || slices.ContainsFunc(servers, func(id topology.ServerID) bool { return s.getDiskFault(id).isSet() }) {
+		s.crashServers(servers)
+		return
+	}
+	s.recordStep("stop %v", servers)
+	s.Stop(formatTargets(servers)...)
+}
+
+// crashServers takes servers down at once, by SIGKILL or a power loss.
+func (s *simulation) crashServers(servers []topology.ServerID) {
 	if s.drawChance(50) {
 		s.recordStep("kill %v", servers)
 		s.Kill(formatTargets(servers)...)
@@ -46,7 +59,7 @@ func (s *simulation) startServers(servers []topology.ServerID) {
 
 // destroyServers takes servers down and erases their disks. They stay down until replaceServers.
 func (s *simulation) destroyServers(servers []topology.ServerID) {
-	s.stopServers(servers)
+	s.crashServers(servers)
 	s.recordStep("destroy %v", servers)
 	s.Wipe(formatTargets(servers)...)
 	s.recordDiskChange(servers, diskFault{})

@@ -27,7 +27,11 @@ func (s *simulation) requireRecovery() {
 		if last, err = s.takeCensus(); err != nil {
 			return err
 		}
-		return errors.Join(last.checkShares(), last.checkMoves(), last.voters.checkTolerance(), s.checkVoterZones(last.voters))
+		if err := s.checkServersRun(last); err != nil {
+			return err
+		}
+		last.removeServers(func(id topology.ServerID) bool { return s.getDiskFault(id).hasFailed() })
+		return errors.Join(last.checkShares(), last.checkMoves(), last.voters.checkTolerance(), last.checkVoterZones())
 	})
 	for _, group := range last.clusterMap.Groups {
 		if group.State != topology.GroupActive {
@@ -41,6 +45,16 @@ func (s *simulation) requireRecovery() {
 	s.logger.Warn("STEP recovered")
 }
 
+// checkServersRun returns an error if a server with a sound disk is down, as one is that fails at every start.
+func (s *simulation) checkServersRun(c *census) error {
+	for _, id := range s.config.ListServers() {
+		if c.shares[id] == nil && !s.destroyed[id] && !s.getDiskFault(id).isSet() {
+			return fmt.Errorf("server %s does not run; its last failure: %w", id, s.GetFailure(id))
+		}
+	}
+	return nil
+}
+
 // checkTolerance returns an error unless the voters keep a quorum after the loss of any group plus 2 servers.
 func (v voterCensus) checkTolerance() error {
 	spareCount := v.countSpareVoters(v.withOpenGate, excludeNone)
@@ -51,12 +65,13 @@ func (v voterCensus) checkTolerance() error {
 }
 
 // checkVoterZones returns an error if every server runs but the voters have not returned to their zones.
-func (s *simulation) checkVoterZones(voters voterCensus) error {
-	for zone := range s.config.Shape.ZoneCount {
-		outside := excludeServers(voters.listServers(), s.listZoneServers(zone))
-		if count := len(voters.membership.Voters) - len(outside); len(s.destroyed) == 0 && count != topology.VotersPerZone {
-			return fmt.Errorf("zone %d has %d of the voters %v", zone, count, voters.membership.Voters)
-		}
+func (c *census) checkVoterZones() error {
+	counts := make([]int, c.config.Shape.ZoneCount)
+	for _, id := range c.voters.listServers() {
+		counts[c.config.FindGroup(id.Group).Zone]++
+	}
+	if len(c.shares) == c.config.CountServers() && (slices.Min(counts) != topology.VotersPerZone || slices.Max(counts) != topology.VotersPerZone) {
+		return fmt.Errorf("the zones have %v of the voters %v", counts, c.voters.membership.Voters)
 	}
 	return nil
 }

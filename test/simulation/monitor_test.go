@@ -145,7 +145,7 @@ func (m *monitor) confirmDeletion(server topology.ServerID, id segment.ID, live 
 // hasFailedDisk reports whether every call to a server's disk has failed or blocked for longer than detectionDelay.
 func (m *monitor) hasFailedDisk(id topology.ServerID, now time.Time) bool {
 	fault := m.getDiskFault(id)
-	return (fault.IsBlocked || fault.Err != nil) && fault.Operations == memdisk.AllOperations && now.Sub(fault.startTime) > detectionDelay
+	return fault.hasFailed() && fault.Operations == memdisk.AllOperations && now.Sub(fault.startTime) > detectionDelay
 }
 
 // checkReport requires that report claims no more than the better of the censuses before and after it.

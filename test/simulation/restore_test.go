@@ -97,6 +97,7 @@ func (s *simulation) installBackup(file []byte) []topology.ServerID {
 	s.mutex.Lock()
 	s.restoreCount++
 	s.mutex.Unlock()
+	s.episodeImages = nil
 	s.destroyCatalogs(stopped)
 	for _, id := range voters {
 		output, err := s.GetDisk(id).GetFiles().Create(getDataPath(consensus.RestoreFileName), vfs.WriteCategoryUnspecified)

@@ -47,9 +47,11 @@ type scenario struct {
 // restartDelay is RestartSec of the systemd unit.
 const restartDelay = 2 * time.Second
 
-// shortTiming shortens the two durations that a run spends most of its CPU time waiting for. The time before a voter
-// is replaced stays at its production value of one minute.
-var shortTiming = topology.Timing{GracePeriod: time.Minute, Retention: 30 * time.Second}
+// shortTiming saves the CPU time of long waits, and lets sweeps, scrubs and the closing of upload epochs race with the
+// faults. The time before a voter is replaced stays at its production value of one minute.
+var shortTiming = topology.Timing{
+	GracePeriod: time.Minute, Retention: 30 * time.Second, UploadWindow: time.Minute, SweepInterval: 20 * time.Second, ScrubInterval: 3 * time.Minute,
+}
 
 // generateScenario returns the scenario of seed. groupCount and episodeNames, if not zero, override the seed's choice.
 func generateScenario(seed uint64, groupCount int, episodeNames []string) scenario {
@@ -73,8 +75,8 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string) scenar
 	if groupCount != 0 {
 		options.GroupCount = groupCount
 	}
-	// No placement moves in a cluster of 5 groups, so the production durations cost nothing there.
-	if random.IntN(options.GroupCount/2) != 0 && options.GroupCount > 5 {
+	// The CPU time of a production grace period grows with the cluster.
+	if random.IntN(options.GroupCount/2) != 0 {
 		options.Timing = shortTiming
 	}
 	if episodeNames == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -87,7 +88,7 @@ func (s *simulation) injectSecondFault(participants []topology.ServerID) {
 	if s.drawChance(25) {
 		participants = s.listLeader()
 	}
-	switch s.random.IntN(7) {
+	switch s.random.IntN(10) {
 	case 0, 1:
 		s.planLoss(func(plan *lossPlan) { plan.addEach(participants) }, s.destroyServers)
 	case 2:
@@ -96,11 +97,31 @@ func (s *simulation) injectSecondFault(participants []topology.ServerID) {
 		s.planLoss((*lossPlan).extendToQuorumBoundary, s.destroyServers)
 	case 4:
 		s.stopServers(s.drawAnySet())
+	case 5, 6:
+		s.planLoss(func(plan *lossPlan) { plan.addEach(participants) }, func(servers []topology.ServerID) { s.setDiskFault(servers, s.drawDiskFault()) })
+	case 7:
+		s.rollBackGroup(participants)
 	default:
 		s.makeUnavailable(participants)
 	}
 	s.replaceSomeServers()
 	s.sleepBetween(10*time.Millisecond, 90*time.Second)
+}
+
+// rollBackGroup restarts the group of one of participants from its disks at the start of the episode.
+func (s *simulation) rollBackGroup(participants []topology.ServerID) {
+	if len(participants) == 0 || s.episodeImages == nil {
+		return
+	}
+	group := s.config.ListGroupServers(drawElement(s.random, participants).Group)
+	s.planLoss(func(plan *lossPlan) { plan.addEach(excludeServers(group, s.listDestroyedServers())) }, func(servers []topology.ServerID) {
+		images := map[topology.ServerID]memdisk.Image{}
+		for _, id := range servers {
+			images[id] = s.episodeImages[id]
+		}
+		s.rollBackDisks(images)
+		s.startServers(servers)
+	})
 }
 
 func (s *simulation) setGroupState(group topology.GroupID, state topology.GroupState) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -39,6 +40,8 @@ type simulation struct {
 	workload *workload
 	// destroyed holds the servers that have lost their disks and stay down until they are replaced.
 	destroyed map[topology.ServerID]bool
+	// episodeImages holds every disk at the start of the episode. It is nil after a restore, which forbids older catalogs.
+	episodeImages map[topology.ServerID]memdisk.Image
 
 	// stepCount counts the injected faults and the operator's actions.
 	stepCount atomic.Int64
@@ -107,6 +110,7 @@ func (s *simulation) runEpisodes() {
 		// The number of draws depends on the interleaving of goroutines, which must not change the later episodes.
 		s.random = rand.New(rand.NewPCG(s.scenario.seed, uint64(2+index)))
 		s.recordStep("episode %s", name)
+		s.episodeImages = s.CopyDisks(clustertest.AllServers)
 		episodes[name].run(s)
 		s.endTransientFaults()
 		s.interruptRecovery()

@@ -1,0 +1,51 @@
+# The simulation
+
+## Problem
+
+The fault campaign passed 20 seeds and 1,056 faults, and chosen sequences still stalled a move for good, lost the catalog and
+returned stale reads. Its faults are random within the promise, and it waits for full redundancy before each loss, so it almost
+never stands on a boundary. It also runs in real time with a grace period of 4 s, and a seed takes 6 to 12 minutes on 6 cores.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| What runs | Models of the protocols; the production code on a deterministic scheduler; the production code under `testing/synctest` | The last. The known defects were in the code between the protocols, which a model leaves out. A deterministic scheduler needs a patched runtime. The price is that a seed does not fix the interleaving. |
+| How a client reaches the network | A registry in the partition table's package; a value in the context; an option | `Options.DialContext`, which a proxy can use too. The commands get it from their context. |
+| The monotonic clock | The first prototype counted from the year 2000, which drops the monotonic reading in production | An offset of 100 years, which is positive in both |
+| Slow disks under Pebble | Make the runtime treat a mutex wait as idle; delay every call; delay only the log writer | The last, by a look at the stack. The first needs a build flag for every `go test`. With the second, Pebble's log rotation holds its commit mutex across a sync, and virtual time stops. |
+| A limited link | A token bucket; a packet-level TCP; a FIFO queue in which each connection has at most one waiting packet | The last. It gives fair shares, back-pressure and the standing queue that hurts reads, for one timer per millisecond of link time. |
+| Which losses are legal | A fixed list; excusing files afterwards; planning each loss against a count | Planning. A loss is extended server by server until a segment has exactly rank k, so no violation needs an excuse. Each successor placement counts as if the move had ended, because its commit may be in transit. |
+| A seed's process | All in one; one each | One each. A panic then ends one seed, and a killed server's goroutines do not accumulate. |
+
+## Cost
+
+On one core of a loaded machine, with `GOMAXPROCS=1`:
+
+| | Before | After | Change |
+|---|---|---|---|
+| Start of a cluster | 5 groups: 2,257 handshakes, 3.0 s. 20 groups: 14,501, 21 s | 10 groups: 400 handshakes, 1.1 s | The voters start first. A server that starts before the catalog asks random servers for the map. |
+| An idle virtual minute | 0.9 s with 5 groups, 2.5 s with 10, 3.7 s with 20 | | None. It is the coordinators' polls, spread over TLS, CBOR and the scheduler. |
+| A seed of 40 groups that loses a group | Over 6.2 GB, stopped after 7 CPU-minutes | 2.3 to 3.1 GB | 10 objects and few overwrites in place of 68 and many. Every placement with data costs thousands of connections. |
+
+A grace period of 15 minutes is 37 s of CPU on 10 groups, so most such seeds shorten it and the retention. Every other timeout stays.
+
+Handshakes were 51% of a seed with a rebuild. A build overlay that replaced the key exchange and the signatures of `crypto/tls` with
+constants was used for part of the search during development. It is not in the repository, because a result should come from the
+code that ships, and no figure below used it.
+
+## Mistakes
+
+- **The testbed's first test froze.** After a disk error the catalog's host held a mutex across a timer. Without a diagnosis that
+  looks like any hang, so a watchdog outside the bubble now prints the waiter. It then showed the same for the share store.
+- **A pooled channel.** A fetch kept its channel and timer in a package-level pool, and a channel of one bubble is fatal in another.
+- **The first honesty check hid everything else.** `status` ignored the catalog, so every seed failed in its first second. `-ignore`
+  exists for that.
+- **One margin masked the other.** Once `survivable_losses` was at most 4, for the catalog, a wrong margin of the files passed. The
+  two are now checked separately.
+- **The phases of a move were missed** in half of the first seeds, because the generator read a server's cached map, which is up to a
+  second old, and a small move takes less. It now asks the leader. The counts at the end of a search showed this.
+- **A fix moved a boundary.** The catalog now replaces dead voters after 2 s and delays writes meanwhile, so a write on exactly a quorum
+  needs a silent loss less than a second earlier. The delay before that write is now drawn from 1 ms upward.
+- **A test of closed-loop readers took 77 s in virtual time and 12 to 20 s in real time.** An election lasts as long in both, but
+  without a CPU limit the readers fill it with far more lookups. It stays in real time.
