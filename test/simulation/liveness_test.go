@@ -31,7 +31,7 @@ func (s *simulation) requireRecovery() {
 			return err
 		}
 		last.removeServers(func(id topology.ServerID) bool { return s.getDiskFault(id).hasFailed() })
-		return errors.Join(last.checkShares(), last.checkMoves(), last.voters.checkTolerance(), last.checkVoterZones())
+		return errors.Join(last.checkShares(), last.checkMoves(), last.checkVoters(), last.checkVoterZones())
 	})
 	for _, group := range last.clusterMap.Groups {
 		if group.State != topology.GroupActive {
@@ -55,11 +55,21 @@ func (s *simulation) checkServersRun(c *census) error {
 	return nil
 }
 
-// checkTolerance returns an error unless the voters keep a quorum after the loss of any group plus 2 servers.
-func (v voterCensus) checkTolerance() error {
-	spareCount := v.countSpareVoters(v.withOpenGate, excludeNone)
-	if len(v.membership.OutgoingVoters) > 0 || spareCount < v.getMostVotersInGroup()+topology.ExtraLossCount {
-		return fmt.Errorf("the voters %v, of which %v run, do not survive a group plus 2", v.membership.Voters, v.withOpenGate)
+// checkVoters returns an error unless every voter runs, and the voters keep a quorum after the loss of any group plus
+// 2 servers. With servers in fewer than 4 zones no file survives that loss, so the voters need not either.
+func (c *census) checkVoters() error {
+	voters, liveZones := c.voters, map[int]bool{}
+	for _, group := range c.config.Groups {
+		if len(c.listRunningServers(group.ID)) > c.config.Shape.GroupSize/2 {
+			liveZones[group.Zone] = true
+		}
+	}
+	if len(voters.membership.OutgoingVoters) > 0 || !slices.Equal(voters.membership.Voters, slices.Sorted(slices.Values(voters.withOpenGate))) {
+		return fmt.Errorf("of the membership %+v, %v vote", voters.membership, voters.withOpenGate)
+	}
+	spareCount := voters.countSpareVoters(voters.withOpenGate, excludeNone)
+	if len(liveZones) >= c.config.Shape.ZoneCount-1 && spareCount < voters.getMostVotersInGroup()+topology.ExtraLossCount {
+		return fmt.Errorf("the voters %v do not survive a group plus 2", voters.membership.Voters)
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ var mutations = map[string]mutation{
 			`range []mrlrc.ShareSet{missing} {
 				if first := mrlrc.NewShareSet(missing.ListIndexes()[0]); !code.CanDetermine(stored.Subtract(first), first) { break }`),
 	}},
-	"dead-zone-voters": {`violation of liveness: .*(catalog did not answer|do not survive a group plus 2)`, []overlay.Edit{
+	"dead-zone-voters": {`violation of liveness: .*(catalog did not answer|of the membership|do not survive a group plus 2)`, []overlay.Edit{
 		overlay.NewEdit("../../internal/catalog/service/voter_plan.go",
 			"for len(selected) < voterCount && len(pool) > 0 {", "for len(selected) < voterCount && len(pool) > 0 && slices.Min(poolCounts) > 0 {"),
 	}},
