@@ -29,6 +29,9 @@ func TestObjectsSurvivePowerLossAndWipe(t *testing.T) {
 }
 
 func TestPlacementsMoveAfterProductionGracePeriod(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs 90 servers for 16 virtual minutes")
+	}
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{GroupCount: 6}, func(t *testing.T, cluster *clustertest.Cluster) {
 		client := clienttest.Open(t, cluster, coset.Options{})

@@ -11,8 +11,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tinmoor/coset/internal/clustertest/bubble"
 )
 
 // stallTimeout is the real time for which a bubble may stay at one virtual second before it is checked for a mutex wait.
@@ -37,7 +38,7 @@ func RunBubble(t *testing.T, test func(t *testing.T)) {
 			panic(value)
 		}
 	}()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		go func() {
 			for t.Context().Err() == nil {
 				time.Sleep(time.Second)

@@ -5,11 +5,11 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest/bubble"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -18,7 +18,7 @@ import (
 // runInVirtualTime runs test in parallel with the others, in a bubble of its own.
 func runInVirtualTime(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // Runs last, and lets the timeouts of closed connections expire.
 		test(t)
 	})

@@ -64,7 +64,7 @@ func (s *simulation) moveGroups() {
 	if len(s.config.Groups) == s.config.Shape.ZoneCount {
 		return
 	}
-	for _, zone := range s.random.Perm(s.config.Shape.ZoneCount)[:s.random.IntN(4)] {
+	for _, zone := range s.random.Perm(s.config.Shape.ZoneCount)[:drawElement(s.random, []int{0, 1, 2, 2, 3, 3})] {
 		source := drawElement(s.random, s.config.ListZoneGroups(zone))
 		if s.drawChance(75) || s.config.Timing.GracePeriod > shortTiming.GracePeriod {
 			s.setGroupState(source, topology.GroupDraining)

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest/bubble"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -106,7 +106,7 @@ func TestWaitingSenderPassesOneWithItsShare(t *testing.T) {
 	link := &gate[*linkPolicy]{policy: newLinkPolicy()}
 	busy, other := topology.ServerID{Slot: 1}, topology.ServerID{Slot: 2}
 	link.policy.addInFlightBytes(busy, minFragmentBytes)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(drainDuration)
 		var older, younger *waiter[grant]
 		link.update(func(now time.Time) {

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest/bubble"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -65,7 +65,7 @@ func measureBusyShare(throttle *Throttle, work Work, readLatency time.Duration) 
 }
 
 func TestCoresFollowTheWaitForACore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const floor, latency = 0.4, time.Millisecond
 		machine := &fakeMachine{}
 		throttle := newLoneThrottle(t, Options{Machine: machine})
@@ -96,7 +96,7 @@ func TestCoreFloors(t *testing.T) {
 }
 
 func TestDiskYieldsToSlowReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const usualLatency = 5 * time.Millisecond
 		throttle, work := newLoneThrottle(t, Options{}), Work{Kind: Disk, ByteCount: 1}
 		require.InEpsilon(t, 1, measureBusyShare(throttle, work, usualLatency), 0.05, "while reads take their usual time")
@@ -108,7 +108,7 @@ func TestDiskYieldsToSlowReads(t *testing.T) {
 }
 
 func TestOperatorLimitsApplyWithoutClients(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		throttle := newLoneThrottle(t, Options{NetworkRate: 4 * MinByteRate, DiskRate: 1})
 		for kind, expectedRate := range map[Kind]float64{Send: 4 * MinByteRate, Disk: MinByteRate} {
 			start, byteCount := time.Now(), 0

@@ -1,0 +1,5 @@
+//go:build !race
+
+package bubble
+
+func limitThreads() (restore func()) { return func() {} }
