@@ -48,3 +48,15 @@ func TestSilentServersDoNotRaiseReadP99(t *testing.T) {
 		require.LessOrEqual(t, degraded[len(degraded)*99/100], healthy[len(healthy)*99/100]*12/10)
 	})
 }
+
+func TestCloseDoesNotWaitForServerThatMapListsAsDown(t *testing.T) {
+	runOnCluster(t, 5, func(t *testing.T, cluster *clustertest.Cluster) {
+		cluster.Partition("g01s07")
+		time.Sleep(10 * time.Second)
+		client := clienttest.Open(t, cluster, coset.Options{})
+		clienttest.PutData(t, client, "key", nil)
+		startTime := time.Now()
+		require.NoError(t, client.Close())
+		require.Less(t, time.Since(startTime), 20*time.Millisecond)
+	})
+}

@@ -102,13 +102,16 @@ func (e *Engine) GetStatistics() Statistics {
 }
 
 // Drain waits briefly for the shares of finished writes that are still in flight, each of which
-// would otherwise need a repair.
+// would otherwise need a repair. It does not wait for a server that the map lists as down, such as a very slow one.
 func (e *Engine) Drain() {
 	lateDelay := e.window.GetEstimate().GetLateDelay()
 	deadline := wait.GetMonotonicTime() + drainTimeout
 	for delay := time.Millisecond / 4; e.backgroundCount.Load() > 0 && wait.GetMonotonicTime() < deadline; delay += delay / 4 {
-		isAnyResponsive := false
+		isAnyResponsive, clusterMap := false, e.Catalog.GetCachedMap()
 		for _, server := range e.Credentials.GetConfig().ListServers() {
+			if clusterMap != nil && !clusterMap.GetServer(server).Up {
+				continue
+			}
 			if load := e.Transport.GetLoad(server); load.PendingCallCount > 0 && load.Silence < max(drainSilence, lateDelay) {
 				isAnyResponsive = true
 				if load.Silence > drainSilence/8 {
