@@ -16,9 +16,11 @@ const (
 	// maxPrefetchBytes is the most that a Reader requests before a lookup has confirmed its version.
 	maxPrefetchBytes = 8 << 20
 
-	// Beyond slowStartBytes, each consumed byte adds lateGrowthFactor more bytes of read-ahead.
-	slowStartBytes   = 2 << 20
-	lateGrowthFactor = 2
+	// Beyond slowStartBytes, or longSlowStartBytes on a long round trip, each consumed byte adds
+	// lateGrowthFactor more bytes of read-ahead.
+	slowStartBytes     = 2 << 20
+	longSlowStartBytes = 6 << 20
+	lateGrowthFactor   = 8
 	// The read-ahead is refilled once one of stepsPerTarget parts of it has been consumed.
 	stepsPerTarget = 6
 	// From longRoundTrip on, a round trip costs more than fetching a batch in vain.
@@ -56,14 +58,15 @@ func (a readAhead) getBatchBytes(link window.Estimate, rowSize int64) int64 {
 }
 
 // getTarget returns how far a range that may be abandoned is requested ahead of its consumer. What has been requested
-// doubles in each round trip, or triples if round trips are long and the link would be idle during them. It never
-// exceeds two of the link's windows, which keep the link busy.
+// doubles in each round trip, or grows 2.5 times from a doubled start if round trips are long and the link would be
+// idle during them. It never exceeds two of the link's windows, which keep the link busy.
 func (a readAhead) getTarget(link window.Estimate, rowSize int64) int64 {
-	growthFactor, minBytes := int64(1), minBatchRows*rowSize
+	minBytes := minBatchRows * rowSize
+	target, lateBytes := max(minBytes, a.consumedBytes), a.consumedBytes-slowStartBytes
 	if (link.RoundTrip == 0 || link.RoundTrip >= longRoundTrip) && link.Limit >= 4*minBytes {
-		growthFactor = 2
+		target, lateBytes = max(2*minBytes, a.consumedBytes*3/2), a.consumedBytes-longSlowStartBytes
 	}
-	target := growthFactor*max(minBytes, a.consumedBytes) + lateGrowthFactor*max(0, a.consumedBytes-slowStartBytes)
+	target += lateGrowthFactor * max(0, lateBytes)
 	return min(target, max(minBytes, 2*link.Limit))
 }
 

@@ -24,7 +24,7 @@ func TestOpenEndedRangeNeitherCrawlsNorWastes(t *testing.T) {
 		for _, limit := range []struct {
 			readLength, byteCount int64
 			roundTripCount        int
-		}{{100, 470_000, 1}, {400_000, 1_600_000, 2}, {1 << 20, 4_000_000, 3}, {4 << 20, 16_000_000, 4}} {
+		}{{100, 470_000, 1}, {400_000, 1_500_000, 2}, {1 << 20, 3_200_000, 3}, {4 << 20, 16_000_000, 4}} {
 			cost := lab.measureRange("file", data, 1_000_000, -1, limit.readLength)
 			lab.Logf("open-ended, %d bytes read: %v, %d bytes on the link", limit.readLength, cost.duration, cost.byteCount)
 			require.LessOrEqual(lab, cost.countRoundTrips(), limit.roundTripCount)
