@@ -67,7 +67,8 @@ func (a readAhead) getTarget(link window.Estimate, rowSize int64) int64 {
 		target, lateBytes = max(2*minBytes, a.consumedBytes*3/2), a.consumedBytes-longSlowStartBytes
 	}
 	target += lateGrowthFactor * max(0, lateBytes)
-	return min(target, max(minBytes, 2*link.Limit))
+	// The window counts share bytes, of which a file byte has about 4/3.
+	return min(target, max(minBytes, 2*link.Limit*3/4))
 }
 
 // alignRowCount shortens a batch that does not end its range to the end of a run, which then needs one verification.
