@@ -50,9 +50,11 @@ func (a readAhead) getBatchBytes(link window.Estimate, rowSize int64) int64 {
 	if room < step {
 		return 0
 	}
-	// One batch per round trip is the fastest start. Later, short ones keep the link busy while the caller consumes.
+	// After the first, batches are short enough that some are in flight while the caller consumes another.
 	if a.consumedBytes > slowStartBytes {
 		room = step
+	} else if a.scheduledBytes > 0 {
+		room = min(room, max(step, target/2))
 	}
 	return min(room, maxBytes)
 }
@@ -67,8 +69,8 @@ func (a readAhead) getTarget(link window.Estimate, rowSize int64) int64 {
 		target, lateBytes = max(2*minBytes, a.consumedBytes*3/2), a.consumedBytes-longSlowStartBytes
 	}
 	target += lateGrowthFactor * max(0, lateBytes)
-	// The window counts share bytes, of which a file byte has about 4/3.
-	return min(target, max(minBytes, 2*link.Limit*3/4))
+	// The window counts share bytes, of which a file byte has about 4/3. One batch alone would leave the link idle.
+	return min(target, max(2*minBytes, 2*link.Limit*3/4))
 }
 
 // alignRowCount shortens a batch that does not end its range to the end of a run, which then needs one verification.
