@@ -45,7 +45,8 @@ before it refuses. With 2 MiB above a reserve of 48 MiB and 2.4 GB written to th
 above its reserve.
 
 The first version took shares again only at 1/32 of the reserve above it. A test showed a server that had freed all it held and stayed
-full. The margin is now 1/512, or the size of the refused write.
+full. The margin is now 1/512, or for 10 s the size of the refused write. Without that limit, one refused batch of repair kept a
+server full for good.
 
 Pebble's `SyncTo` is a full fdatasync on XFS, so the monitor's file calls `sync_file_range` itself.
 

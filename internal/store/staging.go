@@ -41,6 +41,7 @@ type staging struct {
 	// fileNumber is 0 without a file. file is nil while that is closed.
 	fileNumber uint64
 	file       vfs.File
+	fileLength int64
 	// deferred holds deferredSize bytes of extents that are not in file.
 	deferred     []shareRange
 	deferredSize int64
@@ -173,7 +174,8 @@ func (s *Store) Abort(id segment.ID, origin Origin) {
 type StagingTimeouts struct {
 	// Idle is the time without a range after which an incomplete share gives up its memory and its descriptor.
 	Idle time.Duration
-	// Client and Repair are the times without a range or a renewal after which it is discarded.
+	// Client and Repair are the times without a range or a renewal after which it is discarded. On a full disk, Client
+	// applies to all.
 	Client, Repair time.Duration
 }
 
@@ -184,7 +186,7 @@ func (s *Store) ExpireIncomplete(timeouts StagingTimeouts) {
 			continue
 		}
 		timeout := timeouts.Repair
-		if key.origin == FromClient {
+		if key.origin == FromClient || s.monitor.GetSpace().IsFull {
 			timeout = timeouts.Client
 		}
 		_, isStored := s.findCachedEntry(key.id)

@@ -111,7 +111,10 @@ func (s *Store) writeToFile(staging *staging, ranges []shareRange) error {
 	for _, part := range ranges {
 		byteCount += int64(len(part.data.Bytes))
 	}
-	reservation, err := s.monitor.Reserve(disk.ForShares, byteCount)
+	// A file system may allocate a gap. Only a short one counts, or one far offset would make the disk full.
+	growth := min(staging.getEnd()-staging.fileLength, byteCount+maxInlineLength)
+	staging.fileLength = staging.getEnd()
+	reservation, err := s.monitor.Reserve(disk.ForShares, max(byteCount, growth))
 	if err != nil {
 		return err
 	}

@@ -72,7 +72,7 @@ func TestIdleUploadIsKeptUntilItsClientCrashes(t *testing.T) {
 			_, err := client.Put(ctx, clustertest.Bucket, "stream", reader, coset.PutOptions{})
 			done <- err
 		}()
-		_, err := writer.Write(make([]byte, 12_000_000))
+		_, err := writer.Write(make([]byte, 24_000_000))
 		require.NoError(t, err)
 		time.Sleep(2 * retention)
 		report := cluster.FetchReport()

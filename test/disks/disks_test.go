@@ -115,7 +115,7 @@ func TestFullClusterServesReadsAndDeletesAndRecovers(t *testing.T) {
 		for key := range deleted {
 			require.NoError(t, client.Delete(t.Context(), clustertest.Bucket, key))
 		}
-		time.Sleep(10 * time.Second)
+		time.Sleep(20 * time.Second)
 		require.NotContains(t, formatFindings(cluster), "disk full")
 		clienttest.PutObjects(t, client, "later", 1, 100_000)
 		cluster.WaitUntilHealthy()

@@ -121,3 +121,16 @@ func TestReservationCountsUntilAMeasurementIncludesItsWrite(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestRefusedLargeWriteDoesNotKeepTheDiskFull(t *testing.T) {
+	runMonitor(t, func(t *testing.T, device *memdisk.Disk, monitor *Monitor) {
+		device.SetFreeBytes(9 << 20)
+		time.Sleep(time.Second)
+		_, err := monitor.Reserve(ForShares, 3<<20)
+		require.ErrorIs(t, err, errcode.ErrNoSpace)
+		time.Sleep(exhaustionDelay / 2)
+		require.True(t, monitor.GetSpace().IsFull)
+		time.Sleep(exhaustionDelay)
+		require.False(t, monitor.GetSpace().IsFull)
+	})
+}
