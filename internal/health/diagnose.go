@@ -36,7 +36,7 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		addFinding(true, "run coset cluster add-group", "the zones are too uneven: %v", err)
 	}
 	self := credentials.GetSelf()
-	addFinding(self.NotAfter.Sub(now) < certificateWarningAge, "renew it",
+	addFinding(self.NotAfter.Sub(now) < identity.ExpiryWarningPeriod, "renew it",
 		"the certificate of client %s expires on %s", self.Name, self.NotAfter.Format(time.DateOnly))
 	return append(findings, report.ListServerFindings(now)...)
 }

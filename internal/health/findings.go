@@ -7,11 +7,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tinmoor/coset/internal/identity"
 )
 
 const (
-	maxClockSkew          = 2 * time.Second
-	certificateWarningAge = 30 * 24 * time.Hour
+	maxClockSkew = 2 * time.Second
 	// lowSpacePercent is the share of free space below which a disk is reported.
 	lowSpacePercent = 10
 	// maxNamedServerCount limits the servers that one finding names.
@@ -49,7 +50,7 @@ func (r *Report) listServerChecks(now time.Time) []serverCheck {
 				return describeIf(math.Abs(s.ClockSkew) > maxClockSkew.Seconds(), s, " (%+.0f s)", s.ClockSkew)
 			}},
 		{"certificate expires within 30 days", "renew the certificates", func(s *ServerReport) string {
-			return describeIf(s.CertificateExpiresAt.Sub(now) < certificateWarningAge, s, " (%s)", s.CertificateExpiresAt.Format(time.DateOnly))
+			return describeIf(s.CertificateExpiresAt.Sub(now) < identity.ExpiryWarningPeriod, s, " (%s)", s.CertificateExpiresAt.Format(time.DateOnly))
 		}},
 		{"disk full, writes and repair refused", "delete files or add a group", func(s *ServerReport) string {
 			return describeIf(s.Full, s, "")

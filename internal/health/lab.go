@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
@@ -54,7 +55,7 @@ func CheckLab(ctx context.Context, cluster *session.Session, timeout time.Durati
 		report.addFinding("ask an administrator for a new certificate, after a check of this machine's clock", "%v", err)
 		return report, nil
 	}
-	if time.Until(self.NotAfter) < certificateWarningAge {
+	if time.Until(self.NotAfter) < identity.ExpiryWarningPeriod {
 		report.addFinding("ask an administrator to renew it", "the certificate expires on %s", self.NotAfter.Format(time.DateOnly))
 	}
 	reachable := report.checkZones(cluster, clusterMap, callServers(ctx, cluster))

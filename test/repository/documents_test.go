@@ -23,7 +23,7 @@ var (
 	// codePattern matches a fenced block, an indented line or a code span.
 	codePattern = regexp.MustCompile("(?m)```(?s:.*?)```|^    .*|`[^`]+`")
 	// commandPattern matches a command line within code: its leading words, and the rest.
-	commandPattern = regexp.MustCompile("(?m)^[ `$]*(?:bin/)?coset((?: [a-z][a-z-]*)+)([^`|;&#\n]*)")
+	commandPattern = regexp.MustCompile("(?m)^[ `$]*(?:bin/)?coset((?: [a-z][a-z0-9-]*)+)([^`|;&#\n]*)")
 	flagPattern    = regexp.MustCompile(`[ \[](--[a-z][a-z-]*)`)
 	// pathPattern matches a path from the root of the repository.
 	pathPattern = regexp.MustCompile("[ `(]((?:internal|test|docs|journal|deploy|\\.ci)/[\\w./-]*\\w)")

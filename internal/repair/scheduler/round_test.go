@@ -106,7 +106,11 @@ func TestFullMemberIsNoTargetUntilItHasSpace(t *testing.T) {
 	require.NoError(t, f.CheckShares([]topology.ServerID{getServer(0, 2)}, written))
 	require.Zero(t, f.Nodes[getServer(0, 3)].Store.GetUsage().ShareCount)
 	f.update(func() { f.members[3].IsFull = false })
-	require.Zero(t, f.waitForShares(0, written).Surveys[1].MaxMissingCount)
+	f.waitForShares(0, written)
+	f.waitForProgress(func(progress catalog.RepairProgress) bool {
+		survey, exists := progress.Surveys[1]
+		return exists && survey.MaxMissingCount == 0
+	})
 }
 
 func TestGroupThatReturnsEmptyDuringItsMoveOnlySurveysItself(t *testing.T) {
