@@ -74,7 +74,7 @@ func (s *simulation) interruptRecovery() {
 }
 
 func (s *simulation) injectTransientFault() {
-	switch s.random.IntN(10) {
+	switch s.random.IntN(11) {
 	case 0, 1, 2:
 		s.stopServers(s.drawAnySet())
 	case 3, 4:
@@ -86,6 +86,8 @@ func (s *simulation) injectTransientFault() {
 	case 7:
 		s.setDiskFault(s.drawAnySet(), diskFault{Fault: memdisk.Fault{Operations: memdisk.Syncs, Delay: drawDuration(s.random, time.Millisecond, time.Second)}})
 	case 8:
+		s.startScrub()
+	case 9:
 		s.startServers(s.drawAnySet())
 	default:
 		s.endTransientFaults()

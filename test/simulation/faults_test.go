@@ -34,7 +34,10 @@ func (s *simulation) stopServers(servers []topology.ServerID) {
 		return
 	}
 	s.recordStep("stop %v", servers)
+	s.isStopping.Store(true)
+	defer s.isStopping.Store(false)
 	s.Stop(formatTargets(servers)...)
+	s.recordStep("the servers have stopped")
 }
 
 // crashServers takes servers down at once, by SIGKILL or a power loss.

@@ -51,7 +51,7 @@ func (m *monitor) run(ctx context.Context) {
 		}
 		report, err := health.FetchReport(ctx, m.Session)
 		// Without a step, only repair changes the margin, so it cannot peak between the two censuses.
-		if after := m.observe(); err == nil && after != nil && stepCount == m.stepCount.Load() {
+		if after := m.observe(); err == nil && after != nil && !m.isStopping.Load() && stepCount == m.stepCount.Load() {
 			m.checkReport(report, before, after)
 		}
 	}

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"context"
 	"io"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog/recovery"
+	"github.com/tinmoor/coset/internal/repair/scrub"
 )
 
 // operatorDelay is how long the catalog gets to recover unaided before the operator considers recover-catalog.
@@ -23,6 +25,14 @@ func (s *simulation) requireCatalog() {
 		}
 		return err
 	})
+}
+
+// startScrub is coset admin scrub. A server keeps a share that has moved away until the scrub has verified the new one.
+func (s *simulation) startScrub() {
+	s.recordStep("start the scrub")
+	ctx, cancel := context.WithTimeout(s.test.Context(), censusTimeout)
+	defer cancel()
+	_ = scrub.StartPasses(ctx, s.Session.Transport, s.fetchLeaderMap()) // A group that is down scrubs later by itself.
 }
 
 // needsOperator reports whether the quorum is lost, or a cold start has too few voters to exclude a rolled-back group.

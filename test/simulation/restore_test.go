@@ -74,7 +74,9 @@ func (s *simulation) moveGroups() {
 		s.waitForMoveStart(source)
 		s.waitForMoveEnd(source)
 		s.startServers(s.config.ListGroupServers(source))
-		s.sleepBetween(time.Second, 20*time.Second)
+		if s.drawChance(85) {
+			s.waitForErasure(source)
+		}
 	}
 }
 

@@ -45,6 +45,8 @@ type simulation struct {
 
 	// stepCount counts the injected faults and the operator's actions.
 	stepCount atomic.Int64
+	// isStopping is set while servers stop cleanly. They may still answer, but no census counts them.
+	isStopping atomic.Bool
 	// mutex guards the fields below.
 	mutex        sync.Mutex
 	lastStepTime time.Time
