@@ -17,7 +17,8 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 	}, name)
 }
 
-// DeleteBucket deletes a bucket and aborts its unfinished uploads. It returns ErrNotEmpty if the bucket has an object.
+// DeleteBucket deletes a bucket and aborts its unfinished uploads. It returns ErrNotEmpty if the bucket has
+// an object, a kept version or a delete marker.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	if err := catalog.ValidateBucketName(name); err != nil {
 		return err
@@ -50,6 +51,7 @@ func newBucketInfo(bucket catalog.Bucket) BucketInfo {
 	return BucketInfo{
 		Name: bucket.Name, CreatedAt: bucket.CreatedAt.ToTime(), WriteOnce: bucket.IsWriteOnce,
 		ObjectCount: bucket.ObjectCount, Size: bucket.LogicalBytes,
+		Versioning: Versioning(bucket.Versioning), VersionExpiry: bucket.VersionExpiry, KeptCount: bucket.KeptCount, KeptSize: bucket.KeptBytes,
 	}
 }
 

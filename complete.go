@@ -101,7 +101,7 @@ func isSamePart(a, b PartInfo) bool { return a.Number == b.Number && a.ID == b.I
 // Once that version is superseded, or without the read grant, only the number of its parts is known.
 func (c *Client) checkCompletion(ctx context.Context, upload Upload, parts []PartInfo, completed catalog.VersionSummary) error {
 	isSame := completed.PartCount == len(parts)
-	object, err := c.OpenObject(ctx, upload.Bucket, upload.Key)
+	object, err := c.OpenVersion(ctx, upload.Bucket, upload.Key, LookupOptions{MetadataOnly: true})
 	if err == nil {
 		defer object.Close()
 		if object.info.Version == completed.ID {

@@ -15,8 +15,9 @@ const openEndedLookupBytes = 32 << 20
 // Object is a PinnedVersion with the list of its parts.
 type Object struct{ *PinnedVersion }
 
-// PinOptions says what the caller of PinVersion will probably read first. It affects only the speed.
+// PinOptions selects the version for PinVersion. Its other fields say what the caller will probably read first, and affect only the speed.
 type PinOptions struct {
+	LookupOptions
 	// Offset and Length are those of PinnedVersion.NewRangeReader, except that a negative Offset counts from the end.
 	Offset, Length int64
 	// SelectPrefetch, if set, replaces them for the fetch beside the lookup; a length of 0 fetches nothing.
@@ -26,7 +27,12 @@ type PinOptions struct {
 
 // OpenObject is PinVersion that also loads the list of all parts, unless this client has done so recently.
 func (c *Client) OpenObject(ctx context.Context, bucket, key string) (*Object, error) {
-	version, err := c.pinVersion(ctx, bucket, key, c.versions.Find(bucket, key).Version, catalog.PartSelection{})
+	return c.OpenVersion(ctx, bucket, key, LookupOptions{})
+}
+
+// OpenVersion is OpenObject for the version that options selects.
+func (c *Client) OpenVersion(ctx context.Context, bucket, key string, options LookupOptions) (*Object, error) {
+	version, err := c.pinVersion(ctx, bucket, key, options, c.versions.Find(bucket, key).Version, catalog.PartSelection{})
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +43,7 @@ func (c *Client) OpenObject(ctx context.Context, bucket, key string) (*Object, e
 	return &Object{version}, nil
 }
 
-// PinVersion pins the current version of key with one linearizable lookup, whose cost does not depend on the number
+// PinVersion pins a version of key with one linearizable lookup, whose cost does not depend on the number
 // of parts. ctx governs the result's ReadAt calls and how long it stays pinned. The caller must close it.
 //
 // If this client has read key recently, it fetches the expected range of that version during the lookup. A first
@@ -45,14 +51,14 @@ func (c *Client) OpenObject(ctx context.Context, bucket, key string) (*Object, e
 func (c *Client) PinVersion(ctx context.Context, bucket, key string, options PinOptions) (*PinnedVersion, error) {
 	cached := c.versions.Find(bucket, key)
 	var prefetch *transfer.Reader
-	if cached.IsStable {
+	if cached.IsStable && !options.MetadataOnly && (options.Version == VersionID{} || options.Version == cached.Summary.ID) {
 		prefetch = options.startPrefetch(cached.Version, newObjectInfo(bucket, key, cached.Summary))
 	}
 	parts := catalog.PartSelection{IsPartial: true, Range: catalog.ByteRange{Offset: options.Offset, Length: options.Length}}
 	if options.Length < 0 {
 		parts.Range.Length = openEndedLookupBytes
 	}
-	version, err := c.pinVersion(ctx, bucket, key, cached.Version, parts)
+	version, err := c.pinVersion(ctx, bucket, key, options.LookupOptions, cached.Version, parts)
 	if err == nil && version.version == cached.Version {
 		version.prefetch = prefetch
 	} else {
@@ -77,13 +83,17 @@ func (o PinOptions) startPrefetch(version *transfer.Version, lastSeen ObjectInfo
 
 // pinVersion makes the lookup. cached, which may be nil, is reused only if that returns its ID.
 func (c *Client) pinVersion(
-	ctx context.Context, bucket, key string, cached *transfer.Version, parts catalog.PartSelection,
+	ctx context.Context, bucket, key string, options LookupOptions, cached *transfer.Version, parts catalog.PartSelection,
 ) (*PinnedVersion, error) {
 	c.engine.Catalog.PrefetchMap()
 	if cached != nil && cached.HasCurrentParts(parts) {
 		parts.KnownVersion = new(cached.GetID())
 	}
-	record, err := c.lookUpVersion(ctx, bucket, key, parts)
+	request := catalog.LookupRequest{Bucket: bucket, Key: key, Parts: parts, Version: toVersionSelector(options.Version)}
+	if options.MetadataOnly {
+		request.Purpose = catalog.LookupForMetadata
+	}
+	record, err := c.lookUpVersion(ctx, request)
 	if err != nil {
 		if !errcode.IsRetryable(err) && ctx.Err() == nil {
 			c.versions.Remove(bucket, key)
@@ -95,6 +105,7 @@ func (c *Client) pinVersion(
 		return nil, err
 	}
 	v := &PinnedVersion{client: c, ctx: ctx, info: newObjectInfo(bucket, key, record.VersionSummary), record: record, version: version}
+	v.isMetadataOnly = options.MetadataOnly
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.renewal = time.AfterFunc(v.getRenewalInterval(), v.renewRetention)

@@ -14,7 +14,7 @@ import (
 )
 
 // PinnedVersion is one version of a key. It stays readable until it is closed, even if the key is
-// overwritten or deleted. A superseded version expires after 24 hours, and can expire if the client does
+// overwritten or deleted, but not if it is purged. A superseded version expires after 24 hours, and can expire if the client does
 // not reach the catalog for over half the cluster's retention; reads then return ErrVersionExpired.
 // It is safe for concurrent use.
 type PinnedVersion struct {
@@ -23,6 +23,8 @@ type PinnedVersion struct {
 	info    ObjectInfo
 	record  *catalog.Version
 	version *transfer.Version
+	// isMetadataOnly means that the audit log has a stat for this version, so its contents must not be read.
+	isMetadataOnly bool
 
 	mutex sync.Mutex
 	// renewal is nil once the PinnedVersion is closed.
@@ -77,6 +79,9 @@ func (v *PinnedVersion) ReadMetadata(ctx context.Context) (Metadata, error) {
 // A negative length suits a caller that may stop early: read-ahead then starts small and grows with
 // what is consumed.
 func (v *PinnedVersion) NewRangeReader(ctx context.Context, offset, length int64) (*Reader, error) {
+	if v.isMetadataOnly {
+		return nil, errcode.New(errcode.Invalid, "the version was opened with MetadataOnly; open it again to read its contents")
+	}
 	if offset < 0 || offset > v.info.Size {
 		return nil, errcode.New(errcode.Invalid, "offset %d is outside the object, whose size is %d bytes", offset, v.info.Size)
 	}

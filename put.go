@@ -84,6 +84,7 @@ func (c *Client) checkWritable(ctx context.Context, bucket, key string) error {
 	}
 	self := c.engine.Credentials.GetSelf()
 	if err := self.RequireGrant(self.CanWrite(bucket), "write", bucket); err != nil {
+		c.engine.Catalog.ReportDenial(ctx, catalog.Access{Action: catalog.AuditWrite, Bucket: bucket, Key: key})
 		return err
 	}
 	if _, isKnown := c.knownBuckets.Load(bucket); isKnown {

@@ -25,7 +25,8 @@ type RewriteOptions struct {
 // version keeps the contents, parts, metadata and modification time, and counts for the same lab's quota. Its ID is new.
 // The old shares are erased after the cluster's retention.
 //
-// It needs the read and write grants, and in a write-once bucket the admin grant. It returns ErrPrecondition or
+// It needs the read and write grants, and in a write-once or versioned bucket the admin grant, because the old version
+// is not kept. It returns ErrPrecondition or
 // ErrNotFound if the key changes meanwhile, and ErrUnavailable while the cluster can only write at a lower dimension.
 func (c *Client) Rewrite(ctx context.Context, bucket, key string, options RewriteOptions) (info ObjectInfo, isRewritten bool, err error) {
 	object, err := c.OpenObject(ctx, bucket, key)
@@ -72,8 +73,13 @@ func (c *Client) checkRewritable(ctx context.Context, bucket, key string, minDim
 		if err != nil {
 			return err
 		}
+		if info.WriteOnce || info.Versioning != Unversioned {
+			c.engine.Catalog.ReportDenial(ctx, catalog.Access{Action: catalog.AuditRewrite, Bucket: bucket, Key: key})
+		}
 		if info.WriteOnce {
 			return errcode.New(errcode.WriteOnce, "bucket %q is write-once; a rewrite needs its admin grant", bucket)
+		} else if info.Versioning != Unversioned {
+			return errcode.New(errcode.Permission, "bucket %q is versioned; a rewrite needs its admin grant", bucket)
 		}
 	}
 	return c.engine.RequireDimension(ctx, minDimension)

@@ -48,6 +48,10 @@ type ObjectInfo struct {
 	Size       int64 // in bytes
 	ModifiedAt time.Time
 	PartCount  int // 0 unless the version was assembled from parts
+	// Versioned is set if the version was written while the bucket's versioning was enabled, or has been undeleted.
+	Versioned bool
+	// DeleteMarker is set if this is no version, but the record of a deletion in a versioned bucket.
+	DeleteMarker bool
 }
 
 // BucketInfo describes a bucket.
@@ -57,6 +61,12 @@ type BucketInfo struct {
 	WriteOnce   bool
 	ObjectCount int64
 	Size        int64 // of all current versions, in bytes
+
+	Versioning Versioning
+	// VersionExpiry is 0 if kept versions do not expire.
+	VersionExpiry time.Duration
+	// KeptCount counts the kept versions and the delete markers, and KeptSize their bytes.
+	KeptCount, KeptSize int64
 }
 
 // BucketOptions configures a new bucket.
@@ -134,11 +144,15 @@ type ListPage struct {
 	NextStartAfter string
 }
 
-// Deletion names one key for DeleteObjects.
+// Deletion names one key or version for DeleteVersions.
 type Deletion struct {
 	Key string
-	// IfMatch, unless zero, requires that it is the current version.
+	// IfMatch, unless zero, requires that it is the current version, or the one that Version selects.
 	IfMatch VersionID
+	// Version, unless zero, is the version or delete marker to destroy. In a versioned bucket that needs the admin grant.
+	Version VersionID
+	// MarkAbsentKey adds a delete marker in a versioned bucket even if the key does not exist, as S3 does.
+	MarkAbsentKey bool
 }
 
 // Upload identifies a multipart upload. Any client with a grant can continue it.

@@ -3,7 +3,7 @@ package catalog
 // AuditAction names what an audit record's caller did.
 type AuditAction string
 
-// The audited actions. Only successful ones are recorded.
+// The audited actions. A request that was denied is recorded as AuditDenied.
 const (
 	AuditRead                AuditAction = "read"
 	AuditWrite               AuditAction = "write"
@@ -21,12 +21,25 @@ const (
 	AuditRestore             AuditAction = "restore"
 	AuditReleaseLostShares   AuditAction = "release-lost-shares"
 	AuditPublishCertificates AuditAction = "publish-certificates"
+	AuditStat                AuditAction = "stat"
+	AuditList                AuditAction = "list"
+	AuditDenied              AuditAction = "denied"
+	AuditConfigureBucket     AuditAction = "configure-bucket"
+	AuditDeleteVersion       AuditAction = "delete-version"
+	AuditExpireVersion       AuditAction = "expire-version"
+	AuditUndelete            AuditAction = "undelete"
+	AuditPurge               AuditAction = "purge"
+	AuditConfirmErasure      AuditAction = "confirm-erasure"
+	// AuditAdminister is only the detail of a denial: an action or a query for the cluster's administrators or servers.
+	AuditAdminister AuditAction = "administer"
 )
 
 // AuditActions lists every action.
 var AuditActions = []AuditAction{
 	AuditRead, AuditWrite, AuditRewrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket,
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
+	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
+	AuditConfirmErasure,
 }
 
 // AuditRecord is one entry of the audit log.
@@ -38,7 +51,7 @@ type AuditRecord struct {
 	Action   AuditAction
 	Bucket   string
 	Key      string
-	// Detail is the version ID of a read, write or delete, or the parameters of another action.
+	// Detail is the version ID of an action on a version, the action that was denied, or the parameters of another.
 	Detail string
 }
 

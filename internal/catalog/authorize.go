@@ -14,7 +14,7 @@ func requireBucketAdministrator(peer *identity.Peer, bucket string) error {
 }
 
 // Authorize returns errcode.ErrPermission unless peer may request the mutation, which must have
-// passed Validate. The state machine also checks a server's role, which depends on the map.
+// passed Validate. The state machine also checks what depends on the map or the bucket's settings.
 func (m *Mutation) Authorize(peer *identity.Peer) error {
 	if written := m.GetWrittenSegment(); written != nil {
 		descriptor := &written.Record.Descriptor
@@ -26,12 +26,10 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 	switch {
 	case m.Delete != nil:
 		return requireWriter(peer, m.Delete.Bucket)
-	case m.AbortUpload != nil:
-		return requireWriter(peer, m.AbortUpload.Bucket)
-	case m.CreateBucket != nil:
-		return requireBucketAdministrator(peer, m.CreateBucket.Name)
-	case m.DeleteBucket != nil:
-		return requireBucketAdministrator(peer, m.DeleteBucket.Name)
+	case m.AbortUpload != nil, m.Undelete != nil, m.Purge != nil, m.ConfirmErasure != nil:
+		return requireWriter(peer, m.DescribeAccess().Bucket)
+	case m.CreateBucket != nil, m.DeleteBucket != nil, m.ConfigureBucket != nil:
+		return requireBucketAdministrator(peer, m.DescribeAccess().Bucket)
 	case m.ExtendRetention != nil:
 		bucket := m.ExtendRetention.Head.Descriptor.Bucket
 		return peer.RequireGrant(peer.CanRead(bucket), "read", bucket)

@@ -20,8 +20,8 @@ func (c *Client) Commit(ctx context.Context, request CommitRequest) (*VersionSum
 	return c.mutateVersion(ctx, &Mutation{Commit: &request})
 }
 
-// Delete deletes keys atomically and returns one outcome for each target.
-func (c *Client) Delete(ctx context.Context, request DeleteRequest) ([]DeleteOutcome, error) {
+// Delete deletes keys atomically and returns one result for each target.
+func (c *Client) Delete(ctx context.Context, request DeleteRequest) ([]DeleteResult, error) {
 	result, err := c.executeMutation(ctx, &Mutation{Delete: &request})
 	if err != nil {
 		return nil, err
@@ -29,7 +29,11 @@ func (c *Client) Delete(ctx context.Context, request DeleteRequest) ([]DeleteOut
 	if len(result.Deletes) != len(request.Targets) {
 		return nil, newLengthError(len(result.Deletes), len(request.Targets))
 	}
-	return result.Deletes, nil
+	results := make([]DeleteResult, len(result.Deletes))
+	for index, outcome := range result.Deletes {
+		results[index] = DeleteResult{outcome, result.DeletedVersions[index]}
+	}
+	return results, nil
 }
 
 // ExtendRetention keeps a version readable for another Timing.Retention if it has been superseded.
@@ -52,7 +56,7 @@ func (c *Client) CreateBucket(ctx context.Context, name string, isWriteOnce bool
 }
 
 // DeleteBucket deletes a bucket and aborts its unfinished uploads. It fails with errcode.ErrNotEmpty
-// if the bucket has a key.
+// if the bucket has a key, a kept version or a delete marker.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	_, err := c.executeMutation(ctx, &Mutation{DeleteBucket: &BucketReference{Name: name}})
 	return err

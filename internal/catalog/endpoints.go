@@ -41,7 +41,22 @@ type LookupRequest struct {
 	Bucket string
 	Key    string
 	Parts  PartSelection
+	// Version is nil for the current version.
+	Version *Tag
+	Purpose LookupPurpose
 }
+
+// LookupPurpose decides what a lookup returns and how the audit log records it.
+type LookupPurpose uint8
+
+// The purposes of a lookup.
+const (
+	LookupForData LookupPurpose = iota
+	// LookupForMetadata returns the same as LookupForData, because the metadata is sealed in the head segment.
+	LookupForMetadata
+	// LookupForSummary returns no segment, so no share can be requested with its answer.
+	LookupForSummary
+)
 
 // StampedLookupRequest is one voter's part of a leaderless lookup.
 type StampedLookupRequest struct {
@@ -51,6 +66,7 @@ type StampedLookupRequest struct {
 	// IncludesVersion asks for the version's segments, and so records a read in the audit log.
 	IncludesVersion bool
 	Parts           PartSelection
+	Purpose         LookupPurpose
 }
 
 // StampedLookupResponse is one voter's answer, which is valid only together with a quorum of others.

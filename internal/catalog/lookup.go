@@ -35,34 +35,43 @@ type lookupOutcome struct {
 // It asks a quorum of voters directly, which takes one round trip and needs no leader. If that decides nothing, it
 // falls back to ReadIndex. Either way two voters must agree, so one lying follower cannot decide the result.
 func (c *Client) Lookup(ctx context.Context, bucket, key string) (*Version, error) {
-	return c.LookupParts(ctx, bucket, key, PartSelection{})
+	return c.LookupVersion(ctx, LookupRequest{Bucket: bucket, Key: key})
 }
 
-// LookupParts is Lookup that returns only the selected parts.
-func (c *Client) LookupParts(ctx context.Context, bucket, key string, parts PartSelection) (*Version, error) {
+// LookupVersion is Lookup for any version and selection of parts. A delete marker gives a DeleteMarkerError.
+// The lookup of a version by its ID always uses ReadIndex, because its expiry is a tick, which has no conflict keys.
+func (c *Client) LookupVersion(ctx context.Context, request LookupRequest) (*Version, error) {
+	bucket, key := request.Bucket, request.Key
 	if err := cmp.Or(ValidateBucketName(bucket), ValidateKey(key)); err != nil {
 		return nil, err
 	}
 	var backoff wait.Backoff
 	for {
-		lookup := &leaderlessLookup{client: c, request: StampedLookupRequest{Bucket: bucket, Key: key, Parts: parts}}
-		version, code, isDecided := lookup.run(ctx)
-		if !isDecided {
-			var err error
-			if version, code, isDecided, err = c.lookUpByReadIndex(ctx, &LookupRequest{Bucket: bucket, Key: key, Parts: parts}); err != nil {
-				return nil, err
-			}
-		}
+		version, code, isDecided, err := c.attemptLookup(ctx, &request)
 		switch {
-		case isDecided && code == errcode.OK:
-			return version, nil
+		case err != nil:
+			return nil, err
+		case isDecided && code != errcode.OK:
+			return nil, NewVersionLookupError(code, bucket, key, request.Version)
+		case isDecided && version.IsDeleteMarker:
+			return nil, errcode.New(errcode.NotFound, "%w", &DeleteMarkerError{bucket, key, version.VersionSummary})
 		case isDecided:
-			return nil, NewLookupError(code, bucket, key)
+			return version, nil
 		}
 		if wait.Sleep(ctx, backoff.GetNextDelay(maxRetryDelay)) != nil {
 			return nil, addContextError(ctx, errcode.New(errcode.Unavailable, "the catalog's voters give different answers for key %q", key))
 		}
 	}
+}
+
+func (c *Client) attemptLookup(ctx context.Context, request *LookupRequest) (_ *Version, _ errcode.Code, isDecided bool, _ error) {
+	if request.Version == nil {
+		stamped := StampedLookupRequest{Bucket: request.Bucket, Key: request.Key, Parts: request.Parts, Purpose: request.Purpose}
+		if version, code, isDecided := (&leaderlessLookup{client: c, request: stamped}).run(ctx); isDecided {
+			return version, code, true, nil
+		}
+	}
+	return c.lookUpByReadIndex(ctx, request)
 }
 
 // lookUpByReadIndex asks one voter after another until two agree. Honest answers differ only around a write to the key.

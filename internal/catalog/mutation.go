@@ -42,11 +42,16 @@ type Mutation struct {
 	SetGroupState   *GroupStateRequest     `cbor:"13,keyasint,omitempty"`
 	SetRepairLimits *topology.RepairLimits `cbor:"14,keyasint,omitempty"`
 	SetQuota        *QuotaRequest          `cbor:"15,keyasint,omitempty"`
-	// RecordReads adds the lookups that a voter has answered to the audit log.
+	// RecordReads adds the lookups, listings and denials of a voter to the audit log.
 	RecordReads *[]AuditRecord `cbor:"16,keyasint,omitempty"`
 	// ReleaseLostShares ends the protection of the shares that a restore left unregistered.
 	ReleaseLostShares *Empty          `cbor:"17,keyasint,omitempty"`
 	Abandon           *AbandonRequest `cbor:"18,keyasint,omitempty"`
+
+	ConfigureBucket *ConfigureBucketRequest `cbor:"40,keyasint,omitempty"`
+	Undelete        *UndeleteRequest        `cbor:"41,keyasint,omitempty"`
+	Purge           *PurgeRequest           `cbor:"42,keyasint,omitempty"`
+	ConfirmErasure  *ConfirmErasureRequest  `cbor:"43,keyasint,omitempty"`
 
 	PublishCertificates *[]PublishedCertificate `cbor:"30,keyasint,omitempty"`
 	// ConfirmCertificate states that the caller has stored its published certificate.
@@ -123,6 +128,9 @@ type MutationResult struct {
 	Version       *VersionSummary `cbor:"5,keyasint,omitempty"`
 	Deletes       []DeleteOutcome `cbor:"6,keyasint,omitempty"`
 	Move          *MoveResponse   `cbor:"7,keyasint,omitempty"`
+	// DeletedVersions holds DeleteResult.Version by the index of the target.
+	DeletedVersions map[int]*VersionSummary `cbor:"8,keyasint,omitempty"`
+	Purge           *PurgeResponse          `cbor:"9,keyasint,omitempty"`
 }
 
 // GetError returns the result's error, or nil for a success.

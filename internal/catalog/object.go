@@ -16,8 +16,8 @@ func GetTag(id segment.ID) Tag {
 	return Tag(id[:len(Tag{})])
 }
 
-// Timestamp is a wall-clock time in nanoseconds since the Unix epoch. It is only displayed;
-// no order or expiry depends on it.
+// Timestamp is a wall-clock time in nanoseconds since the Unix epoch. It is only displayed, and
+// compared with the time of an undelete; no order or expiry depends on it.
 type Timestamp int64
 
 // NewTimestamp converts a time to a Timestamp.
@@ -52,6 +52,9 @@ type VersionSummary struct {
 	Size       int64     `cbor:"2,keyasint"`
 	ModifiedAt Timestamp `cbor:"3,keyasint"`
 	PartCount  int       `cbor:"4,keyasint"` // 0 unless the version was written by a multipart upload
+	// IsVersioned is false for the key's NullVersion.
+	IsVersioned    bool `cbor:"8,keyasint,omitempty"`
+	IsDeleteMarker bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Version is an immutable list of segments.
@@ -84,6 +87,10 @@ type CommitRequest struct {
 type DeleteTarget struct {
 	Key     string
 	IfMatch *Tag `cbor:",omitempty"`
+	// Version, if set, is the version or delete marker to destroy. IfMatch then applies to it.
+	Version *Tag `cbor:",omitempty"`
+	// MarksAbsentKey adds a delete marker in a versioned bucket even if the key has no current version, as S3 does.
+	MarksAbsentKey bool `cbor:",omitempty"`
 }
 
 // DeleteRequest deletes up to MaxDeleteCount keys of one bucket.
@@ -100,7 +107,15 @@ const (
 	DeleteSucceeded DeleteOutcome = iota
 	DeleteKeyNotFound
 	DeletePreconditionFailed
+	// DeleteDenied means that the destruction of a version needs the bucket's admin grant.
+	DeleteDenied
 )
+
+// DeleteResult is the outcome for one DeleteTarget, and the delete marker that it added or the version that it named.
+type DeleteResult struct {
+	Outcome DeleteOutcome
+	Version *VersionSummary
+}
 
 // ListRequest selects a page of the keys of a bucket, in byte order.
 type ListRequest struct {
@@ -137,4 +152,11 @@ type Bucket struct {
 	IsWriteOnce  bool  `cbor:"3,keyasint"`
 	ObjectCount  int64 `cbor:"4,keyasint"`
 	LogicalBytes int64 `cbor:"5,keyasint"`
+
+	Versioning Versioning `cbor:"6,keyasint,omitempty"`
+	// VersionExpiry is the catalog time for which a version is kept after it was overwritten or deleted. 0 means no limit.
+	VersionExpiry time.Duration `cbor:"7,keyasint,omitempty"`
+	// KeptCount counts the kept versions and the delete markers, and KeptBytes their file bytes.
+	KeptCount int64 `cbor:"8,keyasint,omitempty"`
+	KeptBytes int64 `cbor:"9,keyasint,omitempty"`
 }

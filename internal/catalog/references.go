@@ -16,13 +16,15 @@ type ReferencesRequest struct {
 	Cursor []byte
 }
 
-// SegmentReference lists the segments of a key's current version, or of one of its unfinished uploads.
+// SegmentReference lists the segments of a version of a key, or of one of its unfinished uploads.
 type SegmentReference struct {
 	_   struct{} `cbor:",toarray"`
 	Key string
 	// Upload is nil for a version.
-	Upload   *UploadID
-	Segments []segment.ID
+	Upload *UploadID
+	// KeptVersion is nil for the current version and for an upload.
+	KeptVersion *Tag
+	Segments    []segment.ID
 }
 
 // ReferencesPage is the last page if NextCursor is nil.

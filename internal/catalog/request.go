@@ -51,6 +51,7 @@ func (c *Client) executeMutation(ctx context.Context, mutation *Mutation) (*Muta
 		return nil, err
 	}
 	if err := mutation.Authorize(c.credentials.GetSelf()); err != nil {
+		c.ReportDenial(ctx, mutation.DescribeAccess())
 		return nil, err
 	}
 	needsRequestID := mutation.GetWrittenSegment() == nil

@@ -6,7 +6,7 @@ import (
 )
 
 // IndexEntry is an entry of the per-placement index, which lists every segment whose shares must
-// exist: current versions, parts of uploads, and superseded versions during their retention.
+// exist: current and kept versions, parts of uploads, and superseded versions during their retention.
 type IndexEntry struct {
 	_ struct{} `cbor:",toarray"`
 	// Sequence grows with every segment that is registered at, or moved to, the placement.

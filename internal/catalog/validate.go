@@ -35,6 +35,14 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return ValidateBucketName(m.CreateBucket.Name)
 	case m.DeleteBucket != nil:
 		return ValidateBucketName(m.DeleteBucket.Name)
+	case m.ConfigureBucket != nil:
+		return m.ConfigureBucket.validate()
+	case m.Undelete != nil:
+		return cmp.Or(ValidateBucketName(m.Undelete.Bucket), ValidateKey(m.Undelete.Key))
+	case m.Purge != nil:
+		return m.Purge.Validate()
+	case m.ConfirmErasure != nil:
+		return m.ConfirmErasure.validate()
 	case m.Abandon != nil:
 		return m.Abandon.validate()
 	case m.Move != nil:

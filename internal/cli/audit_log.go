@@ -50,7 +50,7 @@ func newAuditLogCommand(flags *sharedFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit-log [--json] [BUCKET[/PREFIX]]",
 		Short: "Show who read, wrote or deleted what, and the administrators' actions",
-		Long: "Print one line per successful action: the sequence number, the time in UTC, the caller, the action, the version\n" +
+		Long: "Print one line per action or denied request: the sequence number, the time in UTC, the caller, the action, the version\n" +
 			"or the parameters, and the name. With a BUCKET, the admin grant on that bucket suffices.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
@@ -71,7 +71,7 @@ func newAuditLogCommand(flags *sharedFlags) *cobra.Command {
 	command.Flags().Var((*pastTime)(&since), "since", "only records after this `TIME`: "+pastTimeUsage)
 	command.Flags().Uint64Var(&query.AfterSequence, "after", 0, "only records after this `SEQUENCE` number, for incremental export")
 	command.Flags().StringVar(&query.Caller, "lab", "", "only the actions of this lab")
-	command.Flags().StringVar((*string)(&query.Action), "action", "", "only this action, such as read, write or delete")
+	command.Flags().StringVar((*string)(&query.Action), "action", "", "only this action, such as read, stat, list, write, delete or denied")
 	command.Flags().BoolVar(&isJSON, "json", false, "print a JSON array, with one element per line")
 	return command
 }

@@ -25,7 +25,7 @@ func newBucketCommand(flags *sharedFlags) *cobra.Command {
 			return client.DeleteBucket(command.Context(), arguments[0])
 		}),
 	}
-	bucket := &cobra.Command{Use: "bucket", Short: "Create and delete buckets"}
-	bucket.AddCommand(create, remove)
+	bucket := &cobra.Command{Use: "bucket", Short: "Create, configure and delete buckets"}
+	bucket.AddCommand(create, remove, newBucketVersioningCommand(flags))
 	return bucket
 }

@@ -25,6 +25,8 @@ type bucketDocument struct {
 	ObjectCount int64     `json:"object_count"`
 	Size        int64     `json:"size"`
 	WriteOnce   bool      `json:"write_once"`
+	Versioning  string    `json:"versioning"`
+	KeptSize    int64     `json:"kept_size"`
 	Name        string    `json:"name"`
 }
 
@@ -40,22 +42,26 @@ func formatListLine(timestamp time.Time, size int64, name string) string {
 }
 
 func newListCommand(flags *sharedFlags) *cobra.Command {
-	var isJSON, isReducedOnly bool
+	var isJSON, isReducedOnly, includesVersions bool
 	command := &cobra.Command{
-		Use:   "ls [--json] [--reduced] [BUCKET[/PREFIX]]",
+		Use:   "ls [--json] [--reduced | --versions] [BUCKET[/PREFIX]]",
 		Short: "List the buckets, or the keys that start with a prefix",
 		Long:  "Print one line per bucket or key: the time in UTC, the size in bytes and the name.",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			if len(arguments) == 1 {
 				path, list := parseRemotePath(arguments[0]), client.ListAll
+				if includesVersions {
+					versions := client.ListAllVersions(command.Context(), path.bucket, path.key)
+					return printListing(command.OutOrStdout(), isJSON, versions, newListedVersionDocument)
+				}
 				if isReducedOnly {
 					list = client.ListReduced
 				}
 				return printListing(command.OutOrStdout(), isJSON, list(command.Context(), path.bucket, path.key), newObjectDocument)
 			}
-			if isReducedOnly {
-				return errcode.New(errcode.Invalid, "--reduced needs a BUCKET")
+			if isReducedOnly || includesVersions {
+				return errcode.New(errcode.Invalid, "--reduced and --versions need a BUCKET")
 			}
 			buckets, err := client.ListBuckets(command.Context())
 			if err != nil {
@@ -66,11 +72,16 @@ func newListCommand(flags *sharedFlags) *cobra.Command {
 				}
 			}
 			return printListing(command.OutOrStdout(), isJSON, entries, func(b coset.BucketInfo) bucketDocument {
-				return bucketDocument{Name: b.Name, CreatedAt: b.CreatedAt, ObjectCount: b.ObjectCount, Size: b.Size, WriteOnce: b.WriteOnce}
+				return bucketDocument{
+					Name: b.Name, CreatedAt: b.CreatedAt, ObjectCount: b.ObjectCount, Size: b.Size, WriteOnce: b.WriteOnce,
+					Versioning: b.Versioning.String(), KeptSize: b.KeptSize,
+				}
 			})
 		}),
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print a JSON array, with one element per line")
 	command.Flags().BoolVar(&isReducedOnly, "reduced", false, "list only the keys that are stored below the full dimension")
+	command.Flags().BoolVar(&includesVersions, "versions", false, "also list kept versions and delete markers, each with its ID and state")
+	command.MarkFlagsMutuallyExclusive("reduced", "versions")
 	return command
 }

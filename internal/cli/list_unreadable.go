@@ -22,6 +22,8 @@ func (d unreadableKeyDocument) String() string {
 	}
 	if d.UploadID != "" {
 		kind = "upload " + d.UploadID
+	} else if d.KeptVersionID != "" {
+		kind = "kept version " + d.KeptVersionID
 	}
 	return fmt.Sprintf("%-11s  rank %2d of %d  %s  %s", state, d.Rank, d.Dimension, kind, quoteKey(d.Bucket+"/"+d.Key))
 }

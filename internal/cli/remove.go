@@ -22,30 +22,51 @@ type removal struct {
 	client                          *coset.Client
 	output                          io.Writer
 	isRecursive, isDryRun, isForced bool
+	isPurge, isJSON                 bool
+	versionID                       string
 }
 
 func newRemoveCommand(flags *sharedFlags) *cobra.Command {
 	var r removal
 	command := &cobra.Command{
-		Use:   "rm [-r] [--dry-run] [--force] BUCKET/KEY",
+		Use:   "rm [-r] [--dry-run] [--force] [--purge [--json] | --version ID] BUCKET/KEY",
 		Short: "Delete an object, or a tree of objects",
-		Long:  "Delete KEY. With -r, also delete every key under KEY/. With an empty KEY that is the whole bucket, which needs --force.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Delete KEY. With -r, also delete every key under KEY/. With an empty KEY that is the whole bucket, which needs --force.\n" +
+			"A versioned bucket keeps what is deleted. --purge removes every version and unfinished upload for good, waits until\n" +
+			"all servers confirm the erasure, and prints a record; it exits with code 4 if one has not.",
+		Args: cobra.ExactArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			r.client, r.output = client, command.OutOrStdout()
 			path := parseRemotePath(arguments[0])
 			if err := r.checkPath(path); err != nil {
 				return err
 			}
-			if r.isRecursive {
+			switch {
+			case r.isPurge && r.isDryRun:
+				return r.listPurge(command.Context(), path)
+			case r.isPurge:
+				return r.purgePath(command.Context(), path)
+			case r.isJSON:
+				return errcode.New(errcode.Invalid, "--json needs --purge")
+			case r.isRecursive:
 				return r.removeTree(command.Context(), path)
+			case command.Flags().Changed("version"):
+				return r.removeVersion(command.Context(), path)
+			default:
+				return r.removeKey(command.Context(), path)
 			}
-			return r.removeKey(command.Context(), path)
 		}),
 	}
 	command.Flags().BoolVarP(&r.isRecursive, "recursive", "r", false, "delete every key under KEY/")
 	command.Flags().BoolVar(&r.isDryRun, "dry-run", false, "print what would be deleted, and delete nothing")
 	command.Flags().BoolVar(&r.isForced, "force", false, "with -r, permit the deletion of every key of BUCKET")
+	command.Flags().BoolVar(&r.isPurge, "purge", false, "remove every version and unfinished upload, and wait until the shares are erased")
+	command.Flags().BoolVar(&r.isJSON, "json", false, "print the record of --purge as JSON")
+	command.Flags().StringVar(&r.versionID, "version", "", "destroy only the version or delete marker with this `ID`, from ls --versions")
+	command.MarkFlagsMutuallyExclusive("json", "dry-run")
+	for _, name := range []string{"recursive", "purge", "dry-run"} {
+		command.MarkFlagsMutuallyExclusive("version", name)
+	}
 	return command
 }
 
@@ -69,6 +90,18 @@ func (r *removal) removeKey(ctx context.Context, path remotePath) error {
 	}
 	fmt.Fprintln(r.output, "would delete", path)
 	return nil
+}
+
+func (r *removal) removeVersion(ctx context.Context, path remotePath) error {
+	version, err := coset.ParseID[coset.VersionID](r.versionID)
+	if err != nil || version == (coset.VersionID{}) {
+		return errcode.New(errcode.Invalid, "--version is %.80q; expected an ID that ls --versions prints", r.versionID)
+	}
+	results, err := r.client.DeleteObjects(ctx, path.bucket, []coset.Deletion{{Key: path.key, Version: version}})
+	if err != nil {
+		return err
+	}
+	return results[0]
 }
 
 func (r *removal) removeTree(ctx context.Context, path remotePath) error {

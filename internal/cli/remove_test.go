@@ -10,7 +10,6 @@ import (
 
 // runOnVirtualCluster runs test in virtual time, with commands that reach its cluster as an administrator.
 func runOnVirtualCluster(t *testing.T, test func(*testing.T, *clustertest.Cluster)) {
-	t.Setenv(configVariable, "")
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		t.Setenv(configVariable, cluster.Administrator.ConfigPath)
 		clusterDialContext = cluster.Administrator.DialContext

@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 		newStatCommand(flags),
 		newRemoveCommand(flags),
 		newRewriteCommand(flags),
+		newUndeleteCommand(flags),
 		newBucketCommand(flags),
 		newAdminCommand(flags),
 		newGatewayCommand(flags),

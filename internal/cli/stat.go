@@ -23,7 +23,7 @@ func newStatCommand(flags *sharedFlags) *cobra.Command {
 			if err := path.requireKey(); err != nil {
 				return err
 			}
-			object, err := client.OpenObject(command.Context(), path.bucket, path.key)
+			object, err := client.OpenVersion(command.Context(), path.bucket, path.key, coset.LookupOptions{MetadataOnly: true})
 			if err != nil {
 				return err
 			}

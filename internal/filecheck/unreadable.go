@@ -23,12 +23,14 @@ import (
 // probeTimeout is the time after which a silent server counts as holding nothing.
 const probeTimeout = 5 * time.Second
 
-// UnreadableKey is a current version or an unfinished upload with a segment whose shares have a rank below k.
+// UnreadableKey is a version or an unfinished upload with a segment whose shares have a rank below k.
 type UnreadableKey struct {
 	Bucket string `json:"bucket"`
 	Key    string `json:"key"`
 	// UploadID is empty for a version.
 	UploadID string `json:"upload_id,omitempty"`
+	// KeptVersionID is empty for the current version and for an upload.
+	KeptVersionID string `json:"kept_version_id,omitempty"`
 	// The fields below describe the segment with the lowest ClusterRank. Rank is that at its placement, and ClusterRank
 	// that of its shares in all groups, which is higher until a restored catalog has located them.
 	Rank        int `json:"rank"`
@@ -200,6 +202,8 @@ func (u unreadableSegments) yieldKeys(ctx context.Context, cluster *session.Sess
 			}
 			if key.Key = reference.Key; reference.Upload != nil {
 				key.UploadID = hex.EncodeToString(reference.Upload[:])
+			} else if reference.KeptVersion != nil {
+				key.KeptVersionID = hex.EncodeToString(reference.KeptVersion[:])
 			}
 			if !yield(key, nil) {
 				return false

@@ -23,9 +23,9 @@ type objectParts struct {
 }
 
 func (g *Gateway) getObjectAttributes(r *request) error {
-	object, err := g.client.OpenObject(r.Context(), r.bucket, r.key)
+	object, err := g.client.OpenVersion(r.Context(), r.bucket, r.key, coset.LookupOptions{Version: r.version, MetadataOnly: true})
 	if err != nil {
-		return err
+		return r.convertLookupError(err)
 	}
 	defer object.Close()
 	metadata, err := object.ReadMetadata(r.Context())
@@ -54,6 +54,7 @@ func (g *Gateway) getObjectAttributes(r *request) error {
 			return s3error.InvalidArgument.Errorf("x-amz-object-attributes must list ETag, Checksum, ObjectParts, StorageClass or ObjectSize.")
 		}
 	}
+	r.setVersionID(info)
 	r.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
 	return r.writeResult("GetObjectAttributesResponse", result)
 }

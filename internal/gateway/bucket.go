@@ -45,10 +45,10 @@ func serveConstant(rootName string, document any) func(*Gateway, *request) error
 		if r.key == "" {
 			_, err = g.client.StatBucket(r.Context(), r.bucket)
 		} else {
-			_, err = g.client.Stat(r.Context(), r.bucket, r.key)
+			_, err = g.client.StatVersion(r.Context(), r.bucket, r.key, r.version)
 		}
 		if err != nil {
-			return err
+			return r.convertLookupError(err)
 		}
 		return r.writeResult(rootName, document)
 	}

@@ -31,6 +31,7 @@ type caches struct {
 	recentWrites cache[recentWriteKey, recentWrite]
 	// missingBuckets holds the first labels of host names that named no bucket.
 	missingBuckets cache[string, struct{}]
+	corsRules      cache[string, []coset.CORSRule]
 }
 
 type versionKey struct {
@@ -53,6 +54,7 @@ func newCaches(options Options) *caches {
 		parts:          newCache[coset.PartID, coset.Metadata](partCacheSize, uploadCacheLifetime),
 		recentWrites:   newCache[recentWriteKey, recentWrite](recentWriteCount, recentWriteLifetime),
 		missingBuckets: newCache[string, struct{}](hostCacheSize, time.Second),
+		corsRules:      newCache[string, []coset.CORSRule](corsCacheSize, corsCacheLifetime),
 	}
 	if !options.DisableCache {
 		entryCount := int(options.MemoryLimit / 16 / firstBlockSize)

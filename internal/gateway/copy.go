@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -14,6 +15,8 @@ import (
 
 // A copy is decoded and encoded again by the gateway: shares are bound to their key, and no server may decode them.
 
+const versionIDQuery = "?versionId="
+
 type copyResult struct {
 	ETag         string
 	LastModified string
@@ -23,19 +26,20 @@ type copyResult struct {
 func (r *request) hasCopySource() bool { return len(r.Header["X-Amz-Copy-Source"]) > 0 }
 
 // parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which BUCKET/KEY is percent-encoded and + is a space.
-func parseCopySource(text string) (bucket, key string, err error) {
-	encodedPath, versionID, _ := strings.Cut(text, "?versionId=")
+func parseCopySource(text string) (bucket, key string, version coset.VersionID, err error) {
+	encodedPath, versionID, _ := strings.Cut(text, versionIDQuery)
 	path, err := url.QueryUnescape(encodedPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" || !utf8.ValidString(path) {
-		return "", "", s3error.InvalidArgument.Errorf("x-amz-copy-source must have the form BUCKET/KEY, in percent-encoded UTF-8.")
+		return "", "", version, s3error.InvalidArgument.Errorf("x-amz-copy-source must have the form BUCKET/KEY, in percent-encoded UTF-8.")
 	}
-	return bucket, key, checkVersionID(versionID)
+	version, err = parseVersionID(versionID)
+	return bucket, key, version, err
 }
 
 // openCopySource pins the source of a copy and evaluates its conditions. The caller closes the result.
 func (g *Gateway) openCopySource(r *request) (*coset.Object, error) {
-	bucket, key, err := parseCopySource(r.Header.Get("X-Amz-Copy-Source"))
+	bucket, key, version, err := parseCopySource(r.Header.Get("X-Amz-Copy-Source"))
 	if err != nil {
 		return nil, err
 	}
@@ -43,9 +47,14 @@ func (g *Gateway) openCopySource(r *request) (*coset.Object, error) {
 		return nil, err
 	}
 	r.setEncryptionHint()
-	source, err := g.client.OpenObject(r.Context(), bucket, key)
-	if err != nil {
+	source, err := g.client.OpenVersion(r.Context(), bucket, key, coset.LookupOptions{Version: version})
+	if errors.Is(err, coset.ErrNotFound) && version != (coset.VersionID{}) {
+		return nil, s3error.NoSuchVersion.Errorf("%v", err)
+	} else if err != nil {
 		return nil, err
+	}
+	if source.GetInfo().Versioned {
+		r.setHeader("x-amz-copy-source-version-id", formatVersionID(source.GetInfo()))
 	}
 	if evaluateReadConditions(r.Header, "X-Amz-Copy-Source-", source.GetInfo()) != http.StatusOK {
 		_ = source.Close()
@@ -89,6 +98,7 @@ func (g *Gateway) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.setVersionID(info)
 	return r.writeResult("CopyObjectResult", copyResult{
 		formatETag(info.Version), formatTime(info.ModifiedAt), formatObjectChecksum(data.GetValue(algorithm)),
 	})
@@ -102,7 +112,7 @@ func (r *request) getCopyMetadata(source coset.ObjectInfo, sourceMetadata coset.
 			return nil, err
 		}
 	case "COPY", "":
-		if source.Bucket == r.bucket && source.Key == r.key {
+		if source.Bucket == r.bucket && source.Key == r.key && !strings.Contains(r.Header.Get("X-Amz-Copy-Source"), versionIDQuery) {
 			return nil, s3error.InvalidRequest.Errorf("A copy of an object onto itself needs x-amz-metadata-directive: REPLACE.")
 		}
 		metadata = maps.Clone(sourceMetadata)

@@ -1,11 +1,11 @@
 package gateway
 
 import (
-	"cmp"
 	"encoding/xml"
 	"errors"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/tinmoor/coset"
@@ -30,15 +30,18 @@ type deleteDocument struct {
 }
 
 type deleteOutcome struct {
-	Key       xmlText
-	VersionID string `xml:"VersionId,omitempty"`
-	Code      string `xml:",omitempty"`
-	Message   string `xml:",omitempty"`
+	Key                   xmlText
+	VersionID             string `xml:"VersionId,omitempty"`
+	DeleteMarker          bool   `xml:",omitempty"`
+	DeleteMarkerVersionID string `xml:"DeleteMarkerVersionId,omitempty"`
+	Code                  string `xml:",omitempty"`
+	Message               string `xml:",omitempty"`
 }
 
 func (g *Gateway) deleteObject(r *request) error {
 	results, err := g.deleteTargets(r, []deleteTarget{{
 		Key:              r.key,
+		VersionID:        r.query.Get("versionId"),
 		ETag:             r.Header.Get("If-Match"),
 		Size:             r.Header.Get("X-Amz-If-Match-Size"),
 		LastModifiedTime: r.Header.Get("X-Amz-If-Match-Last-Modified-Time"),
@@ -46,10 +49,14 @@ func (g *Gateway) deleteObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if results[0] == nil {
-		r.writeStatus(http.StatusNoContent)
+	if results[0].Err != nil {
+		return results[0].Err
 	}
-	return results[0]
+	if r.setVersionID(results[0].Info); results[0].Info.DeleteMarker {
+		r.setHeader(deleteMarkerHeader, "true")
+	}
+	r.writeStatus(http.StatusNoContent)
+	return nil
 }
 
 func parseDeleteDocument(body []byte) (document deleteDocument, err error) {
@@ -83,8 +90,11 @@ func (g *Gateway) deleteObjects(r *request) error {
 	var response struct{ Deleted, Error []deleteOutcome }
 	for i, target := range document.Objects {
 		outcome := deleteOutcome{Key: xmlText(target.Key), VersionID: target.VersionID}
-		if results[i] != nil {
-			s3Error := convertError(results[i])
+		if info := results[i].Info; info.DeleteMarker {
+			outcome.DeleteMarker, outcome.DeleteMarkerVersionID = true, formatVersionID(info)
+		}
+		if results[i].Err != nil {
+			s3Error := convertError(results[i].Err)
 			outcome.Code, outcome.Message = s3Error.Code.Name, s3Error.Message
 			response.Error = append(response.Error, outcome)
 			continue
@@ -98,18 +108,19 @@ func (g *Gateway) deleteObjects(r *request) error {
 }
 
 // deleteTargets deletes the targets in one catalog request and returns a result for each. An absent key counts as deleted.
-func (g *Gateway) deleteTargets(r *request, targets []deleteTarget) ([]error, error) {
-	results := make([]error, len(targets))
+func (g *Gateway) deleteTargets(r *request, targets []deleteTarget) ([]coset.DeleteResult, error) {
+	results := make([]coset.DeleteResult, len(targets))
+	getBucket := sync.OnceValues(func() (coset.BucketInfo, error) { return g.client.StatBucket(r.Context(), r.bucket) })
 	var deletions []coset.Deletion
 	var targetIndexes []int
 	for i, target := range targets {
 		var deletion coset.Deletion
-		if deletion, results[i] = g.resolveDeletion(r, target); results[i] == nil {
+		if deletion, results[i].Err = g.resolveDeletion(r, target, getBucket); results[i].Err == nil {
 			deletions, targetIndexes = append(deletions, deletion), append(targetIndexes, i)
 		}
 	}
 	if len(deletions) > 0 {
-		deletionResults, err := g.client.DeleteObjects(r.Context(), r.bucket, deletions)
+		deletionResults, err := g.client.DeleteVersions(r.Context(), r.bucket, deletions)
 		if err != nil {
 			return nil, err
 		}
@@ -118,24 +129,40 @@ func (g *Gateway) deleteTargets(r *request, targets []deleteTarget) ([]error, er
 		}
 	}
 	for i, result := range results {
-		if errors.Is(result, coset.ErrNotFound) {
-			results[i] = nil
+		if errors.Is(result.Err, coset.ErrNotFound) {
+			results[i].Err = nil
 		}
 	}
 	return results, nil
 }
 
+// authorizeDeletion returns the version that target destroys, or zero for a plain delete. Clients also name the only version
+// of a key in a bucket without versioning, which needs no more than a plain delete.
+func (r *request) authorizeDeletion(target deleteTarget, getBucket func() (coset.BucketInfo, error)) (coset.VersionID, error) {
+	if err := r.pair.requireAction(deleteAction, r.bucket, target.Key); err != nil {
+		return coset.VersionID{}, err
+	}
+	version, err := parseVersionID(target.VersionID)
+	if err != nil || target.VersionID == "" || r.pair.isAllowed(adminAction, r.bucket, target.Key) {
+		return version, err
+	}
+	if bucket, err := getBucket(); err != nil || version == coset.NullVersion && bucket.Versioning == coset.Unversioned {
+		return coset.VersionID{}, err
+	}
+	return version, r.pair.requireAction(adminAction, r.bucket, target.Key)
+}
+
 // resolveDeletion evaluates the conditions of target and returns a deletion of the version for which they hold.
-func (g *Gateway) resolveDeletion(r *request, target deleteTarget) (coset.Deletion, error) {
-	deletion := coset.Deletion{Key: target.Key}
-	if err := cmp.Or(r.pair.requireAction(deleteAction, r.bucket, target.Key), checkVersionID(target.VersionID)); err != nil {
+func (g *Gateway) resolveDeletion(r *request, target deleteTarget, getBucket func() (coset.BucketInfo, error)) (coset.Deletion, error) {
+	version, err := r.authorizeDeletion(target, getBucket)
+	deletion := coset.Deletion{Key: target.Key, Version: version, MarkAbsentKey: target.ETag == ""}
+	if err != nil || (target.ETag == "" || target.ETag == "*") && target.Size == "" && target.LastModifiedTime == "" {
 		return deletion, err
 	}
-	if (target.ETag == "" || target.ETag == "*") && target.Size == "" && target.LastModifiedTime == "" {
-		return deletion, nil
-	}
-	info, err := g.client.Stat(r.Context(), r.bucket, target.Key)
-	if err != nil {
+	info, err := g.client.StatVersion(r.Context(), r.bucket, target.Key, version)
+	if _, isMarker := coset.GetDeleteMarker(err); isMarker {
+		return deletion, errPreconditionFailed
+	} else if err != nil {
 		return deletion, err
 	}
 	if target.ETag != "" && !matchesETagList(target.ETag, info.Version) ||

@@ -34,7 +34,11 @@ type downloadGuard struct {
 }
 
 // downloadKey identifies a client, as far as HTTP allows, and an object.
-type downloadKey struct{ accessKey, host, userAgent, bucket, key string }
+type downloadKey struct {
+	accessKey, host, userAgent, bucket, key string
+	// selectedVersion is zero unless the requests name one.
+	selectedVersion coset.VersionID
+}
 
 type trackedDownload struct {
 	version coset.VersionID
@@ -54,7 +58,7 @@ func newDownloadGuard() *downloadGuard {
 
 func (r *request) getDownloadKey() downloadKey {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return downloadKey{r.accessKey, host, r.UserAgent(), r.bucket, r.key}
+	return downloadKey{r.accessKey, host, r.UserAgent(), r.bucket, r.key, r.version}
 }
 
 // trackRequest takes a GET or HEAD that will be answered from info. It refuses a range that may belong to a download

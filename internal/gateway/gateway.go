@@ -2,8 +2,8 @@
 //
 // The gateway sees plaintext, so it runs on a lab's machine and writes nothing to disk. It has no
 // durable state: any number of gateways can serve one cluster, and any of them can continue a
-// multipart upload. Its caches hold only immutable data under random IDs, and every read starts
-// with a linearizable lookup of the current version.
+// multipart upload. Apart from CORS rules, its caches hold only immutable data under random IDs, and
+// every read starts with a linearizable lookup of the current version.
 package gateway
 
 import (
@@ -133,6 +133,12 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 
 func (g *Gateway) dispatchRequest(r *request) error {
 	if err := r.parseTarget(); err != nil {
+		return err
+	}
+	if r.Method == http.MethodOptions {
+		return g.answerPreflight(r)
+	}
+	if _, err := g.applyCORS(r, r.Method, nil); err != nil {
 		return err
 	}
 	if err := r.authenticate(g.keys); err != nil {

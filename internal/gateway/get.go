@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"net/http"
 	"strconv"
 
@@ -20,11 +19,8 @@ type selection struct {
 // getObject serves GetObject and HeadObject. The whole response comes from the version that pinObject returns.
 func (g *Gateway) getObject(r *request) error {
 	object, parts, err := g.pinObject(r)
-	if errors.Is(err, coset.ErrNotFound) {
-		r.setHeader("x-amz-delete-marker", "false")
-	}
 	if err != nil {
-		return err
+		return r.convertLookupError(err)
 	}
 	defer object.Close()
 	info := object.GetInfo()
@@ -77,16 +73,16 @@ func (g *Gateway) getObject(r *request) error {
 	return err
 }
 
-// pinObject returns the current version, and its parts if the request names one.
+// pinObject returns the requested version, and its parts if the request names one.
 func (g *Gateway) pinObject(r *request) (*coset.PinnedVersion, []coset.PartInfo, error) {
+	options := coset.PinOptions{LookupOptions: coset.LookupOptions{Version: r.version, MetadataOnly: r.Method == http.MethodHead}}
 	if r.query.Has("partNumber") {
-		object, err := g.client.OpenObject(r.Context(), r.bucket, r.key)
+		object, err := g.client.OpenVersion(r.Context(), r.bucket, r.key, options.LookupOptions)
 		if err != nil {
 			return nil, nil, err
 		}
 		return object.PinnedVersion, object.ListParts(), nil
 	}
-	var options coset.PinOptions
 	if r.Method == http.MethodGet {
 		options.Offset, options.Length = estimateRange(r.Header.Get("Range"))
 		options.SelectPrefetch = func(lastSeen coset.ObjectInfo) (offset, length int64) { return g.selectPrefetch(r, lastSeen) }
@@ -174,6 +170,7 @@ func getStoredChecksum(metadata coset.Metadata, algorithm *checksum.Algorithm) c
 }
 
 func (r *request) setVersionHeaders(info coset.ObjectInfo) {
+	r.setVersionID(info)
 	r.setHeader("ETag", formatETag(info.Version))
 	r.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
 }

@@ -24,7 +24,7 @@ const (
 	listAction   action = "list"
 	writeAction  action = "write"
 	deleteAction action = "delete"
-	// adminAction creates, configures and deletes buckets.
+	// adminAction creates, configures and deletes buckets, and together with deleteAction destroys versions.
 	adminAction action = "admin"
 	// anyAction is that of the operations which every key pair of a bucket needs, such as GetBucketLocation.
 	anyAction action = ""

@@ -31,13 +31,11 @@ type objectListing struct {
 
 type objectEntry struct {
 	Key          xmlText
-	VersionID    string `xml:"VersionId,omitempty"`
-	IsLatest     bool   `xml:",omitempty"`
 	LastModified string
-	ETag         string
-	Size         int64
+	ETag         string `xml:",omitempty"`
+	Size         *int64
 	Owner        *owner
-	StorageClass string
+	StorageClass string `xml:",omitempty"`
 }
 
 func (r *request) parseListing() (listing, error) {
@@ -61,18 +59,33 @@ func (l *listing) addPrefix(prefix string) {
 	l.CommonPrefixes = append(l.CommonPrefixes, commonPrefix{l.encodeKey(prefix)})
 }
 
-// listPage returns the page after startAfter. entryOwner is the Owner of each entry, or nil.
-func (g *Gateway) listPage(r *request, startAfter string, entryOwner *owner) (result objectListing, err error) {
+// parseObjectListing returns an empty page, and the options that select its entries after startAfter.
+func (r *request) parseObjectListing(startAfter string) (result objectListing, options coset.ListOptions, err error) {
 	result.Name = r.bucket
 	if result.listing, err = r.parseListing(); err != nil {
-		return result, err
+		return result, options, err
 	}
-	if result.MaxKeys, err = parseCount("max-keys", r.query.Get("max-keys"), coset.MaxPageSize); err != nil {
-		return result, err
-	}
-	page, err := g.client.List(r.Context(), r.bucket, coset.ListOptions{
+	result.MaxKeys, err = parseCount("max-keys", r.query.Get("max-keys"), coset.MaxPageSize)
+	return result, coset.ListOptions{
 		Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"), StartAfter: startAfter, Limit: max(1, result.MaxKeys),
-	})
+	}, err
+}
+
+func (l *listing) newObjectEntry(info coset.ObjectInfo, entryOwner *owner) objectEntry {
+	entry := objectEntry{Key: l.encodeKey(info.Key), LastModified: formatTime(info.ModifiedAt), Owner: entryOwner}
+	if !info.DeleteMarker {
+		entry.ETag, entry.Size, entry.StorageClass = formatETag(info.Version), &info.Size, storageClass
+	}
+	return entry
+}
+
+// listPage returns the page after startAfter. entryOwner is the Owner of each entry, or nil.
+func (g *Gateway) listPage(r *request, startAfter string, entryOwner *owner) (objectListing, error) {
+	result, options, err := r.parseObjectListing(startAfter)
+	if err != nil {
+		return result, err
+	}
+	page, err := g.client.List(r.Context(), r.bucket, options)
 	if err != nil || result.MaxKeys == 0 {
 		return result, err
 	}
@@ -84,10 +97,7 @@ func (g *Gateway) listPage(r *request, startAfter string, entryOwner *owner) (re
 	}
 	result.entries = make([]objectEntry, len(page.Objects))
 	for i, info := range page.Objects {
-		result.entries[i] = objectEntry{
-			Key: result.encodeKey(info.Key), LastModified: formatTime(info.ModifiedAt), ETag: formatETag(info.Version),
-			Size: info.Size, Owner: entryOwner, StorageClass: storageClass,
-		}
+		result.entries[i] = result.newObjectEntry(info, entryOwner)
 	}
 	return result, nil
 }
@@ -142,28 +152,4 @@ func (g *Gateway) listObjectsV2(r *request) error {
 		page, len(page.entries) + len(page.CommonPrefixes), page.encodeKey(r.query.Get("start-after")),
 		token, base64.RawURLEncoding.EncodeToString([]byte(page.nextStartAfter)), page.entries,
 	})
-}
-
-// listObjectVersions lists each object as its one version, as S3 does for a bucket without versioning.
-func (g *Gateway) listObjectVersions(r *request) error {
-	marker := r.query.Get("key-marker")
-	page, err := g.listPage(r, marker, gatewayOwner)
-	if err != nil {
-		return err
-	}
-	for i := range page.entries {
-		page.entries[i].VersionID, page.entries[i].IsLatest = nullVersionID, true
-	}
-	var nextVersionID string
-	if page.IsTruncated {
-		nextVersionID = nullVersionID
-	}
-	return r.writeResult("ListVersionsResult", struct {
-		objectListing
-		KeyMarker           xmlText
-		VersionIDMarker     string  `xml:"VersionIdMarker"`
-		NextKeyMarker       xmlText `xml:",omitempty"`
-		NextVersionIDMarker string  `xml:"NextVersionIdMarker,omitempty"`
-		Version             []objectEntry
-	}{page, page.encodeKey(marker), r.query.Get("version-id-marker"), page.encodeKey(page.nextStartAfter), nextVersionID, page.entries})
 }

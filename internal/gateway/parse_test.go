@@ -93,12 +93,12 @@ func FuzzKeyEncodings(f *testing.F) {
 		f.Add(key)
 	}
 	f.Fuzz(func(t *testing.T, key string) {
-		_, _, err := parseCopySource(key)
+		_, _, _, err := parseCopySource(key)
 		require.Equal(t, err != nil, s3error.GetCode(err) != s3error.Code{})
 		if key == "" || !utf8.ValidString(key) {
 			return
 		}
-		bucket, parsedKey, err := parseCopySource("/bucket/" + s3utils.EncodePath(key))
+		bucket, parsedKey, _, err := parseCopySource("/bucket/" + s3utils.EncodePath(key))
 		require.NoError(t, err)
 		require.Equal(t, []string{"bucket", key}, []string{bucket, parsedKey})
 

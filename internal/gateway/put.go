@@ -32,6 +32,7 @@ func (g *Gateway) putObject(r *request) error {
 		return err
 	}
 	r.setEncryptionHint()
+	r.setVersionID(info)
 	r.setHeader("ETag", formatETag(info.Version))
 	r.setChecksumHeader(body.GetValue(algorithm))
 	r.writeStatus(http.StatusOK)

@@ -29,6 +29,8 @@ type request struct {
 	sentBytes   int64
 
 	bucket, key string
+	// version is the parameter versionId, or zero.
+	version     coset.VersionID
 	query       url.Values
 	operation   string
 	verified    *signature.Verified
@@ -79,9 +81,6 @@ func (r *request) parseTarget() (err error) {
 			return s3error.InvalidArgument.Errorf("A query parameter is not UTF-8.")
 		}
 	}
-	if r.Method == http.MethodOptions {
-		return s3error.BadRequest.Errorf("CORS is not supported.")
-	}
 	return nil
 }
 
@@ -110,7 +109,7 @@ func (r *request) authenticate(keys *keyring) (err error) {
 }
 
 // validate rejects names that cannot exist and headers that must not be ignored.
-func (r *request) validate() error {
+func (r *request) validate() (err error) {
 	if len(r.key) > coset.MaxKeyLength {
 		return s3error.KeyTooLong.Errorf("The key has %d bytes; the limit is %d.", len(r.key), coset.MaxKeyLength)
 	}
@@ -121,7 +120,7 @@ func (r *request) validate() error {
 	if r.operation != "ListBuckets" && coset.ValidateBucketName(r.bucket) != nil {
 		return coset.ErrBucketNotFound
 	}
-	if err := checkVersionID(r.query.Get("versionId")); err != nil {
+	if r.version, err = parseVersionID(r.query.Get("versionId")); err != nil {
 		return err
 	}
 	for name, values := range r.Header {
@@ -130,14 +129,6 @@ func (r *request) validate() error {
 				return s3error.NotImplemented.Errorf("The header %s asks for a feature that the gateway does not have.", strings.ToLower(name))
 			}
 		}
-	}
-	return nil
-}
-
-// checkVersionID accepts the version IDs that name the current version in a bucket without versioning.
-func checkVersionID(versionID string) error {
-	if versionID != "" && versionID != nullVersionID {
-		return s3error.NoSuchVersion.Errorf("Versioning is not supported; the only version ID is %q.", nullVersionID)
 	}
 	return nil
 }

@@ -66,7 +66,14 @@ var routes = []route{
 	{"HeadBucket", anyAction, http.MethodHead, bucketResource, "", nil, (*Gateway).headBucket},
 	{"DeleteBucket", adminAction, http.MethodDelete, bucketResource, "", nil, (*Gateway).deleteBucket},
 	{"GetBucketLocation", anyAction, http.MethodGet, bucketResource, "location", nil, serveConstant("LocationConstraint", struct{}{})},
-	{"GetBucketVersioning", anyAction, http.MethodGet, bucketResource, "versioning", nil, serveConstant("VersioningConfiguration", struct{}{})},
+	{"GetBucketVersioning", anyAction, http.MethodGet, bucketResource, "versioning", nil, (*Gateway).getBucketVersioning},
+	{"PutBucketVersioning", adminAction, http.MethodPut, bucketResource, "versioning", nil, (*Gateway).putBucketVersioning},
+	{"GetBucketLifecycleConfiguration", anyAction, http.MethodGet, bucketResource, "lifecycle", nil, (*Gateway).getBucketLifecycle},
+	{"PutBucketLifecycleConfiguration", adminAction, http.MethodPut, bucketResource, "lifecycle", nil, (*Gateway).putBucketLifecycle},
+	{"DeleteBucketLifecycle", adminAction, http.MethodDelete, bucketResource, "lifecycle", nil, (*Gateway).deleteBucketLifecycle},
+	{"GetBucketCors", anyAction, http.MethodGet, bucketResource, "cors", nil, (*Gateway).getBucketCORS},
+	{"PutBucketCors", adminAction, http.MethodPut, bucketResource, "cors", nil, (*Gateway).putBucketCORS},
+	{"DeleteBucketCors", adminAction, http.MethodDelete, bucketResource, "cors", nil, (*Gateway).deleteBucketCORS},
 	{"GetBucketAcl", anyAction, http.MethodGet, bucketResource, "acl", nil, serveConstant("AccessControlPolicy", privatePolicy)},
 }
 

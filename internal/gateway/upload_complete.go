@@ -108,6 +108,7 @@ func (g *Gateway) completeUpload(r *request) error {
 		value = g.readCompletedChecksum(r.Context(), info)
 	}
 	r.setEncryptionHint()
+	r.setVersionID(info)
 	return r.writeResult("CompleteMultipartUploadResult", struct {
 		Location string
 		Bucket   string
@@ -119,13 +120,13 @@ func (g *Gateway) completeUpload(r *request) error {
 
 // readCompletedChecksum returns the checksum of a completed upload, or the zero Value if its version can no longer be read.
 func (g *Gateway) readCompletedChecksum(ctx context.Context, info coset.ObjectInfo) checksum.Value {
-	object, err := g.client.OpenObject(ctx, info.Bucket, info.Key)
+	object, err := g.client.OpenVersion(ctx, info.Bucket, info.Key, coset.LookupOptions{Version: info.Version, MetadataOnly: true})
 	if err != nil {
 		return checksum.Value{}
 	}
 	defer object.Close()
 	metadata, err := object.ReadMetadata(ctx)
-	if err != nil || object.GetInfo().Version != info.Version {
+	if err != nil {
 		return checksum.Value{}
 	}
 	return findChecksum(metadata)

@@ -16,7 +16,14 @@ var errNotServing = errcode.New(errcode.NotLeader, "this server cannot serve the
 
 func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
 	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
-	s.options.Server.Handle(endpoint.Method, newReplyHandler(s, endpoint, handler))
+	auditedHandler := func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
+		value, err := handler(ctx, peer, request)
+		if auditErr := s.auditRequest(peer, request, value, err); auditErr != nil {
+			return nil, auditErr
+		}
+		return value, err
+	}
+	s.options.Server.Handle(endpoint.Method, newReplyHandler(s, endpoint, auditedHandler))
 }
 
 // newReplyHandler wraps the result of handler in a catalog.Reply. errcode.ErrNotLeader becomes a

@@ -23,6 +23,8 @@ func (s *Service) registerHandlers() {
 	registerHandler(s, catalog.BackupChunkEndpoint, s.handleBackupChunk)
 	s.registerBucketQueries()
 	s.registerUploadQueries()
+	s.registerVersionQueries()
+	registerHandler(s, catalog.DenialEndpoint, s.handleDenial)
 	s.registerSegmentQueries()
 	s.registerCertificateQueries()
 }

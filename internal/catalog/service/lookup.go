@@ -20,12 +20,12 @@ func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request
 		return nil, err
 	}
 	version, err := readLinearizable(ctx, s, func(view *state.View) (*catalog.Version, error) {
-		return view.GetVersionParts(request.Bucket, request.Key, request.Parts)
+		return view.LookupVersion(request)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return version, s.recordRead(peer, request.Key, version)
+	return version, s.recordLookup(peer, request, version)
 }
 
 func (s *Service) registerPartPages() {
@@ -74,10 +74,11 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
+	lookup := &catalog.LookupRequest{Bucket: request.Bucket, Key: request.Key, Parts: request.Parts, Purpose: request.Purpose}
 	var response *catalog.StampedLookupResponse
 	stamp, err := s.host.ReadStamped(ctx, state.ListLookupConflictKeys(request.Bucket, request.Key), func(reader pebble.Reader) (err error) {
 		response, err = state.Read(reader, func(view *state.View) (*catalog.StampedLookupResponse, error) {
-			return answerStampedLookup(view, request), nil
+			return answerStampedLookup(view, lookup, request.IncludesVersion), nil
 		})
 		return err
 	})
@@ -86,28 +87,32 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 	}
 	response.Stamp = stamp
 	if response.Version != nil {
-		err = s.recordRead(peer, request.Key, response.Version)
+		err = s.recordLookup(peer, lookup, response.Version)
 	}
 	return response, err
 }
 
 // answerStampedLookup puts "not found" into the response, because that answer needs a quorum too.
-func answerStampedLookup(view *state.View, request *catalog.StampedLookupRequest) *catalog.StampedLookupResponse {
-	version, err := view.GetVersionParts(request.Bucket, request.Key, request.Parts)
+func answerStampedLookup(view *state.View, request *catalog.LookupRequest, includesVersion bool) *catalog.StampedLookupResponse {
+	version, err := view.LookupVersion(request)
 	if err != nil {
 		return &catalog.StampedLookupResponse{Code: errcode.GetCode(err)}
 	}
 	response := &catalog.StampedLookupResponse{Digest: version.ComputeDigest()}
-	if request.IncludesVersion {
+	if includesVersion {
 		response.Version = version
 	}
 	return response
 }
 
-// recordRead audits the disclosure of a version's segments, without which no share can be requested.
-func (s *Service) recordRead(peer *identity.Peer, key string, version *catalog.Version) error {
-	return s.reads.addRecord(catalog.AuditRecord{
-		Time: getWallTime(), Caller: peer.Name, Action: catalog.AuditRead,
-		Bucket: version.Head.Descriptor.Bucket, Key: key, Detail: hex.EncodeToString(version.ID[:]),
-	})
+// recordLookup audits the disclosure of a version. Without its segments no share can be requested.
+func (s *Service) recordLookup(peer *identity.Peer, request *catalog.LookupRequest, version *catalog.Version) error {
+	if version.IsDeleteMarker {
+		return nil
+	}
+	detail := hex.EncodeToString(version.ID[:])
+	if request.Purpose == catalog.LookupForMetadata {
+		detail += " metadata"
+	}
+	return s.reads.addRecord(newAuditRecord(peer, describeAccess(request), detail))
 }

@@ -49,6 +49,7 @@ type Service struct {
 	host    *consensus.Host
 	machine *state.Machine
 	reads   readLog
+	denials denialLimiter
 	backups backupSessions
 	// sparseRanges holds the next range to compact.
 	sparseRanges chan *state.KeyRange

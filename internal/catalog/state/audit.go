@@ -67,13 +67,14 @@ func (t *transaction) appendAudit(action catalog.AuditAction, bucket, key, detai
 	t.storeAuditRecord(catalog.AuditRecord{Time: t.counters.Time, Caller: caller, Action: action, Bucket: bucket, Key: key, Detail: detail})
 }
 
-// recordReads stores the reads that a voter reports. It accepts no other action from a server.
+// recordReads stores the reads and denials that a voter reports. It accepts no other action from a server.
 func (t *transaction) recordReads(records []catalog.AuditRecord) error {
 	if !slices.Contains(t.cluster.Map.Voters, *t.request.Server) {
 		return errcode.New(errcode.Permission, "server %s is not a catalog voter", t.request.Server)
 	}
 	for _, record := range records {
-		if record.Action == catalog.AuditRead || record.Action == catalog.AuditBackup {
+		switch record.Action {
+		case catalog.AuditRead, catalog.AuditStat, catalog.AuditList, catalog.AuditDenied, catalog.AuditBackup:
 			t.storeAuditRecord(record)
 		}
 	}

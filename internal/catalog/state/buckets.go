@@ -69,6 +69,10 @@ func (t *transaction) deleteBucket(name string) error {
 	if bucket.ObjectCount > 0 {
 		return errcode.New(errcode.NotEmpty, "bucket %q has %d keys; delete them first", name, bucket.ObjectCount)
 	}
+	if bucket.KeptCount > 0 {
+		return errcode.New(errcode.NotEmpty, "bucket %q has %d kept versions and delete markers; coset rm -r --purge --force removes them",
+			name, bucket.KeptCount)
+	}
 	prefix := makeBucketPrefix(tableUpload, name)
 	for _, upload := range scanRecords[uploadRecord](&t.View, prefix, makePrefixEnd(prefix)) {
 		t.discardUpload(bucket, upload)
@@ -76,6 +80,7 @@ func (t *transaction) deleteBucket(name string) error {
 	prefix = makeBucketPrefix(tableCompletedUpload, name)
 	t.deleteRange(prefix, makePrefixEnd(prefix))
 	t.deleteRecord(makeNameKey(tableBucket, name))
+	t.deleteRecord(makeNameKey(tableCORS, name))
 	t.counters.Totals.BucketCount--
 	t.appendAudit(catalog.AuditDeleteBucket, name, "", "")
 	return nil

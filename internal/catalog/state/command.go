@@ -32,7 +32,7 @@ type Request struct {
 	Caller string `cbor:"2,keyasint"`
 	// Server is set if the caller is a server.
 	Server *topology.ServerID `cbor:"3,keyasint,omitempty"`
-	// IsBucketAdministrator is set if the caller administers the bucket of a delete or of a written segment.
+	// IsBucketAdministrator is set if the caller administers the bucket of the mutation.
 	IsBucketAdministrator bool `cbor:"4,keyasint,omitempty"`
 	// ShareLength belongs to the segment that the mutation registers.
 	ShareLength int64 `cbor:"5,keyasint,omitempty"`
@@ -75,14 +75,13 @@ func NewRequestCommand(config *topology.Config, peer *identity.Peer, mutation *c
 	if peer.IsServer() {
 		request.Caller, request.Server = peer.GetSubject(), &peer.Server
 	}
-	request.IsBucketAdministrator = mutation.Delete != nil && peer.CanAdminister(mutation.Delete.Bucket)
+	request.IsBucketAdministrator = peer.CanAdminister(mutation.DescribeAccess().Bucket)
 	if written := mutation.GetWrittenSegment(); written != nil {
 		code, err := config.GetCode(written.Record.Descriptor.Dimension)
 		if err != nil {
 			return nil, err
 		}
 		record := &written.Record
-		request.IsBucketAdministrator = peer.CanAdminister(record.Descriptor.Bucket)
 		request.ShareLength = segment.NewLayout(code, record.Descriptor, record.DataLength+record.TrailerLength).GetShareLength()
 	}
 	return &Command{Request: request, ConflictKeys: listMutationConflictKeys(mutation)}, nil
@@ -107,6 +106,12 @@ func listMutationConflictKeys(mutation *catalog.Mutation) []string {
 		for _, target := range mutation.Delete.Targets {
 			keys = append(keys, makeConflictKey(mutation.Delete.Bucket, target.Key))
 		}
+	case mutation.Undelete != nil:
+		keys = append(keys, makeConflictKey(mutation.Undelete.Bucket, mutation.Undelete.Key))
+	case mutation.Purge != nil && mutation.Purge.IsPrefix:
+		keys = append(keys, mutation.Purge.Bucket)
+	case mutation.Purge != nil:
+		keys = append(keys, makeConflictKey(mutation.Purge.Bucket, mutation.Purge.Key))
 	case mutation.CreateBucket != nil:
 		keys = append(keys, mutation.CreateBucket.Name)
 	case mutation.DeleteBucket != nil:

@@ -15,6 +15,12 @@ const (
 	tableBucket          = 'b' // name -> bucketRecord
 	tableCompletedUpload = 'c' // like tableUpload
 	tableDeadLog         = 'd' // group, cursor -> catalog.Statement
+	tableExpiry          = 'e' // bucket, 0, sequence -> the key of a historyRecord
+	tableCORS            = 'k' // bucket -> catalog.CORSConfiguration
+	tableHistory         = 'v' // bucket, 0, shifted key, 0, inverted sequence -> historyRecord
+	tableVersionID       = 'w' // bucket, 0, shifted key, 0, version ID -> the sequence of a historyRecord
+	tableRetired         = 'x' // bucket, 0, shifted key, 0, segment ID -> retiredRecord
+	tablePurged          = 'y' // like tableRetired -> purgedRecord
 	tableIndex           = 'i' // placement, sequence -> indexRecord
 	tableUsage           = 'l' // lab -> catalog.Usage
 	tableObject          = 'o' // bucket, 0, key -> objectRecord
@@ -58,6 +64,9 @@ func makeObjectKey(bucket, key string) []byte {
 	return append(makeBucketPrefix(tableObject, bucket), key...)
 }
 
+// getObjectName is the inverse of makeObjectKey.
+func getObjectName(bucket string, objectKey []byte) string { return string(objectKey[len(bucket)+2:]) }
+
 func makeSegmentKey(id segment.ID) []byte { return append(makeKey(tableSegment), id[:]...) }
 
 func makeIndexKey(placement topology.PlacementID, sequence uint64) []byte {
@@ -76,8 +85,17 @@ func makeTombstoneKey(id segment.ID, uploadEpoch uint64) []byte {
 }
 
 func makeUploadKey(table byte, upload *catalog.UploadReference) []byte {
-	key := appendShiftedName(makeBucketPrefix(table, upload.Bucket), upload.Key)
-	return append(append(key, 0), upload.ID[:]...)
+	return append(makeNamePrefix(table, upload.Bucket, upload.Key), upload.ID[:]...)
+}
+
+// makeNameBound returns the common prefix of the records in table whose shifted key starts with prefix.
+func makeNameBound(table byte, bucket, prefix string) []byte {
+	return appendShiftedName(makeBucketPrefix(table, bucket), prefix)
+}
+
+// makeNamePrefix returns the common prefix of the records of one shifted key in table.
+func makeNamePrefix(table byte, bucket, key string) []byte {
+	return append(makeNameBound(table, bucket, key), 0)
 }
 
 // appendShiftedName adds 1 to each byte of name, which frees 0 as a terminator and keeps the order.

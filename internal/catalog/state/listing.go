@@ -30,7 +30,7 @@ type listing[Record any] struct {
 func (l *listing[Record]) fillPage(v *View) {
 	lower := l.makeBound(l.request.Prefix)
 	upper := makePrefixEnd(lower)
-	if commonPrefix := l.findCommonPrefix(l.request.StartAfter); commonPrefix != "" {
+	if commonPrefix := findCommonPrefix(l.request, l.request.StartAfter); commonPrefix != "" {
 		l.start = makePrefixEnd(l.makeBound(commonPrefix))
 	}
 	if bytes.Compare(l.start, lower) > 0 {
@@ -44,7 +44,7 @@ func (l *listing[Record]) fillPage(v *View) {
 				return
 			}
 			l.lastName = l.getName(iterator.Key(), &record)
-			commonPrefix := l.findCommonPrefix(l.lastName)
+			commonPrefix := findCommonPrefix(l.request, l.lastName)
 			if l.endsWithRecord = commonPrefix == ""; l.endsWithRecord {
 				l.addRecord(l.lastName, &record)
 				l.isTruncated = iterator.Next()
@@ -60,13 +60,13 @@ func (l *listing[Record]) fillPage(v *View) {
 }
 
 // findCommonPrefix returns the common prefix that name folds into, or "".
-func (l *listing[Record]) findCommonPrefix(name string) string {
-	suffix, hasPrefix := strings.CutPrefix(name, l.request.Prefix)
-	index := strings.Index(suffix, l.request.Delimiter)
-	if !hasPrefix || l.request.Delimiter == "" || index < 0 {
+func findCommonPrefix(request *catalog.ListRequest, name string) string {
+	suffix, hasPrefix := strings.CutPrefix(name, request.Prefix)
+	index := strings.Index(suffix, request.Delimiter)
+	if !hasPrefix || request.Delimiter == "" || index < 0 {
 		return ""
 	}
-	return name[:len(l.request.Prefix)+index+len(l.request.Delimiter)]
+	return name[:len(request.Prefix)+index+len(request.Delimiter)]
 }
 
 // ListObjects returns one page of a bucket's keys.
@@ -75,12 +75,11 @@ func (v *View) ListObjects(request *catalog.ListRequest) (*catalog.ListResponse,
 		return nil, err
 	}
 	response := new(catalog.ListResponse)
-	prefixLength := len(makeBucketPrefix(tableObject, request.Bucket))
 	objects := &listing[objectRecord]{
 		request:   request,
 		makeBound: func(name string) []byte { return makeObjectKey(request.Bucket, name) },
 		start:     makeNextKey(makeObjectKey(request.Bucket, request.StartAfter)),
-		getName:   func(key []byte, _ *objectRecord) string { return string(key[prefixLength:]) },
+		getName:   func(key []byte, _ *objectRecord) string { return getObjectName(request.Bucket, key) },
 		addRecord: func(name string, object *objectRecord) {
 			response.Objects = append(response.Objects, catalog.ListedObject{Key: name, VersionSummary: object.getSummary()})
 		},
@@ -101,12 +100,10 @@ func (v *View) ListUploads(request *catalog.ListUploadsRequest) (*catalog.ListUp
 	}
 	response := new(catalog.ListUploadsResponse)
 	uploads := &listing[uploadRecord]{
-		request: &request.ListRequest,
-		makeBound: func(name string) []byte {
-			return appendShiftedName(makeBucketPrefix(tableUpload, request.Bucket), name)
-		},
-		start:   makeNextKey(makeUploadKey(tableUpload, cursor)),
-		getName: func(_ []byte, upload *uploadRecord) string { return upload.Upload.Key },
+		request:   &request.ListRequest,
+		makeBound: func(name string) []byte { return makeNameBound(tableUpload, request.Bucket, name) },
+		start:     makeNextKey(makeUploadKey(tableUpload, cursor)),
+		getName:   func(_ []byte, upload *uploadRecord) string { return upload.Upload.Key },
 		addRecord: func(_ string, upload *uploadRecord) {
 			upload.Upload.Metadata = catalog.SegmentRecord{}
 			response.Uploads = append(response.Uploads, upload.Upload)

@@ -189,6 +189,14 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 		return t.createBucket(mutation.CreateBucket)
 	case mutation.DeleteBucket != nil:
 		return t.deleteBucket(mutation.DeleteBucket.Name)
+	case mutation.ConfigureBucket != nil:
+		return t.configureBucket(mutation.ConfigureBucket)
+	case mutation.Undelete != nil:
+		return t.undeleteVersion(mutation.Undelete)
+	case mutation.Purge != nil:
+		return t.purgeKeys(mutation.Purge)
+	case mutation.ConfirmErasure != nil:
+		return t.confirmErasure(mutation.ConfirmErasure)
 	case mutation.CreateUpload != nil:
 		return t.createUpload(mutation.CreateUpload)
 	case mutation.RegisterPart != nil:

@@ -1,36 +1,54 @@
 package state
 
 import (
-	"encoding/hex"
-
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // GetVersion returns the current version of a key.
 func (v *View) GetVersion(bucket, key string) (*catalog.Version, error) {
-	return v.GetVersionParts(bucket, key, catalog.PartSelection{})
+	version, err := v.LookupVersion(&catalog.LookupRequest{Bucket: bucket, Key: key})
+	if err == nil && version.IsDeleteMarker {
+		return nil, catalog.NewLookupError(errcode.NotFound, bucket, key)
+	}
+	return version, err
 }
 
-// GetVersionParts is GetVersion with only the selected parts.
-func (v *View) GetVersionParts(bucket, key string, selection catalog.PartSelection) (*catalog.Version, error) {
-	object, err := v.getObject(bucket, key)
-	if err != nil {
-		return nil, err
+// LookupVersion returns the version that request selects, which may be a delete marker.
+func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, error) {
+	object, entry := (*objectRecord)(nil), (*historyRecord)(nil)
+	if request.Version != nil {
+		object, entry = v.findVersion(request.Bucket, request.Key, *request.Version)
+	} else {
+		object = v.findObject(request.Bucket, request.Key)
 	}
-	version := &catalog.Version{VersionSummary: object.getSummary(), Head: v.requireSegment(object.Head).Record}
-	v.selectVersionParts(version, object, selection)
+	if entry != nil {
+		object = entry.Object
+	}
+	if object == nil {
+		return v.lookUpDeleteMarker(request, entry)
+	}
+	version := &catalog.Version{VersionSummary: object.getSummary()}
+	if request.Purpose != catalog.LookupForSummary {
+		version.Head = v.requireSegment(object.Head).Record
+		v.selectVersionParts(version, object, request.Parts)
+	}
 	return version, nil
 }
 
-func (v *View) getObject(bucket, key string) (*objectRecord, error) {
-	if object := v.findObject(bucket, key); object != nil {
-		return object, nil
-	}
-	if _, err := v.getBucketRecord(bucket); err != nil {
+// lookUpDeleteMarker answers a lookup that has found no version. entry is what its version ID selects, or nil.
+func (v *View) lookUpDeleteMarker(request *catalog.LookupRequest, entry *historyRecord) (*catalog.Version, error) {
+	bucket, err := v.getBucketRecord(request.Bucket)
+	if err != nil {
 		return nil, err
 	}
-	return nil, catalog.NewLookupError(errcode.NotFound, bucket, key)
+	if request.Version == nil && bucket.KeptCount > 0 {
+		entry = v.findNewestHistoryEntry(request.Bucket, request.Key)
+	}
+	if entry == nil || entry.Marker == nil {
+		return nil, catalog.NewVersionLookupError(errcode.NotFound, request.Bucket, request.Key, request.Version)
+	}
+	return &catalog.Version{VersionSummary: *entry.Marker}, nil
 }
 
 func (v *View) findObject(bucket, key string) *objectRecord {
@@ -53,7 +71,7 @@ func (t *transaction) commitVersion(request *catalog.CommitRequest) error {
 		return err
 	}
 	var replacedCharges []charge
-	if previous != nil {
+	if previous != nil && (isRewrite(request.Condition) || !isKept(bucket, previous)) {
 		replacedCharges = previous.Charges
 	}
 	if err := t.checkQuota(object.Charges[0], replacedCharges); err != nil {
@@ -62,7 +80,7 @@ func (t *transaction) commitVersion(request *catalog.CommitRequest) error {
 	if err := t.registerSegment(&request.Head); err != nil {
 		return err
 	}
-	t.replaceObject(bucket, request.Key, previous, object)
+	t.replaceObject(bucket, request.Key, previous, object, request.Condition)
 	return nil
 }
 
@@ -84,27 +102,46 @@ func checkCondition(bucket *bucketRecord, key string, previous *objectRecord, co
 	}
 }
 
-// replaceObject makes object the current version of key in place of previous, which may be nil.
-func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, object *objectRecord) {
-	if previous != nil {
-		t.retireObject(bucket, previous)
-	}
-	// Only the object of a rewrite has a time already; see checkReplacement.
-	action := catalog.AuditRewrite
-	if object.ModifiedAt == 0 {
-		action, object.ModifiedAt = catalog.AuditWrite, t.counters.Time
-	}
-	t.countObject(bucket, object, +1)
-	t.storeRecord(makeObjectKey(bucket.Name, key), object)
-	t.storeBucket(bucket)
-	summary := object.getSummary()
-	t.result.Version = &summary
-	t.appendAudit(action, bucket.Name, key, hex.EncodeToString(summary.ID[:]))
+// isKept reports whether the current version object moves to the history when it is overwritten or deleted.
+func isKept(bucket *bucketRecord, object *objectRecord) bool {
+	return bucket.Versioning == catalog.VersioningEnabled || object.IsVersioned
 }
 
-func (t *transaction) retireObject(bucket *bucketRecord, object *objectRecord) {
+// replaceObject makes object the current version of key in place of previous, which may be nil. A rewrite never keeps previous.
+func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, object *objectRecord, condition catalog.Condition) {
+	action := catalog.AuditRewrite
+	switch {
+	case previous == nil:
+	case !isRewrite(condition) && isKept(bucket, previous):
+		t.keepObject(bucket, key, previous)
+	default:
+		t.retireObject(bucket, key, previous)
+	}
+	if !isRewrite(condition) {
+		action, object.ModifiedAt, object.IsVersioned = catalog.AuditWrite, t.counters.Time, bucket.Versioning == catalog.VersioningEnabled
+		t.releaseNullVersion(bucket, key)
+	}
+	t.storeCurrentObject(bucket, key, object)
+	t.storeBucket(bucket)
+	t.result.Version = new(object.getSummary())
+	t.appendVersionAudit(action, bucket.Name, key, t.result.Version.ID)
+}
+
+func (t *transaction) storeCurrentObject(bucket *bucketRecord, key string, object *objectRecord) {
+	t.countObject(bucket, object, +1)
+	t.storeRecord(makeObjectKey(bucket.Name, key), object)
+}
+
+func (t *transaction) retireObject(bucket *bucketRecord, key string, object *objectRecord) {
 	t.countObject(bucket, object, -1)
-	t.retireSegments(object.Head, object.PartList)
+	t.retireSegments(bucket.Name, key, object.Head, object.PartList)
+}
+
+// destroyObject removes the current version of key without keeping it. The caller stores bucket.
+func (t *transaction) destroyObject(bucket *bucketRecord, key string, object *objectRecord, action catalog.AuditAction) {
+	t.retireObject(bucket, key, object)
+	t.deleteRecord(makeObjectKey(bucket.Name, key))
+	t.appendVersionAudit(action, bucket.Name, key, catalog.GetTag(object.Head))
 }
 
 func (t *transaction) deleteObjects(request *catalog.DeleteRequest) error {
@@ -112,27 +149,44 @@ func (t *transaction) deleteObjects(request *catalog.DeleteRequest) error {
 	if err != nil {
 		return err
 	}
-	if bucket.IsWriteOnce && !t.request.IsBucketAdministrator {
-		return errcode.New(errcode.WriteOnce, "bucket %q is write-once; a delete needs its admin grant", bucket.Name)
+	if bucket.IsWriteOnce {
+		if err := checkDestruction(bucket, t.request.IsBucketAdministrator, "a delete"); err != nil {
+			return err
+		}
 	}
-	for _, target := range request.Targets {
-		t.result.Deletes = append(t.result.Deletes, t.deleteObject(bucket, target))
+	versions := map[int]*catalog.VersionSummary{}
+	for index, target := range request.Targets {
+		deleteTarget := t.deleteObject
+		if target.Version != nil {
+			deleteTarget = t.deleteVersion
+		}
+		outcome, version := deleteTarget(bucket, target)
+		if t.result.Deletes = append(t.result.Deletes, outcome); version != nil {
+			versions[index], t.result.DeletedVersions = version, versions
+		}
 	}
 	t.storeBucket(bucket)
 	return nil
 }
 
-func (t *transaction) deleteObject(bucket *bucketRecord, target catalog.DeleteTarget) catalog.DeleteOutcome {
-	object := t.findObject(bucket.Name, target.Key)
-	if object == nil {
-		return catalog.DeleteKeyNotFound
+// deleteObject also returns the delete marker that it adds in a versioned bucket.
+func (t *transaction) deleteObject(bucket *bucketRecord, target catalog.DeleteTarget) (catalog.DeleteOutcome, *catalog.VersionSummary) {
+	switch object := t.findObject(bucket.Name, target.Key); {
+	case object == nil && (!target.MarksAbsentKey || target.IfMatch != nil || bucket.Versioning == catalog.Unversioned):
+		return catalog.DeleteKeyNotFound, nil
+	case object == nil:
+		t.appendAudit(catalog.AuditDelete, bucket.Name, target.Key, "")
+	case target.IfMatch != nil && *target.IfMatch != catalog.GetTag(object.Head):
+		return catalog.DeletePreconditionFailed, nil
+	case isKept(bucket, object):
+		t.keepObject(bucket, target.Key, object)
+		t.deleteRecord(makeObjectKey(bucket.Name, target.Key))
+		t.appendVersionAudit(catalog.AuditDelete, bucket.Name, target.Key, catalog.GetTag(object.Head))
+	default:
+		t.destroyObject(bucket, target.Key, object, catalog.AuditDelete)
 	}
-	id := catalog.GetTag(object.Head)
-	if target.IfMatch != nil && *target.IfMatch != id {
-		return catalog.DeletePreconditionFailed
+	if bucket.Versioning == catalog.Unversioned {
+		return catalog.DeleteSucceeded, nil
 	}
-	t.retireObject(bucket, object)
-	t.deleteRecord(makeObjectKey(bucket.Name, target.Key))
-	t.appendAudit(catalog.AuditDelete, bucket.Name, target.Key, hex.EncodeToString(id[:]))
-	return catalog.DeleteSucceeded
+	return catalog.DeleteSucceeded, t.addDeleteMarker(bucket, target.Key)
 }

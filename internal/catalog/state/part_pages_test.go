@@ -33,7 +33,9 @@ func TestLookupSelectsParts(t *testing.T) {
 	unsignedHead, _ := h.commitParts("unsigned", partCount, false)
 	h.commitParts("short", catalog.PartsPerPage, true)
 	lookUp := func(key string, selection catalog.PartSelection) *catalog.Version {
-		version, err := Read(h.database, func(view *View) (*catalog.Version, error) { return view.GetVersionParts(testBucket, key, selection) })
+		version, err := Read(h.database, func(view *View) (*catalog.Version, error) {
+			return view.LookupVersion(&catalog.LookupRequest{Bucket: testBucket, Key: key, Parts: selection})
+		})
 		require.NoError(t, err)
 		return version
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // FormatVersion is the version of the keys and records. A catalog of a newer format is refused. Format 2 only adds to
-// format 1: signed descriptors, and the records of unconfirmed segments.
+// format 1: signed descriptors, and the records of unconfirmed segments, kept versions, CORS rules and retired segments.
 const FormatVersion = 2
 
 // clusterRecord is the state that changes rarely.
@@ -51,6 +51,8 @@ type counters struct {
 type bucketRecord struct {
 	catalog.Bucket
 	UploadCount int64 `cbor:"16,keyasint"`
+	// ExpiryTask is the ID of the one expiryTask that applies VersionExpiry.
+	ExpiryTask uint64 `cbor:"17,keyasint,omitempty"`
 }
 
 // charge is the file bytes that one lab has in a version or an upload.
@@ -58,26 +60,6 @@ type charge struct {
 	_     struct{} `cbor:",toarray"`
 	Lab   string
 	Bytes int64
-}
-
-// objectRecord is the current version of a key. Its size does not depend on the number of parts.
-type objectRecord struct {
-	_          struct{} `cbor:",toarray"`
-	Head       segment.ID
-	Size       int64
-	ModifiedAt catalog.Timestamp
-	PartCount  int
-	PartList   uint64 // 0 if there are no parts
-	// Charges starts with the lab that the version counts for.
-	Charges []charge
-}
-
-func newObjectRecord(head *catalog.SegmentRecord) *objectRecord {
-	return &objectRecord{Head: head.Descriptor.ComputeID(), Size: head.DataLength, Charges: []charge{{Lab: head.Descriptor.Writer, Bytes: head.DataLength}}}
-}
-
-func (r *objectRecord) getSummary() catalog.VersionSummary {
-	return catalog.VersionSummary{ID: catalog.GetTag(r.Head), Size: r.Size, ModifiedAt: r.ModifiedAt, PartCount: r.PartCount}
 }
 
 // segmentRecord exists from the registration of a segment until it is dead.
@@ -115,7 +97,7 @@ type partRecord struct {
 	Charge     charge
 }
 
-// task is an entry of the queue. It either expires an upload or ends a retention.
+// task is an entry of the queue. It expires an upload or a bucket's kept versions, or ends a retention.
 type task struct {
 	// Upload is the upload to expire if it still has PartList.
 	Upload *catalog.UploadReference `cbor:"1,keyasint,omitempty"`
@@ -124,6 +106,17 @@ type task struct {
 	PartList uint64     `cbor:"3,keyasint,omitempty"`
 	// RetiredAt is the catalog time at which Segment was superseded.
 	RetiredAt time.Duration `cbor:"4,keyasint,omitempty"`
+	// Bucket and Key are those of Segment. They are empty in a task of format 1.
+	Bucket string      `cbor:"5,keyasint,omitempty"`
+	Key    string      `cbor:"6,keyasint,omitempty"`
+	Expiry *expiryTask `cbor:"7,keyasint,omitempty"`
+}
+
+type expiryTask struct {
+	Bucket string
+	ID     uint64
+	// FirstSequence is a lower bound of the bucket's history. It spares the task the deleted records.
+	FirstSequence uint64
 }
 
 // deadLogBounds says that a group's dead log holds the statements with cursors in (Start, End].

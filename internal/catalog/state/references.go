@@ -8,7 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/segment"
 )
 
-// ListSegmentReferences returns one page of a bucket's current versions and then its unfinished uploads, with their segments.
+// ListSegmentReferences returns one page of a bucket's current versions, unfinished uploads and kept versions, with their segments.
 func (v *View) ListSegmentReferences(request *catalog.ReferencesRequest) *catalog.ReferencesPage {
 	page, segmentCount := new(catalog.ReferencesPage), 0
 	// addReference reports whether the page has room for more.
@@ -37,6 +37,13 @@ func (v *View) ListSegmentReferences(request *catalog.ReferencesRequest) *catalo
 		upload := &record.Upload
 		reference := catalog.SegmentReference{Key: upload.Key, Upload: &upload.ID}
 		if !addReference(key, reference, upload.Metadata.Descriptor.ComputeID(), record.PartList) {
+			return page
+		}
+	}
+	prefix = makeBucketPrefix(tableHistory, request.Bucket)
+	for key, entry := range scanRecords[historyRecord](v, getStart(prefix), makePrefixEnd(prefix)) {
+		reference := catalog.SegmentReference{Key: entry.Key, KeptVersion: new(entry.getSummary().ID)}
+		if entry.Object != nil && !addReference(key, reference, entry.Object.Head, entry.Object.PartList) {
 			break
 		}
 	}

@@ -40,20 +40,25 @@ func (v *View) ListReducedObjects(request *catalog.ListRequest, fullDimension in
 // checkReplacement returns the reason why object cannot replace previous, which may be nil. The object of a rewrite takes over
 // the charges and the modification time, so that neither a quota nor a synchronization sees a change.
 //
-// The catalog cannot compare contents, so in a write-once bucket only an administrator's claim of a rewrite counts.
+// The catalog cannot compare contents, so in a write-once or versioned bucket only an administrator's claim of a rewrite counts.
 func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previous, object *objectRecord, condition catalog.Condition) error {
 	err := checkCondition(bucket, key, previous, condition)
-	if !condition.IsRewrite || condition.IfMatch == nil {
+	if !isRewrite(condition) {
 		return err
 	}
-	switch code := errcode.GetCode(err); {
-	case code == errcode.WriteOnce && !t.request.IsBucketAdministrator:
-		return errcode.New(errcode.WriteOnce, "bucket %q is write-once; a rewrite needs its admin grant", bucket.Name)
+	switch code, denial := errcode.GetCode(err), checkDestruction(bucket, t.request.IsBucketAdministrator, "a rewrite"); {
 	case code != errcode.OK && code != errcode.WriteOnce:
 		return err
+	case denial != nil:
+		return denial
 	case object.Size != previous.Size:
 		return errcode.New(errcode.Invalid, "the rewrite of key %q has %d bytes; expected %d", key, object.Size, previous.Size)
 	}
 	object.Charges, object.ModifiedAt = previous.Charges, previous.ModifiedAt
+	object.IsVersioned, object.RestoredAt = previous.IsVersioned, previous.RestoredAt
 	return nil
+}
+
+func isRewrite(condition catalog.Condition) bool {
+	return condition.IsRewrite && condition.IfMatch != nil
 }

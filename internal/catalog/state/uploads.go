@@ -100,7 +100,7 @@ func (t *transaction) registerPart(request *catalog.RegisterPartRequest) error {
 	}
 	if isReplacement {
 		t.countPart(upload, &previous, -1)
-		t.retireSegments(previous.ID, 0)
+		t.retireSegments(reference.Bucket, reference.Key, previous.ID, 0)
 	}
 	t.countPart(upload, part, +1)
 	t.storeRecord(key, part)
@@ -140,13 +140,13 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 		key := makeKey(tablePart, upload.PartList, number)
 		t.requireRecord(key, &part)
 		t.deleteRecord(key)
-		t.retireSegments(part.ID, 0)
+		t.retireSegments(bucket.Name, request.Upload.Key, part.ID, 0)
 	}
 	if catalog.HasPages(head.Descriptor, len(selected)) {
 		t.storePages(object, selected)
 	}
 	t.removeUpload(bucket, upload, 0)
-	t.replaceObject(bucket, request.Upload.Key, previous, object)
+	t.replaceObject(bucket, request.Upload.Key, previous, object, request.Condition)
 	upload.Upload.Completion = &catalog.Completion{Version: object.getSummary(), PartsHash: partsHash}
 	upload.Upload.Metadata, upload.Charges = catalog.SegmentRecord{}, nil
 	t.storeRecord(completedKey, upload)
@@ -204,5 +204,5 @@ func (t *transaction) discardUpload(bucket *bucketRecord, upload *uploadRecord) 
 func (t *transaction) removeUpload(bucket *bucketRecord, upload *uploadRecord, retiredPartList uint64) {
 	t.deleteRecord(makeUploadKey(tableUpload, &upload.Upload.UploadReference))
 	t.countUpload(bucket, upload, -1)
-	t.retireSegments(upload.Upload.Metadata.Descriptor.ComputeID(), retiredPartList)
+	t.retireSegments(bucket.Name, upload.Upload.Key, upload.Upload.Metadata.Descriptor.ComputeID(), retiredPartList)
 }

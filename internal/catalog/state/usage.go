@@ -48,12 +48,17 @@ func (t *transaction) checkQuota(added charge, released []charge) error {
 	return nil
 }
 
-// countObject adds (sign +1) or subtracts (sign -1) a version. The caller stores bucket.
+// countObject adds (sign +1) or subtracts (sign -1) a current version. The caller stores bucket.
 func (t *transaction) countObject(bucket *bucketRecord, object *objectRecord, sign int64) {
 	bucket.ObjectCount += sign
 	bucket.LogicalBytes += sign * object.Size
 	t.counters.Totals.ObjectCount += sign
 	t.counters.Totals.LogicalBytes += sign * object.Size
+	t.chargeObject(object, sign)
+}
+
+// chargeObject adds (sign +1) or subtracts (sign -1) a current or kept version to the usage of its labs.
+func (t *transaction) chargeObject(object *objectRecord, sign int64) {
 	for index, charge := range object.Charges {
 		t.updateUsage(charge.Lab, func(usage *catalog.Usage) {
 			usage.ObjectBytes += sign * charge.Bytes

@@ -1,0 +1,58 @@
+package coset
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+)
+
+// BucketSettings holds the changes of ConfigureBucket. A nil field changes nothing.
+type BucketSettings struct {
+	// Versioning is VersioningEnabled or VersioningSuspended.
+	Versioning *Versioning
+	// VersionExpiry is the time for which a version is kept after it was overwritten or deleted, or 0 for no limit.
+	// It also applies to the versions that are kept already.
+	VersionExpiry *time.Duration
+	// CORS replaces the rules that gateways apply to requests from web pages: at most 100, of 64 KiB together.
+	CORS *[]CORSRule
+}
+
+// CORSRule is one rule of S3's PutBucketCors. An origin or an allowed header may contain one *.
+type CORSRule struct {
+	ID             string
+	AllowedOrigins []string
+	AllowedMethods []string
+	AllowedHeaders []string
+	ExposeHeaders  []string
+	MaxAgeSeconds  *int
+}
+
+// ConfigureBucket changes settings atomically. It needs the bucket's admin grant.
+func (c *Client) ConfigureBucket(ctx context.Context, name string, settings BucketSettings) error {
+	request := catalog.ConfigureBucketRequest{
+		Name: name, Versioning: (*catalog.Versioning)(settings.Versioning), VersionExpiry: settings.VersionExpiry,
+	}
+	if settings.CORS != nil {
+		rules := convertSlice(*settings.CORS, func(rule CORSRule) catalog.CORSRule { return catalog.CORSRule(rule) })
+		request.CORS = &catalog.CORSConfiguration{Rules: rules}
+	}
+	return runCatalog(ctx, c, c.engine.Catalog.ConfigureBucket, request)
+}
+
+// GetBucketCORS returns the CORS rules of a bucket.
+func (c *Client) GetBucketCORS(ctx context.Context, name string) ([]CORSRule, error) {
+	if err := catalog.ValidateBucketName(name); err != nil {
+		return nil, err
+	}
+	// A gateway calls this for unsigned requests, which must not appear in the audit log as the lab's denials.
+	self := c.engine.Credentials.GetSelf()
+	if err := self.RequireGrant(self.CanRead(name) || self.CanWrite(name), "read or write", name); err != nil {
+		return nil, err
+	}
+	configuration, err := callCatalog(ctx, c, c.engine.Catalog.GetCORS, name)
+	if err != nil {
+		return nil, err
+	}
+	return convertSlice(configuration.Rules, func(rule catalog.CORSRule) CORSRule { return CORSRule(rule) }), nil
+}

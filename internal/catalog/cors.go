@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// The limits of a CORSConfiguration are those of S3.
+const (
+	MaxCORSRuleCount = 100
+	MaxCORSSize      = 64 << 10
+)
+
+// CORSEndpoint returns the CORS rules of a bucket.
+var CORSEndpoint = newEndpoint[BucketReference, CORSConfiguration](0x251, transport.Interactive)
+
+// CORSConfiguration says which web pages may use a bucket through a gateway. The first rule that matches a request applies.
+type CORSConfiguration struct {
+	Rules []CORSRule `cbor:",omitempty"`
+}
+
+// CORSRule is one rule of S3's PutBucketCors. An origin or an allowed header may contain one *.
+type CORSRule struct {
+	ID             string
+	AllowedOrigins []string
+	AllowedMethods []string
+	AllowedHeaders []string
+	ExposeHeaders  []string
+	MaxAgeSeconds  *int
+}
+
+func (c *CORSConfiguration) validate() error {
+	for _, rule := range c.Rules {
+		if err := rule.validate(); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(checkRange("CORS rule count", len(c.Rules), 0, MaxCORSRuleCount),
+		checkRange("size of the CORS rules in bytes", len(codec.Marshal(c)), 0, MaxCORSSize))
+}
+
+func (r *CORSRule) validate() error {
+	if len(r.AllowedOrigins) == 0 || len(r.AllowedMethods) == 0 {
+		return newInvalidError("a CORS rule needs at least one AllowedOrigin and one AllowedMethod")
+	}
+	methods := []string{"GET", "HEAD", "PUT", "POST", "DELETE"}
+	for _, method := range r.AllowedMethods {
+		if !slices.Contains(methods, method) {
+			return newInvalidError("the CORS method %.20q is not one of %v", method, methods)
+		}
+	}
+	for _, text := range slices.Concat(r.AllowedOrigins, r.AllowedHeaders, r.ExposeHeaders) {
+		if text == "" || strings.Count(text, "*") > 1 || strings.ContainsFunc(text, func(c rune) bool { return c <= ' ' || c >= unicode.MaxASCII }) {
+			return newInvalidError("the CORS origin or header %.80q must be ASCII without spaces, with at most one *", text)
+		}
+	}
+	if r.MaxAgeSeconds != nil {
+		return checkRange("MaxAgeSeconds", *r.MaxAgeSeconds, 0, 1<<31-1)
+	}
+	return nil
+}
+
+// GetCORS returns the CORS rules of a bucket. Any grant on it suffices.
+func (c *Client) GetCORS(ctx context.Context, bucket string) (*CORSConfiguration, error) {
+	return queryVoter(ctx, c, CORSEndpoint, &BucketReference{Name: bucket})
+}

@@ -1,0 +1,33 @@
+package service
+
+import (
+	"cmp"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+func (s *Service) registerVersionQueries() {
+	registerQuery(s, catalog.VersionsEndpoint,
+		func(peer *identity.Peer, request *catalog.ListVersionsRequest) error {
+			return cmp.Or(request.Validate(), requireReader(peer, request.Bucket))
+		},
+		func(view *state.View, _ *identity.Peer, request *catalog.ListVersionsRequest) (*catalog.ListVersionsResponse, error) {
+			return view.ListVersions(request)
+		})
+	registerQuery(s, catalog.PurgedEndpoint,
+		func(peer *identity.Peer, request *catalog.PurgeRequest) error {
+			return cmp.Or(request.Validate(), peer.RequireGrant(peer.CanWrite(request.Bucket), "write", request.Bucket))
+		},
+		func(view *state.View, peer *identity.Peer, request *catalog.PurgeRequest) (*catalog.PurgedPage, error) {
+			return view.ListPurged(request, peer.CanAdminister(request.Bucket))
+		})
+	registerQuery(s, catalog.CORSEndpoint,
+		func(peer *identity.Peer, request *catalog.BucketReference) error {
+			return cmp.Or(catalog.ValidateBucketName(request.Name), requireAnyGrant(peer, request.Name))
+		},
+		func(view *state.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.CORSConfiguration, error) {
+			return view.GetCORS(request.Name)
+		})
+}

@@ -1,0 +1,64 @@
+package state
+
+import (
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/segment"
+)
+
+// objectRecord is a version of a key. Its size does not depend on the number of parts.
+type objectRecord struct {
+	objectFields
+	// IsVersioned is false for the null version.
+	IsVersioned bool
+	RestoredAt  []catalog.Timestamp
+}
+
+// objectFields is the whole stored form of a null version, and of every version in format 1.
+type objectFields struct {
+	_          struct{} `cbor:",toarray"`
+	Head       segment.ID
+	Size       int64
+	ModifiedAt catalog.Timestamp
+	PartCount  int
+	PartList   uint64 // 0 if there are no parts
+	// Charges starts with the lab that the version counts for.
+	Charges []charge
+}
+
+// versionedObject is the stored form of every other version.
+type versionedObject struct {
+	Fields     *objectFields       `cbor:"1,keyasint"`
+	RestoredAt []catalog.Timestamp `cbor:"2,keyasint,omitempty"`
+}
+
+func newObjectRecord(head *catalog.SegmentRecord) *objectRecord {
+	charges := []charge{{Lab: head.Descriptor.Writer, Bytes: head.DataLength}}
+	return &objectRecord{objectFields: objectFields{Head: head.Descriptor.ComputeID(), Size: head.DataLength, Charges: charges}}
+}
+
+func (r *objectRecord) getSummary() catalog.VersionSummary {
+	return catalog.VersionSummary{
+		ID: catalog.GetTag(r.Head), Size: r.Size, ModifiedAt: r.ModifiedAt, PartCount: r.PartCount, IsVersioned: r.IsVersioned,
+	}
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r *objectRecord) MarshalCBOR() ([]byte, error) {
+	if !r.IsVersioned {
+		return codec.Marshal(&r.objectFields), nil
+	}
+	return codec.Marshal(versionedObject{&r.objectFields, r.RestoredAt}), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *objectRecord) UnmarshalCBOR(data []byte) error {
+	const majorTypeShift, majorTypeMap = 5, 5
+	if r.IsVersioned = data[0]>>majorTypeShift == majorTypeMap; !r.IsVersioned {
+		return codec.Unmarshal(data, &r.objectFields)
+	}
+	stored := versionedObject{Fields: &r.objectFields}
+	err := codec.Unmarshal(data, &stored)
+	r.RestoredAt = stored.RestoredAt
+	return err
+}

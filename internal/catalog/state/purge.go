@@ -1,0 +1,169 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/segment"
+)
+
+// purgeTables are the tables that refer to a key, in the order in which a purge visits them.
+var purgeTables = []byte{tableUpload, tableHistory, tableObject, tableRetired, tableCompletedUpload}
+
+// purgedRecord exists from the purge of a segment until its erasure is confirmed, so that a repeated purge finds it.
+type purgedRecord struct {
+	_      struct{} `cbor:",toarray"`
+	Key    string
+	IsDead bool
+}
+
+// retiredRecord lets a purge find a segment, and its parts, during their retention.
+type retiredRecord struct {
+	_        struct{} `cbor:",toarray"`
+	Key      string
+	PartList uint64
+}
+
+func makeRetirementKey(table byte, bucket, key string, id segment.ID) []byte {
+	return append(makeNamePrefix(table, bucket, key), id[:]...)
+}
+
+func getLastSegmentID(key []byte) segment.ID { return segment.ID(key[len(key)-len(segment.ID{}):]) }
+
+// getPurgeRange returns the database keys of table that request selects, from its cursor on.
+func getPurgeRange(table byte, request *catalog.PurgeRequest) (lower, upper []byte) {
+	switch {
+	case table == tableObject && request.IsPrefix:
+		lower = makeObjectKey(request.Bucket, request.Key)
+		upper = makePrefixEnd(lower)
+	case table == tableObject:
+		lower = makeObjectKey(request.Bucket, request.Key)
+		upper = makeNextKey(lower)
+	case request.IsPrefix:
+		lower = makeNameBound(table, request.Bucket, request.Key)
+		upper = makePrefixEnd(lower)
+	default:
+		lower = makeNamePrefix(table, request.Bucket, request.Key)
+		upper = makePrefixEnd(lower)
+	}
+	if len(request.Cursor) > 0 && request.Cursor[0] == table && bytes.Compare(request.Cursor, lower) > 0 {
+		lower = request.Cursor
+	}
+	return lower, upper
+}
+
+// purgeStep removes up to catalog.MaxDeleteCount records.
+type purgeStep struct {
+	*transaction
+	selection    *catalog.PurgeRequest
+	bucket       *bucketRecord
+	response     catalog.PurgeResponse
+	removedCount int
+}
+
+func (v *View) getPurgeableBucket(name string, isAdministrator bool) (*bucketRecord, error) {
+	bucket, err := v.getBucketRecord(name)
+	if err != nil {
+		return nil, err
+	}
+	return bucket, checkDestruction(bucket, isAdministrator, "a purge")
+}
+
+func (t *transaction) purgeKeys(request *catalog.PurgeRequest) error {
+	bucket, err := t.getPurgeableBucket(request.Bucket, t.request.IsBucketAdministrator)
+	if err != nil {
+		return err
+	}
+	step, tables := &purgeStep{transaction: t, selection: request, bucket: bucket}, purgeTables
+	if len(request.Cursor) > 0 {
+		tables = tables[max(0, bytes.IndexByte(tables, request.Cursor[0])):]
+	}
+	for ; len(tables) > 0 && step.response.NextCursor == nil; tables = tables[1:] {
+		step.purgeTable(tables[0])
+	}
+	t.storeBucket(bucket)
+	t.result.Purge = &step.response
+	return nil
+}
+
+func (s *purgeStep) purgeTable(table byte) {
+	switch table {
+	case tableUpload:
+		purgeRecords(s, table, func(_ []byte, upload *uploadRecord) {
+			s.discardUpload(s.bucket, upload)
+			s.response.UploadCount++
+		})
+	case tableHistory:
+		purgeRecords(s, table, func(_ []byte, entry *historyRecord) {
+			if s.destroyHistoryEntry(s.bucket, entry, catalog.AuditPurge); entry.Marker != nil {
+				s.response.DeleteMarkerCount++
+			} else {
+				s.response.VersionCount++
+			}
+		})
+	case tableObject:
+		purgeRecords(s, table, func(key []byte, object *objectRecord) {
+			s.destroyObject(s.bucket, getObjectName(s.bucket.Name, key), object, catalog.AuditPurge)
+			s.response.VersionCount++
+		})
+	case tableRetired:
+		purgeRecords(s, table, func(key []byte, retired *retiredRecord) {
+			s.deleteRecord(key)
+			s.retireSegments(s.bucket.Name, retired.Key, getLastSegmentID(key), retired.PartList)
+		})
+	case tableCompletedUpload:
+		purgeRecords(s, table, func(key []byte, _ *uploadRecord) { s.deleteRecord(key) })
+	}
+}
+
+func purgeRecords[Record any](s *purgeStep, table byte, remove func(key []byte, record *Record)) {
+	lower, upper := getPurgeRange(table, s.selection)
+	for key, record := range scanRecords[Record](&s.View, lower, upper) {
+		if s.removedCount == catalog.MaxDeleteCount {
+			s.response.NextCursor = slices.Clone(key)
+			return
+		}
+		remove(key, record)
+		s.removedCount++
+	}
+}
+
+// ListPurged returns one page of the purged segments whose erasure is not confirmed. The caller needs the rights of a purge.
+func (v *View) ListPurged(request *catalog.PurgeRequest, isAdministrator bool) (*catalog.PurgedPage, error) {
+	if _, err := v.getPurgeableBucket(request.Bucket, isAdministrator); err != nil {
+		return nil, err
+	}
+	page := new(catalog.PurgedPage)
+	lower, upper := getPurgeRange(tablePurged, request)
+	for key, record := range scanRecords[purgedRecord](v, lower, upper) {
+		if !record.IsDead || len(page.Segments) == catalog.MaxListLimit {
+			page.NextCursor = slices.Clone(key)
+			break
+		}
+		page.Segments = append(page.Segments, catalog.PurgedSegment{Key: record.Key, ID: getLastSegmentID(key)})
+	}
+	return page, nil
+}
+
+func (t *transaction) confirmErasure(request *catalog.ConfirmErasureRequest) error {
+	if _, err := t.getPurgeableBucket(request.Bucket, t.request.IsBucketAdministrator); err != nil {
+		return err
+	}
+	var keys []string
+	counts := map[string]int{}
+	for _, purged := range request.Segments {
+		var record purgedRecord
+		if key := makeRetirementKey(tablePurged, request.Bucket, purged.Key, purged.ID); t.loadRecord(key, &record) && record.IsDead {
+			t.deleteRecord(key)
+			if counts[purged.Key]++; counts[purged.Key] == 1 {
+				keys = append(keys, purged.Key)
+			}
+		}
+	}
+	for _, key := range keys {
+		t.appendAudit(catalog.AuditConfirmErasure, request.Bucket, key, fmt.Sprint("segment_count=", counts[key]))
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// Versioning says whether a bucket keeps the versions that are overwritten or deleted.
+type Versioning uint8
+
+// The versioning states of a bucket. It never returns to Unversioned.
+const (
+	Unversioned Versioning = iota
+	VersioningEnabled
+	// VersioningSuspended keeps only the versions that were kept before, or written while versioning was enabled.
+	VersioningSuspended
+)
+
+// String returns the state's name on the command line.
+func (v Versioning) String() string {
+	return [...]string{"off", "on", "suspended"}[min(v, VersioningSuspended)]
+}
+
+// Limits of versioning.
+const (
+	MaxVersionExpiry = 100 * 365 * 24 * time.Hour
+	// MaxRestoreTimeCount is the number of its latest restores whose times a version records.
+	MaxRestoreTimeCount = 16
+)
+
+// NullVersion selects the version or delete marker of a key that was written while versioning was not enabled. A key has at most one.
+var NullVersion = Tag{}
+
+// VersionsEndpoint lists versions and delete markers.
+var VersionsEndpoint = newEndpoint[ListVersionsRequest, ListVersionsResponse](0x250, transport.Bulk)
+
+// ConfigureBucketRequest changes the settings that are not nil.
+type ConfigureBucketRequest struct {
+	Name          string
+	Versioning    *Versioning    `cbor:",omitempty"`
+	VersionExpiry *time.Duration `cbor:",omitempty"`
+	// CORS replaces the bucket's rules.
+	CORS *CORSConfiguration `cbor:",omitempty"`
+}
+
+func (r *ConfigureBucketRequest) validate() error {
+	errs := []error{ValidateBucketName(r.Name)}
+	if r.Versioning != nil {
+		errs = append(errs, checkRange("versioning", *r.Versioning, VersioningEnabled, VersioningSuspended))
+	}
+	if r.VersionExpiry != nil {
+		errs = append(errs, checkRange("version expiry", *r.VersionExpiry, 0, MaxVersionExpiry))
+	}
+	if r.CORS != nil {
+		errs = append(errs, r.CORS.validate())
+	}
+	return cmp.Or(errs...)
+}
+
+// ListVersionsRequest selects a page of versions and delete markers, by key and then from the latest to the oldest.
+type ListVersionsRequest struct {
+	ListRequest
+	// AfterVersion, if set, also includes the older versions of the key StartAfter, or all of them if it no longer exists.
+	AfterVersion *Tag `cbor:",omitempty"`
+}
+
+// ListedVersion is a version or a delete marker.
+type ListedVersion struct {
+	ListedObject
+	IsLatest bool `cbor:"6,keyasint,omitempty"`
+	// RestoredAt holds the times at which an undelete made the version current again.
+	RestoredAt []Timestamp `cbor:"7,keyasint,omitempty"`
+}
+
+// ListVersionsResponse is one page of a listing of versions.
+type ListVersionsResponse struct {
+	Versions       []ListedVersion
+	CommonPrefixes []string
+	IsTruncated    bool
+	NextStartAfter string
+	// NextAfterVersion is nil if the page ends with a common prefix.
+	NextAfterVersion *Tag `cbor:",omitempty"`
+}
+
+// UndeleteRequest makes a kept version current. The version that it replaces is kept.
+type UndeleteRequest struct {
+	Bucket  string
+	Key     string
+	Version Tag
+	// Condition applies to the current version.
+	Condition Condition
+}
+
+// DeleteMarkerError is the cause of errcode.ErrNotFound if a lookup finds a delete marker.
+type DeleteMarkerError struct {
+	Bucket, Key string
+	Marker      VersionSummary
+}
+
+func (e *DeleteMarkerError) Error() string {
+	return fmt.Sprintf("key %q was deleted from bucket %q at %s; coset undelete restores a kept version",
+		e.Key, e.Bucket, e.Marker.ModifiedAt.ToTime().Format(time.RFC3339))
+}
+
+// NewVersionLookupError is NewLookupError for the version id, which may be nil for the current one.
+func NewVersionLookupError(code errcode.Code, bucket, key string, id *Tag) error {
+	if code == errcode.NotFound && id != nil {
+		return errcode.New(code, "key %q of bucket %q has no version %x; it may have expired", key, bucket, *id)
+	}
+	return NewLookupError(code, bucket, key)
+}
+
+// ConfigureBucket changes the settings of a bucket. The caller must administer it.
+func (c *Client) ConfigureBucket(ctx context.Context, request ConfigureBucketRequest) error {
+	_, err := c.executeMutation(ctx, &Mutation{ConfigureBucket: &request})
+	return err
+}
+
+// ListVersions returns one page of a bucket's versions and delete markers, linearizably.
+func (c *Client) ListVersions(ctx context.Context, request ListVersionsRequest) (*ListVersionsResponse, error) {
+	return queryVoter(ctx, c, VersionsEndpoint, &request)
+}
+
+// Undelete makes a kept version current, and returns it.
+func (c *Client) Undelete(ctx context.Context, request UndeleteRequest) (*VersionSummary, error) {
+	return c.mutateVersion(ctx, &Mutation{Undelete: &request})
+}

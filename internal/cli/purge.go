@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// purgeDocument is the record of a purge.
+type purgeDocument struct {
+	Time               time.Time         `json:"time"`
+	Bucket             string            `json:"bucket"`
+	Key                string            `json:"key"`
+	IsRecursive        bool              `json:"recursive"`
+	VersionCount       int               `json:"version_count"`
+	DeleteMarkerCount  int               `json:"delete_marker_count"`
+	UploadCount        int               `json:"upload_count"`
+	SegmentCounts      map[string]int    `json:"segment_counts"`
+	ServerCount        int               `json:"server_count"`
+	UnconfirmedServers map[string]string `json:"unconfirmed_servers"`
+	IsConfirmed        bool              `json:"confirmed"`
+}
+
+func (r *removal) purgePath(ctx context.Context, path remotePath) error {
+	record, err := r.client.Purge(ctx, path.bucket, path.key, coset.PurgeOptions{Recursive: r.isRecursive})
+	if err != nil && record.VersionCount+record.DeleteMarkerCount+record.UploadCount+len(record.SegmentCounts) == 0 {
+		return err
+	}
+	document := purgeDocument{
+		time.Now().UTC(), path.bucket, path.key, r.isRecursive, record.VersionCount, record.DeleteMarkerCount, record.UploadCount,
+		record.SegmentCounts, record.ServerCount, record.UnconfirmedServers, err == nil,
+	}
+	if r.isJSON {
+		return cmp.Or(printJSON(r.output, document), err)
+	}
+	output := bufio.NewWriter(r.output)
+	fmt.Fprintf(output, "purge of %s at %s\nremoved: %d versions, %d delete markers, %d unfinished uploads\n",
+		path, document.Time.Format(time.RFC3339), record.VersionCount, record.DeleteMarkerCount, record.UploadCount)
+	for _, key := range slices.Sorted(maps.Keys(record.SegmentCounts)) {
+		fmt.Fprintf(output, "segments: %d of %s\n", record.SegmentCounts[key], remotePath{path.bucket, key})
+	}
+	for _, server := range slices.Sorted(maps.Keys(record.UnconfirmedServers)) {
+		fmt.Fprintf(output, "unconfirmed: %s: %s\n", server, quoteKey(record.UnconfirmedServers[server]))
+	}
+	switch {
+	case err != nil:
+		fmt.Fprintln(output, "erasure: NOT confirmed; repeat the command")
+	case len(record.SegmentCounts) == 0:
+		fmt.Fprintln(output, "erasure: no segment was left to erase")
+	default:
+		fmt.Fprintf(output, "erasure: confirmed by all %d servers\n", record.ServerCount)
+	}
+	return cmp.Or(output.Flush(), err)
+}
+
+// listPurge prints what purgePath would remove.
+func (r *removal) listPurge(ctx context.Context, path remotePath) error {
+	count := 0
+	for version, err := range listPathVersions(ctx, r.client, path, r.isRecursive) {
+		if err != nil {
+			return err
+		}
+		kind := "version"
+		if count++; version.DeleteMarker {
+			kind = "delete marker"
+		}
+		fmt.Fprintf(r.output, "would purge %s %s: %s\n", kind, version.Version, remotePath{path.bucket, version.Key})
+	}
+	options := coset.ListUploadsOptions{Prefix: path.key}
+	for page := (coset.UploadPage{Truncated: true}); page.Truncated; {
+		var err error
+		if page, err = r.client.ListUploads(ctx, path.bucket, options); err != nil {
+			return err
+		}
+		for _, upload := range page.Uploads {
+			if options.StartAfterKey, options.StartAfterID = upload.Key, upload.ID; path.containsKey(upload.Key, r.isRecursive) {
+				fmt.Fprintf(r.output, "would purge upload %s: %s\n", upload.ID, remotePath{path.bucket, upload.Key})
+				count++
+			}
+		}
+	}
+	if count == 0 {
+		return errcode.New(errcode.NotFound, "%s has no version, delete marker or unfinished upload", path)
+	}
+	return nil
+}

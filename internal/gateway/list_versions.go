@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"encoding/xml"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+// versionEntry is a Version or a DeleteMarker. One list holds both, which keeps their order.
+type versionEntry struct {
+	XMLName xml.Name
+	objectEntry
+	VersionID string `xml:"VersionId"`
+	IsLatest  bool
+}
+
+type versionListing struct {
+	objectListing
+	KeyMarker           xmlText
+	VersionIDMarker     string  `xml:"VersionIdMarker"`
+	NextKeyMarker       xmlText `xml:",omitempty"`
+	NextVersionIDMarker string  `xml:"NextVersionIdMarker,omitempty"`
+	Entries             []versionEntry
+}
+
+func (g *Gateway) listObjectVersions(r *request) error {
+	keyMarker, versionMarker := r.query.Get("key-marker"), r.query.Get("version-id-marker")
+	empty, options, err := r.parseObjectListing(keyMarker)
+	if err != nil {
+		return err
+	}
+	afterVersion, err := parseVersionID(versionMarker)
+	if err != nil || versionMarker != "" && keyMarker == "" {
+		return s3error.InvalidArgument.Errorf("version-id-marker must be a version ID of the key in key-marker.")
+	}
+	page, err := g.client.ListVersions(r.Context(), r.bucket, coset.ListVersionsOptions{ListOptions: options, StartAfterVersion: afterVersion})
+	if err != nil {
+		return err
+	}
+	result := versionListing{objectListing: empty, KeyMarker: empty.encodeKey(keyMarker), VersionIDMarker: versionMarker}
+	if result.MaxKeys > 0 {
+		result.addPage(page)
+	}
+	return r.writeResult("ListVersionsResult", result)
+}
+
+func (l *versionListing) addPage(page coset.VersionPage) {
+	l.IsTruncated, l.NextKeyMarker = page.Truncated, l.encodeKey(page.NextStartAfter)
+	for _, prefix := range page.Prefixes {
+		l.addPrefix(prefix)
+	}
+	for _, version := range page.Versions {
+		entry := versionEntry{
+			XMLName: xml.Name{Local: "Version"}, objectEntry: l.newObjectEntry(version.ObjectInfo, gatewayOwner),
+			VersionID: formatVersionID(version.ObjectInfo), IsLatest: version.Latest,
+		}
+		if version.DeleteMarker {
+			entry.XMLName.Local = "DeleteMarker"
+		}
+		if l.Entries = append(l.Entries, entry); version.Version == page.NextStartAfterVersion {
+			l.NextVersionIDMarker = entry.VersionID
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package gateway_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/gateway"
+	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+)
+
+func formatVersioning(status string) []byte {
+	return []byte("<VersioningConfiguration><Status>" + status + "</Status></VersioningConfiguration>")
+}
+
+func formatLifecycle(elements string) []byte {
+	return []byte("<LifecycleConfiguration><Rule><Status>Enabled</Status>" + elements +
+		"<NoncurrentVersionExpiration><NoncurrentDays>30</NoncurrentDays></NoncurrentVersionExpiration></Rule></LifecycleConfiguration>")
+}
+
+// signAsMember returns the fixture of a key pair with every action but admin.
+func (f *fixture) signAsMember() *fixture {
+	path := filepath.Join(f.TempDir(), "keys.toml")
+	pair := `key = [{access_key = "member", secret_key = "member-secret", buckets = ["*"], actions = ["read", "list", "write", "delete"]}]`
+	require.NoError(f, os.WriteFile(path, []byte(pair), 0o600))
+	return f.signAs(gatewaytest.Start(f.T, f.client, gateway.Options{KeysFile: path}), "member")
+}
+
+func checkVersioning(f *fixture) {
+	const versionHeader = "X-Amz-Version-Id"
+	member := f.signAsMember()
+	f.putObject("plain", nil)
+	member.requireStatus(http.StatusNoContent, "DELETE", "plain?versionId=null", nil)
+	require.Empty(f, f.requireStatus(http.StatusOK, "PUT", "a", []byte("first")).Header.Get(versionHeader))
+	f.requireError("MalformedXML", "PUT", "?versioning", formatVersioning("On"))
+	f.requireStatus(http.StatusOK, "PUT", "?versioning", formatVersioning("Enabled"))
+	second := member.requireStatus(http.StatusOK, "PUT", "a", []byte("second")).Header.Get(versionHeader)
+	marker := member.requireStatus(http.StatusNoContent, "DELETE", "a", nil).Header.Get(versionHeader)
+
+	require.Equal(f, "true", f.requireError("NoSuchKey", "GET", "a", nil).Header.Get("X-Amz-Delete-Marker"))
+	f.requireError("MethodNotAllowed", "GET", "a?versionId="+marker, nil)
+	f.requireError("NoSuchVersion", "GET", "b?versionId="+second, nil)
+	f.other.requireContents("a?versionId=null", []byte("first"))
+	require.Equal(f, second, f.other.requireContents("a?versionId="+second, []byte("second")).Header.Get(versionHeader))
+	page := f.requireStatus(http.StatusOK, "GET", "?versions&max-keys=2", nil)
+	require.Equal(f, []string{marker, second}, page.ListElements("VersionId"))
+	page = f.requireStatus(http.StatusOK, "GET", "?versions&key-marker=a&version-id-marker="+page.GetElement("NextVersionIdMarker"), nil)
+	require.Equal(f, []string{"null", "false"}, []string{page.GetElement("VersionId"), page.GetElement("IsLatest")})
+
+	for _, version := range []string{"null", second} {
+		member.requireError("AccessDenied", "DELETE", "a?versionId="+version, nil)
+		batch := []byte("<Delete><Object><Key>a</Key><VersionId>" + version + "</VersionId></Object></Delete>")
+		require.Equal(f, "AccessDenied", member.requireStatus(http.StatusOK, "POST", "?delete", batch).GetElement("Code"))
+	}
+	for _, target := range []string{"?versioning", "?lifecycle", "?cors"} {
+		member.requireError("AccessDenied", "PUT", target, formatVersioning("Suspended"))
+	}
+
+	// A write to a suspended bucket takes the null ID from the kept first version, and does not destroy it.
+	f.requireStatus(http.StatusOK, "PUT", "?versioning", formatVersioning("Suspended"))
+	member.putObject("a", []byte("third"))
+	ids := f.requireStatus(http.StatusOK, "GET", "?versions", nil).ListElements("VersionId")
+	require.Equal(f, []string{"null", marker, second}, ids[:3])
+	f.requireContents("a?versionId="+ids[3], []byte("first"))
+	f.requireStatus(http.StatusNoContent, "DELETE", "a?versionId=null", nil)
+	f.requireStatus(http.StatusNoContent, "DELETE", "a?versionId="+marker, nil)
+	f.other.requireContents("a", []byte("second"))
+	f.putObject("a", nil, "X-Amz-Copy-Source", f.bucket+"/a?versionId="+ids[3])
+	f.other.requireContents("a", []byte("first"))
+}
+
+// A rule that was applied without its filter would destroy versions that its author meant to keep.
+func checkLifecycle(f *fixture) {
+	for _, elements := range []string{
+		"<Prefix>tmp/</Prefix>", "<Filter><Prefix>tmp/</Prefix></Filter>", "<Filter><Tag><Key>k</Key></Tag></Filter>",
+		"<Expiration><Days>1</Days></Expiration>", "<Transition><Days>1</Days></Transition>",
+	} {
+		f.requireError("NotImplemented", "PUT", "?lifecycle", formatLifecycle(elements))
+	}
+	f.requireError("NoSuchLifecycleConfiguration", "GET", "?lifecycle", nil)
+	f.requireStatus(http.StatusOK, "PUT", "?lifecycle", formatLifecycle("<Filter></Filter>"))
+	stored := f.other.requireStatus(http.StatusOK, "GET", "?lifecycle", nil)
+	require.Equal(f, "30", stored.GetElement("NoncurrentDays"))
+	f.requireStatus(http.StatusOK, "PUT", "?lifecycle", stored.Body)
+	f.requireStatus(http.StatusNoContent, "DELETE", "?lifecycle", nil)
+	f.requireError("NoSuchLifecycleConfiguration", "GET", "?lifecycle", nil)
+}
+
+func checkCORS(f *fixture) {
+	const origin, allowOrigin = "https://igv.lab.example", "Access-Control-Allow-Origin"
+	formatRule := func(method string) []byte {
+		return []byte("<CORSConfiguration><CORSRule><AllowedOrigin>https://*.lab.example</AllowedOrigin><AllowedMethod>" + method +
+			"</AllowedMethod><AllowedHeader>Range</AllowedHeader><MaxAgeSeconds>60</MaxAgeSeconds></CORSRule></CORSConfiguration>")
+	}
+	// The gateway does not know this key, so these requests are not authenticated.
+	page := f.signAs(f.other.endpoint, "unknown")
+	sendPreflight := func(f *fixture, status int, origin, method, headerNames string) http.Header {
+		return f.requireStatus(status, "OPTIONS", "a.bam", nil,
+			"Origin", origin, "Access-Control-Request-Method", method, "Access-Control-Request-Headers", headerNames).Header
+	}
+	f.putObject("a.bam", []byte("ACGTACGT"))
+	f.requireError("NoSuchCORSConfiguration", "GET", "?cors", nil)
+	f.requireError("InvalidArgument", "PUT", "?cors", formatRule("PATCH"))
+	f.requireStatus(http.StatusOK, "PUT", "?cors", formatRule("GET"))
+	require.Equal(f, "60", f.other.requireStatus(http.StatusOK, "GET", "?cors", nil).GetElement("MaxAgeSeconds"))
+
+	header := sendPreflight(page, http.StatusOK, origin, "GET", "range")
+	require.Equal(f, []string{origin, "range", "60"},
+		[]string{header.Get(allowOrigin), header.Get("Access-Control-Allow-Headers"), header.Get("Access-Control-Max-Age")})
+	for _, refused := range [][3]string{{origin + ".test", "GET", ""}, {origin, "PUT", ""}, {origin, "GET", "range, x-other"}} {
+		require.Empty(f, sendPreflight(page, http.StatusForbidden, refused[0], refused[1], refused[2]).Get(allowOrigin))
+	}
+	header = f.requireStatus(http.StatusPartialContent, "GET", "a.bam", nil, "Origin", origin, "Range", "bytes=0-3").Header
+	require.Equal(f, []string{origin, "Origin"}, []string{header.Get(allowOrigin), header.Get("Vary")})
+	require.Contains(f, header.Get("Access-Control-Expose-Headers"), "Content-Range")
+	require.Equal(f, origin, page.requireStatus(http.StatusForbidden, "GET", "a.bam", nil, "Origin", origin).Header.Get(allowOrigin))
+	require.Empty(f, f.requireContents("a.bam", []byte("ACGTACGT"), "Origin", "https://other.example").Header.Get(allowOrigin))
+
+	f.requireStatus(http.StatusNoContent, "DELETE", "?cors", nil)
+	sendPreflight(f, http.StatusForbidden, origin, "GET", "range")
+}

@@ -1,0 +1,135 @@
+package coset
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// Versioning says whether a bucket keeps the versions that are overwritten or deleted.
+type Versioning uint8
+
+// The versioning states of a bucket, as in S3. It never returns to Unversioned.
+const (
+	Unversioned       = Versioning(catalog.Unversioned)
+	VersioningEnabled = Versioning(catalog.VersioningEnabled)
+	// VersioningSuspended does not keep the versions that are written from now on. The others stay.
+	VersioningSuspended = Versioning(catalog.VersioningSuspended)
+)
+
+// String returns "off", "on" or "suspended".
+func (v Versioning) String() string { return catalog.Versioning(v).String() }
+
+// NullVersion selects the version or delete marker of a key that is not Versioned. A key has at most one.
+var NullVersion = VersionID{15: 1}
+
+// LookupOptions selects a version, and says what the caller will read.
+type LookupOptions struct {
+	// Version, unless zero, selects a current or kept version. Otherwise the lookup is for the current one.
+	Version VersionID
+	// MetadataOnly makes reads of the contents fail. The audit log then records a stat, not a read.
+	MetadataOnly bool
+}
+
+// VersionInfo is a version or a delete marker in a listing.
+type VersionInfo struct {
+	ObjectInfo
+	// Latest is set for the current version, or for the delete marker of a key that has none.
+	Latest bool
+	// RestoredAt holds the times of the version's last 16 undeletes.
+	RestoredAt []time.Time
+}
+
+// ListVersionsOptions selects one page of versions.
+type ListVersionsOptions struct {
+	ListOptions
+	// StartAfterVersion, unless zero, includes the older versions of the key StartAfter.
+	StartAfterVersion VersionID
+}
+
+// VersionPage is one page of versions, by key and then from the latest to the oldest.
+type VersionPage struct {
+	Versions  []VersionInfo
+	Prefixes  []string
+	Truncated bool
+	// NextStartAfter and NextStartAfterVersion select the next page if Truncated is set.
+	NextStartAfter        string
+	NextStartAfterVersion VersionID
+}
+
+// GetDeleteMarker returns the delete marker that made a lookup fail with err, which is then ErrNotFound.
+func GetDeleteMarker(err error) (marker ObjectInfo, isFound bool) {
+	if cause, isMarker := errors.AsType[*catalog.DeleteMarkerError](err); isMarker {
+		return newObjectInfo(cause.Bucket, cause.Key, cause.Marker), true
+	}
+	return ObjectInfo{}, false
+}
+
+func toVersionSelector(id VersionID) *catalog.Tag {
+	if id == NullVersion {
+		return new(catalog.NullVersion)
+	}
+	return toOptionalTag(id)
+}
+
+// ListVersions returns one page of the current versions, kept versions and delete markers of bucket.
+func (c *Client) ListVersions(ctx context.Context, bucket string, options ListVersionsOptions) (VersionPage, error) {
+	request, err := options.toCatalog(bucket)
+	if err != nil {
+		return VersionPage{}, err
+	}
+	response, err := callCatalog(ctx, c, c.engine.Catalog.ListVersions,
+		catalog.ListVersionsRequest{ListRequest: request, AfterVersion: toVersionSelector(options.StartAfterVersion)})
+	if err != nil {
+		return VersionPage{}, err
+	}
+	page := VersionPage{Prefixes: response.CommonPrefixes, Truncated: response.IsTruncated, NextStartAfter: response.NextStartAfter}
+	if response.NextAfterVersion != nil {
+		page.NextStartAfterVersion = *response.NextAfterVersion
+	}
+	page.Versions = convertSlice(response.Versions, func(version catalog.ListedVersion) VersionInfo {
+		info := newObjectInfo(bucket, version.Key, version.VersionSummary)
+		return VersionInfo{info, version.IsLatest, convertSlice(version.RestoredAt, catalog.Timestamp.ToTime)}
+	})
+	return page, nil
+}
+
+// ListAllVersions is ListAll for versions and delete markers.
+func (c *Client) ListAllVersions(ctx context.Context, bucket, prefix string) iter.Seq2[VersionInfo, error] {
+	return func(yield func(VersionInfo, error) bool) {
+		for page := (VersionPage{Truncated: true}); page.Truncated; {
+			var err error
+			options := ListVersionsOptions{ListOptions{Prefix: prefix, StartAfter: page.NextStartAfter}, page.NextStartAfterVersion}
+			if page, err = c.ListVersions(ctx, bucket, options); err != nil {
+				yield(VersionInfo{}, err)
+				return
+			}
+			for _, version := range page.Versions {
+				if !yield(version, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Undelete makes a kept version of key current again, with its ID and modification time, and copies no data. The version
+// that it replaces is kept, so the write grant suffices, except in a write-once bucket.
+func (c *Client) Undelete(ctx context.Context, bucket, key string, version VersionID, conditions Conditions) (ObjectInfo, error) {
+	request := catalog.UndeleteRequest{Bucket: bucket, Key: key, Condition: conditions.toCatalog()}
+	selector := toVersionSelector(version)
+	if selector == nil {
+		return ObjectInfo{}, errcode.New(errcode.Invalid, "an undelete of key %q needs a version ID", key)
+	}
+	request.Version = *selector
+	c.versions.Remove(bucket, key)
+	summary, err := callCatalog(ctx, c, c.engine.Catalog.Undelete, request)
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	return newObjectInfo(bucket, key, *summary), nil
+}
