@@ -250,11 +250,15 @@ func (a *attempt) listRoles() []role {
 	}
 }
 
-// eraseSecrets destroys the attempt's messages, masks and ranges. No role may be running.
+// eraseSecrets destroys the attempt's messages, pads and masks. No role may be running.
 func (a *attempt) eraseSecrets() {
 	for _, inbox := range a.inboxes {
 		inbox.erase()
 	}
 	clear(a.masks[:])
-	eraseBuffer(a.ranges)
+	if a.isTarget {
+		// Until the masked values arrive, this is the pad.
+		clear(a.ranges.GetBytes())
+	}
+	a.ranges.Release()
 }

@@ -50,7 +50,9 @@ func BenchmarkJob(b *testing.B) {
 					var jobs errgroup.Group
 					for range concurrentJobCount {
 						job := repair.NewJob(plan, items, []segment.Descriptor{written.Descriptor})
-						jobs.Go(func() error { return repair.Coordinator{Client: fleet.Nodes[getServer(0, 0)].Client}.RunJob(b.Context(), job) })
+						jobs.Go(func() error {
+							return repair.Coordinator{Client: fleet.Nodes[getServer(0, 0)].Client}.RunJob(b.Context(), job)
+						})
 					}
 					require.NoError(b, jobs.Wait())
 				}

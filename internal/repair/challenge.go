@@ -34,12 +34,27 @@ type Commitment [sha256.Size]byte
 // RunID is the hash of a JobID and all members' commitments. It determines the challenge.
 type RunID [sha256.Size]byte
 
+// The hashes below take their fixed-length inputs as they are. Every member computes all commitments, and encoding those
+// as CBOR took 1% of a rebuild.
+
 func computeCommitment(job JobID, member topology.ServerID, nonce Nonce) Commitment {
-	return computeHash("coset check commitment v1", []any{job, member, nonce})
+	input := append(append(make([]byte, 0, 128), "coset check commitment v1"...), job[:]...)
+	input = append(binary.LittleEndian.AppendUint32(input, uint32(member.Group)), member.Slot)
+	return sha256.Sum256(append(input, nonce[:]...))
+}
+
+func hashValues[Value ~[32]byte](label string, job JobID, values []Value) [sha256.Size]byte {
+	input := append(append(make([]byte, 0, len(label)+len(job)*(1+len(values))), label...), job[:]...)
+	for _, value := range values {
+		input = append(input, value[:]...)
+	}
+	return sha256.Sum256(input)
 }
 
 // ComputeID returns the ID under which the participants of the run exchange their messages.
-func (r *RunRequest) ComputeID() RunID { return computeHash("coset repair run v1", r) }
+func (r *RunRequest) ComputeID() RunID {
+	return hashValues("coset repair run v1", r.Job, r.Commitments)
+}
 
 // challenge is the seed of a check's weights.
 type challenge [sha256.Size]byte
@@ -54,7 +69,7 @@ func openChallenge(run *RunRequest, members []topology.ServerID, nonces []Nonce)
 			return challenge{}, &participantError{member, errcode.New(errcode.Invalid, "the nonce does not match its commitment")}
 		}
 	}
-	return computeHash("coset check challenge v1", []any{run.Job, nonces}), nil
+	return hashValues("coset check challenge v1", run.Job, nonces), nil
 }
 
 // addProjections adds <w, symbols> to sums, which has maskBytes bytes, for each weight vector w.

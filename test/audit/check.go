@@ -2,12 +2,12 @@ package audit
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/gf64"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/repair"
@@ -32,8 +32,17 @@ var (
 	errUnexplainedProjection = errors.New("projections are not those of their sender's share plus its masks")
 )
 
-func hashValue(label string, value any) [sha256.Size]byte {
-	return sha256.Sum256(append([]byte(label), codec.Marshal(value)...))
+func computeCommitment(job repair.JobID, member topology.ServerID, nonce repair.Nonce) repair.Commitment {
+	server := append(binary.LittleEndian.AppendUint32(nil, uint32(member.Group)), member.Slot)
+	return sha256.Sum256(slices.Concat([]byte("coset check commitment v1"), job[:], server, nonce[:]))
+}
+
+func computeChallenge(request *repair.CheckRequest) [sha256.Size]byte {
+	input := slices.Concat([]byte("coset check challenge v1"), request.Job[:])
+	for _, nonce := range request.Nonces {
+		input = append(input, nonce[:]...)
+	}
+	return sha256.Sum256(input)
 }
 
 // projectSymbols returns the projections of symbols under the weights of challenge.
@@ -156,7 +165,7 @@ func (s *checkSplitter) addChallenge(m message) error {
 	if err != nil {
 		return err
 	}
-	challenge := hashValue("coset check challenge v1", []any{request.Job, request.Nonces})
+	challenge := computeChallenge(request)
 	for _, part := range s.parts[request.Job] {
 		if part.challenges[m.receiver] = challenge; !slices.Contains(part.lanes, challenge) {
 			part.lanes, part.transcript.lanes = append(part.lanes, challenge), append(part.transcript.lanes, lane{kind: part.kind})
@@ -314,7 +323,7 @@ func recomputeRunValues(plan *repair.Plan, seen map[string]string, nonces []repa
 	values = append(values, run.ComputeID())
 	for _, member := range plan.ListMembers() {
 		for _, nonce := range nonces {
-			if commitment := hashValue("coset check commitment v1", []any{run.Job, member, nonce}); seen[string(commitment[:])] != "" {
+			if commitment := computeCommitment(run.Job, member, nonce); seen[string(commitment[:])] != "" {
 				run.Commitments, values = append(run.Commitments, commitment), append(values, commitment)
 			}
 		}

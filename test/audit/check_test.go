@@ -65,7 +65,7 @@ func TestControlChallengeChosenByCoordinator(t *testing.T) {
 	}
 	var otherNonce repair.Nonce
 	runs[1].Commitments = slices.Clone(runs[0].Commitments)
-	runs[1].Commitments[position] = hashValue("coset check commitment v1", []any{id, coordinator, otherNonce})
+	runs[1].Commitments[position] = computeCommitment(id, coordinator, otherNonce)
 	selectRun := func(server topology.ServerID) int { return 1 - min(1, c.config.FindGroup(server.Group).Zone) }
 	runIDs := [2]repair.RunID{runs[0].ComputeID(), runs[1].ComputeID()}
 	c.setMessageChange(func(event transport.TapEvent) {
