@@ -14,7 +14,9 @@ import (
 
 const (
 	// maxJobBytes is the largest number of data bytes per share index in one job.
-	maxJobBytes = 1 << 20
+	maxJobBytes = 2 << 20
+	// maxSingleJobBytes is the size of the largest local batch that is one job.
+	maxSingleJobBytes = 1 << 20
 	// A batch of at least minSplitBytes has minJobCount data jobs, so that no processing node carries it all, and
 	// more only if each keeps efficientJobBytes.
 	minSplitBytes     = 128 << 10
@@ -170,7 +172,7 @@ func (r *jobRanges) addItem(item repair.Item, descriptor segment.Descriptor) {
 
 // isOneJob reports whether the batch is tiny, or local and small enough for one job.
 func (b *batch) isOneJob() bool {
-	return b.shareBytes < minSplitBytes || b.others.IsEmpty() && b.shareBytes <= maxJobBytes
+	return b.shareBytes < minSplitBytes || b.others.IsEmpty() && b.shareBytes <= maxSingleJobBytes
 }
 
 // getJobBytes returns the data bytes of each job. A large batch has as many jobs as make the processing node's role
