@@ -21,6 +21,11 @@ func (r *Ranges) AddItem(item Item, descriptor segment.Descriptor) {
 	r.ByteCount += item.Length
 }
 
+// AddShare appends an item for a whole share.
+func (r *Ranges) AddShare(id segment.ID, descriptor segment.Descriptor, shareLength int64) {
+	r.AddItem(Item{ID: id, ShareLength: shareLength, Length: shareLength}, descriptor)
+}
+
 // SplitShares cuts items that are whole shares into jobs. The key blocks come first, in one job, because every two helpers
 // exchange a message for them. Each other job ends with the block that brings it to dataBytes.
 func (r *Ranges) SplitShares(dataBytes int64) iter.Seq[*Ranges] {

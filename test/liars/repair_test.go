@@ -77,7 +77,7 @@ func (f *fixture) forgeRepair(liar topology.ServerID, target topology.GroupID) {
 	f.plantWrongShares(liar)
 	for _, entry := range f.entries {
 		ranges := repair.Ranges{}
-		ranges.AddItem(repair.Item{ID: entry.ID, ShareLength: entry.ShareLength, Length: entry.ShareLength}, entry.Descriptor)
+		ranges.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
 		// Other liars may fail the job.
 		_ = repair.Coordinator{Client: f.GetServer(liar).TransportClient}.RunJob(f.t.Context(), repair.NewJob(plan, ranges.Items, ranges.Descriptors))
 	}

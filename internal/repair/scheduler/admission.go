@@ -21,8 +21,8 @@ func (s *Scheduler) getJobLimit(batch *batch) int {
 }
 
 // getWeight returns a job's part of Scheduler.jobBytes.
-func (s *Scheduler) getWeight(batch *batch, ranges *jobRanges) int64 {
-	byteCount := ranges.byteCount
+func (s *Scheduler) getWeight(batch *batch, ranges *repair.Ranges) int64 {
+	byteCount := ranges.ByteCount
 	if !batch.others.IsEmpty() {
 		byteCount /= globalWeightDivisor
 	}
@@ -30,8 +30,8 @@ func (s *Scheduler) getWeight(batch *batch, ranges *jobRanges) int64 {
 }
 
 // admitJob waits for the operator's limits, acquires weight, and plans the first attempt.
-func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges, weight int64) (*repair.Job, error) {
-	rebuiltBytes := ranges.byteCount * int64(batch.targets.Count())
+func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, ranges *repair.Ranges, weight int64) (*repair.Job, error) {
+	rebuiltBytes := ranges.ByteCount * int64(batch.targets.Count())
 	if err := s.rateLimiter.Admit(ctx, 0, float64(rebuiltBytes), 0, func() float64 { return float64(s.getLimits().BytesPerSecond) }); err != nil {
 		return nil, err
 	}

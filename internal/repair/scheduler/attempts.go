@@ -24,9 +24,9 @@ const (
 
 // runJob rebuilds ranges, from which it removes the segments that a helper has lost since the probe.
 // job is the first attempt. Every other has a new plan, which avoids the servers that failed before.
-func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *jobRanges, job *repair.Job) (err error) {
+func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *repair.Ranges, job *repair.Job) (err error) {
 	start, failureCount, current := time.Now(), 0, s.getEvidence(task, batch)
-	for delay := attemptDelay; ranges.byteCount > 0; delay, job = min(2*delay, maxAttemptDelay), nil {
+	for delay := attemptDelay; ranges.ByteCount > 0; delay, job = min(2*delay, maxAttemptDelay), nil {
 		if job == nil {
 			if job, err = s.planJob(task, batch, ranges, failureCount, current); err != nil {
 				return err
@@ -83,7 +83,7 @@ func isShareLost(err error) bool {
 }
 
 // removeLostSegments removes from ranges the segments that a helper of job lacks now, and reports whether there were any.
-func (s *Scheduler) removeLostSegments(ctx context.Context, task *task, job *repair.Job, ranges *jobRanges) bool {
+func (s *Scheduler) removeLostSegments(ctx context.Context, task *task, job *repair.Job, ranges *repair.Ranges) bool {
 	request := &shareapi.ProbeRequest{Placement: task.source.ID}
 	for _, item := range job.Items {
 		request.Segments = append(request.Segments, item.ID)
@@ -92,13 +92,13 @@ func (s *Scheduler) removeLostSegments(ctx context.Context, task *task, job *rep
 	for server := range result.Failures {
 		s.suspects.addServer(server)
 	}
-	*ranges = jobRanges{}
+	*ranges = repair.Ranges{}
 	for position, item := range job.Items {
 		if result.Holders[position] == result.Answered {
-			ranges.addItem(item, job.Descriptors[position])
+			ranges.AddItem(item, job.Descriptors[position])
 		}
 	}
-	return len(ranges.items) < len(job.Items)
+	return len(ranges.Items) < len(job.Items)
 }
 
 // handleJobFailure records what err says about the participants, and reports whether another plan may succeed without a new probe.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -154,22 +155,6 @@ func (b *batch) selectEntries(entries []*catalog.IndexEntry) *batch {
 	return &part
 }
 
-// jobRanges is the work of one job.
-type jobRanges struct {
-	items       []repair.Item
-	descriptors []segment.Descriptor
-	byteCount   int64
-}
-
-func (r *jobRanges) addRange(entry *catalog.IndexEntry, offset, length int64) {
-	r.addItem(repair.Item{ID: entry.ID, ShareLength: entry.ShareLength, Offset: offset, Length: length}, entry.Descriptor)
-}
-
-func (r *jobRanges) addItem(item repair.Item, descriptor segment.Descriptor) {
-	r.items, r.descriptors = append(r.items, item), append(r.descriptors, descriptor)
-	r.byteCount += item.Length
-}
-
 // isOneJob reports whether the batch is tiny, or local and small enough for one job.
 func (b *batch) isOneJob() bool {
 	return b.shareBytes < minSplitBytes || b.others.IsEmpty() && b.shareBytes <= maxSingleJobBytes
@@ -187,41 +172,16 @@ func (b *batch) getJobBytes() int64 {
 	return divideRoundingUp(dataBytes, jobCount)
 }
 
-// splitJobs yields the batch's jobs. If there are several, the key blocks come first, in one job, because every two
-// helpers exchange a message for them.
-func (b *batch) splitJobs(yield func(*jobRanges) bool) {
-	current := &jobRanges{}
+// splitJobs iterates over the batch's jobs.
+func (b *batch) splitJobs() iter.Seq[*repair.Ranges] {
+	shares := &repair.Ranges{}
+	for _, entry := range b.entries {
+		shares.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
+	}
 	if b.isOneJob() {
-		for _, entry := range b.entries {
-			current.addRange(entry, 0, entry.ShareLength)
-		}
-		yield(current)
-		return
+		return slices.Values([]*repair.Ranges{shares})
 	}
-	for _, entry := range b.entries {
-		current.addRange(entry, 0, segment.KeyBlockSize)
-	}
-	if !yield(current) {
-		return
-	}
-	jobBytes := b.getJobBytes()
-	current = &jobRanges{}
-	for _, entry := range b.entries {
-		for offset := int64(segment.KeyBlockSize); offset < entry.ShareLength; {
-			length := min(entry.ShareLength-offset, divideRoundingUp(jobBytes-current.byteCount, segment.BlockSize)*segment.BlockSize)
-			current.addRange(entry, offset, length)
-			offset += length
-			if current.byteCount >= jobBytes {
-				if !yield(current) {
-					return
-				}
-				current = &jobRanges{}
-			}
-		}
-	}
-	if current.byteCount > 0 {
-		yield(current)
-	}
+	return shares.SplitShares(b.getJobBytes())
 }
 
 func divideRoundingUp(dividend, divisor int64) int64 { return (dividend + divisor - 1) / divisor }

@@ -13,7 +13,7 @@ import (
 
 // openConnections connects the participants of a global batch's jobs, which are the same for all of them.
 func (s *Scheduler) openConnections(ctx context.Context, task *task, batch *batch) {
-	ranges := &jobRanges{items: []repair.Item{{Length: segment.KeyBlockSize + divideRoundingUp(batch.getJobBytes(), segment.BlockSize)*segment.BlockSize}}}
+	ranges := &repair.Ranges{Items: []repair.Item{{Length: segment.KeyBlockSize + divideRoundingUp(batch.getJobBytes(), segment.BlockSize)*segment.BlockSize}}}
 	// The jobs report a lack of dealers.
 	if job, err := s.newJobPlanner(task, batch, s.getEvidence(task, batch)).buildJob(batch, ranges, 0); err == nil {
 		s.connectingCount.Add(1)

@@ -176,7 +176,7 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 		s.openConnections(ctx, task, batch)
 	}
 	jobs.SetLimit(s.getJobLimit(batch))
-	for ranges := range batch.splitJobs {
+	for ranges := range batch.splitJobs() {
 		weight := s.getWeight(batch, ranges)
 		job, err := s.admitJob(jobContext, task, batch, ranges, weight)
 		if err != nil {
@@ -186,7 +186,7 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 			defer s.jobBytes.Release(weight)
 			err := s.runJob(jobContext, task, batch, ranges, job)
 			if err == nil {
-				s.recordJob(task, ranges.byteCount*int64(batch.targets.Count()))
+				s.recordJob(task, ranges.ByteCount*int64(batch.targets.Count()))
 			}
 			return err
 		})

@@ -50,7 +50,7 @@ func (s *Scheduler) newJobPlanner(task *task, batch *batch, current evidence) *j
 }
 
 // planJob plans the attempt that follows failureCount failed ones.
-func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges, failureCount int, current evidence) (*repair.Job, error) {
+func (s *Scheduler) planJob(task *task, batch *batch, ranges *repair.Ranges, failureCount int, current evidence) (*repair.Job, error) {
 	s.mutex.Lock()
 	rotation := task.rotation
 	task.rotation++
@@ -62,16 +62,16 @@ func (s *Scheduler) planJob(task *task, batch *batch, ranges *jobRanges, failure
 }
 
 // buildJob returns the job for ranges of batch. After an error the job has no dealers.
-func (p *jobPlanner) buildJob(batch *batch, ranges *jobRanges, rotation int) (job *repair.Job, err error) {
+func (p *jobPlanner) buildJob(batch *batch, ranges *repair.Ranges, rotation int) (job *repair.Job, err error) {
 	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: p.isForwarded, Targets: p.selectTargets(batch), Helpers: p.selectHelpers(batch)}
 	if plan.IsLocal() {
 		plan.Threshold = p.config.GetLocalRepairThreshold()
-		return repair.NewJob(plan, ranges.items, ranges.descriptors), nil
+		return repair.NewJob(plan, ranges.Items, ranges.Descriptors), nil
 	}
 	plan.Witnesses = p.selectWitnesses(batch, plan.Helpers)
 	plan.Processors = repair.SelectProcessors(plan.Helpers, rotation)
 	p.orderProcessors(&plan, rotation)
-	job = repair.NewJob(plan, ranges.items, ranges.descriptors)
+	job = repair.NewJob(plan, ranges.Items, ranges.Descriptors)
 	if job.Plan.DataBytes > 0 {
 		job.Plan.Dealers, err = p.selectDealers(&job.Plan)
 	}

@@ -100,7 +100,7 @@ func (m *repairModel) runRound(clusterMap *topology.Map, group topology.GroupID)
 	batches, _ := buildBatches(m.config, []loss{current}, m.avoidsLocalRepair)
 	planner := &jobPlanner{config: m.config, clusterMap: clusterMap, source: source, destination: destination, ordinal: 1}
 	for _, batch := range batches {
-		for ranges := range batch.splitJobs {
+		for ranges := range batch.splitJobs() {
 			job, err := planner.buildJob(batch, ranges, 0)
 			if err == nil {
 				err = m.applyPlan(&job.Plan)

@@ -50,7 +50,7 @@ type chunkRun struct {
 func (b *batch) listShares() *repair.Ranges {
 	shares := &repair.Ranges{}
 	for _, entry := range b.entries {
-		shares.AddItem(repair.Item{ID: entry.ID, ShareLength: entry.ShareLength, Length: entry.ShareLength}, entry.Descriptor)
+		shares.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
 	}
 	return shares
 }
