@@ -37,7 +37,8 @@ func (r *Report) addScrubStatus(status *catalog.Status) {
 	}
 	isFirst := true
 	for _, placement := range status.Map.Placements {
-		if startedAt := passes[placement.ID]; status.Placements[placement.ID].SegmentCount > 0 && (isFirst || startedAt.Before(r.Scrub.CheckedAt)) {
+		startedAt := passes[placement.ID]
+		if status.Placements[placement.ID].SegmentCount > 0 && (isFirst || startedAt.Before(r.Scrub.CheckedAt)) {
 			r.Scrub.CheckedAt, isFirst = startedAt, false
 		}
 	}

@@ -156,7 +156,7 @@ func (a *attempt) storeCheckedRanges(verified []mrlrc.ShareSet) error {
 		liarCount := a.plan.config.CountSurvivableLosses(verified[position], a.plan.Dimension)
 		isReplacement := a.plan.IsReplacement && isStored
 		if requiredCount := getReplacementLiarCount(a.plan.config, info.UnverifiedSince.IsZero()); isReplacement && liarCount < requiredCount {
-			return errcode.New(errcode.Unavailable, "%d verified holders are too few to replace the share of segment %s despite %d liars",
+			return errcode.New(errcode.Precondition, "%d verified holders are too few to replace the share of segment %s despite %d liars",
 				verified[position].Count(), item.ID, requiredCount)
 		}
 		modes[position] = selectRepairMode(isReplacement, liarCount >= VerifiedLiarCount)

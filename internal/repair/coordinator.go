@@ -99,7 +99,8 @@ func (c Coordinator) runPhases(ctx context.Context, job *Job, run *RunRequest, p
 		run.Commitments = nil
 	}
 	outcomes, err := c.runPhase(ctx, RunEndpoint.NewMessage(run, nil), participants, plan.members, func(position int, outcome *Outcome) bool {
-		return plan.isLocal || outcome.Nonce != nil && computeCommitment(run.Job, plan.members[position], *outcome.Nonce) == run.Commitments[position]
+		return plan.isLocal ||
+			outcome.Nonce != nil && computeCommitment(run.Job, plan.members[position], *outcome.Nonce) == run.Commitments[position]
 	})
 	if err != nil {
 		return err
@@ -129,7 +130,7 @@ func (p *validPlan) findStoreFailure(outcomes []*Outcome) (err error) {
 		if member := p.members[position]; outcome.HasMismatch && slices.Contains(p.Targets, member) {
 			rejecters = append(rejecters, member)
 		} else if outcome.Failure != "" && err == nil {
-			err = &JobError{member, errcode.New(errcode.Unavailable, "%.300s", outcome.Failure)}
+			err = &JobError{member, errcode.New(cmp.Or(outcome.Code, errcode.Unavailable), "%.300s", outcome.Failure)}
 		}
 	}
 	if len(rejecters) > 0 {
@@ -142,7 +143,8 @@ func (p *validPlan) findStoreFailure(outcomes []*Outcome) (err error) {
 func (c Coordinator) runPhase(ctx context.Context, message transport.Message, servers, members []topology.ServerID,
 	isValid func(position int, outcome *Outcome) bool) ([]*Outcome, error) {
 	outcomes := make([]*Outcome, len(members))
-	return outcomes, c.callParticipants(ctx, servers, func(topology.ServerID) transport.Message { return message }, func(call *transport.Call) error {
+	getMessage := func(topology.ServerID) transport.Message { return message }
+	return outcomes, c.callParticipants(ctx, servers, getMessage, func(call *transport.Call) error {
 		outcome, err := decodeReply(RunEndpoint, call)
 		if err != nil {
 			return err

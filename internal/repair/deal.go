@@ -23,9 +23,10 @@ func (a *attempt) dealDataWords(ctx context.Context) error {
 	if slices.Contains(a.plan.maskDealers, a.self) {
 		maskReceivers = a.plan.members
 	}
-	return a.dealWords(ctx, KindDataPad, a.plan.dealtBytes, a.plan.receivers, maskReceivers, func(symbols words, indexes mrlrc.ShareSet) error {
+	draw := func(symbols words, indexes mrlrc.ShareSet) error {
 		return a.plan.code.NewSampler(indexes).Sample(symbols.selectIndexes(indexes), a.participant.options.Entropy)
-	})
+	}
+	return a.dealWords(ctx, KindDataPad, a.plan.dealtBytes, a.plan.receivers, maskReceivers, draw)
 }
 
 // dealKeyWords deals words of C(k) that are uniformly random at this helper and those before it in Plan.Helpers, and
@@ -35,7 +36,7 @@ func (a *attempt) dealKeyWords(ctx context.Context) error {
 	plan := a.plan
 	helpers := plan.Helpers[:slices.Index(plan.Helpers, a.self)+1]
 	maskReceivers := slices.Concat(helpers, plan.Witnesses, plan.Targets)
-	return a.dealWords(ctx, KindKeyPad, plan.KeyBytes, plan.listKeyReceivers(a.self), maskReceivers, func(symbols words, indexes mrlrc.ShareSet) error {
+	draw := func(symbols words, indexes mrlrc.ShareSet) error {
 		inputs, dependent := make([][]byte, len(helpers)), indexes
 		for position, index := range plan.memberIndexes[:len(helpers)] {
 			inputs[position] = symbols[index]
@@ -49,12 +50,14 @@ func (a *attempt) dealKeyWords(ctx context.Context) error {
 			matrix.Apply(symbols.selectIndexes(dependent), inputs)
 		}
 		return err
-	})
+	}
+	return a.dealWords(ctx, KindKeyPad, plan.KeyBytes, plan.listKeyReceivers(a.self), maskReceivers, draw)
 }
 
 // dealWords draws a pad of padBytes bytes for padReceivers, if the job has targets, and an independent mask for
 // maskReceivers, which is empty or contains padReceivers. It sends each server only its own index's symbols, in one message.
-func (a *attempt) dealWords(ctx context.Context, padKind Kind, padBytes int, padReceivers, maskReceivers []topology.ServerID, draw drawFunc) error {
+func (a *attempt) dealWords(ctx context.Context, padKind Kind, padBytes int, padReceivers, maskReceivers []topology.ServerID,
+	draw drawFunc) error {
 	plan, receivers, trailerBytes := a.plan, maskReceivers, maskBytes
 	if len(plan.targets) == 0 {
 		padReceivers, padBytes = nil, 0
@@ -65,7 +68,8 @@ func (a *attempt) dealWords(ctx context.Context, padKind Kind, padBytes int, pad
 	padIndexes, maskIndexes := plan.config.GetShareIndexes(padReceivers), plan.config.GetShareIndexes(maskReceivers)
 	storage := buffer.Get(padIndexes.Count()*padBytes + maskIndexes.Count()*maskBytes)
 	defer eraseBuffer(storage)
-	pads, masks, messages := make(words, plan.config.CountShares()), make(words, plan.config.CountShares()), make(words, plan.config.CountShares())
+	shareCount := plan.config.CountShares()
+	pads, masks, messages := make(words, shareCount), make(words, shareCount), make(words, shareCount)
 	remaining := storage.Bytes
 	for index := range padIndexes.Union(maskIndexes).All() {
 		length := 0

@@ -83,7 +83,7 @@ type CheckRequest struct {
 type Outcome struct {
 	// Culprit is the participant that did not accept or send a message, for the reason in Failure.
 	Culprit *topology.ServerID `cbor:",omitempty"`
-	// Code is the category of that reason.
+	// Code is the category of that reason, or errcode.Precondition if a target refuses a replacement.
 	Code errcode.Code `cbor:",omitempty"`
 	// Failure without Culprit says why a target or verifier did not act on every range.
 	Failure string `cbor:",omitempty"`
@@ -100,6 +100,9 @@ type Outcome struct {
 func (o *Outcome) setStoreFailure(err error) {
 	if err != nil {
 		o.Failure, o.HasMismatch = err.Error(), errors.Is(err, errcode.ErrCorrupt)
+	}
+	if errors.Is(err, errcode.ErrPrecondition) {
+		o.Code = errcode.Precondition
 	}
 }
 

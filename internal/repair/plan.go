@@ -41,8 +41,8 @@ func (id JobID) String() string { return hex.EncodeToString(id[:6]) }
 
 // Plan names the participants of one attempt. A retry needs a new Plan.
 //
-// A local job has only helpers, one target and a threshold. A job that spans groups ends in a codeword check among its members: the holders (helpers and witnesses) and the targets.
-// A plan without targets is that check alone.
+// A local job has only helpers, one target and a threshold. A job that spans groups ends in a codeword check among its members:
+// the holders (helpers and witnesses) and the targets. A plan without targets is that check alone.
 type Plan struct {
 	Dimension int
 	// Helpers hold linearly independent shares that determine those of Targets. No share index occurs twice in the two

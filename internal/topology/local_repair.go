@@ -19,7 +19,7 @@ func (c *Config) validateLocalRepair() error {
 	case threshold != c.RandomCount && threshold != lowThreshold:
 		return errcode.New(errcode.Config, "the local repair threshold is %d; expected %d or %d", threshold, c.RandomCount, lowThreshold)
 	case threshold != c.RandomCount && !c.TrunkGuarantee:
-		return errcode.New(errcode.Config, "the local repair threshold %d needs the trunk guarantee, and so at least %d groups; this cluster has %d",
+		return errcode.New(errcode.Config, "the local repair threshold %d needs the trunk guarantee, and so %d groups; there are %d",
 			threshold, TrunkGuaranteeGroupCount, len(c.Groups))
 	}
 	return nil

@@ -81,7 +81,8 @@ func TestLies(t *testing.T) {
 	require.Zero(t, countRefusals(c.openClient(4, 0)))
 
 	// With 8 more forged shares in the other groups, the right ones are below rank k. Repair must then stall, and store nothing.
-	c.setHooks(c.resolveTargets([]string{"g01s02", "g01s03", "g01s04", "g02s04", "g02s05", "g02s06", "g03s06", "g03s07"}), hook.Settings{ForgesShares: true})
+	liars := []string{"g01s02", "g01s03", "g01s04", "g02s04", "g02s05", "g02s06", "g03s06", "g03s07"}
+	c.setHooks(c.resolveTargets(liars), hook.Settings{ForgesShares: true})
 	wipeGroup()
 	var report *health.Report
 	require.Eventually(t, func() bool {

@@ -24,7 +24,9 @@ func (f *fixture) rebuildAndDrain(beforeRepair func(target topology.GroupID)) {
 		} else {
 			f.startDrain(target - 5)
 			f.WaitUntil(waitTimeout, "the moves have begun", func() bool {
-				return !slices.ContainsFunc(f.fetchMap().Placements, func(p topology.Placement) bool { return p.HasGroup(target-5) && p.Successor == 0 })
+				return !slices.ContainsFunc(f.fetchMap().Placements, func(p topology.Placement) bool {
+					return p.HasGroup(target-5) && p.Successor == 0
+				})
 			})
 		}
 		if beforeRepair != nil {
@@ -78,8 +80,9 @@ func (f *fixture) forgeRepair(liar topology.ServerID, target topology.GroupID) {
 	for _, entry := range f.entries {
 		ranges := repair.Ranges{}
 		ranges.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
+		job := repair.NewJob(plan, ranges.Items, ranges.Descriptors)
 		// Other liars may fail the job.
-		_ = repair.Coordinator{Client: f.GetServer(liar).TransportClient}.RunJob(f.t.Context(), repair.NewJob(plan, ranges.Items, ranges.Descriptors))
+		_ = repair.Coordinator{Client: f.GetServer(liar).TransportClient}.RunJob(f.t.Context(), job)
 	}
 	f.forgeMove(liar)
 }

@@ -155,7 +155,9 @@ func TestSourceOutlastsUnverifiedMove(t *testing.T) {
 			return f.countPlacementShares() == shareCounts{}
 		})
 		clienttest.RequireObjects(f.t, f.client, f.objects)
-		f.WaitUntil(waitTimeout, "the source has deleted its shares", func() bool { return f.countGroupShares(0).missing == f.countGroupEntries() })
+		f.WaitUntil(waitTimeout, "the source has deleted its shares", func() bool {
+			return f.countGroupShares(0).missing == f.countGroupEntries()
+		})
 	})
 }
 

@@ -38,7 +38,8 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 			}
 			return cmp.Or(err, ctx.Err())
 		}
-		if mismatch, isMismatch := errors.AsType[*repair.MismatchError](err); isMismatch && s.handleMismatch(task, batch, job, mismatch, &current) {
+		mismatch, isMismatch := errors.AsType[*repair.MismatchError](err)
+		if isMismatch && s.handleMismatch(task, batch, job, mismatch, &current) {
 			return nil
 		}
 		s.options.Logger.Debug("repair job failed", "placement", task.source.ID, "failure_count", failureCount, "error", err)

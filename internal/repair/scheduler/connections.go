@@ -65,5 +65,6 @@ func (s *Scheduler) predictBatch(move catalog.ExpectedMove) (*task, *batch) {
 		return nil, nil
 	}
 	return &task{source: *source, destination: destination, ordinal: s.getOrdinal(clusterMap, source)},
-		&batch{config: config, code: code, targets: targets, others: others, allOthers: all, shareBytes: min(max(0, move.ShareBytes), maxBatchBytes)}
+		&batch{config: config, code: code, targets: targets, others: others, allOthers: all,
+			shareBytes: min(max(0, move.ShareBytes), maxBatchBytes)}
 }

@@ -63,7 +63,9 @@ func (s *Scheduler) planJob(task *task, batch *batch, ranges *repair.Ranges, fai
 
 // buildJob returns the job for ranges of batch. After an error the job has no dealers.
 func (p *jobPlanner) buildJob(batch *batch, ranges *repair.Ranges, rotation int) (job *repair.Job, err error) {
-	plan := repair.Plan{Dimension: batch.code.GetDimension(), IsForwarded: p.isForwarded, Targets: p.selectTargets(batch), Helpers: p.selectHelpers(batch)}
+	plan := repair.Plan{
+		Dimension: batch.code.GetDimension(), IsForwarded: p.isForwarded, Targets: p.selectTargets(batch), Helpers: p.selectHelpers(batch),
+	}
 	if plan.IsLocal() {
 		plan.Threshold = p.config.GetLocalRepairThreshold()
 		return repair.NewJob(plan, ranges.Items, ranges.Descriptors), nil

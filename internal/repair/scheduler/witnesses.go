@@ -34,7 +34,7 @@ func (s *Scheduler) keepEvidence(task *task, batch *batch, successful evidence) 
 
 // handleMismatch records what a failed check of job says, and reports whether the job is done: some targets have accepted
 // the result. The others leave the batch, so that a lying target cannot fail all its jobs. The next round is theirs.
-func (s *Scheduler) handleMismatch(task *task, batch *batch, job *repair.Job, mismatch *repair.MismatchError, current *evidence) (isDone bool) {
+func (s *Scheduler) handleMismatch(task *task, batch *batch, job *repair.Job, mismatch *repair.MismatchError, current *evidence) bool {
 	s.options.Logger.Warn("a repair job failed its check", "placement", task.source.ID, "error", mismatch)
 	current.variation = rand.Uint64()
 	if len(mismatch.Rejecters) < len(job.Plan.Targets) {
@@ -64,7 +64,8 @@ func (p *jobPlanner) selectTargets(batch *batch) (targets []topology.ServerID) {
 
 // removeExcluded returns holders without those that several attempts have named, unless the others do not determine targets.
 func (p *jobPlanner) removeExcluded(code *mrlrc.Code, holders []topology.ServerID, targets mrlrc.ShareSet) []topology.ServerID {
-	if remaining := slices.DeleteFunc(slices.Clone(holders), p.accusations.IsExcluded); code.CanDetermine(p.config.GetShareIndexes(remaining), targets) {
+	remaining := slices.DeleteFunc(slices.Clone(holders), p.accusations.IsExcluded)
+	if code.CanDetermine(p.config.GetShareIndexes(remaining), targets) {
 		return remaining
 	}
 	return holders

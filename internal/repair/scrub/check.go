@@ -60,9 +60,11 @@ func (s *Scrubber) checkEntries(ctx context.Context, placement *topology.Placeme
 }
 
 // checkChunk returns an error only if it could not check entries. It records those that are inconsistent.
-func (s *Scrubber) checkChunk(ctx context.Context, placement *topology.Placement, entries []*catalog.IndexEntry, selected scope) (err error) {
+func (s *Scrubber) checkChunk(ctx context.Context, placement *topology.Placement, entries []*catalog.IndexEntry,
+	selected scope) (err error) {
 	run := &chunkRun{Scrubber: s, config: s.options.Credentials.GetConfig(), placement: placement.ID, groups: slices.Clone(placement.Groups)}
-	if successor := s.options.Catalog.GetCachedMap().FindPlacement(placement.Successor); successor != nil && successor.Validate(run.config) == nil {
+	successor := s.options.Catalog.GetCachedMap().FindPlacement(placement.Successor)
+	if successor != nil && successor.Validate(run.config) == nil {
 		run.groups = append(run.groups, slices.DeleteFunc(slices.Clone(successor.Groups), placement.HasGroup)...)
 	}
 	for range maxProbeCount {
@@ -130,12 +132,12 @@ func (r *chunkRun) replaceShares(ctx context.Context, b *batch) error {
 			continue
 		}
 		err := r.runJobs(ctx, b, targets)
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if err != nil {
+		if errors.Is(err, repair.ErrMismatch) || errors.Is(err, errcode.ErrPrecondition) || errors.Is(err, errcode.ErrInvalid) {
 			r.reportInconsistent(b, err)
 			return nil
+		}
+		if err != nil {
+			return err
 		}
 		r.mutex.Lock()
 		r.replacedShareCount += int64(len(targets) * len(b.entries))
@@ -150,5 +152,6 @@ func (r *chunkRun) replaceShares(ctx context.Context, b *batch) error {
 func (r *chunkRun) reportInconsistent(b *batch, cause error) {
 	r.recordResult(r.placement, b.entries, false)
 	r.options.Logger.Error("shares do not form a codeword, and cannot be replaced without a client; run coset admin check on their files",
-		"placement", r.placement, "segment_count", len(b.entries), "first_segment", b.entries[0].ID.String(), "suspects", b.suspects, "error", cause)
+		"placement", r.placement, "segment_count", len(b.entries), "first_segment", b.entries[0].ID.String(),
+		"suspects", b.suspects, "error", cause)
 }

@@ -120,7 +120,8 @@ func groupHoldings(config *topology.Config, holdings []*holding) (batches []*bat
 	for _, held := range holdings {
 		code, err := config.GetCode(held.entry.Descriptor.Dimension)
 		// Fewer holders have no equation to check. Repair adds the others.
-		if err != nil || len(held.holders) <= code.GetDimension() || code.GetColumnRank(config.GetShareIndexes(held.holders)) < code.GetDimension() {
+		if err != nil || len(held.holders) <= code.GetDimension() ||
+			code.GetColumnRank(config.GetShareIndexes(held.holders)) < code.GetDimension() {
 			continue
 		}
 		key := fmt.Sprint(code.GetDimension(), held.holders)

@@ -93,7 +93,9 @@ func (r *chunkRun) runJob(ctx context.Context, b *batch, targets []topology.Serv
 			if suspects.AddServers(mismatch.WrongHolders...); len(mismatch.WrongHolders) == 0 {
 				unlocatedCount++
 			}
-			mismatch.WrongHolders = slices.DeleteFunc(mismatch.WrongHolders, func(holder topology.ServerID) bool { return !suspects.IsExcluded(holder) })
+			mismatch.WrongHolders = slices.DeleteFunc(mismatch.WrongHolders, func(holder topology.ServerID) bool {
+				return !suspects.IsExcluded(holder)
+			})
 			if len(mismatch.WrongHolders) > 0 || unlocatedCount == maxUnlocatedCount {
 				return err
 			}
@@ -123,7 +125,8 @@ func (r *chunkRun) runAttempt(ctx context.Context, b *batch, targets []topology.
 		if len(targets) > 0 {
 			padCount = replacementPadCount
 		}
-		if job.Plan.Dealers = repair.SelectDealers(r.config, &job.Plan, removeServers(candidates, b.suspects), padCount); job.Plan.Dealers == nil {
+		job.Plan.Dealers = repair.SelectDealers(r.config, &job.Plan, removeServers(candidates, b.suspects), padCount)
+		if job.Plan.Dealers == nil {
 			return errcode.New(errcode.Unavailable, "the %d servers that are up are too few, or in too few groups, to deal masks", len(candidates))
 		}
 	}

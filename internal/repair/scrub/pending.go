@@ -71,7 +71,8 @@ func (s *Scrubber) checkPendingSpan(ctx context.Context, placement *topology.Pla
 
 // checkPendingEntries checks the entries that have unverified shares in this group, and those in inconsistent, from which it
 // removes them.
-func (s *Scrubber) checkPendingEntries(ctx context.Context, placement *topology.Placement, entries []*catalog.IndexEntry, inconsistent map[uint64]bool) {
+func (s *Scrubber) checkPendingEntries(ctx context.Context, placement *topology.Placement, entries []*catalog.IndexEntry,
+	inconsistent map[uint64]bool) {
 	var repeated []*catalog.IndexEntry
 	for _, entry := range entries {
 		if inconsistent[entry.Sequence] {

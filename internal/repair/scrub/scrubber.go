@@ -177,7 +177,8 @@ func (s *Scrubber) GetProgress() catalog.ScrubProgress {
 }
 
 // listEntries returns one page of the entries of placement in (afterSequence, lastSequence], and none at the end of that range.
-func (s *Scrubber) listEntries(ctx context.Context, placement topology.PlacementID, afterSequence, lastSequence uint64) ([]*catalog.IndexEntry, error) {
+func (s *Scrubber) listEntries(ctx context.Context, placement topology.PlacementID,
+	afterSequence, lastSequence uint64) ([]*catalog.IndexEntry, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	page, err := s.options.Catalog.ListPlacementSegments(ctx, placement, afterSequence, catalog.MaxSegmentBatchSize)

@@ -1,0 +1,72 @@
+package repair
+
+import "github.com/tinmoor/coset/internal/topology"
+
+// listSenders returns, for each kind, the servers from which the protocol sends this server a message.
+func (a *attempt) listSenders() (senders [kindCount][]topology.ServerID) {
+	plan := a.plan
+	var keyDealers []topology.ServerID
+	if plan.KeyBytes > 0 {
+		keyDealers = plan.listKeyDealers(a.self)
+	}
+	if len(plan.Targets) > 0 && (a.isHelper || a.isTarget) {
+		senders[KindKeyPad], senders[KindDataPad] = keyDealers, plan.Dealers
+	}
+	if a.isChecked() {
+		senders[KindKeyMask], senders[KindDataMask] = keyDealers, plan.maskDealers
+	}
+	if a.processorPosition >= 0 {
+		senders[KindBlindedShare] = listGroupMembers(plan.helpers, a.self.Group)
+		if plan.IsForwarded && a.processorPosition > 0 {
+			senders[KindPartialSum] = plan.Processors[a.processorPosition-1:][:1]
+		}
+	}
+	if a.isTarget {
+		senders[KindAggregate] = plan.Processors
+		if plan.IsForwarded {
+			senders[KindAggregate] = plan.Processors[len(plan.Processors)-1:]
+		}
+	}
+	if a.isVerifier {
+		senders[KindProjection] = plan.holders
+	}
+	return senders
+}
+
+// createInboxes opens a mailbox for each message that the protocol sends to this server, and sums the memory of its roles.
+func (a *attempt) createInboxes() {
+	plan, senders := a.plan, a.listSenders()
+	a.inboxes = [kindCount]*inbox{
+		KindKeyPad:       newInbox(senders[KindKeyPad], 1, plan.KeyBytes),
+		KindDataPad:      newInbox(senders[KindDataPad], 1, plan.dealtBytes),
+		KindBlindedShare: newInbox(senders[KindBlindedShare], 1, a.getJobBytes()),
+		KindPartialSum:   newInbox(senders[KindPartialSum], len(plan.targets), a.getJobBytes()),
+		KindAggregate:    newInbox(senders[KindAggregate], 1, a.getJobBytes()),
+		KindKeyMask:      newInbox(senders[KindKeyMask], 1, maskBytes),
+		KindDataMask:     newInbox(senders[KindDataMask], 1, maskBytes),
+		KindProjection:   newInbox(senders[KindProjection], 1, getProjectionMessageBytes(len(a.items))),
+		KindPackedShare:  newInbox(nil, 0, 0),
+		KindPackedSum:    newInbox(nil, 0, 0),
+	}
+	for _, kind := range []Kind{KindKeyPad, KindAggregate, KindKeyMask, KindDataMask} {
+		a.inboxes[kind].isSummed = true
+	}
+	for padKind, maskKind := range maskKinds {
+		a.inboxes[padKind].maskSenders, a.inboxes[padKind].masks = senders[maskKind], a.inboxes[maskKind]
+	}
+	if a.isHolder || a.isTarget {
+		a.reservedBytes += a.getJobBytes()
+	}
+	if len(plan.Targets) == 0 {
+		return
+	}
+	if a.isHelper {
+		a.reservedBytes += a.getJobBytes() + len(plan.listKeyReceivers(a.self))*plan.KeyBytes
+	}
+	if a.isDealer {
+		a.reservedBytes += len(plan.receivers) * plan.dealtBytes
+	}
+	if a.processorPosition >= 0 {
+		a.reservedBytes += len(plan.targets) * a.getJobBytes()
+	}
+}
