@@ -48,3 +48,15 @@ source, and distance 19.
   though the right codeword was known. It now needs tolerance 1, and the new share stays unverified.
 - Delays proportional to the scrub interval would have started a full scrub 9 s after the start of a development cluster. They now have minimums.
 - The first cluster tests read with an administrator's certificate, whose reports made servers drop the wrong shares. That would have hidden a scrub that does nothing.
+
+## Cost
+
+A group's rebuild on 75 processes, 32 vCPUs, tmpfs, without and with the check alternately. CPU-seconds per rebuilt GB, median and range.
+
+| Jobs | Rebuilt | Without | With | Cost |
+|---|---|---|---|---|
+| 1 MiB | 1.1 GB, 5 runs | 94 (89 to 120) | 106 (100 to 107) | 12%, over the limit of 10% |
+| 2 MiB on both sides; nonces hashed without CBOR; holders no longer zero their own ranges | 3.4 GB, 4 runs | 84 (83 to 91) | 88 (87 to 89) | 5% |
+
+The check sends 0.3% more bytes. Its cost is messages, about 1,050 more per job of 2,650, so it is a larger part of a rebuild of small batches: the first row
+is the better guide to those. The rows also differ in size, so they do not isolate any one change. By the profile, the hashing was 1.3% of a job.

@@ -34,3 +34,31 @@ slot without links, so the only combination of pads that the adversary can compu
 
 - The audit's adversary that sees "every blinded value" failed at once: in a local job it saw every polynomial. That claim belongs to global jobs only.
 - The audit divided a combination of several lanes into its parts, which overstates leakage harmlessly elsewhere. At threshold 6 it needs the lanes jointly.
+
+## Cost and roofline
+
+One server of 38 MB on 75 processes, on a busy machine, alternately: 530 (529 to 559) CPU-seconds per GB for the first release, and 266 (238 to 315) now.
+That includes the faster entropy source and the idle servers' work. The target was 230.
+
+`BenchmarkJob` has the jobs alone, in CPU-seconds per rebuilt GB, one run each:
+
+| Job size | 128 KiB | 1 MiB | 2 MiB | 4 MiB | Roofline |
+|---|---|---|---|---|---|
+| Group | 193 | 54 | 45 | 37 | 18 |
+| Local, threshold 12 | 329 | 199 | 180 | 173 | 102 |
+| Local, threshold 6 | 200 | 81 | 64 | 64 | 31 |
+
+A group's job has a fixed cost of about 0.3 CPU-seconds in messages, so large batches now use jobs of 2 MiB. At 4 MiB a processing node would hold about 190 MB for one job.
+
+A group's rebuild on real processes still costs 88, against a target of 60. A profile of 570 MB just after a start shows where the rest goes, none of which was changed:
+
+| Part of the CPU time | Cause |
+|---|---|
+| 15% | Page faults on pooled buffers. The role of processing node rotates, so its 30 MB of sums are probably collected between two turns. Summing into the received buffers would avoid about a third |
+| 11% | The kernel's task switches and wake-ups |
+| 10% | The matrix kernel, with its share of those page faults |
+| 9% | Handshakes, which a larger rebuild amortizes |
+| 4% | The targets' writes |
+
+In a local job, AES-GCM takes 19%, ChaCha20 13% (it also computes a Poly1305 tag that is discarded), and copies 9%, mostly between the transport and `crypto/tls`.
+Key relays were not built.
