@@ -14,6 +14,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -28,7 +29,7 @@ import (
 
 const gatewayName = "Coset gateway"
 
-// s3Gateway is a running `coset gateway` without caches, so that every read reaches the servers.
+// s3Gateway is a running `coset gateway` without caches, so that every read reaches the servers. Like MinIO, it serves TLS.
 type s3Gateway struct {
 	*gatewaytest.Process
 	service    *s3client.Service
@@ -41,13 +42,20 @@ func (c *cosetCluster) startGateway() (*s3Gateway, error) {
 		return nil, err
 	}
 	metricsAddress := fmt.Sprintf("127.0.0.1:%d", metricsPort)
-	process, err := gatewaytest.StartProcess(c.GetExecutable(), c.GetClientConfigPath(), os.Stderr, "--no-cache", "--metrics-listen", metricsAddress)
+	directory := filepath.Join(c.environment.directory, "gateway")
+	tlsConfig, err := writeLoopbackCertificate(directory)
 	if err != nil {
 		return nil, err
 	}
+	process, err := gatewaytest.StartProcess(c.GetExecutable(), c.GetClientConfigPath(), os.Stderr, "--no-cache", "--metrics-listen", metricsAddress,
+		"--tls-certificate", filepath.Join(directory, "public.crt"), "--tls-key", filepath.Join(directory, "private.key"))
+	if err != nil {
+		return nil, err
+	}
+	process.HTTPClient.Transport.(*http.Transport).TLSClientConfig = tlsConfig
 	c.environment.addCleanup(func() error { process.Kill(); return nil })
 	return &s3Gateway{process, &s3client.Service{
-		Addresses: []string{strings.TrimPrefix(process.URL, "http://")},
+		Addresses: []string{strings.TrimPrefix(process.URL, "https://")}, TLSConfig: tlsConfig,
 		AccessKey: process.Credentials.AccessKey, SecretKey: process.Credentials.SecretKey,
 		ProcessIDs: append(c.listProcessIDs(), process.PID),
 	}, "http://" + metricsAddress + "/metrics"}, nil

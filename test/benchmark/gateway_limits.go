@@ -78,7 +78,7 @@ func (e *environment) readOnManyConnections(ctx context.Context, gateway *s3Gate
 		e.addCleanup(func() error { _ = connection.Close(); return nil })
 		endpoint := *gateway.Endpoint
 		endpoint.HTTPClient = &http.Client{Transport: &http.Transport{
-			DialContext: func(context.Context, string, string) (net.Conn, error) { return connection, nil },
+			DialContext: func(context.Context, string, string) (net.Conn, error) { return connection, nil }, TLSClientConfig: gateway.service.TLSConfig,
 		}}
 		group.Go(func() error {
 			<-start

@@ -51,6 +51,7 @@ var suites = []suite{
 	{"gateway-stream-tmpfs", true, measureGatewayStream},
 	{"gateway-parts-tmpfs", true, measureGatewayParts},
 	{"gateway-parts-disk", false, measureGatewayParts},
+	{"gateway-mix-disk", false, measureGatewayMix},
 	{"gateway-overhead-tmpfs", true, measureGatewayOverhead},
 	{"gateway-ranges-tmpfs", true, measureGatewayRanges},
 	{"gateway-small-disk", false, measureGatewaySmallFiles},

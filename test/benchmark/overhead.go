@@ -60,7 +60,7 @@ func (e *environment) measureStreamLimit(ctx context.Context, name string) error
 	files := e.newFileSet(1, gigabyte)
 	data := make([]byte, files.size)
 	_, _ = files.contents[0].ReadAt(data, 0)
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
 			_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, request.Body, make([]byte, 1<<20))
 			return
@@ -70,7 +70,10 @@ func (e *environment) measureStreamLimit(ctx context.Context, name string) error
 		_, _ = response.Write(data)
 	}))
 	defer server.Close()
-	service := &s3client.Service{Addresses: []string{server.Listener.Addr().String()}, AccessKey: "unused", SecretKey: "unused"}
+	service := &s3client.Service{
+		Addresses: []string{server.Listener.Addr().String()}, AccessKey: "unused", SecretKey: "unused",
+		TLSConfig: server.Client().Transport.(*http.Transport).TLSClientConfig,
+	}
 	contenders, err := listS3Contenders("HTTP alone", service, 1, 1)
 	for count := 0; count < e.repeatCount && err == nil; count++ {
 		system := contenders[0]

@@ -72,12 +72,17 @@ func (e *environment) startBoth(ctx context.Context) (*cosetCluster, *s3client.S
 	return cluster, service, err
 }
 
-// measureTransfer records the throughput and CPU cost of work, which moves size bytes.
+// measureTransfer calls recordTransfer after it has touched the memory that the transfer needs.
 func (e *environment) measureTransfer(name string, system contender, size int64, work func() error) error {
 	// Both systems store 1.8 times the size, and need buffers.
 	if err := touchFreeMemory(2*size + gigabyte); err != nil {
 		return err
 	}
+	return e.recordTransfer(name, system, size, work)
+}
+
+// recordTransfer records the throughput and CPU cost of work, which moves size bytes.
+func (e *environment) recordTransfer(name string, system contender, size int64, work func() error) error {
 	wallSeconds, cpuSeconds, err := measureUsage(system.processIDs, work)
 	if err != nil {
 		return fmt.Errorf("%s, %s: %w", name, system.name, err)
