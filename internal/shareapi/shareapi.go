@@ -21,9 +21,9 @@ var (
 	// Write stores the request body as a range of a share. It needs the write grant of the bucket and a write token.
 	Write = transport.Endpoint[WriteRequest, WriteResponse]{Method: 0x100, Priority: transport.Interactive}
 	// Read returns ranges of a share, concatenated, as the response body. It needs the read grant of the bucket.
-	Read = transport.Endpoint[ReadRequest, struct{}]{Method: 0x101, Priority: transport.Interactive}
+	Read = transport.Endpoint[ReadRequest, ReadResponse]{Method: 0x101, Priority: transport.Interactive}
 	// ReadDigest is Read that returns only the segment.RangeDigest of the ranges.
-	ReadDigest = transport.Endpoint[ReadRequest, struct{}]{Method: 0x105, Priority: transport.Interactive}
+	ReadDigest = transport.Endpoint[ReadRequest, ReadResponse]{Method: 0x105, Priority: transport.Interactive}
 	// Probe tells a server or an administrator which shares are stored.
 	Probe = transport.Endpoint[ProbeRequest, ProbeResponse]{Method: 0x102, Priority: transport.Background}
 	// ReportCorrupt asks the server to drop a share that differs from an authenticated decode, so that it is repaired.
@@ -61,6 +61,13 @@ type ReadRequest struct {
 	_       struct{} `cbor:",toarray"`
 	Segment segment.ID
 	Ranges  []Range
+}
+
+// ReadResponse describes the share of a Read or ReadDigest.
+type ReadResponse struct {
+	// IsUnverified marks a share of format 1 that repair stored without a check against other shares. It may be wrong
+	// although its server is honest.
+	IsUnverified bool `cbor:"1,keyasint,omitempty"`
 }
 
 // ProbeRequest lists segments of one placement.

@@ -14,7 +14,8 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-var emptyHeader = codec.Marshal(struct{}{})
+// emptyHeader also encodes the zero shareapi.ReadResponse.
+var emptyHeader, unverifiedHeader = codec.Marshal(struct{}{}), codec.Marshal(shareapi.ReadResponse{IsUnverified: true})
 
 // maxCachedReadLength bounds the time for which one read occupies a connection's read loop.
 const maxCachedReadLength = 256 << 10
@@ -58,7 +59,8 @@ func (s *Service) readRanges(request *transport.Request, isCachedOnly bool) (tra
 	if isCachedOnly && !s.options.Store.IsCached(read.Segment) {
 		return transport.Response{}, transport.ErrWouldBlock
 	}
-	if _, err := s.authorizeShare(request.Peer, read.Segment); err != nil {
+	info, err := s.authorizeShare(request.Peer, read.Segment)
+	if err != nil {
 		return transport.Response{}, err
 	}
 	if len(read.Ranges) == 0 || len(read.Ranges) > shareapi.MaxRangeCount {
@@ -68,7 +70,8 @@ func (s *Service) readRanges(request *transport.Request, isCachedOnly bool) (tra
 	var totalLength int64
 	for _, shareRange := range read.Ranges {
 		if shareRange.Length < 0 || shareRange.Length > transport.MaxBodySize-totalLength {
-			return transport.Response{}, errcode.New(errcode.Invalid, "the ranges of a read must have 0 to %d bytes in total", transport.MaxBodySize)
+			return transport.Response{}, errcode.New(errcode.Invalid, "the ranges of a read must have 0 to %d bytes in total",
+				transport.MaxBodySize)
 		}
 		totalLength += shareRange.Length
 	}
@@ -83,7 +86,18 @@ func (s *Service) readRanges(request *transport.Request, isCachedOnly bool) (tra
 		body.Release()
 		return transport.Response{}, err
 	}
-	return transport.Response{Header: emptyHeader, Body: body}, nil
+	return transport.Response{Header: s.selectReadHeader(read.Segment, info), Body: body}, nil
+}
+
+// selectReadHeader returns the encoded shareapi.ReadResponse. info is from before the read, which repair may have overlapped.
+func (s *Service) selectReadHeader(id segment.ID, info store.Info) []byte {
+	if info.Descriptor.IsSigned {
+		return emptyHeader
+	}
+	if current, _ := s.options.Store.Stat(id); current.Generation != info.Generation || !info.UnverifiedSince.IsZero() {
+		return unverifiedHeader
+	}
+	return emptyHeader
 }
 
 // fillBody tries the page cache in either mode: a request also leaves its read loop when that is busy.

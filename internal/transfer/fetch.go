@@ -70,6 +70,8 @@ type fetchState struct {
 	// refused holds the failed shares whose server answered. It is constant once isFinished is set.
 	// missing holds those of them that it does not have.
 	refused, missing mrlrc.ShareSet
+	// unverified holds the received shares of format 1 that repair has not checked.
+	unverified mrlrc.ShareSet
 	// late holds the shares that were outstanding at a hedge.
 	late           mrlrc.ShareSet
 	suspects, down mrlrc.ShareSet
@@ -105,7 +107,7 @@ func newFetch(s *openSegment, servers []topology.ServerID, ranges []shareapi.Ran
 		f.calls, f.bodies = make([]transport.Call, len(servers)), make([][]byte, len(servers))
 	}
 	f.suspects, f.down = s.engine.classifyServers(servers)
-	f.suspects = f.suspects.Union(s.getFailedShares()).Union(s.getDepartingShares())
+	f.suspects = f.suspects.Union(s.getAvoidedShares())
 	return f
 }
 
@@ -226,6 +228,9 @@ func (f *fetch) recordResponse(call *transport.Call) {
 	f.mutex.Lock()
 	if err == nil && !f.isFinished {
 		f.recordShare(call.Tag, body)
+		if f.witnesses != nil && isUnverified(call) {
+			f.unverified.Add(call.Tag)
+		}
 	} else {
 		call.Response.Body.Release()
 		f.failed.Add(call.Tag)

@@ -41,6 +41,8 @@ type openSegment struct {
 	// failedShares holds the shares that were missing or wrong, the first of them at failureTime.
 	failedShares mrlrc.ShareSet
 	failureTime  time.Duration
+	// unverifiedShares holds the shares of format 1 that were unverified when last read. Each costs a further witness.
+	unverifiedShares mrlrc.ShareSet
 	// foundHolders maps a share index to its holder outside placement. It is nil until searchHolders has run, at searchTime.
 	foundHolders map[int]topology.ServerID
 	searchTime   time.Duration
@@ -80,6 +82,14 @@ func (s *openSegment) getFailedShares() mrlrc.ShareSet {
 	return s.failedShares
 }
 
+// getAvoidedShares returns the shares that a read of the segment requests last.
+func (s *openSegment) getAvoidedShares() mrlrc.ShareSet {
+	avoided := s.getFailedShares().Union(s.getDepartingShares())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return avoided.Union(s.unverifiedShares)
+}
+
 func (s *openSegment) addFailedShares(shares mrlrc.ShareSet) {
 	if shares.IsEmpty() {
 		return
@@ -101,7 +111,8 @@ func (s *openSegment) setPlacement(placement topology.PlacementID) {
 
 func (s *openSegment) setPlacementLocked(placement topology.PlacementID) {
 	if placement != s.placement {
-		s.placement, s.servers, s.failedShares, s.foundHolders = placement, nil, mrlrc.ShareSet{}, nil
+		s.placement, s.servers, s.foundHolders = placement, nil, nil
+		s.failedShares, s.unverifiedShares = mrlrc.ShareSet{}, mrlrc.ShareSet{}
 	}
 }
 
@@ -113,6 +124,7 @@ func (s *openSegment) setServersLocked(servers []topology.ServerID) {
 	for index, holder := range s.foundHolders {
 		s.servers[index] = holder
 		s.failedShares.Remove(index)
+		s.unverifiedShares.Remove(index)
 	}
 }
 

@@ -104,6 +104,7 @@ func (s *openSegment) tryReadSpans(
 	}
 	wrong, err := s.decodeSpans(decoder, spans, shares, f)
 	if err == nil && f.witnesses != nil {
+		f.witnesses.unverified = f.unverified
 		err = s.verifyUnsigned(ctx, f.witnesses, f.bodies, f.received.Subtract(wrong), wrong)
 	}
 	if err != nil {

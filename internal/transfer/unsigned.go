@@ -27,6 +27,9 @@ func (s *openSegment) verifyUnsigned(
 	if err := query.collectDigests(ctx, agreeing, shape.GetAllShares().Subtract(disagreeing)); err != nil {
 		return err
 	}
+	s.mutex.Lock()
+	s.unverifiedShares = s.unverifiedShares.Subtract(agreeing).Subtract(query.answered).Union(query.unverified)
+	s.mutex.Unlock()
 	if !segment.IsCodeword(s.code, bodies, agreeing, query.digests, query.answered) {
 		// Recovery finds wrong shares, but not a witness that lies only in its digests.
 		for index := range query.answered.All() {
@@ -35,16 +38,16 @@ func (s *openSegment) verifyUnsigned(
 		return errcode.New(errcode.Corrupt, "the holders of segment %s contradict each other", s.id)
 	}
 	fetched, confirmed := agreeing.Union(disagreeing), agreeing.Union(query.answered)
-	if s.countToleratedLiars(confirmed) == toleratedLiarCount {
+	if query.countToleratedLiars(confirmed) == toleratedLiarCount {
 		return nil
 	}
 	reached := confirmed.Union(disagreeing)
-	if err := s.searchHolders(ctx, query.servers, shape.GetAllShares().Subtract(reached)); err != nil {
+	if err := s.searchHolders(ctx, query.servers, shape.GetAllShares().Subtract(reached).Union(query.unverified)); err != nil {
 		return err
 	}
 	// At this rank, recovery returns the written word first if no more than toleratedLiarCount shares are wrong.
-	isDecodingUnique := shape.GetRank(fetched) >= s.code.GetDimension()+2*toleratedLiarCount
-	if !isDecodingUnique && s.countToleratedLiars(confirmed) < s.countToleratedLiars(reached) {
+	isDecodingUnique := shape.GetRank(fetched) >= s.code.GetDimension()+2*toleratedLiarCount && fetched.Intersect(query.unverified).IsEmpty()
+	if !isDecodingUnique && query.countToleratedLiars(confirmed) < query.countToleratedLiars(reached) {
 		return errcode.New(errcode.Unavailable,
 			"%d of the %d reachable shares of segment %s contradict the others, and format 1 needs more shares to tell which are right",
 			disagreeing.Count(), reached.Count(), s.id)
@@ -54,7 +57,7 @@ func (s *openSegment) verifyUnsigned(
 }
 
 // searchHolders asks the other groups of the same zones for the missing shares, because a lying catalog can name a
-// group that lacks them. It returns a retryable error if the segment's servers then differ from servers.
+// group that lacks them or holds unverified ones. It returns a retryable error if the segment's servers then differ from servers.
 func (s *openSegment) searchHolders(ctx context.Context, servers []topology.ServerID, missing mrlrc.ShareSet) error {
 	s.mutex.Lock()
 	isRecent := s.foundHolders != nil && wait.GetMonotonicTime()-s.searchTime < holderSearchInterval
@@ -65,7 +68,7 @@ func (s *openSegment) searchHolders(ctx context.Context, servers []topology.Serv
 			if err := query.collectDigests(ctx, mrlrc.ShareSet{}, query.requested); err != nil {
 				return err
 			}
-			for index := range query.answered.All() {
+			for index := range query.answered.Subtract(query.unverified).All() {
 				found[index] = query.servers[index]
 			}
 		}

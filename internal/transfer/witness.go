@@ -35,6 +35,9 @@ type witnessQuery struct {
 
 	requested, pending, answered mrlrc.ShareSet
 	digests                      []segment.RangeDigest // by share index
+	// unverified holds the answered and fetched shares that repair has not checked. One lying participant can make any
+	// number of those wrong, so they confirm nothing.
+	unverified mrlrc.ShareSet
 	// overloadErr is a refusal that does not show that its server is unreachable.
 	overloadErr error
 }
@@ -47,10 +50,11 @@ func newWitnessQuery(s *openSegment, servers []topology.ServerID, ranges []share
 	}
 }
 
-// countToleratedLiars returns the largest number of shares, at most toleratedLiarCount, without any of which shares
-// keeps rank k.
-func (s *openSegment) countToleratedLiars(shares mrlrc.ShareSet) int {
-	return min(toleratedLiarCount, s.engine.Credentials.GetConfig().CountSurvivableLosses(shares, s.code.GetDimension()))
+// countToleratedLiars returns the largest number of shares, at most toleratedLiarCount, without any of which the
+// verified ones of shares keep rank k.
+func (q *witnessQuery) countToleratedLiars(shares mrlrc.ShareSet) int {
+	config := q.segment.engine.Credentials.GetConfig()
+	return min(toleratedLiarCount, config.CountSurvivableLosses(shares.Subtract(q.unverified), q.segment.code.GetDimension()))
 }
 
 // requestDigests asks those of shares that have not been asked. The calls are never cancelled, because the answers are short.
@@ -65,16 +69,16 @@ func (q *witnessQuery) requestDigests(shares mrlrc.ShareSet) {
 // requestShortfall asks as many of candidates as verify the read if they answer, together with the shares expected.
 func (q *witnessQuery) requestShortfall(expected, candidates mrlrc.ShareSet) {
 	s, shape := q.segment, q.segment.code.GetShape()
-	expected = expected.Union(q.answered).Union(q.pending)
-	if s.countToleratedLiars(expected) == toleratedLiarCount {
+	expected, candidates = expected.Union(q.answered).Union(q.pending).Subtract(q.unverified), candidates.Subtract(q.unverified)
+	if q.countToleratedLiars(expected) == toleratedLiarCount {
 		return
 	}
 	candidates = candidates.Subtract(expected).Subtract(q.requested)
 	suspects, down := s.engine.classifyServers(q.servers)
-	unhealthy := suspects.Union(down).Union(s.getFailedShares())
+	unhealthy := suspects.Union(down).Union(s.getAvoidedShares())
 	order := appendPreference(expected.ListIndexes(), s.code, s.engine.Zone, candidates.Subtract(unhealthy), unhealthy, down)
 	selected := shape.SelectIndependent(order, s.code.GetDimension()+toleratedLiarCount)
-	if s.countToleratedLiars(selected) == toleratedLiarCount {
+	if q.countToleratedLiars(selected) == toleratedLiarCount {
 		candidates = candidates.Intersect(selected)
 	}
 	q.requestDigests(candidates)
@@ -87,7 +91,7 @@ func (q *witnessQuery) collectDigests(ctx context.Context, fetched, candidates m
 	elapsed, deadline := now-q.startTime, now+q.segment.engine.Timeout
 	timer := time.NewTimer(elapsed/2 + minHedgeDelay)
 	defer timer.Stop()
-	for q.segment.countToleratedLiars(fetched.Union(q.answered)) < toleratedLiarCount {
+	for q.countToleratedLiars(fetched.Union(q.answered)) < toleratedLiarCount {
 		q.requestShortfall(fetched, candidates)
 		if !q.hasReachableWitness(minWitnessSilence+elapsed, deadline) {
 			if candidates.Subtract(fetched).Subtract(q.requested).IsEmpty() {
@@ -121,6 +125,11 @@ func (q *witnessQuery) hasReachableWitness(maxSilence, deadline time.Duration) b
 	})
 }
 
+func isUnverified(call *transport.Call) bool {
+	response, err := shareapi.Read.DecodeResponse(call.Response.Header)
+	return err != nil || response.IsUnverified
+}
+
 func (q *witnessQuery) recordAnswer(call *transport.Call) {
 	defer call.Response.Body.Release()
 	q.pending.Remove(call.Tag)
@@ -130,6 +139,9 @@ func (q *witnessQuery) recordAnswer(call *transport.Call) {
 	case call.Err == nil && len(body) == segment.DigestSize:
 		q.answered.Add(call.Tag)
 		q.digests[call.Tag] = segment.RangeDigest(body)
+		if isUnverified(call) {
+			q.unverified.Add(call.Tag)
+		}
 	case errcode.GetCode(call.Err) == errcode.Overloaded:
 		q.overloadErr = call.Err
 	}

@@ -36,6 +36,8 @@ type storedFile struct {
 	code    *mrlrc.Code
 	servers []topology.ServerID
 	shares  [][]byte
+	// mode is how replaceShare stores a share.
+	mode store.RepairMode
 }
 
 // storeFile puts shares directly into the stores, because no server accepts format 1 from a client.
@@ -87,7 +89,7 @@ func (f *storedFile) replaceShare(index int, share []byte) {
 	id, shareStore := f.record.Descriptor.ComputeID(), f.cluster.GetServer(f.servers[index]).Store
 	require.NoError(f, segment.WriteFingerprints(f.code, id, index, 0, share))
 	require.NoError(f, shareStore.Delete(id))
-	_, err := shareStore.Write(f.record.Descriptor, store.FromClient, 0, share, int64(len(share)))
+	_, err := shareStore.WriteRepaired(f.record.Descriptor, 0, share, int64(len(share)), f.mode)
 	require.NoError(f, err)
 }
 

@@ -2,6 +2,7 @@ package integrity
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -119,6 +121,38 @@ func TestFalsePlacementHidesNoWitness(t *testing.T) {
 		}
 		client := openReader(t, cluster, memnet.Link{})
 		clienttest.RequireData(t, client, f.key, f.data)
+		require.Zero(t, client.GetStatistics().UnverifiedCount)
+	})
+}
+
+// One lying participant can make repair store wrong shares on honest servers, but only as unverified ones.
+func TestUnverifiedSharesConfirmNothing(t *testing.T) {
+	runWithoutRepair(t, 10, func(t *testing.T, cluster *clustertest.Cluster) {
+		client, data := openReader(t, cluster, memnet.Link{}), clienttest.GenerateData("file", 5000)
+		repaired := storeFile(t, cluster, "repaired", data, false)
+		repaired.mode = store.Unverified
+		for _, index := range []int{3, 58} {
+			repaired.replaceShare(index, repaired.shares[index])
+		}
+		clienttest.RequireData(t, client, repaired.key, data)
+		require.Zero(t, client.GetStatistics().UnverifiedCount, "other holders confirm the read")
+
+		// The placement's 75 shares are a forged codeword. The written shares of its last two zones are in other groups.
+		f := storeFile(t, cluster, "forged", data, false)
+		placement := slices.Clone(f.servers)
+		for index := 45; index < len(f.servers); index++ {
+			groups := cluster.GetConfig().ListZoneGroups(index / 15)
+			f.servers[index].Group = groups[0] + groups[1] - placement[index].Group
+			f.replaceShare(index, f.shares[index])
+		}
+		f.servers, f.mode = placement, store.Unverified
+		for index := 45; index < len(f.servers); index++ {
+			f.replaceShare(index, f.shares[index])
+		}
+		f.forgeRow(0, forgedShares[2:]...)
+		f.mode = store.Verified
+		f.forgeRow(0, forgedShares[:2]...)
+		clienttest.RequireData(t, client, f.key, data)
 		require.Zero(t, client.GetStatistics().UnverifiedCount)
 	})
 }
