@@ -38,6 +38,8 @@ The scattered deletions also showed that probes waited for them behind the colle
 
 Writes of 100,000 files of 4 KB, which is enough to create the index, before and after the whole change in three alternating runs: 1,379,
 1,738 and 2,822 per second against 1,570, 1,830 and 2,628. Only the last pair had a quiet host, and it is 7% slower. It predates the prefix seek.
+Without an index, 10,000 writes and 30,000 reads took the servers 164, 141 and 161 CPU-seconds before, and 146, 156 and 169 after, on a
+loaded host.
 
 ## Still linear
 
