@@ -60,7 +60,9 @@ func (c *census) listSegments(s *simulation) error {
 	c.clusterMap = before.Map
 	for index := range c.clusterMap.Placements {
 		placement := &c.clusterMap.Placements[index]
-		isSuccessor := slices.ContainsFunc(c.clusterMap.Placements, func(other topology.Placement) bool { return other.Successor == placement.ID })
+		isSuccessor := slices.ContainsFunc(c.clusterMap.Placements, func(other topology.Placement) bool {
+			return other.Successor == placement.ID
+		})
 		if before.Placements[placement.ID].SegmentCount == 0 && !isSuccessor {
 			continue
 		}
@@ -96,7 +98,9 @@ func (c *census) countServers(s *simulation) {
 // removeServers makes the census count servers as down.
 func (c *census) removeServers(isRemoved func(topology.ServerID) bool) {
 	maps.DeleteFunc(c.shares, func(id topology.ServerID, _ map[segment.ID]bool) bool { return isRemoved(id) })
-	c.voters.withOpenGate = slices.DeleteFunc(c.voters.withOpenGate, func(member quorum.MemberID) bool { return isRemoved(member.GetServer()) })
+	c.voters.withOpenGate = slices.DeleteFunc(c.voters.withOpenGate, func(member quorum.MemberID) bool {
+		return isRemoved(member.GetServer())
+	})
 }
 
 func (s *simulation) countVoters() (voters voterCensus) {

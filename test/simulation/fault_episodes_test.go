@@ -12,14 +12,16 @@ import (
 const failoverTimeout = time.Minute
 
 func (s *simulation) drawDiskFault() diskFault {
-	operations := drawElement(s.random, []memdisk.Operation{memdisk.AllOperations, memdisk.AllOperations, memdisk.Syncs, memdisk.Writes | memdisk.Syncs})
+	const all = memdisk.AllOperations
+	operations := drawElement(s.random, []memdisk.Operation{all, all, memdisk.Syncs, memdisk.Writes | memdisk.Syncs})
 	switch s.random.IntN(4) {
 	case 0:
 		return diskFault{Fault: memdisk.Fault{Operations: operations, Delay: drawDuration(s.random, 10*time.Millisecond, 5*time.Second)}}
 	case 1:
 		return diskFault{Fault: memdisk.Fault{Operations: operations, IsBlocked: true}}
 	case 2:
-		return diskFault{Fault: memdisk.Fault{Operations: operations, Err: drawElement(s.random, []error{syscall.EIO, syscall.EROFS, syscall.EBADMSG})}}
+		err := drawElement(s.random, []error{syscall.EIO, syscall.EROFS, syscall.EBADMSG})
+		return diskFault{Fault: memdisk.Fault{Operations: operations, Err: err}}
 	default:
 		return diskFault{isFull: true}
 	}
@@ -84,7 +86,8 @@ func (s *simulation) injectTransientFault() {
 	case 6:
 		s.limitLinks()
 	case 7:
-		s.setDiskFault(s.drawAnySet(), diskFault{Fault: memdisk.Fault{Operations: memdisk.Syncs, Delay: drawDuration(s.random, time.Millisecond, time.Second)}})
+		slowSyncs := memdisk.Fault{Operations: memdisk.Syncs, Delay: drawDuration(s.random, time.Millisecond, time.Second)}
+		s.setDiskFault(s.drawAnySet(), diskFault{Fault: slowSyncs})
 	case 8:
 		s.startScrub()
 	case 9:

@@ -163,7 +163,10 @@ func (s *simulation) makeUnavailable(servers []topology.ServerID) {
 
 // limitLinks limits the links between zones, or those of the labs.
 func (s *simulation) limitLinks() {
-	link := memnet.Link{BitsPerSecond: drawElement(s.random, []int64{20e6, 100e6, 300e6}), Delay: drawDuration(s.random, time.Millisecond, 20*time.Millisecond)}
+	link := memnet.Link{
+		BitsPerSecond: drawElement(s.random, []int64{20e6, 100e6, 300e6}),
+		Delay:         drawDuration(s.random, time.Millisecond, 20*time.Millisecond),
+	}
 	if s.drawChance(60) {
 		s.recordStep("limit the links between zones to %+v", link)
 		s.SetZoneLinks(link)

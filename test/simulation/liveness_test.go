@@ -64,7 +64,8 @@ func (c *census) checkVoters() error {
 			liveZones[group.Zone] = true
 		}
 	}
-	if len(voters.membership.OutgoingVoters) > 0 || !slices.Equal(voters.membership.Voters, slices.Sorted(slices.Values(voters.withOpenGate))) {
+	voting := slices.Sorted(slices.Values(voters.withOpenGate))
+	if len(voters.membership.OutgoingVoters) > 0 || !slices.Equal(voters.membership.Voters, voting) {
 		return fmt.Errorf("of the membership %+v, %v vote", voters.membership, voters.withOpenGate)
 	}
 	spareCount := voters.countSpareVoters(voters.withOpenGate, excludeNone)
@@ -80,7 +81,8 @@ func (c *census) checkVoterZones() error {
 	for _, id := range c.voters.listServers() {
 		counts[c.config.FindGroup(id.Group).Zone]++
 	}
-	if len(c.shares) == c.config.CountServers() && (slices.Min(counts) != topology.VotersPerZone || slices.Max(counts) != topology.VotersPerZone) {
+	isBalanced := slices.Min(counts) == topology.VotersPerZone && slices.Max(counts) == topology.VotersPerZone
+	if len(c.shares) == c.config.CountServers() && !isBalanced {
 		return fmt.Errorf("the zones have %v of the voters %v", counts, c.voters.membership.Voters)
 	}
 	return nil
@@ -112,8 +114,9 @@ func (c *census) checkMoves() error {
 			return nil
 		}
 	}
+	mustMove := func(group topology.GroupID) bool { return !c.canHoldPlacements(group) }
 	for _, placement := range c.clusterMap.Placements {
-		if placement.Successor != 0 || slices.ContainsFunc(placement.Groups, func(group topology.GroupID) bool { return !c.canHoldPlacements(group) }) {
+		if placement.Successor != 0 || slices.ContainsFunc(placement.Groups, mustMove) {
 			return fmt.Errorf("the move of placement %+v has not ended", placement)
 		}
 	}

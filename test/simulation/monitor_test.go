@@ -137,7 +137,8 @@ func (m *monitor) checkDeletions(previous, current *census) {
 
 // confirmDeletion reports the deletion unless the segment died or moved between the listing and the count of shares.
 func (m *monitor) confirmDeletion(server topology.ServerID, id segment.ID, live liveSegment) {
-	if later, err := m.takeCensus(); err == nil && later.segments[id].placement != nil && later.segments[id].placement.ID == live.placement.ID {
+	later, err := m.takeCensus()
+	if err == nil && later.segments[id].placement != nil && later.segments[id].placement.ID == live.placement.ID {
 		m.reportViolation(safety, "%s has deleted its share of segment %s, which is live at placement %+v", server, id, *live.placement)
 	}
 }

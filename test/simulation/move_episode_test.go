@@ -40,7 +40,9 @@ func (s *simulation) fetchLeaderMap() *topology.Map {
 // waitForMoveStart returns a group to which a placement of source moves.
 func (s *simulation) waitForMoveStart(source topology.GroupID) (target topology.GroupID) {
 	zone := s.config.FindGroup(source).Zone
-	target = drawElement(s.random, slices.DeleteFunc(s.config.ListZoneGroups(zone), func(group topology.GroupID) bool { return group == source }))
+	target = drawElement(s.random, slices.DeleteFunc(s.config.ListZoneGroups(zone), func(group topology.GroupID) bool {
+		return group == source
+	}))
 	if status := s.fetchLeaderMap().FindGroup(source); status != nil && status.State == topology.GroupActive {
 		time.Sleep(s.config.Timing.GracePeriod - 5*time.Second)
 	}
@@ -60,7 +62,9 @@ func (s *simulation) waitForMoveStart(source topology.GroupID) (target topology.
 func (s *simulation) waitForMoveEnd(source topology.GroupID) {
 	s.waitForPhase("the move has ended", 2*time.Minute, func() bool {
 		placements := s.fetchLeaderMap().Placements
-		return placements != nil && !slices.ContainsFunc(placements, func(placement topology.Placement) bool { return placement.HasGroup(source) })
+		return placements != nil && !slices.ContainsFunc(placements, func(placement topology.Placement) bool {
+			return placement.HasGroup(source)
+		})
 	})
 }
 
@@ -70,7 +74,9 @@ func (s *simulation) waitForErasure(source topology.GroupID) {
 	s.waitForPhase("the source has deleted its shares", 40*time.Second, func() bool {
 		return !slices.ContainsFunc(s.config.ListGroupServers(source), func(id topology.ServerID) bool {
 			running := s.GetServer(id)
-			return running != nil && slices.ContainsFunc(running.Store.ListIDs(), func(share segment.ID) bool { return s.isHeldInZone(share, source) })
+			return running != nil && slices.ContainsFunc(running.Store.ListIDs(), func(share segment.ID) bool {
+				return s.isHeldInZone(share, source)
+			})
 		})
 	})
 }
@@ -135,5 +141,6 @@ func (s *simulation) runLossDuringMove() {
 		s.startServers(s.config.ListGroupServers(source))
 	}
 	targetServers := s.config.ListGroupServers(target)
-	s.injectSecondFault(drawElement(s.random, [][]topology.ServerID{targetServers, s.listCoordinator(target), drawSubset(s.random, targetServers, 2)}))
+	choices := [][]topology.ServerID{targetServers, s.listCoordinator(target), drawSubset(s.random, targetServers, 2)}
+	s.injectSecondFault(drawElement(s.random, choices))
 }

@@ -58,7 +58,8 @@ func TestMutations(t *testing.T) {
 				t.Skip("the edits still apply; the search needs -mutations")
 			}
 			executable := filepath.Join(directory, "simulation.test")
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", executable, ".").CombinedOutput()
+			build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", executable, ".")
+			output, err := build.CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			output, err = exec.CommandContext(t.Context(), executable, "-test.run=TestSearch", "-seeds=1-2000", "-stop",
 				fmt.Sprint("-jobs=", *jobsFlag), "-ignore="+*ignoreFlag, "-output="+directory).CombinedOutput()

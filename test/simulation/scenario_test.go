@@ -50,7 +50,8 @@ const restartDelay = 2 * time.Second
 // shortTiming saves the CPU time of long waits, and lets sweeps, scrubs and the closing of upload epochs race with the
 // faults. The time before a voter is replaced stays at its production value of one minute.
 var shortTiming = topology.Timing{
-	GracePeriod: time.Minute, Retention: 30 * time.Second, UploadWindow: time.Minute, SweepInterval: 20 * time.Second, ScrubInterval: 3 * time.Minute,
+	GracePeriod: time.Minute, Retention: 30 * time.Second, UploadWindow: time.Minute, SweepInterval: 20 * time.Second,
+	ScrubInterval: 3 * time.Minute,
 }
 
 // generateScenario returns the scenario of seed. groupCount and episodeNames, if not zero, override the seed's choice.
@@ -82,7 +83,7 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string) scenar
 	if episodeNames == nil {
 		episodeNames = drawEpisodeNames(random, options.GroupCount)
 	}
-	toleratesLostZone := slices.Contains([]string{"rank-loss", "replacement", "cold-start", "pending-commit", "transient-faults"}, episodeNames[0])
+	toleratesLostZone := !slices.Contains([]string{"move", "zone-loss", "restore", "disk-faults"}, episodeNames[0])
 	return scenario{seed, options, episodeNames, random.IntN(5) == 0 && toleratesLostZone}
 }
 

@@ -23,9 +23,10 @@ import (
 )
 
 var (
-	seedsFlag    = flag.String("seeds", "", "the seeds of TestSearch: 7, 1-2000, or several of those with commas")
-	jobsFlag     = flag.Int("jobs", runtime.GOMAXPROCS(0), "the number of seeds that run at once, each on one core and in up to 4 GB")
-	outputFlag   = flag.String("output", "", "the directory for the logs of failed seeds (default: coset-simulation in the temporary directory)")
+	seedsFlag  = flag.String("seeds", "", "the seeds of TestSearch: 7, 1-2000, or several of those with commas")
+	jobsFlag   = flag.Int("jobs", runtime.GOMAXPROCS(0), "the number of seeds that run at once, each on one core and in up to 4 GB")
+	outputFlag = flag.String("output", "",
+		"the directory for the logs of failed seeds (default: coset-simulation in the temporary directory)")
 	failFastFlag = flag.Bool("stop", false, "stop the search at the first failed seed")
 	groupsFlag   = flag.Int("groups", 0, "replaces each seed's number of groups")
 	episodesFlag = flag.String("episodes", "", "replaces each seed's episodes: names with commas")

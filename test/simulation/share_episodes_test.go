@@ -30,7 +30,8 @@ func (s *simulation) writeWithFewestAcknowledgements() {
 		absent = s.drawSpareVoters(nil)
 	}
 	voters := s.countVoters().listServers()
-	for _, group := range drawSubset(s.random, s.config.Groups, drawElement(s.random, []int{1, len(s.config.Groups) / 2, len(s.config.Groups)})) {
+	groupCount := drawElement(s.random, []int{1, len(s.config.Groups) / 2, len(s.config.Groups)})
+	for _, group := range drawSubset(s.random, s.config.Groups, groupCount) {
 		if !slices.ContainsFunc(absent, func(id topology.ServerID) bool { return id.Group == group.ID }) {
 			absent = append(absent, drawElement(s.random, excludeServers(s.config.ListGroupServers(group.ID), voters)))
 		}
@@ -97,7 +98,9 @@ func (s *simulation) injectSecondFault(participants []topology.ServerID) {
 	case 4:
 		s.stopServers(s.drawAnySet())
 	case 5, 6:
-		s.planLoss(func(plan *lossPlan) { plan.addEach(participants) }, func(servers []topology.ServerID) { s.setDiskFault(servers, s.drawDiskFault()) })
+		s.planLoss(func(plan *lossPlan) { plan.addEach(participants) }, func(servers []topology.ServerID) {
+			s.setDiskFault(servers, s.drawDiskFault())
+		})
 	case 7:
 		s.rollBackGroup(participants)
 	default:

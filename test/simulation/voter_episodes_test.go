@@ -93,7 +93,8 @@ func (s *simulation) loseQuorum(servers []topology.ServerID) {
 	// Every commit is on a quorum, so one of the voters beyond those that may lack it must be left.
 	minSpareVoters := 1 - (2*voters.getQuorumSize() - len(voters.membership.Voters))
 	for _, id := range servers {
-		if voters.countSpareVoters(voters.withOpenGate, func(other topology.ServerID) bool { return other == id || slices.Contains(lost, other) }) >= minSpareVoters {
+		isLost := func(other topology.ServerID) bool { return other == id || slices.Contains(lost, other) }
+		if voters.countSpareVoters(voters.withOpenGate, isLost) >= minSpareVoters {
 			lost = append(lost, id)
 		}
 	}
@@ -146,7 +147,8 @@ func (s *simulation) runRollbackDuringCommit() {
 
 	s.recordStep("copy the disks of %v", group)
 	images := s.CopyDisks(formatTargets(group)...)
-	s.setDiskFault(others, diskFault{Fault: memdisk.Fault{IsBlocked: true, Operations: memdisk.Writes, PathContains: consensus.DatabaseDirectoryName}})
+	blockedLog := memdisk.Fault{IsBlocked: true, Operations: memdisk.Writes, PathContains: consensus.DatabaseDirectoryName}
+	s.setDiskFault(others, diskFault{Fault: blockedLog})
 	var write sync.WaitGroup
 	write.Go(func() {
 		if s.workload.putArchiveObject() == nil {

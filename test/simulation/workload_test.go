@@ -120,7 +120,8 @@ func (w *workload) putObject(clientIndex int, key string, requiresAbsence bool) 
 		event.Condition, event.Expected = history.IfEqual, history.Absent
 	}
 	callTime, options := time.Now(), coset.PutOptions{Conditions: coset.Conditions{IfNoneMatch: requiresAbsence}}
-	_, err := w.clients[clientIndex].Put(context.Background(), clustertest.Bucket, key, bytes.NewReader(generateContents(event.Value)), options)
+	contents := bytes.NewReader(generateContents(event.Value))
+	_, err := w.clients[clientIndex].Put(context.Background(), clustertest.Bucket, key, contents, options)
 	w.recordChange(clientIndex, key, callTime, event, err)
 	return err
 }
@@ -193,7 +194,8 @@ func (w *workload) listObject(clientIndex int, key string) {
 // checkRefusal reports an error that the faults cannot explain.
 func (w *workload) checkRefusal(label, key string, err error) {
 	w.simulation.logger.Info("refusal", "operation", label, "key", key, "error", err)
-	if !slices.Contains([]errcode.Code{errcode.Unavailable, errcode.VersionExpired, errcode.Overloaded, errcode.NoSpace}, errcode.GetCode(err)) {
+	expectedCodes := []errcode.Code{errcode.Unavailable, errcode.VersionExpired, errcode.Overloaded, errcode.NoSpace}
+	if !slices.Contains(expectedCodes, errcode.GetCode(err)) {
 		w.simulation.reportViolation(safety, "a %s of %s failed with the wrong kind of error: %v", label, key, err)
 	}
 }

@@ -55,7 +55,8 @@ func (n *Network) AddHost(name string, zone int) *Host {
 	if n.hosts[name] != nil {
 		panic("memnet: the host name " + name + " is in use")
 	}
-	host := &Host{Name: name, Zone: zone, network: n, index: len(n.hosts), listeners: map[string]*listener{}, connections: map[*conn]struct{}{}}
+	host := &Host{Name: name, Zone: zone, network: n, index: len(n.hosts), listeners: map[string]*listener{},
+		connections: map[*conn]struct{}{}}
 	n.hosts[name] = host
 	return host
 }
