@@ -109,3 +109,18 @@ func BenchmarkRecoverRows(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkSignedRows compares the formats. Each iteration has a new decoder, so it verifies every signature.
+func BenchmarkSignedRows(b *testing.B) {
+	for _, length := range []int{4 << 10, 8 << 20} {
+		for _, isSigned := range []bool{false, true} {
+			b.Run(fmt.Sprintf("bytes=%d/signed=%t", length, isSigned), func(b *testing.B) {
+				s, plaintext := encodeBatches(b, 54, length, 1, isSigned, MaxRunRows), make([]byte, length)
+				b.SetBytes(int64(length))
+				for b.Loop() {
+					require.NoError(b, s.newDecoder(b, s.shares).DecodeRows(plaintext, sliceFrom(s.shares, KeyBlockSize), 0))
+				}
+			})
+		}
+	}
+}
