@@ -28,7 +28,7 @@ own path and its run's signature, 240 bytes. Storage grows from 1.80 to 1.81. A 
 
 Wrong guess: I expected 10% of the client's CPU, and the first version added about 30% to a download's user time. The profile showed three parts:
 the hash (7% of all samples), a copy out of the workspace, and signatures (7.5%). The writer's batches had often 3, 4 or 19 rows, so 500 MB had 1,195 runs
-instead of 737. Rows are now opened in place, and decoding chunks end at multiples of 16.
+instead of 737. Rows are now opened in place, and write batches and decoding chunks end at multiples of 16.
 
 ## Stored files: witnesses
 
