@@ -17,9 +17,14 @@ again found four flaws in that design or around it. Each has a test that fails w
 | "Verified" counted the rank of all holders | An unverified zone gets errors from the 12 dimensions that vanish on 3 other zones. All 60 holders then agree, a drain is "verified" and wrong, and its source is deleted | Only holders of verified shares count | `TestUnverifiedSharesVerifyNoOthers` |
 | "Replace a share if that job verifies" | Any server can start that job on a healthy file. Four liars of one zone overwrite another zone with a second codeword. That loses the file, or forges a read of an unsigned one, at will | Overwriting a verified share must tolerate 6 liars | `TestFourLiarsCannotReplaceVerifiedShares` |
 | The catalog believed the coordinator's acknowledgements | One server commits two moves without copying a byte, and 30 sources delete their shares. No check is involved | The leader probes the new servers. A source waits until its successor is verified | `TestRepairFinishesDespiteLyingCoordinator`, `TestSourceOutlastsUnverifiedMove` |
-| A mark could stay for good | After the promised loss of a group and 2 servers of another, rank is k + 1. No later check can verify, and each replaced disk lowers the verified rank further | A check of all 75 indexes clears the mark after one scrub interval | `TestSharesFromRankKAreAcceptedAfterScrubInterval` |
+| A mark could stay for good | After the promised loss of a group and 2 servers of another, rank is k + 1. No later check can verify, and each replaced disk lowers the verified rank further | A check among the 75 servers of the placement clears the mark after one scrub interval | `TestSharesFromRankKAreAcceptedAfterScrubInterval` |
 
 The second fix has a price: a whole wrong zone from the first release cannot be told from that attack, so the scrub only reports it.
+
+The fourth fix had a severe flaw of its own, which another model found when it checked the proof. It first required only all 75 *indexes*. One lying holder
+could plant a second codeword in two groups outside the placement, have those marks cleared after an interval, and then use the 30 "verified" shares to
+overwrite two real zones. The verifier now asks 3 voters for the placement (`TestOneLiarCannotVerifyPlantedShares`). The same check showed that two liars
+can overwrite a right unverified share, and that keeping a superseded share would save the file from three colluding holders. Neither was changed.
 
 ## Options
 

@@ -1,9 +1,12 @@
 package repair
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -26,9 +29,38 @@ func getReplacementLiarCount(config *topology.Config, isVerified bool) int {
 	return 1
 }
 
-// canAcceptUnverified reports whether a check that does not satisfy CanVerify clears the mark of a share all the same. After
-// a repair from too few holders, no later check can satisfy it. One that covers every share index is then the strongest
-// that can exist, once the servers that were away have had a scrub interval to return and contradict it.
-func canAcceptUnverified(config *topology.Config, holders mrlrc.ShareSet, unverifiedSince time.Time) bool {
-	return holders == config.Shape.GetAllShares() && time.Since(unverifiedSince) >= config.Timing.ScrubInterval
+// Catalog is the part of *catalog.Client that a Participant uses.
+type Catalog interface {
+	ConfirmSegmentGroups(ctx context.Context, ids []segment.ID, voterCount int) ([][]topology.GroupID, error)
+}
+
+// findAcceptedShares returns the segments whose marks this holder's check clears although it does not satisfy CanVerify. After
+// a repair from too few holders, no later check can satisfy that. One among all servers of the segment's placement is then
+// the strongest that can exist, once those that were away have had a scrub interval to return and contradict it.
+//
+// The placement comes from more voters than may lie. A coordinator could complete the indexes with groups in which it has planted
+// another codeword, and those shares would then count as verified against the placement's own.
+func (a *attempt) findAcceptedShares(ctx context.Context, verified []mrlrc.ShareSet) (map[segment.ID]bool, error) {
+	config := a.plan.config
+	var candidates []segment.ID
+	for position, info := range a.storedShares {
+		if !info.UnverifiedSince.IsZero() && time.Since(info.UnverifiedSince) >= config.Timing.ScrubInterval &&
+			!CanVerify(config, verified[position], a.plan.Dimension) {
+			candidates = append(candidates, a.items[position].ID)
+		}
+	}
+	if len(candidates) == 0 || len(a.plan.holders) < config.CountShares() {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, projectionTimeout)
+	defer cancel()
+	placements, err := a.participant.options.Catalog.ConfirmSegmentGroups(ctx, candidates, VerifiedLiarCount+1)
+	isIncomplete := func(group topology.GroupID) bool {
+		return len(listGroupMembers(a.plan.holders, group)) < config.Shape.GroupSize
+	}
+	accepted := map[segment.ID]bool{}
+	for position, groups := range placements {
+		accepted[candidates[position]] = slices.Contains(groups, a.self.Group) && !slices.ContainsFunc(groups, isIncomplete)
+	}
+	return accepted, err
 }

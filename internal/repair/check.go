@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/repair/throttle"
+	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/store"
 )
 
@@ -101,11 +102,15 @@ func (a *attempt) verifyProjections(ctx context.Context, outcome *Outcome) error
 		return nil
 	}
 	verified := a.listVerifiedIndexes(messages)
+	accepted, err := a.findAcceptedShares(ctx, verified)
+	if err != nil {
+		return err
+	}
 	return a.pacer.runStep(ctx, throttle.Disk, a.getJobBytes(), func() error {
 		if a.isTarget {
 			outcome.setStoreFailure(a.storeCheckedRanges(verified))
 		} else {
-			outcome.setStoreFailure(a.markCheckedRanges(verified))
+			outcome.setStoreFailure(a.markCheckedRanges(verified, accepted))
 		}
 		return nil
 	})
@@ -178,13 +183,11 @@ func selectRepairMode(isReplacement, isVerified bool) store.RepairMode {
 }
 
 // markCheckedRanges clears the mark of each of a holder's unverified shares whose ranges have now all been verified.
-func (a *attempt) markCheckedRanges(verified []mrlrc.ShareSet) error {
-	holders := mrlrc.NewShareSet(a.plan.memberIndexes[:len(a.plan.holders)]...)
+func (a *attempt) markCheckedRanges(verified []mrlrc.ShareSet, accepted map[segment.ID]bool) error {
 	var errs []error
 	for position, info := range a.storedShares {
 		item := &a.items[position]
-		if info.UnverifiedSince.IsZero() || !CanVerify(a.plan.config, verified[position], a.plan.Dimension) &&
-			!canAcceptUnverified(a.plan.config, holders, info.UnverifiedSince) {
+		if info.UnverifiedSince.IsZero() || !CanVerify(a.plan.config, verified[position], a.plan.Dimension) && !accepted[item.ID] {
 			continue
 		}
 		if a.participant.coverage.addItem(item, info.Generation) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -35,6 +36,8 @@ type Options struct {
 	Store       *store.Store
 	Entropy     entropy.Source
 	Logger      *slog.Logger
+	// Catalog tells a verifier the placements of its shares. The default is a new client on Client.
+	Catalog Catalog
 	// Throttle paces the work. Nil means no limit.
 	Throttle Throttle
 	// MemoryLimit limits the buffers of all jobs, in bytes. Further jobs get errcode.ErrOverloaded.
@@ -56,6 +59,9 @@ type Participant struct {
 // NewParticipant registers the repair methods with options.Server.
 func NewParticipant(options Options) *Participant {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Catalog == nil {
+		options.Catalog = catalog.NewClient(options.Client, options.Credentials)
+	}
 	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
 	options.Throttle = cmp.Or[Throttle](options.Throttle, noThrottle{})
 	p := &Participant{options: options, attempts: map[JobID]*attempt{}}

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -94,6 +95,7 @@ func (f *Fleet) startNode(server topology.ServerID, options Options) *Node {
 	node.Server = f.Network.StartServer(transport.ServerOptions{Credentials: node.Credentials, Tap: options.Tap, StallTimeout: stallTimeout})
 	node.Client = f.Network.NewClient(transport.ClientOptions{Credentials: node.Credentials, Tap: options.Tap, StallTimeout: stallTimeout})
 	participantOptions := repair.Options{Credentials: node.Credentials, Server: node.Server, Client: node.Client, Store: node.Store, Entropy: entropy.New(nil)}
+	participantOptions.Catalog = fixedCatalog{f.Config}
 	if options.AdjustParticipant != nil {
 		options.AdjustParticipant(server, &participantOptions)
 	}
@@ -110,6 +112,17 @@ func (n *Node) handleProbe(_ context.Context, _ *identity.Peer, request *shareap
 		}
 	}
 	return response, nil
+}
+
+// fixedCatalog has every segment at the first group of each zone.
+type fixedCatalog struct{ config *topology.Config }
+
+func (c fixedCatalog) ConfirmSegmentGroups(_ context.Context, ids []segment.ID, _ int) ([][]topology.GroupID, error) {
+	var groups []topology.GroupID
+	for zone := range c.config.Shape.ZoneCount {
+		groups = append(groups, c.config.ListZoneGroups(zone)[0])
+	}
+	return slices.Repeat([][]topology.GroupID{groups}, len(ids)), nil
 }
 
 // Segment is a random codeword with valid fingerprints.
