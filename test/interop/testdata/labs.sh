@@ -12,3 +12,7 @@ for name in $small_files; do echo ACGT > "$name"; done
 coset bucket create incoming
 aws --endpoint-url "$AWS_ENDPOINT_URL" s3api create-multipart-upload --bucket incoming --key patient-17_S1.cram
 (cd run-0412 && find . -type f -exec md5sum {} +) > run-0412.md5
+coset bucket create archive
+coset bucket versioning archive on
+echo ACGT | coset put - archive/patient-17.vcf
+coset rm archive/patient-17.vcf
