@@ -136,6 +136,7 @@ func (b *testbed) auditOtherBytes() {
 		b.requireContents(client, "compared-parts", slices.Concat(contents, contents))
 		_, err := client.List(b.Context(), clustertest.Bucket, coset.ListOptions{Prefix: "compared"})
 		require.NoError(b, err)
+		b.runVersioning(client, contents, metadata)
 	}, func(segments []*writtenSegment) {
 		code, err := b.config.GetCode(segments[0].descriptor.Dimension)
 		require.NoError(b, err)

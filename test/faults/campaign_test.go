@@ -25,6 +25,7 @@ import (
 	"github.com/tinmoor/coset/internal/survey"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/test/faults/history"
+	"github.com/tinmoor/coset/test/faults/versions"
 )
 
 const (
@@ -42,6 +43,7 @@ type campaign struct {
 	gateway atomic.Pointer[gatewaytest.Process]
 	// inspector is the client of the test's own goroutine.
 	inspector   *worker
+	versioned   *versions.Workload
 	stopWorkers func()
 	faultCounts map[string]int
 }
@@ -69,8 +71,10 @@ func startCampaign(test testing.TB, built executables, variant variant, seed uin
 		clients = append(clients, c.openClient(zone, clientTimeout))
 	}
 	clients = append(clients, s3Client{&c.gateway})
+	c.createVersionedBucket(seed)
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
+	workers.Go(func() { c.runVersionWorker(ctx) })
 	for index := range workerCount {
 		workers.Go(func() { newWorker(index, clients[index%len(clients)]).run(ctx) })
 	}
@@ -186,6 +190,7 @@ func (c *campaign) finish() {
 		}
 	}
 	require.NoError(c.test, c.history.Check(c.GetDirectory()))
+	c.checkKeptVersions()
 	c.waitForFullRedundancy()
 	c.waitUntil("every share passes verification", c.verifyAllShares)
 }
@@ -248,6 +253,7 @@ func (c *campaign) checkGarbageCollection() {
 		_, err := client.DeleteObjects(c.test.Context(), bucket, deletions)
 		require.NoError(c.test, err)
 	}
+	c.purgeVersionedBucket()
 	c.waitUntil("all shares are deleted", func(ctx context.Context) error {
 		time.Sleep(500 * time.Millisecond)
 		report, err := health.FetchReport(ctx, c.session)

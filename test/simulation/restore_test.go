@@ -30,7 +30,7 @@ func (s *simulation) runRestore() {
 		_, err := backup.Write(ctx, s.Session, &file, clientTimeout)
 		return err
 	})
-	archiveKeys := s.workload.archiveKeys.Load()
+	archiveKeys, markRestore := s.workload.archiveKeys.Load(), s.workload.versions.MarkBackup()
 	s.workload.generation.Add(1)
 	resumeClients()
 
@@ -41,6 +41,7 @@ func (s *simulation) runRestore() {
 	resumeClients = suspend(s.workload.operationPermits)
 	s.workload.generation.Add(1)
 	s.workload.archiveKeys.Store(archiveKeys)
+	markRestore()
 	voters := s.installBackup(file.Bytes())
 	resumeClients()
 	s.finishRestore(voters)

@@ -124,6 +124,7 @@ func (s *simulation) runEpisodes() {
 		}
 	}
 	s.requireHealthyReport()
+	s.requireKeptVersions()
 	s.requireReadsWithoutZone()
 }
 

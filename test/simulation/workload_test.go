@@ -18,6 +18,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/test/faults/history"
+	"github.com/tinmoor/coset/test/faults/versions"
 )
 
 const (
@@ -42,6 +43,8 @@ type workload struct {
 	writePermits, operationPermits *semaphore.Weighted
 	// archiveKeys holds the archive keys whose writes were acknowledged. The slice is replaced, never modified.
 	archiveKeys atomic.Pointer[[]string]
+	// versions belongs to the last client, or to whoever holds all operationPermits.
+	versions *versions.Workload
 }
 
 func newWorkload(s *simulation) *workload {
@@ -59,6 +62,7 @@ func newWorkload(s *simulation) *workload {
 		w.labs = append(w.labs, s.NewLab(clustertest.LabOptions{Zone: zone}))
 		w.clients = append(w.clients, clienttest.OpenOnLab(s.test, w.labs[index], coset.Options{Timeout: clientTimeout}))
 	}
+	w.startVersions()
 	return w
 }
 
@@ -76,6 +80,9 @@ func (w *workload) runClient(ctx context.Context, clientIndex int) {
 			return
 		}
 		w.runOperation(clientIndex, random)
+		if clientIndex == clientCount-1 {
+			w.runVersionOperation()
+		}
 		w.operationPermits.Release(1)
 	}
 }

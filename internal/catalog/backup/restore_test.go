@@ -180,3 +180,27 @@ func TestRestoreFindsSharesInGroupThatWasAddedLater(t *testing.T) {
 		clienttest.RequireObjects(f.t, f.client, f.objects)
 	})
 }
+
+func TestKeptVersionsSurviveRestore(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		ctx, expiry := f.t.Context(), time.Hour
+		settings := coset.BucketSettings{Versioning: new(coset.VersioningEnabled), VersionExpiry: &expiry}
+		require.NoError(f.t, f.client.ConfigureBucket(ctx, clustertest.Bucket, settings))
+		clienttest.PutData(f.t, f.client, "key1", []byte("overwritten before the backup"))
+		require.NoError(f.t, f.client.Delete(ctx, clustertest.Bucket, "key2"))
+		f.writeBackup()
+		clienttest.PutData(f.t, f.client, "key3", []byte("overwritten after the backup"))
+		time.Sleep(2 * sweepInterval)
+		f.restoreCatalog(f.Administrator, clustertest.AllServers)
+		require.Empty(f.t, f.listUnreadableKeys())
+		f.releaseLostShares()
+		for _, key := range []string{"key1", "key2"} {
+			_, err := f.client.Undelete(ctx, clustertest.Bucket, key, coset.NullVersion, coset.Conditions{})
+			require.NoError(f.t, err)
+		}
+		clienttest.RequireObjects(f.t, f.client, f.objects)
+		bucket, err := f.client.StatBucket(ctx, clustertest.Bucket)
+		require.NoError(f.t, err)
+		require.True(f.t, bucket.Versioning == coset.VersioningEnabled && bucket.VersionExpiry == expiry && bucket.KeptCount == 2)
+	})
+}

@@ -1,0 +1,48 @@
+//go:build unix
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/wait"
+	"github.com/tinmoor/coset/test/faults/versions"
+)
+
+// versionOperationInterval bounds the data that the versioned bucket accumulates, and the delay after a refusal.
+const versionOperationInterval = 20 * time.Millisecond
+
+func (c *campaign) createVersionedBucket(seed uint64) {
+	c.versioned = &versions.Workload{Client: c.openClient(0, clientTimeout).Client, Random: rand.New(rand.NewPCG(seed, 1000))}
+	c.waitUntil("the versioned bucket exists", c.versioned.CreateBucket)
+}
+
+func (c *campaign) runVersionWorker(ctx context.Context) {
+	for wait.Sleep(ctx, versionOperationInterval) == nil {
+		limit := c.putSuspensionTime.Load()
+		err := c.versioned.RunOperation(ctx, limit == nil || time.Now().Before(*limit))
+		if errors.Is(err, versions.ErrViolation) || errors.Is(err, coset.ErrCorrupt) {
+			c.reportViolation("%v", err)
+		}
+	}
+}
+
+// checkKeptVersions must follow stopWorkers.
+func (c *campaign) checkKeptVersions() {
+	c.logEvent("read every kept version, after %d undeletes and %d confirmed purges", c.versioned.UndeleteCount, c.versioned.PurgeCount)
+	c.versioned.Client = c.inspector.client.(libraryClient).Client
+	require.NoError(c.test, c.versioned.ReadAll(c.test.Context()))
+}
+
+func (c *campaign) purgeVersionedBucket() {
+	_, err := c.versioned.Client.Purge(c.test.Context(), versions.Bucket, "", coset.PurgeOptions{Recursive: true})
+	if !errors.Is(err, coset.ErrNotFound) {
+		require.NoError(c.test, err)
+	}
+}
