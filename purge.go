@@ -53,8 +53,9 @@ type purge struct {
 func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOptions) (PurgeRecord, error) {
 	p := &purge{Client: c, failures: map[topology.ServerID]error{}}
 	p.record.SegmentCounts, p.record.UnconfirmedServers = map[string]int{}, map[string]string{}
-	selections := []catalog.PurgeRequest{{Bucket: bucket, Key: key, IsPrefix: options.Recursive && (key == "" || strings.HasSuffix(key, "/"))}}
-	if options.Recursive && !selections[0].IsPrefix && len(key) < MaxKeyLength {
+	isPrefix := options.Recursive && (key == "" || strings.HasSuffix(key, "/"))
+	selections := []catalog.PurgeRequest{{Bucket: bucket, Key: key, IsPrefix: isPrefix}}
+	if options.Recursive && !isPrefix && len(key) < MaxKeyLength {
 		selections = append(selections, catalog.PurgeRequest{Bucket: bucket, Key: key + "/", IsPrefix: true})
 	}
 	for _, step := range []func(context.Context, catalog.PurgeRequest) error{p.removeRecords, p.confirmSelection} {
@@ -99,25 +100,26 @@ func (p *purge) removeRecords(ctx context.Context, request catalog.PurgeRequest)
 }
 
 // confirmSelection lists the purged segments until none is left, or until the end of a pass in which a server has failed.
-func (p *purge) confirmSelection(ctx context.Context, request catalog.PurgeRequest) error {
+func (p *purge) confirmSelection(ctx context.Context, selection catalog.PurgeRequest) error {
+	request := catalog.ListPurgedRequest{Purge: selection}
 	for progressTime := time.Now(); ; {
 		page, err := callCatalog(ctx, p.Client, p.engine.Catalog.ListPurged, request)
 		switch {
 		case err != nil:
 		case len(page.Segments) > 0:
-			err = p.confirmSegments(ctx, request.Bucket, page.Segments)
+			err = p.confirmSegments(ctx, selection.Bucket, page.Segments)
 			progressTime = time.Now()
-		case page.NextCursor == nil && request.Cursor == nil:
+		case page.Next == nil && request.Start == nil:
 			return nil
 		case time.Since(progressTime) > p.engine.Timeout:
 			err = errcode.New(errcode.Unavailable, "the keys are removed, but the catalog has not released their segments; repeat the purge")
-		case page.NextCursor != nil:
+		case page.Next != nil:
 			err = wait.Sleep(ctx, purgePollInterval)
 		}
-		if err != nil || page.NextCursor == nil && len(p.failures) > 0 {
+		if err != nil || page.Next == nil && len(p.failures) > 0 {
 			return err
 		}
-		request.Cursor = page.NextCursor
+		request.Start = page.Next
 	}
 }
 

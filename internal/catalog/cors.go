@@ -55,8 +55,9 @@ func (r *CORSRule) validate() error {
 			return newInvalidError("the CORS method %.20q is not one of %v", method, methods)
 		}
 	}
+	isForbidden := func(character rune) bool { return character <= ' ' || character >= unicode.MaxASCII }
 	for _, text := range slices.Concat(r.AllowedOrigins, r.AllowedHeaders, r.ExposeHeaders) {
-		if text == "" || strings.Count(text, "*") > 1 || strings.ContainsFunc(text, func(c rune) bool { return c <= ' ' || c >= unicode.MaxASCII }) {
+		if text == "" || strings.Count(text, "*") > 1 || strings.ContainsFunc(text, isForbidden) {
 			return newInvalidError("the CORS origin or header %.80q must be ASCII without spaces, with at most one *", text)
 		}
 	}

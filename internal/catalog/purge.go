@@ -9,7 +9,7 @@ import (
 )
 
 // PurgedEndpoint lists the purged segments whose erasure is not confirmed.
-var PurgedEndpoint = newEndpoint[PurgeRequest, PurgedPage](0x252, transport.Bulk)
+var PurgedEndpoint = newEndpoint[ListPurgedRequest, PurgedPage](0x252, transport.Bulk)
 
 // PurgeRequest selects Key, or with IsPrefix every key that starts with it. Cursor is nil or the previous NextCursor.
 type PurgeRequest struct {
@@ -35,17 +35,23 @@ type PurgeResponse struct {
 	NextCursor                                   []byte
 }
 
-// PurgedSegment is a dead segment of a purged key.
+// PurgedSegment is a segment of a purged key.
 type PurgedSegment struct {
 	_   struct{} `cbor:",toarray"`
 	Key string
 	ID  segment.ID
 }
 
-// PurgedPage is the last page if NextCursor is nil.
+// ListPurgedRequest selects a page of the segments of Purge, whose Cursor is nil. Start is nil or the previous page's Next.
+type ListPurgedRequest struct {
+	Purge PurgeRequest
+	Start *PurgedSegment
+}
+
+// PurgedPage is the last page if Next is nil.
 type PurgedPage struct {
-	Segments   []PurgedSegment
-	NextCursor []byte
+	Segments []PurgedSegment
+	Next     *PurgedSegment
 }
 
 // ConfirmErasureRequest states that no server stores a share of Segments.
@@ -76,7 +82,7 @@ func (c *Client) Purge(ctx context.Context, request PurgeRequest) (*PurgeRespons
 // ListPurged returns one page of the purged segments of the selected keys that no ConfirmErasure has named.
 // A page ends before a segment that is not dead yet, so it may be empty and not the last. The parts of that
 // segment may be added to earlier pages.
-func (c *Client) ListPurged(ctx context.Context, request PurgeRequest) (*PurgedPage, error) {
+func (c *Client) ListPurged(ctx context.Context, request ListPurgedRequest) (*PurgedPage, error) {
 	return queryVoter(ctx, c, PurgedEndpoint, &request)
 }
 

@@ -36,7 +36,8 @@ func newBucketVersioningCommand(flags *sharedFlags) *cobra.Command {
 				if info.VersionExpiry > 0 {
 					expiry = str2duration.String(info.VersionExpiry)
 				}
-				_, err = fmt.Fprintf(command.OutOrStdout(), "versioning:   %s\nexpire after: %s\nkept:         %d versions and delete markers, %d bytes\n",
+				_, err = fmt.Fprintf(command.OutOrStdout(),
+					"versioning:   %s\nexpire after: %s\nkept:         %d versions and delete markers, %d bytes\n",
 					info.Versioning, expiry, info.KeptCount, info.KeptSize)
 				return err
 			}
@@ -46,13 +47,15 @@ func newBucketVersioningCommand(flags *sharedFlags) *cobra.Command {
 			return client.ConfigureBucket(command.Context(), info.Name, settings)
 		}),
 	}
-	command.Flags().StringVar(&expiryText, "expire-after", "", "destroy a kept version this `DURATION` after its overwrite or delete: 30d, or never")
+	command.Flags().StringVar(&expiryText, "expire-after", "",
+		"destroy a kept version this `DURATION` after its overwrite or delete: 30d, or never")
 	return command
 }
 
 func parseVersioningSettings(states []string, expiryText string, hasExpiry bool) (settings coset.BucketSettings, err error) {
+	knownStates := map[string]coset.Versioning{"on": coset.VersioningEnabled, "off": coset.VersioningSuspended}
 	for _, state := range states {
-		versioning, isKnown := map[string]coset.Versioning{"on": coset.VersioningEnabled, "off": coset.VersioningSuspended}[strings.ToLower(state)]
+		versioning, isKnown := knownStates[strings.ToLower(state)]
 		if settings.Versioning = &versioning; !isKnown {
 			return settings, errcode.New(errcode.Invalid, "the state is %q; expected on or off", state)
 		}

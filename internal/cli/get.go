@@ -19,6 +19,7 @@ import (
 )
 
 type getCommand struct {
+	version     versionFlag
 	isRecursive bool
 	byteRange   byteRange
 	client      *coset.Client
@@ -60,7 +61,9 @@ func newGetCommand(flags *sharedFlags) *cobra.Command {
 	}
 	command.Flags().BoolVarP(&get.isRecursive, "recursive", "r", false, "fetch every key under KEY/")
 	command.Flags().Var(&get.byteRange, "range", "fetch only the bytes `FIRST-LAST`, inclusive")
+	command.Flags().Var(&get.version, "version", "fetch the version with this `ID`, from ls --versions")
 	command.MarkFlagsMutuallyExclusive("recursive", "range")
+	command.MarkFlagsMutuallyExclusive("recursive", "version")
 	return command
 }
 
@@ -81,6 +84,7 @@ func (g *getCommand) getObject(command *cobra.Command, source remotePath, destin
 		return err
 	}
 	options := coset.PinOptions{Offset: g.byteRange.offset, Length: math.MaxInt64}
+	options.Version = coset.VersionID(g.version)
 	if g.byteRange.isSet && g.byteRange.length >= 0 {
 		options.Length = g.byteRange.length
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tinmoor/coset"
@@ -24,4 +25,18 @@ func (d listedVersionDocument) String() string {
 		state = "current"
 	}
 	return fmt.Sprintf("%s %-7s %s", d.Version, state, d.objectDocument)
+}
+
+// versionFlag is the value of --version. It is zero if the flag is not given.
+type versionFlag coset.VersionID
+
+func (v *versionFlag) String() string { return "" }
+func (v *versionFlag) Type() string   { return "id" }
+
+func (v *versionFlag) Set(text string) error {
+	id, err := coset.ParseID[coset.VersionID](text)
+	if *v = versionFlag(id); err != nil || id == (coset.VersionID{}) {
+		return errors.New("expected the 32 hexadecimal digits that ls --versions prints")
+	}
+	return nil
 }

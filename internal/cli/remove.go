@@ -23,7 +23,7 @@ type removal struct {
 	output                          io.Writer
 	isRecursive, isDryRun, isForced bool
 	isPurge, isJSON                 bool
-	versionID                       string
+	version                         versionFlag
 }
 
 func newRemoveCommand(flags *sharedFlags) *cobra.Command {
@@ -62,7 +62,7 @@ func newRemoveCommand(flags *sharedFlags) *cobra.Command {
 	command.Flags().BoolVar(&r.isForced, "force", false, "with -r, permit the deletion of every key of BUCKET")
 	command.Flags().BoolVar(&r.isPurge, "purge", false, "remove every version and unfinished upload, and wait until the shares are erased")
 	command.Flags().BoolVar(&r.isJSON, "json", false, "print the record of --purge as JSON")
-	command.Flags().StringVar(&r.versionID, "version", "", "destroy only the version or delete marker with this `ID`, from ls --versions")
+	command.Flags().Var(&r.version, "version", "destroy only the version or delete marker with this `ID`, from ls --versions")
 	command.MarkFlagsMutuallyExclusive("json", "dry-run")
 	for _, name := range []string{"recursive", "purge", "dry-run"} {
 		command.MarkFlagsMutuallyExclusive("version", name)
@@ -93,11 +93,7 @@ func (r *removal) removeKey(ctx context.Context, path remotePath) error {
 }
 
 func (r *removal) removeVersion(ctx context.Context, path remotePath) error {
-	version, err := coset.ParseID[coset.VersionID](r.versionID)
-	if err != nil || version == (coset.VersionID{}) {
-		return errcode.New(errcode.Invalid, "--version is %.80q; expected an ID that ls --versions prints", r.versionID)
-	}
-	results, err := r.client.DeleteObjects(ctx, path.bucket, []coset.Deletion{{Key: path.key, Version: version}})
+	results, err := r.client.DeleteObjects(ctx, path.bucket, []coset.Deletion{{Key: path.key, Version: coset.VersionID(r.version)}})
 	if err != nil {
 		return err
 	}

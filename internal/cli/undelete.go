@@ -124,7 +124,7 @@ func (u *undeletion) restoreKeys(ctx context.Context, path remotePath) error {
 	if err := restores.Wait(); err != nil || isFound {
 		return err
 	}
-	return errcode.New(errcode.NotFound, "%s has no version to restore; only a bucket with versioning keeps them, and only until they expire", path)
+	return errcode.New(errcode.NotFound, "%s has no version to restore; only a versioned bucket keeps them, until they expire", path)
 }
 
 // restoreKey fails if the key has changed since the listing.

@@ -49,13 +49,15 @@ func TestUndeleteAfterCompromisedLab(t *testing.T) {
 		putText(t, "damaged", "genomes/run/a", lab)
 		runSuccessfully(t, lab, "rm", "-r", "--force", "genomes")
 		versions := runSuccessfully(t, "ls", "--versions", "genomes")
+		oldestID := strings.Fields(strings.Split(runSuccessfully(t, "ls", "--versions", "genomes/run/a"), "\n")[2])[0]
 		for _, command := range []string{
 			"rm --purge genomes/run/a", "bucket versioning genomes off", "bucket versioning genomes --expire-after 1s",
-			"rm genomes/run/a --version " + strings.Fields(strings.Split(versions, "\n")[3])[0],
+			"rm genomes/run/a --version " + oldestID,
 		} {
 			runWithInput(t, exitPermission, "", append(strings.Fields(command), lab)...)
 		}
 		runWithInput(t, exitNotFound, "", "get", "genomes/run/a", "-")
+		require.Equal(t, "a1", runSuccessfully(t, "get", "--version", oldestID, "genomes/run/a", "-"))
 		require.Contains(t, runSuccessfully(t, "undelete", "--dry-run", "genomes/run/a"), "would restore")
 		require.Equal(t, versions, runSuccessfully(t, "ls", "--versions", "genomes"))
 
@@ -102,7 +104,8 @@ func newShareCounter(t *testing.T, cluster *clustertest.Cluster) func() int {
 	}
 	return func() (count int) {
 		config := cluster.GetConfig()
-		for _, holders := range survey.ProbeServers(t.Context(), administrator.Transport, config, config.ListServers(), request, time.Second).Holders {
+		result := survey.ProbeServers(t.Context(), administrator.Transport, config, config.ListServers(), request, time.Second)
+		for _, holders := range result.Holders {
 			count += holders.Count()
 		}
 		return count
@@ -149,7 +152,8 @@ func TestAuditLogTellsAccessesApart(t *testing.T) {
 		listRecords := func(action string) (lines []string) {
 			time.Sleep(2 * time.Second)
 			var records []auditDocument
-			require.NoError(t, json.Unmarshal([]byte(runSuccessfully(t, "admin", "audit-log", "--json", "--lab=lab", "--action", action)), &records))
+			output := runSuccessfully(t, "admin", "audit-log", "--json", "--lab=lab", "--action", action)
+			require.NoError(t, json.Unmarshal([]byte(output), &records))
 			for _, record := range records {
 				lines = append(lines, record.Bucket+"/"+record.Key+" "+record.Detail)
 			}
@@ -168,8 +172,8 @@ func TestAuditLogTellsAccessesApart(t *testing.T) {
 		for _, command := range []string{"put - genomes/b", "rm genomes/a", "get other/a -", "ls other/" + longPrefix, "admin quota lab none"} {
 			runWithInput(t, exitPermission, "", append(strings.Fields(command), lab)...)
 		}
-		require.ElementsMatch(t, []string{"genomes/b write", "genomes/a delete", "other/a read", "other/" + longPrefix + " list", "/ administer"},
-			listRecords("denied"))
+		expected := []string{"genomes/b write", "genomes/a delete", "other/a read", "other/" + longPrefix + " list", "/ administer"}
+		require.ElementsMatch(t, expected, listRecords("denied"))
 
 		client := clienttest.OpenOnLab(t, reader, coset.Options{})
 		for range 500 {

@@ -17,7 +17,7 @@ func TestSlowCopySendsWhiteSpaceAndThenItsError(t *testing.T) {
 	for duration, status := range map[time.Duration]int{keepAliveInterval / 2: http.StatusServiceUnavailable, time.Minute: http.StatusOK} {
 		synctest.Test(t, func(t *testing.T) {
 			response := httptest.NewRecorder()
-			r := newRequest(response, httptest.NewRequest("PUT", "/bucket/key", nil))
+			r := newRequest(response, httptest.NewRequest(http.MethodPut, "/bucket/key", nil))
 			r.writeError(r.runWithKeepAlive(func() error {
 				time.Sleep(duration)
 				return coset.ErrUnavailable

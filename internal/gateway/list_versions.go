@@ -34,7 +34,8 @@ func (g *Gateway) listObjectVersions(r *request) error {
 	if err != nil || versionMarker != "" && keyMarker == "" {
 		return s3error.InvalidArgument.Errorf("version-id-marker must be a version ID of the key in key-marker.")
 	}
-	page, err := g.client.ListVersions(r.Context(), r.bucket, coset.ListVersionsOptions{ListOptions: options, StartAfterVersion: afterVersion})
+	selection := coset.ListVersionsOptions{ListOptions: options, StartAfterVersion: afterVersion}
+	page, err := g.client.ListVersions(r.Context(), r.bucket, selection)
 	if err != nil {
 		return err
 	}

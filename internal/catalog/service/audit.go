@@ -60,8 +60,8 @@ func describeAccess(request any) catalog.Access {
 		return catalog.Access{Action: catalog.AuditStat, Bucket: request.Bucket, Key: request.Key}
 	case *catalog.BucketReference:
 		return catalog.Access{Action: catalog.AuditStat, Bucket: request.Name}
-	case *catalog.PurgeRequest:
-		return catalog.Access{Action: catalog.AuditPurge, Bucket: request.Bucket, Key: request.Key}
+	case *catalog.ListPurgedRequest:
+		return catalog.Access{Action: catalog.AuditPurge, Bucket: request.Purge.Bucket, Key: request.Purge.Key}
 	case *catalog.AuditQuery:
 		return catalog.Access{Action: catalog.AuditAdminister, Bucket: request.Bucket}
 	default:

@@ -17,11 +17,12 @@ func (s *Service) registerVersionQueries() {
 			return view.ListVersions(request)
 		})
 	registerQuery(s, catalog.PurgedEndpoint,
-		func(peer *identity.Peer, request *catalog.PurgeRequest) error {
-			return cmp.Or(request.Validate(), peer.RequireGrant(peer.CanWrite(request.Bucket), "write", request.Bucket))
+		func(peer *identity.Peer, request *catalog.ListPurgedRequest) error {
+			purge := &request.Purge
+			return cmp.Or(purge.Validate(), peer.RequireGrant(peer.CanWrite(purge.Bucket), "write", purge.Bucket))
 		},
-		func(view *state.View, peer *identity.Peer, request *catalog.PurgeRequest) (*catalog.PurgedPage, error) {
-			return view.ListPurged(request, peer.CanAdminister(request.Bucket))
+		func(view *state.View, peer *identity.Peer, request *catalog.ListPurgedRequest) (*catalog.PurgedPage, error) {
+			return view.ListPurged(request, peer.CanAdminister(request.Purge.Bucket))
 		})
 	registerQuery(s, catalog.CORSEndpoint,
 		func(peer *identity.Peer, request *catalog.BucketReference) error {

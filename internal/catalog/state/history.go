@@ -125,7 +125,8 @@ func (t *transaction) releaseNullVersion(bucket *bucketRecord, key string) {
 	}
 	switch entry := t.findHistoryEntry(bucket.Name, key, catalog.NullVersion); {
 	case entry == nil:
-	case entry.Marker != nil && t.findObject(bucket.Name, key) == nil && t.findNewestHistoryEntry(bucket.Name, key).Sequence == entry.Sequence:
+	case entry.Marker != nil && t.findObject(bucket.Name, key) == nil &&
+		t.findNewestHistoryEntry(bucket.Name, key).Sequence == entry.Sequence:
 		t.removeHistoryEntry(bucket, entry)
 	default:
 		if entry.Marker != nil {

@@ -131,18 +131,23 @@ func purgeRecords[Record any](s *purgeStep, table byte, remove func(key []byte, 
 }
 
 // ListPurged returns one page of the purged segments whose erasure is not confirmed. The caller needs the rights of a purge.
-func (v *View) ListPurged(request *catalog.PurgeRequest, isAdministrator bool) (*catalog.PurgedPage, error) {
-	if _, err := v.getPurgeableBucket(request.Bucket, isAdministrator); err != nil {
+func (v *View) ListPurged(request *catalog.ListPurgedRequest, isAdministrator bool) (*catalog.PurgedPage, error) {
+	selection := request.Purge
+	if _, err := v.getPurgeableBucket(selection.Bucket, isAdministrator); err != nil {
 		return nil, err
 	}
 	page := new(catalog.PurgedPage)
-	lower, upper := getPurgeRange(tablePurged, request)
+	if start := request.Start; start != nil {
+		selection.Cursor = makeRetirementKey(tablePurged, selection.Bucket, start.Key, start.ID)
+	}
+	lower, upper := getPurgeRange(tablePurged, &selection)
 	for key, record := range scanRecords[purgedRecord](v, lower, upper) {
+		purged := catalog.PurgedSegment{Key: record.Key, ID: getLastSegmentID(key)}
 		if !record.IsDead || len(page.Segments) == catalog.MaxListLimit {
-			page.NextCursor = slices.Clone(key)
+			page.Next = &purged
 			break
 		}
-		page.Segments = append(page.Segments, catalog.PurgedSegment{Key: record.Key, ID: getLastSegmentID(key)})
+		page.Segments = append(page.Segments, purged)
 	}
 	return page, nil
 }

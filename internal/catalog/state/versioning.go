@@ -107,7 +107,8 @@ func (t *transaction) deleteVersion(bucket *bucketRecord, target catalog.DeleteT
 
 // findVersion returns the current version of key if id selects it, and otherwise the entry of its history, or nil.
 func (v *View) findVersion(bucket, key string, id catalog.Tag) (*objectRecord, *historyRecord) {
-	if object := v.findObject(bucket, key); object != nil && (catalog.GetTag(object.Head) == id || id == catalog.NullVersion && !object.IsVersioned) {
+	object := v.findObject(bucket, key)
+	if object != nil && (catalog.GetTag(object.Head) == id || id == catalog.NullVersion && !object.IsVersioned) {
 		return object, nil
 	}
 	return nil, v.findHistoryEntry(bucket, key, id)

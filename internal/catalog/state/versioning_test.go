@@ -234,10 +234,10 @@ func (h *harness) purgeAndConfirm(request catalog.PurgeRequest) (stepCount int, 
 	}
 	h.advanceClock(time.Second)
 	for {
-		page, err := h.ListPurged(&request, true)
+		page, err := h.ListPurged(&catalog.ListPurgedRequest{Purge: request}, true)
 		require.NoError(h, err)
 		if len(page.Segments) == 0 {
-			require.Nil(h, page.NextCursor)
+			require.Nil(h, page.Next)
 			return stepCount, ids
 		}
 		for _, purged := range page.Segments {
@@ -275,8 +275,8 @@ func TestPurgeEndsEveryRetention(t *testing.T) {
 
 	// A bucket without versioning protects nothing from the write grant.
 	require.Equal(t, &catalog.PurgeResponse{VersionCount: 1, UploadCount: 1}, h.applyAsWriter(makePurge("p/17", false)).Purge)
-	page, _ := h.ListPurged(makePurge("p/17", false).Purge, false)
-	require.True(t, len(page.Segments) == 0 && page.NextCursor != nil, "a live segment was listed, or is not awaited")
+	page, _ := h.ListPurged(&catalog.ListPurgedRequest{Purge: *makePurge("p/17", false).Purge}, false)
+	require.True(t, len(page.Segments) == 0 && page.Next != nil, "a live segment was listed, or is not awaited")
 	_, ids := h.purgeAndConfirm(catalog.PurgeRequest{Key: "p/17"})
 	require.ElementsMatch(t, listIDs(records), ids)
 
@@ -317,7 +317,8 @@ func TestKeptVersionsAreChargedAndProtected(t *testing.T) {
 func TestVersionMutationsConflictWithLookups(t *testing.T) {
 	h := newHarness(t)
 	undelete := catalog.Mutation{Undelete: &catalog.UndeleteRequest{Bucket: testBucket, Key: "a/b"}}
-	for _, mutation := range []catalog.Mutation{undelete, makeVersionDelete("a/b", catalog.Tag{1}), makePurge("a/b", false), makePurge("a/", true)} {
+	deletion := makeVersionDelete("a/b", catalog.Tag{1})
+	for _, mutation := range []catalog.Mutation{undelete, deletion, makePurge("a/b", false), makePurge("a/", true)} {
 		keys := h.machine.GetConflictKeys(codec.Marshal(h.newCommand(mutation)))
 		require.NotEmpty(t, keys)
 		require.Subset(t, ListLookupConflictKeys(testBucket, "a/b"), keys)
