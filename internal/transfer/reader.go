@@ -5,11 +5,11 @@ import (
 	"context"
 	"io"
 	"io/fs"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // Reader streams a range of a Version. Each batch of rows is fetched and decoded by its own goroutine;
@@ -19,7 +19,8 @@ type Reader struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
-	mutex sync.Mutex
+	// mutex is held while the consumer waits for a batch or writes it.
+	mutex wait.Mutex
 	// The file bytes from startOffset to readOffset are consumed, and those up to nextOffset scheduled.
 	startOffset, readOffset, nextOffset, endOffset int64
 	isEager                                        bool

@@ -31,6 +31,12 @@ func lookUp(t *testing.T, cache *VersionCache, key string, nonce byte) *Version 
 	return version
 }
 
+func listCachedNames(cache *VersionCache) []objectName {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return cache.entries.Keys()
+}
+
 func TestCacheReusesOnlyConfirmedVersionsThatDidNotFail(t *testing.T) {
 	cache := newTestCache(t, 1<<20)
 	first := lookUp(t, cache, "key", 1)
@@ -51,14 +57,14 @@ func TestCacheIsBoundedInMemoryAndTime(t *testing.T) {
 		for index := range 3 * entryCount {
 			lookUp(t, cache, fmt.Sprint(index), 1)
 		}
-		require.Equal(t, entryCount, cache.entries.Len())
+		require.Len(t, listCachedNames(cache), entryCount)
 		for range 2 {
 			time.Sleep(cacheIdleTimeout - time.Second)
 			lookUp(t, cache, "busy", 1)
 		}
-		require.Equal(t, []objectName{{"genomes", "busy"}}, cache.entries.Keys())
+		require.Equal(t, []objectName{{"genomes", "busy"}}, listCachedNames(cache))
 		time.Sleep(2 * cacheIdleTimeout)
-		require.Nil(t, cache.Find("genomes", "busy").Version)
+		require.Empty(t, listCachedNames(cache))
 		require.Zero(t, cache.totalBytes)
 	})
 }

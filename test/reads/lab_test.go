@@ -19,7 +19,7 @@ const (
 	bucket    = clustertest.Bucket
 )
 
-// distantLab is a client with open connections.
+// distantLab is a client with open connections and an open window.
 type distantLab struct {
 	*testing.T
 	*coset.Client
@@ -37,7 +37,8 @@ func runWithLab(t *testing.T, options clustertest.Options, test func(lab *distan
 func openLab(t *testing.T, cluster *clustertest.Cluster, bitsPerSecond int64) *distantLab {
 	lab := cluster.NewLab(clustertest.LabOptions{Link: memnet.Link{Delay: roundTrip / 2, BitsPerSecond: bitsPerSecond}})
 	l := &distantLab{t, clienttest.OpenOnLab(t, lab, coset.Options{}), lab}
-	data := clienttest.GenerateData("connect", 1000)
+	// A new client's window holds only a small range, and opens with use.
+	data := clienttest.GenerateData("connect", 2<<20)
 	clienttest.PutData(t, l.Client, "connect", data)
 	clienttest.RequireData(t, l.Client, "connect", data)
 	return l
