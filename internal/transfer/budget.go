@@ -17,7 +17,8 @@ const (
 	batchesPerAllowance = 3
 	efficientBatchRows  = 48
 	// A transfer holds at most allowanceWindowCount times the bytes of the client's window, but may always hold two batches.
-	allowanceWindowCount = 6
+	// That keeps the link busy for most of a second, while one of its batches waits for a TCP retransmission.
+	allowanceWindowCount = 20
 )
 
 // budget bounds the buffers of all transfers of one Engine.
