@@ -143,8 +143,9 @@ func TestFirewallNeverLowersDimension(t *testing.T) {
 
 func TestWriteLeavesUnreachableGroupForAnotherPlacement(t *testing.T) {
 	runOnCluster(t, 10, func(t *testing.T, cluster *clustertest.Cluster) {
-		lab := cluster.NewLab(clustertest.LabOptions{})
-		cluster.DropTraffic([]string{lab.Name}, []string{"g02"})
+		// A commit needs the catalog's leader.
+		lab, blockedGroup := cluster.NewLab(clustertest.LabOptions{}), (cluster.WaitForLeader().Group+1)%10
+		cluster.DropTraffic([]string{lab.Name}, []string{blockedGroup.String()})
 		client, startTime := clienttest.OpenOnLab(t, lab, coset.Options{}), time.Now()
 		clienttest.PutObjects(t, client, "key", 20, 5000)
 		require.Less(t, time.Since(startTime), 5*time.Second)
