@@ -81,7 +81,9 @@ func TestTransfersFillSlowLink(t *testing.T) {
 				require.Greater(t, linkSeconds*1.3/readTime.Seconds(), 0.9)
 				for _, client := range clients {
 					statistics := client.GetStatistics()
-					require.Zero(t, statistics.RetryCount+statistics.DegradedCount+statistics.HedgeCount, "%+v", statistics)
+					require.Zero(t, statistics.RetryCount+statistics.DegradedCount, "%+v", statistics)
+					// Only the queue of another client can grow faster than the estimate follows.
+					require.Less(t, statistics.HedgeCount, int64(c.clientCount))
 				}
 			})
 		})

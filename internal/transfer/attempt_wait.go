@@ -14,8 +14,9 @@ import (
 
 const (
 	// A waiting attempt checks its progress every checkInterval, or every idleCheckInterval while it has sent nothing.
-	checkInterval     = 100 * time.Millisecond
-	idleCheckInterval = time.Second
+	checkInterval      = 100 * time.Millisecond
+	idleCheckInterval  = time.Second
+	controlServerCount = 5
 	// stallPenalty is how long a server that has held a write up is avoided.
 	stallPenalty = 10 * time.Second
 )
@@ -124,16 +125,34 @@ func (a *attempt) findBlockers(previousCheckTime time.Duration, isQueued bool) (
 	case !isSent || a.deadline.GetIdleTime(now) < checkInterval:
 		return blockers, false, nil
 	}
-	var unresponsive mrlrc.ShareSet
+	observation := a.observeServersLocked(waiting, frozenDelay, now)
+	blockers = a.state.SelectBlockers(observation, now, !a.input.canRewind())
+	if canSpare = a.state.CanSpare(blockers); canSpare && !a.renewal.hasFinalBatch {
+		// They delay nothing yet, and may still catch up.
+		return mrlrc.ShareSet{}, true, nil
+	}
+	return blockers, canSpare, nil
+}
+
+// observeServersLocked also sends the pings that the next observation needs. A waiting server's pong tells a slow disk
+// from a frozen process, and those of controlServerCount others tell both from a congested link.
+func (a *attempt) observeServersLocked(waiting mrlrc.ShareSet, frozenDelay, now time.Duration) upload.Observation {
+	e, observation := a.engine, upload.Observation{FrozenDelay: frozenDelay}
 	for index := range waiting.All() {
 		if isUnresponsive(e.getLoad(a.servers[index]), frozenDelay) {
-			unresponsive.Add(index)
+			observation.Unresponsive.Add(index)
 		}
-		// The pong tells a slow disk from a frozen server.
 		e.Transport.Ping(a.servers[index])
 	}
-	blockers = a.state.SelectBlockers(unresponsive, frozenDelay, now, !a.input.canRewind())
-	return blockers, a.state.CanSpare(blockers), nil
+	others, idleStart := a.state.GetLive().Subtract(waiting).ListIndexes(), now-a.deadline.GetIdleTime(now)
+	for position := 0; position < len(others); position += len(others)/controlServerCount + 1 {
+		if server := a.servers[others[position]]; e.Transport.GetLoad(server).ReadTime >= idleStart+checkInterval {
+			observation.IsLinkAlive = true
+		} else {
+			e.Transport.Ping(server)
+		}
+	}
+	return observation
 }
 
 func (a *attempt) explainShortageLocked(shares mrlrc.ShareSet) error {

@@ -16,7 +16,8 @@ func (f *fetch) checkOverdue() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	overdueTime := f.responseTime + (f.responseTime-f.startTime)/responsePauseDivisor
-	if releaseTime := f.flight.GetReleaseTime(); f.flight.IsQueued() {
+	if releaseTime := f.flight.GetReleaseTime(); f.flight.IsQueued() || releaseTime != 0 && estimate.TransitTime == 0 {
+		// Without an estimate, not even half of a window has arrived.
 		overdueTime = now + estimate.GetLateDelay()
 	} else if releaseTime != 0 || estimate.IsCongested() {
 		overdueTime = max(overdueTime, max(f.startTime, releaseTime)+estimate.GetLateDelay())

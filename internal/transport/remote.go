@@ -26,6 +26,8 @@ type Load struct {
 	Silence time.Duration
 	// ProgressTime is when bytes of a message that is slow to complete last moved, in either direction; see wait.GetMonotonicTime.
 	ProgressTime time.Duration
+	// ReadTime is when any bytes last arrived, such as a pong.
+	ReadTime time.Duration
 	// IsConnected is true if a call needs no handshake.
 	IsConnected bool
 	// IsDown is true if the last dial failed or the last connection stalled, and no dial has succeeded since.
@@ -83,7 +85,9 @@ func (r *remote) getLoad() Load {
 	load := Load{Latency: r.latency, IsDown: r.failure != nil}
 	if connection := r.connection; connection != nil {
 		load.PendingCallCount, load.PendingBytes = len(connection.calls), connection.pendingBytes
-		load.IsConnected = connection.peer != nil
+		if load.IsConnected = connection.peer != nil; load.IsConnected {
+			load.ReadTime = connection.socket.getReadTime()
+		}
 		load.ProgressTime = connection.progressTime
 		if connection.waitStart != 0 {
 			load.Silence = connection.getSilenceLocked()

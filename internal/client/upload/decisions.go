@@ -8,6 +8,9 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
+// An attempt waits for frozen servers 1/restartDelayDivisor of the time that it has run, beyond Observation.FrozenDelay.
+const restartDelayDivisor = 4
+
 // Outcome is the state of an attempt whose last batch has been added.
 type Outcome int
 
@@ -46,7 +49,7 @@ func (s *State) CheckViability(canSpool bool) bool {
 
 // GetOutcome prefers shares on the disks that the map expects, because the catalog does not count the others.
 func (s *State) GetOutcome() Outcome {
-	switch isIdle := s.openBatchCount == 0; {
+	switch isIdle := len(s.unsettled) == 0 && s.GetWaiting().IsEmpty(); {
 	case !s.isSpool && (s.satisfiesWriteRule(s.registered) || isIdle && s.satisfiesWriteRule(s.stored)):
 		return Stored
 	case isIdle || s.live.Subtract(s.stored).IsEmpty() && s.isSpool:
@@ -55,17 +58,29 @@ func (s *State) GetOutcome() Outcome {
 	return Pending
 }
 
-// SelectBlockers returns the servers that hold the attempt up by their own fault: after frozenDelay without activity
-// those that are unresponsive, and after half the timeout also those that answer only pings.
+// Observation is what the transport knows about the servers of a waiting attempt.
+type Observation struct {
+	// Unresponsive holds the servers that have sent no byte for FrozenDelay.
+	Unresponsive mrlrc.ShareSet
+	FrozenDelay  time.Duration
+	// IsLinkAlive is set if a server with no pending message has been heard since the attempt's last activity.
+	IsLinkAlive bool
+}
+
+// SelectBlockers returns the servers that hold the attempt up by their own fault: after FrozenDelay without activity
+// those that are unresponsive, and after half the timeout also those that answer only pings. An attempt waits longer
+// the more of its work a restart would lose.
 //
-// If most servers are late, the client's own link is the cause and it returns none. Nor does it give up the rank that a spool needs.
-func (s *State) SelectBlockers(unresponsive mrlrc.ShareSet, frozenDelay, now time.Duration, canSpool bool) mrlrc.ShareSet {
+// If most servers are late or none is heard, the client's own link is the cause and it returns none. Nor does it give up the
+// rank that a spool needs.
+func (s *State) SelectBlockers(observation Observation, now time.Duration, canSpool bool) mrlrc.ShareSet {
 	blockers, idleTime := s.GetWaiting(), s.deadline.GetIdleTime(now)
-	if 2*blockers.Count() > s.live.Count() || idleTime <= min(frozenDelay, s.deadline.timeout/2) {
+	restartDelay := observation.FrozenDelay + (now-idleTime-s.startTime)/restartDelayDivisor
+	if !observation.IsLinkAlive || 2*blockers.Count() > s.live.Count() || idleTime <= min(restartDelay, s.deadline.timeout/2) {
 		return mrlrc.ShareSet{}
 	}
 	if idleTime <= s.deadline.timeout/2 {
-		blockers = blockers.Intersect(unresponsive)
+		blockers = blockers.Intersect(observation.Unresponsive)
 	}
 	if canSpool && !s.hasRank(s.live.Subtract(blockers)) {
 		return mrlrc.ShareSet{}

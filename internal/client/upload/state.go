@@ -4,6 +4,7 @@
 package upload
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type State struct {
 	dimension int
 	// deadline is nil once the attempt has finished.
 	deadline *Deadline
+	// startTime is when the first batch was sent.
+	startTime time.Duration
 
 	// live holds the servers that have accepted, or may still accept, every batch. holders have accepted at least one.
 	live, holders mrlrc.ShareSet
@@ -76,7 +79,7 @@ func (s *State) StartBatch(batch *Batch, maxBacklogBytes int64, now time.Duratio
 	if batch.isSent, batch.pending = true, s.live; batch.pending.IsEmpty() {
 		s.openBatchCount--
 	}
-	if s.deadline != nil {
+	if s.startTime = cmp.Or(s.startTime, now); s.deadline != nil {
 		s.deadline.RecordActivity(now)
 	}
 	return s.live
@@ -98,7 +101,7 @@ func (s *State) RecordAcceptance(batch *Batch, index int, disk, expectedDisk top
 		return false
 	}
 	s.deadline.RecordActivity(now)
-	return s.settleBatches(now) || s.openBatchCount == 0 || disk != 0 && (s.isSpool || s.satisfiesWriteRule(s.registered))
+	return s.settleBatches(now) || s.openBatchCount == 0 || disk != 0 && (s.isSpool || s.satisfiesWriteRule(s.stored))
 }
 
 // RecordFailure ends a pending message, and drops its server.

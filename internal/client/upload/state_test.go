@@ -67,20 +67,41 @@ func TestBlockers(t *testing.T) {
 	for name, c := range map[string]struct {
 		late, unresponsive, expected mrlrc.ShareSet
 		now                          time.Duration
-		canSpool                     bool
+		canSpool, isLinkSilent       bool
 	}{
 		"too early":                {late: pair, unresponsive: pair, now: frozenDelay / 2},
 		"frozen":                   {late: pair, unresponsive: pair, now: 2 * frozenDelay, expected: pair},
 		"slow disks":               {late: pair, unresponsive: none, now: 2 * frozenDelay},
 		"blocked disks":            {late: pair, unresponsive: none, now: timeout - 1, expected: pair},
+		"silent link":              {late: pair, unresponsive: pair, now: timeout - 1, isLinkSilent: true},
 		"own link":                 {late: all.Subtract(group), unresponsive: all, now: timeout - 1},
 		"spool keeps rank":         {late: group, unresponsive: all, now: timeout - 1, canSpool: true, expected: group},
 		"spool would lose rank 54": {late: group.Union(config.Shape.GetZoneShares(3)), unresponsive: all, now: timeout - 1, canSpool: true},
 	} {
 		state := newState()
 		sendBatch(state, c.late, 0)
-		require.Equal(t, c.expected, state.SelectBlockers(c.unresponsive, frozenDelay, c.now, c.canSpool), name)
+		observation := upload.Observation{Unresponsive: c.unresponsive, FrozenDelay: frozenDelay, IsLinkAlive: !c.isLinkSilent}
+		require.Equal(t, c.expected, state.SelectBlockers(observation, c.now, c.canSpool), name)
 	}
+}
+
+func TestLongAttemptWaitsLongerBeforeItsRestart(t *testing.T) {
+	state, batch, pair := newState(), &upload.Batch{MessageSize: messageSize}, mrlrc.NewShareSet(0, 1)
+	state.AddBatch(batch)
+	for index := range state.StartBatch(batch, 0, time.Second).Subtract(pair).All() {
+		state.RecordAcceptance(batch, index, 0, disk, 21*time.Second)
+	}
+	observation := upload.Observation{Unresponsive: pair, FrozenDelay: frozenDelay, IsLinkAlive: true}
+	require.True(t, state.SelectBlockers(observation, 26*time.Second, false).IsEmpty())
+	require.Equal(t, pair, state.SelectBlockers(observation, 28*time.Second, false))
+}
+
+func TestUnexpectedDisksCountOnceNoLiveServerIsPending(t *testing.T) {
+	state := newState()
+	sendBatch(state, mrlrc.NewShareSet(0), disk+1)
+	require.Equal(t, upload.Pending, state.GetOutcome())
+	state.DropServers(mrlrc.NewShareSet(0), 0)
+	require.Equal(t, upload.Stored, state.GetOutcome())
 }
 
 func TestSpoolIsNeverStored(t *testing.T) {
