@@ -60,6 +60,9 @@ func compareData(t *testing.T, client *coset.Client, key string, expected []byte
 
 // The times are virtual, so the rates do not depend on the machine.
 func TestTransfersFillSlowLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("moves 120 MB in small packets")
+	}
 	for _, c := range []struct{ bitsPerSecond, clientCount, transferCount, size int }{
 		{2e6, 1, 1, 5e6}, {10e6, 1, 1, 10e6}, {10e6, 1, 32, 1e6}, {10e6, 4, 4, 8e6}, {100e6, 1, 4, 10e6},
 	} {
@@ -125,6 +128,21 @@ func TestConnectionsThatNATHasDroppedCostUnderASecond(t *testing.T) {
 	})
 }
 
+func TestSilentServerInEachGroupDelaysNoWriteWithLittleMemory(t *testing.T) {
+	runOnCluster(t, 5, func(t *testing.T, cluster *clustertest.Cluster) {
+		lab := cluster.NewLab(clustertest.LabOptions{})
+		client := clienttest.OpenOnLab(t, lab, coset.Options{MemoryLimit: 4 << 20})
+		clienttest.PutData(t, client, "key", nil)
+		slot := (cluster.WaitForLeader().Slot + 1) % 15
+		for group := range topology.GroupID(5) {
+			cluster.DropTraffic([]string{lab.Name}, []string{topology.ServerID{Group: group, Slot: slot}.String()})
+		}
+		startTime := time.Now()
+		clienttest.PutData(t, client, "key", clienttest.GenerateData("data", 20e6))
+		require.Less(t, time.Since(startTime), time.Second)
+	})
+}
+
 func TestFirewallNeverLowersDimension(t *testing.T) {
 	runOnCluster(t, 5, func(t *testing.T, cluster *clustertest.Cluster) {
 		lab, data := cluster.NewLab(clustertest.LabOptions{}), clienttest.GenerateData("data", 1e6)
@@ -165,7 +183,7 @@ func TestTimeInCallersReaderDoesNotCount(t *testing.T) {
 					cluster.Kill("g02")
 				})
 				require.NoError(t, putStream(t, client, "key", io.MultiReader(newStream(data[:offset]), pause, newStream(data[offset:]))))
-				require.Positive(t, client.GetStatistics().RetryCount)
+				require.Equal(t, 40, getDimension(t, cluster, "key"))
 				clienttest.RequireData(t, client, "key", data)
 			})
 		})

@@ -127,8 +127,8 @@ func (a *attempt) findBlockers(previousCheckTime time.Duration, isQueued bool) (
 	}
 	observation := a.observeServersLocked(waiting, frozenDelay, now)
 	blockers = a.state.SelectBlockers(observation, now, !a.input.canRewind())
-	if canSpare = a.state.CanSpare(blockers); canSpare && !a.renewal.hasFinalBatch {
-		// They delay nothing yet, and may still catch up.
+	if canSpare = a.state.CanSpare(blockers); canSpare && !isQueued && !a.renewal.hasFinalBatch {
+		// Unless their shares hold the memory for which it waits, they delay nothing yet, and may still catch up.
 		return mrlrc.ShareSet{}, true, nil
 	}
 	return blockers, canSpare, nil

@@ -95,6 +95,11 @@ func (q *reservationQueue) removeLocked(r *reservation) {
 	q.waiterCount.Add(-1)
 }
 
+// getRoomForShares returns the largest shareReservation that would be granted now, if none waits.
+func (b *budget) getRoomForShares() int64 {
+	return max(b.limitBytes-b.usedBytes.Load(), b.limitBytes/guaranteedDivisor-b.queue.grantedBytes[shareReservation].Load())
+}
+
 func (b *budget) tryGrant(r *reservation) bool {
 	shareBytes, guaranteedBytes := b.queue.grantedBytes[shareReservation].Load(), b.limitBytes/guaranteedDivisor
 	kindBytes := b.queue.grantedBytes[r.kind].Load() + r.byteCount

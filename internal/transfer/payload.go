@@ -103,6 +103,10 @@ func (p *payloadReader) readBatch(ctx context.Context) (chunks []chunk, err erro
 		var allowance int64
 		rowCount, allowance = budget.planBatch(p.getPreferredRowCount(), bytesPerRow)
 		heldBytes := a.state.CountUnsettledBytes() * int64(len(a.servers))
+		if heldBytes == 0 {
+			// Shares that are pending at silent servers may hold the rest of the memory for seconds.
+			rowCount = min(rowCount, max(minBatchRows, int(budget.getRoomForShares()/bytesPerRow)-1))
+		}
 		return heldBytes == 0 || heldBytes+int64(rowCount)*bytesPerRow <= allowance
 	}); err != nil {
 		return nil, err
