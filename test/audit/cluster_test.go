@@ -92,6 +92,7 @@ func (b *testbed) writeFiles(dimension int, operations func(*coset.Client)) *cam
 	segments, err := collectSegments(b.config, b.allSegments, recorded.messages)
 	require.NoError(b, err)
 	b.requireOwnSharesInReads(segments, recorded.messages)
+	require.NoError(b, recorded.findStrayTokenSecrets())
 	// A slow server may have missed a write. Only the losses that a test causes are to be repaired.
 	for _, s := range segments {
 		b.storeShares([]*writtenSegment{s}, b.listHolders(s))

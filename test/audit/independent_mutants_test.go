@@ -7,7 +7,7 @@ import (
 
 // independentMutants were chosen by a model that had not seen the others, nor the audit's code.
 var independentMutants = map[string]mutant{
-	"token leaves are not hashed": {"TestCluster/other_bytes", `secret of the write token`, newEdit("internal/segment/write_key.go",
+	"token leaves are not hashed": {"TestCluster/writes", `secret of the write token`, newEdit("internal/segment/write_key.go",
 		"return s.hashNode(number, secret, []byte{byte(server.Group), byte(server.Group >> 8), server.Slot})", "return treeNode(secret)")},
 	"an upload ID hashes the metadata": {"TestCluster/other_bytes", `Should be empty`, slices.Concat(
 		newEdit("multipart.go", `"crypto/rand"`, "\"crypto/sha256\"\n\"fmt\""),
