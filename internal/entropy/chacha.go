@@ -52,3 +52,17 @@ func (s chachaSource) fillDraw(p []byte) error {
 	copy(p[len(stream):], fromKernel[chacha20poly1305.KeySize:])
 	return nil
 }
+
+// discardedLength covers the first sample of a read, which healthMonitor keeps in memory.
+const discardedLength = sampleSize + 8
+
+// prefixDiscardingSource discards the start of each read of a testedSource, so that no part of a key outlives its use.
+type prefixDiscardingSource struct{ tested *testedSource }
+
+func (s prefixDiscardingSource) Fill(p []byte) error {
+	output := make([]byte, discardedLength+len(p))
+	defer clear(output)
+	err := s.tested.Fill(output)
+	copy(p, output[discardedLength:])
+	return err
+}

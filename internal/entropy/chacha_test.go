@@ -55,3 +55,15 @@ func TestDeviceIsXORedInAtFullLength(t *testing.T) {
 	require.ErrorIs(t, source.Fill(actual[:64]), io.EOF)
 	require.Equal(t, make([]byte, 64), actual[:64])
 }
+
+func TestHealthTestsKeepNoPartOfAKey(t *testing.T) {
+	kernel := New(nil).(chachaSource).kernel
+	monitor := &kernel.(prefixDiscardingSource).tested.monitor
+	for range 100 {
+		key := make([]byte, 32)
+		require.NoError(t, kernel.Fill(key))
+		for _, kept := range append(monitor.recentSamples[:], monitor.checkpoint) {
+			require.False(t, bytes.Contains(key, kept[:8]) || bytes.Contains(key, kept[8:]))
+		}
+	}
+}
