@@ -73,3 +73,28 @@ A review showed five mutants that survived, because the audit ran kilobytes, suc
   mutant now names the finding that it expects.
 
 Plaintext has a buffer pool of its own, so the stale-buffer mutant could no longer send another file. The marker is what kills it.
+
+## Independent mutants
+
+A model that had written none of the code listed ten mutants before it opened the audit or its mutants (`independent_mutants_test.go`).
+
+| Mutant | First run | Killed by |
+|---|---|---|
+| Token leaves are not hashed, so a token holds its neighbor's secret | **Survived** | New: a token's secret may occur only in writes to its server |
+| A fingerprint error quotes the computed value | **Survived** | New: `TestFailureTexts` |
+| A mismatch reports unmasked projections | **Survived** | New: `TestFailureTexts` |
+| An upload ID hashes the metadata | Killed | An unexplained value |
+| A refused request logs its MD5 | Killed | The comparison of two files |
+| The request counter has the content type | Killed | The same. The existing set had nearly this mutant |
+| Both projections have one mask | Killed | A mask without a form |
+| A scrub has 12 mask dealers | Killed | 42 leaked dimensions |
+| Lanes rotate from block to block | Killed | A message without a form |
+| Local repair packs the key at threshold 12 | Killed | A message length that fits no job, and not a measured leak |
+
+The survivors show two blind spots:
+
+- **No workload had a damaged share**, so no error of that path was ever recorded. Neither leaked value is a symbol of a share, and projections are salted by
+  the challenge, so the scan and the comparison would miss them too. The new rule allows no long value in such a text but the job's and the segment's ID.
+  It does not cover the store's own log, or a client's errors on a damaged read.
+- **Tokens were explained by the product's own derivation**, so a mistake in it was on both sides. The new scan needs no derivation. It would still miss a
+  secret that can be computed from another token without occurring in it.
