@@ -7,14 +7,14 @@ production packages.
 
 | | Flaw | Evidence | Outcome |
 |---|---|---|---|
-| 1 | **One lying holder could destroy a file.** It plants another codeword, unverified, in two groups outside the placement. After a scrub interval these complete a check of all 75 indexes, which cleared their marks. They then vouch for overwriting two real zones | `TestOneLiarCannotVerifyPlantedShares` ended with right shares of rank 53. That probes keep the collector from deleting the planted shares is by reading | OUTCOME1 |
+| 1 | **One lying holder could destroy a file.** It plants another codeword, unverified, in two groups outside the placement. After a scrub interval these complete a check of all 75 indexes, which cleared their marks. They then vouch for overwriting two real zones | `TestOneLiarCannotVerifyPlantedShares` ended with right shares of rank 53. That probes keep the collector from deleting the planted shares is by reading | Fixed: 3 voters must name the holders as the segment's placement. The fix was read too |
 | 2 | **Unverified shares counted as witnesses.** The same planted shares, a false placement and a past reader forge a read of format 1 that counts as verified | The planting was run, the read was not | Fixed: `TestUnverifiedSharesConfirmNothing` |
-| 3 | **One follower could delete shares.** A classification needs two voters, but a page of the dead log needed one | Reading | OUTCOME3 |
+| 3 | **One follower could delete shares.** A classification needs two voters, but a page of the dead log needed one | Reading | Reported, and open at the time of this check |
 | 4 | Two liars can overwrite a right unverified share, with verified holders of rank k + 1. The proof claimed that no right share is ever taken | Rank argument | The claim is corrected |
 | 5 | A catalog can name a segment of format 1 for any key of its bucket, so signatures protect a name only in a bucket without those | Reading | Stated as a limit |
 | 6 | Forged moves within a zone show its 14 key shares on one trunk, so 4 trunks and one server obtain the key at k = 54. No promise depends on that | Reading | Stated as a limit |
 | 7 | The health tests kept the first 16 bytes of the kernel's reads: half of a ChaCha20 key or of a segment key | Reading | Fixed: `TestHealthTestsKeepNoPartOfAKey` |
-| 8 | A renewal keeps the key, so a stolen key follows it. Peers with a self-signed certificate can cause 50 catalog reads a second on each server, and use up the limit of real renewals | Reading | The first is stated as a limit. OUTCOME8 |
+| 8 | A renewal keeps the key, so a stolen key follows it. Peers with a self-signed certificate can cause 50 catalog reads a second on each server, and use up the limit of real renewals | Reading | The first is stated as a limit. The second is open |
 
 ## Claims
 
