@@ -91,7 +91,8 @@ A model that had written none of the code listed ten mutants before it opened th
 | Lanes rotate from block to block | Killed | A message without a form |
 | Local repair packs the key at threshold 12 | Killed | A message length that fits no job, and not a measured leak |
 
-The survivors show two blind spots:
+The first survivor passed the comparison of two files. All three were then built into the whole audit at once. It reported nothing before a timeout of 10 minutes,
+on a loaded machine, ended it in the repairs of `TestRealSizes`. The tests after that have no client and no damaged share. The survivors show two blind spots:
 
 - **No workload had a damaged share**, so no error of that path was ever recorded. Neither leaked value is a symbol of a share, and projections are salted by
   the challenge, so the scan and the comparison would miss them too. The new rule allows no long value in such a text but the job's and the segment's ID.
