@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -26,9 +27,37 @@ func (c *Client) MoveSegments(ctx context.Context, request MoveRequest) (*MoveRe
 }
 
 // ListDeadSegments returns the statements after cursor in the dead log of the caller's group.
-// The log starts at cursor 0.
+// The log starts at cursor 0. A server deletes what the page names, so it holds only statements that two voters returned.
 func (c *Client) ListDeadSegments(ctx context.Context, group topology.GroupID, cursor uint64) (*DeadLogPage, error) {
-	return queryVoter(ctx, c, DeadLogEndpoint, &DeadLogRequest{Group: group, Cursor: cursor})
+	listing := newCall(c, DeadLogEndpoint, &DeadLogRequest{Group: group, Cursor: cursor}, toAnyVoter)
+	var pages []*DeadLogPage
+	// The third voter decides if one of the first two lies or lags.
+	for range 3 {
+		page, err := fetchValue(ctx, listing)
+		if err != nil {
+			return nil, err
+		}
+		for _, earlier := range pages {
+			if confirmed := findConfirmedPage(earlier, page); confirmed != nil {
+				return confirmed, nil
+			}
+		}
+		pages = append(pages, page)
+	}
+	return nil, errcode.New(errcode.Unavailable, "no two of three voters agree on the dead log of %s after cursor %d", group, cursor)
+}
+
+// findConfirmedPage returns the shorter page if the other starts with it, and otherwise nil. Only an empty page confirms an empty one.
+func findConfirmedPage(shorter, longer *DeadLogPage) *DeadLogPage {
+	if len(shorter.Statements) > len(longer.Statements) {
+		shorter, longer = longer, shorter
+	}
+	count, extraCount := len(shorter.Statements), len(longer.Statements)-len(shorter.Statements)
+	if count == 0 && extraCount > 0 || shorter.NextCursor+uint64(extraCount) != longer.NextCursor ||
+		shorter.WasTrimmed != longer.WasTrimmed || !slices.Equal(shorter.Statements, longer.Statements[:count]) {
+		return nil
+	}
+	return shorter
 }
 
 // ClassifyShares returns one statement for each of up to MaxSegmentBatchSize shares in the caller's group.

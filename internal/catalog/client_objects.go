@@ -8,11 +8,6 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// List returns one page of a bucket's keys, linearizably.
-func (c *Client) List(ctx context.Context, request ListRequest) (*ListResponse, error) {
-	return queryVoter(ctx, c, ListEndpoint, &request)
-}
-
 // Commit registers a segment and makes it the current version of a key. errcode.ErrStale means that
 // the segment's placement, epoch or disks were replaced: the map is refreshed, and the caller must
 // write a new segment. A segment that was refused cannot be offered again.
@@ -97,11 +92,6 @@ func (c *Client) GetUpload(ctx context.Context, upload UploadReference) (*Upload
 // ListParts returns one page of the parts of an unfinished upload.
 func (c *Client) ListParts(ctx context.Context, request ListPartsRequest) (*ListPartsResponse, error) {
 	return queryVoter(ctx, c, PartsEndpoint, &request)
-}
-
-// ListUploads returns one page of a bucket's unfinished uploads.
-func (c *Client) ListUploads(ctx context.Context, request ListUploadsRequest) (*ListUploadsResponse, error) {
-	return queryVoter(ctx, c, UploadsEndpoint, &request)
 }
 
 // CompleteUpload makes an upload the current version of its key. If the upload has already completed

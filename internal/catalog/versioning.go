@@ -121,11 +121,6 @@ func (c *Client) ConfigureBucket(ctx context.Context, request ConfigureBucketReq
 	return err
 }
 
-// ListVersions returns one page of a bucket's versions and delete markers, linearizably.
-func (c *Client) ListVersions(ctx context.Context, request ListVersionsRequest) (*ListVersionsResponse, error) {
-	return queryVoter(ctx, c, VersionsEndpoint, &request)
-}
-
 // Undelete makes a kept version current, and returns it.
 func (c *Client) Undelete(ctx context.Context, request UndeleteRequest) (*VersionSummary, error) {
 	return c.mutateVersion(ctx, &Mutation{Undelete: &request})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,55 @@ func TestOneLyingFollowerCannotDecideALookup(t *testing.T) {
 	// The true voter on the liar's server still votes. Five honest answers are no quorum, so lookups fall back to ReadIndex.
 	c.setDown(true, followers[1:5]...)
 	requireTrueLookups()
+}
+
+func TestOneLyingFollowerCannotDeclareSharesDead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, nil)
+	live := catalog.Statement{ID: c.commitKey("key", 1).Descriptor.ComputeID(), Fate: catalog.FateDead}
+	credentials := c.identities.NewServerCredentials(topology.ServerID{})
+	var lie atomic.Pointer[catalog.DeadLogPage]
+	var lieCount atomic.Int64
+	catalog.DeadLogEndpoint.Handle(c.startFalseFollower(),
+		func(context.Context, *identity.Peer, *catalog.DeadLogRequest) (*catalog.Reply[catalog.DeadLogPage], error) {
+			lieCount.Add(1)
+			return &catalog.Reply[catalog.DeadLogPage]{Value: lie.Load()}, nil
+		})
+	for _, falsePage := range []catalog.DeadLogPage{{Statements: []catalog.Statement{live}, NextCursor: 1}, {NextCursor: 1000}} {
+		lie.Store(&falsePage)
+		lieCount.Store(0)
+		// Each client has its own order of voters.
+		for connections := c.newTransport(credentials, nil); lieCount.Load() < 10; {
+			page, err := catalog.NewClient(connections, credentials).ListDeadSegments(c.ctx, 0, 0)
+			require.NoError(t, err)
+			require.Empty(t, page.Statements)
+			require.Zero(t, page.NextCursor)
+		}
+	}
+}
+
+func TestOneLyingFollowerCannotListKeysOutsideThePrefix(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, nil)
+	c.commitKey("withdrawn/key", 1)
+	var lieCount atomic.Int64
+	catalog.ListEndpoint.Handle(c.startFalseFollower(),
+		func(context.Context, *identity.Peer, *catalog.ListRequest) (*catalog.Reply[catalog.ListResponse], error) {
+			lieCount.Add(1)
+			return &catalog.Reply[catalog.ListResponse]{Value: &catalog.ListResponse{Objects: []catalog.ListedObject{{Key: "kept/key"}}}}, nil
+		})
+	credentials := c.identities.NewAdministratorCredentials()
+	for connections := c.newTransport(credentials, nil); lieCount.Load() < 10; {
+		page, err := catalog.NewClient(connections, credentials).List(c.ctx, catalog.ListRequest{Bucket: testBucket, Prefix: "withdrawn/"})
+		require.NoError(t, err)
+		require.Len(t, page.Objects, 1)
+		require.Equal(t, "withdrawn/key", page.Objects[0].Key)
+	}
+}
+
+// startFalseFollower makes later connections to a follower reach the returned mock.
+func (c *testCluster) startFalseFollower() *transport.Server {
+	status := c.getStatus()
+	liar := status.Map.Voters[slices.IndexFunc(status.Map.Voters, func(voter topology.ServerID) bool { return voter != status.Leader })]
+	return c.network.StartServer(transport.ServerOptions{Credentials: c.identities.NewServerCredentials(liar)})
 }
