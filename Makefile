@@ -111,11 +111,11 @@ bench: bench-links
 LINKS ?= 100:13 300:24 1000:64
 bench-links: build
 	for link in $(LINKS); do \
-		run="$(HEADLINE) -groups 5 -min-size 50MB -max-size 100MB -healthy-duration 50s -link-rate $${link%:*} -files $${link#*:}"; \
+		run() { $(HEADLINE) -groups 5 -min-size 50MB -max-size 100MB -healthy-duration 50s -link-rate $${link%:*} -files $${link#*:} "$$@"; }; \
 		for queue in 10ms 100ms; do for control in cubic bbr; do for load in 0.1 0.3; do \
-			$$run -link-queue $$queue -congestion-control $$control -link-load $$load || exit; \
+			run -link-queue $$queue -congestion-control $$control -link-load $$load || exit; \
 		done; done; done; \
-		$$run -link-load 0.3 -scenarios doubling,idle-group || exit; \
+		run -link-load 0.3 -scenarios doubling,idle-group || exit; \
 	done
 	$(HEADLINE) -groups 5 -files 4 -min-size 1GB -max-size 2GB -link-rate 1000
 
