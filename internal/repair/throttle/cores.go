@@ -10,7 +10,7 @@ const (
 	// cpuQuantum is the CPU time of one grant.
 	cpuQuantum = 4 * time.Millisecond
 	// A read takes at least one round trip between zones. The mean wait for a core may be that time over waitDivisor, or minTargetWait.
-	waitDivisor   = 100
+	waitDivisor   = 40
 	minTargetWait = 15 * time.Microsecond
 	// At a mean wait of saturationWait, every core that repair takes lengthens the clients' queues, and the floor halves.
 	saturationWait = time.Millisecond

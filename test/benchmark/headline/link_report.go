@@ -16,7 +16,7 @@ const nominalCrossingBytes = 9.6
 // calibrationDuration is the length of each run that measures the link bytes per read byte.
 const calibrationDuration = 3 * time.Second
 
-// linkReport describes the busiest link while the group is rebuilt.
+// linkReport describes the link that carries the most bytes, of repair and readers together, while the group is rebuilt.
 type linkReport struct {
 	// ReaderShare is the fraction of the busiest link that the readers use in the healthy period.
 	ReaderShare float64 `json:"reader_share"`
@@ -74,7 +74,11 @@ func (t *trial) computeLinkReport(start, before, after usage) *linkReport {
 	repairBytes, crossingBytes := t.sumLinkRepairBytes(before, after)
 	report.CrossingBytes = float64(crossingBytes) / float64(groupBytes)
 	committedShare := min(1, nominalCrossingBytes/report.CrossingBytes)
-	link := slices.Index(repairBytes, slices.Max(repairBytes))
+	carriedBytes := slices.Clone(lastCommit.linkBytes)
+	for link := range carriedBytes {
+		carriedBytes[link] -= rebuildStart.linkBytes[link]
+	}
+	link := slices.Index(carriedBytes, slices.Max(carriedBytes))
 	getUtilization := func(first progressPoint) float64 {
 		usedBytes := float64(repairBytes[link]) * float64(groupBytes-first.groupBytes) / float64(groupBytes)
 		idleBytes := capacity*(lastCommit.time-first.time).Seconds() - float64(lastCommit.linkBytes[link]-first.linkBytes[link])

@@ -43,6 +43,8 @@ type scenario struct {
 	isInPlace bool
 	// returnsLate returns the group with empty disks as well, once its moves have begun.
 	returnsLate bool
+	// isUnrepaired pauses repair for a window as long as the healthy period, which shows what the loss alone costs a read.
+	isUnrepaired bool
 	// killsProcessors kills and restarts a processing node every second of the rebuild.
 	killsProcessors bool
 
@@ -63,6 +65,7 @@ var scenarios = map[string]scenario{
 	"in-place":    {losesGroup: true, serverCount: 2, isInPlace: true},
 	"late-return": {losesGroup: true, serverCount: 2, returnsLate: true},
 	"doubling":    {losesGroup: true, serverCount: 2, doublesLoad: true},
+	"unrepaired":  {losesGroup: true, serverCount: 2, isUnrepaired: true},
 	"idle-group":  {losesGroup: true, isIdle: true},
 	"idle-server": {serverCount: 1, isIdle: true},
 }
@@ -108,6 +111,9 @@ func (t *testbed) runScenario(ctx context.Context, name string) (*report, error)
 		return nil, loadErr
 	}
 	report.addLatencies(result, trial)
+	if trial.isUnrepaired {
+		return report, nil
+	}
 	// The end of the window comes from the groups' reports, so the servers themselves must confirm it.
 	start := time.Now()
 	if err := t.waitUntilHealthy(ctx); err != nil {
@@ -160,6 +166,11 @@ func (t *trial) measureLoss(ctx context.Context, report *report) error {
 		return err
 	}
 	t.selectVictims(healthy)
+	if t.isUnrepaired {
+		if err := t.runAdminCommand(ctx, "repair", "pause"); err != nil {
+			return err
+		}
+	}
 	before := t.readUsage(ctx)
 	if err := t.injectLoss(ctx); err != nil {
 		return err

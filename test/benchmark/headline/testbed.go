@@ -130,9 +130,14 @@ func (t *testbed) startCluster(ctx context.Context) error {
 
 // waitUntilHealthy returns once the servers hold every share of every live segment.
 func (t *testbed) waitUntilHealthy(ctx context.Context) error {
-	command := exec.CommandContext(ctx, t.cluster.GetExecutable(), "admin", "wait-healthy", "--config", t.cluster.GetClientConfigPath(), "--timeout", t.timeout.String())
+	return t.runAdminCommand(ctx, "wait-healthy")
+}
+
+func (t *testbed) runAdminCommand(ctx context.Context, arguments ...string) error {
+	command := exec.CommandContext(ctx, t.cluster.GetExecutable(), "admin", "--config", t.cluster.GetClientConfigPath(), "--timeout", t.timeout.String())
+	command.Args = append(command.Args, arguments...)
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("coset admin wait-healthy: %w: %s", err, output)
+		return fmt.Errorf("coset admin %v: %w: %s", arguments, err, output)
 	}
 	return nil
 }

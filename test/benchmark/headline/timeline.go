@@ -71,7 +71,7 @@ func (t *trial) followRebuild(ctx context.Context, healthy *catalog.Status) erro
 			loggedAt = time.Now()
 			log.Printf("rebuilt %.1f of %.1f MB %s", float64(rebuiltBytes)/1e6, float64(line.lostBytes)/1e6, stallReason)
 		}
-		return t.hasFullRedundancy(status, healthy)
+		return t.hasFullRedundancy(status, healthy) || t.isUnrepaired && line.end > t.healthyDuration
 	})
 }
 
