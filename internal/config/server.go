@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/rawtcp"
 )
 
 // BootstrapFileName is the empty file, in the data directory of each initial
@@ -32,6 +33,9 @@ type Server struct {
 	// RepairNetworkRate and RepairDiskRate limit the bytes per second that repair sends, and reads or writes. Zero means no limit.
 	RepairNetworkRate ByteSize `toml:"repair_network_rate"`
 	RepairDiskRate    ByteSize `toml:"repair_disk_rate"`
+	// RepairDSCP marks the packets of connections that carry only repair, so that routers can serve clients first. It is off
+	// by default because a network may drop or starve a class that it does not expect; see journal/repair-throttle.md.
+	RepairDSCP int `toml:"repair_dscp"`
 	// DirectAggregation selects the direct shape for the global repairs that this server plans. It saves 3 hops per job but
 	// doubles the bytes into the target group, so it suits zones with no bandwidth limit; see journal/aggregation-shape.md.
 	DirectAggregation bool `toml:"direct_aggregation"`
@@ -51,6 +55,9 @@ func LoadServer(path string) (Server, error) {
 	resolvePaths(directory, &server.DataDirectory, &server.PIDFile)
 	if _, _, err := net.SplitHostPort(server.ListenAddress); err != nil {
 		return Server{}, errcode.New(errcode.Config, "configuration file %s: listen_address must be HOST:PORT or :PORT, not %q", path, server.ListenAddress)
+	}
+	if server.RepairDSCP < 0 || server.RepairDSCP > rawtcp.MaxDSCP {
+		return Server{}, errcode.New(errcode.Config, "configuration file %s: repair_dscp is %d; expected 0 to %d", path, server.RepairDSCP, rawtcp.MaxDSCP)
 	}
 	if server.DataDirectory == "" {
 		return Server{}, errcode.New(errcode.Config, "configuration file %s: data_directory is empty", path)

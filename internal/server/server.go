@@ -145,7 +145,9 @@ func (s *Server) startServices() (err error) {
 			return errcode.New(errcode.Config, "listen_address: %w", err)
 		}
 	}
-	s.TransportClient = transport.NewClient(transport.ClientOptions{Credentials: s.Credentials, Dial: s.options.Dial, Tap: s.options.Tap})
+	s.TransportClient = transport.NewClient(transport.ClientOptions{
+		Credentials: s.Credentials, Dial: s.options.Dial, Tap: s.options.Tap, BackgroundDSCP: s.config.RepairDSCP,
+	})
 	s.Catalog = catalog.NewClient(s.TransportClient, s.Credentials)
 	s.TransportServer = transport.NewServer(transport.ServerOptions{
 		Credentials: s.Credentials, Tap: s.options.Tap, Logger: logger, MaxRequestMemory: int64(s.config.MemoryLimit),

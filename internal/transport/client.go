@@ -37,6 +37,8 @@ type ClientOptions struct {
 	IdleTimeout time.Duration
 	// BackgroundDialRate limits the dials per second that only Background messages wait for. The default is 200.
 	BackgroundDialRate int
+	// BackgroundDSCP, if not zero, marks the packets of a connection until it carries a message that is not Background.
+	BackgroundDSCP int
 	// MaxConnectionBytes is the traffic after which a new connection, and so new TLS keys, take over. The default is 32 GiB.
 	MaxConnectionBytes int64
 }
@@ -217,6 +219,9 @@ func (c *Client) useConnection(server topology.ServerID, priority Priority, use 
 	connection, err := remote.getConnectionLocked(priority)
 	if err != nil {
 		return err
+	}
+	if c.options.BackgroundDSCP != 0 && connection.socket != nil {
+		connection.socket.setMark(!connection.isUrgent, c.options.BackgroundDSCP)
 	}
 	return use(connection)
 }

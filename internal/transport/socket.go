@@ -28,6 +28,7 @@ const (
 // It holds a buffer only while a transfer is in progress.
 type socket struct {
 	net.Conn
+	isMarked bool
 
 	// The fields of the read side belong to the read loop.
 	// expectedSize is the size of the large message whose rest the peer owes, or 0.
@@ -52,15 +53,35 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	for inner := conn; ; {
-		if tcpConn, isTCP := inner.(*net.TCPConn); isTCP {
-			rawtcp.LimitUnsentBytes(tcpConn, maxUnsentSize)
-		}
-		wrapper, isWrapper := inner.(interface{ NetConn() net.Conn })
+	if tcpConn := findTCPConn(conn); tcpConn != nil {
+		rawtcp.LimitUnsentBytes(tcpConn, maxUnsentSize)
+	}
+	return &socket{Conn: conn}
+}
+
+// findTCPConn returns the connection that conn is or wraps, or nil.
+func findTCPConn(conn net.Conn) *net.TCPConn {
+	for {
+		wrapper, isWrapper := conn.(interface{ NetConn() net.Conn })
 		if !isWrapper {
-			return &socket{Conn: conn}
+			tcpConn, _ := conn.(*net.TCPConn)
+			return tcpConn
 		}
-		inner = wrapper.NetConn()
+		conn = wrapper.NetConn()
+	}
+}
+
+// setMark gives the packets codePoint, or no mark. The caller holds the remote's mutex.
+func (s *socket) setMark(isMarked bool, codePoint int) {
+	if isMarked == s.isMarked {
+		return
+	}
+	s.isMarked = isMarked
+	if !isMarked {
+		codePoint = 0
+	}
+	if tcpConn := findTCPConn(s.Conn); tcpConn != nil {
+		rawtcp.SetDSCP(tcpConn, codePoint)
 	}
 }
 
