@@ -10,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/gf64"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // mailboxKey identifies the one message that a mailbox accepts. sender comes from the certificate.
@@ -29,6 +30,8 @@ type inbox struct {
 	masks       *inbox
 	// complete is closed once every mailbox is filled.
 	complete chan struct{}
+	// arrival receives a signal after each message.
+	arrival chan struct{}
 
 	mutex sync.Mutex
 	// empty maps the key of each unfilled mailbox to its position in bodies.
@@ -41,6 +44,7 @@ type inbox struct {
 // newInbox returns an inbox with positionCount mailboxes for each of senders.
 func newInbox(senders []topology.ServerID, positionCount, messageBytes int) *inbox {
 	b := &inbox{messageBytes: messageBytes, complete: make(chan struct{}), partial: map[mailboxKey]*buffer.Buffer{}}
+	b.arrival = make(chan struct{}, 1)
 	b.empty = make(map[mailboxKey]int, len(senders)*positionCount)
 	for _, sender := range senders {
 		for position := range positionCount {
@@ -125,6 +129,7 @@ func (b *inbox) deliver(key mailboxKey, body *buffer.Buffer) error {
 		eraseBuffer(body)
 	}
 	delete(b.empty, key)
+	wait.SendSignal(b.arrival)
 	if len(b.empty) == 0 {
 		close(b.complete)
 	}
@@ -143,6 +148,28 @@ func (b *inbox) wait(ctx context.Context) ([][]byte, error) {
 		messages[position] = body.Bytes
 	}
 	return messages, nil
+}
+
+// waitForMessage is wait for the message at one position of an inbox that is not summed. It returns nil if the inbox has no
+// mailbox. One goroutine at a time may call it.
+func (b *inbox) waitForMessage(ctx context.Context, position int) ([]byte, error) {
+	for {
+		b.mutex.Lock()
+		var body *buffer.Buffer
+		isExpected := position < len(b.bodies)
+		if isExpected {
+			body = b.bodies[position]
+		}
+		b.mutex.Unlock()
+		if body != nil || !isExpected {
+			return body.GetBytes(), nil
+		}
+		select {
+		case <-b.arrival:
+		case <-ctx.Done():
+			return nil, b.explainFailure(context.Cause(ctx))
+		}
+	}
 }
 
 // errMessageTimeout, as the cause of a context, makes wait name a sender whose message is missing.

@@ -4,11 +4,20 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/gf64"
 	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/topology"
+)
+
+// A processing node sends minForwardedSumCount masked values at once, or as many as fit in forwardedBytes. Few make them
+// arrive one after the other, and more than one keeps the link busy while an acknowledgement is on its way.
+const (
+	minForwardedSumCount = 2
+	forwardedBytes       = 2 << 20
 )
 
 // contributeShares reads a holder's ranges. A helper of targets then sends share + pad to its group's processing node.
@@ -42,18 +51,32 @@ func (a *attempt) aggregateShares(ctx context.Context) error {
 	defer storage.Release()
 	matrix.Apply(sums, blindedShares)
 	a.inboxes[KindBlindedShare].erase()
-	partialSums, err := a.inboxes[KindPartialSum].wait(ctx)
-	if err != nil {
-		return err
+	return a.forwardSums(ctx, sums)
+}
+
+// forwardSums adds the previous processing node's value to each of sums as it arrives, and passes it on at once. So all
+// links of a job's path work at the same time, and a job takes about as long as one hop instead of four.
+func (a *attempt) forwardSums(ctx context.Context, sums [][]byte) error {
+	defer a.inboxes[KindPartialSum].erase()
+	sends, sendContext := errgroup.WithContext(ctx)
+	sends.SetLimit(max(minForwardedSumCount, forwardedBytes/a.getJobBytes()))
+	for position, sum := range sums {
+		partialSum, err := a.inboxes[KindPartialSum].waitForMessage(sendContext, position)
+		if err != nil {
+			// The sends borrow sums. If one has failed, err is its error.
+			_ = sends.Wait()
+			return err
+		}
+		if partialSum != nil {
+			gf64.Add(sum, partialSum)
+		}
+		receiver, delivery := a.plan.targets[position], Delivery{Job: a.id, Run: a.runID, Kind: KindAggregate}
+		if next := a.processorPosition + 1; a.plan.IsForwarded && next < len(a.plan.Processors) {
+			receiver, delivery.Kind, delivery.Position = a.plan.Processors[next], KindPartialSum, position
+		}
+		sends.Go(func() error { return a.sendMessage(sendContext, receiver, delivery, sum) })
 	}
-	for position, partialSum := range partialSums {
-		gf64.Add(sums[position], partialSum)
-	}
-	a.inboxes[KindPartialSum].erase()
-	if next := a.processorPosition + 1; plan.IsForwarded && next < len(plan.Processors) {
-		return a.sendSymbols(ctx, KindPartialSum, slices.Repeat(plan.Processors[next:next+1], len(sums)), sums)
-	}
-	return a.sendSymbols(ctx, KindAggregate, plan.targets, sums)
+	return sends.Wait()
 }
 
 // selectColumns returns the columns of the repair matrix for indexes that belong to helpers, in their order.

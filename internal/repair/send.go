@@ -40,9 +40,6 @@ func rotateRandomly(servers []topology.ServerID) iter.Seq2[int, topology.ServerI
 // sendSymbols sends each bodies[i] to receivers[i], once, and waits until all have been accepted.
 func (a *attempt) sendSymbols(ctx context.Context, kind Kind, receivers []topology.ServerID, bodies [][]byte) error {
 	return a.sendMessages(ctx, receivers, func(position int) (Delivery, []byte) {
-		if kind == KindPartialSum {
-			return Delivery{Kind: kind, Position: position}, bodies[position]
-		}
 		return Delivery{Kind: kind}, bodies[position]
 	})
 }
