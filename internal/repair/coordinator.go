@@ -6,10 +6,19 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// A coordinator starts callsPerInterval calls per callInterval. Otherwise a hundred participants would wake at once in each
+// phase, and their projections would reach the links as one burst.
+const (
+	callsPerInterval = 3
+	callInterval     = time.Millisecond
 )
 
 // JobError is the first failure of a job.
@@ -168,7 +177,11 @@ func (c Coordinator) callParticipants(ctx context.Context, servers []topology.Se
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan *transport.Call, len(servers))
-	for _, server := range servers {
+	for position, server := range servers {
+		if position > 0 && position%callsPerInterval == 0 {
+			// An ended context fails the remaining calls.
+			_ = wait.Sleep(ctx, callInterval)
+		}
 		c.Client.Go(ctx, server, &transport.Call{Request: getMessage(server)}, done)
 	}
 	for range servers {

@@ -8,16 +8,13 @@ import (
 	"github.com/tinmoor/coset/internal/repair/throttle"
 )
 
-// A global job spends seconds on its way through the zones, so it takes many to keep all links busy. Its busiest participant
-// holds half of what that of a local job does, and the jobs of different placements share only their targets, which hold a quarter.
-const (
-	globalJobFactor     = 2
-	globalWeightDivisor = 4
-)
+// globalWeightDivisor lets a group run the global jobs of several placements at once, because these share only their
+// targets, which hold a quarter of what the busiest participant does. Fewer jobs would leave links idle.
+const globalWeightDivisor = 4
 
 // getJobLimit returns the number of a batch's jobs that the memory of its participants allows at once.
 func (s *Scheduler) getJobLimit(batch *batch) int {
-	return int(max(1, globalJobFactor*s.maxRunningBytes/max(1, batch.getJobBytes())))
+	return int(max(1, s.maxRunningBytes/max(1, batch.getJobBytes())))
 }
 
 // getWeight returns a job's part of Scheduler.jobBytes.
