@@ -1,5 +1,7 @@
 # Pacing repair
 
+This controller was replaced by the one in [repair-throttle.md](repair-throttle.md). Commit 0d2f5db holds it.
+
 ## Problem
 
 Unpaced, the rebuild of a group raised the read p99 from 27 to 336 ms (150 servers on one busy 32-vCPU machine). A read waits for the
