@@ -57,3 +57,5 @@ difference. It records the client's statement, and marks it, so that an auditor 
 
 A reference model with one list per key runs 2,400 random steps against the state machine, with a replay on a second replica. The
 simulation and the fault campaign have a client in a versioned bucket; the simulation also searches every store after a confirmed purge.
+With `CheckErased` changed to ignore stored shares, that search failed in 1 of the 4 episodes that were run. The audit's comparison of two
+files rejected the first cursor of `ListPurged`, a raw database key that joined a name and a segment ID; it is now those two fields.
