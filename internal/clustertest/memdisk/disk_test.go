@@ -2,12 +2,15 @@ package memdisk
 
 import (
 	"io/fs"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -71,5 +74,30 @@ func TestFaultsApplyToSelectedCalls(t *testing.T) {
 		time.AfterFunc(time.Hour, func() { disk.SetFault(Fault{}) })
 		require.NoError(t, file.Sync())
 		require.Equal(t, time.Hour+time.Second, time.Since(startTime))
+	})
+}
+
+// One writer switches Pebble's write-ahead log under its commit mutex while the other waits for that mutex.
+func TestSlowWritesDelayOnlySyncedCommitsOfPebble(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := New()
+		database, err := pebble.Open("/database", &pebble.Options{FS: disk.GetFS()})
+		require.NoError(t, err)
+		disk.SetFault(Fault{Operations: Writes, Delay: time.Second})
+		startTime := time.Now()
+		var writers sync.WaitGroup
+		for range 2 {
+			writers.Go(func() {
+				for range 100 {
+					assert.NoError(t, database.Set([]byte("key"), make([]byte, 10_000), pebble.NoSync))
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+		writers.Wait()
+		require.Equal(t, 100*time.Millisecond, time.Since(startTime))
+		require.NoError(t, database.Set([]byte("key"), nil, pebble.Sync))
+		require.Equal(t, 1100*time.Millisecond, time.Since(startTime))
+		require.NoError(t, database.Close())
 	})
 }

@@ -27,8 +27,8 @@ const (
 // Fault describes the misbehavior of a disk. The zero value is a healthy disk, whose calls take no time.
 //
 // Virtual time stands still while a goroutine waits for a sync.Mutex. So a caller that holds a contended mutex across a
-// delayed or blocked call stops the whole test. Pebble does that everywhere but in the writer of its write-ahead log,
-// so Delay and IsBlocked skip its other calls.
+// delayed or blocked call stops the whole test. Pebble does that everywhere but in the syncs of its write-ahead log.
+// So Delay and IsBlocked hold the writes of that log back until its next sync, and skip Pebble's other calls.
 type Fault struct {
 	// Operations selects the affected calls. Zero selects all.
 	Operations Operation
@@ -40,6 +40,14 @@ type Fault struct {
 	IsBlocked bool
 	// Err, such as syscall.EIO, fails each call.
 	Err error
+}
+
+func (f *Fault) matches(operation Operation, path string) bool {
+	return (f.Operations == 0 || f.Operations&operation != 0) && strings.Contains(path, f.PathContains)
+}
+
+func (f *Fault) delays(operation Operation, path string) bool {
+	return (f.IsBlocked || f.Delay > 0) && f.matches(operation, path)
 }
 
 type activeFault struct {
@@ -57,10 +65,10 @@ func (d *Disk) SetFault(fault Fault) { close(d.fault.Swap(newActiveFault(fault))
 func (m *mount) applyFault(operation Operation, name, path string) error {
 	for m.isAttached() {
 		fault := m.disk.fault.Load()
-		if fault.Operations != 0 && fault.Operations&operation == 0 || !strings.Contains(path, fault.PathContains) {
+		if !fault.matches(operation, path) {
 			return nil
 		}
-		if (fault.IsBlocked || fault.Delay > 0) && !isCalledUnderPebbleMutex() && !m.waitForDelay(fault) {
+		if fault.delays(operation, path) && !isCalledUnderPebbleMutex() && !m.waitForDelay(fault) {
 			continue
 		}
 		if fault.Err != nil {

@@ -1,8 +1,10 @@
 package memdisk
 
 import (
+	"errors"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -106,6 +108,9 @@ type file struct {
 	path  string
 	// position is the offset of the next Write.
 	position int64
+	// deferred holds the writes to Pebble's write-ahead log whose delay waits for the next Sync. Pebble waits for an
+	// unsynced write under its commit mutex when it switches logs.
+	deferred []byte
 }
 
 func (f *file) Read(destination []byte) (int, error) {
@@ -117,10 +122,28 @@ func (f *file) ReadAt(destination []byte, offset int64) (int, error) {
 }
 
 func (f *file) Write(data []byte) (int, error) {
+	if strings.HasSuffix(f.path, ".log") && (f.deferred != nil || f.mount.disk.fault.Load().delays(Writes, f.path)) {
+		f.deferred = append(f.deferred, data...)
+		return len(data), nil
+	}
+	return f.writeNow(data)
+}
+
+func (f *file) writeNow(data []byte) (int, error) {
 	size, err := f.writeUpTo(f.position+int64(len(data)), func() (int, error) { return f.File.Write(data) })
 	f.position += int64(size)
 	return size, err
 }
+
+func (f *file) writeDeferred() (err error) {
+	if f.deferred != nil {
+		_, err = f.writeNow(f.deferred)
+		f.deferred = nil
+	}
+	return err
+}
+
+func (f *file) Close() error { return errors.Join(f.writeDeferred(), f.File.Close()) }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	return f.writeUpTo(offset+int64(len(data)), func() (int, error) { return f.File.WriteAt(data, offset) })
@@ -144,6 +167,9 @@ func (f *file) Stat() (vfs.FileInfo, error) {
 }
 
 func (f *file) Sync() error {
+	if err := f.writeDeferred(); err != nil {
+		return err
+	}
 	if err := f.mount.applyFault(Syncs, "sync", f.path); err != nil {
 		return err
 	}
