@@ -80,3 +80,4 @@ The first release and this version alternated on an idle machine, through the ga
 
 The p99 up to 1 MiB misses 70 ms: it is the open-ended ranges that need a third round trip. The stream is probably bound by the tunnel, since both versions
 reach the same rate; in virtual time it gets 500 MB/s of a 10 Gbit/s link, against 400 before. These runs precede the last step of the read-ahead.
+After it, on a busier host, the medians were 23.9, 24.0 and 23.8 ms, the p99 up to 1 MiB was 74 ms in all three runs, and that up to 4 MiB 108, 122 and 107 ms.

@@ -71,6 +71,19 @@ Throughput through the gateway, on loopback, with the first release and this ver
 | One stream, MB/s | 1,150; 1,176; 1,170 | 1,081; 1,124; 998 |
 | Gateway's CPU for the first row, seconds | 65; 68; 71 | 68; 67; 71 |
 
+A second series, on a busier host, added a cluster that the first release had filled. Only its last pair of runs had the host's cores to itself.
+
+| Work | First release | Now |
+|---|---|---|
+| Format 2, ranges of 8 MiB, MB/s | 3,080; 2,186; 3,036 | 2,920; 2,093; 3,140 |
+| Format 2, one stream, MB/s | 744; 968; 1,158 | 1,197; 1,032; 1,225 |
+| Format 1, ranges of 8 MiB, MB/s | 1,474; 2,901; 2,986 | 2,524; 2,809; 2,882 |
+| Format 1, one stream, MB/s | 1,134; 1,178; 1,160 | 1,087; 1,231; 1,149 |
+| Files of 4 KB with 13% writes, per second | 2,556; 3,462; 4,266 | 4,692; 4,967; 5,227 |
+| Only writes of 4 KB, per second | 1,436; 2,613; 3,111 | 2,175; 2,309; 2,600 |
+
+Small writes lost 12 to 16% in the last two pairs. Tokens account for 0.2 ms of CPU per write; the rest was not attributed.
+
 The first version alone, before the two corrections, took 0.47 to 0.54 s for `coset get` of 1 GB against 0.41 to 0.50 s.
 
 ## The padding oracle
