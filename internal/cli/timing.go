@@ -18,7 +18,7 @@ func registerTimingFlags(command *cobra.Command, timing *topology.Timing) {
 	flags.Var((*positiveDuration)(&timing.UploadWindow), "upload-window", "longest time to write one segment")
 	flags.Var((*positiveDuration)(&timing.UploadExpiry), "upload-expiry", "age at which an unfinished multipart upload is aborted")
 	flags.Var((*positiveDuration)(&timing.SweepInterval), "sweep-interval", "time between two comparisons of a server's shares with the catalog")
-	flags.Var((*positiveDuration)(&timing.ScrubInterval), "scrub-interval", "time between two checks of all of a server's shares")
+	flags.Var((*positiveDuration)(&timing.ScrubInterval), "scrub-interval", "time between two checks of all shares, on each disk and against each other")
 }
 
 // positiveDuration is a flag value that refuses zero and negative durations.
