@@ -119,6 +119,16 @@ bench-links: build
 	done
 	$(HEADLINE) -groups 5 -files 4 -min-size 1GB -max-size 2GB -link-rate 1000
 
+.PHONY: bench-lab
+bench: bench-lab
+
+# Labs behind rate-limited links; needs ip, tc and aws. See docs/links.md.
+LAB := $(HEADLINE) -groups 5 -scenarios lab -link-queue 50ms
+bench-lab: build
+	$(LAB) -link-rate 10 -lab-duration 150s
+	$(LAB) -link-rate 100 -lab-duration 50s
+	$(LAB) -link-rate 1000 -lab-duration 6s -lab-parallel 1
+
 .PHONY: audit
 
 # The full secrecy audit; see docs/secrecy.md.

@@ -70,3 +70,13 @@ If nothing completes at all, single calls exceed the window with a backoff.
 | The previous release prints only a TLS alert for an unknown protocol | Servers negotiate the old identifier, and answer every request with the upgrade step | |
 
 The first verifier used each connection's own transit time, which a new connection lacks. By reading, on a congested link it dialed for most calls.
+
+## Read-ahead, and the start of a process
+
+One reader at 100 Mbit/s used 76% of the link with a read-ahead of 6 windows: a batch that waits for a retransmission stops the consumer. With 20 windows,
+a 15 s run gave 93%, but three 50 s runs gave 85 to 87%, with the link idle for a tenth of the time. We have not found the rest. The target queue of about
+50 ms equals that link's buffer, so packets are still lost.
+
+On loopback, the first version left a warm client's rates unchanged, and cost a new process about 20 ms: a put of 50 MB took 128 ms in place of 108 (medians
+of 3 alternating runs). A trace showed that each of the first rounds waited for handshakes of its own. The first flight now dials all its servers unless
+the link has shown delay, and the window grows eightfold per round until it has seen a queue.
