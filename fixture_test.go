@@ -15,8 +15,8 @@ import (
 
 const (
 	bucket = clustertest.Bucket
-	// rowSize is the number of file bytes in a row at the full dimension.
-	rowSize = 42*1016 - 16
+	// rowSize is the number of file bytes in a row at the full dimension, after its tag and its proof.
+	rowSize = 42*1016 - 16 - 240
 )
 
 func openClient(t testing.TB, cluster *clustertest.Cluster, options coset.Options) *coset.Client {

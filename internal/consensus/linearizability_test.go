@@ -22,7 +22,7 @@ import (
 
 var (
 	seedFlag       = flag.Uint64("seed", 1, "seed of TestLinearizabilityUnderFaults")
-	faultCountFlag = flag.Int("fault-count", 12, "number of faults in TestLinearizabilityUnderFaults")
+	faultCountFlag = flag.Int("fault-count", 16, "number of faults in TestLinearizabilityUnderFaults")
 )
 
 // registerModel has the written value as the input of a write, and the value read as the output of a read.
@@ -40,7 +40,7 @@ var registerModel = porcupine.Model{
 func (c *testCluster) runRegisterClient(ctx context.Context, clientIndex int, startTime time.Time) (history []porcupine.Operation) {
 	random := rand.New(rand.NewPCG(*seedFlag, uint64(clientIndex)))
 	for sequence := 0; ctx.Err() == nil; sequence++ {
-		time.Sleep(5 * time.Millisecond)
+		time.Sleep(testTickInterval / 20)
 		kind, index := random.IntN(4), random.IntN(len(c.servers))
 		if kind == 0 {
 			index = max(c.findLeader(), 0)

@@ -67,15 +67,18 @@ func runJob(t *testing.T, fleet *repairtest.Fleet, job *repair.Job) error {
 	return repair.Coordinator{Client: fleet.Nodes[getServer(0, 0)].Client}.RunJob(t.Context(), job)
 }
 
-func requireFailure(t *testing.T, fleet *repairtest.Fleet, job *repair.Job, expected error) (culprit topology.ServerID) {
+// requireFailure returns the server that the error names. Only a failed check, repair.ErrMismatch, need not name one.
+func requireFailure(t *testing.T, fleet *repairtest.Fleet, job *repair.Job, expected error) topology.ServerID {
 	t.Helper()
 	err := runJob(t, fleet, job)
 	require.ErrorIs(t, err, expected)
 	requireNothingStored(t, fleet, job)
-	if failure, isFailure := errors.AsType[*repair.JobError](err); isFailure {
-		culprit = failure.Server
+	if errors.Is(expected, repair.ErrMismatch) {
+		return topology.ServerID{}
 	}
-	return culprit
+	failure, isJobError := errors.AsType[*repair.JobError](err)
+	require.True(t, isJobError, "the error names no server: %v", err)
+	return failure.Server
 }
 
 func requireNothingStored(t *testing.T, fleet *repairtest.Fleet, job *repair.Job) {
@@ -138,13 +141,16 @@ func TestNoSymbolIsSentTwiceOrUnblinded(t *testing.T) {
 	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{Tap: func(event transport.TapEvent) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if event.IsOutgoing && !event.IsResponse && event.Method == repair.DeliverEndpoint.Method {
-			// Every target gets the same projections, so those for the first stand for all.
-			if delivery, _ := repair.DeliverEndpoint.DecodeRequest(event.Header); delivery.Kind != repair.KindProjection {
-				bodies = append(bodies, bytes.Clone(event.Body))
-			} else if event.Peer.Server == getServer(0, 0) {
-				bodies = append(bodies, bytes.Clone(event.Body[:len(event.Body)&^7]))
-			}
+		isProjection := event.IsResponse && event.Method == repair.CheckEndpoint.Method
+		if !event.IsResponse && event.Method == repair.DeliverEndpoint.Method {
+			delivery, _ := repair.DeliverEndpoint.DecodeRequest(event.Header)
+			isProjection = delivery.Kind == repair.KindProjection
+		}
+		if event.IsOutgoing && !isProjection {
+			bodies = append(bodies, bytes.Clone(event.Body))
+		} else if event.IsOutgoing && !event.IsResponse && event.Peer.Server == getServer(0, 0) {
+			// Every target and the coordinator get the same projections, so those for the first stand for all.
+			bodies = append(bodies, bytes.Clone(event.Body[:len(event.Body)&^7]))
 		}
 	}})
 	plan := newGlobalPlan(fleet.Config)

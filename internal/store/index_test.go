@@ -69,7 +69,10 @@ func TestDeletionFromASealedLogSurvivesPowerLoss(t *testing.T) {
 	require.Equal(t, []segment.ID{kept.id}, openStore(t, crashed).ListIDs())
 	contents := readAllFiles(t, crashed)
 	require.True(t, bytes.Contains(contents, kept.data[:32]))
-	for _, trace := range [][]byte{deleted.data[:32], deleted.data[mediumLength/2:][:32], deleted.data[mediumLength-32:]} {
+	require.True(t, bytes.Contains(contents, kept.descriptor.Nonce[:]))
+	for _, trace := range [][]byte{
+		deleted.descriptor.Nonce[:], deleted.data[:32], deleted.data[mediumLength/2:][:32], deleted.data[mediumLength-32:],
+	} {
 		require.False(t, bytes.Contains(contents, trace))
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"os"
 	"runtime"
 	"testing"
 
@@ -90,4 +91,16 @@ func TestCachedReadReturnsOnlyVerifiedBytes(t *testing.T) {
 	entry := getEntry(t, store, share.id)
 	flipBit(t, vfs.Default, entry.log.path, entry.getInlineOffset()+100)
 	require.False(t, store.TryReadRanges(share.id, ReadRange{0, data}), "corrupt share")
+
+	path := store.getPath(shareNameFormat, getEntry(t, store, large.id).fileNumber)
+	tail := ReadRange{segment.GetRowOffset(5), make([]byte, largeLength-segment.GetRowOffset(5))}
+	require.True(t, store.TryReadRanges(large.id, tail))
+	flipBit(t, vfs.Default, path, largeLength-1)
+	require.False(t, store.TryReadRanges(large.id, tail), "corrupt share file")
+
+	// The buffer holds the right bytes, so only the short read can fail this call.
+	copy(tail.Destination, large.data[tail.Offset:])
+	require.NoError(t, os.Truncate(path, segment.KeyBlockSize))
+	require.False(t, store.TryReadRanges(large.id, tail), "truncated share file")
+	require.ErrorIs(t, store.ReadRanges(large.id, tail), errcode.ErrCorrupt)
 }
