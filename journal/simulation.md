@@ -32,7 +32,7 @@ A grace period of 15 minutes is 37 s of CPU on 10 groups, so most such seeds sho
 
 Handshakes were 51% of a seed with a rebuild. A build overlay that replaced the key exchange and the signatures of `crypto/tls` with
 constants was used for part of the search during development. It is not in the repository, because a result should come from the
-code that ships, and no figure below used it.
+code that ships. It was in use when the slow voter below was found, and for the 2.3 to 3.1 GB above, but for no other figure.
 
 ## Mistakes
 
@@ -49,3 +49,30 @@ code that ships, and no figure below used it.
   needs a silent loss less than a second earlier. The delay before that write is now drawn from 1 ms upward.
 - **A test of closed-loop readers took 77 s in virtual time and 12 to 20 s in real time.** An election lasts as long in both, but
   without a CPU limit the readers fill it with far more lookups. It stays in real time.
+- **The first account of Pebble's mutexes was incomplete.** It covered the log's syncs and missed its unsynced writes, for which a log
+  switch also waits under the commit mutex. Two of the first 1,000 seeds of the large search stopped virtual time that way. A slow
+  disk now holds those writes back until the next sync, and a unit test has the case.
+- **Two checks were wrong.** One asked the voters to survive a group plus 2 with servers in three zones, where no file does. The other
+  counted a server as down while it was still stopping cleanly, and so blamed `status` for counting it.
+- **A later feature hid a mutation.** A share that has moved away now stays until the scrub has verified its successor, so a restore
+  after two moves found the old shares. The episode now starts the scrub and waits for their deletion.
+
+## What it found
+
+The five defects that it was built for, first on the code before their fixes and then with each fix reverted. The generator changed
+between the two columns, so their seeds are unrelated. With a reverted fix, the same seed passes on the unchanged code.
+
+| Defect | Before the fix | With the fix reverted, searching from seed 1 |
+|---|---|---|
+| A move stalls at exactly rank k | 5e8d6d3, `-groups 10 -episodes rank-loss`: seed 2 | Seed 10 |
+| A dead zone's voters are not replaced | 1079b6f: seeds 4, 7, 11 and others | Seed 7 |
+| A cold start trusts a rolled-back group | 1079b6f: seeds 29, 41 and 54 lose a write in `cold-start` | Seed 20, in `pending-commit`, which also restarts most voters |
+| The leader counts a rolled-back voter's acknowledgement | 1079b6f: seeds 5, 12, 20 and 34 lose a write in `pending-commit`, which either defect can cause | Seed 34 |
+| A restore does not find moved shares | 5e8d6d3, `-groups 10 -episodes restore`: seed 3 | Seed 30 |
+
+New defects, both in code that was written to fix the above:
+
+- **One voter with a disk latency of 340 ms blocked every write.** It counted as unresponsive whenever a write arrived, which delays
+  writes until it is replaced, but it caught up between entries and so was never replaced.
+- **`status` claimed a margin of 5 for a catalog that had 4.** It counted the voters in the map, which follow a change of the membership
+  with a later entry, and with slow disks seconds later. It now uses the leader's membership, and the smaller margin of a joint one.
