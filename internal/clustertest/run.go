@@ -41,15 +41,15 @@ func RunBubble(t *testing.T, test func(t *testing.T)) {
 	bubble.Test(t, func(t *testing.T) {
 		go func() {
 			for t.Context().Err() == nil {
-				time.Sleep(time.Second)
 				virtualSeconds.Add(1)
+				time.Sleep(time.Second)
 			}
 		}()
 		test(t)
 	})
 }
 
-// watchVirtualTime runs outside the bubble until done is closed.
+// watchVirtualTime runs outside the bubble until done is closed. virtualSeconds stays 0 if a child process runs the bubble.
 func watchVirtualTime(virtualSeconds *atomic.Int64, done <-chan struct{}) {
 	var previousWaiters map[string]string
 	for previousSeconds := int64(-1); ; {
@@ -59,7 +59,7 @@ func watchVirtualTime(virtualSeconds *atomic.Int64, done <-chan struct{}) {
 		case <-time.After(stallTimeout):
 		}
 		var waiters map[string]string
-		if seconds := virtualSeconds.Load(); seconds == previousSeconds {
+		if seconds := virtualSeconds.Load(); seconds > 0 && seconds == previousSeconds {
 			waiters = listMutexWaiters()
 		} else {
 			previousSeconds = seconds

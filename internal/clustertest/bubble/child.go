@@ -1,0 +1,63 @@
+package bubble
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// childVariable is set in the environment of a child process.
+const childVariable = "COSET_TEST_BUBBLE_CHILD"
+
+var (
+	// childSemaphore leaves cores for the other packages and for the tests that run in real time.
+	childSemaphore = make(chan struct{}, (runtime.NumCPU()+3)/4)
+	// delegatedTests holds each *testing.T that has started a child process, which runs all bubbles of that test.
+	delegatedTests sync.Map
+	// executable is resolved before a test can change the working directory.
+	executable, errExecutable = os.Executable()
+)
+
+// runInChildProcess runs t in a new process of the test binary, at most once, and reports its output and result to t.
+func runInChildProcess(t *testing.T) {
+	t.Helper()
+	if _, isDelegated := delegatedTests.LoadOrStore(t, true); isDelegated {
+		return
+	}
+	if errExecutable != nil {
+		t.Fatal(errExecutable)
+	}
+	childSemaphore <- struct{}{}
+	defer func() { <-childSemaphore }()
+	command := exec.CommandContext(t.Context(), executable, buildChildArguments(t)...)
+	command.Env = append(os.Environ(), childVariable+"=1", "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
+	output, err := command.CombinedOutput()
+	hasResult := func(result string) bool { return bytes.Contains(output, []byte("--- "+result+": "+t.Name()+" (")) }
+	switch {
+	case err != nil:
+		t.Fatalf("the child process failed: %v\n%s", err, output)
+	case hasResult("SKIP"):
+		t.Skipf("%s", output)
+	case !hasResult("PASS"):
+		t.Fatalf("the child process did not run %s; the name must be the same in every run\n%s", t.Name(), output)
+	}
+	t.Logf("the child process used %v of CPU time\n%s", command.ProcessState.UserTime()+command.ProcessState.SystemTime(), output)
+}
+
+// buildChildArguments returns the flags of this process, followed by overrides that select only t.
+func buildChildArguments(t *testing.T) []string {
+	var timeout time.Duration
+	if deadline, hasDeadline := t.Deadline(); hasDeadline {
+		// The child expires first, so that its stacks are reported and it does not outlive this process.
+		timeout = max(time.Until(deadline)*9/10, time.Millisecond)
+	}
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	return append(append([]string{}, os.Args[1:]...), "-test.run="+pattern, "-test.timeout="+timeout.String(),
+		"-test.v=true", "-test.count=1", "-test.cpu=1", "-test.bench=", "-test.testlogfile=", "-test.coverprofile=")
+}

@@ -1,5 +1,0 @@
-//go:build !race
-
-package bubble
-
-func limitThreads() (restore func()) { return func() {} }
