@@ -30,6 +30,9 @@ type RecoveryPlan struct {
 	HasQuorum bool
 	// IsLossless reports whether the survivors hold every commit, even if one group's disks were rolled back.
 	IsLossless bool
+	// ReachesMostServers reports whether more than half of all servers answered. Half of the voters can be lossless on both
+	// sides of a partition, but only one side has most servers.
+	ReachesMostServers bool
 	// LastIndex and LastCommandTime describe the end of the most up-to-date log. The time is zero if it is unknown.
 	LastIndex       uint64
 	LastCommandTime time.Time
@@ -44,7 +47,11 @@ func PlanRecovery(ctx context.Context, client *transport.Client, servers []topol
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var states []*surveyResponse
+	answerCount := 0
 	callServers(ctx, client, surveyEndpoint, servers, &struct{}{}, func(server topology.ServerID, state *surveyResponse, err error) bool {
+		if err == nil {
+			answerCount++
+		}
 		if err == nil && state.Member != 0 && state.Member.GetServer() == server {
 			states = append(states, state)
 		}
@@ -64,7 +71,7 @@ func PlanRecovery(ctx context.Context, client *transport.Client, servers []topol
 		}
 	}
 	plan := newRecoveryPlan(states)
-	plan.client = client
+	plan.client, plan.ReachesMostServers = client, 2*answerCount > len(servers)
 	return plan, nil
 }
 

@@ -77,6 +77,29 @@ func TestRecoveryAfterTheLossOfHalfOfTheVotersNeedsNoConfirmation(t *testing.T) 
 	})
 }
 
+func TestOnlyOneSideOfAPartitionRecoversWithoutConfirmation(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		objects := clienttest.PutObjects(t, client, "key", 3, 5000)
+		time.Sleep(10 * time.Second)
+		halfOfVoters := []string{"g00", "g01s13", "g02s13", "g03s13"}
+		cluster.Partition(append(halfOfVoters, cluster.Administrator.Name)...)
+		time.Sleep(10 * time.Second)
+		output, err := recoverCatalog(t, cluster, false)
+		require.ErrorIs(t, err, errcode.ErrInvalid)
+		require.Contains(t, output, "two catalogs")
+
+		cluster.Partition(halfOfVoters...)
+		output, err = recoverCatalog(t, cluster, false)
+		require.NoError(t, err)
+		require.Contains(t, output, "nothing is lost")
+		cluster.Heal()
+		cluster.WaitUntilHealthy()
+		clienttest.RequireObjects(t, client, objects)
+	})
+}
+
 func TestRecoveryAfterTheLossOfAQuorumReportsTheLastCommitFirst(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {

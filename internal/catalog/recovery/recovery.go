@@ -27,7 +27,7 @@ type Options struct {
 }
 
 // RecoverCatalog returns nil once the catalog answers. It changes nothing if the catalog answers already. If commits may
-// be lost and options.IsConfirmed is false, it reports the last recovered one and fails with errcode.ErrInvalid.
+// be lost or most servers do not answer, and options.IsConfirmed is false, it reports that and fails with errcode.ErrInvalid.
 func RecoverCatalog(ctx context.Context, cluster *session.Session, options Options) error {
 	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
 		return err
@@ -43,7 +43,7 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 		return err
 	}
 	fmt.Fprint(options.Output, describePlan(plan))
-	if (!plan.IsLossless || plan.HasQuorum) && !options.IsConfirmed {
+	if (!plan.IsLossless || plan.HasQuorum || !plan.ReachesMostServers) && !options.IsConfirmed {
 		return errcode.New(errcode.Invalid,
 			"nothing was changed; start the missing voters, or repeat the command with --confirm to continue without them")
 	}
@@ -83,6 +83,9 @@ func describePlan(plan *consensus.RecoveryPlan) string {
 	switch {
 	case plan.IsLossless && plan.HasQuorum:
 		verdict = "The survivors hold every commit and should elect a leader by themselves; check the network between them."
+	case plan.IsLossless && !plan.ReachesMostServers:
+		verdict = "Half or more of the servers do not answer. If they are only cut off, recover on their side and never here: " +
+			"two recoveries make two catalogs."
 	case plan.IsLossless:
 		verdict = "The survivors hold every commit, so nothing is lost."
 	case len(plan.Missing) <= (len(plan.Missing)+len(plan.Survivors))/2:
