@@ -32,7 +32,9 @@ type extendResponse struct {
 	IsActive bool
 }
 
-var extendEndpoint = transport.Endpoint[extendRequest, extendResponse]{Method: transport.RepairMethods + 0x43, Priority: transport.Background}
+var extendEndpoint = transport.Endpoint[extendRequest, extendResponse]{
+	Method: transport.RepairMethods + 0x43, Priority: transport.Background,
+}
 
 // extendJob works until ctx ends.
 func (c Coordinator) extendJob(ctx context.Context, id JobID, participants []topology.ServerID) {
@@ -41,7 +43,8 @@ func (c Coordinator) extendJob(ctx context.Context, id JobID, participants []top
 		message := extendEndpoint.NewMessage(request, nil)
 		request.RestartsTimeout = false
 		callContext, cancel := context.WithTimeout(ctx, extensionInterval/2)
-		_ = c.callParticipants(callContext, participants, func(topology.ServerID) transport.Message { return message }, func(call *transport.Call) error {
+		getMessage := func(topology.ServerID) transport.Message { return message }
+		_ = c.callParticipants(callContext, participants, getMessage, func(call *transport.Call) error {
 			// A participant that has done its part no longer knows the job.
 			if response, err := decodeReply(extendEndpoint, call); err == nil && response.IsActive {
 				request.RestartsTimeout = true

@@ -175,8 +175,9 @@ func (s *Server) startServices() (err error) {
 	})
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
 	s.throttle = throttle.New(s.ctx, throttle.Options{
-		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, GetMap: s.Catalog.GetCachedMap, Machine: s.options.Machine,
-		MinCPUShare: s.config.RepairCPUShare, NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
+		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, GetMap: s.Catalog.GetCachedMap,
+		Machine: s.options.Machine, MinCPUShare: s.config.RepairCPUShare,
+		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
 	})
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,

@@ -30,12 +30,6 @@ type Result struct {
 // request.Placement fences deletion: a server that answers ignores moved-away statements older than that placement.
 func ProbeServers(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
 	request *shareapi.ProbeRequest, timeout time.Duration) *Result {
-	return ProbeAdmittedServers(ctx, client, config, servers, request, timeout, func(topology.ServerID) {})
-}
-
-// ProbeAdmittedServers is ProbeServers with a call of admit, which may block, before each request and its timeout.
-func ProbeAdmittedServers(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
-	request *shareapi.ProbeRequest, timeout time.Duration, admit func(topology.ServerID)) *Result {
 	result := &Result{
 		Holders:    make([]mrlrc.ShareSet, len(request.Segments)),
 		Unverified: make([]mrlrc.ShareSet, len(request.Segments)),
@@ -44,10 +38,9 @@ func ProbeAdmittedServers(ctx context.Context, client *transport.Client, config 
 	}
 	message := shareapi.Probe.NewMessage(request, nil)
 	done := make(chan *transport.Call, len(servers))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	for _, server := range servers {
-		admit(server)
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
 		client.Go(ctx, server, &transport.Call{Request: message}, done)
 	}
 	for range servers {

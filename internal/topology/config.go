@@ -165,19 +165,19 @@ func (c *Config) GetAddress(server ServerID) (string, bool) {
 	return group.Addresses[server.Slot], true
 }
 
+// GetHost returns the host of server's address, or "" if the server does not exist.
+func (c *Config) GetHost(server ServerID) string {
+	address, _ := c.GetAddress(server)
+	host, _, _ := net.SplitHostPort(address) // A signed configuration has valid addresses.
+	return host
+}
+
 // CountHostServers returns the number of servers, server included, whose address has the same host as server's.
-func (c *Config) CountHostServers(server ServerID) int {
-	getHost := func(address string) string {
-		host, _, _ := net.SplitHostPort(address) // A signed configuration has valid addresses.
-		return host
-	}
-	ownAddress, _ := c.GetAddress(server)
-	count := 0
-	for _, group := range c.Groups {
-		for _, address := range group.Addresses {
-			if getHost(address) == getHost(ownAddress) {
-				count++
-			}
+func (c *Config) CountHostServers(server ServerID) (count int) {
+	host := c.GetHost(server)
+	for _, other := range c.ListServers() {
+		if c.GetHost(other) == host {
+			count++
 		}
 	}
 	return count

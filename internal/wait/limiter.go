@@ -20,9 +20,9 @@ type Limiter struct {
 	updatedAt time.Time
 }
 
-// Admit adds leadingCost to the debt, waits until the rate covers the debt within minPause, and then adds trailingCost, which
-// delays only later callers. getRate returns cost units per second, or 0 for no limit. Callers take turns in order.
-func (l *Limiter) Admit(ctx context.Context, leadingCost, trailingCost float64, minPause time.Duration, getRate func() float64) error {
+// Admit waits until the rate has covered the earlier costs, and then adds cost, which delays only later callers.
+// getRate returns cost units per second, or 0 for no limit. Callers take turns in order.
+func (l *Limiter) Admit(ctx context.Context, cost float64, getRate func() float64) error {
 	l.initialize.Do(func() { l.turn = make(chan struct{}, 1) })
 	select {
 	case l.turn <- struct{}{}:
@@ -30,15 +30,16 @@ func (l *Limiter) Admit(ctx context.Context, leadingCost, trailingCost float64, 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for addedCost := leadingCost; ; addedCost = 0 {
+	for {
 		rate, now := getRate(), time.Now()
 		if rate <= 0 {
 			l.debt = 0
 			return nil
 		}
-		l.debt, l.updatedAt = max(0, l.debt-now.Sub(l.updatedAt).Seconds()*rate)+addedCost, now
-		if l.debt <= rate*minPause.Seconds() {
-			l.debt += trailingCost
+		l.debt, l.updatedAt = max(0, l.debt-now.Sub(l.updatedAt).Seconds()*rate), now
+		// A sleep has a resolution of 1 ns.
+		if l.debt <= rate*time.Nanosecond.Seconds() {
+			l.debt = cost
 			return nil
 		}
 		if err := Sleep(ctx, time.Duration(min(l.debt/rate, rateCheckInterval.Seconds())*float64(time.Second))); err != nil {

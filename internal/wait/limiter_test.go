@@ -19,20 +19,20 @@ func TestLimiterFollowsRate(t *testing.T) {
 			}
 			return 8
 		}
-		requireAdmissionAt := func(expected time.Duration, leadingCost, trailingCost float64, minPause time.Duration) {
+		requireAdmissionAt := func(expected time.Duration, cost float64) {
 			t.Helper()
-			require.NoError(t, limiter.Admit(t.Context(), leadingCost, trailingCost, minPause, getRate))
+			require.NoError(t, limiter.Admit(t.Context(), cost, getRate))
 			require.Equal(t, expected, time.Since(start))
 		}
-		requireAdmissionAt(0, 0, 16, 0)
-		requireAdmissionAt(0, 0, 0, 2*time.Second)
-		requireAdmissionAt(3*time.Second, 8, 0, 0)
-		time.Sleep(7 * time.Second)
-		requireAdmissionAt(11*time.Second, 8, 1e6, 0)
+		requireAdmissionAt(0, 16)
+		requireAdmissionAt(2*time.Second, 8)
+		time.Sleep(8 * time.Second)
+		requireAdmissionAt(10*time.Second, 8)
+		requireAdmissionAt(11*time.Second, 1e6)
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.ErrorIs(t, limiter.Admit(ctx, 0, 0, 0, getRate), context.DeadlineExceeded)
-		requireAdmissionAt(time.Minute, 0, 0, 0)
+		require.ErrorIs(t, limiter.Admit(ctx, 0, getRate), context.DeadlineExceeded)
+		requireAdmissionAt(time.Minute, 0)
 	})
 }

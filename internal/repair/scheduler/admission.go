@@ -29,7 +29,8 @@ func (s *Scheduler) getWeight(batch *batch, ranges *repair.Ranges) int64 {
 // admitJob waits for the operator's limits, acquires weight, and plans the first attempt.
 func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, ranges *repair.Ranges, weight int64) (*repair.Job, error) {
 	rebuiltBytes := ranges.ByteCount * int64(batch.targets.Count())
-	if err := s.rateLimiter.Admit(ctx, 0, float64(rebuiltBytes), 0, func() float64 { return float64(s.getLimits().BytesPerSecond) }); err != nil {
+	getRate := func() float64 { return float64(s.getLimits().BytesPerSecond) }
+	if err := s.rateLimiter.Admit(ctx, float64(rebuiltBytes), getRate); err != nil {
 		return nil, err
 	}
 	if s.getLimits().Paused {

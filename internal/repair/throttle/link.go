@@ -93,7 +93,8 @@ func (p *linkPolicy) tryGrant(now time.Time, sender topology.ServerID, level, by
 	// The grants of the floor must not delay later ones.
 	pacedAt := getEarlier(getLater(now, p.nextGrantAt), now.Add(timerAllowance))
 	p.lastGrantAt, p.nextGrantAt = now, pacedAt.Add(convertSeconds(float64(byteCount)/rate/pacingGain))
-	granted = grant{Amount: byteCount, Lease: p.lastLeaseID, NeedsProbe: now.Sub(p.lastProbeAt) >= max(minProbeInterval, p.holdTime/probesPerHold)}
+	granted = grant{Amount: byteCount, Lease: p.lastLeaseID}
+	granted.NeedsProbe = now.Sub(p.lastProbeAt) >= max(minProbeInterval, p.holdTime/probesPerHold)
 	if granted.NeedsProbe {
 		p.lastProbeAt = now
 	}
@@ -141,7 +142,8 @@ func (p *linkPolicy) releaseLease(now time.Time, release *releaseRequest) {
 		p.recordRate(now, min(release.SentBytes, released.byteCount))
 	}
 	if release.RoundTripMicroseconds > 0 {
-		probe := probeResult{path{release.SenderGroup, release.ProbedGroup}, released.grantedAt, time.Duration(release.RoundTripMicroseconds) * time.Microsecond}
+		roundTrip := time.Duration(release.RoundTripMicroseconds) * time.Microsecond
+		probe := probeResult{path{release.SenderGroup, release.ProbedGroup}, released.grantedAt, roundTrip}
 		p.controller.observeProbe(now, probe, p.hasClients(now), p.getFloorRate(released.level))
 	}
 }

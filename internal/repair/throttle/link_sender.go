@@ -95,7 +95,8 @@ func (s *linkSender) startProbe(lease *heldLease, peer topology.ServerID) {
 	lease.addUser()
 	ctx, cancel := context.WithTimeout(s.throttle.ctx, probeTimeout)
 	start := time.Now()
-	s.throttle.options.Client.Go(ctx, peer, &transport.Call{Request: probeEndpoint.NewMessage(&struct{}{}, nil), OnDone: func(call *transport.Call) {
+	message := probeEndpoint.NewMessage(&struct{}{}, nil)
+	s.throttle.options.Client.Go(ctx, peer, &transport.Call{Request: message, OnDone: func(call *transport.Call) {
 		microseconds, hasTimedOut := int32(max(1, min(probeTimeout, time.Since(start)).Microseconds())), ctx.Err() != nil
 		cancel()
 		call.Response.Body.Release()

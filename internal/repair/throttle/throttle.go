@@ -7,7 +7,6 @@ package throttle
 
 import (
 	"context"
-	"net"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -103,12 +102,7 @@ func (t *Throttle) newSelector(isSharing func(*topology.Config, topology.ServerI
 }
 
 func (t *Throttle) isOnSameHost(config *topology.Config, server topology.ServerID) bool {
-	getHost := func(server topology.ServerID) string {
-		address, _ := config.GetAddress(server)
-		host, _, _ := net.SplitHostPort(address) // A signed configuration has valid addresses.
-		return host
-	}
-	return getHost(server) == getHost(t.self.Server)
+	return config.GetHost(server) == config.GetHost(t.self.Server)
 }
 
 func getCoreLimits(config *topology.Config, self topology.ServerID, minCPUShare float64, coreCount int) coreLimits {
@@ -196,5 +190,5 @@ func admitBytes(ctx context.Context, limiter *wait.Limiter, byteCount int, rate 
 	if rate <= 0 || byteCount <= 0 {
 		return nil
 	}
-	return limiter.Admit(ctx, 0, float64(byteCount), 0, func() float64 { return float64(max(rate, MinByteRate)) })
+	return limiter.Admit(ctx, float64(byteCount), func() float64 { return float64(max(rate, MinByteRate)) })
 }
