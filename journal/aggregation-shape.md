@@ -5,7 +5,7 @@ value through the helping groups, at the price of 3 more hops per job.
 
 The guess was that direct would win with delay and no bandwidth limit, and that a limit per pair of sites would hit both alike, since
 each puts one value on each of 4 links. Direct was the first default. Both guesses were wrong; the runs are in
-[docs/multi-site.md](../docs/multi-site.md#aggregation).
+[multi-site.md](multi-site.md#aggregation).
 
 - Forwarded was faster in all 6 pairs of runs. Half as many bytes enter the target group, and with one machine per group that
   machine's network is the narrowest point. Jobs overlap, which hides the hops.

@@ -66,7 +66,15 @@ ending. More jobs, a higher target and forwarding early were all expected to clo
 busiest, and a job needs all of them, so the next thing to try is one order of jobs across the four windows that share an uplink.
 
 **On slow links the loss itself costs the ratio.** A reader in the lost group's zone fetches 54 shares over its link instead of 40. With repair paused
-the ratio at 100 Mbit/s is 1.26, about the same as with it. The scenario `unrepaired` measures that.
+the ratio at 100 Mbit/s was 1.05 to 1.36, against 1.12 to 1.42 with it. The scenario `unrepaired` measures that.
+
+**A slow machine slows the whole rebuild.** In the last run on 600 servers, one machine lost 59% of its CPU time to its host. It dealt for every placement at its
+floor, and the group was rebuilt at 9 MB/s, where MinIO had reached 28. Ranking dealers by the time that they take is the next step. An earlier run with a higher
+target moved 2.2 GB in 58 s.
+
+Two runs on 600 servers are unusable, because two whole groups of one placement were down at once, and reads of it were refused. In one the provider took a machine away. In
+the other, which cut a group's power with cold, capped disks, we began before the previous rebuild had ended. The runs with 9,000 clients, with killed processing nodes,
+and MinIO's were not made.
 
 ## Cores
 
