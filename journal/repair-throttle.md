@@ -97,3 +97,8 @@ the coordinator extends the 2 minutes while any participant has a step in its th
 
 `repair_dscp` is off by default, because a network may starve a class that it does not expect. A mark belongs to a socket, so only connections that
 have carried nothing but background messages get it. A second set of connections would have doubled the handshakes.
+
+## The published runs
+
+Two rows of docs/rebuild.md, 1,000 Mbit/s with readers at 10% and the group that returns late, ran before the last three changes: twice as many jobs in flight, jobs of
+1 MiB, and a coordinator's calls not yet spread out.
