@@ -17,6 +17,8 @@ const (
 	// A sweep pauses for sweepPause after each classification, and after each sweepScanLength shares that it skips.
 	sweepPause      = 250 * time.Millisecond
 	sweepScanLength = 1 << 16
+	// It also pauses for sweepYieldFactor times the duration of the classification, so that a busy catalog gets fewer.
+	sweepYieldFactor = 10
 	// sweepQuota is the number of old shares that one sweep classifies. So the catalog's load does not grow with their count.
 	sweepQuota     = 1 << 18
 	sweepStateName = "sweep"
@@ -90,7 +92,9 @@ func (c *Collector) sweepShares(ctx context.Context, previous sweepState, quota 
 
 // sweepBatch retries until ctx ends. A share without a statement stays new to the next sweep.
 func (c *Collector) sweepBatch(ctx context.Context, ids []segment.ID, next *sweepState, firstOpenEpoch uint64) {
+	startTime := time.Now()
 	unknown, err := c.collectShares(ctx, ids)
+	pause := min(sweepYieldFactor*time.Since(startTime), callTimeout)
 	for ; err != nil && wait.Sleep(ctx, retryInterval) == nil; unknown, err = c.collectShares(ctx, ids) {
 		c.logger.Debug("classify shares", "error", err)
 	}
@@ -102,5 +106,8 @@ func (c *Collector) sweepBatch(ctx context.Context, ids []segment.ID, next *swee
 		default:
 			next.CheckedEpoch = min(next.CheckedEpoch, info.Descriptor.UploadEpoch)
 		}
+	}
+	if err == nil {
+		_ = wait.Sleep(ctx, pause)
 	}
 }

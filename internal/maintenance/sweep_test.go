@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -49,6 +50,18 @@ func writeShares(t *testing.T, shares *store.Store, count int, uploadEpoch uint6
 	}
 	shares.WriteWholeShares(writes)
 	require.True(t, writes[0].IsStored)
+}
+
+func TestSweepYieldsToASlowCatalog(t *testing.T) {
+	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{})
+	synctest.Test(t, func(t *testing.T) {
+		slow := &scriptedCatalog{whileInTransit: func() { time.Sleep(500 * time.Millisecond) }}
+		collector := NewCollector(credentials, openStoreWithShare(t, vfs.NewMem(), "/data/shares"), slow, nil, slog.New(slog.DiscardHandler))
+		startTime := time.Now()
+		_, err := collector.sweepShares(t.Context(), sweepState{}, 1)
+		require.NoError(t, err)
+		require.Equal(t, 5500*time.Millisecond, time.Since(startTime))
+	})
 }
 
 func TestSweepClassifiesNewSharesAndAQuotaOfOldOnes(t *testing.T) {
