@@ -11,14 +11,13 @@ import (
 // Test replaces synctest.Test for a test in which many goroutines use timers.
 //
 // Go 1.26 runs all timers of a bubble in one context of the race detector, which crashes if two processors use it at once.
-// Under the detector, t therefore runs again from its start in a child process with GOMAXPROCS=1, and this process does not
-// call test. Code after the call must not depend on the side effects of test.
+// Under the detector, t therefore runs again from its start in a child process with GOMAXPROCS=1. If it passes there, this
+// process skips the rest of t, which may depend on the side effects of test.
 func Test(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	if isRaceEnabled {
 		if os.Getenv(childVariable) == "" {
 			runInChildProcess(t)
-			return
 		}
 		runtime.GOMAXPROCS(1)
 	}

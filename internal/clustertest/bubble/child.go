@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 )
@@ -18,18 +17,13 @@ const childVariable = "COSET_TEST_BUBBLE_CHILD"
 var (
 	// childSemaphore leaves cores for the other packages and for the tests that run in real time.
 	childSemaphore = make(chan struct{}, (runtime.NumCPU()+3)/4)
-	// delegatedTests holds each *testing.T that has started a child process, which runs all bubbles of that test.
-	delegatedTests sync.Map
 	// executable is resolved before a test can change the working directory.
 	executable, errExecutable = os.Executable()
 )
 
-// runInChildProcess runs t in a new process of the test binary, at most once, and reports its output and result to t.
+// runInChildProcess runs t in a new process of the test binary, and ends t with its output. It does not return.
 func runInChildProcess(t *testing.T) {
 	t.Helper()
-	if _, isDelegated := delegatedTests.LoadOrStore(t, true); isDelegated {
-		return
-	}
 	if errExecutable != nil {
 		t.Fatal(errExecutable)
 	}
@@ -47,7 +41,8 @@ func runInChildProcess(t *testing.T) {
 	case !hasResult("PASS"):
 		t.Fatalf("the child process did not run %s; the name must be the same in every run\n%s", t.Name(), output)
 	}
-	t.Logf("the child process used %v of CPU time\n%s", command.ProcessState.UserTime()+command.ProcessState.SystemTime(), output)
+	cpuTime := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+	t.Skipf("passed; the child process used %v of CPU time\n%s", cpuTime, output)
 }
 
 // buildChildArguments returns the flags of this process, followed by overrides that select only t.
