@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/repair/scheduler"
@@ -40,12 +41,16 @@ type fixture struct {
 	expectedMoves []catalog.ExpectedMove
 }
 
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	clustertest.RunBubble(t, test)
+}
+
 func newFixture(t *testing.T, groupCount int, options repairtest.Options) *fixture {
 	return newFixtureWithConfig(t, repairtest.NewSmallConfig(groupCount), options)
 }
 
 func newFixtureWithConfig(t *testing.T, config *topology.Config, options repairtest.Options) *fixture {
-	t.Parallel()
 	f := &fixture{Fleet: repairtest.NewFleet(t, config, options), t: t, pageLength: 3}
 	f.clusterMap = &topology.Map{Placements: []topology.Placement{{ID: 1, Groups: []topology.GroupID{0, 1, 2, 3, 4}}}}
 	for _, group := range f.Config.Groups {
