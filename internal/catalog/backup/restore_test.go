@@ -112,6 +112,9 @@ func (f *fixture) releaseLostShares() {
 }
 
 func TestRestoreFindsSharesAfterMovesAndRemovalOfGroup(t *testing.T) {
+	if testing.Short() {
+		t.Skip("drains two groups, which takes minutes under the race detector")
+	}
 	runFixture(t, func(f *fixture) {
 		outdatedLab := f.NewLab(clustertest.LabOptions{})
 		clienttest.PutData(f.t, f.client, "key3", []byte("overwritten after the backup"))
@@ -135,6 +138,9 @@ func TestRestoreFindsSharesAfterMovesAndRemovalOfGroup(t *testing.T) {
 }
 
 func TestReleaseKeepsSharesThatAreNotYetLocated(t *testing.T) {
+	if testing.Short() {
+		t.Skip("drains two groups, which takes minutes under the race detector")
+	}
 	runFixture(t, func(f *fixture) {
 		f.drainGroups(0, 1)
 		// Without g05 and g06 no object is readable, and without zone 2 no placement satisfies the write rule.
@@ -165,6 +171,9 @@ func TestReleaseKeepsSharesThatAreNotYetLocated(t *testing.T) {
 }
 
 func TestRestoreFindsSharesInGroupThatWasAddedLater(t *testing.T) {
+	if testing.Short() {
+		t.Skip("drains two groups, which takes minutes under the race detector")
+	}
 	runFixture(t, func(f *fixture) {
 		groups := f.GetConfig().Groups
 		f.drainGroups(6)
