@@ -5,6 +5,8 @@ GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
 CORE_COUNT := $(shell nproc)
 # Most test packages start whole clusters, so few of them run at once on a small machine.
 PACKAGE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 7) / 8 )))
+# Under the race detector, each package runs its bubbles on up to a quarter of the cores, in about 2 GB each.
+RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
 # A cluster in one process needs 8 cores under the race detector. With fewer, it covers the packages that start none.
 RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),./...,$(addprefix ./internal/, \
 	bench buffer catalog entropy identity maintenance netfault store transport wait))
@@ -25,7 +27,7 @@ test-arm64:
 	GOARCH=arm64 go test -exec qemu-aarch64 -short ./internal/gf64 ./internal/mrlrc ./internal/segment
 
 race:
-	CGO_ENABLED=1 go test -race -short -p $(PACKAGE_PARALLELISM) -timeout 30m $(RACE_PACKAGES)
+	CGO_ENABLED=1 go test -race -short -p $(RACE_PARALLELISM) -timeout 30m $(RACE_PACKAGES)
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/bin/tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
