@@ -26,41 +26,43 @@ func (delay busyLinkThrottle) AdmitWork(ctx context.Context, work throttle.Work)
 	return throttle.Permit{ByteCount: work.ByteCount, Finish: func(error) {}}, err
 }
 
-// runJobWithDealer runs a global job in virtual time, after adjustDealer has changed its first dealer.
+// runJobWithDealer runs a global job after adjustDealer has changed its first dealer.
 func runJobWithDealer(t *testing.T, adjustDealer func(*repair.Options)) (duration time.Duration, err error) {
-	clustertest.RunBubble(t, func(t *testing.T) {
-		config := repairtest.NewSmallConfig(20)
-		plan := newGlobalPlan(config)
-		fleet := repairtest.NewFleet(t, config, repairtest.Options{
-			AdjustParticipant: func(server topology.ServerID, options *repair.Options) {
-				if server == plan.Dealers[0] {
-					adjustDealer(options)
-				}
-			},
-		})
-		written, start := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers), time.Now()
-		err = repair.Coordinator{Client: fleet.Nodes[plan.Targets[0]].Client}.RunJob(t.Context(), newWholeShareJob(plan, written))
-		duration = time.Since(start)
-		require.Equal(t, err == nil, fleet.CheckShares(plan.Targets, written) == nil)
+	config := repairtest.NewSmallConfig(20)
+	plan := newGlobalPlan(config)
+	fleet := repairtest.NewFleet(t, config, repairtest.Options{
+		AdjustParticipant: func(server topology.ServerID, options *repair.Options) {
+			if server == plan.Dealers[0] {
+				adjustDealer(options)
+			}
+		},
 	})
+	written, start := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers), time.Now()
+	err = repair.Coordinator{Client: fleet.Nodes[plan.Targets[0]].Client}.RunJob(t.Context(), newWholeShareJob(plan, written))
+	duration = time.Since(start)
+	require.Equal(t, err == nil, fleet.CheckShares(plan.Targets, written) == nil)
 	return duration, err
 }
 
 func TestBusyLinkAbortsNoJob(t *testing.T) {
-	const delay = 5 * repair.MaxJobDuration
-	duration, err := runJobWithDealer(t, func(options *repair.Options) { options.Throttle = busyLinkThrottle(delay) })
-	require.NoError(t, err)
-	require.Greater(t, duration, delay)
+	clustertest.RunBubble(t, func(t *testing.T) {
+		const delay = 5 * repair.MaxJobDuration
+		duration, err := runJobWithDealer(t, func(options *repair.Options) { options.Throttle = busyLinkThrottle(delay) })
+		require.NoError(t, err)
+		require.Greater(t, duration, delay)
+	})
 }
 
 func TestStalledJobTimesOut(t *testing.T) {
-	source := entropy.New(nil)
-	duration, err := runJobWithDealer(t, func(options *repair.Options) {
-		options.Entropy = sourceFunc(func(data []byte) error {
-			time.Sleep(3 * repair.MaxJobDuration)
-			return source.Fill(data)
+	clustertest.RunBubble(t, func(t *testing.T) {
+		source := entropy.New(nil)
+		duration, err := runJobWithDealer(t, func(options *repair.Options) {
+			options.Entropy = sourceFunc(func(data []byte) error {
+				time.Sleep(3 * repair.MaxJobDuration)
+				return source.Fill(data)
+			})
 		})
+		require.Error(t, err)
+		require.Less(t, duration, 2*repair.MaxJobDuration)
 	})
-	require.Error(t, err)
-	require.Less(t, duration, 2*repair.MaxJobDuration)
 }
