@@ -51,6 +51,12 @@ func selectCode(c *topology.Config) {
 	}
 }
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes CPU-minutes under the race detector")
+	}
+}
+
 func runFixture(t *testing.T, configureCluster func(*topology.Config), test func(f *fixture)) {
 	t.Parallel()
 	liars := &repairtest.Liars{}

@@ -42,6 +42,7 @@ func (f *fixture) rebuildAndDrain(beforeRepair func(target topology.GroupID)) {
 }
 
 func TestRepairFinishesWithoutOneLiar(t *testing.T) {
+	skipIfShort(t)
 	for name, lie := range map[string]repairtest.Lie{
 		"dealer": repairtest.WrongPads, "dealer of masks": repairtest.WrongMasks, "helper": repairtest.WrongBlindedShares,
 		"processing node": repairtest.WrongSums, "target": repairtest.WrongResults,

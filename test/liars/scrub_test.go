@@ -96,6 +96,7 @@ func TestScrubReplacesEightWrongShares(t *testing.T) {
 }
 
 func TestLocallyRepairedSharesAreCheckedFirst(t *testing.T) {
+	skipIfShort(t)
 	// The first pass starts after 10 minutes, and unverified shares wait for 5.
 	runFixture(t, useScrubInterval(time.Hour), func(f *fixture) {
 		f.plantWrongShares(getServer(2, 1))
@@ -138,6 +139,7 @@ func (f *fixture) moveAtRankK() {
 }
 
 func TestSourceOutlastsUnverifiedMove(t *testing.T) {
+	skipIfShort(t)
 	runFixture(t, selectCode, func(f *fixture) {
 		f.plantWrongShares(getServer(3, 1))
 		f.Stop("g03s00")
@@ -162,6 +164,7 @@ func TestSourceOutlastsUnverifiedMove(t *testing.T) {
 }
 
 func TestSharesFromRankKAreAcceptedAfterScrubInterval(t *testing.T) {
+	skipIfShort(t)
 	const interval = 3 * time.Minute
 	runFixture(t, useScrubInterval(interval), func(f *fixture) {
 		f.moveAtRankK()
