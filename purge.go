@@ -141,9 +141,12 @@ func (p *purge) confirmSegments(ctx context.Context, bucket string, segments []c
 	p.record.ServerCount = len(servers)
 	servers = slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return p.failures[server] != nil })
 	request := &shareapi.CheckErasureRequest{Bucket: bucket, Segments: ids}
-	maps.Copy(p.failures, survey.WaitUntilErased(ctx, p.engine.Transport, servers, request, p.engine.Timeout))
-	if len(p.failures) > 0 {
-		return ctx.Err()
+	// Until the last server has confirmed, repair can rebuild a share on one that has confirmed already. The second round finds that.
+	for range 2 {
+		maps.Copy(p.failures, survey.WaitUntilErased(ctx, p.engine.Transport, servers, request, p.engine.Timeout))
+		if len(p.failures) > 0 {
+			return ctx.Err()
+		}
 	}
 	return runCatalog(ctx, p.Client, p.engine.Catalog.ConfirmErasure, catalog.ConfirmErasureRequest{Bucket: bucket, Segments: segments})
 }

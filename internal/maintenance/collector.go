@@ -40,6 +40,9 @@ type Catalog interface {
 // found the share, so it is enough to order deletions and probes: the Collector registers a share before it asks for a
 // statement, and a probe from then on raises the share's origin above the statement's placement.
 type Collector struct {
+	// ObserveDeadSegments, if it is set before Run, receives the dead segments of the dead log before their shares are deleted.
+	ObserveDeadSegments func([]segment.ID)
+
 	credentials *identity.Credentials
 	store       *store.Store
 	catalog     Catalog

@@ -69,6 +69,9 @@ func (c *Collector) applyDeadLogPage(ctx context.Context, cursor uint64) (nextCu
 			moved = append(moved, statement.ID)
 		}
 	}
+	if c.ObserveDeadSegments != nil {
+		c.ObserveDeadSegments(dead)
+	}
 	if err := c.deleteShares(dead); err != nil {
 		return 0, err
 	}

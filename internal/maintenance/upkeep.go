@@ -12,6 +12,7 @@ const (
 	checkpointInterval = 2 * time.Second
 	// idleUploadTimeout is the time without a range after which an incomplete share holds no memory and no descriptor.
 	idleUploadTimeout = 4 * time.Second
+	idleRepairTimeout = 5 * time.Minute
 	// compactionInterval matters when the disk fills without deletions, which makes more logs worth a compaction.
 	compactionInterval = 10 * time.Second
 )
@@ -20,7 +21,7 @@ func (c *Collector) runCheckpoints(ctx context.Context) {
 	for wait.Sleep(ctx, checkpointInterval) == nil {
 		timing := c.credentials.GetConfig().Timing
 		c.store.ExpireIncomplete(store.StagingTimeouts{
-			Idle: idleUploadTimeout, Client: timing.GetAbandonTimeout(), Repair: timing.UploadWindow,
+			Idle: idleUploadTimeout, RepairIdle: idleRepairTimeout, Client: timing.GetAbandonTimeout(), Repair: timing.UploadWindow,
 		})
 		c.runOnWorkingDisk("checkpoint the share index", c.store.Checkpoint)
 	}

@@ -52,6 +52,8 @@ type attempt struct {
 	phase     phase
 	isAborted bool
 	expiry    *time.Timer
+	// deadSegments holds the items that the catalog has declared dead since the job was prepared.
+	deadSegments []segment.ID
 }
 
 // phase is the request that an attempt waits for.

@@ -179,15 +179,16 @@ func (s *Server) startServices() (err error) {
 		Machine: s.options.Machine, MinCPUShare: s.config.RepairCPUShare,
 		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
 	})
+	s.Participant = repair.NewParticipant(repair.Options{
+		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store,
+		Entropy: s.options.Entropy, Logger: logger, Throttle: s.throttle, MemoryLimit: int(s.config.MemoryLimit),
+	})
+	collector.ObserveDeadSegments = s.Participant.ObserveDeadSegments
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
 		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, ClaimShares: collector.ClaimShares,
 		IsFull:         func() bool { return s.Store.GetMonitor().GetSpace().IsFull },
-		ObserveRequest: s.throttle.ObserveClientRequest,
-	})
-	s.Participant = repair.NewParticipant(repair.Options{
-		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store,
-		Entropy: s.options.Entropy, Logger: logger, Throttle: s.throttle, MemoryLimit: int(s.config.MemoryLimit),
+		ObserveRequest: s.throttle.ObserveClientRequest, CheckNoJob: s.Participant.CheckNoJob,
 	})
 	s.ClusterScrubber = scrub.New(scrub.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,

@@ -18,5 +18,9 @@ func (s *Service) handleCheckErasure(ctx context.Context, peer *identity.Peer, r
 	if count := len(request.Segments); count > shareapi.MaxProbeCount {
 		return nil, errcode.New(errcode.Invalid, "the request names %d segments; the limit is %d", count, shareapi.MaxProbeCount)
 	}
+	// A job stores its shares before it ends, so this check comes first.
+	if err := s.options.CheckNoJob(request.Segments); err != nil {
+		return nil, err
+	}
 	return &struct{}{}, s.options.Store.CheckErased(request.Segments)
 }

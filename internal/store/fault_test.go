@@ -114,6 +114,20 @@ func (c countedFile) Close() error {
 	return c.File.Close()
 }
 
+func TestPausedRepairKeepsItsRangesInMemory(t *testing.T) {
+	timeouts := StagingTimeouts{Idle: time.Second, RepairIdle: time.Minute, Client: time.Hour, Repair: time.Hour}
+	synctest.Test(t, func(t *testing.T) {
+		store, share := openStore(t, vfs.NewMem()), newShare(1, mediumLength)
+		_, err := store.Write(share.descriptor, FromRepair, 0, share.data[:segment.KeyBlockSize], mediumLength)
+		require.NoError(t, err)
+		for _, isInMemory := range []bool{true, false} {
+			time.Sleep(timeouts.RepairIdle / 2)
+			store.ExpireIncomplete(timeouts)
+			require.Equal(t, isInMemory, store.stagedMemory.Load() > 0)
+		}
+	})
+}
+
 func TestIdleUploadHoldsOnlyCountedDiskSpace(t *testing.T) {
 	timeouts := StagingTimeouts{Idle: time.Second, Client: time.Minute, Repair: time.Hour}
 	synctest.Test(t, func(t *testing.T) {

@@ -174,6 +174,8 @@ func (s *Store) Abort(id segment.ID, origin Origin) {
 type StagingTimeouts struct {
 	// Idle is the time without a range after which an incomplete share gives up its memory and its descriptor.
 	Idle time.Duration
+	// RepairIdle replaces Idle for a rebuilt share that is only in memory. A throttled job would otherwise create a file for each item.
+	RepairIdle time.Duration
 	// Client and Repair are the times without a range or a renewal after which it is discarded. On a full disk, Client
 	// applies to all.
 	Client, Repair time.Duration
@@ -190,7 +192,9 @@ func (s *Store) ExpireIncomplete(timeouts StagingTimeouts) {
 			timeout = timeouts.Client
 		}
 		_, isStored := s.findCachedEntry(key.id)
-		if isStored && key.origin != FromReplacement || time.Since(*staging.lastRenewal.Load()) >= timeout || s.parkStaging(staging) != nil {
+		isObsolete := isStored && key.origin != FromReplacement || time.Since(*staging.lastRenewal.Load()) >= timeout
+		staysInMemory := key.origin != FromClient && staging.fileNumber == 0 && time.Since(*staging.lastWrite.Load()) < timeouts.RepairIdle
+		if isObsolete || !staysInMemory && s.parkStaging(staging) != nil {
 			s.finishStaging(key, staging)
 		}
 		staging.mutex.Unlock()
