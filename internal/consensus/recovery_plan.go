@@ -101,9 +101,14 @@ func newRecoveryPlan(states []*surveyResponse) *RecoveryPlan {
 	plan.request.ClusterID = source.ClusterID
 	plan.request.Applied = storage.Applied{Position: position, Membership: quorum.Membership{Index: position.Index, Voters: survivors}}
 	if !plan.IsLossless {
-		plan.request.Applied.HistoryID = rand.Uint64() | 1<<63
+		plan.MarkLossy()
 	}
 	return plan
+}
+
+// MarkLossy makes the recovery start a new history, because the survivors may lack a commit.
+func (p *RecoveryPlan) MarkLossy() {
+	p.IsLossless, p.request.Applied.HistoryID = false, rand.Uint64()|1<<63
 }
 
 // selectSource returns the state with the most up-to-date log, which holds every commit that any of states holds.

@@ -94,7 +94,17 @@ func TestOnlyOneSideOfAPartitionRecoversWithoutConfirmation(t *testing.T) {
 		output, err = recoverCatalog(t, cluster, false)
 		require.NoError(t, err)
 		require.Contains(t, output, "nothing is lost")
+		clienttest.PutData(t, client, "later", []byte("new"))
+		time.Sleep(30 * time.Second)
+
+		// Only the fenced voters answer now, and they have not heard of the recovery.
+		cluster.Partition(clustertest.FormatTargets(listVoters(t, cluster)...)...)
+		time.Sleep(10 * time.Second)
+		output, err = recoverCatalog(t, cluster, false)
+		require.ErrorIs(t, err, errcode.ErrInvalid)
+		require.Contains(t, output, "The newest map lists other voters")
 		cluster.Heal()
+		clienttest.RequireData(t, client, "later", []byte("new"))
 		cluster.WaitUntilHealthy()
 		clienttest.RequireObjects(t, client, objects)
 	})

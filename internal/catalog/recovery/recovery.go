@@ -5,16 +5,22 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
-// electionWait is how long a catalog may take to elect a leader by itself.
-const electionWait = 5 * time.Second
+const (
+	// electionWait is how long a catalog may take to elect a leader by itself.
+	electionWait = 5 * time.Second
+	mapTimeout   = 3 * time.Second
+)
 
 // Options configures RecoverCatalog.
 type Options struct {
@@ -42,6 +48,10 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 	if err != nil {
 		return err
 	}
+	if plan.IsLossless && isSuperseded(ctx, cluster, plan.Survivors) {
+		plan.MarkLossy()
+		fmt.Fprintf(options.Output, "The newest map lists other voters, most of which do not answer: %v\n", cluster.Catalog.GetCachedMap().Voters)
+	}
 	fmt.Fprint(options.Output, describePlan(plan))
 	if (!plan.IsLossless || plan.HasQuorum || !plan.ReachesMostServers) && !options.IsConfirmed {
 		return errcode.New(errcode.Invalid,
@@ -61,6 +71,24 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 		fmt.Fprintln(options.Output, "Servers keep the shares of any lost commits until 'coset admin release-lost-shares'.")
 	}
 	return nil
+}
+
+// isSuperseded reports whether survivors include fewer than half of the voters in the newest map of any server. They may
+// then be voters that an earlier recovery has fenced, and that have not heard of it.
+func isSuperseded(ctx context.Context, cluster *session.Session, survivors []topology.ServerID) bool {
+	ctx, cancel := context.WithTimeout(ctx, mapTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, server := range cluster.Credentials.GetConfig().ListServers() {
+		calls.Go(func() { _, _ = cluster.Catalog.FetchMapFrom(ctx, server) })
+	}
+	calls.Wait()
+	newest := cluster.Catalog.GetCachedMap()
+	if newest == nil {
+		return false
+	}
+	missing := slices.DeleteFunc(slices.Clone(newest.Voters), func(voter topology.ServerID) bool { return slices.Contains(survivors, voter) })
+	return 2*len(missing) > len(newest.Voters)
 }
 
 // FindRunningCatalog returns the status of the catalog, or nil if it does not answer within the time of some elections.
@@ -89,7 +117,7 @@ func describePlan(plan *consensus.RecoveryPlan) string {
 	case plan.IsLossless:
 		verdict = "The survivors hold every commit, so nothing is lost."
 	case len(plan.Missing) <= (len(plan.Missing)+len(plan.Survivors))/2:
-		verdict = "Later commits are lost only if survivors restarted from old disks. Too few voters answer to exclude that."
+		verdict = "Later commits are lost only if survivors restarted from old disks or have been replaced. Too few voters answer to exclude that."
 	}
 	return fmt.Sprintf("Surviving voters: %v\nMissing voters: %v\nThe last recovered commit is %s.\n%s\n", plan.Survivors, plan.Missing,
 		lastCommit, verdict)
