@@ -9,7 +9,7 @@ PACKAGE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 7) / 8 )))
 RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 # A cluster in one process needs 8 cores under the race detector. With fewer, it covers the packages that start none.
 RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),./...,$(addprefix ./internal/, \
-	bench buffer catalog entropy identity maintenance netfault store transport wait))
+	bench buffer catalog coding/entropy devcluster/netfault identity share/maintenance share/store transport wait))
 
 .PHONY: build demo test test-arm64 race lint check-generated bench
 
@@ -24,7 +24,7 @@ test:
 
 # The arm64 kernel, and the code on top of it, under Debian's qemu-user.
 test-arm64:
-	GOARCH=arm64 go test -exec qemu-aarch64 -short ./internal/gf64 ./internal/mrlrc ./internal/segment
+	GOARCH=arm64 go test -exec qemu-aarch64 -short ./internal/coding/gf64 ./internal/coding/mrlrc ./internal/coding/segment
 
 race:
 	CGO_ENABLED=1 go test -race -short -p $(RACE_PARALLELISM) -timeout 30m $(RACE_PACKAGES)
@@ -34,15 +34,14 @@ $(GOLANGCI_LINT):
 	mv bin/tools/golangci-lint $@
 
 # Regenerates the amd64 kernel and fails if that changed it.
-GENERATED_FILES := internal/gf64/generated_amd64.go internal/gf64/generated_amd64.s
+GENERATED_FILES := internal/coding/gf64/generated_amd64.go internal/coding/gf64/generated_amd64.s
 check-generated:
-	@before=$$(cksum $(GENERATED_FILES)) && go generate ./internal/gf64 && [ "$$before" = "$$(cksum $(GENERATED_FILES))" ] || \
-		{ echo "go generate ./internal/gf64 failed or changed $(GENERATED_FILES)" >&2; exit 1; }
+	@before=$$(cksum $(GENERATED_FILES)) && go generate ./internal/coding/gf64 && [ "$$before" = "$$(cksum $(GENERATED_FILES))" ] || \
+		{ echo "go generate ./internal/coding/gf64 failed or changed $(GENERATED_FILES)" >&2; exit 1; }
 
 lint: $(GOLANGCI_LINT) check-generated
 	go mod tidy -diff
-	go -C internal/gf64/_generator mod tidy -diff
-	go -C test/rpccompare mod tidy -diff
+	go -C internal/coding/gf64/_generator mod tidy -diff
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
 

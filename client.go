@@ -10,11 +10,11 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/tinmoor/coset/internal/client/session"
+	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/config"
-	"github.com/tinmoor/coset/internal/entropy"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/session"
-	"github.com/tinmoor/coset/internal/transfer"
 )
 
 // The defaults of Options.

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/segment"
-	"github.com/tinmoor/coset/internal/transfer"
 )
 
 // CompleteUpload makes the given parts, in ascending order of number, the current version of the

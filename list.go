@@ -7,7 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 )
 
-// Stat describes the current version of key, on the word of the catalog alone.
+// Stat describes the current version of key, from the catalog and without verification.
 func (c *Client) Stat(ctx context.Context, bucket, key string) (ObjectInfo, error) {
 	return c.StatVersion(ctx, bucket, key, VersionID{})
 }

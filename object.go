@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/transfer"
 )
 
 // openEndedLookupBytes is how much of a range of negative length the lookup locates.

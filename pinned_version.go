@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/transfer"
 )
 
 // PinnedVersion is one version of a key. It stays readable until it is closed, even if the key is

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/segment"
-	"github.com/tinmoor/coset/internal/transfer"
+	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // Put reads data to its end and makes it the current version of key. When it returns nil, the version

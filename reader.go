@@ -5,7 +5,7 @@ import (
 	"io"
 	"math"
 
-	"github.com/tinmoor/coset/internal/transfer"
+	"github.com/tinmoor/coset/internal/client/transfer"
 )
 
 // Reader streams authenticated bytes of one version. It returns io.EOF only after the whole range.

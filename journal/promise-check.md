@@ -581,7 +581,7 @@ Neither is fixed in c20ddd7, and neither lost data or returned a wrong byte.
 - **A repeated `CompleteUpload` returns `ErrUploadNotFound` if the catalog becomes unreachable between its two lookups.** It discards the
   error of the second `getUpload`. An S3 client then gets 404 `NoSuchUpload` instead of 503 for an upload that is committed. With 16
   goroutines repeating a completion as a partition begins, 20 of 48 ended with that error in three trials, and 17 of 48 on 4269c3f.
-- **Test gap:** the tests of the library, the gateway and `internal/transfer` pass without the case for an upload's expired metadata in
+- **Test gap:** the tests of the library, the gateway and `internal/client/transfer` pass without the case for an upload's expired metadata in
   `resolveServers`. The case works: a completion that I delayed past the retention returned the concurrent completion's version, or
   `ErrUploadNotFound` after an abort, 3 of 3 times each. That test fails without the case.
 

@@ -7,7 +7,7 @@ A write makes 75 servers each store one share and fsync. A 4 KB file gives share
 
 ## Options
 
-`go test ./internal/store -run '^$' -bench Alternatives -benchtime 1x` at commit 0d2f5db, three runs on an idle 8-vCPU AMD EPYC virtual
+`go test ./internal/share/store -run '^$' -bench Alternatives -benchtime 1x` at commit 0d2f5db, three runs on an idle 8-vCPU AMD EPYC virtual
 machine with ext4, in durable shares per second. Only the first row also verifies fingerprints.
 
 | Design | 152 B, 1 writer | 152 B, 64 writers | 1.2 MB, 8 writers |

@@ -8,7 +8,7 @@ TLS and TCP were estimated at more than half of all CPU time.
 
 ## Libraries against a purpose-built protocol
 
-`test/rpccompare` (its own module) starts 54 server processes under mutual TLS and sends one request to each per operation.
+A separate module, `rpccompare` (in commit 0d2f5db, since removed), starts 54 server processes under mutual TLS and sends one request to each per operation.
 gRPC 1.86 ran with a pass-through codec, pooled buffers and 16 MiB windows; HTTP/2 is `net/http` of Go 1.26. CPU time covers
 the client and all servers. One run of the transport's first version, on a shared 32-vCPU EPYC virtual machine:
 
@@ -45,7 +45,7 @@ the figures are CPU µs per call from single runs on a loaded machine, with `GOM
 | Change | One at a time | 256 at a time |
 |---|---|---|
 | First version | 361 | 103 |
-| Raw system calls on non-blocking sockets (`internal/rawtcp`), which do not wake the runtime's monitor thread | 251 | 91 |
+| Raw system calls on non-blocking sockets (`internal/transport/rawtcp`), which do not wake the runtime's monitor thread | 251 | 91 |
 | Hold a request for up to 1 ms while two earlier ones are unanswered | 296 (noise: nothing is held) | 78 |
 | Yield before writing a reply while other handlers run | 261 | 73 |
 | Run the handler on the read loop | 247 | 71 |

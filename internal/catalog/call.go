@@ -24,8 +24,8 @@ const (
 	backgroundRefreshTimeout = 3 * time.Second
 	// maxRetryDelay bounds the backoff between two rounds over the servers.
 	maxRetryDelay = 350 * time.Millisecond
-	// suspectSilence is how long a server may leave calls unanswered before others are preferred.
-	suspectSilence = 100 * time.Millisecond
+	// suspectTimeout is how long a server may leave calls unanswered before others are preferred.
+	suspectTimeout = 100 * time.Millisecond
 	// fallbackServerCount is the number of random servers that each round asks for the map after the voters.
 	fallbackServerCount = 4
 	// searchRoundCount is the number of failed rounds, longer than an election, after which a call stops
@@ -237,7 +237,7 @@ func (c *Client) listVoters() []topology.ServerID {
 	var suspects []topology.ServerID
 	for index := range voters {
 		voter := voters[(index+c.voterOffset)%len(voters)]
-		if load := c.transport.GetLoad(voter); load.IsDown || load.Silence > suspectSilence || clusterMap != nil && !clusterMap.GetServer(voter).Up {
+		if load := c.transport.GetLoad(voter); load.IsDown || load.UnresponsiveDuration > suspectTimeout || clusterMap != nil && !clusterMap.GetServer(voter).Up {
 			suspects = append(suspects, voter)
 		} else {
 			preferred = append(preferred, voter)

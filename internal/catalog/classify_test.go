@@ -25,9 +25,9 @@ func TestOneVoterCannotDeclareALiveShareDead(t *testing.T) {
 		server := network.StartServer(transport.ServerOptions{Credentials: identities.NewServerCredentials(voter)})
 		catalog.ClassifyEndpoint.Handle(server, func(context.Context, *identity.Peer, *catalog.ClassifyRequest) (*catalog.Reply[[]catalog.Statement], error) {
 			selectDamaged.Do(func() { damaged = voter })
-			statements := []catalog.Statement{{Fate: catalog.FateLive}, {Fate: catalog.FateDead}}
+			statements := []catalog.Statement{{State: catalog.ShareLive}, {State: catalog.ShareDead}}
 			if voter == damaged {
-				statements[0].Fate = catalog.FateDead
+				statements[0].State = catalog.ShareDead
 			}
 			return &catalog.Reply[[]catalog.Statement]{Value: &statements}, nil
 		})

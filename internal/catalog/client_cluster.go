@@ -61,8 +61,8 @@ func findConfirmedPage(shorter, longer *DeadLogPage) *DeadLogPage {
 }
 
 // ClassifyShares returns one statement for each of up to MaxSegmentBatchSize shares in the caller's group.
-// A statement that permits deletion is returned only if a second voter confirms it, and becomes FateUnknown otherwise:
-// FateDead rests on the absence of a record, which one voter with a damaged state would report for live segments.
+// A statement that permits deletion is returned only if a second voter confirms it, and becomes ShareUnknown otherwise:
+// ShareDead rests on the absence of a record, which one voter with a damaged state would report for live segments.
 func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, shares []ShareReference) ([]Statement, error) {
 	if len(shares) == 0 {
 		return nil, nil
@@ -77,15 +77,15 @@ func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, sha
 		return nil, err
 	}
 	for index, statement := range statements {
-		if fate := confirmations[index].Fate; statement.PermitsDeletion(0) && fate != statement.Fate && fate != FateDead {
-			statements[index] = Statement{ID: statement.ID, Fate: FateUnknown}
+		if state := confirmations[index].State; statement.PermitsDeletion(0) && state != statement.State && state != ShareDead {
+			statements[index] = Statement{ID: statement.ID, State: ShareUnknown}
 		}
 	}
 	return statements, nil
 }
 
 // ReportGroup sends the state of the caller's group to the leader. A group that does not report for
-// GroupSilenceTimeout is marked down.
+// GroupReportTimeout is marked down.
 func (c *Client) ReportGroup(ctx context.Context, report GroupReport) (*GroupUpdate, error) {
 	return callLeader(ctx, c, ReportGroupEndpoint, &report)
 }

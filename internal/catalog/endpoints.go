@@ -1,9 +1,9 @@
 package catalog
 
 import (
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -108,7 +108,7 @@ type DeadLogRequest struct {
 	Cursor uint64
 }
 
-// ClassifyRequest asks for the fates of shares that a server of Group stores.
+// ClassifyRequest asks for the states of shares that a server of Group stores.
 type ClassifyRequest struct {
 	Group  topology.GroupID
 	Shares []ShareReference

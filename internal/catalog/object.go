@@ -3,7 +3,7 @@ package catalog
 import (
 	"time"
 
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/transport"
 )
 

@@ -1,7 +1,7 @@
 package catalog
 
 import (
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -62,27 +62,27 @@ type MoveResponse struct {
 	Refused []segment.ID
 }
 
-// Fate is the catalog's statement about the shares of one segment in one group.
-type Fate uint8
+// ShareState is the catalog's statement about the shares of one segment in one group.
+type ShareState uint8
 
 // The statements about a share.
 const (
-	// FateUnknown means that the segment is not registered but may still be. Keep the share.
-	FateUnknown Fate = iota
-	// FateLive means that the segment is at, or is moving to, a placement with the group.
-	FateLive
-	// FateDead means that the segment is not registered and never will be.
-	FateDead
-	// FateMovedAway means that the segment is at a placement without the group.
-	FateMovedAway
+	// ShareUnknown means that the segment is not registered but may still be. Keep the share.
+	ShareUnknown ShareState = iota
+	// ShareLive means that the segment is at, or is moving to, a placement with the group.
+	ShareLive
+	// ShareDead means that the segment is not registered and never will be.
+	ShareDead
+	// ShareMovedAway means that the segment is at a placement without the group.
+	ShareMovedAway
 )
 
-// Statement is the fate of a segment's shares in one group.
+// Statement is the state of a segment's shares in one group.
 type Statement struct {
-	_    struct{} `cbor:",toarray"`
-	ID   segment.ID
-	Fate Fate
-	// Placement is, for FateMovedAway, where the segment was at the time of the statement.
+	_     struct{} `cbor:",toarray"`
+	ID    segment.ID
+	State ShareState
+	// Placement is, for ShareMovedAway, where the segment was at the time of the statement.
 	// A segment only ever moves to placements with higher IDs.
 	Placement topology.PlacementID
 }
@@ -90,7 +90,7 @@ type Statement struct {
 // PermitsDeletion reports whether a share that was last written for the placement origin may be
 // deleted. It stays correct however late the statement arrives.
 func (s Statement) PermitsDeletion(origin topology.PlacementID) bool {
-	return s.Fate == FateDead || s.Fate == FateMovedAway && origin <= s.Placement
+	return s.State == ShareDead || s.State == ShareMovedAway && origin <= s.Placement
 }
 
 // DeadLogPage is a page of a group's dead log.

@@ -10,8 +10,8 @@ import (
 const (
 	// GroupReportInterval is the longest time between two reports of a group.
 	GroupReportInterval = time.Second
-	// GroupSilenceTimeout is the time without a report after which a group's servers are marked down.
-	GroupSilenceTimeout = 4 * time.Second
+	// GroupReportTimeout is the time without a report after which a group's servers are marked down.
+	GroupReportTimeout = 4 * time.Second
 )
 
 // MemberReport is a coordinator's knowledge of one server of its group.

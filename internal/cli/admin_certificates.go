@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/admin/fleet"
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/fleet"
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/session"
 )
 
 func newPublishCertificatesCommand(flags *sharedFlags) *cobra.Command {

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/admin/fleet"
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/fleet"
 	"github.com/tinmoor/coset/internal/provision"
-	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tinmoor/coset/internal/fleet"
+	"github.com/tinmoor/coset/internal/admin/fleet"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

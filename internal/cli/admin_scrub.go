@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/repair/scrub"
-	"github.com/tinmoor/coset/internal/session"
 )
 
 func newScrubCommand(flags *sharedFlags) *cobra.Command {

@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/atomicfile"
 	"github.com/tinmoor/coset/internal/catalog/backup"
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/health"
-	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinmoor/coset/internal/catalog/recovery"
-	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/client/session"
 )
 
 func newRecoverCatalogCommand(flags *sharedFlags) *cobra.Command {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tinmoor/coset/internal/dashboard"
-	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/admin/dashboard"
+	"github.com/tinmoor/coset/internal/admin/health"
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/httpserver"
-	"github.com/tinmoor/coset/internal/session"
 )
 
 const dashboardTokenVariable = "COSET_DASHBOARD_TOKEN"

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/atomicfile"
 	"github.com/tinmoor/coset/internal/buildinfo"
-	"github.com/tinmoor/coset/internal/health"
-	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/client/session"
 )
 
 func newDoctorCommand(flags *sharedFlags) *cobra.Command {

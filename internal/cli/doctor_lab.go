@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/tinmoor/coset/internal/health"
-	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/admin/health"
+	"github.com/tinmoor/coset/internal/client/session"
 )
 
 func runLabCheck(command *cobra.Command, cluster *session.Session, timeout time.Duration, isJSON bool) error {

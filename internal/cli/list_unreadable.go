@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/admin/filecheck"
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/filecheck"
-	"github.com/tinmoor/coset/internal/session"
 )
 
 type unreadableKeyDocument struct {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/client/session"
 )
 
 // sessionCommand is the body of a command that calls the cluster without the client library.

@@ -10,9 +10,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/admin/health"
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/health"
-	"github.com/tinmoor/coset/internal/session"
 )
 
 func newStatusCommand(flags *sharedFlags) *cobra.Command {

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/admin/fleet"
 	"github.com/tinmoor/coset/internal/atomicfile"
-	"github.com/tinmoor/coset/internal/fleet"
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/provision"
-	"github.com/tinmoor/coset/internal/session"
 )
 
 func newFetchConfigCommand(flags *sharedFlags) *cobra.Command {

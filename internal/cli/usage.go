@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/health"
-	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/client/session"
 )
 
 // usageDocument is catalog.Usage with the names of the JSON output.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tinmoor/coset/internal/health"
-	"github.com/tinmoor/coset/internal/session"
+	"github.com/tinmoor/coset/internal/admin/health"
+	"github.com/tinmoor/coset/internal/client/session"
 )
 
 // waitReportInterval is the time between two progress lines of wait-healthy.

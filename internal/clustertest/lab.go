@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/session"
 )
 
 // LabOptions describe a client machine. The zero value is an administrator outside all zones, on an unlimited link.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/rawtcp"
+	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
 
 // BootstrapFileName is the empty file, in the data directory of each initial

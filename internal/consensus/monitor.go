@@ -12,13 +12,13 @@ func (n *node) runMonitor() error {
 	defer ticker.Stop()
 	for {
 		var isProbing, isLeader, hasState, hasInviters, hasMissedRecovery bool
-		var leaderSilence time.Duration
+		var timeSinceLeaderContact time.Duration
 		err := n.withLock(func() error {
 			if isLeader = n.isLeader; isLeader {
 				n.leaderContactTime = time.Now()
 			}
 			isProbing, hasState = n.gate.GetPhase() == gate.Probing, n.hasStateLocked()
-			hasInviters, leaderSilence = len(n.inviters) > 0, time.Since(n.leaderContactTime)
+			hasInviters, timeSinceLeaderContact = len(n.inviters) > 0, time.Since(n.leaderContactTime)
 			hasMissedRecovery, n.hasMissedRecovery = n.hasMissedRecovery, false
 			return nil
 		})
@@ -29,10 +29,10 @@ func (n *node) runMonitor() error {
 		case isLeader && !hasMissedRecovery:
 			n.repairMembership()
 		case !hasState:
-			if leaderSilence > joinTimeoutFactor*n.getElectionTimeout() {
+			if timeSinceLeaderContact > joinTimeoutFactor*n.getElectionTimeout() {
 				err = errRemoved
 			}
-		case hasInviters || hasMissedRecovery || leaderSilence > 4*n.getElectionTimeout():
+		case hasInviters || hasMissedRecovery || timeSinceLeaderContact > 4*n.getElectionTimeout():
 			err = n.probeWithoutLeader()
 		}
 		if err != nil {

@@ -22,9 +22,9 @@ import (
 
 	"github.com/tinmoor/coset/internal/atomicfile"
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/devcluster/netfault"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/netfault"
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/topology"
 )

@@ -4,8 +4,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tinmoor/coset/internal/devcluster/netfault"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/netfault"
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/topology"
 )

@@ -8,7 +8,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
-	"github.com/tinmoor/coset/internal/rawtcp"
+	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"encoding/hex"
 	"sync"
 
+	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/gf64"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/mrlrc"
 	"github.com/tinmoor/coset/internal/repair/throttle"
-	"github.com/tinmoor/coset/internal/segment"
-	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/share/store"
 )
 
 // projectionTimeout is the time for which a verifier waits for the holders' projections.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 const (

@@ -1,8 +1,8 @@
 package repair
 
 import (
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/segment"
 )
 
 // visitItemsLocked calls visit for each item among ids of each current job.

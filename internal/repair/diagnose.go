@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/tinmoor/coset/internal/gf64"
-	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/gf64"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

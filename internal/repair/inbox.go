@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/gf64"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )

@@ -1,9 +1,9 @@
 package repair
 
 import (
-	"github.com/tinmoor/coset/internal/gf64"
-	"github.com/tinmoor/coset/internal/mrlrc"
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/gf64"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // A local job cuts its ranges into three parts, each of which has its own threshold and so its own number of lanes.

@@ -3,7 +3,7 @@ package repair
 import (
 	"iter"
 
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // Ranges is the work of one job.

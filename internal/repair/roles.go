@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/buffer"
-	"github.com/tinmoor/coset/internal/gf64"
-	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/gf64"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/topology"
 )

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/share/store"
 )
 
 // storeConcurrency is the number of ranges that a target writes at once. Those that complete a share have one fsync.

@@ -13,7 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/httpserver"
 	"github.com/tinmoor/coset/internal/latency"
-	"github.com/tinmoor/coset/internal/shareservice"
+	"github.com/tinmoor/coset/internal/share/shareservice"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )

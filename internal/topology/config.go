@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/mrlrc"
 )
 
 const (

@@ -1,6 +1,6 @@
 package topology
 
-import "github.com/tinmoor/coset/internal/mrlrc"
+import "github.com/tinmoor/coset/internal/coding/mrlrc"
 
 // GetShareIndexes returns the share indexes of those of servers that exist.
 func (c *Config) GetShareIndexes(servers []ServerID) (indexes mrlrc.ShareSet) {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
 )
 
 // Map is the catalog's dynamic view of the cluster. It is not signed: it decides availability, never secrecy.

@@ -3,8 +3,8 @@ package topology
 import (
 	"slices"
 
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/mrlrc"
 )
 
 // ListDimensions returns the dimensions that a segment may have, in descending order: the full one, the one for a

@@ -14,8 +14,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/rawtcp"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
 
 // sessionCacheSize is the number of servers whose TLS session a Client can resume.
@@ -242,7 +242,7 @@ func (c *Client) GetLoad(server topology.ServerID) Load {
 	return Load{}
 }
 
-// Ping asks a connected server for a pong, which resets its Load.Silence. That tells a server
+// Ping asks a connected server for a pong, which resets its Load.UnresponsiveDuration. That tells a server
 // with a slow handler from a frozen one. Ping returns at once and never dials.
 func (c *Client) Ping(server topology.ServerID) {
 	value, isKnown := c.remotes.Load(server)

@@ -51,7 +51,7 @@ func (h *requestHolder) findMethodLoad(frame *frameHeader) *methodLoad {
 	return h.methods[len(h.methods)-1]
 }
 
-// flushOrHoldLocked sees to it that a message that was just queued is sent.
+// flushOrHoldLocked ensures that a message that was just queued is sent.
 func (c *clientConnection) flushOrHoldLocked(frame *frameHeader) {
 	holder := &c.holder
 	load := holder.findMethodLoad(frame)

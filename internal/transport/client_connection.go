@@ -196,8 +196,8 @@ func (c *clientConnection) recordProgressLocked(now time.Duration) {
 	}
 }
 
-// getSilenceLocked returns Load.Silence, given that waitStart is set.
-func (c *clientConnection) getSilenceLocked() time.Duration {
+// getUnresponsiveDurationLocked returns Load.UnresponsiveDuration, given that waitStart is set.
+func (c *clientConnection) getUnresponsiveDurationLocked() time.Duration {
 	startTime := c.waitStart
 	if c.socket != nil {
 		startTime = max(startTime, c.socket.getReadTime())

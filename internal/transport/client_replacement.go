@@ -62,7 +62,7 @@ func (c *clientConnection) advanceVerification() {
 	// The pauses within a slow message are as long as its link needs for a packet.
 	isSlow := wait.GetMonotonicTime()-c.progressTime < peakLifetime
 	if pingTime == 0 && c.waitStart != 0 && !c.isClosed && !isSlow {
-		if remaining := c.getPingDelay() - c.getSilenceLocked(); remaining > 0 {
+		if remaining := c.getPingDelay() - c.getUnresponsiveDurationLocked(); remaining > 0 {
 			c.armVerifierLocked(remaining)
 		} else {
 			c.sendVerificationPingLocked()

@@ -51,7 +51,7 @@ func TestUnresponsiveServerNeverBlocksCaller(t *testing.T) {
 	for range 100 {
 		require.ErrorIs(t, (<-done).Err, context.Canceled)
 	}
-	require.Positive(t, client.GetLoad(serverID).Silence)
+	require.Positive(t, client.GetLoad(serverID).UnresponsiveDuration)
 
 	var err error
 	for range 100 {

@@ -21,9 +21,9 @@ type Load struct {
 	PendingBytes     int
 	// Latency is a moving average over Interactive calls; zero if none has finished.
 	Latency time.Duration
-	// Silence is how long the server has owed a response and sent no byte. A cancelled call does not
+	// UnresponsiveDuration is how long the server has owed a response and sent no byte. A cancelled call does not
 	// reset it, so it keeps growing for a paused server. It is zero if nothing is owed.
-	Silence time.Duration
+	UnresponsiveDuration time.Duration
 	// ProgressTime is when bytes of a message that is slow to complete last moved, in either direction; see wait.GetMonotonicTime.
 	ProgressTime time.Duration
 	// ReadTime is when any bytes last arrived, such as a pong.
@@ -90,7 +90,7 @@ func (r *remote) getLoad() Load {
 		}
 		load.ProgressTime = connection.progressTime
 		if connection.waitStart != 0 {
-			load.Silence = connection.getSilenceLocked()
+			load.UnresponsiveDuration = connection.getUnresponsiveDurationLocked()
 		}
 	}
 	return load

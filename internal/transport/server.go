@@ -16,7 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/rawtcp"
+	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
 
 const (

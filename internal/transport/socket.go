@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/buffer"
-	"github.com/tinmoor/coset/internal/rawtcp"
+	"github.com/tinmoor/coset/internal/transport/rawtcp"
 	"github.com/tinmoor/coset/internal/wait"
 )
 

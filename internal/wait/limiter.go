@@ -15,8 +15,8 @@ type Limiter struct {
 	initialize sync.Once
 	// turn is held by the one caller that sleeps. It guards the fields below.
 	turn chan struct{}
-	// debt is the cost that the rate had not covered at updatedAt.
-	debt      float64
+	// deficit is the cost that the rate had not covered at updatedAt.
+	deficit   float64
 	updatedAt time.Time
 }
 
@@ -33,16 +33,16 @@ func (l *Limiter) Admit(ctx context.Context, cost float64, getRate func() float6
 	for {
 		rate, now := getRate(), time.Now()
 		if rate <= 0 {
-			l.debt = 0
+			l.deficit = 0
 			return nil
 		}
-		l.debt, l.updatedAt = max(0, l.debt-now.Sub(l.updatedAt).Seconds()*rate), now
+		l.deficit, l.updatedAt = max(0, l.deficit-now.Sub(l.updatedAt).Seconds()*rate), now
 		// A sleep has a resolution of 1 ns.
-		if l.debt <= rate*time.Nanosecond.Seconds() {
-			l.debt = cost
+		if l.deficit <= rate*time.Nanosecond.Seconds() {
+			l.deficit = cost
 			return nil
 		}
-		if err := Sleep(ctx, time.Duration(min(l.debt/rate, rateCheckInterval.Seconds())*float64(time.Second))); err != nil {
+		if err := Sleep(ctx, time.Duration(min(l.deficit/rate, rateCheckInterval.Seconds())*float64(time.Second))); err != nil {
 			return err
 		}
 	}

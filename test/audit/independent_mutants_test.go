@@ -7,7 +7,7 @@ import (
 
 // independentMutants were chosen by a model that had not seen the others, nor the audit's code.
 var independentMutants = map[string]mutant{
-	"token leaves are not hashed": {"TestCluster/writes", `secret of the write token`, newEdit("internal/segment/write_key.go",
+	"token leaves are not hashed": {"TestCluster/writes", `secret of the write token`, newEdit("internal/coding/segment/write_key.go",
 		"return s.hashNode(number, secret, []byte{byte(server.Group), byte(server.Group >> 8), server.Slot})", "return treeNode(secret)")},
 	"an upload ID hashes the metadata": {"TestCluster/other_bytes", `Should be empty`, slices.Concat(
 		newEdit("multipart.go", `"crypto/rand"`, "\"crypto/sha256\"\n\"fmt\""),
@@ -18,7 +18,7 @@ var independentMutants = map[string]mutant{
 		`slog.String("error", convertError(err).Code.Name), slog.String("content_md5", r.Header.Get("Content-MD5"))`)},
 	"the request counter has the content type": {"TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/metrics.go",
 		"m.requests.WithLabelValues(r.operation,", `m.requests.WithLabelValues(r.operation + " " + r.Header.Get("Content-Type"),`)},
-	"a fingerprint error quotes the computed value": {"TestFailureTexts", `depend on the shares`, newEdit("internal/segment/fingerprint.go",
+	"a fingerprint error quotes the computed value": {"TestFailureTexts", `depend on the shares`, newEdit("internal/coding/segment/fingerprint.go",
 		"in the block at offset %d\",\n\t\t\t\tshareIndex, id, shareOffset)",
 		"in the block at offset %d; expected %x\",\n"+
 			"shareIndex, id, shareOffset, fingerprinter.computeFingerprint(getBlockFactor(&id, blockIndex), data[:size]))")},

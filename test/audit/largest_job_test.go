@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/coding/entropy"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/repair"
-	"github.com/tinmoor/coset/internal/segment"
 )
 
 // TestLargestJobs applies the exact analysis to a local and a global job of the largest size, the latter with the most dealers.

@@ -33,18 +33,18 @@ const (
 )
 
 var mutants = map[string]mutant{
-	"no random symbols from row 64 on": {"TestRealSizes", unexplainedOrLeaked, newEdit("internal/segment/encoder.go",
+	"no random symbols from row 64 on": {"TestRealSizes", unexplainedOrLeaked, newEdit("internal/coding/segment/encoder.go",
 		"offset int, data [][]byte) error {\n",
 		"offset int, data [][]byte) error {\nif blockIndex > 64 { copied := *e; copied.source = zeroSource{}; e = &copied }\n"+
 			"return e.encodeMutatedBlocks(w, code, blockIndex, shares, offset, data)\n}\n"+zeroSource+
 			"func (e *Encoder) encodeMutatedBlocks(w *rowWorkspace, code *mrlrc.Code, blockIndex int64, shares [][]byte, offset int, data [][]byte) error {\n")},
-	"a dealer repeats its pad every 16 KiB": {"TestLargestJobs", unexplainedOrLeaked, newEdit("internal/mrlrc/pad.go",
+	"a dealer repeats its pad every 16 KiB": {"TestLargestJobs", unexplainedOrLeaked, newEdit("internal/coding/mrlrc/pad.go",
 		"w.outputs = appendShares(w.outputs[:0], outputs, s.dependent)",
 		"for _, input := range w.inputs { for offset := 16 << 10; offset < len(input); offset += 16 << 10 { copy(input[offset:], input[:16<<10]) } }\n"+
 			"w.outputs = appendShares(w.outputs[:0], outputs, s.dependent)")},
-	"a pad is never drawn beyond 1 MiB": {"TestLargestJobs", unexplainedOrLeaked + `|stale bytes`, newEdit("internal/entropy/buffers.go",
+	"a pad is never drawn beyond 1 MiB": {"TestLargestJobs", unexplainedOrLeaked + `|stale bytes`, newEdit("internal/coding/entropy/buffers.go",
 		"err = source.Fill(buffers[0])", "err = source.Fill(buffers[0][:min(len(buffers[0]), 1<<20)])")},
-	"pooled buffers are sent after an error": {"TestRealSizes", `stale bytes|plaintext in`, newEdit("internal/transfer/write_batch.go",
+	"pooled buffers are sent after an error": {"TestRealSizes", `stale bytes|plaintext in`, newEdit("internal/client/transfer/write_batch.go",
 		"\t\tb.attempt.abort(err)\n", "\t\ttime.AfterFunc(2*time.Second, func() { b.attempt.abort(err) })\n")},
 	"the gateway logs an MD5": {"TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/put.go",
 		`r.setHeader("ETag"`, `g.options.Logger.Debug("stored", "md5", body.GetValue(checksum.MD5).Text)`+"\n"+`r.setHeader("ETag"`)},
@@ -52,13 +52,13 @@ var mutants = map[string]mutant{
 		`"prefix": r.query`, `"crc32": r.Header.Get("X-Amz-Checksum-Crc32"), "prefix": r.query`)},
 	"a gateway metric has the content type": {"TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/metrics.go",
 		"m.durations.WithLabelValues(r.operation)", `m.durations.WithLabelValues(r.operation + " " + r.Header.Get("Content-Type"))`)},
-	"an error names the segment key": {"TestRealSizes", `a secret symbol in`, newEdit("internal/segment/encoder.go",
+	"an error names the segment key": {"TestRealSizes", `a secret symbol in`, newEdit("internal/coding/segment/encoder.go",
 		`block %d: %w", blockIndex, err)`, `block %d under %x: %w", blockIndex, e.key, err)`)},
 	"a server ignores entropy_device": {"TestEntropyDevice", `is not greater than or equal`, newEdit("internal/server/server.go",
 		"entropy.Open(s.config.EntropyDevice)", `entropy.Open("")`)},
 	"a client ignores entropy_device": {"TestEntropyDevice", `is not greater than or equal`, newEdit("client.go",
 		"entropy.Open(settings.EntropyDevice)", `entropy.Open("")`)},
-	"the generator has a fixed key": {"TestRealSizes", `repeated a symbol|cycle test`, newEdit("internal/entropy/chacha.go",
+	"the generator has a fixed key": {"TestRealSizes", `repeated a symbol|cycle test`, newEdit("internal/coding/entropy/chacha.go",
 		"chacha20poly1305.New(fromKernel[:chacha20poly1305.KeySize])", "chacha20poly1305.New(make([]byte, chacha20poly1305.KeySize))")},
 	"the extractor's threshold is 11": {"TestLargestJobs", unexplainedOrLeaked + `|fits no job`, newEdit("internal/repair/dealers.go",
 		"return len(r.dealers) - r.getThreshold() }", "return len(r.dealers) - r.getThreshold() + 1 }")},

@@ -21,9 +21,9 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/entropy"
+	"github.com/tinmoor/coset/internal/coding/entropy"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair"
-	"github.com/tinmoor/coset/internal/segment"
 )
 
 // maxRunPairCount bounds a comparison. A token that occurs at random survives with probability at most 4^-12.

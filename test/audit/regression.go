@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tinmoor/coset/internal/gf64"
+	"github.com/tinmoor/coset/internal/coding/gf64"
 )
 
 // minSpareColumns is the number of equations that a fit must satisfy beyond those that determine

@@ -11,7 +11,7 @@ import (
 	"strconv"
 
 	"github.com/tinmoor/coset/internal/buffer"
-	"github.com/tinmoor/coset/internal/gf64"
+	"github.com/tinmoor/coset/internal/coding/gf64"
 )
 
 // The scans of this file take time linear in a recording, so they also cover files and jobs of real sizes.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // auditSealing covers streams of several batches and every role of segment. It also decrypts each chunk with

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/repair"
-	"github.com/tinmoor/coset/internal/segment"
 )
 
 // writeSeeds holds the results of crypto/rand that could be the seed of a segment.WriteKey and that match no segment yet.

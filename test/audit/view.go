@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tinmoor/coset/internal/gf64"
-	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/gf64"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

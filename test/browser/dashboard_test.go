@@ -14,8 +14,8 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/dashboard"
-	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/admin/dashboard"
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 )

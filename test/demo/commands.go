@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/bench"
-	"github.com/tinmoor/coset/internal/health"
 )
 
 // commandLine runs coset commands against one local cluster.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog/recovery"
-	"github.com/tinmoor/coset/internal/netfault"
+	"github.com/tinmoor/coset/internal/devcluster/netfault"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/test/faults/hook"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
-	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/test/faults/hook"
 )

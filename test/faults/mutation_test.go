@@ -21,7 +21,7 @@ func TestMutations(t *testing.T) {
 		edits  []overlay.Edit
 	}{
 		"share-fsync": {"power-loss:all,power-loss:all", []overlay.Edit{
-			overlay.NewEdit("../../internal/store/append.go", "return l.file.SyncData()", "return nil"),
+			overlay.NewEdit("../../internal/share/store/append.go", "return l.file.SyncData()", "return nil"),
 		}},
 		"catalog-fsync": {"power-loss:all,power-loss:all", []overlay.Edit{
 			overlay.NewEdit("../../internal/consensus/storage/write.go", "pebble.Sync", "pebble.NoSync"),

@@ -12,11 +12,11 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/codec"
-	"github.com/tinmoor/coset/internal/entropy"
-	"github.com/tinmoor/coset/internal/gf64"
-	"github.com/tinmoor/coset/internal/mrlrc"
-	"github.com/tinmoor/coset/internal/segment"
-	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/coding/entropy"
+	"github.com/tinmoor/coset/internal/coding/gf64"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -18,10 +18,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
-	"github.com/tinmoor/coset/internal/health"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -34,19 +34,22 @@ func readLayers(t *testing.T) map[string]int {
 	table, _, _ = strings.Cut(table, "\n\n")
 	layers := map[string]int{}
 	for row, line := range strings.Split(table, "\n") {
-		for _, match := range regexp.MustCompile("`(\\w+)`").FindAllStringSubmatch(line, -1) {
+		for _, match := range regexp.MustCompile("`([\\w/]+)`").FindAllStringSubmatch(line, -1) {
 			layers[match[1]] = row
 		}
 	}
 	return layers
 }
 
-// getTableName returns the name in the table of the package at importPath, or of its topmost parent.
-func getTableName(importPath string) string {
+// getTableName returns the name in the table of the package at importPath, or of its nearest listed parent.
+func getTableName(layers map[string]int, importPath string) string {
 	if importPath == modulePath {
 		return "coset"
 	}
-	name, _, _ := strings.Cut(strings.TrimPrefix(importPath, modulePath+"/internal/"), "/")
+	name := strings.TrimPrefix(importPath, modulePath+"/internal/")
+	for layers[name] == 0 && strings.Contains(name, "/") {
+		name = path.Dir(name)
+	}
 	return name
 }
 
@@ -67,7 +70,7 @@ func isTestSupport(importPath string) bool { return strings.Contains(importPath+
 func TestImportsPointDownward(t *testing.T) {
 	layers, present := readLayers(t), map[string]bool{}
 	for _, name := range listProductFiles(t) {
-		importer := getTableName(path.Join(modulePath, path.Dir(name)))
+		importer := getTableName(layers, path.Join(modulePath, path.Dir(name)))
 		present[importer] = true
 		if isTestSupport(path.Dir(name)) {
 			continue
@@ -77,8 +80,8 @@ func TestImportsPointDownward(t *testing.T) {
 		for _, specification := range file.Imports {
 			if imported := strings.Trim(specification.Path.Value, `"`); strings.HasPrefix(imported, modulePath) {
 				assert.False(t, isTestSupport(imported), "%s imports the test package %s", name, imported)
-				layer, isListed := layers[getTableName(imported)]
-				assert.True(t, isListed && layer >= layers[importer], "%s imports %s, which is not in its row or a lower one", name, imported)
+				tableName := getTableName(layers, imported)
+				assert.True(t, tableName == importer || layers[tableName] > layers[importer], "%s imports %s, which is not in a lower row", name, imported)
 			}
 		}
 	}
@@ -88,7 +91,7 @@ func TestImportsPointDownward(t *testing.T) {
 func TestPublicPackageLinksNoServerLibrary(t *testing.T) {
 	dependencies, err := exec.Command("go", "list", "-deps", modulePath).Output()
 	require.NoError(t, err)
-	require.Contains(t, string(dependencies), modulePath+"/internal/transfer")
+	require.Contains(t, string(dependencies), modulePath+"/internal/client/transfer")
 	require.NotContains(t, string(dependencies), "github.com/cockroachdb/pebble")
 	require.NotContains(t, string(dependencies), "go.etcd.io/raft")
 }

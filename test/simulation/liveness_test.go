@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tinmoor/coset/internal/health"
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing/synctest"
 
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

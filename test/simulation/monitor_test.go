@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
-	"github.com/tinmoor/coset/internal/health"
-	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

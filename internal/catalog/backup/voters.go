@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tinmoor/coset/internal/session"
-	"github.com/tinmoor/coset/internal/shareapi"
-	"github.com/tinmoor/coset/internal/survey"
+	"github.com/tinmoor/coset/internal/client/session"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/survey"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -15,11 +15,11 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/service"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
-	"github.com/tinmoor/coset/internal/segment"
-	"github.com/tinmoor/coset/internal/shareapi"
+	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/transport/transporttest"

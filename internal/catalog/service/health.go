@@ -58,7 +58,7 @@ func (h healthTracker) listReceivers(summary *state.Summary) [][]topology.GroupI
 // isLost reports whether a group has not been intact for longer than gracePeriod. However short that
 // is, every group first gets the time to report to this leader.
 func (h healthTracker) isLost(group topology.GroupID, now, gracePeriod time.Duration) bool {
-	return !h[group].isIntact && now-h[group].since > gracePeriod && now > catalog.GroupReportInterval+catalog.GroupSilenceTimeout
+	return !h[group].isIntact && now-h[group].since > gracePeriod && now > catalog.GroupReportInterval+catalog.GroupReportTimeout
 }
 
 // isSettled reports whether a group has been intact for longer than the settling time.

@@ -80,7 +80,7 @@ func TestOneLyingFollowerCannotDecideALookup(t *testing.T) {
 func TestOneLyingFollowerCannotDeclareSharesDead(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, nil)
-	live := catalog.Statement{ID: c.commitKey("key", 1).Descriptor.ComputeID(), Fate: catalog.FateDead}
+	live := catalog.Statement{ID: c.commitKey("key", 1).Descriptor.ComputeID(), State: catalog.ShareDead}
 	credentials := c.identities.NewServerCredentials(topology.ServerID{})
 	var lie atomic.Pointer[catalog.DeadLogPage]
 	var lieCount atomic.Int64

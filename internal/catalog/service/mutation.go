@@ -6,9 +6,9 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/segment"
 )
 
 // handleMutation logs the category of a failure but not its message, which may contain an object key.

@@ -60,7 +60,7 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 func (c *controller) computeMedianServiceTime() time.Duration {
 	var serviceTimes []time.Duration
 	for _, report := range c.reports {
-		if c.now-report.receivedAt <= catalog.GroupSilenceTimeout {
+		if c.now-report.receivedAt <= catalog.GroupReportTimeout {
 			serviceTimes = append(serviceTimes, report.DiskServiceTime)
 		}
 	}
@@ -146,7 +146,7 @@ func (c *controller) findSilentGroups(clusterMap *topology.Map) map[topology.Gro
 		if report := c.reports[group.ID]; report != nil {
 			lastContact = report.receivedAt
 		}
-		if c.now-lastContact > catalog.GroupSilenceTimeout && countUpServers(&group) > 0 {
+		if c.now-lastContact > catalog.GroupReportTimeout && countUpServers(&group) > 0 {
 			silent[group.ID] = make([]topology.ServerStatus, len(group.Servers))
 		}
 	}

@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -24,13 +24,13 @@ func TestAbandonmentAffectsOnlyUnregisteredSegments(t *testing.T) {
 	h := newHarness(t)
 	registered, abandoned := h.commitKey("registered", 100), h.newSegment(100)
 	group := h.getMap().FindPlacement(abandoned.Record.Placement).Groups[0]
-	require.Equal(t, catalog.FateUnknown, h.classifyShare(group, abandoned.Record).Fate)
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(group, abandoned.Record).State)
 
 	h.abandonAsServer(abandoned.Record.Placement, registered.Descriptor, abandoned.Record.Descriptor)
-	require.Equal(t, []catalog.Statement{{ID: abandoned.Record.Descriptor.ComputeID(), Fate: catalog.FateDead}},
+	require.Equal(t, []catalog.Statement{{ID: abandoned.Record.Descriptor.ComputeID(), State: catalog.ShareDead}},
 		h.ListDeadSegments(&catalog.DeadLogRequest{Group: group}).Statements)
-	require.Equal(t, catalog.FateDead, h.classifyShare(group, abandoned.Record).Fate)
-	require.Equal(t, catalog.FateLive, h.classifyShare(h.getMap().FindPlacement(registered.Placement).Groups[0], registered).Fate)
+	require.Equal(t, catalog.ShareDead, h.classifyShare(group, abandoned.Record).State)
+	require.Equal(t, catalog.ShareLive, h.classifyShare(h.getMap().FindPlacement(registered.Placement).Groups[0], registered).State)
 	h.requireCode(errcode.Stale, makeCommit("late", abandoned))
 }
 

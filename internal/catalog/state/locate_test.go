@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -50,29 +50,29 @@ func TestOnlyConfirmedSegmentsAreDeclaredMovedAway(t *testing.T) {
 		SegmentLocation{Sequence: h.getSegment(moved).Sequence, Groups: groups, IsConfirmed: true},
 		SegmentLocation{Sequence: h.getSegment(movedWeakly).Sequence, Groups: groups},
 		SegmentLocation{Sequence: h.getSegment(missing).Sequence})
-	requireFates := func(group topology.GroupID, expected catalog.Fate, records ...catalog.SegmentRecord) {
+	requireShareStates := func(group topology.GroupID, expected catalog.ShareState, records ...catalog.SegmentRecord) {
 		t.Helper()
 		for position, record := range records {
-			require.Equal(t, expected, h.classifyShare(group, record).Fate, "record %d", position)
+			require.Equal(t, expected, h.classifyShare(group, record).State, "record %d", position)
 		}
 	}
-	requireFates(groups[0], catalog.FateLive, moved, movedWeakly)
-	requireFates(outside, catalog.FateMovedAway, stayed, moved, h.commitKey("new", 1))
-	requireFates(outside, catalog.FateUnknown, movedWeakly, missing, unexamined)
+	requireShareStates(groups[0], catalog.ShareLive, moved, movedWeakly)
+	requireShareStates(outside, catalog.ShareMovedAway, stayed, moved, h.commitKey("new", 1))
+	requireShareStates(outside, catalog.ShareUnknown, movedWeakly, missing, unexamined)
 
 	// A move that is retargeted to its own groups commits without a probe.
 	successor := h.replacePlacement(placement.ID)
 	require.NoError(t, h.applyCommand(&Command{ChangePlacement: &PlacementChange{Replaces: successor.ID, Groups: placement.Groups}}).GetError())
 	h.advanceClock(0)
 	require.Nil(t, h.getMap().FindPlacement(placement.ID))
-	requireFates(outside, catalog.FateMovedAway, stayed)
-	requireFates(outside, catalog.FateUnknown, missing, unexamined)
+	requireShareStates(outside, catalog.ShareMovedAway, stayed)
+	requireShareStates(outside, catalog.ShareUnknown, missing, unexamined)
 
 	// A move shows that the write rule holds, and a deletion ends the search.
 	current := h.getSegment(missing).Record.Placement
 	require.Len(t, h.ListUnconfirmedSegments(current, 0), 2)
 	h.requireCode(errcode.OK, h.makeMove(current, h.replacePlacement(current), unexamined.Descriptor.ComputeID()))
-	requireFates(outside, catalog.FateMovedAway, unexamined)
+	requireShareStates(outside, catalog.ShareMovedAway, unexamined)
 	h.requireCode(errcode.OK, makeDelete("d"))
 	h.advanceClock(testRetention + 1)
 	require.Empty(t, h.ListUnconfirmedSegments(current, 0))
@@ -95,12 +95,12 @@ func TestUpgradeLocatesSegmentsOfEarlierRestore(t *testing.T) {
 	h.machine.cluster.FormatVersion = 1
 	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 2}})
 	require.False(t, h.machine.GetSummary().WasRestored, "a replayed entry of format 1 changed the format")
-	require.Equal(t, catalog.FateUnknown, h.classifyShare(5, record).Fate)
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, record).State)
 
 	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 2, FormatVersion: FormatVersion}})
 	require.Equal(t, FormatVersion, h.getCluster().FormatVersion)
 	require.True(t, h.GetPlacementTotals(record.Placement).HasUnexaminedSegments())
-	require.Equal(t, catalog.FateUnknown, h.classifyShare(5, record).Fate)
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, record).State)
 }
 
 func TestReferencesCoverVersionsAndUploadsAcrossPages(t *testing.T) {

@@ -22,11 +22,11 @@ type Machine struct {
 	OnConfig func(signed []byte)
 
 	// cluster is nil before the first Initialization. A command that changes it replaces it.
-	cluster      *clusterRecord
-	config       *topology.Config
-	signedConfig []byte
-	counters     counters
-	tallies      tallyCache
+	cluster        *clusterRecord
+	config         *topology.Config
+	signedConfig   []byte
+	counters       counters
+	cachedCounters counterCache
 
 	published atomic.Pointer[Summary]
 }
@@ -53,7 +53,7 @@ func (m *Machine) GetSummary() *Summary { return m.published.Load() }
 // Load implements consensus.StateMachine.
 func (m *Machine) Load(reader pebble.Reader) error {
 	m.cluster, m.config, m.signedConfig, m.counters = nil, nil, nil, counters{}
-	m.tallies = tallyCache{}
+	m.cachedCounters = counterCache{}
 	m.published.Store(nil)
 	view := &View{reader: reader}
 	cluster := new(clusterRecord)
@@ -95,12 +95,12 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	if err := codec.Unmarshal(encoded, &command); err != nil {
 		return nil, fmt.Errorf("catalog command %d: %w", index, err)
 	}
-	t := &transaction{View: View{reader: batch, cache: &m.tallies}, Machine: m, batch: batch}
+	t := &transaction{View: View{reader: batch, cache: &m.cachedCounters}, Machine: m, batch: batch}
 	m.counters.Time = command.Time
 	if err := t.executeCommand(&command); err != nil {
 		t.setRefusal(err)
 	}
-	m.tallies.flush(t.writeValue)
+	m.cachedCounters.flush(t.writeValue)
 	if t.isClusterEdited {
 		t.storeRecord(clusterKey, m.cluster)
 	}

@@ -26,7 +26,7 @@ func TestCommitCountsOnlyCurrentDisks(t *testing.T) {
 	h.requireCode(errcode.OK, makeCommit("key", tolerated))
 	h.replaceDisk(topology.ServerID{Group: placement.Groups[0], Slot: 1})
 	require.False(t, h.requireCode(errcode.Stale, makeCommit("key", refused)).IsProvisional)
-	require.Equal(t, catalog.FateDead, h.classifyShare(placement.Groups[0], refused.Record).Fate)
+	require.Equal(t, catalog.ShareDead, h.classifyShare(placement.Groups[0], refused.Record).State)
 }
 
 func TestCommitWaitsForUnregisteredDisks(t *testing.T) {
@@ -38,7 +38,7 @@ func TestCommitWaitsForUnregisteredDisks(t *testing.T) {
 		early.Acknowledgements[slot] = servers[slot].Disk
 	}
 	require.True(t, h.requireCode(errcode.Unavailable, makeCommit("key", early)).IsProvisional)
-	require.Equal(t, catalog.FateUnknown, h.classifyShare(group, early.Record).Fate)
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(group, early.Record).State)
 	h.applyCommand(&Command{UpdateServers: &ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group: servers}}})
 	h.requireCode(errcode.OK, makeCommit("key", early))
 }
@@ -50,17 +50,17 @@ func TestEpochStaysOpenForTheUploadWindowAndThenRefusesCommits(t *testing.T) {
 	for range testUploadWindow / time.Minute {
 		h.advanceClock(time.Minute)
 	}
-	require.Equal(t, catalog.FateUnknown, h.classifyShare(0, abandoned.Record).Fate)
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(0, abandoned.Record).State)
 	h.requireCode(errcode.OK, makeCommit("slow", slow))
 	h.closeOpenEpochs()
-	require.Equal(t, catalog.FateDead, h.classifyShare(0, abandoned.Record).Fate)
+	require.Equal(t, catalog.ShareDead, h.classifyShare(0, abandoned.Record).State)
 	h.requireCode(errcode.Stale, makeCommit("abandoned", abandoned))
-	require.Equal(t, catalog.FateLive, h.classifyShare(0, slow.Record).Fate)
+	require.Equal(t, catalog.ShareLive, h.classifyShare(0, slow.Record).State)
 
 	future := h.newSegment(1)
 	future.Record.Descriptor.UploadEpoch++
 	h.requireCode(errcode.Stale, makeCommit("future", future))
-	require.Equal(t, catalog.FateUnknown, h.classifyShare(0, future.Record).Fate)
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(0, future.Record).State)
 }
 
 func TestReadersExtendRetentionUpToTheLimit(t *testing.T) {
@@ -73,14 +73,14 @@ func TestReadersExtendRetentionUpToTheLimit(t *testing.T) {
 		h.advanceClock(4 * time.Minute)
 	}
 	h.requireCode(errcode.NotFound, extension)
-	require.Equal(t, catalog.FateDead, h.classifyShare(0, head).Fate)
+	require.Equal(t, catalog.ShareDead, h.classifyShare(0, head).State)
 }
 
 func TestLateStatementCannotDeleteAShareThatMovedBack(t *testing.T) {
 	h := newHarness(t)
 	head := h.commitKey("key", 1)
 	id, away := head.Descriptor.ComputeID(), h.replacePlacement(head.Placement)
-	require.Equal(t, catalog.FateLive, h.classifyShare(away.Groups[0], head).Fate)
+	require.Equal(t, catalog.ShareLive, h.classifyShare(away.Groups[0], head).State)
 	short := h.makeMove(head.Placement, away, id)
 	clear(short.Move.Acknowledgements[:2])
 	require.Len(t, h.requireCode(errcode.OK, short).Move.Refused, 1)
@@ -92,7 +92,7 @@ func TestLateStatementCannotDeleteAShareThatMovedBack(t *testing.T) {
 	back := h.replacePlacement(away.ID)
 	require.True(t, late.PermitsDeletion(head.Placement))
 	require.False(t, late.PermitsDeletion(back.ID))
-	require.Equal(t, catalog.FateLive, h.classifyShare(0, head).Fate)
+	require.Equal(t, catalog.ShareLive, h.classifyShare(0, head).State)
 }
 
 func TestRetargetedMoveRefusesTheOldTargetAndNeedsNoJobForTheSameGroups(t *testing.T) {
@@ -167,13 +167,13 @@ func TestRestoreProtectsSharesOfLostCommits(t *testing.T) {
 	require.True(t, h.ListDeadSegments(&catalog.DeadLogRequest{Group: 0, Cursor: 12345}).WasTrimmed)
 	h.requireCode(errcode.Stale, makeCommit("lost", lost))
 	h.closeOpenEpochs()
-	require.Equal(t, catalog.FateLive, h.classifyShare(0, kept).Fate)
-	require.Equal(t, catalog.FateDead, h.classifyShare(0, abandoned.Record).Fate)
-	require.Equal(t, catalog.FateUnknown, h.classifyShare(0, lost.Record).Fate)
-	require.Equal(t, catalog.FateUnknown, h.classifyShare(5, kept).Fate, "a lost move may have filled this group")
+	require.Equal(t, catalog.ShareLive, h.classifyShare(0, kept).State)
+	require.Equal(t, catalog.ShareDead, h.classifyShare(0, abandoned.Record).State)
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(0, lost.Record).State)
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, kept).State, "a lost move may have filled this group")
 	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
-	require.Equal(t, catalog.FateUnknown, h.classifyShare(5, kept).Fate, "the segment has not been located")
-	require.Equal(t, catalog.FateDead, h.classifyShare(0, lost.Record).Fate)
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, kept).State, "the segment has not been located")
+	require.Equal(t, catalog.ShareDead, h.classifyShare(0, lost.Record).State)
 }
 
 func TestDamagedRecordIsAnErrorAndNeverAStatement(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -157,7 +157,7 @@ func (m *model) checkSegments() {
 		require.False(m, page.WasTrimmed)
 		m.deadLogCursors[group.ID] = page.NextCursor
 		for _, statement := range page.Statements {
-			m.declaredDead[statement.ID] = m.declaredDead[statement.ID] || statement.Fate == catalog.FateDead
+			m.declaredDead[statement.ID] = m.declaredDead[statement.ID] || statement.State == catalog.ShareDead
 		}
 	}
 	liveIDs, clusterGroup := listIDs(m.listLiveSegments()), pickItem(m, m.config.Groups).ID
@@ -168,11 +168,11 @@ func (m *model) checkSegments() {
 	for _, statement := range m.ClassifyShares(request) {
 		_, isRetained := m.retainedUntil[statement.ID]
 		isNeeded, placement := isRetained || slices.Contains(liveIDs, statement.ID), indexed[statement.ID]
-		require.Equal(m, []bool{isNeeded, isNeeded, isNeeded}, []bool{placement != nil, !m.declaredDead[statement.ID], statement.Fate != catalog.FateDead})
+		require.Equal(m, []bool{isNeeded, isNeeded, isNeeded}, []bool{placement != nil, !m.declaredDead[statement.ID], statement.State != catalog.ShareDead})
 		if isNeeded && placement.HasGroup(clusterGroup) {
-			require.Equal(m, catalog.FateLive, statement.Fate)
+			require.Equal(m, catalog.ShareLive, statement.State)
 		} else if isNeeded && placement.Successor == 0 {
-			require.Equal(m, catalog.FateMovedAway, statement.Fate)
+			require.Equal(m, catalog.ShareMovedAway, statement.State)
 		}
 	}
 }

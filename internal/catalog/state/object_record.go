@@ -3,7 +3,7 @@ package state
 import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // objectRecord is a version of a key. Its size does not depend on the number of parts.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // pageRecord locates one catalog.PartPage. It exists as long as the head segment of its version.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // purgeTables are the tables that refer to a key, in the order in which a purge visits them.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // ListSegmentReferences returns one page of a bucket's current versions, unfinished uploads and kept versions, with their segments.

@@ -2,8 +2,8 @@ package state
 
 import (
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/segment"
 )
 
 // retireSegments schedules the death of a segment of key and of the parts in partList, which may be 0. Until then they stay

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

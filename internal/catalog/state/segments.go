@@ -2,9 +2,9 @@ package state
 
 import (
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/mrlrc"
-	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -156,7 +156,7 @@ func (t *transaction) switchPlacement(id segment.ID, record *segmentRecord, from
 	t.insertSegment(id, record, missingCount)
 	for _, group := range from.Groups {
 		if !to.HasGroup(group) {
-			t.appendStatement(group, catalog.Statement{ID: id, Fate: catalog.FateMovedAway, Placement: to.ID})
+			t.appendStatement(group, catalog.Statement{ID: id, State: catalog.ShareMovedAway, Placement: to.ID})
 		}
 	}
 }

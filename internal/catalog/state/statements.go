@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -37,7 +37,7 @@ func (v *View) getDeadLogBounds(group topology.GroupID) deadLogBounds {
 	return bounds
 }
 
-// ClassifyShares returns the fate of each share in a group.
+// ClassifyShares returns the state of each share in a group.
 func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statement {
 	cluster := v.getCluster()
 	statements := make([]catalog.Statement, len(request.Shares))
@@ -46,15 +46,15 @@ func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statem
 		statement.ID = share.ID
 		switch record := v.findSegment(share.ID); {
 		case record == nil && v.isRegistrationExcluded(cluster, share):
-			statement.Fate = catalog.FateDead
+			statement.State = catalog.ShareDead
 		case record == nil:
-			statement.Fate = catalog.FateUnknown
+			statement.State = catalog.ShareUnknown
 		case slices.Contains(listHoldingGroups(&cluster.Map, record.Record.Placement), request.Group):
-			statement.Fate = catalog.FateLive
+			statement.State = catalog.ShareLive
 		case record.Sequence <= cluster.ProtectedSequence || v.isUnconfirmed(record):
-			statement.Fate = catalog.FateUnknown
+			statement.State = catalog.ShareUnknown
 		default:
-			statement.Fate, statement.Placement = catalog.FateMovedAway, record.Record.Placement
+			statement.State, statement.Placement = catalog.ShareMovedAway, record.Record.Placement
 		}
 	}
 	return statements
@@ -89,7 +89,7 @@ func listHoldingGroups(clusterMap *topology.Map, id topology.PlacementID) []topo
 // declareDead tells the groups that may hold shares of a segment that it will never be registered again.
 func (t *transaction) declareDead(id segment.ID, placement topology.PlacementID) {
 	for _, group := range listHoldingGroups(&t.cluster.Map, placement) {
-		t.appendStatement(group, catalog.Statement{ID: id, Fate: catalog.FateDead})
+		t.appendStatement(group, catalog.Statement{ID: id, State: catalog.ShareDead})
 	}
 }
 

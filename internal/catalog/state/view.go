@@ -15,7 +15,7 @@ import (
 // Read discards whatever was computed from them.
 type View struct {
 	reader pebble.Reader
-	cache  *tallyCache // set only while a command is applied
+	cache  *counterCache // set only while a command is applied
 	err    error
 	// SparseRange is set by a scan that stepped over more than maxScannedRecordCount records. Such a scan
 	// is slow because of deleted records, and stays so until the range is compacted.

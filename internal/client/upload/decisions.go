@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/gf64"
+	"github.com/tinmoor/coset/internal/coding/gf64"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair"
-	"github.com/tinmoor/coset/internal/segment"
-	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )

@@ -3,7 +3,7 @@ package scheduler
 import (
 	"cmp"
 
-	"github.com/tinmoor/coset/internal/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/mrlrc"
-	"github.com/tinmoor/coset/internal/segment"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 

@@ -14,16 +14,16 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/provision"
-	"github.com/tinmoor/coset/internal/session"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// spareServer is the only server that can take the seat of a voter of group 0.
+// spareServer is the only server that can replace a voter of group 0.
 var spareServer = topology.ServerID{Group: 0, Slot: 1}
 
 // cluster is one catalog and its processes.
@@ -136,7 +136,7 @@ func (c *cluster) stop() {
 	_ = c.files.Wipe(devcluster.AllServers)
 }
 
-// replaceVoter kills a follower, and measures until spareServer has caught up and taken its seat.
+// replaceVoter kills a follower, and measures until spareServer has caught up and replaced it.
 func (c *cluster) replaceVoter(ctx context.Context) error {
 	status, err := c.admin.Catalog.GetStatus(ctx)
 	if err != nil {

@@ -245,7 +245,7 @@ func (t *trial) injectLoss(ctx context.Context) error {
 
 // replaceServers starts the lost servers, and a group that is rebuilt in place, with empty disks.
 func (t *trial) replaceServers(ctx context.Context) error {
-	targets, delay := t.listServerNames(), catalog.GroupSilenceTimeout+t.gracePeriod
+	targets, delay := t.listServerNames(), catalog.GroupReportTimeout+t.gracePeriod
 	if t.losesGroup && t.isInPlace {
 		targets, delay = append(targets, t.group.String()), 0
 	}
@@ -273,7 +273,7 @@ func (t *trial) crashProcessors(ctx context.Context, clusterMap *topology.Map) e
 	candidates = slices.DeleteFunc(candidates, func(server topology.ServerID) bool {
 		return server.Group == t.group || slices.Contains(t.servers, server)
 	})
-	_ = wait.Sleep(ctx, catalog.GroupSilenceTimeout+t.gracePeriod)
+	_ = wait.Sleep(ctx, catalog.GroupReportTimeout+t.gracePeriod)
 	for searchStart := time.Now(); wait.Sleep(ctx, 2*time.Millisecond) == nil; {
 		server := candidates[rand.N(len(candidates))]
 		statistics, err := t.fetchStatistics(ctx, server)

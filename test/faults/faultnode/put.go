@@ -12,11 +12,11 @@ import (
 
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/session"
+	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/coding/entropy"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/config"
-	"github.com/tinmoor/coset/internal/entropy"
-	"github.com/tinmoor/coset/internal/segment"
-	"github.com/tinmoor/coset/internal/session"
-	"github.com/tinmoor/coset/internal/transfer"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/test/faults/hook"
 )

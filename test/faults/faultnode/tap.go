@@ -7,11 +7,11 @@ import (
 	"math/rand/v2"
 	"os"
 
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair"
-	"github.com/tinmoor/coset/internal/segment"
 	"github.com/tinmoor/coset/internal/server"
-	"github.com/tinmoor/coset/internal/shareapi"
-	"github.com/tinmoor/coset/internal/store"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/test/faults/hook"
 )

@@ -1,0 +1,74 @@
+// Package filecheck verifies every share of one file.
+package filecheck
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinmoor/coset/internal/client/session"
+	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/survey"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// checkMemoryLimit is the buffer budget of a check.
+const checkMemoryLimit = 64 << 20
+
+// Report is the result of CheckFile.
+type Report struct {
+	Size int64 `json:"size"`
+	// IsComplete means that every segment has all its shares, and all are right.
+	IsComplete bool `json:"complete"`
+	// SurvivableLosses is how many more servers, chosen in the worst way, the file can lose.
+	SurvivableLosses int             `json:"survivable_losses"`
+	Segments         []SegmentReport `json:"segments"`
+}
+
+// SegmentReport is the state of one segment's shares.
+type SegmentReport struct {
+	ID         string `json:"id"`
+	Dimension  int    `json:"dimension"`
+	ShareCount int    `json:"share_count"`
+	// Lacking lists the servers that are down, or whose share is missing or was wrong.
+	Lacking []topology.ServerID `json:"lacking"`
+}
+
+// CheckFile authenticates every byte of a file and compares every share with it. Servers drop wrong shares, which
+// repair then rebuilds. It fails if the file is unreadable, or after timeout without progress.
+func CheckFile(ctx context.Context, cluster *session.Session, bucket, key string, timeout time.Duration) (*Report, error) {
+	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
+		return nil, err
+	}
+	lookupContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	record, err := cluster.Catalog.Lookup(lookupContext, bucket, key)
+	if err != nil {
+		return nil, err
+	}
+	engine := transfer.NewEngine(transfer.Options{Session: cluster, Zone: -1, Timeout: timeout, MemoryLimit: checkMemoryLimit})
+	defer engine.Drain()
+	version, err := engine.OpenVersion(bucket, key, record)
+	if err != nil {
+		return nil, err
+	}
+	checks, err := version.CheckShares(ctx)
+	if err != nil {
+		return nil, err
+	}
+	config := cluster.Credentials.GetConfig()
+	report := &Report{Size: version.GetSize(), IsComplete: true, SurvivableLosses: config.CountShares()}
+	for _, check := range checks {
+		// The fetches may have passed over a slow server, so each server also verifies its own share.
+		request := &shareapi.ProbeRequest{Segments: []segment.ID{check.ID}, Verify: true}
+		holders := survey.ProbeServers(ctx, cluster.Transport, config, check.Servers, request, timeout).Holders[0].Subtract(check.Failed)
+		segmentReport := SegmentReport{ID: check.ID.String(), Dimension: check.Dimension, ShareCount: holders.Count(), Lacking: []topology.ServerID{}}
+		for index := range config.Shape.GetAllShares().Subtract(holders).All() {
+			segmentReport.Lacking, report.IsComplete = append(segmentReport.Lacking, check.Servers[index]), false
+		}
+		report.SurvivableLosses = min(report.SurvivableLosses, config.CountSurvivableLosses(holders, check.Dimension))
+		report.Segments = append(report.Segments, segmentReport)
+	}
+	return report, nil
+}

@@ -1,0 +1,167 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/tinmoor/coset/internal/admin/health"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/provision"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// settlingAllowance extends the timeout of a move: the catalog gives a group placements
+// or voters only after it has been up for as much as a minute.
+const settlingAllowance = time.Minute
+
+// BeginDrain starts to move the placements and voters of one group to the other groups of its zone.
+// It refuses if those groups lack the space or the servers.
+func (o *Operator) BeginDrain(ctx context.Context, group topology.GroupID) error {
+	state, err := o.fetchLiveState(ctx)
+	if err != nil {
+		return err
+	}
+	if state.config.FindGroup(group) == nil {
+		return errcode.New(errcode.NotFound, "group %s is not in the cluster", group)
+	}
+	load := state.getGroupLoad(group)
+	receivers, freeBytes := state.listReceivers(group)
+	if len(receivers) == 0 {
+		return errcode.New(errcode.Precondition, "no other group of the zone of %s is active with at most one server down; add or repair one first", group)
+	}
+	if load.shareBytes > freeBytes {
+		return errcode.New(errcode.Precondition, "each server of %s holds %s, and the groups %v have room for %s; add a group first",
+			group, health.FormatBytes(load.shareBytes), receivers, health.FormatBytes(freeBytes))
+	}
+	o.printLine("Drain %s: %d placements, %d segments and %s per server move to %v.", group, load.placementCount, load.segmentCount, health.FormatBytes(load.shareBytes), receivers)
+	return o.setGroupStates(ctx, state.config.ListGroupServers(group), topology.GroupActive, topology.GroupDraining)
+}
+
+// listReceivers returns the groups that can take the placements of source, and the sum of their fullest servers' free bytes.
+func (s *clusterState) listReceivers(source topology.GroupID) (receivers []topology.GroupID, freeBytes int64) {
+	for _, report := range s.Groups {
+		group, status := s.config.FindGroup(report.Group), s.Map.FindGroup(report.Group)
+		if group == nil || status == nil || group.ID == source || group.Zone != s.config.FindGroup(source).Zone || status.State != topology.GroupActive {
+			continue
+		}
+		var free []int64
+		for slot, member := range report.Members {
+			server := s.servers[topology.ServerID{Group: group.ID, Slot: uint8(slot)}]
+			if member.Up && status.Servers[slot].Up && server != nil {
+				free = append(free, server.FreeBytes)
+			}
+		}
+		if len(free) >= s.config.Shape.GroupSize-1 {
+			receivers, freeBytes = append(receivers, group.ID), freeBytes+slices.Min(free)
+		}
+	}
+	return receivers, freeBytes
+}
+
+// WaitForDrain waits until the group is in no placement and has no voter.
+func (o *Operator) WaitForDrain(ctx context.Context, group topology.GroupID) error {
+	err := o.waitForMoves(ctx, func(state *clusterState) string { return state.describeDrain(group) })
+	if err == nil {
+		o.printLine("Group %s holds no live share and no voter, so its disks can be wiped.", group)
+		o.printLine("Next: coset cluster remove-group %s --receipt %s", group, provision.ComputeDrainReceipt(o.Session.Credentials.GetConfig(), group))
+	}
+	return err
+}
+
+// WaitForBalance waits until no placement moves and the active groups of each zone have equally many, within one.
+// The catalog balances by itself: this only watches.
+func (o *Operator) WaitForBalance(ctx context.Context) error {
+	if !o.IsDryRun {
+		if err := o.waitForMoves(ctx, (*clusterState).describeImbalance); err != nil {
+			return err
+		}
+	}
+	state, err := o.fetchState(ctx)
+	if err != nil {
+		return err
+	}
+	for _, group := range state.Map.Groups {
+		load := state.getGroupLoad(group.ID)
+		o.printLine("%s %s: %d placements, %d segments, %s per server", group.ID, group.State, load.placementCount, load.segmentCount, health.FormatBytes(load.shareBytes))
+	}
+	o.printLine("%s", cmp.Or(state.describeImbalance(), "Every zone is balanced."))
+	return nil
+}
+
+func (o *Operator) waitForMoves(ctx context.Context, describeRemainder func(*clusterState) string) error {
+	return o.waitUntilDone(ctx, o.Timeout+settlingAllowance, func() (string, error) {
+		state, err := o.fetchState(ctx)
+		if err != nil {
+			return "", err
+		}
+		remainder := describeRemainder(state)
+		if remainder == "" {
+			return "", nil
+		}
+		var rebuiltBytes int64
+		for _, group := range state.Groups {
+			rebuiltBytes += group.Repair.RebuiltBytes
+		}
+		if state.Map.Repair.Paused {
+			remainder += "; repair is paused"
+		}
+		return fmt.Sprintf("%s; %s bytes rebuilt", remainder, humanize.Comma(rebuiltBytes)), nil
+	})
+}
+
+// groupLoad sums the placements of a group.
+type groupLoad struct {
+	placementCount           int
+	segmentCount, shareBytes int64
+}
+
+func (s *clusterState) getGroupLoad(group topology.GroupID) groupLoad {
+	var load groupLoad
+	for _, placement := range s.Map.Placements {
+		if placement.HasGroup(group) {
+			load.placementCount++
+			load.segmentCount += s.Placements[placement.ID].SegmentCount
+			load.shareBytes += s.Placements[placement.ID].ShareBytes
+		}
+	}
+	return load
+}
+
+// describeDrain returns what the group still holds, or "".
+func (s *clusterState) describeDrain(group topology.GroupID) string {
+	if load := s.getGroupLoad(group); load.placementCount > 0 {
+		return fmt.Sprintf("group %s is in %d placements with %d segments (%s per server)", group, load.placementCount, load.segmentCount, health.FormatBytes(load.shareBytes))
+	}
+	if index := slices.IndexFunc(s.Map.Voters, func(voter topology.ServerID) bool { return voter.Group == group }); index >= 0 {
+		return fmt.Sprintf("server %s is a catalog voter", s.Map.Voters[index])
+	}
+	return ""
+}
+
+// describeImbalance returns the moves in progress and the zones that need one, or "".
+func (s *clusterState) describeImbalance() string {
+	var findings []string
+	for _, placement := range s.Map.Placements {
+		if placement.Successor != 0 {
+			findings = append(findings, fmt.Sprintf("placement %d has %d segments to move", placement.ID, s.Placements[placement.ID].SegmentCount))
+		}
+	}
+	for zone := range s.config.Shape.ZoneCount {
+		var counts []int
+		for _, group := range s.config.ListZoneGroups(zone) {
+			if status := s.Map.FindGroup(group); status != nil && status.State == topology.GroupActive {
+				counts = append(counts, s.getGroupLoad(group).placementCount)
+			}
+		}
+		if len(counts) > 0 && (slices.Min(counts) == 0 || slices.Max(counts)-slices.Min(counts) > 1) {
+			findings = append(findings, fmt.Sprintf("the groups of zone %d have %v placements", zone, counts))
+		}
+	}
+	return strings.Join(findings, "; ")
+}

@@ -1,0 +1,143 @@
+// Package fleet checks and carries out an operator's changes to a running cluster:
+// a new signed configuration, maintenance, drains and rolling restarts.
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/session"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	pollInterval      = 250 * time.Millisecond
+	inspectionTimeout = 3 * time.Second
+	// progressInterval is the shortest time between two progress lines.
+	progressInterval = 2 * time.Second
+	// maxListedServers limits the server names in one message.
+	maxListedServers = 20
+)
+
+// Operator changes a cluster through an administrator's session.
+type Operator struct {
+	Session *session.Session
+	// Timeout bounds each catalog request, and each wait without progress.
+	Timeout time.Duration
+	// IsDryRun makes every operation stop after its checks and its plan.
+	IsDryRun bool
+	// Output receives plans and results, and Progress the lines that are printed while waiting.
+	Output, Progress io.Writer
+}
+
+// detailsByServer holds the servers that answered an inspection.
+type detailsByServer = map[topology.ServerID]*membership.Status
+
+// clusterState is the catalog's view of the cluster, with a configuration that covers its map.
+type clusterState struct {
+	*catalog.Status
+	config *topology.Config
+	// servers is set by fetchLiveState only.
+	servers detailsByServer
+}
+
+func (o *Operator) fetchState(ctx context.Context) (*clusterState, error) {
+	if err := o.Session.Credentials.GetSelf().RequireAdministrator(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
+	defer cancel()
+	status, err := o.Session.Catalog.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := o.Session.Catalog.FetchMapVersion(ctx, status.Map.Version); err != nil {
+		return nil, err
+	}
+	return &clusterState{Status: status, config: o.Session.Credentials.GetConfig()}, nil
+}
+
+// fetchLiveState also asks every server, because the catalog's liveness may be seconds old.
+func (o *Operator) fetchLiveState(ctx context.Context) (*clusterState, error) {
+	state, err := o.fetchState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	state.servers = o.inspectServers(ctx, state.config.ListServers())
+	return state, ctx.Err()
+}
+
+func (o *Operator) inspectServers(ctx context.Context, servers []topology.ServerID) detailsByServer {
+	answers := detailsByServer{}
+	for _, inspection := range membership.InspectServers(ctx, o.Session.Transport, servers, inspectionTimeout) {
+		if inspection.Err == nil {
+			answers[inspection.Server] = inspection.Status
+		}
+	}
+	return answers
+}
+
+// ResolveTargets returns the servers that targets name in the cluster's current configuration.
+func (o *Operator) ResolveTargets(ctx context.Context, targets []string) ([]topology.ServerID, error) {
+	state, err := o.fetchState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	servers, _, err := state.config.ResolveTargets(targets)
+	return servers, err
+}
+
+// commitChange calls change with the request timeout, unless this is a dry run.
+func (o *Operator) commitChange(ctx context.Context, change func(context.Context) error) error {
+	if o.IsDryRun {
+		o.printLine("Dry run: nothing was changed.")
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
+	defer cancel()
+	return change(ctx)
+}
+
+func (o *Operator) printLine(format string, arguments ...any) {
+	fmt.Fprintf(o.Output, format+"\n", arguments...)
+}
+
+// waitUntilDone polls until describeRemainder returns "". A changed description counts
+// as progress and is printed. After timeout without progress, the wait fails with errcode.ErrUnavailable.
+func (o *Operator) waitUntilDone(ctx context.Context, timeout time.Duration, describeRemainder func() (string, error)) error {
+	var previous, printed string
+	changedAt, printedAt := time.Now(), time.Now()
+	for {
+		remainder, err := describeRemainder()
+		switch {
+		case err != nil || remainder == "":
+			return err
+		case remainder != previous:
+			previous, changedAt = remainder, time.Now()
+		case time.Since(changedAt) > timeout:
+			return errcode.New(errcode.Unavailable, "no progress for %s: %s; see 'coset status', then repeat the command", timeout, remainder)
+		}
+		if remainder != printed && time.Since(printedAt) >= progressInterval {
+			printed, printedAt = remainder, time.Now()
+			fmt.Fprintln(o.Progress, remainder)
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func formatServers(servers []topology.ServerID) string {
+	text := strings.Trim(fmt.Sprint(servers[:min(len(servers), maxListedServers)]), "[]")
+	if len(servers) > maxListedServers {
+		text += fmt.Sprintf(" and %d more", len(servers)-maxListedServers)
+	}
+	return text
+}

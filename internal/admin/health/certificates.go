@@ -1,0 +1,31 @@
+package health
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/session"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+// CheckLabCertificates names the labs whose newest published certificate expires soon or has expired.
+func CheckLabCertificates(ctx context.Context, cluster *session.Session, timeout time.Duration) []Finding {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	certificates, err := cluster.Catalog.ListCertificates(ctx)
+	if err != nil {
+		return []Finding{{fmt.Sprintf("the labs' certificates were not checked: %v", err), "run coset doctor again"}}
+	}
+	var expiring []string
+	for _, certificate := range certificates {
+		name, isLab := strings.CutPrefix(certificate.Subject, identity.Client.String()+"/")
+		expiresAt := certificate.NotAfter.ToTime()
+		if isLab && time.Until(expiresAt) < identity.ExpiryWarningPeriod && certificate.GetState(cluster.Credentials.GetConfig()) != catalog.CertificateRevoked {
+			expiring = append(expiring, fmt.Sprintf("%s (%s)", name, expiresAt.Format(time.DateOnly)))
+		}
+	}
+	return appendFinding(nil, "lab certificate expires within 30 days", expiring, "run coset cluster renew and coset admin publish-certificates, or revoke the lab")
+}

@@ -1,0 +1,115 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/session"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// inspectionTimeout is how long a server may take to answer before a report shows it as down.
+	inspectionTimeout = 2 * time.Second
+	// catalogTimeout covers an election.
+	catalogTimeout = 5 * time.Second
+)
+
+// FetchReport asks the catalog and every server. It fails only if the caller is no administrator or nothing answers.
+func FetchReport(ctx context.Context, cluster *session.Session) (*Report, error) {
+	return fetchReport(ctx, cluster, true)
+}
+
+// fetchReport without mayProbe is cheaper during a repair, and more often leaves the margin unknown.
+func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (*Report, error) {
+	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
+		return nil, err
+	}
+	status, catalogErr := fetchStatusAndConfig(ctx, cluster)
+	if errors.Is(catalogErr, errcode.ErrPermission) {
+		return nil, catalogErr
+	}
+	config := cluster.Credentials.GetConfig()
+	report := newReport(config, membership.InspectServers(ctx, cluster.Transport, config.ListServers(), inspectionTimeout))
+	switch {
+	case catalogErr == nil:
+		placements := report.addCatalogStatus(config, status)
+		report.addScrubStatus(status)
+		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))
+		report.addVoters(config, status.Membership)
+	case report.answerCount > 0:
+		report.CatalogError, report.IsMarginUnknown = catalogErr.Error(), true
+	default:
+		return nil, errcode.New(errcode.Unavailable, "none of the %d servers answers; check that the cluster runs: %v",
+			report.ServersTotal, catalogErr)
+	}
+	return report, nil
+}
+
+// fetchStatusAndConfig leaves half of the caller's time to the servers, whose answers matter most without a catalog.
+func fetchStatusAndConfig(ctx context.Context, cluster *session.Session) (*catalog.Status, error) {
+	timeout := catalogTimeout
+	if deadline, exists := ctx.Deadline(); exists {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	status, err := cluster.Catalog.GetStatus(ctx)
+	if err == nil && status.Map.ConfigSerial > cluster.Credentials.GetConfig().Serial {
+		_, err = cluster.Catalog.RefreshMap(ctx)
+	}
+	return status, err
+}
+
+// newReport summarizes inspections, which are in the order of config.ListServers.
+func newReport(config *topology.Config, inspections []membership.Inspection) *Report {
+	report := &Report{ServersTotal: len(inspections), ConfigSerial: config.Serial, Repair: RepairReport{Stalls: []string{}}}
+	var newestMapVersion uint64
+	for index, group := range config.Groups {
+		groupReport := GroupReport{ID: group.ID.String(), Zone: group.Zone}
+		for _, inspection := range inspections[index*config.Shape.GroupSize:][:config.Shape.GroupSize] {
+			server := newServerReport(config, inspection)
+			if inspection.Err == nil {
+				report.answerCount++
+			}
+			if server.MapVersion > newestMapVersion {
+				newestMapVersion, report.Voters = server.MapVersion, server.Voters
+			}
+			if server.Up {
+				groupReport.ServersUp++
+				report.StoredBytes += server.StoredBytes + server.IncompleteBytes
+				report.IncompleteBytes += server.IncompleteBytes
+				report.FreeBytes += server.FreeBytes
+				report.Scrub.UnverifiedShareCount += server.UnverifiedCount
+				report.TotalBytes += server.TotalBytes
+			}
+			report.Repair.SentBytes += server.RepairBytes
+			report.Repair.CrossGroupBytes += server.CrossGroupRepairBytes
+			groupReport.Servers = append(groupReport.Servers, server)
+		}
+		report.ServersUp += groupReport.ServersUp
+		report.Groups = append(report.Groups, groupReport)
+	}
+	return report
+}
+
+func newServerReport(config *topology.Config, inspection membership.Inspection) ServerReport {
+	if inspection.Err != nil {
+		_, isRevoked := config.Revocations[new(identity.NewServerPeer(inspection.Server, 0)).GetSubject()]
+		return ServerReport{ID: inspection.Server, Error: inspection.Err.Error(), HasRevocation: isRevoked}
+	}
+	status := inspection.Status
+	report := ServerReport{
+		ID: inspection.Server, Up: status.DiskFailure == "", Status: *status, CertificateExpiresAt: status.Certificate.NotAfter,
+		ClockSkew: (max(0, status.Clock.Sub(inspection.ReceivedAt)) + min(0, status.Clock.Sub(inspection.SentAt))).Seconds(),
+	}
+	if !report.Up {
+		report.Error = "disk failed: " + status.DiskFailure
+	}
+	return report
+}

@@ -1,0 +1,162 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tinmoor/coset/internal/client/upload"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// A waiting attempt checks its progress every checkInterval, or every idleCheckInterval while it has sent nothing.
+	checkInterval      = 100 * time.Millisecond
+	idleCheckInterval  = time.Second
+	controlServerCount = 5
+	// stallPenalty is how long a server that has held a write up is avoided.
+	stallPenalty = 10 * time.Second
+)
+
+// waitUntilStored returns nil once the durable shares satisfy the write rule.
+func (a *attempt) waitUntilStored(ctx context.Context) error {
+	outcome := upload.Pending
+	err := a.waitUntil(ctx, nil, func() bool {
+		outcome = a.state.GetOutcome()
+		return outcome != upload.Pending
+	})
+	if err != nil || outcome == upload.Stored {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.explainShortageLocked(a.state.GetStored())
+}
+
+// waitUntil waits until isReady, which it calls under the mutex, or until the attempt fails.
+// memory is the reservation for which it waits, or nil.
+func (a *attempt) waitUntil(ctx context.Context, memory *reservation, isReady func() bool) error {
+	var timer *time.Timer
+	for checkTime := wait.GetMonotonicTime(); ; {
+		isDone, interval, err := a.pollState(isReady)
+		if isDone || err != nil {
+			return err
+		}
+		if timer == nil {
+			timer = time.NewTimer(interval)
+			defer timer.Stop()
+		}
+		select {
+		case <-a.signal:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			if err := a.checkProgress(checkTime, memory != nil); err != nil {
+				return err
+			}
+			checkTime = wait.GetMonotonicTime()
+			timer.Reset(interval)
+		}
+	}
+}
+
+func (a *attempt) pollState(isReady func() bool) (isDone bool, interval time.Duration, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch {
+	case a.err != nil:
+		return false, 0, a.err
+	case !a.state.CheckViability(!a.input.canRewind()):
+		return false, 0, a.explainShortageLocked(a.state.GetLive())
+	case a.state.IsIdle():
+		return isReady(), idleCheckInterval, nil
+	}
+	return isReady(), checkInterval, nil
+}
+
+// checkProgress updates the deadline, and drops the servers that hold the attempt up if that helps: if it can do without
+// them, or if another placement or the map's lower dimension can. Otherwise the attempt keeps waiting for them.
+func (a *attempt) checkProgress(previousCheckTime time.Duration, isWaitingForMemory bool) error {
+	blockers, canSpare, err := a.findBlockers(previousCheckTime, isWaitingForMemory)
+	if err != nil || blockers.IsEmpty() {
+		return err
+	}
+	if !canSpare {
+		a.engine.startMapRefresh()
+		for index := range blockers.All() {
+			a.engine.health.penalties.add(a.servers[index], refusalPenalty)
+		}
+		if other, err := a.engine.findBestTarget(a.engine.Catalog.GetCachedMap()); err != nil || other.needsAvoidedServers {
+			return nil
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index := range blockers.All() {
+		a.engine.health.penalties.add(a.servers[index], stallPenalty)
+		a.recordErrorLocked(index, errcode.New(errcode.Unavailable, "no answer to a write"))
+	}
+	a.state.DropServers(blockers, wait.GetMonotonicTime())
+	return nil
+}
+
+func (a *attempt) findBlockers(previousCheckTime time.Duration, isQueued bool) (blockers mrlrc.ShareSet, canSpare bool, err error) {
+	e, now := a.engine, wait.GetMonotonicTime()
+	frozenDelay := frozenTimeout + e.window.GetEstimate().GetLateDelay()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	isSent := true
+	for _, batch := range a.sentBatches {
+		isSent = isSent && !batch.flight.IsQueued()
+		a.deadline.RecordActivity(e.getProgressTime(&batch.flight, a.servers, batch.GetPending()))
+	}
+	if (isQueued || !isSent) && now-e.window.GetDeliveryTime() < frozenDelay {
+		a.deadline.ExcludePeriod(previousCheckTime, now)
+	}
+	waiting := a.state.GetWaiting()
+	switch isExpired := a.deadline.IsExpired(now); {
+	case isExpired && !waiting.IsEmpty():
+		return blockers, false, newUnreachableError(a.config, a.servers, waiting)
+	case isExpired && isQueued:
+		return blockers, false, errcode.New(errcode.Unavailable, "it waited for memory behind other writes, which made no progress either")
+	case !isSent || a.deadline.GetIdleTime(now) < checkInterval:
+		return blockers, false, nil
+	}
+	observation := a.observeServersLocked(waiting, frozenDelay, now)
+	blockers = a.state.SelectBlockers(observation, now, !a.input.canRewind())
+	if canSpare = a.state.CanSpare(blockers); canSpare && !isQueued && !a.renewal.hasFinalBatch {
+		// Unless their shares hold the memory for which it waits, they delay nothing yet, and may still catch up.
+		return mrlrc.ShareSet{}, true, nil
+	}
+	return blockers, canSpare, nil
+}
+
+// observeServersLocked also sends the pings that the next observation needs. A waiting server's pong tells a slow disk
+// from a frozen process, and those of controlServerCount others tell both from a congested link.
+func (a *attempt) observeServersLocked(waiting mrlrc.ShareSet, frozenDelay, now time.Duration) upload.Observation {
+	e, observation := a.engine, upload.Observation{FrozenDelay: frozenDelay}
+	for index := range waiting.All() {
+		if isUnresponsive(e.getLoad(a.servers[index]), frozenDelay) {
+			observation.Unresponsive.Add(index)
+		}
+		e.Transport.Ping(a.servers[index])
+	}
+	others, idleStart := a.state.GetLive().Subtract(waiting).ListIndexes(), now-a.deadline.GetIdleTime(now)
+	for position := 0; position < len(others); position += len(others)/controlServerCount + 1 {
+		if server := a.servers[others[position]]; e.Transport.GetLoad(server).ReadTime >= idleStart+checkInterval {
+			observation.IsLinkAlive = true
+		} else {
+			e.Transport.Ping(server)
+		}
+	}
+	return observation
+}
+
+func (a *attempt) explainShortageLocked(shares mrlrc.ShareSet) error {
+	return a.failures.newSummaryError(a.config.Shape, fmt.Sprintf(
+		"only %d of %d servers accept the shares, too few to survive the loss of a group plus %d servers",
+		shares.Count(), len(a.servers), topology.ExtraLossCount))
+}

@@ -1,0 +1,62 @@
+package transfer
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// checkRowCount is the number of rows that CheckShares fetches at a time.
+const checkRowCount = 128
+
+// SegmentCheck is the result of CheckShares for one segment.
+type SegmentCheck struct {
+	ID        segment.ID
+	Dimension int
+	// Servers holds the server of each share index.
+	Servers []topology.ServerID
+	// Failed holds the shares that a server refused, or that differ from the authenticated decode.
+	Failed mrlrc.ShareSet
+}
+
+func (v *Version) listSegments() []*openSegment {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	segments := []*openSegment{v.head}
+	for _, run := range v.runs {
+		for index := range run.records {
+			segments = append(segments, v.openPartLocked(run, index))
+		}
+	}
+	return segments
+}
+
+// CheckShares fetches every row from every server that answers, parities included, authenticates it, and reports the
+// wrong shares to their servers. HasAllParts must hold.
+func (v *Version) CheckShares(ctx context.Context) ([]SegmentCheck, error) {
+	if _, err := v.ReadTrailer(ctx); err != nil {
+		return nil, err
+	}
+	var checks []SegmentCheck
+	for _, s := range v.listSegments() {
+		servers, err := s.resolveServers(ctx, false, v.engine.Timeout)
+		if err != nil {
+			return nil, err
+		}
+		for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
+			spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
+			deadline := wait.GetMonotonicTime() + v.engine.Timeout
+			err := s.tryReadSpans(ctx, servers, spans, true, func() time.Duration { return deadline })
+			spans[0].plaintext.Release()
+			if err != nil {
+				return nil, err
+			}
+		}
+		checks = append(checks, SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers, Failed: s.getFailedShares()})
+	}
+	return checks, nil
+}

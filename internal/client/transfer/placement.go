@@ -1,0 +1,189 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// A write accepts a lower dimension only from a map that was confirmed within maxReducingMapAge.
+	maxReducingMapAge = 500 * time.Millisecond
+	// A server with a backlog above maxPendingBytes or maxPendingCallCount gets no share of a new segment.
+	maxPendingBytes     = 64 << 20
+	maxPendingCallCount = 8192
+)
+
+// target is where and how a segment is written.
+type target struct {
+	config     *topology.Config
+	clusterMap *topology.Map
+	placement  topology.PlacementID
+	servers    []topology.ServerID
+	dimension  int
+	// usable holds the servers that the map and this client both expect to accept a share. recipients also holds those
+	// that are believed down but would fail at once, since a share that arrives after all saves a repair.
+	usable, recipients mrlrc.ShareSet
+	// needsAvoidedServers is set if the write rule depends on servers that have a penalty.
+	needsAvoidedServers bool
+}
+
+// selectTarget returns a placement with the highest dimension that the cluster's map allows. What this client can reach
+// selects among such placements, and never lowers the dimension: the segment would keep it for life.
+func (e *Engine) selectTarget(ctx context.Context) (target, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, e.Timeout, ErrTimeout)
+	defer cancel()
+	clusterMap, err := e.Catalog.GetMap(ctx)
+	if err != nil {
+		return target{}, err
+	}
+	if best, err := e.findBestTarget(clusterMap); err == nil && best.dimension == best.config.Dimension {
+		return best, nil
+	}
+	select {
+	case result := <-e.startMapRefresh():
+		err = result.Err
+	case <-ctx.Done():
+		err = errcode.New(errcode.Unavailable, "the catalog did not confirm the map: %w", context.Cause(ctx))
+	}
+	if err != nil {
+		return target{}, err
+	}
+	return e.findBestTarget(e.Catalog.GetCachedMap())
+}
+
+// RequireDimension returns errcode.ErrUnavailable if the cluster's map would give a new segment less than minDimension.
+func (e *Engine) RequireDimension(ctx context.Context, minDimension int) error {
+	// A failure to reach servers, which the write would retry, still tells the dimension.
+	best, err := e.selectTarget(ctx)
+	if best.dimension == 0 {
+		return err
+	}
+	if best.dimension < minDimension {
+		return errcode.New(errcode.Unavailable,
+			"servers are down, so a write would get dimension %d in place of %d; try again when they are back",
+			best.dimension, minDimension)
+	}
+	return nil
+}
+
+// startMapRefresh confirms or replaces the cached map unless that has just happened. Concurrent callers share one request.
+func (e *Engine) startMapRefresh() <-chan singleflight.Result {
+	return e.mapRefresh.DoChan("", func() (any, error) {
+		if wait.GetMonotonicTime()-time.Duration(e.mapRefreshTime.Load()) < maxReducingMapAge {
+			return nil, nil
+		}
+		ctx, cancel := context.WithTimeoutCause(context.Background(), e.Timeout/2, ErrTimeout)
+		defer cancel()
+		_, err := e.Catalog.RefreshMap(ctx)
+		if err == nil {
+			e.mapRefreshTime.Store(int64(wait.GetMonotonicTime()))
+		}
+		return nil, err
+	})
+}
+
+// findBestTarget is selectTarget for a given map, without I/O.
+func (e *Engine) findBestTarget(clusterMap *topology.Map) (target, error) {
+	config := e.Credentials.GetConfig()
+	var best target
+	var bestListed mrlrc.ShareSet
+	bestScore, isSpaceTheCause, mostListed := 0, false, 0
+	for _, position := range rand.Perm(len(clusterMap.Placements)) {
+		placement := &clusterMap.Placements[position]
+		if placement.Successor != 0 || placement.Validate(config) != nil {
+			continue
+		}
+		candidate := target{config: config, clusterMap: clusterMap, placement: placement.ID, servers: placement.ListServers(config)}
+		listed, full := candidate.classifyByMap()
+		mostListed, isSpaceTheCause = max(mostListed, listed.Count()), isSpaceTheCause || config.SelectDimension(listed.Union(full)) != 0
+		if candidate.dimension = config.SelectDimension(listed); candidate.dimension < max(best.dimension, 1) {
+			continue
+		}
+		score := e.scoreTarget(&candidate, listed)
+		if score == perfectScore && candidate.dimension == config.Dimension {
+			return candidate, nil
+		}
+		if candidate.dimension > best.dimension || score > bestScore {
+			best, bestListed, bestScore = candidate, listed, score
+		}
+	}
+	switch {
+	case bestScore > unreachableScore:
+		return best, nil
+	case best.dimension != 0:
+		return best, newUnreachableError(config, best.servers, bestListed.Subtract(best.usable))
+	case isSpaceTheCause:
+		return best, errcode.New(errcode.NoSpace, "too many servers are full; delete objects or add a group")
+	}
+	return best, errcode.New(errcode.Unavailable,
+		"too few servers accept shares for a write that survives the loss of a group plus %d servers: at most %d of a placement's %d",
+		topology.ExtraLossCount, mostListed, config.CountShares())
+}
+
+// classifyByMap returns the servers that the map lists as able to store a share, and those that are up but full.
+func (t *target) classifyByMap() (listed, full mrlrc.ShareSet) {
+	for index, server := range t.servers {
+		if status := t.clusterMap.GetServer(server); status.Up && status.Full {
+			full.Add(index)
+		} else if status.Up {
+			listed.Add(index)
+		}
+	}
+	return listed, full
+}
+
+// The results of scoreTarget.
+const (
+	unreachableScore = iota + 1
+	avoidedScore
+	perfectScore
+)
+
+// scoreTarget completes candidate with what this client knows about its servers.
+func (e *Engine) scoreTarget(candidate *target, listed mrlrc.ShareSet) int {
+	now, frozenDelay := wait.GetMonotonicTime(), frozenTimeout+e.window.GetEstimate().GetLateDelay()
+	var avoided mrlrc.ShareSet
+	for index, server := range candidate.servers {
+		load := e.getLoad(server)
+		if load.UnresponsiveDuration > frozenDelay || load.PendingBytes > maxPendingBytes || load.PendingCallCount > maxPendingCallCount {
+			continue
+		}
+		if candidate.recipients.Add(index); listed.Has(index) && !load.IsDown {
+			candidate.usable.Add(index)
+		}
+		if e.health.penalties.has(server, now) {
+			avoided.Add(index)
+		}
+	}
+	if candidate.config.SatisfiesWriteRule(candidate.usable.Subtract(avoided), candidate.dimension) {
+		return perfectScore
+	}
+	if candidate.needsAvoidedServers = true; candidate.config.SatisfiesWriteRule(candidate.usable, candidate.dimension) {
+		return avoidedScore
+	}
+	return unreachableScore
+}
+
+// newUnreachableError names the servers at the share indexes missing, zone by zone.
+func newUnreachableError(config *topology.Config, servers []topology.ServerID, missing mrlrc.ShareSet) error {
+	var zones []string
+	for zone := range config.Shape.ZoneCount {
+		if indexes := missing.Intersect(config.Shape.GetZoneShares(zone)).ListIndexes(); len(indexes) > 0 {
+			address, _ := config.GetAddress(servers[indexes[0]])
+			zones = append(zones, fmt.Sprintf("%d in zone %d, such as %s at %s", len(indexes), zone, servers[indexes[0]], address))
+		}
+	}
+	return errcode.New(errcode.Unavailable,
+		"this machine gets no answer from servers that the write needs and the cluster lists as up (%s)",
+		strings.Join(zones, "; "))
+}

@@ -1,0 +1,82 @@
+package transfer
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/client/window"
+	"github.com/tinmoor/coset/internal/coding/segment"
+)
+
+const (
+	// An eager range of at most singleBatchBytes is one batch. A longer one has at most maxEagerBatchCount after its first.
+	singleBatchBytes   = 1 << 20
+	maxEagerBatchCount = 4
+	// firstBatchDuration is how long the first batch of a long range occupies the link, and so delays the first byte.
+	firstBatchDuration = 2 * time.Millisecond
+	// maxPrefetchBytes is the most that a Reader requests before a lookup has confirmed its version.
+	maxPrefetchBytes = 8 << 20
+
+	// Beyond slowStartBytes, or longSlowStartBytes on a long round trip, each consumed byte adds
+	// lateGrowthFactor more bytes of read-ahead.
+	slowStartBytes     = 2 << 20
+	longSlowStartBytes = 6 << 20
+	lateGrowthFactor   = 8
+	// The read-ahead is refilled once one of stepsPerTarget parts of it has been consumed.
+	stepsPerTarget = 6
+	// From longRoundTrip on, a round trip costs more than fetching a batch in vain.
+	longRoundTrip = 3 * time.Millisecond
+)
+
+// readAhead decides how much of a range to request. It does no I/O.
+type readAhead struct {
+	length, consumedBytes, scheduledBytes int64
+	// isEager says that the caller will consume the whole range.
+	isEager bool
+}
+
+// getBatchBytes returns the most file bytes to request next, or 0 if the read-ahead is used up.
+func (a readAhead) getBatchBytes(link window.Estimate, rowSize int64) int64 {
+	// Each batch costs a message per server, so they are few.
+	maxBytes := max(singleBatchBytes, a.length/maxEagerBatchCount)
+	if a.isEager && (a.length <= singleBatchBytes || a.scheduledBytes > 0) {
+		return maxBytes
+	}
+	if a.isEager {
+		return min(maxBytes, max(minBatchRows*rowSize, int64(link.BytesPerSecond*firstBatchDuration.Seconds())))
+	}
+	target := a.getTarget(link, rowSize)
+	room := target - (a.scheduledBytes - a.consumedBytes)
+	step := max(minBatchRows*rowSize, target/stepsPerTarget)
+	if room < step {
+		return 0
+	}
+	// After the first, batches are short enough that some are in flight while the caller consumes another.
+	if a.consumedBytes > slowStartBytes {
+		room = step
+	} else if a.scheduledBytes > 0 {
+		room = min(room, max(step, target/2))
+	}
+	return min(room, maxBytes)
+}
+
+// getTarget returns how far a range that may be abandoned is requested ahead of its consumer. What has been requested
+// doubles in each round trip, or grows 2.5 times from a doubled start if round trips are long and the link would be
+// idle during them. It never exceeds two of the link's windows, which keep the link busy.
+func (a readAhead) getTarget(link window.Estimate, rowSize int64) int64 {
+	minBytes := minBatchRows * rowSize
+	target, lateBytes := max(minBytes, a.consumedBytes), a.consumedBytes-slowStartBytes
+	if (link.RoundTrip == 0 || link.RoundTrip >= longRoundTrip) && link.Limit >= 4*minBytes {
+		target, lateBytes = max(2*minBytes, a.consumedBytes*3/2), a.consumedBytes-longSlowStartBytes
+	}
+	target += lateGrowthFactor * max(0, lateBytes)
+	// The window counts share bytes, of which a file byte has about 4/3. One batch alone would leave the link idle.
+	return min(target, max(2*minBytes, 2*link.Limit*3/4))
+}
+
+// alignRowCount shortens a batch that does not end its range to the end of a run, which then needs one verification.
+func alignRowCount(firstRow, rowCount int64) int64 {
+	if rowCount < 2*segment.MaxRunRows {
+		return rowCount
+	}
+	return rowCount - (firstRow+rowCount)%segment.MaxRunRows
+}

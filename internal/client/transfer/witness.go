@@ -1,0 +1,148 @@
+package transfer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// A segment of format 1 has no signatures, and a past reader can compute its GCM tags. Its reads therefore compare the
+// fetched shares with digests from further holders, the witnesses. docs/integrity.md has the proof.
+const (
+	// toleratedLiarCount is the number of lying servers against which a read is verified.
+	toleratedLiarCount = 6
+	// A witness is unreachable after minWitnessTimeout, plus the time that the shares of its read took.
+	minWitnessTimeout = time.Second
+	// witnessPollInterval is how often a read that waits for witnesses checks their silence.
+	witnessPollInterval = 50 * time.Millisecond
+)
+
+// witnessQuery collects the digests of the same ranges from holders of one segment. It belongs to one goroutine.
+type witnessQuery struct {
+	segment   *openSegment
+	servers   []topology.ServerID
+	message   transport.Message
+	startTime time.Duration
+	done      chan *transport.Call
+
+	requested, pending, answered mrlrc.ShareSet
+	digests                      []segment.RangeDigest // by share index
+	// unverified holds the answered and fetched shares that repair has not checked. One lying participant can make any
+	// number of those wrong, so they confirm nothing.
+	unverified mrlrc.ShareSet
+	// overloadErr is a refusal that does not show that its server is unreachable.
+	overloadErr error
+}
+
+func newWitnessQuery(s *openSegment, servers []topology.ServerID, ranges []shareapi.Range) *witnessQuery {
+	return &witnessQuery{
+		segment: s, servers: servers, startTime: wait.GetMonotonicTime(),
+		message: shareapi.ReadDigest.NewMessage(&shareapi.ReadRequest{Segment: s.id, Ranges: ranges}, nil),
+		done:    make(chan *transport.Call, len(servers)), digests: make([]segment.RangeDigest, len(servers)),
+	}
+}
+
+// countToleratedLiars returns the largest number of shares, at most toleratedLiarCount, without any of which the
+// verified ones of shares keep rank k.
+func (q *witnessQuery) countToleratedLiars(shares mrlrc.ShareSet) int {
+	config := q.segment.engine.Credentials.GetConfig()
+	return min(toleratedLiarCount, config.CountSurvivableLosses(shares.Subtract(q.unverified), q.segment.code.GetDimension()))
+}
+
+// requestDigests asks those of shares that have not been asked. The calls are never cancelled, because the answers are short.
+func (q *witnessQuery) requestDigests(shares mrlrc.ShareSet) {
+	shares = shares.Subtract(q.requested)
+	q.requested, q.pending = q.requested.Union(shares), q.pending.Union(shares)
+	for index := range shares.All() {
+		q.segment.engine.Transport.Go(context.Background(), q.servers[index], &transport.Call{Request: q.message, Tag: index}, q.done)
+	}
+}
+
+// requestShortfall asks as many of candidates as verify the read if they answer, together with the shares expected.
+func (q *witnessQuery) requestShortfall(expected, candidates mrlrc.ShareSet) {
+	s, shape := q.segment, q.segment.code.GetShape()
+	expected, candidates = expected.Union(q.answered).Union(q.pending).Subtract(q.unverified), candidates.Subtract(q.unverified)
+	if q.countToleratedLiars(expected) == toleratedLiarCount {
+		return
+	}
+	candidates = candidates.Subtract(expected).Subtract(q.requested)
+	suspects, down := s.engine.classifyServers(q.servers)
+	unhealthy := suspects.Union(down).Union(s.getAvoidedShares())
+	order := appendPreference(expected.ListIndexes(), s.code, s.engine.Zone, candidates.Subtract(unhealthy), unhealthy, down)
+	selected := shape.SelectIndependent(order, s.code.GetDimension()+toleratedLiarCount)
+	if q.countToleratedLiars(selected) == toleratedLiarCount {
+		candidates = candidates.Intersect(selected)
+	}
+	q.requestDigests(candidates)
+}
+
+// collectDigests returns once the witnesses and the shares fetched verify the read, or every one of candidates has
+// answered, failed or is unreachable. It trusts no other party's statement that a server is down.
+func (q *witnessQuery) collectDigests(ctx context.Context, fetched, candidates mrlrc.ShareSet) error {
+	now := wait.GetMonotonicTime()
+	elapsed, deadline := now-q.startTime, now+q.segment.engine.Timeout
+	timer := time.NewTimer(elapsed/2 + minHedgeDelay)
+	defer timer.Stop()
+	for q.countToleratedLiars(fetched.Union(q.answered)) < toleratedLiarCount {
+		q.requestShortfall(fetched, candidates)
+		if !q.hasReachableWitness(minWitnessTimeout+elapsed, deadline) {
+			if candidates.Subtract(fetched).Subtract(q.requested).IsEmpty() {
+				return q.overloadErr
+			}
+			q.requestDigests(candidates.Subtract(fetched))
+			continue
+		}
+		select {
+		case call := <-q.done:
+			q.recordAnswer(call)
+		case <-timer.C:
+			q.requestDigests(candidates.Subtract(fetched))
+			timer.Reset(witnessPollInterval)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// hasReachableWitness reports whether an answer may still come. A lying witness that keeps its connection busy is
+// given up at deadline.
+func (q *witnessQuery) hasReachableWitness(responseTimeout, deadline time.Duration) bool {
+	if len(q.done) > 0 {
+		return true
+	}
+	return wait.GetMonotonicTime() < deadline && slices.ContainsFunc(q.pending.ListIndexes(), func(index int) bool {
+		load := q.segment.engine.Transport.GetLoad(q.servers[index])
+		return !load.IsDown && load.UnresponsiveDuration <= responseTimeout
+	})
+}
+
+func isUnverified(call *transport.Call) bool {
+	response, err := shareapi.Read.DecodeResponse(call.Response.Header)
+	return err != nil || response.IsUnverified
+}
+
+func (q *witnessQuery) recordAnswer(call *transport.Call) {
+	defer call.Response.Body.Release()
+	q.pending.Remove(call.Tag)
+	body := call.Response.Body.GetBytes()
+	q.segment.engine.fetchedBytes.Add(int64(len(body)))
+	switch {
+	case call.Err == nil && len(body) == segment.DigestSize:
+		q.answered.Add(call.Tag)
+		q.digests[call.Tag] = segment.RangeDigest(body)
+		if isUnverified(call) {
+			q.unverified.Add(call.Tag)
+		}
+	case errcode.GetCode(call.Err) == errcode.Overloaded:
+		q.overloadErr = call.Err
+	}
+}

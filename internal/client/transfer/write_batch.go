@@ -1,0 +1,204 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/client/upload"
+	"github.com/tinmoor/coset/internal/client/window"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// messageOverhead is the memory of a message's header and call, in bytes.
+const messageOverhead = 512
+
+// writeBatch encodes and sends one upload.Batch.
+type writeBatch struct {
+	upload.Batch
+	*batchMessages
+	attempt *attempt
+	// shareOffset is where the batch starts in each share.
+	shareOffset int64
+	isFinal     bool
+	// chunkCount counts the chunks that are being encoded. The goroutine that takes it to zero sends the batch.
+	chunkCount atomic.Int32
+
+	// attempt.mutex guards these fields. Both are zero until a message has to be sent again.
+	backoffs         []wait.Backoff // by share index
+	firstFailureTime time.Duration
+}
+
+// batchMessages holds the per-server state of a batch, by share index, and is pooled.
+type batchMessages struct {
+	flight window.Flight
+	calls  []transport.Call
+	shares [][]byte
+	// A bulk batch has one buffer per share, so that a slow server pins only its own. A small batch has slab.
+	buffers []*buffer.Buffer
+	slab    *buffer.Buffer
+}
+
+var batchMessagesPool = sync.Pool{New: func() any { return new(batchMessages) }}
+
+// newWriteBatch describes the batch that consists of chunks. It has no memory yet.
+func newWriteBatch(a *attempt, chunks []chunk) *writeBatch {
+	last := &chunks[len(chunks)-1]
+	b := &writeBatch{attempt: a, isFinal: last.isFinal}
+	if chunks[0].firstRow > 0 {
+		b.shareOffset = segment.GetRowOffset(chunks[0].firstRow)
+	}
+	b.MessageSize = int(segment.GetRowOffset(last.firstRow)-b.shareOffset) + a.encoder.GetEncodedLength(last.firstRow, last.getLength())
+	b.PayloadEnd = last.firstRow*int64(a.encoder.GetRowPayloadSize()) + int64(last.getLength())
+	b.chunkCount.Store(int32(len(chunks)))
+	return b
+}
+
+func (b *writeBatch) getBytesPerMessage() int64 { return int64(b.MessageSize + messageOverhead) }
+
+func (b *writeBatch) isBulk() bool {
+	return b.shareOffset > 0 || !b.isFinal || b.MessageSize > bulkMessageSize
+}
+
+func (b *writeBatch) allocateShares() {
+	shareCount, size := len(b.attempt.servers), b.MessageSize
+	b.attempt.engine.backgroundCount.Add(1)
+	b.batchMessages = batchMessagesPool.Get().(*batchMessages)
+	if len(b.calls) != shareCount {
+		b.calls, b.shares, b.buffers = make([]transport.Call, shareCount), make([][]byte, shareCount), make([]*buffer.Buffer, shareCount)
+	}
+	if size <= bulkMessageSize {
+		b.slab = buffer.Get(shareCount * size)
+	}
+	for index := range shareCount {
+		if b.slab != nil {
+			b.shares[index] = b.slab.Bytes[index*size:][:size]
+		} else {
+			b.buffers[index] = buffer.Get(size)
+			b.shares[index] = b.buffers[index].Bytes
+		}
+	}
+}
+
+// sliceShares returns the part of every share that starts at row.
+func (b *writeBatch) sliceShares(row int64) [][]byte {
+	shares := slices.Clone(b.shares)
+	skipBytes(shares, int(segment.GetRowOffset(row)-b.shareOffset))
+	return shares
+}
+
+// finishChunk records the result of one chunk's encoding. After an error, the batch is freed and not sent.
+func (b *writeBatch) finishChunk(err error) {
+	if err != nil {
+		b.attempt.abort(err)
+	}
+	if b.chunkCount.Add(-1) == 0 {
+		b.send()
+	}
+}
+
+func (b *writeBatch) send() {
+	a, shareLength := b.attempt, int64(shareapi.UnknownLength)
+	if b.isFinal {
+		shareLength = b.shareOffset + int64(b.MessageSize)
+	}
+	onDone := b.recordResponse
+	for index, share := range b.shares {
+		b.calls[index] = transport.Call{Request: a.newMessage(index, b.shareOffset, shareLength, share), Tag: index, OnDone: onDone}
+		if b.isBulk() {
+			b.calls[index].Request.Priority = transport.Bulk
+		}
+	}
+	// The messages stay allocated until the last call is done.
+	if flight, recipients := &b.flight, b.start(); !recipients.IsEmpty() {
+		a.engine.sentBytes.Add(int64(recipients.Count() * b.MessageSize))
+		flight.Send(recipients)
+	}
+}
+
+// start returns the servers that get the batch, and frees the shares of the others.
+func (b *writeBatch) start() mrlrc.ShareSet {
+	a := b.attempt
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if b.isBulk() && a.cancel == nil {
+		a.callContext, a.cancel = context.WithCancel(a.callContext)
+	}
+	b.flight.Reset(a.callContext, a.engine.window, a.servers, b.calls, b.MessageSize)
+	a.sentBatches = append(a.sentBatches, b)
+	maxBacklogBytes := max(minBacklogBytes, a.engine.budget.getEqualPart()/backlogDivisor)
+	recipients := a.state.StartBatch(&b.Batch, maxBacklogBytes, wait.GetMonotonicTime())
+	b.releaseSharesLocked(a.config.Shape.GetAllShares().Subtract(recipients))
+	return recipients
+}
+
+// releaseSharesLocked frees the shares at indexes, which no call borrows any more, and the rest of the batch after its last call.
+func (b *writeBatch) releaseSharesLocked(indexes mrlrc.ShareSet) {
+	a := b.attempt
+	for index := range indexes.All() {
+		b.buffers[index].Release()
+		b.buffers[index], b.calls[index] = nil, transport.Call{}
+	}
+	a.engine.budget.releaseGranted(shareReservation, int64(indexes.Count())*b.getBytesPerMessage())
+	if !b.GetPending().IsEmpty() {
+		return
+	}
+	b.slab.Release()
+	b.slab = nil
+	clear(b.shares)
+	batchMessagesPool.Put(b.batchMessages)
+	a.engine.backgroundCount.Add(-1)
+	a.removeBatchLocked(b)
+}
+
+func (b *writeBatch) recordResponse(call *transport.Call) {
+	b.flight.Complete(call)
+	call.Response.Body.Release()
+	a, index, err, now := b.attempt, call.Tag, call.Err, wait.GetMonotonicTime()
+	var response *shareapi.WriteResponse
+	if err == nil {
+		response, err = shareapi.Write.DecodeResponse(call.Response.Header)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch {
+	case err == nil:
+		if a.state.RecordAcceptance(&b.Batch, index, response.Disk, a.clusterMap.GetServer(call.Server).Disk, now) {
+			wait.SendSignal(a.signal)
+		}
+	case b.scheduleResendLocked(index, err, now):
+		return
+	default:
+		a.recordErrorLocked(index, err)
+		a.state.RecordFailure(&b.Batch, index, now)
+		wait.SendSignal(a.signal)
+	}
+	b.releaseSharesLocked(mrlrc.NewShareSet(index))
+}
+
+// scheduleResendLocked repeats a message whose failure leaves the server's earlier ranges intact, and reports whether it does.
+// Sending the same bytes to the same server again reveals nothing, and is cheaper than a repair or another attempt.
+func (b *writeBatch) scheduleResendLocked(index int, err error, now time.Duration) bool {
+	a := b.attempt
+	isTransient := errors.Is(err, errcode.ErrOverloaded) || errors.Is(err, transport.ErrNoAnswer) && a.usable.Has(index)
+	if !isTransient || !a.state.GetLive().Has(index) || a.callContext.Err() != nil {
+		return false
+	}
+	if b.backoffs == nil {
+		b.backoffs, b.firstFailureTime = make([]wait.Backoff, len(a.servers)), now
+	}
+	if elapsed := now - b.firstFailureTime; elapsed > a.engine.Timeout || elapsed > drainTimeout && a.state.IsFinished() {
+		return false
+	}
+	time.AfterFunc(b.backoffs[index].GetNextDelay(maxRetryDelay), func() { b.flight.Send(mrlrc.NewShareSet(index)) })
+	return true
+}

@@ -1,0 +1,151 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/upload"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// longWriteTime is the duration after which a stream checks its placement before it commits.
+const longWriteTime = time.Second
+
+// WriteRequest describes one segment to write.
+type WriteRequest struct {
+	Bucket  string
+	Binding segment.Binding
+	Input   io.Reader
+	// SizeHint is the expected length of Input, or 0 if unknown.
+	SizeHint int64
+	// GetTrailer is called after the end of Input, once per attempt that reaches it.
+	GetTrailer func() (Trailer, error)
+	// Commit registers the segment. After errcode.ErrStale, the write starts again.
+	Commit func(context.Context, catalog.WrittenSegment) error
+}
+
+// WriteSegment encodes request.Input, stores its shares and commits them. It retries with a new ID,
+// key and randomness until the timeout passes without progress.
+//
+// A retry needs the input again. It seeks if it can, and otherwise replays a short stream from memory.
+// A long stream is replayed from the cluster: when the write rule can no longer hold, the segment is
+// ended on the remaining servers, never registered, and read back as the start of the next attempt.
+func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
+	in, err := newInput(request.Input, request.SizeHint, &e.budget)
+	if err != nil {
+		return err
+	}
+	defer in.release()
+	if err := in.bufferHead(ctx); err != nil {
+		return err
+	}
+	e.budget.transferCount.Add(1)
+	defer e.budget.transferCount.Add(-1)
+	deadline := upload.NewDeadline(e.Timeout, wait.GetMonotonicTime())
+	var backoff wait.Backoff
+	for retryCount := 0; ; retryCount++ {
+		a, err := e.runAttempt(ctx, in, &request, deadline)
+		if err == nil || errors.Is(err, errcode.ErrOutcomeUnknown) {
+			a.stopRenewals()
+			return err
+		}
+		if finalErr := e.findFinalError(ctx, in, deadline, err); finalErr != nil {
+			a.discard()
+			return finalErr
+		}
+		if a != nil {
+			e.retryCount.Add(1)
+			release, rewindErr := a.rewindInput(ctx, &request)
+			if rewindErr != nil {
+				return errcode.New(errcode.Unavailable, "nothing was stored: %v; %v, so send it again", err, rewindErr)
+			}
+			defer release()
+		}
+		if err := waitBeforeRetry(ctx, &backoff, retryCount); err != nil {
+			return err
+		}
+	}
+}
+
+// findFinalError returns the error that ends a write whose attempt has failed with cause, or nil if it may retry.
+func (e *Engine) findFinalError(ctx context.Context, in *input, deadline *upload.Deadline, cause error) error {
+	switch {
+	case in.hasFailed.Load():
+		return cause
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case !errcode.IsRetryable(cause):
+		return cause
+	case !deadline.AllowsRetry(wait.GetMonotonicTime()):
+		return newTimeoutError(e.Timeout, fmt.Errorf("nothing was stored: %w", cause))
+	}
+	return nil
+}
+
+// runAttempt stores and commits the segment once. The attempt is nil if it has not used the input.
+func (e *Engine) runAttempt(ctx context.Context, in *input, request *WriteRequest, deadline *upload.Deadline) (*attempt, error) {
+	startTime := wait.GetMonotonicTime()
+	target, err := e.selectTarget(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a, err := e.newAttempt(target, request, in, deadline)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { e.budget.releaseGranted(shareReservation, a.commitBytes) }()
+	if err = a.sendPayload(ctx, request.GetTrailer); err == nil {
+		err = a.waitUntilStored(ctx)
+	}
+	if a.finish(err == nil || !in.canRewind() && a.isReadable()); err != nil {
+		return a, err
+	}
+	return a, a.commit(ctx, request, wait.GetMonotonicTime()-startTime > longWriteTime)
+}
+
+func (a *attempt) commit(ctx context.Context, request *WriteRequest, isLong bool) error {
+	e := a.engine
+	ctx, cancel := context.WithTimeoutCause(ctx, e.Timeout, ErrTimeout)
+	defer cancel()
+	// The catalog frees a segment that it refuses, and this may be the only copy of the stream.
+	if isLong && !a.input.canRewind() {
+		if clusterMap, err := e.Catalog.RefreshMap(ctx); err == nil {
+			if placement := clusterMap.FindPlacement(a.placement); placement == nil || placement.Successor != 0 {
+				return errcode.New(errcode.Stale, "placement %d was replaced during the write", a.placement)
+			}
+		}
+	}
+	err := request.Commit(ctx, a.getWrittenSegment())
+	if err == nil && a.dimension < a.config.Dimension {
+		e.degradedCount.Add(1)
+	}
+	return err
+}
+
+// rewindInput prepares the input for another attempt, and discards a once that is possible. The caller must call
+// release at the end of the write.
+func (a *attempt) rewindInput(ctx context.Context, request *WriteRequest) (release func(), err error) {
+	e, in := a.engine, a.input
+	if in.canRewind() || !a.isReadable() || !e.Credentials.GetSelf().CanRead(request.Bucket) {
+		a.discard()
+		return func() {}, in.rewind()
+	}
+	version, err := e.OpenSegment(request.Bucket, request.Binding, a.record)
+	if err != nil {
+		a.discard()
+		return nil, err
+	}
+	version.head.isUnregistered, version.head.servers = true, a.servers
+	reader := version.NewReader(ctx, 0, version.GetSize(), false)
+	in.restart(reader)
+	return func() {
+		_ = reader.Close() // It never fails.
+		a.discard()
+	}, nil
+}

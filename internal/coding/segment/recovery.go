@@ -1,0 +1,121 @@
+package segment
+
+import (
+	"math/rand/v2"
+
+	"github.com/tinmoor/coset/internal/coding/gf64"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+)
+
+// RecoverRows is DecodeRows for shares of which some are wrong, even with valid fingerprints. Pass
+// every share and key block that can be fetched; keyBlocks may be nil once a row has authenticated.
+// If the decoder's key came from wrong key blocks, RecoverRows replaces it.
+//
+// On success, it returns the shares that have a wrong fingerprint or differ from the authenticated
+// decode. It always succeeds if at most (rank-k)/2 of the shares with valid fingerprints are wrong
+// (8 of the default 75), and beyond that makes a bounded search of about a second at most per row.
+// It returns errcode.ErrCorrupt if no subset authenticates.
+func (d *Decoder) RecoverRows(plaintext []byte, shares, keyBlocks [][]byte, firstRow int64) (wrong mrlrc.ShareSet, err error) {
+	rowCount, err := d.countRows(plaintext, shares, firstRow)
+	if err == nil && keyBlocks != nil {
+		err = d.checkShareCount(keyBlocks)
+	}
+	if err != nil {
+		return wrong, err
+	}
+	r := newRecovery(d, keyBlocks)
+	defer r.workspace.release()
+	for i := range rowCount {
+		if err := r.recoverRow(d.locateRow(plaintext, shares, firstRow, i)); err != nil {
+			return mrlrc.ShareSet{}, err
+		}
+	}
+	return r.wrong, nil
+}
+
+// recovery is the state of one RecoverRows call. It compresses each block to one symbol with secret
+// random weights. The results form a codeword wherever the blocks are right, and differ from it
+// with probability 1 - 2^-64 wherever they are wrong, so the search runs on a single word.
+type recovery struct {
+	*Decoder
+	workspace              *rowWorkspace
+	rowWeights, keyWeights []uint64
+	keyBlocks              [][]byte
+	wrong                  mrlrc.ShareSet
+}
+
+func newRecovery(decoder *Decoder, keyBlocks [][]byte) *recovery {
+	const keySymbolCount = keySize / gf64.SymbolSize
+	weights := make([]uint64, keySymbolCount+blockDataSize/gf64.SymbolSize)
+	for i := range weights {
+		weights[i] = rand.Uint64()
+	}
+	return &recovery{
+		Decoder: decoder, workspace: getRowWorkspace(), keyBlocks: keyBlocks,
+		keyWeights: weights[:keySymbolCount], rowWeights: weights[keySymbolCount:],
+	}
+}
+
+// compressBlocks returns the compressed word, and the shares whose block has a valid fingerprint.
+// It records the other blocks as wrong.
+func (r *recovery) compressBlocks(blocks [][]byte, blockIndex int64, weights []uint64) (word []uint64, valid mrlrc.ShareSet) {
+	fingerprinter, publicWord := newFingerprinter(r.id, getBlockFactor(&r.id, blockIndex)), r.code.GetPublicWord()
+	word = make([]uint64, len(blocks))
+	for index, block := range blocks {
+		switch {
+		case block == nil:
+		case getFingerprint(block) == fingerprinter.computeFingerprint(publicWord[index], block):
+			symbols := block[:len(block)-FingerprintSize]
+			word[index] = gf64.Dot(weights[:len(symbols)/gf64.SymbolSize], symbols)
+			valid.Add(index)
+		default:
+			r.wrong.Add(index)
+		}
+	}
+	return word, valid
+}
+
+func (r *recovery) recoverRow(row rowBuffers) error {
+	word, valid := r.compressBlocks(r.workspace.sliceShares(row.shares, row.shareOffset, row.blockSize), row.index+1, r.rowWeights)
+	if _, err := r.selectShares(r.code, findPresentShares(row.shares, row.shareOffset+row.blockSize)); err != nil {
+		return err
+	}
+	if r.keyBlocks != nil && !r.key.Load().isAuthenticated.Load() {
+		r.recoverKey(row, word, valid)
+	}
+	// Shares that were wrong in earlier rows are probably wrong again, and an erasure costs half
+	// the redundancy of an error.
+	subsets := []mrlrc.ShareSet{valid.Subtract(r.wrong)}
+	if subsets[0] != valid {
+		subsets = append(subsets, valid)
+	}
+	for _, subset := range subsets {
+		for consistent := range r.code.SearchConsistentSets(word, subset) {
+			if r.tryShares(r.key.Load(), row, consistent) {
+				r.wrong = r.wrong.Union(subset.Subtract(consistent))
+				return nil
+			}
+		}
+	}
+	return r.newAuthenticationError(row)
+}
+
+// recoverKey searches for shares whose key blocks and row blocks authenticate together, and stores
+// their key. Only a row can authenticate a key, so the search runs on the sum of the two words.
+func (r *recovery) recoverKey(row rowBuffers, rowWord []uint64, validRows mrlrc.ShareSet) {
+	word, valid := r.compressBlocks(r.workspace.sliceShares(r.keyBlocks, 0, KeyBlockSize), keyBlockIndex, r.keyWeights)
+	gf64.MulAdd(word, rowWord, 1)
+	valid = valid.Intersect(validRows)
+	for consistent := range r.code.SearchConsistentSets(word, valid) {
+		if key, err := r.decodeKey(r.keyBlocks, consistent); err == nil && r.tryShares(key, row, consistent) {
+			r.key.Store(key)
+			r.wrong = r.wrong.Union(valid.Subtract(consistent))
+			return
+		}
+	}
+}
+
+func (r *recovery) tryShares(key *segmentKey, row rowBuffers, shares mrlrc.ShareSet) bool {
+	stripeDecoder, err := r.code.NewDecoder(shares)
+	return err == nil && r.openRow(r.workspace, key, stripeDecoder, row)
+}

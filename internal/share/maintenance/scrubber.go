@@ -1,0 +1,112 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// maxScrubRate is the highest rate of scrubbing, in bytes per second.
+	maxScrubRate = 100 << 20
+	// readOverhead is the number of bytes that each read is charged beyond its length.
+	readOverhead = 4 << 10
+	// minScrubSleep keeps a scrub of small shares from waking for each one.
+	minScrubSleep = 200 * time.Millisecond
+	// scrubRetryInterval is the delay after a share could not be read.
+	scrubRetryInterval = 5 * time.Second
+	scrubStateName     = "scrub"
+)
+
+// scrubState lets a restarted server continue its pass, which takes a week.
+type scrubState struct {
+	// ScrubbedAt is the start of the last complete pass, and StartedAt that of the current one, or zero.
+	ScrubbedAt, StartedAt time.Time
+	// LogNumber is the last log that the current pass has finished.
+	LogNumber uint64
+}
+
+// Scrubber verifies every share once per ScrubInterval. The store drops a corrupt share, which repair then rebuilds.
+type Scrubber struct {
+	credentials *identity.Credentials
+	store       *store.Store
+	logger      *slog.Logger
+	scrubbedAt  atomic.Pointer[time.Time]
+}
+
+// NewScrubber returns a Scrubber, which does nothing until Run.
+func NewScrubber(credentials *identity.Credentials, store *store.Store, logger *slog.Logger) *Scrubber {
+	scrubber := &Scrubber{credentials: credentials, store: store, logger: logger}
+	scrubber.scrubbedAt.Store(new(time.Time))
+	return scrubber
+}
+
+// GetScrubTime returns the start of the last pass that read every share, or zero. No share has gone unchecked since then.
+func (s *Scrubber) GetScrubTime() time.Time { return *s.scrubbedAt.Load() }
+
+// Run scrubs until ctx ends. A pass is spread over half the interval, and reads the logs in their order on disk.
+func (s *Scrubber) Run(ctx context.Context) {
+	state := store.LoadState[scrubState](s.store, scrubStateName)
+	for {
+		s.scrubbedAt.Store(new(state.ScrubbedAt))
+		interval := s.credentials.GetConfig().Timing.ScrubInterval
+		if state.StartedAt.IsZero() {
+			// A clock that was set back must not postpone the pass.
+			if wait.Sleep(ctx, min(interval, time.Until(state.ScrubbedAt.Add(interval)))) != nil {
+				return
+			}
+			state.StartedAt = time.Now()
+		}
+		if err := s.runPass(ctx, &state, interval/2); ctx.Err() != nil {
+			return
+		} else if err != nil {
+			s.logger.Warn("the scrub cannot read, and will try again", "error", err)
+			_ = wait.Sleep(ctx, scrubRetryInterval)
+		}
+	}
+}
+
+// runPass continues the pass of state until it is complete, or until a share can be neither verified nor dropped.
+func (s *Scrubber) runPass(ctx context.Context, state *scrubState, duration time.Duration) error {
+	waitForRate := s.newPacer(ctx, duration)
+	for {
+		number, ids, err := s.store.ListNextLog(state.LogNumber)
+		if err := cmp.Or(s.store.CheckHealth(), err); err != nil {
+			return err
+		}
+		if number == 0 {
+			*state = scrubState{ScrubbedAt: state.StartedAt}
+			saveState(s.store, s.logger, scrubStateName, state)
+			return nil
+		}
+		for _, id := range ids {
+			err := s.store.Verify(id, waitForRate)
+			if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corrupt {
+				return err
+			}
+		}
+		state.LogNumber = number
+		saveState(s.store, s.logger, scrubStateName, state)
+	}
+}
+
+// newPacer returns a function that spreads reads of the store's current size over duration.
+func (s *Scrubber) newPacer(ctx context.Context, duration time.Duration) func(length int) error {
+	var owed time.Duration
+	return func(length int) error {
+		usage := s.store.GetUsage()
+		rate := min(maxScrubRate, float64(usage.ShareBytes+(usage.ShareCount+1)*readOverhead)/duration.Seconds())
+		if owed += time.Duration(float64(length+readOverhead) / rate * float64(time.Second)); owed < minScrubSleep {
+			return ctx.Err()
+		}
+		defer func() { owed = 0 }()
+		return wait.Sleep(ctx, owed)
+	}
+}

@@ -1,0 +1,59 @@
+package maintenance
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func TestScrubDropsTheSharesOfARemovedLog(t *testing.T) {
+	credentials, directory := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{}), t.TempDir()
+	shares := openStoreWithShare(t, vfs.Default, directory)
+	scrubber := NewScrubber(credentials, shares, slog.New(slog.DiscardHandler))
+	require.NoError(t, scrubber.runPass(t.Context(), new(scrubState), time.Millisecond))
+	require.EqualValues(t, 1, shares.GetUsage().ShareCount)
+
+	logPaths, err := filepath.Glob(filepath.Join(directory, "log-*"))
+	require.NoError(t, err)
+	require.Len(t, logPaths, 1)
+	require.NoError(t, os.Remove(logPaths[0]))
+	require.NoError(t, scrubber.runPass(t.Context(), new(scrubState), time.Millisecond))
+	require.Equal(t, store.Usage{DamageCount: 1}, shares.GetUsage())
+}
+
+func TestScrubThatCannotReadReportsNoFreshTime(t *testing.T) {
+	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{})
+	interval := credentials.GetConfig().Timing.ScrubInterval
+	synctest.Test(t, func(t *testing.T) {
+		device := memdisk.New()
+		shares := openStoreWithShare(t, device.GetFS(), "/data/shares")
+		runScrubber := func(duration time.Duration) time.Time {
+			scrubber := NewScrubber(credentials, shares, slog.New(slog.DiscardHandler))
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			scrubber.Run(ctx)
+			return scrubber.GetScrubTime()
+		}
+		start := time.Now()
+		require.WithinDuration(t, start, runScrubber(interval*9/10), 0)
+		require.WithinDuration(t, start, runScrubber(time.Second), 0, "a restart keeps the time")
+
+		time.Sleep(interval / 10)
+		time.AfterFunc(time.Second, func() { device.SetFault(memdisk.Fault{Operations: memdisk.Reads, Err: syscall.EIO}) })
+		require.WithinDuration(t, start, runScrubber(interval), 0)
+		require.EqualValues(t, 1, shares.GetUsage().ShareCount, "a failed disk loses no share")
+	})
+}

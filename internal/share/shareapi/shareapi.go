@@ -1,0 +1,118 @@
+// Package shareapi defines the RPCs that write, read and probe the shares of one server.
+package shareapi
+
+import (
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+const (
+	// UnknownLength is the ShareLength of a write that precedes the end of the stream.
+	UnknownLength = -1
+	// MaxRangeCount is the largest number of ranges in a ReadRequest.
+	MaxRangeCount = 4
+	// MaxProbeCount is the largest number of segments in a ProbeRequest.
+	MaxProbeCount = 8192
+)
+
+// The share RPCs. A caller may override the priority of Write and Read for bulk data.
+var (
+	// Write stores the request body as a range of a share. It needs the write grant of the bucket and a write token.
+	Write = transport.Endpoint[WriteRequest, WriteResponse]{Method: 0x100, Priority: transport.Interactive}
+	// Read returns ranges of a share, concatenated, as the response body. It needs the read grant of the bucket.
+	Read = transport.Endpoint[ReadRequest, ReadResponse]{Method: 0x101, Priority: transport.Interactive}
+	// ReadDigest is Read that returns only the segment.RangeDigest of the ranges.
+	ReadDigest = transport.Endpoint[ReadRequest, ReadResponse]{Method: 0x105, Priority: transport.Interactive}
+	// Probe tells a server or an administrator which shares are stored.
+	Probe = transport.Endpoint[ProbeRequest, ProbeResponse]{Method: 0x102, Priority: transport.Background}
+	// ReportCorrupt asks the server to drop a share that differs from an authenticated decode, so that it is repaired.
+	ReportCorrupt = transport.Endpoint[ReportCorruptRequest, struct{}]{Method: 0x103, Priority: transport.Interactive}
+	// Abort discards the caller's incomplete share. It has no effect on a stored share.
+	Abort = transport.Endpoint[AbortRequest, struct{}]{Method: 0x104, Priority: transport.Interactive}
+)
+
+// WriteRequest locates a block-aligned range. The ranges of a share may arrive in any order.
+type WriteRequest struct {
+	_          struct{} `cbor:",toarray"`
+	Descriptor segment.Descriptor
+	Offset     int64
+	// ShareLength is the length of the whole share, or UnknownLength. At least one write of a share must state it.
+	ShareLength int64
+	// Token is the receiving server's write token; see segment.WriteKey.
+	Token []byte
+}
+
+// WriteResponse acknowledges a range.
+type WriteResponse struct {
+	_ struct{} `cbor:",toarray"`
+	// Disk is the disk on which the whole share is now durable. It is zero while the share is incomplete.
+	Disk topology.DiskID
+}
+
+// Range is a block-aligned range of a share.
+type Range struct {
+	_              struct{} `cbor:",toarray"`
+	Offset, Length int64
+}
+
+// ReadRequest selects ranges whose lengths sum to at most transport.MaxBodySize.
+type ReadRequest struct {
+	_       struct{} `cbor:",toarray"`
+	Segment segment.ID
+	Ranges  []Range
+}
+
+// ReadResponse describes the share of a Read or ReadDigest.
+type ReadResponse struct {
+	// IsUnverified marks a share of format 1 that repair stored without a check against other shares. It may be wrong
+	// although its server is honest.
+	IsUnverified bool `cbor:"1,keyasint,omitempty"`
+}
+
+// ProbeRequest lists segments of one placement.
+type ProbeRequest struct {
+	// Placement makes the server ignore every moved-away statement that is older than this placement.
+	Placement topology.PlacementID
+	Segments  []segment.ID
+	// Verify makes the server check every fingerprint of each share first. It is for administrators only.
+	Verify bool `cbor:",omitempty"`
+}
+
+// ProbeResponse is what the server holds at the time of the request.
+type ProbeResponse struct {
+	Disk topology.DiskID
+	// Stored has bit i%8 of byte i/8 set if the share of Segments[i] is durable on Disk.
+	Stored []byte
+	// Unverified has the same bits for the stored shares that no codeword check has verified since their repair.
+	Unverified []byte `cbor:",omitempty"`
+}
+
+// IsStored reports whether the server holds the share of the request's Segments[index].
+func (r *ProbeResponse) IsStored(index int) bool { return hasBit(r.Stored, index) }
+
+// IsUnverified reports whether that share is unverified.
+func (r *ProbeResponse) IsUnverified(index int) bool { return hasBit(r.Unverified, index) }
+
+// AddShare records that the server holds the share of the request's Segments[index].
+func (r *ProbeResponse) AddShare(index int, isUnverified bool) {
+	if r.Stored = setBit(r.Stored, index); isUnverified {
+		r.Unverified = setBit(r.Unverified, index)
+	}
+}
+
+func hasBit(bits []byte, index int) bool {
+	return index/8 < len(bits) && bits[index/8]&(1<<(index%8)) != 0
+}
+
+func setBit(bits []byte, index int) []byte {
+	bits = append(bits, make([]byte, max(0, index/8+1-len(bits)))...)
+	bits[index/8] |= 1 << (index % 8)
+	return bits
+}
+
+// ReportCorruptRequest names the share of Segment on the receiving server.
+type ReportCorruptRequest struct{ Segment segment.ID }
+
+// AbortRequest names the incomplete share of Descriptor on the receiving server.
+type AbortRequest struct{ Descriptor segment.Descriptor }

@@ -1,0 +1,72 @@
+package shareservice
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+)
+
+func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
+	if request.Verify || !peer.IsServer() {
+		if err := peer.RequireAdministrator(); err != nil {
+			return nil, err
+		}
+	}
+	if len(request.Segments) > shareapi.MaxProbeCount {
+		return nil, errcode.New(errcode.Invalid, "a probe names %d segments; the limit is %d", len(request.Segments), shareapi.MaxProbeCount)
+	}
+	if err := s.options.Store.CheckHealth(); err != nil {
+		return nil, err
+	}
+	s.options.ClaimShares(request.Placement, request.Segments)
+	// An administrator acts on the answer, so it must describe the disk. The group's continuous survey reads only the index.
+	if !peer.IsServer() {
+		if err := s.options.Store.DropMissing(request.Segments); err != nil {
+			return nil, err
+		}
+	}
+	response := &shareapi.ProbeResponse{Disk: s.options.Store.GetDiskID(), Stored: make([]byte, (len(request.Segments)+7)/8)}
+	for index, id := range request.Segments {
+		if request.Verify {
+			if err := s.verifyShare(ctx, id); err != nil {
+				return nil, err
+			}
+		}
+		if info, isStored := s.options.Store.Stat(id); isStored {
+			response.AddShare(index, !info.UnverifiedSince.IsZero())
+		}
+	}
+	return response, nil
+}
+
+// verifyShare checks a share's fingerprints, which drops it if it is corrupt. It fails only if it could not tell.
+func (s *Service) verifyShare(ctx context.Context, id segment.ID) error {
+	err := s.options.Store.Verify(id, func(int) error { return ctx.Err() })
+	if code := errcode.GetCode(err); code == errcode.NotFound || code == errcode.Corrupt {
+		return nil
+	}
+	return err
+}
+
+// handleReportCorrupt drops a share with valid fingerprints only if the bucket's administrator reports it. Otherwise a
+// lab with a read grant could destroy a file by reporting all its shares.
+func (s *Service) handleReportCorrupt(ctx context.Context, peer *identity.Peer, request *shareapi.ReportCorruptRequest) (*struct{}, error) {
+	if err := s.waitUntilReady(ctx); err != nil {
+		return nil, err
+	}
+	info, err := s.authorizeShare(peer, request.Segment)
+	if err != nil {
+		return nil, err
+	}
+	s.reportCount.Add(1)
+	if peer.CanAdminister(info.Descriptor.Bucket) {
+		s.options.Store.DropCorrupt(request.Segment, fmt.Errorf("reported by %s", peer.Name))
+		return &struct{}{}, nil
+	}
+	s.options.Logger.Warn("a client reported a wrong share", "segment", request.Segment.String(), "client", peer.Name)
+	return &struct{}{}, s.verifyShare(ctx, request.Segment)
+}

@@ -1,0 +1,118 @@
+package shareservice
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// emptyHeader also encodes the zero shareapi.ReadResponse.
+var emptyHeader, unverifiedHeader = codec.Marshal(struct{}{}), codec.Marshal(shareapi.ReadResponse{IsUnverified: true})
+
+// maxCachedReadLength bounds the time for which one read occupies a connection's read loop.
+const maxCachedReadLength = 256 << 10
+
+// handleCachedRead serves a read from the page cache, on the read loop.
+func (s *Service) handleCachedRead(_ context.Context, request *transport.Request) (transport.Response, error) {
+	if !s.isReady() {
+		return transport.Response{}, transport.ErrWouldBlock
+	}
+	start := time.Now()
+	response, err := s.readRanges(request, true)
+	if !errors.Is(err, transport.ErrWouldBlock) {
+		s.observeRequest(&s.Reads, start, err)
+	}
+	return response, err
+}
+
+func (s *Service) handleRead(_ context.Context, request *transport.Request) (transport.Response, error) {
+	return s.readRanges(request, false)
+}
+
+// replaceBodyByDigest turns a handler of shareapi.Read into one of shareapi.ReadDigest.
+func replaceBodyByDigest(handleRead transport.Handler) transport.Handler {
+	return func(ctx context.Context, request *transport.Request) (transport.Response, error) {
+		response, err := handleRead(ctx, request)
+		if err == nil {
+			digest := segment.ComputeRangeDigest(response.Body.GetBytes())
+			response.Body.Release()
+			response.Body = buffer.Wrap(digest[:])
+		}
+		return response, err
+	}
+}
+
+// readRanges serves a read. With isCachedOnly it returns transport.ErrWouldBlock in place of any wait for the disk.
+func (s *Service) readRanges(request *transport.Request, isCachedOnly bool) (transport.Response, error) {
+	read, err := shareapi.Read.DecodeRequest(request.Header)
+	if err != nil {
+		return transport.Response{}, err
+	}
+	if isCachedOnly && !s.options.Store.IsCached(read.Segment) {
+		return transport.Response{}, transport.ErrWouldBlock
+	}
+	info, err := s.authorizeShare(request.Peer, read.Segment)
+	if err != nil {
+		return transport.Response{}, err
+	}
+	if len(read.Ranges) == 0 || len(read.Ranges) > shareapi.MaxRangeCount {
+		return transport.Response{}, errcode.New(errcode.Invalid, "a read has %d ranges; expected 1 to %d",
+			len(read.Ranges), shareapi.MaxRangeCount)
+	}
+	var totalLength int64
+	for _, shareRange := range read.Ranges {
+		if shareRange.Length < 0 || shareRange.Length > transport.MaxBodySize-totalLength {
+			return transport.Response{}, errcode.New(errcode.Invalid, "the ranges of a read must have 0 to %d bytes in total",
+				transport.MaxBodySize)
+		}
+		totalLength += shareRange.Length
+	}
+	if isCachedOnly && totalLength > maxCachedReadLength {
+		return transport.Response{}, transport.ErrWouldBlock
+	}
+	body, err := request.AllocateBody(int(totalLength))
+	if err != nil {
+		return transport.Response{}, err
+	}
+	if err := s.fillBody(read, body.GetBytes(), isCachedOnly); err != nil {
+		body.Release()
+		return transport.Response{}, err
+	}
+	return transport.Response{Header: s.selectReadHeader(read.Segment, info), Body: body}, nil
+}
+
+// selectReadHeader returns the encoded shareapi.ReadResponse. info is from before the read, which repair may have overlapped.
+func (s *Service) selectReadHeader(id segment.ID, info store.Info) []byte {
+	if info.Descriptor.IsSigned {
+		return emptyHeader
+	}
+	if current, _ := s.options.Store.Stat(id); current.Generation != info.Generation || !info.UnverifiedSince.IsZero() {
+		return unverifiedHeader
+	}
+	return emptyHeader
+}
+
+// fillBody tries the page cache in either mode: a request also leaves its read loop when that is busy.
+func (s *Service) fillBody(read *shareapi.ReadRequest, body []byte, isCachedOnly bool) error {
+	ranges, remaining := make([]store.ReadRange, 0, shareapi.MaxRangeCount), body
+	for _, shareRange := range read.Ranges {
+		ranges = append(ranges, store.ReadRange{Offset: shareRange.Offset, Destination: remaining[:shareRange.Length]})
+		remaining = remaining[shareRange.Length:]
+	}
+	switch {
+	case len(body) <= maxCachedReadLength && s.options.Store.TryReadRanges(read.Segment, ranges...):
+		return nil
+	case isCachedOnly:
+		return transport.ErrWouldBlock
+	default:
+		return s.options.Store.ReadRanges(read.Segment, ranges...)
+	}
+}

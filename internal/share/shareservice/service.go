@@ -1,0 +1,135 @@
+// Package shareservice serves the share RPCs from a server's store, and enforces who may use them.
+package shareservice
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/latency"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// readinessTimeout is how long a request waits for a starting server.
+const readinessTimeout = time.Second
+
+// Options configure New.
+type Options struct {
+	Credentials *identity.Credentials
+	Server      *transport.Server
+	Store       *store.Store
+	Logger      *slog.Logger
+	// Ready is closed once the server has fetched the map and the signed configuration. Until then its revocations may
+	// be those of an old disk, so it serves no client.
+	Ready <-chan struct{}
+	// GetMap returns the cached map, which is not nil once Ready is closed.
+	GetMap func() *topology.Map
+	// IsFull reports whether the remaining space is reserved for repair and deletion.
+	IsFull func() bool
+	// ClaimShares is called before a probe is answered; see maintenance.Collector.
+	ClaimShares func(topology.PlacementID, []segment.ID)
+	// CheckNoJob returns an error while a repair job names one of the segments.
+	CheckNoJob func([]segment.ID) error
+	// ObserveRequest receives the duration of each read and write.
+	ObserveRequest func(isRead bool, duration time.Duration)
+}
+
+// Counters describe the reads or the writes that the service has answered.
+type Counters struct {
+	Latency      latency.Histogram
+	FailureCount atomic.Int64
+}
+
+// Service has no goroutine of its own; closing Options.Server ends its work.
+type Service struct {
+	Reads, Writes Counters
+
+	options     Options
+	reportCount atomic.Int64
+}
+
+// New registers the share methods with options.Server.
+func New(options Options) *Service {
+	s := &Service{options: options}
+	options.Server.Register(shareapi.Write.Method, s.newWriteHandlers())
+	handleRead := s.wrapTransfer(&s.Reads, s.handleRead)
+	options.Server.Register(shareapi.Read.Method, transport.Handlers{Inline: s.handleCachedRead, Blocking: handleRead})
+	options.Server.Register(shareapi.ReadDigest.Method, transport.Handlers{
+		Inline: replaceBodyByDigest(s.handleCachedRead), Blocking: replaceBodyByDigest(handleRead),
+	})
+	options.Server.HandleInline(shareapi.MeasureLink.Method, handleMeasureLink)
+	shareapi.Abort.Handle(options.Server, s.handleAbort)
+	shareapi.CheckErasure.Handle(options.Server, s.handleCheckErasure)
+	shareapi.Probe.Handle(options.Server, s.handleProbe)
+	shareapi.ReportCorrupt.Handle(options.Server, s.handleReportCorrupt)
+	return s
+}
+
+// GetReportCount returns the number of wrong shares that clients have reported.
+func (s *Service) GetReportCount() int64 { return s.reportCount.Load() }
+
+// wrapTransfer adds the readiness check and the metrics to a handler.
+func (s *Service) wrapTransfer(counters *Counters, handler transport.Handler) transport.Handler {
+	return func(ctx context.Context, request *transport.Request) (transport.Response, error) {
+		if err := s.waitUntilReady(ctx); err != nil {
+			return transport.Response{}, err
+		}
+		start := time.Now()
+		response, err := handler(ctx, request)
+		s.observeRequest(counters, start, err)
+		return response, err
+	}
+}
+
+func (s *Service) observeRequest(counters *Counters, start time.Time, err error) {
+	duration := time.Since(start)
+	s.options.ObserveRequest(counters == &s.Reads, duration)
+	counters.Latency.Record(duration)
+	if err != nil {
+		counters.FailureCount.Add(1)
+	}
+}
+
+func (s *Service) isReady() bool {
+	select {
+	case <-s.options.Ready:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Service) waitUntilReady(ctx context.Context) error {
+	if s.isReady() {
+		return nil
+	}
+	select {
+	case <-s.options.Ready:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(readinessTimeout):
+	}
+	return errcode.New(errcode.Unavailable, "server %s has not reached the catalog since it started", s.options.Credentials.GetSelf().Name)
+}
+
+// authorizeShare returns an error unless the share is stored and the peer may read its bucket. A server has no grants.
+func (s *Service) authorizeShare(peer *identity.Peer, id segment.ID) (store.Info, error) {
+	if peer.IsServer() {
+		return store.Info{}, errcode.New(errcode.Permission, "server %s may not read shares", peer.Name)
+	}
+	info, found := s.options.Store.Stat(id)
+	if !found {
+		return info, errcode.New(errcode.NotFound, "no share of segment %s", id)
+	}
+	if !peer.CanRead(info.Descriptor.Bucket) {
+		return info, errcode.New(errcode.Permission, "client %s has no read grant for the bucket of segment %s", peer.Name, id)
+	}
+	return info, nil
+}

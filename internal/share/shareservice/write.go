@@ -1,0 +1,134 @@
+package shareservice
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// maxEpochLead is how far a share's upload epoch may be ahead of the server's map. A share of an epoch that never
+// closes could never be collected.
+const maxEpochLead = 64
+
+// newWriteHandlers returns the transport's three entry points. They differ only in how long serveWrites may block.
+func (s *Service) newWriteHandlers() transport.Handlers {
+	serveWrite := func(request *transport.Request, mode store.WaitMode) (transport.Response, error) {
+		var results [1]transport.Result
+		s.serveWrites([]*transport.Request{request}, results[:], mode)
+		return results[0].Response, results[0].Err
+	}
+	return transport.Handlers{
+		Inline: func(_ context.Context, request *transport.Request) (transport.Response, error) {
+			// Only the ranges of a long share can stay in memory.
+			if request.Priority != transport.Bulk {
+				return transport.Response{}, transport.ErrWouldBlock
+			}
+			return serveWrite(request, store.WaitNever)
+		},
+		Batch: func(requests []*transport.Request, results []transport.Result) {
+			s.serveWrites(requests, results, store.WaitForOneCommit)
+		},
+		Blocking: func(ctx context.Context, request *transport.Request) (transport.Response, error) {
+			if err := s.waitUntilReady(ctx); err != nil {
+				return transport.Response{}, err
+			}
+			return serveWrite(request, store.WaitAsNeeded)
+		},
+	}
+}
+
+// serveWrites is the only path from a client's request to the store. A request that mode cannot serve gets
+// transport.ErrWouldBlock. So does a refusal, which may have to remove a file, unless mode is store.WaitAsNeeded.
+func (s *Service) serveWrites(requests []*transport.Request, results []transport.Result, mode store.WaitMode) {
+	start := time.Now()
+	writes, positions := make([]store.ClientWrite, 0, len(requests)), make([]int, 0, len(requests))
+	for position, request := range requests {
+		results[position].Err = transport.ErrWouldBlock
+		if !s.isReady() {
+			continue
+		}
+		if write, err := s.admitWrite(request, mode); err == nil {
+			writes, positions = append(writes, write), append(positions, position)
+		} else if mode == store.WaitAsNeeded {
+			results[position].Err = err
+			s.observeRequest(&s.Writes, start, err)
+		}
+	}
+	s.options.Store.WriteFromClients(writes, mode)
+	for index, write := range writes {
+		if !write.IsExecuted {
+			continue
+		}
+		var response shareapi.WriteResponse
+		if write.IsStored {
+			response.Disk = s.options.Store.GetDiskID()
+		}
+		results[positions[index]] = transport.Result{Response: transport.Response{Header: codec.Marshal(&response)}, Err: write.Err}
+		s.observeRequest(&s.Writes, start, write.Err)
+	}
+}
+
+// admitWrite decodes and authorizes request. The token is what keeps a holder of the writer's certificate from adding
+// a share to an existing segment, which repair would then use as a helper.
+func (s *Service) admitWrite(request *transport.Request, mode store.WaitMode) (store.ClientWrite, error) {
+	write, err := shareapi.Write.DecodeRequest(request.Header)
+	if err != nil {
+		return store.ClientWrite{}, err
+	}
+	if err := authorizeWriter(request.Peer, &write.Descriptor); err != nil {
+		return store.ClientWrite{}, err
+	}
+	credentials := s.options.Credentials
+	if err := segment.VerifyWriteToken(credentials.GetConfig(), write.Descriptor, credentials.GetSelf().Server, write.Token); err != nil {
+		return store.ClientWrite{}, err
+	}
+	if err := s.checkAdmission(&write.Descriptor); err != nil {
+		if mode == store.WaitAsNeeded {
+			s.options.Store.Abort(write.Descriptor.ComputeID(), store.FromClient)
+		}
+		return store.ClientWrite{}, err
+	}
+	return store.ClientWrite{
+		Descriptor: &write.Descriptor, Offset: write.Offset, ShareLength: write.ShareLength, Data: request.Body, TakeData: request.TakeBody,
+	}, nil
+}
+
+// authorizeWriter checks the descriptor from which the server derives the segment ID, so that no client can store a
+// share under the ID of another writer or bucket.
+func authorizeWriter(peer *identity.Peer, descriptor *segment.Descriptor) error {
+	if err := catalog.ValidateBucketName(descriptor.Bucket); err != nil {
+		return err
+	}
+	if descriptor.Writer != peer.Name || !peer.CanWrite(descriptor.Bucket) {
+		return errcode.New(errcode.Permission, "%s may not write to bucket %s as %.80q", peer.GetSubject(), descriptor.Bucket, descriptor.Writer)
+	}
+	return nil
+}
+
+func (s *Service) checkAdmission(descriptor *segment.Descriptor) error {
+	if s.options.IsFull() {
+		return errcode.New(errcode.NoSpace, "the disk of server %s is full", s.options.Credentials.GetSelf().Name)
+	}
+	clusterMap := s.options.GetMap()
+	if descriptor.UploadEpoch < clusterMap.FirstOpenEpoch || descriptor.UploadEpoch > clusterMap.UploadEpoch+maxEpochLead {
+		return errcode.New(errcode.Stale, "upload epoch %d is not open; the open epochs are %d to %d",
+			descriptor.UploadEpoch, clusterMap.FirstOpenEpoch, clusterMap.UploadEpoch)
+	}
+	return nil
+}
+
+func (s *Service) handleAbort(_ context.Context, peer *identity.Peer, request *shareapi.AbortRequest) (*struct{}, error) {
+	if err := authorizeWriter(peer, &request.Descriptor); err != nil {
+		return nil, err
+	}
+	s.options.Store.Abort(request.Descriptor.ComputeID(), store.FromClient)
+	return &struct{}{}, nil
+}

@@ -1,0 +1,171 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/share/store/disk"
+)
+
+// activeLog is the log that takes batches.
+type activeLog struct {
+	*logFile
+	file vfs.File
+	// initializedLength is the end of the zeros after the last record.
+	initializedLength int64
+	recordCount       int
+}
+
+var batchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// commitRecords makes records durable and indexes them. The first caller of a batch
+// writes it. The caller must keep other writers of the same shares out.
+func (s *Store) commitRecords(records ...inlineRecord) error {
+	s.batchMutex.Lock()
+	current, isWriter := s.pendingBatch, s.pendingBatch == nil
+	var storage *[]byte
+	if isWriter {
+		storage = batchBuffers.Get().(*[]byte)
+		current = &batch{encoded: (*storage)[:0], done: make(chan struct{})}
+		s.pendingBatch = current
+	}
+	for _, added := range records {
+		current.add(added)
+	}
+	s.batchMutex.Unlock()
+	if !isWriter {
+		<-current.done
+		return current.err
+	}
+
+	s.appendMutex.Lock()
+	s.batchMutex.Lock()
+	s.pendingBatch = nil
+	s.batchMutex.Unlock()
+	current.err = s.writeBatch(current, disk.ForShares)
+	s.appendMutex.Unlock()
+	close(current.done)
+	*storage = current.encoded
+	batchBuffers.Put(storage)
+	return current.err
+}
+
+// writeBatch appends, syncs and indexes a batch. The caller holds appendMutex.
+func (s *Store) writeBatch(batch *batch, purpose disk.Purpose) error {
+	if s.isClosed {
+		return os.ErrClosed
+	}
+	if active := s.activeLog; active != nil && (active.length >= s.getMaxLogSize() || active.recordCount >= maxLogRecordCount) {
+		s.closeActiveLog()
+	}
+	extension := s.planExtension(batch.length)
+	reservation, err := s.monitor.Reserve(purpose, batch.length+extension)
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
+	if s.activeLog == nil {
+		if err := s.createLog(); err != nil {
+			return err
+		}
+	}
+	active := s.activeLog
+	if err := active.writeAndSync(batch, extension); err != nil {
+		// After a failed fsync the state of the file's pages is unknown, so nothing more is appended to it.
+		err = errors.Join(err, writeZeros(active.file, extent{active.length, active.length + batch.length}))
+		s.requestRewrite(active.logFile)
+		s.closeActiveLog()
+		return err
+	}
+	active.recordCount += len(batch.records)
+	s.indexBatch(active.logFile, batch, purpose == disk.ForShares)
+	return nil
+}
+
+// getMaxLogSize keeps a log well within the reserve, which its compaction borrows where the file system has no holes.
+func (s *Store) getMaxLogSize() int64 {
+	if reservedBytes := s.monitor.GetSpace().ReservedBytes; reservedBytes > 0 {
+		return min(maxLogSize, max(reservedBytes/4, compactionBatchSize))
+	}
+	return maxLogSize
+}
+
+// planExtension returns the number of zeros to write after a batch. They go ahead of small batches, because an fdatasync
+// that changes no file size needs no file system journal commit.
+func (s *Store) planExtension(batchLength int64) int64 {
+	end, initializedLength := batchLength, int64(0)
+	if active := s.activeLog; active != nil {
+		end, initializedLength = active.length+batchLength, active.initializedLength
+	}
+	if end <= initializedLength || batchLength >= int64(len(zeros)/8) || s.monitor.GetSpace().IsFull {
+		return 0
+	}
+	return min(int64(len(zeros)), max(end, 16<<10))
+}
+
+func (l *activeLog) writeAndSync(batch *batch, extension int64) error {
+	end := l.length + batch.length
+	if err := batch.writeAt(l.file, l.length, l.salt); err != nil {
+		return err
+	}
+	if err := writeZeros(l.file, extent{end, end + extension}); err != nil {
+		return err
+	}
+	l.initializedLength = max(l.initializedLength, end+extension)
+	return l.file.SyncData()
+}
+
+func (s *Store) indexBatch(log *logFile, batch *batch, hasNewShares bool) {
+	s.entryMutex.Lock()
+	defer s.entryMutex.Unlock()
+	for _, added := range batch.records {
+		added.entry.log = log
+		added.entry.recordOffset += uint32(log.length)
+		s.addRecord(&added.record)
+		if hasNewShares {
+			s.addNewID(added.id)
+		}
+	}
+	log.length += batch.length
+	log.allocatedBytes += batch.length
+}
+
+// createLog starts a new active log. The caller holds appendMutex.
+func (s *Store) createLog() error {
+	s.lastLogNumber++
+	log := s.newLog(s.lastLogNumber, uint32(drawNumber()))
+	file, err := s.createFile(log.path)
+	if err != nil {
+		return err
+	}
+	if err := s.directory.Sync(); err != nil {
+		return errors.Join(err, file.Close(), s.fs.Remove(log.path))
+	}
+	s.entryMutex.Lock()
+	s.logs[log.number], log.isActive = log, true
+	s.entryMutex.Unlock()
+	s.activeLog = &activeLog{logFile: log, file: file}
+	return nil
+}
+
+// closeActiveLog makes the next batch start a log. The caller holds appendMutex.
+func (s *Store) closeActiveLog() {
+	if active := s.activeLog; active != nil {
+		_ = active.file.Close() // Every batch was synced.
+		s.entryMutex.Lock()
+		s.activeLog, active.isActive = nil, false
+		s.entryMutex.Unlock()
+	}
+}
+
+// closeLog ensures that log takes no further batch.
+func (s *Store) closeLog(log *logFile) {
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	if s.activeLog != nil && s.activeLog.logFile == log {
+		s.closeActiveLog()
+	}
+}

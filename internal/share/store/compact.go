@@ -1,0 +1,116 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/share/store/disk"
+)
+
+const (
+	// A log with live records is rewritten if that gains as much as it copies, and at least minCompactionGain.
+	minCompactionGain = 256 << 10
+	// With less than twice the reserve free, both limits are divided by lowSpaceDivisor.
+	lowSpaceDivisor = 16
+	// compactionBatchSize bounds the memory of a compaction, the space that it borrows and the time for which it delays writes.
+	compactionBatchSize = 1 << 20
+)
+
+// Compact rewrites and removes the logs that are empty, that hold enough erased bytes, or that a failure has left unclean.
+func (s *Store) Compact() error {
+	divisor := int64(1)
+	if space := s.monitor.GetSpace(); space.IsFull || space.FreeBytes < 2*space.ReservedBytes {
+		divisor = lowSpaceDivisor
+	}
+	var errs []error
+	for _, log := range s.selectLogs(func(log *logFile) bool {
+		liveBytes := log.counts.RecordBytes
+		return liveBytes == 0 && log.length > 0 || log.length == 0 && !log.isActive || log.needsRewrite ||
+			log.allocatedBytes-liveBytes > max(liveBytes, minCompactionGain)/divisor
+	}) {
+		errs = append(errs, s.compactLog(log))
+	}
+	return errors.Join(errs...)
+}
+
+// compactLog moves the live records of log to the active log and removes it.
+func (s *Store) compactLog(log *logFile) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if s.findLog(log.number) != log {
+		return nil
+	}
+	s.closeLog(log)
+	live, err := s.listRecords(log)
+	for erasedEnd := int64(0); err == nil && len(live) > 0; {
+		var count int
+		if count, err = s.moveRecords(live, erasedEnd); err == nil {
+			erasedEnd, live = live[count-1].entry.getRecordEnd(), live[count:]
+		}
+	}
+	if err != nil {
+		// The log's estimate of its space is too low now, because the erased ranges may have included holes.
+		s.requestRewrite(log)
+		return err
+	}
+	return s.removeLog(log)
+}
+
+// moveRecords copies one batch of the first of live, and erases their log from erasedEnd to the last of them.
+// That returns the borrowed space at once.
+func (s *Store) moveRecords(live []record, erasedEnd int64) (count int, err error) {
+	var copies batch
+	var moved []record
+	for ; count < len(live) && copies.length < s.getCompactionBatchSize(); count++ {
+		source := &live[count]
+		inlineShare := make([]byte, source.entry.getInlineLength())
+		if len(inlineShare) > 0 {
+			if err := s.readEntry(source.id, &source.entry, inlineShare, 0); err != nil {
+				if !s.isDamage(err) {
+					return 0, err
+				}
+				s.dropRecords([]record{*source}, err)
+				continue
+			}
+		}
+		copies.add(inlineRecord{*source, []shareRange{{0, buffer.Wrap(inlineShare)}}})
+		moved = append(moved, *source)
+	}
+	if len(moved) == 0 {
+		return count, nil
+	}
+	s.appendMutex.Lock()
+	err = s.writeBatch(&copies, disk.ForReclamation)
+	s.appendMutex.Unlock()
+	if err != nil {
+		return 0, err
+	}
+	last := &live[count-1].entry
+	return count, s.retireRecords(moved, erasures{last.log: {{erasedEnd, last.getRecordEnd()}}})
+}
+
+// getCompactionBatchSize shrinks the batches on a disk that other files have almost filled.
+func (s *Store) getCompactionBatchSize() int64 {
+	if space := s.monitor.GetSpace(); space.TotalBytes > 0 {
+		return min(compactionBatchSize, max(1, space.FreeBytes/4))
+	}
+	return compactionBatchSize
+}
+
+// removeLog removes a closed log without live records. The caller holds maintenanceMutex.
+func (s *Store) removeLog(log *logFile) error {
+	// The file system may refuse to remove a damaged file. The next Open then tries again.
+	err := s.removeFile(fileKey{log: log})
+	if err != nil && !s.isDamage(err) {
+		return err
+	}
+	s.entryMutex.Lock()
+	delete(s.logs, log.number)
+	s.entryMutex.Unlock()
+	if err = errors.Join(err, s.directory.Sync()); err != nil || !log.isSealed {
+		return err
+	}
+	return s.updateIndex(pebble.NoSync, func(batch indexBatch) { batch.deleteKey(makeNumberKey(logTable, log.number)) })
+}

@@ -1,0 +1,158 @@
+package store
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
+)
+
+var writesFixture = flag.Bool("write-fixture", false, "write testdata/formatN for the current format, which must not exist")
+
+// Each fixture has two logs. The first has the seeds 0 to 3, and a summary in format 2 or an index in format 3. The share
+// of seed 1 is deleted, and those of 7 blocks have files. The released code wrote format 2.
+const (
+	fixtureInlineLength = segment.KeyBlockSize + 6*segment.BlockSize
+	deletedFixtureSeed  = 1
+	firstNewestLogSeed  = 4
+)
+
+func listFixtureShares() (shares []testShare) {
+	for seed, blockCount := range []int{6, 6, 6, 7, 1, 7, 1} {
+		shares = append(shares, newShare(seed, segment.KeyBlockSize+blockCount*segment.BlockSize))
+	}
+	return shares
+}
+
+func copyFixture(t *testing.T, version int) string {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(fmt.Sprintf("testdata/format%d", version))))
+	return directory
+}
+
+func findFile(t *testing.T, directory, pattern string) string {
+	paths, err := filepath.Glob(filepath.Join(directory, pattern))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	return paths[0]
+}
+
+func requireFixtureShares(t *testing.T, store *Store, lostSeeds ...int) {
+	shares := listFixtureShares()
+	require.Len(t, store.ListIDs(), len(shares)-1-len(lostSeeds))
+	require.EqualValues(t, len(store.ListIDs()), store.GetUsage().ShareCount)
+	for seed, share := range shares {
+		if seed != deletedFixtureSeed && !slices.Contains(lostSeeds, seed) {
+			share.requireReadable(t, store)
+		}
+	}
+}
+
+func TestEveryReleasedFormatOpens(t *testing.T) {
+	if *writesFixture {
+		writeFixture(t)
+	}
+	for version := oldestFormatVersion; version <= FormatVersion; version++ {
+		directory := copyFixture(t, version)
+		marker := filepath.Base(findFile(t, directory, "format-*"))
+		for range 2 {
+			store, err := Open(newOptions(vfs.Default, directory))
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprintf(markerNameFormat, version, uint64(store.GetDiskID())), marker, "the disk keeps its ID")
+			require.Equal(t, store.getMarkerPath(), findFile(t, directory, "format-*"))
+			requireFixtureShares(t, store)
+			require.EqualValues(t, 2*(version-oldestFormatVersion), store.GetUsage().UnverifiedCount)
+			sealAllLogs(t, store)
+			require.NoError(t, store.Close())
+		}
+	}
+}
+
+func writeFixture(t *testing.T) {
+	options := newOptions(vfs.Default, fmt.Sprintf("testdata/format%d", FormatVersion))
+	options.InlineLength = fixtureInlineLength
+	require.NoDirExists(t, options.Directory)
+	store, err := Open(options)
+	require.NoError(t, err)
+	for seed, share := range listFixtureShares() {
+		if seed == firstNewestLogSeed {
+			sealAllLogs(t, store)
+		}
+		share.requireRepaired(t, store, map[int]RepairMode{2: Unverified, 5: Unverified}[seed])
+	}
+	require.NoError(t, store.Delete(listFixtureShares()[deletedFixtureSeed].id))
+	require.NoError(t, store.Close())
+}
+
+func TestUpgradeUsesOnlyAValidSummary(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		damage    func(t *testing.T, logPath, summaryPath string)
+		lostSeeds []int
+	}{
+		"intact":            {damage: func(*testing.T, string, string) {}},
+		"flipped bit":       {damage: func(t *testing.T, _, path string) { flipBit(t, vfs.Default, path, summaryOffsetSize+1) }},
+		"truncated summary": {damage: func(t *testing.T, _, path string) { require.NoError(t, os.Truncate(path, 100)) }},
+		"empty summary":     {damage: func(t *testing.T, _, path string) { require.NoError(t, os.Truncate(path, 0)) }},
+		"truncated log":     {func(t *testing.T, path, _ string) { require.NoError(t, os.Truncate(path, fixtureInlineLength*5/2)) }, []int{2, 3}},
+		"removed log":       {func(t *testing.T, path, _ string) { require.NoError(t, os.Remove(path)) }, []int{0, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, readCount := copyFixture(t, 2), 0
+			logPath, summaryPath := findFile(t, directory, "log-0000000001-*"), findFile(t, directory, "summary-*")
+			testCase.damage(t, logPath, summaryPath)
+			store, err := Open(newOptions(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileReadAt && operation.Path == logPath {
+					readCount++
+				}
+				return nil
+			})), directory))
+			require.NoError(t, err)
+			defer store.Close()
+			require.Equal(t, name == "intact" || name == "removed log", readCount == 0)
+			require.NoFileExists(t, summaryPath)
+			requireFixtureShares(t, store, testCase.lostSeeds...)
+		})
+	}
+}
+
+func TestOpenRecoversFromDamageToSealedLogsAndTheirIndex(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		damage    func(t *testing.T, directory string) error
+		lostSeeds []int
+	}{
+		"removed index": {damage: func(_ *testing.T, directory string) error { return os.RemoveAll(filepath.Join(directory, indexName)) }},
+		"corrupt manifest": {damage: func(t *testing.T, directory string) error {
+			return os.WriteFile(findFile(t, directory, indexName+"/MANIFEST-*"), []byte("not a manifest of any version"), 0o600)
+		}},
+		"truncated log": {func(t *testing.T, directory string) error {
+			return os.Truncate(findFile(t, directory, "log-0000000001-*"), fixtureInlineLength*5/2)
+		}, []int{2, 3}},
+		"removed log": {func(t *testing.T, directory string) error {
+			return os.Remove(findFile(t, directory, "log-0000000001-*"))
+		}, []int{0, 2, 3}},
+		"removed share files": {func(_ *testing.T, directory string) error {
+			paths, _ := filepath.Glob(filepath.Join(directory, "share-*"))
+			return cmp.Or(os.Remove(paths[0]), os.Remove(paths[1]))
+		}, []int{3, 5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := copyFixture(t, FormatVersion)
+			require.NoError(t, testCase.damage(t, directory))
+			store, err := Open(newOptions(vfs.Default, directory))
+			require.NoError(t, err)
+			defer store.Close()
+			requireFixtureShares(t, store, testCase.lostSeeds...)
+			require.NoError(t, store.Compact())
+			requireFixtureShares(t, store, testCase.lostSeeds...)
+		})
+	}
+}

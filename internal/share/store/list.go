@@ -1,0 +1,142 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
+)
+
+// Listing describes a share to a sweep.
+type Listing struct {
+	ID          segment.ID
+	UploadEpoch uint64
+	// IsRecent is set for a share of an unsealed log.
+	IsRecent bool
+}
+
+// VisitShares calls visit, until it returns false, for the recent shares, and then for the others in ascending order of ID.
+// It may repeat a share, and miss one that is written or compacted meanwhile. It holds no lock or iterator during visit.
+func (s *Store) VisitShares(visit func(Listing) bool) error {
+	const pageLength = 8192
+	var page []Listing
+	s.entryMutex.RLock()
+	for id, entry := range s.entries {
+		if !entry.log.isSealed {
+			page = append(page, Listing{id, entry.uploadEpoch, true})
+		}
+	}
+	s.entryMutex.RUnlock()
+	for start, isLast := []byte(nil), false; ; {
+		if slices.ContainsFunc(page, func(listing Listing) bool { return !visit(listing) }) || isLast {
+			return nil
+		}
+		page = page[:0]
+		err := s.visitIndex(shareTable, start, func(key, value []byte) (bool, error) {
+			decoded, err := s.decodeEntry(value)
+			page = append(page, Listing{ID: segment.ID(key), UploadEpoch: decoded.uploadEpoch})
+			return len(page) < pageLength, err
+		})
+		if err != nil {
+			return err
+		}
+		if isLast = len(page) < pageLength; !isLast {
+			start = append(bytes.Clone(page[pageLength-1].ID[:]), 0)
+		}
+	}
+}
+
+// ListIDs returns the IDs of all shares whose entries are readable, in ascending order. Its memory grows with their count.
+func (s *Store) ListIDs() (ids []segment.ID) {
+	_ = s.VisitShares(func(listing Listing) bool {
+		ids = append(ids, listing.ID)
+		return true
+	})
+	slices.SortFunc(ids, func(a, b segment.ID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(ids)
+}
+
+// ListNextLog returns the first log after afterNumber and its shares in their order on disk. number is 0 if there is none.
+// It first drops the shares that a removal or truncation of the log has taken.
+func (s *Store) ListNextLog(afterNumber uint64) (number uint64, ids []segment.ID, err error) {
+	logs := s.selectLogs(func(log *logFile) bool { return log.number > afterNumber })
+	if len(logs) == 0 {
+		return 0, nil, nil
+	}
+	if err := s.checkLogLength(logs[0]); err != nil {
+		return 0, nil, classifyDiskError(err)
+	}
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	records, err := s.listRecords(logs[0])
+	for _, record := range records {
+		ids = append(ids, record.id)
+	}
+	return logs[0].number, ids, classifyDiskError(err)
+}
+
+// listRecords returns the live records of log in ascending order of offset. The caller holds maintenanceMutex.
+func (s *Store) listRecords(log *logFile) (records []record, err error) {
+	if log.isSealed {
+		records, err = s.listSealedRecords(log)
+	}
+	s.entryMutex.RLock()
+	for _, id := range log.ids {
+		if entry := s.entries[id]; entry.log == log {
+			records = append(records, record{id, entry})
+		}
+	}
+	s.entryMutex.RUnlock()
+	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.entry.recordOffset, b.entry.recordOffset) })
+	// A share that was erased and written again is twice in ids.
+	return slices.Compact(records), err
+}
+
+// listSealedRecords scans the log. If that misses a record, because the log is damaged, it scans the whole index.
+func (s *Store) listSealedRecords(log *logFile) (records []record, err error) {
+	if log.counts.ShareCount == 0 {
+		return nil, nil
+	}
+	_, err = s.scanLog(log, func(scanned record) error {
+		current, found, err := s.findEntry(scanned.id)
+		if found && current.getPosition() == scanned.entry.getPosition() {
+			records = append(records, record{scanned.id, current})
+		}
+		return err
+	})
+	if int64(len(records)) == log.counts.ShareCount {
+		return records, nil
+	}
+	if err != nil && !s.isDamage(err) {
+		return nil, err
+	}
+	records = nil
+	err = s.visitIndex(shareTable, nil, func(key, value []byte) (bool, error) {
+		decoded, err := s.decodeEntry(value)
+		if _, isRetired := s.retired[segment.ID(key)]; decoded.log == log && !isRetired {
+			records = append(records, record{segment.ID(key), decoded})
+		}
+		return true, err
+	})
+	return records, err
+}
+
+func (s *Store) findLog(number uint64) *logFile {
+	s.entryMutex.RLock()
+	defer s.entryMutex.RUnlock()
+	return s.logs[number]
+}
+
+// selectLogs returns the logs that isSelected accepts, in ascending order. isSelected runs under entryMutex.
+func (s *Store) selectLogs(isSelected func(*logFile) bool) (selected []*logFile) {
+	s.entryMutex.RLock()
+	for _, log := range s.logs {
+		if isSelected(log) {
+			selected = append(selected, log)
+		}
+	}
+	s.entryMutex.RUnlock()
+	slices.SortFunc(selected, func(a, b *logFile) int { return cmp.Compare(a.number, b.number) })
+	return selected
+}

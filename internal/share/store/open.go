@@ -1,0 +1,198 @@
+package store
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// FormatVersion is the version of the data directory's layout, records and shares.
+const FormatVersion = 3
+
+// oldestFormatVersion is the first that was released.
+const oldestFormatVersion = 2
+
+// The directory's files. The two markers are empty, so that bit rot cannot change the format version, the disk ID or the server.
+const (
+	markerNameFormat  = "format-%d-disk-%016x"
+	serverNameFormat  = "server-%s"
+	logNameFormat     = "log-%010d-%08x"
+	summaryNameFormat = "summary-%010d-%08x"
+	shareNameFormat   = "share-%016x"
+	stateNameFormat   = "state-%s"
+	lockName          = "lock"
+	indexName         = "index"
+	invalidIndexName  = "index-invalid"
+	ballastName       = "ballast"
+)
+
+func (s *Store) getPath(nameFormat string, arguments ...any) string {
+	return s.options.FS.PathJoin(s.options.Directory, fmt.Sprintf(nameFormat, arguments...))
+}
+
+// drawNumber returns a random number other than zero.
+func drawNumber() uint64 {
+	var bytes [8]byte
+	_, _ = rand.Read(bytes[:]) // Read never returns an error.
+	return max(1, binary.LittleEndian.Uint64(bytes[:]))
+}
+
+// Open locks the directory and loads the index. It refuses a directory of a newer format or of another server with
+// errcode.ErrConfig.
+// Every share that it indexes is durable, even if the previous process was killed before its fsync.
+func Open(options Options) (*Store, error) {
+	options.InlineLength = min(cmp.Or(options.InlineLength, maxInlineLength), maxInlineLength)
+	s := &Store{
+		options:  options,
+		files:    fileCache{files: map[fileKey]*openFile{}},
+		entries:  map[segment.ID]entry{},
+		retired:  map[segment.ID]struct{}{},
+		logs:     map[uint64]*logFile{},
+		stagings: map[stagingKey]*staging{},
+	}
+	if err := createDirectory(options.FS, options.Directory); err != nil {
+		return nil, err
+	}
+	var err error
+	if s.lock, err = options.FS.Lock(s.getPath(lockName)); err != nil {
+		return nil, fmt.Errorf("lock %s (is another server using it?): %w", options.Directory, err)
+	}
+	s.monitor = disk.NewMonitor(disk.Options{
+		FS: options.FS, Directory: options.Directory, ReservedSpace: options.ReservedSpace, Logger: options.Logger,
+	})
+	s.fs = s.monitor.GetFS()
+	if s.directory, err = s.fs.OpenDir(options.Directory); err != nil {
+		return nil, errors.Join(err, s.lock.Close())
+	}
+	if err := s.loadDirectory(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// createDirectory creates directory and makes its name, and its parent's, durable.
+func createDirectory(fs vfs.FS, directory string) error {
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	for _, parent := range []string{fs.PathDir(directory), fs.PathDir(fs.PathDir(directory))} {
+		file, err := fs.OpenDir(parent)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// directoryListing holds the parsed names of the directory. logs and fileNumbers are in ascending order.
+type directoryListing struct {
+	server                   string
+	markerName               string
+	formatVersion            uint64
+	logs                     []*logFile
+	fileNumbers              []uint64
+	summaryPaths             map[uint64]string
+	hasIndex, isIndexInvalid bool
+}
+
+func (s *Store) listDirectory() (*directoryListing, error) {
+	names, err := s.fs.List(s.options.Directory)
+	slices.Sort(names)
+	listing := &directoryListing{summaryPaths: map[uint64]string{}}
+	for _, name := range names {
+		var number uint64
+		var salt uint32
+		switch {
+		case scanName(name, shareNameFormat, &number):
+			listing.fileNumbers = append(listing.fileNumbers, number)
+		case scanName(name, logNameFormat, &number, &salt):
+			listing.logs = append(listing.logs, s.newLog(number, salt))
+		case scanName(name, summaryNameFormat, &number, &salt):
+			listing.summaryPaths[number] = s.getPath("%s", name)
+		case scanName(name, markerNameFormat, &listing.formatVersion, &s.diskID):
+			listing.markerName = name
+		case name == indexName:
+			listing.hasIndex = true
+		case name == invalidIndexName:
+			listing.isIndexInvalid = true
+		default:
+			scanName(name, serverNameFormat, &listing.server)
+		}
+	}
+	return listing, err
+}
+
+func (s *Store) newLog(number uint64, salt uint32) *logFile {
+	return &logFile{path: s.getPath(logNameFormat, number, salt), number: number, salt: salt}
+}
+
+func (s *Store) loadDirectory() error {
+	listing, err := s.listDirectory()
+	if err != nil {
+		return err
+	}
+	if listing.server != "" && listing.server != s.options.Server.String() {
+		// Its shares would fail their fingerprints at this share index and be erased.
+		return errcode.New(errcode.Config, "%s holds the shares of server %s, not of %s; return the disk to that server, or erase it",
+			s.options.Directory, listing.server, s.options.Server)
+	}
+	if err := s.upgradeFormat(listing); err != nil {
+		return err
+	}
+	if listing.server == "" {
+		if err := s.createMarker(s.getPath(serverNameFormat, s.options.Server)); err != nil {
+			return err
+		}
+	}
+	if err := s.directory.Sync(); err != nil {
+		return err
+	}
+	return s.loadShares(listing)
+}
+
+// upgradeFormat gives the directory the marker of FormatVersion.
+func (s *Store) upgradeFormat(listing *directoryListing) error {
+	switch version := listing.formatVersion; {
+	case listing.markerName == "":
+		s.diskID = topology.DiskID(drawNumber())
+		return s.createMarker(s.getMarkerPath())
+	case version < oldestFormatVersion || version > FormatVersion:
+		return errcode.New(errcode.Config, "%s has format version %d, and this release reads %d to %d; install the release that wrote it",
+			s.options.Directory, version, oldestFormatVersion, FormatVersion)
+	case version < FormatVersion:
+		// The logs of version 2 are valid unsealed logs. Its readers must refuse the directory now, or they would erase new records.
+		return s.fs.Rename(s.getPath("%s", listing.markerName), s.getMarkerPath())
+	default:
+		return nil
+	}
+}
+
+func (s *Store) getMarkerPath() string {
+	return s.getPath(markerNameFormat, FormatVersion, uint64(s.diskID))
+}
+
+func (s *Store) createMarker(path string) error {
+	marker, err := s.createFile(path)
+	if err != nil {
+		return err
+	}
+	return marker.Close()
+}
+
+func scanName(name, nameFormat string, fields ...any) bool {
+	_, err := fmt.Sscanf(name, nameFormat, fields...)
+	return err == nil
+}

@@ -1,0 +1,65 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
+)
+
+func TestUnverifiedMarkLastsUntilItIsCleared(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		for _, length := range []int64{smallLength, largeLength} {
+			fs, share := vfs.NewCrashableMem(), newShare(1, int(length))
+			store := openStore(t, fs)
+			_, err := store.WriteRepaired(share.descriptor, 0, share.data[:segment.KeyBlockSize], length, Unverified)
+			require.NoError(t, err)
+			_, err = store.WriteRepaired(share.descriptor, segment.KeyBlockSize, share.data[segment.KeyBlockSize:], length, Verified)
+			require.NoError(t, err)
+			beforeCompaction, _ := store.Stat(share.id)
+			require.NoError(t, store.compactLog(store.activeLog.logFile))
+			if isSealed {
+				sealAllLogs(t, store)
+			}
+			require.NoError(t, store.MarkVerified(share.id, beforeCompaction.Generation))
+
+			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			store = openStore(t, fs)
+			info, _ := store.Stat(share.id)
+			require.NotZero(t, info.UnverifiedSince)
+			require.Equal(t, beforeCompaction.UnverifiedSince, info.UnverifiedSince)
+			require.EqualValues(t, 1, store.GetUsage().UnverifiedCount)
+			require.NoError(t, store.MarkVerified(share.id, info.Generation))
+			require.Zero(t, store.GetUsage().UnverifiedCount)
+			require.NoError(t, store.Close())
+
+			store = openStore(t, fs)
+			require.Zero(t, store.GetUsage().UnverifiedCount)
+			require.NoError(t, store.Verify(share.id, func(int) error { return nil }))
+			info, _ = store.Stat(share.id)
+			require.Zero(t, info.UnverifiedSince)
+		}
+	}
+}
+
+func TestReplacementSupersedesAndErasesTheStoredShare(t *testing.T) {
+	for _, lengths := range [][2]int{{smallLength, mediumLength}, {largeLength, smallLength}, {smallLength, largeLength}} {
+		fs := vfs.NewCrashableMem()
+		store, wrong, right := openStore(t, fs), newShare(1, lengths[0]), newShare(1, lengths[1]).scramble()
+		wrong.requireRepaired(t, store, Unverified)
+		sealAllLogs(t, store)
+		right.requireRepaired(t, store, Verified)
+		wrong.requireReadable(t, store)
+
+		right.requireRepaired(t, store, Replacement)
+		crashed := fs.CrashClone(vfs.CrashCloneCfg{})
+		for _, current := range []*Store{store, openStore(t, crashed)} {
+			right.requireReadable(t, current)
+			require.Equal(t, Usage{ShareCount: 1, ShareBytes: int64(lengths[1])}, current.GetUsage())
+		}
+		require.False(t, bytes.Contains(readAllFiles(t, crashed), wrong.data[100:132]))
+	}
+}

@@ -1,0 +1,169 @@
+// Package store keeps one server's shares on disk.
+//
+// Every share has one record in an append-only log. A small share is part of its record, so that many share one fsync.
+// A large share is a file of its own, made durable before its record. Deletion zeroes the record and removes the file,
+// so deleted bytes do not wait for a compaction.
+//
+// The records of the newest logs are indexed in memory, and Open scans those logs. Older logs are sealed: an index on
+// disk locates their records. That index can be rebuilt from the logs.
+package store
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// MaxShareLength is the length limit of a share. It allows the longest segment that the catalog accepts.
+const MaxShareLength = 256 << 30
+
+// Options configure Open.
+type Options struct {
+	FS vfs.FS
+	// Directory is created if it does not exist.
+	Directory string
+	// Server is the server whose shares the directory holds.
+	Server topology.ServerID
+	// VerifyBlocks checks the fingerprints of a block-aligned range of a share.
+	VerifyBlocks func(id segment.ID, dimension int, offset int64, data []byte) error
+	Logger       *slog.Logger
+	// InlineLength lowers the length up to which new shares are stored in their records. Zero selects the highest.
+	InlineLength int64
+	// ReservedSpace is that of disk.Options.
+	ReservedSpace int64
+}
+
+// Info describes a stored share.
+type Info struct {
+	Descriptor segment.Descriptor
+	Length     int64
+	// UnverifiedSince is when repair stored the share without a check against other shares, or zero.
+	UnverifiedSince time.Time
+	// Generation differs after the share was deleted and written again, replaced or compacted. It is valid until Close.
+	Generation uint64
+}
+
+// Usage counts what the store holds.
+type Usage struct {
+	ShareCount, ShareBytes int64
+	// UnverifiedCount counts the shares with an UnverifiedSince.
+	UnverifiedCount int64
+	// IncompleteCount and IncompleteBytes count the shares of which only some ranges have arrived.
+	IncompleteCount, IncompleteBytes int64
+	// DamageCount is the number of corrupt or unreadable shares dropped since Open.
+	DamageCount uint64
+}
+
+// Store is safe for concurrent use. The lock order is a staging's mutex, lockCommit, maintenanceMutex, appendMutex,
+// entryMutex. Only the locks of type wait.Mutex are held across I/O.
+type Store struct {
+	options Options
+	monitor *disk.Monitor
+	// fs is the monitor's file system.
+	fs          vfs.FS
+	diskID      topology.DiskID
+	lock        io.Closer
+	directory   vfs.File
+	files       fileCache
+	damageCount atomic.Uint64
+	// coldness is the number of hits in the page cache that TryReadRanges waits for after a miss.
+	coldness atomic.Int32
+
+	// maintenanceMutex serializes deletion, replacement, compaction and every change of index.
+	maintenanceMutex wait.Mutex
+	// index is nil until the first log is sealed.
+	index atomic.Pointer[diskIndex]
+
+	// appendMutex is held while a batch is written and synced. It guards activeLog and lastLogNumber.
+	appendMutex   wait.Mutex
+	activeLog     *activeLog
+	lastLogNumber uint64
+	isClosed      bool
+
+	// batchMutex guards pendingBatch, which collects records while another batch is being synced.
+	batchMutex   sync.Mutex
+	pendingBatch *batch
+
+	// entryMutex guards the next fields, and the mutable fields of each log.
+	entryMutex sync.RWMutex
+	// entries holds all entries of the unsealed logs, and caches some of index.
+	entries map[segment.ID]entry
+	// retired holds the IDs whose entries in index are void but not deleted yet. indexVersion counts their deletions.
+	retired      map[segment.ID]struct{}
+	indexVersion uint64
+	logs         map[uint64]*logFile
+	totals       recordCounts
+	// newIDs holds the shares stored since the last TakeNewIDs.
+	newIDs []segment.ID
+
+	stagingMutex sync.Mutex
+	stagings     map[stagingKey]*staging
+	// stagedMemory is the total size of the deferred ranges of stagings, and incompleteBytes that of all their ranges.
+	stagedMemory, incompleteBytes atomic.Int64
+	// commits maps the ID of each share whose record is being appended to a channel that is closed afterwards.
+	commits sync.Map
+}
+
+// GetDiskID returns the identity of the data directory.
+func (s *Store) GetDiskID() topology.DiskID { return s.diskID }
+
+// GetMonitor returns the monitor of the store's disk. The caller runs it.
+func (s *Store) GetMonitor() *disk.Monitor { return s.monitor }
+
+// CheckHealth returns errcode.ErrUnavailable while the disk counts as lost. The store then takes no share, and what
+// Stat finds may be unreadable.
+func (s *Store) CheckHealth() error {
+	if failure := s.monitor.GetHealth().Failure; failure != nil {
+		return errcode.New(errcode.Unavailable, "the disk of server %s has failed: %v", s.options.Server, failure)
+	}
+	return nil
+}
+
+// GetUsage returns the current counts. It does not wait for the disk.
+func (s *Store) GetUsage() Usage {
+	usage := Usage{IncompleteBytes: s.incompleteBytes.Load(), DamageCount: s.damageCount.Load()}
+	s.stagingMutex.Lock()
+	usage.IncompleteCount = int64(len(s.stagings))
+	s.stagingMutex.Unlock()
+	s.entryMutex.RLock()
+	defer s.entryMutex.RUnlock()
+	usage.ShareCount, usage.ShareBytes, usage.UnverifiedCount = s.totals.ShareCount, s.totals.ShareBytes, s.totals.UnverifiedCount
+	return usage
+}
+
+// Close discards incomplete shares and releases the directory. No other call may be in progress.
+func (s *Store) Close() error {
+	for key := range s.listStagings() {
+		s.Abort(key.id, key.origin)
+	}
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	s.isClosed = true
+	s.closeActiveLog()
+	s.files.closeFiles(func(*openFile) bool { return true })
+	return errors.Join(s.closeIndex(), s.directory.Close(), s.lock.Close())
+}
+
+// classifyDiskError gives a failed disk operation the code that tells the caller to use another server.
+func classifyDiskError(err error) error {
+	switch {
+	case errcode.GetCode(err) != errcode.Internal:
+		return err
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return errcode.New(errcode.NoSpace, "share store: %w", err)
+	default:
+		return errcode.New(errcode.Unavailable, "share store: %w", err)
+	}
+}

@@ -1,0 +1,93 @@
+// Package survey asks servers which shares they hold now.
+package survey
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// Result holds the answers to one probe.
+type Result struct {
+	// Holders holds, for each probed segment, the share indexes whose servers store it.
+	Holders []mrlrc.ShareSet
+	// Unverified holds, for each probed segment, the Holders whose shares no codeword check has verified since their repair.
+	Unverified []mrlrc.ShareSet
+	// Answered holds the share indexes whose servers answered. Nothing is known about the others.
+	Answered mrlrc.ShareSet
+	// Disks holds, by share index, the disk that answered, or 0.
+	Disks []topology.DiskID
+	// Failures holds the error of each probed server that did not answer.
+	Failures map[topology.ServerID]error
+}
+
+// ProbeServers sends request to servers, which must have distinct share indexes, and waits at most timeout for their answers.
+// request.Placement fences deletion: a server that answers ignores moved-away statements older than that placement.
+func ProbeServers(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
+	request *shareapi.ProbeRequest, timeout time.Duration) *Result {
+	result := &Result{
+		Holders:    make([]mrlrc.ShareSet, len(request.Segments)),
+		Unverified: make([]mrlrc.ShareSet, len(request.Segments)),
+		Disks:      make([]topology.DiskID, config.CountShares()),
+		Failures:   map[topology.ServerID]error{},
+	}
+	message := shareapi.Probe.NewMessage(request, nil)
+	done := make(chan *transport.Call, len(servers))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, server := range servers {
+		client.Go(ctx, server, &transport.Call{Request: message}, done)
+	}
+	for range servers {
+		call := <-done
+		if err := result.addAnswer(config, call); err != nil {
+			result.Failures[call.Server] = err
+		}
+	}
+	return result
+}
+
+func (r *Result) addAnswer(config *topology.Config, call *transport.Call) error {
+	if call.Err != nil {
+		return call.Err
+	}
+	call.Response.Body.Release()
+	response, err := shareapi.Probe.DecodeResponse(call.Response.Header)
+	if err != nil {
+		return err
+	}
+	index, exists := config.GetShareIndex(call.Server)
+	if !exists {
+		return errcode.New(errcode.Stale, "server %s is not in configuration %d", call.Server, config.Serial)
+	}
+	r.Answered.Add(index)
+	r.Disks[index] = response.Disk
+	for position := range r.Holders {
+		if response.IsStored(position) {
+			r.Holders[position].Add(index)
+			if response.IsUnverified(position) {
+				r.Unverified[position].Add(index)
+			}
+		}
+	}
+	return nil
+}
+
+// GetVerified returns the holders of the segment at position whose shares are verified.
+func (r *Result) GetVerified(position int) mrlrc.ShareSet {
+	return r.Holders[position].Subtract(r.Unverified[position])
+}
+
+// ListAcknowledgements returns, by share index, the disks of holders, and 0 for the other indexes.
+func (r *Result) ListAcknowledgements(holders mrlrc.ShareSet) []topology.DiskID {
+	disks := make([]topology.DiskID, len(r.Disks))
+	for index := range holders.All() {
+		disks[index] = r.Disks[index]
+	}
+	return disks
+}
