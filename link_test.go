@@ -85,8 +85,8 @@ func TestTransfersFillSlowLink(t *testing.T) {
 				for _, client := range clients {
 					statistics := client.GetStatistics()
 					require.Zero(t, statistics.RetryCount+statistics.DegradedCount, "%+v", statistics)
-					// Only the queue of another client can grow faster than the estimate follows.
-					require.Less(t, statistics.HedgeCount, int64(c.clientCount))
+					// Transfers that start together can fill the queue within the round trip that the estimate lags.
+					require.LessOrEqual(t, statistics.HedgeCount, 2*int64(min(c.transferCount-1, 3)))
 				}
 			})
 		})

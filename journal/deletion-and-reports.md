@@ -14,6 +14,13 @@ coordinator probes, finds the old share, and commits the move. The statement the
 The last option needs every statement to be requested after the registration. So a moved-away entry of the dead log is only a hint
 to ask again; only "dead" is applied directly.
 
+## One lying follower
+
+A server deleted what one voter's dead log named, so a lying follower could erase live shares on every server that asked it. The check of the
+proofs found that by reading. Passing the dead IDs through the classification would have reused its two voters, but after a restore that answers
+"unknown" for a deleted segment of a protected epoch. So a server now takes only the common prefix of two voters' pages, and asks a third if they differ.
+Of the same kind, a follower could add keys outside a prefix to a listing, which `rm -r` would delete. The client now rejects such a page.
+
 ## Reports of wrong shares
 
 The first design had the client report the shares that differ from an authenticated decode. If a server drops a share on any reader's

@@ -59,3 +59,10 @@ A reference model with one list per key runs 2,400 random steps against the stat
 simulation and the fault campaign have a client in a versioned bucket; the simulation also searches every store after a confirmed purge.
 With `CheckErased` changed to ignore stored shares, that search failed in 1 of the 4 episodes that were run. The audit's comparison of two
 files rejected the first cursor of `ListPurged`, a raw database key that joined a name and a segment ID; it is now those two fields.
+
+## Purge during a repair
+
+The [promise check](promise-check.md) saw a repair job store a share 5 s after its target had confirmed the erasure. The store was empty at the time of the
+question, because the job had written nothing yet. Now a server does not confirm while one of its jobs names the segment, and a job's target
+erases at its end what died meanwhile. The client asks all servers twice, because a target can confirm and then accept a job whose helpers have not yet.
+Aborting such jobs was rejected: every ordinary deletion would then cost a job of up to 2,048 segments.

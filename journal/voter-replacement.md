@@ -43,3 +43,11 @@ Wrong guesses:
 
 The log index jumps to the next multiple of 2^40. A missing voter may hold any later membership, and the jump makes the recovered
 one newer than all of them without a new field in each record.
+
+## Two recoveries
+
+A flaw in the design: "fewer voters than a quorum are gone" holds on both sides of a partition with 5 voters each. The [promise check](promise-check.md)
+recovered both without confirmation, and got two catalogs. A tie-break by a fixed voter would demand confirmation in half of the true losses of
+5 voters. So the command requires answers from more than half of all servers, which only one side has. The second finding was that the fenced
+voters, which had not heard of the recovery, could later recover too. The command now also compares the survivors with the voters of the servers' newest map.
+`TestOnlyOneSideOfAPartitionRecoversWithoutConfirmation` holds both rules.

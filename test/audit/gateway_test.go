@@ -108,7 +108,7 @@ func (b *testbed) runGateway(client *coset.Client, contents []byte) {
 	sendRequest(http.StatusOK, "GET", "?list-type=2&prefix=o", nil)
 
 	scrape := httptest.NewRecorder()
-	endpoint.Metrics.ServeHTTP(scrape, httptest.NewRequest("GET", "/metrics", nil))
+	endpoint.Metrics.ServeHTTP(scrape, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	require.Contains(b, scrape.Body.String(), "coset_gateway_")
 	b.recordText(scrape.Body.Bytes())
 	response, err := gatewaytest.NewEndpoint("http://"+b.metricsAddress).Call(b.Context(), "GET", "/metrics", nil, "Connection", "close")

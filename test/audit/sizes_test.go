@@ -131,8 +131,8 @@ func TestRealSizes(t *testing.T) {
 // waitForLargeWrite returns the group of zone 0 to which a client has most recently sent a part of a large share.
 func (b *testbed) waitForLargeWrite() (group topology.GroupID) {
 	b.waitUntilEachServer("is in a cluster that receives a large write", func(topology.ServerID) bool {
-		b.recorder.mutex.Lock()
-		defer b.recorder.mutex.Unlock()
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
 		for _, m := range slices.Backward(b.current.messages) {
 			if m.method == shareapi.Write.Method && len(m.body) > 1000 && b.config.FindGroup(m.receiver.Group).Zone == 0 {
 				group = m.receiver.Group
