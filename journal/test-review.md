@@ -1,7 +1,7 @@
 # Review of changed tests
 
 A fault test that fails is a reason to fix the system, and a test that is itself wrong may only be replaced by one as strict. This
-is the check of that rule: a review by a model that did not write the changes. It read every change since 0d2f5db to a test that
+is the check of that rule: a review by a model that did not write the changes. It read every change from 0d2f5db to 671237f of a test that
 existed then, and ran single tests. It started no cluster of processes, so its verdicts on `test/faults`, `test/operations`,
 `test/monitoring` and the headline benchmark come from reading.
 
@@ -44,6 +44,8 @@ Each stricter test passes. None found a fault in the product.
 | The headline's guard against a stale report | As strict. It compares the server's generation instead of half its bytes, and a report with the server down counts its segments as degraded |
 | A withdrawn grant; an expired certificate; the refused rotation | Required by self-renewal. The old certificate is still checked as revoked, the expired one as invalid, and the rotation as refused |
 | The audit | As strict. Local repair has no blinded values, so its controls moved to a job with pads, and it has new controls of its own |
+| The scheduler's tests in virtual time | As strict. `TestDownMemberIsRebuiltWhenItStarts` waits for the stall reason and asserts the count, instead of the reverse |
+| Skips under `-short` | They affect only the race detector's run: three restore scenarios and four tests with lying servers, all newer than the release |
 | The rewritten write path | It replaced no test. Only sizes, the protocol's name and fixtures changed |
 
 ## Mutations
