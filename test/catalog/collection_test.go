@@ -112,6 +112,9 @@ func TestReaderKeepsADeletedVersionBeyondTheRetention(t *testing.T) {
 }
 
 func TestMovedSharesAreFreedAndSharesThatMoveBackStay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes CPU-minutes under the race detector")
+	}
 	runWithFixture(t, 6, topology.Timing{GracePeriod: 2 * time.Second}, func(t *testing.T, f *fixture) {
 		for index := range 24 {
 			f.putObjects(fmt.Sprint("key", index))

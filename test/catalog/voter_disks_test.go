@@ -77,6 +77,9 @@ func TestNoVoterDelaysPutsForLong(t *testing.T) {
 }
 
 func TestVotersOnFullDisksKeepTheirServersAndResume(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes CPU-minutes under the race detector")
+	}
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		client := clienttest.Open(t, cluster, coset.Options{})
