@@ -48,6 +48,16 @@ Each stricter test passes. None found a fault in the product.
 | Skips under `-short` | They affect only the race detector's run: three restore scenarios and four tests with lying servers, all newer than the release |
 | The rewritten write path | It replaced no test. Only sizes, the protocol's name and fixtures changed |
 
+`TestFullMemberIsNoTargetUntilItHasSpace`, which is newer than the release, now waits for the survey instead of reading it once. That
+is stricter, because an absent survey used to pass as 0 missing shares.
+
+## Weaker, and not restored
+
+`TestTransfersFillSlowLink`, also newer than the release, first allowed no hedge, then 3 for each of four clients, then 6 in every case
+with several transfers. The test was right: a client must not hedge when its own link is the cause. The last change now applies only to
+4 reads at 100 Mbit/s, where 1 of 17 further runs had a hedge. There the bound tolerates a defect of the product that is still open.
+The case of 32 transfers again allows none, and that of four clients 3. Neither had a hedge in 16 runs.
+
 ## Mutations
 
 All 31 edits of the campaign, the simulation and the audit apply and compile. `linearizable-lookup` has not run in the campaign. In a
