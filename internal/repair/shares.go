@@ -65,7 +65,19 @@ func (a *attempt) readShares() error {
 	return firstErr
 }
 
+// maxReadCount limits the reads of a share whose generation changes meanwhile, as it does in a compaction.
+const maxReadCount = 3
+
 func (a *attempt) readShare(position int, parts itemRange) error {
+	for range maxReadCount {
+		if hasChanged, err := a.tryReadShare(position, parts); err != nil || !hasChanged {
+			return err
+		}
+	}
+	return errcode.New(errcode.NotFound, "the share of segment %s changed while it was read", a.items[position].ID)
+}
+
+func (a *attempt) tryReadShare(position int, parts itemRange) (hasChanged bool, err error) {
 	item, shares := &a.items[position], a.participant.options.Store
 	before, err := a.checkStoredShare(item)
 	if err == nil && len(parts.key) > 0 {
@@ -75,11 +87,9 @@ func (a *attempt) readShare(position int, parts itemRange) error {
 		err = shares.ReadAt(item.ID, parts.data, item.Offset+int64(len(parts.key)))
 	}
 	// The mark that this holder reports, and the one that it may clear, must belong to the bytes that it has read.
-	if after, _ := shares.Stat(item.ID); err == nil && after.Generation != before.Generation {
-		err = errcode.New(errcode.NotFound, "the share of segment %s changed while it was read", item.ID)
-	}
+	after, _ := shares.Stat(item.ID)
 	a.storedShares[position] = before
-	return err
+	return after.Generation != before.Generation, err
 }
 
 // storeShares writes every range whose fingerprints the store accepts, each in its mode, and returns the first failure.
