@@ -60,7 +60,7 @@ var mutants = map[string]mutant{
 		"entropy.Open(settings.EntropyDevice)", `entropy.Open("")`)},
 	"the generator has a fixed key": {"TestRealSizes", `repeated a symbol|cycle test`, newEdit("internal/coding/entropy/chacha.go",
 		"chacha20poly1305.New(fromKernel[:chacha20poly1305.KeySize])", "chacha20poly1305.New(make([]byte, chacha20poly1305.KeySize))")},
-	"the extractor's threshold is 11": {"TestLargestJobs", unexplainedOrLeaked + `|fits no job`, newEdit("internal/repair/dealers.go",
+	"the extractor's threshold is 1 too low": {"TestSmallCodeWithEveryServerSet", `dimensions leak`, newEdit("internal/repair/dealers.go",
 		"return len(r.dealers) - r.getThreshold() }", "return len(r.dealers) - r.getThreshold() + 1 }")},
 }
 
