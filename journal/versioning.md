@@ -65,4 +65,6 @@ files rejected the first cursor of `ListPurged`, a raw database key that joined 
 The [promise check](promise-check.md) saw a repair job store a share 5 s after its target had confirmed the erasure. The store was empty at the time of the
 question, because the job had written nothing yet. Now a server does not confirm while one of its jobs names the segment, and a job's target
 erases at its end what died meanwhile. The client asks all servers twice, because a target can confirm and then accept a job whose helpers have not yet.
+At first every participant of any job withheld its confirmation. Seed 14 of the campaign then failed, with 32 servers unconfirmed at the timeout, probably
+behind a throttled scrub. Now only a target waits, and only until it knows that the segment is dead, which makes it skip that item.
 Aborting such jobs was rejected: every ordinary deletion would then cost a job of up to 2,048 segments.

@@ -53,7 +53,8 @@ type attempt struct {
 	isAborted bool
 	expiry    *time.Timer
 	// deadSegments holds the items that the catalog has declared dead since the job was prepared.
-	deadSegments []segment.ID
+	deadSegments map[segment.ID]bool
+	isStoring    bool
 }
 
 // phase is the request that an attempt waits for.

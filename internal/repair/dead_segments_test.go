@@ -23,6 +23,7 @@ func TestSegmentThatDiesDuringAJobLeavesNoShare(t *testing.T) {
 			once.Do(func() {
 				assert.ErrorIs(t, target.Participant.CheckNoJob(dead), errcode.ErrUnavailable)
 				target.Participant.ObserveDeadSegments(dead)
+				assert.NoError(t, target.Participant.CheckNoJob(dead))
 			})
 		}
 	}})

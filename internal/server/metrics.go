@@ -21,7 +21,7 @@ import (
 var (
 	protocolNames = map[transport.Method]string{
 		transport.ShareMethods: "share", transport.CatalogMethods: "catalog", transport.ConsensusMethods: "consensus",
-		transport.RepairMethods: "repair", transport.MembershipMethods: "membership",
+		transport.RepairMethods: "repair", transport.MembershipMethods: "membership", transport.ThrottleMethods: "throttle",
 	}
 	linkNames = map[transport.LinkClass]string{transport.ClientLink: "client", transport.SameGroupLink: "same_group", transport.CrossGroupLink: "cross_group"}
 )

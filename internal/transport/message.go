@@ -28,6 +28,7 @@ const (
 	ConsensusMethods  Method = 0x300
 	RepairMethods     Method = 0x400
 	MembershipMethods Method = 0x500
+	ThrottleMethods   Method = 0x600
 )
 
 // Priority orders the messages of one connection. Messages of one priority are sent in the order

@@ -26,7 +26,9 @@ type message struct {
 	header, body        []byte
 }
 
-func (m *message) isRepair() bool { return m.method&^0xff == transport.RepairMethods }
+func (m *message) isRepair() bool {
+	return m.method&^0xff == transport.RepairMethods || m.method&^0xff == transport.ThrottleMethods
+}
 
 // hasSymbols reports whether the body consists of symbols, which the linear forms cover.
 func (m *message) hasSymbols() bool {

@@ -52,7 +52,7 @@ type probeResponse struct {
 
 // The throttle's methods. Only servers may call them.
 var (
-	acquireEndpoint = transport.Endpoint[acquireRequest, grant]{Method: transport.RepairMethods + 0x40, Priority: transport.Interactive}
-	releaseEndpoint = transport.Endpoint[releaseRequest, struct{}]{Method: transport.RepairMethods + 0x41, Priority: transport.Interactive}
-	probeEndpoint   = transport.Endpoint[struct{}, probeResponse]{Method: transport.RepairMethods + 0x42, Priority: transport.Background}
+	acquireEndpoint = transport.Endpoint[acquireRequest, grant]{Method: transport.ThrottleMethods, Priority: transport.Interactive}
+	releaseEndpoint = transport.Endpoint[releaseRequest, struct{}]{Method: transport.ThrottleMethods + 1, Priority: transport.Interactive}
+	probeEndpoint   = transport.Endpoint[struct{}, probeResponse]{Method: transport.ThrottleMethods + 2, Priority: transport.Background}
 )

@@ -35,7 +35,7 @@ type Options struct {
 	IsFull func() bool
 	// ClaimShares is called before a probe is answered; see maintenance.Collector.
 	ClaimShares func(topology.PlacementID, []segment.ID)
-	// CheckNoJob returns an error while a repair job names one of the segments.
+	// CheckNoJob returns an error while a repair job may store a share of one of the segments.
 	CheckNoJob func([]segment.ID) error
 	// ObserveRequest receives the duration of each read and write.
 	ObserveRequest func(isRead bool, duration time.Duration)
