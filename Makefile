@@ -48,14 +48,14 @@ lint: $(GOLANGCI_LINT) check-generated
 .PHONY: bench-speed
 bench: bench-speed
 
-# MINIO names the MinIO binary, and SUITES is a regular expression; see docs/performance.md.
+# MINIO names the MinIO binary, and SUITES is a regular expression; see docs/benchmarks.md.
 bench-speed: build
 	go run ./test/benchmark -coset bin/coset -minio "$(or $(MINIO),minio)" -suites "$(SUITES)" -skip-gateway
 
 .PHONY: bench-gateway
 bench: bench-gateway
 
-# KEYS is the size of the largest listed bucket; see docs/s3.md.
+# KEYS is the size of the largest listed bucket; see docs/benchmarks.md.
 bench-gateway: build
 	go run ./test/benchmark -coset bin/coset -minio "$(or $(MINIO),minio)" -suites "^gateway-($(SUITES))" -keys $(or $(KEYS),1000000)
 
@@ -87,7 +87,7 @@ simulate:
 .PHONY: bench-catalog
 bench: bench-catalog
 
-# 50 million entries need about 30 GB under TMPDIR; see docs/catalog.md.
+# 50 million entries need about 30 GB under TMPDIR; see docs/benchmarks.md.
 bench-catalog:
 	go run ./test/benchmark/catalog -large $(or $(ENTRIES),50000000)
 

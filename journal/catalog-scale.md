@@ -11,7 +11,7 @@ Ten copies would take 120 GB, so the voters start from hard links to one databas
 
 ## Results
 
-docs/catalog.md has the table. The ratio of lookup p99 at 50 million to that at 1 million was 0.81, 0.91 and 1.00 in the runs whose
+[benchmarks.md](benchmarks.md) has the table. The ratio of lookup p99 at 50 million to that at 1 million was 0.81, 0.91 and 1.00 in the runs whose
 virtual CPUs waited under 0.2 s for the host, and 1.46, 1.68 and 3.20 in those that waited 31 to 92 s. One run thus missed the target of
 2. In the undisturbed runs the median latency did not depend on the size.
 

@@ -36,7 +36,7 @@ Parallel decoding within a batch, and `Reader.WriteToAt`, shorten the serial tai
 
 `go run ./test/benchmark -suites 'large-tmpfs|medium' -repeats 2`, three alternating runs of commits 955dd60 and 758c3e6.
 Each run reports the higher of its two values, and each cell is the median of the runs. The second commit also has
-changes to the servers, and not yet `WriteToAt`. docs/performance.md has the current figures.
+changes to the servers, and not yet `WriteToAt`. docs/benchmarks.md has the current figures.
 
 | Work | Before, MB/s | After, MB/s | MinIO's best, MB/s | CPU-s/GB before | After |
 |---|---|---|---|---|---|
@@ -89,7 +89,7 @@ TLS record layer of our own, which is too much unreviewed cryptography for at mo
 
 Whole-machine profiles (`perf record -a -g`) showed that the largest avoidable costs were in Linux, not in Coset's code. Two
 32-vCPU machines were used: A with Linux 7.3, and B with 6.18, which took about 20% more CPU for the same work. The matrix
-kernel became faster in the same round, so the totals in docs/performance.md are not the sum of these rows.
+kernel became faster in the same round, so the totals in [benchmarks.md](benchmarks.md) are not the sum of these rows.
 
 | Change | Measure | Before | After |
 |---|---|---|---|
@@ -153,4 +153,4 @@ crypto/tls. Go 1.27.3 has no VAES kernel either. Twice MinIO for the 1 GB write 
 ### Repeated at c20ddd7
 
 Three more runs of the tmpfs suites on another machine, as ratios to MinIO's best, write and read: 1.29 to 1.33 and 2.41 to 2.57 for 1 GB,
-2.69 to 3.14 and 1.90 to 2.19 for 50 MB, and 1.91 to 2.05 and 1.31 to 1.37 for 8 clients. They agree with docs/performance.md.
+2.69 to 3.14 and 1.90 to 2.19 for 50 MB, and 1.91 to 2.05 and 1.31 to 1.37 for 8 clients. They agree with [benchmarks.md](benchmarks.md).

@@ -23,7 +23,7 @@ the first such error and drops all later changes. Reads and erasures go on, and 
 ## Measurements
 
 31 million shares of 152 bytes, on a 32-core virtual machine that other work kept at a load average of 65 to 135, with the index in the
-page cache. One run each; [performance.md](../docs/performance.md) has the command and the final figures.
+page cache. One run each; [benchmarks.md](../docs/benchmarks.md) has the command and the final figures.
 
 | Change, alone | Before | After |
 |---|---|---|

@@ -10,7 +10,7 @@ switches, 13% in the runtime's monitor thread and 13% in growing the stacks of n
 
 75 processes on one ext4 disk, `coset bench` at 256 concurrent operations, CPU time and context switches from `/proc`. The
 machine had a load average of 200 to 500 from other work, so rates meant nothing, and CPU figures vary by about 15%. Compare
-figures only within a row. `docs/performance.md` has the results on a quiet machine.
+figures only within a row. `docs/benchmarks.md` has the results on a quiet machine.
 
 ## Each change alone
 

@@ -2,7 +2,7 @@
 
 // Command benchmark measures Coset on 75 servers side by side with MinIO on 16, at the same storage
 // overhead, with TLS and encryption at rest. It verifies every byte that it reads. It needs Linux.
-// docs/performance.md describes the method.
+// docs/benchmarks.md describes the method.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Command catalog compares lookups on a small and a large catalog, and replaces a voter of the large
-// one under load. docs/catalog.md has its results.
+// one under load. docs/benchmarks.md describes the method.
 //
 // Each catalog has 10 voter processes that run the catalog service and no share store. Its entries are
 // written once, as sorted tables, and the voters start from hard links to that database.
