@@ -31,6 +31,10 @@ func (c *testCluster) planRecovery() (*RecoveryPlan, error) {
 func (c *testCluster) recoverCluster() *RecoveryPlan {
 	time.Sleep(2 * time.Second)
 	plan, err := c.planRecovery()
+	// A partition leaves gaps between heartbeats, which slow the leader's election timer.
+	for deadline := time.Now().Add(10 * time.Second); err != nil && time.Now().Before(deadline); plan, err = c.planRecovery() {
+		time.Sleep(time.Second)
+	}
 	require.NoError(c.test, err)
 	require.NoError(c.test, plan.Execute(context.Background()))
 	return plan
