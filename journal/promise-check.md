@@ -722,7 +722,7 @@ superseded versions remained, no server file had the plaintext marker, and all 1
 # Twelfth check: boundaries, recovery, versions and purge
 
 This is a check by a model that did not write the code. Its recorder and checker are new, share nothing with `test/faults` or
-`test/simulation`, and are not in the repository. It found three violations, all listed under [Violations](#violations).
+`test/simulation`, and are not in the repository. Pass 1 found three [violations](#violations). Pass 2, after their fixes, found none.
 
 ## Promises
 
@@ -741,7 +741,7 @@ This is a check by a model that did not write the code. Its recorder and checker
 | monitoring.md, cli.md | The margin is a lower bound; `doctor`, `can-stop` and `wait-healthy` go by what the servers hold | 1, 2, 13, 18 |
 
 Not checked: secrecy (P3, P5), lying servers, the loss of unsynced writes (SIGKILL keeps the page cache), failed or full disks, slow
-links, certificate renewal, the expiry of versions, the S3 recipes of labs.md, deployment under systemd, and more than 150 servers.
+links, certificate renewal, the other recipes of labs.md, deployment under systemd, and more than 150 servers.
 
 ## Method
 
@@ -756,35 +756,37 @@ the servers that it stopped or emptied. For a purge, 32 bytes of a share are sam
 
 ## Sequences
 
-The counts are the recorded library operations, with the refused and the unknown ones in parentheses. A dash means that the sequence uses only the
-command line. Pass 1 ran on 911ed63, except 20 (e228f63) and 21 (also 7db7d8a).
+The counts are the recorded library operations, with the refused and the unknown ones in parentheses. A dash means that the sequence has no library
+load, and that its assertions held. Pass 1 ran on 911ed63, except 20 and 22 (e228f63) and 21 (also 7db7d8a). Pass 2 ran on 5ed0fd9 and
+46926c2, which have the same product code.
 
-| | Sequence; 5 groups unless stated | Pass 1 |
-|---|---|---|
-| 1 | Right after an acknowledgement, the leader's group and 2 other voters are destroyed; twice | 5,854 (0, 0) |
-| 2 | One server per group misses writes, repair is paused, and a group plus 2 are lost: rank 54 reads, rank 53 exits with 4, and one returning server ends that. After repair, the 18 losses that `status` claims | 6,659 (23, 0) |
-| 3 | A zone is down, a write is acknowledged, then the leader's group plus 2 voters are destroyed | 2,929 (24, 1) |
-| 4 | The same with 10 groups | 8,139 (0, 0) |
-| 5 | 4 voters miss a delete. Cold start with a group from an old copy and without the 4 up-to-date voters, then with one of them | 2,105 (57, 1) |
-| 6 | 5 voters are destroyed, and `recover-catalog`. A group plus 1 are destroyed during `replace-server` | 3,895 (54, 6) |
-| 7 | 5 voters are paused, the others recover, and the 5 resume. Then 6 voters are destroyed | 3,469 (22, 8) |
-| 8 | A group plus 2 are killed during a put of 310 MB, and paused during its get | 6,634 (1, 0) |
-| 9 | 10 groups. 2 more servers are destroyed during a move, and its target group and the leader restart. Then a group plus 2 | 6,635 (0, 0) |
-| 10 | 10 groups. Backup, a drain, a move, loss of all catalog state, the steps of catalog.md, then a group plus 2 | 5,774 (0, 0) |
-| 11 | 5 disks are replaced during a streamed put, then a group plus 2. A write at k = 39, then a further group plus 2 | - |
-| 12 | All servers are killed, and a group plus 2 voters never return | 2,403 (55, 2) |
-| 13 | A group returns from a copy that predates a purge, a revocation and writes | 12,137 (0, 0) |
-| 14 | 10 groups. A moved group returns from an old copy and receives a drain. The drained group and a group plus 2 are destroyed | 22,016 (0, 0) |
-| 15 | A reader stalls for 40 s over an overwrite and 2 paused leaders. 9 writes race for a quota of 3. 2 shares are damaged beside a lost group plus 1 | - |
-| 16 | Two gateways: a multipart upload across a lost group plus 2, 6 races of 8 conditional writes with a paused leader, 60 reads after writes | 7,076 (2, 0) |
-| 17 | Undelete with a group plus 2 down; a purge with a server down, repeated when it returns | 10,438 (0, 0) |
-| 18 | Leaders are paused for 0.7 to 24 s, cut off and killed, and 5 voters are paused. Separately, two zones are down | 10,527 (88, 8) |
-| 19 | A partition has 5 voters on each side, and `recover-catalog` runs on both | **Violation 1** |
-| 20 | After a recovery, a second partition cuts off the new voters, and `recover-catalog` runs again | **Violation 2** |
-| 21 | Purges during the rebuild of a group | **Violation 3** |
+| | Sequence; 5 groups unless stated | Pass 1 | Pass 2 |
+|---|---|---|---|
+| 1 | Right after an acknowledgement, the leader's group and 2 other voters are destroyed; twice | 5,854 (0, 0) | 5,841 (4, 0) |
+| 2 | One server per group misses writes, repair is paused, and a group plus 2 are lost: rank 54 reads, rank 53 exits with 4, and one returning server ends that. After repair, the 18 losses that `status` claims | 6,659 (23, 0) | 9,764 (0, 0) |
+| 3 | A zone is down, a write is acknowledged, then the leader's group plus 2 voters are destroyed | 2,929 (24, 1) | 3,809 (20, 0) |
+| 4 | The same with 10 groups | 8,139 (0, 0) | 7,994 (2, 0) |
+| 5 | 4 voters miss a delete. Cold start with a group from an old copy and without the 4 up-to-date voters, then with one of them | 2,105 (57, 1) | 3,556 (46, 0) |
+| 6 | 5 voters are destroyed, and `recover-catalog`. A group plus 1 are destroyed during `replace-server` | 3,895 (54, 6) | 5,197 (30, 0) |
+| 7 | 5 voters are paused, the others recover, and the 5 resume. Then 6 voters are destroyed | 3,469 (22, 8) | 4,654 (27, 3) |
+| 8 | A group plus 2 are killed during a put of 310 MB, and paused during its get | 6,634 (1, 0) | 4,535 (0, 0) |
+| 9 | 10 groups. 2 more servers are destroyed during a move, and its target group and the leader restart. Then a group plus 2 | 6,635 (0, 0) | 12,490 (0, 0) |
+| 10 | 10 groups. Backup, a drain, a move, loss of all catalog state, the steps of catalog.md, then a group plus 2 | 5,774 (0, 0) | 10,397 (0, 0) |
+| 11 | 5 disks are replaced during a streamed put, then a group plus 2. A write at k = 39, then a further group plus 2 | - | - |
+| 12 | All servers are killed, and a group plus 2 voters never return | 2,403 (55, 2) | 3,112 (53, 1) |
+| 13 | A group returns from a copy that predates a purge, a revocation and writes | 12,137 (0, 0) | 15,581 (0, 0) |
+| 14 | 10 groups. A moved group returns from an old copy and receives a drain. The drained group and a group plus 2 are destroyed | 22,016 (0, 0) | 17,648 (0, 0) |
+| 15 | A reader stalls for 40 s over an overwrite and 2 paused leaders. 9 writes race for a quota of 3. 2 shares are damaged beside a lost group plus 1 | - | - |
+| 16 | Two gateways: a multipart upload across a lost group plus 2, 6 races of 8 conditional writes with a paused leader, 60 reads after writes | 7,076 (2, 0) | 6,648 (0, 0) |
+| 17 | Undelete with a group plus 2 down; a purge with a server down, repeated when it returns | 10,438 (0, 0) | 13,860 (0, 0) |
+| 18 | Leaders are paused for 0.7 to 24 s, cut off and killed, and 5 voters are paused. Separately, two zones are down | 10,527 (88, 8) | 13,232 (71, 6) |
+| 19 | A partition has 5 voters on each side, and `recover-catalog` runs on both | **Violation 1** | Held |
+| 20 | After a recovery, a second partition cuts off the new voters, and `recover-catalog` runs again | **Violation 2** | Held |
+| 21 | Purges during the rebuild of a group | **Violation 3** | Held |
+| 22 | The withdrawal script of labs.md as printed, in 3 kinds of bucket and with unusual keys. `undelete --as-of` and the expiry with a group plus 2 down | - | - |
 
-No recorded history broke a promise, and no server exited by itself. 50 of 51 falsifications were reported; the other one needs a
-final read, which the run with two zones down lacked.
+No recorded history broke a promise, and no server exited by itself. In pass 1, 50 of 51 falsifications were reported; the other one needs a
+final read, which the run with two zones down lacked. Pass 2 has that read and 138,318 operations, and 51 of 51 falsifications were reported.
 
 ## Violations
 
@@ -792,13 +794,19 @@ final read, which the run with two zones down lacked.
    delete on the other. A minute after the partition healed there were still two catalogs, the deleted key came and went, and `doctor` named
    no second catalog. After "Let only the side with most servers recover the catalog without confirmation", the smaller side exits with 2.
 2. **Voters that a recovery had left out recovered again, without `--confirm`.** `status` named the 10 new voters as missing, but the command
-   chose the 5 old ones and printed "nothing is lost". A listing then showed an overwritten version.
+   chose the 5 old ones and printed "nothing is lost". A listing then showed an overwritten version. After "Ask for confirmation before fenced
+   voters recover the catalog", it exits with 2.
 3. **A share reached a disk after its purge was confirmed by all 75 servers.** A repair job with that segment was running. For 2 of 24
    files, the sampled bytes were on the target's disk from 4.8 s after the confirmation until the search ended at 12.8 s. In another run, 5 of 30
-   were there for 0.1 s. One earlier purge during a rebuild exited with 4 after 30 s although every server was up.
+   were there for 0.1 s. One earlier purge during a rebuild exited with 4 after 30 s although every server was up. After "Confirm no
+   erasure while a repair job could store the share again", the search found nothing after 148 purges. This is a race, which 2 of 6 such rounds
+   had shown before the fix, so 5 clean rounds are weak evidence.
 
 ## Minor findings
 
-- Without a quorum, `status --json` has `catalog_survivable_losses` 0, while the other two margins are `null`.
+The last two are from pass 1.
+
+- Without a quorum, `status --json` has `catalog_survivable_losses` 0, while the other two margins are `null`. The checker's bound is -1,
+  so this assertion of sequence 18 failed in both passes.
 - A refused read can undercount: it said "44 servers answered, with rank 44" while 53 holders were up.
 - For about 5 s after the loss of a second zone, `status` says that the margin is unknown, and only then that files are unreadable.
