@@ -758,7 +758,8 @@ the servers that it stopped or emptied. For a purge, 32 bytes of a share are sam
 
 The counts are the recorded library operations, with the refused and the unknown ones in parentheses. A dash means that the sequence has no library
 load, and that its assertions held. Pass 1 ran on 911ed63, except 20 and 22 (e228f63) and 21 (also 7db7d8a). Pass 2 ran on 5ed0fd9 and
-46926c2, which have the same product code.
+46926c2, which have the same product code. Repair's code changed once more, so 1, 2 and 21 ran again on 4f708c9: 16,283 operations
+and 148 purges, with no violation.
 
 | | Sequence; 5 groups unless stated | Pass 1 | Pass 2 |
 |---|---|---|---|
@@ -800,7 +801,7 @@ final read, which the run with two zones down lacked. Pass 2 has that read and 1
    files, the sampled bytes were on the target's disk from 4.8 s after the confirmation until the search ended at 12.8 s. In another run, 5 of 30
    were there for 0.1 s. One earlier purge during a rebuild exited with 4 after 30 s although every server was up. After "Confirm no
    erasure while a repair job could store the share again", the search found nothing after 148 purges. This is a race, which 2 of 6 such rounds
-   had shown before the fix, so 5 clean rounds are weak evidence.
+   had shown before the fix, so the 10 clean rounds on the two later commits do not prove its absence.
 
 ## Minor findings
 
