@@ -90,6 +90,24 @@ The target is therefore a part of the round trip between zones, which on loopbac
 Both miss 1.2. The small-file rebuild costs 156 to 176 CPU-seconds, and the receivers' work and the codeword check are charged only in part, so repair
 takes 5.5 cores at a floor of 3.8.
 
+## Small files against the release
+
+The release (0d2f5db) and 9cc7eef ran alternately on an otherwise idle virtual machine with 32 AMD EPYC vCPUs, each with its own binary and benchmark
+program: `TMPDIR=/dev/shm go run ./test/benchmark/headline -scenarios zipf`. No request failed. The rows are in the order of the runs.
+
+| Commit | Read p99, healthy and in the window | Ratio | Rebuild | Repair CPU-seconds | Cores withheld by the hypervisor, healthy and in the window |
+|---|---|---|---|---|---|
+| Release | 69.25, 165.46 ms | 2.39 | 28.0 s | 208 | 3.30, 9.62 |
+| 9cc7eef | 6.80, 8.25 ms | 1.21 | 24.2 s | 145 | 0.21, 0.08 |
+| Release | 6.25, 7.55 ms | 1.21 | 26.0 s | 122 | 0.48, 0.48 |
+| 9cc7eef | 5.24, 7.96 ms | 1.52 | 23.1 s | 145 | 0.01, 0.35 |
+| Release | 5.47, 5.82 ms | 1.06 | 26.2 s | 112 | 0.06, 0.01 |
+| 9cc7eef | 4.94, 6.42 ms | 1.30 | 20.8 s | 130 | 0.01, 0.01 |
+
+The host was contended during the release's first run, so that run is not comparable. Against the other two, 9cc7eef rebuilds 2 to 5 s sooner and spends
+more CPU time on it. **Its ratio misses 1.2 in all three runs, and is probably worse than the release's:** 1.21 to 1.52 against 1.06 and 1.21. So few runs
+do not establish the size of the difference. Initial writes of the 50,000 files were also slower: 18.3 to 25.8 s against 15.4 to 18.1 s.
+
 ## Timeouts and marks
 
 A participant cannot tell a stalled job from one that waits for a busy link elsewhere. A longer timeout would have delayed every real failure, so
