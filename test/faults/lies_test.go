@@ -66,8 +66,10 @@ func TestLies(t *testing.T) {
 
 	// Two liars in the zone that the reader prefers cannot stop a read.
 	c.setHooks(c.resolveTargets([]string{"g00s00", "g00s01"}), hook.Settings{ForgesShares: true})
-	require.Zero(t, countRefusals(writer))
-	require.Positive(t, writer.GetStatistics().RecoveryCount)
+	// The writer may have learned to avoid those two, so a new client reads too.
+	reader := c.openClient(0, 0)
+	require.Zero(t, countRefusals(writer)+countRefusals(reader))
+	require.Positive(t, reader.GetStatistics().RecoveryCount+writer.GetStatistics().RecoveryCount)
 
 	// Repair finds those two, and rebuilds a group without them.
 	wiped := c.resolveTargets([]string{"g04"})
