@@ -6,7 +6,7 @@ CORE_COUNT := $(shell nproc)
 # Most test packages start whole clusters, so few of them run at once on a small machine.
 PACKAGE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 7) / 8 )))
 # Under the race detector, each package runs its bubbles on up to a quarter of the cores, in about 2 GB each.
-RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
 # A cluster in one process needs 8 cores under the race detector. With fewer, it covers the packages that start none.
 RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),./...,$(addprefix ./internal/, \
 	bench buffer catalog coding/entropy devcluster/netfault identity share/maintenance share/store transport wait))

@@ -212,7 +212,7 @@ func checkSlowDownloads(f *fixture) {
 // checkClusterLoss loses too many servers during a download: the client must see an error, never a short body.
 func checkClusterLoss(f *fixture, cluster *clustertest.Cluster) {
 	f.putObject("key", generateBytes(1, streamSize))
-	f.endpoint = gatewaytest.Start(f, openClient(f.T, cluster, time.Second), gateway.Options{DisableCache: true})
+	f.endpoint = gatewaytest.Start(f, openClient(f.T, cluster, 5*time.Second), gateway.Options{DisableCache: true})
 	body := f.openResponse(f.sendRaw(0, "GET", "key", nil), http.StatusOK)
 	cluster.Stop("g00", "g01")
 	_, err := io.Copy(io.Discard, body)
