@@ -83,6 +83,10 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | b79b3ed | The same | Everything passed: 1,043 faults and 1,543,341 checked operations. |
 | 4269c3f | The same | Everything passed: 1,042 faults and 1,543,130 checked operations. |
 | c20ddd7, f7c0bfd, fadb471 | The same | Each was replaced within 20 minutes by the next fix. In the second, seed 19 had failed on the server that was not restarted. |
-| ea2deb2 | The same for 12 seeds; 6 for the 8 that had not begun after 25 minutes | All 20 seeds and the mutation checks passed; docs/testing.md has the totals. |
+| ea2deb2 | The same for 12 seeds; 6 for the 8 that had not begun after 25 minutes | All 20 seeds and the mutation checks passed: 1,056 faults and 1,446,385 checked operations. |
+| 95d9cc4 | 6 | 11 seeds passed. Seed 20 missed the 3 minutes for full redundancy. 8 runs are void, because their binaries were replaced under them. |
+| ffdd90d | 6 | Interrupted after 10 seeds had passed. Seed 10 missed the 3 minutes. In its profile, sweeps' classifications took 18% and moving idle rebuilt shares to files 12%. Sweeps now yield, and those shares stay in memory. |
+| 671237f | 6 | 14 seeds, the sweeps and the mutation checks passed, and 2 seeds had not ended. Seeds 5, 14 and 16 failed on an unconfirmed purge; see [versioning.md](versioning.md#purge-during-a-repair). Seed 10 missed the 3 minutes. |
+| 9cc7eef | 6 | 18 seeds passed. Seed 7 had not ended when the run was stopped. Seed 10 missed the 3 minutes a third time, which is open. In the run before, a group's jobs of 2,048 segments took 30 to 58 s each on the saturated machine. |
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.

@@ -99,3 +99,9 @@ on a loaded machine, ended it in the repairs of `TestRealSizes`. The tests after
   It does not cover the store's own log, or a client's errors on a damaged read.
 - **Tokens were explained by the product's own derivation**, so a mistake in it was on both sides. The new scan needs no derivation. It would still miss a
   secret that can be computed from another token without occurring in it.
+
+## The full audit after the codeword check
+
+On 671237f the 2,000 repairs stopped after 500, because a share's generation changed while a job read it, most likely in a compaction. A holder now reads it again, and the
+test then passed. The mutant with a lower extractor threshold survived `TestLargestJobs`, which had caught it only by a message length; the audit has since taken that
+length from the production code. The exhaustive test of the small code measures its leak, so the mutant now runs against that test.

@@ -76,3 +76,10 @@ New defects, both in code that was written to fix the above:
   writes until it is replaced, but it caught up between entries and so was never replaced.
 - **`status` claimed a margin of 5 for a catalog that had 4.** It counted the voters in the map, which follow a change of the membership
   with a later entry, and with slow disks seconds later. It now uses the leader's membership, and the smaller margin of a joint one.
+
+## Seeds 1 to 2,000
+
+| Commit | Result |
+|---|---|
+| 911ed63 | 1,998 passed. Seeds 1052 and 1220 stopped on a fault of the testbed, which e2040e9 fixed. |
+| 671237f, 9cc7eef | All 2,000 passed on each. |
