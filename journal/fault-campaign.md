@@ -87,6 +87,6 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | 95d9cc4 | 6 | 11 seeds passed. Seed 20 missed the 3 minutes for full redundancy. 8 runs are void, because their binaries were replaced under them. |
 | ffdd90d | 6 | Interrupted after 10 seeds had passed. Seed 10 missed the 3 minutes. In its profile, sweeps' classifications took 18% and moving idle rebuilt shares to files 12%. Sweeps now yield, and those shares stay in memory. |
 | 671237f | 6 | 14 seeds, the sweeps and the mutation checks passed, and 2 seeds had not ended. Seeds 5, 14 and 16 failed on an unconfirmed purge; see [versioning.md](versioning.md#purge-during-a-repair). Seed 10 missed the 3 minutes. |
-| 9cc7eef | 6 | 18 seeds passed. Seed 7 had not ended when the run was stopped. Seed 10 missed the 3 minutes a third time, which is open. In the run before, a group's jobs of 2,048 segments took 30 to 58 s each on the saturated machine. |
+| 9cc7eef | 6 | 19 seeds passed. Seed 10 missed the 3 minutes a third time, which is open. In the run before, a group's jobs of 2,048 segments took 30 to 58 s each on the saturated machine. |
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.
