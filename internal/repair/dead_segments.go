@@ -15,8 +15,11 @@ func (p *Participant) visitItemsLocked(ids []segment.ID, visit func(*attempt, se
 		isSelected[id] = true
 	}
 	for _, a := range p.attempts {
+		if !a.isTarget {
+			continue
+		}
 		for _, item := range a.items {
-			if a.isTarget && isSelected[item.ID] {
+			if isSelected[item.ID] {
 				visit(a, item.ID)
 			}
 		}
