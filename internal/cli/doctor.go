@@ -23,10 +23,10 @@ func newDoctorCommand(flags *sharedFlags) *cobra.Command {
 		Use:   "doctor",
 		Short: "Check reachability, clocks, certificates, disks, the catalog and redundancy",
 		Long: "Check the cluster and print each problem with its next step. Exits with code 1 if there is a problem.\n" +
-			"Without an administrator's grant, or with --lab, check this machine's certificate and its link to each zone.",
+			"Without the operate grant, or with --lab, check this machine's certificate and its link to each zone.",
 		Args: cobra.NoArgs,
 		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
-			if isLabCheck || bundlePath == "" && cluster.Credentials.GetSelf().RequireAdministrator() != nil {
+			if isLabCheck || bundlePath == "" && cluster.Credentials.GetSelf().RequireOperator() != nil {
 				return runLabCheck(command, cluster, flags.timeout, isJSON)
 			}
 			report, err := health.FetchReport(command.Context(), cluster)

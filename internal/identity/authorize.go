@@ -11,7 +11,16 @@ func (p *Peer) RequireGrant(isGranted bool, grant, bucket string) error {
 	return errcode.New(errcode.Permission, "%s has no %s grant on bucket %.80q; ask the cluster's operator for one", p.GetSubject(), grant, bucket)
 }
 
-// RequireAdministrator returns errcode.ErrPermission unless the peer may administer the cluster.
+// RequireOperator returns errcode.ErrPermission unless the peer may operate the cluster.
+func (p *Peer) RequireOperator() error {
+	if p.CanOperate() {
+		return nil
+	}
+	return errcode.New(errcode.Permission, "%s lacks the grant %s; use an operator's or an administrator's configuration", p.GetSubject(), operateGrant)
+}
+
+// RequireAdministrator returns errcode.ErrPermission unless the peer may administer the cluster. It guards, in place of
+// RequireOperator, every cluster-wide action that can read a file, delete one or replace the catalog.
 func (p *Peer) RequireAdministrator() error {
 	if p.IsAdministrator() {
 		return nil

@@ -13,11 +13,12 @@ import (
 // Permission is a set of operations on a bucket.
 type Permission uint8
 
-// The permissions. Admin includes Read and Write; Write does not include Read.
+// The permissions. Admin includes the others; Write does not include Read. Operate exists for AllBuckets only.
 const (
 	Read Permission = 1 << iota
 	Write
 	Admin
+	Operate
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	AllBuckets = "*"
 	// MaxGrantCount is the largest number of buckets that one certificate names.
 	MaxGrantCount = 256
+	// operateGrant is the text of the Operate permission, which names no bucket.
+	operateGrant = "operate"
 )
 
 var (
@@ -69,7 +72,7 @@ func (g Grants) Change(added, removed Grants) (Grants, error) {
 func (g Grants) Subtract(other Grants) Grants {
 	difference := Grants{}
 	for bucket, permissions := range g {
-		for _, permission := range []Permission{Read, Write, Admin} {
+		for _, permission := range []Permission{Read, Write, Admin, Operate} {
 			if permissions&permission != 0 && !other.hasPermission(bucket, permission) {
 				difference[bucket] |= permission
 			}
@@ -78,17 +81,22 @@ func (g Grants) Subtract(other Grants) Grants {
 	return difference
 }
 
-// ParseGrants parses a list such as "genomes:read+write,reference:read".
+// ParseGrants parses a list such as "genomes:read+write,reference:read,operate".
 // Commas, semicolons or spaces separate the grants. Letter case is ignored.
 func ParseGrants(text string) (Grants, error) {
 	isSeparator := func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }
 	grants := Grants{}
 	for _, field := range strings.FieldsFunc(strings.ToLower(text), isSeparator) {
+		if field == operateGrant {
+			grants[AllBuckets] |= Operate
+			continue
+		}
 		bucket, names, _ := strings.Cut(field, ":")
 		for name := range strings.SplitSeq(names, "+") {
 			index := slices.Index(permissionNames, name)
 			if index < 0 || !grantBucketPattern.MatchString(bucket) {
-				return nil, errcode.New(errcode.Invalid, "grant %q is invalid: expected BUCKET:read, BUCKET:write, BUCKET:read+write or BUCKET:admin, with * for all buckets", field)
+				return nil, errcode.New(errcode.Invalid, "grant %q is invalid: expected BUCKET:read, BUCKET:write, BUCKET:read+write or BUCKET:admin, "+
+					"with * for all buckets, or %s", field, operateGrant)
 			}
 			grants[bucket] |= 1 << index
 		}
@@ -109,7 +117,12 @@ func (g Grants) String() string {
 				names = append(names, name)
 			}
 		}
-		fields = append(fields, bucket+":"+strings.Join(names, "+"))
+		if g[bucket]&Operate != 0 {
+			fields = append(fields, operateGrant)
+		}
+		if len(names) > 0 {
+			fields = append(fields, bucket+":"+strings.Join(names, "+"))
+		}
 	}
 	return strings.Join(fields, ",")
 }

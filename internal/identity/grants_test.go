@@ -19,7 +19,7 @@ func parseGrants(t *testing.T, text string) identity.Grants {
 }
 
 func TestGrantsDecideAccess(t *testing.T) {
-	for text, expected := range map[string][4]bool{
+	for text, expected := range map[string][5]bool{
 		"":                          {},
 		"other:admin":               {},
 		"genomes-2:read":            {},
@@ -28,15 +28,17 @@ func TestGrantsDecideAccess(t *testing.T) {
 		"Genomes:READ+write":        {true, true, false, false},
 		"genomes:write; *:read":     {true, true, false, false},
 		"other:read, genomes:admin": {true, true, true, false},
-		"*:admin":                   {true, true, true, true},
+		"*:admin":                   {true, true, true, true, true},
+		"Operate":                   {false, false, false, false, true},
+		"*:read operate":            {true, false, false, false, true},
 	} {
 		peer := identity.NewClientPeer("lab", parseGrants(t, text))
-		actual := [4]bool{peer.CanRead("genomes"), peer.CanWrite("genomes"), peer.CanAdminister("genomes"), peer.IsAdministrator()}
+		actual := [5]bool{peer.CanRead("genomes"), peer.CanWrite("genomes"), peer.CanAdminister("genomes"), peer.IsAdministrator(), peer.CanOperate()}
 		require.Equal(t, expected, actual, text)
 		require.Equal(t, peer.Grants, parseGrants(t, peer.Grants.String()))
 	}
 	server := identity.NewServerPeer(topology.ServerID{}, 0)
-	require.False(t, server.CanRead("genomes") || server.CanWrite("genomes") || server.IsAdministrator())
+	require.False(t, server.CanRead("genomes") || server.CanWrite("genomes") || server.IsAdministrator() || server.CanOperate())
 }
 
 func TestParseGrantsRefusesInvalidText(t *testing.T) {
@@ -44,7 +46,7 @@ func TestParseGrantsRefusesInvalidText(t *testing.T) {
 	for index := range identity.MaxGrantCount + 1 {
 		fmt.Fprintf(&tooMany, "bucket%d:read,", index)
 	}
-	for _, text := range []string{"genomes", "genomes:", ":read", "genomes:rw", "genomes:read,write", "geno*:read", "a/b:read", tooMany.String()} {
+	for _, text := range []string{"genomes", "genomes:", ":read", "genomes:rw", "genomes:read,write", "geno*:read", "a/b:read", "genomes:operate", tooMany.String()} {
 		_, err := identity.ParseGrants(text)
 		require.ErrorIs(t, err, errcode.ErrInvalid, text)
 	}
@@ -53,6 +55,8 @@ func TestParseGrantsRefusesInvalidText(t *testing.T) {
 func TestGrantsInclude(t *testing.T) {
 	require.True(t, parseGrants(t, "a:admin").Includes(parseGrants(t, "a:read+write")))
 	require.True(t, parseGrants(t, "*:read").Includes(parseGrants(t, "a:read,b:read")))
+	require.True(t, parseGrants(t, "*:admin").Includes(parseGrants(t, "operate")))
+	require.False(t, parseGrants(t, "a:admin,*:read+write").Includes(parseGrants(t, "operate")))
 	require.False(t, parseGrants(t, "a:read+write").Includes(parseGrants(t, "a:admin")))
 	require.False(t, parseGrants(t, "a:read").Includes(parseGrants(t, "a:read+write")))
 	require.False(t, parseGrants(t, "a:read").Includes(parseGrants(t, "*:read")))

@@ -85,8 +85,10 @@ func (p *Peer) CanWrite(bucket string) bool { return p.Grants.hasPermission(buck
 // CanAdminister reports whether the peer may create and delete the bucket.
 func (p *Peer) CanAdminister(bucket string) bool { return p.Grants.hasPermission(bucket, Admin) }
 
-// IsAdministrator reports whether the peer has the admin grant on all buckets,
-// which cluster-wide operations require.
+// CanOperate reports whether the peer may monitor and maintain the cluster. That gives no access to a file.
+func (p *Peer) CanOperate() bool { return p.Grants.hasPermission(AllBuckets, Operate) }
+
+// IsAdministrator reports whether the peer has the admin grant on all buckets, which includes every other grant.
 func (p *Peer) IsAdministrator() bool { return p.CanAdminister(AllBuckets) }
 
 // GetSubject returns the key of the peer in the configuration's revocations:

@@ -11,7 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// Status is what a server tells an administrator about itself. Its JSON form is a part of coset status --json.
+// Status is what a server tells an operator about itself. Its JSON form is a part of coset status --json.
 type Status struct {
 	Heartbeat
 	ShareCount  int64 `json:"share_count"`
@@ -50,7 +50,7 @@ type Status struct {
 	ReadLatency latency.Counts `json:"-" cbor:"ReadLatency"`
 }
 
-// Inspect asks one server for its Status. It needs an administrator's grant.
+// Inspect asks one server for its Status. It needs the operate grant.
 var Inspect = transport.Endpoint[struct{}, Status]{Method: transport.MembershipMethods + 1, Priority: transport.Interactive}
 
 // Inspection is the result of Inspect on one server. Status is nil if Err is not.

@@ -18,7 +18,7 @@ type Statistics struct {
 	ReservedBytes                int
 }
 
-// StatisticsEndpoint returns a server's Statistics to an administrator.
+// StatisticsEndpoint returns a server's Statistics to an operator.
 var StatisticsEndpoint = transport.Endpoint[struct{}, Statistics]{Method: transport.RepairMethods + 4, Priority: transport.Interactive}
 
 // GetStatistics returns the current counts.
@@ -41,7 +41,7 @@ func (p *Participant) GetStatistics() Statistics {
 }
 
 func (p *Participant) handleStatistics(_ context.Context, peer *identity.Peer, _ *struct{}) (*Statistics, error) {
-	if err := peer.RequireAdministrator(); err != nil {
+	if err := peer.RequireOperator(); err != nil {
 		return nil, err
 	}
 	statistics := p.GetStatistics()

@@ -53,7 +53,7 @@ func (s *Server) getStatus() *membership.Status {
 }
 
 func (s *Server) handleInspect(_ context.Context, peer *identity.Peer, _ *struct{}) (*membership.Status, error) {
-	if err := peer.RequireAdministrator(); err != nil {
+	if err := peer.RequireOperator(); err != nil {
 		return nil, err
 	}
 	return s.getStatus(), nil

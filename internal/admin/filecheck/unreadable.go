@@ -64,7 +64,7 @@ func ListUnreadableKeys(ctx context.Context, cluster *session.Session, timeout t
 }
 
 func findUnreadableSegments(ctx context.Context, cluster *session.Session, timeout time.Duration) (unreadableSegments, error) {
-	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
+	if err := cluster.Credentials.GetSelf().RequireOperator(); err != nil {
 		return nil, err
 	}
 	clusterMap, err := waitUntilExamined(ctx, cluster, timeout)

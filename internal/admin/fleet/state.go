@@ -26,7 +26,7 @@ const (
 	maxListedServers = 20
 )
 
-// Operator changes a cluster through an administrator's session.
+// Operator changes a cluster through a session with the operate grant.
 type Operator struct {
 	Session *session.Session
 	// Timeout bounds each catalog request, and each wait without progress.
@@ -49,7 +49,7 @@ type clusterState struct {
 }
 
 func (o *Operator) fetchState(ctx context.Context) (*clusterState, error) {
-	if err := o.Session.Credentials.GetSelf().RequireAdministrator(); err != nil {
+	if err := o.Session.Credentials.GetSelf().RequireOperator(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)

@@ -20,14 +20,14 @@ const (
 	catalogTimeout = 5 * time.Second
 )
 
-// FetchReport asks the catalog and every server. It fails only if the caller is no administrator or nothing answers.
+// FetchReport asks the catalog and every server. It fails only if the caller is no operator or nothing answers.
 func FetchReport(ctx context.Context, cluster *session.Session) (*Report, error) {
 	return fetchReport(ctx, cluster, true)
 }
 
 // fetchReport without mayProbe is cheaper during a repair, and more often leaves the margin unknown.
 func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (*Report, error) {
-	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
+	if err := cluster.Credentials.GetSelf().RequireOperator(); err != nil {
 		return nil, err
 	}
 	status, catalogErr := fetchStatusAndConfig(ctx, cluster)

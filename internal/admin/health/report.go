@@ -1,4 +1,4 @@
-// Package health reports the state of a cluster to an administrator.
+// Package health reports the state of a cluster to an operator.
 package health
 
 import (

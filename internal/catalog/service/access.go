@@ -13,6 +13,10 @@ func hasAnyGrant(peer *identity.Peer, bucket string) bool {
 	return peer.CanRead(bucket) || peer.CanWrite(bucket)
 }
 
+func isBucketVisible(peer *identity.Peer, bucket string) bool {
+	return hasAnyGrant(peer, bucket) || peer.CanOperate()
+}
+
 func requireAnyGrant(peer *identity.Peer, bucket string) error {
 	return peer.RequireGrant(hasAnyGrant(peer, bucket), "read or write", bucket)
 }
@@ -28,11 +32,11 @@ func requireClient[Request any](peer *identity.Peer, _ *Request) error {
 	return nil
 }
 
-func requireServerOrAdministrator(peer *identity.Peer) error {
+func requireServerOrOperator(peer *identity.Peer) error {
 	if peer.IsServer() {
 		return nil
 	}
-	return peer.RequireAdministrator()
+	return peer.RequireOperator()
 }
 
 func requireGroupMember(peer *identity.Peer, group topology.GroupID) error {

@@ -36,7 +36,7 @@ type backupSession struct {
 }
 
 func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, _ *catalog.Empty) (*catalog.BackupSession, error) {
-	if err := peer.RequireAdministrator(); err != nil {
+	if err := peer.RequireOperator(); err != nil {
 		return nil, err
 	}
 	description := &catalog.BackupSession{Voter: s.getSelf(), ID: rand.Uint64(), StartedAt: getWallTime()}
@@ -72,7 +72,7 @@ func (s *Service) openBackupSession(id uint64) error {
 }
 
 func (s *Service) handleBackupChunk(_ context.Context, peer *identity.Peer, id *uint64) (*catalog.BackupChunk, error) {
-	if err := peer.RequireAdministrator(); err != nil {
+	if err := peer.RequireOperator(); err != nil {
 		return nil, err
 	}
 	s.backups.mutex.Lock()

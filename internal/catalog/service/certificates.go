@@ -12,13 +12,13 @@ func (s *Service) registerCertificateQueries() {
 			if *subject == peer.GetSubject() {
 				return nil
 			}
-			return requireServerOrAdministrator(peer)
+			return requireServerOrOperator(peer)
 		},
 		func(view *state.View, _ *identity.Peer, subject *string) (*catalog.PublishedCertificate, error) {
 			return view.GetCertificate(*subject), nil
 		})
 	registerQuery(s, catalog.CertificatesEndpoint,
-		func(peer *identity.Peer, _ *string) error { return peer.RequireAdministrator() },
+		func(peer *identity.Peer, _ *string) error { return peer.RequireOperator() },
 		func(view *state.View, _ *identity.Peer, startAfter *string) (*catalog.Page[catalog.PublishedCertificate], error) {
 			return view.ListCertificates(*startAfter), nil
 		})

@@ -65,11 +65,11 @@ func (s *Service) registerBucketQueries() {
 		})
 	registerQuery(s, catalog.BucketsEndpoint, requireClient,
 		func(view *state.View, peer *identity.Peer, request *catalog.BucketsRequest) (*catalog.Page[catalog.Bucket], error) {
-			return view.ListBuckets(request.StartAfter, func(name string) bool { return hasAnyGrant(peer, name) }), nil
+			return view.ListBuckets(request.StartAfter, func(name string) bool { return isBucketVisible(peer, name) }), nil
 		})
 	registerQuery(s, catalog.UsageEndpoint, requireClient,
 		func(view *state.View, peer *identity.Peer, request *catalog.UsageRequest) (*catalog.Page[catalog.Usage], error) {
-			if peer.IsAdministrator() {
+			if peer.CanOperate() {
 				return view.ListUsage(request.StartAfter), nil
 			}
 			return &catalog.Page[catalog.Usage]{Items: []catalog.Usage{*view.GetUsage(peer.Name)}}, nil
@@ -77,7 +77,7 @@ func (s *Service) registerBucketQueries() {
 	registerQuery(s, catalog.AuditEndpoint,
 		func(peer *identity.Peer, query *catalog.AuditQuery) error {
 			bucket := cmp.Or(query.Bucket, identity.AllBuckets)
-			return peer.RequireGrant(peer.CanAdminister(bucket), "admin", bucket)
+			return peer.RequireGrant(peer.CanAdminister(bucket) || peer.CanOperate(), "admin", bucket)
 		},
 		func(view *state.View, _ *identity.Peer, query *catalog.AuditQuery) (*catalog.AuditPage, error) {
 			return view.ListAuditRecords(query), nil
@@ -109,7 +109,7 @@ func (s *Service) registerSegmentQueries() {
 	registerQuery(s, catalog.SegmentsEndpoint,
 		func(_ *identity.Peer, ids *[]segment.ID) error { return catalog.CheckBatchSize(len(*ids)) },
 		func(view *state.View, peer *identity.Peer, ids *[]segment.ID) (*[]topology.PlacementID, error) {
-			return new(view.GetSegmentPlacements(*ids, func(bucket string) bool { return peer.IsServer() || hasAnyGrant(peer, bucket) })), nil
+			return new(view.GetSegmentPlacements(*ids, func(bucket string) bool { return peer.IsServer() || isBucketVisible(peer, bucket) })), nil
 		})
 	registerQuery(s, catalog.SegmentGroupsEndpoint,
 		func(peer *identity.Peer, ids *[]segment.ID) error {
@@ -119,13 +119,13 @@ func (s *Service) registerSegmentQueries() {
 			return new(view.GetSegmentGroups(*ids)), nil
 		})
 	registerQuery(s, catalog.IndexEndpoint,
-		func(peer *identity.Peer, _ *catalog.IndexRequest) error { return requireServerOrAdministrator(peer) },
+		func(peer *identity.Peer, _ *catalog.IndexRequest) error { return requireServerOrOperator(peer) },
 		func(view *state.View, _ *identity.Peer, request *catalog.IndexRequest) (*catalog.IndexPage, error) {
 			return view.ListPlacementSegments(request), nil
 		})
 	registerQuery(s, catalog.ReferencesEndpoint,
 		func(peer *identity.Peer, request *catalog.ReferencesRequest) error {
-			return cmp.Or(peer.RequireAdministrator(), catalog.ValidateBucketName(request.Bucket))
+			return cmp.Or(peer.RequireOperator(), catalog.ValidateBucketName(request.Bucket))
 		},
 		func(view *state.View, _ *identity.Peer, request *catalog.ReferencesRequest) (*catalog.ReferencesPage, error) {
 			return view.ListSegmentReferences(request), nil

@@ -154,7 +154,7 @@ func (c *controller) findSilentGroups(clusterMap *topology.Map) map[topology.Gro
 }
 
 func (s *Service) handleStatus(ctx context.Context, peer *identity.Peer, _ *catalog.Empty) (*catalog.Status, error) {
-	if err := requireServerOrAdministrator(peer); err != nil {
+	if err := requireServerOrOperator(peer); err != nil {
 		return nil, err
 	}
 	leader := s.controller.Load()

@@ -56,7 +56,7 @@ func StartPasses(ctx context.Context, client *transport.Client, clusterMap *topo
 }
 
 func (s *Scrubber) handleStart(_ context.Context, peer *identity.Peer, request *startRequest) (*struct{}, error) {
-	if err := cmp.Or(peer.RequireAdministrator(), s.checkActive()); err != nil {
+	if err := cmp.Or(peer.RequireOperator(), s.checkActive()); err != nil {
 		return nil, err
 	}
 	for _, placement := range s.listPlacements() {

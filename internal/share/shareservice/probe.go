@@ -12,7 +12,7 @@ import (
 
 func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
 	if request.Verify || !peer.IsServer() {
-		if err := peer.RequireAdministrator(); err != nil {
+		if err := peer.RequireOperator(); err != nil {
 			return nil, err
 		}
 	}
@@ -23,7 +23,7 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 		return nil, err
 	}
 	s.options.ClaimShares(request.Placement, request.Segments)
-	// An administrator acts on the answer, so it must describe the disk. The group's continuous survey reads only the index.
+	// An operator acts on the answer, so it must describe the disk. The group's continuous survey reads only the index.
 	if !peer.IsServer() {
 		if err := s.options.Store.DropMissing(request.Segments); err != nil {
 			return nil, err
