@@ -40,6 +40,9 @@ type Config struct {
 	Groups []Group
 	// InitialVoters are the members that bootstrap the catalog.
 	InitialVoters []ServerID
+	// Lineage is the newest one that the CA has been given. The verification of later ones starts at it. It is nil in the
+	// configurations of earlier releases.
+	Lineage *Lineage `cbor:",omitempty"`
 
 	// Authorities holds the DER certificates of the trusted CAs: two during a rotation, otherwise one.
 	Authorities [][]byte
@@ -93,6 +96,7 @@ func NewConfig(groups []Group) *Config {
 		},
 	}
 	config.InitialVoters = config.SelectInitialVoters()
+	config.Lineage = NewLineage(InitialCatalogID, 1, config.InitialVoters)
 	return config
 }
 

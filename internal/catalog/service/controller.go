@@ -26,6 +26,8 @@ const (
 	// backlogDelay is the pause between two ticks while due tasks remain. It leaves the state machine
 	// to client commands for part of the time.
 	backlogDelay = 2 * time.Millisecond
+	// previousFormatVersion is the state's format in the previous release.
+	previousFormatVersion = 2
 )
 
 var errLeadershipLost = errors.New("the leadership has ended")
@@ -46,6 +48,7 @@ type controller struct {
 	lastTickAt          time.Duration
 	hasBacklog          bool
 	offeredConfigSerial uint64
+	formatVersion       int
 	health              healthTracker
 	voters              voterChanger
 }
@@ -62,7 +65,7 @@ func (c *controller) run(ctx context.Context) error {
 	defer locator.Wait()
 	defer cancel()
 	// Once this command is applied, so are all those of earlier terms.
-	initialization := &state.Initialization{ClusterID: c.initial.ClusterID, FormatVersion: state.FormatVersion}
+	initialization := c.newInitialization()
 	if c.service.machine.GetSummary() == nil {
 		initialization.SignedConfig = c.service.options.Credentials.GetSignedConfig()
 	}
@@ -95,6 +98,19 @@ func (c *controller) run(ctx context.Context) error {
 	}
 }
 
+// getFormatVersion returns the newest format that every voter can read.
+func (c *controller) getFormatVersion() int {
+	if c.service.options.Credentials.GetConfig().IsUpgraded() {
+		return state.FormatVersion
+	}
+	return previousFormatVersion
+}
+
+func (c *controller) newInitialization() *state.Initialization {
+	c.formatVersion = c.getFormatVersion()
+	return &state.Initialization{ClusterID: c.initial.ClusterID, FormatVersion: c.formatVersion}
+}
+
 func (c *controller) runStep(ctx context.Context) error {
 	status, summary := c.service.host.GetStatus(), c.service.machine.GetSummary()
 	if !status.IsLeader || status.Term != c.initial.Term || summary == nil {
@@ -123,6 +139,9 @@ func (c *controller) runStep(ctx context.Context) error {
 
 func (c *controller) planCommands(summary *state.Summary, status *consensus.Status) []*state.Command {
 	var commands []*state.Command
+	if c.formatVersion < c.getFormatVersion() {
+		commands = append(commands, &state.Command{Initialize: c.newInitialization()})
+	}
 	if update := c.planServerUpdate(summary.Map, status); update != nil {
 		commands = append(commands, &state.Command{UpdateServers: update})
 	}

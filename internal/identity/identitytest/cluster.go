@@ -49,6 +49,9 @@ func NewCluster(test testing.TB, config *topology.Config) *Cluster {
 	authority := NewAuthority(test, nil)
 	config.ClusterID = rand.Text()
 	config.Authorities = [][]byte{authority.GetCertificate()}
+	if config.IsUpgraded() {
+		config.Lineage = topology.NewLineage(topology.InitialCatalogID, 1, config.InitialVoters) // The test may have changed them.
+	}
 	signed, err := authority.SignConfig(config)
 	require.NoError(test, err)
 	return &Cluster{Authority: authority, test: test, signed: signed}
