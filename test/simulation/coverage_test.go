@@ -22,6 +22,9 @@ type coverageCounts struct {
 func (c *coverageCounts) addLog(log []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.seedCounts == nil {
+		c.seedCounts = map[string]int{}
+	}
 	isCounted := map[string]bool{}
 	for _, match := range coveragePattern.FindAllSubmatch(log, -1) {
 		if boundary := string(match[1]); !isCounted[boundary] {

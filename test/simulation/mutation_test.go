@@ -1,12 +1,8 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,23 +49,15 @@ var mutations = map[string]mutation{
 func TestMutations(t *testing.T) {
 	for name, mutation := range mutations {
 		t.Run(name, func(t *testing.T) {
-			overlayPath, directory := overlay.Write(t, mutation.edits...), t.TempDir()
-			if !*mutationsFlag {
+			if overlay.Write(t, mutation.edits...); !*mutationsFlag {
 				t.Skip("the edits still apply; the search needs -mutations")
 			}
-			executable := filepath.Join(directory, "simulation.test")
-			build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", executable, ".")
-			output, err := build.CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			output, err = exec.CommandContext(t.Context(), executable, "-test.run=TestSearch", "-seeds=1-2000", "-stop",
-				fmt.Sprint("-jobs=", *jobsFlag), "-ignore="+*ignoreFlag, "-output="+directory).CombinedOutput()
-			require.Error(t, err, "no seed has failed")
-			failure := regexp.MustCompile(`(?m)^FAIL seed=(\d+).*`).FindSubmatch(output)
-			require.NotNil(t, failure, "%s", output)
-			t.Logf("%s", failure[0])
-			require.Regexp(t, mutation.expectedFailure, string(failure[0]))
-			output, err = exec.CommandContext(t.Context(), os.Args[0], "-test.run=TestSearch", "-seeds="+string(failure[1])).CombinedOutput()
-			require.NoError(t, err, "the seed also fails without the mutation: %s", output)
+			s := newSearch(t, buildExecutable(t, mutation.edits...))
+			s.outputDirectory, s.stopsAtFailure = t.TempDir(), true
+			failures := s.runSeeds(t, parseSeeds(t, cmp.Or(*seedsFlag, "1-2000")))
+			require.NotEmpty(t, failures, "no seed has failed")
+			require.Regexp(t, mutation.expectedFailure, failures[0].cause)
+			require.Empty(t, newSearch(t, buildExecutable(t)).runSeeds(t, []uint64{failures[0].seed}), "the seed also fails without the mutation")
 		})
 	}
 }

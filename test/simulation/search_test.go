@@ -6,16 +6,19 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -23,7 +26,7 @@ import (
 )
 
 var (
-	seedsFlag  = flag.String("seeds", "", "the seeds of TestSearch: 7, 1-2000, or several of those with commas")
+	seedsFlag  = flag.String("seeds", "", "the seeds of TestSearch and TestReplay: 7, 1-2000, or several of those with commas")
 	jobsFlag   = flag.Int("jobs", runtime.GOMAXPROCS(0), "the number of seeds that run at once, each on one core and in up to 4 GB")
 	outputFlag = flag.String("output", "",
 		"the directory for the logs of failed seeds (default: coset-simulation in the temporary directory)")
@@ -34,16 +37,32 @@ var (
 	seedFlag     = flag.Uint64("seed", 0, "the seed of TestSeed, which prints the whole log")
 )
 
-// seedTimeout is the real time after which a seed counts as hung.
-const seedTimeout = 40 * time.Minute
+const (
+	// seedTimeout is the real time after which a seed counts as hung.
+	seedTimeout = 40 * time.Minute
+	// childVariable is set in the process of a seed.
+	childVariable = "COSET_SIMULATION_CHILD"
+)
 
-func generateScenarioWithFlags(t *testing.T, seed uint64) scenario {
-	var names []string
+// search runs seeds, each in a process of its own, so that a panic ends only that seed.
+type search struct {
+	// executable comes from buildExecutable.
+	executable string
+	// groupCount and episodeNames, if not zero, replace the choices of each seed.
+	groupCount      int
+	episodeNames    []string
+	outputDirectory string
+	stopsAtFailure  bool
+	coverage        coverageCounts
+}
+
+func newSearch(t *testing.T, executable string) *search {
+	s := &search{executable: executable, groupCount: *groupsFlag, outputDirectory: getOutputDirectory(t), stopsAtFailure: *failFastFlag}
 	for name := range strings.FieldsFuncSeq(*episodesFlag, func(character rune) bool { return character == ',' }) {
 		require.Contains(t, episodes, name)
-		names = append(names, name)
+		s.episodeNames = append(s.episodeNames, name)
 	}
-	return generateScenario(seed, *groupsFlag, names)
+	return s
 }
 
 func getOutputDirectory(t *testing.T) string {
@@ -52,16 +71,22 @@ func getOutputDirectory(t *testing.T) string {
 	return directory
 }
 
-// TestSeed runs one seed in this process.
+// TestSeed runs one seed and prints its log.
 func TestSeed(t *testing.T) {
 	if *seedFlag == 0 {
 		t.Skip("needs -seed")
 	}
-	logger := slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: shortenTime}))
-	duration := runScenario(t, generateScenarioWithFlags(t, *seedFlag), logger, getOutputDirectory(t))
+	if os.Getenv(childVariable) == "" {
+		_, err := newSearch(t, buildExecutable(t)).runProcess(t.Context(), *seedFlag, os.Stdout)
+		require.NoError(t, err)
+		return
+	}
+	cryptotest.SetGlobalRandom(t, *seedFlag)
+	s, logger := newSearch(t, ""), slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: shortenTime}))
+	summary := runScenario(t, generateScenario(*seedFlag, s.groupCount, s.episodeNames), logger, s.outputDirectory)
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	fmt.Printf("virtual=%s memory=%dMB\n", duration.Round(time.Second), memory.Sys/1e6)
+	fmt.Printf("%s memory=%dMB\n", summary, memory.Sys/1e6)
 }
 
 func shortenTime(_ []string, attribute slog.Attr) slog.Attr {
@@ -71,77 +96,141 @@ func shortenTime(_ []string, attribute slog.Attr) slog.Attr {
 	return attribute
 }
 
-// TestSearch runs each seed in a process of its own, so that a panic ends only that seed, and prints one line for each.
+// TestSearch prints one line for each seed.
 func TestSearch(t *testing.T) {
-	if *seedsFlag == "" {
-		t.Skip("needs -seeds; run make simulate")
-	}
-	seeds, err := parseSeeds(*seedsFlag)
-	require.NoError(t, err)
+	seeds := parseSeedsFlag(t)
+	s := newSearch(t, buildExecutable(t))
+	defer s.coverage.printCounts()
+	require.Zero(t, len(s.runSeeds(t, seeds)), "the number of failed seeds, of %d", len(seeds))
+}
+
+var logLinePattern = regexp.MustCompile(`(?m)^time=.*`)
+
+// TestReplay requires two runs of each seed to log the same lines at the same virtual times.
+func TestReplay(t *testing.T) {
+	seeds := parseSeedsFlag(t)
+	s := newSearch(t, buildExecutable(t))
 	var runs errgroup.Group
-	var failureCount atomic.Int64
-	coverage := &coverageCounts{seedCounts: map[string]int{}}
-	defer coverage.printCounts()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
 	runs.SetLimit(*jobsFlag)
 	for _, seed := range seeds {
-		scenario, directory := generateScenarioWithFlags(t, seed), getOutputDirectory(t)
 		runs.Go(func() error {
-			hasFailed, err := runSeedProcess(ctx, scenario, directory, coverage)
-			if hasFailed && failureCount.Add(1) > 0 && *failFastFlag {
-				stop()
+			var logs [2][]string
+			for index := range logs {
+				var output strings.Builder
+				_, _ = s.runProcess(t.Context(), seed, &output) // A failed seed must replay too.
+				logs[index] = append(logLinePattern.FindAllString(output.String(), -1), "the end of the log")
+			}
+			for index, line := range logs[0] {
+				if line != logs[1][index] {
+					t.Errorf("line %d of seed %d differs:\n%s\n%s", index+1, seed, line, logs[1][index])
+					return nil
+				}
+			}
+			fmt.Printf("seed %d replays its %d lines\n", seed, len(logs[0]))
+			if len(logs[0]) == 1 {
+				return fmt.Errorf("seed %d has logged nothing", seed)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, runs.Wait())
+}
+
+// seedFailure is the result of a failed seed.
+type seedFailure struct {
+	seed  uint64
+	cause string
+}
+
+// runSeeds returns the failures in the order in which they occurred.
+func (s *search) runSeeds(t *testing.T, seeds []uint64) (failures []seedFailure) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var runs errgroup.Group
+	var mutex sync.Mutex
+	runs.SetLimit(*jobsFlag)
+	for _, seed := range seeds {
+		runs.Go(func() error {
+			cause, err := s.runSeed(ctx, seed)
+			if cause != "" {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if failures = append(failures, seedFailure{seed, cause}); s.stopsAtFailure {
+					stop()
+				}
 			}
 			return err
 		})
 	}
 	require.NoError(t, runs.Wait())
-	require.Zero(t, failureCount.Load(), "the number of failed seeds, of %d", len(seeds))
+	return failures
 }
 
 var (
-	failurePattern  = regexp.MustCompile(`(?m)^ +\w+\.go:\d+: (violation of .*)|^((?:panic|fatal error): .*)|^\s+Error:\s+(.*)`)
-	durationPattern = regexp.MustCompile(`virtual=\S+ memory=\S+`)
+	failurePattern = regexp.MustCompile(`(?m)^ +\w+\.go:\d+: (violation of .*)|^((?:panic|fatal error): .*)|^\s+Error:\s+(.*)`)
+	summaryPattern = regexp.MustCompile(`(?m)^virtual=.*`)
 )
 
-// runSeedProcess prints the result of scenario, unless ctx ends first. It keeps the log of a failure in outputDirectory.
-func runSeedProcess(ctx context.Context, scenario scenario, outputDirectory string, coverage *coverageCounts) (hasFailed bool, err error) {
-	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeed$", "-test.timeout="+seedTimeout.String(), "-output="+outputDirectory,
-		fmt.Sprint("-seed=", scenario.seed), fmt.Sprint("-groups=", *groupsFlag), "-episodes="+*episodesFlag, "-ignore="+*ignoreFlag)
-	// Virtual time advances only when every goroutine is blocked, so more threads would mostly spin.
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300", "GOMEMLIMIT=3500MiB")
-	output, err := command.CombinedOutput()
+// runSeed prints the result of seed, unless ctx ends first. It keeps the log of a failure in the output directory.
+func (s *search) runSeed(ctx context.Context, seed uint64) (cause string, _ error) {
+	var output bytes.Buffer
+	state, err := s.runProcess(ctx, seed, &output)
 	if ctx.Err() != nil {
-		return false, nil
+		return "", nil
 	}
-	if command.ProcessState == nil {
-		return false, err
+	if state == nil {
+		return "", err
 	}
-	coverage.addLog(output)
-	cpuTime := (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Round(time.Second)
+	s.coverage.addLog(output.Bytes())
+	scenario, cpuTime := generateScenario(seed, s.groupCount, s.episodeNames), (state.UserTime() + state.SystemTime()).Round(time.Second)
 	if err == nil {
-		fmt.Printf("ok   %s %s cpu=%s\n", scenario, durationPattern.Find(output), cpuTime)
-		return false, nil
+		fmt.Printf("ok   %s %s cpu=%s\n", scenario, summaryPattern.Find(output.Bytes()), cpuTime)
+		return "", nil
 	}
-	cause, logPath := err.Error(), filepath.Join(outputDirectory, fmt.Sprintf("seed-%d.log", scenario.seed))
-	if match := failurePattern.FindSubmatch(output); match != nil {
+	cause, logPath := err.Error(), filepath.Join(s.outputDirectory, fmt.Sprintf("seed-%d.log", seed))
+	if match := failurePattern.FindSubmatch(output.Bytes()); match != nil {
 		cause = string(bytes.Join(match[1:], nil))
 	}
 	fmt.Printf("FAIL %s cpu=%s log=%s: %s\n", scenario, cpuTime, logPath, cause)
-	return true, os.WriteFile(logPath, output, 0o644)
+	return cause, os.WriteFile(logPath, output.Bytes(), 0o644)
 }
 
-func parseSeeds(text string) (seeds []uint64, err error) {
+// runProcess returns a nil state if the process did not start.
+func (s *search) runProcess(ctx context.Context, seed uint64, output io.Writer) (*os.ProcessState, error) {
+	// Every process draws the same names for its temporary files.
+	directory, err := os.MkdirTemp("", "coset-seed")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, s.executable, "-test.run=^TestSeed$", "-output="+s.outputDirectory, fmt.Sprint("-seed=", seed),
+		fmt.Sprint("-groups=", s.groupCount), "-episodes="+strings.Join(s.episodeNames, ","), "-ignore="+*ignoreFlag)
+	command.Env = slices.Concat(os.Environ(), deterministicEnvironment, []string{childVariable + "=1", "TMPDIR=" + directory})
+	command.Stdout, command.Stderr = output, output
+	err = command.Run()
+	return command.ProcessState, err
+}
+
+func parseSeedsFlag(t *testing.T) []uint64 {
+	if *seedsFlag == "" {
+		t.Skip("needs -seeds; run make simulate")
+	}
+	return parseSeeds(t, *seedsFlag)
+}
+
+func parseSeeds(t *testing.T, text string) (seeds []uint64) {
 	for part := range strings.SplitSeq(text, ",") {
 		firstText, lastText, _ := strings.Cut(part, "-")
 		first, firstErr := strconv.ParseUint(firstText, 10, 32)
 		last, lastErr := strconv.ParseUint(cmp.Or(lastText, firstText), 10, 32)
 		if firstErr != nil || lastErr != nil || first == 0 || last < first || last-first >= 1e6 {
-			return nil, fmt.Errorf("%q is neither a positive seed nor a range of at most a million, such as 1-2000", part)
+			t.Fatalf("%q is neither a positive seed nor a range of at most a million, such as 1-2000", part)
 		}
 		for seed := first; seed <= last; seed++ {
 			seeds = append(seeds, seed)
 		}
 	}
-	return seeds, nil
+	return seeds
 }

@@ -62,8 +62,8 @@ type simulation struct {
 	restoreCount int
 }
 
-// runScenario runs scenario and returns its virtual duration. logger receives the steps and the servers' logs.
-func runScenario(t *testing.T, scenario scenario, logger *slog.Logger, outputDirectory string) (duration time.Duration) {
+// runScenario runs scenario and returns its virtual duration and its number of checked operations. logger receives the steps and the servers' logs.
+func runScenario(t *testing.T, scenario scenario, logger *slog.Logger, outputDirectory string) (summary string) {
 	options := scenario.clusterOptions
 	options.Logger = logger
 	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
@@ -74,9 +74,9 @@ func runScenario(t *testing.T, scenario scenario, logger *slog.Logger, outputDir
 			faultyDiskServers: map[topology.ServerID]bool{},
 		}
 		startTime := time.Now()
-		defer func() { duration = time.Since(startTime) }()
 		s.workload = newWorkload(s)
 		defer func() {
+			summary = fmt.Sprintf("virtual=%s operations=%d", time.Since(startTime).Round(time.Second), s.workload.operationCount.Load())
 			if err := s.workload.history.Check(outputDirectory); err != nil {
 				s.reportViolation(safety, "%v", err)
 			}
@@ -84,7 +84,7 @@ func runScenario(t *testing.T, scenario scenario, logger *slog.Logger, outputDir
 		s.runWithClients(s.runEpisodes)
 		s.checkReplicasEqual()
 	})
-	return duration
+	return summary
 }
 
 // runWithClients calls run while the clients and the monitor work.

@@ -37,6 +37,8 @@ type workload struct {
 	labs       []*clustertest.Lab
 	clients    []*coset.Client
 	lastValue  atomic.Int64
+	// operationCount counts the operations in history.
+	operationCount atomic.Int64
 	// generation is part of each hot key. A restore of the catalog starts a new one.
 	generation atomic.Int64
 	// A client holds one unit of writePermits during a change, and one of operationPermits during any operation.
@@ -154,6 +156,7 @@ func (w *workload) recordChange(clientIndex int, key string, callTime time.Time,
 
 func (w *workload) recordEvent(clientIndex int, key string, callTime time.Time, event history.Event) {
 	w.simulation.logger.Info("operation", "client", clientIndex, "key", key, "duration", time.Since(callTime), "event", event)
+	w.operationCount.Add(1)
 	w.history.Record(key, clientIndex, callTime, event)
 }
 

@@ -38,14 +38,14 @@ type Network struct {
 	zoneLinks map[[2]int]*linkQueue
 	isCut     func(sender, receiver *Host) bool
 	// stalledPipes holds the pipes whose data waits for the end of a partition or a power loss.
-	stalledPipes map[*pipe]struct{}
+	stalledPipes []*pipe
 }
 
 // New returns a Network without hosts or bandwidth limits.
 func New(options Options) *Network {
 	options.LocalDelay = cmp.Or(options.LocalDelay, DefaultLocalDelay)
 	options.ZoneDelay = cmp.Or(options.ZoneDelay, DefaultZoneDelay)
-	return &Network{options: options, hosts: map[string]*Host{}, zoneLinks: map[[2]int]*linkQueue{}, stalledPipes: map[*pipe]struct{}{}}
+	return &Network{options: options, hosts: map[string]*Host{}, zoneLinks: map[[2]int]*linkQueue{}}
 }
 
 // AddHost adds a host. name is the host part of its addresses, and must be unique.
@@ -98,9 +98,12 @@ func (n *Network) canReachLocked(sender, receiver *Host) bool {
 }
 
 func (n *Network) resumePipesLocked() {
-	for stalled := range n.stalledPipes {
-		if n.canReachLocked(stalled.sender, stalled.receiver) {
-			delete(n.stalledPipes, stalled)
+	stalledPipes := n.stalledPipes
+	n.stalledPipes = nil
+	for _, stalled := range stalledPipes {
+		if stalled.isStalled = !n.canReachLocked(stalled.sender, stalled.receiver); stalled.isStalled {
+			n.stalledPipes = append(n.stalledPipes, stalled)
+		} else {
 			stalled.scheduleRetransmissionLocked()
 		}
 	}

@@ -48,7 +48,7 @@ type pipe struct {
 	readDeadline    time.Time
 	writable        sync.Cond
 
-	isReaderClosed, isDropped bool
+	isReaderClosed, isDropped, isStalled bool
 }
 
 func newPipe(sender, receiver *Host) *pipe {
@@ -84,7 +84,9 @@ func (p *pipe) transmitLocked() {
 	}
 	network, now := p.sender.network, time.Now()
 	if !network.canReachLocked(p.sender, p.receiver) {
-		network.stalledPipes[p] = struct{}{}
+		if !p.isStalled {
+			p.isStalled, network.stalledPipes = true, append(network.stalledPipes, p)
+		}
 		return
 	}
 	for p.sentCount < len(p.packets) && p.sentSize < windowSize {
