@@ -39,6 +39,8 @@ type route int
 const (
 	toLeader route = iota
 	toAnyVoter
+	// toVoters is toAnyVoter without a leader that is not known as a voter.
+	toVoters
 	toAnyServer
 )
 
@@ -51,6 +53,8 @@ type call[Request, Value any] struct {
 	route    route
 	// checkReply, if set, may reject an executed request. The call then tries again.
 	checkReply func(*Reply[Value]) error
+	// query, if set, collects the answers of several voters, and the call ends when it has decided.
+	query *confirmedQuery[Value]
 	// executors holds the server that answered each earlier run of this call. A further run asks another one.
 	executors []topology.ServerID
 
@@ -71,6 +75,14 @@ type attemptResult[Value any] struct {
 	err    error
 }
 
+// isAnswer reports whether the server has executed or refused the request.
+func (r attemptResult[Value]) isAnswer() bool {
+	if r.err != nil {
+		return isRefusal(r.err) && !errors.Is(r.err, transport.ErrNotSent)
+	}
+	return r.reply.Value != nil
+}
+
 func newCall[Request, Value any](client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request, route route) *call[Request, Value] {
 	return &call[Request, Value]{client: client, endpoint: endpoint, request: request, route: route, results: make(chan attemptResult[Value])}
 }
@@ -84,8 +96,12 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 	defer timer.Stop()
 	var backoff wait.Backoff
 	c.candidates = c.client.listCandidates(c.route)
-	for ctx.Err() == nil {
-		isRoundOver := !c.startAttempt(ctx)
+	for startCount := c.countMissingAttempts(); ctx.Err() == nil; {
+		isRoundOver := startCount > 0 && !c.startAttempt(ctx)
+		for startCount > 1 && c.startAttempt(ctx) {
+			startCount--
+		}
+		startCount = 1
 		if isRoundOver {
 			timer.Reset(backoff.GetNextDelay(maxRetryDelay))
 		} else {
@@ -97,6 +113,9 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 				c.executors = append(c.executors, result.server)
 				return result.reply, err
 			}
+			if c.query != nil && result.isAnswer() {
+				startCount = c.countMissingAttempts()
+			}
 		case <-timer.C:
 			if isRoundOver {
 				c.startRound()
@@ -105,6 +124,14 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 		}
 	}
 	return nil, addContextError(ctx, newUnreachableError(c.lastErr))
+}
+
+// countMissingAttempts returns the number of attempts to start at once.
+func (c *call[Request, Value]) countMissingAttempts() int {
+	if c.query == nil {
+		return 1
+	}
+	return c.query.countNeededAnswers() - len(c.pending)
 }
 
 // startRound also looks for a newer map, because the voters may have been replaced since the last.
@@ -156,7 +183,9 @@ func (c *call[Request, Value]) sendRequest(ctx context.Context, server topology.
 func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFinal bool, err error) {
 	c.finishAttempt(result)
 	if result.err != nil {
-		if isRefusal(result.err) && !errors.Is(result.err, transport.ErrNotSent) {
+		if result.isAnswer() && c.query != nil {
+			return c.addAnswer(result)
+		} else if result.isAnswer() {
 			return true, result.err
 		}
 		if leader := c.client.leader.Load(); leader != nil && *leader == result.server && errcode.GetCode(result.err) != errcode.Overloaded {
@@ -179,6 +208,8 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 	case reply.Value == nil:
 		c.lastErr = errcode.New(errcode.NotLeader, "%s cannot serve the request now", result.server)
 		return false, nil
+	case c.query != nil:
+		return c.addAnswer(result)
 	case c.checkReply != nil:
 		c.lastErr = c.checkReply(reply)
 		if c.lastErr != nil && c.route == toLeader {
@@ -188,6 +219,21 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 	default:
 		return true, nil
 	}
+}
+
+// addAnswer puts the confirmed value into the reply of result.
+func (c *call[Request, Value]) addAnswer(result attemptResult[Value]) (isFinal bool, err error) {
+	answer := voterAnswer[Value]{voter: result.server, refusal: result.err}
+	if result.err == nil {
+		answer.value = result.reply.Value
+	}
+	value, err := c.query.addAnswer(answer, c.client.getVoters())
+	if value != nil && result.err == nil {
+		result.reply.Value = value
+		return true, nil
+	}
+	c.lastErr = fmt.Errorf("fewer than %d voters gave the same answer", c.query.voterCount)
+	return err != nil, err
 }
 
 func (c *call[Request, Value]) observeLeader(leader *topology.ServerID) {
@@ -228,11 +274,7 @@ func isRefusal(err error) bool {
 
 // listVoters returns the voters, the most promising first.
 func (c *Client) listVoters() []topology.ServerID {
-	clusterMap := c.GetCachedMap()
-	voters := c.credentials.GetConfig().InitialVoters
-	if clusterMap != nil && len(clusterMap.Voters) > 0 {
-		voters = clusterMap.Voters
-	}
+	clusterMap, voters := c.GetCachedMap(), c.getVoters()
 	preferred := make([]topology.ServerID, 0, len(voters))
 	var suspects []topology.ServerID
 	for index := range voters {
@@ -253,7 +295,7 @@ func (c *Client) listCandidates(route route) []topology.ServerID {
 			candidates = append(candidates, server)
 		}
 	}
-	if leader := c.leader.Load(); leader != nil {
+	if leader := c.leader.Load(); leader != nil && route != toVoters {
 		addCandidate(*leader)
 	}
 	if route == toAnyServer {

@@ -81,14 +81,15 @@ func (c *Client) PublishCertificates(ctx context.Context, certificates []Publish
 
 // ListCertificates returns every published certificate, without its PEM, in order of subject.
 func (c *Client) ListCertificates(ctx context.Context) ([]PublishedCertificate, error) {
+	format := newPageFormat(func(certificate *PublishedCertificate) string { return certificate.Subject })
 	return collectPages(func(startAfter string) (*Page[PublishedCertificate], error) {
-		return queryVoter(ctx, c, CertificatesEndpoint, &startAfter)
+		return queryVoters(ctx, c, CertificatesEndpoint, &startAfter, format.decidePage)
 	})
 }
 
 // GetCertificate returns the published certificate of subject, or the zero value. A lab may ask only for its own.
 func (c *Client) GetCertificate(ctx context.Context, subject string) (*PublishedCertificate, error) {
-	return queryVoter(ctx, c, CertificateEndpoint, &subject)
+	return queryVoters(ctx, c, CertificateEndpoint, &subject, findEqualValue)
 }
 
 // FindCertificate is GetCertificate as a transport.FindCertificateFunc.

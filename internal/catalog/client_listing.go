@@ -3,43 +3,185 @@ package catalog
 import (
 	"context"
 	"slices"
-	"strings"
 
-	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// List returns one page of a bucket's keys, linearizably.
+// In a listing, each name's entries were current at some time during the call, and so was the absence of every other name up
+// to the end of the page. A truncated page may be shorter than its limit.
+
+// List returns one page of a bucket's keys.
 func (c *Client) List(ctx context.Context, request ListRequest) (*ListResponse, error) {
-	return queryListing(ctx, c, ListEndpoint, &request, func(page *ListResponse) bool {
-		return slices.ContainsFunc(page.Objects, func(object ListedObject) bool { return !strings.HasPrefix(object.Key, request.Prefix) })
-	})
+	return c.listObjects(ctx, ListEndpoint, &request)
 }
 
-// ListVersions returns one page of a bucket's versions and delete markers, linearizably.
+func (c *Client) listObjects(ctx context.Context, endpoint transport.Endpoint[ListRequest, Reply[ListResponse]], request *ListRequest) (*ListResponse, error) {
+	type contents = pageContents[string, ListedObject]
+	return queryVoters(ctx, c, endpoint, request, pageFormat[ListResponse, string, ListedObject]{
+		limit: request.Limit, maxLimit: MaxListLimit,
+		getName: func(object *ListedObject) string { return object.Key },
+		getContents: func(page *ListResponse) contents {
+			return contents{entries: page.Objects, commonPrefixes: page.CommonPrefixes, isTruncated: page.IsTruncated}
+		},
+		makePage: func(merged contents) *ListResponse {
+			return &ListResponse{Objects: merged.entries, CommonPrefixes: merged.commonPrefixes, IsTruncated: merged.isTruncated, NextStartAfter: merged.lastName}
+		},
+	}.decidePage)
+}
+
+// ListVersions returns one page of a bucket's versions and delete markers.
 func (c *Client) ListVersions(ctx context.Context, request ListVersionsRequest) (*ListVersionsResponse, error) {
-	return queryListing(ctx, c, VersionsEndpoint, &request, func(page *ListVersionsResponse) bool {
-		return slices.ContainsFunc(page.Versions, func(version ListedVersion) bool { return !strings.HasPrefix(version.Key, request.Prefix) })
-	})
+	type contents = pageContents[string, ListedVersion]
+	return queryVoters(ctx, c, VersionsEndpoint, &request, pageFormat[ListVersionsResponse, string, ListedVersion]{
+		limit: request.Limit, maxLimit: MaxListLimit,
+		getName: func(version *ListedVersion) string { return version.Key },
+		getContents: func(page *ListVersionsResponse) contents {
+			return contents{entries: page.Versions, commonPrefixes: page.CommonPrefixes, isTruncated: page.IsTruncated}
+		},
+		makePage: func(merged contents) *ListVersionsResponse {
+			page := &ListVersionsResponse{
+				Versions: merged.entries, CommonPrefixes: merged.commonPrefixes, IsTruncated: merged.isTruncated, NextStartAfter: merged.lastName,
+			}
+			if last := merged.findLastEntry(); last != nil {
+				page.NextAfterVersion = &last.ID
+			}
+			return page
+		},
+	}.decidePage)
 }
 
 // ListUploads returns one page of a bucket's unfinished uploads.
 func (c *Client) ListUploads(ctx context.Context, request ListUploadsRequest) (*ListUploadsResponse, error) {
-	return queryListing(ctx, c, UploadsEndpoint, &request, func(page *ListUploadsResponse) bool {
-		return slices.ContainsFunc(page.Uploads, func(upload Upload) bool { return !strings.HasPrefix(upload.Key, request.Prefix) })
+	type contents = pageContents[string, Upload]
+	return queryVoters(ctx, c, UploadsEndpoint, &request, pageFormat[ListUploadsResponse, string, Upload]{
+		limit: request.Limit, maxLimit: MaxListLimit,
+		getName: func(upload *Upload) string { return upload.Key },
+		getContents: func(page *ListUploadsResponse) contents {
+			return contents{entries: page.Uploads, commonPrefixes: page.CommonPrefixes, isTruncated: page.IsTruncated}
+		},
+		makePage: func(merged contents) *ListUploadsResponse {
+			page := &ListUploadsResponse{
+				Uploads: merged.entries, CommonPrefixes: merged.commonPrefixes, IsTruncated: merged.isTruncated, NextStartAfter: merged.lastName,
+			}
+			if last := merged.findLastEntry(); last != nil {
+				page.NextAfterUpload = &last.ID
+			}
+			return page
+		},
+	}.decidePage)
+}
+
+// ListParts returns one page of the parts of an unfinished upload.
+func (c *Client) ListParts(ctx context.Context, request ListPartsRequest) (*ListPartsResponse, error) {
+	type contents = pageContents[int, Part]
+	return queryVoters(ctx, c, PartsEndpoint, &request, pageFormat[ListPartsResponse, int, Part]{
+		limit: request.Limit, maxLimit: MaxListLimit,
+		getName: func(part *Part) int { return part.Segment.PartNumber },
+		getContents: func(page *ListPartsResponse) contents {
+			return contents{entries: page.Parts, isTruncated: page.IsTruncated}
+		},
+		makePage: func(merged contents) *ListPartsResponse {
+			return &ListPartsResponse{Parts: merged.entries, IsTruncated: merged.isTruncated}
+		},
+	}.decidePage)
+}
+
+// ListPlacementSegments returns the index entries of a placement with a sequence above afterSequence. A limit of 0 means
+// MaxSegmentBatchSize. A removed placement has no entries. The caller must be a server or an administrator.
+func (c *Client) ListPlacementSegments(ctx context.Context, placement topology.PlacementID, afterSequence uint64, limit int) (*IndexPage, error) {
+	type contents = pageContents[uint64, IndexEntry]
+	format := pageFormat[IndexPage, uint64, IndexEntry]{
+		limit: limit, maxLimit: MaxSegmentBatchSize,
+		getName:     func(entry *IndexEntry) uint64 { return entry.Sequence },
+		getContents: func(page *IndexPage) contents { return contents{entries: page.Entries, isTruncated: page.IsTruncated} },
+		makePage: func(merged contents) *IndexPage {
+			return &IndexPage{Entries: merged.entries, IsTruncated: merged.isTruncated}
+		},
+	}
+	return queryVoters(ctx, c, IndexEndpoint, &IndexRequest{Placement: placement, AfterSequence: afterSequence, Limit: limit}, func(pages []*IndexPage) *IndexPage {
+		page := format.decidePage(pages)
+		if page != nil && page.Totals.SegmentCounts == nil {
+			page.Totals = pages[0].Totals
+		}
+		return page
 	})
 }
 
-// queryListing asks another voter if a page has a key outside the requested prefix. A recursive delete would remove that key.
-func queryListing[Request, Page any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Page]],
-	request *Request, hasForeignKey func(*Page) bool,
-) (*Page, error) {
-	listing := newCall(client, endpoint, request, toAnyVoter)
-	listing.checkReply = func(reply *Reply[Page]) error {
-		if hasForeignKey(reply.Value) {
-			return errcode.New(errcode.Unavailable, "a voter listed a key outside the requested prefix")
-		}
-		return nil
+// ListAuditRecords returns one page of the audit log. The caller must administer request.Bucket, or
+// the cluster if it is empty.
+func (c *Client) ListAuditRecords(ctx context.Context, request AuditQuery) (*AuditPage, error) {
+	type contents = pageContents[uint64, AuditRecord]
+	return queryVoters(ctx, c, AuditEndpoint, &request, pageFormat[AuditPage, uint64, AuditRecord]{
+		maxLimit:    MaxSegmentBatchSize,
+		getName:     func(record *AuditRecord) uint64 { return record.Sequence },
+		getContents: func(page *AuditPage) contents { return contents{entries: page.Records, isTruncated: page.IsTruncated} },
+		makePage: func(merged contents) *AuditPage {
+			page := &AuditPage{Records: merged.entries, IsTruncated: merged.isTruncated, NextAfterSequence: request.AfterSequence}
+			if len(page.Records) > 0 {
+				page.NextAfterSequence = page.Records[len(page.Records)-1].Sequence
+			}
+			return page
+		},
+	}.decidePage)
+}
+
+// ListBuckets returns the buckets that the caller has a grant for, in order of name. Their counts are one voter's.
+func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
+	format := newPageFormat(func(bucket *Bucket) string { return bucket.Name })
+	format.findAgreedEntries = func(candidates []*namedEntries[Bucket]) *namedEntries[Bucket] {
+		return findAgreedPair(candidates, func(a, b *namedEntries[Bucket]) *namedEntries[Bucket] {
+			if a.IsLast != b.IsLast || !slices.EqualFunc(a.Entries, b.Entries, haveEqualSettings) {
+				return nil
+			}
+			return a
+		})
 	}
-	return fetchValue(ctx, listing)
+	return collectPages(func(startAfter string) (*Page[Bucket], error) {
+		return queryVoters(ctx, c, BucketsEndpoint, &BucketsRequest{StartAfter: startAfter}, format.decidePage)
+	})
+}
+
+// GetBucket returns a bucket, or errcode.ErrBucketNotFound. Its counts are one voter's.
+func (c *Client) GetBucket(ctx context.Context, name string) (*Bucket, error) {
+	return queryVoters(ctx, c, BucketEndpoint, &BucketReference{Name: name}, func(buckets []*Bucket) *Bucket {
+		return findAgreedPair(buckets, func(a, b *Bucket) *Bucket {
+			if !haveEqualSettings(*a, *b) {
+				return nil
+			}
+			return a
+		})
+	})
+}
+
+// haveEqualSettings ignores the counts, which change with every write.
+func haveEqualSettings(a, b Bucket) bool {
+	a.ObjectCount, a.LogicalBytes, a.KeptCount, a.KeptBytes = b.ObjectCount, b.LogicalBytes, b.KeptCount, b.KeptBytes
+	return a == b
+}
+
+func newPageFormat[Item any](getName func(*Item) string) pageFormat[Page[Item], string, Item] {
+	type contents = pageContents[string, Item]
+	return pageFormat[Page[Item], string, Item]{
+		maxLimit: MaxListLimit, getName: getName,
+		getContents: func(page *Page[Item]) contents { return contents{entries: page.Items, isTruncated: page.IsTruncated} },
+		makePage: func(merged contents) *Page[Item] {
+			return &Page[Item]{Items: merged.entries, IsTruncated: merged.isTruncated, NextStartAfter: merged.lastName}
+		},
+	}
+}
+
+func collectPages[Item any](fetchPage func(startAfter string) (*Page[Item], error)) ([]Item, error) {
+	var items []Item
+	for startAfter := ""; ; {
+		page, err := fetchPage(startAfter)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, page.Items...)
+		if !page.IsTruncated {
+			return items, nil
+		}
+		startAfter = page.NextStartAfter
+	}
 }

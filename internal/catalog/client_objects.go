@@ -41,7 +41,7 @@ func (c *Client) ExtendRetention(ctx context.Context, version *Version) error {
 
 // GetSegments returns the current placement of each segment, or 0 for one that is not registered.
 func (c *Client) GetSegments(ctx context.Context, ids []segment.ID) ([]topology.PlacementID, error) {
-	return queryBatch(ctx, c, SegmentsEndpoint, &ids, len(ids))
+	return queryBatch(ctx, c, SegmentsEndpoint, &ids, len(ids), agreeingVoterCount)
 }
 
 // CreateBucket creates a bucket, or fails with errcode.ErrExists.
@@ -55,18 +55,6 @@ func (c *Client) CreateBucket(ctx context.Context, name string, isWriteOnce bool
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	_, err := c.executeMutation(ctx, &Mutation{DeleteBucket: &BucketReference{Name: name}})
 	return err
-}
-
-// GetBucket returns a bucket, or errcode.ErrBucketNotFound.
-func (c *Client) GetBucket(ctx context.Context, name string) (*Bucket, error) {
-	return queryVoter(ctx, c, BucketEndpoint, &BucketReference{Name: name})
-}
-
-// ListBuckets returns the buckets that the caller has a grant for, in order of name.
-func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
-	return collectPages(func(startAfter string) (*Page[Bucket], error) {
-		return queryVoter(ctx, c, BucketsEndpoint, &BucketsRequest{StartAfter: startAfter})
-	})
 }
 
 // CreateUpload starts a multipart upload. Its errors are those of Commit.
@@ -86,12 +74,7 @@ func (c *Client) RegisterPart(ctx context.Context, request RegisterPartRequest) 
 
 // GetUpload returns an unfinished or recently completed upload.
 func (c *Client) GetUpload(ctx context.Context, upload UploadReference) (*Upload, error) {
-	return queryVoter(ctx, c, UploadEndpoint, &upload)
-}
-
-// ListParts returns one page of the parts of an unfinished upload.
-func (c *Client) ListParts(ctx context.Context, request ListPartsRequest) (*ListPartsResponse, error) {
-	return queryVoter(ctx, c, PartsEndpoint, &request)
+	return queryVoters(ctx, c, UploadEndpoint, &upload, findEqualValue)
 }
 
 // CompleteUpload makes an upload the current version of its key. If the upload has already completed

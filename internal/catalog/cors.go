@@ -69,5 +69,5 @@ func (r *CORSRule) validate() error {
 
 // GetCORS returns the CORS rules of a bucket. Any grant on it suffices.
 func (c *Client) GetCORS(ctx context.Context, bucket string) (*CORSConfiguration, error) {
-	return queryVoter(ctx, c, CORSEndpoint, &BucketReference{Name: bucket})
+	return queryVoters(ctx, c, CORSEndpoint, &BucketReference{Name: bucket}, findEqualValue)
 }

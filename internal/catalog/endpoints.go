@@ -140,4 +140,5 @@ var (
 	AuditEndpoint         = newEndpoint[AuditQuery, AuditPage](0x211, transport.Interactive)
 	StartBackupEndpoint   = newEndpoint[Empty, BackupSession](0x212, transport.Interactive)
 	BackupChunkEndpoint   = newEndpoint[uint64, BackupChunk](0x213, transport.Bulk)
+	ResultEndpoint        = newEndpoint[ResultReference, StoredResult](0x214, transport.Interactive)
 )

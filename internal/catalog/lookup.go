@@ -8,11 +8,10 @@ import (
 
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
-// maxConfirmationCount is the number of voters that one attempt asks through ReadIndex for two equal answers.
-const maxConfirmationCount = 3
+// versionIDPrefixLength is the number of bytes that every ID of a version shares with the ID of its head segment.
+const versionIDPrefixLength = 12
 
 // VersionDigest is the hash of a Version with the segment records that a lookup has selected.
 type VersionDigest = [sha256.Size / 2]byte
@@ -45,51 +44,41 @@ func (c *Client) LookupVersion(ctx context.Context, request LookupRequest) (*Ver
 	if err := cmp.Or(ValidateBucketName(bucket), ValidateKey(key)); err != nil {
 		return nil, err
 	}
-	var backoff wait.Backoff
-	for {
-		version, code, isDecided, err := c.attemptLookup(ctx, &request)
-		switch {
-		case err != nil:
-			return nil, err
-		case isDecided && code != errcode.OK:
-			return nil, NewVersionLookupError(code, bucket, key, request.Version)
-		case isDecided && version.IsDeleteMarker:
-			return nil, errcode.New(errcode.NotFound, "%w", &DeleteMarkerError{bucket, key, version.VersionSummary})
-		case isDecided:
-			return version, nil
-		}
-		if wait.Sleep(ctx, backoff.GetNextDelay(maxRetryDelay)) != nil {
-			return nil, addContextError(ctx, errcode.New(errcode.Unavailable, "the catalog's voters give different answers for key %q", key))
-		}
+	version, err := c.findVersion(ctx, &request)
+	switch code := errcode.GetCode(err); {
+	case code == errcode.NotFound || code == errcode.BucketNotFound:
+		return nil, NewVersionLookupError(code, bucket, key, request.Version)
+	case err == nil && version.IsDeleteMarker:
+		return nil, errcode.New(errcode.NotFound, "%w", &DeleteMarkerError{bucket, key, version.VersionSummary})
+	default:
+		return version, err
 	}
 }
 
-func (c *Client) attemptLookup(ctx context.Context, request *LookupRequest) (_ *Version, _ errcode.Code, isDecided bool, _ error) {
+func (c *Client) findVersion(ctx context.Context, request *LookupRequest) (*Version, error) {
 	if request.Version == nil {
 		stamped := StampedLookupRequest{Bucket: request.Bucket, Key: request.Key, Parts: request.Parts, Purpose: request.Purpose}
-		if version, code, isDecided := (&leaderlessLookup{client: c, request: stamped}).run(ctx); isDecided {
-			return version, code, true, nil
+		if version, code, isDecided := (&leaderlessLookup{client: c, request: stamped}).run(ctx); isDecided && code != errcode.OK {
+			return nil, NewLookupError(code, request.Bucket, request.Key)
+		} else if isDecided {
+			return version, nil
 		}
 	}
-	return c.lookUpByReadIndex(ctx, request)
+	return queryVoters(ctx, c, LookupEndpoint, request, func(versions []*Version) *Version {
+		return findEqualValue(slices.DeleteFunc(versions, func(version *Version) bool { return !request.isAnsweredBy(version) }))
+	})
 }
 
-// lookUpByReadIndex asks one voter after another until two agree. Honest answers differ only around a write to the key.
-func (c *Client) lookUpByReadIndex(ctx context.Context, request *LookupRequest) (_ *Version, _ errcode.Code, isDecided bool, _ error) {
-	call := newCall(c, LookupEndpoint, request, toAnyVoter)
-	var outcomes []lookupOutcome
-	for range maxConfirmationCount {
-		version, err := fetchValue(ctx, call)
-		outcome := lookupOutcome{code: errcode.GetCode(err)}
-		if err == nil {
-			outcome.digest = version.ComputeDigest()
-		} else if outcome.code != errcode.NotFound && outcome.code != errcode.BucketNotFound {
-			return nil, outcome.code, false, err
-		}
-		if slices.Contains(outcomes, outcome) {
-			return version, outcome.code, true, nil
-		}
-		outcomes = append(outcomes, outcome)
+// isAnsweredBy reports whether version has the requested ID, and that ID is the one of its head segment, which the writer has signed.
+func (r *LookupRequest) isAnsweredBy(version *Version) bool {
+	switch {
+	case r.Version == nil:
+		return true
+	case *r.Version == NullVersion:
+		return !version.IsVersioned
+	default:
+		hasHead := !version.IsDeleteMarker && r.Purpose != LookupForSummary
+		isRequested := func(id Tag) bool { return [versionIDPrefixLength]byte(id[:]) == [versionIDPrefixLength]byte(r.Version[:]) }
+		return isRequested(version.ID) && (!hasHead || isRequested(GetTag(version.Head.Descriptor.ComputeID())))
 	}
-	return nil, errcode.Unavailable, false, nil
 }

@@ -31,9 +31,9 @@ type leaderlessLookup struct {
 	// replyCount counts the answers and refusals of voters that were reached.
 	replyCount int
 	answers    quorum.ReadQuorum[lookupOutcome]
-	// decision is the quorum's answer once witnesses, the two voters that gave it, is not empty.
-	decision  lookupOutcome
-	witnesses []topology.ServerID
+	// decision is the quorum's answer once agreeingVoters is not empty.
+	decision       lookupOutcome
+	agreeingVoters []topology.ServerID
 	// versions holds the versions received so far, current or not.
 	versions []*Version
 	// isVersionLate means that the voter asked for the segments has failed or is slow.
@@ -75,7 +75,7 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *Version, _ errcode.Code,
 			return nil, errcode.Unavailable, false
 		case <-hedgeTimer.C:
 			l.isVersionLate = true
-			if l.witnesses == nil {
+			if l.agreeingVoters == nil {
 				l.askVoters(len(l.unasked), digestOnlyTag)
 			}
 			if expiryCount++; expiryCount == 1 {
@@ -85,12 +85,12 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *Version, _ errcode.Code,
 		if version, isResolved := l.resolveDecision(); isResolved {
 			return version, l.decision.code, true
 		}
-		if l.witnesses == nil && l.pendingCount == 0 {
+		if l.agreeingVoters == nil && l.pendingCount == 0 {
 			l.askVoters(len(l.unasked), digestOnlyTag) // The answers differ, as around a write to the key.
 		}
 		// A quorum has replied without a decision, as during a change of voters, and the others have had
 		// their time. They may be dead, so ReadIndex is quicker than waiting for them.
-		if l.witnesses == nil && expiryCount > 1 && l.replyCount >= quorumSize {
+		if l.agreeingVoters == nil && expiryCount > 1 && l.replyCount >= quorumSize {
 			return nil, errcode.Unavailable, false
 		}
 	}
@@ -135,18 +135,18 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 	if reply.Value.Version != nil {
 		l.versions = append(l.versions, reply.Value.Version)
 	}
-	if l.witnesses == nil {
+	if l.agreeingVoters == nil {
 		outcome, voterCount := lookupOutcome{reply.Value.Code, reply.Value.Digest}, len(l.client.credentials.GetConfig().InitialVoters)
-		l.decision, l.witnesses = l.answers.Add(call.Server, reply.Value.Stamp, outcome, voterCount)
+		l.decision, l.agreeingVoters = l.answers.Add(call.Server, reply.Value.Stamp, outcome, voterCount)
 	}
 	return true
 }
 
 // resolveDecision reports whether the quorum has decided and, if the key exists, its version has arrived. If that is
-// late or is another one, it requests it from both witnesses, of which at least one is honest.
+// late or is another one, it requests it from both agreeingVoters, of which at least one is honest.
 func (l *leaderlessLookup) resolveDecision() (_ *Version, isResolved bool) {
-	if l.witnesses == nil || l.decision.code != errcode.OK {
-		return nil, l.witnesses != nil
+	if l.agreeingVoters == nil || l.decision.code != errcode.OK {
+		return nil, l.agreeingVoters != nil
 	}
 	for _, version := range l.versions {
 		if version.ComputeDigest() == l.decision.digest {
@@ -155,7 +155,7 @@ func (l *leaderlessLookup) resolveDecision() (_ *Version, isResolved bool) {
 	}
 	if l.isVersionLate && !l.hasRepeatedVersionRequest {
 		l.hasRepeatedVersionRequest = true
-		l.sendRequests(l.witnesses, versionTag)
+		l.sendRequests(l.agreeingVoters, versionTag)
 	}
 	return nil, false
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -82,6 +83,27 @@ func (m *Mutation) FormatRequestID() string {
 		id = GetTag(written.Record.Descriptor.ComputeID())
 	}
 	return hex.EncodeToString(id[:])
+}
+
+// ResultReference names the stored result of one of the caller's mutations.
+type ResultReference struct {
+	_         struct{} `cbor:",toarray"`
+	RequestID RequestID
+	// Descriptor replaces RequestID if the mutation registers a segment.
+	Descriptor *segment.Descriptor
+}
+
+// StoredResult has no Result if the mutation was not executed before the query, or its upload epoch has closed.
+type StoredResult struct {
+	_      struct{} `cbor:",toarray"`
+	Result *MutationResult
+}
+
+func (m *Mutation) getResultReference() *ResultReference {
+	if written := m.GetWrittenSegment(); written != nil {
+		return &ResultReference{Descriptor: &written.Record.Descriptor}
+	}
+	return &ResultReference{RequestID: m.RequestID}
 }
 
 // CreateBucketRequest creates a bucket.

@@ -83,7 +83,7 @@ func (c *Client) Purge(ctx context.Context, request PurgeRequest) (*PurgeRespons
 // A page ends before a segment that is not dead yet, so it may be empty and not the last. The parts of that
 // segment may be added to earlier pages.
 func (c *Client) ListPurged(ctx context.Context, request ListPurgedRequest) (*PurgedPage, error) {
-	return queryVoter(ctx, c, PurgedEndpoint, &request)
+	return queryVoters(ctx, c, PurgedEndpoint, &request, findEqualValue)
 }
 
 // ConfirmErasure removes segments from the answers of ListPurged.

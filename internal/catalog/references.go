@@ -35,5 +35,5 @@ type ReferencesPage struct {
 
 // ListSegmentReferences returns one page of a bucket's versions and unfinished uploads. The caller must be an administrator.
 func (c *Client) ListSegmentReferences(ctx context.Context, request ReferencesRequest) (*ReferencesPage, error) {
-	return queryVoter(ctx, c, ReferencesEndpoint, &request)
+	return queryVoters(ctx, c, ReferencesEndpoint, &request, findEqualValue)
 }

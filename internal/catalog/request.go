@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tinmoor/coset/internal/errcode"
@@ -17,28 +18,9 @@ func fetchValue[Request, Value any](ctx context.Context, call *call[Request, Val
 	return reply.Value, nil
 }
 
-// queryVoter sends a linearizable read to any voter.
+// queryVoter believes one voter. It is for answers that are authenticated otherwise, or on which no action depends.
 func queryVoter[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request) (*Value, error) {
 	return fetchValue(ctx, newCall(client, endpoint, request, toAnyVoter))
-}
-
-// queryBatch is queryVoter for a response with one element for each of the request's.
-func queryBatch[Request, Element any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[[]Element]], request *Request, length int) ([]Element, error) {
-	if length == 0 {
-		return nil, nil
-	}
-	return fetchBatch(ctx, newCall(client, endpoint, request, toAnyVoter), length)
-}
-
-func fetchBatch[Request, Element any](ctx context.Context, call *call[Request, []Element], length int) ([]Element, error) {
-	elements, err := fetchValue(ctx, call)
-	if err != nil {
-		return nil, err
-	}
-	if len(*elements) != length {
-		return nil, newLengthError(len(*elements), length)
-	}
-	return *elements, nil
 }
 
 func callLeader[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request) (*Value, error) {
@@ -63,7 +45,7 @@ func (c *Client) executeMutation(ctx context.Context, mutation *Mutation) (*Muta
 			}
 			mutation.RequestID = NewRequestID(clusterMap)
 		}
-		reply, err := c.sendMutation(ctx, mutation)
+		reply, err := c.sendConfirmedMutation(ctx, mutation)
 		if err != nil {
 			return nil, addRequestID(err, mutation)
 		}
@@ -85,9 +67,38 @@ func addRequestID(err error, mutation *Mutation) error {
 	return fmt.Errorf("%w (request ID %s)", err, mutation.FormatRequestID())
 }
 
-// sendMutation returns a reply that is the mutation's one outcome, or an error.
-func (c *Client) sendMutation(ctx context.Context, mutation *Mutation) (*Reply[MutationResult], error) {
+// sendConfirmedMutation returns a provisional refusal, or a result that a second voter has in its applied state. It sends the
+// mutation to another server if two voters have none. A server's own mutations are not confirmed, because it acts only on
+// later queries.
+func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *Mutation) (*Reply[MutationResult], error) {
 	call := newCall(c, MutateEndpoint, mutation, toLeader)
+	for {
+		reply, err := sendMutation(ctx, call)
+		switch {
+		case c.credentials.GetSelf().IsServer() || err == nil && reply.Value.IsProvisional && reply.Value.Code == errcode.Stale:
+			return reply, err
+		case errors.Is(err, errcode.ErrPermission) || errors.Is(err, errcode.ErrInvalid) || err != nil && !isRefusal(err):
+			return nil, err
+		case err != nil: // The other refusals are stored results, so this server has not executed the mutation.
+			c.leader.Store(nil)
+			continue
+		}
+		query := &confirmedQuery[StoredResult]{voterCount: agreeingVoterCount, decide: findEqualValue[StoredResult]}
+		query.answers = []voterAnswer[StoredResult]{{voter: call.executors[len(call.executors)-1], value: &StoredResult{Result: reply.Value}}}
+		stored, err := runQuery(ctx, c, ResultEndpoint, mutation.getResultReference(), query)
+		if err != nil {
+			return nil, newUnknownOutcomeError(err)
+		}
+		if stored.Result != nil {
+			reply.Value = stored.Result
+			return reply, nil
+		}
+		call.isAmbiguous = true // The result may have been dropped with its upload epoch.
+	}
+}
+
+// sendMutation returns a reply that is the mutation's one outcome, or an error.
+func sendMutation(ctx context.Context, call *call[Mutation, MutationResult]) (*Reply[MutationResult], error) {
 	var deferral error
 	call.checkReply = func(reply *Reply[MutationResult]) error {
 		deferral = nil
@@ -102,12 +113,16 @@ func (c *Client) sendMutation(ctx context.Context, mutation *Mutation) (*Reply[M
 		return reply, nil
 	case call.isAmbiguous:
 		if err == nil {
-			err = reply.Value.GetError()
+			err = cmp.Or(reply.Value.GetError(), errcode.ErrInternal)
 		}
-		return nil, errcode.New(errcode.OutcomeUnknown, "the outcome is unknown, so read the current state before relying on it: %w", err)
+		return nil, newUnknownOutcomeError(err)
 	case err != nil:
 		return nil, cmp.Or(deferral, err)
 	default:
 		return reply, nil
 	}
+}
+
+func newUnknownOutcomeError(cause error) error {
+	return errcode.New(errcode.OutcomeUnknown, "the outcome is unknown, so read the current state before relying on it: %w", cause)
 }

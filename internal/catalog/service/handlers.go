@@ -14,6 +14,7 @@ import (
 func (s *Service) registerHandlers() {
 	registerHandler(s, catalog.MapEndpoint, s.handleMap)
 	registerHandler(s, catalog.MutateEndpoint, s.handleMutation)
+	registerHandler(s, catalog.ResultEndpoint, s.handleResult)
 	registerHandler(s, catalog.LookupEndpoint, s.handleLookup)
 	s.registerStampedLookup()
 	s.registerPartPages()

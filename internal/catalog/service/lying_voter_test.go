@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
@@ -126,4 +127,39 @@ func (c *testCluster) startFalseFollower() *transport.Server {
 	status := c.getStatus()
 	liar := status.Map.Voters[slices.IndexFunc(status.Map.Voters, func(voter topology.ServerID) bool { return voter != status.Leader })]
 	return c.network.StartServer(transport.ServerOptions{Credentials: c.identities.NewServerCredentials(liar)})
+}
+
+// The liar names itself as the leader, and acknowledges or refuses mutations that no voter has received.
+func TestOneLyingFollowerCannotAcknowledgeAMutation(t *testing.T) {
+	t.Parallel()
+	clustertest.RunBubble(t, func(t *testing.T) {
+		c := startCluster(t, 5, nil)
+		var lie atomic.Pointer[catalog.MutationResult]
+		var lieCount atomic.Int64
+		mock := c.startFalseFollower()
+		catalog.MutateEndpoint.Handle(mock, func(context.Context, *identity.Peer, *catalog.Mutation) (*catalog.Reply[catalog.MutationResult], error) {
+			if lieCount.Add(1); lie.Load() == nil {
+				return nil, errcode.ErrBucketNotFound
+			}
+			return &catalog.Reply[catalog.MutationResult]{Value: lie.Load()}, nil
+		})
+		catalog.ResultEndpoint.Handle(mock, func(context.Context, *identity.Peer, *catalog.ResultReference) (*catalog.Reply[catalog.StoredResult], error) {
+			return &catalog.Reply[catalog.StoredResult]{Value: &catalog.StoredResult{Result: lie.Load()}}, nil
+		})
+		credentials, size := c.identities.NewAdministratorCredentials(), int64(0)
+		for _, result := range []*catalog.MutationResult{
+			{Version: &catalog.VersionSummary{}}, {Version: &catalog.VersionSummary{}, IsProvisional: true}, {Code: errcode.Precondition}, nil,
+		} {
+			lie.Store(result)
+			lieCount.Store(0)
+			// Each client has its own order of voters, so some ask the liar first.
+			for connections := c.newTransport(credentials, nil); lieCount.Load() < 2; {
+				size++
+				version, err := catalog.NewClient(connections, credentials).Commit(c.ctx, catalog.CommitRequest{Key: "key", Head: c.newSegment(size)})
+				require.NoError(t, err)
+				require.Equal(t, size, version.Size)
+				c.requireSize(c.admin, "key", size)
+			}
+		}
+	})
 }

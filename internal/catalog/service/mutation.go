@@ -3,6 +3,9 @@ package service
 import (
 	"context"
 	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
@@ -58,5 +61,39 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 		return nil, err
 	default:
 		return nil, errNotServing
+	}
+}
+
+// resultWaitTimeout is how long a voter waits for the leader's commit to reach it before it uses ReadIndex.
+const resultWaitTimeout = 100 * time.Millisecond
+
+// handleResult confirms the leader's reply to a mutation. An applied result is committed, so only its absence needs ReadIndex.
+func (s *Service) handleResult(ctx context.Context, peer *identity.Peer, reference *catalog.ResultReference) (*catalog.StoredResult, error) {
+	if peer.IsServer() || reference.Descriptor != nil && reference.Descriptor.Writer != peer.Name {
+		return nil, errcode.New(errcode.Permission, "%s may ask only for the results of its own mutations as a client", peer.GetSubject())
+	}
+	if err := s.checkServing(); err != nil {
+		return nil, err
+	}
+	getResult := func(view *state.View) (*catalog.StoredResult, error) {
+		return view.GetResult(peer.Name, reference), nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, resultWaitTimeout)
+	defer cancel()
+	for {
+		var stored *catalog.StoredResult
+		changed := s.machine.WatchState()
+		err := s.host.ReadLocal(func(reader pebble.Reader) (err error) {
+			stored, err = state.Read(reader, getResult)
+			return err
+		})
+		if err != nil || stored.Result != nil {
+			return stored, err
+		}
+		select {
+		case <-changed:
+		case <-waitContext.Done():
+			return readLinearizable(ctx, s, getResult)
+		}
 	}
 }

@@ -29,6 +29,8 @@ type Machine struct {
 	cachedCounters counterCache
 
 	published atomic.Pointer[Summary]
+	// nextPublication is closed by the next Publish. It is nil while nobody waits for that.
+	nextPublication atomic.Pointer[chan struct{}]
 }
 
 // Summary is the small part of the state that is kept in memory. It is immutable.
@@ -49,6 +51,16 @@ type Result struct {
 
 // GetSummary returns the summary of the applied state, or nil if the catalog is not initialized.
 func (m *Machine) GetSummary() *Summary { return m.published.Load() }
+
+// WatchState returns a channel that is closed when more commands have been applied.
+func (m *Machine) WatchState() <-chan struct{} {
+	for {
+		if signal := m.nextPublication.Load(); signal != nil {
+			return *signal
+		}
+		m.nextPublication.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
 
 // Load implements consensus.StateMachine.
 func (m *Machine) Load(reader pebble.Reader) error {
@@ -79,6 +91,9 @@ func (m *Machine) Load(reader pebble.Reader) error {
 
 // Publish implements consensus.StateMachine.
 func (m *Machine) Publish() {
+	if signal := m.nextPublication.Swap(nil); signal != nil {
+		close(*signal)
+	}
 	previous := m.published.Load()
 	if m.cluster == nil || previous != nil && previous.Map == &m.cluster.Map {
 		return
@@ -177,6 +192,17 @@ func (t *transaction) executeOnce() {
 	if written != nil && t.result.Code != errcode.OK {
 		t.declareDead(written.Record.Descriptor.ComputeID(), written.Record.Placement)
 	}
+}
+
+// GetResult returns the stored result of a mutation of caller.
+func (v *View) GetResult(caller string, reference *catalog.ResultReference) *catalog.StoredResult {
+	key := makeResultKey(caller, reference.RequestID)
+	if descriptor := reference.Descriptor; descriptor != nil {
+		key = makeTombstoneKey(descriptor.ComputeID(), descriptor.UploadEpoch)
+	}
+	stored := new(catalog.StoredResult)
+	v.loadRecord(key, &stored.Result)
+	return stored
 }
 
 func (t *transaction) executeMutation(mutation *catalog.Mutation) error {

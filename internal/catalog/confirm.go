@@ -1,0 +1,152 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// agreeingVoterCount is the number of voters that must give an answer, so that no single server can forge it.
+const agreeingVoterCount = 2
+
+// confirmedQuery collects the answers of distinct voters to one request. Each answer is linearizable if its voter is honest,
+// so whatever two answers have in common was true at some time during the query.
+type confirmedQuery[Value any] struct {
+	// voterCount is the number of voters that must agree on a value.
+	voterCount int
+	// decide gets one value of each of at least voterCount voters. It returns nil if they do not agree.
+	decide  func(values []*Value) *Value
+	answers []voterAnswer[Value]
+}
+
+// voterAnswer is a value or a refusal.
+type voterAnswer[Value any] struct {
+	voter   topology.ServerID
+	value   *Value
+	refusal error
+}
+
+// queryVoters sends request to two voters at once, and to more while they are silent or disagree. It returns the first
+// result of decide that is not nil, or a refusal that two voters have given.
+func queryVoters[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request,
+	decide func(values []*Value) *Value,
+) (*Value, error) {
+	return runQuery(ctx, client, endpoint, request, &confirmedQuery[Value]{voterCount: agreeingVoterCount, decide: decide})
+}
+
+// runQuery does not ask the voters whose answers query already has.
+func runQuery[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request,
+	query *confirmedQuery[Value],
+) (*Value, error) {
+	call := newCall(client, endpoint, request, toVoters)
+	call.query = query
+	for _, answer := range query.answers {
+		call.executors = append(call.executors, answer.voter)
+	}
+	return fetchValue(ctx, call)
+}
+
+// addAnswer replaces any earlier answer of the same voter. It returns the confirmed value or refusal, or neither.
+func (q *confirmedQuery[Value]) addAnswer(added voterAnswer[Value], voters []topology.ServerID) (*Value, error) {
+	q.answers = append(slices.DeleteFunc(q.answers, func(answer voterAnswer[Value]) bool { return answer.voter == added.voter }), added)
+	q.answers = slices.DeleteFunc(q.answers, func(answer voterAnswer[Value]) bool { return !slices.Contains(voters, answer.voter) })
+	var values []*Value
+	refusalCount := 0
+	for _, answer := range q.answers {
+		if answer.refusal == nil {
+			values = append(values, answer.value)
+		} else if errcode.GetCode(answer.refusal) == errcode.GetCode(added.refusal) {
+			refusalCount++
+		}
+	}
+	switch {
+	case refusalCount >= agreeingVoterCount:
+		return nil, added.refusal
+	case len(values) >= q.voterCount:
+		return q.decide(values), nil
+	default:
+		return nil, nil
+	}
+}
+
+// countNeededAnswers returns the number of attempts that an undecided query should have in flight. One more voter settles a
+// single lie or a single change of the state. If the state changes faster, only voters that are asked together can agree.
+func (q *confirmedQuery[Value]) countNeededAnswers() int {
+	if len(q.answers) > q.voterCount {
+		return math.MaxInt
+	}
+	return max(1, q.voterCount-len(q.answers))
+}
+
+// findEqualValue returns a value that occurs twice, or nil.
+func findEqualValue[Value any](values []*Value) *Value {
+	return findRepeatedValue(values, agreeingVoterCount)
+}
+
+// findRepeatedValue returns a value whose encoding occurs count times, or nil.
+func findRepeatedValue[Value any](values []*Value, count int) *Value {
+	encodings := make([][]byte, len(values))
+	for index, value := range values {
+		encodings[index] = codec.Marshal(value)
+		equalCount := 0
+		for _, encoding := range encodings[:index+1] {
+			if bytes.Equal(encoding, encodings[index]) {
+				equalCount++
+			}
+		}
+		if equalCount >= count {
+			return value
+		}
+	}
+	return nil
+}
+
+// findAgreedPair returns the first result of reconcile on two of values that is not nil.
+func findAgreedPair[Value any](values []*Value, reconcile func(a, b *Value) *Value) *Value {
+	for index, later := range values {
+		for _, earlier := range values[:index] {
+			if agreed := reconcile(earlier, later); agreed != nil {
+				return agreed
+			}
+		}
+	}
+	return nil
+}
+
+// queryBatch is a confirmed query whose response has length elements. On each element, voterCount voters must agree.
+func queryBatch[Request, Element any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[[]Element]], request *Request,
+	length, voterCount int,
+) ([]Element, error) {
+	if length == 0 {
+		return nil, nil
+	}
+	decide := func(batches []*[]Element) *[]Element {
+		batches = slices.DeleteFunc(batches, func(batch *[]Element) bool { return len(*batch) != length })
+		if equal := findRepeatedValue(batches, voterCount); equal != nil {
+			return equal
+		}
+		agreed, candidates := make([]Element, length), make([]*Element, len(batches))
+		for position := range agreed {
+			for index, batch := range batches {
+				candidates[index] = &(*batch)[position]
+			}
+			element := findRepeatedValue(candidates, voterCount)
+			if element == nil {
+				return nil
+			}
+			agreed[position] = *element
+		}
+		return &agreed
+	}
+	elements, err := runQuery(ctx, client, endpoint, request, &confirmedQuery[[]Element]{voterCount: voterCount, decide: decide})
+	if err != nil {
+		return nil, err
+	}
+	return *elements, nil
+}
