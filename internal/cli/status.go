@@ -33,9 +33,9 @@ func newStatusCommand(flags *sharedFlags) *cobra.Command {
 			}
 			switch {
 			case err == nil && report.CatalogError != "":
-				return errcode.New(errcode.Unavailable, "the catalog does not answer (%s); %s", report.CatalogError, report.AdviseOnQuorum())
+				return errcode.New(errcode.Unavailable, "%s (%s); %s", report.GetVerdict().Cause, report.CatalogError, report.AdviseOnQuorum())
 			case err == nil && isCheck && !report.Healthy:
-				return errcode.New(errcode.Unavailable, "the cluster is degraded")
+				return errcode.New(errcode.Unavailable, "the cluster is not healthy: %s", report.GetVerdict().Cause)
 			default:
 				return err
 			}
@@ -48,13 +48,17 @@ func newStatusCommand(flags *sharedFlags) *cobra.Command {
 
 func printStatus(output io.Writer, report *health.Report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	verdict := report.GetVerdict()
 	switch {
+	case report.IsCallerCutOff:
+		fmt.Fprintf(table, "State:\tunknown (%s)\n", verdict.Cause)
 	case report.CatalogError != "":
 		fmt.Fprintf(table, "State:\tunavailable (no catalog quorum)\n")
-	case report.Healthy:
-		fmt.Fprintf(table, "State:\thealthy; %s\n", report.DescribeMargin())
 	default:
-		fmt.Fprintf(table, "State:\tdegraded; %s\n", report.DescribeMargin())
+		fmt.Fprintf(table, "State:\t%s; %s\n", verdict.Level, report.DescribeMargin())
+		if verdict.Cause != "" {
+			fmt.Fprintf(table, "Cause:\t%s\n", verdict.Cause)
+		}
 	}
 	fmt.Fprintf(table, "Servers:\t%d of %d up\n", report.ServersUp, report.ServersTotal)
 	fmt.Fprintf(table, "Space:\t%s stored, %s free of %s\n", health.FormatBytes(report.StoredBytes), health.FormatBytes(report.FreeBytes), health.FormatBytes(report.TotalBytes))
@@ -65,7 +69,8 @@ func printStatus(output io.Writer, report *health.Report) error {
 		fmt.Fprintf(table, "Scrub:\t%s\n", report.Scrub.Format(time.Now()))
 	}
 	if count := report.ReducedDimensionSegmentCount; count > 0 {
-		fmt.Fprintf(table, "Reduced:\t%s segments are below the full dimension; see coset rewrite --reduced-only\n", humanize.Comma(count))
+		fmt.Fprintf(table, "Reduced:\t%s below the full dimension; see coset rewrite --reduced-only\n",
+			health.FormatCount(count, "segment is", "segments are"))
 	}
 	for _, stall := range report.Repair.Stalls {
 		fmt.Fprintf(table, "Stalled:\t%s\n", stall)
@@ -98,7 +103,7 @@ func formatRepair(report *health.Report) string {
 		parts = append(parts, "surveying")
 	}
 	if report.DegradedSegmentCount > 0 {
-		parts = append(parts, humanize.Comma(report.DegradedSegmentCount)+" degraded segments")
+		parts = append(parts, health.FormatCount(report.DegradedSegmentCount, "degraded segment", "degraded segments"))
 	}
 	if repair.EstimatedSeconds > 0 {
 		parts = append(parts, fmt.Sprintf("%s left at %s/s, about %s", health.FormatBytes(repair.RemainingBytes),
@@ -107,7 +112,7 @@ func formatRepair(report *health.Report) string {
 		parts = append(parts, health.FormatBytes(repair.RemainingBytes)+" left, no estimate yet")
 	}
 	if repair.MovingPlacementCount > 0 {
-		parts = append(parts, fmt.Sprintf("%d placements moving", repair.MovingPlacementCount))
+		parts = append(parts, health.FormatCount(repair.MovingPlacementCount, "placement moving", "placements moving"))
 	}
 	if len(parts) == 0 {
 		return "idle"

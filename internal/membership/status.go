@@ -33,6 +33,8 @@ type Status struct {
 	CrossGroupRepairBytes int64 `json:"repair_cross_group_bytes"`
 	// IsVoting reports whether the server is a catalog member that has passed the restart gate.
 	IsVoting bool `json:"voting,omitempty"`
+	// HasCatalogLeader reports whether the server is a catalog member that is, or hears from, a leader.
+	HasCatalogLeader bool `json:"-" cbor:"HasCatalogLeader"`
 	// SlowVoters and UnresponsiveVoters are the view of the catalog's leader, and empty on other servers.
 	SlowVoters         []topology.ServerID `json:"-" cbor:"SlowVoters"`
 	UnresponsiveVoters []topology.ServerID `json:"-" cbor:"UnresponsiveVoters"`

@@ -25,6 +25,7 @@ func (s *Server) getHeartbeat() membership.Heartbeat {
 
 func (s *Server) getStatus() *membership.Status {
 	space, usage, repair := s.Store.GetMonitor().GetSpace(), s.Store.GetUsage(), s.Participant.GetStatistics()
+	consensus := s.CatalogService.GetConsensusStatus()
 	status := &membership.Status{
 		Heartbeat:             s.getHeartbeat(),
 		ShareCount:            usage.ShareCount,
@@ -39,7 +40,8 @@ func (s *Server) getStatus() *membership.Status {
 		ScrubbedAt:            s.scrubber.GetScrubTime(),
 		RepairBytes:           repair.SameGroup.SentBytes + repair.CrossGroup.SentBytes,
 		CrossGroupRepairBytes: repair.CrossGroup.SentBytes,
-		IsVoting:              s.CatalogService.GetConsensusStatus().IsGateOpen,
+		IsVoting:              consensus.IsGateOpen,
+		HasCatalogLeader:      consensus.IsGateOpen && consensus.Leader != 0,
 		Clock:                 time.Now(),
 		Uptime:                time.Since(s.startedAt),
 		Certificate:           *s.Credentials.GetSelf(),

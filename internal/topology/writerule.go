@@ -96,3 +96,37 @@ func (c *Config) getRankAfterLosses(counts []int, lossCount int) int {
 	affectedCount := (lossCount + c.Shape.GroupSize - 1) / c.Shape.GroupSize
 	return max(0, completeRank-lossCount+affectedCount)
 }
+
+// ClassifyServers returns the indexes of servers that the map lists as able to store a share, and of those that are up but full.
+func (m *Map) ClassifyServers(servers []ServerID) (accepting, full mrlrc.ShareSet) {
+	for index, server := range servers {
+		if status := m.GetServer(server); status.Up && status.Full {
+			full.Add(index)
+		} else if status.Up {
+			accepting.Add(index)
+		}
+	}
+	return accepting, full
+}
+
+// CheckWritable returns the error of every write if no placement of the map satisfies the write rule at any dimension.
+func (m *Map) CheckWritable(config *Config) error {
+	isSpaceTheCause, maxAcceptingCount := false, 0
+	for _, placement := range m.Placements {
+		if placement.Successor != 0 || placement.Validate(config) != nil {
+			continue
+		}
+		accepting, full := m.ClassifyServers(placement.ListServers(config))
+		if config.SelectDimension(accepting) != 0 {
+			return nil
+		}
+		isSpaceTheCause = isSpaceTheCause || config.SelectDimension(accepting.Union(full)) != 0
+		maxAcceptingCount = max(maxAcceptingCount, accepting.Count())
+	}
+	if isSpaceTheCause {
+		return errcode.New(errcode.NoSpace, "too many servers are full; delete objects or add a group")
+	}
+	return errcode.New(errcode.Unavailable,
+		"too few servers accept shares for a write that survives the loss of a group plus %d servers: at most %d of a placement's %d",
+		ExtraLossCount, maxAcceptingCount, config.CountShares())
+}

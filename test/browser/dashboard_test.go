@@ -128,7 +128,7 @@ func TestServerCanBeFoundInEveryWay(t *testing.T) {
 		report.Healthy, report.ServersUp = false, 149
 		report.Groups[7].Servers[11] = health.ServerReport{ID: topology.ServerID{Group: 7, Slot: 11}, Error: "<b>connection refused</b>"}
 	})
-	f.waitForText("state", "Degraded: 1 of 150 servers are down")
+	f.waitForText("state", "Degraded: 1 of 150 servers is down")
 	f.runSteps(chromedp.Click(`[data-server="g07s10"]`))
 	f.waitForText("details", "g07s10")
 	f.runSteps(chromedp.KeyEvent(kb.Tab))

@@ -33,7 +33,7 @@ var staticFiles embed.FS
 // state is the JSON document that the page polls.
 type state struct {
 	Report   *health.Report   `json:"report"`
-	Verdict  verdict          `json:"verdict"`
+	Verdict  health.Verdict   `json:"verdict"`
 	Findings []health.Finding `json:"findings"`
 	// AgeMilliseconds is the time since the fetch of Report ended. The page needs no synchronized clock for it.
 	AgeMilliseconds int64 `json:"age_ms"`
@@ -110,7 +110,7 @@ func (d *dashboard) updateState(ctx context.Context) error {
 		return err
 	}
 	d.state = state{
-		Report: report, Verdict: judgeReport(report), Findings: health.Diagnose(report, d.Credentials, now),
+		Report: report, Verdict: report.GetVerdict(), Findings: health.Diagnose(report, d.Credentials, now),
 		Samples: []sample{}, Servers: map[topology.ServerID]serverHistory{},
 	}
 	if previous.Report != nil {

@@ -18,16 +18,19 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		}
 	}
 	if report.CatalogError != "" {
-		addFinding(true, report.AdviseOnQuorum(), "the catalog does not answer: %s", report.CatalogError)
+		addFinding(true, report.AdviseOnQuorum(), "%s (%s)", report.GetVerdict().Cause, report.CatalogError)
 	} else {
 		addFinding(report.SurvivableLosses < 0, report.adviseOnUnreadableFiles(), "some files are unreadable")
+		addFinding(report.WriteRefusal != "", "free or add space on the full servers, and start those that are down",
+			"writes are refused: %s", report.WriteRefusal)
+		addFinding(report.IsMarginUnknown, "stop no server, and check again in a minute", "the safety margin is unknown, so files may be unreadable")
 		addFinding(report.DegradedSegmentCount > 0, "follow the repair with coset status; stop no more servers until it ends",
-			"%d segments lack shares; %s", report.DegradedSegmentCount, report.DescribeMargin())
+			"%s shares; %s", FormatCount(report.DegradedSegmentCount, "segment lacks", "segments lack"), report.DescribeMargin())
 		addFinding(report.Scrub.InconsistentSegmentCount > 0, "run coset admin check on each file; the coordinators' logs name the segments and servers",
 			"%d segments have wrong shares that the servers cannot replace without a client", report.Scrub.InconsistentSegmentCount)
 		addFinding(report.ReducedDimensionSegmentCount > 0,
 			"once all zones are up, run coset rewrite -r --reduced-only on each bucket; replaced segments count until their retention ends",
-			"%d segments are stored below dimension %d", report.ReducedDimensionSegmentCount, credentials.GetConfig().Dimension)
+			"%s stored below dimension %d", FormatCount(report.ReducedDimensionSegmentCount, "segment is", "segments are"), credentials.GetConfig().Dimension)
 		addFinding(report.Repair.IsPaused, "run coset admin repair resume", "repair is paused")
 		findings = appendFinding(findings, "repair is stalled", report.Repair.Stalls, "remove the cause; repair then continues by itself")
 		findings = append(findings, report.listVoterFindings(credentials.GetConfig())...)
@@ -49,6 +52,9 @@ func (r *Report) AdviseOnQuorum() string {
 		return server == nil || server.Up || server.HasRevocation
 	})
 	switch {
+	case r.IsCallerCutOff:
+		return "check this machine's network, and run coset status in another zone, where the catalog may work; " +
+			"if the servers that do not answer are down, start them"
 	case len(downVoters) > 0:
 		return fmt.Sprintf("start the voters %v with their disks; if those are lost, %s", downVoters, recovery)
 	case len(r.Voters) == 0 && r.ServersUp < r.ServersTotal:
@@ -78,7 +84,7 @@ func (r *Report) DescribeMargin() string {
 	case r.SurvivableLosses < 0:
 		return "some files are unreadable"
 	default:
-		return fmt.Sprintf("every file survives any %d more server losses (shares %d, catalog %d)",
-			r.SurvivableLosses, r.FileSurvivableLosses, r.CatalogSurvivableLosses)
+		return fmt.Sprintf("every file survives any %s (shares %d, catalog %d)",
+			FormatCount(r.SurvivableLosses, "more server loss", "more server losses"), r.FileSurvivableLosses, r.CatalogSurvivableLosses)
 	}
 }

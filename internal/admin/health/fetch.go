@@ -42,10 +42,17 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 		report.addScrubStatus(status)
 		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))
 		report.addVoters(config, status.Membership)
+		report.markUnconfirmedOutages(func(id topology.ServerID) bool { return status.Map.GetServer(id).Up })
+		if err := status.Map.CheckWritable(config); err != nil {
+			report.WriteRefusal = err.Error()
+		}
+		report.Healthy = report.Healthy && report.WriteRefusal == "" && !report.IsMarginUnknown
 	case report.answerCount > 0:
 		report.CatalogError, report.IsMarginUnknown = catalogErr.Error(), true
+		report.IsCallerCutOff = report.isCallerCutOff()
+		report.markUnconfirmedOutages(func(topology.ServerID) bool { return report.IsCallerCutOff })
 	default:
-		return nil, errcode.New(errcode.Unavailable, "none of the %d servers answers; check that the cluster runs: %v",
+		return nil, errcode.New(errcode.Unavailable, "none of the %d servers answers; check that the cluster runs and can be reached from here: %v",
 			report.ServersTotal, catalogErr)
 	}
 	return report, nil

@@ -92,7 +92,7 @@ func (r *Report) ListServerFindings(now time.Time) (findings []Finding) {
 	if len(versionCounts) > 1 {
 		var versions []string
 		for _, version := range slices.Sorted(maps.Keys(versionCounts)) {
-			versions = append(versions, fmt.Sprintf("%s on %d servers", version, versionCounts[version]))
+			versions = append(versions, version+" on "+FormatCount(versionCounts[version], "server", "servers"))
 		}
 		findings = appendFinding(findings, "mixed versions", versions, "finish the rolling upgrade")
 	}
@@ -122,7 +122,11 @@ func (r *Report) listOutageFindings() (findings []Finding) {
 	findings = appendFinding(findings, "disk failed", failed, "replace or remount the disk and restart the server; repair rebuilds its shares")
 	findings = appendFinding(findings, "unreachable after a revocation", revoked,
 		"the revoked machine cannot return: run coset cluster replace-server, or if that is done, check the replacement")
-	return appendFinding(findings, "unreachable", silent, "start or replace the servers; coset status --json has each error")
+	action := "start or replace the servers"
+	if count := r.countUnconfirmedOutages(); count > 0 {
+		action = "check this machine's network first: " + FormatCount(count, "server that may be up", "servers that may be up") + " cannot be reached from here"
+	}
+	return appendFinding(findings, "unreachable", silent, action+"; coset status --json has each error")
 }
 
 func appendFinding(findings []Finding, problem string, affected []string, action string) []Finding {

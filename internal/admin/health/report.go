@@ -15,12 +15,17 @@ import (
 
 // Report is the state of a cluster. Its JSON form is the output of coset status --json.
 type Report struct {
-	// Healthy means that the catalog answers with all its voters, every server of every placement is up, and no segment lacks a share.
+	// Healthy means that the catalog answers with all its voters, every server of every placement is up, no segment lacks a share,
+	// the margin is known, and writes are accepted.
 	Healthy      bool `json:"healthy"`
 	ServersTotal int  `json:"servers_total"`
 	ServersUp    int  `json:"servers_up"`
 	// CatalogError is set if the catalog did not answer. Only the facts from the servers are filled in then.
-	CatalogError string              `json:"catalog_error,omitempty"`
+	CatalogError string `json:"catalog_error,omitempty"`
+	// IsCallerCutOff is set with CatalogError if the catalog may work for other machines.
+	IsCallerCutOff bool `json:"unreachable_from_here,omitempty"`
+	// WriteRefusal is the error that every write gets now, or empty.
+	WriteRefusal string              `json:"write_refusal,omitempty"`
 	Leader       *topology.ServerID  `json:"catalog_leader,omitempty"`
 	Voters       []topology.ServerID `json:"catalog_voters"`
 	// MissingVoters do not vote now. SlowVoters have much longer delays than the others.
@@ -128,6 +133,8 @@ type ServerReport struct {
 
 	// isExcluded is set while the group treats a slow server as down.
 	isExcluded bool
+	// isOutageUnconfirmed is set if the server did not answer the caller, but is not known to be down.
+	isOutageUnconfirmed bool
 }
 
 // AllServers iterates over the servers in ascending order.

@@ -97,15 +97,14 @@ func (e *Engine) findBestTarget(clusterMap *topology.Map) (target, error) {
 	config := e.Credentials.GetConfig()
 	var best target
 	var bestListed mrlrc.ShareSet
-	bestScore, isSpaceTheCause, mostListed := 0, false, 0
+	bestScore := 0
 	for _, position := range rand.Perm(len(clusterMap.Placements)) {
 		placement := &clusterMap.Placements[position]
 		if placement.Successor != 0 || placement.Validate(config) != nil {
 			continue
 		}
 		candidate := target{config: config, clusterMap: clusterMap, placement: placement.ID, servers: placement.ListServers(config)}
-		listed, full := candidate.classifyByMap()
-		mostListed, isSpaceTheCause = max(mostListed, listed.Count()), isSpaceTheCause || config.SelectDimension(listed.Union(full)) != 0
+		listed, _ := clusterMap.ClassifyServers(candidate.servers)
 		if candidate.dimension = config.SelectDimension(listed); candidate.dimension < max(best.dimension, 1) {
 			continue
 		}
@@ -122,24 +121,8 @@ func (e *Engine) findBestTarget(clusterMap *topology.Map) (target, error) {
 		return best, nil
 	case best.dimension != 0:
 		return best, newUnreachableError(config, best.servers, bestListed.Subtract(best.usable))
-	case isSpaceTheCause:
-		return best, errcode.New(errcode.NoSpace, "too many servers are full; delete objects or add a group")
 	}
-	return best, errcode.New(errcode.Unavailable,
-		"too few servers accept shares for a write that survives the loss of a group plus %d servers: at most %d of a placement's %d",
-		topology.ExtraLossCount, mostListed, config.CountShares())
-}
-
-// classifyByMap returns the servers that the map lists as able to store a share, and those that are up but full.
-func (t *target) classifyByMap() (listed, full mrlrc.ShareSet) {
-	for index, server := range t.servers {
-		if status := t.clusterMap.GetServer(server); status.Up && status.Full {
-			full.Add(index)
-		} else if status.Up {
-			listed.Add(index)
-		}
-	}
-	return listed, full
+	return best, clusterMap.CheckWritable(config)
 }
 
 // The results of scoreTarget.

@@ -45,6 +45,11 @@ function showFigures(report, isStale) {
     createElement("h3", {}, title), createElement("div", { class: "value" }, value), createElement("div", { class: "detail" }, detail))));
 }
 
+function describeVerdict({ level, cause }) {
+  const text = level === "degraded" ? `${level}: ${cause}` : cause || level;
+  return text[0].toUpperCase() + text.slice(1);
+}
+
 function showState(level, text) {
   document.getElementById("state").className = level;
   setChildren("state", [text]);
@@ -57,7 +62,7 @@ function showPage() {
   const staleCause = requestError ?? latest.error ?? (getAge() > maxAgeMilliseconds ? "the dashboard has no newer report" : undefined);
   document.body.classList.toggle("stale", staleCause !== undefined);
   if (staleCause) showState("critical", `Out of date: ${staleCause}`);
-  else showState(verdict.level, verdict.text);
+  else showState(verdict.level, describeVerdict(verdict));
   setChildren("age", [`Updated ${formatDuration(Math.round(getAge() / 1000))} ago`]);
   setChildren("catalog", report.catalog_leader && !staleCause ? [`Catalog leader ${report.catalog_leader}`] : []);
   showFigures(report, staleCause !== undefined);

@@ -1,0 +1,47 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// A caller cannot tell a dead server from a broken path to it. The functions here use what other servers observe.
+
+// isCallerCutOff reports whether a catalog that did not answer may work all the same: a voter hears from a leader, or the
+// groups of which no server answers hold a majority of the voters. If no server knows the voters, any server may be one.
+func (r *Report) isCallerCutOff() bool {
+	silentGroupVoterCount, voterCount := 0, 0
+	for _, group := range r.Groups {
+		isSilent := !slices.ContainsFunc(group.Servers, ServerReport.hasAnswered)
+		for _, server := range group.Servers {
+			if server.HasCatalogLeader {
+				return true
+			}
+			if len(r.Voters) == 0 || slices.Contains(r.Voters, server.ID) {
+				if voterCount++; isSilent {
+					silentGroupVoterCount++
+				}
+			}
+		}
+	}
+	return silentGroupVoterCount > voterCount/2
+}
+
+func (s ServerReport) hasAnswered() bool { return s.Up || s.DiskFailure != "" }
+
+// markUnconfirmedOutages sets isOutageUnconfirmed for each server without an answer that mayBeUp accepts.
+func (r *Report) markUnconfirmedOutages(mayBeUp func(topology.ServerID) bool) {
+	for server := range r.AllServers() {
+		server.isOutageUnconfirmed = !server.hasAnswered() && mayBeUp(server.ID)
+	}
+}
+
+func (r *Report) countUnconfirmedOutages() (count int) {
+	for server := range r.AllServers() {
+		if server.isOutageUnconfirmed {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,58 @@
+package health
+
+import "fmt"
+
+// Level is the severity of a Verdict.
+type Level string
+
+// The levels. Degraded still guarantees that every file is readable and that writes are accepted; Critical does not.
+const (
+	Healthy  Level = "healthy"
+	Degraded Level = "degraded"
+	Critical Level = "critical"
+)
+
+// Verdict summarizes a report for coset status and the dashboard. Cause is empty at the level Healthy only.
+type Verdict struct {
+	Level Level  `json:"level"`
+	Cause string `json:"cause"`
+}
+
+// GetVerdict returns the level of the report, and its most severe cause.
+func (r *Report) GetVerdict() Verdict {
+	switch {
+	case r.IsCallerCutOff:
+		return Verdict{Critical, "the catalog cannot be reached from here"}
+	case r.CatalogError != "":
+		return Verdict{Critical, "no catalog quorum: reads and writes are refused"}
+	case r.SurvivableLosses < 0:
+		return Verdict{Critical, "some files are unreadable"}
+	case r.WriteRefusal != "":
+		return Verdict{Critical, "writes are refused: " + r.WriteRefusal}
+	case r.IsMarginUnknown:
+		return Verdict{Critical, "the safety margin is unknown: " + r.describeDegradation()}
+	case r.Healthy:
+		return Verdict{Level: Healthy}
+	}
+	return Verdict{Degraded, r.describeDegradation()}
+}
+
+func (r *Report) describeDegradation() string {
+	switch downCount := r.ServersTotal - r.ServersUp; {
+	case r.countUnconfirmedOutages() > 0:
+		return fmt.Sprintf("%d of %d servers cannot be reached from here", downCount, r.ServersTotal)
+	case downCount == 1:
+		return fmt.Sprintf("1 of %d servers is down", r.ServersTotal)
+	case downCount > 0:
+		return fmt.Sprintf("%d of %d servers are down", downCount, r.ServersTotal)
+	case r.Repair.MovingPlacementCount > 0:
+		return FormatCount(r.Repair.MovingPlacementCount, "placement is", "placements are") + " moving to other groups"
+	case r.DegradedSegmentCount > 0:
+		return FormatCount(r.DegradedSegmentCount, "segment lacks", "segments lack") + " shares"
+	case len(r.MissingVoters) > 0:
+		return fmt.Sprintf("catalog voters that do not vote: %v", r.MissingVoters)
+	case !r.Repair.IsSurveyComplete || r.IsMarginUnknown:
+		return "the groups are still checking which shares they hold"
+	}
+	return "the catalog's voters or the configuration are changing"
+}
