@@ -49,6 +49,8 @@ type ListVersionsOptions struct {
 	ListOptions
 	// StartAfterVersion, unless zero, includes the older versions of the key StartAfter.
 	StartAfterVersion VersionID
+	// Position is the previous page's NextPosition. Without it, a listing fails with ErrInvalid once StartAfterVersion is deleted.
+	Position string
 }
 
 // VersionPage is one page of versions, by key and then from the latest to the oldest.
@@ -56,9 +58,10 @@ type VersionPage struct {
 	Versions  []VersionInfo
 	Prefixes  []string
 	Truncated bool
-	// NextStartAfter and NextStartAfterVersion select the next page if Truncated is set.
+	// NextStartAfter, NextStartAfterVersion and NextPosition select the next page if Truncated is set.
 	NextStartAfter        string
 	NextStartAfterVersion VersionID
+	NextPosition          string
 }
 
 // GetDeleteMarker returns the delete marker that made a lookup fail with err, which is then ErrNotFound.
@@ -82,14 +85,17 @@ func (c *Client) ListVersions(ctx context.Context, bucket string, options ListVe
 	if err != nil {
 		return VersionPage{}, err
 	}
-	response, err := callCatalog(ctx, c, c.engine.Catalog.ListVersions,
-		catalog.ListVersionsRequest{ListRequest: request, AfterVersion: toVersionSelector(options.StartAfterVersion)})
+	selection := catalog.ListVersionsRequest{ListRequest: request, AfterVersion: toVersionSelector(options.StartAfterVersion)}
+	if selection.Position, err = catalog.ParseVersionPosition(options.Position); err != nil {
+		return VersionPage{}, err
+	}
+	response, err := callCatalog(ctx, c, c.engine.Catalog.ListVersions, selection)
 	if err != nil {
 		return VersionPage{}, err
 	}
 	page := VersionPage{Prefixes: response.CommonPrefixes, Truncated: response.IsTruncated, NextStartAfter: response.NextStartAfter}
 	if response.NextAfterVersion != nil {
-		page.NextStartAfterVersion = *response.NextAfterVersion
+		page.NextStartAfterVersion, page.NextPosition = *response.NextAfterVersion, response.NextPosition.Format()
 	}
 	page.Versions = convertSlice(response.Versions, func(version catalog.ListedVersion) VersionInfo {
 		info := newObjectInfo(bucket, version.Key, version.VersionSummary)
@@ -103,7 +109,7 @@ func (c *Client) ListAllVersions(ctx context.Context, bucket, prefix string) ite
 	return func(yield func(VersionInfo, error) bool) {
 		for page := (VersionPage{Truncated: true}); page.Truncated; {
 			var err error
-			options := ListVersionsOptions{ListOptions{Prefix: prefix, StartAfter: page.NextStartAfter}, page.NextStartAfterVersion}
+			options := ListVersionsOptions{ListOptions{Prefix: prefix, StartAfter: page.NextStartAfter}, page.NextStartAfterVersion, page.NextPosition}
 			if page, err = c.ListVersions(ctx, bucket, options); err != nil {
 				yield(VersionInfo{}, err)
 				return

@@ -33,7 +33,7 @@ func (c *Client) listObjects(ctx context.Context, endpoint transport.Endpoint[Li
 // ListVersions returns one page of a bucket's versions and delete markers.
 func (c *Client) ListVersions(ctx context.Context, request ListVersionsRequest) (*ListVersionsResponse, error) {
 	type contents = pageContents[string, ListedVersion]
-	return queryVoters(ctx, c, VersionsEndpoint, &request, pageFormat[ListVersionsResponse, string, ListedVersion]{
+	format := pageFormat[ListVersionsResponse, string, ListedVersion]{
 		limit: request.Limit, maxLimit: MaxListLimit,
 		getName: func(version *ListedVersion) string { return version.Key },
 		getContents: func(page *ListVersionsResponse) contents {
@@ -48,7 +48,28 @@ func (c *Client) ListVersions(ctx context.Context, request ListVersionsRequest) 
 			}
 			return page
 		},
-	}.decidePage)
+	}
+	return queryVoters(ctx, c, VersionsEndpoint, &request, func(pages []*ListVersionsResponse) *ListVersionsResponse {
+		page := format.decidePage(pages)
+		if page != nil && page.NextAfterVersion != nil && page.NextPosition == nil {
+			page.NextPosition = findAgreedPosition(pages, *page.NextAfterVersion)
+		}
+		return page
+	})
+}
+
+// findAgreedPosition returns the position after a merged page that ends with the version lastID, or nil if the voters disagree on it.
+func findAgreedPosition(pages []*ListVersionsResponse, lastID Tag) *VersionPosition {
+	var positions []*VersionPosition
+	for _, page := range pages {
+		if page.NextAfterVersion != nil && *page.NextAfterVersion == lastID {
+			positions = append(positions, page.NextPosition)
+		}
+	}
+	if len(positions) < agreeingVoterCount {
+		return new(VersionPosition) // The agreeing pages continue with another key.
+	}
+	return findEqualValue(positions)
 }
 
 // ListUploads returns one page of a bucket's unfinished uploads.

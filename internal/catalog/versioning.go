@@ -3,6 +3,8 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"time"
 
@@ -65,8 +67,38 @@ func (r *ConfigureBucketRequest) validate() error {
 // ListVersionsRequest selects a page of versions and delete markers, by key and then from the latest to the oldest.
 type ListVersionsRequest struct {
 	ListRequest
-	// AfterVersion, if set, also includes the older versions of the key StartAfter, or all of them if it no longer exists.
-	AfterVersion *Tag `cbor:",omitempty"`
+	// AfterVersion, if set, also includes the older versions of the key StartAfter. Without Position, it must still exist.
+	AfterVersion *Tag             `cbor:",omitempty"`
+	Position     *VersionPosition `cbor:",omitempty"`
+}
+
+// VersionPosition is the first entry of a key that a listing has not returned yet, or zero if there is none.
+// It stays valid when the entries before it are deleted, which may make that entry the current version.
+type VersionPosition struct {
+	_ struct{} `cbor:",toarray"`
+	// Sequence is the entry's position in the key's history.
+	Sequence uint64
+	ID       Tag
+}
+
+// Format returns the position in hexadecimal, or "" for nil.
+func (p *VersionPosition) Format() string {
+	if p == nil {
+		return ""
+	}
+	return fmt.Sprintf("%x%016x", p.ID[:], p.Sequence)
+}
+
+// ParseVersionPosition is the inverse of Format.
+func ParseVersionPosition(text string) (*VersionPosition, error) {
+	data, err := hex.DecodeString(text)
+	switch {
+	case text == "":
+		return nil, nil
+	case err != nil || len(data) != len(Tag{})+8:
+		return nil, errcode.New(errcode.Invalid, "position %.80q is not one that a listing of versions returned", text)
+	}
+	return &VersionPosition{ID: Tag(data), Sequence: binary.BigEndian.Uint64(data[len(Tag{}):])}, nil
 }
 
 // ListedVersion is a version or a delete marker.
@@ -83,8 +115,9 @@ type ListVersionsResponse struct {
 	CommonPrefixes []string
 	IsTruncated    bool
 	NextStartAfter string
-	// NextAfterVersion is nil if the page ends with a common prefix.
-	NextAfterVersion *Tag `cbor:",omitempty"`
+	// NextAfterVersion and NextPosition are nil if the page ends with a common prefix.
+	NextAfterVersion *Tag             `cbor:",omitempty"`
+	NextPosition     *VersionPosition `cbor:",omitempty"`
 }
 
 // UndeleteRequest makes a kept version current. The version that it replaces is kept.

@@ -136,20 +136,24 @@ func (g *Gateway) deleteTargets(r *request, targets []deleteTarget) ([]coset.Del
 	return results, nil
 }
 
-// authorizeDeletion returns the version that target destroys, or zero for a plain delete. Clients also name the only version
-// of a key in a bucket without versioning, which needs no more than a plain delete.
+// authorizeDeletion returns the version that target destroys, or zero for a plain delete. The catalog sees only the gateway's
+// certificate, so this applies its rule for the admin grant to the key pair.
 func (r *request) authorizeDeletion(target deleteTarget, getBucket func() (coset.BucketInfo, error)) (coset.VersionID, error) {
 	if err := r.pair.requireAction(deleteAction, r.bucket, target.Key); err != nil {
 		return coset.VersionID{}, err
 	}
 	version, err := parseVersionID(target.VersionID)
-	if err != nil || target.VersionID == "" || r.pair.isAllowed(adminAction, r.bucket, target.Key) {
+	adminErr := r.pair.requireAction(adminAction, r.bucket, target.Key)
+	if err != nil || adminErr == nil {
 		return version, err
 	}
-	if bucket, err := getBucket(); err != nil || version == coset.NullVersion && bucket.Versioning == coset.Unversioned {
-		return coset.VersionID{}, err
+	bucket, err := getBucket()
+	// Clients also name the only version of a key in a bucket without versioning, which needs no more than a plain delete.
+	isPlain := target.VersionID == "" || version == coset.NullVersion && bucket.Versioning == coset.Unversioned
+	if err == nil && (bucket.WriteOnce || !isPlain) {
+		err = adminErr
 	}
-	return version, r.pair.requireAction(adminAction, r.bucket, target.Key)
+	return coset.VersionID{}, err
 }
 
 // resolveDeletion evaluates the conditions of target and returns a deletion of the version for which they hold.

@@ -51,6 +51,7 @@ func TestGateway(t *testing.T) {
 		"slow-downloads": checkSlowDownloads, "sdk": checkSDK,
 		"overwrite-during-download": checkOverwriteDuringDownload, "virtual-hosts": checkVirtualHosts,
 		"key-pairs": checkKeyPairs, "client-habits": checkClientHabits,
+		"deletes-while-paging": checkDeletesWhilePaging, "protected-deletes": checkProtectedDeletes, "keys-reload": checkKeysReload,
 		"versioning": checkVersioning, "lifecycle": checkLifecycle, "cors": checkCORS,
 		"repeated-writes": func(f *fixture) { checkRepeatedWrites(f, cluster) },
 	} {

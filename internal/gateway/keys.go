@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"time"
 	"unicode"
 
 	"github.com/tinmoor/coset"
-	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/signature"
-	"github.com/tinmoor/coset/internal/textfile"
 )
 
 // action is a class of operations that a key pair may be allowed.
@@ -24,7 +22,8 @@ const (
 	listAction   action = "list"
 	writeAction  action = "write"
 	deleteAction action = "delete"
-	// adminAction creates, configures and deletes buckets, and together with deleteAction destroys versions.
+	// adminAction creates, configures and deletes buckets, and together with deleteAction destroys versions and deletes
+	// from write-once buckets. It has no effect in a pair with prefixes.
 	adminAction action = "admin"
 	// anyAction is that of the operations which every key pair of a bucket needs, such as GetBucketLocation.
 	anyAction action = ""
@@ -39,9 +38,11 @@ type keyPair struct {
 	AccessKey string   `toml:"access_key"`
 	SecretKey string   `toml:"secret_key"`
 	Buckets   []string `toml:"buckets"`
-	// Prefixes limits the keys. Empty means all.
+	// Prefixes limits the keys. Nil means all.
 	Prefixes []string `toml:"prefixes"`
 	Actions  []action `toml:"actions"`
+	// ExpiresAt is nil for a pair that never expires.
+	ExpiresAt *time.Time `toml:"expires_at"`
 }
 
 func (k *keyPair) normalize() error {
@@ -61,6 +62,9 @@ func (k *keyPair) normalize() error {
 		if k.Actions[index] = action(strings.ToLower(string(name))); !slices.Contains(allActions, k.Actions[index]) {
 			return fmt.Errorf("action %q is not one of %v", name, allActions)
 		}
+	}
+	if k.Prefixes != nil && len(k.Prefixes) == 0 || slices.Contains(k.Prefixes, "") {
+		return errors.New("prefixes is empty or has an empty prefix; remove the setting to allow every key, or the pair to allow none")
 	}
 	if slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasSuffix(prefix, "*") }) {
 		return errors.New("a prefix is plain text; remove the * at its end")
@@ -83,74 +87,48 @@ func (k *keyPair) isAllowed(required action, bucket, name string) bool {
 	if !slices.Contains(k.Buckets, bucket) && !slices.Contains(k.Buckets, allBuckets) {
 		return false
 	}
-	hasPrefix := len(k.Prefixes) == 0 || slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-	return required == anyAction || hasPrefix && slices.Contains(k.Actions, required)
+	isInScope := k.Prefixes == nil || required != adminAction && k.hasPrefixOf(name)
+	return required == anyAction || isInScope && slices.Contains(k.Actions, required)
+}
+
+func (k *keyPair) hasPrefixOf(name string) bool {
+	return slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 func (k *keyPair) requireAction(required action, bucket, name string) error {
 	if k.isAllowed(required, bucket, name) {
 		return nil
 	}
-	return s3error.AccessDenied.Errorf("The access key %s may not %s %.80s/%.200s. Ask the gateway's operator.", k.AccessKey, cmp.Or(required, "use"), bucket, name)
+	var scope string
+	if k.Prefixes != nil {
+		scope = fmt.Sprintf(" It is limited to the prefixes %.400s.", fmt.Sprintf("%q", k.Prefixes))
+	}
+	return s3error.AccessDenied.Errorf("The access key %s may not %s %.80s/%.200s.%s Ask the gateway's operator.",
+		k.AccessKey, cmp.Or(required, "use"), bucket, name, scope)
 }
 
-// keyring holds the gateway's key pairs by access key.
-type keyring struct {
-	pairs atomic.Pointer[map[string]*keyPair]
-	// reloader is nil without a keys file.
-	reloader *textfile.Reloader
+// isParentOfPrefix reports whether key, with or without a final slash, is outside the pair's prefixes and a directory above one.
+func (k *keyPair) isParentOfPrefix(key string) bool {
+	directory := strings.TrimSuffix(key, "/") + "/"
+	return !k.hasPrefixOf(key) && slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasPrefix(prefix, directory) })
 }
 
-// newKeyring returns the key pairs of options. Its errors wrap coset.ErrConfig.
-func newKeyring(options Options) (ring *keyring, err error) {
-	ring = new(keyring)
-	var fixed []*keyPair
-	if owner := options.Credentials; owner != (signature.Credentials{}) || options.KeysFile == "" {
-		if err := validateCredentials(owner); err != nil {
-			return nil, fmt.Errorf("%w: %w; set COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, or access_key and secret_key in the [gateway] "+
-				"table of the configuration, or pass --keys", coset.ErrConfig, err)
-		}
-		fixed = []*keyPair{{AccessKey: owner.AccessKey, SecretKey: owner.SecretKey, Buckets: []string{allBuckets}, Actions: allActions}}
+// authorize checks the request against the limits of its key pair.
+func (r *request) authorize(selected *route) error {
+	if expiresAt := r.pair.ExpiresAt; expiresAt != nil && !time.Now().Before(*expiresAt) {
+		return s3error.AccessDenied.Errorf("The access key %s expired at %s. Ask the gateway's operator.", r.accessKey, expiresAt.Format(time.RFC3339))
 	}
-	if options.KeysFile == "" {
-		return ring, ring.replacePairs(fixed)
+	if selected.resource == serviceResource {
+		return nil
 	}
-	ring.reloader, err = textfile.NewReloader(func(contents [][]byte) error {
-		var file struct {
-			Pairs []*keyPair `toml:"key"`
-		}
-		if err := config.DecodeTOML(contents[0], &file); err != nil {
-			return err
-		}
-		for index, pair := range file.Pairs {
-			if err := pair.normalize(); err != nil {
-				return fmt.Errorf("key %d (%q): %w", index+1, pair.AccessKey, err)
-			}
-		}
-		return ring.replacePairs(append(file.Pairs, fixed...))
-	}, options.KeysFile)
-	if err != nil {
-		return nil, fmt.Errorf("%w: keys file: %w", coset.ErrConfig, err)
+	name := r.key
+	if selected.action == listAction {
+		name = r.query.Get("prefix")
 	}
-	return ring, nil
-}
-
-func (r *keyring) replacePairs(list []*keyPair) error {
-	pairs := make(map[string]*keyPair, len(list))
-	for _, pair := range list {
-		if pairs[pair.AccessKey] != nil {
-			return fmt.Errorf("access key %q is listed twice", pair.AccessKey)
-		}
-		pairs[pair.AccessKey] = pair
+	// rclone, s3fs and Arrow test whether a path is a file before they use it as a directory, and stop at a 403.
+	// The answer comes without a lookup, so it reveals nothing.
+	if selected.operation == "HeadObject" && r.pair.isParentOfPrefix(r.key) && r.pair.isAllowed(anyAction, r.bucket, "") {
+		return s3error.NoSuchKey.Errorf("The key is a directory above the prefixes of the access key %s.", r.accessKey)
 	}
-	r.pairs.Store(&pairs)
-	return nil
-}
-
-// findPair returns nil for an unknown access key.
-func (r *keyring) findPair(accessKey string) *keyPair {
-	if r.reloader != nil {
-		r.reloader.ReloadIfDue()
-	}
-	return (*r.pairs.Load())[accessKey]
+	return r.pair.requireAction(selected.action, r.bucket, name)
 }

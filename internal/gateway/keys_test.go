@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -71,6 +72,12 @@ func checkKeyPairs(f *fixture) {
 			client.requireError("AccessDenied", method, target, nil)
 		}
 	}
+	f.putObject("open", []byte("secret"))
+	for _, client := range []*fixture{analyst, sequencer} {
+		client.requireStatus(http.StatusNotFound, "HEAD", "open", nil)
+		client.requireStatus(http.StatusForbidden, "HEAD", "ope", nil)
+		require.Contains(f, client.requireError("AccessDenied", "GET", "open", nil).GetElement("Message"), `prefixes ["open/"]`)
+	}
 	sequencer.requireError("AccessDenied", "PUT", "open/copy", nil, "X-Amz-Copy-Source", "key-pairs/closed/a")
 	sequencer.requireError("AccessDenied", "POST", "?delete", []byte("<Delete><Object><Key>closed/a</Key></Object></Delete>"))
 	f.requireContents("closed/a", []byte("secret"))
@@ -97,12 +104,52 @@ func checkKeyPairs(f *fixture) {
 	require.Subset(f, records, [][4]any{{"sequencer", "PutObject", "open/a", 200.0}, {"analyst", "GetObject", "closed/a", 403.0}})
 }
 
+// After an edit, only the entries that are valid in the new file grant anything.
+func checkKeysReload(f *fixture) {
+	f.putObject("open/a", []byte("ACGT"))
+	formatEntry := func(accessKey, settings string) string {
+		return fmt.Sprintf("[[key]]\naccess_key = %q\nsecret_key = '%[1]s-secret'\nbuckets = ['*']\nactions = ['read']\n%s\n", accessKey, settings)
+	}
+	formatExpiry := func(lifetime time.Duration) string {
+		return "expires_at = " + time.Now().Add(lifetime).Format(time.RFC3339)
+	}
+	path := filepath.Join(f.TempDir(), "keys.toml")
+	accessKeys := []string{"kept", "renewed", "removed", "emptied", "misspelled", "repeated", "expired", "expired-on-date", "broken"}
+	var text string
+	for _, accessKey := range accessKeys {
+		text += formatEntry(accessKey, "")
+	}
+	require.NoError(f, os.WriteFile(path, []byte(text), 0o600))
+	endpoint := gatewaytest.Start(f.T, f.client, gateway.Options{KeysFile: path, Logger: slog.New(slog.DiscardHandler)})
+	requireAccepted := func(expected ...string) {
+		var accepted []string
+		for _, accessKey := range accessKeys {
+			if f.signAs(endpoint, accessKey).sendRequest("GET", "open/a", nil).Status != http.StatusForbidden {
+				accepted = append(accepted, accessKey)
+			}
+		}
+		require.Equal(f, expected, accepted)
+	}
+	requireAccepted(accessKeys...)
+
+	text = formatEntry("broken", `prefixes = ["open/`) + formatEntry("kept", "") + formatEntry("renewed", formatExpiry(time.Hour)) +
+		formatEntry("emptied", "prefixes = []") + formatEntry("misspelled", "prefix = ['closed/']") + formatEntry("repeated", "") +
+		formatEntry("repeated", "") + formatEntry("expired", formatExpiry(-time.Second)) + formatEntry("expired-on-date", "expires_at = 2020-01-31")
+	require.NoError(f, os.WriteFile(path, []byte(text), 0o600))
+	time.Sleep(textfile.ReloadInterval)
+	requireAccepted("kept", "renewed")
+	require.NoError(f, os.Remove(path))
+	time.Sleep(textfile.ReloadInterval)
+	requireAccepted()
+}
+
 func TestInvalidKeysAreRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "keys.toml")
 	for _, edit := range [][3]string{
 		{`"List"`, `"browse"`, `action "browse"`}, {"prefixes", "prefix", "unknown setting"}, {`"open/"`, `"open/*"`, "remove the *"},
 		{`"sequencer"`, `"analyst"`, "listed twice"}, {`"analyst-secret"`, "analystsecret", "must be one string in quotes"},
-		{`buckets = ["key-pairs"]`, "", "needs buckets"},
+		{`buckets = ["key-pairs"]`, "", "needs buckets"}, {`["open/"]`, "[]", "prefixes is empty"}, {`"open/"`, `"open/", ""`, "empty prefix"},
+		{"prefixes", `expires_at = "next year"` + "\nprefixes", "expires_at"},
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(strings.Replace(keysFile, edit[0], edit[1], 1)), 0o600))
 		err := gateway.Options{KeysFile: path}.Validate()

@@ -2,10 +2,15 @@ package gateway
 
 import (
 	"encoding/xml"
+	"strings"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
+
+// positionSeparator joins the last version ID of a page and the position after it in NextVersionIdMarker. The ID alone
+// would not locate a version that the client deletes before it requests the next page.
+const positionSeparator = "."
 
 // versionEntry is a Version or a DeleteMarker. One list holds both, which keeps their order.
 type versionEntry struct {
@@ -30,11 +35,12 @@ func (g *Gateway) listObjectVersions(r *request) error {
 	if err != nil {
 		return err
 	}
-	afterVersion, err := parseVersionID(versionMarker)
+	versionID, position, _ := strings.Cut(versionMarker, positionSeparator)
+	afterVersion, err := parseVersionID(versionID)
 	if err != nil || versionMarker != "" && keyMarker == "" {
 		return s3error.InvalidArgument.Errorf("version-id-marker must be a version ID of the key in key-marker.")
 	}
-	selection := coset.ListVersionsOptions{ListOptions: options, StartAfterVersion: afterVersion}
+	selection := coset.ListVersionsOptions{ListOptions: options, StartAfterVersion: afterVersion, Position: position}
 	page, err := g.client.ListVersions(r.Context(), r.bucket, selection)
 	if err != nil {
 		return err
@@ -60,7 +66,7 @@ func (l *versionListing) addPage(page coset.VersionPage) {
 			entry.XMLName.Local = "DeleteMarker"
 		}
 		if l.Entries = append(l.Entries, entry); version.Version == page.NextStartAfterVersion {
-			l.NextVersionIDMarker = entry.VersionID
+			l.NextVersionIDMarker = entry.VersionID + positionSeparator + page.NextPosition
 		}
 	}
 }

@@ -115,15 +115,3 @@ var selectorNames = strings.Fields(`accelerate acl analytics attributes cors del
 
 // isSelector reports whether a parameter may be a subresource, which is sent without a value. Like S3, the gateway ignores other unknown ones.
 func isSelector(name, value string) bool { return value == "" || slices.Contains(selectorNames, name) }
-
-// authorize checks the request against the limits of its key pair.
-func (r *request) authorize(selected *route) error {
-	name := r.key
-	if selected.action == listAction {
-		name = r.query.Get("prefix")
-	}
-	if selected.resource == serviceResource {
-		return nil
-	}
-	return r.pair.requireAction(selected.action, r.bucket, name)
-}

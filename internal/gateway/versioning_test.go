@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,17 +21,84 @@ func formatLifecycle(elements string) []byte {
 		"<NoncurrentVersionExpiration><NoncurrentDays>30</NoncurrentDays></NoncurrentVersionExpiration></Rule></LifecycleConfiguration>")
 }
 
-// signAsMember returns the fixture of a key pair with every action but admin.
-func (f *fixture) signAsMember() *fixture {
+// signWithLimits returns the fixture of a key pair for all buckets with the TOML settings limits, on a gateway of its own.
+func (f *fixture) signWithLimits(limits string) *fixture {
 	path := filepath.Join(f.TempDir(), "keys.toml")
-	pair := `key = [{access_key = "member", secret_key = "member-secret", buckets = ["*"], actions = ["read", "list", "write", "delete"]}]`
+	pair := `key = [{access_key = "member", secret_key = "member-secret", buckets = ["*"], ` + limits + `}]`
 	require.NoError(f, os.WriteFile(path, []byte(pair), 0o600))
 	return f.signAs(gatewaytest.Start(f.T, f.client, gateway.Options{KeysFile: path}), "member")
 }
 
+const memberActions = `actions = ["read", "list", "write", "delete"]`
+
+func checkProtectedDeletes(f *fixture) {
+	f.bucket += "-write-once"
+	f.requireStatus(http.StatusOK, "PUT", "", nil, "X-Amz-Coset-Write-Once", "true")
+	f.putObject("open/a", []byte("ACGT"))
+	requireRefusal := func(versionIDs ...string) {
+		for _, limits := range []string{memberActions, `prefixes = ["open/"], actions = ["delete", "admin"]`} {
+			member := f.signWithLimits(limits)
+			for _, id := range versionIDs {
+				member.requireError("AccessDenied", "DELETE", "open/a?versionId="+id, nil)
+				batch := []byte("<Delete><Object><Key>open/a</Key><VersionId>" + id + "</VersionId></Object></Delete>")
+				require.Equal(f, "AccessDenied", member.requireStatus(http.StatusOK, "POST", "?delete", batch).GetElement("Code"))
+			}
+		}
+		f.requireContents("open/a", []byte("ACGT"))
+	}
+	requireRefusal("", "null")
+	f.requireStatus(http.StatusOK, "PUT", "?versioning", formatVersioning("Enabled"))
+	requireRefusal("", "null")
+	f.signWithLimits(`actions = ["delete", "admin"]`).requireStatus(http.StatusNoContent, "DELETE", "open/a", nil)
+
+	f.bucket = f.other.bucket
+	f.requireStatus(http.StatusOK, "PUT", "?versioning", formatVersioning("Enabled"))
+	requireRefusal(f.requireStatus(http.StatusOK, "PUT", "open/a", []byte("ACGT")).Header.Get("X-Amz-Version-Id"))
+}
+
+// A job that deletes what it lists sees each entry once, whichever gateway serves the next page.
+func checkDeletesWhilePaging(f *fixture) {
+	f.putObject("a", nil)
+	f.requireStatus(http.StatusOK, "PUT", "?versioning", formatVersioning("Enabled"))
+	for _, example := range []struct{ pageSize, retainedCount int }{{1, 0}, {1, 2}, {2, 1}, {3, 0}, {4, 2}} {
+		for _, key := range []string{"a", "b"} {
+			f.putObject(key, nil)
+			f.requireStatus(http.StatusNoContent, "DELETE", key, nil)
+			f.putObject(key, nil)
+			f.putObject(key, nil)
+		}
+		expected := f.requireStatus(http.StatusOK, "GET", "?versions", nil).ListElements("VersionId")
+		var listed []string
+		seenCounts := map[string]int{}
+		for markers, isTruncated := "", true; isTruncated && len(listed) <= len(expected); {
+			page := []*fixture{f, f.other}[len(listed)%2].requireStatus(http.StatusOK, "GET",
+				fmt.Sprint("?versions&max-keys=", example.pageSize, markers), nil)
+			for index, id := range page.ListElements("VersionId") {
+				key := page.ListElements("Key")[index]
+				if listed, seenCounts[key] = append(listed, id), seenCounts[key]+1; seenCounts[key] > example.retainedCount {
+					f.requireStatus(http.StatusNoContent, "DELETE", key+"?versionId="+id, nil)
+				}
+			}
+			markers = "&key-marker=" + page.GetElement("NextKeyMarker") + "&version-id-marker=" + page.GetElement("NextVersionIdMarker")
+			isTruncated = page.GetElement("IsTruncated") == "true"
+		}
+		require.Equal(f, expected, listed, "%+v", example)
+		require.Len(f, f.requireStatus(http.StatusOK, "GET", "?versions", nil).ListElements("VersionId"), 2*example.retainedCount)
+	}
+
+	// A bare version ID is a marker only while its version exists.
+	ids := f.requireStatus(http.StatusOK, "GET", "?versions", nil).ListElements("VersionId")
+	for index, id := range ids[:2] {
+		require.Equal(f, ids[index+1:], f.requireStatus(http.StatusOK, "GET", "?versions&key-marker=a&version-id-marker="+id, nil).ListElements("VersionId"))
+	}
+	f.requireStatus(http.StatusNoContent, "DELETE", "a?versionId="+ids[1], nil)
+	f.requireError("InvalidArgument", "GET", "?versions&key-marker=a&version-id-marker="+ids[1], nil)
+	f.requireError("InvalidArgument", "GET", "?versions&key-marker=a&version-id-marker="+ids[0]+".00", nil)
+}
+
 func checkVersioning(f *fixture) {
 	const versionHeader = "X-Amz-Version-Id"
-	member := f.signAsMember()
+	member := f.signWithLimits(memberActions)
 	f.putObject("plain", nil)
 	member.requireStatus(http.StatusNoContent, "DELETE", "plain?versionId=null", nil)
 	require.Empty(f, f.requireStatus(http.StatusOK, "PUT", "a", []byte("first")).Header.Get(versionHeader))

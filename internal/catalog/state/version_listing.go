@@ -1,16 +1,21 @@
 package state
 
 import (
+	"math"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // versionListing merges a bucket's current versions with their histories.
 type versionListing struct {
 	*View
-	request          *catalog.ListVersionsRequest
+	request *catalog.ListVersionsRequest
+	// position is nil unless the listing starts within the key request.StartAfter.
+	position         *catalog.VersionPosition
 	objects, history *pebble.Iterator
 	response         catalog.ListVersionsResponse
 	// previousKey is the key of the previous entry, so the next is the latest of its key if it has another.
@@ -22,7 +27,13 @@ func (v *View) ListVersions(request *catalog.ListVersionsRequest) (*catalog.List
 	if _, err := v.getBucketRecord(request.Bucket); err != nil {
 		return nil, err
 	}
-	l := &versionListing{View: v, request: request}
+	l := &versionListing{View: v, request: request, position: request.Position}
+	if request.AfterVersion != nil && l.position == nil {
+		if l.position = v.findPositionAfter(request.Bucket, request.StartAfter, *request.AfterVersion); l.position == nil {
+			return nil, errcode.New(errcode.Invalid, "the listing cannot continue after version %x of key %q, which no longer exists; "+
+				"pass the markers that the previous page returned", *request.AfterVersion, request.StartAfter)
+		}
+	}
 	objectPrefix, historyPrefix := makeObjectKey(request.Bucket, request.Prefix), makeNameBound(tableHistory, request.Bucket, request.Prefix)
 	v.useIterator(objectPrefix, makePrefixEnd(objectPrefix), func(objects *pebble.Iterator) {
 		v.useIterator(historyPrefix, makePrefixEnd(historyPrefix), func(history *pebble.Iterator) {
@@ -34,21 +45,31 @@ func (v *View) ListVersions(request *catalog.ListVersionsRequest) (*catalog.List
 	return &l.response, nil
 }
 
+// findPositionAfter returns nil if key has no version or delete marker id.
+func (v *View) findPositionAfter(bucket, key string, id catalog.Tag) *catalog.VersionPosition {
+	if current, entry := v.findVersion(bucket, key, id); current != nil {
+		return &catalog.VersionPosition{Sequence: math.MaxUint64}
+	} else if entry != nil {
+		return &catalog.VersionPosition{Sequence: entry.Sequence - 1}
+	}
+	return nil
+}
+
 func (l *versionListing) seekStart() {
 	bucket, key := l.request.Bucket, l.request.StartAfter
 	if commonPrefix := findCommonPrefix(&l.request.ListRequest, key); commonPrefix != "" {
 		l.skipCommonPrefix(commonPrefix)
 		return
 	}
-	objectStart, historyStart := makeNextKey(makeObjectKey(bucket, key)), makeNamePrefix(tableHistory, bucket, key)
-	if l.request.AfterVersion == nil {
-		historyStart = makePrefixEnd(historyStart)
-	} else if current, entry := l.findVersion(bucket, key, *l.request.AfterVersion); current != nil {
-		l.previousKey = key
-	} else if entry != nil {
-		l.previousKey, historyStart = key, makeNextKey(makeHistoryKey(bucket, key, entry.Sequence))
-	} else {
-		objectStart = makeObjectKey(bucket, key)
+	objectStart, historyStart := makeNextKey(makeObjectKey(bucket, key)), makePrefixEnd(makeNamePrefix(tableHistory, bucket, key))
+	if l.position != nil {
+		historyStart = makeHistoryKey(bucket, key, l.position.Sequence)
+		current, newest := l.findObject(bucket, key), l.findNewestHistoryEntry(bucket, key)
+		if current != nil && catalog.GetTag(current.Head) == l.position.ID {
+			objectStart = makeObjectKey(bucket, key)
+		} else if current != nil || newest != nil && newest.Sequence > l.position.Sequence {
+			l.previousKey = key
+		}
 	}
 	l.objects.SeekGE(objectStart)
 	l.history.SeekGE(historyStart)
@@ -63,6 +84,12 @@ func (l *versionListing) fillPage() {
 	response := &l.response
 	for remainingCount := clampLimit(l.request.Limit, catalog.MaxListLimit); l.objects.Valid() || l.history.Valid(); remainingCount-- {
 		if response.IsTruncated = remainingCount == 0; response.IsTruncated {
+			if response.NextAfterVersion != nil {
+				response.NextPosition = new(catalog.VersionPosition)
+				if next := l.takeEntry(); l.err == nil && next.Key == response.NextStartAfter {
+					response.NextPosition.Sequence, response.NextPosition.ID = next.Sequence, next.getSummary().ID
+				}
+			}
 			return
 		}
 		entry := l.takeEntry()

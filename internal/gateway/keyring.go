@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/gateway/signature"
+	"github.com/tinmoor/coset/internal/textfile"
+)
+
+var entryHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[\[key]]`)
+
+type keysDocument struct {
+	Pairs []*keyPair `toml:"key"`
+}
+
+// keyring holds the gateway's key pairs. Unlike a textfile.Reloader it never falls back to earlier contents: a pair
+// is valid only while the file has a valid entry for it.
+type keyring struct {
+	// path is empty without a keys file, and owner is nil without Options.Credentials.
+	path   string
+	owner  *keyPair
+	logger *slog.Logger
+
+	mutex  sync.Mutex
+	readAt time.Time
+	text   []byte
+	// pairs maps the access key of an invalid or repeated entry to nil.
+	pairs map[string]*keyPair
+	// fileError is the first error of the last read.
+	fileError error
+}
+
+// newKeyring returns the key pairs of options. It refuses a file with any error. Its errors wrap coset.ErrConfig.
+func newKeyring(options Options) (*keyring, error) {
+	ring := &keyring{path: options.KeysFile, logger: options.Logger}
+	if owner := options.Credentials; owner != (signature.Credentials{}) || options.KeysFile == "" {
+		if err := validateCredentials(owner); err != nil {
+			return nil, fmt.Errorf("%w: %w; set COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, or access_key and secret_key in the [gateway] "+
+				"table of the configuration, or pass --keys", coset.ErrConfig, err)
+		}
+		ring.owner = &keyPair{AccessKey: owner.AccessKey, SecretKey: owner.SecretKey, Buckets: []string{allBuckets}, Actions: allActions}
+	}
+	if options.KeysFile == "" {
+		return ring, nil
+	}
+	if ring.loadFile(); ring.fileError != nil {
+		return nil, fmt.Errorf("%w: keys file %s: %w", coset.ErrConfig, ring.path, ring.fileError)
+	}
+	return ring, nil
+}
+
+// findPair returns nil for an unknown access key. Its answer is at most textfile.ReloadInterval older than the file.
+func (r *keyring) findPair(accessKey string) *keyPair {
+	if r.owner != nil && r.owner.AccessKey == accessKey {
+		return r.owner
+	}
+	if r.path == "" {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.readAt) >= textfile.ReloadInterval {
+		previousError := fmt.Sprint(r.fileError)
+		if r.loadFile(); r.fileError != nil && r.fileError.Error() != previousError {
+			r.logger.Error("the keys file has an error; only its valid entries are accepted", "path", r.path, "error", r.fileError)
+		}
+	}
+	return r.pairs[accessKey]
+}
+
+func (r *keyring) loadFile() {
+	r.readAt = time.Now()
+	text, err := textfile.Read(r.path, textfile.MaxSize)
+	if err != nil {
+		r.text, r.pairs, r.fileError = nil, nil, err
+	} else if r.pairs == nil || !bytes.Equal(text, r.text) {
+		r.text = text
+		r.pairs, r.fileError = r.parsePairs(text)
+	}
+}
+
+// parsePairs returns the valid pairs of text, and the first error. Each entry is decoded alone, so that an error voids only its own.
+func (r *keyring) parsePairs(text []byte) (map[string]*keyPair, error) {
+	// The line numbers of this error are those of the file.
+	firstError := config.DecodeTOML(text, new(keysDocument))
+	pairs, start := map[string]*keyPair{}, 0
+	for _, header := range append(entryHeaderPattern.FindAllIndex(text, -1), []int{len(text)}) {
+		var entry keysDocument
+		if err := config.DecodeTOML(text[start:header[0]], &entry); err != nil {
+			firstError, entry.Pairs = cmp.Or(firstError, err), nil
+		}
+		start = header[0]
+		for _, pair := range entry.Pairs {
+			err := pair.normalize()
+			if _, isListed := pairs[pair.AccessKey]; isListed || r.owner != nil && r.owner.AccessKey == pair.AccessKey {
+				err = cmp.Or(err, errors.New("it is listed twice"))
+			}
+			if pairs[pair.AccessKey] = pair; err != nil {
+				pairs[pair.AccessKey], firstError = nil, cmp.Or(firstError, fmt.Errorf("access key %q: %w", pair.AccessKey, err))
+			}
+		}
+	}
+	return pairs, firstError
+}
