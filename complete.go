@@ -62,7 +62,7 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 	})
 	var summary *catalog.VersionSummary
 	err = c.writeSegment(ctx, transfer.WriteRequest{
-		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RoleObject, 0), Input: bytes.NewReader(nil),
+		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RoleObject, 0), Input: bytes.NewReader(nil), MinDimension: options.rewriteDimension,
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
 			request.Head = written
 			summary, err = c.engine.Catalog.CompleteUpload(ctx, request)

@@ -76,6 +76,7 @@ func (c *Client) PutPart(ctx context.Context, upload Upload, number int, data io
 	var part *catalog.Part
 	err := c.writeSegment(ctx, transfer.WriteRequest{
 		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RolePart, number), Input: data, SizeHint: options.SizeHint,
+		MinDimension: options.minDimension,
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
 			part, err = c.engine.Catalog.RegisterPart(ctx, catalog.RegisterPartRequest{Key: upload.Key, Part: written})
 			return err
@@ -149,23 +150,28 @@ func (c *Client) ReadUploadMetadata(ctx context.Context, upload Upload) (Metadat
 		return nil, errcode.New(errcode.Permission, "upload %s was created by another process, and continuing it needs the read grant "+
 			"on bucket %q; start the upload again", upload.ID, upload.Bucket)
 	}
-	return c.readSegmentMetadata(ctx, upload.Bucket, upload.newBinding(segment.RoleUploadMetadata, 0), record.Metadata)
-}
-
-// ReadPartMetadata returns the metadata of a part that PutPart, ListParts or Object.ListParts returned.
-func (c *Client) ReadPartMetadata(ctx context.Context, part PartInfo) (Metadata, error) {
-	if part.source == nil {
-		return nil, errcode.New(errcode.Invalid, "part %d was not returned by PutPart or ListParts", part.Number)
-	}
-	upload := part.source.upload
-	return c.readSegmentMetadata(ctx, upload.Bucket, upload.newBinding(segment.RolePart, part.Number), part.source.record)
-}
-
-func (c *Client) readSegmentMetadata(ctx context.Context, bucket string, binding segment.Binding, record catalog.SegmentRecord) (Metadata, error) {
-	version, err := c.engine.OpenSegment(bucket, binding, record)
+	version, err := c.engine.OpenSegment(upload.Bucket, upload.newBinding(segment.RoleUploadMetadata, 0), record.Metadata)
 	if err != nil {
 		return nil, err
 	}
 	trailer, err := version.ReadTrailer(ctx)
 	return trailer.Metadata, err
+}
+
+// ReadPartMetadata returns the metadata of a part that PutPart, ListParts or Object.ListParts returned.
+func (c *Client) ReadPartMetadata(ctx context.Context, part PartInfo) (Metadata, error) {
+	version, err := c.openPart(part)
+	if err != nil {
+		return nil, err
+	}
+	trailer, err := version.ReadTrailer(ctx)
+	return trailer.Metadata, err
+}
+
+func (c *Client) openPart(part PartInfo) (*transfer.Version, error) {
+	if part.source == nil {
+		return nil, errcode.New(errcode.Invalid, "part %d was not returned by PutPart or ListParts", part.Number)
+	}
+	upload := part.source.upload
+	return c.engine.OpenSegment(upload.Bucket, upload.newBinding(segment.RolePart, part.Number), part.source.record)
 }

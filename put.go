@@ -23,6 +23,7 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 	var summary *catalog.VersionSummary
 	err := c.writeSegment(ctx, transfer.WriteRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: data, SizeHint: options.SizeHint,
+		MinDimension: options.rewriteDimension,
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
 			summary, err = c.engine.Catalog.Commit(ctx, catalog.CommitRequest{Key: key, Head: written, Condition: options.toCatalog()})
 			return err
@@ -35,7 +36,7 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 }
 
 func (c Conditions) toCatalog() catalog.Condition {
-	return catalog.Condition{IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch, IsRewrite: c.isRewrite}
+	return catalog.Condition{IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch, IfNotPurged: c.IfNotPurged, IsRewrite: c.rewriteDimension > 0}
 }
 
 func toOptionalTag[ID VersionID | UploadID](id ID) *catalog.Tag {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,54 +18,69 @@ const rewriteConcurrency = 4
 
 // RewriteOptions configures Rewrite.
 type RewriteOptions struct {
+	// Version, unless zero, selects a current or kept version.
+	Version VersionID
 	// ReducedOnly leaves a version alone unless it has a segment below the full dimension.
 	ReducedOnly bool
 }
 
-// Rewrite encodes the current version of key again, with new keys and randomness, and reports whether it did. The new
-// version keeps the contents, parts, metadata and modification time, and counts for the same lab's quota. Its ID is new.
-// The old shares are erased after the cluster's retention.
+// Rewrite encodes a version of key again, with new keys and randomness, and reports whether it did. The new version keeps
+// the contents, parts, metadata, modification time and position in the history, and counts for the same lab's quota. Its ID is new.
+// The old shares are erased after the cluster's retention, so an earlier backup of the catalog no longer covers the file.
 //
 // It needs the read and write grants, and in a write-once or versioned bucket the admin grant, because the old version
-// is not kept. It returns ErrPrecondition or
-// ErrNotFound if the key changes meanwhile, and ErrUnavailable while the cluster can only write at a lower dimension.
+// is not kept. It returns ErrPrecondition or ErrNotFound if the version is destroyed meanwhile. It returns ErrUnavailable while
+// the cluster can only write at a lower dimension, or too few servers are up to verify a version without signatures.
 func (c *Client) Rewrite(ctx context.Context, bucket, key string, options RewriteOptions) (info ObjectInfo, isRewritten bool, err error) {
-	object, err := c.OpenObject(ctx, bucket, key)
+	object, err := c.OpenVersion(ctx, bucket, key, LookupOptions{Version: options.Version, MetadataOnly: options.ReducedOnly})
 	if err != nil {
 		return ObjectInfo{}, false, err
 	}
 	defer object.Close()
-	dimension := object.record.Head.Descriptor.Dimension
-	for _, part := range object.record.Parts {
-		dimension = min(dimension, part.Descriptor.Dimension)
-	}
-	if fullDimension := c.engine.Credentials.GetConfig().Dimension; options.ReducedOnly {
-		if dimension == fullDimension {
+	dimensions := convertSlice(append(object.version.ListParts(), object.record.Head), func(record catalog.SegmentRecord) int {
+		return record.Descriptor.Dimension
+	})
+	conditions := Conditions{IfMatch: object.info.Version, rewriteDimension: slices.Max(dimensions)}
+	if options.ReducedOnly {
+		if conditions.rewriteDimension = c.engine.Credentials.GetConfig().Dimension; slices.Min(dimensions) == conditions.rewriteDimension {
 			return object.info, false, nil
 		}
-		dimension = fullDimension
+		// The audit log records a read only for the versions that are read.
+		if object, err = c.OpenVersion(ctx, bucket, key, LookupOptions{Version: conditions.IfMatch}); err != nil {
+			return ObjectInfo{}, false, err
+		}
+		defer object.Close()
 	}
-	if err := c.checkRewritable(ctx, bucket, key, dimension); err != nil {
-		return ObjectInfo{}, false, err
-	}
-	metadata, err := object.ReadMetadata(ctx)
-	if err != nil {
-		return ObjectInfo{}, false, err
-	}
-	conditions := Conditions{IfMatch: object.info.Version, isRewrite: true}
-	if len(object.record.Parts) > 0 {
-		info, err = c.rewriteParts(ctx, object, metadata, conditions)
-	} else {
-		err = object.useRange(ctx, 0, object.info.Size, func(data io.Reader) (err error) {
-			info, err = c.Put(ctx, bucket, key, data, PutOptions{Conditions: conditions, Metadata: metadata, SizeHint: object.info.Size})
-			return err
-		})
+	if err = c.checkRewritable(ctx, bucket, key); err == nil {
+		info, err = c.rewriteObject(ctx, object, conditions)
 	}
 	return info, err == nil, err
 }
 
-// checkRewritable refuses before the transfer what the commit would refuse, and a rewrite below minDimension.
-func (c *Client) checkRewritable(ctx context.Context, bucket, key string, minDimension int) error {
+// rewriteObject signs what it reads, so it uses nothing that an unverified read has left in the cache.
+func (c *Client) rewriteObject(ctx context.Context, object *Object, conditions Conditions) (info ObjectInfo, err error) {
+	bucket, key, record := object.info.Bucket, object.info.Key, *object.record
+	record.Parts, record.Pages = object.version.ListParts(), nil
+	if object.version, err = c.engine.OpenVersion(bucket, key, &record); err != nil {
+		return ObjectInfo{}, err
+	}
+	object.version.RequireVerification()
+	metadata, err := object.ReadMetadata(ctx)
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	if len(record.Parts) > 0 {
+		return c.rewriteParts(ctx, object, metadata, conditions)
+	}
+	err = object.useRange(ctx, 0, object.info.Size, func(data io.Reader) (err error) {
+		info, err = c.Put(ctx, bucket, key, data, PutOptions{Conditions: conditions, Metadata: metadata, SizeHint: object.info.Size})
+		return err
+	})
+	return info, err
+}
+
+// checkRewritable refuses before the transfer what the commit would refuse.
+func (c *Client) checkRewritable(ctx context.Context, bucket, key string) error {
 	if err := c.checkWritable(ctx, bucket, key); err != nil {
 		return err
 	}
@@ -82,7 +98,7 @@ func (c *Client) checkRewritable(ctx context.Context, bucket, key string, minDim
 			return errcode.New(errcode.Permission, "bucket %q is versioned; a rewrite needs its admin grant", bucket)
 		}
 	}
-	return c.engine.RequireDimension(ctx, minDimension)
+	return nil
 }
 
 func (o *Object) useRange(ctx context.Context, offset, length int64, use func(io.Reader) error) error {
@@ -107,12 +123,18 @@ func (c *Client) rewriteParts(ctx context.Context, object *Object, metadata Meta
 		offset := nextOffset
 		nextOffset += part.Size
 		transfers.Go(func() error {
-			partMetadata, err := c.ReadPartMetadata(transferContext, part)
+			source, err := c.openPart(part)
 			if err != nil {
 				return err
 			}
+			source.RequireVerification()
+			trailer, err := source.ReadTrailer(transferContext)
+			if err != nil {
+				return err
+			}
+			options := PartOptions{Metadata: trailer.Metadata, SizeHint: part.Size, minDimension: conditions.rewriteDimension}
 			return object.useRange(transferContext, offset, part.Size, func(data io.Reader) (err error) {
-				parts[index], err = c.PutPart(transferContext, upload, part.Number, data, PartOptions{Metadata: partMetadata, SizeHint: part.Size})
+				parts[index], err = c.PutPart(transferContext, upload, part.Number, data, options)
 				return err
 			})
 		})

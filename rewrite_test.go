@@ -141,3 +141,15 @@ func TestRewriteLosesAgainstConcurrentWrite(t *testing.T) {
 		clienttest.RequireData(t, writer, "key", []byte("newer"))
 	})
 }
+
+// The map shows a dead zone only after some seconds, so the first attempt still has the full dimension.
+func TestRewriteNeverLowersDimension(t *testing.T) {
+	runOnCluster(t, 5, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		clienttest.PutData(t, client, "key", clienttest.GenerateData("data", 100_000))
+		cluster.Kill("g02")
+		_, _, err := client.Rewrite(t.Context(), clustertest.Bucket, "key", coset.RewriteOptions{})
+		require.ErrorIs(t, err, coset.ErrUnavailable)
+		require.Empty(t, listReducedKeys(t, client))
+	})
+}

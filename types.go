@@ -67,6 +67,8 @@ type BucketInfo struct {
 	VersionExpiry time.Duration
 	// KeptCount counts the kept versions and the delete markers, and KeptSize their bytes.
 	KeptCount, KeptSize int64
+	// PurgedKeyCount counts the keys that were purged and have not been written since.
+	PurgedKeyCount int64
 }
 
 // BucketOptions configures a new bucket.
@@ -82,9 +84,11 @@ type Conditions struct {
 	IfMatch VersionID
 	// IfNoneMatch requires that the key does not exist.
 	IfNoneMatch bool
+	// IfNotPurged requires that the key was never purged, or has been written since.
+	IfNotPurged bool
 
-	// isRewrite is set by Rewrite.
-	isRewrite bool
+	// rewriteDimension is set by Rewrite, to the lowest dimension that the write may use.
+	rewriteDimension int
 }
 
 // PutOptions configures Put.
@@ -103,6 +107,8 @@ type PartOptions struct {
 	Metadata            Metadata
 	GetTrailingMetadata func() Metadata
 	SizeHint            int64
+
+	minDimension int
 }
 
 // Statistics counts the work of a Client since Open.

@@ -40,8 +40,18 @@ type VersionInfo struct {
 	ObjectInfo
 	// Latest is set for the current version, or for the delete marker of a key that has none.
 	Latest bool
-	// RestoredAt holds the times of the version's last 16 undeletes.
+	// ReplacedAt is when the version ceased to be current. It is zero for the current one, and if an earlier release replaced it.
+	ReplacedAt time.Time
+	// Alias marks the entry that an undelete has left in the version's former position. Its ID reads that version, and its
+	// deletion removes only this entry.
+	Alias bool
+	// RestoredAt holds the times of undeletes by an earlier release, which left no alias.
 	RestoredAt []time.Time
+}
+
+// IsAliasOf reports whether the entry is an alias of the version id.
+func (v VersionInfo) IsAliasOf(id VersionID) bool {
+	return v.Alias && [catalog.VersionIDPrefixLength]byte(v.Version[:]) == [catalog.VersionIDPrefixLength]byte(id[:])
 }
 
 // ListVersionsOptions selects one page of versions.
@@ -72,6 +82,15 @@ func GetDeleteMarker(err error) (marker ObjectInfo, isFound bool) {
 	return ObjectInfo{}, false
 }
 
+// GetPurgeTime returns when key was purged, or the zero time if it never was or has been written since.
+func (c *Client) GetPurgeTime(ctx context.Context, bucket, key string) (time.Time, error) {
+	_, err := c.StatVersion(ctx, bucket, key, catalog.PurgeMarker)
+	if marker, _ := GetDeleteMarker(err); errors.Is(err, ErrNotFound) {
+		return marker.ModifiedAt, nil
+	}
+	return time.Time{}, err
+}
+
 func toVersionSelector(id VersionID) *catalog.Tag {
 	if id == NullVersion {
 		return new(catalog.NullVersion)
@@ -98,8 +117,14 @@ func (c *Client) ListVersions(ctx context.Context, bucket string, options ListVe
 		page.NextStartAfterVersion, page.NextPosition = *response.NextAfterVersion, response.NextPosition.Format()
 	}
 	page.Versions = convertSlice(response.Versions, func(version catalog.ListedVersion) VersionInfo {
-		info := newObjectInfo(bucket, version.Key, version.VersionSummary)
-		return VersionInfo{info, version.IsLatest, convertSlice(version.RestoredAt, catalog.Timestamp.ToTime)}
+		info := VersionInfo{
+			ObjectInfo: newObjectInfo(bucket, version.Key, version.VersionSummary), Latest: version.IsLatest, Alias: version.IsAlias,
+			RestoredAt: convertSlice(version.RestoredAt, catalog.Timestamp.ToTime),
+		}
+		if version.ReplacedAt != 0 {
+			info.ReplacedAt = version.ReplacedAt.ToTime()
+		}
+		return info
 	})
 	return page, nil
 }
@@ -123,7 +148,7 @@ func (c *Client) ListAllVersions(ctx context.Context, bucket, prefix string) ite
 	}
 }
 
-// Undelete makes a kept version of key current again, with its ID and modification time, and copies no data. The version
+// Undelete makes a kept version of key current again, with its ID and a new modification time, and copies no data. The version
 // that it replaces is kept, so the write grant suffices, except in a write-once bucket.
 func (c *Client) Undelete(ctx context.Context, bucket, key string, version VersionID, conditions Conditions) (ObjectInfo, error) {
 	request := catalog.UndeleteRequest{Bucket: bucket, Key: key, Condition: conditions.toCatalog()}

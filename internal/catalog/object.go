@@ -72,7 +72,9 @@ type Version struct {
 type Condition struct {
 	IfMatch     *Tag `cbor:",omitempty"` // the current version must have this ID
 	IfNoneMatch bool `cbor:",omitempty"` // the key must not exist
-	// IsRewrite, with IfMatch, states that the new version has the contents of the current one.
+	// IfNotPurged requires that the key has been written since its last purge.
+	IfNotPurged bool `cbor:",omitempty"`
+	// IsRewrite states that the new version has the contents of the version IfMatch, which may be a kept one.
 	IsRewrite bool `cbor:",omitempty"`
 }
 
@@ -159,4 +161,6 @@ type Bucket struct {
 	// KeptCount counts the kept versions and the delete markers, and KeptBytes their file bytes.
 	KeptCount int64 `cbor:"8,keyasint,omitempty"`
 	KeptBytes int64 `cbor:"9,keyasint,omitempty"`
+	// PurgedKeyCount counts the keys that have a PurgeMarker.
+	PurgedKeyCount int64 `cbor:"10,keyasint,omitempty"`
 }

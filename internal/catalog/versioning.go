@@ -31,12 +31,18 @@ func (v Versioning) String() string {
 // Limits of versioning.
 const (
 	MaxVersionExpiry = 100 * 365 * 24 * time.Hour
-	// MaxRestoreTimeCount is the number of its latest restores whose times a version records.
+	// MaxRestoreTimeCount is the number of its latest undeletes that the history of a version shows.
 	MaxRestoreTimeCount = 16
 )
 
+// VersionIDPrefixLength is the number of bytes that the ID of an alias shares with that of its version.
+const VersionIDPrefixLength = 12
+
 // NullVersion selects the version or delete marker of a key that was written while versioning was not enabled. A key has at most one.
 var NullVersion = Tag{}
+
+// PurgeMarker selects, in a lookup, a delete marker with the time of the key's purge. It exists until the key is written again.
+var PurgeMarker = Tag{15: 2}
 
 // VersionsEndpoint lists versions and delete markers.
 var VersionsEndpoint = newEndpoint[ListVersionsRequest, ListVersionsResponse](0x250, transport.Bulk)
@@ -105,8 +111,12 @@ func ParseVersionPosition(text string) (*VersionPosition, error) {
 type ListedVersion struct {
 	ListedObject
 	IsLatest bool `cbor:"6,keyasint,omitempty"`
-	// RestoredAt holds the times at which an undelete made the version current again.
+	// RestoredAt holds the times at which an undelete made the version current again, before catalog format 3.
 	RestoredAt []Timestamp `cbor:"7,keyasint,omitempty"`
+	// ReplacedAt is when the version ceased to be current, if that is known.
+	ReplacedAt Timestamp `cbor:"10,keyasint,omitempty"`
+	// IsAlias marks the entry that an undelete has left for the earlier period of a version.
+	IsAlias bool `cbor:"11,keyasint,omitempty"`
 }
 
 // ListVersionsResponse is one page of a listing of versions.

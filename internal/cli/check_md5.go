@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -21,55 +19,13 @@ import (
 	"github.com/tinmoor/coset/internal/textfile"
 )
 
-const maxChecksumListSize = 256 << 20
-
-var (
-	// gnuLinePattern matches "DIGEST  NAME" and "DIGEST *NAME". A leading backslash marks an escaped name.
-	gnuLinePattern = regexp.MustCompile(`^(\\?)([0-9a-fA-F]{32})(?: [ *]|[ \t])(.+)$`)
-	bsdLinePattern = regexp.MustCompile(`^(\\?)MD5 ?\((.+)\) ?= ([0-9a-fA-F]{32})$`)
-	nameEscapes    = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r")
-)
-
-// parseChecksumList returns the digests of a list in the format of md5sum, by relative name. Any other line is an error.
-func parseChecksumList(text string) (map[string]string, error) {
-	digests := map[string]string{}
-	for index, line := range strings.Split(text, "\n") {
-		var escape, digest, name string
-		if match := gnuLinePattern.FindStringSubmatch(line); match != nil {
-			escape, digest, name = match[1], match[2], match[3]
-		} else if match := bsdLinePattern.FindStringSubmatch(line); match != nil {
-			escape, name, digest = match[1], match[2], match[3]
-		} else if strings.TrimSpace(line) == "" || strings.HasPrefix(line, "#") {
-			continue
-		} else {
-			return nil, fmt.Errorf("line %d is not 32 hexadecimal digits, a space and a file name", index+1)
-		}
-		if escape != "" {
-			name = nameEscapes.Replace(name)
-		} else {
-			name = strings.ReplaceAll(name, `\`, "/") // md5sum escapes a backslash in a name, so this one is from Windows.
-		}
-		name, digest = path.Clean(name), strings.ToLower(digest)
-		if previous := digests[name]; previous != "" && previous != digest {
-			return nil, fmt.Errorf("line %d gives %s a second, different MD5", index+1, quoteKey(name))
-		}
-		digests[name] = digest
-	}
-	if len(digests) == 0 {
-		return nil, errors.New("it lists no file")
-	}
-	return digests, nil
-}
-
 type checksumCommand struct {
 	allowsUnlisted bool
 	client         *coset.Client
 	command        *cobra.Command
 
-	mutex sync.Mutex
-	// unchecked holds the digests of the listed files that have not been found yet.
-	unchecked map[string]string
-	counts    map[string]int
+	mutex  sync.Mutex
+	counts map[string]int
 }
 
 func newCheckMD5Command(flags *sharedFlags) *cobra.Command {
@@ -92,29 +48,22 @@ func (c *checksumCommand) run(command *cobra.Command, client *coset.Client, argu
 	if err != nil {
 		return err
 	}
-	if c.unchecked, err = parseChecksumList(string(text)); err != nil {
+	digests, err := parseChecksumList(string(text))
+	if err != nil {
 		return errcode.New(errcode.Invalid, "MD5 list %s: %w", arguments[0], err)
 	}
-	listedCount := len(c.unchecked)
-	err = visitKeys(command, client, parseRemotePath(arguments[1]), func(ctx context.Context, info coset.ObjectInfo, name string) error {
-		c.mutex.Lock()
-		expected, isListed := c.unchecked[name]
-		delete(c.unchecked, name)
-		c.mutex.Unlock()
-		if isListed {
-			return c.checkFile(ctx, info, name, expected)
+	source, stored := parseRemotePath(arguments[1]), map[string]coset.ObjectInfo{}
+	for info, err := range client.ListAll(command.Context(), source.bucket, source.getDirectoryPrefix()) {
+		if err != nil {
+			return err
+		} else if !isDirectoryMarker(info) {
+			stored[strings.TrimPrefix(info.Key, source.getDirectoryPrefix())] = info
 		}
-		if !isDirectoryMarker(info) && name != filepath.Base(arguments[0]) {
-			c.recordResult("UNLISTED", name)
-		}
-		return nil
-	})
-	if err != nil {
+	}
+	if err := c.checkFiles(digests, stored, filepath.Base(arguments[0])); err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.unchecked)) {
-		c.recordResult("MISSING", name)
-	}
+	listedCount := len(digests)
 	summary := fmt.Sprintf("%d of %d listed files match, %d differ and %d are missing; %d stored files are not listed and were not checked",
 		c.counts["OK"], listedCount, c.counts["MISMATCH"], c.counts["MISSING"], c.counts["UNLISTED"])
 	if c.counts["OK"] != listedCount || c.counts["UNLISTED"] > 0 && !c.allowsUnlisted {
@@ -124,6 +73,52 @@ func (c *checksumCommand) run(command *cobra.Command, client *coset.Client, argu
 	return err
 }
 
+// checkFiles pairs each listed name with the equal stored one, or else with the only unlisted one that has the same normal form.
+func (c *checksumCommand) checkFiles(digests map[string]string, stored map[string]coset.ObjectInfo, listName string) error {
+	unlisted := map[string][]string{}
+	for name := range stored {
+		if digests[name] == "" {
+			unlisted[normalizeName(name)] = append(unlisted[normalizeName(name)], name)
+		}
+	}
+	tree := newTreeTransfer(c.command.Context(), c.command.ErrOrStderr())
+	for _, name := range slices.Sorted(maps.Keys(digests)) {
+		info, isStored := stored[name]
+		if similar := unlisted[normalizeName(name)]; !isStored && len(similar) == 1 {
+			info, isStored = stored[similar[0]], true
+			delete(unlisted, normalizeName(name))
+		}
+		if !isStored {
+			c.recordResult("MISSING", name, explainMissingName(name, unlisted))
+		} else if err := tree.startFile(info.Size, func(ctx context.Context) error { return c.checkFile(ctx, info, name, digests[name]) }); err != nil {
+			return tree.finish(err)
+		}
+	}
+	err := tree.finish(nil)
+	for _, name := range slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(unlisted))...))) {
+		if name != listName {
+			c.recordResult("UNLISTED", name, "")
+		}
+	}
+	return err
+}
+
+// explainMissingName returns the likely cause, if there is one. unlisted holds the stored names without a line, by normal form.
+func explainMissingName(name string, unlisted map[string][]string) string {
+	if len(unlisted[normalizeName(name)]) > 1 {
+		return " (several stored names differ from it only in Unicode normalization or trailing spaces)"
+	}
+	for rest, hasDirectory := normalizeName(name), true; hasDirectory; {
+		if _, rest, hasDirectory = strings.Cut(rest, "/"); len(unlisted[rest]) > 0 {
+			return fmt.Sprintf(" (the list has an absolute path or leading directories before the stored %s; remove them)", quoteKey(rest))
+		}
+	}
+	if strings.HasPrefix(name, "/") {
+		return " (the list has an absolute path; names must be relative to the prefix)"
+	}
+	return ""
+}
+
 func (c *checksumCommand) checkFile(ctx context.Context, info coset.ObjectInfo, name, expected string) error {
 	object, err := c.client.PinVersion(ctx, info.Bucket, info.Key, wholeObject)
 	if err != nil {
@@ -131,20 +126,20 @@ func (c *checksumCommand) checkFile(ctx context.Context, info coset.ObjectInfo, 
 	}
 	defer object.Close()
 	digest := md5.New()
-	if err := newDownload(ctx, object, 0, object.GetInfo().Size, new(progress))(digest); err != nil {
+	if err := copyObject(ctx, object, 0, digest, new(progress)); err != nil {
 		return err
 	}
 	if hex.EncodeToString(digest.Sum(nil)) == expected {
-		c.recordResult("OK", name)
+		c.recordResult("OK", name, "")
 	} else {
-		c.recordResult("MISMATCH", name)
+		c.recordResult("MISMATCH", name, "")
 	}
 	return nil
 }
 
-func (c *checksumCommand) recordResult(result, name string) {
+func (c *checksumCommand) recordResult(result, name, note string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.counts[result]++
-	fmt.Fprintf(c.command.OutOrStdout(), "%-8s %s\n", result, quoteKey(name))
+	fmt.Fprintf(c.command.OutOrStdout(), "%-8s %s%s\n", result, quoteKey(name), note)
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,7 +42,10 @@ func isOpenForWriting(file *os.File) bool {
 	if err == nil {
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
 	}
-	return errors.Is(err, unix.EAGAIN)
+	// A network file system also refuses a lease that its server has not delegated.
+	var fileSystem unix.Statfs_t
+	return errors.Is(err, unix.EAGAIN) && unix.Fstatfs(int(file.Fd()), &fileSystem) == nil &&
+		!slices.Contains([]uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}, uint32(fileSystem.Type))
 }
 
 // copyAccessList gives file the POSIX access control list of the file at previousPath.

@@ -27,7 +27,7 @@ func TestReplacedFileKeepsItsModeAndGroup(t *testing.T) {
 		err      error
 		expected string
 	}{{iotest.ErrTimeout, "old"}, {nil, "new"}} {
-		require.Equal(t, step.err, writeOutputFile(path, func(output io.Writer) error {
+		require.Equal(t, step.err, writeOutputFile(path, fileAttributes{mode: defaultMode}, func(output io.Writer) error {
 			_, err := io.WriteString(output, "new")
 			require.NoError(t, err)
 			return step.err

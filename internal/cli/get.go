@@ -3,8 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"math"
 	"os"
 	"path"
@@ -100,19 +98,23 @@ func (g *getCommand) getObject(command *cobra.Command, source remotePath, destin
 	prefaultHeap(g.client, size)
 	progress := startProgress(command.ErrOrStderr(), source.String(), size)
 	defer progress.stop()
-	write := newDownload(command.Context(), object, g.byteRange.offset, size, progress)
+	download, err := startDownload(command.Context(), object, g.byteRange.offset, size, progress)
+	if err != nil {
+		return err
+	}
+	defer download.reader.Close()
 	if destination == standardStream {
 		enlargePipe(command.OutOrStdout())
-		return write(command.OutOrStdout())
+		return download.writeTo(command.OutOrStdout())
 	}
 	if info, err := os.Stat(destination); err == nil && info.IsDir() {
 		name, err := localizeKey(source, path.Base(source.key))
 		if err != nil {
 			return err
 		}
-		return replaceFileIn(destination, name, write)
+		return replaceFileIn(destination, name, download.getAttributes(), download.writeTo)
 	}
-	return writeOutputFile(destination, write)
+	return writeOutputFile(destination, download.getAttributes(), download.writeTo)
 }
 
 // getLength returns the number of selected bytes in an object of objectSize bytes.
@@ -127,28 +129,10 @@ func (r *byteRange) getLength(objectSize int64) (int64, error) {
 	return length, nil
 }
 
-// newDownload returns a function that writes length bytes of object from offset.
-func newDownload(ctx context.Context, object *coset.PinnedVersion, offset, length int64, progress *progress) func(io.Writer) error {
-	return func(output io.Writer) error {
-		reader, err := object.NewRangeReader(ctx, offset, length)
-		if err != nil {
-			return err
-		}
-		defer reader.Close()
-		if file, isFile := output.(*newFile); isFile && length > smallFileSize {
-			preallocateFile(file.file, length)
-		}
-		if _, err := reader.WriteTo(progressWriter{output, progress}); err != nil {
-			return fmt.Errorf("get %s: %w", remotePath{object.GetInfo().Bucket, object.GetInfo().Key}, err)
-		}
-		return nil
-	}
-}
-
 // localizeKey converts part of a key to a path that stays below the destination directory.
 func localizeKey(source remotePath, relativeKey string) (string, error) {
 	name, err := filepath.Localize(relativeKey)
-	if err != nil || name == "." {
+	if err != nil || name == "." || isTemporaryName(name) {
 		return "", errcode.New(errcode.Invalid, "%s is not a safe file name and was not fetched; get it without -r and name the file", source)
 	}
 	return name, nil
@@ -165,8 +149,13 @@ func (g *getCommand) getTree(command *cobra.Command, source remotePath, director
 	case len(page.Objects) == 0 && prefix != "":
 		return errcode.New(errcode.NotFound, "no key starts with %s", source)
 	}
-	return transferRemoteTree(command, g.client, source, directory, false,
-		func(ctx context.Context, object *coset.PinnedVersion, root *os.Root, name string, progress *progress) error {
-			return replaceFile(root, name, newDownload(ctx, object, 0, object.GetInfo().Size, progress))
+	return transferRemoteTree(command, g.client, source, &outputDirectory{path: directory}, nil,
+		func(ctx context.Context, object *coset.PinnedVersion, output *outputDirectory, name string, progress *progress) error {
+			download, err := startDownload(ctx, object, 0, object.GetInfo().Size, progress)
+			if err != nil {
+				return err
+			}
+			defer download.reader.Close()
+			return replaceFile(output.root, name, download.getAttributes(), download.writeTo)
 		})
 }

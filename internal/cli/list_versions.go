@@ -10,11 +10,12 @@ import (
 type listedVersionDocument struct {
 	IsLatest       bool `json:"latest"`
 	IsDeleteMarker bool `json:"delete_marker"`
+	IsAlias        bool `json:"alias"`
 	objectDocument
 }
 
 func newListedVersionDocument(info coset.VersionInfo) listedVersionDocument {
-	return listedVersionDocument{info.Latest, info.DeleteMarker, newObjectDocument(info.ObjectInfo)}
+	return listedVersionDocument{info.Latest, info.DeleteMarker, info.Alias, newObjectDocument(info.ObjectInfo)}
 }
 
 func (d listedVersionDocument) String() string {
@@ -23,6 +24,8 @@ func (d listedVersionDocument) String() string {
 		state = "deleted"
 	} else if d.IsLatest {
 		state = "current"
+	} else if d.IsAlias {
+		state = "alias"
 	}
 	return fmt.Sprintf("%s %-7s %s", d.Version, state, d.objectDocument)
 }

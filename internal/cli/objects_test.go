@@ -53,9 +53,12 @@ func TestObjectCommands(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	t.Setenv(configVariable, cluster.Administrator.ConfigPath)
 	clusterDialContext = cluster.Administrator.DialContext
+	defer func(size int64) { resumeSize = size }(resumeSize)
+	resumeSize = 100_000
 	for name, test := range map[string]func(*testing.T){
 		"files": testFileCommands, "trees": testTreeCommands, "unsafe keys": testUnsafeKeys, "interrupt": testInterruptedPut, "bench": testBenchCommand,
-		"sync": testSync, "md5": testCheckMD5,
+		"sync": testSync, "md5": testCheckMD5, "md5 names": testCheckMD5Names, "sync contents": testSyncComparesContents, "sync flags": testSyncFlags,
+		"sync purged": testSyncRefusesPurgedKey, "resumed upload": testResumedUpload,
 		"bad input": func(t *testing.T) {
 			testBadObjectInput(t, cluster.NewLab(clustertest.LabOptions{Name: "reader", Grants: "genomes:read"}).ConfigPath)
 		},

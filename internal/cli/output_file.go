@@ -2,12 +2,12 @@ package cli
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -15,10 +15,24 @@ import (
 // writebackInterval is the number of bytes after which a new file's pages start for the disk, so that its Sync has little left.
 const writebackInterval = 16 << 20
 
-// newFile is a temporary regular file that is written sequentially.
+// ownerAccess is what a temporary file always permits, so that a later download can continue or remove it.
+const ownerAccess os.FileMode = 0o600
+
+// fileAttributes is what an output file gets besides its contents.
+type fileAttributes struct {
+	// mode, less the umask, applies unless the file replaces another.
+	mode os.FileMode
+	// modifiedAt is zero for the time of the last write.
+	modifiedAt time.Time
+}
+
+// newFile is a locked temporary file that is written sequentially, and then replaces the file name below root.
 type newFile struct {
-	file       *os.File
-	dirtyBytes int
+	fileAttributes
+	root                *os.Root
+	name, temporaryName string
+	file                *os.File
+	dirtyBytes          int
 }
 
 func (f *newFile) Write(data []byte) (int, error) {
@@ -32,7 +46,7 @@ func (f *newFile) Write(data []byte) (int, error) {
 
 // writeOutputFile calls write for the file that the user named. A device or a pipe is written
 // directly; a regular file, or the target of a link to one, is replaced atomically.
-func writeOutputFile(path string, write func(io.Writer) error) error {
+func writeOutputFile(path string, attributes fileAttributes, write func(io.Writer) error) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {
@@ -48,58 +62,74 @@ func writeOutputFile(path string, write func(io.Writer) error) error {
 	if name == "" {
 		return errcode.New(errcode.NotFound, "directory %q does not exist", path)
 	}
-	return replaceFileIn(cmp.Or(directory, "."), name, write)
+	return replaceFileIn(cmp.Or(directory, "."), name, attributes, write)
 }
 
-func replaceFileIn(directory, name string, write func(io.Writer) error) error {
+func replaceFileIn(directory, name string, attributes fileAttributes, write func(io.Writer) error) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	return replaceFile(root, name, write)
+	return replaceFile(root, name, attributes, write)
 }
 
 // replaceFile writes and syncs a temporary file and renames it to name, so that name has its previous or its new
 // contents, also after a power loss. It keeps the mode, group and access control list of a file that it replaces.
-func replaceFile(root *os.Root, name string, write func(io.Writer) error) error {
-	temporaryName := filepath.Join(filepath.Dir(name), temporaryPrefix+rand.Text())
-	file, err := openReplacement(root, name, temporaryName, os.O_CREATE|os.O_EXCL)
+func replaceFile(root *os.Root, name string, attributes fileAttributes, write func(io.Writer) error) error {
+	file := &newFile{fileAttributes: attributes, root: root, name: name}
+	err := file.open()
 	if err == nil {
-		err = file.finish(root, temporaryName, name, write(file))
+		err = file.finish(write(file))
 	}
 	if err != nil {
-		_ = root.Remove(temporaryName)
+		_ = root.Remove(file.temporaryName)
 	}
 	return err
 }
 
-// openReplacement opens temporaryName for writing, and gives it the permissions of name if that exists.
-func openReplacement(root *os.Root, name, temporaryName string, flags int) (*newFile, error) {
-	path, mode := filepath.Join(root.Name(), name), os.FileMode(0o666)
-	previous, statErr := root.Stat(name)
+// open creates the temporary file unless it is open already, and gives it the permissions of the file that it will replace.
+func (f *newFile) open() (err error) {
+	path, creationMode := filepath.Join(f.root.Name(), f.name), f.mode|ownerAccess
+	previous, statErr := f.root.Stat(f.name)
 	if statErr == nil {
-		mode = 0o600
-	}
-	file, err := root.OpenFile(temporaryName, os.O_WRONLY|flags, mode)
-	if err != nil {
-		return nil, fmt.Errorf("create %q: %w", path, err)
-	}
-	if statErr == nil {
-		if err := cmp.Or(copyOwner(file, previous), copyAccessList(file, path), file.Chmod(previous.Mode().Perm())); err != nil {
-			return nil, errors.Join(fmt.Errorf("keep the group and mode of %q; remove it, or name another file: %w", path, err), file.Close())
-		}
-	}
-	return &newFile{file: file}, nil
-}
-
-// finish closes the file. Unless writeErr is set, it first syncs it, and then renames it from temporaryName to name.
-func (f *newFile) finish(root *os.Root, temporaryName, name string, writeErr error) error {
-	if writeErr != nil {
-		return cmp.Or(writeErr, f.file.Close())
-	}
-	if err := cmp.Or(f.file.Sync(), f.file.Close()); err != nil {
+		f.mode, creationMode = previous.Mode().Perm(), ownerAccess
+	} else if err := f.root.MkdirAll(filepath.Dir(f.name), 0o777); err != nil {
 		return err
 	}
-	return root.Rename(temporaryName, name)
+	if f.file == nil {
+		f.temporaryName = newTemporaryName(f.name)
+		if f.file, err = f.root.OpenFile(f.temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, creationMode); err != nil {
+			return fmt.Errorf("create %q: %w", path, err)
+		}
+		tryLockFile(f.file)
+	}
+	if statErr == nil {
+		if err := cmp.Or(copyOwner(f.file, previous), copyAccessList(f.file, path), f.file.Chmod(f.mode|ownerAccess)); err != nil {
+			return errors.Join(fmt.Errorf("keep the group and mode of %q; remove it, or name another file: %w", path, err), f.file.Close())
+		}
+	}
+	return nil
+}
+
+// finish closes the file. Unless writeErr is set, it first sets its attributes, syncs it and renames it. The lock outlasts the rename.
+func (f *newFile) finish(writeErr error) error {
+	defer f.file.Close()
+	if writeErr != nil {
+		return writeErr
+	}
+	if info, err := f.file.Stat(); err == nil && f.mode&ownerAccess != ownerAccess {
+		// A file system without modes, such as FAT, may refuse.
+		_ = f.file.Chmod(info.Mode().Perm() &^ (ownerAccess &^ f.mode))
+	}
+	// A network file system sets the modification time when it writes the pages back.
+	err := f.file.Sync()
+	if err == nil && !f.modifiedAt.IsZero() {
+		// Some drivers of exFAT set neither time unless both are given.
+		err = f.root.Chtimes(f.temporaryName, time.Now(), f.modifiedAt)
+	}
+	if err != nil {
+		return err
+	}
+	return f.root.Rename(f.temporaryName, f.name)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -79,7 +80,12 @@ func (p *putCommand) run(command *cobra.Command, client *coset.Client, arguments
 	prefaultHeap(client, size)
 	progress := startProgress(command.ErrOrStderr(), target.String(), size)
 	defer progress.stop()
-	return p.putFile(command.Context(), source, target, progress)
+	file, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return p.putReader(command.Context(), file, target, progress)
 }
 
 func (p *putCommand) putStandardInput(command *cobra.Command, target remotePath) error {
@@ -92,15 +98,6 @@ func (p *putCommand) putStandardInput(command *cobra.Command, target remotePath)
 	progress := startProgress(command.ErrOrStderr(), target.String(), unknownSize)
 	defer progress.stop()
 	return p.putReader(command.Context(), command.InOrStdin(), target, progress)
-}
-
-func (p *putCommand) putFile(ctx context.Context, path string, target remotePath, progress *progress) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return p.putReader(ctx, file, target, progress)
 }
 
 func (p *putCommand) putReader(ctx context.Context, source io.Reader, target remotePath, progress *progress) (err error) {
@@ -124,7 +121,10 @@ func (p *putCommand) putRegularFile(ctx context.Context, file *inputFile, target
 	if err != nil {
 		return err
 	}
-	if _, err := p.client.Put(ctx, target.bucket, target.key, input, p.options); err != nil {
+	options := p.options
+	options.Metadata = coset.Metadata{modeName: formatMode(file.info.Mode())}
+	maps.Copy(options.Metadata, p.options.Metadata)
+	if _, err := p.client.Put(ctx, target.bucket, target.key, input, options); err != nil {
 		return err
 	}
 	if err := file.checkUnchanged(); err != nil {
@@ -157,5 +157,10 @@ func (p *putCommand) putTree(command *cobra.Command, directory string, target re
 	if _, err := p.client.StatBucket(command.Context(), target.bucket); err != nil {
 		return err
 	}
-	return transferLocalTree(command, directory, target, p.putFile)
+	return transferLocalTree(command, directory, target, nil, func(ctx context.Context, file *inputFile, target remotePath, progress *progress) error {
+		if err := file.requireNoWriter(); err != nil {
+			return err
+		}
+		return p.putRegularFile(ctx, file, target, progress)
+	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/tinmoor/coset/internal/errcode"
@@ -14,7 +15,13 @@ func parseRemotePath(argument string) remotePath {
 	return remotePath{bucket, key}
 }
 
-func (p remotePath) String() string { return p.bucket + "/" + quoteKey(p.key) }
+// String also quotes a key that starts or ends with white space, so that parseKeyList reads every result back.
+func (p remotePath) String() string {
+	if strings.TrimSpace(p.key) != p.key {
+		return p.bucket + "/" + strconv.QuoteToGraphic(p.key)
+	}
+	return p.bucket + "/" + quoteKey(p.key)
+}
 
 func (p remotePath) requireKey() error {
 	if p.key == "" {

@@ -24,19 +24,31 @@ type removal struct {
 	isRecursive, isDryRun, isForced bool
 	isPurge, isJSON                 bool
 	version                         versionFlag
+	keyListPath                     string
 }
 
 func newRemoveCommand(flags *sharedFlags) *cobra.Command {
 	var r removal
 	command := &cobra.Command{
-		Use:   "rm [-r] [--dry-run] [--force] [--purge [--json] | --version ID] BUCKET/KEY",
+		Use:   "rm [-r] [--dry-run] [--force] [--purge [--json] | --version ID] {BUCKET/KEY | --keys-from FILE}",
 		Short: "Delete an object, or a tree of objects",
 		Long: "Delete KEY. With -r, also delete every key under KEY/. With an empty KEY that is the whole bucket, which needs --force.\n" +
 			"A versioned bucket keeps what is deleted. --purge removes every version and unfinished upload for good, waits until\n" +
-			"all servers confirm the erasure, and prints a record; it exits with code 4 if one has not.",
-		Args: cobra.ExactArgs(1),
+			"all servers confirm the erasure, and prints a record; it exits with code 4 if one has not.\n" +
+			"--purge --keys-from purges exactly the keys in FILE, one BUCKET/KEY per line. A line without a match gives exit code 3.",
+		Args: func(command *cobra.Command, arguments []string) error {
+			if !command.Flags().Changed("keys-from") {
+				return cobra.ExactArgs(1)(command, arguments)
+			} else if !r.isPurge || len(arguments) > 0 {
+				return errors.New("--keys-from needs --purge, and takes the place of BUCKET/KEY")
+			}
+			return nil
+		},
 		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			r.client, r.output = client, command.OutOrStdout()
+			if len(arguments) == 0 {
+				return r.purgeList(command.Context(), r.keyListPath, command.ErrOrStderr())
+			}
 			path := parseRemotePath(arguments[0])
 			if err := r.checkPath(path); err != nil {
 				return err
@@ -63,6 +75,8 @@ func newRemoveCommand(flags *sharedFlags) *cobra.Command {
 	command.Flags().BoolVar(&r.isPurge, "purge", false, "remove every version and unfinished upload, and wait until the shares are erased")
 	command.Flags().BoolVar(&r.isJSON, "json", false, "print the record of --purge as JSON")
 	command.Flags().Var(&r.version, "version", "destroy only the version or delete marker with this `ID`, from ls --versions")
+	command.Flags().StringVar(&r.keyListPath, "keys-from", "", "with --purge, purge exactly the BUCKET/KEY lines of `FILE`")
+	command.MarkFlagsMutuallyExclusive("keys-from", "recursive")
 	command.MarkFlagsMutuallyExclusive("json", "dry-run")
 	for _, name := range []string{"recursive", "purge", "dry-run"} {
 		command.MarkFlagsMutuallyExclusive("version", name)

@@ -15,89 +15,94 @@ import (
 // rewriter runs the rewrites of one command.
 type rewriter struct {
 	client         *coset.Client
+	isRecursive    bool
 	options        coset.RewriteOptions
 	rewrittenCount atomic.Int64
 }
 
 func newRewriteCommand(flags *sharedFlags) *cobra.Command {
-	var isRecursive bool
 	r := new(rewriter)
 	command := &cobra.Command{
 		Use:   "rewrite [-r] [--reduced-only] BUCKET/KEY",
 		Short: "Encode an object, or a tree of objects, again with new keys and randomness",
-		Long: "Read the current version of KEY and store it again, unless it changes meanwhile. The old shares are erased after the\n" +
+		Long: "Read the current and the kept versions of KEY and store each again. The old shares are erased after the\n" +
 			"retention. With -r, also rewrite every key under KEY/, or every key of BUCKET if KEY is empty.\n" +
-			"A write-once bucket needs its admin grant.",
+			"A write-once or versioned bucket needs its admin grant. Afterwards, back up the catalog again.",
 		Args: cobra.ExactArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) (err error) {
 			path := parseRemotePath(arguments[0])
-			if r.client = client; isRecursive {
-				transfer := newTreeTransfer(command.Context(), command.ErrOrStderr())
-				err = transfer.finish(r.startTree(transfer, path))
-			} else if err = path.requireKey(); err == nil {
-				err = r.rewriteKey(command.Context(), path)
+			if !r.isRecursive {
+				if err := path.requireKey(); err != nil {
+					return err
+				}
 			}
-			if count := r.rewrittenCount.Load(); err == nil || count > 0 {
+			r.client = client
+			transfer := newTreeTransfer(command.Context(), command.ErrOrStderr())
+			err = transfer.finish(r.startVersions(transfer, path))
+			count := r.rewrittenCount.Load()
+			if err == nil || count > 0 {
 				fmt.Fprintf(command.OutOrStdout(), "Files rewritten: %d\n", count)
+			}
+			if count > 0 {
+				command.PrintErrln("coset: earlier backups of the catalog cannot restore these files; back up again with 'coset admin backup-catalog'")
 			}
 			return err
 		}),
 	}
-	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "rewrite every key under KEY/")
+	command.Flags().BoolVarP(&r.isRecursive, "recursive", "r", false, "rewrite every key under KEY/")
 	command.Flags().BoolVar(&r.options.ReducedOnly, "reduced-only", false, "skip the files whose segments all have the full dimension")
 	return command
 }
 
-func (r *rewriter) rewriteKey(ctx context.Context, path remotePath) error {
-	_, isRewritten, err := r.client.Rewrite(ctx, path.bucket, path.key, r.options)
-	if err != nil {
-		return fmt.Errorf("rewrite %s: %w", path, err)
-	}
+func (r *rewriter) rewriteVersion(ctx context.Context, version coset.ObjectInfo) error {
+	options := r.options
+	options.Version = version.Version
+	_, isRewritten, err := r.client.Rewrite(ctx, version.Bucket, version.Key, options)
 	if isRewritten {
 		r.rewrittenCount.Add(1)
+	}
+	if r.isRecursive && (errors.Is(err, coset.ErrNotFound) || errors.Is(err, coset.ErrPrecondition)) {
+		// A version that was destroyed since the listing has no shares left to replace.
+		if _, statErr := r.client.StatVersion(ctx, version.Bucket, version.Key, version.Version); errors.Is(statErr, coset.ErrNotFound) {
+			return nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("rewrite version %s of %s: %w", version.Version, remotePath{version.Bucket, version.Key}, err)
 	}
 	return nil
 }
 
-func (r *rewriter) startTree(transfer *treeTransfer, path remotePath) error {
-	startObject := func(object coset.ObjectInfo) error {
-		return transfer.startFile(object.Size, func(ctx context.Context) error {
-			// A key that was deleted since the listing has no shares left to replace.
-			if err := r.rewriteKey(ctx, remotePath{bucket: object.Bucket, key: object.Key}); !errors.Is(err, coset.ErrNotFound) {
+// startVersions starts a key's rewrites only after its last version is listed, because they change the IDs at which pages continue.
+func (r *rewriter) startVersions(transfer *treeTransfer, path remotePath) error {
+	// This listing spares a lookup of each current version.
+	isReduced := map[coset.VersionID]bool{}
+	if r.options.ReducedOnly {
+		for object, err := range r.client.ListReduced(transfer.ctx, path.bucket, path.key) {
+			if isReduced[object.Version] = true; err != nil {
 				return err
 			}
-			return nil
-		})
-	}
-	prefix, list, isFound := path.getDirectoryPrefix(), r.client.ListAll, path.key == ""
-	if prefix != path.key {
-		object, err := r.client.Stat(transfer.ctx, path.bucket, path.key)
-		if isFound = err == nil; isFound {
-			err = startObject(object)
 		}
-		if err != nil && !errors.Is(err, coset.ErrNotFound) {
+	}
+	isFound := path.key == ""
+	for history, err := range listHistories(transfer.ctx, r.client, path, r.isRecursive) {
+		for _, version := range history {
+			isFound = isFound || !version.DeleteMarker
+			rewrite := func(ctx context.Context) error { return r.rewriteVersion(ctx, version.ObjectInfo) }
+			switch {
+			case err != nil || version.DeleteMarker || version.Alias || version.Latest && r.options.ReducedOnly && !isReduced[version.Version]:
+			case r.isRecursive:
+				err = transfer.startFile(version.Size, rewrite)
+			default:
+				err = rewrite(transfer.ctx)
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
 	if !isFound {
-		page, err := r.client.List(transfer.ctx, path.bucket, coset.ListOptions{Prefix: prefix, Limit: 1})
-		if err != nil {
-			return err
-		}
-		if len(page.Objects) == 0 {
-			return errcode.New(errcode.NotFound, "no key is at or under %s", path)
-		}
-	}
-	if r.options.ReducedOnly {
-		list = r.client.ListReduced
-	}
-	for object, err := range list(transfer.ctx, path.bucket, prefix) {
-		if err == nil {
-			err = startObject(object)
-		}
-		if err != nil {
-			return err
-		}
+		return errcode.New(errcode.NotFound, "%s has no version to rewrite", path)
 	}
 	return nil
 }

@@ -5,10 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,36 +14,37 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-const (
-	// modificationTimeName is the sealed metadata that holds a file's time, in seconds since 1970. rclone uses the same.
-	modificationTimeName = "x-amz-meta-mtime"
-	// temporaryPrefix starts the name of every file that a download has not finished.
-	temporaryPrefix = ".coset-"
-)
-
 // resumeSize is the unit in which an interrupted transfer is continued. Tests lower it.
 var resumeSize int64 = 32 << 20
 
 type syncCommand struct {
-	isDryRun bool
-	client   *coset.Client
+	isDryRun, comparesChecksums, skipsNewer bool
+	excluded                                excludePatterns
+	minAge                                  minAge
+	client                                  *coset.Client
 
-	mutex                       sync.Mutex
-	output                      io.Writer
-	copiedCount, unchangedCount int
+	mutex        sync.Mutex
+	output       io.Writer
+	actionCounts [actionSkip + 1]int
 }
 
 func newSyncCommand(flags *sharedFlags) *cobra.Command {
 	s := new(syncCommand)
 	command := &cobra.Command{
-		Use:   "sync [--dry-run] SOURCE DESTINATION",
+		Use:   "sync [--dry-run] [--checksum] [--update] [--exclude PATTERN] [--min-age DURATION] SOURCE DESTINATION",
 		Short: "Copy the new and changed files between a directory and BUCKET/PREFIX, in either direction",
-		Long: "Copy each file whose size or modification time differs, keep that time, and continue an interrupted large file.\n" +
-			"Nothing is deleted. A path that starts with / or . is always the directory.",
+		Long: "Copy each file that has changed, with its modification time and mode, and continue an interrupted large file.\n" +
+			"No file or key is deleted. A path that starts with / or . is always the directory. A file that is open for writing,\n" +
+			"or whose key was purged, is named and not stored, and the exit code is 1.",
 		Args: cobra.ExactArgs(2),
 		RunE: flags.runWithClient(s.run),
 	}
-	command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "print what would be copied, and copy nothing")
+	set := command.Flags()
+	set.BoolVar(&s.isDryRun, "dry-run", false, "print what would be copied, and copy nothing")
+	set.BoolVarP(&s.comparesChecksums, "checksum", "c", false, "compare sizes and checksums, not modification times")
+	set.BoolVarP(&s.skipsNewer, "update", "u", false, "skip the files that are newer at the destination")
+	set.Var(&s.excluded, "exclude", "ignore the files that match `PATTERN`, in the syntax of rclone; may be repeated")
+	set.Var(&s.minAge, "min-age", "skip the files that were modified within `DURATION`, such as 15m or 2d, or after a date")
 	return command
 }
 
@@ -63,11 +62,15 @@ func (s *syncCommand) run(command *cobra.Command, client *coset.Client, argument
 	if err != nil {
 		return err
 	}
-	summary := "%d copied, %d unchanged\n"
+	format := "%d copied, %d unchanged"
 	if s.isDryRun {
-		summary = "%d to copy, %d unchanged\n"
+		format = "%d to copy, %d unchanged"
 	}
-	_, err = fmt.Fprintf(s.output, summary, s.copiedCount, s.unchangedCount)
+	summary := fmt.Sprintf(format, s.actionCounts[actionCopy], s.actionCounts[actionUnchanged])
+	if count := s.actionCounts[actionSkip]; count > 0 {
+		summary += fmt.Sprintf(", %d skipped", count)
+	}
+	_, err = fmt.Fprintln(s.output, summary)
 	return err
 }
 
@@ -86,40 +89,17 @@ func isLocalSource(source, destination string) (bool, error) {
 	return exists(source), nil
 }
 
-// copyIfChanged runs transfer unless the file is unchanged or this is a dry run, and prints its name.
-func (s *syncCommand) copyIfChanged(isUnchanged bool, verb string, path remotePath, transfer func() error) error {
-	if !isUnchanged && !s.isDryRun {
+// runAction counts action. For actionCopy it runs transfer, unless this is a dry run, and prints path.
+func (s *syncCommand) runAction(action syncAction, verb string, path remotePath, transfer func() error) (err error) {
+	if action == actionCopy && !s.isDryRun {
 		if err := transfer(); err != nil {
 			return err
 		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isUnchanged {
-		s.unchangedCount++
-		return nil
+	if s.actionCounts[action]++; action == actionCopy {
+		_, err = fmt.Fprintln(s.output, verb, path)
 	}
-	s.copiedCount++
-	_, err := fmt.Fprintln(s.output, verb, path)
 	return err
-}
-
-func formatModificationTime(value time.Time) string {
-	return fmt.Sprintf("%d.%09d", value.Unix(), value.Nanosecond())
-}
-
-// parseModificationTime returns the zero time if metadata has none.
-func parseModificationTime(metadata coset.Metadata) time.Time {
-	secondsText, fractionText, _ := strings.Cut(metadata[modificationTimeName], ".")
-	seconds, secondsErr := strconv.ParseInt(secondsText, 10, 64)
-	nanoseconds, fractionErr := strconv.ParseUint((fractionText + "000000000")[:9], 10, 32)
-	if secondsErr != nil || fractionErr != nil {
-		return time.Time{}
-	}
-	return time.Unix(seconds, int64(nanoseconds))
-}
-
-// isSameTime allows for a file system that keeps only whole seconds, or units of 100 ns.
-func isSameTime(local, stored time.Time) bool {
-	return local.Equal(stored) || local.Equal(stored.Truncate(100*time.Nanosecond)) || local.Equal(stored.Truncate(time.Second))
 }

@@ -3,14 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"errors"
-	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,100 +14,57 @@ import (
 
 func (s *syncCommand) downloadTree(command *cobra.Command, source remotePath, directory string) error {
 	page, err := s.client.List(command.Context(), source.bucket, coset.ListOptions{Prefix: source.getDirectoryPrefix(), Limit: 1})
-	if err != nil || len(page.Objects) == 0 && source.key != "" {
-		return cmp.Or(err, errcode.New(errcode.NotFound, "no key starts with %s/", source))
+	if err != nil {
+		return err
 	}
-	return transferRemoteTree(command, s.client, source, directory, s.isDryRun, s.downloadFile)
+	if len(page.Objects) == 0 && source.key != "" {
+		err = errcode.New(errcode.NotFound, "no key starts with %s/", source)
+	}
+	// Without keys, the directory may still hold unfinished downloads of purged ones.
+	output := &outputDirectory{path: directory, isDryRun: s.isDryRun, isOptional: err != nil}
+	return cmp.Or(transferRemoteTree(command, s.client, source, output, s.excluded, s.downloadFile), err)
 }
 
-// downloadFile gets a nil root in a dry run into a directory that does not exist.
-func (s *syncCommand) downloadFile(ctx context.Context, object *coset.PinnedVersion, root *os.Root, name string, progress *progress) error {
+func (s *syncCommand) downloadFile(ctx context.Context, object *coset.PinnedVersion, output *outputDirectory, name string, progress *progress) error {
 	metadata, err := object.ReadMetadata(ctx)
 	if err != nil {
 		return err
 	}
-	info, modifiedAt, isUnchanged := object.GetInfo(), parseModificationTime(metadata), false
-	if modifiedAt.IsZero() {
-		modifiedAt = info.ModifiedAt
-	}
-	if root != nil {
-		local, err := root.Stat(name)
-		isUnchanged = err == nil && local.Mode().IsRegular() && local.Size() == info.Size && isSameTime(local.ModTime(), modifiedAt)
-	}
-	return s.copyIfChanged(isUnchanged, "download", remotePath{info.Bucket, info.Key}, func() (err error) {
-		if info.Size <= 2*resumeSize {
-			err = replaceFile(root, name, newDownload(ctx, object, 0, info.Size, progress))
-		} else {
-			err = resumeDownload(ctx, object, root, name, progress)
-		}
-		if err != nil {
+	info, action := object.GetInfo(), actionCopy
+	storedTime, _ := getStoredTime(object, metadata)
+	if s.minAge.isTooRecent(storedTime) {
+		action = actionSkip
+	} else if output.root != nil {
+		if action, err = s.compareLocalFile(ctx, filePair{object: object, metadata: metadata, sourceTime: storedTime}, output.root, name); err != nil {
 			return err
 		}
-		return root.Chtimes(name, time.Time{}, modifiedAt)
+	}
+	return s.runAction(action, "download", remotePath{info.Bucket, info.Key}, func() error {
+		return resumeDownload(ctx, object, output, name, fileAttributes{parseMode(metadata), storedTime}, progress)
 	})
 }
 
-// partialFile is a download that can be continued. Its name ends in the version, and in the number of bytes that are on the disk.
-type partialFile struct {
-	*newFile
-	root *os.Root
-	// stem is the name without that number.
-	stem                string
-	syncedSize, written int64
-}
-
-func (f *partialFile) getName() string { return f.stem + strconv.FormatInt(f.syncedSize, 10) }
-
-func (f *partialFile) Write(data []byte) (int, error) {
-	count, err := f.newFile.Write(data)
-	if f.written += int64(count); err != nil || f.written-f.syncedSize < resumeSize {
-		return count, err
+// compareLocalFile completes pair with the file name, if that can be read, and selects the action.
+func (s *syncCommand) compareLocalFile(ctx context.Context, pair filePair, root *os.Root, name string) (syncAction, error) {
+	if info, err := root.Stat(name); err != nil || !info.Mode().IsRegular() {
+		return actionCopy, nil
 	}
-	if err := f.file.Sync(); err != nil {
-		return count, err
-	}
-	previousName := f.getName()
-	f.syncedSize = f.written
-	return count, f.root.Rename(previousName, f.getName())
-}
-
-// findPartialFile returns the partial download of version for name, without opening it, and removes those of other versions.
-func findPartialFile(root *os.Root, name string, version coset.VersionID) (*partialFile, error) {
-	directory, nameHash := filepath.Dir(name), sha256.Sum256([]byte(filepath.Base(name)))
-	prefix := filepath.Join(directory, fmt.Sprintf("%s%x-", temporaryPrefix, nameHash[:12]))
-	partial := &partialFile{root: root, stem: prefix + version.String() + "-"}
-	entries, err := fs.ReadDir(root.FS(), filepath.ToSlash(directory))
-	for _, entry := range entries {
-		path := filepath.Join(directory, entry.Name())
-		if !strings.HasPrefix(path, prefix) {
-			continue
-		}
-		size, sizeErr := strconv.ParseInt(strings.TrimPrefix(path, partial.stem), 10, 64)
-		if info, infoErr := entry.Info(); sizeErr == nil && infoErr == nil && size > 0 && info.Size() >= size && partial.syncedSize == 0 {
-			partial.syncedSize, partial.written = size, size
-		} else {
-			err = errors.Join(err, root.Remove(path))
-		}
-	}
-	return partial, err
-}
-
-// resumeDownload is replaceFile that keeps its temporary file after an error, and continues an earlier one.
-func resumeDownload(ctx context.Context, object *coset.PinnedVersion, root *os.Root, name string, progress *progress) error {
-	partial, err := findPartialFile(root, name, object.GetInfo().Version)
+	opened, err := root.Open(name)
 	if err != nil {
-		return err
+		return actionCopy, err
 	}
-	flags := os.O_APPEND
-	if partial.syncedSize == 0 {
-		flags |= os.O_CREATE | os.O_EXCL
+	defer opened.Close()
+	if pair.file = newInputFile(opened); pair.file == nil {
+		return actionCopy, nil
 	}
-	if partial.newFile, err = openReplacement(root, name, partial.getName(), flags); err != nil {
-		return err
-	}
-	// After a power loss, the bytes beyond the last sync may be wrong.
-	if err = partial.file.Truncate(partial.syncedSize); err == nil && partial.syncedSize < object.GetInfo().Size {
-		err = newDownload(ctx, object, partial.syncedSize, object.GetInfo().Size-partial.syncedSize, progress)(partial)
-	}
-	return partial.finish(root, partial.getName(), name, err)
+	pair.destinationTime, pair.needsEqualTimes = pair.file.info.ModTime(), true
+	stamp, changedAt := getChangeState(opened)
+	pair.isTimeConclusive = stamp == pair.metadata[changeStampName] || !wasWrittenBefore(changedAt, pair.destinationTime, pair.object.GetInfo().ModifiedAt)
+	return s.selectAction(ctx, pair)
+}
+
+// wasWrittenBefore reports whether a downloaded file predates committedAt, so that it may be an earlier version. FAT and exFAT
+// cannot tell, since they give the modification time as the change time.
+func wasWrittenBefore(changedAt, modifiedAt, committedAt time.Time) bool {
+	return !changedAt.IsZero() && !changedAt.Equal(modifiedAt) && changedAt.Before(committedAt)
 }

@@ -1,30 +1,29 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"os"
-	"path/filepath"
-	"slices"
-	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/gateway/checksum"
 )
 
-const (
-	// sourceName is the sealed metadata of a part that identifies the file and the part size.
-	sourceName      = "sync-source"
-	partConcurrency = 4
-)
+const partConcurrency = 4
+
+// uploadMarker is the metadata of the unfinished uploads that sync continues. Their completion replaces its value.
+var uploadMarker = coset.Metadata{changeStampName: ""}
+
+// syncConditions also covers a purge between the check of a key and its commit.
+var syncConditions = coset.Conditions{IfNotPurged: true}
 
 func (s *syncCommand) uploadTree(command *cobra.Command, directory string, target remotePath) error {
 	if info, err := os.Stat(directory); err != nil || !info.IsDir() {
@@ -34,112 +33,123 @@ func (s *syncCommand) uploadTree(command *cobra.Command, directory string, targe
 	if err != nil {
 		return err
 	}
-	return transferLocalTree(command, directory, target, func(ctx context.Context, path string, target remotePath, progress *progress) error {
-		if strings.HasPrefix(filepath.Base(path), temporaryPrefix) {
-			return nil
-		}
-		opened, err := os.Open(path)
+	return transferLocalTree(command, directory, target, s.excluded, func(ctx context.Context, file *inputFile, target remotePath, progress *progress) error {
+		action, err := s.compareStoredObject(ctx, file, bucket, target.key)
 		if err != nil {
 			return err
 		}
-		defer opened.Close()
-		file := newInputFile(opened)
-		if file == nil {
-			return errcode.New(errcode.Invalid, "%q is no longer a regular file, and was not stored", path)
-		}
-		isUnchanged, err := s.isStored(ctx, file, target, bucket.WriteOnce)
-		if err == nil {
-			err = s.copyIfChanged(isUnchanged, "upload", target, func() error { return s.uploadFile(ctx, file, target, progress) })
-		}
-		if err != nil {
-			return fmt.Errorf("upload %.200s: %w", target, err)
-		}
-		return nil
+		return s.runAction(action, "upload", target, func() error { return s.uploadFile(ctx, file, target, progress) })
 	})
 }
 
-// isStored reports whether target has the file's size and time. It compares the contents instead of the
-// time if another tool stored none, or if a write-once bucket cannot take a new one.
-func (s *syncCommand) isStored(ctx context.Context, file *inputFile, target remotePath, isWriteOnce bool) (bool, error) {
-	object, err := s.client.PinVersion(ctx, target.bucket, target.key, wholeObject)
+// compareStoredObject selects the action for file, or refuses it. From then on, any change of file fails its reads.
+func (s *syncCommand) compareStoredObject(ctx context.Context, file *inputFile, bucket coset.BucketInfo, key string) (syncAction, error) {
+	if s.minAge.isTooRecent(file.info.ModTime()) {
+		return actionSkip, nil
+	}
+	var changedAt time.Time
+	file.changeStamp, changedAt = getChangeState(file.file)
+	object, err := s.client.PinVersion(ctx, bucket.Name, key, wholeObject)
 	if errors.Is(err, coset.ErrNotFound) {
-		return false, nil
+		return actionCopy, cmp.Or(s.requireNotPurged(ctx, bucket, key), file.requireNoWriter())
 	} else if err != nil {
-		return false, err
+		return actionCopy, err
 	}
 	defer object.Close()
-	if object.GetInfo().Size != file.info.Size() {
-		return false, nil
+	pair := filePair{file: file, object: object, sourceTime: file.info.ModTime()}
+	if pair.metadata, err = object.ReadMetadata(ctx); err != nil {
+		return actionCopy, err
 	}
-	metadata, err := object.ReadMetadata(ctx)
-	storedTime := parseModificationTime(metadata)
-	if isSame := isSameTime(file.info.ModTime(), storedTime); err != nil || isSame || !storedTime.IsZero() && !isWriteOnce {
-		return isSame, err
+	var hasSealedTime bool
+	pair.destinationTime, hasSealedTime = getStoredTime(object, pair.metadata)
+	pair.needsEqualTimes = hasSealedTime && !bucket.WriteOnce
+	if stamp := pair.metadata[changeStampName]; stamp != "" {
+		pair.isTimeConclusive = stamp == file.changeStamp
+	} else {
+		pair.isTimeConclusive = hasSealedTime && changedAt.Before(object.GetInfo().ModifiedAt)
 	}
-	comparison := &comparingWriter{expected: io.NewSectionReader(file, 0, file.info.Size())}
-	if err = newDownload(ctx, object, 0, file.info.Size(), new(progress))(comparison); errors.Is(err, errContentsDiffer) {
-		return false, nil
+	action, err := s.selectAction(ctx, pair)
+	if err == nil && action == actionCopy {
+		if err = file.requireNoWriter(); err == nil && bucket.WriteOnce {
+			err = errcode.New(errcode.WriteOnce, "the key has other contents, and bucket %q is write-once; use another key", bucket.Name)
+		}
 	}
-	return err == nil, err
+	return action, err
 }
 
-var errContentsDiffer = errors.New("the contents differ")
-
-// comparingWriter fails with errContentsDiffer at the first write that differs from expected.
-type comparingWriter struct {
-	expected io.Reader
-	buffer   []byte
-}
-
-func (w *comparingWriter) Write(data []byte) (int, error) {
-	w.buffer = slices.Grow(w.buffer[:0], len(data))[:len(data)]
-	if _, err := io.ReadFull(w.expected, w.buffer); err != nil {
-		return 0, err
+func (s *syncCommand) requireNotPurged(ctx context.Context, bucket coset.BucketInfo, key string) error {
+	if bucket.PurgedKeyCount == 0 {
+		return nil
 	}
-	if !bytes.Equal(data, w.buffer) {
-		return 0, errContentsDiffer
+	purgedAt, err := s.client.GetPurgeTime(ctx, bucket.Name, key)
+	if err != nil || purgedAt.IsZero() {
+		return err
 	}
-	return len(data), nil
+	return errcode.New(errcode.Precondition, "the key was purged at %s; remove or --exclude the file, or store it again with 'coset put'",
+		purgedAt.Format(time.RFC3339))
 }
 
 func (s *syncCommand) uploadFile(ctx context.Context, file *inputFile, target remotePath, progress *progress) error {
-	metadata, size := coset.Metadata{modificationTimeName: formatModificationTime(file.info.ModTime())}, file.info.Size()
-	if size <= 2*resumeSize {
-		return (&putCommand{client: s.client, options: coset.PutOptions{Metadata: metadata}}).putRegularFile(ctx, file, target, progress)
+	metadata := coset.Metadata{
+		modificationTimeName: formatModificationTime(file.info.ModTime()), modeName: formatMode(file.info.Mode()), changeStampName: file.changeStamp,
 	}
-	if err := file.waitForWriter(ctx); err != nil {
-		return err
+	if file.info.Size() > 2*resumeSize {
+		return s.uploadParts(ctx, file, target, metadata, progress)
 	}
-	partSize := max(resumeSize, size/coset.MaxPartNumber+1)
-	source := coset.Metadata{sourceName: fmt.Sprintf("size=%d time=%s part_size=%d", size, metadata[modificationTimeName], partSize)}
-	upload, stored, err := s.resumeUpload(ctx, target, metadata, source)
+	whole, err := computeChecksum(ctx, file, 0, file.info.Size())
 	if err != nil {
 		return err
 	}
+	metadata[checksumName] = whole.Text
+	put := &putCommand{client: s.client, options: coset.PutOptions{Conditions: syncConditions, Metadata: metadata}}
+	return put.putRegularFile(ctx, file, target, progress)
+}
+
+// uploadParts continues an unfinished upload, of whose parts it keeps those that have the checksum of the file's bytes.
+func (s *syncCommand) uploadParts(ctx context.Context, file *inputFile, target remotePath, metadata coset.Metadata, progress *progress) error {
+	upload, storedParts, err := s.resumeUpload(ctx, target)
+	if err != nil {
+		return err
+	}
+	size := file.info.Size()
+	partSize := max(resumeSize, size/coset.MaxPartNumber+1)
 	parts := make([]coset.PartInfo, (size+partSize-1)/partSize)
+	checksums := make([]checksum.Part, len(parts))
 	group, partContext := errgroup.WithContext(ctx)
 	group.SetLimit(partConcurrency)
 	for index := range parts {
 		offset := int64(index) * partSize
 		group.Go(func() (err error) {
 			input := io.NewSectionReader(file, offset, min(partSize, size-offset))
-			if parts[index] = stored[index+1]; parts[index].Size != input.Size() {
-				parts[index], err = s.client.PutPart(partContext, upload, index+1, input, coset.PartOptions{Metadata: source})
+			if checksums[index], err = computeChecksum(partContext, file, offset, input.Size()); err != nil {
+				return err
+			}
+			var stored coset.Metadata
+			if parts[index] = storedParts[index+1]; parts[index].Size == input.Size() {
+				// A part that cannot be read is sent again.
+				stored, _ = s.client.ReadPartMetadata(partContext, parts[index])
+			}
+			if expected := (coset.Metadata{checksumName: checksums[index].Text}); !maps.Equal(stored, expected) {
+				parts[index], err = s.client.PutPart(partContext, upload, index+1, input, coset.PartOptions{Metadata: expected})
 			}
 			progress.byteCount.Add(input.Size())
 			return err
 		})
 	}
-	if err := cmp.Or(group.Wait(), file.checkUnchanged()); err != nil {
+	if err := cmp.Or(group.Wait(), file.checkUnchanged(), file.requireNoWriter()); err != nil {
 		return err
 	}
-	_, err = s.client.CompleteUpload(ctx, upload, parts, coset.CompleteOptions{})
+	composite, err := checksum.SHA256.CombineParts(checksum.Composite, checksums)
+	if err != nil {
+		return err
+	}
+	metadata[checksumName] = composite.Text
+	_, err = s.client.CompleteUpload(ctx, upload, parts, coset.CompleteOptions{Conditions: syncConditions, Metadata: metadata})
 	return err
 }
 
-// resumeUpload returns the unfinished upload of the same source with its parts by number, or a new upload.
-// It aborts those that sync began for another state of the file.
-func (s *syncCommand) resumeUpload(ctx context.Context, target remotePath, metadata, source coset.Metadata) (coset.Upload, map[int]coset.PartInfo, error) {
+// resumeUpload returns an unfinished upload that sync began for target, with its parts by number, or else a new one.
+func (s *syncCommand) resumeUpload(ctx context.Context, target remotePath) (coset.Upload, map[int]coset.PartInfo, error) {
 	// The uploads of the key itself come before those of longer keys.
 	page, err := s.client.ListUploads(ctx, target.bucket, coset.ListUploadsOptions{Prefix: target.key})
 	if err != nil {
@@ -149,32 +159,28 @@ func (s *syncCommand) resumeUpload(ctx context.Context, target remotePath, metad
 		if candidate.Key != target.key {
 			break
 		}
-		parts, isResumable, err := s.examineUpload(ctx, candidate.Upload, metadata, source)
-		if isResumable || err != nil && !errors.Is(err, coset.ErrUploadNotFound) {
+		metadata, err := s.client.ReadUploadMetadata(ctx, candidate.Upload)
+		if err != nil && !errors.Is(err, coset.ErrUploadNotFound) {
+			return coset.Upload{}, nil, err
+		}
+		if maps.Equal(metadata, uploadMarker) {
+			parts, err := s.listParts(ctx, candidate.Upload)
 			return candidate.Upload, parts, err
 		}
 	}
-	upload, err := s.client.CreateUpload(ctx, target.bucket, target.key, metadata)
+	upload, err := s.client.CreateUpload(ctx, target.bucket, target.key, uploadMarker)
 	return upload, nil, err
 }
 
-func (s *syncCommand) examineUpload(ctx context.Context, upload coset.Upload, metadata, source coset.Metadata) (_ map[int]coset.PartInfo, isResumable bool, err error) {
+func (s *syncCommand) listParts(ctx context.Context, upload coset.Upload) (_ map[int]coset.PartInfo, err error) {
 	parts, lastPart := map[int]coset.PartInfo{}, coset.PartInfo{}
 	for page := (coset.PartPage{Truncated: true}); page.Truncated; {
 		if page, err = s.client.ListParts(ctx, upload, lastPart.Number, 0); err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		for _, lastPart = range page.Parts {
 			parts[lastPart.Number] = lastPart
 		}
 	}
-	if len(parts) == 0 {
-		stored, err := s.client.ReadUploadMetadata(ctx, upload)
-		return nil, maps.Equal(stored, metadata), err
-	}
-	stored, err := s.client.ReadPartMetadata(ctx, lastPart)
-	if err != nil || stored[sourceName] == "" || maps.Equal(stored, source) {
-		return parts, maps.Equal(stored, source), err
-	}
-	return nil, false, s.client.AbortUpload(ctx, upload)
+	return parts, nil
 }

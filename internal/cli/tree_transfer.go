@@ -73,8 +73,17 @@ func (t *treeTransfer) recordResult(err error) {
 	}
 }
 
+func (t *treeTransfer) printNotice(format string, arguments ...any) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	fmt.Fprintf(t.errorOutput, "coset: "+format+"\n", arguments...)
+}
+
 func concernsOneFile(err error) bool {
-	for _, target := range []error{coset.ErrInvalid, coset.ErrNotFound, coset.ErrVersionExpired, coset.ErrCorrupt, coset.ErrPrecondition, coset.ErrWriteOnce} {
+	for _, target := range []error{
+		coset.ErrInvalid, coset.ErrNotFound, coset.ErrVersionExpired, coset.ErrCorrupt, coset.ErrPrecondition, coset.ErrWriteOnce,
+		coset.ErrUploadNotFound, coset.ErrInvalidPart,
+	} {
 		if errors.Is(err, target) {
 			return true
 		}

@@ -1,8 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"os"
@@ -15,10 +16,11 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-// transferLocalTree calls transfer, in parallel, for the regular files below directory. It follows links to files, but not to directories.
-func transferLocalTree(
-	command *cobra.Command, directory string, target remotePath, transfer func(ctx context.Context, path string, target remotePath, progress *progress) error,
-) error {
+// uploadFunc stores one file of a tree.
+type uploadFunc func(ctx context.Context, file *inputFile, target remotePath, progress *progress) error
+
+// transferLocalTree calls upload, in parallel, for the regular files below directory. It follows links to files, but not to directories.
+func transferLocalTree(command *cobra.Command, directory string, target remotePath, excluded excludePatterns, upload uploadFunc) error {
 	directory, err := filepath.EvalSymlinks(directory)
 	if err != nil {
 		return err
@@ -27,7 +29,17 @@ func transferLocalTree(
 	defer progress.stop()
 	tree := newTreeTransfer(command.Context(), command.ErrOrStderr())
 	return tree.finish(filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
+		relativePath, relativeErr := filepath.Rel(directory, path)
+		switch relativePath = filepath.ToSlash(relativePath); {
+		case relativeErr != nil:
+			return relativeErr
+		case err != nil:
+		case entry.IsDir() && relativePath != "." && excluded.matchesDirectory(relativePath):
+			return fs.SkipDir
+		case entry.IsDir() || excluded.matchesFile(relativePath):
+			return nil
+		case isTemporaryName(path):
+			tree.printNotice("%q is an unfinished download, and was not stored", path)
 			return nil
 		}
 		var info fs.FileInfo
@@ -35,50 +47,51 @@ func transferLocalTree(
 			info, err = os.Stat(path)
 		}
 		if err == nil && !info.Mode().IsRegular() {
-			err = errcode.New(errcode.Invalid, "%q is not a regular file, and was not stored", path)
+			err = newFileTypeError(path)
 		}
 		if err != nil {
 			tree.recordResult(err)
 			return nil
 		}
-		relativePath, err := filepath.Rel(directory, path)
-		if err != nil {
-			return err
-		}
-		fileTarget := remotePath{target.bucket, target.getDirectoryPrefix() + filepath.ToSlash(relativePath)}
-		return tree.startFile(info.Size(), func(ctx context.Context) error { return transfer(ctx, path, fileTarget, progress) })
+		fileTarget := remotePath{target.bucket, target.getDirectoryPrefix() + relativePath}
+		return tree.startFile(info.Size(), func(ctx context.Context) error {
+			opened, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer opened.Close()
+			file := newInputFile(opened)
+			if file == nil {
+				return newFileTypeError(path)
+			}
+			if err := upload(ctx, file, fileTarget, progress); err != nil {
+				return fmt.Errorf("put %.200s: %w", fileTarget, err)
+			}
+			return nil
+		})
 	}))
+}
+
+func newFileTypeError(path string) error {
+	return errcode.New(errcode.Invalid, "%q is not a regular file, and was not stored", path)
 }
 
 var wholeObject = coset.PinOptions{Length: math.MaxInt64}
 
-// downloadFunc writes object to name, whose directory exists below root.
-type downloadFunc func(ctx context.Context, object *coset.PinnedVersion, root *os.Root, name string, progress *progress) error
+// downloadFunc writes object to name below output.
+type downloadFunc func(ctx context.Context, object *coset.PinnedVersion, output *outputDirectory, name string, progress *progress) error
 
-// transferRemoteTree calls download, in parallel, for the keys under source. A dry run creates no directory, and passes a nil root if there is none.
-func transferRemoteTree(command *cobra.Command, client *coset.Client, source remotePath, directory string, isDryRun bool, download downloadFunc) error {
-	if !isDryRun {
-		if err := os.MkdirAll(directory, 0o777); err != nil {
-			return err
-		}
-	}
-	// The root also keeps a symbolic link below the directory from redirecting a write.
-	root, err := os.OpenRoot(directory)
-	if err == nil {
-		defer root.Close()
-	} else if !isDryRun || !errors.Is(err, fs.ErrNotExist) {
+// transferRemoteTree calls download, in parallel, for the keys under source. Then it removes the stale temporary files of output.
+func transferRemoteTree(
+	command *cobra.Command, client *coset.Client, source remotePath, output *outputDirectory, excluded excludePatterns, download downloadFunc,
+) error {
+	if err := output.open(); err != nil {
 		return err
 	}
-	createDirectory := func(name string) error {
-		if isDryRun {
-			return nil
-		}
-		return root.MkdirAll(name, 0o777)
-	}
+	defer output.close()
 	progress := startProgress(command.ErrOrStderr(), source.String(), unknownSize)
-	defer progress.stop()
-	return visitKeys(command, client, source, func(ctx context.Context, info coset.ObjectInfo, relativeKey string) error {
-		if isDirectoryMarker(info) && relativeKey == "" {
+	err := visitKeys(command, client, source, func(ctx context.Context, info coset.ObjectInfo, relativeKey string) error {
+		if isDirectoryMarker(info) && relativeKey == "" || excluded.matchesFile(relativeKey) {
 			return nil
 		}
 		if isDirectoryMarker(info) {
@@ -89,18 +102,19 @@ func transferRemoteTree(command *cobra.Command, client *coset.Client, source rem
 			return err
 		}
 		if isDirectoryMarker(info) {
-			return createDirectory(name)
+			return output.createDirectory(name)
 		}
 		object, err := client.PinVersion(ctx, info.Bucket, info.Key, wholeObject)
 		if err != nil {
 			return err
 		}
 		defer object.Close()
-		if err := createDirectory(filepath.Dir(name)); err != nil {
-			return err
-		}
-		return download(ctx, object, root, name, progress)
+		return download(ctx, object, output, name, progress)
 	})
+	if progress.stop(); isInterruption(command.Context(), err) {
+		return err
+	}
+	return cmp.Or(err, output.removeStaleFiles(command.ErrOrStderr()))
 }
 
 // isDirectoryMarker recognizes the empty object, with a key that ends in a slash, by which S3 tools mark a directory.

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,8 +26,8 @@ type undeletion struct {
 	// asOf is zero for the newest version of each deleted key.
 	asOf time.Time
 
-	outputMutex wait.Mutex
-	output      io.Writer
+	outputMutex         wait.Mutex
+	output, errorOutput io.Writer
 }
 
 func newUndeleteCommand(flags *sharedFlags) *cobra.Command {
@@ -41,7 +39,7 @@ func newUndeleteCommand(flags *sharedFlags) *cobra.Command {
 			"that time, even if it was overwritten. Nothing is lost: a replaced version is kept, and keys created later stay.",
 		Args: cobra.ExactArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
-			u.client, u.output = client, command.OutOrStdout()
+			u.client, u.output, u.errorOutput = client, command.OutOrStdout(), command.ErrOrStderr()
 			path := parseRemotePath(arguments[0])
 			if !u.isRecursive {
 				if err := path.requireKey(); err != nil {
@@ -57,89 +55,71 @@ func newUndeleteCommand(flags *sharedFlags) *cobra.Command {
 	return command
 }
 
-// listPathVersions yields the versions and delete markers of path, and of the keys under it if isRecursive.
-func listPathVersions(ctx context.Context, client *coset.Client, path remotePath, isRecursive bool) iter.Seq2[coset.VersionInfo, error] {
-	return func(yield func(coset.VersionInfo, error) bool) {
-		for version, err := range client.ListAllVersions(ctx, path.bucket, path.key) {
-			if err == nil && !path.containsKey(version.Key, isRecursive) {
-				if !isRecursive || version.Key > path.getDirectoryPrefix() {
-					return
-				}
-			} else if !yield(version, err) {
-				return
+// selectVersion returns the entry of a history that was the latest at asOf, or the newest version if asOf is zero. It returns nil
+// if there is none. isDestroyed means that the key is known to have had another entry then.
+func selectVersion(history []coset.VersionInfo, asOf time.Time) (selected *coset.VersionInfo, isDestroyed bool) {
+	var selectedAt time.Time
+	for _, version := range history {
+		if asOf.IsZero() && !version.DeleteMarker {
+			return &version, false
+		}
+		for _, since := range append(version.RestoredAt, version.ModifiedAt) {
+			if !since.After(asOf) && since.After(selectedAt) {
+				selected, selectedAt = &version, since
 			}
 		}
 	}
-}
-
-func (p remotePath) containsKey(key string, isRecursive bool) bool {
-	return key == p.key || isRecursive && strings.HasPrefix(key, p.getDirectoryPrefix())
-}
-
-// keyHistory is what undelete needs of the versions of one key.
-type keyHistory struct {
-	latest coset.VersionInfo
-	// selected is the version or delete marker to restore, and selectedAt the time at which it became the latest.
-	selected   *coset.VersionInfo
-	selectedAt time.Time
-}
-
-// addVersion takes the versions of the key from the latest to the oldest.
-func (h *keyHistory) addVersion(version coset.VersionInfo, asOf time.Time) {
-	if asOf.IsZero() {
-		if h.selected == nil && !version.DeleteMarker {
-			h.selected = &version
-		}
-		return
+	if selected != nil && !selected.ReplacedAt.IsZero() && !selected.ReplacedAt.After(asOf) {
+		return nil, true
 	}
-	for _, since := range append(version.RestoredAt, version.ModifiedAt) {
-		if !since.After(asOf) && since.After(h.selectedAt) {
-			h.selected, h.selectedAt = &version, since
-		}
-	}
+	return selected, false
 }
 
 func (u *undeletion) restoreKeys(ctx context.Context, path remotePath) error {
+	bucket, err := u.client.StatBucket(ctx, path.bucket)
+	if err != nil {
+		return err
+	}
+	mayHaveExpired := !u.asOf.IsZero() && bucket.VersionExpiry > 0 && time.Since(u.asOf) > bucket.VersionExpiry
 	restores, ctx := errgroup.WithContext(ctx)
 	restores.SetLimit(undeleteConcurrency)
-	var history keyHistory
-	isFound := false
-	finishKey := func(history keyHistory) {
-		if history.selected != nil && !history.selected.DeleteMarker {
-			isFound = true
-			restores.Go(func() error { return u.restoreKey(ctx, history) })
-		}
-	}
-	for version, err := range listPathVersions(ctx, u.client, path, u.isRecursive) {
+	isFound, isIncomplete := false, mayHaveExpired && u.isRecursive
+	for history, err := range listHistories(ctx, u.client, path, u.isRecursive) {
 		if err != nil {
 			return cmp.Or(restores.Wait(), err)
 		}
-		if version.Key != history.latest.Key {
-			finishKey(history)
-			history = keyHistory{latest: version}
+		switch version, isDestroyed := selectVersion(history, u.asOf); {
+		case isDestroyed || version == nil && mayHaveExpired:
+			isIncomplete = true
+			fmt.Fprintf(u.errorOutput, "coset: no version of that time is kept: %s\n", remotePath{path.bucket, history[0].Key})
+		case version != nil && !version.DeleteMarker:
+			isFound = true
+			restores.Go(func() error { return u.restoreKey(ctx, version, history[0]) })
 		}
-		history.addVersion(version, u.asOf)
 	}
-	finishKey(history)
-	if err := restores.Wait(); err != nil || isFound {
+	switch err := restores.Wait(); {
+	case err != nil || isFound && !isIncomplete:
 		return err
+	case isFound:
+		return errcode.New(errcode.NotFound, "%s may be incomplete: versions of %s may have expired or been destroyed, and only the kept ones count",
+			path, u.asOf.UTC().Format(time.RFC3339))
 	}
 	return errcode.New(errcode.NotFound, "%s has no version to restore; only a versioned bucket keeps them, until they expire", path)
 }
 
 // restoreKey fails if the key has changed since the listing.
-func (u *undeletion) restoreKey(ctx context.Context, history keyHistory) error {
-	version, verb := history.selected, "would restore"
-	if version.Latest && u.isRecursive {
+func (u *undeletion) restoreKey(ctx context.Context, version *coset.VersionInfo, latest coset.VersionInfo) error {
+	verb, isCurrent := "would restore", version.Latest || version.IsAliasOf(latest.Version)
+	if isCurrent && u.isRecursive {
 		return nil
 	}
 	path := remotePath{version.Bucket, version.Key}
-	if version.Latest {
+	if isCurrent {
 		verb = "already current:"
 	} else if !u.isDryRun {
-		conditions := coset.Conditions{IfNoneMatch: history.latest.DeleteMarker}
+		conditions := coset.Conditions{IfNoneMatch: latest.DeleteMarker}
 		if !conditions.IfNoneMatch {
-			conditions.IfMatch = history.latest.Version
+			conditions.IfMatch = latest.Version
 		}
 		if _, err := u.client.Undelete(ctx, path.bucket, path.key, version.Version, conditions); errors.Is(err, coset.ErrPrecondition) {
 			return fmt.Errorf("%s was written meanwhile; repeat the command: %w", path, err)

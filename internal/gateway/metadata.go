@@ -25,6 +25,8 @@ const (
 	contentMD5Name     = "content-md5"
 	rcloneMD5Name      = userMetadataPrefix + "md5chksum"
 	s3cmdAttributeName = userMetadataPrefix + "s3cmd-attrs"
+	// fileAttributePrefix starts the names under which coset put and sync describe the local file. S3 clients do not see them.
+	fileAttributePrefix = "coset-file-"
 
 	// maxMetadataSize bounds the names and values of user metadata and content headers together, in bytes.
 	maxMetadataSize = 16 << 10
@@ -74,7 +76,7 @@ func (r *request) setMetadataHeaders(metadata coset.Metadata) {
 		switch name = strings.ToLower(name); {
 		case slices.Contains(contentHeaderNames, name):
 			r.setHeader(http.CanonicalHeaderKey(name), value)
-		case isChecksumName(name):
+		case isChecksumName(name), strings.HasPrefix(name, fileAttributePrefix):
 		case httpguts.ValidHeaderFieldName(name):
 			// As in S3, a value that is not printable ASCII is encoded by RFC 2047.
 			r.setHeader(userMetadataPrefix+strings.TrimPrefix(name, userMetadataPrefix), mime.BEncoding.Encode("UTF-8", value))

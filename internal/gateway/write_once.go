@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"io"
 	"maps"
+	"strings"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
@@ -104,12 +105,13 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 	return object.GetInfo(), nil
 }
 
-// isSameMetadata ignores the digests of the contents, a default content type, and rclone's time.
+// isSameMetadata ignores the digests of the contents, a default content type, rclone's time and file attributes.
 func isSameMetadata(stored, written coset.Metadata) bool {
 	normalize := func(metadata coset.Metadata) coset.Metadata {
 		metadata = maps.Clone(metadata)
 		maps.DeleteFunc(metadata, func(name, value string) bool {
-			return isChecksumName(name) || name == rcloneMD5Name || name == rcloneTimeName || name == "content-type" && value == defaultContentType
+			return isChecksumName(name) || strings.HasPrefix(name, fileAttributePrefix) ||
+				name == rcloneMD5Name || name == rcloneTimeName || name == "content-type" && value == defaultContentType
 		})
 		return metadata
 	}

@@ -211,6 +211,6 @@ func TestKeptVersionsSurviveRestore(t *testing.T) {
 		clienttest.RequireObjects(f.t, f.client, f.objects)
 		bucket, err := f.client.StatBucket(ctx, clustertest.Bucket)
 		require.NoError(f.t, err)
-		require.True(f.t, bucket.Versioning == coset.VersioningEnabled && bucket.VersionExpiry == expiry && bucket.KeptCount == 2)
+		require.True(f.t, bucket.Versioning == coset.VersioningEnabled && bucket.VersionExpiry == expiry && bucket.KeptCount == 4)
 	})
 }

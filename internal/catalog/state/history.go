@@ -12,20 +12,25 @@ import (
 // The history of a key holds its kept versions and its delete markers, from the newest to the oldest. The current
 // version, if there is one, is newer than all of them and is in tableObject alone, so its lookup reads no history.
 
-// historyRecord is a kept version or a delete marker.
+// historyRecord is a kept version, a delete marker or an alias.
 type historyRecord struct {
 	Key string `cbor:"1,keyasint"`
-	// Exactly one of Object and Marker is set.
+	// Exactly one of Object, Marker and Alias is set.
 	Object *objectRecord           `cbor:"2,keyasint,omitempty"`
 	Marker *catalog.VersionSummary `cbor:"3,keyasint,omitempty"`
+	Alias  *aliasRecord            `cbor:"6,keyasint,omitempty"`
 	// Sequence orders the entries of a bucket by KeptAt, the catalog time at which they entered the history.
 	Sequence uint64        `cbor:"4,keyasint"`
 	KeptAt   time.Duration `cbor:"5,keyasint"`
+	// ReplacedAt is when a version ceased to be current, or 0 before format 3.
+	ReplacedAt catalog.Timestamp `cbor:"7,keyasint,omitempty"`
 }
 
 func (r *historyRecord) getSummary() catalog.VersionSummary {
 	if r.Marker != nil {
 		return *r.Marker
+	} else if r.Alias != nil {
+		return r.Alias.Summary
 	}
 	return r.Object.getSummary()
 }
@@ -78,6 +83,14 @@ func (v *View) findNewestHistoryEntry(bucket, key string) *historyRecord {
 // addHistoryEntry makes entry the newest of its key. The caller stores bucket.
 func (t *transaction) addHistoryEntry(bucket *bucketRecord, entry *historyRecord) {
 	entry.Sequence, entry.KeptAt = t.allocateSequence(), t.counters.Clock
+	if entry.Object != nil && t.hasFullHistory() {
+		entry.ReplacedAt = t.counters.Time
+	}
+	t.storeHistoryEntry(bucket, entry)
+}
+
+// storeHistoryEntry is the inverse of removeHistoryEntry.
+func (t *transaction) storeHistoryEntry(bucket *bucketRecord, entry *historyRecord) {
 	t.storeRecord(makeHistoryKey(bucket.Name, entry.Key, entry.Sequence), entry)
 	t.storeRecord(makeExpiryKey(bucket.Name, entry.Sequence), entry.Key)
 	for _, id := range entry.listIDs() {

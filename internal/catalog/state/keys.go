@@ -21,6 +21,7 @@ const (
 	tableVersionID       = 'w' // bucket, 0, shifted key, 0, version ID -> the sequence of a historyRecord
 	tableRetired         = 'x' // bucket, 0, shifted key, 0, segment ID -> retiredRecord
 	tablePurged          = 'y' // like tableRetired -> purgedRecord
+	tablePurgeMarker     = 'z' // bucket, 0, SHA-256 of a key -> catalog.Timestamp
 	tableIndex           = 'i' // placement, sequence -> indexRecord
 	tableUsage           = 'l' // lab -> catalog.Usage
 	tableObject          = 'o' // bucket, 0, key -> objectRecord

@@ -11,7 +11,10 @@ type objectRecord struct {
 	objectFields
 	// IsVersioned is false for the null version.
 	IsVersioned bool
-	RestoredAt  []catalog.Timestamp
+	// RestoredAt holds the times of undeletes before format 3.
+	RestoredAt []catalog.Timestamp
+	// Aliases holds the sequences of the version's aliases, oldest first. Some may have expired.
+	Aliases []uint64
 }
 
 // objectFields is the whole stored form of a null version, and of every version in format 1.
@@ -30,6 +33,7 @@ type objectFields struct {
 type versionedObject struct {
 	Fields     *objectFields       `cbor:"1,keyasint"`
 	RestoredAt []catalog.Timestamp `cbor:"2,keyasint,omitempty"`
+	Aliases    []uint64            `cbor:"3,keyasint,omitempty"`
 }
 
 func newObjectRecord(head *catalog.SegmentRecord) *objectRecord {
@@ -48,7 +52,7 @@ func (r *objectRecord) MarshalCBOR() ([]byte, error) {
 	if !r.IsVersioned {
 		return codec.Marshal(&r.objectFields), nil
 	}
-	return codec.Marshal(versionedObject{&r.objectFields, r.RestoredAt}), nil
+	return codec.Marshal(versionedObject{&r.objectFields, r.RestoredAt, r.Aliases}), nil
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
@@ -59,6 +63,6 @@ func (r *objectRecord) UnmarshalCBOR(data []byte) error {
 	}
 	stored := versionedObject{Fields: &r.objectFields}
 	err := codec.Unmarshal(data, &stored)
-	r.RestoredAt = stored.RestoredAt
+	r.RestoredAt, r.Aliases = stored.RestoredAt, stored.Aliases
 	return err
 }

@@ -18,7 +18,7 @@ func (v *View) GetVersion(bucket, key string) (*catalog.Version, error) {
 func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, error) {
 	object, entry := (*objectRecord)(nil), (*historyRecord)(nil)
 	if request.Version != nil {
-		object, entry = v.findVersion(request.Bucket, request.Key, *request.Version)
+		object, entry = v.resolveVersion(request.Bucket, request.Key, *request.Version)
 	} else {
 		object = v.findObject(request.Bucket, request.Key)
 	}
@@ -44,6 +44,8 @@ func (v *View) lookUpDeleteMarker(request *catalog.LookupRequest, entry *history
 	}
 	if request.Version == nil && bucket.KeptCount > 0 {
 		entry = v.findNewestHistoryEntry(request.Bucket, request.Key)
+	} else if request.Version != nil && *request.Version == catalog.PurgeMarker {
+		entry = &historyRecord{Marker: v.findPurgeMarker(bucket, request.Key)}
 	}
 	if entry == nil || entry.Marker == nil {
 		return nil, catalog.NewVersionLookupError(errcode.NotFound, request.Bucket, request.Key, request.Version)
@@ -65,7 +67,7 @@ func (t *transaction) commitVersion(request *catalog.CommitRequest) error {
 	if err != nil {
 		return err
 	}
-	previous := t.findObject(bucket.Name, request.Key)
+	previous := t.findReplacedObject(bucket, request.Key, request.Condition)
 	object := newObjectRecord(head)
 	if err := t.checkReplacement(bucket, request.Key, previous, object, request.Condition); err != nil {
 		return err
@@ -107,21 +109,25 @@ func isKept(bucket *bucketRecord, object *objectRecord) bool {
 	return bucket.Versioning == catalog.VersioningEnabled || object.IsVersioned
 }
 
-// replaceObject makes object the current version of key in place of previous, which may be nil. A rewrite never keeps previous.
+// replaceObject makes object the current version of key in place of previous, which may be nil. A rewrite takes the position of previous.
 func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, object *objectRecord, condition catalog.Condition) {
-	action := catalog.AuditRewrite
+	action := catalog.AuditWrite
 	switch {
+	case isRewrite(condition):
+		action = catalog.AuditRewrite
+		t.storeRewrittenObject(bucket, key, previous, object)
 	case previous == nil:
-	case !isRewrite(condition) && isKept(bucket, previous):
+		t.removePurgeMarker(bucket, key)
+	case isKept(bucket, previous):
 		t.keepObject(bucket, key, previous)
 	default:
 		t.retireObject(bucket, key, previous)
 	}
 	if !isRewrite(condition) {
-		action, object.ModifiedAt, object.IsVersioned = catalog.AuditWrite, t.counters.Time, bucket.Versioning == catalog.VersioningEnabled
+		object.ModifiedAt, object.IsVersioned = t.counters.Time, bucket.Versioning == catalog.VersioningEnabled
 		t.releaseNullVersion(bucket, key)
+		t.storeCurrentObject(bucket, key, object)
 	}
-	t.storeCurrentObject(bucket, key, object)
 	t.storeBucket(bucket)
 	t.result.Version = new(object.getSummary())
 	t.appendVersionAudit(action, bucket.Name, key, t.result.Version.ID)

@@ -93,24 +93,28 @@ func (s *purgeStep) purgeTable(table byte) {
 	case tableUpload:
 		purgeRecords(s, table, func(_ []byte, upload *uploadRecord) {
 			s.discardUpload(s.bucket, upload)
+			s.addPurgeMarker(s.bucket, upload.Upload.Key)
 			s.response.UploadCount++
 		})
 	case tableHistory:
 		purgeRecords(s, table, func(_ []byte, entry *historyRecord) {
+			s.addPurgeMarker(s.bucket, entry.Key)
 			if s.destroyHistoryEntry(s.bucket, entry, catalog.AuditPurge); entry.Marker != nil {
 				s.response.DeleteMarkerCount++
-			} else {
+			} else if entry.Object != nil {
 				s.response.VersionCount++
 			}
 		})
 	case tableObject:
 		purgeRecords(s, table, func(key []byte, object *objectRecord) {
+			s.addPurgeMarker(s.bucket, getObjectName(s.bucket.Name, key))
 			s.destroyObject(s.bucket, getObjectName(s.bucket.Name, key), object, catalog.AuditPurge)
 			s.response.VersionCount++
 		})
 	case tableRetired:
 		purgeRecords(s, table, func(key []byte, retired *retiredRecord) {
 			s.deleteRecord(key)
+			s.addPurgeMarker(s.bucket, retired.Key)
 			s.retireSegments(s.bucket.Name, retired.Key, getLastSegmentID(key), retired.PartList)
 		})
 	case tableCompletedUpload:

@@ -43,6 +43,9 @@ func (v *View) ListReducedObjects(request *catalog.ListRequest, fullDimension in
 // The catalog cannot compare contents, so in a write-once or versioned bucket only an administrator's claim of a rewrite counts.
 func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previous, object *objectRecord, condition catalog.Condition) error {
 	err := checkCondition(bucket, key, previous, condition)
+	if err == nil && condition.IfNotPurged {
+		err = t.checkNotPurged(bucket, key)
+	}
 	if !isRewrite(condition) {
 		return err
 	}
@@ -55,8 +58,34 @@ func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previou
 		return errcode.New(errcode.Invalid, "the rewrite of key %q has %d bytes; expected %d", key, object.Size, previous.Size)
 	}
 	object.Charges, object.ModifiedAt = previous.Charges, previous.ModifiedAt
-	object.IsVersioned, object.RestoredAt = previous.IsVersioned, previous.RestoredAt
+	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases
 	return nil
+}
+
+// findReplacedObject returns the kept version that a rewrite names, or else the current version, or nil.
+func (t *transaction) findReplacedObject(bucket *bucketRecord, key string, condition catalog.Condition) *objectRecord {
+	if isRewrite(condition) && t.hasFullHistory() {
+		if entry := t.findHistoryEntry(bucket.Name, key, *condition.IfMatch); entry != nil && entry.Object != nil {
+			return entry.Object
+		}
+	}
+	return t.findObject(bucket.Name, key)
+}
+
+// storeRewrittenObject puts object in the position of previous, which is not kept. The caller stores bucket.
+func (t *transaction) storeRewrittenObject(bucket *bucketRecord, key string, previous, object *objectRecord) {
+	if current, entry := t.findVersion(bucket.Name, key, catalog.GetTag(previous.Head)); current != nil {
+		t.retireObject(bucket, key, previous)
+		t.storeCurrentObject(bucket, key, object)
+	} else if entry != nil {
+		t.removeHistoryEntry(bucket, entry)
+		t.retireSegments(bucket.Name, key, previous.Head, previous.PartList)
+		entry.Object = object
+		t.storeHistoryEntry(bucket, entry)
+	}
+	for _, entry := range t.removeAliases(bucket, key, object.Aliases) {
+		t.storeAlias(bucket, entry, object, entry.Alias.Summary.ModifiedAt)
+	}
 }
 
 func isRewrite(condition catalog.Condition) bool {

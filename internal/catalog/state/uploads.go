@@ -128,7 +128,7 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 	if err != nil {
 		return err
 	}
-	previous := t.findObject(bucket.Name, request.Upload.Key)
+	previous := t.findReplacedObject(bucket, request.Upload.Key, request.Condition)
 	if err := t.checkReplacement(bucket, request.Upload.Key, previous, object, request.Condition); err != nil {
 		return err
 	}

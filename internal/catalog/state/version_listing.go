@@ -105,7 +105,7 @@ func (l *versionListing) fillPage() {
 		version := catalog.ListedVersion{
 			ListedObject: catalog.ListedObject{Key: entry.Key, VersionSummary: entry.getSummary()}, IsLatest: entry.Key != l.previousKey,
 		}
-		if entry.Object != nil {
+		if version.ReplacedAt, version.IsAlias = entry.ReplacedAt, entry.Alias != nil; entry.Object != nil {
 			version.RestoredAt = entry.Object.RestoredAt
 		}
 		response.Versions, l.previousKey = append(response.Versions, version), entry.Key

@@ -101,6 +101,9 @@ func (t *transaction) deleteVersion(bucket *bucketRecord, target catalog.DeleteT
 	default:
 		t.destroyHistoryEntry(bucket, entry, catalog.AuditDeleteVersion)
 	}
+	if entry.Object != nil {
+		t.removeAliases(bucket, target.Key, entry.Object.Aliases)
+	}
 	t.promoteNewestVersion(bucket, target.Key)
 	return catalog.DeleteSucceeded, &summary
 }
@@ -125,7 +128,7 @@ func (t *transaction) undeleteVersion(request *catalog.UndeleteRequest) error {
 			return err
 		}
 	}
-	current, entry := t.findVersion(bucket.Name, request.Key, request.Version)
+	current, entry := t.resolveVersion(bucket.Name, request.Key, request.Version)
 	if current != nil {
 		t.result.Version = new(current.getSummary())
 		return nil
@@ -144,7 +147,7 @@ func (t *transaction) undeleteVersion(request *catalog.UndeleteRequest) error {
 	// As a null version, a write to a suspended bucket would destroy it.
 	object := entry.Object
 	object.IsVersioned = true
-	object.RestoredAt = append(object.RestoredAt[max(0, len(object.RestoredAt)+1-catalog.MaxRestoreTimeCount):], t.counters.Time)
+	t.recordUndelete(bucket, entry, object)
 	t.storeCurrentObject(bucket, request.Key, object)
 	t.storeBucket(bucket)
 	t.result.Version = new(object.getSummary())

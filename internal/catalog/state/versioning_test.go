@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -56,9 +57,13 @@ type modelVersion struct {
 	size   int64
 	isNull bool
 	keptAt time.Duration
+	// target is set for an alias, which has neither a head nor a size.
+	target *modelVersion
 }
 
-func (v *modelVersion) isMarker() bool { return v.head == segment.ID{} }
+func (v *modelVersion) isMarker() bool { return v.head == segment.ID{} && v.target == nil }
+
+func (v *modelVersion) resolveAlias() *modelVersion { return cmp.Or(v.target, v) }
 
 // versionModel is the reference for versioning: one list per key, the latest first.
 type versionModel struct {
@@ -66,6 +71,7 @@ type versionModel struct {
 	random        *rand.Rand
 	versions      map[string][]*modelVersion
 	heads         []segment.ID
+	isPurged      map[string]bool
 	isSuspended   bool
 	clock, expiry time.Duration
 }
@@ -88,8 +94,30 @@ func (m *versionModel) pushVersion(key string, added *modelVersion) {
 func (m *versionModel) writeKey(key string) {
 	head := m.newSegment(1 + m.random.Int64N(1000))
 	result, id := m.applyAsWriter(makeCommit(key, head)), head.Record.Descriptor.ComputeID()
-	m.heads = append(m.heads, id)
+	m.heads, m.isPurged[key] = append(m.heads, id), false
 	m.pushVersion(key, &modelVersion{id: result.Version.ID, head: id, size: head.Record.DataLength})
+}
+
+func (m *versionModel) rewriteVersion(key string, version *modelVersion) {
+	if version.isMarker() {
+		return
+	}
+	commit := makeCommit(key, m.newSegment(version.size))
+	commit.Commit.Condition = catalog.Condition{IfMatch: new(version.id), IsRewrite: true}
+	version.id, version.head = m.requireCode(errcode.OK, commit).Version.ID, commit.Commit.Head.Record.Descriptor.ComputeID()
+	m.heads = append(m.heads, version.head)
+	m.learnAliasIDs(key, version)
+}
+
+// learnAliasIDs takes the IDs of the aliases of target from a listing, because the catalog chooses their last bytes.
+func (m *versionModel) learnAliasIDs(key string, target *modelVersion) {
+	listed, _ := m.listAllVersions(catalog.ListRequest{Prefix: key})
+	for index, version := range m.versions[key] {
+		if version.target == target {
+			version.id = target.id
+			copy(version.id[catalog.VersionIDPrefixLength:], listed[index].ID[catalog.VersionIDPrefixLength:])
+		}
+	}
 }
 
 func (m *versionModel) deleteKey(key string) {
@@ -108,7 +136,8 @@ func (m *versionModel) destroyVersion(key string, index int) {
 	}
 	require.Equal(m, catalog.DeleteDenied, m.applyAsWriter(makeVersionDelete(key, id)).Deletes[0])
 	require.Equal(m, catalog.DeleteSucceeded, m.requireCode(errcode.OK, makeVersionDelete(key, id)).Deletes[0])
-	m.versions[key] = slices.Delete(m.versions[key], index, index+1)
+	destroyed := m.versions[key][index]
+	m.versions[key] = slices.DeleteFunc(m.versions[key], func(version *modelVersion) bool { return version == destroyed || version.target == destroyed })
 }
 
 func (m *versionModel) undeleteVersion(key string, index int) {
@@ -116,14 +145,16 @@ func (m *versionModel) undeleteVersion(key string, index int) {
 	version := versions[index]
 	result := m.applyAsWriter(catalog.Mutation{Undelete: &catalog.UndeleteRequest{Bucket: testBucket, Key: key, Version: version.id}})
 	require.Equal(m, version.isMarker(), result.Code == errcode.NotFound, result.Message)
-	if version.isMarker() || index == 0 {
+	if version = version.resolveAlias(); version.isMarker() || version == versions[0] {
 		return
 	}
 	if !versions[0].isMarker() {
 		versions[0].keptAt = m.clock
 	}
 	version.isNull = false
-	m.versions[key] = append([]*modelVersion{version}, slices.Delete(versions, index, index+1)...)
+	versions[slices.Index(versions, version)] = &modelVersion{target: version, keptAt: version.keptAt}
+	m.versions[key] = append([]*modelVersion{version}, versions...)
+	m.learnAliasIDs(key, version)
 }
 
 func (m *versionModel) passTime(elapsed time.Duration) {
@@ -141,6 +172,8 @@ func (m *versionModel) runStep() {
 	key := []string{"a", "a\x00", "a/b", "a/c", "ab"}[m.random.IntN(5)]
 	count := len(m.versions[key])
 	switch choice := m.random.IntN(40); {
+	case choice < 3 && count > 0:
+		m.rewriteVersion(key, m.versions[key][m.random.IntN(count)].resolveAlias())
 	case choice < 14:
 		m.writeKey(key)
 	case choice < 20:
@@ -161,6 +194,11 @@ func (m *versionModel) runStep() {
 	default:
 		require.Equal(m, errcode.Permission, m.applyAsWriter(makePurge(key, false)).Code)
 		m.requireCode(errcode.OK, makePurge(key, false))
+		if m.isPurged[key] = m.isPurged[key] || count > 0; m.isPurged[key] {
+			commit := makeCommit(key, m.newSegment(1))
+			commit.Commit.Condition.IfNotPurged = true
+			m.requireCode(errcode.Precondition, commit)
+		}
 		delete(m.versions, key)
 	}
 }
@@ -171,11 +209,16 @@ func (m *versionModel) checkState() {
 	for _, key := range slices.Sorted(maps.Keys(m.versions)) {
 		current, err := m.GetVersion(testBucket, key)
 		require.Equal(m, len(m.versions[key]) > 0 && !m.versions[key][0].isMarker(), err == nil)
+		if len(m.versions[key]) > 0 {
+			_, err := m.LookupVersion(&catalog.LookupRequest{Bucket: testBucket, Key: key, Version: &catalog.PurgeMarker})
+			require.ErrorIs(m, err, errcode.ErrNotFound)
+		}
 		for index, version := range m.versions[key] {
 			require.True(m, index > 0 || err != nil || current.ID == version.id)
 			found, err := m.LookupVersion(&catalog.LookupRequest{Bucket: testBucket, Key: key, Version: &version.id})
 			require.NoError(m, err)
-			require.Equal(m, version.size, found.Head.DataLength)
+			require.Equal(m, version.resolveAlias().id, found.ID)
+			require.Equal(m, version.resolveAlias().size, found.Head.DataLength)
 			expected = append(expected, fmt.Sprintf("%q %x %t %t %t", key, version.id, index == 0, version.isMarker(), version.isNull))
 			totalSize, names = totalSize+version.size, append(names, key)
 		}
@@ -200,6 +243,7 @@ func (m *versionModel) checkState() {
 func TestVersioningMatchesModel(t *testing.T) {
 	for seed := range uint64(8) {
 		m := &versionModel{harness: newHarness(t), random: rand.New(rand.NewPCG(seed, 0)), versions: map[string][]*modelVersion{}}
+		m.isPurged = map[string]bool{}
 		m.isSuspended = true // Versions from before versioning are null versions too.
 		m.writeKey("a")
 		m.writeKey("ab")
@@ -223,7 +267,7 @@ func TestVersioningMatchesModel(t *testing.T) {
 
 		m.purgeAndConfirm(catalog.PurgeRequest{IsPrefix: true})
 		m.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
-		m.requireNoKeyRecords()
+		m.requireNoKeyRecords(tablePurgeMarker)
 	}
 }
 
@@ -248,8 +292,8 @@ func (h *harness) purgeAndConfirm(request catalog.PurgeRequest) (stepCount int, 
 	}
 }
 
-func (h *harness) requireNoKeyRecords() {
-	tables := append([]byte{tableExpiry, tableVersionID, tablePurged, tableSegment, tablePart, tableIndex}, purgeTables...)
+func (h *harness) requireNoKeyRecords(otherTables ...byte) {
+	tables := slices.Concat([]byte{tableExpiry, tableVersionID, tablePurged, tableSegment, tablePart, tableIndex}, purgeTables, otherTables)
 	for key := range h.dumpRecords() {
 		require.NotContains(h, tables, key[0], "record %q", key)
 	}
@@ -323,4 +367,31 @@ func TestVersionMutationsConflictWithLookups(t *testing.T) {
 		require.NotEmpty(t, keys)
 		require.Subset(t, ListLookupConflictKeys(testBucket, "a/b"), keys)
 	}
+}
+
+func TestAliasesOfOneVersionAreBounded(t *testing.T) {
+	h := newHarness(t)
+	h.configureBucket(catalog.ConfigureBucketRequest{Versioning: new(catalog.VersioningEnabled)})
+	ids := listIDs([]catalog.SegmentRecord{h.commitKey("key", 1), h.commitKey("key", 2)})
+	for count := range 100 {
+		h.requireCode(errcode.OK, catalog.Mutation{Undelete: &catalog.UndeleteRequest{Bucket: testBucket, Key: "key", Version: catalog.GetTag(ids[count%2])}})
+	}
+	versions, _ := h.listAllVersions(catalog.ListRequest{})
+	require.Len(t, versions, 2+2*catalog.MaxRestoreTimeCount)
+}
+
+// Voters of the previous release apply the same log until the format is raised.
+func TestFormat2StoresNoAliasOrPurgeMarker(t *testing.T) {
+	h := newHarness(t)
+	h.machine.cluster.FormatVersion = 2
+	h.configureBucket(catalog.ConfigureBucketRequest{Versioning: new(catalog.VersioningEnabled)})
+	first := catalog.GetTag(listIDs([]catalog.SegmentRecord{h.commitKey("key", 1), h.commitKey("key", 1)})[0])
+	rewrite := makeCommit("key", h.newSegment(1))
+	rewrite.Commit.Condition = catalog.Condition{IfMatch: &first, IsRewrite: true}
+	h.requireCode(errcode.Precondition, rewrite)
+	h.requireCode(errcode.OK, catalog.Mutation{Undelete: &catalog.UndeleteRequest{Bucket: testBucket, Key: "key", Version: first}})
+	versions, _ := h.listAllVersions(catalog.ListRequest{})
+	require.True(t, len(versions) == 2 && len(versions[0].RestoredAt) == 1 && versions[1].ReplacedAt == 0, "%+v", versions)
+	h.purgeAndConfirm(catalog.PurgeRequest{Key: "key"})
+	h.requireNoKeyRecords(tablePurgeMarker)
 }

@@ -29,6 +29,8 @@ type openSegment struct {
 	layout  segment.Layout
 	// isUnregistered is set for a segment that the catalog does not know, and so cannot locate.
 	isUnregistered bool
+	// requiresVerification refuses the rows of format 1 that too few shares confirm.
+	requiresVerification bool
 	// decoder is set once a row has authenticated under its key. Until then, every fetch includes
 	// the key block, so that no batch waits for another.
 	decoder atomic.Pointer[segment.Decoder]

@@ -153,6 +153,7 @@ func (v *Version) openPartLocked(run *partRun, index int) *openSegment {
 		record := run.records[index]
 		binding := segment.Binding{Key: v.head.binding.Key, Upload: v.head.binding.Upload, PartNumber: record.PartNumber, Role: segment.RolePart}
 		run.segments[index] = v.engine.newOpenSegment(record, run.codes[index], binding)
+		run.segments[index].requiresVerification = v.head.requiresVerification
 		v.openPartCount++
 	}
 	return run.segments[index]

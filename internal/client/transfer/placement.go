@@ -61,21 +61,6 @@ func (e *Engine) selectTarget(ctx context.Context) (target, error) {
 	return e.findBestTarget(e.Catalog.GetCachedMap())
 }
 
-// RequireDimension returns errcode.ErrUnavailable if the cluster's map would give a new segment less than minDimension.
-func (e *Engine) RequireDimension(ctx context.Context, minDimension int) error {
-	// A failure to reach servers, which the write would retry, still tells the dimension.
-	best, err := e.selectTarget(ctx)
-	if best.dimension == 0 {
-		return err
-	}
-	if best.dimension < minDimension {
-		return errcode.New(errcode.Unavailable,
-			"servers are down, so a write would get dimension %d in place of %d; try again when they are back",
-			best.dimension, minDimension)
-	}
-	return nil
-}
-
 // startMapRefresh confirms or replaces the cached map unless that has just happened. Concurrent callers share one request.
 func (e *Engine) startMapRefresh() <-chan singleflight.Result {
 	return e.mapRefresh.DoChan("", func() (any, error) {

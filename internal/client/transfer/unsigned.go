@@ -52,6 +52,10 @@ func (s *openSegment) verifyUnsigned(
 			"%d of the %d reachable shares of segment %s contradict the others, and format 1 needs more shares to tell which are right",
 			disagreeing.Count(), reached.Count(), s.id)
 	}
+	if s.requiresVerification {
+		return errcode.New(errcode.Unavailable, "segment %s has no signature, and only %d shares confirm its bytes; wait until its servers are up",
+			s.id, confirmed.Count())
+	}
 	s.engine.unverifiedCount.Add(1)
 	return nil
 }

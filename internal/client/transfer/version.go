@@ -103,6 +103,9 @@ func (v *Version) mergeRecord(record *catalog.Version) bool {
 	return v.addPages(record.Pages) == nil
 }
 
+// RequireVerification makes reads of format 1 wait, instead of delivering unverified bytes. Call it before the first read.
+func (v *Version) RequireVerification() { v.head.requiresVerification = true }
+
 // GetID returns the ID of the version.
 func (v *Version) GetID() catalog.Tag { return catalog.GetTag(v.head.id) }
 

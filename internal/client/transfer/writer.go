@@ -24,6 +24,8 @@ type WriteRequest struct {
 	Input   io.Reader
 	// SizeHint is the expected length of Input, or 0 if unknown.
 	SizeHint int64
+	// MinDimension, unless 0, makes the write wait while servers are down, instead of using a lower dimension.
+	MinDimension int
 	// GetTrailer is called after the end of Input, once per attempt that reaches it.
 	GetTrailer func() (Trailer, error)
 	// Commit registers the segment. After errcode.ErrStale, the write starts again.
@@ -94,6 +96,10 @@ func (e *Engine) runAttempt(ctx context.Context, in *input, request *WriteReques
 	target, err := e.selectTarget(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if target.dimension < request.MinDimension {
+		return nil, errcode.New(errcode.Unavailable, "servers are down, so a write would get dimension %d in place of %d; try again when they are back",
+			target.dimension, request.MinDimension)
 	}
 	a, err := e.newAttempt(target, request, in, deadline)
 	if err != nil {

@@ -27,6 +27,9 @@ const (
 // ErrViolation marks an answer that contradicts the acknowledged changes. Every other error is the client's own.
 var ErrViolation = errors.New("wrong answer in a versioned bucket")
 
+// maxAliasCount is the number of aliases that the catalog keeps of each version.
+const maxAliasCount = 16
+
 // version is a version or a delete marker.
 type version struct {
 	coset.ObjectInfo
@@ -45,6 +48,8 @@ type Workload struct {
 	keyNumber, writeCount int
 	// history is that of the present key, the latest entry first.
 	history []version
+	// aliasCount counts the undeletes that have changed the present key.
+	aliasCount int
 	// archive holds the acknowledged versions of earlier keys.
 	archive []version
 }
@@ -61,7 +66,7 @@ func (w *Workload) getKey() string { return fmt.Sprintf("key%06d", w.keyNumber) 
 
 func (w *Workload) startNewKey() {
 	w.archive = slices.Concat(w.archive, slices.DeleteFunc(w.history, func(v version) bool { return v.DeleteMarker }))
-	w.keyNumber, w.history = w.keyNumber+1, nil
+	w.keyNumber, w.history, w.aliasCount = w.keyNumber+1, nil, 0
 }
 
 // MarkBackup must be called at a backup of the catalog, and its result at the restore of that backup.
@@ -83,7 +88,7 @@ func (w *Workload) RunOperation(ctx context.Context, mayChange bool) (err error)
 		}
 	case percent < 35:
 		return w.checkHistory(ctx)
-	case len(w.history) >= maxHistoryLength:
+	case len(w.history) >= maxHistoryLength || w.aliasCount >= maxAliasCount:
 		return w.purgeKey(ctx)
 	case percent < 65 || len(w.history) == 0:
 		err = w.putVersion(ctx)
@@ -129,6 +134,7 @@ func (w *Workload) undeleteVersion(ctx context.Context, index int) error {
 	if err == nil {
 		w.history = slices.Insert(slices.Delete(w.history, index, index+1), 0, restored)
 		w.UndeleteCount++
+		w.aliasCount += min(index, 1)
 	}
 	return requireFound(restored, err)
 }
@@ -140,7 +146,7 @@ func (w *Workload) purgeKey(ctx context.Context) error {
 		checkErased = w.CheckErased()
 	}
 	purged := w.history
-	w.history = nil
+	w.history, w.aliasCount = nil, 0
 	defer w.startNewKey()
 	record, err := w.Client.Purge(ctx, Bucket, w.getKey(), coset.PurgeOptions{})
 	if err != nil {
@@ -164,7 +170,9 @@ func (w *Workload) checkHistory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !slices.EqualFunc(page.Versions, w.history, func(a coset.VersionInfo, b version) bool { return a.Version == b.Version }) {
+	entries := slices.DeleteFunc(slices.Clone(page.Versions), func(entry coset.VersionInfo) bool { return entry.Alias })
+	if len(page.Versions)-len(entries) != w.aliasCount ||
+		!slices.EqualFunc(entries, w.history, func(a coset.VersionInfo, b version) bool { return a.Version == b.Version }) {
 		return fmt.Errorf("%w: %s has the versions %+v; expected %d others", ErrViolation, w.getKey(), page.Versions, len(w.history))
 	}
 	var expected coset.VersionID

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tinmoor/coset"
+)
+
+// The names of the sealed metadata that describes a stored file.
+const (
+	// modificationTimeName holds seconds since 1970. rclone uses the same.
+	modificationTimeName = "x-amz-meta-mtime"
+	// checksumName holds the SHA-256 of an object or a part, in the form of S3. The gateway uses the same.
+	checksumName = "x-amz-checksum-sha256"
+	// modeName holds the permission bits, in octal.
+	modeName = "coset-file-mode"
+	// changeStampName holds the result of getChangeState for the file that sync has read.
+	changeStampName = "coset-file-change-stamp"
+)
+
+// defaultMode is that of a file without a sealed mode, before the umask. No download is executable.
+const defaultMode os.FileMode = 0o666
+
+func formatMode(mode os.FileMode) string { return fmt.Sprintf("%04o", mode.Perm()) }
+
+func parseMode(metadata coset.Metadata) os.FileMode {
+	if mode, err := strconv.ParseUint(metadata[modeName], 8, 32); err == nil {
+		return os.FileMode(mode) & defaultMode
+	}
+	return defaultMode
+}
+
+func formatModificationTime(value time.Time) string {
+	if value.Unix() < 0 {
+		return "-" + formatModificationTime(time.Unix(-value.Unix(), -int64(value.Nanosecond())))
+	}
+	return fmt.Sprintf("%d.%09d", value.Unix(), value.Nanosecond())
+}
+
+// parseModificationTime also accepts the forms of other tools: RFC 3339, and a number in the largest unit that gives a time
+// before the year 2262. isFound is false if metadata has none of them.
+func parseModificationTime(metadata coset.Metadata) (_ time.Time, isFound bool) {
+	text := strings.TrimSpace(metadata[modificationTimeName])
+	for _, unit := range []string{"s", "ms", "us", "ns", ""} {
+		if sinceEpoch, err := time.ParseDuration(text + unit); err == nil {
+			return time.Unix(0, int64(sinceEpoch)), true
+		}
+	}
+	parsed, err := time.Parse(time.RFC3339, text)
+	return parsed, err == nil
+}
+
+// timePrecisions are those of file systems and tools, among them NTFS, exFAT and FAT.
+var timePrecisions = []time.Duration{100, time.Microsecond, time.Millisecond, 10 * time.Millisecond, time.Second, 2 * time.Second}
+
+// isSameTime reports whether one time equals the other, or results from rounding it up or down to one of timePrecisions.
+func isSameTime(first, second time.Time) bool {
+	for _, precision := range timePrecisions {
+		if first.Sub(second).Abs() < precision && (first.Equal(first.Truncate(precision)) || second.Equal(second.Truncate(precision))) {
+			return true
+		}
+	}
+	return first.Equal(second)
+}

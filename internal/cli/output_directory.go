@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// temporaryNamePattern matches the names of newTemporaryName, with or without the suffix of a checkpoint. Those of the second
+// release start with hexadecimal digits.
+var temporaryNamePattern = regexp.MustCompile(`^\.coset-([A-Z2-7]{26}(-[0-9a-f]{32}-\d+-[0-9a-f]+)?|[0-9a-f]{24}-[0-9a-f]{32}-\d+)$`)
+
+// newTemporaryName returns a name beside name that no other process uses.
+func newTemporaryName(name string) string {
+	return filepath.Join(filepath.Dir(name), ".coset-"+rand.Text()[:26])
+}
+
+func isTemporaryName(name string) bool { return temporaryNamePattern.MatchString(filepath.Base(name)) }
+
+// isInterruption reports whether a download that ended with err can be continued later.
+func isInterruption(ctx context.Context, err error) bool {
+	return ctx.Err() != nil || errcode.IsRetryable(err)
+}
+
+// outputDirectory is the destination of a tree of objects.
+type outputDirectory struct {
+	path string
+	// isDryRun prevents every change, and isOptional the creation of path.
+	isDryRun, isOptional bool
+
+	// root keeps a symbolic link below path from redirecting a write. It is nil if path does not exist.
+	root *os.Root
+	// temporaryNames holds the temporary files that open has found.
+	temporaryNames []string
+}
+
+func (d *outputDirectory) open() (err error) {
+	isCreated := !d.isDryRun && !d.isOptional
+	if isCreated {
+		if err := os.MkdirAll(d.path, 0o777); err != nil {
+			return err
+		}
+	}
+	if d.root, err = os.OpenRoot(d.path); errors.Is(err, fs.ErrNotExist) && !isCreated {
+		return nil
+	} else if err != nil || d.isDryRun {
+		return err
+	}
+	return fs.WalkDir(d.root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		// No download has written to a directory that cannot be read.
+		if err == nil && entry.Type().IsRegular() && isTemporaryName(name) {
+			d.temporaryNames = append(d.temporaryNames, filepath.FromSlash(name))
+		}
+		return nil
+	})
+}
+
+func (d *outputDirectory) close() {
+	if d.root != nil {
+		_ = d.root.Close()
+	}
+}
+
+func (d *outputDirectory) createDirectory(name string) error {
+	if d.isDryRun {
+		return nil
+	}
+	return d.root.MkdirAll(name, 0o777)
+}
+
+// openUnusedFile opens and locks a temporary file. It returns nil if the file is gone, or a running download holds it.
+func (d *outputDirectory) openUnusedFile(name string) (*os.File, error) {
+	file, err := d.root.OpenFile(name, os.O_RDWR, 0)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil || tryLockFile(file):
+		return file, err
+	}
+	return nil, file.Close()
+}
+
+// removeStaleFiles removes those of temporaryNames that no download has continued or still holds. Their keys may have been purged.
+func (d *outputDirectory) removeStaleFiles(errorOutput io.Writer) error {
+	var errs []error
+	for _, name := range d.temporaryNames {
+		path := filepath.Join(d.path, name)
+		file, err := d.openUnusedFile(name)
+		if file != nil {
+			if err = errors.Join(d.root.Remove(name), file.Close()); err == nil {
+				fmt.Fprintf(errorOutput, "coset: removed the unfinished download %q\n", path)
+			}
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			errs = append(errs, fmt.Errorf("remove the unfinished download %q: %w", path, err))
+		}
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tinmoor/coset"
+)
+
+// partialFile is a download that can be continued. After each resumeSize bytes it is renamed to end in a checkpoint: the version,
+// and the number and checksum of the bytes so far. The checksum makes a sync of the file needless.
+//
+// Two processes never share one: its name has a random part, and to continue it a process locks and renames it. Where locks do
+// not work, the previous writer stores the same bytes at the same offsets, until its own rename fails.
+type partialFile struct {
+	newFile
+	version              coset.VersionID
+	digest               *xxh3.Hasher
+	size, checkpointSize int64
+}
+
+func (f *partialFile) formatCheckpoint() string {
+	return fmt.Sprintf("-%s-%d-%x", f.version, f.size, f.digest.Sum128().Bytes())
+}
+
+func (f *partialFile) saveCheckpoint() error {
+	name := newTemporaryName(f.name) + f.formatCheckpoint()
+	if err := f.root.Rename(f.temporaryName, name); err != nil {
+		return err
+	}
+	f.temporaryName, f.checkpointSize = name, f.size
+	return nil
+}
+
+func (f *partialFile) Write(data []byte) (int, error) {
+	count, err := f.newFile.Write(data)
+	_, _ = f.digest.Write(data[:count])
+	if f.size += int64(count); err == nil && f.size-f.checkpointSize >= resumeSize {
+		err = f.saveCheckpoint()
+	}
+	return count, err
+}
+
+// adoptFile continues the temporary file name if it is unused, and its bytes match its checkpoint for the version.
+func (f *partialFile) adoptFile(output *outputDirectory, name string) (isAdopted bool) {
+	_, checkpoint, isSameVersion := strings.Cut(name, "-"+f.version.String()+"-")
+	sizeText, _, _ := strings.Cut(checkpoint, "-")
+	size, err := strconv.ParseInt(sizeText, 10, 64)
+	if !isSameVersion || err != nil {
+		return false
+	}
+	file, _ := output.openUnusedFile(name)
+	if file == nil {
+		return false
+	}
+	adopted := partialFile{newFile: f.newFile, version: f.version, digest: xxh3.New()}
+	adopted.file, adopted.temporaryName = file, name
+	adopted.size, err = io.CopyN(adopted.digest, file, size)
+	if err != nil || !strings.HasSuffix(name, adopted.formatCheckpoint()) || adopted.saveCheckpoint() != nil {
+		_ = file.Close()
+		return false
+	}
+	*f = adopted
+	return true
+}
+
+// resumeDownload is replaceFile that continues an earlier download of object, and keeps its own after an interruption.
+func resumeDownload(
+	ctx context.Context, object *coset.PinnedVersion, output *outputDirectory, name string, attributes fileAttributes, progress *progress,
+) error {
+	f := &partialFile{newFile: newFile{fileAttributes: attributes, root: output.root, name: name}, version: object.GetInfo().Version, digest: xxh3.New()}
+	for _, temporaryName := range output.temporaryNames {
+		if f.adoptFile(output, temporaryName) {
+			break
+		}
+	}
+	err := f.open()
+	if err == nil {
+		if err = f.file.Truncate(f.size); err == nil {
+			err = copyObject(ctx, object, f.size, f, progress)
+		}
+		err = f.finish(err)
+	}
+	if _, isLost := errors.AsType[*os.LinkError](err); isLost && errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("another process has taken over the download to %q: %w", name, err)
+	}
+	if err != nil && (f.checkpointSize == 0 || !isInterruption(ctx, err)) {
+		_ = f.root.Remove(f.temporaryName)
+	}
+	return err
+}

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// patternToken matches a unit of an rclone pattern: a regular expression in double braces, an escape, a character class or a character.
+var patternToken = regexp.MustCompile(`(?s)\{\{.*?\}\}+|\\.|\[(?:\\.|\[:\w+:\]|[^\]])+\]|\*+|.`)
+
+// excludePatterns is the value of --exclude. It matches relative paths with slashes.
+type excludePatterns []excludePattern
+
+type excludePattern struct {
+	*regexp.Regexp
+	// coversSubtree means that the pattern matches every path below a directory whose own path, with a final slash, it matches.
+	coversSubtree bool
+}
+
+func (p *excludePatterns) String() string { return "" }
+func (p *excludePatterns) Type() string   { return "pattern" }
+
+func (p *excludePatterns) Set(text string) error {
+	if strings.HasSuffix(text, "/") {
+		text += "**"
+	}
+	text, isAnchored := strings.CutPrefix(text, "/")
+	expression, braceDepth := "(?s)(^|/)", 0
+	if isAnchored {
+		expression = "(?s)^"
+	}
+	for _, token := range patternToken.FindAllString(text, -1) {
+		switch {
+		case token == "*":
+			token = "[^/]*"
+		case token == "**":
+			token = ".*"
+		case token == "?":
+			token = "[^/]"
+		case token == "{":
+			token, braceDepth = "(", braceDepth+1
+		case token == "}":
+			token, braceDepth = ")", braceDepth-1
+		case token == "," && braceDepth > 0:
+			token = "|"
+		case strings.HasPrefix(token, "{{"):
+			token = "(" + token[2:len(token)-2] + ")"
+		case strings.HasPrefix(token, "[!"):
+			return errors.New("negate a character class with ^, as in rclone, or escape the !")
+		case !strings.ContainsAny(token[:1], `\[*`):
+			token = regexp.QuoteMeta(token)
+		}
+		expression += token
+	}
+	compiled, err := regexp.Compile("(?:" + expression + `)\z`)
+	if err != nil || text == "" || strings.Contains(text, "***") {
+		return errors.New("expected a pattern of rclone, such as *.tmp, /Logs/** or *.{jpg,png}, with balanced brackets and braces")
+	}
+	*p = append(*p, excludePattern{compiled, strings.HasSuffix(expression, ".*")})
+	return nil
+}
+
+func (p excludePatterns) matchesFile(path string) bool {
+	return slices.ContainsFunc(p, func(pattern excludePattern) bool { return pattern.MatchString(path) })
+}
+
+func (p excludePatterns) matchesDirectory(path string) bool {
+	return slices.ContainsFunc(p, func(pattern excludePattern) bool { return pattern.coversSubtree && pattern.MatchString(path+"/") })
+}
+
+var (
+	// longAgePattern matches the ages of rclone that pastTime does not: a number of seconds, months or years.
+	longAgePattern = regexp.MustCompile(`^(\d{1,9}(?:\.\d+)?)([My]?)$`)
+	longAgeSeconds = map[string]float64{"": 1, "M": 30 * 86400, "y": 365 * 86400}
+)
+
+// minAge is the value of --min-age, as the latest modification time that passes. It is zero if all do.
+type minAge struct{ pastTime }
+
+func (a *minAge) Type() string { return "duration" }
+
+func (a *minAge) Set(text string) error {
+	if duration, err := time.ParseDuration(text); text == "off" || err == nil && duration == 0 {
+		*a = minAge{}
+		return nil
+	}
+	if match := longAgePattern.FindStringSubmatch(text); match != nil {
+		count, _ := strconv.ParseFloat(match[1], 64)
+		text = strconv.FormatFloat(count*longAgeSeconds[match[2]], 'f', -1, 64) + "s"
+	}
+	return a.pastTime.Set(text)
+}
+
+func (a *minAge) isTooRecent(modifiedAt time.Time) bool {
+	limit := time.Time(a.pastTime)
+	return !limit.IsZero() && modifiedAt.After(limit)
+}
