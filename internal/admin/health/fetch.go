@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 const (
@@ -108,7 +109,10 @@ func newReport(config *topology.Config, inspections []membership.Inspection) *Re
 func newServerReport(config *topology.Config, inspection membership.Inspection) ServerReport {
 	if inspection.Err != nil {
 		_, isRevoked := config.Revocations[new(identity.NewServerPeer(inspection.Server, 0)).GetSubject()]
-		return ServerReport{ID: inspection.Server, Error: inspection.Err.Error(), HasRevocation: isRevoked}
+		return ServerReport{
+			ID: inspection.Server, Error: inspection.Err.Error(), HasRevocation: isRevoked,
+			hasTimedOut: errors.Is(inspection.Err, transport.ErrNoAnswer) || errors.Is(inspection.Err, context.DeadlineExceeded),
+		}
 	}
 	status := inspection.Status
 	report := ServerReport{

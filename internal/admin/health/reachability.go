@@ -30,10 +30,10 @@ func (r *Report) isCallerCutOff() bool {
 
 func (s ServerReport) hasAnswered() bool { return s.Up || s.DiskFailure != "" }
 
-// markUnconfirmedOutages sets isOutageUnconfirmed for each server without an answer that mayBeUp accepts.
+// markUnconfirmedOutages sets isOutageUnconfirmed for each server with a timeout that mayBeUp accepts.
 func (r *Report) markUnconfirmedOutages(mayBeUp func(topology.ServerID) bool) {
 	for server := range r.AllServers() {
-		server.isOutageUnconfirmed = !server.hasAnswered() && mayBeUp(server.ID)
+		server.isOutageUnconfirmed = server.hasTimedOut && mayBeUp(server.ID)
 	}
 }
 

@@ -133,8 +133,8 @@ type ServerReport struct {
 
 	// isExcluded is set while the group treats a slow server as down.
 	isExcluded bool
-	// isOutageUnconfirmed is set if the server did not answer the caller, but is not known to be down.
-	isOutageUnconfirmed bool
+	// hasTimedOut is set if the server neither answered nor refused, and isOutageUnconfirmed if it may also be up for others.
+	hasTimedOut, isOutageUnconfirmed bool
 }
 
 // AllServers iterates over the servers in ascending order.
