@@ -75,8 +75,10 @@ func (s *Store) writeBatch(batch *batch, purpose disk.Purpose) error {
 	active := s.activeLog
 	if err := active.writeAndSync(batch, extension); err != nil {
 		// After a failed fsync the state of the file's pages is unknown, so nothing more is appended to it.
-		err = errors.Join(err, writeZeros(active.file, extent{active.length, active.length + batch.length}))
-		s.requestRewrite(active.logFile)
+		// The zeros keep a restart from finding records that are only in the page cache.
+		failed := extent{active.length, active.length + batch.length}
+		err = errors.Join(err, writeZeros(active.file, failed))
+		s.requestRewrite(active.logFile, failed)
 		s.closeActiveLog()
 		return err
 	}
@@ -142,7 +144,7 @@ func (s *Store) createLog() error {
 		return err
 	}
 	if err := s.directory.Sync(); err != nil {
-		return errors.Join(err, file.Close(), s.fs.Remove(log.path))
+		return errors.Join(err, file.Close()) // The next Open finds an empty log, which Compact removes.
 	}
 	s.entryMutex.Lock()
 	s.logs[log.number], log.isActive = log, true
@@ -157,6 +159,10 @@ func (s *Store) closeActiveLog() {
 		_ = active.file.Close() // Every batch was synced.
 		s.entryMutex.Lock()
 		s.activeLog, active.isActive = nil, false
+		if zeroCount := active.initializedLength - active.length; zeroCount > 0 && !active.needsRewrite {
+			active.length += zeroCount
+			active.allocatedBytes += zeroCount
+		}
 		s.entryMutex.Unlock()
 	}
 }

@@ -2,8 +2,8 @@ package store
 
 import "github.com/tinmoor/coset/internal/coding/segment"
 
-// maxColdness is the Store.coldness after a miss.
-const maxColdness = 4
+// maxRequiredCacheHitCount is the Store.requiredCacheHitCount after a miss.
+const maxRequiredCacheHitCount = 4
 
 // TryReadRanges is ReadRanges for ranges that are in the page cache, of a file that was read recently. It never waits for
 // the disk. It returns false in every other case, errors included, which ReadRanges then handles.
@@ -11,8 +11,15 @@ func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
 	// A miss makes the kernel read that range alone, ahead of the one read that covers them all.
 	isCombinable := countNearRanges(ranges) > 1
 	entry, found := s.findCachedEntry(id)
-	if !found || isCombinable && s.coldness.Load() > 0 {
+	if !found || isCombinable && s.requiredCacheHitCount.Load() > 0 {
 		return false
+	}
+	// A miss starts readahead, which waits for the lock of the file that punching a hole holds across disk reads.
+	if entry.fileNumber == 0 {
+		if !entry.log.holeMutex.TryRLock() {
+			return false
+		}
+		defer entry.log.holeMutex.RUnlock()
 	}
 	file, _ := s.files.findFile(entry.getFileKey())
 	if file == nil {
@@ -36,8 +43,8 @@ func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
 
 func (s *Store) recordCacheResult(isHit bool) {
 	if !isHit {
-		s.coldness.Store(maxColdness)
-	} else if coldness := s.coldness.Load(); coldness > 0 {
-		s.coldness.CompareAndSwap(coldness, coldness-1)
+		s.requiredCacheHitCount.Store(maxRequiredCacheHitCount)
+	} else if count := s.requiredCacheHitCount.Load(); count > 0 {
+		s.requiredCacheHitCount.CompareAndSwap(count, count-1)
 	}
 }

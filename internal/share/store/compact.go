@@ -18,7 +18,8 @@ const (
 	compactionBatchSize = 1 << 20
 )
 
-// Compact rewrites and removes the logs that are empty, that hold enough erased bytes, or that a failure has left unclean.
+// Compact rewrites and removes the logs that are empty, that hold enough erased bytes, or that damage or a failure has
+// left unclean. It also removes the files that are left over from those.
 func (s *Store) Compact() error {
 	divisor := int64(1)
 	if space := s.monitor.GetSpace(); space.IsFull || space.FreeBytes < 2*space.ReservedBytes {
@@ -31,6 +32,12 @@ func (s *Store) Compact() error {
 			log.allocatedBytes-liveBytes > max(liveBytes, minCompactionGain)/divisor
 	}) {
 		errs = append(errs, s.compactLog(log))
+	}
+	errs = append(errs, s.searchUnidentifiedFiles())
+	if files := s.listUnremovedFiles(); len(files) > 0 {
+		s.maintenanceMutex.Lock()
+		defer s.maintenanceMutex.Unlock()
+		errs = append(errs, s.eraseData(erasedData{files: files}))
 	}
 	return errors.Join(errs...)
 }
@@ -88,7 +95,7 @@ func (s *Store) moveRecords(live []record, erasedEnd int64) (count int, err erro
 		return 0, err
 	}
 	last := &live[count-1].entry
-	return count, s.retireRecords(moved, erasures{last.log: {{erasedEnd, last.getRecordEnd()}}})
+	return count, s.eraseData(erasedData{records: moved, ranges: map[*logFile][]extent{last.log: {{erasedEnd, last.getRecordEnd()}}}})
 }
 
 // getCompactionBatchSize shrinks the batches on a disk that other files have almost filled.
@@ -101,16 +108,7 @@ func (s *Store) getCompactionBatchSize() int64 {
 
 // removeLog removes a closed log without live records. The caller holds maintenanceMutex.
 func (s *Store) removeLog(log *logFile) error {
-	// The file system may refuse to remove a damaged file. The next Open then tries again.
-	err := s.removeFile(fileKey{log: log})
-	if err != nil && !s.isDamage(err) {
-		return err
-	}
-	s.entryMutex.Lock()
-	delete(s.logs, log.number)
-	s.entryMutex.Unlock()
-	if err = errors.Join(err, s.directory.Sync()); err != nil || !log.isSealed {
-		return err
-	}
-	return s.updateIndex(pebble.NoSync, func(batch indexBatch) { batch.deleteKey(makeNumberKey(logTable, log.number)) })
+	err := s.eraseData(erasedData{files: []fileKey{{log: log}}})
+	s.forgetLog(log)
+	return errors.Join(err, s.updateSealedLogs(pebble.NoSync, []*logFile{log}, indexBatch.deleteLog))
 }

@@ -76,11 +76,13 @@ func (c *recordCounts) add(other recordCounts) {
 	c.UnverifiedCount += other.UnverifiedCount
 }
 
-// addRecord indexes a record of an unsealed log. The caller holds entryMutex, and must retire an earlier record of the share.
+// addRecord indexes a record in memory. The caller holds entryMutex, and must retire an earlier record of the share.
 func (s *Store) addRecord(added *record) {
 	s.entries[added.id] = added.entry
 	s.countEntry(&added.entry, +1)
-	added.entry.log.ids = append(added.entry.log.ids, added.id)
+	if log := added.entry.log; !log.isSealed {
+		log.ids = append(log.ids, added.id)
+	}
 }
 
 // Stat returns the description of a durable share, and whether there is one. Unless IsCached, it may wait for the disk.
@@ -145,7 +147,7 @@ func (s *Store) evictEntries(count int) {
 		return
 	}
 	for id, cached := range s.entries {
-		if cached.log.isSealed && !cached.log.isPinned {
+		if cached.log.isSealed {
 			delete(s.entries, id)
 		}
 		if count--; count == 0 || len(s.entries) <= maxCachedEntryCount {
@@ -167,11 +169,56 @@ func (s *Store) addNewID(id segment.ID) {
 	}
 }
 
-// TakeNewIDs returns the shares that were stored, or renewed by their writer, since the last call.
+// TakeNewIDs returns the shares that were stored, indexed again, or renewed by their writer since the last call.
 func (s *Store) TakeNewIDs() []segment.ID {
 	s.entryMutex.Lock()
 	defer s.entryMutex.Unlock()
 	ids := s.newIDs
 	s.newIDs = nil
 	return ids
+}
+
+// findRecords returns the stored shares among ids, each once.
+func (s *Store) findRecords(ids []segment.ID) (records []record, err error) {
+	isListed := map[segment.ID]bool{}
+	for _, id := range ids {
+		entry, found, err := s.findEntry(id)
+		if err != nil {
+			return nil, err
+		}
+		if found && !isListed[id] {
+			records, isListed[id] = append(records, record{id, entry}), true
+		}
+	}
+	return records, nil
+}
+
+// removeEntries returns, by log, those of records that the index on disk has.
+func (s *Store) removeEntries(records []record) map[*logFile][]record {
+	sealed := map[*logFile][]record{}
+	s.entryMutex.Lock()
+	defer s.entryMutex.Unlock()
+	for _, removed := range records {
+		s.countEntry(&removed.entry, -1)
+		// A copy or a replacement may have taken the entry.
+		if s.entries[removed.id] == removed.entry {
+			delete(s.entries, removed.id)
+		}
+		if log := removed.entry.log; log.isSealed {
+			sealed[log], s.retired[removed.id] = append(sealed[log], removed), struct{}{}
+			s.indexVersion++
+		}
+	}
+	return sealed
+}
+
+// forgetLog removes log and its counts.
+func (s *Store) forgetLog(log *logFile) {
+	s.entryMutex.Lock()
+	defer s.entryMutex.Unlock()
+	delete(s.logs, log.number)
+	counts := log.counts
+	s.totals.add(recordCounts{
+		ShareCount: -counts.ShareCount, ShareBytes: -counts.ShareBytes, RecordBytes: -counts.RecordBytes, UnverifiedCount: -counts.UnverifiedCount,
+	})
 }

@@ -27,6 +27,9 @@ func TestUnreadableShareIsDroppedOnlyWhileTheDiskWorks(t *testing.T) {
 		} {
 			device := memdisk.New()
 			store, share := openStore(t, device.GetFS()), newShare(1, largeLength)
+			if failingPath == "log-" {
+				share = newShare(1, smallLength)
+			}
 			share.requireWritten(t, store)
 			device.SetFault(memdisk.Fault{Err: errno, PathContains: "/shares/" + failingPath})
 			require.ErrorIs(t, store.Verify(share.id, func(int) error { return nil }), expected, "%v in %q", errno, failingPath)
@@ -102,7 +105,7 @@ type countedFile struct {
 
 func (c countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := c.FS.Create(name, category)
-	if err != nil || !strings.Contains(name, "share-") {
+	if err != nil || !strings.Contains(name, "incomplete-") {
 		return file, err
 	}
 	c.openCount.Add(1)

@@ -2,8 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
-	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,10 +12,15 @@ import (
 // maxOpenFileCount bounds the descriptors that are kept for reading.
 const maxOpenFileCount = 512
 
-// fileKey names a log, or else the file of a large share.
+// fileKey names a log, the file of a large share, or else any file of the directory.
 type fileKey struct {
 	log        *logFile
 	fileNumber uint64
+	name       string
+}
+
+func makeIncompleteKey(fileNumber uint64) fileKey {
+	return fileKey{name: fmt.Sprintf(incompleteNameFormat, fileNumber)}
 }
 
 func (e *entry) getFileKey() fileKey {
@@ -26,10 +31,14 @@ func (e *entry) getFileKey() fileKey {
 }
 
 func (s *Store) getFilePath(key fileKey) string {
-	if key.log != nil {
+	switch {
+	case key.log != nil:
 		return key.log.path
+	case key.name != "":
+		return s.getPath("%s", key.name)
+	default:
+		return s.getPath(shareNameFormat, key.fileNumber)
 	}
-	return s.getPath(shareNameFormat, key.fileNumber)
 }
 
 // openFile is a read-only descriptor. The cache's mutex guards its counters.
@@ -128,21 +137,16 @@ func (c *fileCache) closeIdleFiles() {
 	})
 }
 
-// removeFile removes and closes a file, which frees its space. An absent file is no error.
-func (s *Store) removeFile(key fileKey) error {
-	err := s.fs.Remove(s.getFilePath(key))
-	s.files.mutex.Lock()
-	file := s.files.files[key]
-	delete(s.files.files, key)
-	s.files.removalCount++
-	s.files.mutex.Unlock()
+// evictFile drops a file that was removed.
+func (c *fileCache) evictFile(key fileKey) {
+	c.mutex.Lock()
+	file := c.files[key]
+	delete(c.files, key)
+	c.removalCount++
+	c.mutex.Unlock()
 	if file != nil {
-		s.files.releaseFile(file)
+		c.releaseFile(file)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }
 
 // readFile fills destination. A short file gives io.ErrUnexpectedEOF.

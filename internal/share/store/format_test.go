@@ -135,10 +135,10 @@ func TestOpenRecoversFromDamageToSealedLogsAndTheirIndex(t *testing.T) {
 		}},
 		"truncated log": {func(t *testing.T, directory string) error {
 			return os.Truncate(findFile(t, directory, "log-0000000001-*"), fixtureInlineLength*5/2)
-		}, []int{2, 3}},
+		}, []int{2}},
 		"removed log": {func(t *testing.T, directory string) error {
 			return os.Remove(findFile(t, directory, "log-0000000001-*"))
-		}, []int{0, 2, 3}},
+		}, []int{0, 2}},
 		"removed share files": {func(_ *testing.T, directory string) error {
 			paths, _ := filepath.Glob(filepath.Join(directory, "share-*"))
 			return cmp.Or(os.Remove(paths[0]), os.Remove(paths[1]))

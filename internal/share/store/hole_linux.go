@@ -8,10 +8,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// punchHole frees a range of file, which then reads as zeros, and reports whether the file system did so.
-func punchHole(file vfs.File, offset, length int64) bool {
-	return file.Fd() != vfs.InvalidFd &&
-		unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length) == nil
+// punchHole frees a range of the log's file, which then reads as zeros, and reports whether the file system did so.
+func (l *logFile) punchHole(file vfs.File, hole extent) bool {
+	if file.Fd() == vfs.InvalidFd {
+		return false
+	}
+	l.holeMutex.Lock()
+	defer l.holeMutex.Unlock()
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, hole.start, hole.end-hole.start) == nil
 }
 
 // getAllocatedSize returns the space that a file takes, which excludes its holes.

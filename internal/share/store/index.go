@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -29,6 +31,9 @@ const (
 type diskIndex struct {
 	database *pebble.DB
 	fs       *failStopFS
+	// commitNumber is that of the last commit. maintenanceMutex guards it.
+	commitNumber uint64
+	isInvalid    atomic.Bool
 }
 
 // openIndex opens or creates the index. The caller holds maintenanceMutex.
@@ -36,10 +41,17 @@ func (s *Store) openIndex() (*diskIndex, error) {
 	if index := s.index.Load(); index != nil {
 		return index, nil
 	}
+	if s.indexOpenFailure != nil {
+		return nil, s.indexOpenFailure
+	}
 	s.ensureIndexSpace(indexMemTableSize)
+	return s.openDatabase(false)
+}
+
+func (s *Store) openDatabase(isReadOnly bool) (*diskIndex, error) {
 	index := &diskIndex{fs: &failStopFS{FS: s.fs}}
 	options := &pebble.Options{
-		FS: index.fs, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: indexLogger{s.options.Logger},
+		FS: index.fs, ReadOnly: isReadOnly, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: indexLogger{s.options.Logger},
 		CacheSize: indexCacheSize, MemTableSize: indexMemTableSize, L0CompactionThreshold: 8, LBaseMaxBytes: 256 << 20,
 		// A commit must not wait for a flush that fails; isBacklogged takes the role of these limits.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: 1 << 20,
@@ -73,14 +85,14 @@ func (s *Store) closeIndex() error {
 
 // invalidateIndex makes the next Open rebuild the index, and CheckDirectory ask for that restart.
 func (s *Store) invalidateIndex(index *diskIndex, cause error) {
-	if index.fs.getFailure() == nil {
+	if !index.isInvalid.Swap(true) {
 		index.fs.recordFailure(errors.Join(cause, s.createMarker(s.getPath(invalidIndexName))))
 	}
 }
 
 // checkIndexRead returns err, after it has invalidated an index that is at fault.
 func (s *Store) checkIndexRead(index *diskIndex, err error) error {
-	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, errcode.ErrInvalid) || s.monitor.IsLocalDamage(err)) {
+	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, errcode.ErrInvalid) || s.isDamage(err)) {
 		s.invalidateIndex(index, err)
 	}
 	if err != nil {
@@ -131,8 +143,34 @@ func (s *Store) updateIndex(durability *pebble.WriteOptions, build func(indexBat
 	batch := index.database.NewBatch()
 	defer batch.Close()
 	build(indexBatch{batch})
+	index.commitNumber++
+	indexBatch{batch}.setCommitNumber(index.commitNumber)
 	s.ensureIndexSpace(int64(batch.Len()))
 	return errors.Join(batch.Commit(durability), index.fs.getFailure())
+}
+
+// updateSealedLogs commits the changes that build makes for each sealed one of logs. It returns a failure of the index only
+// once: the store goes on without the commits, and the stamps tell the next Open which logs to scan.
+func (s *Store) updateSealedLogs(durability *pebble.WriteOptions, logs []*logFile, build func(indexBatch, *logFile)) error {
+	logs = slices.DeleteFunc(slices.Clone(logs), func(log *logFile) bool { return !log.isSealed })
+	if len(logs) == 0 || s.getIndexFailure() != nil {
+		return nil
+	}
+	return s.updateIndex(durability, func(batch indexBatch) {
+		s.entryMutex.RLock()
+		defer s.entryMutex.RUnlock()
+		for _, log := range logs {
+			build(batch, log)
+		}
+	})
+}
+
+// getIndexFailure returns why the index takes no more commits, or nil.
+func (s *Store) getIndexFailure() error {
+	if index := s.index.Load(); index != nil {
+		return index.fs.getFailure()
+	}
+	return s.indexOpenFailure
 }
 
 func (i *diskIndex) isBacklogged() bool {

@@ -9,12 +9,17 @@ import (
 
 // The tables of the index. A key is the table's byte and the fields below; numbers have 8 big-endian bytes.
 const (
-	// erasureTable has the ranges that may not be zeroed yet. Key: log number, start, end.
+	// commitTable has two keys without values: 0, and the number of the last commit, which deletes that of the one before.
+	// Other keys remain if commits are lost. The table is optional in format 3, as is stampTable.
+	commitTable = 'c'
+	// erasureTable is only read. It marks a log whose erasure may be unfinished. Key: log number, start, end.
 	erasureTable = 'e'
 	// fileTable has the files of large shares. Key: file number. Value: segment ID.
 	fileTable = 'f'
 	// logTable has the sealed logs. Key: log number. Value: sealedLog.
 	logTable = 'l'
+	// stampTable has the modification time that a sealed log has if its entries are right. Key: log number. Value: logFile.stamp.
+	stampTable = 'm'
 	// shareTable has the entries. Key: segment ID. Value: storedEntry.
 	shareTable = 's'
 )
@@ -43,14 +48,14 @@ func makeNumberKey(table byte, numbers ...uint64) []byte {
 	return appendNumbers([]byte{table}, numbers...)
 }
 
-// decodeEntry returns an entry without a log if a compaction has removed that since value was read.
+// decodeEntry returns an entry without a log if that is removed or not sealed, which makes the entry void.
 func (s *Store) decodeEntry(value []byte) (entry, error) {
 	var stored storedEntry
 	if err := codec.Unmarshal(value, &stored); err != nil {
 		return entry{}, err
 	}
 	decoded := entry{
-		log: s.findLog(stored.LogNumber), recordOffset: stored.RecordOffset, recordLength: stored.RecordLength,
+		log: s.findSealedLog(stored.LogNumber), recordOffset: stored.RecordOffset, recordLength: stored.RecordLength,
 		shareLength: stored.ShareLength, fileNumber: stored.FileNumber, unverifiedSince: stored.UnverifiedSince,
 	}
 	decoded.setDescriptor(stored.Descriptor)
@@ -87,6 +92,29 @@ func (b indexBatch) setLog(log *logFile) {
 	b.setValue(makeNumberKey(logTable, log.number), codec.Marshal(&sealedLog{Salt: log.salt, Length: log.length, Counts: log.counts}))
 }
 
-func makeErasureKey(log *logFile, erased extent) []byte {
-	return makeNumberKey(erasureTable, log.number, uint64(erased.start), uint64(erased.end))
+// setStamp needs entryMutex. A log that needs a rewrite gets none, so that Open scans it.
+func (b indexBatch) setStamp(log *logFile) {
+	if !log.needsRewrite {
+		b.setValue(makeNumberKey(stampTable, log.number), appendNumbers(nil, uint64(log.stamp)))
+	}
+}
+
+func (b indexBatch) deleteStamp(log *logFile) { b.deleteKey(makeNumberKey(stampTable, log.number)) }
+
+func (b indexBatch) deleteLog(log *logFile) {
+	b.deleteKey(makeNumberKey(logTable, log.number))
+	b.deleteStamp(log)
+}
+
+func (b indexBatch) deleteTable(table byte) {
+	_ = b.batch.DeleteRange([]byte{table}, []byte{table + 1}, nil)
+}
+
+func (b indexBatch) setCommitNumber(number uint64) {
+	if number == 1 {
+		b.setValue(makeNumberKey(commitTable, 0), nil)
+	} else {
+		b.deleteKey(makeNumberKey(commitTable, number-1))
+	}
+	b.setValue(makeNumberKey(commitTable, number), nil)
 }

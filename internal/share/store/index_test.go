@@ -81,7 +81,7 @@ func TestFailedErasureInASealedLogIsRepeatedByOpen(t *testing.T) {
 	var isFailing atomic.Bool
 	fs := vfs.NewMem()
 	store := openStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpFileWriteAt {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "log-") {
 			return syscall.EIO
 		}
 		return nil
@@ -90,7 +90,7 @@ func TestFailedErasureInASealedLogIsRepeatedByOpen(t *testing.T) {
 	deleted.requireWritten(t, store)
 	sealAllLogs(t, store)
 	isFailing.Store(true)
-	require.ErrorIs(t, store.Delete(deleted.id), syscall.EIO)
+	require.ErrorIs(t, store.Erase(Erasure{Dead: []segment.ID{deleted.id}}), syscall.EIO)
 	require.NoError(t, store.Close())
 	require.True(t, bytes.Contains(readAllFiles(t, fs), deleted.data))
 	require.Empty(t, openStore(t, fs).ListIDs())
@@ -119,9 +119,15 @@ func TestFailedIndexKeepsServingAndAsksForARestart(t *testing.T) {
 	require.ErrorIs(t, store.CheckDirectory(), syscall.ENOSPC)
 	require.NoError(t, store.Close())
 
-	_, err := Open(newOptions(store.options.FS, testDirectory))
-	require.ErrorIs(t, err, syscall.ENOSPC, "Open must neither retry without end nor discard the index")
-	kept.requireReadable(t, openStore(t, fs))
+	// Open must neither retry without end nor discard the index.
+	for _, files := range []vfs.FS{store.options.FS, fs} {
+		store = openStore(t, files)
+		require.Equal(t, []segment.ID{kept.id}, store.ListIDs())
+		kept.requireReadable(t, store)
+		require.NoError(t, store.CheckDirectory())
+		require.Equal(t, files == fs, store.index.Load() != nil)
+		require.NoError(t, store.Close())
+	}
 }
 
 func TestCorruptIndexTableIsRebuilt(t *testing.T) {

@@ -35,7 +35,9 @@ func (s *Store) VisitShares(visit func(Listing) bool) error {
 		page = page[:0]
 		err := s.visitIndex(shareTable, start, func(key, value []byte) (bool, error) {
 			decoded, err := s.decodeEntry(value)
-			page = append(page, Listing{ID: segment.ID(key), UploadEpoch: decoded.uploadEpoch})
+			if decoded.log != nil && !s.isRetired(segment.ID(key)) {
+				page = append(page, Listing{ID: segment.ID(key), UploadEpoch: decoded.uploadEpoch})
+			}
 			return len(page) < pageLength, err
 		})
 		if err != nil {
@@ -76,10 +78,24 @@ func (s *Store) ListNextLog(afterNumber uint64) (number uint64, ids []segment.ID
 	return logs[0].number, ids, classifyDiskError(err)
 }
 
-// listRecords returns the live records of log in ascending order of offset. The caller holds maintenanceMutex.
+// listRecords returns the live records of log in ascending order of offset. It indexes again those that a sealed or damaged
+// log holds without an entry. The caller holds maintenanceMutex.
 func (s *Store) listRecords(log *logFile) (records []record, err error) {
-	if log.isSealed {
-		records, err = s.listSealedRecords(log)
+	s.entryMutex.RLock()
+	needsScan := log.isSealed || log.needsRewrite && !log.isActive
+	s.entryMutex.RUnlock()
+	var unlisted []record
+	if needsScan {
+		if records, unlisted, err = s.scanIndexedLogs(log); err != nil {
+			return nil, err
+		}
+	}
+	for _, found := range unlisted {
+		if isIndexed, err := s.reindexRecord(&found); err != nil {
+			return nil, err
+		} else if isIndexed {
+			records = append(records, found)
+		}
 	}
 	s.entryMutex.RLock()
 	for _, id := range log.ids {
@@ -89,37 +105,59 @@ func (s *Store) listRecords(log *logFile) (records []record, err error) {
 	}
 	s.entryMutex.RUnlock()
 	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.entry.recordOffset, b.entry.recordOffset) })
-	// A share that was erased and written again is twice in ids.
-	return slices.Compact(records), err
+	// The scan and ids overlap, and a share that was erased and written again is twice in ids.
+	return slices.Compact(records), nil
 }
 
-// listSealedRecords scans the log. If that misses a record, because the log is damaged, it scans the whole index.
-func (s *Store) listSealedRecords(log *logFile) (records []record, err error) {
-	if log.counts.ShareCount == 0 {
-		return nil, nil
-	}
-	_, err = s.scanLog(log, func(scanned record) error {
-		current, found, err := s.findEntry(scanned.id)
-		if found && current.getPosition() == scanned.entry.getPosition() {
-			records = append(records, record{scanned.id, current})
+// scanIndexedLogs returns the entries that locate records of logs, and the valid records that have no entry. If the scan of
+// a sealed log misses an entry, because the log is damaged, it reads the whole index.
+func (s *Store) scanIndexedLogs(logs ...*logFile) (listed, unlisted []record, err error) {
+	isIncomplete := map[*logFile]bool{}
+	for _, log := range logs {
+		s.entryMutex.RLock()
+		unerased, start := slices.Clone(log.unerased), len(listed)
+		s.entryMutex.RUnlock()
+		if _, err := s.scanLog(log, func(scanned record) error {
+			current, found, err := s.findEntry(scanned.id)
+			if found && current.getPosition() == scanned.entry.getPosition() {
+				listed = append(listed, record{scanned.id, current})
+			} else if !containsOffset(unerased, int64(scanned.entry.recordOffset)) {
+				unlisted = append(unlisted, scanned)
+			}
+			return err
+		}); err != nil {
+			return nil, nil, err
 		}
-		return err
-	})
-	if int64(len(records)) == log.counts.ShareCount {
-		return records, nil
-	}
-	if err != nil && !s.isDamage(err) {
-		return nil, err
-	}
-	records = nil
-	err = s.visitIndex(shareTable, nil, func(key, value []byte) (bool, error) {
-		decoded, err := s.decodeEntry(value)
-		if _, isRetired := s.retired[segment.ID(key)]; decoded.log == log && !isRetired {
-			records = append(records, record{segment.ID(key), decoded})
+		if log.isSealed && int64(len(listed)-start) != log.counts.ShareCount {
+			listed, isIncomplete[log] = listed[:start], true
 		}
-		return true, err
-	})
-	return records, err
+	}
+	if len(isIncomplete) > 0 {
+		err = s.visitIndex(shareTable, nil, func(key, value []byte) (bool, error) {
+			decoded, err := s.decodeEntry(value)
+			if isIncomplete[decoded.log] && !s.isRetired(segment.ID(key)) {
+				listed = append(listed, record{segment.ID(key), decoded})
+			}
+			return true, err
+		})
+	}
+	return listed, unlisted, err
+}
+
+func (s *Store) isRetired(id segment.ID) bool {
+	s.entryMutex.RLock()
+	defer s.entryMutex.RUnlock()
+	_, isRetired := s.retired[id]
+	return isRetired
+}
+
+func (s *Store) findSealedLog(number uint64) *logFile {
+	s.entryMutex.RLock()
+	defer s.entryMutex.RUnlock()
+	if log := s.logs[number]; log != nil && log.isSealed {
+		return log
+	}
+	return nil
 }
 
 func (s *Store) findLog(number uint64) *logFile {

@@ -1,8 +1,12 @@
 package store
 
 import (
-	"encoding/binary"
+	"errors"
 	"io"
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 )
@@ -11,8 +15,6 @@ const (
 	// A log takes no more batches at maxLogSize or maxLogRecordCount.
 	maxLogSize        = 128 << 20
 	maxLogRecordCount = 1 << 16
-	// scanWindowSize is the size of one read of a scan.
-	scanWindowSize = 64 << 10
 )
 
 // zeros is the source of erasures and of log extensions.
@@ -24,7 +26,7 @@ type logFile struct {
 	number uint64
 	salt   uint32
 
-	// length is the end of the last batch, or the file's length if the log was loaded.
+	// length is the end of the last batch while the log is active, and then the file's length.
 	length int64
 	// allocatedBytes is the space that the first length bytes take, which excludes holes.
 	allocatedBytes int64
@@ -33,16 +35,51 @@ type logFile struct {
 	ids []segment.ID
 	// isActive is set while the log takes batches, and isSealed once the index on disk has its records.
 	isActive, isSealed bool
-	// isPinned keeps the entries of a sealed log in memory, because their commit to the index failed.
-	isPinned bool
-	// needsRewrite is set by a failed write or erasure, which may have left bytes that no entry locates.
+	// stamp is the modification time of a sealed log, in Unix nanoseconds, after the store's last change.
+	stamp int64
+	// needsRewrite is set by damage and by a failed write or erasure, which may have left bytes that no entry locates.
 	needsRewrite bool
+	// unerased holds the sorted ranges whose zeroing has failed. Their records must not be indexed again.
+	unerased []extent
+	// holeMutex is held for writing while a hole is punched.
+	holeMutex sync.RWMutex
 }
 
-func (s *Store) requestRewrite(log *logFile) {
+func getStamp(info fs.FileInfo) int64 { return info.ModTime().UnixNano() }
+
+func (s *Store) requestRewrite(log *logFile, unerased ...extent) {
 	s.entryMutex.Lock()
 	defer s.entryMutex.Unlock()
 	log.needsRewrite = true
+	for _, added := range unerased {
+		if added.start < added.end {
+			log.unerased = addExtent(log.unerased, added)
+		}
+	}
+}
+
+// modifyLog runs change on the file of log and updates the stamp. The caller holds maintenanceMutex.
+// It uses a descriptor of its own: the kernel reports a failed writeback once to each, and a batch must get it.
+func (s *Store) modifyLog(log *logFile, change func(file vfs.File, fileLength int64) error) (err error) {
+	file, err := s.openForWriting(log.path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if log.isSealed && getStamp(info) != log.stamp {
+		s.requestRewrite(log) // Another program has changed the file.
+	}
+	if err := change(file, info.Size()); err != nil || !log.isSealed {
+		return err
+	}
+	if info, err = file.Stat(); err == nil {
+		log.stamp = getStamp(info)
+	}
+	return err
 }
 
 // writeZeros overwrites a range with zeros. It does not sync.
@@ -53,40 +90,4 @@ func writeZeros(file io.WriterAt, zeroed extent) error {
 		}
 	}
 	return nil
-}
-
-// scanLog calls visit for each valid record of a closed log, and returns the ranges between records that are not all
-// zeros: the remains of torn writes, torn erasures and corrupt headers.
-func (s *Store) scanLog(log *logFile, visit func(record) error) (garbage []extent, err error) {
-	storage, size := make([]byte, scanWindowSize), log.length
-	// window holds the log's bytes from offset on.
-	var window []byte
-	isInGarbage := false
-	for offset := int64(0); offset+recordAlignment <= size; {
-		if int64(len(window)) < min(maxHeaderLength, size-offset) {
-			window = storage[:min(scanWindowSize, size-offset)]
-			if err := s.readFile(fileKey{log: log}, window, offset); err != nil {
-				return nil, err
-			}
-		}
-		length := int64(recordAlignment)
-		if binary.LittleEndian.Uint64(window) != 0 {
-			decoded, isValid := decodeRecord(window, log.salt)
-			switch {
-			case isValid && offset+int64(decoded.entry.recordLength) <= size:
-				decoded.entry.log, decoded.entry.recordOffset = log, uint32(offset)
-				if err := visit(decoded); err != nil {
-					return nil, err
-				}
-				length, isInGarbage = int64(decoded.entry.recordLength), false
-			case isInGarbage:
-				garbage[len(garbage)-1].end = offset + length
-			default:
-				garbage, isInGarbage = append(garbage, extent{offset, offset + length}), true
-			}
-		}
-		offset += length
-		window = window[min(length, int64(len(window))):]
-	}
-	return garbage, nil
 }

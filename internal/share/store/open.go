@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/topology"
@@ -29,11 +29,14 @@ const (
 	logNameFormat     = "log-%010d-%08x"
 	summaryNameFormat = "summary-%010d-%08x"
 	shareNameFormat   = "share-%016x"
-	stateNameFormat   = "state-%s"
-	lockName          = "lock"
-	indexName         = "index"
-	invalidIndexName  = "index-invalid"
-	ballastName       = "ballast"
+	// incompleteNameFormat is the name of a share file or a quarantined file until all its bytes are durable.
+	incompleteNameFormat = "incomplete-%016x"
+	tombstonesName       = "tombstones"
+	stateNameFormat      = "state-%s"
+	lockName             = "lock"
+	indexName            = "index"
+	invalidIndexName     = "index-invalid"
+	ballastName          = "ballast"
 )
 
 func (s *Store) getPath(nameFormat string, arguments ...any) string {
@@ -53,13 +56,13 @@ func drawNumber() uint64 {
 func Open(options Options) (*Store, error) {
 	options.InlineLength = min(cmp.Or(options.InlineLength, maxInlineLength), maxInlineLength)
 	s := &Store{
-		options:  options,
-		files:    fileCache{files: map[fileKey]*openFile{}},
-		entries:  map[segment.ID]entry{},
-		retired:  map[segment.ID]struct{}{},
-		logs:     map[uint64]*logFile{},
-		stagings: map[stagingKey]*staging{},
+		options:        options,
+		files:          fileCache{files: map[fileKey]*openFile{}},
+		unremovedFiles: map[fileKey]struct{}{},
+		quarantine:     newQuarantineList(nil, 0),
+		stagings:       map[stagingKey]*staging{},
 	}
+	s.resetEntries()
 	if err := createDirectory(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
@@ -104,6 +107,8 @@ type directoryListing struct {
 	formatVersion            uint64
 	logs                     []*logFile
 	fileNumbers              []uint64
+	incompleteFiles          []fileKey
+	quarantined              []QuarantinedShare
 	summaryPaths             map[uint64]string
 	hasIndex, isIndexInvalid bool
 }
@@ -120,6 +125,8 @@ func (s *Store) listDirectory() (*directoryListing, error) {
 			listing.fileNumbers = append(listing.fileNumbers, number)
 		case scanName(name, logNameFormat, &number, &salt):
 			listing.logs = append(listing.logs, s.newLog(number, salt))
+		case scanName(name, incompleteNameFormat, &number):
+			listing.incompleteFiles = append(listing.incompleteFiles, fileKey{name: name})
 		case scanName(name, summaryNameFormat, &number, &salt):
 			listing.summaryPaths[number] = s.getPath("%s", name)
 		case scanName(name, markerNameFormat, &listing.formatVersion, &s.diskID):
@@ -129,6 +136,9 @@ func (s *Store) listDirectory() (*directoryListing, error) {
 		case name == invalidIndexName:
 			listing.isIndexInvalid = true
 		default:
+			if share, isValid := parseQuarantineName(name); isValid {
+				listing.quarantined = append(listing.quarantined, share)
+			}
 			scanName(name, serverNameFormat, &listing.server)
 		}
 	}
@@ -160,7 +170,12 @@ func (s *Store) loadDirectory() error {
 	if err := s.directory.Sync(); err != nil {
 		return err
 	}
-	return s.loadShares(listing)
+	s.tombstones = loadTombstones(s.fs, s.getPath(tombstonesName), s.directory)
+	if err := s.loadShares(listing); err != nil {
+		return err
+	}
+	s.quarantine = newQuarantineList(listing.quarantined, LoadState[time.Duration](s, uptimeStateName))
+	return nil
 }
 
 // upgradeFormat gives the directory the marker of FormatVersion.

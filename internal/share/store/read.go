@@ -160,26 +160,35 @@ func (s *Store) readNearRanges(file *openFile, shareOffset int64, ranges []ReadR
 	return nil
 }
 
-// verifyChunkSize is the size of one read of Verify.
-const verifyChunkSize = 256 * segment.BlockSize
+// chunkSize is the size of one read of a whole share.
+const chunkSize = 256 * segment.BlockSize
 
-// Verify reads a whole share as ReadAt does, and also drops it if its record header is corrupt. It calls waitForRate
-// with the length of each read first.
+// visitChunks calls visit, until it fails, with a buffer for each of the block-aligned ranges that cover a share.
+func visitChunks(shareLength int64, visit func(chunk []byte, offset int64) error) error {
+	chunk := make([]byte, min(shareLength, segment.KeyBlockSize+chunkSize))
+	for offset, end := int64(0), int64(segment.KeyBlockSize); offset < shareLength; offset = end {
+		end = min(end+chunkSize, shareLength)
+		if err := visit(chunk[:end-offset], offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Verify reads a whole share as ReadAt does, and then its record header. If that is corrupt, a small share is dropped, and
+// the record of a large one is written again. It calls waitForRate with the length of each read first.
 func (s *Store) Verify(id segment.ID, waitForRate func(length int) error) error {
 	entry, err := s.requireEntry(id)
 	if err != nil {
 		return err
 	}
-	info := entry.getInfo()
-	chunk := make([]byte, min(info.Length, segment.KeyBlockSize+verifyChunkSize))
-	for offset, end := int64(0), int64(segment.KeyBlockSize); offset < info.Length; offset = end {
-		end = min(end+verifyChunkSize, info.Length)
-		if err := waitForRate(int(end - offset)); err != nil {
+	if err := visitChunks(entry.shareLength, func(chunk []byte, offset int64) error {
+		if err := waitForRate(len(chunk)); err != nil {
 			return err
 		}
-		if err := s.ReadAt(id, chunk[:end-offset], offset); err != nil {
-			return err
-		}
+		return s.ReadAt(id, chunk, offset)
+	}); err != nil {
+		return err
 	}
 	header := make([]byte, entry.getHeaderLength())
 	if err = s.readFile(fileKey{log: entry.log}, header, int64(entry.recordOffset)); err == nil {
@@ -188,6 +197,10 @@ func (s *Store) Verify(id segment.ID, waitForRate func(length int) error) error 
 		}
 	}
 	if err == nil || !s.isCurrent(id, &entry) {
+		return nil
+	}
+	if entry.fileNumber != 0 && s.isDamage(err) {
+		s.requestRewrite(entry.log)
 		return nil
 	}
 	return s.dropIfDamaged(id, entry, err)

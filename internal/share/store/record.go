@@ -121,6 +121,8 @@ func (e *entry) getHeaderLength() int { return int(e.recordLength) - e.getInline
 
 func (e *entry) getRecordEnd() int64 { return int64(e.recordOffset) + int64(e.recordLength) }
 
+func (e *entry) getRecordExtent() extent { return extent{int64(e.recordOffset), e.getRecordEnd()} }
+
 // getInlineOffset returns the log offset of the share bytes in the record.
 func (e *entry) getInlineOffset() int64 {
 	return int64(e.recordOffset) + int64(e.getHeaderLength())

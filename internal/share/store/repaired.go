@@ -1,9 +1,8 @@
 package store
 
 import (
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 )
@@ -17,8 +16,8 @@ const (
 	Verified RepairMode = iota
 	// Unverified gives the share an UnverifiedSince, which is durable with it, whatever the modes of its other ranges.
 	Unverified
-	// Replacement is Verified for a share that supersedes the stored one when it is complete. A crash leaves one of the two.
-	// Its ranges do not combine with those of the other modes.
+	// Replacement is Verified for a share that supersedes the stored one when it is complete, and quarantines that.
+	// A crash leaves one of the two stored. Its ranges do not combine with those of the other modes.
 	Replacement
 	// UnverifiedReplacement is Replacement for a range that is Unverified.
 	UnverifiedReplacement
@@ -33,25 +32,30 @@ func (s *Store) WriteRepaired(descriptor segment.Descriptor, offset int64, data 
 	return s.writeRange(&descriptor, origin, mode == Unverified || mode == UnverifiedReplacement, offset, data, shareLength)
 }
 
-// replaceRecord appends added and erases the share's previous record. The caller holds the share's commit lock.
-func (s *Store) replaceRecord(added inlineRecord) error {
+// replaceRecord quarantines the stored share and appends added. The caller holds the share's commit lock.
+func (s *Store) replaceRecord(added inlineRecord, origin Origin) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	previous, found, err := s.findEntry(added.id)
+	previous, err := s.findRecords([]segment.ID{added.id})
 	if err != nil {
 		return err
 	}
-	if err := s.commitRecords(added); err != nil || !found {
+	if origin == fromQuarantine && len(previous) > 0 && previous[0].entry.unverifiedSince == 0 {
+		return newVerifiedShareError(added.id)
+	}
+	if _, err := s.copyToQuarantine(Replaced, previous); err != nil {
 		return err
 	}
-	if err := s.eraseShares([]record{{added.id, previous}}); err != nil {
-		s.options.Logger.Warn("erase a replaced share", "segment", added.id.String(), "error", err)
+	if err := s.commitRecords(added); err != nil {
+		return err
+	}
+	if err := s.eraseData(listShareData(previous)); err != nil {
+		s.options.Logger.Warn("erase the record of a replaced share", "segment", added.id.String(), "error", err)
 	}
 	return nil
 }
 
-// MarkVerified clears the UnverifiedSince of a share if it still has the given Generation. It does not sync, so a crash
-// may restore the mark.
+// MarkVerified clears the UnverifiedSince of a share if it still has the given Generation. A crash may restore the mark.
 func (s *Store) MarkVerified(id segment.ID, generation uint64) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -59,27 +63,30 @@ func (s *Store) MarkVerified(id segment.ID, generation uint64) error {
 	if !found || marked.unverifiedSince == 0 || marked.getPosition() != generation {
 		return err
 	}
-	file, err := s.openForWriting(marked.log.path)
-	if err != nil {
-		return classifyDiskError(err)
-	}
-	markEnd := marked.getInlineOffset()
-	if err := errors.Join(writeZeros(file, extent{markEnd - markSize, markEnd}), file.Close()); err != nil {
+	if err := s.clearMark(&marked); err != nil {
 		return classifyDiskError(err)
 	}
 	verified := record{id, marked}
 	verified.entry.unverifiedSince = 0
 	s.replaceEntry(&marked, &verified)
-	if !marked.log.isSealed {
-		return nil
-	}
-	err = s.updateIndex(pebble.NoSync, func(batch indexBatch) {
+	err = s.updateSealedLogs(pebble.NoSync, []*logFile{marked.log}, func(batch indexBatch, log *logFile) {
 		batch.setRecord(&verified)
-		batch.setLog(marked.log)
+		batch.setLog(log)
+		batch.setStamp(log)
 	})
 	// The entry may have been evicted and read again before the commit.
 	s.replaceEntry(&verified.entry, &verified)
 	return classifyDiskError(err)
+}
+
+// clearMark zeroes the mark in the record of marked, or leaves that to a rewrite if it is unreadable.
+func (s *Store) clearMark(marked *entry) error {
+	mark := extent{marked.getInlineOffset() - markSize, marked.getInlineOffset()}
+	if err := s.readFile(fileKey{log: marked.log}, make([]byte, markSize), mark.start); err != nil && s.isDamage(err) {
+		s.requestRewrite(marked.log)
+		return nil
+	}
+	return s.modifyLog(marked.log, func(file vfs.File, _ int64) error { return writeZeros(file, mark) })
 }
 
 func (s *Store) replaceEntry(previous *entry, current *record) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 func TestUnverifiedMarkLastsUntilItIsCleared(t *testing.T) {
@@ -45,7 +46,7 @@ func TestUnverifiedMarkLastsUntilItIsCleared(t *testing.T) {
 	}
 }
 
-func TestReplacementSupersedesAndErasesTheStoredShare(t *testing.T) {
+func TestReplacementSupersedesAndQuarantinesTheStoredShare(t *testing.T) {
 	for _, lengths := range [][2]int{{smallLength, mediumLength}, {largeLength, smallLength}, {smallLength, largeLength}} {
 		fs := vfs.NewCrashableMem()
 		store, wrong, right := openStore(t, fs), newShare(1, lengths[0]), newShare(1, lengths[1]).scramble()
@@ -58,7 +59,12 @@ func TestReplacementSupersedesAndErasesTheStoredShare(t *testing.T) {
 		crashed := fs.CrashClone(vfs.CrashCloneCfg{})
 		for _, current := range []*Store{store, openStore(t, crashed)} {
 			right.requireReadable(t, current)
-			require.Equal(t, Usage{ShareCount: 1, ShareBytes: int64(lengths[1])}, current.GetUsage())
+			require.Equal(t, Usage{ShareCount: 1, ShareBytes: int64(lengths[1]), QuarantinedCount: 1, QuarantinedBytes: int64(lengths[0])},
+				current.GetUsage())
+			require.ErrorIs(t, current.Restore(current.ListQuarantined()[0]), errcode.ErrExists)
+			require.True(t, bytes.Contains(readAllFiles(t, current.options.FS), wrong.data))
+			require.NoError(t, current.Erase(Erasure{Released: current.ListQuarantined()}))
+			right.requireReadable(t, current)
 		}
 		require.False(t, bytes.Contains(readAllFiles(t, crashed), wrong.data[100:132]))
 	}

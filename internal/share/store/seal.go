@@ -14,10 +14,14 @@ const (
 	maxUnsealedBytes       = maxLogSize / 2
 )
 
-// Checkpoint moves the entries of the closed logs to the index on disk, and closes the files that were not read since
-// the last call. The caller calls it every few seconds.
+// Checkpoint moves the entries of the closed logs to the index on disk, saves what is only in memory, and closes the files
+// that were not read since the last call. The caller calls it every few seconds.
 func (s *Store) Checkpoint() error {
 	s.files.closeIdleFiles()
+	return errors.Join(s.tombstones.saveIDs(), s.saveUptime(uptimeSaveInterval), s.sealClosedLogs())
+}
+
+func (s *Store) sealClosedLogs() error {
 	closed, active := s.listUnsealedLogs()
 	if active != nil {
 		// Appends to a removed log succeed.
@@ -25,7 +29,7 @@ func (s *Store) Checkpoint() error {
 			return err
 		}
 	}
-	if s.isSealDue(closed) {
+	if s.isSealDue(closed) && s.getIndexFailure() == nil {
 		for _, log := range closed {
 			if index := s.index.Load(); index != nil && index.isBacklogged() {
 				break
@@ -67,23 +71,38 @@ func (s *Store) isSealDue(closed []*logFile) bool {
 func (s *Store) sealLog(log *logFile) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	if s.findLog(log.number) != log || !log.isSealable() {
+	s.entryMutex.RLock()
+	isSealable := s.logs[log.number] == log && log.isSealable()
+	s.entryMutex.RUnlock()
+	if !isSealable {
 		return nil
 	}
 	records, err := s.listRecords(log)
-	err = errors.Join(err, s.updateIndex(pebble.Sync, func(batch indexBatch) {
+	if err != nil {
+		return err
+	}
+	info, err := s.fs.Stat(log.path)
+	if err != nil || info.Size() < log.length {
+		s.requestRewrite(log)
+		return err
+	}
+	log.stamp = getStamp(info)
+	// A failed commit may be on disk all the same. The stamp then shows whether the log has changed since.
+	if err := s.updateIndex(pebble.Sync, func(batch indexBatch) {
 		for position := range records {
 			batch.setRecord(&records[position])
 		}
+		s.entryMutex.RLock()
+		defer s.entryMutex.RUnlock()
 		batch.setLog(log)
-	}))
+		batch.setStamp(log)
+	}); err != nil {
+		return err
+	}
 	s.entryMutex.Lock()
 	defer s.entryMutex.Unlock()
-	// A failed commit may be on disk all the same. The index then takes no more changes, and deletions must fail on it.
-	if s.index.Load() != nil {
-		log.isSealed, log.isPinned, log.ids = true, err != nil, nil
-		s.indexVersion++
-		s.evictEntries(4 * len(records))
-	}
-	return err
+	log.isSealed, log.ids = true, nil
+	s.indexVersion++
+	s.evictEntries(4 * len(records))
+	return nil
 }

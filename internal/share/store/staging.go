@@ -42,6 +42,8 @@ type staging struct {
 	fileNumber uint64
 	file       vfs.File
 	fileLength int64
+	// isRenamed is set once the file has the name of a share file.
+	isRenamed bool
 	// deferred holds deferredSize bytes of extents that are not in file.
 	deferred     []shareRange
 	deferredSize int64
@@ -56,6 +58,10 @@ func (s *Store) getStaging(key stagingKey) (*staging, error) {
 	defer s.stagingMutex.Unlock()
 	current := s.stagings[key]
 	if current == nil {
+		// Under the mutex, this either sees the tombstone of an Erase, or that finds the staging.
+		if err := s.checkNotDead(key.id); err != nil {
+			return nil, err
+		}
 		if len(s.stagings) >= maxStagingCount {
 			return nil, errcode.New(errcode.Overloaded, "the server holds %d incomplete shares", maxStagingCount)
 		}
@@ -148,8 +154,10 @@ func (s *Store) finishStaging(key stagingKey, staging *staging) {
 	if staging.file != nil {
 		err = staging.file.Close()
 	}
-	if staging.fileNumber != 0 {
-		err = errors.Join(err, s.removeFile(fileKey{fileNumber: staging.fileNumber}))
+	if staging.fileNumber != 0 && staging.isRenamed {
+		err = errors.Join(err, s.removeFile(fileKey{fileNumber: staging.fileNumber}), s.directory.Sync())
+	} else if staging.fileNumber != 0 {
+		err = errors.Join(err, s.removeFile(makeIncompleteKey(staging.fileNumber)))
 	}
 	if err != nil {
 		s.options.Logger.Warn("release an incomplete share", "segment", key.id.String(), "error", err)
@@ -192,17 +200,17 @@ func (s *Store) ExpireIncomplete(timeouts StagingTimeouts) {
 			timeout = timeouts.Client
 		}
 		_, isStored := s.findCachedEntry(key.id)
-		isObsolete := isStored && key.origin != FromReplacement || time.Since(*staging.lastRenewal.Load()) >= timeout
+		isObsolete := isStored && !key.origin.isReplacing() || time.Since(*staging.lastRenewal.Load()) >= timeout
 		staysInMemory := key.origin != FromClient && staging.fileNumber == 0 && time.Since(*staging.lastWrite.Load()) < timeouts.RepairIdle
-		if isObsolete || !staysInMemory && s.parkStaging(staging) != nil {
+		if isObsolete || !staysInMemory && s.spillToFile(staging) != nil {
 			s.finishStaging(key, staging)
 		}
 		staging.mutex.Unlock()
 	}
 }
 
-// parkStaging moves the ranges of a staging to its file and closes that. The caller holds its mutex.
-func (s *Store) parkStaging(staging *staging) error {
+// spillToFile moves the ranges of a staging to its file and closes that. The caller holds its mutex.
+func (s *Store) spillToFile(staging *staging) error {
 	if len(staging.deferred) > 0 {
 		if err := s.writeToFile(staging, staging.deferred); err != nil {
 			return err

@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tinmoor/coset/internal/codec"
 )
 
@@ -25,18 +27,21 @@ func (s *Store) SaveState(name string, value any) error {
 	}
 	binary.LittleEndian.PutUint32(sector[crc32.Size:], uint32(len(encoded)))
 	binary.LittleEndian.PutUint32(sector, crc32.Checksum(sector[crc32.Size:], checksumTable))
-	file, err := s.openForWriting(s.getPath(stateNameFormat, name))
+	path := s.getPath(stateNameFormat, name)
+	file, err := s.openForWriting(path)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(sector, 0)
+	if _, err = file.WriteAt(sector, 0); err != nil {
+		_ = s.fs.Remove(path) // Its block may be unreadable, which would fail every later write of a part of it.
+	}
 	return errors.Join(err, file.Close())
 }
 
 // LoadState returns the value that SaveState kept, or the zero value if there is no valid one.
 func LoadState[Value any](s *Store, name string) Value {
 	var value Value
-	sector, err := s.readWholeFile(s.getPath(stateNameFormat, name))
+	sector, err := readWholeFile(s.fs, s.getPath(stateNameFormat, name))
 	if err != nil || len(sector) != stateSize || binary.LittleEndian.Uint32(sector) != crc32.Checksum(sector[crc32.Size:], checksumTable) {
 		return value
 	}
@@ -47,8 +52,9 @@ func LoadState[Value any](s *Store, name string) Value {
 	return value
 }
 
-func (s *Store) readWholeFile(path string) ([]byte, error) {
-	file, err := s.fs.Open(path)
+// readWholeFile returns the readable prefix with an error.
+func readWholeFile(files vfs.FS, path string) ([]byte, error) {
+	file, err := files.Open(path)
 	if err != nil {
 		return nil, err
 	}

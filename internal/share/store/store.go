@@ -1,11 +1,12 @@
 // Package store keeps one server's shares on disk.
 //
 // Every share has one record in an append-only log. A small share is part of its record, so that many share one fsync.
-// A large share is a file of its own, made durable before its record. Deletion zeroes the record and removes the file,
-// so deleted bytes do not wait for a compaction.
+// A large share is a file of its own, made durable before its record. Erasure zeroes the record and removes the file,
+// so erased bytes do not wait for a compaction.
 //
 // The records of the newest logs are indexed in memory, and Open scans those logs. Older logs are sealed: an index on
-// disk locates their records. That index can be rebuilt from the logs.
+// disk locates their records. That index is only a cache. Open scans each log that has changed since the index described
+// it, and nothing is erased because the index lacks it.
 package store
 
 import (
@@ -14,7 +15,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,12 +62,14 @@ type Usage struct {
 	UnverifiedCount int64
 	// IncompleteCount and IncompleteBytes count the shares of which only some ranges have arrived.
 	IncompleteCount, IncompleteBytes int64
+	// QuarantinedCount and QuarantinedBytes count the quarantined shares, which the other fields exclude.
+	QuarantinedCount, QuarantinedBytes int64
 	// DamageCount is the number of corrupt or unreadable shares dropped since Open.
 	DamageCount uint64
 }
 
-// Store is safe for concurrent use. The lock order is a staging's mutex, lockCommit, maintenanceMutex, appendMutex,
-// entryMutex. Only the locks of type wait.Mutex are held across I/O.
+// Store is safe for concurrent use. The lock order is restoreMutex, a staging's mutex, lockCommit, maintenanceMutex,
+// appendMutex, entryMutex. Only the locks of type wait.Mutex are held across I/O.
 type Store struct {
 	options Options
 	monitor *disk.Monitor
@@ -78,13 +80,23 @@ type Store struct {
 	directory   vfs.File
 	files       fileCache
 	damageCount atomic.Uint64
-	// coldness is the number of hits in the page cache that TryReadRanges waits for after a miss.
-	coldness atomic.Int32
+	// requiredCacheHitCount is the number of hits in the page cache that TryReadRanges waits for after a miss.
+	requiredCacheHitCount atomic.Int32
 
-	// maintenanceMutex serializes deletion, replacement, compaction and every change of index.
+	tombstones *tombstoneSet
+	quarantine *quarantineList
+	// savedUptime is the time.Duration of the last saveUptime.
+	savedUptime  atomic.Int64
+	restoreMutex wait.Mutex
+
+	// maintenanceMutex serializes erasure, quarantine, replacement, compaction and every change of index.
 	maintenanceMutex wait.Mutex
+	unidentified     unidentifiedFiles
 	// index is nil until the first log is sealed.
 	index atomic.Pointer[diskIndex]
+	// indexOpenFailure is why Open, at indexOpenTime, left the index read-only or unused. No log is sealed then.
+	indexOpenFailure error
+	indexOpenTime    time.Time
 
 	// appendMutex is held while a batch is written and synced. It guards activeLog and lastLogNumber.
 	appendMutex   wait.Mutex
@@ -107,6 +119,8 @@ type Store struct {
 	totals       recordCounts
 	// newIDs holds the shares stored since the last TakeNewIDs.
 	newIDs []segment.ID
+	// unremovedFiles holds the files whose removal has failed.
+	unremovedFiles map[fileKey]struct{}
 
 	stagingMutex sync.Mutex
 	stagings     map[stagingKey]*staging
@@ -134,6 +148,7 @@ func (s *Store) CheckHealth() error {
 // GetUsage returns the current counts. It does not wait for the disk.
 func (s *Store) GetUsage() Usage {
 	usage := Usage{IncompleteBytes: s.incompleteBytes.Load(), DamageCount: s.damageCount.Load()}
+	usage.QuarantinedCount, usage.QuarantinedBytes = s.quarantine.getCounts()
 	s.stagingMutex.Lock()
 	usage.IncompleteCount = int64(len(s.stagings))
 	s.stagingMutex.Unlock()
@@ -148,6 +163,7 @@ func (s *Store) Close() error {
 	for key := range s.listStagings() {
 		s.Abort(key.id, key.origin)
 	}
+	_ = s.saveUptime(0) // A failure only prolongs the quarantine.
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	s.isClosed = true
@@ -161,7 +177,7 @@ func classifyDiskError(err error) error {
 	switch {
 	case errcode.GetCode(err) != errcode.Internal:
 		return err
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+	case disk.IsSpaceError(err):
 		return errcode.New(errcode.NoSpace, "share store: %w", err)
 	default:
 		return errcode.New(errcode.Unavailable, "share store: %w", err)

@@ -15,17 +15,17 @@ import (
 const summaryOffsetSize = 8
 
 // visitRecords is scanLog, from the log's summary if hasSummary is set and the summary is valid.
-func (s *Store) visitRecords(log *logFile, hasSummary bool, visit func(record) error) (garbage []extent, err error) {
+func (s *Store) visitRecords(log *logFile, hasSummary bool, visit func(record) error) (scanResult, error) {
 	if !hasSummary {
 		return s.scanLog(log, visit)
 	}
 	path := s.getPath(summaryNameFormat, log.number, log.salt)
-	encoded, _ := s.readWholeFile(path) // An unreadable summary is invalid.
+	encoded, _ := readWholeFile(s.fs, path) // An unreadable summary is invalid.
 	if err := s.fs.Remove(path); err != nil {
-		return nil, err
+		return scanResult{}, err
 	}
 	if err := s.directory.Sync(); err != nil {
-		return nil, err
+		return scanResult{}, err
 	}
 	records, isValid := decodeSummary(log, encoded)
 	if !isValid {
@@ -33,10 +33,10 @@ func (s *Store) visitRecords(log *logFile, hasSummary bool, visit func(record) e
 	}
 	for _, record := range records {
 		if err := visit(record); err != nil {
-			return nil, err
+			return scanResult{}, err
 		}
 	}
-	return nil, nil
+	return scanResult{}, nil
 }
 
 func decodeSummary(log *logFile, encoded []byte) (records []record, isValid bool) {

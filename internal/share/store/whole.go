@@ -33,6 +33,9 @@ func (s *Store) WriteWholeShares(shares []WholeShare) {
 			continue
 		}
 		unlocks = append(unlocks, unlock)
+		if share.Err = s.checkNotDead(id); share.Err != nil {
+			continue
+		}
 		if _, share.IsStored, share.Err = s.findEntry(id); !share.IsStored && share.Err == nil {
 			records = append(records, inlineRecord{newRecord(id, share.Descriptor, length, 0), []shareRange{{0, buffer.Wrap(share.Data)}}})
 			pending = append(pending, share)

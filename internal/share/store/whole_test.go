@@ -82,7 +82,7 @@ func TestCachedReadReturnsOnlyVerifiedBytes(t *testing.T) {
 
 	near := []ReadRange{{0, make([]byte, segment.KeyBlockSize)}, {segment.GetRowOffset(9), block}}
 	store.recordCacheResult(false)
-	for range maxColdness {
+	for range maxRequiredCacheHitCount {
 		require.False(t, store.TryReadRanges(large.id, near...), "after a miss, the ranges are read together")
 		require.NoError(t, store.ReadRanges(large.id, near...))
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tinmoor/coset/internal/buffer"
@@ -18,8 +19,12 @@ const (
 	FromRepair
 	// FromReplacement is the origin of the RepairMode Replacement.
 	FromReplacement
+	fromQuarantine
 	originCount
 )
+
+// isReplacing reports whether a share from o supersedes a stored one.
+func (o Origin) isReplacing() bool { return o == FromReplacement || o == fromQuarantine }
 
 const (
 	// maxStagedMemory bounds the deferred ranges of all shares. Beyond it they go to files.
@@ -39,10 +44,10 @@ func (s *Store) Write(descriptor segment.Descriptor, origin Origin, offset int64
 func (s *Store) writeRange(descriptor *segment.Descriptor, origin Origin, isUnverified bool, offset int64, data []byte,
 	shareLength int64) (isStored bool, err error) {
 	key, isRenewal := stagingKey{descriptor.ComputeID(), origin}, len(data) == 0 && shareLength < 0
-	if err := s.CheckHealth(); err != nil {
+	if err := cmp.Or(s.CheckHealth(), s.checkNotDead(key.id)); err != nil {
 		return false, err
 	}
-	if _, isStored, err := s.findEntry(key.id); err != nil || isStored && origin != FromReplacement {
+	if _, isStored, err := s.findEntry(key.id); err != nil || isStored && !origin.isReplacing() {
 		s.Abort(key.id, origin)
 		if isStored && isRenewal {
 			s.entryMutex.Lock()
@@ -137,10 +142,10 @@ func (s *Store) openStagingFile(staging *staging) (err error) {
 	case staging.file != nil:
 	case staging.fileNumber == 0:
 		staging.fileNumber = drawNumber()
-		staging.file, err = s.createFile(s.getPath(shareNameFormat, staging.fileNumber))
+		staging.file, err = s.createFile(s.getFilePath(makeIncompleteKey(staging.fileNumber)))
 	default:
 		// The open would create a removed file again, without its ranges.
-		path := s.getPath(shareNameFormat, staging.fileNumber)
+		path := s.getFilePath(makeIncompleteKey(staging.fileNumber))
 		if _, err = s.fs.Stat(path); err == nil {
 			staging.file, err = s.openForWriting(path)
 		}
@@ -150,26 +155,23 @@ func (s *Store) openStagingFile(staging *staging) (err error) {
 
 // commitStaging makes a complete share durable: its file and the file's name first, then its record.
 func (s *Store) commitStaging(key stagingKey, descriptor *segment.Descriptor, staging *staging, inlineRanges []shareRange) error {
+	added := inlineRecord{newRecord(key.id, descriptor, staging.shareLength, staging.fileNumber), inlineRanges}
 	if staging.file != nil {
-		if err := staging.file.SyncData(); err != nil {
-			return err
-		}
-		if err := s.directory.Sync(); err != nil {
+		if err := s.completeFile(staging, &added.entry); err != nil {
 			return err
 		}
 	}
-	added := inlineRecord{newRecord(key.id, descriptor, staging.shareLength, staging.fileNumber), inlineRanges}
 	if staging.isUnverified {
 		added.entry.unverifiedSince = time.Now().Unix()
 	}
 	// A client's write and a repair can complete the same share at once; only one of them may append a record.
 	defer s.lockCommit(key.id)()
 	_, isStored, err := s.findEntry(key.id)
-	switch {
-	case err != nil || isStored && key.origin != FromReplacement:
+	switch err = cmp.Or(err, s.checkNotDead(key.id)); {
+	case err != nil || isStored && !key.origin.isReplacing():
 		return err
 	case isStored:
-		err = s.replaceRecord(added)
+		err = s.replaceRecord(added, key.origin)
 	default:
 		err = s.commitRecords(added)
 	}
@@ -177,6 +179,21 @@ func (s *Store) commitStaging(key stagingKey, descriptor *segment.Descriptor, st
 		staging.fileNumber = 0
 	}
 	return err
+}
+
+// completeFile makes the file of a staging durable under the name of a share file.
+func (s *Store) completeFile(staging *staging, share *entry) error {
+	if err := writeTrailer(staging.file, *share, staging.fileNumber); err != nil {
+		return err
+	}
+	if err := staging.file.SyncData(); err != nil {
+		return err
+	}
+	if err := s.fs.Rename(s.getFilePath(makeIncompleteKey(staging.fileNumber)), s.getFilePath(share.getFileKey())); err != nil {
+		return err
+	}
+	staging.isRenamed = true
+	return s.directory.Sync()
 }
 
 // lockCommit excludes other commits of id until the returned function is called.

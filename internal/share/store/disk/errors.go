@@ -8,7 +8,8 @@ import (
 	"syscall"
 )
 
-func isSpaceError(err error) bool {
+// IsSpaceError reports whether the file system returned err for lack of space or quota.
+func IsSpaceError(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
@@ -16,5 +17,5 @@ func isSpaceError(err error) bool {
 // numbers, so it lists the errors that are not: those of a name, of the process's limits and of space.
 func isDeviceError(err error) bool {
 	others := []error{fs.ErrNotExist, fs.ErrExist, fs.ErrClosed, io.EOF, io.ErrUnexpectedEOF, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
-	return err != nil && !isSpaceError(err) && !slices.ContainsFunc(others, func(other error) bool { return errors.Is(err, other) })
+	return err != nil && !IsSpaceError(err) && !slices.ContainsFunc(others, func(other error) bool { return errors.Is(err, other) })
 }

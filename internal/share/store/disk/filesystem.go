@@ -16,10 +16,13 @@ const (
 func observeOperation[Result any](m *Monitor, kind operationKind, byteCount int, run func() (Result, error)) (Result, error) {
 	started := m.load.beginOperation()
 	result, err := run()
+	if kind == readOperation && isDeviceError(err) {
+		result, err = run() // A share is erased for a read error, so a transient one must not count.
+	}
 	m.load.endOperation(started, kind, byteCount)
 	switch {
 	case err == nil:
-	case isSpaceError(err):
+	case IsSpaceError(err):
 		m.space.recordExhaustion()
 	case kind != readOperation && isDeviceError(err):
 		m.recordFailure(err)

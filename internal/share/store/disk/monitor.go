@@ -3,7 +3,9 @@ package disk
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -24,7 +26,7 @@ const (
 	// that follows the last within maxRecoveryDelay.
 	minRecoveryDelay = 5 * time.Second
 	maxRecoveryDelay = 10 * time.Minute
-	// maxReadErrorCount is the number of read errors within readErrorWindow above which the disk is at fault, not a share.
+	// maxReadErrorCount is the number of files with read errors within readErrorWindow above which the disk is at fault, not a share.
 	maxReadErrorCount = 32
 	readErrorWindow   = 10 * time.Second
 )
@@ -64,8 +66,9 @@ type Monitor struct {
 	lastError     error
 	lastErrorAt   time.Time
 	recoveryDelay time.Duration
-	// readErrorCount counts the read errors since readWindowStart.
+	// readErrorCount counts the files with read errors since readWindowStart, and failedPaths holds those with a known path.
 	readErrorCount  int
+	failedPaths     map[string]bool
 	readWindowStart time.Time
 }
 
@@ -144,13 +147,18 @@ func (m *Monitor) IsLocalDamage(readError error) bool {
 	}
 	m.mutex.Lock()
 	if time.Since(m.readWindowStart) > readErrorWindow {
-		m.readErrorCount, m.readWindowStart = 0, time.Now()
+		m.readErrorCount, m.failedPaths, m.readWindowStart = 0, map[string]bool{}, time.Now()
 	}
-	m.readErrorCount++
+	if pathErr, hasPath := errors.AsType[*fs.PathError](readError); !hasPath {
+		m.readErrorCount++
+	} else if !m.failedPaths[pathErr.Path] {
+		m.failedPaths[pathErr.Path] = true
+		m.readErrorCount++
+	}
 	isLocal := m.readErrorCount <= maxReadErrorCount
 	m.mutex.Unlock()
 	if !isLocal {
-		m.recordFailure(fmt.Errorf("more than %d reads failed within %s: %w", maxReadErrorCount, readErrorWindow, readError))
+		m.recordFailure(fmt.Errorf("reads of more than %d files failed within %s: %w", maxReadErrorCount, readErrorWindow, readError))
 	}
 	return isLocal
 }

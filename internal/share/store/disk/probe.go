@@ -14,6 +14,8 @@ import (
 const (
 	// ProbeName is the name of the probe file.
 	ProbeName = "probe"
+	// probeSize is a whole block, whose write needs no read and so repairs an unreadable sector.
+	probeSize = 4 << 10
 	// probeInterval is the longest time between two probes.
 	probeInterval = 2 * time.Second
 	// Above suspectServiceTime a disk is probed at each sample, so that one long operation does not make it slow.
@@ -42,7 +44,7 @@ func (m *Monitor) Probe() error {
 	m.probeMutex.Lock()
 	defer m.probeMutex.Unlock()
 	err := m.rewriteProbeFile()
-	if isSpaceError(err) {
+	if IsSpaceError(err) {
 		return nil
 	}
 	if isDeviceError(err) {
@@ -57,7 +59,7 @@ func (m *Monitor) rewriteProbeFile() error {
 	if err != nil {
 		return err
 	}
-	sector := make([]byte, 512)
+	sector := make([]byte, probeSize)
 	if _, err = file.WriteAt(sector, 0); err == nil {
 		err = file.SyncData()
 	}

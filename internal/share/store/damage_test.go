@@ -18,8 +18,8 @@ func TestDropMissingFindsRemovedAndTruncatedFiles(t *testing.T) {
 		"intact":          {func(string, string) error { return nil }, 3},
 		"removed share":   {func(_, sharePath string) error { return os.Remove(sharePath) }, 2},
 		"truncated share": {func(_, sharePath string) error { return os.Truncate(sharePath, largeLength-1) }, 2},
-		"removed log":     {func(logPath, _ string) error { return os.Remove(logPath) }, 0},
-		"truncated log":   {func(logPath, _ string) error { return os.Truncate(logPath, smallLength*3/2) }, 1},
+		"removed log":     {func(logPath, _ string) error { return os.Remove(logPath) }, 1},
+		"truncated log":   {func(logPath, _ string) error { return os.Truncate(logPath, smallLength*3/2) }, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := newOptions(vfs.Default, t.TempDir())

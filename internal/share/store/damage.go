@@ -6,9 +6,13 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 )
+
+// indexRetryDelay is the least time between two restarts for an index that Open cannot write.
+const indexRetryDelay = 10 * time.Minute
 
 // CheckDirectory returns an error if the store must be opened again. That is so if the directory was emptied, replaced or
 // unmounted, because no restart would find further appends. It is also so for a failed index once its disk works and has room.
@@ -16,12 +20,12 @@ func (s *Store) CheckDirectory() error {
 	if _, err := s.fs.Stat(s.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the share directory was emptied or replaced while the server ran: %w", err)
 	}
-	index, space := s.index.Load(), s.monitor.GetSpace()
-	if index == nil || index.fs.getFailure() == nil || space.TotalBytes > 0 && space.FreeBytes < ballastSize ||
-		s.monitor.Probe() != nil || s.CheckHealth() != nil {
+	failure, space := s.getIndexFailure(), s.monitor.GetSpace()
+	if failure == nil || s.indexOpenFailure != nil && time.Since(s.indexOpenTime) < indexRetryDelay ||
+		space.TotalBytes > 0 && space.FreeBytes < ballastSize || s.monitor.Probe() != nil || s.CheckHealth() != nil {
 		return nil
 	}
-	return fmt.Errorf("the share index has failed, and a restart recovers it: %w", index.fs.getFailure())
+	return fmt.Errorf("the share index has failed, and a restart recovers it: %w", failure)
 }
 
 // DropMissing drops each share of ids whose file has been removed, truncated or damaged since Open, so that it is repaired.
@@ -62,7 +66,7 @@ func (s *Store) getFileLength(path string) (int64, error) {
 	}
 }
 
-// checkLogLength drops every share whose record ends past the end of the log's file.
+// checkLogLength drops every small share that ends past the end of the log's file. Compact writes the other records again.
 func (s *Store) checkLogLength(log *logFile) error {
 	s.entryMutex.RLock()
 	expectedLength := log.length
@@ -82,7 +86,44 @@ func (s *Store) checkLogLength(log *logFile) error {
 	s.entryMutex.Lock()
 	log.length, log.needsRewrite = length, true
 	s.entryMutex.Unlock()
-	s.dropRecords(slices.DeleteFunc(records, func(record record) bool { return record.entry.getRecordEnd() <= length }),
-		fmt.Errorf("%s has %d of %d bytes", log.path, length, expectedLength))
+	s.dropRecords(slices.DeleteFunc(records, func(record record) bool {
+		return record.entry.fileNumber != 0 || record.entry.getRecordEnd() <= length
+	}), fmt.Errorf("%s has %d of %d bytes", log.path, length, expectedLength))
 	return nil
+}
+
+// readIfIntact reads and verifies a small share into destination, or checks the length of a large share's file. It fails
+// only if it cannot tell whether the share is damaged.
+func (s *Store) readIfIntact(share *record, destination []byte) (isIntact bool, err error) {
+	if share.entry.fileNumber != 0 {
+		length, err := s.getFileLength(s.getFilePath(share.entry.getFileKey()))
+		return length >= share.entry.shareLength, err
+	}
+	if err = s.readEntry(share.id, &share.entry, destination, 0); err != nil && s.isDamage(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// dropEntry erases a damaged share if its entry is still the expected one, and reports whether it was.
+func (s *Store) dropEntry(id segment.ID, expected entry, cause error) bool {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if !s.isCurrent(id, &expected) {
+		return false
+	}
+	s.dropRecords([]record{{id, expected}}, cause)
+	return true
+}
+
+// dropRecords erases the remains of shares whose own bytes are missing, unreadable or fail their fingerprints, and counts
+// them. The caller holds maintenanceMutex.
+func (s *Store) dropRecords(records []record, cause error) {
+	if len(records) == 0 {
+		return
+	}
+	err := s.eraseData(listShareData(records))
+	s.damageCount.Add(uint64(len(records)))
+	s.options.Logger.Warn("dropped damaged shares", "count", len(records), "first_segment", records[0].id.String(),
+		"cause", cause, "erase_error", err)
 }

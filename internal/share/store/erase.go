@@ -1,0 +1,243 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/disk"
+)
+
+// minHoleLength is the length from which an erased range's blocks are freed, not overwritten.
+const minHoleLength = 32 << 10
+
+// erasureConcurrency is the number of logs that are zeroed at once. After a crash, Open scans that many sealed logs.
+const erasureConcurrency = 16
+
+// Erasure is the argument of Erase. An absent share is no error.
+type Erasure struct {
+	// Dead segments lose their stored, incomplete and quarantined shares. A tombstone then refuses their writes with ErrDead.
+	Dead []segment.ID
+	// Moved segments lose the same, but can be written again.
+	Moved []segment.ID
+	// Released holds results of ListQuarantined. Other copies of their segments stay.
+	Released []QuarantinedShare
+}
+
+// Erase durably erases shares. It is the only function that destroys the last copy of an intact share.
+// After an error, CheckErased fails until Compact has finished the work.
+func (s *Store) Erase(erasure Erasure) error {
+	s.tombstones.addIDs(erasure.Dead)
+	isTombstoneSaved := s.tombstones.saveIDs() == nil
+	ids := slices.Concat(erasure.Dead, erasure.Moved)
+	for _, id := range ids {
+		s.lockCommit(id)() // This waits for a commit that began before the tombstone.
+		for origin := range originCount {
+			s.Abort(id, origin)
+		}
+	}
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	records, err := s.findRecords(ids)
+	if err != nil {
+		return err
+	}
+	erased := listShareData(records)
+	for _, share := range s.quarantine.removeShares(ids, erasure.Released) {
+		erased.files = append(erased.files, fileKey{name: share.getFileName()})
+	}
+	if err := s.eraseData(erased); err != nil || isTombstoneSaved {
+		return err
+	}
+	// The erasure may have made room. On a disk that is still full, the tombstones stay in memory until Checkpoint saves them.
+	if err := s.tombstones.saveIDs(); !disk.IsSpaceError(err) {
+		return err
+	}
+	return nil
+}
+
+// Delete is Erase for Erasure.Moved. Tests simulate the loss of shares with it.
+func (s *Store) Delete(ids ...segment.ID) error { return s.Erase(Erasure{Moved: ids}) }
+
+// CheckErased returns nil only if the store has no stored, incomplete or quarantined share of ids, and no erasure is unfinished.
+func (s *Store) CheckErased(ids []segment.ID) error {
+	if err := s.CheckHealth(); err != nil {
+		return err
+	}
+	// An entry is removed before its bytes, and the mutex is held until those are erased.
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	storedCount := 0
+	for _, id := range ids {
+		isIncomplete := false
+		for origin := range originCount {
+			isIncomplete = isIncomplete || s.findStaging(stagingKey{id, origin}) != nil
+		}
+		_, isComplete, err := s.findEntry(id)
+		if err != nil {
+			return err
+		}
+		if isIncomplete || isComplete || s.IsQuarantined(id) {
+			storedCount++
+		}
+	}
+	if storedCount > 0 {
+		return errcode.New(errcode.Unavailable, "the server still stores %d of the shares", storedCount)
+	}
+	fileCount := len(s.selectLogs(func(log *logFile) bool { return log.needsRewrite })) + len(s.listUnremovedFiles()) + len(s.unidentified.fileNumbers)
+	if fileCount > 0 {
+		return errcode.New(errcode.Unavailable, "the server has yet to rewrite or remove %d files after damage or a failed write", fileCount)
+	}
+	return s.CheckHealth()
+}
+
+// erasedData is the argument of eraseData.
+type erasedData struct {
+	// records are live, and lie within ranges.
+	records []record
+	// ranges holds sorted, disjoint ranges by log.
+	ranges map[*logFile][]extent
+	files  []fileKey
+}
+
+// listRecordData returns records and their ranges, without their files.
+func listRecordData(records []record) erasedData {
+	erased := erasedData{records: records, ranges: map[*logFile][]extent{}}
+	for _, record := range records {
+		erased.ranges[record.entry.log] = addExtent(erased.ranges[record.entry.log], record.entry.getRecordExtent())
+	}
+	return erased
+}
+
+func listShareData(records []record) erasedData {
+	erased := listRecordData(records)
+	for _, record := range records {
+		if record.entry.fileNumber != 0 {
+			erased.files = append(erased.files, record.entry.getFileKey())
+		}
+	}
+	return erased
+}
+
+// eraseData unindexes records, and durably removes files and zeroes ranges. All removal of complete shares, of their
+// redundant copies and of their damaged remains ends here. The caller holds maintenanceMutex.
+//
+// The files go first, because Open indexes a file without a record again.
+func (s *Store) eraseData(erased erasedData) error {
+	sealed := s.removeEntries(erased.records)
+	var errs []error
+	for _, key := range erased.files {
+		errs = append(errs, s.removeFile(key))
+	}
+	if len(erased.files) > 0 {
+		if err := s.directory.Sync(); err != nil {
+			errs = append(errs, err)
+			s.setRemovalResult(err, erased.files...)
+		}
+	}
+	for logs := range slices.Chunk(slices.Collect(maps.Keys(erased.ranges)), erasureConcurrency) {
+		// A crash from here to the second update leaves the logs without a stamp, so that Open scans them.
+		errs = append(errs, s.updateSealedLogs(pebble.Sync, logs, func(batch indexBatch, log *logFile) {
+			for _, deleted := range sealed[log] {
+				batch.deleteRecord(&deleted)
+			}
+			batch.setLog(log)
+			batch.deleteStamp(log)
+		}))
+		// The bytes go even if the index has failed: erasure is what frees a full disk.
+		var zeroings errgroup.Group
+		for _, log := range logs {
+			zeroings.Go(func() error { return s.zeroRanges(log, erased.ranges[log]) })
+		}
+		errs = append(errs, zeroings.Wait(), s.updateSealedLogs(pebble.NoSync, logs, indexBatch.setStamp))
+	}
+	if len(sealed) > 0 && s.getIndexFailure() == nil {
+		s.entryMutex.Lock()
+		clear(s.retired)
+		s.indexVersion++
+		s.entryMutex.Unlock()
+	}
+	return errors.Join(errs...)
+}
+
+// removeFile removes and closes a file, which frees its space. An absent file is no error. Compact repeats a failed removal.
+func (s *Store) removeFile(key fileKey) error {
+	err := s.fs.Remove(s.getFilePath(key))
+	s.files.evictFile(key)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	s.setRemovalResult(err, key)
+	return err
+}
+
+func (s *Store) setRemovalResult(err error, keys ...fileKey) {
+	s.entryMutex.Lock()
+	defer s.entryMutex.Unlock()
+	for _, key := range keys {
+		if delete(s.unremovedFiles, key); err != nil {
+			s.unremovedFiles[key] = struct{}{}
+		}
+	}
+}
+
+func (s *Store) listUnremovedFiles() []fileKey {
+	s.entryMutex.RLock()
+	defer s.entryMutex.RUnlock()
+	return slices.Collect(maps.Keys(s.unremovedFiles))
+}
+
+// zeroRanges durably makes ranges of log read as zeros. What it cannot zero, it leaves to a rewrite of the log.
+func (s *Store) zeroRanges(log *logFile, ranges []extent) error {
+	var freedBytes int64
+	isFull := s.monitor.GetSpace().IsFull
+	err := s.modifyLog(log, func(file vfs.File, fileLength int64) error {
+		for _, requested := range ranges {
+			requested.end = min(requested.end, fileLength)
+			erased := s.excludeUnreadableEdges(file, requested, fileLength)
+			if erased != requested {
+				s.requestRewrite(log, requested)
+			}
+			// A disk without a free block cannot compact, so there every block counts.
+			if (erased.end-erased.start >= minHoleLength || isFull && erased.getWholeBlockBytes() > 0) && log.punchHole(file, erased) {
+				freedBytes += erased.getWholeBlockBytes()
+			} else if err := writeZeros(file, erased); err != nil {
+				return err
+			}
+		}
+		if log.isSealed {
+			return file.Sync() // SyncData omits the modification time.
+		}
+		return file.SyncData()
+	})
+	if err != nil {
+		s.requestRewrite(log, ranges...)
+	}
+	s.entryMutex.Lock()
+	log.allocatedBytes -= freedBytes
+	s.entryMutex.Unlock()
+	return err
+}
+
+// excludeUnreadableEdges shortens a range by its partial blocks that cannot be read. The kernel reads a block to change a
+// part of it, and the resulting write error would count as a failure of the whole disk.
+func (s *Store) excludeUnreadableEdges(file vfs.File, erased extent, fileLength int64) extent {
+	isUnreadable := func(offset int64) bool {
+		err := readFull(file, make([]byte, 1), min(offset, fileLength-1))
+		return err != nil && s.isDamage(err)
+	}
+	if erased.start < erased.end && erased.start%diskBlockSize != 0 && isUnreadable(erased.start) {
+		erased.start = alignToBlock(erased.start) + diskBlockSize
+	}
+	if erased.start < erased.end && erased.end%diskBlockSize != 0 && isUnreadable(erased.end) {
+		erased.end = alignToBlock(erased.end)
+	}
+	return erased
+}
