@@ -59,3 +59,14 @@ func copyAccessList(file *os.File, previousPath string) error {
 	}
 	return unix.Fsetxattr(int(file.Fd()), accessListAttribute, accessList[:size], 0)
 }
+
+func setExtendedAttribute(file *os.File, name, value string) error {
+	return unix.Fsetxattr(int(file.Fd()), name, []byte(value), 0)
+}
+
+// getExtendedAttribute reads a short value.
+func getExtendedAttribute(file *os.File, name string) (string, error) {
+	value := make([]byte, 256)
+	size, err := unix.Fgetxattr(int(file.Fd()), name, value)
+	return string(value[:max(0, size)]), err
+}

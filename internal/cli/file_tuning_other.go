@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 
 	"github.com/tinmoor/coset"
@@ -19,3 +20,7 @@ func startWriteback(*os.File) {}
 func isOpenForWriting(*os.File) bool { return false }
 
 func copyAccessList(*os.File, string) error { return nil }
+
+func setExtendedAttribute(*os.File, string, string) error { return errors.ErrUnsupported }
+
+func getExtendedAttribute(*os.File, string) (string, error) { return "", errors.ErrUnsupported }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -24,6 +25,8 @@ type fileAttributes struct {
 	mode os.FileMode
 	// modifiedAt is zero for the time of the last write.
 	modifiedAt time.Time
+	// version, unless zero, goes into the download record.
+	version coset.VersionID
 }
 
 // newFile is a locked temporary file that is written sequentially, and then replaces the file name below root.
@@ -112,15 +115,11 @@ func (f *newFile) open() (err error) {
 	return nil
 }
 
-// finish closes the file. Unless writeErr is set, it first sets its attributes, syncs it and renames it. The lock outlasts the rename.
+// finish closes the file. Unless writeErr is set, it first syncs it, sets its attributes and renames it. The lock outlasts the rename.
 func (f *newFile) finish(writeErr error) error {
 	defer f.file.Close()
 	if writeErr != nil {
 		return writeErr
-	}
-	if info, err := f.file.Stat(); err == nil && f.mode&ownerAccess != ownerAccess {
-		// A file system without modes, such as FAT, may refuse.
-		_ = f.file.Chmod(info.Mode().Perm() &^ (ownerAccess &^ f.mode))
 	}
 	// A network file system sets the modification time when it writes the pages back.
 	err := f.file.Sync()
@@ -130,6 +129,13 @@ func (f *newFile) finish(writeErr error) error {
 	}
 	if err != nil {
 		return err
+	}
+	if f.version != (coset.VersionID{}) {
+		writeDownloadRecord(f.file, f.version)
+	}
+	if info, err := f.file.Stat(); err == nil && f.mode&ownerAccess != ownerAccess {
+		// A file system without modes, such as FAT, may refuse.
+		_ = f.file.Chmod(info.Mode().Perm() &^ (ownerAccess &^ f.mode))
 	}
 	return f.root.Rename(f.temporaryName, f.name)
 }

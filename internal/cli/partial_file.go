@@ -21,7 +21,6 @@ import (
 // not work, the previous writer stores the same bytes at the same offsets, until its own rename fails.
 type partialFile struct {
 	newFile
-	version              coset.VersionID
 	digest               *xxh3.Hasher
 	size, checkpointSize int64
 }
@@ -60,7 +59,7 @@ func (f *partialFile) adoptFile(output *outputDirectory, name string) (isAdopted
 	if file == nil {
 		return false
 	}
-	adopted := partialFile{newFile: f.newFile, version: f.version, digest: xxh3.New()}
+	adopted := partialFile{newFile: f.newFile, digest: xxh3.New()}
 	adopted.file, adopted.temporaryName = file, name
 	adopted.size, err = io.CopyN(adopted.digest, file, size)
 	if err != nil || !strings.HasSuffix(name, adopted.formatCheckpoint()) || adopted.saveCheckpoint() != nil {
@@ -75,7 +74,7 @@ func (f *partialFile) adoptFile(output *outputDirectory, name string) (isAdopted
 func resumeDownload(
 	ctx context.Context, object *coset.PinnedVersion, output *outputDirectory, name string, attributes fileAttributes, progress *progress,
 ) error {
-	f := &partialFile{newFile: newFile{fileAttributes: attributes, root: output.root, name: name}, version: object.GetInfo().Version, digest: xxh3.New()}
+	f := &partialFile{newFile: newFile{fileAttributes: attributes, root: output.root, name: name}, digest: xxh3.New()}
 	for _, temporaryName := range output.temporaryNames {
 		if f.adoptFile(output, temporaryName) {
 			break

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +31,8 @@ const (
 type listedPurge struct {
 	lineNumber int
 	path       remotePath
+	// untrimmedKey is the key with the white space that ends its line.
+	untrimmedKey string
 
 	record bytes.Buffer
 	err    error
@@ -45,19 +48,19 @@ func parseKeyList(text string) (purges []*listedPurge, _ error) {
 			continue
 		}
 		path := parseRemotePath(line)
+		purge := &listedPurge{lineNumber: index + 1, untrimmedKey: path.key}
 		var quotingErr error
-		if strings.HasPrefix(path.key, `"`) {
-			if path.key, quotingErr = strconv.Unquote(strings.TrimSpace(path.key)); quotingErr != nil {
+		if path.key = strings.TrimRightFunc(path.key, unicode.IsSpace); strings.HasPrefix(path.key, `"`) {
+			if path.key, quotingErr = strconv.Unquote(path.key); quotingErr != nil {
 				quotingErr = errors.New("the quotes of the key are unbalanced, or it has an unknown escape")
 			}
-		} else if strings.TrimSpace(path.key) != path.key {
-			quotingErr = fmt.Errorf("the key starts or ends with white space; remove it, or write %s/%q", path.bucket, path.key)
+			purge.untrimmedKey = path.key
 		}
 		if err := cmp.Or(coset.ValidateBucketName(path.bucket), quotingErr, path.requireKey(), catalog.ValidateKey(path.key)); err != nil {
 			return nil, fmt.Errorf("line %d is not BUCKET/KEY: %w", index+1, err)
 		}
-		if !isListed[path] {
-			isListed[path], purges = true, append(purges, &listedPurge{lineNumber: index + 1, path: path})
+		if purge.path = path; !isListed[path] {
+			isListed[path], purges = true, append(purges, purge)
 		}
 	}
 	if len(purges) == 0 {
@@ -76,6 +79,11 @@ func (r *removal) purgeList(ctx context.Context, listPath string, errorOutput io
 	if err != nil {
 		return errcode.New(errcode.Invalid, "key list %s: %w; nothing was purged", listPath, err)
 	}
+	for _, purge := range purges {
+		if err := purge.checkUnambiguous(ctx, *r); err != nil {
+			return fmt.Errorf("key list %s: line %d ends in white space: %w; nothing was purged", listPath, purge.lineNumber, err)
+		}
+	}
 	var group errgroup.Group
 	group.SetLimit(purgeConcurrency)
 	for _, purge := range purges {
@@ -83,6 +91,21 @@ func (r *removal) purgeList(ctx context.Context, listPath string, errorOutput io
 	}
 	_ = group.Wait()
 	return cmp.Or(r.printRecords(purges), summarizePurges(purges, errorOutput))
+}
+
+// checkUnambiguous refuses a line whose final white space is part of an existing key.
+func (p *listedPurge) checkUnambiguous(ctx context.Context, r removal) error {
+	if p.untrimmedKey == p.path.key {
+		return nil
+	}
+	r.output = io.Discard
+	untrimmed := remotePath{p.path.bucket, p.untrimmedKey}
+	if err := r.listPurge(ctx, untrimmed); err == nil {
+		return errcode.New(errcode.Invalid, "write either %s or %s", p.path, untrimmed)
+	} else if !errors.Is(err, coset.ErrNotFound) {
+		return err
+	}
+	return nil
 }
 
 func (p *listedPurge) run(ctx context.Context, r removal) {

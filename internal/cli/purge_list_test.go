@@ -26,9 +26,9 @@ func TestPurgeRemovesExactlyTheListedKeys(t *testing.T) {
 		for _, key := range []string{"p17", "p17 é ", "p17\n"} {
 			putText(t, "data", "genomes/"+key)
 		}
-		const list = "\ufeff# reviewed\r\n genomes/p17\r\n\r\ngenomes/\"p17 é \"\r\ngenomes/\"p17\\n\"\r\ngenomes/p17\r\n"
+		const list = "\ufeff# reviewed\r\n genomes/p17 \t\r\n\r\ngenomes/\"p17 é \"\r\ngenomes/\"p17\\n\"\r\ngenomes/p17\r\n"
 		for invalid, cause := range map[string]string{
-			"# genomes/p17\n": "lists no key", list + "genomes/": "names no key", list + "genomes/p17a ": "white space",
+			"# genomes/p17\n": "lists no key", list + "genomes/": "names no key", list + "genomes/p17 é ": "white space",
 			list + "s3://genomes/p17a": "line 7", list + "genomes/Z\xfcrich": "line 7", list + `genomes/"p17a`: "quotes",
 		} {
 			_, stderr := purgeList(exitUsage, strings.TrimPrefix(invalid, "\ufeff"))

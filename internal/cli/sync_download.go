@@ -40,7 +40,7 @@ func (s *syncCommand) downloadFile(ctx context.Context, object *coset.PinnedVers
 		}
 	}
 	return s.runAction(action, "download", remotePath{info.Bucket, info.Key}, func() error {
-		return resumeDownload(ctx, object, output, name, fileAttributes{parseMode(metadata), storedTime}, progress)
+		return resumeDownload(ctx, object, output, name, fileAttributes{parseMode(metadata), storedTime, info.Version}, progress)
 	})
 }
 
@@ -58,13 +58,13 @@ func (s *syncCommand) compareLocalFile(ctx context.Context, pair filePair, root 
 		return actionCopy, nil
 	}
 	pair.destinationTime, pair.needsEqualTimes = pair.file.info.ModTime(), true
-	stamp, changedAt := getChangeState(opened)
-	pair.isTimeConclusive = stamp == pair.metadata[changeStampName] || !wasWrittenBefore(changedAt, pair.destinationTime, pair.object.GetInfo().ModifiedAt)
-	return s.selectAction(ctx, pair)
-}
-
-// wasWrittenBefore reports whether a downloaded file predates committedAt, so that it may be an earlier version. FAT and exFAT
-// cannot tell, since they give the modification time as the change time.
-func wasWrittenBefore(changedAt, modifiedAt, committedAt time.Time) bool {
-	return !changedAt.IsZero() && !changedAt.Equal(modifiedAt) && changedAt.Before(committedAt)
+	var changedAt time.Time
+	pair.file.changeStamp, changedAt = getChangeState(opened)
+	isSourceFile := pair.file.changeStamp == pair.metadata[changeStampName]
+	pair.isTimeConclusive = isSourceFile || isUnchangedDownload(pair.file, changedAt, pair.object.GetInfo())
+	action, err := s.selectAction(ctx, pair)
+	if err == nil && action == actionUnchanged && !pair.isTimeConclusive && !s.isDryRun {
+		writeDownloadRecord(opened, pair.object.GetInfo().Version)
+	}
+	return action, err
 }

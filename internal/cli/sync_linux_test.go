@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
@@ -18,7 +20,7 @@ func TestSyncOnLinux(t *testing.T) {
 	defer func(size int64) { resumeSize = size }(resumeSize)
 	resumeSize = 100_000
 	runOnVirtualCluster(t, func(t *testing.T, _ *clustertest.Cluster) {
-		for _, test := range []func(*testing.T){checkPartialFiles, checkConcurrentDownloads, checkOpenFileIsSkipped, checkModes} {
+		for _, test := range []func(*testing.T){checkPartialFiles, checkConcurrentDownloads, checkOpenFileIsSkipped, checkModes, checkSwappedDownloads} {
 			t.Chdir(t.TempDir())
 			test(t)
 		}
@@ -30,7 +32,7 @@ func startPartialFile(t *testing.T, version coset.VersionID, data string) *parti
 	output := &outputDirectory{path: "output"}
 	require.NoError(t, output.open())
 	t.Cleanup(output.close)
-	partial := &partialFile{newFile: newFile{root: output.root, name: "a/large"}, version: version, digest: xxh3.New()}
+	partial := &partialFile{newFile: newFile{fileAttributes: fileAttributes{version: version}, root: output.root, name: "a/large"}, digest: xxh3.New()}
 	require.NoError(t, partial.open())
 	_, err := partial.Write([]byte(data))
 	require.NoError(t, err)
@@ -115,5 +117,20 @@ func checkModes(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, mode, info.Mode(), directory+name)
 		}
+	}
+}
+
+func checkSwappedDownloads(t *testing.T) {
+	writeTestFile(t, "input/1", "AAAA", time.Unix(1, 0))
+	writeTestFile(t, "input/2", "CCCC", time.Unix(1, 0))
+	runSuccessfully(t, "sync", "input", "genomes/swapped")
+	runSuccessfully(t, "sync", "genomes/swapped", "./output")
+	for _, names := range [][2]string{{"1", "3"}, {"2", "1"}, {"3", "2"}} {
+		require.NoError(t, os.Rename("output/"+names[0], "output/"+names[1]))
+	}
+	// Without extended attributes, only --checksum finds such a change.
+	if _, err := unix.Getxattr("output/1", downloadRecordName, nil); !errors.Is(err, errors.ErrUnsupported) {
+		require.Contains(t, runSuccessfully(t, "sync", "genomes/swapped", "./output"), "2 copied")
+		require.Equal(t, readTree(t, "input"), readTree(t, "output"))
 	}
 }

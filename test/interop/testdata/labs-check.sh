@@ -1,8 +1,17 @@
-# Checks the result of the commands of docs/labs.md.
-test "$(coset ls runs | awk '{ print $3 }' | xargs)" = "run-0412/patient-170.bam run-0412/patient-18.bam run-0412/patient-18.bam.bai"
+# Checks the result of the commands of docs/labs.md. Their review selects two keys.
+test "$(coset ls runs/run-0412/patient-17 | awk '{ print $3 }' | xargs)" = \
+	"run-0412/patient-17-2.bam run-0412/patient-170.bam run-0412/patient-17_S1_L001_R1_001.fastq.gz run-0412/patient-17a.bam"
+test "$(coset ls results | wc -l)" = 9
+test "$(grep -c '^erasure: confirmed by all 75 servers' withdrawal-17.txt)" = 2
+
+# A complete review of the same candidates leaves only the other patients.
+sed -i -E 's,^# (.*/[Pp]atient-17[._/].*),\1,' withdrawal-17.keys
+coset rm --purge --keys-from withdrawal-17.keys >> withdrawal-17.txt
+test "$(coset ls runs | awk '{ print $3 }' | xargs)" = \
+	"run-0412/patient-17-2.bam run-0412/patient-170.bam run-0412/patient-17a.bam run-0412/patient-18.bam run-0412/patient-18.bam.bai"
 test "$(aws --endpoint-url "$AWS_ENDPOINT_URL" s3api list-multipart-uploads --bucket incoming --query Uploads)" = null
 test "$(coset ls --versions results | awk '{ print $5 }' | uniq | xargs)" = "$(coset ls runs | awk '{ print $3 }' | xargs)"
-test "$(coset ls results | wc -l)" = 3
+test "$(coset ls results | wc -l)" = 5
 test -z "$(coset ls --versions archive)"
 test "$(grep -c '^erasure: confirmed by all 75 servers' withdrawal-17.txt)" = "$(grep -c '^purge of' withdrawal-17.txt)"
 grep -q '^purge of incoming/patient-17_S1.cram' withdrawal-17.txt

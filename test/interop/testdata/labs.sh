@@ -8,6 +8,7 @@ cp "$FIXTURES/cohort.vcf.gz" cohort/calls.vcf.gz
 cp "$FIXTURES/cohort.vcf.gz.tbi" cohort/calls.vcf.gz.tbi
 mkdir run-0412/Patient-17
 small_files="run-0412/patient-17_S1_L001_R1_001.fastq.gz run-0412/Patient-17/calls.vcf run-0412/patient-170.bam"
+small_files="$small_files run-0412/patient-17a.bam run-0412/patient-17-2.bam"
 for name in $small_files; do echo ACGT > "$name"; done
 coset bucket create incoming
 aws --endpoint-url "$AWS_ENDPOINT_URL" s3api create-multipart-upload --bucket incoming --key patient-17_S1.cram
