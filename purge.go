@@ -2,6 +2,8 @@ package coset
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -36,6 +38,18 @@ type PurgeRecord struct {
 	ServerCount int
 	// UnconfirmedServers holds, by server name, the reason why it has not confirmed.
 	UnconfirmedServers map[string]string
+	// UnerasedDisks have left the cluster, and nobody has confirmed their destruction. They may hold shares of any earlier version.
+	UnerasedDisks []RetiredDisk
+	// QuarantinedShareCount counts the shares that the servers keep although the catalog knows no key for them, such as
+	// those of failed uploads. Client.GetFailedUploadRetention says for how long.
+	QuarantinedShareCount int
+}
+
+// RetiredDisk is a disk that has left the cluster. Of one that left under an earlier release, only the ID is known.
+type RetiredDisk struct {
+	ID        string
+	Server    string
+	RetiredAt time.Time
 }
 
 // purge is one call of Purge.
@@ -43,10 +57,13 @@ type purge struct {
 	*Client
 	record   PurgeRecord
 	failures map[topology.ServerID]error
+	// isConfirmationCurrent means that the servers were asked after the last segment of the selected keys had died.
+	isConfirmationCurrent bool
 }
 
 // Purge removes every version, delete marker and unfinished upload of key, ends their retention even for open readers, and
-// waits until every server confirms that it has erased their shares. In a versioned or write-once bucket it needs the admin grant.
+// waits until every server confirms that it has erased their shares, and those of versions that had died before.
+// In a versioned or write-once bucket it needs the admin grant.
 //
 // It returns ErrNotFound if there was nothing to remove or to confirm. If a server has not confirmed within the timeout, it
 // returns the record and ErrUnavailable. That server erases its shares when it returns, and a repeated Purge confirms it.
@@ -65,18 +82,27 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 			}
 		}
 	}
+	if err := p.finishRecord(ctx, bucket); err != nil {
+		return p.record, err
+	}
 	record := &p.record
 	for server, err := range p.failures {
 		record.UnconfirmedServers[server.String()] = err.Error()
 	}
-	if names := slices.Sorted(maps.Keys(record.UnconfirmedServers)); len(names) > 0 {
-		return *record, errcode.New(errcode.Unavailable, "the keys are removed, but %d of %d servers have not confirmed the erasure (%.200s); "+
-			"repeat the purge when they are up", len(names), record.ServerCount, strings.Join(names, " "))
+	names := slices.Sorted(maps.Keys(record.UnconfirmedServers))
+	hasMatch := len(record.SegmentCounts)+record.VersionCount+record.DeleteMarkerCount+record.UploadCount > 0
+	noMatch := fmt.Sprintf("bucket %q has no version, delete marker or unfinished upload of %q", bucket, key)
+	const unconfirmed = "%s, but %d of %d servers have not confirmed the erasure of %s (%.200s); repeat the purge when they are up"
+	switch {
+	case len(names) > 0 && hasMatch:
+		return *record, errcode.New(errcode.Unavailable, unconfirmed, "the keys are removed", len(names), record.ServerCount, "their shares", strings.Join(names, " "))
+	case len(names) > 0:
+		return *record, errcode.New(errcode.Unavailable, unconfirmed, noMatch, len(names), record.ServerCount, "earlier versions", strings.Join(names, " "))
+	case !hasMatch:
+		return *record, errcode.New(errcode.NotFound, "%s", noMatch)
+	default:
+		return *record, nil
 	}
-	if len(record.SegmentCounts)+record.VersionCount+record.DeleteMarkerCount+record.UploadCount == 0 {
-		return *record, errcode.New(errcode.NotFound, "bucket %q has no version, delete marker or unfinished upload of %q", bucket, key)
-	}
-	return *record, nil
 }
 
 // removeRecords repeats a pass of several steps until it finds nothing, because other clients can move a version behind its cursor.
@@ -114,7 +140,7 @@ func (p *purge) confirmSelection(ctx context.Context, selection catalog.PurgeReq
 		case time.Since(progressTime) > p.engine.Timeout:
 			err = errcode.New(errcode.Unavailable, "the keys are removed, but the catalog has not released their segments; repeat the purge")
 		case page.Next != nil:
-			err = wait.Sleep(ctx, purgePollInterval)
+			p.isConfirmationCurrent, err = false, wait.Sleep(ctx, purgePollInterval)
 		}
 		if err != nil || page.Next == nil && len(p.failures) > 0 {
 			return err
@@ -124,6 +150,23 @@ func (p *purge) confirmSelection(ctx context.Context, selection catalog.PurgeReq
 }
 
 func (p *purge) confirmSegments(ctx context.Context, bucket string, segments []catalog.PurgedSegment) error {
+	var ids []segment.ID
+	for _, purged := range segments {
+		p.versions.Remove(bucket, purged.Key)
+		count := p.record.SegmentCounts[purged.Key]
+		if purged.ID != (segment.ID{}) {
+			ids, count = append(ids, purged.ID), count+1
+		}
+		p.record.SegmentCounts[purged.Key] = count
+	}
+	if err := p.waitUntilErased(ctx, bucket, ids); err != nil || len(p.failures) > 0 {
+		return err
+	}
+	return runCatalog(ctx, p.Client, p.engine.Catalog.ConfirmErasure, catalog.ConfirmErasureRequest{Bucket: bucket, Segments: segments})
+}
+
+// waitUntilErased asks every configured server that has not failed before. One that confirms refuses any later share of ids.
+func (p *purge) waitUntilErased(ctx context.Context, bucket string, ids []segment.ID) error {
 	// The map brings the newest signed configuration, which lists the servers.
 	err := runCatalog(ctx, p.Client, func(ctx context.Context, _ struct{}) error {
 		_, err := p.engine.Catalog.RefreshMap(ctx)
@@ -132,21 +175,47 @@ func (p *purge) confirmSegments(ctx context.Context, bucket string, segments []c
 	if err != nil {
 		return err
 	}
-	ids := convertSlice(segments, func(purged catalog.PurgedSegment) segment.ID {
-		p.versions.Remove(bucket, purged.Key)
-		p.record.SegmentCounts[purged.Key]++
-		return purged.ID
-	})
 	servers := p.engine.Credentials.GetConfig().ListServers()
 	p.record.ServerCount = len(servers)
 	servers = slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return p.failures[server] != nil })
 	request := &shareapi.CheckErasureRequest{Bucket: bucket, Segments: ids}
-	// Until the last server has confirmed, repair can rebuild a share on one that has confirmed already. The second round finds that.
-	for range 2 {
-		maps.Copy(p.failures, survey.WaitUntilErased(ctx, p.engine.Transport, servers, request, p.engine.Timeout))
-		if len(p.failures) > 0 {
-			return ctx.Err()
+	_, _ = rand.Read(request.Nonce[:]) // crypto/rand.Read never fails.
+	responses, failures := survey.WaitUntilErased(ctx, p.engine.Transport, servers, request, p.engine.Timeout)
+	maps.Copy(p.failures, failures)
+	p.record.QuarantinedShareCount, p.isConfirmationCurrent = 0, true
+	for _, response := range responses {
+		p.record.QuarantinedShareCount += response.QuarantinedCount
+	}
+	return ctx.Err()
+}
+
+// finishRecord adds what the purge could not erase. The catalog has forgotten the segments that died earlier, so the servers are
+// asked even if it names none.
+func (p *purge) finishRecord(ctx context.Context, bucket string) error {
+	if !p.isConfirmationCurrent {
+		if err := p.waitUntilErased(ctx, bucket, nil); err != nil {
+			return err
 		}
 	}
-	return runCatalog(ctx, p.Client, p.engine.Catalog.ConfirmErasure, catalog.ConfirmErasureRequest{Bucket: bucket, Segments: segments})
+	retired, err := callCatalog(ctx, p.Client, func(ctx context.Context, _ struct{}) (*catalog.RetiredDisks, error) {
+		return p.engine.Catalog.ListRetiredDisks(ctx)
+	}, struct{}{})
+	if err != nil {
+		return err
+	}
+	for _, disk := range retired.Disks {
+		if disk.DestroyedBy == "" {
+			p.record.UnerasedDisks = append(p.record.UnerasedDisks,
+				RetiredDisk{ID: catalog.FormatDiskID(disk.ID), Server: disk.GetServerName(), RetiredAt: disk.GetRetirementTime()})
+		}
+	}
+	return nil
+}
+
+// GetFailedUploadRetention returns the longest uptime, from the start of an upload that fails, for which a server may keep its
+// shares. No key refers to them, so Purge does not erase them. Usually they are erased within the cluster's retention.
+func (c *Client) GetFailedUploadRetention() time.Duration {
+	// The upload's epoch closes within two windows, and the next sweep then quarantines its shares.
+	timing := c.engine.Credentials.GetConfig().Timing
+	return 2*timing.UploadWindow + timing.SweepInterval + shareapi.QuarantineDuration
 }

@@ -82,6 +82,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.server }} has shares that were last checked more than 30 days ago."
+      - alert: CosetRetiredDisksExposeFiles
+        expr: max(max_over_time(coset_retired_disk_exposed_indexes[5m])) >= 6
+        labels: {severity: warning}
+        annotations:
+          summary: "Retired disks hold {{ $value }} share indexes of one file. Destroy them, and record that with coset admin retired-disks."
       - alert: CosetCertificateExpiring
         expr: coset_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -30,6 +30,7 @@ const (
 	AuditUndelete            AuditAction = "undelete"
 	AuditPurge               AuditAction = "purge"
 	AuditConfirmErasure      AuditAction = "confirm-erasure"
+	AuditConfirmDestroyed    AuditAction = "confirm-destroyed"
 	// AuditAdminister is only the detail of a denial: an action or a query for the cluster's administrators or servers.
 	AuditAdminister AuditAction = "administer"
 )
@@ -39,7 +40,7 @@ var AuditActions = []AuditAction{
 	AuditRead, AuditWrite, AuditRewrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket,
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
-	AuditConfirmErasure,
+	AuditConfirmErasure, AuditConfirmDestroyed,
 }
 
 // AuditRecord is one entry of the audit log.

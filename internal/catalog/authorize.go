@@ -39,7 +39,8 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return peer.RequireServer()
 	case m.ConfirmCertificate != nil && m.ConfirmCertificate.Subject == peer.GetSubject():
 		return nil
-	case m.ApplyConfig != nil, m.PublishCertificates != nil, m.SetGroupState != nil, m.SetRepairLimits != nil, m.SetQuota != nil:
+	case m.ApplyConfig != nil, m.PublishCertificates != nil, m.SetGroupState != nil, m.SetRepairLimits != nil, m.SetQuota != nil,
+		m.ConfirmDisksDestroyed != nil:
 		return peer.RequireOperator()
 	default:
 		return peer.RequireAdministrator()

@@ -43,7 +43,8 @@ func findConfirmedPage(shorter, longer *DeadLogPage) *DeadLogPage {
 // ClassifyShares returns one statement for each of up to MaxSegmentBatchSize shares in the caller's group.
 // Two voters agree on its ID, state and placement.
 func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, shares []ShareReference) ([]Statement, error) {
-	return queryBatch(ctx, c, ClassifyEndpoint, &ClassifyRequest{Group: group, Shares: shares}, len(shares), agreeingVoterCount)
+	request := &ClassifyRequest{Group: group, Shares: shares, AcceptsAbsent: true}
+	return queryBatch(ctx, c, ClassifyEndpoint, request, len(shares), agreeingVoterCount)
 }
 
 // ReportGroup sends the state of the caller's group to the leader. A group that does not report for

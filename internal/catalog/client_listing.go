@@ -170,6 +170,8 @@ func (c *Client) GetBucket(ctx context.Context, name string) (*Bucket, error) {
 			if !haveEqualSettings(*a, *b) {
 				return nil
 			}
+			// A count of 0 lets sync skip its check for purged keys.
+			a.PurgedKeyCount = max(a.PurgedKeyCount, b.PurgedKeyCount)
 			return a
 		})
 	})
@@ -178,6 +180,7 @@ func (c *Client) GetBucket(ctx context.Context, name string) (*Bucket, error) {
 // haveEqualSettings ignores the counts, which change with every write.
 func haveEqualSettings(a, b Bucket) bool {
 	a.ObjectCount, a.LogicalBytes, a.KeptCount, a.KeptBytes = b.ObjectCount, b.LogicalBytes, b.KeptCount, b.KeptBytes
+	a.PurgedKeyCount = b.PurgedKeyCount
 	return a == b
 }
 

@@ -112,6 +112,8 @@ type DeadLogRequest struct {
 type ClassifyRequest struct {
 	Group  topology.GroupID
 	Shares []ShareReference
+	// AcceptsAbsent is false in a request of the previous release, which gets ShareDead for ShareAbsent.
+	AcceptsAbsent bool `cbor:",omitempty"`
 }
 
 func newEndpoint[Request, Value any](method transport.Method, priority transport.Priority) transport.Endpoint[Request, Reply[Value]] {

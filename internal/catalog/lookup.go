@@ -10,9 +10,6 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-// versionIDPrefixLength is the number of bytes that every ID of a version shares with the ID of its head segment.
-const versionIDPrefixLength = 12
-
 // VersionDigest is the hash of a Version with the segment records that a lookup has selected.
 type VersionDigest = [sha256.Size / 2]byte
 
@@ -78,7 +75,9 @@ func (r *LookupRequest) isAnsweredBy(version *Version) bool {
 		return !version.IsVersioned
 	default:
 		hasHead := !version.IsDeleteMarker && r.Purpose != LookupForSummary
-		isRequested := func(id Tag) bool { return [versionIDPrefixLength]byte(id[:]) == [versionIDPrefixLength]byte(r.Version[:]) }
+		isRequested := func(id Tag) bool {
+			return [VersionIDPrefixLength]byte(id[:]) == [VersionIDPrefixLength]byte(r.Version[:])
+		}
 		return isRequested(version.ID) && (!hasHead || isRequested(GetTag(version.Head.Descriptor.ComputeID())))
 	}
 }

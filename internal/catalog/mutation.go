@@ -54,6 +54,8 @@ type Mutation struct {
 	Purge           *PurgeRequest           `cbor:"42,keyasint,omitempty"`
 	ConfirmErasure  *ConfirmErasureRequest  `cbor:"43,keyasint,omitempty"`
 
+	ConfirmDisksDestroyed *[]topology.DiskID `cbor:"50,keyasint,omitempty"`
+
 	PublishCertificates *[]PublishedCertificate `cbor:"30,keyasint,omitempty"`
 	// ConfirmCertificate states that the caller has stored its published certificate.
 	ConfirmCertificate *CertificateReference `cbor:"31,keyasint,omitempty"`

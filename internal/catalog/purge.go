@@ -35,7 +35,7 @@ type PurgeResponse struct {
 	NextCursor                                   []byte
 }
 
-// PurgedSegment is a segment of a purged key.
+// PurgedSegment is a segment of a purged key. The zero ID stands for its versions that had died before the purge.
 type PurgedSegment struct {
 	_   struct{} `cbor:",toarray"`
 	Key string
@@ -81,7 +81,7 @@ func (c *Client) Purge(ctx context.Context, request PurgeRequest) (*PurgeRespons
 
 // ListPurged returns one page of the purged segments of the selected keys that no ConfirmErasure has named.
 // A page ends before a segment that is not dead yet, so it may be empty and not the last. The parts of that
-// segment may be added to earlier pages.
+// segment may be added to earlier pages. The last page waits for the bucket's segments that format 1 retired without their key.
 func (c *Client) ListPurged(ctx context.Context, request ListPurgedRequest) (*PurgedPage, error) {
 	return queryVoters(ctx, c, PurgedEndpoint, &request, findEqualValue)
 }

@@ -71,10 +71,12 @@ const (
 	ShareUnknown ShareState = iota
 	// ShareLive means that the segment is at, or is moving to, a placement with the group.
 	ShareLive
-	// ShareDead means that the segment is not registered and never will be.
+	// ShareDead means that a record of the catalog says that the segment is not registered and never will be.
 	ShareDead
 	// ShareMovedAway means that the segment is at a placement without the group.
 	ShareMovedAway
+	// ShareAbsent means that the catalog has no record of the segment, and that its upload epoch has closed.
+	ShareAbsent
 )
 
 // Statement is the state of a segment's shares in one group.
@@ -85,12 +87,6 @@ type Statement struct {
 	// Placement is, for ShareMovedAway, where the segment was at the time of the statement.
 	// A segment only ever moves to placements with higher IDs.
 	Placement topology.PlacementID
-}
-
-// PermitsDeletion reports whether a share that was last written for the placement origin may be
-// deleted. It stays correct however late the statement arrives.
-func (s Statement) PermitsDeletion(origin topology.PlacementID) bool {
-	return s.State == ShareDead || s.State == ShareMovedAway && origin <= s.Placement
 }
 
 // DeadLogPage is a page of a group's dead log.

@@ -112,6 +112,8 @@ type Status struct {
 	Map        *topology.Map
 	Totals     Totals
 	Placements map[topology.PlacementID]PlacementTotals
+	// ExposedIndexCount is that of RetiredDisks.
+	ExposedIndexCount int `cbor:",omitempty"`
 	// Groups has the groups that reported to this leader, in ascending order.
 	Groups []GroupStatus
 }

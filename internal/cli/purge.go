@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,16 @@ type purgeDocument struct {
 	ServerCount        int               `json:"server_count"`
 	UnconfirmedServers map[string]string `json:"unconfirmed_servers"`
 	IsConfirmed        bool              `json:"confirmed"`
+	// UnerasedDisks have left the cluster, and are not recorded as destroyed.
+	UnerasedDisks                []unerasedDiskDocument `json:"unerased_disks"`
+	QuarantinedShareCount        int                    `json:"quarantined_share_count"`
+	FailedUploadRetentionSeconds int64                  `json:"failed_upload_retention_seconds"`
+}
+
+type unerasedDiskDocument struct {
+	ID        string    `json:"id"`
+	Server    string    `json:"server,omitempty"`
+	RetiredAt time.Time `json:"retired_at,omitzero"`
 }
 
 func (r *removal) purgePath(ctx context.Context, path remotePath) error {
@@ -33,9 +44,14 @@ func (r *removal) purgePath(ctx context.Context, path remotePath) error {
 	if err != nil && record.VersionCount+record.DeleteMarkerCount+record.UploadCount+len(record.SegmentCounts) == 0 {
 		return err
 	}
+	retention := r.client.GetFailedUploadRetention()
 	document := purgeDocument{
 		time.Now().UTC(), path.bucket, path.key, r.isRecursive, record.VersionCount, record.DeleteMarkerCount, record.UploadCount,
 		record.SegmentCounts, record.ServerCount, record.UnconfirmedServers, err == nil,
+		[]unerasedDiskDocument{}, record.QuarantinedShareCount, int64(retention.Seconds()),
+	}
+	for _, disk := range record.UnerasedDisks {
+		document.UnerasedDisks = append(document.UnerasedDisks, unerasedDiskDocument(disk))
 	}
 	if r.isJSON {
 		return cmp.Or(printJSON(r.output, document), err)
@@ -49,12 +65,18 @@ func (r *removal) purgePath(ctx context.Context, path remotePath) error {
 	for _, server := range slices.Sorted(maps.Keys(record.UnconfirmedServers)) {
 		fmt.Fprintf(output, "unconfirmed: %s: %s\n", server, quoteKey(record.UnconfirmedServers[server]))
 	}
-	switch {
-	case err != nil:
+	for _, disk := range record.UnerasedDisks {
+		origin := "left before the upgrade"
+		if disk.Server != "" {
+			origin = fmt.Sprintf("of %s left at %s", disk.Server, disk.RetiredAt.Format(time.RFC3339))
+		}
+		fmt.Fprintf(output, "not erased: disk %s %s, and is not recorded as destroyed\n", disk.ID, origin)
+	}
+	fmt.Fprintf(output, "failed uploads: their shares belong to no key, and remain for up to %.0f days of a server's uptime; %d are quarantined now\n",
+		math.Ceil(retention.Hours()/24), record.QuarantinedShareCount)
+	if err != nil {
 		fmt.Fprintln(output, "erasure: NOT confirmed; repeat the command")
-	case len(record.SegmentCounts) == 0:
-		fmt.Fprintln(output, "erasure: no segment was left to erase")
-	default:
+	} else {
 		fmt.Fprintf(output, "erasure: confirmed by all %d servers\n", record.ServerCount)
 	}
 	return cmp.Or(output.Flush(), err)

@@ -10,7 +10,11 @@ import (
 
 // runOnVirtualCluster runs test in virtual time, with commands that reach its cluster as an administrator.
 func runOnVirtualCluster(t *testing.T, test func(*testing.T, *clustertest.Cluster)) {
-	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+	runOnClusterWith(t, clustertest.Options{}, test)
+}
+
+func runOnClusterWith(t *testing.T, options clustertest.Options, test func(*testing.T, *clustertest.Cluster)) {
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		t.Setenv(configVariable, cluster.Administrator.ConfigPath)
 		clusterDialContext = cluster.Administrator.DialContext
 		test(t, cluster)

@@ -56,6 +56,7 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 		newRecoverCatalogCommand(flags),
 		newReleaseLostSharesCommand(flags),
 		newRestoreCatalogCommand(flags),
+		newRetiredDisksCommand(flags),
 		newUsageCommand(flags),
 		newWaitHealthyCommand(flags),
 		newCheckCommand(flags),

@@ -52,9 +52,6 @@ type attempt struct {
 	phase     phase
 	isAborted bool
 	expiry    *time.Timer
-	// deadSegments holds the items that the catalog has declared dead since the job was prepared.
-	deadSegments map[segment.ID]bool
-	isStoring    bool
 }
 
 // phase is the request that an attempt waits for.

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -21,9 +21,7 @@ func TestSegmentThatDiesDuringAJobLeavesNoShare(t *testing.T) {
 	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{Tap: func(event transport.TapEvent) {
 		if event.Method == repair.RunEndpoint.Method {
 			once.Do(func() {
-				assert.ErrorIs(t, target.Participant.CheckNoJob(dead), errcode.ErrUnavailable)
-				target.Participant.ObserveDeadSegments(dead)
-				assert.NoError(t, target.Participant.CheckNoJob(dead))
+				assert.NoError(t, target.Store.Erase(store.Erasure{Dead: dead}))
 			})
 		}
 	}})
@@ -32,7 +30,6 @@ func TestSegmentThatDiesDuringAJobLeavesNoShare(t *testing.T) {
 	target, dead = fleet.Nodes[plan.Targets[0]], []segment.ID{purged.ID}
 	require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, live, purged)))
 	fleet.WaitUntilIdle()
-	require.NoError(t, target.Participant.CheckNoJob(dead))
 	require.NoError(t, target.Store.CheckErased(dead))
 	require.NoError(t, fleet.CheckShares(plan.Targets, live))
 }

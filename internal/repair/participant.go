@@ -214,7 +214,6 @@ func (p *Participant) abortAttempt(a *attempt) {
 
 func (p *Participant) removeAttempt(a *attempt) {
 	a.eraseSecrets()
-	defer a.eraseDeadSegments()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	a.expiry.Stop()

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 
 	"golang.org/x/sync/errgroup"
@@ -96,15 +97,14 @@ func (a *attempt) tryReadShare(position int, parts itemRange) (hasChanged bool, 
 func (a *attempt) storeShares(modes []store.RepairMode) error {
 	var writes errgroup.Group
 	writes.SetLimit(storeConcurrency)
-	isDead := a.startStoring()
 	for position, parts := range a.splitRanges(a.ranges.Bytes) {
 		item := &a.items[position]
-		if isDead[item.ID] {
-			continue
-		}
 		writeRange := func(offset int64, data []byte) (err error) {
 			if len(data) > 0 {
 				_, err = a.participant.options.Store.WriteRepaired(a.descriptors[position], offset, data, item.ShareLength, modes[position])
+			}
+			if errors.Is(err, store.ErrDead) {
+				return nil // The segment has died during the job.
 			}
 			return err
 		}

@@ -143,6 +143,8 @@ func (c metricsCollector) collectRoles(sink metricSink) {
 	consensus := c.CatalogService.GetConsensusStatus()
 	sink.addFlag("catalog_voter", "1 on a catalog member that has passed the restart gate.", consensus.IsGateOpen)
 	sink.addFlag("catalog_leader", "1 on the catalog leader.", consensus.IsLeader)
+	sink.addGauge("retired_disk_exposed_indexes", "On the catalog leader, the most share indexes that retired disks may hold of one existing file.",
+		float64(c.CatalogService.GetExposedIndexCount()), nil)
 	sink.addGauge("down_groups", "Groups of the map without a server that is up.", float64(countDownGroups(c.Catalog.GetCachedMap())), nil)
 	if !c.Monitor.GetView().IsCoordinator {
 		return

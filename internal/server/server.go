@@ -164,7 +164,10 @@ func (s *Server) startServices() (err error) {
 		return errors.Join(fmt.Errorf("open the catalog: %w", err), listener.Close())
 	}
 
-	collector := maintenance.NewCollector(s.Credentials, s.Store, s.Catalog, s.probeServer, logger)
+	isFull := func() bool { return s.Store.GetMonitor().GetSpace().IsFull }
+	collector := maintenance.NewCollector(maintenance.Options{
+		Credentials: s.Credentials, Store: s.Store, Catalog: s.Catalog, Logger: logger, ProbeServer: s.probeServer, IsFull: isFull,
+	})
 	s.scrubber = maintenance.NewScrubber(s.Credentials, s.Store, logger)
 	s.Monitor = membership.New(membership.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
@@ -183,12 +186,10 @@ func (s *Server) startServices() (err error) {
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store,
 		Entropy: s.options.Entropy, Logger: logger, Throttle: s.throttle, MemoryLimit: int(s.config.MemoryLimit),
 	})
-	collector.ObserveDeadSegments = s.Participant.ObserveDeadSegments
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
-		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, ClaimShares: collector.ClaimShares,
-		IsFull:         func() bool { return s.Store.GetMonitor().GetSpace().IsFull },
-		ObserveRequest: s.throttle.ObserveClientRequest, CheckNoJob: s.Participant.CheckNoJob,
+		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: isFull,
+		ObserveProbe: collector.ObserveProbe, CheckBarrier: collector.CheckBarrier, ObserveRequest: s.throttle.ObserveClientRequest,
 	})
 	s.ClusterScrubber = scrub.New(scrub.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -31,6 +32,9 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		addFinding(report.ReducedDimensionSegmentCount > 0,
 			"once all zones are up, run coset rewrite -r --reduced-only on each bucket; replaced segments count until their retention ends",
 			"%s stored below dimension %d", FormatCount(report.ReducedDimensionSegmentCount, "segment is", "segments are"), credentials.GetConfig().Dimension)
+		addFinding(report.ExposedIndexCount >= catalog.ExposureWarningCount,
+			"destroy the disks that coset admin retired-disks lists, and record that with --confirm-destroyed; or run coset rewrite on the older files",
+			"retired disks hold up to %d share indexes of one file, of the %d that reveal nothing", report.ExposedIndexCount, credentials.GetConfig().RandomCount)
 		addFinding(report.Repair.IsPaused, "run coset admin repair resume", "repair is paused")
 		findings = appendFinding(findings, "repair is stalled", report.Repair.Stalls, "remove the cause; repair then continues by itself")
 		findings = append(findings, report.listVoterFindings(credentials.GetConfig())...)

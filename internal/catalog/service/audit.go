@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -36,6 +37,42 @@ func (l *denialLimiter) countDenial(caller string) int {
 	}
 	l.counts[caller]++
 	return l.counts[caller]
+}
+
+// duplicateWindow is the least time for which the leader remembers a record that a second voter may report too.
+const duplicateWindow = 2 * time.Second
+
+// duplicateFilter keeps one of the two records that a confirmed listing, or its denial, leaves on the voters.
+type duplicateFilter struct {
+	mutex       sync.Mutex
+	windowStart time.Duration
+	// unpaired holds the voters that have reported each record, without its time, in this window and in the previous one.
+	unpaired [2]map[catalog.AuditRecord][]topology.ServerID
+}
+
+// removeDuplicates returns records without those that pair with an earlier one of another voter.
+func (f *duplicateFilter) removeDuplicates(voter topology.ServerID, records []catalog.AuditRecord) []catalog.AuditRecord {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if now := wait.GetMonotonicTime(); f.unpaired[0] == nil || now-f.windowStart >= duplicateWindow {
+		if f.unpaired[1] = f.unpaired[0]; now-f.windowStart >= 2*duplicateWindow {
+			f.unpaired[1] = nil
+		}
+		f.windowStart, f.unpaired[0] = now, map[catalog.AuditRecord][]topology.ServerID{}
+	}
+	return slices.DeleteFunc(slices.Clone(records), func(record catalog.AuditRecord) bool {
+		if record.Time = 0; record.Action != catalog.AuditList && record.Action != catalog.AuditDenied {
+			return false
+		}
+		for _, unpaired := range f.unpaired {
+			if voters := unpaired[record]; len(voters) > 0 && voters[0] != voter {
+				unpaired[record] = voters[1:]
+				return true
+			}
+		}
+		f.unpaired[0][record] = append(f.unpaired[0][record], voter)
+		return false
+	})
 }
 
 // describeAccess returns what the request of any endpoint attempts.

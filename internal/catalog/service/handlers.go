@@ -68,6 +68,10 @@ func (s *Service) registerBucketQueries() {
 		func(view *state.View, peer *identity.Peer, request *catalog.BucketsRequest) (*catalog.Page[catalog.Bucket], error) {
 			return view.ListBuckets(request.StartAfter, func(name string) bool { return isBucketVisible(peer, name) }), nil
 		})
+	registerQuery(s, catalog.RetiredDisksEndpoint, requireClient,
+		func(view *state.View, _ *identity.Peer, _ *catalog.Empty) (*catalog.RetiredDisks, error) {
+			return view.ListRetiredDisks(), nil
+		})
 	registerQuery(s, catalog.UsageEndpoint, requireClient,
 		func(view *state.View, peer *identity.Peer, request *catalog.UsageRequest) (*catalog.Page[catalog.Usage], error) {
 			if peer.CanOperate() {

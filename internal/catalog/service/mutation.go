@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -43,6 +44,11 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	}
 	if err := s.checkServing(); err != nil {
 		return nil, err
+	}
+	// Only a voter's records are stored, so no other server's may hide one.
+	if summary := s.machine.GetSummary(); mutation.RecordReads != nil && s.controller.Load() != nil && summary != nil &&
+		slices.Contains(summary.Map.Voters, peer.Server) {
+		command.Request.Mutation.RecordReads = new(s.duplicates.removeDuplicates(peer.Server, *mutation.RecordReads))
 	}
 	var refused []segment.ID
 	if move := command.Request.Mutation.Move; move != nil {

@@ -45,12 +45,13 @@ type Options struct {
 
 // Service is one server's part of the catalog.
 type Service struct {
-	options Options
-	host    *consensus.Host
-	machine *state.Machine
-	reads   readLog
-	denials denialLimiter
-	backups backupSessions
+	options    Options
+	host       *consensus.Host
+	machine    *state.Machine
+	reads      readLog
+	denials    denialLimiter
+	duplicates duplicateFilter
+	backups    backupSessions
 	// sparseRanges holds the next range to compact.
 	sparseRanges chan *state.KeyRange
 	// controller is set while this server leads an initialized catalog.

@@ -76,6 +76,7 @@ func (t *transaction) applyConfig(signed []byte) error {
 	if err := t.checkConfigChange(config, isFromLostHistory); err != nil {
 		return err
 	}
+	t.retireRemovedGroups(config)
 	t.replaceRemovedGroups(config)
 	t.storeConfig(config, signed)
 	t.appendAudit(catalog.AuditApplyConfig, "", "", fmt.Sprintf("serial=%d", config.Serial))
@@ -128,7 +129,10 @@ func (t *transaction) updateServers(update *ServerUpdate) {
 		servers := MergeServerStatuses(group.Servers, reported)
 		for slot, previous := range group.Servers {
 			if previous.Disk != 0 && previous.Disk != servers[slot].Disk {
-				t.storeRecord(makeKey(tableRetiredDisk, uint64(previous.Disk)), true)
+				t.retireDisk(topology.ServerID{Group: group.ID, Slot: uint8(slot)}, previous.Disk, catalog.DiskReplaced)
+			}
+			if servers[slot].Up && (!previous.Up || previous.Disk != servers[slot].Disk) {
+				t.clearExposure(servers[slot].Disk)
 			}
 		}
 		if !slices.Equal(servers, group.Servers) {

@@ -205,7 +205,7 @@ func makePartReference(part catalog.SegmentRecord) catalog.PartReference {
 
 func (h *harness) classifyShare(group topology.GroupID, record catalog.SegmentRecord) catalog.Statement {
 	share := catalog.ShareReference{ID: record.Descriptor.ComputeID(), UploadEpoch: record.Descriptor.UploadEpoch}
-	return h.ClassifyShares(&catalog.ClassifyRequest{Group: group, Shares: []catalog.ShareReference{share}})[0]
+	return h.ClassifyShares(&catalog.ClassifyRequest{Group: group, Shares: []catalog.ShareReference{share}, AcceptsAbsent: true})[0]
 }
 
 // replacePlacement moves zone 0 of a placement to the zone's other group, and returns the successor.

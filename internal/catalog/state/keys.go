@@ -11,31 +11,33 @@ import (
 // The first byte of a database key names its table. Integers in keys are 8 bytes, big-endian.
 // docs/formats.md lists the records.
 const (
-	tableAudit           = 'a' // sequence -> catalog.AuditRecord
-	tableBucket          = 'b' // name -> bucketRecord
-	tableCompletedUpload = 'c' // like tableUpload
-	tableDeadLog         = 'd' // group, cursor -> catalog.Statement
-	tableExpiry          = 'e' // bucket, 0, sequence -> the key of a historyRecord
-	tableCORS            = 'k' // bucket -> catalog.CORSConfiguration
-	tableHistory         = 'v' // bucket, 0, shifted key, 0, inverted sequence -> historyRecord
-	tableVersionID       = 'w' // bucket, 0, shifted key, 0, version ID -> the sequence of a historyRecord
-	tableRetired         = 'x' // bucket, 0, shifted key, 0, segment ID -> retiredRecord
-	tablePurged          = 'y' // like tableRetired -> purgedRecord
-	tablePurgeMarker     = 'z' // bucket, 0, SHA-256 of a key -> catalog.Timestamp
-	tableIndex           = 'i' // placement, sequence -> indexRecord
-	tableUsage           = 'l' // lab -> catalog.Usage
-	tableObject          = 'o' // bucket, 0, key -> objectRecord
-	tablePage            = 'g' // head segment ID, end offset, page index -> pageRecord
-	tablePart            = 'p' // part list, part number -> partRecord
-	tableQueue           = 'q' // due time, sequence -> task
-	tableResult          = 'r' // upload epoch, caller, 0, nonce -> catalog.MutationResult
-	tableSegment         = 's' // segment ID -> segmentRecord
-	tableUpload          = 'u' // bucket, 0, shifted key, 0, upload ID -> uploadRecord
-	tableCertificate     = 't' // subject -> catalog.PublishedCertificate
-	tableDeadLogBounds   = 'D' // group -> deadLogBounds
-	tablePlacementTotals = 'I' // placement -> catalog.PlacementTotals
-	tableUnconfirmed     = 'L' // placement, sequence -> true
-	tableRetiredDisk     = 'X' // disk ID -> true
+	tableAudit            = 'a' // sequence -> catalog.AuditRecord
+	tableBucket           = 'b' // name -> bucketRecord
+	tableCompletedUpload  = 'c' // like tableUpload
+	tableDeadLog          = 'd' // group, cursor -> catalog.Statement
+	tableExpiry           = 'e' // bucket, 0, sequence -> the key of a historyRecord
+	tableCORS             = 'k' // bucket -> catalog.CORSConfiguration
+	tableHistory          = 'v' // bucket, 0, shifted key, 0, inverted sequence -> historyRecord
+	tableVersionID        = 'w' // bucket, 0, shifted key, 0, version ID -> the sequence of a historyRecord
+	tableRetired          = 'x' // bucket, 0, shifted key, 0, segment ID -> retiredRecord
+	tablePurged           = 'y' // like tableRetired -> purgedRecord
+	tablePurgeMarker      = 'z' // bucket, 0, SHA-256 of a key -> catalog.Timestamp
+	tableIndex            = 'i' // placement, sequence -> indexRecord
+	tableUsage            = 'l' // lab -> catalog.Usage
+	tableObject           = 'o' // bucket, 0, key -> objectRecord
+	tablePage             = 'g' // head segment ID, end offset, page index -> pageRecord
+	tablePart             = 'p' // part list, part number -> partRecord
+	tableQueue            = 'q' // due time, sequence -> task
+	tableResult           = 'r' // upload epoch, caller, 0, nonce -> catalog.MutationResult
+	tableSegment          = 's' // segment ID -> segmentRecord
+	tableUpload           = 'u' // bucket, 0, shifted key, 0, upload ID -> uploadRecord
+	tableCertificate      = 't' // subject -> catalog.PublishedCertificate
+	tableDeadLogBounds    = 'D' // group -> deadLogBounds
+	tablePlacementTotals  = 'I' // placement -> catalog.PlacementTotals
+	tableUnconfirmed      = 'L' // placement, sequence -> true
+	tablePlacementHistory = 'H' // placement -> placementHistory
+	tableDiskRetirement   = 'R' // disk ID -> catalog.RetiredDisk
+	tableRetiredDisk      = 'X' // disk ID -> true
 )
 
 // The keys of the singleton records.

@@ -115,6 +115,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	if err := t.executeCommand(&command); err != nil {
 		t.setRefusal(err)
 	}
+	t.storePlacementHistories()
 	m.cachedCounters.flush(t.writeValue)
 	if t.isClusterEdited {
 		t.storeRecord(clusterKey, m.cluster)
@@ -137,6 +138,7 @@ type transaction struct {
 	request         *Request // nil for the leader's own commands
 	result          Result
 	isClusterEdited bool
+	histories       map[topology.PlacementID]*placementHistory
 }
 
 var errUnknownOperation = errors.New("this release does not know the operation; upgrade the server")
@@ -247,6 +249,8 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 		t.publishCertificates(*mutation.PublishCertificates)
 	case mutation.ConfirmCertificate != nil:
 		t.confirmCertificate(mutation.ConfirmCertificate)
+	case mutation.ConfirmDisksDestroyed != nil:
+		return t.confirmDisksDestroyed(*mutation.ConfirmDisksDestroyed)
 	case mutation.SetQuota != nil:
 		t.setQuota(mutation.SetQuota)
 	case mutation.RecordReads != nil:

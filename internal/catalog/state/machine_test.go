@@ -53,7 +53,7 @@ func TestEpochStaysOpenForTheUploadWindowAndThenRefusesCommits(t *testing.T) {
 	require.Equal(t, catalog.ShareUnknown, h.classifyShare(0, abandoned.Record).State)
 	h.requireCode(errcode.OK, makeCommit("slow", slow))
 	h.closeOpenEpochs()
-	require.Equal(t, catalog.ShareDead, h.classifyShare(0, abandoned.Record).State)
+	require.Equal(t, catalog.ShareAbsent, h.classifyShare(0, abandoned.Record).State)
 	h.requireCode(errcode.Stale, makeCommit("abandoned", abandoned))
 	require.Equal(t, catalog.ShareLive, h.classifyShare(0, slow.Record).State)
 
@@ -73,10 +73,10 @@ func TestReadersExtendRetentionUpToTheLimit(t *testing.T) {
 		h.advanceClock(4 * time.Minute)
 	}
 	h.requireCode(errcode.NotFound, extension)
-	require.Equal(t, catalog.ShareDead, h.classifyShare(0, head).State)
+	require.Equal(t, catalog.ShareAbsent, h.classifyShare(0, head).State)
 }
 
-func TestLateStatementCannotDeleteAShareThatMovedBack(t *testing.T) {
+func TestShareIsLiveOnceItsMoveBackIsRecorded(t *testing.T) {
 	h := newHarness(t)
 	head := h.commitKey("key", 1)
 	id, away := head.Descriptor.ComputeID(), h.replacePlacement(head.Placement)
@@ -89,9 +89,7 @@ func TestLateStatementCannotDeleteAShareThatMovedBack(t *testing.T) {
 
 	late := h.ListDeadSegments(&catalog.DeadLogRequest{Group: 0}).Statements[0]
 	require.Equal(t, late, h.classifyShare(0, head))
-	back := h.replacePlacement(away.ID)
-	require.True(t, late.PermitsDeletion(head.Placement))
-	require.False(t, late.PermitsDeletion(back.ID))
+	h.replacePlacement(away.ID)
 	require.Equal(t, catalog.ShareLive, h.classifyShare(0, head).State)
 }
 
@@ -168,7 +166,7 @@ func TestRestoreProtectsSharesOfLostCommits(t *testing.T) {
 	h.requireCode(errcode.Stale, makeCommit("lost", lost))
 	h.closeOpenEpochs()
 	require.Equal(t, catalog.ShareLive, h.classifyShare(0, kept).State)
-	require.Equal(t, catalog.ShareDead, h.classifyShare(0, abandoned.Record).State)
+	require.Equal(t, catalog.ShareAbsent, h.classifyShare(0, abandoned.Record).State)
 	require.Equal(t, catalog.ShareUnknown, h.classifyShare(0, lost.Record).State)
 	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, kept).State, "a lost move may have filled this group")
 	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})

@@ -35,7 +35,11 @@ func (t *transaction) addPlacement(groups []topology.GroupID) *topology.Placemen
 func (t *transaction) setSuccessor(replaced, successor topology.PlacementID) {
 	placements := t.editCluster().Map.Placements
 	for index := range placements {
-		if placement := &placements[index]; placement.ID == replaced || placement.Successor == replaced {
+		placement := &placements[index]
+		if placement.Successor == replaced {
+			t.addFormerTargets(placement, t.cluster.Map.FindPlacement(replaced))
+		}
+		if placement.ID == replaced || placement.Successor == replaced {
 			placement.Successor = successor
 		}
 	}
@@ -50,6 +54,7 @@ func (t *transaction) removeIfEmptied(id topology.PlacementID) {
 	clusterMap := &t.editCluster().Map
 	clusterMap.Placements = slices.DeleteFunc(clusterMap.Placements, func(placement topology.Placement) bool { return placement.ID == id })
 	t.deleteRecord(makeKey(tablePlacementTotals, uint64(id)))
+	t.deleteRecord(makePlacementHistoryKey(id))
 }
 
 // advanceMoves removes emptied placements. It also completes the moves that were retargeted to their

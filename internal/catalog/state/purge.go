@@ -77,6 +77,9 @@ func (t *transaction) purgeKeys(request *catalog.PurgeRequest) error {
 		return err
 	}
 	step, tables := &purgeStep{transaction: t, selection: request, bucket: bucket}, purgeTables
+	if t.config.IsUpgraded() {
+		tables = slices.Concat([]byte{tablePurged}, tables)
+	}
 	if len(request.Cursor) > 0 {
 		tables = tables[max(0, bytes.IndexByte(tables, request.Cursor[0])):]
 	}
@@ -90,6 +93,13 @@ func (t *transaction) purgeKeys(request *catalog.PurgeRequest) error {
 
 func (s *purgeStep) purgeTable(table byte) {
 	switch table {
+	case tablePurged:
+		// An earlier purge is unconfirmed. Its statements may have been trimmed while a server was down.
+		purgeRecords(s, table, func(key []byte, purged *purgedRecord) {
+			if id := getLastSegmentID(key); purged.IsDead && id != (segment.ID{}) {
+				s.declarePurged(id)
+			}
+		})
 	case tableUpload:
 		purgeRecords(s, table, func(_ []byte, upload *uploadRecord) {
 			s.discardUpload(s.bucket, upload)
@@ -101,6 +111,7 @@ func (s *purgeStep) purgeTable(table byte) {
 			s.addPurgeMarker(s.bucket, entry.Key)
 			if s.destroyHistoryEntry(s.bucket, entry, catalog.AuditPurge); entry.Marker != nil {
 				s.response.DeleteMarkerCount++
+				s.requireConfirmation(entry.Key)
 			} else if entry.Object != nil {
 				s.response.VersionCount++
 			}
@@ -119,6 +130,13 @@ func (s *purgeStep) purgeTable(table byte) {
 		})
 	case tableCompletedUpload:
 		purgeRecords(s, table, func(key []byte, _ *uploadRecord) { s.deleteRecord(key) })
+	}
+}
+
+// requireConfirmation keeps the purge of key unconfirmed although it may have no segment left.
+func (s *purgeStep) requireConfirmation(key string) {
+	if s.config.IsUpgraded() {
+		s.storeRecord(makeRetirementKey(tablePurged, s.bucket.Name, key, segment.ID{}), &purgedRecord{Key: key, IsDead: true})
 	}
 }
 
@@ -153,7 +171,25 @@ func (v *View) ListPurged(request *catalog.ListPurgedRequest, isAdministrator bo
 		}
 		page.Segments = append(page.Segments, purged)
 	}
+	if page.Next == nil && len(page.Segments) == 0 && v.hasKeylessRetention(selection.Bucket) {
+		page.Next = &catalog.PurgedSegment{Key: selection.Key}
+	}
 	return page, nil
+}
+
+// hasKeylessRetention reports whether a segment of bucket is in a retention that began in format 1. It may be of any key.
+func (v *View) hasKeylessRetention(bucket string) bool {
+	counters := v.getCounters()
+	lower := append(makeKey(tableQueue), counters.QueueCursor[min(1, len(counters.QueueCursor)):]...)
+	for _, due := range scanRecords[task](v, lower, makeKey(tableQueue, uint64(counters.Clock+catalog.MaxRetention+1))) {
+		if due.Upload != nil || due.Expiry != nil || due.Key != "" {
+			continue
+		}
+		if record := v.findSegment(due.Segment); record != nil && record.Record.Descriptor.Bucket == bucket {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *transaction) confirmErasure(request *catalog.ConfirmErasureRequest) error {
@@ -166,8 +202,11 @@ func (t *transaction) confirmErasure(request *catalog.ConfirmErasureRequest) err
 		var record purgedRecord
 		if key := makeRetirementKey(tablePurged, request.Bucket, purged.Key, purged.ID); t.loadRecord(key, &record) && record.IsDead {
 			t.deleteRecord(key)
-			if counts[purged.Key]++; counts[purged.Key] == 1 {
-				keys = append(keys, purged.Key)
+			if _, isListed := counts[purged.Key]; !isListed {
+				keys, counts[purged.Key] = append(keys, purged.Key), 0
+			}
+			if purged.ID != (segment.ID{}) {
+				counts[purged.Key]++
 			}
 		}
 	}

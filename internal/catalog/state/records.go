@@ -24,6 +24,8 @@ type clusterRecord struct {
 	// ProtectedEpochs are closed epochs whose commits a restore may have lost. Their unregistered
 	// shares are not declared dead.
 	ProtectedEpochs []epochRange
+	// ReleasedEpochs were protected until an operator released their unregistered shares.
+	ReleasedEpochs []epochRange `cbor:",omitempty"`
 	// ProtectedSequence is format 1's record of a restore: the index entries up to it are unconfirmed. It is 0 in format 2.
 	ProtectedSequence uint64
 	// WasRestored means that placements may have unconfirmed segments.

@@ -40,6 +40,9 @@ func (t *transaction) finishRestore(initialization *Initialization) {
 // releaseLostShares concerns only segments that the catalog does not know. Unconfirmed ones stay protected.
 func (t *transaction) releaseLostShares() {
 	cluster := t.editCluster()
+	if t.config.IsUpgraded() {
+		cluster.ReleasedEpochs = slices.Concat(cluster.ReleasedEpochs, cluster.ProtectedEpochs)
+	}
 	cluster.ProtectedEpochs, cluster.ProtectedSequence = nil, 0
 	t.appendAudit(catalog.AuditReleaseLostShares, "", "", "")
 }

@@ -45,14 +45,14 @@ func (t *transaction) endRetention(due *task, budget int) int {
 			t.scheduleTask(dueAt, due)
 			return budget
 		}
-		t.unregisterSegment(due.Segment, record)
+		t.unregisterSegment(due.Segment, record, isPurged)
 		if due.PartList != 0 {
 			t.deletePages(due.Segment)
 		}
 	}
 	if due.PartList != 0 {
 		for key, part := range scanAfter[partRecord](&t.View, tablePart, due.PartList, 0) {
-			t.unregisterSegment(part.ID, t.requireSegment(part.ID))
+			t.unregisterSegment(part.ID, t.requireSegment(part.ID), isPurged)
 			t.deleteRecord(key)
 			markDead(part.ID)
 			if budget--; budget == 0 {
@@ -67,8 +67,12 @@ func (t *transaction) endRetention(due *task, budget int) int {
 	return budget
 }
 
-func (t *transaction) unregisterSegment(id segment.ID, record *segmentRecord) {
+func (t *transaction) unregisterSegment(id segment.ID, record *segmentRecord, isPurged bool) {
 	t.deleteRecord(makeSegmentKey(id))
 	t.removeIndexEntry(record)
-	t.declareDead(id, record.Record.Placement)
+	if isPurged && t.config.IsUpgraded() {
+		t.declarePurged(id)
+	} else {
+		t.declareDead(id, record.Record.Placement)
+	}
 }

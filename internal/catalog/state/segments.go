@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -151,12 +153,13 @@ func (t *transaction) moveSegments(request *catalog.MoveRequest) error {
 }
 
 func (t *transaction) switchPlacement(id segment.ID, record *segmentRecord, from, to *topology.Placement, missingCount int) {
+	oldSequence := record.Sequence
 	t.removeIndexEntry(record)
 	record.Record.Placement = to.ID
 	t.insertSegment(id, record, missingCount)
-	for _, group := range from.Groups {
-		if !to.HasGroup(group) {
-			t.appendStatement(group, catalog.Statement{ID: id, State: catalog.ShareMovedAway, Placement: to.ID})
-		}
+	leftGroups := slices.DeleteFunc(t.appendFormerTargets(slices.Clone(from.Groups), from.ID), to.HasGroup)
+	for _, group := range leftGroups {
+		t.appendStatement(group, catalog.Statement{ID: id, State: catalog.ShareMovedAway, Placement: to.ID})
 	}
+	t.moveExposure(from.ID, oldSequence, record, leftGroups)
 }

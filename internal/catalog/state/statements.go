@@ -45,10 +45,10 @@ func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statem
 		statement := &statements[index]
 		statement.ID = share.ID
 		switch record := v.findSegment(share.ID); {
-		case record == nil && v.isRegistrationExcluded(cluster, share):
-			statement.State = catalog.ShareDead
 		case record == nil:
-			statement.State = catalog.ShareUnknown
+			if statement.State = v.classifyUnregistered(cluster, share); statement.State == catalog.ShareAbsent && !request.AcceptsAbsent {
+				statement.State = catalog.ShareDead
+			}
 		case slices.Contains(listHoldingGroups(&cluster.Map, record.Record.Placement), request.Group):
 			statement.State = catalog.ShareLive
 		case record.Sequence <= cluster.ProtectedSequence || v.isUnconfirmed(record):
@@ -60,15 +60,21 @@ func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statem
 	return statements
 }
 
-// isRegistrationExcluded reports whether a segment that is not registered never will be: its epoch has
-// closed, or it has a tombstone.
-func (v *View) isRegistrationExcluded(cluster *clusterRecord, share catalog.ShareReference) bool {
-	if share.UploadEpoch >= cluster.Map.FirstOpenEpoch {
-		return v.loadRecord(makeTombstoneKey(share.ID, share.UploadEpoch), new(catalog.MutationResult))
-	}
-	return !slices.ContainsFunc(cluster.ProtectedEpochs, func(epochs epochRange) bool {
+// classifyUnregistered returns ShareDead only for a record: the segment's tombstone, or an operator's release of its epoch.
+func (v *View) classifyUnregistered(cluster *clusterRecord, share catalog.ShareReference) catalog.ShareState {
+	hasEpoch := func(epochs epochRange) bool {
 		return epochs.First <= share.UploadEpoch && share.UploadEpoch < epochs.End
-	})
+	}
+	switch isOpen := share.UploadEpoch >= cluster.Map.FirstOpenEpoch; {
+	case isOpen && v.loadRecord(makeTombstoneKey(share.ID, share.UploadEpoch), new(catalog.MutationResult)):
+		return catalog.ShareDead
+	case isOpen || slices.ContainsFunc(cluster.ProtectedEpochs, hasEpoch):
+		return catalog.ShareUnknown
+	case slices.ContainsFunc(cluster.ReleasedEpochs, hasEpoch):
+		return catalog.ShareDead
+	default:
+		return catalog.ShareAbsent
+	}
 }
 
 // listHoldingGroups returns the groups of a placement and of its successor.
@@ -88,8 +94,15 @@ func listHoldingGroups(clusterMap *topology.Map, id topology.PlacementID) []topo
 
 // declareDead tells the groups that may hold shares of a segment that it will never be registered again.
 func (t *transaction) declareDead(id segment.ID, placement topology.PlacementID) {
-	for _, group := range listHoldingGroups(&t.cluster.Map, placement) {
+	for _, group := range t.listCopyGroups(placement) {
 		t.appendStatement(group, catalog.Statement{ID: id, State: catalog.ShareDead})
+	}
+}
+
+// declarePurged tells every group, so that each server erases any copy, refuses a later one, and can then confirm the erasure.
+func (t *transaction) declarePurged(id segment.ID) {
+	for _, group := range t.config.Groups {
+		t.appendStatement(group.ID, catalog.Statement{ID: id, State: catalog.ShareDead})
 	}
 }
 

@@ -13,6 +13,7 @@ func (v *View) GetStatus() *catalog.Status {
 	for _, placement := range status.Map.Placements {
 		status.Placements[placement.ID] = v.GetPlacementTotals(placement.ID)
 	}
+	status.ExposedIndexCount = v.ListRetiredDisks().ExposedIndexCount
 	return status
 }
 

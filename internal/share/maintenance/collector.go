@@ -2,17 +2,15 @@
 package maintenance
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
-	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
@@ -21,11 +19,13 @@ import (
 const (
 	// classifyBatchSize is the number of shares in one classification.
 	classifyBatchSize = 1024
-	retryInterval     = 2 * time.Second
-	callTimeout       = 10 * time.Second
+	// idleInterval is the longest time between two steps of the Collector.
+	idleInterval  = time.Second
+	retryInterval = 2 * time.Second
+	callTimeout   = 10 * time.Second
 )
 
-// Catalog is the part of catalog.Client that a Collector uses.
+// Catalog is the part of catalog.Client that a Collector uses. Two voters agree on each of its statements.
 type Catalog interface {
 	GetCachedMap() *topology.Map
 	ListDeadSegments(ctx context.Context, group topology.GroupID, cursor uint64) (*catalog.DeadLogPage, error)
@@ -33,142 +33,171 @@ type Catalog interface {
 	AbandonSegments(ctx context.Context, request catalog.AbandonRequest) error
 }
 
-// Collector deletes the shares that the catalog states to be dead on this server. One that has moved away stays until
-// its successor is verified.
-//
-// A moved-away statement can become false, because the segment can move back. A move commits only after a probe has
-// found the share, so it is enough to order deletions and probes: the Collector registers a share before it asks for a
-// statement, and a probe from then on raises the share's origin above the statement's placement.
+// Options configures a Collector.
+type Options struct {
+	Credentials *identity.Credentials
+	Store       *store.Store
+	Catalog     Catalog
+	Logger      *slog.Logger
+	// ProbeServer asks another server which shares it holds.
+	ProbeServer func(context.Context, topology.ServerID, *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error)
+	// IsFull reports whether the disk needs the space of the quarantined shares.
+	IsFull func() bool
+	// IsDisputed, if set, reports whether a codeword check doubts shares that count as verified. No moved share is erased meanwhile.
+	IsDisputed func() bool
+}
+
+// Collector is the only code that erases shares. New shares, the dead log, sweeps and the quarantine all feed one queue, and one
+// goroutine asks for the statements on the shares that are due and applies them.
 type Collector struct {
-	// ObserveDeadSegments, if it is set before Run, receives the dead segments of the dead log before their shares are deleted.
-	ObserveDeadSegments func([]segment.ID)
+	Options
+	signal, compactionSignal chan struct{}
 
-	credentials *identity.Credentials
-	store       *store.Store
-	catalog     Catalog
-	probeServer ProbeFunc
-	logger      *slog.Logger
+	// Only the goroutine of Run uses these, except where they say otherwise.
+	deadLog deadLog
+	sweep   sweep
+	// catalogFailedAt is the time of the last classification that failed.
+	catalogFailedAt    time.Time
+	quarantineReviewAt time.Time
+	// hasBacklog means that the last batch left due shares. Others wait for the next step, so that they share a classification.
+	hasBacklog bool
 
-	deadLogEnd atomic.Uint64
-	// trimCount counts the pages of the dead log that followed a gap or left a share retained, each of which makes the next
-	// sweep a full one. It is saved with the cursor.
-	trimCount                                    atomic.Uint64
-	deadLogSignal, sweepSignal, compactionSignal chan struct{}
-	unconfirmed                                  unconfirmedShares
-	retained                                     retainedShares
-
-	// classifyMutex allows one classification at a time.
-	classifyMutex wait.Mutex
-	// originMutex guards origins, and is held while the moved shares in it are deleted.
-	originMutex wait.Mutex
-	// origins has a key for each share whose statement is in transit.
-	origins map[segment.ID]topology.PlacementID
+	// mutex guards the fields below. It is never held during I/O.
+	mutex   sync.Mutex
+	queue   shareQueue
+	barrier barrier
+	// leaving holds the moved shares whose last statement is in transit. It is replaced, never modified.
+	leaving map[segment.ID]bool
 }
 
 // NewCollector returns a Collector, which does nothing until Run.
-func NewCollector(credentials *identity.Credentials, store *store.Store, catalog Catalog, probeServer ProbeFunc, logger *slog.Logger) *Collector {
-	return &Collector{
-		credentials: credentials, store: store, catalog: catalog, probeServer: probeServer, logger: logger,
-		deadLogSignal: make(chan struct{}, 1), sweepSignal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1),
-		unconfirmed: unconfirmedShares{checks: map[segment.ID]registrationCheck{}},
-		retained:    retainedShares{ids: map[segment.ID]struct{}{}, signal: make(chan struct{}, 1)},
-	}
+func NewCollector(options Options) *Collector {
+	return &Collector{Options: options, sweep: sweep{quota: sweepQuota}, signal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1)}
 }
 
 // Run collects and maintains the store until ctx ends.
 func (c *Collector) Run(ctx context.Context) {
-	saved := store.LoadState[deadLogState](c.store, deadLogStateName)
-	c.trimCount.Store(saved.TrimCount)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for _, run := range []func(context.Context){c.runSweeps, c.runRegistrationChecks, c.runRetainedChecks, c.runCheckpoints, c.runCompactions} {
-		tasks.Go(func() { run(ctx) })
+	tasks.Go(func() { c.runCheckpoints(ctx) })
+	tasks.Go(func() { c.runCompactions(ctx) })
+	c.loadDeadLogState()
+	c.sweep.saved = store.LoadState[sweepState](c.Store, sweepStateName)
+	defer c.stopSweep()
+	for ctx.Err() == nil {
+		c.runStep(ctx)
+		_ = wait.SleepUntilSignal(ctx, c.getSleepDuration(), c.signal)
 	}
-	c.followDeadLog(ctx, saved.Cursor)
 }
 
-// ClaimShares protects the shares of ids from statements that precede placement. After it returns, each share either is
-// deleted already or stays until a newer statement. A probe names only registered segments, so it also confirms them.
-func (c *Collector) ClaimShares(placement topology.PlacementID, ids []segment.ID) {
-	c.unconfirmed.addShares(c.store.TakeNewIDs(), true, time.Now())
-	c.unconfirmed.removeShares(ids)
-	c.originMutex.Lock()
-	defer c.originMutex.Unlock()
+// runStep does a bounded amount of each kind of work that is due.
+func (c *Collector) runStep(ctx context.Context) {
+	c.withLock(c.queueNewSharesLocked)
+	c.startBarrier()
+	c.followDeadLog(ctx)
+	c.advanceSweep()
+	c.reviewQuarantine()
+	c.advanceBarrier()
+	if err := c.collectDueShares(ctx); err != nil {
+		c.Logger.Debug("collect shares", "error", err)
+		c.withLock(c.barrier.cancelPass)
+	}
+	c.advanceBarrier()
+	c.saveDeadLogState()
+}
+
+func (c *Collector) getSleepDuration() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	duration := min(idleInterval, time.Until(c.sweep.dueAt), time.Until(c.getDeadLogDueTime()))
+	if c.barrier.isRequested() {
+		duration = min(duration, time.Until(c.barrier.nextStartAt))
+	}
+	if c.hasBacklog {
+		return 0
+	}
+	return duration
+}
+
+func (c *Collector) withLock(run func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	run()
+}
+
+// queueSharesLocked makes ids due after delay at the latest, and calls update, if that is set, with each entry.
+func (c *Collector) queueSharesLocked(ids []segment.ID, delay time.Duration, update func(*queuedShare)) (isComplete bool) {
+	now := time.Now()
 	for _, id := range ids {
-		if origin, isInTransit := c.origins[id]; isInTransit {
-			c.origins[id] = max(origin, placement)
+		share, wasQueued := c.queue.addShare(id, now.Add(delay))
+		if share == nil {
+			return false
 		}
+		if share.isNew = false; !wasQueued {
+			share.abandonAt = now.Add(c.getAbandonTimeout())
+		}
+		if update != nil {
+			update(share)
+		}
+	}
+	return true
+}
+
+func (c *Collector) getAbandonTimeout() time.Duration {
+	return c.Credentials.GetConfig().Timing.GetAbandonTimeout()
+}
+
+// queueNewSharesLocked queues the shares that were stored, or renewed by their writer. The group's survey probes each registered
+// segment within seconds, so a successful write costs the catalog no classification.
+func (c *Collector) queueNewSharesLocked() {
+	now, timeout := time.Now(), c.getAbandonTimeout()
+	for _, id := range c.Store.TakeNewIDs() {
+		share, wasQueued := c.queue.addShare(id, now.Add(timeout/2))
+		if share == nil {
+			return
+		}
+		share.abandonAt, share.unknownAt, share.isNew = now.Add(timeout), time.Time{}, share.isNew || !wasQueued
 	}
 }
 
-// collectShares asks for the statements on the stored shares among ids, and deletes what they permit. It returns the
-// shares that the catalog neither lists nor excludes.
-func (c *Collector) collectShares(ctx context.Context, ids []segment.ID) (unknown []segment.ID, err error) {
-	var references []catalog.ShareReference
-	asked := map[segment.ID]topology.PlacementID{}
+// ObserveProbe is called before a probe of ids is answered. It returns the shares that the answer must omit.
+//
+// A moved-away statement can become false, because the segment can move back. A move is recorded before its probes, and commits
+// only for shares that they have found. So a share is hidden from probes before its last statement is requested: a probe that
+// found it earlier implies that this statement says "live".
+func (c *Collector) ObserveProbe(ids []segment.ID) (isHidden map[segment.ID]bool) {
+	var quarantined []segment.ID
+	if c.Store.GetUsage().QuarantinedCount > 0 {
+		for _, id := range ids {
+			if c.Store.IsQuarantined(id) && !c.isStored(id) {
+				quarantined = append(quarantined, id)
+			}
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queueNewSharesLocked()
 	for _, id := range ids {
-		if info, isStored := c.store.Stat(id); isStored {
-			references = append(references, catalog.ShareReference{ID: id, UploadEpoch: info.Descriptor.UploadEpoch})
-			asked[id] = 0
+		if share := c.queue.byID[id]; share != nil && share.isNew {
+			c.queue.removeShare(share)
 		}
 	}
-	if len(references) == 0 {
-		return nil, nil
-	}
-	c.classifyMutex.Lock()
-	defer c.classifyMutex.Unlock()
-	c.originMutex.Lock()
-	c.origins = maps.Clone(asked)
-	c.originMutex.Unlock()
-
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	statements, err := c.catalog.ClassifyShares(ctx, c.credentials.GetSelf().Server.Group, references)
-	hasVerifiedSuccessor := c.findVerifiedSuccessors(ctx, statements)
-
-	if err != nil {
-		statements = nil
-	}
-	var dead, retained []segment.ID
-	var moved []catalog.Statement
-	for _, statement := range statements {
-		switch _, wasAsked := asked[statement.ID]; {
-		case !wasAsked:
-		case statement.State == catalog.ShareDead:
-			dead = append(dead, statement.ID)
-		case statement.State == catalog.ShareMovedAway && hasVerifiedSuccessor[statement.ID]:
-			moved = append(moved, statement)
-		case statement.State == catalog.ShareMovedAway:
-			retained = append(retained, statement.ID)
-		case statement.State == catalog.ShareUnknown:
-			unknown = append(unknown, statement.ID)
-		}
-	}
-	c.retained.addShares(retained)
-	// No probe can revive a dead share, so its deletion delays none.
-	return unknown, cmp.Or(err, c.deleteMovedShares(moved), c.deleteShares(dead))
+	c.queueSharesLocked(quarantined, 0, nil)
+	return c.leaving
 }
 
-// deleteMovedShares ends a classification. It deletes the shares that no probe has claimed since that began.
-func (c *Collector) deleteMovedShares(statements []catalog.Statement) error {
-	c.originMutex.Lock()
-	defer c.originMutex.Unlock()
-	var deleted []segment.ID
-	for _, statement := range statements {
-		if statement.PermitsDeletion(c.origins[statement.ID]) {
-			deleted = append(deleted, statement.ID)
-		}
-	}
-	c.origins = nil
-	return c.deleteShares(deleted)
+func (c *Collector) isStored(id segment.ID) bool {
+	_, isStored := c.Store.Stat(id)
+	return isStored
 }
 
-func (c *Collector) deleteShares(ids []segment.ID) error {
-	if len(ids) == 0 {
+// eraseShares is the only caller of store.Store.Erase.
+func (c *Collector) eraseShares(erasure store.Erasure) error {
+	if len(erasure.Dead)+len(erasure.Moved)+len(erasure.Released) == 0 {
 		return nil
 	}
 	defer wait.SendSignal(c.compactionSignal)
-	return c.store.Delete(ids...)
+	return c.Store.Erase(erasure)
 }
 
 // saveState only logs a failure, whose cost is work that a restart repeats.

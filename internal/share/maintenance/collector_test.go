@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,32 +23,17 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// scriptedCatalog answers every classification with statement, after it has called whileInTransit.
-type scriptedCatalog struct {
-	statement      catalog.Statement
-	err            error
-	deadLog        []catalog.Statement
-	whileInTransit func()
-}
+const (
+	firstOpenEpoch = 5
+	// successorPlacement has group 5 in place of group 0, which is the Collector's.
+	successorPlacement = 7
+)
 
-func (c *scriptedCatalog) ListDeadSegments(context.Context, topology.GroupID, uint64) (*catalog.DeadLogPage, error) {
-	return &catalog.DeadLogPage{Statements: c.deadLog}, nil
-}
-
-func (c *scriptedCatalog) ClassifyShares(context.Context, topology.GroupID, []catalog.ShareReference) ([]catalog.Statement, error) {
-	c.whileInTransit()
-	return []catalog.Statement{c.statement}, c.err
-}
-
-func (c *scriptedCatalog) GetCachedMap() *topology.Map {
-	return &topology.Map{Placements: []topology.Placement{{ID: 7, Groups: []topology.GroupID{5, 1, 2, 3, 4}}}}
-}
-
-func (c *scriptedCatalog) AbandonSegments(context.Context, catalog.AbandonRequest) error {
-	return errors.ErrUnsupported
-}
-
-var descriptor = segment.Descriptor{Writer: "lab", Bucket: "genomes", Dimension: 54}
+var (
+	descriptor = segment.Descriptor{Writer: "lab", Bucket: "genomes", Dimension: 54}
+	shareID    = descriptor.ComputeID()
+	movedAway  = catalog.Statement{ID: shareID, State: catalog.ShareMovedAway, Placement: successorPlacement}
+)
 
 // openStoreWithShare returns a new store that holds a share of descriptor.
 func openStoreWithShare(t *testing.T, fs vfs.FS, directory string) *store.Store {
@@ -58,64 +46,325 @@ func openStoreWithShare(t *testing.T, fs vfs.FS, directory string) *store.Store 
 	return shares
 }
 
-func TestCollectorDeletesOnlyOnACurrentStatement(t *testing.T) {
+// script is what the catalog and the successor group answer.
+type script struct {
+	// state is that of shareID. Every other share is live.
+	state      catalog.ShareState
+	err        error
+	deadLog    []catalog.Statement
+	wasTrimmed bool
+	// verified and unverified hold the slots of the successor group that have the share.
+	verified, unverified []uint8
+	isFull, isDisputed   bool
+	// whileInTransit, if set, is called after a classification has read state.
+	whileInTransit func()
+}
+
+// fixture is a Collector of g00s00 in virtual time.
+type fixture struct {
+	*testing.T
+	*Collector
+	device *memdisk.Disk
+	stop   func()
+
+	script atomic.Pointer[script]
+	asked  sync.Map // of segment.ID
+}
+
+// runFixture starts a Collector whose first sweep has found the share live.
+func runFixture(t *testing.T, test func(f *fixture)) {
 	credentials := identitytest.NewCluster(t, identitytest.NewConfig(6)).NewServerCredentials(topology.ServerID{})
-	id, logger := descriptor.ComputeID(), slog.New(slog.DiscardHandler)
-	movedAway := catalog.Statement{ID: id, State: catalog.ShareMovedAway, Placement: 7}
-	var verified, unverified shareapi.ProbeResponse
-	verified.AddShare(0, false)
-	unverified.AddShare(0, true)
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{T: t, device: memdisk.New()}
+		f.script.Store(&script{state: catalog.ShareLive})
+		f.Collector = NewCollector(Options{
+			Credentials: credentials, Store: openStoreWithShare(t, f.device.GetFS(), "/data/shares"), Catalog: f, Logger: slog.New(slog.DiscardHandler),
+			ProbeServer: f.probeServer, IsFull: func() bool { return f.script.Load().isFull }, IsDisputed: func() bool { return f.script.Load().isDisputed },
+		})
+		f.restartCollector()
+		defer func() { f.stop() }()
+		time.Sleep(time.Minute)
+		test(f)
+	})
+}
+
+func (f *fixture) restartCollector() {
+	if f.stop != nil {
+		f.stop()
+	}
+	ctx, cancel := context.WithCancel(f.Context())
+	var running sync.WaitGroup
+	collector := NewCollector(f.Options)
+	f.Collector, f.stop = collector, func() { cancel(); running.Wait() }
+	collector.SetDeadLogEnd(uint64(len(f.script.Load().deadLog)))
+	running.Go(func() { collector.Run(ctx) })
+}
+
+// applyScript publishes next and waits for duration.
+func (f *fixture) applyScript(next script, duration time.Duration) {
+	f.script.Store(&next)
+	f.SetDeadLogEnd(uint64(len(next.deadLog)))
+	time.Sleep(duration)
+}
+
+func (f *fixture) getSweepInterval() time.Duration {
+	return f.Credentials.GetConfig().Timing.SweepInterval
+}
+
+func (f *fixture) GetCachedMap() *topology.Map {
+	return &topology.Map{FirstOpenEpoch: firstOpenEpoch, Placements: []topology.Placement{{ID: successorPlacement, Groups: []topology.GroupID{5, 1, 2, 3, 4}}}}
+}
+
+func (f *fixture) ListDeadSegments(_ context.Context, _ topology.GroupID, cursor uint64) (*catalog.DeadLogPage, error) {
+	current := f.script.Load()
+	statements := current.deadLog[min(int(cursor), len(current.deadLog)):]
+	return &catalog.DeadLogPage{Statements: statements, NextCursor: uint64(len(current.deadLog)), WasTrimmed: current.wasTrimmed && len(statements) > 0}, nil
+}
+
+func (f *fixture) ClassifyShares(_ context.Context, _ topology.GroupID, shares []catalog.ShareReference) (statements []catalog.Statement, _ error) {
+	current := f.script.Load()
+	for _, share := range shares {
+		f.asked.Store(share.ID, true)
+		statement := catalog.Statement{ID: share.ID, State: catalog.ShareLive}
+		if share.ID == shareID {
+			statement.State, statement.Placement = current.state, successorPlacement
+		}
+		statements = append(statements, statement)
+	}
+	if current.whileInTransit != nil {
+		current.whileInTransit()
+	}
+	return statements, current.err
+}
+
+func (f *fixture) AbandonSegments(context.Context, catalog.AbandonRequest) error {
+	return errors.ErrUnsupported
+}
+
+func (f *fixture) probeServer(_ context.Context, server topology.ServerID, _ *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
+	current, response := f.script.Load(), new(shareapi.ProbeResponse)
+	if isUnverified := slices.Contains(current.unverified, server.Slot); server.Group == 5 && (isUnverified || slices.Contains(current.verified, server.Slot)) {
+		response.AddShare(0, isUnverified)
+	}
+	return response, nil
+}
+
+// The states of shareID in the store.
+const (
+	stored      = "stored"
+	quarantined = "quarantined"
+	erased      = "erased"
+)
+
+func (f *fixture) requireState(expected string) {
+	f.Helper()
+	actual := "neither stored nor erased"
+	switch {
+	case f.isStored(shareID):
+		actual = stored
+	case f.Store.IsQuarantined(shareID):
+		actual = quarantined
+	case f.Store.CheckErased([]segment.ID{shareID}) == nil:
+		actual = erased
+	}
+	require.Equal(f, expected, actual)
+}
+
+func TestCollectorErasesOnlyOnARecord(t *testing.T) {
+	named, others := []catalog.Statement{movedAway}, []uint8{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14}
 	for name, example := range map[string]struct {
-		catalog         scriptedCatalog
-		probedPlacement topology.PlacementID
-		successor       shareapi.ProbeResponse
-		isDeleted       bool
+		script   script
+		expected string
 	}{
-		"live":                  {catalog: scriptedCatalog{statement: catalog.Statement{ID: id, State: catalog.ShareLive}}},
-		"unknown":               {catalog: scriptedCatalog{statement: catalog.Statement{ID: id, State: catalog.ShareUnknown}}},
-		"no answer":             {catalog: scriptedCatalog{statement: movedAway, err: errors.New("no quorum")}},
-		"dead":                  {catalog: scriptedCatalog{statement: catalog.Statement{ID: id, State: catalog.ShareDead}}, isDeleted: true},
-		"moved away":            {catalog: scriptedCatalog{statement: movedAway}, probedPlacement: 6, successor: verified, isDeleted: true},
-		"moved back in transit": {catalog: scriptedCatalog{statement: movedAway}, probedPlacement: 8, successor: verified},
-		"successor missing":     {catalog: scriptedCatalog{statement: movedAway}},
-		"successor unverified":  {catalog: scriptedCatalog{statement: movedAway}, successor: unverified},
+		"live":                     {script{state: catalog.ShareLive, deadLog: named, verified: []uint8{0}}, stored},
+		"unknown":                  {script{state: catalog.ShareUnknown, deadLog: named}, stored},
+		"no answer":                {script{state: catalog.ShareDead, deadLog: named, err: errors.New("no quorum")}, stored},
+		"dead":                     {script{state: catalog.ShareDead}, erased},
+		"dead in the log":          {script{state: catalog.ShareUnknown, deadLog: []catalog.Statement{{ID: shareID, State: catalog.ShareDead}}}, erased},
+		"absent":                   {script{state: catalog.ShareAbsent}, quarantined},
+		"absent after a move":      {script{state: catalog.ShareAbsent, deadLog: named}, erased},
+		"moved away":               {script{state: catalog.ShareMovedAway, deadLog: named, verified: []uint8{0}}, erased},
+		"move disputed":            {script{state: catalog.ShareMovedAway, deadLog: named, verified: []uint8{0}, isDisputed: true}, stored},
+		"successor missing":        {script{state: catalog.ShareMovedAway, deadLog: named, verified: others[1:]}, stored},
+		"successor unverified":     {script{state: catalog.ShareMovedAway, deadLog: named, verified: others[1:], unverified: []uint8{0, 1}}, stored},
+		"only the successor lacks": {script{state: catalog.ShareMovedAway, deadLog: named, verified: others}, erased},
 	} {
 		t.Run(name, func(t *testing.T) {
-			shares := openStoreWithShare(t, vfs.NewMem(), "/data/shares")
-			collector := NewCollector(credentials, shares, &example.catalog,
-				func(_ context.Context, server topology.ServerID, _ *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
-					require.Equal(t, topology.ServerID{Group: 5}, server)
-					return &example.successor, nil
-				}, logger)
-			example.catalog.whileInTransit = func() { collector.ClaimShares(example.probedPlacement, []segment.ID{id}) }
-			// The dead log's entry may be arbitrarily old, so it only makes the collector ask.
-			example.catalog.deadLog = []catalog.Statement{movedAway}
-
-			_, err := collector.applyDeadLogPage(t.Context(), 0)
-			require.Equal(t, example.catalog.err, err)
-			_, isStored := shares.Stat(id)
-			require.Equal(t, example.isDeleted, !isStored)
+			t.Parallel()
+			runFixture(t, func(f *fixture) {
+				f.script.Store(&example.script)
+				f.restartCollector()
+				time.Sleep(time.Minute)
+				f.requireState(example.expected)
+			})
 		})
 	}
 }
 
-func TestProbeDoesNotWaitForTheDeletionOfDeadShares(t *testing.T) {
-	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{})
-	synctest.Test(t, func(t *testing.T) {
-		device, ids := memdisk.New(), []segment.ID{descriptor.ComputeID()}
-		shares := openStoreWithShare(t, device.GetFS(), "/data/shares")
-		scripted := &scriptedCatalog{statement: catalog.Statement{ID: ids[0], State: catalog.ShareDead}, whileInTransit: func() {}}
-		collector := NewCollector(credentials, shares, scripted, nil, slog.New(slog.DiscardHandler))
-		device.SetFault(memdisk.Fault{Operations: memdisk.Syncs, Delay: time.Minute})
-		start, done := time.Now(), make(chan error)
-		go func() {
-			_, err := collector.collectShares(t.Context(), ids)
-			done <- err
-		}()
-		synctest.Wait()
-		collector.ClaimShares(1, ids)
-		require.Zero(t, time.Since(start))
-		require.NoError(t, <-done)
-		require.Equal(t, time.Minute, time.Since(start))
+// The segment starts to move back, and a probe arrives, while one of the two statements is in transit.
+func TestShareThatAProbeHasFoundIsNotErased(t *testing.T) {
+	for probedStatement, expected := range []string{stored, erased} {
+		runFixture(t, func(f *fixture) {
+			var statementCount atomic.Int64
+			var wasFound atomic.Bool
+			f.applyScript(script{state: catalog.ShareMovedAway, deadLog: []catalog.Statement{movedAway}, verified: []uint8{0}, whileInTransit: func() {
+				if statementCount.Add(1) == int64(probedStatement+1) {
+					f.script.Store(&script{state: catalog.ShareLive, deadLog: []catalog.Statement{movedAway}})
+					wasFound.Store(!f.ObserveProbe([]segment.ID{shareID})[shareID])
+				}
+			}}, time.Minute)
+			f.requireState(expected)
+			require.Equal(t, expected == stored, wasFound.Load())
+		})
+	}
+}
+
+func TestProbesCannotDelayTheErasureOfAMovedShare(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.applyScript(script{
+			state: catalog.ShareMovedAway, deadLog: []catalog.Statement{movedAway}, verified: []uint8{0},
+			whileInTransit: func() { f.ObserveProbe([]segment.ID{shareID}) },
+		}, time.Second)
+		f.requireState(erased)
+	})
+}
+
+func TestProbeDoesNotWaitForAnErasure(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.device.SetFault(memdisk.Fault{Operations: memdisk.Syncs, Delay: 5 * time.Second})
+		f.applyScript(script{deadLog: []catalog.Statement{{ID: shareID, State: catalog.ShareDead}}}, time.Second)
+		startTime := time.Now()
+		f.ObserveProbe([]segment.ID{shareID})
+		require.Zero(t, time.Since(startTime))
+		time.Sleep(time.Minute)
+		f.requireState(erased)
+	})
+}
+
+func TestRestartKeepsTheRecordOfARetainedShare(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		named := []catalog.Statement{movedAway}
+		f.applyScript(script{state: catalog.ShareMovedAway, deadLog: named}, time.Minute)
+		f.requireState(stored)
+		f.script.Store(&script{state: catalog.ShareAbsent, deadLog: named})
+		f.restartCollector()
+		time.Sleep(time.Second)
+		f.requireState(erased)
+	})
+}
+
+func TestDeadLogIsReadWithoutTheCoordinator(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.script.Store(&script{deadLog: []catalog.Statement{{ID: shareID, State: catalog.ShareDead}}})
+		time.Sleep(deadLogPollInterval)
+		f.requireState(erased)
+	})
+}
+
+func (f *fixture) quarantineShare() {
+	f.script.Store(&script{state: catalog.ShareAbsent})
+	f.restartCollector()
+	time.Sleep(time.Second)
+	f.requireState(quarantined)
+}
+
+func TestQuarantinedShareReturnsIfItsSegmentIsLive(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.quarantineShare()
+		f.applyScript(script{state: catalog.ShareLive}, f.getSweepInterval()+time.Minute)
+		f.requireState(stored)
+
+		require.NoError(t, f.Store.Quarantine(store.Unknown, shareID))
+		f.ObserveProbe([]segment.ID{shareID})
+		time.Sleep(2 * time.Second)
+		f.requireState(stored)
+	})
+}
+
+func TestQuarantineEndsAfterAWeekAndANewStatement(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.quarantineShare()
+		time.Sleep(shareapi.QuarantineDuration - time.Hour)
+		f.requireState(quarantined)
+		f.applyScript(script{state: catalog.ShareUnknown}, 2*time.Hour)
+		f.requireState(quarantined)
+		f.applyScript(script{state: catalog.ShareAbsent}, 2*quarantineReviewInterval)
+		f.requireState(erased)
+	})
+}
+
+func TestFullDiskEndsTheQuarantineAfterANewStatement(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.quarantineShare()
+		f.applyScript(script{state: catalog.ShareAbsent, isFull: true, err: errors.New("no quorum")}, 2*quarantineReviewInterval)
+		f.requireState(quarantined)
+		f.applyScript(script{state: catalog.ShareAbsent, isFull: true}, 2*quarantineReviewInterval)
+		f.requireState(erased)
+	})
+}
+
+func TestReportedShareLeavesRepairAnHourAndOutlastsAnUnverifiedReplacement(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		probeShare := func(delay time.Duration) {
+			time.Sleep(delay)
+			f.ObserveProbe([]segment.ID{shareID})
+			time.Sleep(2 * time.Second)
+		}
+		f.Store.DropCorrupt(shareID, errors.New("reported"))
+		probeShare(repairPrecedence / 2)
+		f.requireState(quarantined)
+		probeShare(repairPrecedence)
+		f.requireState(stored)
+
+		for _, mode := range []store.RepairMode{store.UnverifiedReplacement, store.Replacement} {
+			_, err := f.Store.WriteRepaired(descriptor, 0, make([]byte, segment.KeyBlockSize), segment.KeyBlockSize, mode)
+			require.NoError(t, err)
+			f.applyScript(script{state: catalog.ShareLive, isFull: true}, 2*quarantineReviewInterval)
+			f.requireState(stored)
+			require.Equal(t, mode == store.UnverifiedReplacement, f.Store.IsQuarantined(shareID))
+		}
+	})
+}
+
+// Neither the coordinator nor a due time tells the Collector of these deaths.
+func TestBarrierPassesOnlyAfterEveryEarlierDeletion(t *testing.T) {
+	named := []catalog.Statement{movedAway}
+	for name, example := range map[string]struct {
+		before, after script
+		expected      string
+	}{
+		"unread statement": {script{state: catalog.ShareLive}, script{deadLog: []catalog.Statement{{ID: shareID, State: catalog.ShareDead}}}, erased},
+		"retained share":   {script{state: catalog.ShareMovedAway, deadLog: named}, script{state: catalog.ShareAbsent, deadLog: named}, erased},
+		"gap":              {script{state: catalog.ShareLive}, script{state: catalog.ShareAbsent, deadLog: []catalog.Statement{{}}, wasTrimmed: true}, quarantined},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				f.applyScript(example.before, 3*time.Minute)
+				require.Error(t, f.CheckBarrier(BarrierID{1}))
+				time.Sleep(time.Second)
+				require.NoError(t, f.CheckBarrier(BarrierID{1}))
+				f.requireState(stored)
+
+				f.script.Store(&example.after)
+				for startTime := time.Now(); f.CheckBarrier(BarrierID{2}) != nil; time.Sleep(time.Millisecond) {
+					require.Less(t, time.Since(startTime), 2*time.Second)
+				}
+				f.requireState(example.expected)
+			})
+		})
+	}
+}
+
+func TestBarrierWaitsForTheCatalog(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		named := []catalog.Statement{movedAway}
+		f.applyScript(script{deadLog: named, err: errors.New("no quorum")}, time.Second)
+		for range 60 {
+			require.Error(t, f.CheckBarrier(BarrierID{}))
+			time.Sleep(time.Second)
+		}
+		f.applyScript(script{state: catalog.ShareAbsent, deadLog: named}, 2*retryInterval)
+		require.NoError(t, f.CheckBarrier(BarrierID{}))
+		f.requireState(erased)
 	})
 }

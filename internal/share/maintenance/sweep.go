@@ -2,22 +2,20 @@ package maintenance
 
 import (
 	"bytes"
-	"cmp"
-	"context"
+	"iter"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
 	// A sweep pauses for sweepPause after each classification, and after each sweepScanLength shares that it skips.
 	sweepPause      = 250 * time.Millisecond
 	sweepScanLength = 1 << 16
-	// It also pauses for sweepYieldFactor times the duration of the classification, so that a busy catalog gets fewer.
+	// It also pauses for sweepYieldFactor times the duration of a classification, so that a busy catalog gets fewer.
 	sweepYieldFactor = 10
 	// sweepQuota is the number of old shares that one sweep classifies. So the catalog's load does not grow with their count.
 	sweepQuota     = 1 << 18
@@ -30,84 +28,121 @@ type sweepState struct {
 	CheckedEpoch uint64
 	// Cursor is the last ID that the quota reached.
 	Cursor segment.ID
-	// TrimCount is Collector.trimCount at the start of the last complete sweep.
+	// TrimCount is that of the dead log at the start of the last complete sweep.
 	TrimCount uint64
 }
 
-// runSweeps sweeps at the start and then every SweepInterval, until ctx ends. A sweep finds what the dead log cannot name:
-// shares that were never registered, and those whose statements were trimmed while the server was away.
-func (c *Collector) runSweeps(ctx context.Context) {
-	state := store.LoadState[sweepState](c.store, sweepStateName)
-	for {
-		// The random part keeps servers that started together from sweeping together.
-		interval := c.credentials.GetConfig().Timing.SweepInterval
-		interval -= rand.N(interval/2 + 1)
-		if next, err := c.sweepShares(ctx, state, sweepQuota); err != nil {
-			c.logger.Debug("sweep the shares", "error", err)
-			interval = min(interval, retryInterval)
-		} else if next != state {
-			state = next
-			saveState(c.store, c.logger, sweepStateName, state)
-		}
-		if wait.SleepUntilSignal(ctx, interval, c.sweepSignal) != nil {
-			return
-		}
+// sweep finds what the dead log cannot name: shares that were never registered, and those whose statements were trimmed
+// while the server was away. One runs at the start and then every SweepInterval.
+type sweep struct {
+	quota int
+	// next is what the sweep in progress will save.
+	saved, next sweepState
+	// dueAt is the time of the next batch, or of the next sweep.
+	dueAt time.Time
+	// wasBatchQueued is set until the next classification.
+	wasBatchQueued bool
+	// nextBatch and stop are nil between sweeps.
+	nextBatch func() ([]segment.ID, error, bool)
+	stop      func()
+}
+
+// advanceSweep queues the next batch if that is due. The shares of the previous one have been classified by then.
+func (c *Collector) advanceSweep() {
+	s, now, clusterMap := &c.sweep, time.Now(), c.Catalog.GetCachedMap()
+	if now.Before(s.dueAt) {
+		return
+	}
+	s.dueAt = now.Add(sweepPause)
+	var isBusy bool
+	c.withLock(func() { isBusy = c.hasBacklog || len(c.queue.byID)+classifyBatchSize > maxQueueLength })
+	if isBusy || clusterMap == nil || now.Sub(c.catalogFailedAt) < 2*retryInterval {
+		return
+	}
+	if s.nextBatch == nil {
+		s.next = sweepState{CheckedEpoch: clusterMap.FirstOpenEpoch, TrimCount: c.deadLog.trimCount}
+		s.nextBatch, s.stop = iter.Pull2(c.listSweepBatches(s.quota))
+	}
+	switch ids, err, exists := s.nextBatch(); {
+	case err != nil:
+		c.Logger.Debug("sweep the shares", "error", err)
+		c.stopSweep()
+		s.dueAt = now.Add(retryInterval)
+	case exists:
+		s.wasBatchQueued = len(ids) > 0
+		c.withLock(func() { c.queueSharesLocked(ids, 0, nil) })
+	default:
+		c.finishSweep()
 	}
 }
 
-// sweepShares classifies the new shares and the next quota of the old ones, or all after a gap in the dead log.
-func (c *Collector) sweepShares(ctx context.Context, previous sweepState, quota int) (sweepState, error) {
-	clusterMap := c.catalog.GetCachedMap()
-	if clusterMap == nil {
-		return previous, errcode.New(errcode.Unavailable, "the server has not reached the catalog")
+func (c *Collector) finishSweep() {
+	s := &c.sweep
+	if c.stopSweep(); s.next != s.saved {
+		s.saved = s.next
+		saveState(c.Store, c.Logger, sweepStateName, s.saved)
 	}
-	next := sweepState{CheckedEpoch: clusterMap.FirstOpenEpoch, TrimCount: c.trimCount.Load()}
-	var batch []segment.ID
-	skippedCount, additionCount := 0, c.retained.additionCount.Load()
-	err := c.store.VisitShares(func(share store.Listing) bool {
-		isSelected := share.IsRecent || share.UploadEpoch >= previous.CheckedEpoch || next.TrimCount != previous.TrimCount
-		if !isSelected && quota > 0 && bytes.Compare(share.ID[:], previous.Cursor[:]) > 0 {
-			if isSelected, quota = true, quota-1; quota == 0 {
-				next.Cursor = share.ID
+	if !c.hasUnsweptGap() {
+		// The random part keeps servers that started together from sweeping together.
+		interval := c.Credentials.GetConfig().Timing.SweepInterval
+		s.dueAt = time.Now().Add(interval - rand.N(interval/2+1))
+	}
+}
+
+func (c *Collector) stopSweep() {
+	if s := &c.sweep; s.stop != nil {
+		s.stop()
+		s.nextBatch, s.stop = nil, nil
+	}
+}
+
+// hasUnsweptGap reports whether the server may hold shares whose statements it has missed.
+func (c *Collector) hasUnsweptGap() bool { return c.sweep.saved.TrimCount != c.deadLog.trimCount }
+
+// postponeSweep is called after a classification that took duration.
+func (c *Collector) postponeSweep(duration time.Duration) {
+	if s := &c.sweep; s.wasBatchQueued {
+		s.dueAt = time.Now().Add(sweepPause + min(sweepYieldFactor*duration, callTimeout))
+	}
+	c.sweep.wasBatchQueued = false
+}
+
+// keepForNextSweep makes the next sweep select a share that only the queue, which a restart loses, or nothing remembers.
+func (c *Collector) keepForNextSweep(uploadEpoch uint64) {
+	c.sweep.next.CheckedEpoch = min(c.sweep.next.CheckedEpoch, uploadEpoch)
+}
+
+// listSweepBatches yields the quarantined shares, the new ones and the next quota of the old ones, or all after a gap in the dead log.
+func (c *Collector) listSweepBatches(quota int) iter.Seq2[[]segment.ID, error] {
+	previous, next := c.sweep.saved, &c.sweep.next
+	return func(yield func([]segment.ID, error) bool) {
+		for ids := range slices.Chunk(c.listQuarantinedIDs(0), classifyBatchSize) {
+			if !yield(ids, nil) {
+				return
 			}
 		}
-		if isSelected {
-			batch = append(batch, share.ID)
-		} else {
-			skippedCount++
+		var batch []segment.ID
+		skippedCount, isStopped := 0, false
+		err := c.Store.VisitShares(func(share store.Listing) bool {
+			isSelected := share.IsRecent || share.UploadEpoch >= previous.CheckedEpoch || next.TrimCount != previous.TrimCount
+			if !isSelected && quota > 0 && bytes.Compare(share.ID[:], previous.Cursor[:]) > 0 {
+				if isSelected, quota = true, quota-1; quota == 0 {
+					next.Cursor = share.ID
+				}
+			}
+			if isSelected {
+				batch = append(batch, share.ID)
+			} else {
+				skippedCount++
+			}
+			if len(batch) == classifyBatchSize || skippedCount == sweepScanLength {
+				isStopped = !yield(batch, nil)
+				batch, skippedCount = batch[:0], 0
+			}
+			return !isStopped
+		})
+		if !isStopped && (err != nil || len(batch) > 0) {
+			yield(batch, err)
 		}
-		if len(batch) < classifyBatchSize && skippedCount < sweepScanLength {
-			return true
-		}
-		c.sweepBatch(ctx, batch, &next, clusterMap.FirstOpenEpoch)
-		batch, skippedCount = batch[:0], 0
-		return wait.Sleep(ctx, sweepPause) == nil
-	})
-	c.sweepBatch(ctx, batch, &next, clusterMap.FirstOpenEpoch)
-	if c.retained.additionCount.Load() != additionCount {
-		next.CheckedEpoch = 0 // The dead log will not name a retained share again.
-	}
-	return next, cmp.Or(err, ctx.Err())
-}
-
-// sweepBatch retries until ctx ends. A share without a statement stays new to the next sweep.
-func (c *Collector) sweepBatch(ctx context.Context, ids []segment.ID, next *sweepState, firstOpenEpoch uint64) {
-	startTime := time.Now()
-	unknown, err := c.collectShares(ctx, ids)
-	pause := min(sweepYieldFactor*time.Since(startTime), callTimeout)
-	for ; err != nil && wait.Sleep(ctx, retryInterval) == nil; unknown, err = c.collectShares(ctx, ids) {
-		c.logger.Debug("classify shares", "error", err)
-	}
-	for _, id := range unknown {
-		switch info, isStored := c.store.Stat(id); {
-		case !isStored:
-		case info.Descriptor.UploadEpoch >= firstOpenEpoch:
-			c.unconfirmed.addShares([]segment.ID{id}, false, time.Now())
-		default:
-			next.CheckedEpoch = min(next.CheckedEpoch, info.Descriptor.UploadEpoch)
-		}
-	}
-	if err == nil {
-		_ = wait.Sleep(ctx, pause)
 	}
 }

@@ -19,25 +19,25 @@ const (
 
 func (c *Collector) runCheckpoints(ctx context.Context) {
 	for wait.Sleep(ctx, checkpointInterval) == nil {
-		timing := c.credentials.GetConfig().Timing
-		c.store.ExpireIncomplete(store.StagingTimeouts{
+		timing := c.Credentials.GetConfig().Timing
+		c.Store.ExpireIncomplete(store.StagingTimeouts{
 			Idle: idleUploadTimeout, RepairIdle: idleRepairTimeout, Client: timing.GetAbandonTimeout(), Repair: timing.UploadWindow,
 		})
-		c.runOnWorkingDisk("checkpoint the share index", c.store.Checkpoint)
+		c.runOnWorkingDisk("checkpoint the share index", c.Store.Checkpoint)
 	}
 }
 
 func (c *Collector) runCompactions(ctx context.Context) {
 	for wait.SleepUntilSignal(ctx, compactionInterval, c.compactionSignal) == nil {
-		c.runOnWorkingDisk("compact the share logs", c.store.Compact)
+		c.runOnWorkingDisk("compact the share logs", c.Store.Compact)
 	}
 }
 
 func (c *Collector) runOnWorkingDisk(description string, run func() error) {
-	if c.store.CheckHealth() != nil {
+	if c.Store.CheckHealth() != nil {
 		return
 	}
 	if err := run(); err != nil {
-		c.logger.Warn(description, "error", err)
+		c.Logger.Warn(description, "error", err)
 	}
 }

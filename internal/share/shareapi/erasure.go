@@ -1,15 +1,28 @@
 package shareapi
 
 import (
+	"time"
+
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// CheckErasure succeeds only if the server's disk has no byte of a share of the segments. It erases nothing.
-var CheckErasure = transport.Endpoint[CheckErasureRequest, struct{}]{Method: 0x120, Priority: transport.Bulk}
+// QuarantineDuration is the uptime for which a server keeps a share whose death it has only inferred, unless it needs the space.
+const QuarantineDuration = 7 * 24 * time.Hour
+
+// CheckErasure succeeds only if the server has applied every deletion that the catalog committed before it first received the same
+// request, and its disk has no byte of a share of the segments. The caller repeats it until then. It erases nothing by itself.
+var CheckErasure = transport.Endpoint[CheckErasureRequest, CheckErasureResponse]{Method: 0x120, Priority: transport.Bulk}
 
 // CheckErasureRequest names up to MaxProbeCount segments of Bucket, for which the caller needs the write grant.
 type CheckErasureRequest struct {
 	Bucket   string
 	Segments []segment.ID
+	// Nonce distinguishes the request from earlier ones with the same segments.
+	Nonce [16]byte
+}
+
+// CheckErasureResponse counts the server's quarantined shares of segments that the catalog does not know. No key refers to them.
+type CheckErasureResponse struct {
+	QuarantinedCount int `cbor:",omitempty"`
 }

@@ -72,7 +72,7 @@ type ReadResponse struct {
 
 // ProbeRequest lists segments of one placement.
 type ProbeRequest struct {
-	// Placement makes the server ignore every moved-away statement that is older than this placement.
+	// Placement makes a server of the previous release ignore every moved-away statement that is older than this placement.
 	Placement topology.PlacementID
 	Segments  []segment.ID
 	// Verify makes the server check every fingerprint of each share first. It is for administrators only.

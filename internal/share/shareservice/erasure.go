@@ -2,13 +2,16 @@ package shareservice
 
 import (
 	"context"
+	"crypto/sha256"
 
+	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/store"
 )
 
-func (s *Service) handleCheckErasure(ctx context.Context, peer *identity.Peer, request *shareapi.CheckErasureRequest) (*struct{}, error) {
+func (s *Service) handleCheckErasure(ctx context.Context, peer *identity.Peer, request *shareapi.CheckErasureRequest) (*shareapi.CheckErasureResponse, error) {
 	if err := s.waitUntilReady(ctx); err != nil {
 		return nil, err
 	}
@@ -18,9 +21,18 @@ func (s *Service) handleCheckErasure(ctx context.Context, peer *identity.Peer, r
 	if count := len(request.Segments); count > shareapi.MaxProbeCount {
 		return nil, errcode.New(errcode.Invalid, "the request names %d segments; the limit is %d", count, shareapi.MaxProbeCount)
 	}
-	// A job stores its shares before it ends, so this check comes first.
-	if err := s.options.CheckNoJob(request.Segments); err != nil {
+	if err := s.options.CheckBarrier(sha256.Sum256(codec.Marshal(request))); err != nil {
 		return nil, err
 	}
-	return &struct{}{}, s.options.Store.CheckErased(request.Segments)
+	// The purge's record names a disk that this one has replaced, so the catalog must know that first.
+	if s.options.GetMap().GetServer(s.options.Credentials.GetSelf().Server).Disk != s.options.Store.GetDiskID() {
+		return nil, errcode.New(errcode.Unavailable, "the catalog has not yet registered the server's disk")
+	}
+	response := new(shareapi.CheckErasureResponse)
+	for _, quarantined := range s.options.Store.ListQuarantined() {
+		if quarantined.Reason == store.Unknown {
+			response.QuarantinedCount++
+		}
+	}
+	return response, s.options.Store.CheckErased(request.Segments)
 }

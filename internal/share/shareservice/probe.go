@@ -22,7 +22,7 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 	if err := s.options.Store.CheckHealth(); err != nil {
 		return nil, err
 	}
-	s.options.ClaimShares(request.Placement, request.Segments)
+	isHidden := s.options.ObserveProbe(request.Segments)
 	// An operator acts on the answer, so it must describe the disk. The group's continuous survey reads only the index.
 	if !peer.IsServer() {
 		if err := s.options.Store.DropMissing(request.Segments); err != nil {
@@ -36,7 +36,7 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 				return nil, err
 			}
 		}
-		if info, isStored := s.options.Store.Stat(id); isStored {
+		if info, isStored := s.options.Store.Stat(id); isStored && !isHidden[id] {
 			response.AddShare(index, !info.UnverifiedSince.IsZero())
 		}
 	}

@@ -33,10 +33,9 @@ type Options struct {
 	GetMap func() *topology.Map
 	// IsFull reports whether the remaining space is reserved for repair and deletion.
 	IsFull func() bool
-	// ClaimShares is called before a probe is answered; see maintenance.Collector.
-	ClaimShares func(topology.PlacementID, []segment.ID)
-	// CheckNoJob returns an error while a repair job may store a share of one of the segments.
-	CheckNoJob func([]segment.ID) error
+	// ObserveProbe and CheckBarrier are those of maintenance.Collector.
+	ObserveProbe func([]segment.ID) (isHidden map[segment.ID]bool)
+	CheckBarrier func(id [32]byte) error
 	// ObserveRequest receives the duration of each read and write.
 	ObserveRequest func(isRead bool, duration time.Duration)
 }

@@ -18,9 +18,10 @@ const (
 )
 
 // WaitUntilErased asks servers until all have confirmed request, or until timeout passes without a confirmation.
-// It returns the last error of each server that has not confirmed.
+// It returns the response of each server that has confirmed, and the last error of each other one.
 func WaitUntilErased(ctx context.Context, client *transport.Client, servers []topology.ServerID,
-	request *shareapi.CheckErasureRequest, timeout time.Duration) map[topology.ServerID]error {
+	request *shareapi.CheckErasureRequest, timeout time.Duration) (map[topology.ServerID]*shareapi.CheckErasureResponse, map[topology.ServerID]error) {
+	responses := map[topology.ServerID]*shareapi.CheckErasureResponse{}
 	message := shareapi.CheckErasure.NewMessage(request, nil)
 	for deadline := time.Now().Add(timeout); ; {
 		callContext, cancel := context.WithTimeout(ctx, min(timeout, erasureCallTimeout))
@@ -29,16 +30,21 @@ func WaitUntilErased(ctx context.Context, client *transport.Client, servers []to
 			client.Go(callContext, server, &transport.Call{Request: message}, done)
 		}
 		for range servers {
-			if call := <-done; call.Err != nil {
+			call := <-done
+			if call.Err == nil {
+				call.Response.Body.Release()
+				responses[call.Server], call.Err = shareapi.CheckErasure.DecodeResponse(call.Response.Header)
+			}
+			if call.Err != nil {
+				delete(responses, call.Server)
 				failures[call.Server] = call.Err
 			} else {
-				call.Response.Body.Release()
 				deadline = time.Now().Add(timeout)
 			}
 		}
 		cancel()
 		if len(failures) == 0 || time.Now().After(deadline) || wait.Sleep(ctx, erasurePollInterval) != nil {
-			return failures
+			return responses, failures
 		}
 		servers = slices.Collect(maps.Keys(failures))
 	}

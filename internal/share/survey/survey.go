@@ -27,7 +27,6 @@ type Result struct {
 }
 
 // ProbeServers sends request to servers, which must have distinct share indexes, and waits at most timeout for their answers.
-// request.Placement fences deletion: a server that answers ignores moved-away statements older than that placement.
 func ProbeServers(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
 	request *shareapi.ProbeRequest, timeout time.Duration) *Result {
 	result := &Result{

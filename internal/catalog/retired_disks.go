@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// ExposureWarningCount is the number of exposed share indexes from which operators are warned: half of what a file tolerates.
+const ExposureWarningCount = 6
+
+// RetiredDisksEndpoint lists the disks that have left the cluster. Any client may call it, because a purge's record names them.
+var RetiredDisksEndpoint = newEndpoint[Empty, RetiredDisks](0x270, transport.Interactive)
+
+// The values of RetiredDisk.Reason.
+const (
+	DiskReplaced     = "replaced"
+	DiskGroupRemoved = "group removed"
+)
+
+// RetiredDisk is a disk that has left the cluster, with whatever shares it held. Of one that left under an earlier release,
+// only the ID is known.
+type RetiredDisk struct {
+	ID         topology.DiskID    `cbor:"1,keyasint"`
+	Server     *topology.ServerID `cbor:"2,keyasint,omitempty"`
+	ShareIndex int                `cbor:"3,keyasint,omitempty"`
+	Reason     string             `cbor:"4,keyasint,omitempty"`
+	RetiredAt  Timestamp          `cbor:"5,keyasint,omitempty"`
+	// DestroyedBy is the operator who has confirmed the disk's destruction, or empty.
+	DestroyedBy string    `cbor:"6,keyasint,omitempty"`
+	DestroyedAt Timestamp `cbor:"7,keyasint,omitempty"`
+	// ExposesFiles means that the disk is not destroyed, and may hold a share of a file that still exists. It is not stored.
+	ExposesFiles bool `cbor:"8,keyasint,omitempty"`
+}
+
+// FormatDiskID returns id as 16 hexadecimal digits.
+func FormatDiskID(id topology.DiskID) string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// GetServerName returns "" if Server is unknown.
+func (d *RetiredDisk) GetServerName() string {
+	if d.Server == nil {
+		return ""
+	}
+	return d.Server.String()
+}
+
+// GetRetirementTime returns the zero time if RetiredAt is unknown.
+func (d *RetiredDisk) GetRetirementTime() time.Time {
+	if d.Server == nil {
+		return time.Time{}
+	}
+	return d.RetiredAt.ToTime()
+}
+
+// RetiredDisks lists the retired disks in the order in which they left.
+type RetiredDisks struct {
+	Disks []RetiredDisk
+	// ExposedIndexCount is the most share indexes of one existing file that the disks which are not destroyed may hold.
+	ExposedIndexCount int
+}
+
+// ListRetiredDisks returns every disk that has left the cluster.
+func (c *Client) ListRetiredDisks(ctx context.Context) (*RetiredDisks, error) {
+	return queryVoters(ctx, c, RetiredDisksEndpoint, &Empty{}, findEqualValue)
+}
+
+// ConfirmDisksDestroyed records the destruction of up to MaxListLimit retired disks. It fails with errcode.ErrNotFound, and
+// records nothing, if one of them is not retired. The caller must be an operator.
+func (c *Client) ConfirmDisksDestroyed(ctx context.Context, ids []topology.DiskID) error {
+	_, err := c.executeMutation(ctx, &Mutation{ConfirmDisksDestroyed: &ids})
+	return err
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func lookUpSegment(t *testing.T, cluster *clustertest.Cluster, key string) segment.ID {
+	version, err := cluster.Session.Catalog.Lookup(t.Context(), clustertest.Bucket, key)
+	require.NoError(t, err)
+	return version.Head.Descriptor.ComputeID()
+}
+
+func requireErased(t *testing.T, cluster *clustertest.Cluster, ids ...segment.ID) {
+	for _, server := range cluster.GetConfig().ListServers() {
+		require.NoError(t, cluster.GetServer(server).Store.CheckErased(ids), "%s", server)
+	}
+}
+
+func runForJSON[Document any](t *testing.T, exitCode int, arguments ...string) (document Document) {
+	t.Helper()
+	stdout, _ := runWithInput(t, exitCode, "", append(arguments, "--json")...)
+	require.NoError(t, json.Unmarshal([]byte(stdout), &document))
+	return document
+}
+
+// The catalog has forgotten the segments of both keys. One has a delete marker left, and the other nothing.
+func TestPurgeAfterTheRetentionWaitsForAGroupThatIsDown(t *testing.T) {
+	runOnClusterWith(t, clustertest.Options{Timing: topology.Timing{Retention: time.Second}}, func(t *testing.T, cluster *clustertest.Cluster) {
+		putText(t, "data", "genomes/gone")
+		putText(t, "data", "genomes/marked")
+		ids := []segment.ID{lookUpSegment(t, cluster, "gone"), lookUpSegment(t, cluster, "marked")}
+		cluster.WaitUntilHealthy()
+		cluster.Stop("g01")
+		runSuccessfully(t, "rm", "genomes/gone")
+		runSuccessfully(t, "bucket", "versioning", "genomes", "on")
+		runSuccessfully(t, "rm", "genomes/marked")
+		runSuccessfully(t, "rm", "--version", fmt.Sprintf("%x", catalog.GetTag(ids[1])), "genomes/marked")
+		time.Sleep(5 * time.Second)
+		_, stderr := runWithInput(t, exitRefused, "", "rm", "--purge", "--timeout=3s", "genomes/gone")
+		require.Contains(t, stderr, "15 of 75 servers have not confirmed the erasure of earlier versions")
+		record := runForJSON[purgeDocument](t, exitRefused, "rm", "--purge", "--timeout=3s", "genomes/marked")
+		require.False(t, record.IsConfirmed)
+		require.Len(t, record.UnconfirmedServers, 15)
+		cluster.Launch("g01")
+		require.True(t, runForJSON[purgeDocument](t, exitSuccess, "rm", "--purge", "genomes/marked").IsConfirmed)
+		requireErased(t, cluster, ids...)
+		runWithInput(t, exitNotFound, "", "rm", "--purge", "genomes/gone")
+	})
+}
+
+func TestPurgeRecordNamesEachDiskThatLeftUnerased(t *testing.T) {
+	runOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
+		putText(t, "data", "genomes/first")
+		putText(t, "data", "genomes/second")
+		cluster.WaitUntilHealthy()
+		diskID := catalog.FormatDiskID(cluster.GetServer(cluster.ResolveTargets("g03s07")[0]).Store.GetDiskID())
+		cluster.Kill("g03s07")
+		runWithInput(t, exitRefused, "", "rm", "--purge", "--timeout=3s", "genomes/first")
+		cluster.Wipe("g03s07")
+		cluster.Launch("g03s07")
+		record := runSuccessfully(t, "rm", "--purge", "genomes/first")
+		require.Contains(t, record, "not erased: disk "+diskID+" of g03s07")
+		require.Contains(t, record, "remain for up to 10 days")
+
+		runWithInput(t, exitUsage, "", "admin", "retired-disks", diskID)
+		runWithInput(t, exitUsage, "", "admin", "retired-disks", "--confirm-destroyed", "g03s07")
+		runWithInput(t, exitNotFound, "", "admin", "retired-disks", "--confirm-destroyed", "1", diskID)
+		lab := "--config=" + cluster.NewLab(clustertest.LabOptions{Name: "lab", Grants: "genomes:admin"}).ConfigPath
+		runWithInput(t, exitPermission, "", lab, "admin", "retired-disks", "--confirm-destroyed", diskID)
+		require.Contains(t, runSuccessfully(t, "admin", "retired-disks"), "holds shares of existing files")
+		operator := "--config=" + cluster.NewLab(clustertest.LabOptions{Name: "oncall", Grants: "operate"}).ConfigPath
+		require.Contains(t, runSuccessfully(t, operator, "admin", "retired-disks", "--confirm-destroyed", strings.ToUpper(diskID)), "destroyed, recorded by oncall")
+		require.Empty(t, runForJSON[purgeDocument](t, exitSuccess, "rm", "--purge", "genomes/second").UnerasedDisks)
+	})
+}
+
+// Every week one disk is replaced, one file is written and sometimes the oldest is deleted. The expected count comes from the
+// shares that each disk holds when it leaves.
+func TestRetiredDisksMatchTheirContents(t *testing.T) {
+	const weekCount = 12
+	runOnClusterWith(t, clustertest.Options{Timing: topology.Timing{Retention: time.Second}}, func(t *testing.T, cluster *clustertest.Cluster) {
+		random, config := rand.New(rand.NewPCG(1, 2)), cluster.GetConfig()
+		var keys []string
+		ids, exposed := map[string]segment.ID{}, map[segment.ID]map[int]bool{}
+		for week := range weekCount {
+			keys = append(keys, fmt.Sprint("week-", week))
+			putText(t, "data", "genomes/"+keys[len(keys)-1])
+			id := lookUpSegment(t, cluster, keys[len(keys)-1])
+			if ids[keys[len(keys)-1]], exposed[id] = id, map[int]bool{}; week%3 == 2 {
+				runSuccessfully(t, "rm", "genomes/"+keys[0])
+				keys = keys[1:]
+				time.Sleep(1500 * time.Millisecond)
+			}
+			cluster.WaitUntilHealthy()
+			server := topology.ServerID{Group: topology.GroupID(random.IntN(5)), Slot: uint8(1 + random.IntN(8))}
+			shareIndex, _ := config.GetShareIndex(server)
+			for _, id := range cluster.GetServer(server).Store.ListIDs() {
+				exposed[id][shareIndex] = true
+			}
+			cluster.Kill(server.String())
+			cluster.Wipe(server.String())
+			cluster.Start(server.String())
+			expected := 0
+			for _, key := range keys {
+				expected = max(expected, len(exposed[ids[key]]))
+			}
+			document := runForJSON[retiredDisksDocument](t, exitSuccess, "admin", "retired-disks")
+			require.Len(t, document.Disks, week+1)
+			require.Equal(t, expected, document.ExposedIndexCount, "week %d", week)
+			require.Equal(t, expected, cluster.GetServer(cluster.WaitForLeader()).CatalogService.GetExposedIndexCount())
+			if expected == catalog.ExposureWarningCount-1 || expected == catalog.ExposureWarningCount {
+				var output strings.Builder
+				RunCommand(WithDialContext(t.Context(), clusterDialContext), []string{"doctor"}, strings.NewReader(""), &output, &output)
+				require.Equal(t, expected == catalog.ExposureWarningCount, strings.Contains(output.String(), "retired disks hold up to 6"), output.String())
+			}
+		}
+		require.GreaterOrEqual(t, cluster.FetchReport().ExposedIndexCount, catalog.ExposureWarningCount)
+	})
+}

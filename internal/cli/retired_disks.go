@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/session"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// retiredDiskDocument has only the ID of a disk that left under an earlier release.
+type retiredDiskDocument struct {
+	ID           string    `json:"id"`
+	Server       string    `json:"server,omitempty"`
+	ShareIndex   *int      `json:"share_index,omitempty"`
+	Reason       string    `json:"reason,omitempty"`
+	RetiredAt    time.Time `json:"retired_at,omitzero"`
+	ExposesFiles bool      `json:"exposes_files"`
+	IsDestroyed  bool      `json:"destroyed"`
+	DestroyedAt  time.Time `json:"destroyed_at,omitzero"`
+	DestroyedBy  string    `json:"destroyed_by,omitempty"`
+}
+
+type retiredDisksDocument struct {
+	Disks             []retiredDiskDocument `json:"disks"`
+	ExposedIndexCount int                   `json:"exposed_share_index_count"`
+	// ToleratedIndexCount is the number of share indexes that reveal nothing of a file.
+	ToleratedIndexCount int `json:"tolerated_share_index_count"`
+}
+
+func newRetiredDisksCommand(flags *sharedFlags) *cobra.Command {
+	var isJSON, isConfirmation bool
+	command := &cobra.Command{
+		Use:   "retired-disks [--confirm-destroyed ID...]",
+		Short: "List the disks that have left the cluster, or record their destruction",
+		Long: "List the disks that have left the cluster, with the most share indexes that they may hold of one file that still exists. " +
+			"A disk counts until its destruction is recorded.",
+		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
+			if isConfirmation != (len(arguments) > 0) {
+				return errcode.New(errcode.Invalid, "--confirm-destroyed and the IDs of the disks go together; without both, the command lists the IDs")
+			}
+			if isConfirmation {
+				ids, err := parseDiskIDs(arguments)
+				if err != nil {
+					return err
+				}
+				if err := cluster.Catalog.ConfirmDisksDestroyed(command.Context(), ids); err != nil {
+					return err
+				}
+			}
+			retired, err := cluster.Catalog.ListRetiredDisks(command.Context())
+			if err != nil {
+				return err
+			}
+			document := newRetiredDisksDocument(retired, cluster.Credentials.GetConfig())
+			if isJSON {
+				return printJSON(command.OutOrStdout(), document)
+			}
+			return document.printTable(command.OutOrStdout())
+		}),
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	command.Flags().BoolVar(&isConfirmation, "confirm-destroyed", false, "record that the disks with these IDs are destroyed or cryptographically erased")
+	return command
+}
+
+func parseDiskIDs(arguments []string) (ids []topology.DiskID, err error) {
+	for _, argument := range arguments {
+		id, err := strconv.ParseUint(strings.TrimSpace(argument), 16, 64)
+		if err != nil {
+			return nil, errcode.New(errcode.Invalid, "%.40q is not a disk ID; coset admin retired-disks lists them as 16 hexadecimal digits", argument)
+		}
+		ids = append(ids, topology.DiskID(id))
+	}
+	return ids, nil
+}
+
+func newRetiredDisksDocument(retired *catalog.RetiredDisks, config *topology.Config) *retiredDisksDocument {
+	document := &retiredDisksDocument{Disks: []retiredDiskDocument{}, ExposedIndexCount: retired.ExposedIndexCount, ToleratedIndexCount: config.RandomCount}
+	for _, disk := range retired.Disks {
+		entry := retiredDiskDocument{
+			ID: catalog.FormatDiskID(disk.ID), Server: disk.GetServerName(), Reason: disk.Reason, RetiredAt: disk.GetRetirementTime(),
+			ExposesFiles: disk.ExposesFiles, IsDestroyed: disk.DestroyedBy != "", DestroyedBy: disk.DestroyedBy,
+		}
+		if disk.Server != nil {
+			entry.ShareIndex = &disk.ShareIndex
+		}
+		if entry.IsDestroyed {
+			entry.DestroyedAt = disk.DestroyedAt.ToTime()
+		}
+		document.Disks = append(document.Disks, entry)
+	}
+	return document
+}
+
+func (d *retiredDisksDocument) printTable(output io.Writer) error {
+	if len(d.Disks) == 0 {
+		_, err := fmt.Fprintln(output, "No disk has left the cluster.")
+		return err
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "DISK\tSERVER\tRETIRED\tREASON\tSTATE")
+	for _, disk := range d.Disks {
+		retiredAt, state := disk.RetiredAt.Format(time.RFC3339), "holds no share of an existing file"
+		switch {
+		case disk.IsDestroyed:
+			state = fmt.Sprintf("destroyed, recorded by %s on %s", disk.DestroyedBy, disk.DestroyedAt.Format(time.DateOnly))
+		case disk.ExposesFiles:
+			state = "holds shares of existing files"
+		case disk.Server == "":
+			state = "unknown, and not counted"
+		}
+		if disk.Server == "" {
+			retiredAt = "before the upgrade"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", disk.ID, cmp.Or(disk.Server, "-"), retiredAt, cmp.Or(disk.Reason, "-"), state)
+	}
+	fmt.Fprintf(table, "\nExposed share indexes of any one file: at most %d, of the %d that reveal nothing.\n", d.ExposedIndexCount, d.ToleratedIndexCount)
+	return table.Flush()
+}

@@ -1,0 +1,83 @@
+package maintenance
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// barrierInterval is the least time between the starts of two passes.
+	barrierInterval = 200 * time.Millisecond
+	// maxBarrierCount bounds the memory of the requests. One that is forgotten needs another pass.
+	maxBarrierCount = 4096
+)
+
+// BarrierID identifies the repeated calls of one purge.
+type BarrierID = [32]byte
+
+// barrier tells a purge when this server has applied every deletion that preceded its request. A pass reads the dead log to its
+// end, waits for the sweep after any gap, and then classifies every queued share.
+type barrier struct {
+	// passes holds the number of the first pass that starts after each request.
+	passes                        map[BarrierID]uint64
+	requested, started, completed uint64
+	isRunning                     bool
+	nextStartAt                   time.Time
+	// queuedAt is when the pass made all queued shares due. It is zero before that.
+	queuedAt time.Time
+}
+
+func (b *barrier) isRequested() bool { return !b.isRunning && b.requested > b.completed }
+
+// cancelPass makes a pass in progress start again after retryInterval.
+func (b *barrier) cancelPass() {
+	if b.isRunning {
+		b.isRunning, b.nextStartAt = false, time.Now().Add(retryInterval)
+	}
+}
+
+// CheckBarrier returns nil once the server has applied every deletion that the catalog committed before the first call with id.
+func (c *Collector) CheckBarrier(id BarrierID) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	b := &c.barrier
+	if b.passes[id] == 0 {
+		if b.passes == nil || len(b.passes) == maxBarrierCount {
+			b.passes = map[BarrierID]uint64{}
+		}
+		b.requested, b.passes[id] = b.started+1, b.started+1
+		wait.SendSignal(c.signal)
+	}
+	if b.passes[id] > b.completed {
+		return errcode.New(errcode.Unavailable, "the server has not yet applied all the deletions that the catalog has recorded")
+	}
+	return nil
+}
+
+func (c *Collector) startBarrier() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if b, now := &c.barrier, time.Now(); b.isRequested() && !now.Before(b.nextStartAt) {
+		b.started, b.isRunning, b.nextStartAt, b.queuedAt = b.requested, true, now.Add(barrierInterval), time.Time{}
+		c.deadLog.isReadRequested, c.deadLog.readableAt = true, now
+	}
+}
+
+func (c *Collector) advanceBarrier() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	b := &c.barrier
+	if !b.isRunning || c.hasUnsweptGap() {
+		return
+	}
+	if b.queuedAt.IsZero() && !c.deadLog.isReadRequested {
+		b.queuedAt = time.Now()
+		c.queueNewSharesLocked()
+		c.queue.makeAllDue(b.queuedAt)
+	}
+	if !b.queuedAt.IsZero() && !c.queue.hasDueShare(b.queuedAt) {
+		b.completed, b.isRunning = b.started, false
+	}
+}

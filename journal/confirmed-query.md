@@ -1,0 +1,36 @@
+# One confirmed query
+
+## Problem
+
+"Two voters must agree" was written four times, each asking one voter after another, and not at all for listings, refusals or
+acknowledgements. The copy for statements compared states by position, so one voter could put a live ID at a dead share's position. In a
+reproduction that erased all 74 honest shares of a file. Another server acknowledged a write that no voter had received.
+
+## Reads
+
+One call now asks two voters at once, so the usual case takes one round trip. After a disagreement it asks a third, and then all the others
+together: answers that are requested one after another never agree on a key that changes faster than a round trip.
+
+Pages differ whenever a write falls between the two answers.
+
+| Option | Result, on paper |
+|---|---|
+| Equal pages only | A listing of a busy prefix may never end. |
+| The common prefix of two pages | A liar shortens every page to one key, and a listing chases a growing tail. |
+| Settle each difference by a lookup | Needs another query for common prefixes, versions, uploads, parts and index entries. |
+| Settle each name by the pages of further voters (chosen) | One function for every listing. A name that changed once has two equal answers among three. |
+
+The price is that a page is no longer one snapshot: each key was true at some time during the call. Both voters also record the listing in the
+audit log. That was overlooked at first, and a test that counts the records found it. The leader now pairs equal records of different voters.
+A flag that lets the second request skip the log would have let a lab skip it for both.
+
+## Writes
+
+| Option | Result, on paper |
+|---|---|
+| Look the key up after the commit | Needs the read grant, and fails if another write follows. |
+| Ask a follower through ReadIndex | Adds the follower's round trip to the leader, and the leader's to a quorum. |
+| Ask a follower at the same time as the leader | Adds almost nothing, but a slow commit makes the hedge ask every voter. |
+| Ask a follower for the stored result in its applied state (chosen) | One round trip. An applied result is committed, so only its absence needs ReadIndex. |
+
+A server's own mutations are not confirmed. It acts only on later queries, and during a rolling upgrade it must work with voters that lack the call.
