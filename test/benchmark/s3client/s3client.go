@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
@@ -40,6 +43,8 @@ type Store struct {
 	PartCount int64
 	// PartSize is the length of each. Zero divides an object into PartCount parts.
 	PartSize int64
+	// OpenEndedShare is the fraction of GetRange calls that name no end and abandon the rest of the reply, as htslib does.
+	OpenEndedShare float64
 }
 
 // NewStore returns a client with connections of its own.
@@ -113,11 +118,19 @@ func (s *Store) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 // GetRange implements bench.Store.
 func (s *Store) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+length-1); err != nil {
-		return nil, err
+	last := strconv.FormatInt(offset+length-1, 10)
+	if rand.Float64() < s.OpenEndedShare {
+		last = ""
 	}
+	options.Set("Range", fmt.Sprintf("bytes=%d-%s", offset, last))
 	body, _, _, err := s.SelectClient().GetObject(ctx, devcluster.Bucket, key, options)
-	return body, err
+	if err != nil || last != "" {
+		return body, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.LimitReader(body, length), body}, nil
 }
 
 // Download writes an object of a known size to output, with parallel range requests.

@@ -1,0 +1,85 @@
+// Command fleet measures the headline on separate machines. "fleet init" creates a cluster from a list of hosts. "fleet run", with
+// the same flags on every host, then performs that host's part, and the client of zone 0 prints one JSON line. See docs/benchmarks.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"log"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tinmoor/coset/internal/config"
+)
+
+type options struct {
+	executable, hostsPath, clusterDirectory, dataDirectory, host string
+	killed, wiped, restarted                                     string
+	fileCount                                                    int
+	minSize, maxSize, minRange, maxRange                         config.ByteSize
+	rangeRate, openEndedShare, fileRate                          float64
+	healthyDuration, pausedDuration, restartInterval, timeout    time.Duration
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	if err := runCommand(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runCommand() error {
+	o := &options{minSize: 50e6, maxSize: 500e6, minRange: 4000, maxRange: 1 << 20}
+	flag.StringVar(&o.executable, "coset", "bin/coset", "the coset binary")
+	flag.StringVar(&o.hostsPath, "hosts", "hosts.txt", `file of "HOST TARGET" lines: a server (g03s07), a group (g03), or a zone (z1) for its client`)
+	flag.StringVar(&o.clusterDirectory, "cluster", "cluster", "directory that init creates, and of which each host needs a copy")
+	flag.StringVar(&o.dataDirectory, "data", os.TempDir(), "parent directory of this host's state, which is removed afterwards")
+	flag.StringVar(&o.host, "host", "", "this host's name in the hosts file")
+	flag.StringVar(&o.killed, "kill", "", "comma-separated servers and groups that are lost for good")
+	flag.StringVar(&o.wiped, "wipe", "", "comma-separated servers and groups that restart with empty disks")
+	flag.StringVar(&o.restarted, "restart", "", "comma-separated servers and groups, of which one server restarts in each -restart-interval")
+	flag.DurationVar(&o.restartInterval, "restart-interval", 5*time.Second, "time between two restarts after the loss")
+	flag.IntVar(&o.fileCount, "files", 12, "files that each client writes and then reads in ranges")
+	flag.Var(&o.minSize, "min-size", "smallest file")
+	flag.Var(&o.maxSize, "max-size", "largest file")
+	flag.Var(&o.minRange, "min-range", "smallest range")
+	flag.Var(&o.maxRange, "max-range", "largest range")
+	flag.Float64Var(&o.rangeRate, "range-rate", 60, "range reads per second and client")
+	flag.Float64Var(&o.openEndedShare, "open-ended-share", 0.2, "fraction of the ranges that are requested without an end")
+	flag.Float64Var(&o.fileRate, "file-rate", 0, "whole files of 50 MB per second and client, 13% of them writes")
+	flag.DurationVar(&o.healthyDuration, "healthy-duration", 30*time.Second, "length of the measurement before the loss")
+	flag.DurationVar(&o.pausedDuration, "paused-duration", 0, "time after the loss for which repair is paused")
+	flag.DurationVar(&o.timeout, "timeout", 10*time.Minute, "limit of every wait for the cluster to reach a state")
+	flag.Parse()
+	hosts, err := readHosts(o.hostsPath)
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	switch flag.Arg(0) {
+	case "init":
+		return o.createCluster(ctx, hosts)
+	case "run":
+		if o.dataDirectory, err = os.MkdirTemp(o.dataDirectory, "coset-fleet-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(o.dataDirectory)
+		if zone := slices.Index(hosts.clients, o.host); zone >= 0 {
+			return o.runClient(ctx, hosts, zone)
+		}
+		return o.runServers(ctx, hosts)
+	}
+	return errors.New(`expected "init" or "run" after the flags`)
+}
+
+// matchesTargets reports whether the comma-separated targets name server or its group.
+func matchesTargets(targets, server string) bool {
+	group, _, _ := strings.Cut(server, "s")
+	return slices.ContainsFunc(strings.Split(targets, ","), func(target string) bool { return target == server || target == group })
+}
