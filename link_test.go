@@ -63,12 +63,8 @@ func TestTransfersFillSlowLink(t *testing.T) {
 	if testing.Short() {
 		t.Skip("moves 120 MB in small packets")
 	}
-	for _, c := range []struct{ bitsPerSecond, clientCount, transferCount, size, maxHedgeCount int }{
-		{2e6, 1, 1, 5e6, 0}, {10e6, 1, 1, 10e6, 0}, {10e6, 1, 32, 1e6, 0},
-		// The queue of another client can grow faster than the estimate follows.
-		{10e6, 4, 4, 8e6, 3},
-		// A known defect: these reads sometimes hedge, although no server is slow. See journal/client-window.md.
-		{100e6, 1, 4, 10e6, 6},
+	for _, c := range []struct{ bitsPerSecond, clientCount, transferCount, size int }{
+		{2e6, 1, 1, 5e6}, {10e6, 1, 1, 10e6}, {10e6, 1, 32, 1e6}, {10e6, 4, 4, 8e6}, {100e6, 1, 4, 10e6},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			runOnCluster(t, 5, func(t *testing.T, cluster *clustertest.Cluster) {
@@ -88,8 +84,7 @@ func TestTransfersFillSlowLink(t *testing.T) {
 				require.Greater(t, linkSeconds*1.3/readTime.Seconds(), 0.9)
 				for _, client := range clients {
 					statistics := client.GetStatistics()
-					require.Zero(t, statistics.RetryCount+statistics.DegradedCount, "%+v", statistics)
-					require.LessOrEqual(t, statistics.HedgeCount, int64(c.maxHedgeCount))
+					require.Zero(t, statistics.RetryCount+statistics.DegradedCount+statistics.HedgeCount, "%+v", statistics)
 				}
 			})
 		})

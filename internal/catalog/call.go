@@ -274,18 +274,23 @@ func isRefusal(err error) bool {
 
 // listVoters returns the voters, the most promising first.
 func (c *Client) listVoters() []topology.ServerID {
-	clusterMap, voters := c.GetCachedMap(), c.getVoters()
+	voters := c.getVoters()
 	preferred := make([]topology.ServerID, 0, len(voters))
 	var suspects []topology.ServerID
 	for index := range voters {
 		voter := voters[(index+c.voterOffset)%len(voters)]
-		if load := c.transport.GetLoad(voter); load.IsDown || load.UnresponsiveDuration > suspectTimeout || clusterMap != nil && !clusterMap.GetServer(voter).Up {
+		if c.isSuspect(voter, c.transport.GetLoad(voter)) {
 			suspects = append(suspects, voter)
 		} else {
 			preferred = append(preferred, voter)
 		}
 	}
 	return append(preferred, suspects...)
+}
+
+func (c *Client) isSuspect(voter topology.ServerID, load transport.Load) bool {
+	clusterMap := c.GetCachedMap()
+	return load.IsDown || load.UnresponsiveDuration > suspectTimeout || clusterMap != nil && !clusterMap.GetServer(voter).Up
 }
 
 func (c *Client) listCandidates(route route) []topology.ServerID {

@@ -15,6 +15,10 @@ const (
 	// minLookupHedgeDelay is added to twice the voters' latency to give the time after which a
 	// leaderless lookup asks the remaining voters.
 	minLookupHedgeDelay = 5 * time.Millisecond
+	// nearbyLatency separates the voters in the client's own site from the others.
+	nearbyLatency = 7 * time.Millisecond
+	// spareVoterCount is the number of slow or lying voters that delay no lookup.
+	spareVoterCount = 2
 	// leaderlessTimeout is the time after which a lookup falls back to ReadIndex.
 	leaderlessTimeout = 500 * time.Millisecond
 )
@@ -50,14 +54,19 @@ const (
 func (l *leaderlessLookup) run(ctx context.Context) (_ *Version, _ errcode.Code, isDecided bool) {
 	ctx, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()
-	l.unasked = l.client.listVoters()
-	l.done = make(chan *transport.Call, len(l.unasked)+2)
+	l.unasked = l.client.listVotersNearestFirst()
+	l.done = make(chan *transport.Call, len(l.unasked)+3)
 	quorumSize := len(l.unasked)/2 + 1
-	// One voter beyond the quorum hides a single slow or lying one.
-	initialCount := min(quorumSize+1, len(l.unasked))
+	initialCount := min(quorumSize+spareVoterCount, len(l.unasked))
 	var latency time.Duration
 	for _, voter := range l.unasked[:initialCount] {
 		latency = max(latency, l.client.transport.GetLoad(voter).Latency)
+	}
+	// If the nearest voter is slow, the next one can still send the version before the distant ones complete the quorum.
+	var versionHedge <-chan time.Time
+	nearest := l.unasked[:min(2, initialCount)]
+	if delay := minLookupHedgeDelay + 2*l.client.transport.GetLoad(nearest[0]).Latency; delay < latency {
+		versionHedge = time.After(delay)
 	}
 	l.askVoters(1, versionTag)
 	l.askVoters(initialCount-1, digestOnlyTag)
@@ -73,6 +82,10 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *Version, _ errcode.Code,
 			}
 		case <-ctx.Done():
 			return nil, errcode.Unavailable, false
+		case <-versionHedge:
+			if !l.isVersionLate {
+				l.sendRequests(nearest[1:], versionTag)
+			}
 		case <-hedgeTimer.C:
 			l.isVersionLate = true
 			if l.agreeingVoters == nil {
@@ -95,6 +108,23 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *Version, _ errcode.Code,
 		}
 	}
 	return nil, errcode.Unavailable, false
+}
+
+// listVotersNearestFirst is listVoters, except that the voters in the client's own site precede those at over twice their latency.
+func (c *Client) listVotersNearestFirst() []topology.ServerID {
+	voters, hasDistantVoter := c.listVoters(), false
+	var nearby, others []topology.ServerID
+	for _, voter := range voters {
+		if load := c.transport.GetLoad(voter); load.Latency != 0 && load.Latency < nearbyLatency && !c.isSuspect(voter, load) {
+			nearby = append(nearby, voter)
+		} else {
+			others, hasDistantVoter = append(others, voter), hasDistantVoter || load.Latency > 2*nearbyLatency
+		}
+	}
+	if !hasDistantVoter {
+		return voters
+	}
+	return append(nearby, others...)
 }
 
 // askVoters sends the request to up to count more voters.

@@ -162,14 +162,15 @@ func TestVerificationCostsNoRoundTripAndFewBytes(t *testing.T) {
 		const roundTrip = 20 * time.Millisecond
 		lab := cluster.NewLab(clustertest.LabOptions{Link: memnet.Link{Delay: roundTrip / 2}})
 		client := clienttest.OpenOnLab(t, lab, coset.Options{})
-		for _, isSigned := range []bool{false, true} {
+		// A read of signed rows asks for 3 spare shares, which hide slow servers and verify nothing.
+		for isSigned, shareCount := range map[bool]int{false: 54, true: 54 + 3} {
 			data := clienttest.GenerateData("file", fileSize)
 			clienttest.RequireData(t, client, storeFile(t, cluster, fmt.Sprint("connect", isSigned), data, isSigned).key, data)
 			f := storeFile(t, cluster, fmt.Sprint(isSigned), data, isSigned)
 			start, fetchedBytes := time.Now(), client.GetStatistics().FetchedBytes
 			clienttest.RequireData(t, client, f.key, f.data)
 			require.EqualValues(t, 2, time.Since(start)/roundTrip, "round trips: the lookup and the fetch")
-			require.Less(t, client.GetStatistics().FetchedBytes-fetchedBytes, int64(fileSize*54/42*102/100))
+			require.Less(t, client.GetStatistics().FetchedBytes-fetchedBytes, int64(fileSize*shareCount/42*102/100))
 		}
 	})
 }

@@ -64,15 +64,17 @@ func (l *distantLab) measureCost(operation func()) cost {
 	return cost{time.Since(startTime), l.countBytes() - startBytes}
 }
 
-// measureRange opens a range of requestedLength, which may be negative, reads readLength bytes and closes it.
+// readRange opens a range of requestedLength, which may be negative, reads readLength bytes and closes it.
+func (l *distantLab) readRange(key string, data []byte, offset, requestedLength, readLength int64) {
+	reader, err := l.GetRange(l.Context(), bucket, key, offset, requestedLength)
+	require.NoError(l, err)
+	defer reader.Close()
+	actual := make([]byte, readLength)
+	_, err = io.ReadFull(reader, actual)
+	require.NoError(l, err)
+	require.True(l, bytes.Equal(data[offset:][:readLength], actual), "%d bytes at offset %d of %s", readLength, offset, key)
+}
+
 func (l *distantLab) measureRange(key string, data []byte, offset, requestedLength, readLength int64) cost {
-	return l.measureCost(func() {
-		reader, err := l.GetRange(l.Context(), bucket, key, offset, requestedLength)
-		require.NoError(l, err)
-		defer reader.Close()
-		actual := make([]byte, readLength)
-		_, err = io.ReadFull(reader, actual)
-		require.NoError(l, err)
-		require.True(l, bytes.Equal(data[offset:][:readLength], actual), "%d bytes at offset %d of %s", readLength, offset, key)
-	})
+	return l.measureCost(func() { l.readRange(key, data, offset, requestedLength, readLength) })
 }

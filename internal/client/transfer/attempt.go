@@ -117,7 +117,7 @@ func (a *attempt) recordErrorLocked(index int, err error) {
 	}
 	a.failures.recordFailure(a.servers[index], err)
 	if code := errcode.GetCode(err); code != errcode.Permission && code != errcode.Stale {
-		a.engine.health.penalties.add(a.servers[index], refusalPenalty)
+		a.engine.health.recordFault(a.servers[index], writeOperation)
 	}
 }
 

@@ -17,8 +17,6 @@ const (
 	checkInterval      = 100 * time.Millisecond
 	idleCheckInterval  = time.Second
 	controlServerCount = 5
-	// stallPenalty is how long a server that has held a write up is avoided.
-	stallPenalty = 10 * time.Second
 )
 
 // waitUntilStored returns nil once the durable shares satisfy the write rule.
@@ -87,7 +85,7 @@ func (a *attempt) checkProgress(previousCheckTime time.Duration, isWaitingForMem
 	if !canSpare {
 		a.engine.startMapRefresh()
 		for index := range blockers.All() {
-			a.engine.health.penalties.add(a.servers[index], refusalPenalty)
+			a.engine.health.recordFault(a.servers[index], writeOperation)
 		}
 		if other, err := a.engine.findBestTarget(a.engine.Catalog.GetCachedMap()); err != nil || other.needsAvoidedServers {
 			return nil
@@ -96,7 +94,7 @@ func (a *attempt) checkProgress(previousCheckTime time.Duration, isWaitingForMem
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for index := range blockers.All() {
-		a.engine.health.penalties.add(a.servers[index], stallPenalty)
+		a.engine.health.recordSevereFault(a.servers[index], writeOperation)
 		a.recordErrorLocked(index, errcode.New(errcode.Unavailable, "no answer to a write"))
 	}
 	a.state.DropServers(blockers, wait.GetMonotonicTime())

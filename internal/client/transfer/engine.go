@@ -64,10 +64,11 @@ type Engine struct {
 	CatalogAdmission Admission
 	readAdmission    Admission
 
-	window     *window.Window
-	budget     budget
-	health     health
-	hedgeRatio hedgeRatio
+	window       *window.Window
+	budget       budget
+	health       healthTable
+	placements   placementCache
+	rangeHistory rangeHistory
 	// mapRefreshTime is when mapRefresh last succeeded.
 	mapRefresh     singleflight.Group
 	mapRefreshTime atomic.Int64

@@ -2,8 +2,6 @@ package transfer
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/client/window"
@@ -22,42 +20,7 @@ const (
 	// frozenTimeout is the silence after which writes do without a server. It is longer than
 	// suspectTimeout because a wrong guess costs a repair or another attempt. The link's late delay is added to it.
 	frozenTimeout = 750 * time.Millisecond
-
-	// The times for which a server is avoided after a refusal and after a wrong share.
-	refusalPenalty    = time.Second
-	wrongSharePenalty = time.Minute
 )
-
-// health records the servers that answered late or wrongly. The transport knows the silent and the
-// unreachable ones. Every entry expires, so no server is avoided permanently.
-type health struct {
-	penalties     penalties
-	missingShares missingShares
-}
-
-// penalties maps a server to the time until which it is avoided.
-type penalties struct {
-	endTimes sync.Map // topology.ServerID to time.Duration
-	// lastEndTime makes a lookup free while no penalty is in force.
-	lastEndTime atomic.Int64
-}
-
-func (p *penalties) add(server topology.ServerID, duration time.Duration) {
-	endTime := wait.GetMonotonicTime() + duration
-	if p.has(server, endTime) {
-		return
-	}
-	p.endTimes.Store(server, endTime)
-	raiseMaximum(&p.lastEndTime, int64(endTime))
-}
-
-func (p *penalties) has(server topology.ServerID, now time.Duration) bool {
-	if int64(now) >= p.lastEndTime.Load() {
-		return false
-	}
-	endTime, exists := p.endTimes.Load(server)
-	return exists && now < endTime.(time.Duration)
-}
 
 // getLoad returns the transport's view of server. For an unreachable one it starts a dial, subject
 // to the transport's backoff, because an avoided server gets no call that would show its return.
@@ -94,12 +57,28 @@ func (e *Engine) classifyServers(servers []topology.ServerID) (suspects, down mr
 		switch {
 		case isUnresponsive(load, frozenTimeout+lateDelay) || clusterMap != nil && !clusterMap.GetServer(server).Up:
 			down.Add(index)
-		case load.UnresponsiveDuration > max(suspectTimeout+suspectLatencyFactor*load.Latency, lateDelay) || e.health.penalties.has(server, now) ||
-			e.health.missingShares.has(server, now):
+		case load.UnresponsiveDuration > getSuspectDelay(load, lateDelay) || e.health.isAvoided(server, readOperation, now):
 			suspects.Add(index)
 		}
 	}
 	return suspects, down
+}
+
+func getSuspectDelay(load transport.Load, lateDelay time.Duration) time.Duration {
+	return max(suspectTimeout+suspectLatencyFactor*load.Latency, lateDelay)
+}
+
+// findUnreachable returns those of shares whose server is silent, and is down according to the transport or the map.
+func (e *Engine) findUnreachable(servers []topology.ServerID, shares mrlrc.ShareSet) (unreachable mrlrc.ShareSet) {
+	clusterMap, lateDelay := e.Catalog.GetCachedMap(), e.window.GetEstimate().GetLateDelay()
+	for index := range shares.All() {
+		load := e.Transport.GetLoad(servers[index])
+		isDown := load.IsDown || clusterMap != nil && !clusterMap.GetServer(servers[index]).Up
+		if isDown && load.UnresponsiveDuration > max(maxHedgeMargin, getSuspectDelay(load, lateDelay)) {
+			unreachable.Add(index)
+		}
+	}
+	return unreachable
 }
 
 // appendPreference appends the candidates in the order in which a read should request them: the
@@ -129,7 +108,7 @@ func appendPreference(order []int, code *mrlrc.Code, zone int, candidates, suspe
 
 // failureCounter keeps the most frequent kind of error among the servers of one placement.
 type failureCounter struct {
-	counts  [32]uint8
+	counts  [32]int32
 	leading error
 	server  topology.ServerID
 }

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,14 +41,4 @@ func TestOneGroupCannotMakeRefusalFinal(t *testing.T) {
 	require.Equal(t, errcode.Unavailable, errcode.GetCode(counter.newSummaryError(defaultShape, "summary")))
 	counter.recordFailure(topology.ServerID{}, errcode.ErrPermission)
 	require.Equal(t, errcode.Permission, errcode.GetCode(counter.newSummaryError(defaultShape, "summary")))
-}
-
-func TestHedgeRatioStaysInRange(t *testing.T) {
-	var ratio hedgeRatio
-	for hasHedged, expected := range map[bool]time.Duration{true: 6 * time.Second, false: 1500 * time.Millisecond} {
-		for range 1000 {
-			ratio.recordFetch(hasHedged)
-		}
-		require.Equal(t, expected+minHedgeDelay, ratio.getHedgeTime(time.Second, 0))
-	}
 }

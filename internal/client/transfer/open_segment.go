@@ -157,8 +157,7 @@ func (s *openSegment) resolveServers(ctx context.Context, isRefresh bool, timeou
 		}
 		placementID = placementIDs[0]
 	}
-	// GetPlacement checks the zones of the groups against the signed configuration.
-	placement, err := s.engine.Catalog.GetPlacement(ctx, placementID)
+	placement, err := s.engine.getPlacement(ctx, placementID, !isRefresh)
 	if err != nil {
 		return nil, err
 	}

@@ -129,7 +129,7 @@ func (e *Engine) scoreTarget(candidate *target, listed mrlrc.ShareSet) int {
 		if candidate.recipients.Add(index); listed.Has(index) && !load.IsDown {
 			candidate.usable.Add(index)
 		}
-		if e.health.penalties.has(server, now) {
+		if e.health.isAvoided(server, writeOperation, now) {
 			avoided.Add(index)
 		}
 	}

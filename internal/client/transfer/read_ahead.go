@@ -15,6 +15,8 @@ const (
 	firstBatchDuration = 2 * time.Millisecond
 	// maxPrefetchBytes is the most that a Reader requests before a lookup has confirmed its version.
 	maxPrefetchBytes = 8 << 20
+	// The batches within the first maxUrgentBytes of a range are urgent: their caller waits for the slowest server.
+	maxUrgentBytes = maxFirstBytes + 64<<10
 
 	// Beyond slowStartBytes, or longSlowStartBytes on a long round trip, each consumed byte adds
 	// lateGrowthFactor more bytes of read-ahead.
@@ -30,6 +32,8 @@ const (
 // readAhead decides how much of a range to request. It does no I/O.
 type readAhead struct {
 	length, consumedBytes, scheduledBytes int64
+	// firstBytes is the first request of a range that may be abandoned, if round trips are long.
+	firstBytes int64
 	// isEager says that the caller will consume the whole range.
 	isEager bool
 }
@@ -56,22 +60,31 @@ func (a readAhead) getBatchBytes(link window.Estimate, rowSize int64) int64 {
 	} else if a.scheduledBytes > 0 {
 		room = min(room, max(step, target/2))
 	}
+	// A short remainder is not worth a round trip.
+	if remainingBytes := a.length - a.scheduledBytes; remainingBytes < room+minBatchRows*rowSize {
+		return remainingBytes
+	}
 	return min(room, maxBytes)
 }
 
 // getTarget returns how far a range that may be abandoned is requested ahead of its consumer. What has been requested
-// doubles in each round trip, or grows 2.5 times from a doubled start if round trips are long and the link would be
+// doubles in each round trip, or grows 2.5 times from firstBytes if round trips are long and the link would be
 // idle during them. It never exceeds two of the link's windows, which keep the link busy.
 func (a readAhead) getTarget(link window.Estimate, rowSize int64) int64 {
 	minBytes := minBatchRows * rowSize
 	target, lateBytes := max(minBytes, a.consumedBytes), a.consumedBytes-slowStartBytes
 	if (link.RoundTrip == 0 || link.RoundTrip >= longRoundTrip) && link.Limit >= 4*minBytes {
-		target, lateBytes = max(2*minBytes, a.consumedBytes*3/2), a.consumedBytes-longSlowStartBytes
+		// Bytes beyond one window would take a second round trip anyway.
+		firstBytes := min(a.firstBytes, link.Limit*3/4)
+		target, lateBytes = max(firstBytes-a.consumedBytes, getEarlyReadAhead(a.consumedBytes)), a.consumedBytes-longSlowStartBytes
 	}
 	target += lateGrowthFactor * max(0, lateBytes)
 	// The window counts share bytes, of which a file byte has about 4/3. One batch alone would leave the link idle.
 	return min(target, max(2*minBytes, 2*link.Limit*3/4))
 }
+
+// getEarlyReadAhead returns the read-ahead after consumedBytes of an open-ended range, on a long round trip.
+func getEarlyReadAhead(consumedBytes int64) int64 { return max(minFirstBytes, consumedBytes*3/2) }
 
 // alignRowCount shortens a batch that does not end its range to the end of a run, which then needs one verification.
 func alignRowCount(firstRow, rowCount int64) int64 {

@@ -110,7 +110,7 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 	engine, rowSize := r.version.engine, s.layout.GetRowPayloadSize()
 	limit := readAhead{
 		length: r.endOffset - r.startOffset, consumedBytes: r.readOffset - r.startOffset,
-		scheduledBytes: r.nextOffset - r.startOffset, isEager: r.isEager,
+		scheduledBytes: r.nextOffset - r.startOffset, isEager: r.isEager, firstBytes: engine.rangeHistory.getFirstBytes(),
 	}.getBatchBytes(engine.window.GetEstimate(), rowSize)
 	if limit == 0 {
 		return nil
@@ -126,8 +126,9 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 	if rowCount == 0 {
 		return nil
 	}
+	isReadAhead := r.nextOffset-r.startOffset+min(length, rowCount*rowSize) > maxUrgentBytes
 	return &readBatch{
-		span:   rowSpan{firstRow: firstRow, rowCount: rowCount},
+		span:   rowSpan{firstRow: firstRow, rowCount: rowCount, isReadAhead: isReadAhead},
 		offset: int(offset - firstRow*rowSize), end: int(min(offset+length-firstRow*rowSize, rowCount*rowSize)),
 		shareBytes: rowCount * shareBytesPerRow, plaintextBytes: rowCount * rowSize,
 		done: make(chan struct{}),
@@ -281,6 +282,9 @@ func (r *Reader) Close() error {
 	for len(r.batches) > 0 {
 		<-r.batches[0].done
 		r.releaseFirstBatch()
+	}
+	if !r.isEager && r.startOffset < r.readOffset && r.readOffset < r.endOffset {
+		r.version.engine.rangeHistory.recordAbandonedRange(r.readOffset - r.startOffset)
 	}
 	r.version.engine.budget.transferCount.Add(-1)
 	r.version, r.err, r.isPrefetch = nil, fs.ErrClosed, false

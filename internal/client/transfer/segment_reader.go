@@ -25,7 +25,9 @@ const decodingChunkRows = segment.MaxRunRows
 // rowSpan is a run of rows and, after readSpans, their payload bytes.
 type rowSpan struct {
 	firstRow, rowCount int64
-	plaintext          *buffer.Buffer
+	// isReadAhead is set if the span is so far into its range that throughput matters more than its latency.
+	isReadAhead bool
+	plaintext   *buffer.Buffer
 }
 
 // readSpans fetches, decodes and authenticates spans in one round trip. It retries until the
@@ -91,7 +93,7 @@ func (s *openSegment) tryReadSpans(
 	if !s.record.Descriptor.IsSigned {
 		f.witnesses = newWitnessQuery(s, servers, ranges)
 	}
-	if err := f.run(ctx, getDeadline); err != nil {
+	if err := f.run(ctx, !spans[0].isReadAhead, getDeadline); err != nil {
 		return err
 	}
 	s.addFailedShares(f.refused)
@@ -191,7 +193,7 @@ func (s *openSegment) reportWrongShares(servers []topology.ServerID, wrong mrlrc
 	s.addFailedShares(wrong)
 	message := shareapi.ReportCorrupt.NewMessage(&shareapi.ReportCorruptRequest{Segment: s.id}, nil)
 	for index := range wrong.All() {
-		e.health.penalties.add(servers[index], wrongSharePenalty)
+		e.health.recordSevereFault(servers[index], readOperation)
 		e.backgroundCount.Add(1)
 		e.Transport.Go(context.Background(), servers[index], &transport.Call{Request: message, OnDone: func(call *transport.Call) {
 			call.Response.Body.Release()

@@ -33,7 +33,7 @@ func (s *openSegment) verifyUnsigned(
 	if !segment.IsCodeword(s.code, bodies, agreeing, query.digests, query.answered) {
 		// Recovery finds wrong shares, but not a witness that lies only in its digests.
 		for index := range query.answered.All() {
-			s.engine.health.penalties.add(query.servers[index], wrongSharePenalty)
+			s.engine.health.recordSevereFault(query.servers[index], readOperation)
 		}
 		return errcode.New(errcode.Corrupt, "the holders of segment %s contradict each other", s.id)
 	}

@@ -166,7 +166,8 @@ func (v *Version) readWithTrailer(ctx context.Context, load *trailerLoad, data *
 	last.firstRow, last.rowCount = head.layout.GetRows(head.record.DataLength, head.record.TrailerLength)
 	spans := []rowSpan{last}
 	if data != nil && data.firstRow+data.rowCount >= last.firstRow {
-		spans[0] = rowSpan{firstRow: data.firstRow, rowCount: head.layout.GetRowCount() - data.firstRow}
+		spans[0] = *data
+		spans[0].rowCount = head.layout.GetRowCount() - data.firstRow
 	} else if data != nil {
 		spans = []rowSpan{*data, last}
 	}

@@ -89,7 +89,7 @@ func (q *witnessQuery) requestShortfall(expected, candidates mrlrc.ShareSet) {
 func (q *witnessQuery) collectDigests(ctx context.Context, fetched, candidates mrlrc.ShareSet) error {
 	now := wait.GetMonotonicTime()
 	elapsed, deadline := now-q.startTime, now+q.segment.engine.Timeout
-	timer := time.NewTimer(elapsed/2 + minHedgeDelay)
+	timer := time.NewTimer(getHedgeDelay(elapsed, 0, q.segment.engine.window.GetEstimate(), false) - elapsed)
 	defer timer.Stop()
 	for q.countToleratedLiars(fetched.Union(q.answered)) < toleratedLiarCount {
 		q.requestShortfall(fetched, candidates)

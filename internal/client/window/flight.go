@@ -33,7 +33,7 @@ type Flight struct {
 // charge records where a call in flight is counted.
 type charge struct {
 	generation *generation // nil if the call is not counted
-	// roundID is the round that samples the call, or 0. sendTime is set only for such a call.
+	// roundID is the round that samples the call, or 0.
 	roundID  uint32
 	sendTime time.Duration
 }
@@ -55,7 +55,7 @@ func (f *Flight) Send(indexes mrlrc.ShareSet) {
 	}
 	w, ctx, servers, calls := f.window, f.ctx, f.servers, f.calls
 	w.mutex.Lock()
-	if w.queue.Len() > 0 || w.countBytesInFlight()+int64(count)*f.size > w.controller.getLimit() {
+	if !f.hasRoomLocked(count) {
 		isUnmeasured := w.controller.minDelay == 0
 		f.enqueueLocked(indexes)
 		if w.releaseCallsAndUnlock(false); isUnmeasured {
@@ -66,13 +66,26 @@ func (f *Flight) Send(indexes mrlrc.ShareSet) {
 		}
 		return
 	}
+	now := wait.GetMonotonicTime()
 	for index := range indexes.All() {
-		w.chargeLocked(f, index)
+		w.chargeLocked(f, index, now)
 	}
 	w.mutex.Unlock()
 	for index := range indexes.All() {
 		w.sender.Go(ctx, servers[index], &calls[index], nil)
 	}
+}
+
+// HasRoom reports whether callCount calls would start at once.
+func (f *Flight) HasRoom(callCount int) bool {
+	f.window.mutex.Lock()
+	defer f.window.mutex.Unlock()
+	return f.hasRoomLocked(callCount)
+}
+
+func (f *Flight) hasRoomLocked(callCount int) bool {
+	w := f.window
+	return w.queue.Len() == 0 && w.countBytesInFlight()+int64(callCount)*f.size <= w.controller.getLimit()
 }
 
 func (f *Flight) enqueueLocked(indexes mrlrc.ShareSet) {
@@ -95,10 +108,11 @@ func (f *Flight) enqueueLocked(indexes mrlrc.ShareSet) {
 }
 
 // Complete returns the bytes of a call that is done to the window. The call may then be sent again.
-func (f *Flight) Complete(call *transport.Call) {
+// latency excludes the wait for the window.
+func (f *Flight) Complete(call *transport.Call) (latency time.Duration) {
 	w, charge := f.window, f.charges[call.Tag]
 	if charge.generation == nil {
-		return
+		return 0
 	}
 	charge.generation.byteCount.Add(-f.size)
 	now := wait.GetMonotonicTime()
@@ -111,6 +125,7 @@ func (f *Flight) Complete(call *transport.Call) {
 		w.recordCompletionLocked(charge, call.TransitTime, now)
 		w.releaseCallsAndUnlock(false)
 	}
+	return now - charge.sendTime
 }
 
 // IsQueued reports whether calls still wait for the window. No server can be blamed for that time.

@@ -123,13 +123,12 @@ func (w *Window) publishEstimateLocked() {
 	w.estimate.Store(&Estimate{Limit: int64(c.limit), BytesPerSecond: c.bytesPerSecond, RoundTrip: c.minDelay, TransitTime: c.delay})
 }
 
-func (w *Window) chargeLocked(flight *Flight, index int) {
+func (w *Window) chargeLocked(flight *Flight, index int, now time.Duration) {
 	w.current.byteCount.Add(flight.size)
 	w.sentBytes += flight.size
-	flight.charges[index] = charge{generation: w.current}
+	flight.charges[index] = charge{generation: w.current, sendTime: now}
 	if w.round.selectCall(flight.size, w.controller.getLimit()) {
-		w.round.selectionTime = wait.GetMonotonicTime()
-		flight.charges[index] = charge{generation: w.current, roundID: w.round.id, sendTime: w.round.selectionTime}
+		w.round.selectionTime, flight.charges[index].roundID = now, w.round.id
 	}
 	w.round.peakBytes = max(w.round.peakBytes, w.countBytesInFlight())
 }
@@ -175,7 +174,7 @@ func (w *Window) releaseCallsAndUnlock(isProbe bool) {
 	for ; w.queue.Len() > 0 && w.hasRoomLocked(now, isProbe); isProbe = false {
 		flight, index := w.queue.takeCall()
 		w.sendTime = now + w.controller.getSendInterval(flight.size)
-		w.chargeLocked(flight, index)
+		w.chargeLocked(flight, index, now)
 		flight.releaseTime.Store(int64(now))
 		flight.queuedCount.Add(-1)
 		released = append(released, releasedCall{flight.ctx, flight.servers[index], &flight.calls[index]})
