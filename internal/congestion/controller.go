@@ -87,6 +87,9 @@ func (c *Controller) GetBase() time.Duration { return c.base }
 // first-in, first-out resource that they saturate.
 func (c *Controller) GetForeignDelay() time.Duration { return max(0, c.base-c.lowestDelay) }
 
+// HasQueued reports whether a round has exceeded its target since the start, or since a minute without samples.
+func (c *Controller) HasQueued() bool { return c.hasQueued }
+
 // MarkLimited records that the limit has delayed work.
 func (c *Controller) MarkLimited() { c.isLimited = true }
 
