@@ -48,6 +48,11 @@ func (d *Disk) Crash(unsyncedPercent int, seed uint64) {
 // Copy returns the present contents, synced or not.
 func (d *Disk) Copy() Image { return Image{d.mount.Load().cloneFiles(100, 0)} }
 
+// CopyCrashedFiles returns the contents that Crash would leave, and leaves the running process attached.
+func (d *Disk) CopyCrashedFiles(unsyncedPercent int, seed uint64) *vfs.MemFS {
+	return d.mount.Load().cloneFiles(unsyncedPercent, seed)
+}
+
 // Restore replaces the contents with image.
 func (d *Disk) Restore(image Image) { d.replaceFiles(image.files.CrashClone(vfs.CrashCloneCfg{})) }
 

@@ -98,6 +98,16 @@ func (f *failStopFS) OpenDir(name string) (vfs.File, error) {
 	return f.openForChange(func() (vfs.File, error) { return f.FS.OpenDir(name) })
 }
 
+// List hides an error during Open, whose last call it is. Pebble would leave goroutines running that panic on its closed caches.
+func (f *failStopFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	if err != nil && !f.isOpen.Load() && !errors.Is(err, fs.ErrNotExist) {
+		f.recordFailure(err)
+		return nil, nil
+	}
+	return names, err
+}
+
 func (f *failStopFS) Remove(name string) error {
 	return f.applyChange(func() error { return f.FS.Remove(name) })
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -85,7 +86,7 @@ func newShare(seed int, length int) testShare {
 
 // scramble returns another share of the same segment, with valid fingerprints.
 func (s testShare) scramble() testShare {
-	s.data = newShare(-1, len(s.data)).data
+	s.data = newShare(-1-int(binary.LittleEndian.Uint16(s.id[:])), len(s.data)).data
 	if err := segment.WriteFingerprints(getTestCode(), s.id, testShareIndex, 0, s.data); err != nil {
 		panic(err)
 	}

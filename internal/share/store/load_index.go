@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -111,6 +113,12 @@ func (s *Store) findStaleLogs(hasStamps bool) ([]*logFile, error) {
 		} else {
 			log.length, log.allocatedBytes = info.Size(), min(info.Size(), log.allocatedBytes)
 		}
+	}
+	if !hasStamps {
+		// The commits that an index may have lost unnoticed are its last ones, which concern the logs that changed last.
+		logs := s.selectLogs(func(log *logFile) bool { return !slices.Contains(stale, log) })
+		slices.SortFunc(logs, func(a, b *logFile) int { return cmp.Compare(b.stamp, a.stamp) })
+		stale = append(stale, logs[:min(len(logs), erasureConcurrency)]...)
 	}
 	return stale, err
 }

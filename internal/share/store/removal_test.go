@@ -1,0 +1,97 @@
+package store
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// listCalls returns "caller: callee" for each name that isCounted accepts, in the files under root that isSelected accepts.
+func listCalls(t *testing.T, root string, isSelected func(path string) bool, isCounted func(receiver, name string) bool) (calls []string) {
+	require.NoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") || !isSelected(filepath.ToSlash(path)) {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+		if err != nil {
+			return err
+		}
+		for _, declaration := range file.Decls {
+			if function, isFunction := declaration.(*ast.FuncDecl); isFunction && function.Body != nil {
+				ast.Inspect(function.Body, func(node ast.Node) bool {
+					if receiver, name := splitName(node); isCounted(receiver, name) {
+						calls = append(calls, function.Name.Name+": "+name)
+					}
+					return true
+				})
+			}
+		}
+		return nil
+	}))
+	slices.Sort(calls)
+	return slices.Compact(calls)
+}
+
+// splitName returns the last two identifiers of a selector, or an identifier.
+func splitName(node ast.Node) (receiver, name string) {
+	switch node := node.(type) {
+	case *ast.Ident:
+		return "", node.Name
+	case *ast.SelectorExpr:
+		_, receiver = splitName(node.X)
+		return receiver, node.Sel.Name
+	default:
+		return "", ""
+	}
+}
+
+// Every call that can destroy data is listed with the reason for which it destroys no intact share. A new one needs a review.
+func TestOnlyEraseDestroysIntactShares(t *testing.T) {
+	destructiveNames := []string{
+		"Remove", "RemoveAll", "Rename", "Truncate", "Ftruncate", "Unlink", "Fallocate", "Create", "ReuseForWrite", "OpenReadWrite", "OpenFile", "WriteFile",
+		"createFile", "openForWriting", "modifyLog", "writeZeros", "punchHole", "zeroRanges", "removeFile", "eraseData", "dropRecords", "dropEntry",
+		"Erase", "discardIndex",
+	}
+	calls := listCalls(t, ".", func(path string) bool { return !strings.Contains(path, "/") && path != "failstop.go" },
+		func(_, name string) bool { return slices.Contains(destructiveNames, name) })
+	require.ElementsMatch(t, []string{
+		// The one function, and the one path to the disk.
+		"Erase: eraseData", "Delete: Erase", "eraseData: removeFile", "eraseData: zeroRanges", "removeFile: Remove",
+		"zeroRanges: modifyLog", "zeroRanges: punchHole", "zeroRanges: writeZeros", "punchHole: Fallocate", "modifyLog: openForWriting",
+		// Another durable copy exists.
+		"moveRecords: eraseData", "removeLog: eraseData", "quarantineShares: eraseData", "replaceRecord: eraseData", "Restore: Erase",
+		// The share's own bytes are missing, unreadable or fail their fingerprints.
+		"dropRecords: eraseData", "dropEntry: dropRecords", "dropIfDamaged: dropEntry", "DropMissing: dropEntry", "checkLogLength: dropRecords",
+		"moveRecords: dropRecords", "findReferencedFiles: dropRecords", "searchNextLog: eraseData",
+		// An erasure is finished, or one of the two cases above applies.
+		"loadLog: eraseData", "loadShareFiles: eraseData", "Compact: eraseData",
+		// The share was never acknowledged.
+		"finishStaging: removeFile", "writeQuarantineFile: removeFile", "writeBatch: writeZeros",
+		// The name is new, or the range holds no share.
+		"createFile: Create", "openForWriting: OpenReadWrite", "createLog: createFile", "openStagingFile: createFile", "openStagingFile: openForWriting",
+		"completeFile: Rename", "writeQuarantineFile: createFile", "writeQuarantineFile: Rename", "ensureTrailer: openForWriting",
+		"writeAndSync: writeZeros", "clearMark: modifyLog", "clearMark: writeZeros",
+		// The file holds no share.
+		"createMarker: createFile", "upgradeFormat: Rename", "loadShares: discardIndex", "discardIndex: Remove", "discardIndex: RemoveAll",
+		"restoreBallast: createFile", "ensureIndexSpace: Remove", "loadLogs: Remove", "visitRecords: Remove", "SaveState: Remove",
+		"SaveState: openForWriting", "writeSlots: Create", "writeSlots: OpenReadWrite", "clearIDs: Remove",
+	}, calls)
+}
+
+func TestOnlyTheCollectorCallsErase(t *testing.T) {
+	isProduction := func(path string) bool {
+		return !strings.Contains(path, "/share/store/") && !strings.Contains(path, "test/")
+	}
+	isErasure := func(receiver, name string) bool {
+		return name == "Erase" || name == "Delete" && slices.Contains([]string{"store", "shares"}, strings.ToLower(receiver))
+	}
+	require.Len(t, listCalls(t, "../../../internal", isProduction, isErasure), 1)
+	require.Len(t, listCalls(t, "../maintenance", isProduction, isErasure), 1)
+}
