@@ -1,12 +1,12 @@
 package repair
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
-	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -20,47 +20,66 @@ func CanVerify(config *topology.Config, verified mrlrc.ShareSet, dimension int) 
 	return config.CountSurvivableLosses(verified, dimension) >= VerifiedLiarCount
 }
 
-// getReplacementLiarCount returns the number of lying holders that a check must tolerate to overwrite a share. Any server can
-// request that at any time, so for a verified share it is as many as a read tolerates. No promise rests on an unverified one.
-func getReplacementLiarCount(config *topology.Config, isVerified bool) int {
-	if isVerified {
-		return max(VerifiedLiarCount, config.RandomCount/2)
-	}
-	return 1
+// assurance holds, for one item of a passed check, the indexes of the holders that call their shares verified. Unverified
+// shares must not count: the errors of one zone can be chosen to form a codeword with three more zones.
+type assurance struct {
+	// placed has the holders in the segment's placement or its successor, and claimed has all.
+	placed, claimed mrlrc.ShareSet
 }
 
-// Catalog is the part of *catalog.Client that a Participant uses.
-type Catalog interface {
-	ConfirmSegmentGroups(ctx context.Context, ids []segment.ID, voterCount int) ([][]topology.GroupID, error)
-}
-
-// findAcceptedShares returns the segments whose marks this holder's check clears although it does not satisfy CanVerify. After
-// a repair from too few holders, no later check can satisfy that. One among all servers of the segment's placement is then
-// the strongest that can exist, once those that were away have had a scrub interval to return and contradict it.
-//
-// The placement comes from more voters than may lie. A coordinator could complete the indexes with groups in which it has planted
-// another codeword, and those shares would then count as verified against the placement's own.
-func (a *attempt) findAcceptedShares(ctx context.Context, verified []mrlrc.ShareSet) (map[segment.ID]bool, error) {
-	config := a.plan.config
-	var candidates []segment.ID
-	for position, info := range a.storedShares {
-		if !info.UnverifiedSince.IsZero() && time.Since(info.UnverifiedSince) >= config.Timing.ScrubInterval &&
-			!CanVerify(config, verified[position], a.plan.Dimension) {
-			candidates = append(candidates, a.items[position].ID)
+// listAssurances returns the assurance of each item. messages holds the holders' messages of KindProjection.
+func (a *attempt) listAssurances(messages [][]byte) []assurance {
+	assurances := make([]assurance, len(a.items))
+	for holderPosition, message := range messages {
+		group, index := a.plan.holders[holderPosition].Group, a.plan.memberIndexes[holderPosition]
+		for position := range assurances {
+			if isMarkedUnverified(message, position) {
+				continue
+			}
+			if assurances[position].claimed.Add(index); slices.Contains(a.holderGroups[position], group) {
+				assurances[position].placed.Add(index)
+			}
 		}
 	}
-	if len(candidates) == 0 || len(a.plan.holders) < config.CountShares() {
-		return nil, nil
+	return assurances
+}
+
+// selectRepairMode returns how a target stores its range of item. No job replaces a verified share, because any server can
+// start one, and no check can tell which of two codewords a client wrote.
+func (a *attempt) selectRepairMode(item *Item, holders assurance) (store.RepairMode, error) {
+	config, dimension := a.plan.config, a.plan.Dimension
+	info, isStored := a.participant.options.Store.Stat(item.ID)
+	isReplacement, isVerified := a.plan.IsReplacement && isStored, CanVerify(config, holders.placed, dimension)
+	switch {
+	case !isReplacement && isVerified:
+		return store.Verified, nil
+	case !isReplacement:
+		return store.Unverified, nil
+	case info.UnverifiedSince.IsZero():
+		return 0, errcode.New(errcode.Precondition, "the share of segment %s is verified; only coset admin check replaces it", item.ID)
+	case isVerified:
+		return store.Replacement, nil
+	// The source of an unverified move keeps its shares, and may hold the only right ones. No placement names it any more,
+	// so a check that relies on it must tolerate as many liars as a read does.
+	case config.CountSurvivableLosses(holders.placed, dimension) >= 1,
+		config.CountSurvivableLosses(holders.claimed, dimension) >= max(VerifiedLiarCount+1, config.RandomCount/2):
+		return store.UnverifiedReplacement, nil
+	default:
+		return 0, errcode.New(errcode.Precondition, "%d verified holders are too few to replace the share of segment %s",
+			holders.placed.Count(), item.ID)
 	}
-	ctx, cancel := context.WithTimeout(ctx, projectionTimeout)
-	defer cancel()
-	placements, err := a.participant.options.Catalog.ConfirmSegmentGroups(ctx, candidates, VerifiedLiarCount+1)
-	isIncomplete := func(group topology.GroupID) bool {
+}
+
+// isAcceptedByAge reports whether a passed check clears the mark of the item at position although it does not satisfy
+// CanVerify. After a repair from too few holders, no later check can satisfy that. One among all servers of the segment's
+// placement is then the strongest that can exist, once those that were away have had a scrub interval to contradict it.
+func (a *attempt) isAcceptedByAge(position int) bool {
+	config, groups := a.plan.config, a.holderGroups[position]
+	if groups == nil || time.Since(a.storedShares[position].UnverifiedSince) < config.Timing.ScrubInterval {
+		return false
+	}
+	placement := groups[:config.Shape.ZoneCount]
+	return slices.Contains(placement, a.self.Group) && !slices.ContainsFunc(placement, func(group topology.GroupID) bool {
 		return len(listGroupMembers(a.plan.holders, group)) < config.Shape.GroupSize
-	}
-	accepted := map[segment.ID]bool{}
-	for position, groups := range placements {
-		accepted[candidates[position]] = slices.Contains(groups, a.self.Group) && !slices.ContainsFunc(groups, isIncomplete)
-	}
-	return accepted, err
+	})
 }

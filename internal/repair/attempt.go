@@ -47,6 +47,8 @@ type attempt struct {
 	// storedShares describes the share from which a holder read each range.
 	storedShares []store.Info
 	masks        [projectionBytes]byte
+	// holderGroups is a verifier's result of fetchHolderGroups.
+	holderGroups [][]topology.GroupID
 
 	// The participant's mutex guards the fields below.
 	phase     phase

@@ -8,9 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tinmoor/coset/internal/coding/mrlrc"
-	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/share/store"
 )
@@ -26,9 +23,14 @@ func isMarkedUnverified(message []byte, itemPosition int) bool {
 	return message[projectionBytes+itemPosition/8]&(1<<(itemPosition%8)) != 0
 }
 
-// fixMasks waits for this member's masks, and opens the connections for its projections. The member's nonce may be
+// fixMasks waits for this member's masks, and meanwhile prepares the rest of its check. The member's nonce may be
 // disclosed only afterwards: a dealer that knew the challenge could choose a mask that cancels an error.
-func (a *attempt) fixMasks(ctx context.Context) error {
+func (a *attempt) fixMasks(ctx context.Context) (err error) {
+	if a.isVerifier {
+		if a.holderGroups, err = a.fetchHolderGroups(ctx); err != nil {
+			return err
+		}
+	}
 	for _, verifier := range rotateRandomly(a.plan.verifiers) {
 		if !a.isHolder || verifier == a.self {
 			continue
@@ -101,16 +103,12 @@ func (a *attempt) verifyProjections(ctx context.Context, outcome *Outcome) error
 		outcome.Projections = slices.Concat(outcome.Projections, slices.Concat(messages...))
 		return nil
 	}
-	verified := a.listVerifiedIndexes(messages)
-	accepted, err := a.findAcceptedShares(ctx, verified)
-	if err != nil {
-		return err
-	}
+	assurances := a.listAssurances(messages)
 	return a.pacer.runStep(ctx, throttle.Disk, a.getJobBytes(), func() error {
 		if a.isTarget {
-			outcome.setStoreFailure(a.storeCheckedRanges(verified))
+			outcome.setStoreFailure(a.storeCheckedRanges(assurances))
 		} else {
-			outcome.setStoreFailure(a.markCheckedRanges(verified, accepted))
+			outcome.setStoreFailure(a.markCheckedRanges(assurances))
 		}
 		return nil
 	})
@@ -139,55 +137,23 @@ func (p *validPlan) isCodeword(indexes []int, messages [][]byte) bool {
 	return true
 }
 
-// listVerifiedIndexes returns, for each item, the indexes of the holders whose shares are verified. Unverified shares must
-// not vouch for others: the errors of one zone can be chosen to form a codeword with three more zones.
-func (a *attempt) listVerifiedIndexes(messages [][]byte) []mrlrc.ShareSet {
-	verified := make([]mrlrc.ShareSet, len(a.items))
-	for holderPosition, message := range messages {
-		for position := range verified {
-			if !isMarkedUnverified(message, position) {
-				verified[position].Add(a.plan.memberIndexes[holderPosition])
-			}
-		}
-	}
-	return verified
-}
-
 // storeCheckedRanges stores a target's ranges, as verified where the holders allow it.
-func (a *attempt) storeCheckedRanges(verified []mrlrc.ShareSet) error {
+func (a *attempt) storeCheckedRanges(assurances []assurance) (err error) {
 	modes := make([]store.RepairMode, len(a.items))
-	for position, item := range a.items {
-		info, isStored := a.participant.options.Store.Stat(item.ID)
-		liarCount := a.plan.config.CountSurvivableLosses(verified[position], a.plan.Dimension)
-		isReplacement := a.plan.IsReplacement && isStored
-		if requiredCount := getReplacementLiarCount(a.plan.config, info.UnverifiedSince.IsZero()); isReplacement && liarCount < requiredCount {
-			return errcode.New(errcode.Precondition, "%d verified holders are too few to replace the share of segment %s despite %d liars",
-				verified[position].Count(), item.ID, requiredCount)
+	for position := range a.items {
+		if modes[position], err = a.selectRepairMode(&a.items[position], assurances[position]); err != nil {
+			return err
 		}
-		modes[position] = selectRepairMode(isReplacement, liarCount >= VerifiedLiarCount)
 	}
 	return a.storeShares(modes)
 }
 
-func selectRepairMode(isReplacement, isVerified bool) store.RepairMode {
-	switch {
-	case isReplacement && isVerified:
-		return store.Replacement
-	case isReplacement:
-		return store.UnverifiedReplacement
-	case isVerified:
-		return store.Verified
-	default:
-		return store.Unverified
-	}
-}
-
 // markCheckedRanges clears the mark of each of a holder's unverified shares whose ranges have now all been verified.
-func (a *attempt) markCheckedRanges(verified []mrlrc.ShareSet, accepted map[segment.ID]bool) error {
+func (a *attempt) markCheckedRanges(assurances []assurance) error {
 	var errs []error
 	for position, info := range a.storedShares {
 		item := &a.items[position]
-		if info.UnverifiedSince.IsZero() || !CanVerify(a.plan.config, verified[position], a.plan.Dimension) && !accepted[item.ID] {
+		if info.UnverifiedSince.IsZero() || !CanVerify(a.plan.config, assurances[position].placed, a.plan.Dimension) && !a.isAcceptedByAge(position) {
 			continue
 		}
 		if a.participant.coverage.addItem(item, info.Generation) {

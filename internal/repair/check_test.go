@@ -83,6 +83,7 @@ func TestOnlyEnoughHoldersVerifyShares(t *testing.T) {
 		{"rank k + 1", all, removeServers(all.Witnesses, getServer(4, 0), getServer(4, 3)), false},
 		{"rank k + 2", all, []topology.ServerID{getServer(4, 3), getServer(4, 4)}, true},
 		{"rank k and the source of a move", all, []topology.ServerID{getServer(5, 0), getServer(5, 1)}, true},
+		{"rank k and servers outside the placement", all, []topology.ServerID{getServer(10, 0), getServer(10, 1)}, false},
 		{"rank k and copies of two helpers", all, []topology.ServerID{getServer(6, 1), getServer(6, 2)}, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -245,22 +246,53 @@ func TestFourLiarsCannotReplaceVerifiedShares(t *testing.T) {
 		_, err := fleet.Nodes[getServer(1, slot)].Store.WriteRepaired(written.Descriptor, 0, wrong[15+slot], shareLength, store.Replacement)
 		require.NoError(t, err)
 	}
-	require.ErrorContains(t, runJob(t, fleet, newWholeShareJob(plan, written)), "too few to replace")
+	require.ErrorContains(t, runJob(t, fleet, newWholeShareJob(plan, written)), "only coset admin check")
 	require.NoError(t, fleet.CheckShares(plan.Targets, written))
 }
 
-func TestReplacementNeedsPassedCheck(t *testing.T) {
+func TestOnlyUnverifiedShareIsReplacedAndOnlyAfterPassedCheck(t *testing.T) {
 	liars := &repairtest.Liars{}
 	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(20), repairtest.Options{Tap: liars.ChangeMessage})
 	plan := newCheckedPlan(fleet.Config)
-	plan.IsReplacement, plan.Targets, plan.Witnesses = true, plan.Targets[:2], append(plan.Witnesses, plan.Targets[2:]...)
-	written := fleet.WriteSegment(plan.Dimension, shareLength, plan.ListMembers())
-	repairtest.PlantWrongShare(t, fleet.Nodes[plan.Targets[0]].Store, written.ID, 0)
+	plan.IsReplacement, plan.Targets, plan.Witnesses = true, plan.Targets[:1], append(plan.Witnesses, plan.Targets[1:]...)
+	written, target := fleet.WriteSegment(plan.Dimension, shareLength, plan.ListMembers()), plan.Targets[0]
+	require.ErrorIs(t, runJob(t, fleet, newWholeShareJob(plan, written)), errcode.ErrPrecondition)
+
+	wrong := slices.Clone(written.Shares[0])
+	repairtest.AddUndetectedError(wrong)
+	storeUnverified(t, fleet, target, written, wrong)
 	require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
 	require.NoError(t, fleet.CheckShares(plan.Targets, written))
+	require.Zero(t, countUnverified(fleet, plan.Targets))
+
+	storeUnverified(t, fleet, target, written, written.Shares[0])
 	liars.AddLiar(plan.Dealers[0], repairtest.WrongPads)
 	require.ErrorIs(t, runJob(t, fleet, newWholeShareJob(plan, written)), repair.ErrMismatch)
 	require.NoError(t, fleet.CheckShares(plan.Targets, written))
+}
+
+func TestReplacementNeedsMoreHoldersOutsidePlacement(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(20), repairtest.Options{})
+	plan := newGlobalPlan(fleet.Config)
+	plan.IsReplacement, plan.Targets = true, plan.Targets[:1]
+	// The helpers have rank k, and each witness adds 1.
+	for witnessCount, isReplaced := range map[int]bool{2: false, 3: true} {
+		plan.Witnesses = fleet.Config.ListGroupServers(10)[:witnessCount]
+		written := writeToHolders(fleet, plan)
+		storeUnverified(t, fleet, plan.Targets[0], written, written.Shares[0])
+		err := runJob(t, fleet, newWholeShareJob(plan, written))
+		require.Equal(t, isReplaced, err == nil, "%d witnesses: %v", witnessCount, err)
+		info, _ := fleet.Nodes[plan.Targets[0]].Store.Stat(written.ID)
+		require.NotZero(t, info.UnverifiedSince)
+	}
+}
+
+func TestTargetOutsidePlacementStoresUnverifiedShare(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(20), repairtest.Options{})
+	plan := newCheckedPlan(fleet.Config)
+	plan.Targets = fleet.Config.ListGroupServers(10)
+	require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, writeToHolders(fleet, plan))))
+	require.Equal(t, len(plan.Targets), countUnverified(fleet, plan.Targets))
 }
 
 // manualRun is a coordinator that sends each request itself.

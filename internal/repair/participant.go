@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/buffer"
-	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -36,7 +35,7 @@ type Options struct {
 	Store       *store.Store
 	Entropy     entropy.Source
 	Logger      *slog.Logger
-	// Catalog tells a verifier the placements of its shares. The default is a new client on Client.
+	// Catalog tells a verifier the placements of its shares.
 	Catalog Catalog
 	// Throttle paces the work. Nil means no limit.
 	Throttle Throttle
@@ -50,6 +49,7 @@ type Participant struct {
 	options              Options
 	globalHelperJobCount atomic.Int64
 	coverage             coverage
+	placements           *placementCache
 
 	mutex         sync.Mutex
 	attempts      map[JobID]*attempt
@@ -59,12 +59,9 @@ type Participant struct {
 // NewParticipant registers the repair methods with options.Server.
 func NewParticipant(options Options) *Participant {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	if options.Catalog == nil {
-		options.Catalog = catalog.NewClient(options.Client, options.Credentials)
-	}
 	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
 	options.Throttle = cmp.Or[Throttle](options.Throttle, noThrottle{})
-	p := &Participant{options: options, attempts: map[JobID]*attempt{}}
+	p := &Participant{options: options, attempts: map[JobID]*attempt{}, placements: newPlacementCache()}
 	PrepareEndpoint.Handle(options.Server, p.handlePrepare)
 	RunEndpoint.Handle(options.Server, p.handleRun)
 	options.Server.Handle(CheckEndpoint.Method, p.handleCheck)

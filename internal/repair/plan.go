@@ -52,7 +52,7 @@ type Plan struct {
 	Witnesses []topology.ServerID `cbor:",omitempty"`
 	// Verifiers, in a plan without targets, are the holders that clear the marks of their unverified shares if the check allows it.
 	Verifiers []topology.ServerID `cbor:",omitempty"`
-	// IsReplacement makes the targets overwrite their shares if the check allows it.
+	// IsReplacement makes the targets replace their unverified shares if the check allows it.
 	IsReplacement bool `cbor:",omitempty"`
 	// Threshold, in a local job, is the configuration's local repair threshold.
 	Threshold int `cbor:",omitempty"`

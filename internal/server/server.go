@@ -183,7 +183,7 @@ func (s *Server) startServices() (err error) {
 		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
 	})
 	s.Participant = repair.NewParticipant(repair.Options{
-		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store,
+		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store, Catalog: s.Catalog,
 		Entropy: s.options.Entropy, Logger: logger, Throttle: s.throttle, MemoryLimit: int(s.config.MemoryLimit),
 	})
 	s.shares = shareservice.New(shareservice.Options{

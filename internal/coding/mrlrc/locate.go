@@ -16,8 +16,8 @@ const maxSearchAttempts = 4096
 // is indexed by share index. The caller authenticates each candidate and stops at the right one.
 //
 // With at most (rank(available)-k)/2 wrong symbols, the first candidate is the set of the right
-// ones. The search then erases each zone in turn, and finally up to maxSearchAttempts random
-// subsets. It depends on word only through its errors.
+// ones. The search then erases each zone in turn, then each zone with any extraErasureCount
+// shares, and finally up to maxSearchAttempts random subsets. It depends on word only through its errors.
 func (c *Code) SearchConsistentSets(word []uint64, available ShareSet) iter.Seq[ShareSet] {
 	return func(yield func(ShareSet) bool) {
 		rank := c.shape.GetRank(available)
@@ -25,17 +25,18 @@ func (c *Code) SearchConsistentSets(word []uint64, available ShareSet) iter.Seq[
 			return
 		}
 		locator := newErrorLocator(c, word, (rank-c.dimension)/2)
-		attempted, yielded := map[ShareSet]bool{}, map[ShareSet]bool{}
+		attempted, yielded := map[ShareSet]bool{}, []ShareSet{}
 		for subset := range c.generateSubsets(word, available) {
-			if subset.Count() < c.dimension || attempted[subset] {
+			isDecoded := func(consistent ShareSet) bool { return subset.Subtract(consistent).IsEmpty() }
+			if subset.Count() < c.dimension || attempted[subset] || slices.ContainsFunc(yielded, isDecoded) {
 				continue
 			}
 			attempted[subset] = true
 			consistent := locator.findConsistentSet(subset, available)
-			if c.shape.GetRank(consistent) < c.dimension || yielded[consistent] {
+			if c.shape.GetRank(consistent) < c.dimension || slices.Contains(yielded, consistent) {
 				continue
 			}
-			yielded[consistent] = true
+			yielded = append(yielded, consistent)
 			// If word is a codeword on all of available, every subset decodes to it.
 			if !yield(consistent) || consistent == available {
 				return
@@ -52,6 +53,13 @@ func (c *Code) generateSubsets(word []uint64, available ShareSet) iter.Seq[Share
 		for zone := -1; zone < c.shape.ZoneCount; zone++ {
 			if !yield(c.shape.SelectIndependent(available.Subtract(c.shape.GetZoneShares(zone)).ListIndexes(), rank)) {
 				return
+			}
+		}
+		for zone := range c.shape.ZoneCount {
+			for agreeing := range c.generateAgreeingSets(word, available.Subtract(c.shape.GetZoneShares(zone))) {
+				if !yield(c.shape.SelectIndependent(agreeing.ListIndexes(), c.dimension)) {
+					return
+				}
 			}
 		}
 		verified := c.findLocallyConsistentShares(word, available).ListIndexes()

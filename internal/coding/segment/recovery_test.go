@@ -2,6 +2,7 @@ package segment
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -100,5 +102,32 @@ func TestFormatIsStable(t *testing.T) {
 	} {
 		digest := sha256.Sum256(slices.Concat(encodeBatches(t, 54, 50_000, 1, isSigned, 2).shares...))
 		require.Equal(t, expected, hex.EncodeToString(digest[:]))
+	}
+}
+
+// While a zone is rebuilt, three holders of one group can make it store another codeword, from which only a fourth differs.
+func TestRecoveryFromWrongRebuild(t *testing.T) {
+	s := encodeSegment(t, 54, 1000, 1)
+	liars, rebuilt, framed := mrlrc.NewShareSet(46, 50, 57), defaultShape.GetZoneShares(1), 52
+	unchanged := defaultShape.GetAllShares().Subtract(liars).Subtract(rebuilt).Subtract(mrlrc.NewShareSet(framed))
+	helpers := defaultShape.SelectIndependent(append(unchanged.ListIndexes(), framed), 54)
+	wrong := liars.Union(rebuilt)
+	coefficients, err := s.code.GetRepairCoefficients(helpers, wrong)
+	require.NoError(t, err)
+	for row, index := range wrong.ListIndexes() {
+		difference := binary.LittleEndian.AppendUint64(nil, coefficients[row][slices.Index(helpers.ListIndexes(), framed)])
+		for _, offset := range []int{0, KeyBlockSize} {
+			gf64.Add(s.shares[index][offset:][:len(difference)], difference)
+		}
+		require.NoError(t, WriteFingerprints(s.code, s.descriptor.ComputeID(), index, 0, s.shares[index]))
+	}
+	s.checkRecovery(t, defaultShape.GetAllShares(), wrong)
+}
+
+func TestRecoveryFromWholeWrongZonePlusAnyThree(t *testing.T) {
+	for zone, others := range [][]int{{15, 16, 17}, {0, 14, 74}, {3, 20, 50}, {60, 61, 29}, {1, 2, 14}} {
+		s, wrong := encodeSegment(t, 54, 1000, 1), defaultShape.GetZoneShares(zone).Union(mrlrc.NewShareSet(others...))
+		s.forgeShares(t, wrong, KeyBlockSize)
+		s.checkRecovery(t, defaultShape.GetAllShares(), wrong)
 	}
 }

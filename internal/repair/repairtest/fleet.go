@@ -114,15 +114,29 @@ func (n *Node) handleProbe(_ context.Context, _ *identity.Peer, request *shareap
 	return response, nil
 }
 
-// fixedCatalog has every segment at the first group of each zone.
+// fixedCatalog has every segment at the first group of each zone. If zone 0 has a second group, the segments move to it.
 type fixedCatalog struct{ config *topology.Config }
 
-func (c fixedCatalog) ConfirmSegmentGroups(_ context.Context, ids []segment.ID, _ int) ([][]topology.GroupID, error) {
-	var groups []topology.GroupID
+func (fixedCatalog) GetSegments(_ context.Context, ids []segment.ID) ([]topology.PlacementID, error) {
+	return slices.Repeat([]topology.PlacementID{1}, len(ids)), nil
+}
+
+func (c fixedCatalog) RefreshMap(context.Context) (*topology.Map, error) {
+	return c.GetCachedMap(), nil
+}
+
+func (c fixedCatalog) GetCachedMap() *topology.Map {
+	source := topology.Placement{ID: 1}
 	for zone := range c.config.Shape.ZoneCount {
-		groups = append(groups, c.config.ListZoneGroups(zone)[0])
+		source.Groups = append(source.Groups, c.config.ListZoneGroups(zone)[0])
 	}
-	return slices.Repeat([][]topology.GroupID{groups}, len(ids)), nil
+	firstZone := c.config.ListZoneGroups(0)
+	if len(firstZone) == 1 {
+		return &topology.Map{Placements: []topology.Placement{source}}
+	}
+	source.Successor = 2
+	successor := topology.Placement{ID: 2, Groups: slices.Concat(firstZone[1:2], source.Groups[1:])}
+	return &topology.Map{Placements: []topology.Placement{source, successor}}
 }
 
 // Segment is a random codeword with valid fingerprints.
