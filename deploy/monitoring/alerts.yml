@@ -76,6 +76,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A client found wrong shares on {{ $labels.server }}. Run coset admin check on the file."
+      - alert: CosetInconsistentSegments
+        expr: max(coset_group_inconsistent_segments) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The shares of {{ $value }} segments contradict each other. Run coset admin check --reported, and stop no server."
       - alert: CosetScrubOverdue
         expr: time() - coset_scrub_timestamp_seconds > 30 * 86400
         for: 1h

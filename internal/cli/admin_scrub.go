@@ -14,8 +14,8 @@ func newScrubCommand(flags *sharedFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "scrub",
 		Short: "Start checking that the shares of every segment agree",
-		Long: "Start the periodic codeword check of every placement now, unverified shares first. It rebuilds wrong shares, and no server " +
-			"learns another's share. Follow it with coset status.",
+		Long: "Start the periodic codeword check of every placement now, unverified shares first. No server learns " +
+			"another's share. Follow it with coset status, and correct what it finds with coset admin check --reported.",
 		Args: cobra.NoArgs,
 		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)

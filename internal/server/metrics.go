@@ -154,6 +154,8 @@ func (c metricsCollector) collectRoles(sink metricSink) {
 	sink.addGauge("group_repair_remaining_bytes", "Share bytes that the group has yet to rebuild.", float64(progress.RemainingBytes), nil)
 	sink.addCounter("group_rebuilt_bytes_total", "Share bytes rebuilt under this coordinator.", progress.RebuiltBytes, nil)
 	sink.addFlag("group_repair_stalled", "1 while the group's repair cannot proceed.", progress.StallReason != "")
+	sink.addGauge("group_inconsistent_segments", "Segments whose shares the scrub found to contradict each other.",
+		float64(c.CodewordChecker.GetProgress().InconsistentSegmentCount), nil)
 	if progress.DegradedSegmentCount > 0 {
 		sink.addGauge("group_minimum_margin", "Lowest rank minus k among the group's degraded segments.", float64(progress.MinimumMargin), nil)
 	}

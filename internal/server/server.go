@@ -62,7 +62,7 @@ type Server struct {
 	CatalogService  *service.Service
 	Participant     *repair.Participant
 	Scheduler       *scheduler.Scheduler
-	ClusterScrubber *scrub.Scrubber
+	CodewordChecker *scrub.CodewordChecker
 	Monitor         *membership.Monitor
 
 	config    config.Server
@@ -167,6 +167,7 @@ func (s *Server) startServices() (err error) {
 	isFull := func() bool { return s.Store.GetMonitor().GetSpace().IsFull }
 	collector := maintenance.NewCollector(maintenance.Options{
 		Credentials: s.Credentials, Store: s.Store, Catalog: s.Catalog, Logger: logger, ProbeServer: s.probeServer, IsFull: isFull,
+		IsDisputed: func() bool { return s.CodewordChecker.IsDisputed() },
 	})
 	s.scrubber = maintenance.NewScrubber(s.Credentials, s.Store, logger)
 	s.Monitor = membership.New(membership.Options{
@@ -191,17 +192,19 @@ func (s *Server) startServices() (err error) {
 		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: isFull,
 		ObserveProbe: collector.ObserveProbe, CheckBarrier: collector.CheckBarrier, ObserveRequest: s.throttle.ObserveClientRequest,
 	})
-	s.ClusterScrubber = scrub.New(scrub.Options{
+	s.CodewordChecker = scrub.New(scrub.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
 		IsCoordinator: func() bool { return s.Monitor.GetView().IsCoordinator },
+		RunJob:        func(ctx context.Context, job *repair.Job) error { return s.Scheduler.RunScrubJob(ctx, job) },
+		Store:         s.Store, FS: s.options.FS, DataDirectory: s.config.DataDirectory,
 	})
 	s.Scheduler = scheduler.New(scheduler.Options{
 		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger, GetGroupView: s.Monitor.GetView,
-		Scrubber: s.ClusterScrubber, IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
+		Scrubber: s.CodewordChecker, IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
 	})
 
 	for _, run := range []func(context.Context){
-		s.monitorDisk, s.Monitor.Run, s.Scheduler.Run, s.ClusterScrubber.Run, s.scrubber.Run, collector.Run,
+		s.monitorDisk, s.Monitor.Run, s.Scheduler.Run, s.CodewordChecker.Run, s.scrubber.Run, collector.Run,
 	} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}
@@ -216,7 +219,7 @@ func (s *Server) probeServer(ctx context.Context, peer topology.ServerID, reques
 
 func (s *Server) getRepairProgress() catalog.RepairProgress {
 	progress := s.Scheduler.GetProgress()
-	progress.Scrub = s.ClusterScrubber.GetProgress()
+	progress.Scrub = s.CodewordChecker.GetProgress()
 	return progress
 }
 

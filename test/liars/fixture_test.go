@@ -3,6 +3,7 @@ package liars
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/admin/filecheck"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
@@ -37,6 +39,8 @@ type fixture struct {
 	shares [][][]byte
 	// ignored holds the servers, other than those of liars, of whose shares nothing is required.
 	ignored []topology.ServerID
+	// expectsWrongRebuild is set if more holders lie than a check tolerates.
+	expectsWrongRebuild bool
 }
 
 // selectCode selects groups of 5 and dimension 14, except in the full form. In both codes four zones have rank k + 2.
@@ -58,6 +62,16 @@ func skipIfShort(t *testing.T) {
 }
 
 func runFixture(t *testing.T, configureCluster func(*topology.Config), test func(f *fixture)) {
+	runFixtureWithFiles(t, configureCluster, true, test)
+}
+
+// runDefaultCodeFixture has only small files, except in the full form.
+func runDefaultCodeFixture(t *testing.T, test func(f *fixture)) {
+	skipIfShort(t)
+	runFixtureWithFiles(t, nil, *isFull, test)
+}
+
+func runFixtureWithFiles(t *testing.T, configureCluster func(*topology.Config), hasLargeFile bool, test func(f *fixture)) {
 	t.Parallel()
 	liars := &repairtest.Liars{}
 	clustertest.Run(t, clustertest.Options{
@@ -71,9 +85,11 @@ func runFixture(t *testing.T, configureCluster func(*topology.Config), test func
 		// Servers would drop the wrong shares that an administrator reports.
 		f.client = clienttest.OpenOnLab(t, cluster.NewLab(clustertest.LabOptions{Grants: clustertest.Bucket + ":read+write"}), coset.Options{})
 		f.objects = clienttest.PutObjects(t, f.client, "small", 5, 3000)
-		// The shares of this file span several jobs.
-		f.objects["large"] = clienttest.GenerateData("large", 150_000*(f.config.Dimension-f.config.RandomCount))
-		clienttest.PutData(t, f.client, "large", f.objects["large"])
+		if hasLargeFile {
+			// The shares of this file span several jobs.
+			f.objects["large"] = clienttest.GenerateData("large", 150_000*(f.config.Dimension-f.config.RandomCount))
+			clienttest.PutData(t, f.client, "large", f.objects["large"])
+		}
 		f.WaitUntilHealthy()
 		f.recordShares()
 		// A share that missed its write has been repaired locally.
@@ -187,12 +203,12 @@ func (f *fixture) countGroupShares(group topology.GroupID) shareCounts {
 	return f.countShares(f.config.ListGroupServers(group))
 }
 
-// waitUntilComplete waits until the honest servers of group store all shares. No verified share may ever be wrong.
+// waitUntilComplete waits until the honest servers of group store all shares. No verified share may be wrong meanwhile.
 func (f *fixture) waitUntilComplete(group topology.GroupID) {
 	f.WaitUntil(waitTimeout, group.String()+" has all its shares", func() bool {
 		time.Sleep(time.Second)
 		counts := f.countGroupShares(group)
-		require.Zero(f.t, counts.wrongVerified)
+		require.True(f.t, counts.wrongVerified == 0 || f.expectsWrongRebuild, "%+v", counts)
 		return counts.missing == 0
 	})
 }
@@ -220,6 +236,33 @@ func (f *fixture) requireIntactAfterScrub() {
 		return false
 	})
 	clienttest.RequireObjects(f.t, f.client, f.objects)
+}
+
+// checkReportedFiles is coset admin check --reported.
+func (f *fixture) checkReportedFiles() (files []*filecheck.ReportedFile) {
+	_, err := filecheck.CheckReportedFiles(f.t.Context(), f.Session, time.Minute, func(file *filecheck.ReportedFile) error {
+		require.Empty(f.t, file.Error, file.Key)
+		files = append(files, file)
+		return nil
+	})
+	require.NoError(f.t, err)
+	return files
+}
+
+func (f *fixture) waitForFindings(expectedCount int) {
+	f.WaitUntil(waitTimeout, fmt.Sprintf("the status shows %d inconsistent segments", expectedCount), func() bool {
+		time.Sleep(2 * time.Second)
+		return f.FetchReport().Scrub.InconsistentSegmentCount == int64(expectedCount)
+	})
+}
+
+// correctFindings acts as an operator after the alert, and requires that exactly expectedCount files are reported.
+func (f *fixture) correctFindings(expectedCount int) {
+	f.waitForFindings(expectedCount)
+	require.Len(f.t, f.checkReportedFiles(), expectedCount)
+	f.requireIntactAfterScrub()
+	f.startScrub()
+	f.waitForFindings(0)
 }
 
 func (f *fixture) plantWrongShares(holder topology.ServerID) {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/topology"
@@ -38,7 +40,6 @@ func (f *fixture) rebuildAndDrain(beforeRepair func(target topology.GroupID)) {
 		}
 		clienttest.RequireObjects(f.t, f.client, f.objects)
 	}
-	f.requireIntactAfterScrub()
 }
 
 func TestRepairFinishesWithoutOneLiar(t *testing.T) {
@@ -52,6 +53,7 @@ func TestRepairFinishesWithoutOneLiar(t *testing.T) {
 			runFixture(t, selectCode, func(f *fixture) {
 				f.liars.RecruitLiars(lie)
 				f.rebuildAndDrain(nil)
+				f.requireIntactAfterScrub()
 				require.Len(f.t, f.liars.ListActiveLiars(), 1)
 			})
 		})
@@ -62,6 +64,7 @@ func TestRepairFinishesWithoutWrongShare(t *testing.T) {
 	runFixture(t, selectCode, func(f *fixture) {
 		f.plantWrongShares(getServer(3, 1))
 		f.rebuildAndDrain(nil)
+		f.correctFindings(len(f.entries))
 	})
 }
 
@@ -116,6 +119,7 @@ func TestRepairFinishesDespiteLyingCoordinator(t *testing.T) {
 			f.forgeRepair(liar, target)
 			require.Equal(f.t, shareCounts{wrongUnverified: f.countGroupEntries()}, f.countGroupShares(target))
 		})
+		f.requireIntactAfterScrub()
 	})
 }
 
@@ -142,6 +146,7 @@ func TestRepairFinishesWithoutThreeLiars(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, selectCode, func(f *fixture) {
 				test(f)
+				f.requireIntactAfterScrub()
 				require.Len(f.t, slices.Concat(f.liars.ListActiveLiars(), f.ignored), 3)
 			})
 		})
@@ -163,5 +168,100 @@ func TestTwoLiarsOfOneGroupLeaveRightUnverifiedShares(t *testing.T) {
 			return f.countGroupShares(2) == shareCounts{unverified: f.countGroupEntries()}
 		})
 		clienttest.RequireObjects(f.t, f.client, f.objects)
+	})
+}
+
+// plantCoordinatedErrors gives three holders of group the errors that make its slot 4 look like the only wrong holder while
+// zone 2 is rebuilt. They are the symbols of a codeword that is zero in the three other zones.
+func (f *fixture) plantCoordinatedErrors(group topology.GroupID) (framed topology.ServerID) {
+	shape, zone := f.config.Shape, int(group)
+	f.ignored, framed = []topology.ServerID{getServer(group, 1), getServer(group, 2), getServer(group, 3)}, getServer(group, 4)
+	f.expectsWrongRebuild = true
+	liars := f.config.GetShareIndexes(f.ignored)
+	helpers := shape.SelectIndependent(shape.GetAllShares().Subtract(shape.GetZoneShares(2)).Subtract(liars).ListIndexes(), f.config.Dimension)
+	code, err := f.config.GetCode(f.config.Dimension)
+	require.NoError(f.t, err)
+	coefficients, err := code.GetRepairCoefficients(helpers, liars)
+	require.NoError(f.t, err)
+	column := slices.Index(helpers.ListIndexes(), shape.GetIndex(zone, int(framed.Slot)))
+	for row, liar := range f.ignored {
+		for _, entry := range f.entries {
+			repairtest.PlantError(f.t, f.GetServer(liar).Store, entry.ID, segment.KeyBlockSize, coefficients[row][column])
+		}
+	}
+	return framed
+}
+
+// No protocol that finishes despite one liar can avoid this wrong rebuild. The right shares then have rank k exactly.
+func TestThreeCoordinatedHoldersLoseNoFile(t *testing.T) {
+	for name, group := range map[string]topology.GroupID{"in a group that stays": 3, "in a group that is drained": 0} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, selectCode, func(f *fixture) {
+				framed := f.plantCoordinatedErrors(group)
+				f.rebuildAndDrain(nil)
+				require.Equal(f.t, shareCounts{wrongVerified: f.countGroupEntries()}, f.countGroupShares(2), "the rebuild is wrong")
+				f.startScrub()
+				time.Sleep(time.Minute)
+				require.Equal(f.t, shareCounts{}, f.countShares([]topology.ServerID{framed}))
+				clienttest.RequireObjects(f.t, f.client, f.objects)
+				f.requireFindings(len(f.entries))
+
+				files := f.checkReportedFiles()
+				require.Len(f.t, files, len(f.entries))
+				for _, file := range files {
+					require.Equal(f.t, group == 0, file.NeedsRewrite)
+					require.Zero(f.t, file.SurvivableLosses)
+				}
+				time.Sleep(time.Minute)
+				clienttest.RequireObjects(f.t, f.client, f.objects)
+				if f.ignored = nil; group != 0 {
+					counts := f.countPlacementShares()
+					require.Zero(f.t, counts.wrongVerified+counts.wrongUnverified)
+				}
+			})
+		})
+	}
+}
+
+// Three servers outside the placement claim shares of another codeword, which agrees with k - 1 holders.
+func TestServersOutsidePlacementVerifyNoShare(t *testing.T) {
+	runFixture(t, selectCode, func(f *fixture) {
+		// The liars run the production collector, whose first sweep would erase their copies.
+		time.Sleep(10 * time.Second)
+		placement, entry, groupSize := f.getPlacement(), f.entries[0], f.config.Shape.GroupSize
+		holders, liars, spares := placement.ListServers(f.config), f.config.ListGroupServers(6)[:3], f.config.ListGroupServers(5)
+		unchanged := slices.Concat(holders[groupSize+3:2*groupSize-1], holders[2*groupSize+1:3*groupSize], holders[3*groupSize+1:4*groupSize],
+			holders[4*groupSize+1:])
+		runJob := func(lastHelper topology.ServerID, plan repair.Plan) error {
+			plan.Dimension, plan.Helpers = f.config.Dimension, append(slices.Clone(unchanged), lastHelper)
+			plan.Dealers, plan.Processors = plan.Helpers[:f.config.RandomCount+1], repair.SelectProcessors(plan.Helpers, 0)
+			var ranges repair.Ranges
+			ranges.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
+			return repair.Coordinator{Client: f.GetServer(liars[0]).TransportClient}.RunJob(f.t.Context(), repair.NewJob(plan, ranges.Items, ranges.Descriptors))
+		}
+		require.NoError(f.t, runJob(holders[2*groupSize-1], repair.Plan{Targets: liars[:1]}))
+		repairtest.PlantWrongShare(f.t, f.GetServer(liars[0]).Store, entry.ID, 0)
+		require.NoError(f.t, runJob(liars[0], repair.Plan{Targets: liars[1:]}))
+		for _, liar := range liars[1:] {
+			repairtest.PlantError(f.t, f.GetServer(liar).Store, entry.ID, 0, 0)
+		}
+
+		// The helpers and the liars have rank k + 2. The targets are outside the placement, or lack their shares.
+		f.setRepairPaused(true)
+		for _, holder := range holders[:groupSize] {
+			require.NoError(f.t, f.GetServer(holder).Store.Delete(entry.ID))
+		}
+		for _, targets := range [][]topology.ServerID{spares, holders[:groupSize]} {
+			require.NoError(f.t, runJob(liars[0], repair.Plan{Witnesses: liars[1:], Targets: targets}))
+			for _, target := range targets {
+				_, isVerified := f.readShare(target, 0)
+				require.False(f.t, isVerified)
+			}
+		}
+		err := runJob(spares[0], repair.Plan{Witnesses: slices.Concat(spares[1:], liars), Targets: holders[groupSize:][:3], IsReplacement: true})
+		require.ErrorIs(f.t, err, errcode.ErrPrecondition)
+		f.rebuildServers("g00s00")
+		f.setRepairPaused(false)
+		f.requireIntactAfterScrub()
 	})
 }

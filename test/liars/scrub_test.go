@@ -1,16 +1,16 @@
 package liars
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/admin/filecheck"
-	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/repair/scrub"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -35,7 +35,22 @@ func (f *fixture) waitUntilIntact(timeout time.Duration) {
 	})
 }
 
-func TestScrubReplacesWrongSharesUnaided(t *testing.T) {
+// requireFindings fails unless the status shows expectedCount inconsistent segments, and claims no health and no margin.
+func (f *fixture) requireFindings(expectedCount int) {
+	report := f.FetchReport()
+	require.EqualValues(f.t, expectedCount, report.Scrub.InconsistentSegmentCount)
+	require.False(f.t, report.Healthy)
+	require.Zero(f.t, report.FileSurvivableLosses)
+}
+
+func (f *fixture) waitForCompleteCheck(timeout time.Duration, since time.Time) {
+	f.WaitUntil(timeout, "the status shows a complete check", func() bool {
+		time.Sleep(2 * time.Second)
+		return !f.FetchReport().Scrub.CheckedAt.Before(since)
+	})
+}
+
+func TestScrubFindsWrongSharesUnaided(t *testing.T) {
 	const interval = 4 * time.Minute
 	runFixture(t, useScrubInterval(interval), func(f *fixture) {
 		for position, entry := range f.entries {
@@ -43,55 +58,105 @@ func TestScrubReplacesWrongSharesUnaided(t *testing.T) {
 			repairtest.PlantWrongShare(f.t, f.GetServer(getServer(topology.GroupID(position%5), 2)).Store, entry.ID, segment.GetRowOffset(lastRow))
 		}
 		f.plantWrongShares(getServer(4, 0))
-		require.Equal(f.t, shareCounts{wrongVerified: 2 * len(f.entries)}, f.countPlacementShares())
-		plantedAt := time.Now()
-		f.waitUntilIntact(2 * interval)
-		f.WaitUntil(2*interval, "the status shows a complete check", func() bool {
-			time.Sleep(10 * time.Second)
-			return f.FetchReport().Scrub.CheckedAt.After(plantedAt)
-		})
-		require.GreaterOrEqual(f.t, f.FetchReport().Scrub.ReplacedShareCount, int64(2*len(f.entries)))
+		f.waitForCompleteCheck(2*interval, time.Now())
+		f.requireFindings(len(f.entries))
+		require.Equal(f.t, shareCounts{wrongVerified: 2 * len(f.entries)}, f.countPlacementShares(), "the scrub replaced a verified share")
+		f.correctFindings(len(f.entries))
 	})
 }
 
 // A whole wrong zone looks like a few liars that try to overwrite it, so only a client, which has the key, may drop its shares.
 func TestScrubReportsWrongZone(t *testing.T) {
-	skipUnlessFull(t)
-	runFixture(t, nil, func(f *fixture) {
+	runDefaultCodeFixture(t, func(f *fixture) {
 		for _, holder := range f.config.ListGroupServers(2) {
 			repairtest.PlantWrongShare(f.t, f.GetServer(holder).Store, f.entries[0].ID, 0)
 		}
+		startedAt := time.Now()
 		f.startScrub()
-		f.WaitUntil(waitTimeout, "the status shows the segment", func() bool {
-			time.Sleep(5 * time.Second)
-			return f.FetchReport().Scrub.InconsistentSegmentCount == 1
-		})
-		for key := range f.objects {
-			_, err := filecheck.CheckFile(f.t.Context(), f.Session, clustertest.Bucket, key, time.Minute)
-			require.NoError(f.t, err)
-		}
-		f.requireIntactAfterScrub()
-		f.startScrub()
-		f.WaitUntil(time.Minute, "the status is clear", func() bool {
-			time.Sleep(time.Second)
-			return f.FetchReport().Scrub.InconsistentSegmentCount == 0
-		})
+		f.waitForCompleteCheck(time.Minute, startedAt)
+		f.requireFindings(1)
+		f.correctFindings(1)
 	})
 }
 
-func skipUnlessFull(t *testing.T) {
+func TestScrubNamesEightWrongShares(t *testing.T) {
 	if !*isFull {
 		t.Skip("needs the default code; run with -full")
 	}
+	runFixture(t, nil, func(f *fixture) {
+		var liars []topology.ServerID
+		for slot := range uint8(8) {
+			liars = append(liars, getServer(topology.GroupID(slot%2), slot))
+			repairtest.PlantWrongShare(f.t, f.GetServer(liars[slot]).Store, f.entries[2].ID, 0)
+		}
+		f.startScrub()
+		f.waitForFindings(1)
+		findings, err := scrub.FetchFindings(f.t.Context(), f.Session.Transport, f.fetchMap())
+		require.NoError(f.t, err)
+		require.ElementsMatch(f.t, liars, findings[0].Suspects)
+		f.correctFindings(1)
+	})
 }
 
-func TestScrubReplacesEightWrongShares(t *testing.T) {
-	skipUnlessFull(t)
-	runFixture(t, nil, func(f *fixture) {
-		for slot := range uint8(8) {
-			repairtest.PlantWrongShare(f.t, f.GetServer(getServer(topology.GroupID(slot%2), slot)).Store, f.entries[2].ID, 0)
+func TestFindingsSurviveRestartsAndNewCoordinators(t *testing.T) {
+	runFixture(t, selectCode, func(f *fixture) {
+		repairtest.PlantWrongShare(f.t, f.GetServer(getServer(2, 3)).Store, f.entries[1].ID, 0)
+		startedAt := time.Now()
+		f.startScrub()
+		f.waitForCompleteCheck(time.Minute, startedAt)
+		checkedAt, coordinators := f.FetchReport().Scrub.CheckedAt, []string{"g00s00", "g01s00", "g02s00", "g03s00", "g04s00"}
+		// No check may find the segment anew.
+		f.setRepairPaused(true)
+		for _, changeServers := range []func(){
+			func() { f.Kill("all"); f.Start("all") },
+			func() { f.Stop(coordinators[:2]...); f.Stop(coordinators[2:]...) },
+			func() { f.rebuildServers(coordinators...) },
+		} {
+			changeServers()
+			time.Sleep(time.Minute)
+			f.requireFindings(1)
+			require.Equal(f.t, checkedAt, f.FetchReport().Scrub.CheckedAt)
 		}
-		f.requireIntactAfterScrub()
+		// A check without the suspect passes, and clears nothing.
+		f.Stop("g02s03")
+		f.setRepairPaused(false)
+		f.startScrub()
+		time.Sleep(time.Minute)
+		f.requireFindings(1)
+	})
+}
+
+func TestPassIsCompleteOnlyWithAllServers(t *testing.T) {
+	runFixture(t, selectCode, func(f *fixture) {
+		f.plantWrongShares(getServer(2, 3))
+		f.Stop("g02s03")
+		time.Sleep(10 * time.Second)
+		startedAt := time.Now()
+		f.startScrub()
+		time.Sleep(time.Minute)
+		require.True(f.t, f.FetchReport().Scrub.CheckedAt.Before(startedAt))
+		// The pass continues under other coordinators, without a new request.
+		f.Kill("all")
+		f.Start("all")
+		f.waitForCompleteCheck(time.Minute, startedAt)
+		f.requireFindings(len(f.entries))
+	})
+}
+
+func TestPassEndsUnderWritesAndOperatorLimit(t *testing.T) {
+	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
+		// Each step of a pass then takes longer than the next write.
+		require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{BytesPerSecond: 100}))
+		clienttest.PutObjects(f.t, f.client, "earlier", 40, 3000)
+		time.Sleep(5 * time.Second)
+		startedAt := time.Now()
+		f.startScrub()
+		f.startScrub()
+		for count := 0; f.FetchReport().Scrub.CheckedAt.Before(startedAt); count++ {
+			require.Less(f.t, count, 300, "the pass follows the writes")
+			clienttest.PutObjects(f.t, f.client, fmt.Sprint("later", count), 2, 3000)
+			time.Sleep(time.Second)
+		}
 	})
 }
 
@@ -104,8 +169,11 @@ func TestLocallyRepairedSharesAreCheckedFirst(t *testing.T) {
 		f.WaitUntilHealthy()
 		require.Positive(f.t, f.countGroupShares(2).wrongUnverified)
 		require.GreaterOrEqual(f.t, f.FetchReport().Scrub.UnverifiedShareCount, int64(len(f.entries)))
+		f.ignored = []topology.ServerID{getServer(2, 1)}
 		f.waitUntilIntact(6 * time.Minute)
+		f.waitForFindings(len(f.entries))
 		require.Zero(f.t, f.FetchReport().Scrub.UnverifiedShareCount)
+		f.requireFindings(len(f.entries))
 	})
 }
 
@@ -140,7 +208,7 @@ func (f *fixture) moveAtRankK() {
 
 func TestSourceOutlastsUnverifiedMove(t *testing.T) {
 	skipIfShort(t)
-	runFixture(t, selectCode, func(f *fixture) {
+	runFixture(t, useScrubInterval(3*time.Minute), func(f *fixture) {
 		f.plantWrongShares(getServer(3, 1))
 		f.Stop("g03s00")
 		f.ignored = []topology.ServerID{getServer(3, 0), getServer(3, 1)}
@@ -150,13 +218,18 @@ func TestSourceOutlastsUnverifiedMove(t *testing.T) {
 		f.Start("g00", "g03s00")
 		time.Sleep(time.Minute)
 		require.Equal(f.t, shareCounts{}, f.countGroupShares(0), "the source deleted a share")
-		f.ignored = nil
+		f.ignored = f.ignored[1:]
 		f.WaitUntil(waitTimeout, "the source has corrected the others", func() bool {
 			f.startScrub()
 			time.Sleep(20 * time.Second)
-			return f.countPlacementShares() == shareCounts{}
+			counts := f.countPlacementShares()
+			return counts == shareCounts{unverified: counts.unverified}
 		})
 		clienttest.RequireObjects(f.t, f.client, f.objects)
+		f.waitForFindings(len(f.entries))
+		f.checkReportedFiles()
+		f.ignored = nil
+		f.waitUntilIntact(30 * time.Minute)
 		f.WaitUntil(waitTimeout, "the source has deleted its shares", func() bool {
 			return f.countGroupShares(0).missing == f.countGroupEntries()
 		})

@@ -5,9 +5,11 @@ import (
 	"context"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/repair/scrub"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/survey"
 	"github.com/tinmoor/coset/internal/topology"
@@ -21,6 +23,8 @@ type Report struct {
 	Size int64 `json:"size"`
 	// IsComplete means that every segment has all its shares, and all are right.
 	IsComplete bool `json:"complete"`
+	// NeedsRewrite means that the file is readable only with shares that servers outside its placement have kept.
+	NeedsRewrite bool `json:"needs_rewrite,omitempty"`
 	// SurvivableLosses is how many more servers, chosen in the worst way, the file can lose.
 	SurvivableLosses int             `json:"survivable_losses"`
 	Segments         []SegmentReport `json:"segments"`
@@ -35,21 +39,25 @@ type SegmentReport struct {
 	Lacking []topology.ServerID `json:"lacking"`
 }
 
-// CheckFile authenticates every byte of a file and compares every share with it. Servers drop wrong shares, which
+// CheckFile authenticates every byte of a file and compares every share with it. Servers quarantine wrong shares, which
 // repair then rebuilds. It fails if the file is unreadable, or after timeout without progress.
 func CheckFile(ctx context.Context, cluster *session.Session, bucket, key string, timeout time.Duration) (*Report, error) {
+	return checkVersion(ctx, cluster, catalog.LookupRequest{Bucket: bucket, Key: key}, timeout)
+}
+
+func checkVersion(ctx context.Context, cluster *session.Session, request catalog.LookupRequest, timeout time.Duration) (*Report, error) {
 	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
 		return nil, err
 	}
 	lookupContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	record, err := cluster.Catalog.Lookup(lookupContext, bucket, key)
+	record, err := cluster.Catalog.LookupVersion(lookupContext, request)
 	if err != nil {
 		return nil, err
 	}
 	engine := transfer.NewEngine(transfer.Options{Session: cluster, Zone: -1, Timeout: timeout, MemoryLimit: checkMemoryLimit})
 	defer engine.Drain()
-	version, err := engine.OpenVersion(bucket, key, record)
+	version, err := engine.OpenVersion(request.Bucket, request.Key, record)
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +67,7 @@ func CheckFile(ctx context.Context, cluster *session.Session, bucket, key string
 	}
 	config := cluster.Credentials.GetConfig()
 	report := &Report{Size: version.GetSize(), IsComplete: true, SurvivableLosses: config.CountShares()}
+	var intact []segment.ID
 	for _, check := range checks {
 		// The fetches may have passed over a slow server, so each server also verifies its own share.
 		request := &shareapi.ProbeRequest{Segments: []segment.ID{check.ID}, Verify: true}
@@ -69,6 +78,20 @@ func CheckFile(ctx context.Context, cluster *session.Session, bucket, key string
 		}
 		report.SurvivableLosses = min(report.SurvivableLosses, config.CountSurvivableLosses(holders, check.Dimension))
 		report.Segments = append(report.Segments, segmentReport)
+		if check.HasFormerHolders {
+			report.NeedsRewrite, report.IsComplete = true, false
+		} else if len(segmentReport.Lacking) == 0 {
+			intact = append(intact, check.ID)
+		}
+	}
+	// The servers have acted on the reports of wrong shares once the engine is idle. A finding that these calls miss is checked
+	// again later.
+	engine.Drain()
+	if clusterMap := cluster.Catalog.GetCachedMap(); clusterMap != nil {
+		_ = scrub.ClearFindings(ctx, cluster.Transport, clusterMap, intact)
+		if !report.IsComplete {
+			_ = scrub.RecheckFindings(ctx, cluster.Transport, clusterMap)
+		}
 	}
 	return report, nil
 }

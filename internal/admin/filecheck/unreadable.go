@@ -182,35 +182,51 @@ func probeAllGroups(ctx context.Context, cluster *session.Session, ids []segment
 func (u unreadableSegments) yieldKeys(ctx context.Context, cluster *session.Session, bucket string, timeout time.Duration,
 	yield func(UnreadableKey, error) bool) bool {
 	segments := u[bucket]
-	for request := (catalog.ReferencesRequest{Bucket: bucket}); ; {
-		pageContext, cancel := context.WithTimeout(ctx, timeout)
-		page, err := cluster.Catalog.ListSegmentReferences(pageContext, request)
-		cancel()
+	for reference, err := range listReferences(ctx, cluster, bucket, timeout) {
 		if err != nil {
 			yield(UnreadableKey{}, err)
 			return false
 		}
-		for _, reference := range page.References {
-			var key UnreadableKey
-			for _, id := range reference.Segments {
-				if candidate, isUnreadable := segments[id]; isUnreadable && (key.Dimension == 0 || candidate.ClusterRank < key.ClusterRank) {
-					key = candidate
-				}
-			}
-			if key.Dimension == 0 {
-				continue
-			}
-			if key.Key = reference.Key; reference.Upload != nil {
-				key.UploadID = hex.EncodeToString(reference.Upload[:])
-			} else if reference.KeptVersion != nil {
-				key.KeptVersionID = hex.EncodeToString(reference.KeptVersion[:])
-			}
-			if !yield(key, nil) {
-				return false
+		var key UnreadableKey
+		for _, id := range reference.Segments {
+			if candidate, isUnreadable := segments[id]; isUnreadable && (key.Dimension == 0 || candidate.ClusterRank < key.ClusterRank) {
+				key = candidate
 			}
 		}
-		if request.Cursor = page.NextCursor; request.Cursor == nil {
-			return true
+		if key.Dimension == 0 {
+			continue
+		}
+		if key.Key = reference.Key; reference.Upload != nil {
+			key.UploadID = hex.EncodeToString(reference.Upload[:])
+		} else if reference.KeptVersion != nil {
+			key.KeptVersionID = hex.EncodeToString(reference.KeptVersion[:])
+		}
+		if !yield(key, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// listReferences yields the versions and unfinished uploads of bucket. timeout applies to each page.
+func listReferences(ctx context.Context, cluster *session.Session, bucket string, timeout time.Duration) iter.Seq2[*catalog.SegmentReference, error] {
+	return func(yield func(*catalog.SegmentReference, error) bool) {
+		for request := (catalog.ReferencesRequest{Bucket: bucket}); ; {
+			pageContext, cancel := context.WithTimeout(ctx, timeout)
+			page, err := cluster.Catalog.ListSegmentReferences(pageContext, request)
+			cancel()
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for position := range page.References {
+				if !yield(&page.References[position], nil) {
+					return
+				}
+			}
+			if request.Cursor = page.NextCursor; request.Cursor == nil {
+				return
+			}
 		}
 	}
 }

@@ -27,8 +27,8 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		addFinding(report.IsMarginUnknown, "stop no server, and check again in a minute", "the safety margin is unknown, so files may be unreadable")
 		addFinding(report.DegradedSegmentCount > 0, "follow the repair with coset status; stop no more servers until it ends",
 			"%s shares; %s", FormatCount(report.DegradedSegmentCount, "segment lacks", "segments lack"), report.DescribeMargin())
-		addFinding(report.Scrub.InconsistentSegmentCount > 0, "run coset admin check on each file; the coordinators' logs name the segments and servers",
-			"%d segments have wrong shares that the servers cannot replace without a client", report.Scrub.InconsistentSegmentCount)
+		addFinding(report.Scrub.InconsistentSegmentCount > 0, "run coset admin check --reported, and stop no server until then",
+			"%s wrong shares, which only a client can identify", FormatCount(report.Scrub.InconsistentSegmentCount, "segment has", "segments have"))
 		addFinding(report.ReducedDimensionSegmentCount > 0,
 			"once all zones are up, run coset rewrite -r --reduced-only on each bucket; replaced segments count until their retention ends",
 			"%s stored below dimension %d", FormatCount(report.ReducedDimensionSegmentCount, "segment is", "segments are"), credentials.GetConfig().Dimension)

@@ -161,6 +161,10 @@ func (r *Report) addFileMargin(config *topology.Config, placements []placementSt
 			shares.lowerBound = min(shares.lowerBound, max(0, config.CountSurvivableLosses(state.live, config.Dimension)))
 		}
 	}
+	if r.Scrub.InconsistentSegmentCount > 0 {
+		// The servers cannot tell which shares are right. After a wrong rebuild, those may have rank k exactly.
+		shares.lowerBound = min(shares.lowerBound, 0)
+	}
 	r.DegradedSegmentCount = min(r.SegmentCount, max(r.DegradedSegmentCount, shares.incompleteCount))
 	r.Healthy = r.Healthy && shares.incompleteCount == 0
 	if r.IsMarginUnknown = !shares.isUnreadable && (r.IsMarginUnknown || shares.lowerBound < 0); !r.IsMarginUnknown {

@@ -27,6 +27,8 @@ func (r *Report) GetVerdict() Verdict {
 		return Verdict{Critical, "no catalog quorum: reads and writes are refused"}
 	case r.SurvivableLosses < 0:
 		return Verdict{Critical, "some files are unreadable"}
+	case r.Scrub.InconsistentSegmentCount > 0:
+		return Verdict{Critical, FormatCount(r.Scrub.InconsistentSegmentCount, "segment has", "segments have") + " wrong shares"}
 	case r.WriteRefusal != "":
 		return Verdict{Critical, "writes are refused: " + r.WriteRefusal}
 	case r.IsMarginUnknown:

@@ -99,6 +99,8 @@ func (r *Report) explainDegradation() error {
 		return errors.New(r.CatalogError)
 	case r.DegradedSegmentCount > 0:
 		return fmt.Errorf("%d segments lack shares, with %d of %d servers up %q", r.DegradedSegmentCount, r.ServersUp, r.ServersTotal, r.Repair.Stalls)
+	case r.Scrub.InconsistentSegmentCount > 0:
+		return fmt.Errorf("%d segments have wrong shares", r.Scrub.InconsistentSegmentCount)
 	case !r.Repair.IsSurveyComplete:
 		return errors.New("a group has not finished its survey")
 	default:

@@ -116,13 +116,6 @@ func (s *Service) registerSegmentQueries() {
 		func(view *state.View, peer *identity.Peer, ids *[]segment.ID) (*[]topology.PlacementID, error) {
 			return new(view.GetSegmentPlacements(*ids, func(bucket string) bool { return peer.IsServer() || isBucketVisible(peer, bucket) })), nil
 		})
-	registerQuery(s, catalog.SegmentGroupsEndpoint,
-		func(peer *identity.Peer, ids *[]segment.ID) error {
-			return cmp.Or(peer.RequireServer(), catalog.CheckBatchSize(len(*ids)))
-		},
-		func(view *state.View, _ *identity.Peer, ids *[]segment.ID) (*[][]topology.GroupID, error) {
-			return new(view.GetSegmentGroups(*ids)), nil
-		})
 	registerQuery(s, catalog.IndexEndpoint,
 		func(peer *identity.Peer, _ *catalog.IndexRequest) error { return requireServerOrOperator(peer) },
 		func(view *state.View, _ *identity.Peer, request *catalog.IndexRequest) (*catalog.IndexPage, error) {

@@ -21,6 +21,8 @@ type SegmentCheck struct {
 	Servers []topology.ServerID
 	// Failed holds the shares that a server refused, or that differ from the authenticated decode.
 	Failed mrlrc.ShareSet
+	// HasFormerHolders means that some of Servers are outside the placement, whose own shares did not suffice.
+	HasFormerHolders bool
 }
 
 func (v *Version) listSegments() []*openSegment {
@@ -43,20 +45,39 @@ func (v *Version) CheckShares(ctx context.Context) ([]SegmentCheck, error) {
 	}
 	var checks []SegmentCheck
 	for _, s := range v.listSegments() {
-		servers, err := s.resolveServers(ctx, false, v.engine.Timeout)
+		check, err := s.checkShares(ctx)
+		if err != nil && s.hasFoundHolders() {
+			check, err = s.checkShares(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}
-		for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
-			spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
-			deadline := wait.GetMonotonicTime() + v.engine.Timeout
-			err := s.tryReadSpans(ctx, servers, spans, true, func() time.Duration { return deadline })
-			spans[0].plaintext.Release()
-			if err != nil {
-				return nil, err
-			}
-		}
-		checks = append(checks, SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers, Failed: s.getFailedShares()})
+		checks = append(checks, *check)
 	}
 	return checks, nil
+}
+
+func (s *openSegment) checkShares(ctx context.Context) (*SegmentCheck, error) {
+	servers, err := s.resolveServers(ctx, false, s.engine.Timeout)
+	if err != nil {
+		return nil, err
+	}
+	var failed mrlrc.ShareSet
+	for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
+		spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
+		deadline := wait.GetMonotonicTime() + s.engine.Timeout
+		err := s.tryReadSpans(ctx, servers, spans, true, func() time.Duration { return deadline })
+		spans[0].plaintext.Release()
+		if err != nil {
+			return nil, err
+		}
+		failed = failed.Union(s.getFailedShares())
+	}
+	return &SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers, Failed: failed, HasFormerHolders: s.hasFoundHolders()}, nil
+}
+
+func (s *openSegment) hasFoundHolders() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.foundHolders) > 0
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,6 +106,10 @@ func (s *openSegment) tryReadSpans(
 		skipBytes(shares, segment.KeyBlockSize)
 	}
 	wrong, err := s.decodeSpans(decoder, spans, shares, f)
+	if isRecovery && errors.Is(err, errcode.ErrCorrupt) {
+		// The source of a move keeps a share that contradicted the others, and it may be a right one.
+		return cmp.Or(s.searchHolders(ctx, servers, s.code.GetShape().GetAllShares()), err)
+	}
 	if err == nil && f.witnesses != nil {
 		f.witnesses.unverified = f.unverified
 		err = s.verifyUnsigned(ctx, f.witnesses, f.bodies, f.received.Subtract(wrong), wrong)

@@ -79,7 +79,8 @@ func (s *openSegment) searchHolders(ctx context.Context, servers []topology.Serv
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !isRecent {
+	// A search from a placement that the segment has left meanwhile has found its successor.
+	if !isRecent && slices.Equal(s.servers, servers) {
 		if s.searchTime = wait.GetMonotonicTime(); s.foundHolders == nil {
 			s.foundHolders = map[int]topology.ServerID{}
 		}

@@ -51,11 +51,16 @@ func addError(block []byte, factor uint64) {
 
 // PlantWrongShare replaces the share of id in shares by one with an undetected error in the block at offset.
 func PlantWrongShare(test testing.TB, shares *store.Store, id segment.ID, offset int64) {
+	PlantError(test, shares, id, offset, rand.Uint64()|1)
+}
+
+// PlantError is PlantWrongShare with an error that is proportional to factor. The new share is marked as verified.
+func PlantError(test testing.TB, shares *store.Store, id segment.ID, offset int64, factor uint64) {
 	info, isStored := shares.Stat(id)
 	require.True(test, isStored)
 	share := make([]byte, info.Length)
 	require.NoError(test, shares.ReadAt(id, share, 0))
-	AddUndetectedError(share[offset:])
+	addError(share[offset:], factor)
 	_, err := shares.WriteRepaired(info.Descriptor, 0, share, info.Length, store.Replacement)
 	require.NoError(test, err)
 }

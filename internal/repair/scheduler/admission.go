@@ -26,15 +26,19 @@ func (s *Scheduler) getWeight(batch *batch, ranges *repair.Ranges) int64 {
 	return max(byteCount, s.maxRunningBytes/maxRunningJobCount)
 }
 
+// waitForLimits waits until the operator's rate limit admits rebuiltBytes. It fails while repair is paused.
+func (s *Scheduler) waitForLimits(ctx context.Context, rebuiltBytes int64) error {
+	err := s.rateLimiter.Admit(ctx, float64(rebuiltBytes), func() float64 { return float64(s.getLimits().BytesPerSecond) })
+	if err == nil && s.getLimits().Paused {
+		return errPaused
+	}
+	return err
+}
+
 // admitJob waits for the operator's limits, acquires weight, and plans the first attempt.
 func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, ranges *repair.Ranges, weight int64) (*repair.Job, error) {
-	rebuiltBytes := ranges.ByteCount * int64(batch.targets.Count())
-	getRate := func() float64 { return float64(s.getLimits().BytesPerSecond) }
-	if err := s.rateLimiter.Admit(ctx, float64(rebuiltBytes), getRate); err != nil {
+	if err := s.waitForLimits(ctx, ranges.ByteCount*int64(batch.targets.Count())); err != nil {
 		return nil, err
-	}
-	if s.getLimits().Paused {
-		return nil, errPaused
 	}
 	if err := s.jobBytes.Acquire(ctx, weight); err != nil {
 		return nil, err

@@ -47,6 +47,7 @@ func (s *Scheduler) repairSpan(ctx context.Context, task *task, claimed span) bo
 		failure = cmp.Or(s.runBatches(ctx, task, batches), failure)
 		final = s.assessEntries(ctx, task, entries, false)
 	}
+	s.checkDoubtfulLosses(ctx, task, initial.losses)
 	rebuiltCount := countRebuiltShares(initial.losses, entries, final.holders)
 	s.recordShares(rebuiltCount)
 	remaining, hasRemovedEntries := s.removeUnlistedLosses(ctx, task, covered, final.losses)

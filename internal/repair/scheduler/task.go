@@ -37,6 +37,8 @@ type task struct {
 	rotation int
 	// variation changes the helpers and dealers after a fingerprint mismatch.
 	variation uint64
+	// hasWrongHolder is set if a holder has contradicted the others in the current round.
+	hasWrongHolder bool
 }
 
 func (t *task) getKey() taskKey { return taskKey{t.source.ID, t.destination.ID} }

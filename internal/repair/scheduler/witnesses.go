@@ -15,7 +15,7 @@ type evidence struct {
 	// variation changes the helpers and dealers after a mismatch.
 	variation uint64
 	// accusations name the holders that contradicted the others or failed. One is not enough: a lying dealer can frame any.
-	accusations repair.Accusations
+	accusations repair.FailureCounts
 	// wrongHelpers are the last choice as helpers, the most recent last. They remain witnesses.
 	wrongHelpers []topology.ServerID
 }
@@ -37,9 +37,10 @@ func (s *Scheduler) keepEvidence(task *task, batch *batch, successful evidence) 
 func (s *Scheduler) handleMismatch(task *task, batch *batch, job *repair.Job, mismatch *repair.MismatchError, current *evidence) bool {
 	s.options.Logger.Warn("a repair job failed its check", "placement", task.source.ID, "error", mismatch)
 	current.variation = rand.Uint64()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	task.hasWrongHolder = task.hasWrongHolder || len(mismatch.WrongHolders) > 0
 	if len(mismatch.Rejecters) < len(job.Plan.Targets) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
 		task.variation = current.variation
 		batch.rejecters = append(slices.Clone(batch.rejecters), mismatch.Rejecters...)
 		return true

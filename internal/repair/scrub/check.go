@@ -1,13 +1,16 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/topology"
@@ -15,103 +18,170 @@ import (
 )
 
 const (
-	// maxProbeCount is the number of times that a chunk is probed and checked before its failure is reported.
-	maxProbeCount = 4
-	retryDelay    = time.Second
+	// maxChunkBytes ends the segments that follow one probe, per share index. One segment may exceed it.
+	maxChunkBytes = 256 << 20
+	// maxFailureCount is the number of failed checks after which a batch is skipped. It lets three servers be excluded.
+	maxFailureCount = 8
+	retryDelay      = time.Second
 	// maxReplacedBytes is the size, per share index, up to which rebuilding all of a suspect's shares in a failed batch costs
 	// less than finding the wrong ones.
 	maxReplacedBytes = 1 << 20
 )
 
-// scope selects the segments that a check covers.
-type scope int
-
-const (
-	checkAll scope = iota
-	// checkVerifiable covers the segments with unverified shares and enough verified ones.
-	checkVerifiable
-)
+var errLedgerFull = errors.New("the scrub has reached its limit of findings; run coset admin check --reported")
 
 // batch is a set of segments with one dimension and the same holders.
 type batch struct {
 	code    *mrlrc.Code
 	entries []*catalog.IndexEntry
-	// holders take part in the checks. unverified lists those that have an unverified share of some entry.
-	holders, unverified []topology.ServerID
+	// holders take part in the checks. unverified lists those with an unverified share of some entry, and replaceable of all.
+	holders, unverified, replaceable []topology.ServerID
 	// suspects have been removed from holders, because they contradicted them.
 	suspects []topology.ServerID
 }
 
-// VerifyEntries checks those of entries, which are in the index of placement, whose unverified shares can be verified now,
-// and replaces wrong shares. It covers the placement's successor too.
-func (s *Scrubber) VerifyEntries(ctx context.Context, placement *topology.Placement, entries []*catalog.IndexEntry) error {
-	return s.checkEntries(ctx, placement, entries, checkVerifiable)
+// checkRun checks segments of one placement. Only variation may be used concurrently.
+type checkRun struct {
+	*CodewordChecker
+	config    *topology.Config
+	placement topology.PlacementID
+	// groups is the result of repair.ListHolderGroups. requiredServers are those of the placement, and any earlier suspects.
+	groups          []topology.GroupID
+	requiredServers []topology.ServerID
+	// isLimitedToVerifiable selects the segments with unverified shares and enough verified ones.
+	isLimitedToVerifiable bool
+	// variation selects the helpers and dealers. It stays while jobs succeed, so that connections are reused.
+	variation atomic.Uint64
+
+	// isComplete means that all of requiredServers answered, and that every share that they store was checked.
+	isComplete, hasFinding bool
+	// uncheckable holds the segments with too few holders, which may have been deleted or moved since their listing.
+	uncheckable []segment.ID
 }
 
-func (s *Scrubber) checkEntries(ctx context.Context, placement *topology.Placement, entries []*catalog.IndexEntry, selected scope) error {
+func (c *CodewordChecker) newCheckRun(placement topology.PlacementID, suspects []topology.ServerID) *checkRun {
+	config := c.getConfig()
+	r := &checkRun{CodewordChecker: c, config: config, placement: placement, isComplete: true}
+	r.groups = repair.ListHolderGroups(config, c.options.Catalog.GetCachedMap(), placement)
+	for _, group := range r.groups[:min(len(r.groups), config.Shape.ZoneCount)] {
+		r.requiredServers = append(r.requiredServers, config.ListGroupServers(group)...)
+	}
+	for _, suspect := range suspects {
+		if _, exists := config.GetShareIndex(suspect); exists {
+			r.requiredServers = append(r.requiredServers, suspect)
+		}
+	}
+	return r
+}
+
+// listProbedGroups returns groups and those of requiredServers.
+func (r *checkRun) listProbedGroups() []topology.GroupID {
+	groups := slices.Clone(r.groups)
+	for _, server := range r.requiredServers {
+		if !slices.Contains(groups, server.Group) {
+			groups = append(groups, server.Group)
+		}
+	}
+	return groups
+}
+
+// CheckEntries checks entries, which are in the index of placement, among its servers and those of its successor.
+func (c *CodewordChecker) CheckEntries(ctx context.Context, placement topology.PlacementID, entries []*catalog.IndexEntry) error {
+	return c.newCheckRun(placement, nil).checkEntries(ctx, entries)
+}
+
+// VerifyEntries is CheckEntries for those whose unverified shares can be verified now.
+func (c *CodewordChecker) VerifyEntries(ctx context.Context, placement topology.PlacementID, entries []*catalog.IndexEntry) error {
+	run := c.newCheckRun(placement, nil)
+	run.isLimitedToVerifiable = true
+	return run.checkEntries(ctx, entries)
+}
+
+// takeChunk returns the first of entries, few enough to be checked within seconds of a probe.
+func takeChunk(entries []*catalog.IndexEntry) []*catalog.IndexEntry {
+	count, shareBytes := 0, int64(0)
+	for ; count < min(len(entries), repair.MaxItemCount) && shareBytes < maxChunkBytes; count++ {
+		shareBytes += entries[count].ShareLength
+	}
+	return entries[:count]
+}
+
+// checkEntries fails only if the scrub cannot go on now. The run's fields hold the result.
+func (r *checkRun) checkEntries(ctx context.Context, entries []*catalog.IndexEntry) error {
+	if r.groups == nil {
+		return errcode.New(errcode.Stale, "placement %d is not in the map", r.placement)
+	}
 	for len(entries) > 0 {
 		chunk := takeChunk(entries)
-		if err := s.checkChunk(ctx, placement, chunk, selected); err != nil {
+		if err := r.checkChunk(ctx, chunk, repair.FailureCounts{}, 0); err != nil {
 			return err
 		}
 		entries = entries[len(chunk):]
 	}
+	if r.isComplete && len(r.uncheckable) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		placements, err := r.options.Catalog.GetSegments(ctx, r.uncheckable)
+		r.isComplete = err == nil && !slices.Contains(placements, r.placement)
+	}
 	return nil
 }
 
-// checkChunk returns an error only if it could not check entries. It records those that are inconsistent.
-func (s *Scrubber) checkChunk(ctx context.Context, placement *topology.Placement, entries []*catalog.IndexEntry,
-	selected scope) (err error) {
-	run := &chunkRun{Scrubber: s, config: s.options.Credentials.GetConfig(), placement: placement.ID, groups: slices.Clone(placement.Groups)}
-	successor := s.options.Catalog.GetCachedMap().FindPlacement(placement.Successor)
-	if successor != nil && successor.Validate(run.config) == nil {
-		run.groups = append(run.groups, slices.DeleteFunc(slices.Clone(successor.Groups), placement.HasGroup)...)
-	}
-	for range maxProbeCount {
-		holdings := slices.DeleteFunc(s.findHoldings(ctx, run.groups, entries), func(held *holding) bool {
-			held.holders = slices.DeleteFunc(held.holders, run.accusations.IsExcluded)
-			return selected == checkVerifiable && (len(held.unverified) == 0 || !held.canVerify(run.config))
-		})
-		err = ctx.Err()
-		for _, next := range groupHoldings(run.config, holdings) {
-			if err == nil {
-				err = run.checkBatch(ctx, *next)
+// checkChunk probes for entries and checks them. It halves a batch in which some share is wrong or corrupt, so that the
+// failure affects no other segment. failures names the servers of the failureCount earlier failures for these entries.
+func (r *checkRun) checkChunk(ctx context.Context, entries []*catalog.IndexEntry, failures repair.FailureCounts, failureCount int) error {
+	for _, b := range r.findBatches(ctx, entries, failures) {
+		err := r.checkBatch(ctx, b)
+		isMismatch := errors.Is(err, repair.ErrMismatch)
+		switch half := len(b.entries) / 2; {
+		case err == nil:
+		case ctx.Err() != nil || r.isPaused():
+			return cmp.Or(ctx.Err(), err)
+		case isMismatch && r.isLedgerFull(b):
+			return errLedgerFull
+		case half > 0 && (isMismatch || errors.Is(err, errcode.ErrNotFound) || errors.Is(err, errcode.ErrCorrupt)):
+			if err = r.checkChunk(ctx, b.entries[:half], failures, failureCount); err == nil {
+				err = r.checkChunk(ctx, b.entries[half:], failures, failureCount)
+			}
+		case isMismatch:
+			err = r.reportFinding(ctx, b)
+		case failureCount+1 == maxFailureCount:
+			r.options.Logger.Warn("the scrub skipped segments", "placement", r.placement, "segment_count", len(b.entries), "error", err)
+			r.isComplete, err = false, nil
+		default:
+			added := failures
+			if failure, isFailure := errors.AsType[*repair.JobError](err); isFailure {
+				added.AddServers(failure.Server)
+			}
+			if err = wait.Sleep(ctx, retryDelay); err == nil {
+				err = r.checkChunk(ctx, b.entries, added, failureCount+1)
 			}
 		}
-		if err == nil || s.checkActive() != nil || wait.Sleep(ctx, retryDelay) != nil {
+		if err != nil {
 			return err
 		}
 	}
-	return err
+	return ctx.Err()
 }
 
-// checkBatch removes holders until the others form a codeword, and then rebuilds the shares of the removed ones.
-func (r *chunkRun) checkBatch(ctx context.Context, b batch) error {
-	wrong, err := r.findWrongHolders(ctx, &b)
-	if err == nil {
-		return r.replaceShares(ctx, &b)
-	}
-	if !errors.Is(err, repair.ErrMismatch) {
-		return err
-	}
-	if half := len(b.entries) / 2; half > 0 && (len(wrong) == 0 || b.listShares().ByteCount > maxReplacedBytes) {
-		first, second := b, b
-		first.entries, second.entries = b.entries[:half], b.entries[half:]
-		if err := r.checkBatch(ctx, first); err != nil {
+// checkBatch removes holders until the others form a codeword, and then rebuilds the unverified shares of the removed ones.
+// It returns repair.ErrMismatch if some share still contradicts the others.
+func (r *checkRun) checkBatch(ctx context.Context, b *batch) error {
+	for {
+		wrong, err := r.findWrongHolders(ctx, b)
+		if err == nil {
+			return r.replaceShares(ctx, b)
+		}
+		b.holders, b.suspects = removeServers(b.holders, wrong), slices.Concat(b.suspects, wrong)
+		if len(wrong) == 0 || r.config.Shape.GetRank(r.config.GetShareIndexes(b.holders)) <= b.code.GetDimension() ||
+			len(b.entries) > 1 && (len(removeServers(wrong, b.replaceable)) > 0 || b.listShares().ByteCount > maxReplacedBytes) {
 			return err
 		}
-		return r.checkBatch(ctx, second)
 	}
-	b.holders, b.suspects = removeServers(b.holders, wrong), slices.Concat(b.suspects, wrong)
-	if len(wrong) == 0 || r.config.Shape.GetRank(r.config.GetShareIndexes(b.holders)) <= b.code.GetDimension() {
-		r.reportInconsistent(&b, err)
-		return nil
-	}
-	return r.checkBatch(ctx, b)
 }
 
 // findWrongHolders checks the batch. After repair.ErrMismatch it returns the holders that are suspected, if any.
-func (r *chunkRun) findWrongHolders(ctx context.Context, b *batch) ([]topology.ServerID, error) {
+func (r *checkRun) findWrongHolders(ctx context.Context, b *batch) ([]topology.ServerID, error) {
 	err := r.runJobs(ctx, b, nil)
 	if mismatch, isMismatch := errors.AsType[*repair.MismatchError](err); isMismatch {
 		return mismatch.WrongHolders, err
@@ -124,34 +194,46 @@ func (r *chunkRun) findWrongHolders(ctx context.Context, b *batch) ([]topology.S
 	return nil, err
 }
 
-// replaceShares rebuilds the shares of the batch's suspects. Each keeps its old share unless the new one passes that job's check.
-func (r *chunkRun) replaceShares(ctx context.Context, b *batch) error {
-	for _, group := range r.groups {
-		targets := slices.DeleteFunc(slices.Clone(b.suspects), func(server topology.ServerID) bool { return server.Group != group })
-		if len(targets) == 0 {
-			continue
-		}
+// replaceShares rebuilds the unverified shares of the batch's suspects. Each keeps its old share unless the new one passes
+// that job's check.
+func (r *checkRun) replaceShares(ctx context.Context, b *batch) error {
+	replaceable := intersectServers(b.suspects, b.replaceable)
+	for len(replaceable) > 0 {
+		targets := slices.DeleteFunc(slices.Clone(replaceable), func(server topology.ServerID) bool { return server.Group != replaceable[0].Group })
 		err := r.runJobs(ctx, b, targets)
-		if errors.Is(err, repair.ErrMismatch) || errors.Is(err, errcode.ErrPrecondition) || errors.Is(err, errcode.ErrInvalid) {
-			r.reportInconsistent(b, err)
-			return nil
-		}
-		if err != nil {
+		if errors.Is(err, errcode.ErrPrecondition) || errors.Is(err, errcode.ErrInvalid) {
+			return errors.Join(repair.ErrMismatch, err)
+		} else if err != nil {
 			return err
 		}
-		r.mutex.Lock()
-		r.replacedShareCount += int64(len(targets) * len(b.entries))
-		r.mutex.Unlock()
-		r.options.Logger.Warn("replaced shares that contradicted the other holders", "placement", r.placement, "servers", targets,
+		replaceable, b.suspects = removeServers(replaceable, targets), removeServers(b.suspects, targets)
+		r.replacedShareCount.Add(int64(len(targets) * len(b.entries)))
+		r.options.Logger.Warn("replaced unverified shares that contradicted the other holders", "placement", r.placement, "servers", targets,
 			"segment_count", len(b.entries), "first_segment", b.entries[0].ID.String())
 	}
-	r.recordResult(r.placement, b.entries, true)
+	if len(b.suspects) > 0 {
+		return repair.ErrMismatch
+	}
 	return nil
 }
 
-func (r *chunkRun) reportInconsistent(b *batch, cause error) {
-	r.recordResult(r.placement, b.entries, false)
-	r.options.Logger.Error("shares do not form a codeword, and cannot be replaced without a client; run coset admin check on their files",
-		"placement", r.placement, "segment_count", len(b.entries), "first_segment", b.entries[0].ID.String(),
-		"suspects", b.suspects, "error", cause)
+// isLedgerFull reports whether the ledger may have no room for a finding in b.
+func (r *checkRun) isLedgerFull(b *batch) bool {
+	contents := r.ledger.getContents()
+	_, isKnown := contents.findFinding(b.entries[0].ID)
+	return contents.isFull() && (len(b.entries) > 1 || !isKnown)
+}
+
+// reportFinding stores a finding for the one segment of b in every group that holds it, or has a suspect.
+func (r *checkRun) reportFinding(ctx context.Context, b *batch) error {
+	entry, groups := b.entries[0], r.listProbedGroups()
+	for _, suspect := range b.suspects {
+		groups = append(groups, suspect.Group)
+	}
+	r.hasFinding = true
+	r.options.Logger.Error("the shares of a segment do not form a codeword; run coset admin check --reported",
+		"placement", r.placement, "segment", entry.ID.String(), "suspects", b.suspects)
+	finding := Finding{Segment: entry.ID, Bucket: entry.Descriptor.Bucket, Suspects: b.suspects}
+	r.publishUpdate(ctx, &ledgerUpdate{ledgerContents: ledgerContents{Findings: []Finding{finding}}}, groups)
+	return ctx.Err()
 }

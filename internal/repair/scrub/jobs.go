@@ -5,8 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,21 +30,6 @@ const (
 	maxUnlocatedCount = 4
 )
 
-// chunkRun is the state of the checks that follow the probes of one chunk.
-type chunkRun struct {
-	*Scrubber
-	config    *topology.Config
-	placement topology.PlacementID
-	// groups are those that must hold the shares: of the placement and its successor.
-	groups []topology.GroupID
-	// variation selects the helpers and dealers. It stays while jobs succeed, so that connections are reused.
-	variation atomic.Uint64
-
-	// accusationsMutex guards accusations, which counts the failures other than mismatches, while jobs run.
-	accusationsMutex sync.Mutex
-	accusations      repair.Accusations
-}
-
 func (b *batch) listShares() *repair.Ranges {
 	shares := &repair.Ranges{}
 	for _, entry := range b.entries {
@@ -56,7 +39,7 @@ func (b *batch) listShares() *repair.Ranges {
 }
 
 // runJobs checks all ranges of the batch or, with targets, replaces their shares. It returns the first failure.
-func (r *chunkRun) runJobs(ctx context.Context, b *batch, targets []topology.ServerID) error {
+func (r *checkRun) runJobs(ctx context.Context, b *batch, targets []topology.ServerID) error {
 	shares, jobBytes := b.listShares(), int64(checkJobBytes)
 	if len(targets) > 0 {
 		jobBytes = replacementJobBytes
@@ -74,8 +57,8 @@ func (r *chunkRun) runJobs(ctx context.Context, b *batch, targets []topology.Ser
 
 // runJob repeats a job with other dealers until it succeeds or its mismatch is reproducible. The mismatch of a check then
 // names only the holders that two attempts named.
-func (r *chunkRun) runJob(ctx context.Context, b *batch, targets []topology.ServerID, ranges *repair.Ranges) (err error) {
-	var suspects repair.Accusations
+func (r *checkRun) runJob(ctx context.Context, b *batch, targets []topology.ServerID, ranges *repair.Ranges) (err error) {
+	var suspects repair.FailureCounts
 	variation, unlocatedCount := r.variation.Load(), 0
 	for range maxAttemptCount {
 		err = r.runAttempt(ctx, b, targets, ranges, variation)
@@ -87,7 +70,7 @@ func (r *chunkRun) runJob(ctx context.Context, b *batch, targets []topology.Serv
 		case errors.Is(err, errcode.ErrOverloaded) && wait.Sleep(ctx, retryDelay) == nil:
 			continue
 		case !isMismatch:
-			r.recordFailure(ctx, err)
+			r.variation.Store(rand.Uint64())
 			return err
 		case len(targets) == 0:
 			if suspects.AddServers(mismatch.WrongHolders...); len(mismatch.WrongHolders) == 0 {
@@ -105,23 +88,13 @@ func (r *chunkRun) runJob(ctx context.Context, b *batch, targets []topology.Serv
 	return err
 }
 
-func (r *chunkRun) recordFailure(ctx context.Context, err error) {
-	if failure, isFailure := errors.AsType[*repair.JobError](err); isFailure && ctx.Err() == nil && !errors.Is(err, errcode.ErrInvalid) {
-		r.accusationsMutex.Lock()
-		defer r.accusationsMutex.Unlock()
-		r.accusations.AddServers(failure.Server)
-		r.variation.Store(rand.Uint64())
-	}
-}
-
-func (r *chunkRun) runAttempt(ctx context.Context, b *batch, targets []topology.ServerID, ranges *repair.Ranges, variation uint64) error {
-	if err := errors.Join(ctx.Err(), r.checkActive()); err != nil {
-		return err
-	}
+func (r *checkRun) runAttempt(ctx context.Context, b *batch, targets []topology.ServerID, ranges *repair.Ranges, variation uint64) error {
 	random := rand.New(rand.NewPCG(variation, uint64(r.placement)))
 	job := repair.NewJob(r.selectMembers(b, targets, random), ranges.Items, ranges.Descriptors)
 	if job.Plan.DataBytes > 0 {
-		candidates, padCount := shuffleServers(r.selectLiveServers(r.config.ListServers()), random), 1
+		candidates, padCount := shuffleServers(r.config.ListServers(), random), 1
+		clusterMap := r.options.Catalog.GetCachedMap()
+		candidates = slices.DeleteFunc(candidates, func(server topology.ServerID) bool { return !clusterMap.GetServer(server).Up })
 		if len(targets) > 0 {
 			padCount = replacementPadCount
 		}
@@ -130,11 +103,11 @@ func (r *chunkRun) runAttempt(ctx context.Context, b *batch, targets []topology.
 			return errcode.New(errcode.Unavailable, "the %d servers that are up are too few, or in too few groups, to deal masks", len(candidates))
 		}
 	}
-	return repair.Coordinator{Client: r.options.Client}.RunJob(ctx, job)
+	return r.options.RunJob(ctx, job)
 }
 
 // selectMembers returns a plan in which all of the batch's holders take part, k of them as helpers.
-func (r *chunkRun) selectMembers(b *batch, targets []topology.ServerID, random *rand.Rand) repair.Plan {
+func (r *checkRun) selectMembers(b *batch, targets []topology.ServerID, random *rand.Rand) repair.Plan {
 	plan := repair.Plan{Dimension: b.code.GetDimension(), Targets: targets, IsReplacement: len(targets) > 0, IsForwarded: len(targets) > 0}
 	targetIndexes := r.config.GetShareIndexes(targets)
 	var helperIndexes mrlrc.ShareSet
@@ -150,7 +123,7 @@ func (r *chunkRun) selectMembers(b *batch, targets []topology.ServerID, random *
 	if len(targets) > 0 {
 		plan.Processors = repair.SelectProcessors(plan.Helpers, 0)
 	} else {
-		plan.Verifiers = removeServers(b.unverified, removeServers(b.unverified, b.holders))
+		plan.Verifiers = intersectServers(b.unverified, b.holders)
 	}
 	return plan
 }

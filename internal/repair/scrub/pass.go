@@ -6,67 +6,113 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // phaseMultiplier is 2^64 divided by the golden ratio. Its multiples spread consecutive placement IDs evenly.
 const phaseMultiplier = 0x9e3779b97f4a7c15
 
-// pass is a check of all segments of a placement, in the order of their sequences.
+// pass is a group's latest check of all segments that a placement had at StartedAt, in the order of their sequences.
 type pass struct {
-	startedAt time.Time
-	// cursor is the sequence of the last checked segment, and page holds the next ones.
-	cursor uint64
-	page   []*catalog.IndexEntry
+	Placement topology.PlacementID
+	// StepCount grows with every change, so that the newest copy has the highest.
+	StepCount uint64
+	// CheckedAt is the StartedAt of the last pass that checked every stored share.
+	StartedAt, CheckedAt catalog.Timestamp
+	// The segments in (Cursor, End] remain. Some in (SkippedAfter, SkippedEnd] were checked without all their shares.
+	Cursor, End              uint64
+	SkippedAfter, SkippedEnd uint64
 }
 
-// getPeriod returns the number of the placement's current scrub interval, and whether this group runs its pass. The zones
+// getPeriod returns the number of the placement's scrub interval at moment, and whether this group runs its pass. The zones
 // take turns, so a lying coordinator can suppress only every fifth pass.
-func (s *Scrubber) getPeriod(placement topology.PlacementID) (period int64, isResponsible bool) {
-	config := s.options.Credentials.GetConfig()
-	interval := s.getInterval()
+func (c *CodewordChecker) getPeriod(placement topology.PlacementID, moment time.Time) (period int64, isResponsible bool) {
+	interval := c.getInterval()
 	phase := time.Duration(float64(uint64(placement)*phaseMultiplier) / math.MaxUint64 * float64(interval))
-	period = time.Now().Add(-phase).UnixNano() / int64(interval)
-	return period, (period+int64(placement))%int64(config.Shape.ZoneCount) == int64(s.zone)
+	period = moment.Add(-phase).UnixNano() / int64(interval)
+	return period, (period+int64(placement))%int64(c.getConfig().Shape.ZoneCount) == int64(c.options.Credentials.GetSelf().Zone)
 }
 
-// advancePass checks the next chunk of the placement's pass, which it starts if one is due, and reports whether it made progress.
-func (s *Scrubber) advancePass(ctx context.Context, placement *topology.Placement) bool {
-	current := s.findPass(placement.ID)
-	if current == nil {
+// selectPass returns the pass of placement, which has segments left if it has work now.
+func (c *CodewordChecker) selectPass(placement topology.PlacementID) pass {
+	current, now := c.ledger.getContents().getPass(placement), time.Now()
+	period, isResponsible := c.getPeriod(placement, now)
+	lastPeriod, _ := c.getPeriod(placement, current.StartedAt.ToTime())
+	isDue := isResponsible && (current.StartedAt == 0 || period != lastPeriod) && now.Sub(c.startedAt) >= c.getDelay(idleDelay)
+	c.updateState(placement, func(state *placementState) {
+		switch {
+		case now.Before(state.retryAt):
+			current = pass{}
+		case current.Cursor < current.End:
+		case state.isPassRequested || isDue:
+			state.isPassRequested = false
+			current.StartedAt, current.Cursor, current.End, current.SkippedEnd = catalog.NewTimestamp(now), 0, math.MaxUint64, 0
+		case current.SkippedEnd > 0 && c.areAllServersUp(placement):
+			current.Cursor, current.End, current.SkippedEnd = current.SkippedAfter, current.SkippedEnd, 0
+		}
+	})
+	return current
+}
+
+func (c *CodewordChecker) areAllServersUp(placement topology.PlacementID) bool {
+	config := c.getConfig()
+	groups := repair.ListHolderGroups(config, c.options.Catalog.GetCachedMap(), placement)
+	return groups != nil && len(c.listLiveServers(groups[:config.Shape.ZoneCount]...)) == config.CountShares()
+}
+
+// advancePass checks the next chunk of the placement's pass, and reports whether there was one.
+func (c *CodewordChecker) advancePass(ctx context.Context, placement topology.PlacementID) bool {
+	current := c.selectPass(placement)
+	if current.Cursor >= current.End {
 		return false
 	}
-	var err error
-	if len(current.page) == 0 {
-		current.page, err = s.listEntries(ctx, placement.ID, current.cursor, math.MaxUint64)
+	err := c.checkNextChunk(ctx, &current)
+	isAtEnd := current.Cursor >= current.End
+	c.updateState(placement, func(state *placementState) {
+		if err != nil || isAtEnd && current.SkippedEnd > 0 {
+			state.retryDelay = min(max(2*state.retryDelay, pollInterval), c.getDelay(idleDelay))
+			state.retryAt = time.Now().Add(state.retryDelay)
+		} else if isAtEnd {
+			state.retryDelay, current.CheckedAt = 0, current.StartedAt
+		}
+	})
+	if err != nil {
+		c.options.Logger.Debug("scrub a placement", "placement", placement, "error", err)
+	} else if isAtEnd {
+		c.options.Logger.Info("scrubbed a placement", "placement", placement, "is_complete", current.SkippedEnd == 0,
+			"duration", time.Since(current.StartedAt.ToTime()))
 	}
-	chunk := takeChunk(current.page)
-	if err == nil {
-		err = s.checkChunk(ctx, placement, chunk, checkAll)
-	}
-	switch {
-	case err != nil:
-		s.options.Logger.Debug("scrub a placement", "placement", placement.ID, "error", err)
-		current.page = nil
-		return false
-	case len(chunk) == 0:
-		s.updateState(placement.ID, func(state *placementState) { state.pass, state.checkedAt = nil, current.startedAt })
-		s.options.Logger.Info("scrubbed a placement", "placement", placement.ID, "duration", time.Since(current.startedAt))
-	default:
-		current.cursor, current.page = chunk[len(chunk)-1].Sequence, current.page[len(chunk):]
-	}
+	current.StepCount++
+	c.publishUpdate(ctx, &ledgerUpdate{ledgerContents: ledgerContents{Passes: []pass{current}}}, nil)
 	return true
 }
 
-// findPass returns the running or due pass of placement, or nil. Only Run's goroutine uses its fields.
-func (s *Scrubber) findPass(placement topology.PlacementID) (current *pass) {
-	period, isResponsible := s.getPeriod(placement)
-	isResponsible = isResponsible && time.Since(s.startedAt) >= s.getDelay(idleDelay)
-	s.updateState(placement, func(state *placementState) {
-		if state.pass == nil && (state.isPassRequested || isResponsible && period != state.period) {
-			state.pass, state.period, state.isPassRequested = &pass{startedAt: time.Now()}, period, false
+func (c *CodewordChecker) checkNextChunk(ctx context.Context, current *pass) error {
+	entries, indexEnd, err := c.listEntries(ctx, current.Placement, current.Cursor, current.End)
+	if err != nil {
+		return err
+	}
+	if indexEnd < current.End && current.End != math.MaxUint64 {
+		// The catalog was restored from a backup, and assigns these sequences again.
+		current.Cursor, current.End, current.SkippedEnd = 0, math.MaxUint64, 0
+		return nil
+	}
+	if current.End = min(current.End, indexEnd); len(entries) == 0 {
+		current.Cursor = current.End
+		return nil
+	}
+	entries = takeChunk(entries)
+	run, last := c.newCheckRun(current.Placement, nil), entries[len(entries)-1].Sequence
+	if err := run.checkEntries(ctx, entries); err != nil {
+		return err
+	}
+	if !run.isComplete {
+		if current.SkippedEnd == 0 {
+			current.SkippedAfter = current.Cursor
 		}
-		current = state.pass
-	})
-	return current
+		current.SkippedEnd = last
+	}
+	current.Cursor = last
+	return nil
 }

@@ -1,21 +1,27 @@
-// Package scrub checks that the shares of each segment form a codeword, and rebuilds those that do not belong to it. It finds
-// what fingerprints cannot: wrong shares that a lying server made. See docs/scrub.md.
+// Package scrub checks that the shares of each segment form a codeword. It finds what fingerprints cannot: wrong shares that
+// a lying server made. It replaces those that are unverified, and reports the others. See docs/scrub.md.
 //
-// Every server has a Scrubber, which works only while the server is its group's coordinator.
+// The package selects what to check. The repair scheduler admits and cancels the jobs.
 package scrub
 
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
@@ -29,167 +35,177 @@ type delay struct {
 }
 
 var (
-	// tickDelay is the time between two looks for due work: by default 10 minutes.
-	tickDelay = delay{2048, 2 * time.Second}
 	// verificationDelay is the time for which unverified shares wait, so that many share the handshakes of one check: 39 minutes.
 	verificationDelay = delay{512, 5 * time.Minute}
 	// idleDelay is the time from a server's start to its first pass, and between two attempts that cannot succeed yet: 5 hours.
 	idleDelay = delay{64, 10 * time.Minute}
 )
 
-// catalogTimeout limits one catalog request.
-const catalogTimeout = 10 * time.Second
+const (
+	// pollInterval is the time between two searches for due work, which send nothing.
+	pollInterval = 2 * time.Second
+	// requestTimeout limits a catalog request, a probe and the exchange of ledgers.
+	requestTimeout = 5 * time.Second
+)
 
-// Catalog is the part of *catalog.Client that a Scrubber uses.
-type Catalog interface {
-	GetCachedMap() *topology.Map
-	ListPlacementSegments(ctx context.Context, placement topology.PlacementID, afterSequence uint64, limit int) (*catalog.IndexPage, error)
-}
-
-// Options configures a Scrubber.
+// Options configures a CodewordChecker.
 type Options struct {
-	Credentials   *identity.Credentials
-	Server        *transport.Server
-	Client        *transport.Client
-	Catalog       Catalog
-	Logger        *slog.Logger
+	Credentials *identity.Credentials
+	Server      *transport.Server
+	Client      *transport.Client
+	Catalog     *catalog.Client
+	Store       *store.Store
+	Logger      *slog.Logger
+	// DataDirectory, on FS, holds the ledger.
+	FS            vfs.FS
+	DataDirectory string
 	IsCoordinator func() bool
+	// RunJob runs a job under the operator's limits.
+	RunJob func(context.Context, *repair.Job) error
 }
 
-// Scrubber runs one group's part of the cluster's scrub.
-type Scrubber struct {
-	options   Options
-	group     topology.GroupID
-	zone      int
-	startedAt time.Time
-	wakeup    chan struct{}
+// CodewordChecker runs on every server. On a group's coordinator it does that group's part of the cluster's scrub. On the
+// others it keeps a copy of the ledger.
+type CodewordChecker struct {
+	options            Options
+	self               topology.ServerID
+	startedAt          time.Time
+	wakeup             chan struct{}
+	ledger             *ledger
+	replacedShareCount atomic.Int64
 
-	// mutex guards the fields below and those of every placementState.
-	mutex              sync.Mutex
-	placements         map[topology.PlacementID]*placementState
-	replacedShareCount int64
+	// mutex guards the fields below and those of each placementState.
+	mutex      sync.Mutex
+	placements map[topology.PlacementID]*placementState
+	// dueTimes holds when each finding is checked again. One without an entry is due.
+	dueTimes map[segment.ID]time.Time
 }
 
-// placementState is the work for one placement.
+// placementState is the part of the work for one placement that need not survive a restart.
 type placementState struct {
-	// pending covers the segments that are checked before any pass, or is nil.
-	pending *pendingSpan
-	// inconsistent holds the sequences of up to maxInconsistentCount segments whose wrong shares could not be replaced.
-	inconsistent map[uint64]bool
-	// pass is the running pass, or nil.
-	pass *pass
-	// period is the number of the scrub interval in which the last pass started, and isPassRequested overrides it.
-	period          int64
+	// pending covers the segments with unverified shares in this group, or is nil.
+	pending         *pendingSpan
 	isPassRequested bool
-	// checkedAt is the start of the last complete pass.
-	checkedAt time.Time
+	// retryAt delays the pass after it has failed, or has ended with skipped segments. retryDelay doubles each time.
+	retryAt    time.Time
+	retryDelay time.Duration
 }
 
-// New returns a Scrubber, which does nothing until Run, and registers its method with options.Server.
-func New(options Options) *Scrubber {
+// New loads the ledger and registers the methods with options.Server.
+func New(options Options) *CodewordChecker {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	self := options.Credentials.GetSelf()
-	s := &Scrubber{
-		options: options, group: self.Server.Group, zone: self.Zone, startedAt: time.Now(),
-		wakeup: make(chan struct{}, 1), placements: map[topology.PlacementID]*placementState{},
+	c := &CodewordChecker{
+		options: options, self: options.Credentials.GetSelf().Server, startedAt: time.Now(), wakeup: make(chan struct{}, 1),
+		ledger: loadLedger(options.FS, options.DataDirectory, options.Logger), placements: map[topology.PlacementID]*placementState{},
+		dueTimes: map[segment.ID]time.Time{},
 	}
-	startEndpoint.Handle(options.Server, s.handleStart)
-	return s
+	startEndpoint.Handle(options.Server, c.handleStart)
+	updateEndpoint.Handle(options.Server, c.handleUpdate)
+	ledgerEndpoint.Handle(options.Server, c.handleLedger)
+	return c
 }
 
-// Run scrubs until ctx ends. Pending spans go before every step of a pass.
-func (s *Scrubber) Run(ctx context.Context) {
+// Run scrubs until ctx ends. Findings and unverified shares go before every step of a pass.
+func (c *CodewordChecker) Run(ctx context.Context) {
+	var mergedMembers []topology.ServerID
 	for ctx.Err() == nil {
-		placements := s.refreshPlacements()
-		isDone := func(step func(context.Context, *topology.Placement) bool) bool {
-			return slices.ContainsFunc(placements, func(placement topology.Placement) bool { return step(ctx, &placement) })
+		var placements []topology.Placement
+		isCoordinator := c.options.IsCoordinator()
+		if !isCoordinator {
+			mergedMembers = nil
+		} else if members := c.listLiveServers(c.self.Group); len(members) > 0 {
+			if placements = c.listPlacements(); !slices.Equal(members, mergedMembers) {
+				c.mergeLedgers(ctx, members)
+			}
+			mergedMembers = members
 		}
-		if !isDone(s.checkPendingSpan) && !isDone(s.advancePass) {
-			_ = wait.SleepUntilSignal(ctx, s.getDelay(tickDelay), s.wakeup)
+		runStep := func(step func(context.Context, topology.PlacementID) bool) bool {
+			return slices.ContainsFunc(placements, func(placement topology.Placement) bool { return step(ctx, placement.ID) })
+		}
+		if c.isPaused() || !c.recheckFinding(ctx, isCoordinator) && !runStep(c.checkPendingSpan) && !runStep(c.advancePass) {
+			_ = wait.SleepUntilSignal(ctx, pollInterval, c.wakeup)
 		}
 	}
 }
 
-func (s *Scrubber) getInterval() time.Duration {
-	return max(time.Second, s.options.Credentials.GetConfig().Timing.ScrubInterval)
+func (c *CodewordChecker) getConfig() *topology.Config { return c.options.Credentials.GetConfig() }
+
+func (c *CodewordChecker) getInterval() time.Duration {
+	return max(time.Second, c.getConfig().Timing.ScrubInterval)
 }
 
-func (s *Scrubber) getDelay(d delay) time.Duration {
-	interval := s.getInterval()
-	return max(interval/d.divisor, min(d.minimum, interval))
+func (c *CodewordChecker) getDelay(d delay) time.Duration {
+	return max(c.getInterval()/d.divisor, min(d.minimum, c.getInterval()))
 }
 
-// checkActive fails unless this server may start a job.
-func (s *Scrubber) checkActive() error {
-	if clusterMap := s.options.Catalog.GetCachedMap(); clusterMap == nil || clusterMap.Repair.Paused || !s.options.IsCoordinator() {
-		return errcode.New(errcode.Unavailable, "repair is paused, or this server is not its group's coordinator")
+func (c *CodewordChecker) isPaused() bool {
+	clusterMap := c.options.Catalog.GetCachedMap()
+	return clusterMap == nil || clusterMap.Repair.Paused
+}
+
+// listLiveServers returns the servers of groups that are up according to the map.
+func (c *CodewordChecker) listLiveServers(groups ...topology.GroupID) (servers []topology.ServerID) {
+	config, clusterMap := c.getConfig(), c.options.Catalog.GetCachedMap()
+	for _, group := range groups {
+		if config.FindGroup(group) != nil && clusterMap != nil {
+			servers = append(servers, config.ListGroupServers(group)...)
+		}
 	}
-	return nil
+	return slices.DeleteFunc(servers, func(server topology.ServerID) bool { return !clusterMap.GetServer(server).Up })
 }
 
-// listPlacements returns the placements that contain this group.
-func (s *Scrubber) listPlacements() []topology.Placement {
-	config, clusterMap := s.options.Credentials.GetConfig(), s.options.Catalog.GetCachedMap()
-	if clusterMap == nil {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(clusterMap.Placements), func(placement topology.Placement) bool {
-		return placement.Validate(config) != nil || !placement.HasGroup(s.group)
+// listPlacements returns the placements that contain this group, and forgets the state of all others. A map must be cached.
+func (c *CodewordChecker) listPlacements() []topology.Placement {
+	placements := slices.DeleteFunc(slices.Clone(c.options.Catalog.GetCachedMap().Placements), func(placement topology.Placement) bool {
+		return !placement.HasGroup(c.self.Group) || placement.Validate(c.getConfig()) != nil
 	})
-}
-
-// refreshPlacements forgets the placements that this group has left, and returns those on which it may work now.
-func (s *Scrubber) refreshPlacements() []topology.Placement {
-	if s.checkActive() != nil {
-		return nil
-	}
-	placements := s.listPlacements()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.placements, func(id topology.PlacementID, _ *placementState) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.placements, func(id topology.PlacementID, _ *placementState) bool {
 		return !slices.ContainsFunc(placements, func(placement topology.Placement) bool { return placement.ID == id })
 	})
 	return placements
 }
 
 // updateState calls update with the mutex held.
-func (s *Scrubber) updateState(placement topology.PlacementID, update func(*placementState)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.placements[placement] == nil {
-		s.placements[placement] = &placementState{inconsistent: map[uint64]bool{}, period: -1}
+func (c *CodewordChecker) updateState(placement topology.PlacementID, update func(*placementState)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.placements[placement] == nil {
+		c.placements[placement] = &placementState{}
 	}
-	update(s.placements[placement])
+	update(c.placements[placement])
 }
 
 // GetProgress returns the results so far, for the group's report to the catalog.
-func (s *Scrubber) GetProgress() catalog.ScrubProgress {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	progress := catalog.ScrubProgress{ReplacedShareCount: s.replacedShareCount}
-	for id, state := range s.placements {
-		progress.InconsistentSegmentCount += int64(len(state.inconsistent))
-		if !state.checkedAt.IsZero() {
-			progress.Passes = append(progress.Passes, catalog.ScrubPass{Placement: id, StartedAt: catalog.NewTimestamp(state.checkedAt)})
+func (c *CodewordChecker) GetProgress() catalog.ScrubProgress {
+	contents := c.ledger.getContents()
+	progress := catalog.ScrubProgress{ReplacedShareCount: c.replacedShareCount.Load(), InconsistentSegmentCount: int64(len(contents.Findings))}
+	for _, finding := range contents.Findings {
+		progress.InconsistentPrefixes = append(progress.InconsistentPrefixes, binary.BigEndian.Uint64(finding.Segment[:]))
+	}
+	for _, pass := range contents.Passes {
+		if pass.CheckedAt != 0 {
+			progress.Passes = append(progress.Passes, catalog.ScrubPass{Placement: pass.Placement, StartedAt: pass.CheckedAt})
 		}
 	}
 	return progress
 }
 
-// listEntries returns one page of the entries of placement in (afterSequence, lastSequence], and none at the end of that range.
-func (s *Scrubber) listEntries(ctx context.Context, placement topology.PlacementID,
-	afterSequence, lastSequence uint64) ([]*catalog.IndexEntry, error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+// listEntries returns one page of the entries of placement in (afterSequence, lastSequence], which is empty at the end of that
+// range, and the highest sequence that the placement has assigned.
+func (c *CodewordChecker) listEntries(ctx context.Context, placement topology.PlacementID,
+	afterSequence, lastSequence uint64) (entries []*catalog.IndexEntry, indexEnd uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	page, err := s.options.Catalog.ListPlacementSegments(ctx, placement, afterSequence, catalog.MaxSegmentBatchSize)
+	page, err := c.options.Catalog.ListPlacementSegments(ctx, placement, afterSequence, int(min(repair.MaxItemCount, lastSequence-afterSequence)))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	var entries []*catalog.IndexEntry
 	for position := range page.Entries {
 		if entry := &page.Entries[position]; entry.Sequence > afterSequence && entry.Sequence <= lastSequence {
 			entries = append(entries, entry)
 		}
 	}
-	return entries, nil
+	return entries, page.Totals.LastSequence, nil
 }

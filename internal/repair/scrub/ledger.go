@@ -1,0 +1,170 @@
+package scrub
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// ledgerFileName names a file that holds the CRC-32 of the rest, and then a ledgerContents in CBOR.
+	ledgerFileName = "scrub-ledger"
+	// maxFindingCount limits a ledger. At the limit, a pass waits at the next inconsistent segment.
+	maxFindingCount = 1024
+	maxSuspectCount = 64
+	// maxPassCount is far above the placements of a group. Those with the lowest IDs, which have moved away, are dropped.
+	maxPassCount = 128
+)
+
+// Finding is a segment whose shares do not form a codeword. Only a client can tell which of them are right.
+type Finding struct {
+	Segment segment.ID
+	Bucket  string
+	// Suspects contradict the other holders, so either may be wrong. The list is empty if no large set of holders agrees.
+	Suspects []topology.ServerID `cbor:",omitempty"`
+}
+
+// ledgerContents is what the scrub must remember. Every server of a group stores a copy, because any may become its coordinator.
+// It is also the form of an update, in which Findings are added and Passes replace those of the same placement.
+type ledgerContents struct {
+	// Findings is in ascending order of segment, and Passes of placement.
+	Findings []Finding `cbor:",omitempty"`
+	Passes   []pass    `cbor:",omitempty"`
+}
+
+func (l *ledgerContents) findFinding(id segment.ID) (position int, exists bool) {
+	return slices.BinarySearchFunc(l.Findings, id, func(finding Finding, id segment.ID) int { return bytes.Compare(finding.Segment[:], id[:]) })
+}
+
+func (l *ledgerContents) findPass(id topology.PlacementID) (position int, exists bool) {
+	return slices.BinarySearchFunc(l.Passes, id, func(stored pass, id topology.PlacementID) int { return cmp.Compare(stored.Placement, id) })
+}
+
+// getPass returns a pass that has not started if there is none.
+func (l *ledgerContents) getPass(placement topology.PlacementID) pass {
+	if position, exists := l.findPass(placement); exists {
+		return l.Passes[position]
+	}
+	return pass{Placement: placement}
+}
+
+func (l *ledgerContents) setPass(added pass) {
+	if position, exists := l.findPass(added.Placement); exists {
+		l.Passes[position] = added
+	} else {
+		l.Passes = slices.Insert(l.Passes, position, added)
+	}
+	l.Passes = l.Passes[max(0, len(l.Passes)-maxPassCount):]
+}
+
+// addFinding keeps the earlier suspects of the segment, which a later check may have missed.
+func (l *ledgerContents) addFinding(added Finding) {
+	position, exists := l.findFinding(added.Segment)
+	if !exists {
+		if l.isFull() {
+			return
+		}
+		l.Findings = slices.Insert(l.Findings, position, Finding{Segment: added.Segment, Bucket: added.Bucket})
+	}
+	finding := &l.Findings[position]
+	suspects := slices.Concat(finding.Suspects, removeServers(added.Suspects, finding.Suspects))
+	finding.Suspects = suspects[:min(len(suspects), maxSuspectCount)]
+}
+
+func (l *ledgerContents) isFull() bool { return len(l.Findings) >= maxFindingCount }
+
+// ledger is one server's copy. Readers never wait for the disk.
+type ledger struct {
+	fs        vfs.FS
+	directory string
+	logger    *slog.Logger
+	// contents is replaced, never modified. writeMutex orders the changes.
+	contents   atomic.Pointer[ledgerContents]
+	writeMutex sync.Mutex
+	// written is the encoding that the file holds.
+	written []byte
+}
+
+// loadLedger returns an empty ledger if the file is damaged. The group's coordinator then sends its own.
+func loadLedger(fileSystem vfs.FS, directory string, logger *slog.Logger) *ledger {
+	l, contents := &ledger{fs: fileSystem, directory: directory, logger: logger}, &ledgerContents{}
+	if err := l.readFile(contents); err != nil {
+		if contents = (&ledgerContents{}); !errors.Is(err, fs.ErrNotExist) {
+			logger.Warn("read the scrub's ledger", "error", err)
+		}
+	}
+	l.contents.Store(contents)
+	l.written = codec.Marshal(contents)
+	return l
+}
+
+func (l *ledger) readFile(contents *ledgerContents) error {
+	file, err := l.fs.Open(l.fs.PathJoin(l.directory, ledgerFileName))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	if len(data) < crc32.Size || binary.LittleEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) {
+		return errors.New("wrong checksum")
+	}
+	return codec.Unmarshal(data[crc32.Size:], contents)
+}
+
+// getContents returns a value that the caller must not modify.
+func (l *ledger) getContents() *ledgerContents { return l.contents.Load() }
+
+// updateContents applies change and makes the result durable. If the disk refuses that, the change holds in memory, and
+// the group's other copies remain.
+func (l *ledger) updateContents(change func(*ledgerContents)) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	previous := l.getContents()
+	contents := &ledgerContents{Findings: slices.Clone(previous.Findings), Passes: slices.Clone(previous.Passes)}
+	change(contents)
+	l.contents.Store(contents)
+	if encoded := codec.Marshal(contents); !bytes.Equal(encoded, l.written) {
+		if err := l.writeFile(append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)); err != nil {
+			l.logger.Warn("write the scrub's ledger", "error", err)
+		} else {
+			l.written = encoded
+		}
+	}
+}
+
+func (l *ledger) writeFile(data []byte) error {
+	path := l.fs.PathJoin(l.directory, ledgerFileName)
+	file, err := l.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = l.fs.Rename(path+".new", path)
+	}
+	if err != nil {
+		return err
+	}
+	directory, err := l.fs.OpenDir(l.directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
