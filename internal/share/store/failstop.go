@@ -16,6 +16,8 @@ const tableRetryDelay = time.Second
 
 var errIndexWrite = errors.New("write the share index")
 
+func isTableName(name string) bool { return strings.HasSuffix(name, ".sst") }
+
 // failStopFS keeps from Pebble the errors at which it would end the process, or retry without end in Open. After the
 // first, it reports success for every change and makes none, so the files stay as a crash would have left them. Reads go on.
 //
@@ -65,7 +67,7 @@ func (f *failStopFS) openForChange(open func() (vfs.File, error)) (vfs.File, err
 }
 
 func (f *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if !f.isOpen.Load() || !strings.HasSuffix(name, ".sst") {
+	if !f.isOpen.Load() || !isTableName(name) {
 		return f.openForChange(func() (vfs.File, error) { return f.FS.Create(name, category) })
 	}
 	if f.hasTableFailed.Swap(false) {

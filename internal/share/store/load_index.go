@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	pebblerecord "github.com/cockroachdb/pebble/v2/record"
 
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/share/store/disk"
@@ -20,6 +22,9 @@ const maxStaleRecordCount = 1 << 20
 // loadIndex opens the index and takes from it the logs whose files it still describes. It returns the entries that it had
 // for the other logs, which the caller must scan.
 func (s *Store) loadIndex() (outdated []record, err error) {
+	if err := s.checkManifest(); err != nil {
+		return nil, err
+	}
 	index, err := s.openIndex()
 	if disk.IsSpaceError(err) {
 		s.indexOpenFailure, s.indexOpenTime = err, time.Now()
@@ -44,6 +49,35 @@ func (s *Store) loadIndex() (outdated []record, err error) {
 		return nil, err
 	}
 	return s.unsealLogs(index, stale, hasStamps)
+}
+
+// checkManifest fails if the index has tables, and its MANIFEST lacks the second record, which holds the last sequence
+// number. Pebble would use sequence numbers again, and later panic in a goroutine of its own.
+func (s *Store) checkManifest() error {
+	names, err := s.fs.List(s.getPath(indexName))
+	if err != nil || !slices.ContainsFunc(names, isTableName) {
+		return err
+	}
+	description, err := pebble.Peek(s.getPath(indexName), s.fs)
+	if err != nil || !description.Exists {
+		return cmp.Or(err, errors.New("the index has tables but no MANIFEST"))
+	}
+	file, err := s.fs.Open(description.ManifestFilename)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	records := pebblerecord.NewReader(file, 0)
+	for range 2 {
+		contents, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, contents)
+		}
+		if err != nil {
+			return fmt.Errorf("read %s: %w", description.ManifestFilename, err)
+		}
+	}
+	return nil
 }
 
 // loadCommitNumber fails if the index has lost commits other than its last ones. Pebble opens such a database without an
