@@ -107,7 +107,7 @@ func (m *Monitor) recordPoll(server topology.ServerID, heartbeat *Heartbeat, err
 			m.resignation.resign(now, 2*resignationDelay)
 		}
 	}
-	hasChange := m.updateUpSlots(now)
+	hasChange := m.updateUpSlots()
 	if current = record.getReport(); hasChange || !wasKnown || current != previous {
 		wait.SendSignal(m.reportSignal)
 	}
@@ -115,19 +115,14 @@ func (m *Monitor) recordPoll(server topology.ServerID, heartbeat *Heartbeat, err
 }
 
 // updateUpSlots reports whether a member has come up or gone down. The caller holds the mutex.
-func (m *Monitor) updateUpSlots(now time.Time) (hasChange bool) {
-	for slot, isUp := range selectUpSlots(m.members, now, m.keepsRank) {
+func (m *Monitor) updateUpSlots() (hasChange bool) {
+	for slot, isUp := range selectUpSlots(m.members) {
 		if record := &m.members[slot]; record.isUp != isUp {
 			m.lastArrivalNumber++
 			record.isUp, record.arrivalNumber, hasChange = isUp, m.lastArrivalNumber, true
 		}
 	}
 	return hasChange
-}
-
-func (m *Monitor) keepsRank(upCount int) bool {
-	config, clusterMap := m.options.Credentials.GetConfig(), m.options.Catalog.GetCachedMap()
-	return clusterMap != nil && config.FindGroup(m.self.Group) != nil && keepsWriteMargin(config, clusterMap, m.self.Group, upCount)
 }
 
 // sendReports reports the group periodically, and at once after a change.

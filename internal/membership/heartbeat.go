@@ -20,6 +20,8 @@ type Heartbeat struct {
 	// DiskServiceTime and SchedulingDelay are those of disk.Health.
 	DiskServiceTime time.Duration `json:"disk_service_time_ns" cbor:"6,keyasint"`
 	SchedulingDelay time.Duration `json:"scheduling_delay_ns" cbor:"7,keyasint"`
+	// DiskProbeTime is disk.Health.ProbeTime.
+	DiskProbeTime time.Duration `json:"-" cbor:"16,keyasint,omitempty"`
 	// HasResigned is set in the reply to a poll while the server stays out of the coordinator role.
 	HasResigned bool `json:"-" cbor:"15,keyasint,omitempty"`
 }

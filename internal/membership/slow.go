@@ -3,8 +3,6 @@ package membership
 import (
 	"slices"
 	"time"
-
-	"github.com/tinmoor/coset/internal/topology"
 )
 
 const (
@@ -17,8 +15,6 @@ const (
 	// A member is slow after slowOnsetDelay as an outlier, and until it has been none for slowRecoveryDelay.
 	slowOnsetDelay    = 3 * time.Second
 	slowRecoveryDelay = 10 * time.Second
-	// rankLossDelay replaces slowOnsetDelay for an exclusion that costs the group rank, and so changes new writes.
-	rankLossDelay = 12 * time.Second
 )
 
 // slowness tracks whether one member is slow.
@@ -44,12 +40,13 @@ func exceedsMedian(delay, median time.Duration) bool {
 	return delay > max(minSlowDelay, slowFactor*median)
 }
 
-// computeMedians returns the median delays of the working members other than skippedSlot, and their number.
+// computeMedians returns the median delays of the working members other than skippedSlot, and their number. A disk's delay
+// is at least that of its probe, or the parallel operations of busy disks would make an equal but idle one an outlier.
 func computeMedians(members []member, skippedSlot int) (serviceTime, schedulingDelay time.Duration, count int) {
 	var serviceTimes, schedulingDelays []time.Duration
 	for slot, other := range members {
 		if slot != skippedSlot && other.isWorking() {
-			serviceTimes = append(serviceTimes, other.heartbeat.DiskServiceTime)
+			serviceTimes = append(serviceTimes, max(other.heartbeat.DiskServiceTime, other.heartbeat.DiskProbeTime))
 			schedulingDelays = append(schedulingDelays, other.heartbeat.SchedulingDelay)
 		}
 	}
@@ -69,33 +66,32 @@ func isGroupOutlier(members []member, slot int) bool {
 		(exceedsMedian(heartbeat.DiskServiceTime, serviceTime) || exceedsMedian(heartbeat.SchedulingDelay, schedulingDelay))
 }
 
-// selectUpSlots returns, by slot, whether a member counts as up. A slow member counts as down unless keepsRank refuses
-// the number of members that would remain: a slow share is better than none.
-func selectUpSlots(members []member, now time.Time, keepsRank func(upCount int) bool) []bool {
-	isUp, upCount := make([]bool, len(members)), 0
+// selectUpSlots returns, by slot, whether a member counts as up. One slow member counts as down if all others take shares.
+// Any further exclusion would cost the group rank, and so lower the dimension of new segments.
+func selectUpSlots(members []member) []bool {
+	isUp, acceptingCount := make([]bool, len(members)), 0
 	for slot, member := range members {
-		if isUp[slot] = member.isWorking(); isUp[slot] {
-			upCount++
+		if isUp[slot] = member.isWorking(); isUp[slot] && !member.heartbeat.Full {
+			acceptingCount++
 		}
 	}
+	slowest := -1
 	for slot, member := range members {
-		costsRank := upCount < len(members)
-		if isUp[slot] && member.slowness.isSlow && (!costsRank || now.Sub(member.slowness.since) >= rankLossDelay && keepsRank(upCount-1)) {
-			isUp[slot] = false
-			upCount--
+		// The member that is excluded already stays so, unless another is far slower.
+		if member.slowness.isSlow && (slowest < 0 || member.getExclusionWeight() > members[slowest].getExclusionWeight()) {
+			slowest = slot
 		}
+	}
+	if slowest >= 0 && acceptingCount == len(members) {
+		isUp[slowest] = false
 	}
 	return isUp
 }
 
-// keepsWriteMargin reports whether each placement of group has rank k plus the extra losses with upCount of its members.
-func keepsWriteMargin(config *topology.Config, clusterMap *topology.Map, group topology.GroupID, upCount int) bool {
-	zoneShares := config.Shape.GetZoneShares(config.FindGroup(group).Zone)
-	return !slices.ContainsFunc(clusterMap.Placements, func(placement topology.Placement) bool {
-		if !placement.HasGroup(group) || placement.Validate(config) != nil {
-			return false
-		}
-		otherRank := config.Shape.GetRank(clusterMap.GetLiveShares(config, &placement).Subtract(zoneShares))
-		return otherRank+upCount < config.Dimension+topology.ExtraLossCount
-	})
+func (r *member) getExclusionWeight() time.Duration {
+	delay := max(r.heartbeat.DiskServiceTime, r.heartbeat.SchedulingDelay, minSlowDelay)
+	if !r.isUp {
+		return slowFactor * delay
+	}
+	return delay
 }

@@ -42,17 +42,37 @@ func TestShortDelaysDoNotMakeAMemberSlow(t *testing.T) {
 	}
 }
 
-func TestSlowMemberStaysUpWhileItsRankIsNeeded(t *testing.T) {
-	members, start := newMembers(0), time.Now()
-	members[2].slowness = slowness{isSlow: true, since: start}
-	isUp := func(elapsed time.Duration, keepsRank bool) bool {
-		return selectUpSlots(members, start.Add(elapsed), func(int) bool { return keepsRank })[2]
+func TestIdleDiskIsNoOutlierAmongBusyDisksOfItsKind(t *testing.T) {
+	for probeTime, isOutlier := range map[time.Duration]bool{200 * time.Millisecond: false, 10 * time.Millisecond: true} {
+		members := newMembers(10 * time.Millisecond)
+		for slot := range members {
+			members[slot].heartbeat.DiskProbeTime = probeTime
+		}
+		members[3].heartbeat.DiskServiceTime = 200 * time.Millisecond
+		require.Equal(t, isOutlier, isGroupOutlier(members, 3))
 	}
-	require.False(t, isUp(slowOnsetDelay, false), "the first loss of a group costs no rank")
-	members[9].heartbeat.DiskFailure = "input/output error"
-	require.True(t, isUp(slowOnsetDelay, true))
-	require.False(t, isUp(rankLossDelay, true))
-	require.True(t, isUp(time.Hour, false))
+}
+
+func TestExclusionNeverCostsRank(t *testing.T) {
+	members := newMembers(time.Second)
+	listDownSlots := func() (slots []int) {
+		for slot, isUp := range selectUpSlots(members) {
+			if members[slot].isUp = isUp; !isUp {
+				slots = append(slots, slot)
+			}
+		}
+		return slots
+	}
+	members[5].slowness.isSlow = true
+	require.Equal(t, []int{5}, listDownSlots())
+	members[2].slowness.isSlow, members[2].heartbeat.DiskServiceTime = true, 2*time.Second
+	require.Equal(t, []int{5}, listDownSlots())
+	members[2].heartbeat.DiskServiceTime = 10 * time.Second
+	require.Equal(t, []int{2}, listDownSlots())
+	members[9].heartbeat.Full = true
+	require.Empty(t, listDownSlots())
+	members[9].heartbeat = Heartbeat{DiskFailure: "input/output error"}
+	require.Equal(t, []int{9}, listDownSlots())
 }
 
 func TestEstimateWaitsForASteadyRate(t *testing.T) {

@@ -15,7 +15,7 @@ func (s *Server) getHeartbeat() membership.Heartbeat {
 	health := monitor.GetHealth()
 	heartbeat := membership.Heartbeat{
 		DiskID: s.Store.GetDiskID(), BootID: s.bootID, DamageCount: s.Store.GetUsage().DamageCount, Full: monitor.GetSpace().IsFull,
-		DiskServiceTime: health.ServiceTime, SchedulingDelay: health.SchedulingDelay,
+		DiskServiceTime: health.ServiceTime, DiskProbeTime: health.ProbeTime, SchedulingDelay: health.SchedulingDelay,
 	}
 	if health.Failure != nil {
 		heartbeat.DiskFailure = health.Failure.Error()

@@ -83,7 +83,10 @@ func TestDisksAreSlowOnlyRelativeToOthers(t *testing.T) {
 		cluster.SetDiskFault(memdisk.Fault{}, "g00", "g01", "g02", "g03")
 		time.Sleep(25 * time.Second)
 		require.Contains(t, formatFindings(cluster), "slow disk or process: g04s00")
-		require.False(t, isUpInMap(t, cluster, "g04s07"))
+		require.False(t, isUpInMap(t, cluster, "g04s00"))
+		require.True(t, isUpInMap(t, cluster, "g04s07"), "a second exclusion in the group would lower k")
+		clienttest.PutObjects(t, client, "last", 1, 5000)
+		require.Zero(t, cluster.FetchReport().ReducedDimensionSegmentCount)
 	})
 }
 
@@ -115,7 +118,7 @@ func TestFullClusterServesReadsAndDeletesAndRecovers(t *testing.T) {
 		for key := range deleted {
 			require.NoError(t, client.Delete(t.Context(), clustertest.Bucket, key))
 		}
-		time.Sleep(20 * time.Second)
+		time.Sleep(10 * time.Second)
 		require.NotContains(t, formatFindings(cluster), "disk full")
 		clienttest.PutObjects(t, client, "later", 1, 100_000)
 		cluster.WaitUntilHealthy()

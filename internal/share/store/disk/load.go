@@ -21,6 +21,7 @@ const (
 
 // sample is the activity between two calls of takeSample.
 type sample struct {
+	// busyTime ends at the last completed operation.
 	busyTime, schedulingDelay time.Duration
 	operationCount, byteCount int64
 }
@@ -31,10 +32,26 @@ type loadMeter struct {
 	// activeCounts counts the operations in progress by the number of the sample in which they began. Ages are measured
 	// in samples, so that a pause of the process does not count against the disk.
 	activeCounts map[int]int
+	// busySince is the start of the busy time that no sample has yet.
 	busySince    time.Time
 	sampleNumber int
 	current      sample
 	window       [windowLength]sample
+	// probeStart is the start of the probe's sync in progress, or zero. lastProbeTime is the duration of the one before.
+	probeStart    time.Time
+	lastProbeTime time.Duration
+}
+
+// measureProbe runs the sync of a probe.
+func (l *loadMeter) measureProbe(syncFile func() error) error {
+	l.mutex.Lock()
+	l.probeStart = time.Now()
+	l.mutex.Unlock()
+	err := syncFile()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastProbeTime, l.probeStart = time.Since(l.probeStart), time.Time{}
+	return err
 }
 
 // operation is an operation in progress.
@@ -64,10 +81,11 @@ func (l *loadMeter) endOperation(ended operation, kind operationKind, byteCount 
 	if l.activeCounts[ended.sampleNumber]--; l.activeCounts[ended.sampleNumber] == 0 {
 		delete(l.activeCounts, ended.sampleNumber)
 	}
-	if len(l.activeCounts) == 0 {
-		l.current.busyTime += now.Sub(l.busySince)
-	}
 	hasReachedDevice := kind == syncOperation || now.Sub(ended.start) >= minDeviceLatency
+	if hasReachedDevice || len(l.activeCounts) == 0 {
+		l.current.busyTime += now.Sub(l.busySince)
+		l.busySince = now
+	}
 	if hasReachedDevice {
 		l.current.operationCount++
 	}
@@ -80,12 +98,8 @@ func (l *loadMeter) endOperation(ended operation, kind operationKind, byteCount 
 func (l *loadMeter) takeSample(schedulingDelay time.Duration) (health Health, oldestAge time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if now := time.Now(); len(l.activeCounts) > 0 {
-		l.current.busyTime += now.Sub(l.busySince)
-		l.busySince = now
-	}
 	if schedulingDelay > sampleInterval/2 {
-		l.current.busyTime = 0 // The process was paused, perhaps inside an operation.
+		l.current.busyTime, l.busySince = 0, time.Now() // The process was paused, perhaps inside an operation.
 	}
 	l.current.schedulingDelay = schedulingDelay
 	l.window[l.sampleNumber%windowLength], l.current = l.current, sample{}
@@ -104,7 +118,15 @@ func (l *loadMeter) takeSample(schedulingDelay time.Duration) (health Health, ol
 	}
 	slices.Sort(delays[:])
 	health.SchedulingDelay = delays[windowLength/2]
-	health.ServiceTime = total.busyTime / time.Duration(max(1, total.operationCount+total.byteCount/bytesPerWorkUnit))
+	unitCount := time.Duration(total.operationCount + total.byteCount/bytesPerWorkUnit)
+	health.ServiceTime = total.busyTime / max(1, unitCount)
+	if len(l.activeCounts) > 0 {
+		// This is the result if an operation in progress ends now. It can only be higher later.
+		health.ServiceTime = max(health.ServiceTime, (total.busyTime+time.Since(l.busySince))/(unitCount+1))
+	}
+	if health.ProbeTime = l.lastProbeTime; !l.probeStart.IsZero() {
+		health.ProbeTime = max(health.ProbeTime, time.Since(l.probeStart))
+	}
 	if oldestAge >= minStallAge && total.byteCount < minBusyBytes {
 		health.ServiceTime = max(health.ServiceTime, oldestAge)
 	}

@@ -47,6 +47,9 @@ type Health struct {
 	Failure error
 	// ServiceTime is the recent busy time per unit of work. Unlike a latency, it does not grow with the queue.
 	ServiceTime time.Duration
+	// ProbeTime is the latency of the last probe's sync, which is the same work on every server. A disk that serves many
+	// operations in parallel has a lower ServiceTime than an idle one of its kind, but no lower ProbeTime.
+	ProbeTime time.Duration
 	// SchedulingDelay is the recent median delay of this process's timers.
 	SchedulingDelay time.Duration
 }

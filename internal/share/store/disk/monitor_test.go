@@ -76,8 +76,7 @@ func TestServiceTimeSeparatesBusyFromSlow(t *testing.T) {
 	runMonitor(t, func(t *testing.T, device *memdisk.Disk, monitor *Monitor) {
 		device.SetFault(memdisk.Fault{Operations: memdisk.Syncs, Delay: 400 * time.Millisecond})
 		time.Sleep(6 * time.Second)
-		// The busy time includes the sync in progress, which the count of operations does not.
-		require.InDelta(t, 450*time.Millisecond, monitor.GetHealth().ServiceTime, float64(200*time.Millisecond))
+		require.InDelta(t, 400*time.Millisecond, monitor.GetHealth().ServiceTime, float64(150*time.Millisecond))
 
 		// The same latency for each sync is a healthy rate if it covers 16 MiB.
 		file, err := monitor.GetFS().Create("/data/rebuilt", vfs.WriteCategoryUnspecified)
@@ -88,6 +87,7 @@ func TestServiceTimeSeparatesBusyFromSlow(t *testing.T) {
 			require.NoError(t, file.SyncData())
 		}
 		require.Less(t, monitor.GetHealth().ServiceTime, 20*time.Millisecond)
+		require.Equal(t, 400*time.Millisecond, monitor.GetHealth().ProbeTime)
 	})
 }
 

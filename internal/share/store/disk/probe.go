@@ -61,7 +61,7 @@ func (m *Monitor) rewriteProbeFile() error {
 	}
 	sector := make([]byte, probeSize)
 	if _, err = file.WriteAt(sector, 0); err == nil {
-		err = file.SyncData()
+		err = m.load.measureProbe(file.SyncData)
 	}
 	if err == nil {
 		_, err = io.ReadFull(io.NewSectionReader(file, 0, int64(len(sector))), sector)

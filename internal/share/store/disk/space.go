@@ -17,7 +17,7 @@ const (
 	// allocationOverhead is added to each reservation, for a partial block at each end.
 	allocationOverhead = 8 << 10
 	// exhaustionDelay is how long a disk counts as full after the file system refused a write. It may lack inodes or
-	// quota, which a measurement does not show. It is also how long a refused size keeps it full.
+	// quota, which a measurement does not show. It is also how long a refused size keeps it full, unless space is freed.
 	exhaustionDelay = 10 * time.Second
 )
 
@@ -47,10 +47,10 @@ type spaceLedger struct {
 	// measurement, and measurementNumber its position in the order of starts.
 	grantedBytes, releasedBytes, measuredBytes int64
 	startedCount, measurementNumber            int64
-	// refusedBytes is the size of the last refused reservation, at refusedAt.
-	refusedBytes int64
-	refusedAt    time.Time
-	exhaustedAt  time.Time
+	// refusedBytes is the size of the last refused reservation, at refusedAt, when refusedFreeBytes were free.
+	refusedBytes, refusedFreeBytes int64
+	refusedAt                      time.Time
+	exhaustedAt                    time.Time
 }
 
 func (l *spaceLedger) getAvailableBytes() int64 {
@@ -88,7 +88,7 @@ func (m *Monitor) MeasureSpace() {
 	}
 	threshold := l.ReservedBytes
 	if wasFull {
-		if time.Since(l.refusedAt) >= exhaustionDelay {
+		if time.Since(l.refusedAt) >= exhaustionDelay || l.FreeBytes > l.refusedFreeBytes+l.ReservedBytes/resumeDivisor {
 			l.refusedBytes = 0 // Smaller writes may fit.
 		}
 		threshold += max(l.ReservedBytes/resumeDivisor, l.refusedBytes)
@@ -132,6 +132,7 @@ func (m *Monitor) Reserve(purpose Purpose, byteCount int64) (Reservation, error)
 	m.space.mutex.Lock()
 	wasFull := m.space.IsFull
 	m.space.IsFull, m.space.refusedBytes, m.space.refusedAt = true, reservation.byteCount, time.Now()
+	m.space.refusedFreeBytes = m.space.FreeBytes
 	space := m.space.Space
 	m.space.mutex.Unlock()
 	if !wasFull {
