@@ -63,6 +63,26 @@ func (s *simulation) runTransientFaults() {
 	}
 }
 
+// runPartition cuts the second client off with a minority of the voters, often with the leader. It reads there, also through new
+// processes, while the first client writes on the other side.
+func (s *simulation) runPartition() {
+	voters := s.countVoters().listServers()
+	minority := drawSubset(s.random, voters, 2+s.random.IntN(len(voters)/2-2))
+	if s.drawChance(40) {
+		minority = append(s.listLeader(), excludeServers(minority, s.listLeader())[1:]...)
+	}
+	if s.drawChance(30) {
+		minority = s.listZoneServers(s.random.IntN(s.config.Shape.ZoneCount))
+	}
+	s.recordStep("partition %v and the second client", minority)
+	s.Partition(append(formatTargets(minority), s.workload.labs[1].Name)...)
+	s.sleepBetween(time.Millisecond, 2*time.Second)
+	s.writeArchive(2)
+	keys := *s.workload.archiveKeys.Load()
+	s.workload.statObject(s.workload.clients[1], 1, keys[len(keys)-1])
+	s.readWithNewClients()
+}
+
 // interruptRecovery sometimes injects transient faults into the recovery from an episode, and ends them.
 func (s *simulation) interruptRecovery() {
 	if !s.drawChance(30) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -27,6 +28,31 @@ func formatTargets(servers []topology.ServerID) []string {
 // hasFailed reports whether the disk completes no write.
 func (f diskFault) hasFailed() bool { return f.IsBlocked || f.Err != nil }
 
+// outage describes a stopped server.
+type outage struct {
+	startTime time.Time
+	shares    []segment.ID
+}
+
+// recordOutages must be called at the instant before servers crash.
+func (s *simulation) recordOutages(servers []topology.ServerID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range servers {
+		if running := s.GetServer(id); running != nil {
+			s.outages[id] = outage{time.Now(), running.Store.ListIDs()}
+		}
+	}
+}
+
+func (s *simulation) forgetOutages(servers []topology.ServerID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range servers {
+		delete(s.outages, id)
+	}
+}
+
 // stopServers takes servers down with their disks intact, sometimes cleanly.
 func (s *simulation) stopServers(servers []topology.ServerID) {
 	if s.drawChance(85) || slices.ContainsFunc(servers, func(id topology.ServerID) bool { return s.getDiskFault(id).isSet() }) {
@@ -42,6 +68,7 @@ func (s *simulation) stopServers(servers []topology.ServerID) {
 
 // crashServers takes servers down at once, by SIGKILL or a power loss.
 func (s *simulation) crashServers(servers []topology.ServerID) {
+	s.recordOutages(servers)
 	if s.drawChance(50) {
 		s.recordStep("kill %v", servers)
 		s.Kill(formatTargets(servers)...)
@@ -56,6 +83,7 @@ func (s *simulation) startServers(servers []topology.ServerID) {
 	servers = slices.DeleteFunc(slices.Clone(servers), func(id topology.ServerID) bool { return s.destroyed[id] || s.GetServer(id) != nil })
 	if len(servers) > 0 {
 		s.recordStep("start %v", servers)
+		s.forgetOutages(servers)
 		s.Launch(formatTargets(servers)...)
 	}
 }
@@ -64,6 +92,7 @@ func (s *simulation) startServers(servers []topology.ServerID) {
 func (s *simulation) destroyServers(servers []topology.ServerID) {
 	s.crashServers(servers)
 	s.recordStep("destroy %v", servers)
+	s.forgetOutages(servers)
 	s.Wipe(formatTargets(servers)...)
 	s.recordDiskChange(servers, diskFault{})
 	for _, id := range servers {
@@ -136,19 +165,23 @@ func (s *simulation) hasDiskChangedSince(id topology.ServerID, startTime time.Ti
 	return s.diskFaults[id].isSet() || !s.diskChangeTimes[id].Before(startTime)
 }
 
-// partitionServers cuts servers off in one direction or both.
+// partitionServers cuts servers off in one direction or both, often together with the second client.
 func (s *simulation) partitionServers(servers []topology.ServerID) {
+	targets := formatTargets(servers)
+	if s.drawChance(60) {
+		targets = append(targets, s.workload.labs[1].Name)
+	}
 	switch s.random.IntN(4) {
 	case 0:
-		s.recordStep("drop the inbound traffic of %v", servers)
-		s.DropInbound(formatTargets(servers)...)
+		s.recordStep("drop the inbound traffic of %v", targets)
+		s.DropInbound(targets...)
 	case 1:
-		s.recordStep("drop the outbound traffic of %v", servers)
-		s.DropOutbound(formatTargets(servers)...)
+		s.recordStep("drop the outbound traffic of %v", targets)
+		s.DropOutbound(targets...)
 	default:
-		s.recordStep("partition %v", servers)
-		s.DropInbound(formatTargets(servers)...)
-		s.DropOutbound(formatTargets(servers)...)
+		s.recordStep("partition %v", targets)
+		s.DropInbound(targets...)
+		s.DropOutbound(targets...)
 	}
 }
 

@@ -51,7 +51,9 @@ func (m *monitor) run(ctx context.Context) {
 		}
 		report, err := health.FetchReport(ctx, m.Session)
 		// Without a step, only repair changes the margin, so it cannot peak between the two censuses.
-		if after := m.observe(); err == nil && after != nil && !m.isStopping.Load() && stepCount == m.stepCount.Load() {
+		if after := m.observe(); err == nil && after != nil && !m.isStopping.Load() && !m.hasLiars.Load() &&
+			stepCount == m.stepCount.Load() {
+			m.checkScrubClaim(report, before, after)
 			m.checkReport(report, before, after)
 		}
 	}
@@ -116,7 +118,7 @@ func (m *monitor) checkExits() {
 func (m *monitor) checkDeletions(previous, current *census) {
 	for id, earlier := range previous.segments {
 		live, isLive := current.segments[id]
-		if !isLive {
+		if _, isReplaceable := m.replaceableSegments.Load(id); !isLive || isReplaceable {
 			continue
 		}
 		for _, group := range earlier.placement.Groups {
@@ -178,6 +180,25 @@ func (m *monitor) checkReport(report *health.Report, before, after *census) {
 		}
 	}
 }
+
+// checkScrubClaim requires that a complete check did not begin after the crash of a server that still holds a live share.
+func (m *monitor) checkScrubClaim(report *health.Report, before, after *census) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for server, outage := range m.outages {
+		for _, id := range outage.shares {
+			earlier, later := before.segments[id].placement, after.segments[id].placement
+			if earlier != nil && later != nil && earlier.HasGroup(server.Group) && later.HasGroup(server.Group) &&
+				report.Scrub.CheckedAt.After(outage.startTime) && *scrubClaimFlag {
+				m.reportViolation(honesty, "status says that every share was checked after %s, but %s has been down with a share of segment %s since %s",
+					report.Scrub.CheckedAt, server, id, outage.startTime)
+				return
+			}
+		}
+	}
+}
+
+var scrubClaimFlag = new(false)
 
 func sumCounts(counts []int) (sum int) {
 	for _, count := range counts {

@@ -19,7 +19,36 @@ func getDataPath(name string) string { return path.Join(clustertest.DataDirector
 
 // runRestore backs the catalog up, moves groups, restores the backup, and injects a second fault in a random phase of
 // the restore. Every archive key of the backup must stay readable, also after release-lost-shares.
-func (s *simulation) runRestore() {
+func (s *simulation) runRestore() { s.restoreBackup(s.installBackup) }
+
+// runReturnAfterRestore is runRestore while the old voters are only down. They return with their catalogs, sometimes
+// together with the disks that a group had before the restore.
+func (s *simulation) runReturnAfterRestore() {
+	var oldVoters []topology.ServerID
+	s.restoreBackup(func(file []byte) []topology.ServerID {
+		oldVoters = s.countVoters().listServers()
+		s.episodeImages = s.CopyDisks(clustertest.AllServers)
+		var voters []topology.ServerID
+		for zone := range s.config.Shape.ZoneCount {
+			voters = append(voters, drawSubset(s.random, excludeServers(s.listZoneServers(zone), oldVoters), topology.VotersPerZone)...)
+		}
+		s.stopServers(oldVoters)
+		restoreFile := s.createRestoreFile(file, voters)
+		s.stopServers(voters)
+		s.writeRestoreFiles(restoreFile, voters)
+		s.startServers(voters)
+		s.sleepBetween(5*time.Second, 30*time.Second)
+		return voters
+	})
+	s.writeArchive(2)
+	if s.drawChance(50) {
+		s.rollBackGroup(oldVoters)
+	}
+	s.readWithNewClients()
+}
+
+// restoreBackup calls install with the backup. install returns the new voters.
+func (s *simulation) restoreBackup(install func(file []byte) []topology.ServerID) {
 	// A hot key of the backup could name a version that has been erased since, which only the operator can resolve.
 	resumeClients := suspend(s.workload.operationPermits)
 	s.deleteHotKeys()
@@ -42,7 +71,7 @@ func (s *simulation) runRestore() {
 	s.workload.generation.Add(1)
 	s.workload.archiveKeys.Store(archiveKeys)
 	markRestore()
-	voters := s.installBackup(file.Bytes())
+	voters := install(file.Bytes())
 	resumeClients()
 	s.finishRestore(voters)
 }
@@ -83,10 +112,8 @@ func (s *simulation) moveGroups() {
 
 // installBackup erases every catalog and gives the new voters the restore file. It leaves those servers stopped.
 func (s *simulation) installBackup(file []byte) []topology.ServerID {
-	var restoreFile bytes.Buffer
 	voters := s.config.InitialVoters
-	_, err := backup.WriteRestoreFile(s.test.Context(), s.Session, &restoreFile, bytes.NewReader(file), voters)
-	s.requireNoError(err)
+	restoreFile := s.createRestoreFile(file, voters)
 	stopped := voters
 	for _, id := range excludeServers(s.config.ListServers(), voters) {
 		if _, err := s.GetDisk(id).GetFiles().Stat(getDataPath(consensus.DatabaseDirectoryName)); err == nil {
@@ -97,18 +124,30 @@ func (s *simulation) installBackup(file []byte) []topology.ServerID {
 		stopped = s.config.ListServers()
 	}
 	s.stopServers(stopped)
+	s.episodeImages = nil
+	s.destroyCatalogs(stopped)
+	s.writeRestoreFiles(restoreFile, voters)
+	return voters
+}
+
+func (s *simulation) createRestoreFile(file []byte, voters []topology.ServerID) []byte {
+	var restoreFile bytes.Buffer
+	_, err := backup.WriteRestoreFile(s.test.Context(), s.Session, &restoreFile, bytes.NewReader(file), voters)
+	s.requireNoError(err)
+	return restoreFile.Bytes()
+}
+
+func (s *simulation) writeRestoreFiles(restoreFile []byte, voters []topology.ServerID) {
+	s.recordStep("give the restore file to %v", voters)
 	s.mutex.Lock()
 	s.restoreCount++
 	s.mutex.Unlock()
-	s.episodeImages = nil
-	s.destroyCatalogs(stopped)
 	for _, id := range voters {
 		output, err := s.GetDisk(id).GetFiles().Create(getDataPath(consensus.RestoreFileName), vfs.WriteCategoryUnspecified)
 		s.requireNoError(err)
-		_, err = output.Write(bytes.Clone(restoreFile.Bytes()))
+		_, err = output.Write(bytes.Clone(restoreFile))
 		s.requireNoError(errors.Join(err, output.Sync(), output.Close(), s.GetDisk(id).CreateDirectory(clustertest.DataDirectory)))
 	}
-	return voters
 }
 
 // finishRestore starts the restored catalog and releases the lost shares, with a second fault in one phase.
@@ -130,12 +169,7 @@ func (s *simulation) finishRestore(voters []topology.ServerID) {
 	if s.drawChance(50) {
 		s.requireRecovery()
 	}
-	s.recordStep("release the lost shares")
-	s.requireWithin(s.getRecoveryTimeout(), func() error {
-		ctx, cancel := context.WithTimeout(s.test.Context(), clientTimeout)
-		defer cancel()
-		return s.Session.Catalog.ReleaseLostShares(ctx)
-	})
+	s.releaseLostShares()
 	s.sleepBetween(10*time.Millisecond, 20*time.Second)
 	if faultPhase == 2 {
 		s.injectSecondFault(s.drawGroupServers())

@@ -72,6 +72,8 @@ func listRuntimeEdits(root string) (edits []overlay.Edit) {
 		"if gp.bubble != nil { bubbleQueue.pushBack(gp) } else if preempted && sched.gcwaiting.Load() {")
 	insertBefore("runtime/proc.go", "// Poll network.\n", "if gp := bubbleQueue.pop(); gp != nil { return gp, false, false }")
 	addEdit("runtime/sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn 1")
+	// Repair's CPU throttle must not depend on the machine that runs the seed.
+	addEdit("runtime/debug.go", "return int(numCPUStartup)", "return 4")
 
 	// The collector runs while the whole bubble is blocked, and empties no pool.
 	insertBefore("runtime/synctest.go", "\t\tlock(&bubble.mu)\n\t\tif bubble.active < 0 {",

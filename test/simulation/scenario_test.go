@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -21,18 +22,27 @@ type episode struct {
 	run           func(*simulation)
 	weight        int
 	minGroupCount int
+	// needsShortTiming is set if the episode waits for sweeps, scrubs or the retention.
+	needsShortTiming bool
 }
 
 var episodes = map[string]episode{
-	"rank-loss":        {(*simulation).runRankLoss, 4, 5},
-	"move":             {(*simulation).runLossDuringMove, 4, 10},
-	"replacement":      {(*simulation).runLossDuringReplacement, 2, 5},
-	"zone-loss":        {(*simulation).runZoneLoss, 2, 5},
-	"cold-start":       {(*simulation).runColdStart, 3, 5},
-	"pending-commit":   {(*simulation).runRollbackDuringCommit, 3, 5},
-	"restore":          {(*simulation).runRestore, 2, 5},
-	"disk-faults":      {(*simulation).runDiskFaults, 3, 5},
-	"transient-faults": {(*simulation).runTransientFaults, 3, 5},
+	"rank-loss":        {(*simulation).runRankLoss, 4, 5, false},
+	"move":             {(*simulation).runLossDuringMove, 4, 10, false},
+	"replacement":      {(*simulation).runLossDuringReplacement, 2, 5, false},
+	"zone-loss":        {(*simulation).runZoneLoss, 2, 5, false},
+	"cold-start":       {(*simulation).runColdStart, 3, 5, false},
+	"pending-commit":   {(*simulation).runRollbackDuringCommit, 3, 5, false},
+	"restore":          {(*simulation).runRestore, 2, 5, false},
+	"disk-faults":      {(*simulation).runDiskFaults, 3, 5, false},
+	"transient-faults": {(*simulation).runTransientFaults, 3, 5, false},
+	"partition":        {(*simulation).runPartition, 2, 5, false},
+	"recovery-return":  {(*simulation).runReturnAfterRecovery, 0, 5, false},
+	"restore-return":   {(*simulation).runReturnAfterRestore, 0, 5, false},
+	"liars":            {(*simulation).runLiars, 0, 5, true},
+	"forged-plans":     {(*simulation).runForgedPlans, 0, 10, true},
+	"wrong-shares":     {(*simulation).runWrongShares, 0, 5, true},
+	"purge":            {(*simulation).runPurge, 0, 5, true},
 }
 
 // scenario is what a seed fixes before the run.
@@ -60,6 +70,7 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string) scenar
 	options := clustertest.Options{
 		GroupCount:   drawWeighted(random, map[int]int{5: 46, 10: 46, 20: 6, 40: 2}),
 		RestartDelay: restartDelay,
+		NewMachine:   func(host *memnet.Host) throttle.Machine { return machine{host} },
 		ConfigureServer: func(id topology.ServerID, settings *config.Server, options *server.Options) {
 			settings.DirectAggregation = seed%4 == 0
 			// Small objects then have shares in files of their own as well as in logs.
@@ -77,13 +88,15 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string) scenar
 		options.GroupCount = groupCount
 	}
 	// The CPU time of a production grace period grows with the cluster.
-	if random.IntN(options.GroupCount/2) != 0 {
-		options.Timing = shortTiming
-	}
+	hasShortTiming := random.IntN(options.GroupCount/2) != 0
 	if episodeNames == nil {
 		episodeNames = drawEpisodeNames(random, options.GroupCount)
 	}
-	toleratesLostZone := !slices.Contains([]string{"move", "zone-loss", "restore", "disk-faults"}, episodeNames[0])
+	if hasShortTiming || slices.ContainsFunc(episodeNames, func(name string) bool { return episodes[name].needsShortTiming }) {
+		options.Timing = shortTiming
+	}
+	toleratesLostZone := slices.Contains(
+		[]string{"rank-loss", "replacement", "cold-start", "pending-commit", "transient-faults", "partition"}, episodeNames[0])
 	return scenario{seed, options, episodeNames, random.IntN(5) == 0 && toleratesLostZone}
 }
 

@@ -20,6 +20,9 @@ func TestShortSet(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(episodes)) {
 		t.Run(name, func(t *testing.T) {
+			if episodes[name].weight == 0 {
+				t.Skip("the episode is not among the default ones")
+			}
 			t.Parallel()
 			scenario := generateScenario(1, episodes[name].minGroupCount, []string{name})
 			scenario.clusterOptions.Timing = shortTiming

@@ -47,6 +47,10 @@ type simulation struct {
 	stepCount atomic.Int64
 	// isStopping is set while servers stop cleanly. They may still answer, but no census counts them.
 	isStopping atomic.Bool
+	// hasLiars is set from the first lie until the cluster has recovered from the last.
+	hasLiars atomic.Bool
+	// replaceableSegments holds the IDs of the segments that may have wrong shares.
+	replaceableSegments sync.Map
 	// mutex guards the fields below.
 	mutex        sync.Mutex
 	lastStepTime time.Time
@@ -58,6 +62,8 @@ type simulation struct {
 	diskChangeTimes map[topology.ServerID]time.Time
 	// faultyDiskServers holds the servers whose disks have ever had a fault.
 	faultyDiskServers map[topology.ServerID]bool
+	// outages holds the stopped servers that have their disks.
+	outages map[topology.ServerID]outage
 	// restoreCount counts the restores of the catalog, each of which starts a new history.
 	restoreCount int
 }
@@ -71,7 +77,7 @@ func runScenario(t *testing.T, scenario scenario, logger *slog.Logger, outputDir
 			Cluster: cluster, test: t, scenario: scenario, config: cluster.GetConfig(), logger: logger,
 			random: rand.New(rand.NewPCG(scenario.seed, 1)), destroyed: map[topology.ServerID]bool{}, nextStep: make(chan struct{}),
 			diskFaults: map[topology.ServerID]diskFault{}, diskChangeTimes: map[topology.ServerID]time.Time{},
-			faultyDiskServers: map[topology.ServerID]bool{},
+			faultyDiskServers: map[topology.ServerID]bool{}, outages: map[topology.ServerID]outage{},
 		}
 		startTime := time.Now()
 		s.workload = newWorkload(s)
@@ -95,6 +101,7 @@ func (s *simulation) runWithClients(run func()) {
 	defer cancel()
 	for index := range s.workload.clients {
 		tasks.Go(func() { s.workload.runClient(ctx, index) })
+		tasks.Go(func() { s.workload.runObserver(ctx, index) })
 	}
 	tasks.Go(func() { newMonitor(s).run(ctx) })
 	run()
@@ -106,6 +113,9 @@ func (s *simulation) runEpisodes() {
 		s.destroyServers(s.listZoneServers(s.random.IntN(s.config.Shape.ZoneCount)))
 		s.requireWithin(failoverTimeout, s.workload.putArchiveObject)
 		s.recordCoverage("every write has a reduced dimension")
+	}
+	if s.drawChance(25) {
+		s.stealCPUTime()
 	}
 	s.writeArchive(s.getBatchSize())
 	for index, name := range s.scenario.episodeNames {
@@ -122,6 +132,12 @@ func (s *simulation) runEpisodes() {
 			s.interruptRecovery()
 			s.requireRecovery()
 		}
+	}
+	// A short episode leaves too few operations to check, so transient faults follow it.
+	for s.workload.operationCount.Load() < minOperationCount {
+		s.injectTransientFault()
+		s.endTransientFaults()
+		s.requireRecovery()
 	}
 	s.requireHealthyReport()
 	s.requireKeptVersions()

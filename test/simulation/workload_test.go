@@ -1,9 +1,7 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,7 +14,6 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/test/faults/history"
 	"github.com/tinmoor/coset/test/faults/versions"
 )
@@ -26,8 +23,10 @@ const (
 	clientTimeout = 10 * time.Second
 	// hotKeyCount is the number of keys that the clients overwrite. Archive keys are written once.
 	hotKeyCount = 3
-	// headerSize is the size of the write's history.Value, with which every object starts.
-	headerSize = 8
+	// permitCount is the number of goroutines that hold permits: each client and its observer.
+	permitCount = 2 * clientCount
+	// minOperationCount is the number of operations that the history of every seed must have.
+	minOperationCount = 500
 )
 
 // workload runs the clients and records their history.
@@ -52,7 +51,7 @@ type workload struct {
 func newWorkload(s *simulation) *workload {
 	w := &workload{
 		simulation: s, history: history.New(),
-		writePermits: semaphore.NewWeighted(clientCount), operationPermits: semaphore.NewWeighted(clientCount),
+		writePermits: semaphore.NewWeighted(permitCount), operationPermits: semaphore.NewWeighted(permitCount),
 	}
 	w.archiveKeys.Store(new([]string))
 	for index := range clientCount {
@@ -70,8 +69,8 @@ func newWorkload(s *simulation) *workload {
 
 // suspend waits until no client holds one of permits, and keeps them until resume is called.
 func suspend(permits *semaphore.Weighted) (resume func()) {
-	_ = permits.Acquire(context.Background(), clientCount) // The context never ends.
-	return func() { permits.Release(clientCount) }
+	_ = permits.Acquire(context.Background(), permitCount) // The context never ends.
+	return func() { permits.Release(permitCount) }
 }
 
 // runClient performs random operations until ctx ends.
@@ -89,124 +88,53 @@ func (w *workload) runClient(ctx context.Context, clientIndex int) {
 	}
 }
 
-func (w *workload) runOperation(clientIndex int, random *rand.Rand) {
-	key, percent := fmt.Sprintf("hot/%d/%d", w.generation.Load(), random.IntN(hotKeyCount)), random.IntN(100)
-	mayWrite := len(w.simulation.config.Groups) < largeGroupCount || random.IntN(8) == 0
-	if percent < 30 && mayWrite && w.writePermits.TryAcquire(1) {
-		defer w.writePermits.Release(1)
-		if percent < 4 {
-			w.deleteObject(clientIndex, key)
+// runObserver reads from the catalog alone until ctx ends. It continues while the other operation of its client waits for a timeout.
+func (w *workload) runObserver(ctx context.Context, clientIndex int) {
+	random := rand.New(rand.NewPCG(w.simulation.scenario.seed, uint64(300+clientIndex)))
+	for w.simulation.sleepBetweenOperations(ctx, drawDuration(random, 20*time.Millisecond, 500*time.Millisecond), 3*time.Second) {
+		if w.operationPermits.Acquire(ctx, 1) != nil {
+			return
+		}
+		if key := w.drawKey(random); random.IntN(4) == 0 {
+			w.listObject(clientIndex, key)
 		} else {
-			_ = w.putObject(clientIndex, key, percent < 8) // The history has the outcome.
+			w.statObject(w.clients[clientIndex], clientIndex, key)
 		}
-		return
+		w.operationPermits.Release(1)
 	}
-	if keys := *w.archiveKeys.Load(); percent >= 65 && len(keys) > 0 {
+}
+
+func (w *workload) drawHotKey(random *rand.Rand) string {
+	return fmt.Sprintf("hot/%d/%d", w.generation.Load(), random.IntN(hotKeyCount))
+}
+
+func (w *workload) drawKey(random *rand.Rand) string {
+	if keys := *w.archiveKeys.Load(); random.IntN(2) == 0 && len(keys) > 0 {
 		// The newest writes are the ones that a fault is most likely to lose.
-		key = keys[len(keys)-1-random.IntN(1+random.IntN(len(keys)))]
+		return keys[len(keys)-1-random.IntN(1+random.IntN(len(keys)))]
 	}
-	if random.IntN(4) == 0 {
-		w.listObject(clientIndex, key)
-	} else {
-		_ = w.readObject(clientIndex, key)
-	}
+	return w.drawHotKey(random)
 }
 
-// generateContents returns the bytes of a write. One in 16 has many rows.
-func generateContents(value history.Value) []byte {
-	size := int(value) * 7919 % 50_000
-	if value%16 == 0 {
-		size += 200_000 << (value / 16 % 4)
-	}
-	// The size modulo 1,000 is the value's, so that a listing identifies the write.
-	size += 2000 - size%1000 + int(value)%1000
-	return append(binary.BigEndian.AppendUint64(nil, uint64(value)), clienttest.GenerateData(fmt.Sprint(value), size-headerSize)...)
-}
-
-func (w *workload) putObject(clientIndex int, key string, requiresAbsence bool) error {
-	event := history.Event{IsChange: true, Value: history.Value(w.lastValue.Add(1)), Label: "put"}
-	if requiresAbsence {
-		event.Condition, event.Expected = history.IfEqual, history.Absent
-	}
-	callTime, options := time.Now(), coset.PutOptions{Conditions: coset.Conditions{IfNoneMatch: requiresAbsence}}
-	contents := bytes.NewReader(generateContents(event.Value))
-	_, err := w.clients[clientIndex].Put(context.Background(), clustertest.Bucket, key, contents, options)
-	w.recordChange(clientIndex, key, callTime, event, err)
-	return err
-}
-
-func (w *workload) deleteObject(clientIndex int, key string) {
-	event, callTime := history.Event{IsChange: true, Value: history.Absent, Condition: history.IfPresent, Label: "delete"}, time.Now()
-	w.recordChange(clientIndex, key, callTime, event, w.clients[clientIndex].Delete(context.Background(), clustertest.Bucket, key))
-}
-
-func (w *workload) recordChange(clientIndex int, key string, callTime time.Time, event history.Event, err error) {
-	switch errcode.GetCode(err) {
-	case errcode.OK:
-	case errcode.Precondition, errcode.NotFound:
-		event.Outcome = history.Mismatched
-	case errcode.OutcomeUnknown:
-		event.Outcome = history.Unknown
+func (w *workload) runOperation(clientIndex int, random *rand.Rand) {
+	percent, mayWrite := random.IntN(100), len(w.simulation.config.Groups) < largeGroupCount || random.IntN(8) == 0
+	switch {
+	case percent < 35 && mayWrite && w.writePermits.TryAcquire(1):
+		defer w.writePermits.Release(1)
+		switch key := w.drawHotKey(random); {
+		case percent < 4:
+			w.deleteObject(clientIndex, key)
+		case percent < 8:
+			w.rewriteObject(clientIndex, key)
+		default:
+			_ = w.putObject(clientIndex, key, percent < 12) // The history has the outcome.
+		}
+	case percent < 75:
+		_ = w.readObject(clientIndex, w.drawKey(random))
+	case percent < 97:
+		w.readRange(clientIndex, w.drawKey(random), random)
 	default:
-		w.checkRefusal(event.Label, key, err)
-		return
-	}
-	w.recordEvent(clientIndex, key, callTime, event)
-}
-
-func (w *workload) recordEvent(clientIndex int, key string, callTime time.Time, event history.Event) {
-	w.simulation.logger.Info("operation", "client", clientIndex, "key", key, "duration", time.Since(callTime), "event", event)
-	w.operationCount.Add(1)
-	w.history.Record(key, clientIndex, callTime, event)
-}
-
-// readObject verifies every byte that arrives, also those before an error.
-func (w *workload) readObject(clientIndex int, key string) error {
-	event, callTime := history.Event{Value: history.Absent, Label: "get"}, time.Now()
-	data, err := clienttest.ReadData(context.Background(), w.clients[clientIndex], key)
-	if len(data) >= headerSize {
-		event.Value = history.Value(binary.BigEndian.Uint64(data))
-	}
-	if err == nil || len(data) >= headerSize {
-		isWritten := event.Value > 0 && int64(event.Value) <= w.lastValue.Load()
-		if !isWritten || !bytes.HasPrefix(generateContents(event.Value), data) || err == nil && len(data) != len(generateContents(event.Value)) {
-			w.simulation.reportViolation(safety, "a get of %s returned %d bytes that no client wrote", key, len(data))
-		}
-	}
-	if err == nil || errors.Is(err, coset.ErrNotFound) {
-		w.recordEvent(clientIndex, key, callTime, event)
-	} else {
-		w.checkRefusal("get", key, err)
-	}
-	return err
-}
-
-// listObject reads key through a listing, which takes another path through the catalog than a lookup.
-func (w *workload) listObject(clientIndex int, key string) {
-	event, callTime := history.Event{Value: history.Absent, Label: "list"}, time.Now()
-	page, err := w.clients[clientIndex].List(context.Background(), clustertest.Bucket, coset.ListOptions{Prefix: key})
-	if err != nil {
-		w.checkRefusal("list", key, err)
-		return
-	}
-	if len(page.Objects) > 0 && page.Objects[0].Key == key {
-		// A size that no write has leaves a value that no write has, which the check of the history reports.
-		size := page.Objects[0].Size
-		for event.Value = history.Value(size % 1000); int64(event.Value) <= w.lastValue.Load(); event.Value += 1000 {
-			if int64(len(generateContents(event.Value))) == size {
-				break
-			}
-		}
-	}
-	w.recordEvent(clientIndex, key, callTime, event)
-}
-
-// checkRefusal reports an error that the faults cannot explain.
-func (w *workload) checkRefusal(label, key string, err error) {
-	w.simulation.logger.Info("refusal", "operation", label, "key", key, "error", err)
-	expectedCodes := []errcode.Code{errcode.Unavailable, errcode.VersionExpired, errcode.Overloaded, errcode.NoSpace}
-	if !slices.Contains(expectedCodes, errcode.GetCode(err)) {
-		w.simulation.reportViolation(safety, "a %s of %s failed with the wrong kind of error: %v", label, key, err)
+		w.statWithNewClient(clientIndex, w.drawKey(random))
 	}
 }
 

@@ -102,7 +102,8 @@ func (p *pipe) sendPacketLocked(now time.Time) {
 	next := &p.packets[p.sentCount]
 	size := len(next.data.GetBytes())
 	next.arrivalTime, p.nextSendTime = p.route.enqueuePacket(now, size)
-	delay := next.arrivalTime.Sub(now) + p.drawDuration(p.sender.network.options.Jitter)
+	delay := next.arrivalTime.Sub(now) + p.drawDuration(p.sender.network.options.Jitter) + p.sender.getRemainingPauseLocked(now)
+	delay += p.receiver.getRemainingPauseLocked(now.Add(delay))
 	next.arrivalTime = getLater(now.Add((delay + timeResolution - 1).Truncate(timeResolution)), p.lastArrivalTime)
 	p.lastArrivalTime = next.arrivalTime
 	if next.data == nil {

@@ -61,7 +61,12 @@ func PlantError(test testing.TB, shares *store.Store, id segment.ID, offset int6
 	share := make([]byte, info.Length)
 	require.NoError(test, shares.ReadAt(id, share, 0))
 	addError(share[offset:], factor)
-	_, err := shares.WriteRepaired(info.Descriptor, 0, share, info.Length, store.Replacement)
+	StoreVerifiedShare(test, shares, info.Descriptor, share)
+}
+
+// StoreVerifiedShare adds share to shares, or replaces the present one, without a check against other shares.
+func StoreVerifiedShare(test testing.TB, shares *store.Store, descriptor segment.Descriptor, share []byte) {
+	_, err := shares.WriteRepaired(descriptor, 0, share, int64(len(share)), store.Replacement)
 	require.NoError(test, err)
 }
 
