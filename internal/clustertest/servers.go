@@ -195,10 +195,19 @@ func (c *Cluster) Kill(targets ...string) {
 // CutPower switches the running servers among targets off until they are started again. Their peers see only silence.
 // Each disk keeps none, half or all of its unsynced writes.
 func (c *Cluster) CutPower(targets ...string) {
+	c.cutPower(targets, func() int { return 50 * c.random.IntN(3) })
+}
+
+// CutPowerAndDropWrites is CutPower in which no disk keeps an unsynced write.
+func (c *Cluster) CutPowerAndDropWrites(targets ...string) {
+	c.cutPower(targets, func() int { return 0 })
+}
+
+func (c *Cluster) cutPower(targets []string, drawUnsyncedPercent func() int) {
 	c.detachProcesses(targets, func(node *node, detached *process) {
 		node.host.SetPoweredOff(true)
 		detached.endpoint.Close()
-		node.disk.Crash(50*c.random.IntN(3), c.random.Uint64())
+		node.disk.Crash(drawUnsyncedPercent(), c.random.Uint64())
 	})
 }
 

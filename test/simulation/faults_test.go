@@ -69,12 +69,16 @@ func (s *simulation) stopServers(servers []topology.ServerID) {
 // crashServers takes servers down at once, by SIGKILL or a power loss.
 func (s *simulation) crashServers(servers []topology.ServerID) {
 	s.recordOutages(servers)
-	if s.drawChance(50) {
+	switch s.random.IntN(3) {
+	case 0:
 		s.recordStep("kill %v", servers)
 		s.Kill(formatTargets(servers)...)
-	} else {
+	case 1:
 		s.recordStep("cut the power of %v", servers)
 		s.CutPower(formatTargets(servers)...)
+	default:
+		s.recordStep("cut the power of %v, and drop every unsynced write", servers)
+		s.CutPowerAndDropWrites(formatTargets(servers)...)
 	}
 }
 

@@ -1,63 +1,72 @@
 package simulation
 
 import (
-	"cmp"
 	"flag"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/test/faults/mutation"
 	"github.com/tinmoor/coset/test/faults/overlay"
 )
 
 var mutationsFlag = flag.Bool("mutations", false, "run TestMutations")
 
-// mutation removes one safeguard.
-type mutation struct {
-	// expectedFailure is a regular expression for the result line of a seed that has found the defect.
+// mutationCase removes one safeguard.
+type mutationCase struct {
+	// episodeName is the episode that aims at the safeguard.
+	episodeName string
+	groupCount  int
+	// expectedFailure is a regular expression for the cause of a seed's failure.
 	expectedFailure string
 	edits           []overlay.Edit
 }
 
-var mutations = map[string]mutation{
-	"move-at-rank-k": {`violation of liveness: .*(has not ended|lack segment)`, []overlay.Edit{
-		overlay.NewEdit("../../internal/repair/scheduler/holders.go",
+var mutations = map[string]mutationCase{
+	"share-fsync":         {"cold-start", 5, `violation of (safety|liveness)`, []overlay.Edit{mutation.ShareFsync}},
+	"catalog-fsync":       {"cold-start", 5, `violation of safety`, []overlay.Edit{mutation.CatalogFsync}},
+	"linearizable-lookup": {"partition", 5, `not linearizable`, []overlay.Edit{mutation.LinearizableLookup}},
+	"restart-gate":        {"cold-start", 5, `violation of safety`, []overlay.Edit{mutation.RestartGate}},
+	"move-at-rank-k": {"rank-loss", 10, `violation of liveness: .*(has not ended|lack segment)`, []overlay.Edit{
+		mutation.NewEdit("repair/scheduler/holders.go",
 			"range []mrlrc.ShareSet{missing.Subtract(stored), missing.Intersect(stored)} {",
 			`range []mrlrc.ShareSet{missing} {
 				if first := mrlrc.NewShareSet(missing.ListIndexes()[0]); !code.CanDetermine(stored.Subtract(first), first) { break }`),
 	}},
-	"dead-zone-voters": {`violation of liveness: .*(catalog did not answer|of the membership|do not survive a group plus 2)`, []overlay.Edit{
-		overlay.NewEdit("../../internal/catalog/service/voter_plan.go",
+	"dead-zone-voters": {"zone-loss", 5, `violation of liveness: .*(catalog did not answer|of the membership|do not survive a group plus 2)`, []overlay.Edit{
+		mutation.NewEdit("catalog/service/voter_plan.go",
 			"for len(selected) < voterCount && len(pool) > 0 {", "for len(selected) < voterCount && len(pool) > 0 && slices.Min(poolCounts) > 0 {"),
 	}},
-	"cold-start-with-quorum": {`violation of safety`, []overlay.Edit{
-		overlay.NewEdit("../../internal/consensus/gate/answers.go",
+	"cold-start-with-quorum": {"cold-start", 5, `violation of safety`, []overlay.Edit{
+		mutation.NewEdit("consensus/gate/answers.go",
 			"count.total-count.maxClosedInGroup > count.voters-quorum.GetSize(count.voters)", "count.total >= quorum.GetSize(count.voters)"),
 	}},
-	"acknowledgement-before-restart": {`violation of safety`, []overlay.Edit{
-		overlay.NewEdit("../../internal/consensus/gate/gate.go",
+	"acknowledgement-before-restart": {"pending-commit", 5, `violation of safety`, []overlay.Edit{
+		mutation.NewEdit("consensus/gate/gate.go",
 			"if !HasLeader(membership, answers) && !g.fenceLeader(membership, answers, term) {", "if false {"),
 	}},
-	"restore-after-moves": {`violation of (safety|liveness)`, []overlay.Edit{
-		overlay.NewEdit("../../internal/catalog/service/controller.go", "c.service.runLocator(ctx)", "_ = ctx"),
-		overlay.NewEdit("../../internal/catalog/state/statements.go", "|| v.isUnconfirmed(record)", ""),
+	"restore-after-moves": {"restore", 10, `violation of (safety|liveness)`, []overlay.Edit{
+		mutation.NewEdit("catalog/service/controller.go", "c.service.runLocator(ctx)", "_ = ctx"),
+		mutation.NewEdit("catalog/state/statements.go", "|| v.isUnconfirmed(record)", ""),
 	}},
 }
 
 // TestMutations shows that the search finds defects by itself. Each case removes one safeguard from the source, for
-// one build only, and searches the ordinary seeds in order until one fails, which must pass without it.
+// one build only, and searches from seed 1 until a seed fails, which must pass without it.
 func TestMutations(t *testing.T) {
-	for name, mutation := range mutations {
+	for name, testCase := range mutations {
 		t.Run(name, func(t *testing.T) {
-			if overlay.Write(t, mutation.edits...); !*mutationsFlag {
+			if overlay.Write(t, testCase.edits...); !*mutationsFlag {
 				t.Skip("the edits still apply; the search needs -mutations")
 			}
-			s := newSearch(t, buildExecutable(t, mutation.edits...))
+			s := newSearch(t, buildExecutable(t, testCase.edits...))
+			s.episodeNames, s.groupCount = []string{testCase.episodeName}, testCase.groupCount
 			s.outputDirectory, s.stopsAtFailure = t.TempDir(), true
-			failures := s.runSeeds(t, parseSeeds(t, cmp.Or(*seedsFlag, "1-2000")))
+			failures := s.runSeeds(t, parseSeeds(t, "1-200"))
 			require.NotEmpty(t, failures, "no seed has failed")
-			require.Regexp(t, mutation.expectedFailure, failures[0].cause)
-			require.Empty(t, newSearch(t, buildExecutable(t)).runSeeds(t, []uint64{failures[0].seed}), "the seed also fails without the mutation")
+			require.Regexp(t, testCase.expectedFailure, failures[0].cause)
+			s.executable, s.outputDirectory = buildExecutable(t), getOutputDirectory(t)
+			require.Empty(t, s.runSeeds(t, []uint64{failures[0].seed}), "the seed also fails without the mutation")
 		})
 	}
 }

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // sampleLength is the number of leading bytes by which a share is found on a disk. They are key symbols, and so random.
@@ -23,43 +26,57 @@ func (s *simulation) runPurge() {
 	key := fmt.Sprint("withdrawn/", s.workload.lastValue.Add(1))
 	segments := s.putTrackedObject(key)
 	holders := segments[0].holders
+	disks := map[topology.ServerID]topology.DiskID{}
+	for _, id := range holders {
+		disks[id] = s.GetServer(id).Store.GetDiskID()
+	}
 	group := drawElement(s.random, holders).Group
-	switch choice := s.random.IntN(4); {
+	switch choice := s.random.IntN(5); {
 	case choice == 0 && len(s.config.Groups) > s.config.Shape.ZoneCount:
 		s.startMove(group)
 		s.injectSecondFault(s.config.ListGroupServers(s.waitForMovePhase(group)))
 	case choice == 1:
 		s.makeUnavailable(drawSubset(s.random, holders, 1+s.random.IntN(2)))
+	case choice == 2:
+		s.planLoss(func(plan *lossPlan) { plan.addEach(s.drawToleratedSet()) }, s.destroyServers)
+		s.replaceDestroyedServers()
 	default:
 		s.makeUnavailable(s.config.ListGroupServers(group))
 	}
 	if s.drawChance(70) {
 		s.recordStep("overwrite %s", key)
 		_ = s.workload.putObject(0, key, false) // A second fault may make the cluster refuse it.
-		time.Sleep(drawElement(s.random, []time.Duration{0, s.config.Timing.Retention / 2, 2 * s.config.Timing.Retention}))
+		time.Sleep(drawElement(s.random, []time.Duration{0, 1, 3, 3}) * s.config.Timing.Retention / 2)
 	}
 	purge := func() error {
 		s.recordStep("purge %s", key)
-		_, err := s.workload.clients[0].Purge(s.test.Context(), clustertest.Bucket, key, coset.PurgeOptions{})
-		if err == nil {
-			s.recordCoverage("a confirmed purge was compared with the disks")
-			s.checkErased(segments)
+		record, err := s.workload.clients[0].Purge(s.test.Context(), clustertest.Bucket, key, coset.PurgeOptions{})
+		// The catalog may have stored the confirmation of an earlier call whose outcome was unknown.
+		if err != nil && !errors.Is(err, coset.ErrNotFound) {
+			return err
 		}
-		return err
+		s.recordCoverage("a confirmed purge was compared with the disks")
+		s.checkErased(segments)
+		s.checkUnerasedDisks(record, disks)
+		return nil
 	}
 	if purge() == nil {
 		return
 	}
 	s.endTransientFaults()
 	s.replaceDestroyedServers()
-	s.requireWithin(s.getRecoveryTimeout(), func() error {
-		// The catalog may have stored the confirmation of a purge whose outcome was unknown.
-		if err := purge(); !errors.Is(err, coset.ErrNotFound) {
-			return err
+	s.requireWithin(s.getRecoveryTimeout(), purge)
+}
+
+// checkUnerasedDisks requires record to name each of disks that its server no longer has.
+func (s *simulation) checkUnerasedDisks(record coset.PurgeRecord, disks map[topology.ServerID]topology.DiskID) {
+	for id, disk := range disks {
+		isNamed := slices.ContainsFunc(record.UnerasedDisks, func(named coset.RetiredDisk) bool { return named.ID == catalog.FormatDiskID(disk) })
+		if running := s.GetServer(id); running != nil && running.Store.GetDiskID() != disk && !isNamed {
+			s.reportViolation(honesty, "a purge is confirmed, but its record omits the disk that %s had when the key was written", id)
+			return
 		}
-		s.checkErased(segments)
-		return nil
-	})
+	}
 }
 
 // checkErased reports a disk, of a running server or not, that has the first bytes of a share of segments.

@@ -52,6 +52,8 @@ type scenario struct {
 	episodeNames   []string
 	// startsWithoutZone destroys a zone before the first write. It returns after the first episode.
 	startsWithoutZone bool
+	// minOperationCount is the number of operations that the history must have.
+	minOperationCount int64
 }
 
 // restartDelay is RestartSec of the systemd unit.
@@ -97,7 +99,7 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string) scenar
 	}
 	toleratesLostZone := slices.Contains(
 		[]string{"rank-loss", "replacement", "cold-start", "pending-commit", "transient-faults", "partition"}, episodeNames[0])
-	return scenario{seed, options, episodeNames, random.IntN(5) == 0 && toleratesLostZone}
+	return scenario{seed, options, episodeNames, random.IntN(5) == 0 && toleratesLostZone, 500}
 }
 
 func drawEpisodeNames(random *rand.Rand, groupCount int) (names []string) {

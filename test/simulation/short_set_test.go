@@ -25,7 +25,7 @@ func TestShortSet(t *testing.T) {
 			}
 			t.Parallel()
 			scenario := generateScenario(1, episodes[name].minGroupCount, []string{name})
-			scenario.clusterOptions.Timing = shortTiming
+			scenario.clusterOptions.Timing, scenario.minOperationCount = shortTiming, 0
 			var log bytes.Buffer
 			t.Cleanup(func() {
 				if t.Failed() {

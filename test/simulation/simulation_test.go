@@ -134,7 +134,7 @@ func (s *simulation) runEpisodes() {
 		}
 	}
 	// A short episode leaves too few operations to check, so transient faults follow it.
-	for s.workload.operationCount.Load() < minOperationCount {
+	for s.workload.operationCount.Load() < s.scenario.minOperationCount {
 		s.injectTransientFault()
 		s.endTransientFaults()
 		s.requireRecovery()

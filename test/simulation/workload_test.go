@@ -25,8 +25,6 @@ const (
 	hotKeyCount = 3
 	// permitCount is the number of goroutines that hold permits: each client and its observer.
 	permitCount = 2 * clientCount
-	// minOperationCount is the number of operations that the history of every seed must have.
-	minOperationCount = 500
 )
 
 // workload runs the clients and records their history.
