@@ -189,7 +189,7 @@ func (m *monitor) checkScrubClaim(report *health.Report, before, after *census) 
 		for _, id := range outage.shares {
 			earlier, later := before.segments[id].placement, after.segments[id].placement
 			if earlier != nil && later != nil && earlier.HasGroup(server.Group) && later.HasGroup(server.Group) &&
-				report.Scrub.CheckedAt.After(outage.startTime) && *scrubClaimFlag {
+				report.Scrub.CheckedAt.After(outage.startTime) {
 				m.reportViolation(honesty, "status says that every share was checked after %s, but %s has been down with a share of segment %s since %s",
 					report.Scrub.CheckedAt, server, id, outage.startTime)
 				return
@@ -197,8 +197,6 @@ func (m *monitor) checkScrubClaim(report *health.Report, before, after *census) 
 		}
 	}
 }
-
-var scrubClaimFlag = new(false)
 
 func sumCounts(counts []int) (sum int) {
 	for _, count := range counts {
