@@ -13,14 +13,14 @@ import (
 )
 
 func writeShares(t *testing.T, shares *store.Store, count int, uploadEpoch uint64) {
-	writes := make([]store.WholeShare, count)
+	writes := make([]store.RangeWrite, count)
 	for index := range writes {
 		written := descriptor
 		written.UploadEpoch = uploadEpoch
 		binary.LittleEndian.PutUint64(written.Nonce[:], uint64(index))
-		writes[index] = store.WholeShare{Descriptor: &written, Data: make([]byte, segment.KeyBlockSize)}
+		writes[index] = store.RangeWrite{Descriptor: &written, ShareLength: segment.KeyBlockSize, Data: make([]byte, segment.KeyBlockSize)}
 	}
-	shares.WriteWholeShares(writes)
+	shares.WriteRanges(writes, store.WaitForOneCommit)
 	require.True(t, writes[0].IsStored)
 	shares.TakeNewIDs()
 }

@@ -49,7 +49,7 @@ func (s *Service) newWriteHandlers() transport.Handlers {
 // transport.ErrWouldBlock. So does a refusal, which may have to remove a file, unless mode is store.WaitAsNeeded.
 func (s *Service) serveWrites(requests []*transport.Request, results []transport.Result, mode store.WaitMode) {
 	start := time.Now()
-	writes, positions := make([]store.ClientWrite, 0, len(requests)), make([]int, 0, len(requests))
+	writes, positions := make([]store.RangeWrite, 0, len(requests)), make([]int, 0, len(requests))
 	for position, request := range requests {
 		results[position].Err = transport.ErrWouldBlock
 		if !s.isReady() {
@@ -62,7 +62,7 @@ func (s *Service) serveWrites(requests []*transport.Request, results []transport
 			s.observeRequest(&s.Writes, start, err)
 		}
 	}
-	s.options.Store.WriteFromClients(writes, mode)
+	s.options.Store.WriteRanges(writes, mode)
 	for index, write := range writes {
 		if !write.IsExecuted {
 			continue
@@ -78,25 +78,25 @@ func (s *Service) serveWrites(requests []*transport.Request, results []transport
 
 // admitWrite decodes and authorizes request. The token is what keeps a holder of the writer's certificate from adding
 // a share to an existing segment, which repair would then use as a helper.
-func (s *Service) admitWrite(request *transport.Request, mode store.WaitMode) (store.ClientWrite, error) {
+func (s *Service) admitWrite(request *transport.Request, mode store.WaitMode) (store.RangeWrite, error) {
 	write, err := shareapi.Write.DecodeRequest(request.Header)
 	if err != nil {
-		return store.ClientWrite{}, err
+		return store.RangeWrite{}, err
 	}
 	if err := authorizeWriter(request.Peer, &write.Descriptor); err != nil {
-		return store.ClientWrite{}, err
+		return store.RangeWrite{}, err
 	}
 	credentials := s.options.Credentials
 	if err := segment.VerifyWriteToken(credentials.GetConfig(), write.Descriptor, credentials.GetSelf().Server, write.Token); err != nil {
-		return store.ClientWrite{}, err
+		return store.RangeWrite{}, err
 	}
 	if err := s.checkAdmission(&write.Descriptor); err != nil {
 		if mode == store.WaitAsNeeded {
 			s.options.Store.Abort(write.Descriptor.ComputeID(), store.FromClient)
 		}
-		return store.ClientWrite{}, err
+		return store.RangeWrite{}, err
 	}
-	return store.ClientWrite{
+	return store.RangeWrite{
 		Descriptor: &write.Descriptor, Offset: write.Offset, ShareLength: write.ShareLength, Data: request.Body, TakeData: request.TakeBody,
 	}, nil
 }

@@ -15,7 +15,11 @@ import (
 func (s testShare) tryDefer(t *testing.T, store *Store, firstRow, endRow int64) bool {
 	offset, isTaken := segment.GetRowOffset(firstRow), false
 	data := buffer.Wrap(s.data[offset:segment.GetRowOffset(endRow)])
-	isDeferred := store.TryDefer(s.descriptor, offset, data.Bytes, func() *buffer.Buffer { isTaken = true; return data })
+	writes := []RangeWrite{{
+		Descriptor: &s.descriptor, Offset: offset, ShareLength: -1, Data: data.Bytes, TakeData: func() *buffer.Buffer { isTaken = true; return data },
+	}}
+	store.WriteRanges(writes, WaitNever)
+	isDeferred := writes[0].IsExecuted && !writes[0].IsStored && writes[0].Err == nil
 	require.Equal(t, isDeferred, isTaken)
 	return isDeferred
 }
@@ -66,7 +70,7 @@ func TestDeferredRangesAreVerifiedAndBounded(t *testing.T) {
 
 func TestEmptyRangeIsNotDeferred(t *testing.T) {
 	// The transport has no buffer for an empty body.
-	require.False(t, openStore(t, vfs.NewMem()).TryDefer(newShare(1, smallLength).descriptor, 0, nil, func() *buffer.Buffer { return nil }))
+	require.False(t, newShare(1, smallLength).tryDefer(t, openStore(t, vfs.NewMem()), 0, 0))
 }
 
 func TestWriteDoesNotKeepTheCallersSlice(t *testing.T) {

@@ -198,3 +198,34 @@ func TestZerosAfterTheLastRecordAreCompacted(t *testing.T) {
 	require.Less(t, len(readAllFiles(t, fs)), minCompactionGain/4)
 	kept.requireReadable(t, store)
 }
+
+func TestZerosAheadOfTheLastBatchCountForCompaction(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	var ids []segment.ID
+	for seed := 0; store.activeLog == nil || store.activeLog.initializedLength-store.activeLog.length < minCompactionGain*3/4; seed++ {
+		share := newShare(seed, smallLength)
+		share.requireWritten(t, store)
+		ids = append(ids, share.id)
+	}
+	log := store.activeLog.logFile
+	require.Less(t, log.length, int64(minCompactionGain*5/4))
+	sealAllLogs(t, store)
+	require.NoError(t, store.Delete(ids[len(ids)/4:]...))
+	require.NoError(t, store.Close())
+	store = openStore(t, store.options.FS)
+	require.NoError(t, store.Compact())
+	require.Nil(t, store.findLog(log.number))
+}
+
+func TestSmallWriteCostsOneWriteAndOneSync(t *testing.T) {
+	counts := map[errorfs.OpKind]int{}
+	store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		counts[operation.Kind]++
+		return nil
+	})))
+	newShare(0, tinyLength).requireWritten(t, store)
+	clear(counts)
+	newShare(1, tinyLength).requireWritten(t, store)
+	writeTinyShares(t, store, 2, 20)
+	require.Equal(t, map[errorfs.OpKind]int{errorfs.OpFileWriteAt: 2, errorfs.OpFileSyncData: 2}, counts)
+}

@@ -99,6 +99,10 @@ func (s testShare) requireRepaired(test testing.TB, store *Store, mode RepairMod
 	require.True(test, isStored)
 }
 
+func (s testShare) newWrite() RangeWrite {
+	return RangeWrite{Descriptor: &s.descriptor, ShareLength: int64(len(s.data)), Data: s.data}
+}
+
 func (s testShare) write(store *Store) (bool, error) {
 	return store.Write(s.descriptor, FromClient, 0, s.data, int64(len(s.data)))
 }

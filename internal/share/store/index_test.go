@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
@@ -22,12 +23,12 @@ const tinyLength = segment.KeyBlockSize + 112
 
 // writeTinyShares stores the shares of the seeds from first to end with one commit.
 func writeTinyShares(test testing.TB, store *Store, first, end int) {
-	shares := make([]WholeShare, end-first)
+	shares := make([]RangeWrite, end-first)
 	for index := range shares {
 		share := newShare(first+index, tinyLength)
-		shares[index] = WholeShare{Descriptor: &share.descriptor, Data: share.data}
+		shares[index] = share.newWrite()
 	}
-	store.WriteWholeShares(shares)
+	store.WriteRanges(shares, WaitForOneCommit)
 	require.True(test, shares[0].IsStored, "error: %v", shares[0].Err)
 }
 
@@ -191,4 +192,49 @@ func TestScrubListingFindsACorruptHeaderInASealedLog(t *testing.T) {
 	_, ids, err := store.ListNextLog(0)
 	require.NoError(t, err)
 	require.Equal(t, []segment.ID{newShare(0, tinyLength).id, damaged.id, newShare(2, tinyLength).id}, ids)
+}
+
+func TestIndexWithoutStampsIsAdoptedWithoutAScanOfAllLogs(t *testing.T) {
+	const logCount = 2 * erasureConcurrency
+	fs := vfs.NewMem()
+	store := openStore(t, fs)
+	for seed := range logCount {
+		writeTinyShares(t, store, seed, seed+1)
+		sealAllLogs(t, store)
+	}
+	for _, table := range []byte{commitTable, stampTable} {
+		require.NoError(t, store.index.Load().database.DeleteRange([]byte{table}, []byte{table + 1}, nil))
+	}
+	for _, expectedScanCount := range []int{erasureConcurrency, 0} {
+		require.NoError(t, store.Close())
+		store = openStore(t, fs)
+		unsealed, _ := store.listUnsealedLogs()
+		require.Len(t, unsealed, expectedScanCount)
+		require.Len(t, store.ListIDs(), logCount)
+		sealAllLogs(t, store)
+	}
+}
+
+func TestFullDiskStartsReadsAndErasesWithItsIndex(t *testing.T) {
+	device := memdisk.New()
+	store, kept, erased := openStore(t, device.GetFS()), newShare(1, largeLength), newShare(2, smallLength)
+	kept.requireWritten(t, store)
+	erased.requireWritten(t, store)
+	sealAllLogs(t, store)
+	require.NoError(t, store.Close())
+
+	device.SetFreeBytes(0)
+	store = openStore(t, device.GetFS())
+	require.Empty(t, store.entries, "the log must not be scanned")
+	require.NoError(t, store.Erase(Erasure{Dead: []segment.ID{erased.id}}))
+	require.NoError(t, store.CheckErased([]segment.ID{erased.id}))
+	require.NoError(t, store.CheckDirectory())
+	// The index still lists the log that this removes.
+	device.SetFreeBytes(8 << 20)
+	require.NoError(t, store.compactLog(getEntry(t, store, kept.id).log))
+	require.NoError(t, store.Close())
+
+	store = openStore(t, device.GetFS())
+	require.Equal(t, []segment.ID{kept.id}, store.ListIDs())
+	kept.requireReadable(t, store)
 }

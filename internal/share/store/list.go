@@ -143,38 +143,3 @@ func (s *Store) scanIndexedLogs(logs ...*logFile) (listed, unlisted []record, er
 	}
 	return listed, unlisted, err
 }
-
-func (s *Store) isRetired(id segment.ID) bool {
-	s.entryMutex.RLock()
-	defer s.entryMutex.RUnlock()
-	_, isRetired := s.retired[id]
-	return isRetired
-}
-
-func (s *Store) findSealedLog(number uint64) *logFile {
-	s.entryMutex.RLock()
-	defer s.entryMutex.RUnlock()
-	if log := s.logs[number]; log != nil && log.isSealed {
-		return log
-	}
-	return nil
-}
-
-func (s *Store) findLog(number uint64) *logFile {
-	s.entryMutex.RLock()
-	defer s.entryMutex.RUnlock()
-	return s.logs[number]
-}
-
-// selectLogs returns the logs that isSelected accepts, in ascending order. isSelected runs under entryMutex.
-func (s *Store) selectLogs(isSelected func(*logFile) bool) (selected []*logFile) {
-	s.entryMutex.RLock()
-	for _, log := range s.logs {
-		if isSelected(log) {
-			selected = append(selected, log)
-		}
-	}
-	s.entryMutex.RUnlock()
-	slices.SortFunc(selected, func(a, b *logFile) int { return cmp.Compare(a.number, b.number) })
-	return selected
-}

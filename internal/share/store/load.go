@@ -70,7 +70,28 @@ func (s *Store) loadLogs(listing *directoryListing, outdated []record) error {
 	for _, path := range listing.summaryPaths {
 		_ = s.fs.Remove(path) // Only a summary without a log is left.
 	}
-	return s.loadShareFiles(listing, outdated)
+	if err := s.loadShareFiles(listing, outdated); err != nil {
+		return err
+	}
+	s.countLostShares(listing, outdated)
+	return nil
+}
+
+// countLostShares counts as damage the shares that the index listed, and that are neither stored, quarantined nor dead.
+func (s *Store) countLostShares(listing *directoryListing, outdated []record) {
+	isLost := map[segment.ID]bool{}
+	for _, listed := range outdated {
+		if _, isStored := s.Stat(listed.id); !isStored && !s.IsDead(listed.id) {
+			isLost[listed.id] = true
+		}
+	}
+	for _, share := range listing.quarantined {
+		delete(isLost, share.ID)
+	}
+	if len(isLost) > 0 {
+		s.damageCount.Add(uint64(len(isLost)))
+		s.options.Logger.Warn("the logs lack shares that the index listed", "count", len(isLost))
+	}
 }
 
 // sealLoadedLogs bounds the memory of an upgrade or a rebuild. If it fails, the entries stay in memory.

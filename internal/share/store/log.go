@@ -47,17 +47,6 @@ type logFile struct {
 
 func getStamp(info fs.FileInfo) int64 { return info.ModTime().UnixNano() }
 
-func (s *Store) requestRewrite(log *logFile, unerased ...extent) {
-	s.entryMutex.Lock()
-	defer s.entryMutex.Unlock()
-	log.needsRewrite = true
-	for _, added := range unerased {
-		if added.start < added.end {
-			log.unerased = addExtent(log.unerased, added)
-		}
-	}
-}
-
 // modifyLog runs change on the file of log and updates the stamp. The caller holds maintenanceMutex.
 // It uses a descriptor of its own: the kernel reports a failed writeback once to each, and a batch must get it.
 func (s *Store) modifyLog(log *logFile, change func(file vfs.File, fileLength int64) error) (err error) {

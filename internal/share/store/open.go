@@ -60,7 +60,7 @@ func Open(options Options) (*Store, error) {
 		files:          fileCache{files: map[fileKey]*openFile{}},
 		unremovedFiles: map[fileKey]struct{}{},
 		quarantine:     newQuarantineList(nil, 0),
-		stagings:       map[stagingKey]*staging{},
+		stagingTable:   stagingTable{stagings: map[stagingKey]*staging{}},
 	}
 	s.resetEntries()
 	if err := createDirectory(options.FS, options.Directory); err != nil {
@@ -175,6 +175,8 @@ func (s *Store) loadDirectory() error {
 		return err
 	}
 	s.quarantine = newQuarantineList(listing.quarantined, LoadState[time.Duration](s, uptimeStateName))
+	dead := slices.DeleteFunc(listing.quarantined, func(share QuarantinedShare) bool { return !s.IsDead(share.ID) })
+	_ = s.Erase(Erasure{Released: dead}) // Compact repeats a failed removal.
 	return nil
 }
 

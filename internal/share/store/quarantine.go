@@ -152,7 +152,9 @@ func (s *Store) copyFromQuarantine(share *QuarantinedShare) error {
 	isStored := false
 	err = visitChunks(share.Length, func(chunk []byte, offset int64) (err error) {
 		if err = s.readFile(key, chunk, offset); err == nil {
-			isStored, err = s.writeRange(&descriptor, fromQuarantine, isUnverified, offset, chunk, share.Length)
+			isStored, err = s.writeRange(RangeWrite{
+				Descriptor: &descriptor, Origin: fromQuarantine, IsUnverified: isUnverified, Offset: offset, Data: chunk, ShareLength: share.Length,
+			})
 		}
 		return err
 	})

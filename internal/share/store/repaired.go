@@ -29,7 +29,10 @@ func (s *Store) WriteRepaired(descriptor segment.Descriptor, offset int64, data 
 	if mode == Replacement || mode == UnverifiedReplacement {
 		origin = FromReplacement
 	}
-	return s.writeRange(&descriptor, origin, mode == Unverified || mode == UnverifiedReplacement, offset, data, shareLength)
+	return s.writeRange(RangeWrite{
+		Descriptor: &descriptor, Origin: origin, IsUnverified: mode == Unverified || mode == UnverifiedReplacement,
+		Offset: offset, Data: data, ShareLength: shareLength,
+	})
 }
 
 // replaceRecord quarantines the stored share and appends added. The caller holds the share's commit lock.
@@ -87,13 +90,4 @@ func (s *Store) clearMark(marked *entry) error {
 		return nil
 	}
 	return s.modifyLog(marked.log, func(file vfs.File, _ int64) error { return writeZeros(file, mark) })
-}
-
-func (s *Store) replaceEntry(previous *entry, current *record) {
-	s.entryMutex.Lock()
-	defer s.entryMutex.Unlock()
-	s.countEntry(previous, -1)
-	s.countEntry(&current.entry, +1)
-	s.entries[current.id] = current.entry
-	s.indexVersion++
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"maps"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,14 @@ type staging struct {
 	writebackOffset int64
 }
 
+// stagingTable holds the incomplete shares. It does no I/O.
+type stagingTable struct {
+	stagingMutex sync.Mutex
+	stagings     map[stagingKey]*staging
+	// stagedMemory is the total size of the deferred ranges of stagings, and incompleteBytes that of all their ranges.
+	stagedMemory, incompleteBytes atomic.Int64
+}
+
 // getStaging returns the staging of key, new or not. It may be finished by the time that its mutex is held.
 func (s *Store) getStaging(key stagingKey) (*staging, error) {
 	now := time.Now()
@@ -73,26 +82,30 @@ func (s *Store) getStaging(key stagingKey) (*staging, error) {
 	return current, nil
 }
 
-func (s *Store) findStaging(key stagingKey) *staging {
-	s.stagingMutex.Lock()
-	defer s.stagingMutex.Unlock()
-	return s.stagings[key]
+func (t *stagingTable) findStaging(key stagingKey) *staging {
+	t.stagingMutex.Lock()
+	defer t.stagingMutex.Unlock()
+	return t.stagings[key]
 }
 
-func (s *Store) listStagings() map[stagingKey]*staging {
-	s.stagingMutex.Lock()
-	defer s.stagingMutex.Unlock()
-	return maps.Clone(s.stagings)
+func (t *stagingTable) listStagings() map[stagingKey]*staging {
+	t.stagingMutex.Lock()
+	defer t.stagingMutex.Unlock()
+	return maps.Clone(t.stagings)
 }
 
-// lockStaging returns the unfinished staging of key with its mutex held.
-func (s *Store) lockStaging(key stagingKey) (*staging, error) {
+// lockStaging returns the unfinished staging of key with its mutex held. With WaitNever it returns nil if that is in use.
+func (s *Store) lockStaging(key stagingKey, mode WaitMode) (*staging, error) {
 	for {
 		current, err := s.getStaging(key)
 		if err != nil {
 			return nil, err
 		}
-		current.mutex.Lock()
+		if mode != WaitNever {
+			current.mutex.Lock()
+		} else if !current.mutex.TryLock() {
+			return nil, nil
+		}
 		if !current.isFinished {
 			return current, nil
 		}
@@ -101,8 +114,8 @@ func (s *Store) lockStaging(key stagingKey) (*staging, error) {
 }
 
 // renewStaging restarts the expiry of an incomplete share.
-func (s *Store) renewStaging(key stagingKey) error {
-	current := s.findStaging(key)
+func (t *stagingTable) renewStaging(key stagingKey) error {
+	current := t.findStaging(key)
 	if current == nil {
 		return errcode.New(errcode.Stale, "the server holds no range of segment %s; write again", key.id)
 	}
@@ -110,26 +123,26 @@ func (s *Store) renewStaging(key stagingKey) error {
 	return nil
 }
 
-func (s *Store) addRange(t *staging, offset, length, shareLength int64) error {
-	end := max(offset+length, t.getEnd())
+func (t *stagingTable) addRange(staging *staging, offset, length, shareLength int64) error {
+	end := max(offset+length, staging.getEnd())
 	if shareLength < 0 {
-		shareLength = t.shareLength
+		shareLength = staging.shareLength
 	}
-	if (t.shareLength >= 0 && shareLength != t.shareLength) || (shareLength >= 0 && end > shareLength) {
+	if (staging.shareLength >= 0 && shareLength != staging.shareLength) || (shareLength >= 0 && end > shareLength) {
 		return errcode.New(errcode.Invalid, "share length %d conflicts with earlier length %d or with a range that ends at %d",
-			shareLength, t.shareLength, end)
+			shareLength, staging.shareLength, end)
 	}
-	if len(t.extents) >= maxExtentCount {
+	if len(staging.extents) >= maxExtentCount {
 		return errcode.New(errcode.Invalid, "an incomplete share has at most %d disjoint ranges", maxExtentCount)
 	}
-	t.shareLength = shareLength
-	t.extents = addExtent(t.extents, extent{offset, offset + length})
+	staging.shareLength = shareLength
+	staging.extents = addExtent(staging.extents, extent{offset, offset + length})
 	var byteCount int64
-	for _, covered := range t.extents {
+	for _, covered := range staging.extents {
 		byteCount += covered.end - covered.start
 	}
-	s.incompleteBytes.Add(byteCount - t.byteCount)
-	t.byteCount = byteCount
+	t.incompleteBytes.Add(byteCount - staging.byteCount)
+	staging.byteCount = byteCount
 	return nil
 }
 

@@ -108,26 +108,12 @@ type Store struct {
 	batchMutex   sync.Mutex
 	pendingBatch *batch
 
-	// entryMutex guards the next fields, and the mutable fields of each log.
-	entryMutex sync.RWMutex
-	// entries holds all entries of the unsealed logs, and caches some of index.
-	entries map[segment.ID]entry
-	// retired holds the IDs whose entries in index are void but not deleted yet. indexVersion counts their deletions.
-	retired      map[segment.ID]struct{}
-	indexVersion uint64
-	logs         map[uint64]*logFile
-	totals       recordCounts
-	// newIDs holds the shares stored since the last TakeNewIDs.
-	newIDs []segment.ID
-	// unremovedFiles holds the files whose removal has failed.
+	entryTable
+	// unremovedFiles holds the files whose removal has failed. entryMutex guards it.
 	unremovedFiles map[fileKey]struct{}
 
-	stagingMutex sync.Mutex
-	stagings     map[stagingKey]*staging
-	// stagedMemory is the total size of the deferred ranges of stagings, and incompleteBytes that of all their ranges.
-	stagedMemory, incompleteBytes atomic.Int64
-	// commits maps the ID of each share whose record is being appended to a channel that is closed afterwards.
-	commits sync.Map
+	stagingTable
+	commitLocks
 }
 
 // GetDiskID returns the identity of the data directory.

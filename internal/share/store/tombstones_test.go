@@ -25,8 +25,8 @@ func TestOnlyADeadSegmentCannotBeWrittenAgain(t *testing.T) {
 	_, err := store.WriteRepaired(dead.descriptor, 0, dead.data, smallLength, Replacement)
 	require.ErrorIs(t, err, ErrDead)
 	require.ErrorIs(t, err, errcode.ErrStale)
-	writes := []ClientWrite{{Descriptor: &dead.descriptor, ShareLength: smallLength, Data: dead.data}}
-	store.WriteFromClients(writes, WaitForOneCommit)
+	writes := []RangeWrite{{Descriptor: &dead.descriptor, ShareLength: smallLength, Data: dead.data}}
+	store.WriteRanges(writes, WaitForOneCommit)
 	require.ErrorIs(t, writes[0].Err, ErrDead)
 	require.False(t, dead.tryDefer(t, store, 0, 1))
 

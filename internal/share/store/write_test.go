@@ -17,14 +17,14 @@ func TestWholeSharesAreDurableAndIndependent(t *testing.T) {
 	store := openStore(t, fs)
 	first, second, existing, wrong := newShare(1, smallLength), newShare(2, smallLength), newShare(3, smallLength), newShare(4, smallLength)
 	existing.requireWritten(t, store)
-	shares := []WholeShare{
-		{Descriptor: &first.descriptor, Data: first.data},
-		{Descriptor: &wrong.descriptor, Data: first.data},
-		{Descriptor: &first.descriptor, Data: first.data},
-		{Descriptor: &existing.descriptor, Data: existing.data},
-		{Descriptor: &second.descriptor, Data: second.data},
+	shares := []RangeWrite{
+		first.newWrite(),
+		{Descriptor: &wrong.descriptor, ShareLength: smallLength, Data: first.data},
+		first.newWrite(),
+		existing.newWrite(),
+		second.newWrite(),
 	}
-	store.WriteWholeShares(shares)
+	store.WriteRanges(shares, WaitForOneCommit)
 	require.ErrorIs(t, shares[1].Err, errcode.ErrCorrupt)
 	for index, isStored := range []bool{true, false, false, true, true} {
 		require.Equal(t, isStored, shares[index].IsStored, "share %d", index)
@@ -41,12 +41,12 @@ func TestOneBatchHoldsCopiedAndBorrowedShares(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	store := openStore(t, fs)
 	var shares []testShare
-	var arguments []WholeShare
+	var arguments []RangeWrite
 	for seed, length := range []int{smallLength, mediumLength, mediumLength, smallLength, smallLength, mediumLength} {
 		share := newShare(seed, length)
-		shares, arguments = append(shares, share), append(arguments, WholeShare{Descriptor: &share.descriptor, Data: share.data})
+		shares, arguments = append(shares, share), append(arguments, share.newWrite())
 	}
-	store.WriteWholeShares(arguments)
+	store.WriteRanges(arguments, WaitForOneCommit)
 	reopened := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	for _, share := range shares {
 		share.requireReadable(t, store)
@@ -72,6 +72,9 @@ func TestCachedReadReturnsOnlyVerifiedBytes(t *testing.T) {
 	}
 	require.Equal(t, share.data, data)
 	require.False(t, store.TryReadRanges(share.id, ReadRange{0, data[:8]}), "partial block")
+	store.activeLog.holeMutex.Lock()
+	require.False(t, store.TryReadRanges(share.id, ReadRange{0, data}), "a miss would wait for the hole that is being punched")
+	store.activeLog.holeMutex.Unlock()
 
 	large, block := newShare(2, largeLength), make([]byte, segment.BlockSize)
 	large.requireWritten(t, store)

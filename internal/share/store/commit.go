@@ -1,0 +1,175 @@
+package store
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/disk"
+)
+
+// writebackInterval is the number of bytes after which writeback of a share file starts, so that its fsync is short.
+const writebackInterval = 1 << 20
+
+// commitGroup collects whole small shares, which need no staging, for one commit. It holds their commit locks.
+type commitGroup struct {
+	records []inlineRecord
+	writes  []*RangeWrite
+	unlocks []func()
+}
+
+// joinGroup returns false if another commit of id is in progress.
+func (s *Store) joinGroup(group *commitGroup, id segment.ID, write *RangeWrite) bool {
+	unlock, _ := s.tryLockCommit(id)
+	if unlock == nil {
+		return false
+	}
+	if isStored, err := s.checkCommit(id); isStored || err != nil {
+		unlock()
+		write.setResult(isStored, err)
+		return true
+	}
+	added := newShareRecord(id, write.Descriptor, write.ShareLength, 0, write.IsUnverified)
+	group.records = append(group.records, inlineRecord{added, []shareRange{{0, buffer.Wrap(write.Data)}}})
+	group.writes, group.unlocks = append(group.writes, write), append(group.unlocks, unlock)
+	return true
+}
+
+func (s *Store) commitGroup(group *commitGroup) {
+	if len(group.records) == 0 {
+		return
+	}
+	err := classifyDiskError(s.commitRecords(group.records...))
+	for index, write := range group.writes {
+		write.setResult(true, err)
+		group.unlocks[index]()
+	}
+	*group = commitGroup{}
+}
+
+// checkCommit needs the commit lock of id, under which neither result changes unnoticed.
+func (s *Store) checkCommit(id segment.ID) (isStored bool, err error) {
+	_, isStored, err = s.findEntry(id)
+	return isStored, cmp.Or(err, s.checkNotDead(id))
+}
+
+func newShareRecord(id segment.ID, descriptor *segment.Descriptor, shareLength int64, fileNumber uint64, isUnverified bool) record {
+	created := newRecord(id, descriptor, shareLength, fileNumber)
+	if isUnverified {
+		created.entry.unverifiedSince = time.Now().Unix()
+	}
+	return created
+}
+
+// writeToFile writes ranges, which include the deferred ones, to the staging's file. It creates or opens that if necessary.
+func (s *Store) writeToFile(staging *staging, ranges []shareRange) error {
+	defer s.releaseDeferred(staging)
+	var byteCount int64
+	for _, part := range ranges {
+		byteCount += int64(len(part.data.Bytes))
+	}
+	// A file system may allocate a gap. Only a short one counts, or one far offset would make the disk full.
+	growth := min(staging.getEnd()-staging.fileLength, byteCount+maxInlineLength)
+	staging.fileLength = staging.getEnd()
+	reservation, err := s.monitor.Reserve(disk.ForShares, max(byteCount, growth))
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
+	if err := s.openStagingFile(staging); err != nil {
+		return err
+	}
+	if err := writeRanges(staging.file, 0, ranges); err != nil {
+		return err
+	}
+	if end := staging.extents[0].end; end-staging.writebackOffset >= writebackInterval && !staging.isComplete() {
+		staging.writebackOffset = end
+		_, err = staging.file.SyncTo(end)
+	}
+	return err
+}
+
+func (s *Store) openStagingFile(staging *staging) (err error) {
+	switch {
+	case staging.file != nil:
+	case staging.fileNumber == 0:
+		staging.fileNumber = drawNumber()
+		staging.file, err = s.createFile(s.getFilePath(makeIncompleteKey(staging.fileNumber)))
+	default:
+		// The open would create a removed file again, without its ranges.
+		path := s.getFilePath(makeIncompleteKey(staging.fileNumber))
+		if _, err = s.fs.Stat(path); err == nil {
+			staging.file, err = s.openForWriting(path)
+		}
+	}
+	return err
+}
+
+// commitStaging makes a complete share durable: its file and the file's name first, then its record.
+func (s *Store) commitStaging(key stagingKey, descriptor *segment.Descriptor, staging *staging, inlineRanges []shareRange) error {
+	added := inlineRecord{newShareRecord(key.id, descriptor, staging.shareLength, staging.fileNumber, staging.isUnverified), inlineRanges}
+	if staging.file != nil {
+		if err := s.completeFile(staging, &added.entry); err != nil {
+			return err
+		}
+	}
+	// A client's write and a repair can complete the same share at once; only one of them may append a record.
+	defer s.lockCommit(key.id)()
+	isStored, err := s.checkCommit(key.id)
+	switch {
+	case err != nil || isStored && !key.origin.isReplacing():
+		return err
+	case isStored:
+		err = s.replaceRecord(added, key.origin)
+	default:
+		err = s.commitRecords(added)
+	}
+	if err == nil {
+		staging.fileNumber = 0
+	}
+	return err
+}
+
+// completeFile makes the file of a staging durable under the name of a share file.
+func (s *Store) completeFile(staging *staging, share *entry) error {
+	if err := writeTrailer(staging.file, *share, staging.fileNumber); err != nil {
+		return err
+	}
+	if err := staging.file.SyncData(); err != nil {
+		return err
+	}
+	if err := s.fs.Rename(s.getFilePath(makeIncompleteKey(staging.fileNumber)), s.getFilePath(share.getFileKey())); err != nil {
+		return err
+	}
+	staging.isRenamed = true
+	return s.directory.Sync()
+}
+
+// commitLocks maps the ID of each share whose record is being appended to a channel that is closed afterwards.
+type commitLocks struct{ commits sync.Map }
+
+// lockCommit excludes other commits of id until the returned function is called.
+func (c *commitLocks) lockCommit(id segment.ID) (unlock func()) {
+	for {
+		unlock, released := c.tryLockCommit(id)
+		if unlock != nil {
+			return unlock
+		}
+		<-released
+	}
+}
+
+// tryLockCommit is lockCommit if no other commit of id is in progress. Otherwise it returns a nil
+// function, and a channel that is closed when that commit ends.
+func (c *commitLocks) tryLockCommit(id segment.ID) (unlock func(), released <-chan struct{}) {
+	done := make(chan struct{})
+	if other, isHeld := c.commits.LoadOrStore(id, done); isHeld {
+		return nil, other.(chan struct{})
+	}
+	return func() {
+		c.commits.Delete(id)
+		close(done)
+	}, nil
+}

@@ -1,0 +1,194 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
+)
+
+const (
+	// maxCachedEntryCount is the size of entryTable.entries above which entries of sealed logs are evicted.
+	maxCachedEntryCount = 1 << 18
+	// maxNewIDCount bounds entryTable.newIDs if nobody takes them.
+	maxNewIDCount = 1 << 18
+)
+
+// entryTable is what the store knows in memory of its logs and their records. It does no I/O.
+type entryTable struct {
+	// entryMutex guards the next fields, and the mutable fields of each log.
+	entryMutex sync.RWMutex
+	// entries holds all entries of the unsealed logs, and caches some of the index on disk.
+	entries map[segment.ID]entry
+	// retired holds the IDs whose entries in that index are void but not deleted yet. indexVersion counts their deletions.
+	retired      map[segment.ID]struct{}
+	indexVersion uint64
+	logs         map[uint64]*logFile
+	totals       recordCounts
+	// newIDs holds the shares stored since the last TakeNewIDs.
+	newIDs []segment.ID
+}
+
+// countEntry adds entry to the counts, or with a sign of -1 subtracts it. The caller holds entryMutex.
+func (t *entryTable) countEntry(entry *entry, sign int64) {
+	counts := recordCounts{ShareCount: sign, ShareBytes: sign * entry.shareLength, RecordBytes: sign * int64(entry.recordLength)}
+	if entry.unverifiedSince != 0 {
+		counts.UnverifiedCount = sign
+	}
+	t.totals.add(counts)
+	entry.log.counts.add(counts)
+}
+
+// addRecord indexes a record in memory. The caller holds entryMutex, and must retire an earlier record of the share.
+func (t *entryTable) addRecord(added *record) {
+	t.entries[added.id] = added.entry
+	t.countEntry(&added.entry, +1)
+	if log := added.entry.log; !log.isSealed {
+		log.ids = append(log.ids, added.id)
+	}
+}
+
+func (t *entryTable) replaceEntry(previous *entry, current *record) {
+	t.entryMutex.Lock()
+	defer t.entryMutex.Unlock()
+	t.countEntry(previous, -1)
+	t.countEntry(&current.entry, +1)
+	t.entries[current.id] = current.entry
+	t.indexVersion++
+}
+
+// removeEntries returns, by log, those of records that the index on disk has.
+func (t *entryTable) removeEntries(records []record) map[*logFile][]record {
+	sealed := map[*logFile][]record{}
+	t.entryMutex.Lock()
+	defer t.entryMutex.Unlock()
+	for _, removed := range records {
+		t.countEntry(&removed.entry, -1)
+		// A copy or a replacement may have taken the entry.
+		if t.entries[removed.id] == removed.entry {
+			delete(t.entries, removed.id)
+		}
+		if log := removed.entry.log; log.isSealed {
+			sealed[log], t.retired[removed.id] = append(sealed[log], removed), struct{}{}
+			t.indexVersion++
+		}
+	}
+	return sealed
+}
+
+func (t *entryTable) findCachedEntry(id segment.ID) (entry, bool) {
+	t.entryMutex.RLock()
+	defer t.entryMutex.RUnlock()
+	entry, found := t.entries[id]
+	return entry, found
+}
+
+// acceptLookup caches an entry that was read from the index at version, unless it has no log, which means that there was
+// none. It returns false if the result may be outdated.
+func (t *entryTable) acceptLookup(id segment.ID, read entry, version uint64) bool {
+	t.entryMutex.Lock()
+	defer t.entryMutex.Unlock()
+	if _, exists := t.entries[id]; exists || t.indexVersion != version {
+		return false
+	}
+	if read.log != nil {
+		t.evictEntries(2)
+		t.entries[id] = read
+	}
+	return true
+}
+
+// evictEntries examines up to count random entries while there are too many. The caller holds entryMutex.
+func (t *entryTable) evictEntries(count int) {
+	if len(t.entries) <= maxCachedEntryCount {
+		return
+	}
+	for id, cached := range t.entries {
+		if cached.log.isSealed {
+			delete(t.entries, id)
+		}
+		if count--; count == 0 || len(t.entries) <= maxCachedEntryCount {
+			return
+		}
+	}
+}
+
+func (t *entryTable) isRetired(id segment.ID) bool {
+	t.entryMutex.RLock()
+	defer t.entryMutex.RUnlock()
+	_, isRetired := t.retired[id]
+	return isRetired
+}
+
+func (t *entryTable) markNew(id segment.ID) {
+	t.entryMutex.Lock()
+	defer t.entryMutex.Unlock()
+	t.addNewID(id)
+}
+
+// addNewID needs entryMutex.
+func (t *entryTable) addNewID(id segment.ID) {
+	if len(t.newIDs) < maxNewIDCount {
+		t.newIDs = append(t.newIDs, id)
+	}
+}
+
+// TakeNewIDs returns the shares that were stored, indexed again, or renewed by their writer since the last call.
+func (t *entryTable) TakeNewIDs() []segment.ID {
+	t.entryMutex.Lock()
+	defer t.entryMutex.Unlock()
+	ids := t.newIDs
+	t.newIDs = nil
+	return ids
+}
+
+func (t *entryTable) findLog(number uint64) *logFile {
+	t.entryMutex.RLock()
+	defer t.entryMutex.RUnlock()
+	return t.logs[number]
+}
+
+func (t *entryTable) findSealedLog(number uint64) *logFile {
+	t.entryMutex.RLock()
+	defer t.entryMutex.RUnlock()
+	if log := t.logs[number]; log != nil && log.isSealed {
+		return log
+	}
+	return nil
+}
+
+// selectLogs returns the logs that isSelected accepts, in ascending order. isSelected runs under entryMutex.
+func (t *entryTable) selectLogs(isSelected func(*logFile) bool) (selected []*logFile) {
+	t.entryMutex.RLock()
+	for _, log := range t.logs {
+		if isSelected(log) {
+			selected = append(selected, log)
+		}
+	}
+	t.entryMutex.RUnlock()
+	slices.SortFunc(selected, func(a, b *logFile) int { return cmp.Compare(a.number, b.number) })
+	return selected
+}
+
+func (t *entryTable) requestRewrite(log *logFile, unerased ...extent) {
+	t.entryMutex.Lock()
+	defer t.entryMutex.Unlock()
+	log.needsRewrite = true
+	for _, added := range unerased {
+		if added.start < added.end {
+			log.unerased = addExtent(log.unerased, added)
+		}
+	}
+}
+
+// forgetLog removes log and its counts.
+func (t *entryTable) forgetLog(log *logFile) {
+	t.entryMutex.Lock()
+	defer t.entryMutex.Unlock()
+	delete(t.logs, log.number)
+	counts := log.counts
+	t.totals.add(recordCounts{
+		ShareCount: -counts.ShareCount, ShareBytes: -counts.ShareBytes, RecordBytes: -counts.RecordBytes, UnverifiedCount: -counts.UnverifiedCount,
+	})
+}
