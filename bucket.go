@@ -52,6 +52,7 @@ func newBucketInfo(bucket catalog.Bucket) BucketInfo {
 		Name: bucket.Name, CreatedAt: bucket.CreatedAt.ToTime(), WriteOnce: bucket.IsWriteOnce,
 		ObjectCount: bucket.ObjectCount, Size: bucket.LogicalBytes,
 		Versioning: Versioning(bucket.Versioning), VersionExpiry: bucket.VersionExpiry, KeptCount: bucket.KeptCount, KeptSize: bucket.KeptBytes,
+		UploadExpiry: bucket.UploadExpiry, LifecycleDocument: bucket.LifecycleDocument,
 		PurgedKeyCount: bucket.PurgedKeyCount,
 	}
 }

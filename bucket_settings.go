@@ -14,6 +14,10 @@ type BucketSettings struct {
 	// VersionExpiry is the time for which a version is kept after it was overwritten or deleted, or 0 for no limit.
 	// It also applies to the versions that are kept already.
 	VersionExpiry *time.Duration
+	// UploadExpiry aborts the multipart uploads that start from now on at that age, if it is below the cluster's. 0 removes it.
+	UploadExpiry *time.Duration
+	// LifecycleDocument is the S3 configuration from which a gateway derived the expiries, at most 2 KiB. A change of either replaces it.
+	LifecycleDocument string
 	// CORS replaces the rules that gateways apply to requests from web pages: at most 100, of 64 KiB together.
 	CORS *[]CORSRule
 }
@@ -32,6 +36,7 @@ type CORSRule struct {
 func (c *Client) ConfigureBucket(ctx context.Context, name string, settings BucketSettings) error {
 	request := catalog.ConfigureBucketRequest{
 		Name: name, Versioning: (*catalog.Versioning)(settings.Versioning), VersionExpiry: settings.VersionExpiry,
+		UploadExpiry: settings.UploadExpiry, LifecycleDocument: settings.LifecycleDocument,
 	}
 	if settings.CORS != nil {
 		rules := convertSlice(*settings.CORS, func(rule CORSRule) catalog.CORSRule { return catalog.CORSRule(rule) })

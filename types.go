@@ -67,6 +67,9 @@ type BucketInfo struct {
 	VersionExpiry time.Duration
 	// KeptCount counts the kept versions and the delete markers, and KeptSize their bytes.
 	KeptCount, KeptSize int64
+	// UploadExpiry and LifecycleDocument are those of BucketSettings.
+	UploadExpiry      time.Duration
+	LifecycleDocument string
 	// PurgedKeyCount counts the keys that were purged and have not been written since.
 	PurgedKeyCount int64
 }

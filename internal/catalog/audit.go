@@ -21,6 +21,8 @@ const (
 	AuditRestore             AuditAction = "restore"
 	AuditReleaseLostShares   AuditAction = "release-lost-shares"
 	AuditPublishCertificates AuditAction = "publish-certificates"
+	AuditSetGrants           AuditAction = "set-grants"
+	AuditRevoke              AuditAction = "revoke"
 	AuditStat                AuditAction = "stat"
 	AuditList                AuditAction = "list"
 	AuditDenied              AuditAction = "denied"
@@ -40,7 +42,7 @@ var AuditActions = []AuditAction{
 	AuditRead, AuditWrite, AuditRewrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket,
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
-	AuditConfirmErasure, AuditConfirmDestroyed,
+	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke,
 }
 
 // AuditRecord is one entry of the audit log.

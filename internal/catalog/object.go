@@ -161,6 +161,10 @@ type Bucket struct {
 	// KeptCount counts the kept versions and the delete markers, and KeptBytes their file bytes.
 	KeptCount int64 `cbor:"8,keyasint,omitempty"`
 	KeptBytes int64 `cbor:"9,keyasint,omitempty"`
+	// UploadExpiry, unless 0, shortens the cluster's for the uploads that start in this bucket.
+	UploadExpiry time.Duration `cbor:"12,keyasint,omitempty"`
+	// LifecycleDocument is the S3 configuration that set both expiries, or empty. The catalog does not interpret it.
+	LifecycleDocument string `cbor:"13,keyasint,omitempty"`
 	// PurgedKeyCount counts the keys that have a PurgeMarker.
 	PurgedKeyCount int64 `cbor:"10,keyasint,omitempty"`
 }

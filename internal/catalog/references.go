@@ -7,7 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// ReferencesEndpoint tells an administrator which keys refer to which segments.
+// ReferencesEndpoint tells an operator which keys refer to which segments.
 var ReferencesEndpoint = newEndpoint[ReferencesRequest, ReferencesPage](0x230, transport.Bulk)
 
 // ReferencesRequest selects a page of a bucket's references. Cursor is nil or the NextCursor of the previous page.
@@ -33,7 +33,7 @@ type ReferencesPage struct {
 	NextCursor []byte
 }
 
-// ListSegmentReferences returns one page of a bucket's versions and unfinished uploads. The caller must be an administrator.
+// ListSegmentReferences returns one page of a bucket's versions and unfinished uploads. The caller needs the operate grant.
 func (c *Client) ListSegmentReferences(ctx context.Context, request ReferencesRequest) (*ReferencesPage, error) {
 	return queryVoters(ctx, c, ReferencesEndpoint, &request, findEqualValue)
 }

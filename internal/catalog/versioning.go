@@ -31,6 +31,8 @@ func (v Versioning) String() string {
 // Limits of versioning.
 const (
 	MaxVersionExpiry = 100 * 365 * 24 * time.Hour
+	// MaxLifecycleSize is small because the document is a part of the bucket's record, which every commit rewrites.
+	MaxLifecycleSize = 2 << 10
 	// MaxRestoreTimeCount is the number of its latest undeletes that the history of a version shows.
 	MaxRestoreTimeCount = 16
 )
@@ -52,12 +54,18 @@ type ConfigureBucketRequest struct {
 	Name          string
 	Versioning    *Versioning    `cbor:",omitempty"`
 	VersionExpiry *time.Duration `cbor:",omitempty"`
+	UploadExpiry  *time.Duration `cbor:",omitempty"`
+	// LifecycleDocument replaces the bucket's if either expiry is set.
+	LifecycleDocument string `cbor:",omitempty"`
 	// CORS replaces the bucket's rules.
 	CORS *CORSConfiguration `cbor:",omitempty"`
 }
 
 func (r *ConfigureBucketRequest) validate() error {
-	errs := []error{ValidateBucketName(r.Name)}
+	errs := []error{ValidateBucketName(r.Name), checkRange("size of the lifecycle rules in bytes", len(r.LifecycleDocument), 0, MaxLifecycleSize)}
+	if r.UploadExpiry != nil {
+		errs = append(errs, checkRange("upload expiry", *r.UploadExpiry, 0, MaxVersionExpiry))
+	}
 	if r.Versioning != nil {
 		errs = append(errs, checkRange("versioning", *r.Versioning, VersioningEnabled, VersioningSuspended))
 	}

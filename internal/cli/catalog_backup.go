@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -67,7 +68,7 @@ func newRestoreCatalogCommand(flags *sharedFlags) *cobra.Command {
 
 func (r *restoreCommand) run(command *cobra.Command, cluster *session.Session, arguments []string) error {
 	voters, err := r.parseVoters()
-	if err != nil {
+	if err := cmp.Or(err, cluster.Credentials.GetSelf().RequireAdministrator()); err != nil {
 		return err
 	}
 	source, err := os.Open(arguments[0])

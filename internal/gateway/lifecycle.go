@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/xml"
 	"time"
 
@@ -11,24 +12,41 @@ import (
 const (
 	day           = 24 * time.Hour
 	maxExpiryDays = 36500
+
+	// minimumSizeHeader has no effect without transitions, but Terraform waits until it reads back.
+	minimumSizeHeader  = "x-amz-transition-default-minimum-object-size"
+	defaultMinimumSize = "all_storage_classes_128K"
 )
 
-// lifecycleRule is the part of S3's rule that a bucket's version expiry expresses. Each Others collects what it does not.
+var errUnsupportedLifecycle = s3error.NotImplemented.Errorf("The gateway implements lifecycle rules for the whole bucket only, with " +
+	"NoncurrentDays, DaysAfterInitiation, and ExpiredObjectDeleteMarker beside NoncurrentDays.")
+
+// lifecycleDocument is what the catalog stores, so that the rules read back as they were written.
+type lifecycleDocument struct {
+	XMLName     xml.Name        `xml:"LifecycleConfiguration"`
+	MinimumSize string          `xml:",attr,omitempty"`
+	Rules       []lifecycleRule `xml:"Rule"`
+}
+
+// lifecycleRule is the part of S3's rule that a bucket's expiries express. Each Others collects what they do not.
 type lifecycleRule struct {
 	ID     string `xml:",omitempty"`
 	Status string
-	Prefix string `xml:",omitempty"`
-	Filter struct {
-		Prefix string
-		Others []xmlElement `xml:",any"`
-	}
-	// A delete marker expires with the versions that it hides, so ExpiredObjectDeleteMarker always holds.
-	Expiration struct {
-		ExpiredObjectDeleteMarker bool
+	Prefix *string
+	Filter *lifecycleFilter
+	// A delete marker expires with the versions that it hides.
+	Expiration *struct {
+		ExpiredObjectDeleteMarker *bool
 		Others                    []xmlElement `xml:",any"`
 	}
-	NoncurrentVersionExpiration *noncurrentExpiration
-	Others                      []xmlElement `xml:",any"`
+	NoncurrentVersionExpiration    *noncurrentExpiration
+	AbortIncompleteMultipartUpload *uploadExpiration
+	Others                         []xmlElement `xml:",any"`
+}
+
+type lifecycleFilter struct {
+	Prefix *string
+	Others []xmlElement `xml:",any"`
 }
 
 type noncurrentExpiration struct {
@@ -36,58 +54,106 @@ type noncurrentExpiration struct {
 	Others         []xmlElement `xml:",any"`
 }
 
-func (rule *lifecycleRule) isSupported() bool {
-	expiration := rule.NoncurrentVersionExpiration
-	return rule.Prefix+rule.Filter.Prefix == "" && len(rule.Others)+len(rule.Filter.Others)+len(rule.Expiration.Others) == 0 &&
-		(expiration == nil || len(expiration.Others) == 0)
+type uploadExpiration struct{ DaysAfterInitiation int64 }
+
+func (rule *lifecycleRule) validate() error {
+	isEmpty := func(prefix *string) bool { return prefix == nil || *prefix == "" }
+	isInRange := func(days int64) bool { return days >= 1 && days <= maxExpiryDays }
+	switch versions, uploads := rule.NoncurrentVersionExpiration, rule.AbortIncompleteMultipartUpload; {
+	case rule.Status != enabledStatus && rule.Status != "Disabled":
+		return s3error.MalformedXML.Errorf("Status must be Enabled or Disabled.")
+	case !isEmpty(rule.Prefix), len(rule.Others) > 0, rule.Filter != nil && (!isEmpty(rule.Filter.Prefix) || len(rule.Filter.Others) > 0),
+		rule.Expiration != nil && len(rule.Expiration.Others) > 0, versions != nil && len(versions.Others) > 0:
+		return errUnsupportedLifecycle
+	case versions == nil && uploads == nil && rule.Expiration == nil:
+		return s3error.InvalidRequest.Errorf("A lifecycle rule needs at least one action.")
+	case versions != nil && !isInRange(versions.NoncurrentDays), uploads != nil && !isInRange(uploads.DaysAfterInitiation):
+		return s3error.InvalidArgument.Errorf("NoncurrentDays and DaysAfterInitiation must be from 1 to %d.", maxExpiryDays)
+	}
+	return nil
+}
+
+// toSettings returns the expiries of the enabled rules. As in S3, the shortest of each kind applies.
+func (d *lifecycleDocument) toSettings() (coset.BucketSettings, error) {
+	settings := coset.BucketSettings{VersionExpiry: new(time.Duration), UploadExpiry: new(time.Duration)}
+	if len(d.Rules) == 0 {
+		return settings, s3error.MalformedXML.Errorf("A lifecycle configuration needs at least one rule.")
+	}
+	shortenExpiry := func(expiry *time.Duration, days int64) {
+		*expiry = min(cmp.Or(*expiry, maxExpiryDays*day), time.Duration(days)*day)
+	}
+	expiresMarkers := false
+	for _, rule := range d.Rules {
+		if err := rule.validate(); err != nil {
+			return settings, err
+		} else if rule.Status != enabledStatus {
+			continue
+		}
+		if versions := rule.NoncurrentVersionExpiration; versions != nil {
+			shortenExpiry(settings.VersionExpiry, versions.NoncurrentDays)
+		}
+		if uploads := rule.AbortIncompleteMultipartUpload; uploads != nil {
+			shortenExpiry(settings.UploadExpiry, uploads.DaysAfterInitiation)
+		}
+		if markers := rule.Expiration; markers != nil && markers.ExpiredObjectDeleteMarker != nil && *markers.ExpiredObjectDeleteMarker {
+			expiresMarkers = true
+		}
+	}
+	if expiresMarkers && *settings.VersionExpiry == 0 {
+		return settings, errUnsupportedLifecycle
+	}
+	text, err := xml.Marshal(d)
+	settings.LifecycleDocument = string(text)
+	return settings, err
 }
 
 func (g *Gateway) putBucketLifecycle(r *request) error {
-	var document struct {
-		XMLName xml.Name        `xml:"LifecycleConfiguration"`
-		Rules   []lifecycleRule `xml:"Rule"`
-	}
+	var document lifecycleDocument
 	if err := r.readXML(&document); err != nil {
 		return err
 	}
-	var expiry time.Duration
-	for _, rule := range document.Rules {
-		switch expiration := rule.NoncurrentVersionExpiration; {
-		case rule.Status != enabledStatus && rule.Status != "Disabled":
-			return s3error.MalformedXML.Errorf("Status must be Enabled or Disabled.")
-		case !rule.isSupported() || expiration != nil && expiry != 0:
-			return errUnsupportedLifecycle
-		case expiration == nil || rule.Status != enabledStatus:
-		case expiration.NoncurrentDays < 1 || expiration.NoncurrentDays > maxExpiryDays:
-			return s3error.InvalidArgument.Errorf("NoncurrentDays must be from 1 to %d.", maxExpiryDays)
-		default:
-			expiry = time.Duration(expiration.NoncurrentDays) * day
-		}
+	document.MinimumSize = r.Header.Get(minimumSizeHeader)
+	settings, err := document.toSettings()
+	if err != nil {
+		return err
 	}
-	if expiry == 0 {
-		return errUnsupportedLifecycle
-	}
-	return g.configureBucket(r, coset.BucketSettings{VersionExpiry: &expiry})
+	r.setHeader(minimumSizeHeader, cmp.Or(document.MinimumSize, defaultMinimumSize))
+	return g.configureBucket(r, settings)
 }
 
-var errUnsupportedLifecycle = s3error.NotImplemented.Errorf(
-	"The gateway implements one enabled lifecycle rule: NoncurrentVersionExpiration with NoncurrentDays, for the whole bucket.")
-
-// getBucketLifecycle rounds an expiry that the command line has set up to whole days.
 func (g *Gateway) getBucketLifecycle(r *request) error {
 	info, err := g.client.StatBucket(r.Context(), r.bucket)
 	if err != nil {
 		return err
 	}
-	if info.VersionExpiry == 0 {
-		return s3error.NoSuchLifecycleConfiguration.Errorf("The bucket's kept versions do not expire.")
+	var document lifecycleDocument
+	switch {
+	case info.LifecycleDocument != "":
+		if err := xml.Unmarshal([]byte(info.LifecycleDocument), &document); err != nil {
+			return err
+		}
+	case info.VersionExpiry != 0 || info.UploadExpiry != 0:
+		document.Rules = []lifecycleRule{newLifecycleRule(info)}
+	default:
+		return s3error.NoSuchLifecycleConfiguration.Errorf("The bucket has no lifecycle rule.")
 	}
-	rule := lifecycleRule{ID: "expire-kept-versions", Status: enabledStatus}
-	rule.Expiration.ExpiredObjectDeleteMarker = true
-	rule.NoncurrentVersionExpiration = &noncurrentExpiration{NoncurrentDays: int64((info.VersionExpiry + day - 1) / day)}
-	return r.writeResult("LifecycleConfiguration", struct{ Rule lifecycleRule }{rule})
+	r.setHeader(minimumSizeHeader, cmp.Or(document.MinimumSize, defaultMinimumSize))
+	return r.writeResult("LifecycleConfiguration", struct{ Rule []lifecycleRule }{document.Rules})
+}
+
+// newLifecycleRule describes expiries that the command line or the library has set, rounded up to whole days.
+func newLifecycleRule(info coset.BucketInfo) lifecycleRule {
+	countDays := func(expiry time.Duration) int64 { return int64((expiry + day - 1) / day) }
+	rule := lifecycleRule{ID: "expire-kept-versions", Status: enabledStatus, Filter: &lifecycleFilter{Prefix: new("")}}
+	if info.VersionExpiry != 0 {
+		rule.NoncurrentVersionExpiration = &noncurrentExpiration{NoncurrentDays: countDays(info.VersionExpiry)}
+	}
+	if info.UploadExpiry != 0 {
+		rule.AbortIncompleteMultipartUpload = &uploadExpiration{countDays(info.UploadExpiry)}
+	}
+	return rule
 }
 
 func (g *Gateway) deleteBucketLifecycle(r *request) error {
-	return g.configureBucket(r, coset.BucketSettings{VersionExpiry: new(time.Duration)})
+	return g.configureBucket(r, coset.BucketSettings{VersionExpiry: new(time.Duration), UploadExpiry: new(time.Duration)})
 }

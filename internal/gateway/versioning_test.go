@@ -1,13 +1,16 @@
 package gateway_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
@@ -152,8 +155,44 @@ func checkLifecycle(f *fixture) {
 	stored := f.other.requireStatus(http.StatusOK, "GET", "?lifecycle", nil)
 	require.Equal(f, "30", stored.GetElement("NoncurrentDays"))
 	f.requireStatus(http.StatusOK, "PUT", "?lifecycle", stored.Body)
+	checkLifecycleRoundTrip(f)
 	f.requireStatus(http.StatusNoContent, "DELETE", "?lifecycle", nil)
 	f.requireError("NoSuchLifecycleConfiguration", "GET", "?lifecycle", nil)
+}
+
+// Terraform and mc compare the rules that they read with those that they wrote.
+func checkLifecycleRoundTrip(f *fixture) {
+	const sizeHeader, day = "X-Amz-Transition-Default-Minimum-Object-Size", 24 * time.Hour
+	formatRule := func(id, status, elements string) string {
+		return fmt.Sprintf("<Rule><ID>%s</ID><Status>%s</Status>%s</Rule>", id, status, elements)
+	}
+	formatVersions := func(days int) string {
+		return fmt.Sprintf("<NoncurrentVersionExpiration><NoncurrentDays>%d</NoncurrentDays></NoncurrentVersionExpiration>", days)
+	}
+	const uploads = "<AbortIncompleteMultipartUpload><DaysAfterInitiation>2</DaysAfterInitiation></AbortIncompleteMultipartUpload>"
+	const markers = "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"
+	for _, example := range []struct {
+		rules, minimumSize          string
+		versionExpiry, uploadExpiry time.Duration
+	}{
+		{formatRule("a &lt;b&gt; é", "Enabled", "<Filter><Prefix></Prefix></Filter>"+formatVersions(90)), "", 90 * day, 0},
+		{formatRule("a", "Disabled", "<Filter></Filter>"+formatVersions(90)+uploads), "varies_by_storage_class", 0, 0},
+		{formatRule("a", "Enabled", "<Prefix></Prefix>"+uploads), "", 0, 2 * day},
+		{formatRule("a", "Enabled", markers+formatVersions(9)) + formatRule("b", "Enabled", formatVersions(30)+uploads) +
+			formatRule("c", "Disabled", formatVersions(1)), "", 9 * day, 2 * day},
+	} {
+		document := `<LifecycleConfiguration xmlns="http://s3.amazonaws.com/doc/2006-03-01/">` + example.rules + "</LifecycleConfiguration>"
+		f.requireStatus(http.StatusOK, "PUT", "?lifecycle", []byte(document), sizeHeader, example.minimumSize)
+		stored := f.other.requireStatus(http.StatusOK, "GET", "?lifecycle", nil)
+		require.Contains(f, string(stored.Body), document)
+		require.Equal(f, cmp.Or(example.minimumSize, "all_storage_classes_128K"), stored.Header.Get(sizeHeader))
+		info, err := f.client.StatBucket(f.Context(), f.bucket)
+		require.NoError(f, err)
+		require.Equal(f, []time.Duration{example.versionExpiry, example.uploadExpiry}, []time.Duration{info.VersionExpiry, info.UploadExpiry})
+	}
+	require.NoError(f, f.client.ConfigureBucket(f.Context(), f.bucket, coset.BucketSettings{VersionExpiry: new(100 * day)}))
+	stored := f.requireStatus(http.StatusOK, "GET", "?lifecycle", nil)
+	require.Equal(f, []string{"100", "2"}, append(stored.ListElements("NoncurrentDays"), stored.GetElement("DaysAfterInitiation")))
 }
 
 func checkCORS(f *fixture) {

@@ -36,6 +36,7 @@ func (k Kind) String() string {
 const (
 	claimsScheme        = "coset"
 	minValidSerialClaim = "min-valid-serial"
+	previousGrantsClaim = "previous-grants"
 )
 
 var clientNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
@@ -51,6 +52,8 @@ type Peer struct {
 	Zone   int
 	// Grants is set for clients only.
 	Grants Grants
+	// PreviousGrants are those before the last change, or nil without one. They allow nothing, and exist for the audit log.
+	PreviousGrants Grants
 	// Serial increases with every certificate that the CA issues.
 	Serial   uint64
 	NotAfter time.Time
@@ -119,6 +122,9 @@ func (p *Peer) encodeClaims() *url.URL {
 	if p.IsServer() {
 		query = url.Values{"zone": {strconv.Itoa(p.Zone)}}
 	}
+	if p.PreviousGrants != nil {
+		query.Set(previousGrantsClaim, p.PreviousGrants.String())
+	}
 	if p.MinValidSerial != 0 {
 		query.Set(minValidSerialClaim, strconv.FormatUint(p.MinValidSerial, 10))
 	}
@@ -149,6 +155,9 @@ func ParseClaims(certificate *x509.Certificate) (*Peer, error) {
 		peer.Grants, err = ParseGrants(claims.Query().Get("grants"))
 	default:
 		err = fmt.Errorf("unknown kind %q", claims.Host)
+	}
+	if err == nil && claims.Query().Has(previousGrantsClaim) {
+		peer.PreviousGrants, err = ParseGrants(claims.Query().Get(previousGrantsClaim))
 	}
 	if text := claims.Query().Get(minValidSerialClaim); err == nil && text != "" {
 		peer.MinValidSerial, err = strconv.ParseUint(text, 10, 64)

@@ -69,7 +69,7 @@ func (i *Issuer) SetGrants(entry ClientEntry) error {
 	if !entry.Grants.Includes(record.Grants) {
 		i.revokeSubject(record.Peer)
 	}
-	record.Grants = entry.Grants
+	record.PreviousGrants, record.Grants = record.Grants, entry.Grants
 	return i.RenewCertificate(record)
 }
 

@@ -3,6 +3,7 @@ package operations
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,7 +29,7 @@ func TestAccessControl(t *testing.T) {
 	const get = "get private/sample.vcf - "
 
 	t.Run("grants", func(t *testing.T) {
-		o := operator{t, o.cluster}
+		o := operator{T: t, cluster: o.cluster}
 		require.Equal(t, "chr1 12345 A G\n", o.requireSuccess(get+getLabFlag("reader")))
 		for _, line := range []string{get, "ls private ", "stat private/sample.vcf ", "rm private/sample.vcf ", "put DIR/sample.vcf private/new ", "bucket delete private ", "bucket create third "} {
 			o.requireFailure(line+getLabFlag("other"), exitPermission, "grant")
@@ -40,8 +41,10 @@ func TestAccessControl(t *testing.T) {
 		}
 	})
 
+	t.Run("operate", func(t *testing.T) { checkOperateCommands(operator{T: t, cluster: o.cluster}.enrolOnCall()) })
+
 	t.Run("shares", func(t *testing.T) {
-		o := operator{t, o.cluster}
+		o := operator{T: t, cluster: o.cluster}
 		reader, other := o.openLabSession("reader"), o.openLabSession("other")
 		version, err := reader.Catalog.Lookup(t.Context(), "private", "sample.vcf")
 		require.NoError(t, err)
@@ -71,7 +74,7 @@ func TestAccessControl(t *testing.T) {
 	})
 
 	t.Run("withdrawn grant", func(t *testing.T) {
-		o := operator{t, o.cluster}
+		o := operator{T: t, cluster: o.cluster}
 		earlier, err := os.ReadFile(o.getPath("clients/other/certificate.pem"))
 		require.NoError(t, err)
 		o.requireSuccess("cluster set-grants --dir DIR other --grants genomes:read --out DIR/changed")
@@ -83,10 +86,22 @@ func TestAccessControl(t *testing.T) {
 		require.ErrorContains(t, err, "revoked")
 		o.requireSuccess("ls genomes " + getLabFlag("other"))
 		o.requireFailure("put DIR/sample.vcf genomes/new "+getLabFlag("other"), exitPermission, "grant")
+		require.Contains(t, o.requireSuccess("admin audit-log --action revoke"), "subject=client/other")
+		require.Contains(t, o.requireSuccess("admin audit-log --action set-grants"), "lab=other added= removed=genomes:write grants=genomes:read")
+
+		// No certificate of this lab was published before the change.
+		o.requireSuccess("cluster enrol --dir DIR newcomer --grants genomes:read")
+		o.requireSuccess("cluster set-grants --dir DIR newcomer --add operate")
+		o.applyConfig()
+		o.requireSuccess("cluster renew --dir DIR newcomer")
+		o.applyConfig()
+		records := o.requireSuccess("admin audit-log --action set-grants")
+		require.Contains(t, records, "lab=newcomer added=operate removed= grants=operate,genomes:read")
+		require.Equal(t, 1, strings.Count(records, "lab=newcomer"), "a renewal changes no grant")
 	})
 
 	t.Run("expired", func(t *testing.T) {
-		o := operator{t, o.cluster}
+		o := operator{T: t, cluster: o.cluster}
 		o.requireSuccess("cluster enrol --dir DIR visitor --grants private:read --lifetime 1ms")
 		o.requireFailure(get+getLabFlag("visitor"), exitPermission, "expired")
 		o.requireSuccess("cluster renew --dir DIR visitor")
@@ -94,7 +109,7 @@ func TestAccessControl(t *testing.T) {
 	})
 
 	t.Run("foreign CA", func(t *testing.T) {
-		o := operator{t, o.cluster}
+		o := operator{T: t, cluster: o.cluster}
 		signed, err := o.cluster.ReadConfig()
 		require.NoError(t, err)
 		o.writeInventory("same-addresses.csv", signed.Groups...)

@@ -66,7 +66,7 @@ func (o operator) startLoad(configPath string) (finishLoad func()) {
 }
 
 func TestFleetChangesUnderLoad(t *testing.T) {
-	o := startCluster(t)
+	o := startCluster(t).enrolOnCall()
 	sparePort := devclustertest.ReservePorts(t, 16)
 	o.requireSuccess("cluster enrol --dir DIR lab1 --grants genomes:read+write")
 	finishLoad := o.startLoad(o.getPath("clients/lab1/client.toml"))
@@ -156,7 +156,7 @@ func (o operator) restartServers() {
 
 func TestDeadGroupIsDrained(t *testing.T) {
 	// The grace period does not end, so only the drain moves placements.
-	o := startClusterWithOptions(t, devcluster.Options{GroupCount: 6, Timing: topology.Timing{GracePeriod: time.Hour}})
+	o := startClusterWithOptions(t, devcluster.Options{GroupCount: 6, Timing: topology.Timing{GracePeriod: time.Hour}}).enrolOnCall()
 	finishLoad := o.startLoad(o.cluster.GetClientConfigPath())
 	o.requireSuccess("admin wait-healthy")
 	o.requireSuccess("dev kill --dir DIR g00")

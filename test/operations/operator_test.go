@@ -29,6 +29,8 @@ const (
 type operator struct {
 	*testing.T
 	cluster *devcluster.Cluster
+	// isOnCall makes every admin command use a certificate with only the operate grant.
+	isOnCall bool
 }
 
 func startCluster(t *testing.T) operator {
@@ -39,10 +41,20 @@ func startClusterWithOptions(t *testing.T, options devcluster.Options) operator 
 	if testing.Short() {
 		t.Skip("starts a cluster of processes")
 	}
-	return operator{t, devclustertest.StartCluster(t, options)}
+	return operator{T: t, cluster: devclustertest.StartCluster(t, options)}
+}
+
+// enrolOnCall returns o with isOnCall set.
+func (o operator) enrolOnCall() operator {
+	o.requireSuccess("cluster enrol --dir DIR on-call --grants operate")
+	o.isOnCall = true
+	return o
 }
 
 func (o operator) expandLine(line string) []string {
+	if o.isOnCall && strings.HasPrefix(line, "admin ") {
+		line = getLabFlag("on-call") + " " + line
+	}
 	arguments := strings.Fields(line)
 	for index := range arguments {
 		arguments[index] = strings.Replace(arguments[index], "DIR", o.cluster.GetDirectory(), 1)
@@ -75,6 +87,8 @@ func (o operator) inspectServers() map[topology.ServerID]*membership.Status {
 	connection, err := o.cluster.OpenSession()
 	require.NoError(o, err)
 	defer connection.Close()
+	_, err = connection.Catalog.RefreshMap(o.Context()) // The map brings the newest list of servers.
+	require.NoError(o, err)
 	details := map[topology.ServerID]*membership.Status{}
 	for _, inspection := range membership.InspectServers(o.Context(), connection.Transport, connection.Credentials.GetConfig().ListServers(), time.Minute) {
 		require.NoError(o, inspection.Err)

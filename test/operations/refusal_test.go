@@ -14,7 +14,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	o.requireSuccess("admin wait-healthy")
 
 	t.Run("stopping", func(t *testing.T) {
-		o := operator{t, o.cluster}
+		o := operator{T: t, cluster: o.cluster}
 		require.Contains(t, o.requireSuccess("admin can-stop z1"), "file survives 3 more losses; the catalog survives 2 more losses; writes use dimension 40")
 		o.requireFailure("admin can-stop z1 z2", exitRefused, "file is unreadable")
 		o.requireFailure("admin can-stop g00s14 g01s14 g02s14", exitRefused, "the catalog survives 1 more")
@@ -23,7 +23,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	})
 
 	t.Run("maintenance", func(t *testing.T) {
-		o := operator{t, o.cluster}
+		o := operator{T: t, cluster: o.cluster}
 		o.requireFailure("admin maintenance begin g01s01", exitUsage, "whole groups")
 		o.requireSuccess("admin maintenance begin g02 --dry-run")
 		o.requireSuccess("admin maintenance begin g01")
@@ -33,7 +33,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	})
 
 	t.Run("live servers that lack shares", func(t *testing.T) {
-		o := operator{t, o.cluster}
+		o := operator{T: t, cluster: o.cluster}
 		const wiped = " --dir DIR g03s01 g03s02 g03s03"
 		o.requireSuccess("admin repair pause")
 		require.Contains(t, o.requireSuccess("admin repair limit 50MB/s"), "paused")
@@ -50,7 +50,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	})
 
 	t.Run("restart", func(t *testing.T) {
-		o := operator{t, o.cluster}
+		o := operator{T: t, cluster: o.cluster}
 		o.requireSuccess("admin restart all --command false --dry-run")
 		o.requireFailure("admin restart all --command false", exitFailure, "--command failed")
 		o.requireFailure("admin restart all --command true --timeout 2s", exitRefused, "waiting for the restart")
@@ -58,7 +58,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	})
 
 	t.Run("locking out", func(t *testing.T) {
-		o := operator{t, o.cluster}
+		o := operator{T: t, cluster: o.cluster}
 		// Each case signs with a copy of the CA, so that the cases are independent.
 		signChange := func(name string, lines ...string) string {
 			o.copyDirectory("ca", name+"/ca")

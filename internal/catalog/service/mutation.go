@@ -37,6 +37,9 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err != nil {
 		return nil, err
 	}
+	if err := s.verifyCertificates(mutation.PublishCertificates); err != nil {
+		return nil, err
+	}
 	if mutation.ApplyConfig != nil {
 		if _, err := s.options.Credentials.VerifySignedConfig(mutation.ApplyConfig.Signed); err != nil {
 			return nil, err

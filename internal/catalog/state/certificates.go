@@ -2,8 +2,12 @@ package state
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // GetCertificate returns the published certificate of subject, or the zero value.
@@ -25,7 +29,8 @@ func (v *View) ListCertificates(startAfter string) *catalog.Page[catalog.Publish
 func (t *transaction) publishCertificates(certificates []catalog.PublishedCertificate) {
 	count := 0
 	for _, certificate := range certificates {
-		if certificate.Serial > t.GetCertificate(certificate.Subject).Serial {
+		if previous := t.GetCertificate(certificate.Subject); certificate.Serial > previous.Serial {
+			t.auditGrantChange(parseClaims(previous.PEM), parseClaims(certificate.PEM))
 			certificate.IsInstalled = false
 			t.storeRecord(makeNameKey(tableCertificate, certificate.Subject), &certificate)
 			count++
@@ -34,6 +39,40 @@ func (t *transaction) publishCertificates(certificates []catalog.PublishedCertif
 	if count > 0 {
 		t.editCluster().Map.CertificateEpoch++
 		t.appendAudit(catalog.AuditPublishCertificates, "", "", fmt.Sprintf("count=%d", count))
+	}
+}
+
+// parseClaims returns nil unless certificatePEM starts with a certificate of a server or a client.
+func parseClaims(certificatePEM []byte) *identity.Peer {
+	chain, err := identity.ParseCertificates(certificatePEM)
+	if err != nil {
+		return nil
+	}
+	peer, _ := identity.ParseClaims(chain[0])
+	return peer
+}
+
+// auditGrantChange records how the grants of next differ from those of previous, the lab's published certificate or nil.
+func (t *transaction) auditGrantChange(previous, next *identity.Peer) {
+	if next == nil || next.IsServer() || !t.config.IsUpgraded() {
+		return
+	}
+	earlier := next.PreviousGrants
+	if previous != nil && !previous.IsRevoked(t.config) {
+		earlier = previous.Grants
+	}
+	if !maps.Equal(earlier, next.Grants) {
+		t.appendAudit(catalog.AuditSetGrants, "", "", fmt.Sprintf("lab=%s added=%s removed=%s grants=%s",
+			next.Name, next.Grants.Subtract(earlier), earlier.Subtract(next.Grants), next.Grants))
+	}
+}
+
+// auditRevocations records the revocations that next adds to the current configuration.
+func (t *transaction) auditRevocations(next *topology.Config) {
+	for _, subject := range slices.Sorted(maps.Keys(next.Revocations)) {
+		if serial := next.Revocations[subject]; serial != t.config.Revocations[subject] && t.config.IsUpgraded() {
+			t.appendAudit(catalog.AuditRevoke, "", "", fmt.Sprintf("subject=%s highest_serial=%d", subject, serial))
+		}
 	}
 }
 

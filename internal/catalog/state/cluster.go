@@ -78,6 +78,7 @@ func (t *transaction) applyConfig(signed []byte) error {
 	}
 	t.retireRemovedGroups(config)
 	t.replaceRemovedGroups(config)
+	t.auditRevocations(config)
 	t.storeConfig(config, signed)
 	t.appendAudit(catalog.AuditApplyConfig, "", "", fmt.Sprintf("serial=%d", config.Serial))
 	return nil

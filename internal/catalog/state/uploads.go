@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/hex"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -76,7 +77,8 @@ func (t *transaction) createUpload(request *catalog.CreateUploadRequest) error {
 	}
 	t.storeRecord(makeUploadKey(tableUpload, reference), upload)
 	t.countUpload(bucket, upload, +1)
-	t.scheduleTask(t.counters.Clock+t.config.Timing.UploadExpiry, &task{Upload: reference, PartList: upload.PartList})
+	expiry := min(t.config.Timing.UploadExpiry, cmp.Or(bucket.UploadExpiry, t.config.Timing.UploadExpiry))
+	t.scheduleTask(t.counters.Clock+expiry, &task{Upload: reference, PartList: upload.PartList})
 	t.appendAudit(catalog.AuditCreateUpload, reference.Bucket, reference.Key, hex.EncodeToString(reference.ID[:]))
 	return nil
 }

@@ -33,6 +33,12 @@ func (t *transaction) configureBucket(request *catalog.ConfigureBucketRequest) e
 			t.scheduleTask(t.counters.Clock, &task{Expiry: &expiryTask{Bucket: bucket.Name, ID: bucket.ExpiryTask}})
 		}
 	}
+	if request.UploadExpiry != nil && t.config.IsUpgraded() {
+		bucket.UploadExpiry, changes = *request.UploadExpiry, append(changes, fmt.Sprint("upload_expiry=", *request.UploadExpiry))
+	}
+	if (request.VersionExpiry != nil || request.UploadExpiry != nil) && t.config.IsUpgraded() {
+		bucket.LifecycleDocument = request.LifecycleDocument
+	}
 	if request.CORS != nil {
 		t.storeRecord(makeNameKey(tableCORS, bucket.Name), request.CORS)
 		changes = append(changes, fmt.Sprint("cors_rule_count=", len(request.CORS.Rules)))

@@ -395,3 +395,17 @@ func TestFormat2StoresNoAliasOrPurgeMarker(t *testing.T) {
 	h.purgeAndConfirm(catalog.PurgeRequest{Key: "key"})
 	h.requireNoKeyRecords(tablePurgeMarker)
 }
+
+func TestBucketShortensTheUploadExpiry(t *testing.T) {
+	for bucketExpiry, expected := range map[time.Duration]time.Duration{testUploadExpiry / 4: testUploadExpiry / 4, 2 * testUploadExpiry: testUploadExpiry} {
+		h := newHarness(t)
+		h.configureBucket(catalog.ConfigureBucketRequest{UploadExpiry: &bucketExpiry})
+		upload := h.createUpload("key")
+		h.applyCommand(&Command{Tick: new(expected - time.Second)})
+		_, err := h.GetUpload(&upload)
+		require.NoError(t, err)
+		h.applyCommand(&Command{Tick: new(time.Second)})
+		_, err = h.GetUpload(&upload)
+		require.ErrorIs(t, err, errcode.ErrUploadNotFound)
+	}
+}
