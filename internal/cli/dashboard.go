@@ -40,6 +40,9 @@ func newDashboardCommand(flags *sharedFlags) *cobra.Command {
 			page, err := dashboard.Start(command.Context(), dashboard.Options{
 				Token: token, Credentials: cluster.Credentials,
 				FetchReport: func(ctx context.Context) (*health.Report, error) { return health.FetchReport(ctx, cluster) },
+				CheckLabCertificates: func(ctx context.Context) []health.Finding {
+					return health.CheckLabCertificates(ctx, cluster, flags.timeout)
+				},
 			})
 			if err != nil {
 				return err

@@ -51,10 +51,14 @@ func startDashboard(t *testing.T, fragment string) *fixture {
 	t.Parallel()
 	f, credentials := new(fixture), identitytest.NewCluster(t, identitytest.NewConfig(10)).NewAdministratorCredentials()
 	f.setReport(func(*health.Report) {})
-	handler, err := dashboard.Start(t.Context(), dashboard.Options{Token: token, Credentials: credentials, FetchReport: func(ctx context.Context) (*health.Report, error) {
-		report := newHealthyReport(credentials.GetConfig())
-		return report, (*f.change.Load())(ctx, report)
-	}})
+	handler, err := dashboard.Start(t.Context(), dashboard.Options{
+		Token: token, Credentials: credentials,
+		FetchReport: func(ctx context.Context) (*health.Report, error) {
+			report := newHealthyReport(credentials.GetConfig())
+			return report, (*f.change.Load())(ctx, report)
+		},
+		CheckLabCertificates: func(context.Context) []health.Finding { return nil },
+	})
 	require.NoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		f.suspension.RLock()
@@ -78,8 +82,15 @@ func TestOldDataIsNeverGreen(t *testing.T) {
 		f.waitForText("state", "Out of date: "+cause)
 		require.Regexp(t, `^Updated \d+ s ago$`, f.getText("age"))
 		require.NotRegexp(t, `150 of 150|4 servers`, f.getText("figures"))
-		require.NotEqual(t, f.getBackground(".legend .server.up"), f.getBackground("#zones .server.up"))
+		require.NotEqual(t, f.getBackground(".legend .server.up"), f.getBackground("#zones .server"))
+		require.Contains(t, f.getText("details"), "Stateunknown")
+		require.NotRegexp(t, "none|Free|voter", f.getText("details"))
+		require.NotRegexp(t, `now \d|ago`, f.getText("plots"))
+		require.Equal(t, "g00s00: unknown", f.evaluate(`document.querySelector("#zones .server").ariaLabel`))
 	}
+	f.waitForText("plots", "now 0")
+	f.runSteps(chromedp.Click(`[data-server="g07s10"]`))
+	f.waitForText("details", "Stateup")
 	f.waitForText("state", "Healthy")
 	require.Equal(t, f.getBackground(".legend .server.up"), f.getBackground("#zones .server.up"))
 	func() {
@@ -113,6 +124,18 @@ func TestEachStateHasItsReasonAndNextStep(t *testing.T) {
 	f.waitForText("state", "Some files are unreadable")
 	require.NotEqual(t, degradedColor, f.getBackground("#state"))
 	require.Contains(t, f.getText("findings"), "Next step: every server is up, so run coset admin list-unreadable")
+	criticalColor := f.getBackground("#state")
+
+	for cause, change := range map[string]func(*health.Report){
+		"Writes are refused: too many servers are full": func(report *health.Report) { report.WriteRefusal = "too many servers are full" },
+		"The safety margin is unknown":                  func(report *health.Report) { report.IsMarginUnknown = true },
+		"The catalog cannot be reached from here":       func(report *health.Report) { report.CatalogError, report.IsCallerCutOff = "timeout", true },
+	} {
+		f.setReport(func(report *health.Report) { report.Healthy = false; change(report) })
+		f.waitForText("state", cause)
+		require.Equal(t, criticalColor, f.getBackground("#state"))
+		require.NotContains(t, f.getText("findings"), "recover-catalog")
+	}
 
 	f.setReport(func(report *health.Report) { report.Healthy, report.CatalogError = false, "no leader" })
 	f.waitForText("state", "No catalog quorum")
@@ -149,6 +172,34 @@ func TestServerCanBeFoundInEveryWay(t *testing.T) {
 	f.waitForText("details", "Serverg02s03")
 	f.runSteps(chromedp.EmulateViewport(360, 700))
 	require.Equal(t, "true", f.evaluate(`innerWidth === 360 && document.documentElement.scrollWidth <= 360`))
+}
+
+func TestDetailsShowProblemsAndNeverCoverTheFocus(t *testing.T) {
+	f := startDashboard(t, tokenFragment)
+	f.setReport(func(report *health.Report) { report.SurvivableLosses, report.Groups[2].Servers[3].DamageCount = 1, 20 })
+	f.waitForText("findings", "g02s03 (20)")
+	require.Contains(t, f.getText("figures"), "1 serverfurther")
+	f.runSteps(chromedp.SendKeys("#search", "g02s03"))
+	f.waitForText("details", "Last errordropped corrupt shares")
+	require.Contains(t, f.getText("details"), "Warningscorrupt shares dropped since start (20)")
+	f.runSteps(chromedp.SendKeys("#search", "9"))
+	f.waitForText("search-result", "No server")
+	require.Empty(t, f.getText("details"))
+
+	f.runSteps(chromedp.EmulateViewport(360, 500))
+	for range 80 {
+		f.runSteps(chromedp.KeyEvent(kb.Tab))
+		require.Equal(t, "true", f.evaluate(`(({ left, bottom }) =>
+			document.activeElement.contains(document.elementFromPoint(left + 4, bottom - 4)))(document.activeElement.getBoundingClientRect())`))
+	}
+	focusedID := f.evaluate(`document.activeElement.dataset.server`)
+	require.Contains(t, f.getText("details"), "Server"+focusedID)
+	require.Empty(t, f.getText("search-result"))
+	f.runSteps(chromedp.KeyEvent(kb.Escape))
+	require.Empty(t, f.getText("details"))
+	f.runSteps(chromedp.KeyEvent(kb.Enter), chromedp.Click("#details button"))
+	require.Empty(t, f.getText("details"))
+	require.Equal(t, focusedID, f.evaluate(`document.activeElement.dataset.server`))
 }
 
 func TestTokenIsTakenWithoutAReload(t *testing.T) {

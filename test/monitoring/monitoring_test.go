@@ -158,7 +158,12 @@ func checkMetrics(t *testing.T, baseURL string) {
 
 func checkDashboard(t *testing.T, cluster *devcluster.Cluster) {
 	require.Equal(t, 2, devclustertest.RunCommand(t, cluster, "dashboard", "--listen", "0.0.0.0:0").ExitCode)
-	command := exec.CommandContext(t.Context(), cluster.GetExecutable(), "dashboard", "--config", cluster.GetClientConfigPath(), "--listen", "127.0.0.1:0")
+	directory := cluster.GetDirectory()
+	devclustertest.RequireSuccess(t, cluster, "cluster", "enrol", "--dir", directory, "on-call", "--grants", "operate")
+	devclustertest.RequireSuccess(t, cluster, "cluster", "enrol", "--dir", directory, "visitor", "--grants", "genomes:read", "--lifetime", "24h")
+	devclustertest.RequireSuccess(t, cluster, "admin", "publish-certificates", filepath.Join(directory, "ca/issued"))
+	configPath := filepath.Join(directory, "clients/on-call/client.toml")
+	command := exec.CommandContext(t.Context(), cluster.GetExecutable(), "dashboard", "--config", configPath, "--listen", "127.0.0.1:0")
 	stdout, err := command.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
@@ -179,6 +184,7 @@ func checkDashboard(t *testing.T, cluster *devcluster.Cluster) {
 		page := renderPage(t, pageURL)
 		require.Contains(t, page, ">Degraded: 16 of 75 servers are down<")
 		require.Contains(t, page, "59 of 75")
+		require.Contains(t, page, "lab certificate expires within 30 days: visitor (")
 		require.Len(t, regexp.MustCompile(`class="server down" type="button" data-server="g\d\ds\d\d`).FindAllString(page, -1), 16)
 		require.Equal(t, 3, strings.Count(page, "<svg"))
 		require.NotContains(t, renderPage(t, baseURL), "g00")

@@ -23,6 +23,8 @@ import (
 const (
 	sampleInterval = 2 * time.Second
 	fetchTimeout   = 15 * time.Second
+	// certificateInterval is long because the check lists the certificates of all labs.
+	certificateInterval = time.Minute
 	// minTokenLength keeps a configured token from being guessed.
 	minTokenLength = 16
 )
@@ -49,6 +51,11 @@ type serverHistory struct {
 	Version     string    `json:"version,omitempty"`
 	LastError   string    `json:"last_error,omitempty"`
 	LastErrorAt time.Time `json:"last_error_at,omitzero"`
+	// Warnings are the server's problems in the newest report.
+	Warnings []string `json:"warnings,omitempty"`
+
+	// damageCount is that of the server's last answer.
+	damageCount uint64
 }
 
 // Options configures the dashboard.
@@ -57,6 +64,8 @@ type Options struct {
 	Token       string
 	Credentials *identity.Credentials
 	FetchReport func(context.Context) (*health.Report, error)
+	// CheckLabCertificates returns findings that a report does not cover.
+	CheckLabCertificates func(context.Context) []health.Finding
 }
 
 type dashboard struct {
@@ -64,6 +73,10 @@ type dashboard struct {
 	mutex     sync.Mutex
 	state     state
 	fetchedAt time.Time
+
+	// Only updateState uses these.
+	certificateFindings   []health.Finding
+	certificatesCheckedAt time.Time
 }
 
 // Start fetches a report now and then periodically until ctx ends, and returns the handler of the page.
@@ -102,6 +115,9 @@ func (d *dashboard) updateState(ctx context.Context) error {
 	defer cancel()
 	report, err := d.FetchReport(ctx)
 	now := time.Now()
+	if err == nil && report.CatalogError == "" && now.Sub(d.certificatesCheckedAt) >= certificateInterval {
+		d.certificateFindings, d.certificatesCheckedAt = d.CheckLabCertificates(ctx), now
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous := d.state
@@ -110,7 +126,7 @@ func (d *dashboard) updateState(ctx context.Context) error {
 		return err
 	}
 	d.state = state{
-		Report: report, Verdict: report.GetVerdict(), Findings: health.Diagnose(report, d.Credentials, now),
+		Report: report, Verdict: report.GetVerdict(), Findings: append(health.Diagnose(report, d.Credentials, now), d.certificateFindings...),
 		Samples: []sample{}, Servers: map[topology.ServerID]serverHistory{},
 	}
 	if previous.Report != nil {
@@ -122,7 +138,13 @@ func (d *dashboard) updateState(ctx context.Context) error {
 		history.Version = cmp.Or(server.Version, history.Version)
 		if server.Error != "" {
 			history.LastError, history.LastErrorAt = server.Error, now
+		} else {
+			if server.DamageCount > 0 && server.DamageCount != history.damageCount {
+				history.LastError, history.LastErrorAt = "dropped corrupt shares", now
+			}
+			history.damageCount = server.DamageCount
 		}
+		history.Warnings = report.ListServerProblems(server, now)
 		d.state.Servers[server.ID] = history
 	}
 	d.fetchedAt = now

@@ -39,7 +39,7 @@ func (o *Operator) BeginDrain(ctx context.Context, group topology.GroupID) error
 		return errcode.New(errcode.Precondition, "each server of %s holds %s, and the groups %v have room for %s; add a group first",
 			group, health.FormatBytes(load.shareBytes), receivers, health.FormatBytes(freeBytes))
 	}
-	o.printLine("Drain %s: %d placements, %d segments and %s per server move to %v.", group, load.placementCount, load.segmentCount, health.FormatBytes(load.shareBytes), receivers)
+	o.printLine("Drain %s: %s move to %v.", group, load, receivers)
 	return o.setGroupStates(ctx, state.config.ListGroupServers(group), topology.GroupActive, topology.GroupDraining)
 }
 
@@ -88,7 +88,7 @@ func (o *Operator) WaitForBalance(ctx context.Context) error {
 	}
 	for _, group := range state.Map.Groups {
 		load := state.getGroupLoad(group.ID)
-		o.printLine("%s %s: %d placements, %d segments, %s per server", group.ID, group.State, load.placementCount, load.segmentCount, health.FormatBytes(load.shareBytes))
+		o.printLine("%s %s: %s", group.ID, group.State, load)
 	}
 	o.printLine("%s", cmp.Or(state.describeImbalance(), "Every zone is balanced."))
 	return nil
@@ -121,6 +121,11 @@ type groupLoad struct {
 	segmentCount, shareBytes int64
 }
 
+func (l groupLoad) String() string {
+	return fmt.Sprintf("%s with %s (%s per server)", health.FormatCount(l.placementCount, "placement", "placements"),
+		health.FormatCount(l.segmentCount, "segment", "segments"), health.FormatBytes(l.shareBytes))
+}
+
 func (s *clusterState) getGroupLoad(group topology.GroupID) groupLoad {
 	var load groupLoad
 	for _, placement := range s.Map.Placements {
@@ -136,7 +141,7 @@ func (s *clusterState) getGroupLoad(group topology.GroupID) groupLoad {
 // describeDrain returns what the group still holds, or "".
 func (s *clusterState) describeDrain(group topology.GroupID) string {
 	if load := s.getGroupLoad(group); load.placementCount > 0 {
-		return fmt.Sprintf("group %s is in %d placements with %d segments (%s per server)", group, load.placementCount, load.segmentCount, health.FormatBytes(load.shareBytes))
+		return fmt.Sprintf("group %s is in %s", group, load)
 	}
 	if index := slices.IndexFunc(s.Map.Voters, func(voter topology.ServerID) bool { return voter.Group == group }); index >= 0 {
 		return fmt.Sprintf("server %s is a catalog voter", s.Map.Voters[index])
@@ -149,7 +154,8 @@ func (s *clusterState) describeImbalance() string {
 	var findings []string
 	for _, placement := range s.Map.Placements {
 		if placement.Successor != 0 {
-			findings = append(findings, fmt.Sprintf("placement %d has %d segments to move", placement.ID, s.Placements[placement.ID].SegmentCount))
+			findings = append(findings, fmt.Sprintf("placement %d has %s to move", placement.ID,
+				health.FormatCount(s.Placements[placement.ID].SegmentCount, "segment", "segments")))
 		}
 	}
 	for zone := range s.config.Shape.ZoneCount {

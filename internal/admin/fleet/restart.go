@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -59,7 +60,7 @@ func (o *Operator) RestartServers(ctx context.Context, plan RestartPlan) error {
 		}
 	}
 	return o.commitChange(ctx, func(context.Context) error {
-		o.printLine("Restarted %d servers.", totalCount)
+		o.printLine("Restarted %s.", health.FormatCount(totalCount, "server", "servers"))
 		return nil
 	})
 }

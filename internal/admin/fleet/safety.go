@@ -39,7 +39,7 @@ func formatMargin(margin int, subject, failure string) string {
 	if margin < 0 {
 		return subject + " " + failure
 	}
-	return fmt.Sprintf("%s survives %d more losses", subject, margin)
+	return subject + " survives " + health.FormatCount(margin, "more loss", "more losses")
 }
 
 func (a stopAssessment) isSafe(margin int) bool {

@@ -69,6 +69,16 @@ func (r *Report) listServerChecks(now time.Time) []serverCheck {
 	}
 }
 
+// ListServerProblems returns the problems of one server that is up, each with its detail.
+func (r *Report) ListServerProblems(server *ServerReport, now time.Time) (problems []string) {
+	for _, check := range r.listServerChecks(now) {
+		if description := check.describe(server); server.Up && description != "" {
+			problems = append(problems, check.problem+strings.TrimPrefix(description, server.ID.String()))
+		}
+	}
+	return problems
+}
+
 // ListServerFindings returns the problems of single servers, one finding for each kind.
 func (r *Report) ListServerFindings(now time.Time) (findings []Finding) {
 	var live []*ServerReport

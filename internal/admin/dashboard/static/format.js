@@ -1,4 +1,5 @@
 export const formatCount = (count) => count.toLocaleString("en");
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatDigits = (value) => String(Number(value.toPrecision(3)));
 
 export function formatBytes(count) {

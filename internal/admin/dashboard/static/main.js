@@ -1,5 +1,5 @@
 import { createElement, setChildren } from "./elements.js";
-import { formatBytes, formatCount, formatDigits, formatDuration } from "./format.js";
+import { formatBytes, formatCount, formatDigits, formatDuration, formatQuantity } from "./format.js";
 import { createPlot } from "./plot.js";
 import { createDetails, createZones, findServer } from "./servers.js";
 
@@ -28,15 +28,15 @@ function describeRepair({ repair, degraded_segment_count: degradedCount }) {
 
 function describeMargin(report) {
   if (report.margin_unknown) return "unknown";
-  return report.survivable_losses < 0 ? "unreadable" : `${report.survivable_losses} servers`;
+  return report.survivable_losses < 0 ? "unreadable" : formatQuantity(report.survivable_losses, "server");
 }
 
 function showFigures(report, isStale) {
   const fromServers = (value) => (isStale ? "unknown" : value);
   const fromCatalog = (value) => (isStale || report.catalog_error ? "unknown" : value);
   const figures = [
-    ["Safety margin", fromCatalog(describeMargin(report)), "more losses that every file survives"],
-    ["Servers up", fromServers(`${report.servers_up} of ${report.servers_total}`), `in ${report.groups.length} groups`],
+    ["Safety margin", fromCatalog(describeMargin(report)), "further losses that every file survives"],
+    ["Servers up", fromServers(`${report.servers_up} of ${report.servers_total}`), `in ${formatQuantity(report.groups.length, "group")}`],
     ["Degraded segments", fromCatalog(formatCount(report.degraded_segment_count)), `repair: ${fromCatalog(describeRepair(report))}`],
     ["Files", fromCatalog(formatCount(report.object_count)), fromCatalog(formatBytes(report.logical_bytes))],
     ["Stored", fromServers(formatBytes(report.stored_bytes)), fromServers(`${formatBytes(report.free_bytes)} free of ${formatBytes(report.total_bytes)}`)],
@@ -60,22 +60,23 @@ function showPage() {
   if (!latest) return showState(requestError ? "critical" : "", requestError ?? "Loading");
   const { report, verdict, findings, samples } = latest;
   const staleCause = requestError ?? latest.error ?? (getAge() > maxAgeMilliseconds ? "the dashboard has no newer report" : undefined);
-  document.body.classList.toggle("stale", staleCause !== undefined);
+  const isStale = staleCause !== undefined;
+  document.body.classList.toggle("stale", isStale);
   if (staleCause) showState("critical", `Out of date: ${staleCause}`);
   else showState(verdict.level, describeVerdict(verdict));
   setChildren("age", [`Updated ${formatDuration(Math.round(getAge() / 1000))} ago`]);
   setChildren("catalog", report.catalog_leader && !staleCause ? [`Catalog leader ${report.catalog_leader}`] : []);
-  showFigures(report, staleCause !== undefined);
+  showFigures(report, isStale);
   const staleFinding = { problem: "the cluster's state is unknown", action: "check that coset dashboard runs, and run coset doctor" };
   setChildren("findings", (staleCause ? [staleFinding] : findings).map(({ problem, action }) =>
     createElement("li", {}, problem, createElement("div", { class: "detail" }, `Next step: ${action}`))));
-  setChildren("zones", createZones(report, selectedID));
-  setChildren("details", createDetails(latest, selectedID));
+  setChildren("zones", createZones(report, selectedID, isStale));
+  setChildren("details", createDetails(latest, selectedID, isStale));
   setChildren("plots", [
-    createPlot("Share read latency", samples, [["read_p99_ms", "p99"], ["read_p50_ms", "median"]], (value) => `${formatDigits(value)} ms`),
-    createPlot("Repair traffic", samples, [["repair_rate", "all"], ["cross_group_rate", "across groups"]], (value) => `${formatBytes(value)}/s`),
-    createPlot("Degraded segments", samples, [["degraded_segments", "now"]], formatCount),
-  ]);
+    ["Share read latency", [["read_p99_ms", "p99"], ["read_p50_ms", "median"]], (value) => `${formatDigits(value)} ms`],
+    ["Repair traffic", [["repair_rate", "all"], ["cross_group_rate", "across groups"]], (value) => `${formatBytes(value)}/s`],
+    ["Degraded segments", [["degraded_segments", "now"]], formatCount],
+  ].map(([title, series, formatValue]) => createPlot(title, samples, series, formatValue, isStale)));
 }
 
 async function refreshPage() {
@@ -105,15 +106,34 @@ function takeToken() {
   refreshPage();
 }
 
-function selectServer(id) {
-  selectedID = id ?? selectedID;
+// selectServer closes the details if id is undefined.
+function selectServer(id, searchMessage = "") {
+  selectedID = id;
+  setChildren("search-result", [searchMessage]);
   showPage();
 }
 
-for (const type of ["click", "focusin"]) {
-  document.getElementById("zones").addEventListener(type, (event) => selectServer(event.target.closest(".server")?.dataset.server));
+function closeDetails() {
+  // The focus would otherwise be lost with the button that has it.
+  if (document.getElementById("details").contains(document.activeElement)) document.querySelector(`[data-server="${selectedID}"]`)?.focus();
+  selectServer(undefined);
 }
-document.getElementById("search").addEventListener("input", (event) => latest && selectServer(findServer(latest.servers, event.target.value)));
+
+for (const type of ["click", "focusin"]) {
+  document.getElementById("zones").addEventListener(type, (event) => {
+    const button = event.target.closest(".server");
+    if (!button) return;
+    selectServer(button.dataset.server);
+    // The style sheet's scroll padding keeps the button above the details.
+    button.scrollIntoView({ block: "nearest" });
+  });
+}
+document.getElementById("search").addEventListener("input", ({ target: { value } }) => {
+  const id = latest && findServer(latest.servers, value);
+  selectServer(id, id || !value.trim() ? "" : "No server has this name or address.");
+});
+document.getElementById("details").addEventListener("click", (event) => event.target.closest("button") && closeDetails());
+addEventListener("keydown", (event) => event.key === "Escape" && closeDetails());
 addEventListener("hashchange", takeToken);
 document.addEventListener("visibilitychange", showPage);
 setInterval(showPage, 1000);

@@ -9,7 +9,7 @@ function roundUpScale(value) {
 }
 
 // createPlot draws the fields of samples that series names, as [field, label] pairs. A null value leaves a gap.
-export function createPlot(title, samples, series, formatValue) {
+export function createPlot(title, samples, series, formatValue, isStale) {
   const highest = Math.max(0, ...samples.flatMap((sample) => series.map(([field]) => sample[field] ?? 0)));
   const scale = highest > 0 ? roundUpScale(highest) : 2;
   const endTime = samples.at(-1)?.time ?? 0;
@@ -27,12 +27,12 @@ export function createPlot(title, samples, series, formatValue) {
     return createSVGElement("path", { class: `series-${seriesIndex}`, d: commands.join("") });
   });
   const legend = series.map(([field, label], seriesIndex) => {
-    const latest = samples.at(-1)?.[field];
+    const latest = isStale ? null : samples.at(-1)?.[field];
     return createElement("span", { class: `series-${seriesIndex}` }, `${label} ${latest == null ? "–" : formatValue(latest)}`);
   });
   return createElement("div", { class: "panel" },
     createElement("h2", {}, title, createElement("span", { class: "legend" }, ...legend)),
     createSVGElement("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": title }, ...axes, ...lines,
-      createSVGElement("text", { x: left, y: height - 4 }, `${Math.round(span / 1000)} s ago`),
-      createSVGElement("text", { x: width, y: height - 4, "text-anchor": "end" }, "now")));
+      createSVGElement("text", { x: left, y: height - 4 }, `${Math.round(span / 1000)} s ${isStale ? "earlier" : "ago"}`),
+      createSVGElement("text", { x: width, y: height - 4, "text-anchor": "end" }, isStale ? "last sample" : "now")));
 }

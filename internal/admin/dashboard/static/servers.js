@@ -2,53 +2,59 @@
 import { createElement } from "./elements.js";
 import { formatBytes, formatCount } from "./format.js";
 
-function getServerState(server) {
+function getServerState(server, isStale) {
+  if (isStale) return ["unknown", "unknown"];
   if (!server.up) return ["down", server.disk_failure ? "disk failed" : "down"];
   if (server.slow) return ["slow", "slow"];
   if (server.full) return ["full", "full"];
   return server.catching_up ? ["rebuilding", "lacks shares"] : ["up", "up"];
 }
 
-function createServer(server, slot, selectedID) {
-  const [className, description] = getServerState(server);
+function createServer(server, slot, selectedID, isStale) {
+  const [className, description] = getServerState(server, isStale);
   const attributes = {
-    class: `server ${className}${server.voting ? " voter" : ""}`, type: "button", "data-server": server.id,
+    class: `server ${className}${server.voting && !isStale ? " voter" : ""}`, type: "button", "data-server": server.id,
     title: `${server.id}: ${description}`, "aria-label": `${server.id}: ${description}`, "aria-pressed": server.id === selectedID,
   };
   // The hidden name lets the browser's own search find the server.
   return createElement("button", attributes, String(slot), createElement("span", { class: "name" }, ` ${server.id}`));
 }
 
-function createGroup(group, selectedID) {
+function createGroup(group, selectedID, isStale) {
   const state = group.state === "active" && group.placement_count === 0 ? "unused" : group.state;
   return createElement("div", { class: `group ${state}` },
     createElement("div", {}, group.id, createElement("span", { class: "detail" }, state === "active" ? "" : ` ${state}`)),
-    createElement("div", { class: "slots" }, ...group.servers.map((server, slot) => createServer(server, slot, selectedID))));
+    createElement("div", { class: "slots" }, ...group.servers.map((server, slot) => createServer(server, slot, selectedID, isStale))));
 }
 
-export function createZones(report, selectedID) {
+export function createZones(report, selectedID, isStale) {
   return Object.entries(Object.groupBy(report.groups, (group) => group.zone)).map(([zone, groups]) =>
-    createElement("div", {}, createElement("h3", {}, `Zone ${zone}`), ...groups.map((group) => createGroup(group, selectedID))));
+    createElement("div", {}, createElement("h3", {}, `Zone ${zone}`), ...groups.map((group) => createGroup(group, selectedID, isStale))));
 }
 
 // findServer takes a name or an address, and returns the ID or undefined.
 export function findServer(servers, text) {
   const query = text.trim().toLowerCase();
-  return Object.keys(servers).find((id) => [id, servers[id].address, servers[id].address.replace(/:\d+$/, "")].includes(query));
+  return Object.keys(servers).find((id) => [id, servers[id].address, servers[id].address.replace(/:\d+$/, "")]
+    .some((name) => name.toLowerCase() === query));
 }
 
-export function createDetails({ report, servers }, id) {
+export function createDetails({ report, servers }, id, isStale) {
   const server = report.groups.flatMap((group) => group.servers).find((candidate) => candidate.id === id);
   if (!server) return [];
   const history = servers[id];
   const rows = [
-    ["Server", id], ["State", getServerState(server)[1]], ["Address", history.address], ["Version", history.version ?? "unknown"],
-    ["Last error", history.last_error ? `${history.last_error} (${new Date(history.last_error_at).toLocaleString()})` : "none"],
+    ["Server", id], ["State", getServerState(server, isStale)[1]], ["Address", history.address], ["Version", history.version ?? "unknown"],
   ];
-  if (server.up) {
-    rows.push(["Shares", `${formatCount(server.share_count)}, ${formatBytes(server.stored_bytes)}`], ["Free", formatBytes(server.free_bytes)],
+  if (history.last_error) rows.push(["Last error", `${history.last_error} (seen ${new Date(history.last_error_at).toLocaleString()})`]);
+  if (server.up && !isStale) {
+    rows.push(["Warnings", history.warnings?.join("; ") ?? "none"],
+      ["Shares", `${formatCount(server.share_count)}, ${formatBytes(server.stored_bytes)}`], ["Free", formatBytes(server.free_bytes)],
       ["Catalog voter", server.voting ? "yes" : "no"], ["Certificate expires", server.certificate_expires_at?.slice(0, 10) ?? "unknown"],
       ["Last scrub", server.scrubbed_at?.slice(0, 10) ?? "none yet"]);
   }
-  return rows.map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)));
+  return [
+    createElement("dl", {}, ...rows.map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)))),
+    createElement("button", { type: "button", title: "Close (Escape)" }, "Close"),
+  ];
 }
