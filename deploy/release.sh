@@ -31,7 +31,7 @@ for platform in $platforms; do
 	mkdir "$stage"
 	GOOS=$system GOARCH=$architecture go build -trimpath -o "$stage/" \
 		-ldflags "-s -w -X github.com/tinmoor/coset/internal/buildinfo.version=$VERSION" ./cmd/coset
-	cp -R docs deploy "$work_directory/completions" "$stage/"
+	cp -R CHANGELOG.md docs deploy "$work_directory/completions" "$stage/"
 	tar -C "$work_directory" -czf "dist/$name.tar.gz" "$name"
 	if [ "$system" = linux ]; then
 		GOARCH=$architecture STAGE=$stage "$work_directory/nfpm" package \

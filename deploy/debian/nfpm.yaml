@@ -20,6 +20,8 @@ contents:
   - {src: "${STAGE}/completions/coset.zsh", dst: /usr/share/zsh/vendor-completions/_coset, expand: true}
   - {src: "${STAGE}/completions/coset.fish", dst: /usr/share/fish/vendor_completions.d/coset.fish, expand: true}
   - {src: "${STAGE}/docs", dst: /usr/share/doc/coset/docs, type: tree, expand: true}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/coset/CHANGELOG.md}
+  - {src: deploy/monitoring, dst: /usr/share/doc/coset/deploy/monitoring, type: tree}
   - {src: deploy/sysctl/60-coset.conf, dst: /usr/lib/sysctl.d/60-coset.conf}
   - {src: deploy/systemd/*.service, dst: /lib/systemd/system/}
   - {src: deploy/systemd/coset-.service.d/10-hardening.conf, dst: /lib/systemd/system/coset-.service.d/10-hardening.conf}

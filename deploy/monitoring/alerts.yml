@@ -82,7 +82,8 @@ groups:
         annotations:
           summary: "The shares of {{ $value }} segments contradict each other. Run coset admin check --reported, and stop no server."
       - alert: CosetScrubOverdue
-        expr: time() - coset_scrub_timestamp_seconds > 30 * 86400
+        # Until a server has completed a scrub, the age is that of its first one.
+        expr: time() - (coset_scrub_timestamp_seconds > 0 or coset_scrub_pass_start_timestamp_seconds > 0) > 30 * 86400
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -92,6 +93,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Retired disks hold {{ $value }} share indexes of one file. Destroy them, and record that with coset admin retired-disks."
+      - alert: CosetAuditLogNotExported
+        expr: max(coset_audit_unexported_records) >= 50e6
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} audit records are not exported, and the log keeps 100 million. Export them with coset admin audit-log."
       - alert: CosetCertificateExpiring
         expr: coset_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

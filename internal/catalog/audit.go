@@ -1,5 +1,14 @@
 package catalog
 
+import "context"
+
+const (
+	// AuditCapacity is the number of records that the audit log keeps at least.
+	AuditCapacity = 100_000_000
+	// AuditWarningCount is the number of unexported records from which doctor warns.
+	AuditWarningCount = AuditCapacity / 2
+)
+
 // AuditAction names what an audit record's caller did.
 type AuditAction string
 
@@ -23,6 +32,7 @@ const (
 	AuditPublishCertificates AuditAction = "publish-certificates"
 	AuditSetGrants           AuditAction = "set-grants"
 	AuditRevoke              AuditAction = "revoke"
+	AuditConfirmExport       AuditAction = "confirm-export"
 	AuditStat                AuditAction = "stat"
 	AuditList                AuditAction = "list"
 	AuditDenied              AuditAction = "denied"
@@ -42,7 +52,7 @@ var AuditActions = []AuditAction{
 	AuditRead, AuditWrite, AuditRewrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket,
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
-	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke,
+	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport,
 }
 
 // AuditRecord is one entry of the audit log.
@@ -73,4 +83,10 @@ type AuditPage struct {
 	Records           []AuditRecord
 	IsTruncated       bool
 	NextAfterSequence uint64
+}
+
+// ConfirmAuditExport records that the audit log is stored elsewhere up to sequence. It deletes nothing.
+func (c *Client) ConfirmAuditExport(ctx context.Context, sequence uint64) error {
+	_, err := c.executeMutation(ctx, &Mutation{ConfirmAuditExport: &sequence})
+	return err
 }

@@ -55,6 +55,8 @@ type Mutation struct {
 	ConfirmErasure  *ConfirmErasureRequest  `cbor:"43,keyasint,omitempty"`
 
 	ConfirmDisksDestroyed *[]topology.DiskID `cbor:"50,keyasint,omitempty"`
+	// ConfirmAuditExport states that the audit log is stored elsewhere up to this sequence.
+	ConfirmAuditExport *uint64 `cbor:"60,keyasint,omitempty"`
 
 	PublishCertificates *[]PublishedCertificate `cbor:"30,keyasint,omitempty"`
 	// ConfirmCertificate states that the caller has stored its published certificate.

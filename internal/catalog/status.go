@@ -112,6 +112,8 @@ type Status struct {
 	Map        *topology.Map
 	Totals     Totals
 	Placements map[topology.PlacementID]PlacementTotals
+	// UnexportedAuditCount counts the audit records after the last confirmed export, including any that are dropped already.
+	UnexportedAuditCount int64 `cbor:",omitempty"`
 	// ExposedIndexCount is that of RetiredDisks.
 	ExposedIndexCount int `cbor:",omitempty"`
 	// Groups has the groups that reported to this leader, in ascending order.

@@ -59,6 +59,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return checkRange("disk count", len(*m.ConfirmDisksDestroyed), 1, MaxListLimit)
 	case m.PublishCertificates != nil:
 		return validateCertificates(*m.PublishCertificates)
+	case m.ConfirmAuditExport != nil && !config.IsUpgraded():
+		return newInvalidError("the cluster records exports of the audit log only after the last step of its upgrade")
 	case m.RecordReads != nil:
 		return validateAuditRecords(*m.RecordReads)
 	default:

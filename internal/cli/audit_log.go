@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -74,6 +75,21 @@ func newAuditLogCommand(flags *sharedFlags) *cobra.Command {
 	command.Flags().StringVar((*string)(&query.Action), "action", "", "only this action, such as read, stat, list, write, delete or denied")
 	command.Flags().BoolVar(&isJSON, "json", false, "print a JSON array, with one element per line")
 	return command
+}
+
+func newConfirmAuditExportCommand(flags *sharedFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "confirm-audit-export SEQUENCE",
+		Short: "Record that the audit log is saved up to SEQUENCE, so that doctor warns only of later records",
+		Args:  cobra.ExactArgs(1),
+		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
+			sequence, err := strconv.ParseUint(arguments[0], 10, 64)
+			if err != nil {
+				return errcode.New(errcode.Invalid, "SEQUENCE is %q; expected the sequence number of the last exported record", arguments[0])
+			}
+			return cluster.Catalog.ConfirmAuditExport(command.Context(), sequence)
+		}),
+	}
 }
 
 func listAuditRecords(ctx context.Context, client *catalog.Client, query catalog.AuditQuery, pageTimeout time.Duration) iter.Seq2[catalog.AuditRecord, error] {

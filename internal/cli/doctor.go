@@ -46,6 +46,10 @@ func newDoctorCommand(flags *sharedFlags) *cobra.Command {
 				err = printJSON(command.OutOrStdout(), findings)
 			} else {
 				printFindings(command.OutOrStdout(), findings)
+				_, notes := report.CheckEncryption()
+				for _, note := range notes {
+					fmt.Fprintf(command.OutOrStdout(), "Note: %s; %s\n", note.Problem, note.Action)
+				}
 				_, err = fmt.Fprintf(command.OutOrStdout(), "Checked %d servers; problems: %d\n", report.ServersTotal, len(findings))
 			}
 			return cmp.Or(err, newFindingsError(findings))

@@ -7,8 +7,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"runtime/debug"
 	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -68,11 +70,13 @@ func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags)
 		return err
 	}
 	if flags.accessLogFile != "" && flags.accessLogFile != standardStream {
-		file, err := os.OpenFile(flags.accessLogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		file, err := gateway.OpenLogFile(flags.accessLogFile, options.Logger)
 		if err != nil {
 			return errcode.New(errcode.Config, "--access-log: %w", err)
 		}
 		defer file.Close()
+		// Rotation scripts usually send this signal, which would end the process.
+		signal.Ignore(syscall.SIGHUP)
 		options.AccessLog = slog.New(slog.NewJSONHandler(file, nil))
 	} else if flags.accessLogFile != "" || options.KeysFile != "" {
 		options.AccessLog = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))

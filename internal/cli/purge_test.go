@@ -119,7 +119,7 @@ func TestRetiredDisksMatchTheirContents(t *testing.T) {
 			document := runForJSON[retiredDisksDocument](t, exitSuccess, "admin", "retired-disks")
 			require.Len(t, document.Disks, week+1)
 			require.Equal(t, expected, document.ExposedIndexCount, "week %d", week)
-			require.Equal(t, expected, cluster.GetServer(cluster.WaitForLeader()).CatalogService.GetExposedIndexCount())
+			require.Equal(t, expected, cluster.GetServer(cluster.WaitForLeader()).CatalogService.GetLocalStatus().ExposedIndexCount)
 			if expected == catalog.ExposureWarningCount-1 || expected == catalog.ExposureWarningCount {
 				var output strings.Builder
 				RunCommand(WithDialContext(t.Context(), clusterDialContext), []string{"doctor"}, strings.NewReader(""), &output, &output)

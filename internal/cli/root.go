@@ -50,6 +50,7 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 	admin := &cobra.Command{Use: "admin", Short: "Operate a running cluster, with an administrator's grant"}
 	admin.AddCommand(
 		newAuditLogCommand(flags),
+		newConfirmAuditExportCommand(flags),
 		newBackupCatalogCommand(flags),
 		newListUnreadableCommand(flags),
 		newQuotaCommand(flags),

@@ -25,6 +25,8 @@ type Status struct {
 	TotalBytes      int64  `json:"total_bytes"`
 	Version         string `json:"version,omitempty"`
 	ConfigSerial    uint64 `json:"config_serial"`
+	// IsEncrypted reports whether the data directory is on dm-crypt. It is nil if the server cannot tell.
+	IsEncrypted *bool `json:"disk_encrypted,omitempty"`
 	// ScrubbedAt is the start of the last scrub that read every share, or zero.
 	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
 	// RepairBytes counts the repair bytes that the server has sent since it started.

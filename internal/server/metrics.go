@@ -107,6 +107,7 @@ func (c metricsCollector) collectStorage(sink metricSink) {
 	sink.addGauge("unverified_shares", "Rebuilt shares that no codeword check has verified yet.", float64(status.UnverifiedCount), nil)
 	sink.addGauge("scrub_timestamp_seconds", "Start of the last complete scrub, or 0 if none has ended.",
 		convertToSeconds(status.ScrubbedAt), nil)
+	sink.addGauge("scrub_pass_start_timestamp_seconds", "Start of the scrub in progress, or 0.", convertToSeconds(c.scrubber.GetPassStart()), nil)
 }
 
 func (c metricsCollector) collectTraffic(sink metricSink) {
@@ -143,8 +144,11 @@ func (c metricsCollector) collectRoles(sink metricSink) {
 	consensus := c.CatalogService.GetConsensusStatus()
 	sink.addFlag("catalog_voter", "1 on a catalog member that has passed the restart gate.", consensus.IsGateOpen)
 	sink.addFlag("catalog_leader", "1 on the catalog leader.", consensus.IsLeader)
+	catalogStatus := c.CatalogService.GetLocalStatus()
+	sink.addGauge("audit_unexported_records", "On the catalog leader, the audit records after the last confirmed export.",
+		float64(catalogStatus.UnexportedAuditCount), nil)
 	sink.addGauge("retired_disk_exposed_indexes", "On the catalog leader, the most share indexes that retired disks may hold of one existing file.",
-		float64(c.CatalogService.GetExposedIndexCount()), nil)
+		float64(catalogStatus.ExposedIndexCount), nil)
 	sink.addGauge("down_groups", "Groups of the map without a server that is up.", float64(countDownGroups(c.Catalog.GetCachedMap())), nil)
 	if !c.Monitor.GetView().IsCoordinator {
 		return

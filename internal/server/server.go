@@ -69,9 +69,11 @@ type Server struct {
 	options   Options
 	bootID    uint64
 	startedAt time.Time
-	scrubber  *maintenance.Scrubber
-	shares    *shareservice.Service
-	throttle  *throttle.Throttle
+	// isEncrypted is that of membership.Status.
+	isEncrypted *bool
+	scrubber    *maintenance.Scrubber
+	shares      *shareservice.Service
+	throttle    *throttle.Throttle
 
 	// ctx ends at Close, or with the cause of a fatal failure.
 	ctx       context.Context
@@ -83,6 +85,7 @@ type Server struct {
 // Start opens the data directory and serves until Close. It does not wait for other servers.
 func Start(serverConfig config.Server, options Options) (*Server, error) {
 	s := &Server{config: serverConfig, options: options, bootID: rand.Uint64(), startedAt: time.Now()}
+	s.isEncrypted = detectEncryption(serverConfig.DataDirectory)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.closeOnce = sync.OnceValue(s.closeParts)
 	for _, step := range []func() error{s.openEnvironment, s.openStore, s.startServices, s.startMetrics} {

@@ -37,6 +37,7 @@ func (s *Server) getStatus() *membership.Status {
 		TotalBytes:            space.TotalBytes,
 		Version:               buildinfo.GetVersion(),
 		ConfigSerial:          s.Credentials.GetConfig().Serial,
+		IsEncrypted:           s.isEncrypted,
 		ScrubbedAt:            s.scrubber.GetScrubTime(),
 		RepairBytes:           repair.SameGroup.SentBytes + repair.CrossGroup.SentBytes,
 		CrossGroupRepairBytes: repair.CrossGroup.SentBytes,

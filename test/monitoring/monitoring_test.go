@@ -147,7 +147,7 @@ func checkMetrics(t *testing.T, baseURL string) {
 		}
 	}
 	t.Run("Promtool", func(t *testing.T) {
-		for _, arguments := range [][]string{{"check", "rules", alertsPath}, {"check", "metrics"}} {
+		for _, arguments := range [][]string{{"check", "rules", alertsPath}, {"check", "metrics"}, {"test", "rules", "testdata/alerts_test.yml"}} {
 			command := exec.CommandContext(t.Context(), findProgram(t, "promtool"), arguments...)
 			command.Stdin = strings.NewReader(metrics)
 			output, err := command.CombinedOutput()

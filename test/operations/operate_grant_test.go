@@ -35,7 +35,7 @@ func checkOperateCommands(o operator) {
 	for _, line := range []string{
 		"wait-healthy", "can-stop g02s03", "repair limit 100MB", "repair limit 0", "repair show", "scrub", "list-unreadable", "usage",
 		"quota reader 2TiB", "audit-log", "publish-certificates DIR/ca/issued", "certificates --pending", "fetch-config DIR/current.signed",
-		"backup-catalog DIR/catalog.backup",
+		"backup-catalog DIR/catalog.backup", "retired-disks", "confirm-audit-export 1",
 	} {
 		o.requireSuccess("admin " + line)
 	}
@@ -67,7 +67,9 @@ func TestOperateGrantAllowsOnlyListedMutations(t *testing.T) {
 			allowed = append(allowed, field.Name)
 		}
 	}
-	require.ElementsMatch(t, []string{"ApplyConfig", "SetGroupState", "SetRepairLimits", "SetQuota", "PublishCertificates"}, allowed)
+	require.ElementsMatch(t, []string{
+		"ApplyConfig", "SetGroupState", "SetRepairLimits", "SetQuota", "PublishCertificates", "ConfirmDisksDestroyed", "ConfirmAuditExport",
+	}, allowed)
 }
 
 // The operator knows every segment ID, as from a backup, and sends requests that no command would.

@@ -35,6 +35,9 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		addFinding(report.ExposedIndexCount >= catalog.ExposureWarningCount,
 			"destroy the disks that coset admin retired-disks lists, and record that with --confirm-destroyed; or run coset rewrite on the older files",
 			"retired disks hold up to %d share indexes of one file, of the %d that reveal nothing", report.ExposedIndexCount, credentials.GetConfig().RandomCount)
+		addFinding(report.UnexportedAuditCount >= catalog.AuditWarningCount,
+			"save the output of coset admin audit-log --json --after SEQUENCE, then run coset admin confirm-audit-export with its last sequence",
+			"%d audit records are not exported, and the log keeps only the last %d", report.UnexportedAuditCount, catalog.AuditCapacity)
 		addFinding(report.Repair.IsPaused, "run coset admin repair resume", "repair is paused")
 		findings = appendFinding(findings, "repair is stalled", report.Repair.Stalls, "remove the cause; repair then continues by itself")
 		findings = append(findings, report.listVoterFindings(credentials.GetConfig())...)
@@ -45,7 +48,8 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 	self := credentials.GetSelf()
 	addFinding(self.NotAfter.Sub(now) < identity.ExpiryWarningPeriod, "renew it",
 		"the certificate of client %s expires on %s", self.Name, self.NotAfter.Format(time.DateOnly))
-	return append(findings, report.ListServerFindings(now)...)
+	unencrypted, _ := report.CheckEncryption()
+	return append(append(findings, report.ListServerFindings(now)...), unencrypted...)
 }
 
 // AdviseOnQuorum returns the next step for a catalog that does not answer. Voters is then that of the servers' newest map.

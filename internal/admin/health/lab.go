@@ -135,8 +135,8 @@ func (r *LabReport) explainBlockedServers(config *topology.Config, zone int, blo
 		action = "ask an administrator for new credential files"
 	}
 	address, _ := config.GetAddress(first.Server)
-	r.addFinding(action, "this machine cannot use %d servers of zone %d that are not known to be down, such as %s at %s: %v",
-		len(blocked), zone, first.Server, address, first.Err)
+	r.addFinding(action, "this machine cannot use %s of zone %d that may be up, such as %s at %s: %v",
+		FormatCount(len(blocked), "server", "servers"), zone, first.Server, address, first.Err)
 }
 
 // countReducedFiles examines the readable buckets for at most timeout, after which the counts are lower bounds.
@@ -160,7 +160,8 @@ func (r *LabReport) countReducedFiles(ctx context.Context, cluster *session.Sess
 		}
 		if r.ReducedFileCounts[bucket.Name] = count; count > 0 {
 			r.addFinding("once all zones are up, run coset rewrite -r --reduced-only "+bucket.Name,
-				"%d files of bucket %s are stored below dimension %d", count, bucket.Name, cluster.Credentials.GetConfig().Dimension)
+				"%s stored below dimension %d", FormatCount(count, "file of bucket "+bucket.Name+" is", "files of bucket "+bucket.Name+" are"),
+				cluster.Credentials.GetConfig().Dimension)
 		}
 		if err != nil {
 			r.addFinding("run coset ls --reduced on it and on the later buckets",

@@ -16,7 +16,7 @@ const minEstimatePercent = 5
 func (r *Report) addCatalogStatus(config *topology.Config, status *catalog.Status) (placements []placementState) {
 	r.Leader, r.Voters = &status.Leader, status.Map.Voters
 	r.ObjectCount, r.LogicalBytes = status.Totals.ObjectCount, status.Totals.LogicalBytes
-	r.ExposedIndexCount = status.ExposedIndexCount
+	r.ExposedIndexCount, r.UnexportedAuditCount = status.ExposedIndexCount, status.UnexportedAuditCount
 	r.Repair.IsPaused, r.Repair.IsSurveyComplete, r.Healthy = status.Map.Repair.Paused, true, true
 	for index, group := range config.Groups {
 		r.Groups[index].attachReport(group.ID, status)

@@ -47,6 +47,8 @@ type Report struct {
 	DegradedSegmentCount int64 `json:"degraded_segment_count"`
 	// ReducedDimensionSegmentCount counts the segments below the full dimension, superseded ones until their retention ends.
 	ReducedDimensionSegmentCount int64 `json:"reduced_dimension_segment_count"`
+	// UnexportedAuditCount counts the audit records after the last confirmed export.
+	UnexportedAuditCount int64 `json:"unexported_audit_record_count"`
 	// ExposedIndexCount is the most share indexes that retired disks may hold of one existing file.
 	ExposedIndexCount int `json:"exposed_share_index_count"`
 	// SurvivableLosses is a lower bound on how many more servers, chosen in the worst way, can be lost with every file

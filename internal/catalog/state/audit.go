@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"strings"
@@ -11,8 +12,6 @@ import (
 )
 
 const (
-	// auditCapacity is the number of records that the audit log keeps at least.
-	auditCapacity = 100_000_000
 	// auditTrimInterval is the number of records between two deletions of the oldest.
 	auditTrimInterval = 1_000_000
 	// maxAuditDisorder is how far the times of audit records may be out of sequence without a query
@@ -85,7 +84,16 @@ func (t *transaction) storeAuditRecord(record catalog.AuditRecord) {
 	t.counters.AuditSequence++
 	sequence := t.counters.AuditSequence
 	t.storeRecord(makeKey(tableAudit, sequence), &record)
-	if sequence > auditCapacity && sequence%auditTrimInterval == 0 {
-		t.deleteRange(makeKey(tableAudit), makeKey(tableAudit, sequence-auditCapacity))
+	if sequence > catalog.AuditCapacity && sequence%auditTrimInterval == 0 {
+		t.deleteRange(makeKey(tableAudit), makeKey(tableAudit, sequence-catalog.AuditCapacity))
 	}
+}
+
+func (t *transaction) confirmAuditExport(sequence uint64) error {
+	if sequence > t.counters.AuditSequence {
+		return errcode.New(errcode.Invalid, "the audit log ends at sequence %d, so it cannot be exported up to %d", t.counters.AuditSequence, sequence)
+	}
+	t.counters.ExportedAuditSequence = sequence
+	t.appendAudit(catalog.AuditConfirmExport, "", "", fmt.Sprintf("sequence=%d", sequence))
+	return nil
 }

@@ -253,6 +253,8 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 		return t.confirmDisksDestroyed(*mutation.ConfirmDisksDestroyed)
 	case mutation.SetQuota != nil:
 		t.setQuota(mutation.SetQuota)
+	case mutation.ConfirmAuditExport != nil:
+		return t.confirmAuditExport(*mutation.ConfirmAuditExport)
 	case mutation.RecordReads != nil:
 		return t.recordReads(*mutation.RecordReads)
 	case mutation.ReleaseLostShares != nil:

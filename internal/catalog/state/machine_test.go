@@ -257,3 +257,13 @@ func FuzzMutation(f *testing.F) {
 		}
 	})
 }
+
+func TestStatusCountsAuditRecordsAfterTheConfirmedExport(t *testing.T) {
+	h := newHarness(t)
+	h.commitKey("key", 1)
+	page := h.ListAuditRecords(new(catalog.AuditQuery))
+	require.EqualValues(t, len(page.Records), h.GetStatus().UnexportedAuditCount)
+	h.requireCode(errcode.Invalid, catalog.Mutation{ConfirmAuditExport: new(page.NextAfterSequence + 1)})
+	h.requireCode(errcode.OK, catalog.Mutation{ConfirmAuditExport: &page.NextAfterSequence})
+	require.EqualValues(t, 1, h.GetStatus().UnexportedAuditCount, "the confirmation is itself a record")
+}

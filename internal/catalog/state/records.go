@@ -49,6 +49,8 @@ type counters struct {
 	// QueueCursor is a lower bound of the queue's keys. It spares ticks the deleted ones.
 	QueueCursor []byte         `cbor:"5,keyasint"`
 	Totals      catalog.Totals `cbor:"6,keyasint"`
+	// ExportedAuditSequence is the last audit record that an operator has stored elsewhere.
+	ExportedAuditSequence uint64 `cbor:"12,keyasint,omitempty"`
 }
 
 type bucketRecord struct {

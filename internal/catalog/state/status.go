@@ -13,6 +13,8 @@ func (v *View) GetStatus() *catalog.Status {
 	for _, placement := range status.Map.Placements {
 		status.Placements[placement.ID] = v.GetPlacementTotals(placement.ID)
 	}
+	counters := v.getCounters()
+	status.UnexportedAuditCount = int64(counters.AuditSequence - counters.ExportedAuditSequence)
 	status.ExposedIndexCount = v.ListRetiredDisks().ExposedIndexCount
 	return status
 }

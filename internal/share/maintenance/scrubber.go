@@ -38,24 +38,27 @@ type Scrubber struct {
 	credentials *identity.Credentials
 	store       *store.Store
 	logger      *slog.Logger
-	scrubbedAt  atomic.Pointer[time.Time]
+	published   atomic.Pointer[scrubState]
 }
 
 // NewScrubber returns a Scrubber, which does nothing until Run.
 func NewScrubber(credentials *identity.Credentials, store *store.Store, logger *slog.Logger) *Scrubber {
 	scrubber := &Scrubber{credentials: credentials, store: store, logger: logger}
-	scrubber.scrubbedAt.Store(new(time.Time))
+	scrubber.published.Store(new(scrubState))
 	return scrubber
 }
 
 // GetScrubTime returns the start of the last pass that read every share, or zero. No share has gone unchecked since then.
-func (s *Scrubber) GetScrubTime() time.Time { return *s.scrubbedAt.Load() }
+func (s *Scrubber) GetScrubTime() time.Time { return s.published.Load().ScrubbedAt }
+
+// GetPassStart returns the start of the pass in progress, or zero.
+func (s *Scrubber) GetPassStart() time.Time { return s.published.Load().StartedAt }
 
 // Run scrubs until ctx ends. A pass is spread over half the interval, and reads the logs in their order on disk.
 func (s *Scrubber) Run(ctx context.Context) {
 	state := store.LoadState[scrubState](s.store, scrubStateName)
 	for {
-		s.scrubbedAt.Store(new(state.ScrubbedAt))
+		s.published.Store(new(state))
 		interval := s.credentials.GetConfig().Timing.ScrubInterval
 		if state.StartedAt.IsZero() {
 			// A clock that was set back must not postpone the pass.
@@ -63,6 +66,7 @@ func (s *Scrubber) Run(ctx context.Context) {
 				return
 			}
 			state.StartedAt = time.Now()
+			s.published.Store(new(state))
 		}
 		if err := s.runPass(ctx, &state, interval/2); ctx.Err() != nil {
 			return

@@ -1,0 +1,24 @@
+package service
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+)
+
+// GetLocalStatus returns the replicated part of the status on the leader, and the zero value on any other server.
+func (s *Service) GetLocalStatus() (status catalog.Status) {
+	if s.controller.Load() == nil {
+		return status
+	}
+	// A member that cannot read its state stops, and the next leader reports the status.
+	_ = s.host.ReadLocal(func(reader pebble.Reader) error {
+		stored, err := state.Read(reader, func(view *state.View) (*catalog.Status, error) { return view.GetStatus(), nil })
+		if err == nil {
+			status = *stored
+		}
+		return err
+	})
+	return status
+}

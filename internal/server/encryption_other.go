@@ -1,0 +1,5 @@
+//go:build !linux
+
+package server
+
+func detectEncryption(string) *bool { return nil }
