@@ -9,6 +9,7 @@ description: |-
   secret-sharing storage cluster
   Server, client, S3 gateway and operator tool in one static binary.
 depends: [passwd]
+suggests: [clevis-systemd, cryptsetup, jq]
 umask: 0o022
 scripts:
   postinstall: deploy/debian/postinst
@@ -16,6 +17,7 @@ scripts:
 contents:
   - {src: "${STAGE}/coset", dst: /usr/bin/coset, expand: true}
   - {src: deploy/coset-deploy, dst: /usr/bin/coset-deploy}
+  - {src: deploy/coset-luks, dst: /usr/sbin/coset-luks}
   - {src: "${STAGE}/completions/coset.bash", dst: /usr/share/bash-completion/completions/coset, expand: true}
   - {src: "${STAGE}/completions/coset.zsh", dst: /usr/share/zsh/vendor-completions/_coset, expand: true}
   - {src: "${STAGE}/completions/coset.fish", dst: /usr/share/fish/vendor_completions.d/coset.fish, expand: true}
