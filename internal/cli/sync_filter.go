@@ -50,7 +50,7 @@ func (p *excludePatterns) Set(text string) error {
 		case strings.HasPrefix(token, "{{"):
 			token = "(" + token[2:len(token)-2] + ")"
 		case strings.HasPrefix(token, "[!"):
-			return errors.New("negate a character class with ^, as in rclone, or escape the !")
+			return errors.New("negate a character class with ^, as in rclone, or escape its exclamation mark")
 		case !strings.ContainsAny(token[:1], `\[*`):
 			token = regexp.QuoteMeta(token)
 		}
