@@ -58,7 +58,7 @@ func TestObjectCommands(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"files": testFileCommands, "trees": testTreeCommands, "unsafe keys": testUnsafeKeys, "interrupt": testInterruptedPut, "bench": testBenchCommand,
 		"sync": testSync, "md5": testCheckMD5, "md5 names": testCheckMD5Names, "sync contents": testSyncComparesContents, "sync flags": testSyncFlags,
-		"sync purged": testSyncRefusesPurgedKey, "resumed upload": testResumedUpload,
+		"sync purged": testSyncRefusesPurgedKey, "resumed upload": testResumedUpload, "sealed checksum": testChecksumNeedsNoDownload,
 		"bad input": func(t *testing.T) {
 			testBadObjectInput(t, cluster.NewLab(clustertest.LabOptions{Name: "reader", Grants: "genomes:read"}).ConfigPath)
 		},

@@ -78,9 +78,24 @@ func testSyncComparesContents(t *testing.T) {
 		require.Equal(t, "download "+source+"/1/sample\n1 copied, 1 unchanged\n", runSuccessfully(t, "sync", "--checksum", source, "./output"))
 		require.NoError(t, os.RemoveAll("output"))
 	}
-	// The sealed checksums spare every download.
-	require.Regexp(t, `x-amz-checksum-sha256=\S{44}\n`, runSuccessfully(t, "stat", "once/4/1/sample"))
-	require.Regexp(t, `x-amz-checksum-sha256=\S{44}-3\n`, runSuccessfully(t, "stat", "once/250000/1/sample"))
+}
+
+func testChecksumNeedsNoDownload(t *testing.T) {
+	const size = 1_000_000
+	defer func(previous int64) { resumeSize = previous }(resumeSize)
+	writeTestFile(t, "input/sample", strings.Repeat("A", size), time.Now())
+	for _, resumeSize = range []int64{size, size / 4} {
+		key, client := fmt.Sprint("sealed/", resumeSize), openTestClient(t)
+		runSuccessfully(t, "sync", "input", "genomes/"+key)
+		file, err := os.Open("input/sample")
+		require.NoError(t, err)
+		defer file.Close()
+		s := &syncCommand{client: client, comparesChecksums: true}
+		action, err := s.compareStoredObject(t.Context(), newInputFile(file), coset.BucketInfo{Name: "genomes"}, key+"/sample")
+		require.NoError(t, err)
+		require.Equal(t, actionUnchanged, action)
+		require.Less(t, client.GetStatistics().FetchedBytes, int64(size/2))
+	}
 }
 
 func testSyncFlags(t *testing.T) {
