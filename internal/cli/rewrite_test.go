@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 func TestRewriteAndLabDoctor(t *testing.T) {
@@ -45,7 +46,9 @@ func requireRewrite(t *testing.T, expectedCount int, arguments ...string) {
 }
 
 func TestRewriteCoversKeptVersions(t *testing.T) {
-	runOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
+	clustertest.Run(t, clustertest.Options{Timing: topology.Timing{Retention: 10 * time.Second}}, func(t *testing.T, cluster *clustertest.Cluster) {
+		t.Setenv(configVariable, cluster.Administrator.ConfigPath)
+		clusterDialContext = cluster.Administrator.DialContext
 		runSuccessfully(t, "bucket", "versioning", "genomes", "on")
 		cluster.Kill("g03")
 		putText(t, "reduced", "genomes/overwritten")
@@ -68,6 +71,6 @@ func TestRewriteCoversKeptVersions(t *testing.T) {
 			contents = append(contents, runSuccessfully(t, "get", "--version", entry[1], "genomes/"+entry[2], "-"))
 		}
 		require.Equal(t, []string{"deleted", "full", "full", "reduced"}, contents)
-		cluster.WaitUntil(10*time.Minute, "no segment is reduced", func() bool { return cluster.FetchReport().ReducedDimensionSegmentCount == 0 })
+		cluster.WaitUntil(time.Minute, "no segment is reduced", func() bool { return cluster.FetchReport().ReducedDimensionSegmentCount == 0 })
 	})
 }
