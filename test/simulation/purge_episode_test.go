@@ -44,8 +44,12 @@ func (s *simulation) runPurge() {
 		s.makeUnavailable(s.config.ListGroupServers(group))
 	}
 	if s.drawChance(70) {
-		s.recordStep("overwrite %s", key)
-		_ = s.workload.putObject(0, key, false) // A second fault may make the cluster refuse it.
+		s.recordStep("delete or overwrite %s", key)
+		if s.drawChance(60) {
+			s.workload.deleteObject(0, key)
+		} else {
+			_ = s.workload.putObject(0, key, false) // A second fault may make the cluster refuse it.
+		}
 		time.Sleep(drawElement(s.random, []time.Duration{0, 1, 3, 3}) * s.config.Timing.Retention / 2)
 	}
 	purge := func() error {
