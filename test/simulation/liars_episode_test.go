@@ -58,7 +58,7 @@ func (s *simulation) runLiars() {
 		c.lies = append(c.lies, lies[name])
 	}
 	s.recordStep("let %v lie in %d%% of their messages: %v", c.servers, c.percent, names)
-	s.hasLiars.Store(true)
+	s.liars.Store(&c.servers)
 	for range 3 {
 		c.lieFor(drawDuration(s.random, 3*time.Second, 20*time.Second), tracked)
 		c.injectFault()
@@ -74,7 +74,15 @@ func (s *simulation) runLiars() {
 	s.replaceDestroyedServers()
 	s.requireRecovery()
 	s.requireRightShares(recoveryTimeout, tracked...)
-	s.hasLiars.Store(false)
+	s.liars.Store(nil)
+}
+
+func (s *simulation) hasLiars() bool { return s.liars.Load() != nil }
+
+// isLiar reports whether nothing is promised about the shares of id.
+func (s *simulation) isLiar(id topology.ServerID) bool {
+	liars := s.liars.Load()
+	return liars != nil && slices.Contains(*liars, id)
 }
 
 func (c *coalition) drawLiars() {
@@ -138,7 +146,7 @@ func (c *coalition) lieFor(duration time.Duration, tracked []*trackedSegment) {
 		for _, segment := range tracked {
 			c.checkNoVerifiedWrongShare(segment, c.servers)
 		}
-		c.recordStep("the liars continue")
+		c.stopAfterViolation()
 	}
 }
 

@@ -51,7 +51,7 @@ func (m *monitor) run(ctx context.Context) {
 		}
 		report, err := health.FetchReport(ctx, m.Session)
 		// Without a step, only repair changes the margin, so it cannot peak between the two censuses.
-		if after := m.observe(); err == nil && after != nil && !m.isStopping.Load() && !m.hasLiars.Load() &&
+		if after := m.observe(); err == nil && after != nil && !m.isStopping.Load() && !m.hasLiars() &&
 			stepCount == m.stepCount.Load() {
 			m.checkScrubClaim(report, before, after)
 			m.checkReport(report, before, after)
@@ -129,7 +129,7 @@ func (m *monitor) checkDeletions(previous, current *census) {
 				continue
 			}
 			for _, server := range previous.listHolders(id, group) {
-				if shares := current.shares[server]; shares != nil && !shares[id] && !m.hasDiskChangedSince(server, previous.time) {
+				if shares := current.shares[server]; shares != nil && !shares[id] && !m.isLiar(server) && !m.hasDiskChangedSince(server, previous.time) {
 					m.confirmDeletion(server, id, live)
 				}
 			}

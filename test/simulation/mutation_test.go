@@ -49,6 +49,30 @@ var mutations = map[string]mutationCase{
 		mutation.NewEdit("catalog/service/controller.go", "c.service.runLocator(ctx)", "_ = ctx"),
 		mutation.NewEdit("catalog/state/statements.go", "|| v.isUnconfirmed(record)", ""),
 	}},
+	"statement-of-one-voter": {"liars", 5, `has deleted its share`, []overlay.Edit{
+		mutation.NewEdit("catalog/client_cluster.go", "return queryBatch(ctx, c, ClassifyEndpoint,",
+			`if statements, err := queryVoter(ctx, c, ClassifyEndpoint, request); err == nil && len(*statements) == len(shares) {
+				return *statements, nil
+			}
+			return queryBatch(ctx, c, ClassifyEndpoint,`),
+	}},
+	"holders-outside-placement": {"forged-plans", 10, `stores a wrong share`, []overlay.Edit{
+		mutation.NewEdit("repair/assurance.go", "slices.Contains(a.holderGroups[position], group) {", "group == group {"),
+		mutation.NewEdit("repair/assurance.go", "case info.UnverifiedSince.IsZero():",
+			"case info.UnverifiedSince.IsZero() && config.CountSurvivableLosses(holders.claimed, dimension) < 6:"),
+	}},
+	"findings-lower-no-margin": {"wrong-shares", 5, `have wrong shares of segment`, []overlay.Edit{
+		mutation.NewEdit("admin/health/redundancy.go", "if r.Scrub.InconsistentSegmentCount > 0 {", "if false {"),
+	}},
+	"findings-in-memory": {"wrong-shares", 5, `have wrong shares of segment`, []overlay.Edit{
+		mutation.NewEdit("repair/scrub/ledger.go", "l.readFile(contents); err", "fs.ErrNotExist; err"),
+	}},
+	"purge-asks-no-server": {"purge", 5, `has a share of segment`, []overlay.Edit{
+		mutation.NewEdit("../purge.go", "if !p.isConfirmationCurrent {", "if false {"),
+	}},
+	"purge-omits-replaced-disk": {"purge", 5, `its record omits the disk`, []overlay.Edit{
+		mutation.NewEdit("../purge.go", `if disk.DestroyedBy == "" {`, "if false {"),
+	}},
 }
 
 // TestMutations shows that the search finds defects by itself. Each case removes one safeguard from the source, for

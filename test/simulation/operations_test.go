@@ -203,7 +203,7 @@ func (w *workload) listObject(clientIndex int, key string) {
 func (w *workload) checkRefusal(label, key string, err error, otherCodes ...errcode.Code) {
 	w.simulation.logger.Info("refusal", "operation", label, "key", key, "error", err)
 	expectedCodes := append(otherCodes, errcode.Unavailable, errcode.VersionExpired, errcode.Overloaded, errcode.NoSpace)
-	if !slices.Contains(expectedCodes, errcode.GetCode(err)) && !w.simulation.hasLiars.Load() {
+	if !slices.Contains(expectedCodes, errcode.GetCode(err)) && !w.simulation.hasLiars() {
 		w.simulation.reportViolation(safety, "a %s of %s failed with the wrong kind of error: %v", label, key, err)
 	}
 }

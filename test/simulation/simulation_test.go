@@ -47,8 +47,8 @@ type simulation struct {
 	stepCount atomic.Int64
 	// isStopping is set while servers stop cleanly. They may still answer, but no census counts them.
 	isStopping atomic.Bool
-	// hasLiars is set from the first lie until the cluster has recovered from the last.
-	hasLiars atomic.Bool
+	// liars is set from the first lie until the cluster has recovered from the last.
+	liars atomic.Pointer[[]topology.ServerID]
 	// replaceableSegments holds the IDs of the segments that may have wrong shares.
 	replaceableSegments sync.Map
 	// mutex guards the fields below.

@@ -43,7 +43,7 @@ func (s *simulation) startErasureCheck() func(coset.VersionID) error {
 	stepCount := s.stepCount.Load()
 	return func(version coset.VersionID) error {
 		for _, id := range s.config.ListServers() {
-			if running := s.GetServer(id); running != nil {
+			if running := s.GetServer(id); running != nil && !s.isLiar(id) {
 				for _, stored := range running.Store.ListIDs() {
 					if catalog.GetTag(stored) == version && s.stepCount.Load() == stepCount {
 						return fmt.Errorf("server %s stores a share of version %s", id, version)
