@@ -39,8 +39,6 @@ type route int
 const (
 	toLeader route = iota
 	toAnyVoter
-	// toVoters is toAnyVoter without a leader that is not known as a voter.
-	toVoters
 	toAnyServer
 )
 
@@ -204,21 +202,22 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		c.client.observeMapVersion(reply.MapVersion)
 	}
 	c.observeLeader(reply.Leader)
-	switch {
-	case reply.Value == nil:
+	if reply.Value == nil {
 		c.lastErr = errcode.New(errcode.NotLeader, "%s cannot serve the request now", result.server)
 		return false, nil
-	case c.query != nil:
-		return c.addAnswer(result)
-	case c.checkReply != nil:
-		c.lastErr = c.checkReply(reply)
-		if c.lastErr != nil && c.route == toLeader {
-			c.candidates = nil
-		}
-		return c.lastErr == nil, nil
-	default:
-		return true, nil
 	}
+	if c.checkReply != nil {
+		if c.lastErr = c.checkReply(reply); c.lastErr != nil {
+			if c.route == toLeader {
+				c.candidates = nil
+			}
+			return false, nil
+		}
+	}
+	if c.query != nil {
+		return c.addAnswer(result)
+	}
+	return true, nil
 }
 
 // addAnswer puts the confirmed value into the reply of result.
@@ -237,7 +236,7 @@ func (c *call[Request, Value]) addAnswer(result attemptResult[Value]) (isFinal b
 }
 
 func (c *call[Request, Value]) observeLeader(leader *topology.ServerID) {
-	if leader == nil {
+	if leader == nil || !slices.Contains(c.client.getVoters(), *leader) {
 		return
 	}
 	c.client.leader.Store(leader)
@@ -295,22 +294,15 @@ func (c *Client) isSuspect(voter topology.ServerID, load transport.Load) bool {
 
 func (c *Client) listCandidates(route route) []topology.ServerID {
 	candidates := c.listVoters()
-	addCandidate := func(server topology.ServerID) {
-		if !slices.Contains(candidates, server) {
-			candidates = append(candidates, server)
-		}
-	}
-	if leader := c.leader.Load(); leader != nil && route != toVoters {
-		addCandidate(*leader)
-	}
 	if route == toAnyServer {
 		config := c.credentials.GetConfig()
-		for _, voter := range config.InitialVoters {
-			addCandidate(voter)
-		}
-		for range fallbackServerCount {
-			group := config.Groups[rand.IntN(len(config.Groups))]
-			addCandidate(topology.ServerID{Group: group.ID, Slot: uint8(rand.IntN(len(group.Addresses)))})
+		// One of them changes each second, so that an outage does not connect every server to every other.
+		for index := range uint64(fallbackServerCount) {
+			random := rand.New(rand.NewPCG(uint64(c.voterOffset), uint64(time.Since(c.createdAt)/time.Second)+index))
+			group := config.Groups[random.IntN(len(config.Groups))]
+			if server := (topology.ServerID{Group: group.ID, Slot: uint8(random.IntN(len(group.Addresses)))}); !slices.Contains(candidates, server) {
+				candidates = append(candidates, server)
+			}
 		}
 	}
 	return candidates

@@ -44,7 +44,7 @@ func queryVoters[Request, Value any](ctx context.Context, client *Client, endpoi
 func runQuery[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request,
 	query *confirmedQuery[Value],
 ) (*Value, error) {
-	call := newCall(client, endpoint, request, toVoters)
+	call := newCall(client, endpoint, request, toAnyVoter)
 	call.query = query
 	for _, answer := range query.answers {
 		call.executors = append(call.executors, answer.voter)

@@ -4,6 +4,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -23,16 +24,18 @@ type Reply[Value any] struct {
 // Empty is a request or value without fields.
 type Empty struct{}
 
-// MapRequest asks any server for a newer map and configuration.
+// MapRequest asks any server for a newer map, configuration and lineage.
 type MapRequest struct {
-	KnownVersion      uint64
-	KnownConfigSerial uint64
+	KnownVersion uint64
+	lineage.Query
 }
 
 // MapResponse holds what is newer than the MapRequest's versions.
 type MapResponse struct {
-	Map          *topology.Map `cbor:",omitempty"`
-	SignedConfig []byte        `cbor:",omitempty"`
+	Map *topology.Map `cbor:",omitempty"`
+	// IsCached is set unless Map is from the server's own state as a serving member.
+	IsCached bool `cbor:",omitempty"`
+	lineage.Update
 }
 
 // LookupRequest asks for the current version of a key.

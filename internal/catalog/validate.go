@@ -81,8 +81,8 @@ func (m *Mutation) countOperations() int {
 
 func (w *WrittenSegment) validate(config *topology.Config, expectedPartNumber int) error {
 	record := &w.Record
-	if !slices.Contains(config.ListDimensions(), record.Descriptor.Dimension) {
-		return newInvalidError("dimension %d is not one of %v", record.Descriptor.Dimension, config.ListDimensions())
+	if !slices.Contains(config.ListWriteDimensions(), record.Descriptor.Dimension) {
+		return newInvalidError("dimension %d is not one of %v", record.Descriptor.Dimension, config.ListWriteDimensions())
 	}
 	return cmp.Or(
 		ValidateBucketName(record.Descriptor.Bucket),

@@ -63,6 +63,7 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 		newCheckCommand(flags),
 		newApplyConfigCommand(flags),
 		newFetchConfigCommand(flags),
+		newFetchLineageCommand(flags),
 		newPublishCertificatesCommand(flags),
 		newPublishedCertificatesCommand(flags),
 		newCanStopCommand(flags),

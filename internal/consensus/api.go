@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -51,6 +52,10 @@ type Options struct {
 	InitialVoters []topology.ServerID
 	Server        *transport.Server
 	Client        *transport.Client
+	// Lineage is the server's own. The Host loads, stores and extends it.
+	Lineage *lineage.Tracker
+	// ListDownServers, if set, returns the servers that do not report to this catalog.
+	ListDownServers func() []topology.ServerID
 	// FS defaults to vfs.Default.
 	FS            vfs.FS
 	DataDirectory string

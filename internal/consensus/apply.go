@@ -52,6 +52,9 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 	}
 	var truncation quorum.LogPosition
 	err = n.withLock(func() error {
+		if !slices.Equal(applied.Membership.Voters, n.log.Applied.Membership.Voters) || n.log.Applied.Membership.IsJoint() {
+			n.wakeLineageMonitor.notify()
+		}
 		n.log.Applied = applied
 		n.conflicts.removeThrough(applied.Position.Index)
 		n.completeProposalsLocked(results)

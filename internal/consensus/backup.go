@@ -8,7 +8,6 @@ import (
 	"errors"
 	"hash"
 	"io"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -31,9 +31,10 @@ const (
 type backupHeader struct {
 	FormatVersion int
 	Position      quorum.LogPosition
-	// ClusterID and Voters are set in a restore file only.
+	// The other fields are set in a restore file only.
 	ClusterID uint64
 	Voters    []topology.ServerID
+	Chain     lineage.Chain `cbor:",omitempty"`
 }
 
 // Backup writes a consistent copy of the state that includes every command committed before the call. Any member
@@ -65,23 +66,27 @@ func VerifyBackup(backup io.Reader) (appliedIndex uint64, err error) {
 	return header.Position.Index, reader.readChunks(func([]byte) error { return nil })
 }
 
-// WriteRestoreFile turns a backup into the first state of a new Raft cluster with the given voters and a new cluster
-// ID. Each voter needs a copy of the same output as RestoreFileName, in a data directory without a catalog database.
+// WriteRestoreFile turns a backup into the first state of a new Raft cluster with the given voters, whose lineage
+// administrator signs. Each voter needs a copy of the same output as RestoreFileName, in a data directory without a catalog database.
 // After an error the output is incomplete, and no server accepts it.
-func WriteRestoreFile(destination io.Writer, backup io.Reader, voters []topology.ServerID) error {
+func WriteRestoreFile(destination io.Writer, backup io.Reader, voters []topology.ServerID, administrator *lineage.Tracker) error {
 	for index, voter := range voters {
 		if slices.Index(voters, voter) != index {
 			return errcode.New(errcode.Invalid, "catalog voter %s is listed twice", voter)
 		}
 	}
-	if len(voters) == 0 || len(voters) > maxMemberCount/2 {
-		return errcode.New(errcode.Invalid, "a catalog needs 1 to %d voters, not %d", maxMemberCount/2, len(voters))
+	if len(voters) == 0 || len(voters) > topology.MaxVoterCount {
+		return errcode.New(errcode.Invalid, "a catalog needs 1 to %d voters, not %d", topology.MaxVoterCount, len(voters))
 	}
 	reader, header, err := openBackup(backup)
 	if err != nil {
 		return err
 	}
-	header.ClusterID, header.Voters = rand.Uint64()|1<<63, voters
+	link, err := administrator.SignRecovery(header.Position.Index, voters)
+	if err != nil {
+		return err
+	}
+	header.ClusterID, header.Position.Index, header.Voters, header.Chain = link.Lineage.CatalogID, link.Lineage.Index, voters, lineage.Chain{link}
 	return writeBackup(destination, header, reader.readChunks)
 }
 
@@ -101,14 +106,31 @@ func (n *node) restoreFromFile(path string) error {
 	}
 	state, err := storage.ReadState(n.database)
 	switch {
-	case err != nil || state.Identity.ClusterID == header.ClusterID:
+	case err != nil:
 		return storage.ClassifyDamage(err)
+	case !n.acceptsRestore(&header):
+		n.logger.Error("the restore file is ignored: the cluster has a later lineage, or does not trust its signer", "path", path)
+		return nil
+	case state.Identity.ClusterID == header.ClusterID:
+		n.options.Lineage.AddChains(header.Chain)
+		return nil
 	case state.Identity.Member != 0:
 		return errcode.New(errcode.Config, "both %s and the database %s exist; remove one of them", path, n.directory)
 	}
 	return n.createState(header.ClusterID, header.Voters, header.Position, func(builder *storage.TableBuilder) error {
-		return reader.readChunks(builder.AddChunk)
+		err := reader.readChunks(builder.AddChunk)
+		if err == nil {
+			n.options.Lineage.AddChains(header.Chain)
+		}
+		return err
 	})
+}
+
+// acceptsRestore reports whether the lineage of a restore file would become the current one.
+func (n *node) acceptsRestore(header *backupHeader) bool {
+	next := n.options.Lineage.GetState().AddChains(header.Chain)
+	return !next.HasConflict() && (next.Current == nil && header.Chain == nil ||
+		next.Current.GetIndex() == header.Position.Index && next.Current.CatalogID == header.ClusterID)
 }
 
 func writeBackup(destination io.Writer, header backupHeader, forEachChunk func(func([]byte) error) error) error {

@@ -106,8 +106,8 @@ func BenchmarkReplaceMember(b *testing.B) {
 	c := newCluster(b, b.TempDir())
 	c.options.TickInterval = 0
 	path := filepath.Join(b.TempDir(), "restore")
-	writeLargeRestoreFile(b, path, backupHeader{storage.FormatVersion, quorum.LogPosition{Term: 1, Index: 1}, 2,
-		c.options.InitialVoters[:oldVoterCount]})
+	writeLargeRestoreFile(b, path, backupHeader{FormatVersion: storage.FormatVersion, Position: quorum.LogPosition{Term: 1, Index: 1}, ClusterID: 2,
+		Voters: c.options.InitialVoters[:oldVoterCount]})
 	var group sync.WaitGroup
 	for index := range oldVoterCount {
 		require.NoError(b, os.Link(path, filepath.Join(c.servers[index].directory, RestoreFileName)))

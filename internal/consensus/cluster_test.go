@@ -24,6 +24,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/transport/transporttest"
@@ -120,7 +121,9 @@ func newCluster(test testing.TB, directory string) *testCluster {
 
 // newClusterOfGroups puts the server with index i into group i mod groupCount.
 func newClusterOfGroups(test testing.TB, directory string, groupCount int) *testCluster {
-	c := &testCluster{test: test, identities: identitytest.NewCluster(test, identitytest.NewConfig(groupCount))}
+	config := identitytest.NewConfig(groupCount)
+	config.Lineage = nil // Few of its servers run, which a cold start would not accept. The first recovery starts a lineage.
+	c := &testCluster{test: test, identities: identitytest.NewCluster(test, config)}
 	if directory == "" {
 		c.memoryNetwork = newMemoryNetwork(test)
 		c.network = c.memoryNetwork
@@ -157,6 +160,10 @@ func (c *testCluster) startAll() {
 	c.start(listIndexes(0, len(c.servers)-1)...)
 	c.write("first", "1")
 	c.waitUntilHealthy()
+}
+
+func (c *testCluster) newAdministratorTracker() *lineage.Tracker {
+	return lineage.NewTracker(c.identities.NewAdministratorCredentials())
 }
 
 func (c *testCluster) getGatePhase(index int) gate.Phase {
@@ -200,6 +207,7 @@ func (c *testCluster) openHost(index int, injector errorfs.Injector) error {
 	options := c.options
 	options.Self, options.Server, options.Client, options.Logger = server.id, server.server, server.client, logger
 	options.FS, options.DataDirectory = errorfs.Wrap(server.disk, injector), server.directory
+	options.Lineage = lineage.NewTracker(credentials)
 	options.OnFailure = func(err error) { server.failure.Store(&err) }
 	host, err := Open(options)
 	if err != nil {

@@ -27,8 +27,6 @@ const (
 	removedDirectoryName = "catalog-removed"
 	// stagingDirectoryName, inside the database directory, holds a snapshot during its transfer.
 	stagingDirectoryName = "staging"
-
-	bootstrapClusterID = 1
 )
 
 func (h *Host) getPath(name string) string {
@@ -76,8 +74,10 @@ func (h *Host) openStoredNode() (*node, error) {
 	if initialize != nil {
 		// The files must be gone before the member votes, or the loss of its database would bootstrap it again.
 		fs := h.options.FS
-		err := errors.Join(fs.RemoveAll(h.getPath(BootstrapFileName)), fs.RemoveAll(h.getPath(RestoreFileName)),
-			storage.SyncDirectory(fs, h.options.DataDirectory))
+		if err = h.storeLineage(); err == nil {
+			err = errors.Join(fs.RemoveAll(h.getPath(BootstrapFileName)), fs.RemoveAll(h.getPath(RestoreFileName)),
+				storage.SyncDirectory(fs, h.options.DataDirectory))
+		}
 		if err != nil {
 			return nil, errors.Join(err, n.close(err))
 		}
@@ -158,7 +158,7 @@ func (n *node) bootstrap() error {
 	if err != nil || state.Identity.Member != 0 {
 		return storage.ClassifyDamage(err)
 	}
-	return n.createState(bootstrapClusterID, n.options.InitialVoters, quorum.LogPosition{Term: 1, Index: 1},
+	return n.createState(topology.InitialCatalogID, n.options.InitialVoters, quorum.LogPosition{Term: 1, Index: 1},
 		func(*storage.TableBuilder) error { return nil })
 }
 
@@ -189,6 +189,7 @@ func (n *node) createState(clusterID uint64, voters []topology.ServerID, positio
 	if err := fill(builder); err != nil {
 		return err
 	}
+	n.isNewCatalog = true
 	return builder.Ingest(n.database, state)
 }
 

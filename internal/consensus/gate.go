@@ -34,12 +34,18 @@ func (n *node) passGate() error {
 		if err := n.probeMembers(answers, true); err != nil {
 			return err
 		}
+		membership, pause := n.getKnownMembership(), n.options.TickInterval
+		if coveredTime.IsZero() && gate.IncludesEveryCommit(membership, answers.list()) {
+			coveredTime = time.Now()
+		}
+		hasAnswers := gate.IsConclusive(membership, answers.list()) || !coveredTime.IsZero() && time.Since(coveredTime) > 2*n.getElectionTimeout()
+		// In a cold start, only the other servers can tell that this catalog is still the cluster's.
+		if hasAnswers && !n.isNewCatalog && !gate.HasOpenQuorum(membership, answers.list()) && !n.hasHeardFromLineageQuorum() {
+			hasAnswers, pause = false, n.getElectionTimeout()
+		}
 		var isPassed bool
 		err := n.withLock(func() error {
-			if coveredTime.IsZero() && gate.IncludesEveryCommit(n.knownMembership, answers.list()) {
-				coveredTime = time.Now()
-			}
-			if gate.IsConclusive(n.knownMembership, answers.list()) || !coveredTime.IsZero() && time.Since(coveredTime) > 2*n.getElectionTimeout() {
+			if hasAnswers && n.knownMembership.Index == membership.Index {
 				n.observeAnswersLocked(answers)
 			}
 			isPassed = n.gate.GetPhase() != gate.Probing
@@ -49,11 +55,11 @@ func (n *node) passGate() error {
 			return err
 		}
 		if time.Now().After(warningTime) {
-			n.logger.Warn("too few catalog voters answer to exclude a rolled-back group; start the others, or run coset admin recover-catalog",
-				"answer_count", len(answers))
+			n.logger.Warn("too few voters or servers answer to exclude a rolled-back group; start the others, or run coset admin recover-catalog",
+				"voter_count", len(answers), "required_server_count", n.options.Lineage.GetState().Config.CountLineageQuorum())
 			warningTime = time.Now().Add(10 * gateWarningFactor * n.getElectionTimeout())
 		}
-		if err := wait.Sleep(n.ctx, n.options.TickInterval); err != nil {
+		if err := wait.Sleep(n.ctx, pause); err != nil {
 			return err
 		}
 	}
@@ -89,6 +95,8 @@ func (n *node) checkGateLocked() error {
 	switch {
 	case n.gate.GetPhase() != gate.Open || n.isRolledBackLocked():
 		return errcode.New(errcode.Unavailable, "catalog member on %s is catching up after a restart", n.options.Self)
+	case n.isReplacedLocked():
+		return errcode.New(errcode.Unavailable, "a recovery or restore has replaced the catalog of the member on %s", n.options.Self)
 	case n.digests.isOutvoted:
 		return errcode.New(errcode.Unavailable, "the state of the catalog member on %s differs from the leader's", n.options.Self)
 	}
@@ -142,7 +150,7 @@ func (n *node) countsLostAcknowledgementLocked(restart *restartNotice) bool {
 
 // admitMessageLocked applies the gate to a message of another member. It may lower the commit index of a heartbeat.
 func (n *node) admitMessageLocked(message *raftpb.Message) bool {
-	if n.gate.GetPhase() == gate.Probing {
+	if n.gate.GetPhase() == gate.Probing || n.isReplacedLocked() && !n.isAwaitingRecoveryLocked() {
 		return false
 	}
 	switch message.GetType() {

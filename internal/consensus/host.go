@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -31,6 +32,10 @@ type Host struct {
 	lifecycleLock wait.Mutex
 	// terminalError is set once the Host is closed or its disk has failed.
 	terminalError error
+
+	// lineageLock guards storedLineage and its file.
+	lineageLock   wait.Mutex
+	storedLineage *lineage.State
 }
 
 // Open registers the Host's handlers with options.Server and starts the member that the data directory holds or
@@ -46,6 +51,7 @@ func Open(options Options) (*Host, error) {
 	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, limits.retainedEntryCount)
 	h := &Host{options: options}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.loadLineage()
 	h.lifecycleLock.Lock()
 	defer h.lifecycleLock.Unlock()
 	if err := h.startStoredNodeLocked(); isDiskFull(err) {
@@ -62,6 +68,9 @@ func Open(options Options) (*Host, error) {
 	rebuildEndpoint.Handle(options.Server, h.handleRebuild)
 	joinEndpoint.Handle(options.Server, h.handleJoin)
 	snapshotEndpoint.Handle(options.Server, h.handleSnapshot)
+	signEndpoint.Handle(options.Server, h.handleSign)
+	lineage.ExchangeEndpoint.Handle(options.Server, h.handleExchange)
+	go h.runLineageStore()
 	return h, nil
 }
 
@@ -71,8 +80,13 @@ const shutdownTimeout = 5 * time.Second
 // Close stops the member and closes its database.
 func (h *Host) Close() error {
 	h.cancel()
+	closeAll := func() error {
+		err := h.closeMember()
+		_ = h.storeLineage() // It waits for a write in progress, and starts none.
+		return err
+	}
 	select {
-	case err := <-startGuarded(h.closeMember):
+	case err := <-startGuarded(closeAll):
 		return err
 	case <-time.After(shutdownTimeout):
 		return fmt.Errorf("the catalog database did not close within %s; check the disk", shutdownTimeout)

@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // joinRequest invites a server to become a learner.
@@ -25,13 +26,21 @@ type joinResponse struct {
 }
 
 // handleJoin starts an empty member. An invitation alone never makes a server discard usable state.
-func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinRequest) (*joinResponse, error) {
+func (h *Host) handleJoin(ctx context.Context, peer *identity.Peer, request *joinRequest) (*joinResponse, error) {
 	if err := peer.RequireServer(); err != nil {
 		return nil, err
 	}
 	members := request.Membership.ListMembers()
 	if len(members) > maxMemberCount || !slices.Contains(quorum.ListServers(request.Membership.Voters), peer.Server) {
 		return nil, errcode.New(errcode.Invalid, "%s is not a voter of the catalog membership that it sent", peer.Server)
+	}
+	// A member signs the membership that its leader gives it, so no other server may lead it.
+	if err := h.options.Lineage.ConfirmVoter(ctx, h.options.Client, peer.Server); err != nil {
+		return nil, err
+	}
+	if state := h.options.Lineage.GetState(); state.HasConflict() ||
+		topology.CountRecoveries(request.Membership.Index) < topology.CountRecoveries(state.Current.GetIndex()) {
+		return nil, errcode.New(errcode.Stale, "a recovery or restore has replaced the catalog of %s", peer.Server)
 	}
 	// A disk that blocks can keep the lock held, and a handler that waited for it would keep the server from stopping.
 	if !h.lifecycleLock.TryLock() {
@@ -42,10 +51,11 @@ func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinR
 		return nil, errcode.New(errcode.Unavailable, "%s cannot join the catalog: %v", h.options.Self, err)
 	}
 	if n := h.current.Load(); n != nil {
-		if err := n.withLock(func() error { return n.yieldToInvitationLocked(peer, request) }); err != nil {
-			return nil, err
+		cause := n.withLock(func() error { return n.yieldToInvitationLocked(peer, request) })
+		if !errors.Is(cause, errRemoved) && !errors.Is(cause, errFenced) {
+			return nil, cause
 		}
-		if err := cmp.Or(h.retireNodeLocked(n, errRemoved), h.checkNotSuspended()); err != nil {
+		if err := cmp.Or(h.retireNodeLocked(n, cause), h.checkNotSuspended()); err != nil {
 			return nil, err
 		}
 	}
@@ -67,11 +77,14 @@ func (h *Host) handleJoin(_ context.Context, peer *identity.Peer, request *joinR
 	return &joinResponse{n.identity.Member}, nil
 }
 
-// yieldToInvitationLocked returns nil if the member may be discarded in favor of a new one.
+// yieldToInvitationLocked returns errRemoved or errFenced if the member may be retired in favor of a new one.
 func (n *node) yieldToInvitationLocked(peer *identity.Peer, request *joinRequest) error {
 	isMember := slices.Contains(quorum.ListServers(n.knownMembership.ListMembers()), peer.Server)
 	if !n.hasStateLocked() && n.restoredIndex == 0 || n.isRolledBackLocked() && isMember && request.ClusterID == n.identity.ClusterID {
-		return nil
+		return errRemoved
+	}
+	if n.options.Lineage.GetState().Current != nil && n.isReplacedLocked() {
+		return errFenced
 	}
 	n.inviters = quorum.ListServers(request.Membership.Voters)
 	n.wakeMonitor.notify()

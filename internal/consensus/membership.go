@@ -43,6 +43,12 @@ func (n *node) changeVoters(ctx context.Context, removed, added []topology.Serve
 	if err != nil {
 		return err
 	}
+	// The signers of one change may leave in the next.
+	if !slices.Equal(removed, added) {
+		if err := n.extendLineage(ctx); err != nil {
+			return err
+		}
+	}
 	var changes []*raftpb.ConfChangeSingle
 	for _, voter := range membership.Voters {
 		if slices.Contains(removed, voter.GetServer()) {
@@ -70,6 +76,7 @@ func (n *node) changeVoters(ctx context.Context, removed, added []topology.Serve
 		return err
 	}
 	n.logger.Info("catalog voters changed", "removed", removed, "added", learners)
+	_ = n.extendLineage(ctx) // runLineageMonitor tries again.
 	return nil
 }
 
@@ -79,7 +86,7 @@ func (n *node) addLearners(ctx context.Context, membership quorum.Membership, se
 	joinContext, cancel := context.WithTimeout(ctx, joinTimeoutFactor/2*n.getElectionTimeout())
 	defer cancel()
 	request := &joinRequest{ClusterID: n.identity.ClusterID, Membership: membership}
-	callServers(joinContext, n.options.Client, joinEndpoint, servers, request,
+	joinEndpoint.CallServers(joinContext, n.options.Client, servers, request,
 		func(server topology.ServerID, response *joinResponse, callErr error) bool {
 			if err = callErr; err != nil {
 				return false

@@ -110,7 +110,7 @@ func TestRestoreAfterTheLossOfEveryVoter(t *testing.T) {
 		for _, index := range newVoters {
 			voters = append(voters, c.servers[index].id)
 		}
-		require.NoError(t, WriteRestoreFile(&restoreFile, bytes.NewReader(backup.Bytes()), voters))
+		require.NoError(t, WriteRestoreFile(&restoreFile, bytes.NewReader(backup.Bytes()), voters, c.newAdministratorTracker()))
 
 		c.writeFile(4, RestoreFileName, restoreFile.Bytes())
 		require.ErrorIs(t, c.openHost(4, errorfs.Any()), errcode.ErrConfig, "an existing database must not be overwritten")

@@ -26,6 +26,7 @@ var (
 	surveyEndpoint   = transport.Endpoint[struct{}, surveyResponse]{Method: 0x305, Priority: transport.Interactive}
 	fenceEndpoint    = transport.Endpoint[recoveryRequest, surveyResponse]{Method: 0x306, Priority: transport.Interactive}
 	rebuildEndpoint  = transport.Endpoint[recoveryRequest, struct{}]{Method: 0x307, Priority: transport.Interactive}
+	signEndpoint     = transport.Endpoint[uint64, signResponse]{Method: 0x309, Priority: transport.Interactive}
 	snapshotEndpoint = transport.Endpoint[snapshotRequest, struct{}]{Method: 0x303, Priority: transport.Bulk}
 )
 

@@ -51,7 +51,7 @@ func TestGateFiltersMessages(t *testing.T) {
 		return &raftpb.Message{Type: messageType.Enum(), Term: new(uint64(5)), LogTerm: &logTerm, Index: &index, Commit: &commit}
 	}
 	// The log ends with entry 10 of term 3, and the leader of term 5 has overwritten that entry.
-	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem()}, "")
+	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(), Lineage: newCluster(t, "").newAdministratorTracker()}, "")
 	n.log = &storage.Log{Last: quorum.LogPosition{Term: 3, Index: 10}}
 	n.term = 5
 	require.False(t, n.admitMessageLocked(newMessage(raftpb.MsgHeartbeat, 0, 0, 0)), "the gate is still probing")

@@ -11,7 +11,7 @@ func (n *node) runMonitor() error {
 	ticker := time.NewTicker(n.getElectionTimeout() / 2)
 	defer ticker.Stop()
 	for {
-		var isProbing, isLeader, hasState, hasInviters, hasMissedRecovery bool
+		var isProbing, isLeader, hasState, hasInviters bool
 		var timeSinceLeaderContact time.Duration
 		err := n.withLock(func() error {
 			if isLeader = n.isLeader; isLeader {
@@ -19,20 +19,19 @@ func (n *node) runMonitor() error {
 			}
 			isProbing, hasState = n.gate.GetPhase() == gate.Probing, n.hasStateLocked()
 			hasInviters, timeSinceLeaderContact = len(n.inviters) > 0, time.Since(n.leaderContactTime)
-			hasMissedRecovery, n.hasMissedRecovery = n.hasMissedRecovery, false
 			return nil
 		})
 		switch {
 		case err != nil:
 		case isProbing:
 			err = n.passGate()
-		case isLeader && !hasMissedRecovery:
+		case isLeader:
 			n.repairMembership()
 		case !hasState:
 			if timeSinceLeaderContact > joinTimeoutFactor*n.getElectionTimeout() {
 				err = errRemoved
 			}
-		case hasInviters || hasMissedRecovery || timeSinceLeaderContact > 4*n.getElectionTimeout():
+		case hasInviters || timeSinceLeaderContact > 4*n.getElectionTimeout():
 			err = n.probeWithoutLeader()
 		}
 		if err != nil {

@@ -31,6 +31,7 @@ const electionTickCount = 10
 //	runApplier    applies committed entries
 //	runMonitor    passes the restart gate, detects removal, and makes wiped members rejoin
 //	runPeerPolls  compares this member with the other voters
+//	runLineageMonitor  signs changes of the voters, and detects a recovery
 //
 // No goroutine waits for the disk or the network while it holds mutex, except to read old log entries.
 type node struct {
@@ -50,7 +51,7 @@ type node struct {
 	// hasDiskFailure is set once Pebble has reported an error that it may not recover from.
 	hasDiskFailure atomic.Bool
 
-	wakeReadyLoop, wakeAppender, wakeApplier, wakeMonitor signal
+	wakeReadyLoop, wakeAppender, wakeApplier, wakeMonitor, wakeLineageMonitor signal
 
 	// applyLock serializes changes of the state machine. It is taken before mutex.
 	applyLock wait.Mutex
@@ -62,6 +63,8 @@ type node struct {
 	appendMeter, applyMeter latencyMeter
 	// bootID tells this run of the member from earlier ones.
 	bootID uint64
+	// isNewCatalog is set if the member has just been created from a bootstrap or restore file.
+	isNewCatalog bool
 
 	mutex    sync.Mutex
 	raw      *raft.RawNode
@@ -77,8 +80,6 @@ type node struct {
 	knownMembership quorum.Membership
 	// inviters are servers that asked this one to join. They are probed in case this member has been removed.
 	inviters []topology.ServerID
-	// hasMissedRecovery makes runMonitor probe the members, even on a leader.
-	hasMissedRecovery bool
 	// bootIDs holds the last restart that each member has announced. See addVoteTokenLocked for the tokens.
 	bootIDs        map[topology.ServerID]uint64
 	voteToken      uint64
@@ -124,7 +125,7 @@ func newNode(options *Options, directory string) *node {
 	n := &node{
 		options: options, logger: options.Logger, directory: directory,
 		wakeReadyLoop: make(signal, 1), wakeAppender: make(signal, 1), wakeApplier: make(signal, 1), wakeMonitor: make(signal, 1),
-		bootID: rand.Uint64(), voteToken: rand.Uint64(),
+		wakeLineageMonitor: make(signal, 1), bootID: rand.Uint64(), voteToken: rand.Uint64(),
 		bootIDs:          map[topology.ServerID]uint64{},
 		peerVoteTokens:   map[quorum.MemberID]uint64{},
 		slowSince:        map[quorum.MemberID]time.Time{},

@@ -13,15 +13,13 @@ import (
 
 // peerReport is what members tell each other periodically, outside Raft.
 type peerReport struct {
-	ClusterID uint64
-	Member    quorum.MemberID
-	VoteToken uint64
-	Digest    stateDigest
-	// MembershipIndex is that of the applied membership.
-	MembershipIndex uint64
-	IsGateOpen      bool
-	DiskDelay       time.Duration
-	SlowPeers       []quorum.MemberID
+	ClusterID  uint64
+	Member     quorum.MemberID
+	VoteToken  uint64
+	Digest     stateDigest
+	IsGateOpen bool
+	DiskDelay  time.Duration
+	SlowPeers  []quorum.MemberID
 }
 
 // peerState is this member's view of another voter.
@@ -46,7 +44,6 @@ func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (
 	report := &peerReport{ClusterID: n.identity.ClusterID, Member: n.identity.Member, DiskDelay: n.getDiskDelay()}
 	return report, n.withLock(func() error {
 		report.VoteToken, report.Digest = n.voteToken, n.digests.own
-		report.MembershipIndex = n.log.Applied.Membership.Index
 		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.listSlowPeersLocked()
 		return nil
 	})
@@ -91,13 +88,9 @@ func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
 	startTime := time.Now()
 	report, err := pollEndpoint.Call(ctx, n.options.Client, voter.GetServer(), &struct{}{})
 	roundTrip := time.Since(startTime)
-	isSameCluster := err == nil && report.ClusterID == n.identity.ClusterID
 	return n.withLock(func() error {
 		peer.isInFlight = false
-		if isSameCluster && countRecoveries(report.MembershipIndex) > countRecoveries(n.knownMembership.Index) {
-			n.hasMissedRecovery = true
-		}
-		if !isSameCluster || report.Member != voter || n.peers[voter] != peer {
+		if err != nil || report.ClusterID != n.identity.ClusterID || report.Member != voter || n.peers[voter] != peer {
 			*peer = peerState{answerTime: peer.answerTime}
 			return nil
 		}

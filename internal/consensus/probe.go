@@ -9,7 +9,6 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/transport"
 )
 
 // maxMemberCount bounds the members of a membership that another server reports.
@@ -80,42 +79,18 @@ func (n *node) isMember(peer *identity.Peer, clusterID uint64, member quorum.Mem
 // hasStateLocked is false for a member that has joined and not yet installed its first snapshot.
 func (n *node) hasStateLocked() bool { return n.log.Applied.Position.Index > 0 }
 
-// callServers sends request to servers concurrently, and passes each response to visit until it returns false.
-func callServers[Request, Response any](ctx context.Context, client *transport.Client, endpoint transport.Endpoint[Request, Response],
-	servers []topology.ServerID, request *Request, visit func(topology.ServerID, *Response, error) bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		server   topology.ServerID
-		response *Response
-		err      error
-	}
-	results := make(chan result, len(servers))
-	for _, server := range servers {
-		go func() {
-			response, err := endpoint.Call(ctx, client, server, request)
-			results <- result{server, response, err}
-		}()
-	}
-	for range servers {
-		if result := <-results; !visit(result.server, result.response, result.err) {
-			return
-		}
-	}
-}
-
 // probeServers passes the answers that arrive within two election timeouts to visit, until it returns false.
 func (n *node) probeServers(servers []topology.ServerID, request *probeRequest, visit func(topology.ServerID, *probeResponse) bool) {
 	ctx, cancel := context.WithTimeout(n.ctx, 2*n.getElectionTimeout())
 	defer cancel()
-	callServers(ctx, n.options.Client, probeEndpoint, servers, request, func(server topology.ServerID, answer *probeResponse, err error) bool {
+	probeEndpoint.CallServers(ctx, n.options.Client, servers, request, func(server topology.ServerID, answer *probeResponse, err error) bool {
 		return err != nil || visit(server, answer)
 	})
 }
 
 // probeMembers adds the answers of the known members to answers and learns newer memberships from them. It returns
 // errRemoved once as many servers as form a quorum have applied this member's removal; until then the others may still
-// need its vote. With stopsEarly it returns as soon as the answers are conclusive and include the leader's.
+// need its vote. With stopsEarly it returns as soon as the answers include an open quorum and the leader's.
 func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 	var known, own quorum.Membership
 	var servers []topology.ServerID
@@ -153,13 +128,13 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 			n.learnMembershipLocked(answer.Membership)
 			n.gate.ObserveApplied(answer.Applied)
 		}
-		isComplete := gate.IsConclusive(n.knownMembership, answers.list()) && gate.HasLeader(n.knownMembership, answers.list())
+		isComplete := gate.HasOpenQuorum(n.knownMembership, answers.list()) && gate.HasLeader(n.knownMembership, answers.list())
 		return !stopsEarly || len(removalWitnesses) > 0 || !isComplete
 	})
 	switch known = n.getKnownMembership(); {
 	case len(removalWitnesses) < quorum.GetSize(len(own.Voters)):
 		return nil
-	case countRecoveries(known.Index) > countRecoveries(own.Index):
+	case topology.CountRecoveries(known.Index) > topology.CountRecoveries(own.Index):
 		return errFenced
 	default:
 		return errRemoved
@@ -170,7 +145,6 @@ func (n *node) learnMembershipLocked(membership quorum.Membership) {
 	if membership.Index <= n.knownMembership.Index {
 		return
 	}
-	n.observeRecoveryLocked(membership)
 	n.knownMembership = membership
 	forgetOtherMembers(n.lastContact, membership)
 	forgetOtherMembers(n.probeTimes, membership)

@@ -36,7 +36,8 @@ func (n *node) startRaftLocked() (err error) {
 		return err
 	}
 	n.term = n.log.HardState.Term
-	tasks := []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runScrubber, n.runReserveMonitor}
+	tasks := []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runScrubber, n.runReserveMonitor,
+		n.runLineageMonitor}
 	for _, task := range tasks {
 		n.spawnLocked(task)
 	}

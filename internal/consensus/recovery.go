@@ -3,34 +3,24 @@ package consensus
 import (
 	"cmp"
 	"context"
-	"errors"
-	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
 
-// recoveryIndexStep divides the log indexes into ranges, one for each recovery. No log fills one, so the membership
-// that a recovery makes is newer than any that a missing voter holds, and its index tells that a recovery happened.
-const recoveryIndexStep = 1 << 40
-
 // maxSurveyedEntryCount bounds the search for the last command in the log.
 const maxSurveyedEntryCount = 64
-
-var errFenced = errors.New("the catalog has been recovered without this member")
-
-func countRecoveries(index uint64) uint64 { return index / recoveryIndexStep }
 
 // surveyResponse describes a server's Raft state to an administrator.
 type surveyResponse struct {
 	probeResponse
 	// KnownIndex is that of the newest membership that the member has heard of.
 	KnownIndex uint64
+	CatalogID  uint64
 	// LastCommandTime is zero if the end of the log holds no command.
 	LastCommandTime time.Time
 }
@@ -56,6 +46,7 @@ func (n *node) surveyState() (*surveyResponse, error) {
 	response := new(surveyResponse)
 	return response, n.withLock(func() error {
 		response.probeResponse, response.KnownIndex = n.describeStateLocked(), n.knownMembership.Index
+		response.CatalogID = n.getCatalogIDLocked()
 		lastIndex := n.log.Last.Index
 		for index := lastIndex; index > n.log.Truncated.Index && lastIndex-index < maxSurveyedEntryCount; index-- {
 			entries, err := n.log.Entries(index, index+1, 0)
@@ -156,11 +147,4 @@ func (n *node) rebuildState(target storage.Applied) error {
 	}
 	n.logger.Warn("catalog recovered from this member's log", "last_index", n.log.Last.Index, "voters", target.Membership.Voters)
 	return storage.CommitWithoutLog(batch, state)
-}
-
-// observeRecoveryLocked closes the gate of a member that learns of a recovery whose state it lacks.
-func (n *node) observeRecoveryLocked(membership quorum.Membership) {
-	if countRecoveries(membership.Index) > countRecoveries(n.knownMembership.Index) && !membership.HasMember(n.identity.Member) {
-		n.gate.RequirePosition(quorum.LogPosition{Term: math.MaxUint64})
-	}
 }

@@ -5,14 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -30,85 +31,115 @@ type RecoveryPlan struct {
 	HasQuorum bool
 	// IsLossless reports whether the survivors hold every commit, even if one group's disks were rolled back.
 	IsLossless bool
-	// ReachesMostServers reports whether more than half of all servers answered. Half of the voters can be lossless on both
-	// sides of a partition, but only one side has most servers.
-	ReachesMostServers bool
+	// NewerLineage is set if the servers know a lineage whose commits the survivors may lack.
+	NewerLineage *topology.Lineage
+	// ServerCount is the number of servers that answered. Half of the voters can be lossless on both sides of a partition,
+	// but only one side has RequiredServerCount.
+	ServerCount, RequiredServerCount int
 	// LastIndex and LastCommandTime describe the end of the most up-to-date log. The time is zero if it is unknown.
 	LastIndex       uint64
 	LastCommandTime time.Time
 
 	client  *transport.Client
+	tracker *lineage.Tracker
+	link    lineage.Link
 	request recoveryRequest
 }
 
-// PlanRecovery asks servers for their state and changes nothing. client must have an administrator's certificate.
-// It fails with errcode.ErrUnavailable if a leader exists.
-func PlanRecovery(ctx context.Context, client *transport.Client, servers []topology.ServerID) (*RecoveryPlan, error) {
+// PlanRecovery asks all servers for their state and changes nothing. client and tracker must have an administrator's
+// certificate. It fails with errcode.ErrUnavailable if a leader exists.
+func PlanRecovery(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) (*RecoveryPlan, error) {
+	plan := &RecoveryPlan{client: client, tracker: tracker}
+	var exchange sync.WaitGroup
+	exchange.Go(func() { plan.ServerCount = len(tracker.AskAllServers(ctx, client)) })
+	states := surveyServers(ctx, client, tracker.GetState().Config.ListServers())
+	exchange.Wait()
+	known := tracker.GetState()
+	if states = selectTrustedStates(states, known); len(states) == 0 {
+		return nil, errcode.New(errcode.Precondition, "no server that answers holds catalog state; start the voters, or restore a backup")
+	}
+	// A catalog that has lost the signers of its last change runs, but nobody can follow it.
+	isFollowed := known.Current == nil || len(known.Current.Voters) == 1 || 1 < len(slices.DeleteFunc(slices.Clone(states),
+		func(state *surveyResponse) bool { return !known.Current.HasVoter(state.Member.GetServer()) }))
+	for _, state := range states {
+		if state.IsLeader && isFollowed {
+			return nil, errcode.New(errcode.Unavailable, "%s leads the catalog; check that it is reachable, and try again", state.Member.GetServer())
+		}
+		if first := states[0]; state.ClusterID != first.ClusterID || state.CatalogID != first.CatalogID &&
+			topology.CountRecoveries(state.Membership.Index) == topology.CountRecoveries(first.Membership.Index) {
+			return nil, errcode.New(errcode.Precondition, "%s and %s hold different catalogs; stop the voters of the one that is to be discarded",
+				first.Member.GetServer(), state.Member.GetServer())
+		}
+	}
+	plan.RequiredServerCount = known.Config.CountLineageQuorum()
+	return plan, plan.selectSurvivors(states, known)
+}
+
+// surveyServers returns the states of the servers that run a member.
+func surveyServers(ctx context.Context, client *transport.Client, servers []topology.ServerID) (states []*surveyResponse) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	var states []*surveyResponse
-	answerCount := 0
-	callServers(ctx, client, surveyEndpoint, servers, &struct{}{}, func(server topology.ServerID, state *surveyResponse, err error) bool {
-		if err == nil {
-			answerCount++
-		}
+	surveyEndpoint.CallServers(ctx, client, servers, &struct{}{}, func(server topology.ServerID, state *surveyResponse, err error) bool {
 		if err == nil && state.Member != 0 && state.Member.GetServer() == server {
 			states = append(states, state)
 		}
 		return true
 	})
-	if len(states) == 0 {
-		return nil, errcode.New(errcode.Precondition, "no server that answers holds catalog state; start the voters, or restore a backup")
-	}
-	for _, state := range states {
-		if state.IsLeader {
-			return nil, errcode.New(errcode.Unavailable, "%s leads the catalog; check that it is reachable, and try again", state.Member.GetServer())
-		}
-		if state.ClusterID != states[0].ClusterID {
-			return nil, errcode.New(errcode.Precondition,
-				"%s and %s hold different catalogs; stop the servers whose state predates the last restore",
-				states[0].Member.GetServer(), state.Member.GetServer())
-		}
-	}
-	plan := newRecoveryPlan(states)
-	plan.client, plan.ReachesMostServers = client, 2*answerCount > len(servers)
-	return plan, nil
+	return states
 }
 
-func newRecoveryPlan(states []*surveyResponse) *RecoveryPlan {
+// selectTrustedStates returns the states of the lineage's voters and of the members that they name. If none of those
+// voters has one, it returns all.
+func selectTrustedStates(states []*surveyResponse, known *lineage.State) []*surveyResponse {
+	isVoter := func(state *surveyResponse) bool { return known.Current.HasVoter(state.Member.GetServer()) }
+	if known.Current == nil || known.HasConflict() || !slices.ContainsFunc(states, isVoter) {
+		return states
+	}
+	return slices.DeleteFunc(slices.Clone(states), func(state *surveyResponse) bool {
+		return !isVoter(state) && !slices.ContainsFunc(states, func(voter *surveyResponse) bool {
+			return isVoter(voter) && voter.Membership.HasMember(state.Member)
+		})
+	})
+}
+
+// selectSurvivors completes the plan, and signs its lineage.
+func (p *RecoveryPlan) selectSurvivors(states []*surveyResponse, known *lineage.State) (err error) {
 	membership := slices.MaxFunc(states,
 		func(a, b *surveyResponse) int { return cmp.Compare(a.Membership.Index, b.Membership.Index) }).Membership
 	source := selectSource(states)
 	var answers []gate.Answer
 	var survivors []quorum.MemberID
-	var term, recoveryCount uint64
+	var term, logIndex uint64
 	for _, state := range states {
-		term, recoveryCount = max(term, state.Term), max(recoveryCount, countRecoveries(max(state.KnownIndex, state.Last.Index)))
+		term, logIndex = max(term, state.Term), max(logIndex, state.KnownIndex, state.Last.Index)
 		if membership.HasVoter(state.Member) || state == source {
 			answers, survivors = append(answers, state.Answer), append(survivors, state.Member)
 		}
 	}
 	slices.Sort(survivors)
-	position := quorum.LogPosition{Term: term + recoveryTermStep, Index: (recoveryCount + 1) * recoveryIndexStep}
 	missing := slices.DeleteFunc(membership.ListMembers(), func(member quorum.MemberID) bool {
 		return !membership.HasVoter(member) || slices.Contains(survivors, member)
 	})
-	plan := &RecoveryPlan{
-		Survivors: quorum.ListServers(survivors), Missing: quorum.ListServers(missing),
-		HasQuorum: membership.HasQuorum(survivors), IsLossless: gate.IncludesEveryCommit(membership, answers),
-		LastIndex: source.Last.Index, LastCommandTime: source.LastCommandTime,
+	p.Survivors, p.Missing, p.HasQuorum = quorum.ListServers(survivors), quorum.ListServers(missing), membership.HasQuorum(survivors)
+	p.LastIndex, p.LastCommandTime = source.Last.Index, source.LastCommandTime
+	// A later lineage is harmless if all its voters survive, as after an interrupted recovery: none of them has its state.
+	if current := known.Current; known.HasConflict() || current.GetIndex() > membership.Index &&
+		slices.ContainsFunc(current.Voters, func(voter topology.ServerID) bool { return !slices.Contains(p.Survivors, voter) }) {
+		p.NewerLineage = current
 	}
-	plan.request.ClusterID = source.ClusterID
-	plan.request.Applied = storage.Applied{Position: position, Membership: quorum.Membership{Index: position.Index, Voters: survivors}}
-	if !plan.IsLossless {
-		plan.MarkLossy()
+	p.IsLossless = p.NewerLineage == nil && gate.IncludesEveryCommit(membership, answers)
+	if p.link, err = p.tracker.SignRecovery(logIndex, p.Survivors); err != nil {
+		return err
 	}
-	return plan
-}
-
-// MarkLossy makes the recovery start a new history, because the survivors may lack a commit.
-func (p *RecoveryPlan) MarkLossy() {
-	p.IsLossless, p.request.Applied.HistoryID = false, rand.Uint64()|1<<63
+	index := p.link.Lineage.Index
+	p.request = recoveryRequest{ClusterID: source.ClusterID, Applied: storage.Applied{
+		Position:   quorum.LogPosition{Term: term + recoveryTermStep, Index: index},
+		Membership: quorum.Membership{Index: index, Voters: survivors}, CatalogID: p.link.Lineage.CatalogID,
+	}}
+	if !p.IsLossless {
+		p.request.Applied.HistoryID = p.link.Lineage.CatalogID
+	}
+	return nil
 }
 
 // selectSource returns the state with the most up-to-date log, which holds every commit that any of states holds.
@@ -118,11 +149,18 @@ func selectSource(states []*surveyResponse) *surveyResponse {
 	})
 }
 
-// Execute fences the missing voters, and makes the survivors the only voters. After an error it is safe to plan again.
-func (p *RecoveryPlan) Execute(ctx context.Context) error {
+// Execute has the new lineage stored by the survivors and by at least minServerCount servers, which stops the old
+// catalog for good. It then makes the survivors the only voters. After an error it is safe to plan again.
+func (p *RecoveryPlan) Execute(ctx context.Context, minServerCount int) error {
+	servers := p.tracker.GetState().Config.ListServers()
+	holders := p.tracker.AskServers(ctx, p.client, servers, len(servers), &p.link)
+	if len(holders) < minServerCount || slices.ContainsFunc(p.Survivors, func(survivor topology.ServerID) bool { return !slices.Contains(holders, survivor) }) {
+		return errcode.New(errcode.Unavailable, "%d servers have stored the recovery, which needs %d and every survivor; run the command again",
+			len(holders), minServerCount)
+	}
 	var states []*surveyResponse
 	var errs []error
-	callServers(ctx, p.client, fenceEndpoint, p.Survivors, &p.request, func(server topology.ServerID, state *surveyResponse, err error) bool {
+	fenceEndpoint.CallServers(ctx, p.client, p.Survivors, &p.request, func(server topology.ServerID, state *surveyResponse, err error) bool {
 		if err == nil && state.Member.GetServer() != server {
 			err = errcode.New(errcode.Invalid, "it answered as member %s", state.Member)
 		}
@@ -140,4 +178,21 @@ func (p *RecoveryPlan) Execute(ctx context.Context) error {
 		return fmt.Errorf("rebuild the catalog on %s: %w", source, err)
 	}
 	return nil
+}
+
+// FetchFirstLineage returns the lineage of a running catalog that has none yet, if a quorum of voters report the same one.
+// client must have an administrator's certificate.
+func FetchFirstLineage(ctx context.Context, client *transport.Client, voters []topology.ServerID) (*topology.Lineage, error) {
+	var reports []*topology.Lineage
+	for _, state := range surveyServers(ctx, client, voters) {
+		report := topology.NewLineage(state.CatalogID, state.Membership.Index, quorum.ListServers(state.Membership.Voters))
+		if !state.IsOpen || state.Membership.IsJoint() || report.Validate() != nil {
+			continue
+		}
+		reports = append(reports, report)
+		if others := slices.DeleteFunc(slices.Clone(reports), report.IsEqual); len(reports)-len(others) >= quorum.GetSize(len(voters)) {
+			return report, nil
+		}
+	}
+	return nil, errcode.New(errcode.Unavailable, "no quorum of the voters %v report the same membership; they may be changing, so try again", voters)
 }

@@ -24,19 +24,16 @@ func (c *testCluster) listServerIDs(indexes ...int) (ids []topology.ServerID) {
 // planRecovery runs on the host of server 0.
 func (c *testCluster) planRecovery() (*RecoveryPlan, error) {
 	client := c.network.NewClient(transport.ClientOptions{Credentials: c.identities.NewAdministratorCredentials()})
-	return PlanRecovery(context.Background(), client, c.listServerIDs(listIndexes(0, len(c.servers)-1)...))
+	return PlanRecovery(context.Background(), client, c.newAdministratorTracker())
 }
 
 // recoverCluster executes a recovery after the old leader has stepped down.
 func (c *testCluster) recoverCluster() *RecoveryPlan {
-	time.Sleep(2 * time.Second)
-	plan, err := c.planRecovery()
 	// A partition leaves gaps between heartbeats, which slow the leader's election timer.
-	for deadline := time.Now().Add(10 * time.Second); err != nil && time.Now().Before(deadline); plan, err = c.planRecovery() {
-		time.Sleep(time.Second)
-	}
+	time.Sleep(2 * maxSlowdown * electionTickCount * testTickInterval)
+	plan, err := c.planRecovery()
 	require.NoError(c.test, err)
-	require.NoError(c.test, plan.Execute(context.Background()))
+	require.NoError(c.test, plan.Execute(context.Background(), 0))
 	return plan
 }
 
@@ -93,7 +90,7 @@ func TestRecoveryFromOneSurvivor(t *testing.T) {
 		c.addVoters(listIndexes(1, 9)...)
 		c.waitUntilHealthy()
 		c.requireValue("first", "1")
-		require.NotEqual(t, uint64(bootstrapClusterID), c.getStatus(9).ClusterID)
+		require.NotEqual(t, uint64(topology.InitialCatalogID), c.getStatus(9).ClusterID)
 	})
 }
 
@@ -137,7 +134,7 @@ func TestInterruptedRecoveryCanBeRepeated(t *testing.T) {
 		plan, err := c.planRecovery()
 		require.NoError(t, err)
 		c.crash(4)
-		require.Error(t, plan.Execute(context.Background()))
+		require.Error(t, plan.Execute(context.Background(), 0))
 		c.start(4)
 		c.recoverCluster()
 		c.write("key", "value")
@@ -150,7 +147,7 @@ func TestRecoveryNeedsAnAdministratorAndNoLeader(t *testing.T) {
 		c := startCluster(t)
 		_, err := c.planRecovery()
 		require.ErrorContains(t, err, "leads the catalog")
-		request := &recoveryRequest{ClusterID: bootstrapClusterID, Applied: storage.Applied{Membership: c.getStatus(0).Membership}}
+		request := &recoveryRequest{ClusterID: topology.InitialCatalogID, Applied: storage.Applied{Membership: c.getStatus(0).Membership}}
 		_, err = fenceEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, request)
 		require.ErrorIs(t, err, errcode.ErrPermission)
 		_, err = rebuildEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, request)

@@ -68,10 +68,10 @@ type Monitor struct {
 	reportSignal chan struct{}
 
 	mutex sync.Mutex
-	// lastPoll is when poller, which this server follows, last polled it.
-	lastPoll    time.Time
-	poller      topology.ServerID
-	resignation resignation
+	// lastPoll is when a coordinator that this server follows last polled it, and polledMapVersion what that named.
+	lastPoll         time.Time
+	polledMapVersion uint64
+	resignation      resignation
 	// members is indexed by slot. It is nil unless this server is a coordinator.
 	members           []member
 	update            pollRequest
@@ -138,7 +138,7 @@ func (m *Monitor) handlePoll(_ context.Context, peer *identity.Peer, request *po
 	heartbeat.HasResigned = m.resignation.isActive
 	isFollowing := peer.Server.Slot < m.self.Slot || heartbeat.HasResigned
 	if isFollowing {
-		m.lastPoll, m.poller = time.Now(), peer.Server
+		m.lastPoll, m.polledMapVersion = time.Now(), request.MapVersion
 	}
 	m.mutex.Unlock()
 	if isFollowing {
@@ -151,15 +151,15 @@ func (m *Monitor) applyUpdate(update *pollRequest) {
 	if update.MapVersion == 0 {
 		return // The coordinator has not reached the catalog yet.
 	}
-	if cached := m.options.Catalog.GetCachedMap(); cached == nil || cached.Version < update.MapVersion {
+	if m.options.Catalog.IsMapOutdated(update.MapVersion) {
 		wait.SendSignal(m.mapSignal)
 	}
 	m.options.SetDeadLogEnd(update.DeadLogCursor)
 }
 
-// followMap fetches the first map from the catalog, and each later one from the coordinator.
+// followMap fetches the first map, and a later one whenever the coordinator names it.
 func (m *Monitor) followMap(ctx context.Context) {
-	for m.fetchMap(ctx, true) != nil {
+	for m.fetchMap(ctx, 0) != nil {
 		if wait.Sleep(ctx, pollInterval/5) != nil {
 			return
 		}
@@ -171,22 +171,20 @@ func (m *Monitor) followMap(ctx context.Context) {
 			return
 		case <-m.mapSignal:
 		}
-		if m.fetchMap(ctx, false) != nil {
-			_ = m.fetchMap(ctx, true) // The next poll repeats the signal.
-		}
+		m.mutex.Lock()
+		version := m.polledMapVersion
+		m.mutex.Unlock()
+		_ = m.fetchMap(ctx, version) // The next poll repeats the signal.
 	}
 }
 
-func (m *Monitor) fetchMap(ctx context.Context, isFromCatalog bool) (err error) {
+func (m *Monitor) fetchMap(ctx context.Context, version uint64) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	if isFromCatalog {
-		_, err = m.options.Catalog.RefreshMap(ctx)
+	if cached := m.options.Catalog.GetCachedMap(); cached != nil && cached.Version < version {
+		_, err = m.options.Catalog.FetchMapVersion(ctx, version)
 	} else {
-		m.mutex.Lock()
-		poller := m.poller
-		m.mutex.Unlock()
-		_, err = m.options.Catalog.FetchMapFrom(ctx, poller)
+		_, err = m.options.Catalog.RefreshMap(ctx)
 	}
 	if err != nil {
 		m.options.Logger.Debug("fetch the map", "error", err)

@@ -31,6 +31,8 @@ type Config struct {
 	Shape       mrlrc.Shape
 	Dimension   int
 	RandomCount int
+	// MinDimension is the lowest dimension of a new segment. 0 allows all of ListDimensions.
+	MinDimension int `cbor:",omitempty"`
 	// TrunkGuarantee hides the pads of a global repair from GetTrunkCount trunks as well; see repair.DealerRule.
 	TrunkGuarantee bool
 	// LocalRepairThreshold is 0 for RandomCount, or half of that; see GetLocalRepairThreshold.

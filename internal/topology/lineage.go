@@ -52,10 +52,13 @@ func (l *Lineage) IsEqual(other *Lineage) bool {
 	return l.CatalogID == other.CatalogID && l.Index == other.Index && slices.Equal(l.Voters, other.Voters)
 }
 
-// ConflictsWith reports whether no single catalog can have had both lineages, although neither has replaced the other.
-// It is false if either is nil.
+// IsRecovery reports whether the voters are still those that a recovery or restore named. It is false for nil.
+func (l *Lineage) IsRecovery() bool { return l != nil && l.Index%RecoveryIndexStep == 0 }
+
+// ConflictsWith reports whether two catalogs claim one position. It is false if either lineage is nil. A recovery that
+// was interrupted does not conflict with one that has gone on to change its voters.
 func (l *Lineage) ConflictsWith(other *Lineage) bool {
-	return l != nil && other != nil && CountRecoveries(l.Index) == CountRecoveries(other.Index) &&
+	return l != nil && other != nil && CountRecoveries(l.Index) == CountRecoveries(other.Index) && l.IsRecovery() == other.IsRecovery() &&
 		(l.CatalogID != other.CatalogID || l.Index == other.Index && !l.IsEqual(other))
 }
 

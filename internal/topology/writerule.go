@@ -20,6 +20,11 @@ func (c *Config) ListDimensions() []int {
 	return dimensions
 }
 
+// ListWriteDimensions returns those of ListDimensions that a new segment may have.
+func (c *Config) ListWriteDimensions() []int {
+	return slices.DeleteFunc(c.ListDimensions(), func(dimension int) bool { return dimension < c.MinDimension })
+}
+
 // GetCode returns the code of a segment with the given dimension. It refuses a dimension that the Config does not allow.
 func (c *Config) GetCode(dimension int) (*mrlrc.Code, error) {
 	if dimension != c.Dimension && !slices.Contains(c.ListDimensions(), dimension) {
@@ -48,7 +53,7 @@ func (c *Config) SatisfiesWriteRule(holders mrlrc.ShareSet, dimension int) bool 
 // SelectDimension returns the highest allowed dimension at which holders satisfy the write rule, or 0 if there is none.
 func (c *Config) SelectDimension(holders mrlrc.ShareSet) int {
 	survivingRank := c.GetSurvivingRank(holders)
-	for _, dimension := range c.ListDimensions() {
+	for _, dimension := range c.ListWriteDimensions() {
 		if survivingRank >= dimension {
 			return dimension
 		}

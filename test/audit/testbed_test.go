@@ -140,8 +140,8 @@ func (b *testbed) waitUntilIdle() {
 // waitUntilMap waits until condition holds for the map that each running server gives to a new client.
 func (b *testbed) waitUntilMap(condition func(*topology.Map) bool) {
 	b.waitUntilEachServer("serves the expected map", func(id topology.ServerID) bool {
-		clusterMap, err := catalog.NewClient(b.cluster.Session.Transport, b.cluster.Session.Credentials).FetchMapFrom(b.Context(), id)
-		return err == nil && condition(clusterMap)
+		reply, err := catalog.MapEndpoint.Call(b.Context(), b.cluster.Session.Transport, id, new(catalog.MapRequest))
+		return err == nil && reply.Value != nil && reply.Value.Map != nil && condition(reply.Value.Map)
 	})
 }
 

@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +19,9 @@ import (
 )
 
 func listVoters(t *testing.T, cluster *clustertest.Cluster) []topology.ServerID {
-	status, err := cluster.Session.Catalog.GetStatus(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	status, err := cluster.Session.Catalog.GetStatus(ctx)
 	require.NoError(t, err)
 	return status.Map.Voters
 }
@@ -97,12 +100,11 @@ func TestOnlyOneSideOfAPartitionRecoversWithoutConfirmation(t *testing.T) {
 		clienttest.PutData(t, client, "later", []byte("new"))
 		time.Sleep(30 * time.Second)
 
-		// Only the fenced voters answer now, and they have not heard of the recovery.
+		// Only the replaced voters answer now. They learn of the recovery from the other servers.
 		cluster.Partition(clustertest.FormatTargets(listVoters(t, cluster)...)...)
 		time.Sleep(10 * time.Second)
-		output, err = recoverCatalog(t, cluster, false)
-		require.ErrorIs(t, err, errcode.ErrInvalid)
-		require.Contains(t, output, "The newest map lists other voters")
+		_, err = recoverCatalog(t, cluster, true)
+		require.ErrorContains(t, err, "no server that answers holds catalog state")
 		cluster.Heal()
 		clienttest.RequireData(t, client, "later", []byte("new"))
 		cluster.WaitUntilHealthy()

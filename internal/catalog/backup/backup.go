@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -92,18 +93,19 @@ func WriteRestoreFile(ctx context.Context, cluster *session.Session, destination
 	}
 	// The administrator's copy may be older or newer, and the backup's may be absent or from before a change of the CA.
 	_ = cluster.Credentials.ApplySignedConfig(restore.SignedConfig)
-	isLive := findLiveServers(ctx, cluster)
+	// This also brings the newest configuration and lineage.
+	live := cluster.Catalog.GetLineage().AskAllServers(ctx, cluster.Transport)
 	if len(voters) == 0 {
-		restore.Voters = selectVoters(cluster.Credentials.GetConfig(), isLive)
+		restore.Voters = selectVoters(cluster.Credentials.GetConfig(), live)
 	} else if err := checkVoters(cluster.Credentials.GetConfig(), voters); err != nil {
 		return nil, err
 	}
 	for _, voter := range restore.Voters {
-		if isLive[voter] {
+		if slices.Contains(live, voter) {
 			restore.LiveVoterCount++
 		}
 	}
-	if err := consensus.WriteRestoreFile(destination, contents, restore.Voters); err != nil {
+	if err := consensus.WriteRestoreFile(destination, contents, restore.Voters, cluster.Catalog.GetLineage()); err != nil {
 		return nil, err
 	}
 	// The checksum of the compressed stream, which also covers the header, is at its end.

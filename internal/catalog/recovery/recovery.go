@@ -5,22 +5,16 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/topology"
 )
 
-const (
-	// electionWait is how long a catalog may take to elect a leader by itself.
-	electionWait = 5 * time.Second
-	mapTimeout   = 3 * time.Second
-)
+// electionWait is how long a catalog may take to elect a leader by itself.
+const electionWait = 5 * time.Second
 
 // Options configures RecoverCatalog.
 type Options struct {
@@ -33,7 +27,7 @@ type Options struct {
 }
 
 // RecoverCatalog returns nil once the catalog answers. It changes nothing if the catalog answers already. If commits may
-// be lost or most servers do not answer, and options.IsConfirmed is false, it reports that and fails with errcode.ErrInvalid.
+// be lost or too few servers answer, and options.IsConfirmed is false, it reports that and fails with errcode.ErrInvalid.
 func RecoverCatalog(ctx context.Context, cluster *session.Session, options Options) error {
 	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
 		return err
@@ -44,22 +38,25 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 		_, err := fmt.Fprintf(options.Output, "The catalog is running, with the leader %s. Nothing needs to be recovered.\n", status.Leader)
 		return err
 	}
-	plan, err := consensus.PlanRecovery(ctx, cluster.Transport, cluster.Credentials.GetConfig().ListServers())
+	plan, err := consensus.PlanRecovery(ctx, cluster.Transport, cluster.Catalog.GetLineage())
 	if err != nil {
 		return err
 	}
-	if plan.IsLossless && isSuperseded(ctx, cluster, plan.Survivors) {
-		plan.MarkLossy()
-		fmt.Fprintf(options.Output, "The newest map lists other voters, most of which do not answer: %v\n", cluster.Catalog.GetCachedMap().Voters)
+	if plan.NewerLineage != nil {
+		fmt.Fprintf(options.Output, "The servers know a later or a competing catalog (%s), whose commits the survivors may lack.\n", plan.NewerLineage)
 	}
 	fmt.Fprint(options.Output, describePlan(plan))
-	if (!plan.IsLossless || plan.HasQuorum || !plan.ReachesMostServers) && !options.IsConfirmed {
+	if (!plan.IsLossless || plan.HasQuorum || plan.ServerCount < plan.RequiredServerCount) && !options.IsConfirmed {
 		return errcode.New(errcode.Invalid,
 			"nothing was changed; start the missing voters, or repeat the command with --confirm to continue without them")
 	}
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
-	if err := plan.Execute(ctx); err != nil {
+	minServerCount := plan.RequiredServerCount
+	if options.IsConfirmed {
+		minServerCount = 0
+	}
+	if err := plan.Execute(ctx, minServerCount); err != nil {
 		return err
 	}
 	status, err := cluster.Catalog.GetStatus(ctx)
@@ -73,29 +70,14 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 	return nil
 }
 
-// isSuperseded reports whether survivors include fewer than half of the voters in the newest map of any server. They may
-// then be voters that an earlier recovery has fenced, and that have not heard of it.
-func isSuperseded(ctx context.Context, cluster *session.Session, survivors []topology.ServerID) bool {
-	ctx, cancel := context.WithTimeout(ctx, mapTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, server := range cluster.Credentials.GetConfig().ListServers() {
-		calls.Go(func() { _, _ = cluster.Catalog.FetchMapFrom(ctx, server) })
-	}
-	calls.Wait()
-	newest := cluster.Catalog.GetCachedMap()
-	if newest == nil {
-		return false
-	}
-	missing := slices.DeleteFunc(slices.Clone(newest.Voters), func(voter topology.ServerID) bool { return slices.Contains(survivors, voter) })
-	return 2*len(missing) > len(newest.Voters)
-}
-
 // FindRunningCatalog returns the status of the catalog, or nil if it does not answer within the time of some elections.
 func FindRunningCatalog(ctx context.Context, cluster *session.Session) (*catalog.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
 	status, err := cluster.Catalog.GetStatus(ctx)
+	if err == nil {
+		_, err = cluster.Catalog.RefreshMap(ctx) // A leader is of no use unless two voters of the lineage confirm its map.
+	}
 	if err != nil && errcode.IsRetryable(err) {
 		return nil, nil
 	}
@@ -109,11 +91,11 @@ func describePlan(plan *consensus.RecoveryPlan) string {
 	}
 	verdict := "A quorum of voters is missing, so later commits may be lost."
 	switch {
+	case plan.IsLossless && plan.ServerCount < plan.RequiredServerCount:
+		verdict = fmt.Sprintf("Only %d servers answer, and a recovery or a cold start needs %d. If the others are only cut off, "+
+			"recover on their side and never here: two recoveries make two catalogs.", plan.ServerCount, plan.RequiredServerCount)
 	case plan.IsLossless && plan.HasQuorum:
 		verdict = "The survivors hold every commit and should elect a leader by themselves; check the network between them."
-	case plan.IsLossless && !plan.ReachesMostServers:
-		verdict = "Half or more of the servers do not answer. If they are only cut off, recover on their side and never here: " +
-			"two recoveries make two catalogs."
 	case plan.IsLossless:
 		verdict = "The survivors hold every commit, so nothing is lost."
 	case len(plan.Missing) <= (len(plan.Missing)+len(plan.Survivors))/2:

@@ -159,10 +159,17 @@ func (c *controller) planCommands(summary *state.Summary, status *consensus.Stat
 	return commands
 }
 
+// listVoters returns the sorted voters of status, and whether the lineage names them. Until it does, the catalog depends
+// on the previous voters, who must sign it.
+func (c *controller) listVoters(status *consensus.Status) (voters []topology.ServerID, isSigned bool) {
+	voters = slices.SortedFunc(slices.Values(quorum.ListServers(status.Membership.Voters)), topology.ServerID.Compare)
+	current := c.service.options.Catalog.GetLineage().GetState().Current
+	return voters, current == nil || slices.Equal(voters, current.Voters)
+}
+
 func (c *controller) planServerUpdate(clusterMap *topology.Map, status *consensus.Status) *state.ServerUpdate {
 	update := &state.ServerUpdate{Groups: c.findSilentGroups(clusterMap)}
-	voters := slices.SortedFunc(slices.Values(quorum.ListServers(status.Membership.Voters)), topology.ServerID.Compare)
-	if !slices.Equal(voters, clusterMap.Voters) {
+	if voters, isSigned := c.listVoters(status); isSigned && !slices.Equal(voters, clusterMap.Voters) {
 		update.Voters = voters
 	}
 	if len(update.Groups) == 0 && update.Voters == nil {

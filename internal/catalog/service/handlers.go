@@ -31,13 +31,11 @@ func (s *Service) registerHandlers() {
 }
 
 func (s *Service) handleMap(_ context.Context, _ *identity.Peer, request *catalog.MapRequest) (*catalog.MapResponse, error) {
-	response := new(catalog.MapResponse)
-	if s.options.Credentials.GetConfig().Serial > request.KnownConfigSerial {
-		response.SignedConfig = s.options.Credentials.GetSignedConfig()
-	}
-	// A server without a map still passes its configuration on, which a restore needs to select voters.
-	switch clusterMap := s.getMap(); {
-	case clusterMap == nil && response.SignedConfig == nil:
+	ownMap := s.getOwnMap()
+	clusterMap := cmp.Or(ownMap, s.options.Catalog.GetCachedMap())
+	response := &catalog.MapResponse{IsCached: ownMap == nil, Update: s.options.Catalog.GetLineage().AnswerQuery(&request.Query)}
+	switch {
+	case clusterMap == nil && response.SignedConfig == nil && response.Chains == nil:
 		return nil, errNotServing
 	case clusterMap != nil && clusterMap.Version > request.KnownVersion:
 		response.Map = clusterMap

@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // handleMutation logs the category of a failure but not its message, which may contain an object key.
@@ -40,8 +41,9 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err := s.verifyCertificates(mutation.PublishCertificates); err != nil {
 		return nil, err
 	}
+	var config *topology.Config
 	if mutation.ApplyConfig != nil {
-		if _, err := s.options.Credentials.VerifySignedConfig(mutation.ApplyConfig.Signed); err != nil {
+		if config, err = s.options.Credentials.VerifySignedConfig(mutation.ApplyConfig.Signed); err != nil {
 			return nil, err
 		}
 	}
@@ -52,6 +54,12 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if summary := s.machine.GetSummary(); mutation.RecordReads != nil && s.controller.Load() != nil && summary != nil &&
 		slices.Contains(summary.Map.Voters, peer.Server) {
 		command.Request.Mutation.RecordReads = new(s.duplicates.removeDuplicates(peer.Server, *mutation.RecordReads))
+	}
+	// The state machine refuses the others, with a more exact cause.
+	if current := s.options.Credentials.GetConfig(); config != nil && config.Serial > current.Serial && current.CheckSuccessor(config) == nil {
+		if err := s.host.CheckConfig(config); err != nil {
+			return nil, err
+		}
 	}
 	var refused []segment.ID
 	if move := command.Request.Mutation.Move; move != nil {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,6 +75,7 @@ func New(options Options) (*Service, error) {
 	s.host, err = consensus.Open(consensus.Options{
 		Self: s.getSelf(), InitialVoters: options.Credentials.GetConfig().InitialVoters,
 		Server: options.Server, Client: options.Client, FS: options.FS, DataDirectory: options.DataDirectory,
+		Lineage: options.Catalog.GetLineage(), ListDownServers: s.listDownServers,
 		StateMachine: s.machine, Logger: options.Logger, OnFailure: options.OnFailure, GetCommandTime: getCommandTime,
 	})
 	if err != nil {
@@ -106,14 +108,26 @@ func (s *Service) applyConfig(signed []byte) {
 	}
 }
 
-// getMap returns the newest map that this server knows, or nil.
-func (s *Service) getMap() *topology.Map {
-	cached, summary := s.options.Catalog.GetCachedMap(), s.machine.GetSummary()
+// getOwnMap returns the map of this server's own state if it is a serving member, and otherwise nil.
+func (s *Service) getOwnMap() *topology.Map {
 	// The map of a backup that no leader has adapted yet has closed epochs and stale liveness.
-	if summary != nil && summary.ClusterID == s.host.GetStatus().ClusterID && (cached == nil || summary.Map.Version >= cached.Version) {
+	if status, summary := s.host.GetStatus(), s.machine.GetSummary(); status.IsGateOpen && summary != nil && summary.ClusterID == status.ClusterID {
 		return summary.Map
 	}
-	return cached
+	return nil
+}
+
+// getMap returns the server's own map, or else its cached one, or nil.
+func (s *Service) getMap() *topology.Map {
+	return cmp.Or(s.getOwnMap(), s.options.Catalog.GetCachedMap())
+}
+
+func (s *Service) listDownServers() []topology.ServerID {
+	summary := s.machine.GetSummary()
+	if summary == nil {
+		return nil
+	}
+	return slices.DeleteFunc(summary.Config.ListServers(), func(server topology.ServerID) bool { return summary.Map.GetServer(server).Up })
 }
 
 // isInitialized reports whether the state belongs to the current consensus cluster. A restored state

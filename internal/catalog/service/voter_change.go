@@ -58,7 +58,9 @@ func (c *controller) updateVoters(ctx context.Context, summary *state.Summary, s
 			changer.cancelUrgent() // The voters have returned before their successors caught up.
 		}
 	}
-	if changer.failureCount.Load() < maxDelayingFailureCount && planner.mustDelayWrites(c.now-changer.lastMarginAt) {
+	_, isSigned := c.listVoters(status)
+	awaitsSignatures := !isSigned && changer.writePermit.Load() == nil
+	if changer.failureCount.Load() < maxDelayingFailureCount && (awaitsSignatures || planner.mustDelayWrites(c.now-changer.lastMarginAt)) {
 		changer.writePermit.Store(nil)
 	} else {
 		changer.writePermit.Store(new(listUnresponsiveVoters(status)))

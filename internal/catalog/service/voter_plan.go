@@ -96,6 +96,13 @@ func (p *voterPlanner) planChange() *voterChange {
 		return p.isReporting(group) && (needsRepair || p.health.isSettled(group, p.now, timing))
 	})
 	change.removed, change.added = subtractServers(voters, selected), subtractServers(selected, voters)
+	// A quorum stays, so that two of the voters can sign the change after the loss of a group plus 2 servers.
+	if excess := len(change.removed) - len(voters) + quorum.GetSize(len(voters)); excess > 0 {
+		slices.SortStableFunc(change.removed, func(a, b topology.ServerID) int {
+			return cmp.Compare(p.getUnresponsiveDuration(b), p.getUnresponsiveDuration(a))
+		})
+		change.removed, change.added = change.removed[:len(change.removed)-excess], change.added[:max(len(change.added)-excess, 0)]
+	}
 	if len(change.removed) == 0 && len(change.added) == 0 {
 		return nil
 	}

@@ -55,12 +55,18 @@ func (c *plannedVoters) newPlanner(unresponsiveDuration time.Duration) *voterPla
 		isReporting: func(topology.GroupID) bool { return true }}
 }
 
-// applyPlan advances the clock by elapsed, applies one change, and requires that no second one follows.
+// applyPlan advances the clock by elapsed and applies a change. Each change must keep a quorum of the voters, and a
+// second one may follow only if the first kept no more.
 func (c *plannedVoters) applyPlan(t *testing.T, elapsed time.Duration) (isChanged bool) {
 	c.now += elapsed
 	change := c.newPlanner(elapsed).planChange()
 	if change != nil {
-		c.voters = append(subtractServers(c.voters, change.removed), change.added...)
+		retained, quorumSize := subtractServers(c.voters, change.removed), quorum.GetSize(len(c.voters))
+		require.GreaterOrEqual(t, len(retained), quorumSize)
+		c.voters = slices.Concat(retained, change.added)
+		if len(retained) == quorumSize {
+			c.applyPlan(t, elapsed)
+		}
 		require.Nil(t, c.newPlanner(elapsed).planChange())
 	}
 	return change != nil

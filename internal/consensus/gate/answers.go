@@ -23,6 +23,13 @@ func IsConclusive(membership quorum.Membership, answers []Answer) bool {
 	})
 }
 
+// HasOpenQuorum reports whether the voters with open gates are a quorum, so that the catalog runs without a restarted one.
+func HasOpenQuorum(membership quorum.Membership, answers []Answer) bool {
+	return holdsForEachVoterSet(membership, answers, func(count answerCount) bool {
+		return count.voters == 0 || count.open >= quorum.GetSize(count.voters)
+	})
+}
+
 // HasLeader reports whether the leader of the highest term has answered.
 func HasLeader(membership quorum.Membership, answers []Answer) bool {
 	term, _ := findNewest(membership, answers)

@@ -59,6 +59,8 @@ type Applied struct {
 	Membership quorum.Membership
 	// HistoryID is drawn by a recovery that may have lost commits, and is zero before the first.
 	HistoryID uint64 `cbor:",omitempty"`
+	// CatalogID is that of the last recovery's lineage. Before the first, Identity.ClusterID serves as that.
+	CatalogID uint64 `cbor:",omitempty"`
 }
 
 // GetEntryPosition returns the term and index of entry.

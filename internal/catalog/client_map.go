@@ -1,0 +1,252 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// maxMapAge is how long GetMap trusts a map that no reply has confirmed.
+	maxMapAge = 10 * time.Second
+	// mapRevalidationTimeout bounds how long GetMap waits before it returns an older map.
+	mapRevalidationTimeout = time.Second
+)
+
+// mapRefresh is one fetch of the map that several callers may wait for.
+type mapRefresh struct {
+	done chan struct{}
+	err  error
+}
+
+// GetCachedMap returns the newest map that the client has fetched, or nil. It never blocks.
+func (c *Client) GetCachedMap() *topology.Map { return c.clusterMap.Load() }
+
+// GetMap returns the cached map. It fetches one on first use and after a period without calls. Every
+// reply names the current version, and the client fetches a newer map in the background.
+func (c *Client) GetMap(ctx context.Context) (*topology.Map, error) {
+	if c.GetCachedMap() == nil {
+		return c.waitForFirstMap(ctx)
+	}
+	if time.Since(c.createdAt)-time.Duration(c.mapConfirmedAt.Load()) > maxMapAge {
+		select {
+		case <-c.startRefresh(0).done:
+		case <-time.After(mapRevalidationTimeout):
+		case <-ctx.Done():
+		}
+	}
+	return c.GetCachedMap(), nil
+}
+
+// PrefetchMap starts to fetch the map if none is cached, so that this overlaps the caller's first request.
+func (c *Client) PrefetchMap() {
+	if c.GetCachedMap() == nil {
+		c.startRefresh(0)
+	}
+}
+
+func (c *Client) waitForFirstMap(ctx context.Context) (*topology.Map, error) {
+	err := newUnreachableError(nil)
+	for c.GetCachedMap() == nil {
+		refresh := c.startRefresh(0)
+		select {
+		case <-refresh.done:
+			if err = refresh.err; err != nil && !errcode.IsRetryable(err) {
+				return nil, err
+			}
+		case <-ctx.Done():
+			return nil, addContextError(ctx, err)
+		}
+	}
+	return c.GetCachedMap(), nil
+}
+
+// RefreshMap fetches the map if it has changed, and applies a newer signed configuration.
+func (c *Client) RefreshMap(ctx context.Context) (*topology.Map, error) {
+	return c.fetchMap(ctx, 0)
+}
+
+// FetchMapVersion returns a map whose version is at least version, without I/O if one is cached.
+func (c *Client) FetchMapVersion(ctx context.Context, version uint64) (*topology.Map, error) {
+	if cached := c.GetCachedMap(); cached != nil && cached.Version >= version {
+		return cached, nil
+	}
+	return c.fetchMap(ctx, version)
+}
+
+// IsMapOutdated reports whether the cached map is below version, or names other voters than the lineage. The map and the
+// lineage record a change of the voters at slightly different times.
+func (c *Client) IsMapOutdated(version uint64) bool {
+	cached := c.GetCachedMap()
+	return cached == nil || cached.Version < version || !slices.Equal(cached.Voters, c.getVoters())
+}
+
+// GetPlacement returns a validated placement. It fails with errcode.ErrStale if the placement has been
+// removed; GetSegments then tells where its segments are.
+func (c *Client) GetPlacement(ctx context.Context, id topology.PlacementID) (*topology.Placement, error) {
+	clusterMap, err := c.GetMap(ctx)
+	for err == nil && clusterMap.LastPlacementID < id {
+		clusterMap, err = c.fetchMap(ctx, clusterMap.Version+1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	placement := clusterMap.FindPlacement(id)
+	if placement == nil {
+		return nil, errcode.New(errcode.Stale, "placement %d is not in map %d", id, clusterMap.Version)
+	}
+	if err := placement.Validate(c.credentials.GetConfig()); err != nil {
+		return nil, err
+	}
+	return placement, nil
+}
+
+// fetchMap returns a map of at least minimumVersion that two voters of the current lineage have confirmed.
+func (c *Client) fetchMap(ctx context.Context, minimumVersion uint64) (*topology.Map, error) {
+	for {
+		catalogID, request := c.getCatalogID(), &MapRequest{Query: c.lineage.NewQuery()}
+		c.mutex.Lock()
+		if c.mapCatalogID == catalogID {
+			request.KnownVersion = c.getMapVersion()
+		}
+		c.mutex.Unlock()
+		call := newCall(c, MapEndpoint, request, toAnyServer)
+		run := c.fetchConfirmedMap
+		if catalogID == 0 {
+			run = c.fetchUnconfirmedMap
+		}
+		// The versions of two catalogs do not compare, so the request is repeated.
+		callContext, cancel := context.WithCancel(ctx)
+		call.checkReply = func(reply *Reply[MapResponse]) error {
+			voters := c.getVoters()
+			err := c.lineage.ApplyUpdate(&reply.Value.Update)
+			if c.getCatalogID() != catalogID {
+				cancel()
+				return errcode.ErrStale
+			} else if !slices.Equal(voters, c.getVoters()) {
+				call.candidates = c.listCandidates(toAnyServer)
+			}
+			if err == nil && reply.Value.IsCached && catalogID != 0 {
+				err = errcode.New(errcode.Unavailable, "fewer than %d voters of the catalog serve its map", agreeingVoterCount)
+			}
+			return err
+		}
+		err := run(callContext, call, catalogID, minimumVersion)
+		cancel()
+		if c.getCatalogID() == catalogID || ctx.Err() != nil && err != nil {
+			if err != nil {
+				return nil, err
+			}
+			return c.GetCachedMap(), nil
+		}
+	}
+}
+
+func (c *Client) fetchConfirmedMap(ctx context.Context, call *call[MapRequest, MapResponse], catalogID, minimumVersion uint64) error {
+	call.query = &confirmedQuery[MapResponse]{voterCount: agreeingVoterCount, decide: func(responses []*MapResponse) *MapResponse {
+		return findAgreedPair(responses, func(a, b *MapResponse) *MapResponse {
+			if findEqualValue([]*MapResponse{{Map: a.Map}, {Map: b.Map}}) == nil || c.storeMap(a.Map, catalogID, minimumVersion) != nil {
+				return nil
+			}
+			return a
+		})
+	}}
+	_, err := call.run(ctx)
+	return err
+}
+
+// fetchUnconfirmedMap serves until the upgrade of a cluster has ended with its first lineage. It believes any server,
+// but only after a second one, which would have brought that lineage, has answered too.
+func (c *Client) fetchUnconfirmedMap(ctx context.Context, call *call[MapRequest, MapResponse], _, minimumVersion uint64) error {
+	var newest *topology.Map
+	for {
+		response, err := fetchValue(ctx, call)
+		if err != nil {
+			return err
+		}
+		if response.Map != nil && (newest == nil || response.Map.Version > newest.Version) {
+			newest = response.Map
+		}
+		if len(call.executors) >= agreeingVoterCount {
+			if c.storeMap(newest, 0, minimumVersion) == nil {
+				return nil
+			}
+			if len(call.executors) > len(c.getVoters()) {
+				call.executors = nil
+				_ = wait.Sleep(ctx, maxRetryDelay)
+			}
+		}
+	}
+}
+
+// getCatalogID returns 0 if there is no lineage.
+func (c *Client) getCatalogID() uint64 {
+	if current := c.lineage.GetState().Current; current != nil {
+		return current.CatalogID
+	}
+	return 0
+}
+
+func (c *Client) getMapVersion() uint64 {
+	if cached := c.GetCachedMap(); cached != nil {
+		return cached.Version
+	}
+	return 0
+}
+
+// storeMap keeps fetched, which may be nil, if it is newer or of another catalog. It fails unless a map of that catalog
+// and of minimumVersion is then cached.
+func (c *Client) storeMap(fetched *topology.Map, catalogID, minimumVersion uint64) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if fetched != nil && catalogID == c.getCatalogID() && (catalogID != c.mapCatalogID || fetched.Version > c.getMapVersion()) {
+		c.clusterMap.Store(fetched)
+		c.mapCatalogID = catalogID
+	}
+	if expected := max(minimumVersion, 1); c.getMapVersion() < expected || c.mapCatalogID != catalogID {
+		return errcode.New(errcode.Unavailable, "the voters have no map of at least version %d", expected)
+	}
+	c.confirmMap()
+	c.startCertificateCheckLocked(c.GetCachedMap().CertificateEpoch)
+	return nil
+}
+
+func (c *Client) confirmMap() { c.mapConfirmedAt.Store(int64(time.Since(c.createdAt))) }
+
+// observeMapVersion handles the map version in a reply.
+func (c *Client) observeMapVersion(version uint64) {
+	if c.GetCachedMap() == nil {
+		c.hasReply.Store(true)
+	}
+	switch {
+	case version > 0 && c.IsMapOutdated(version):
+		c.startRefresh(0)
+	case version == c.getMapVersion():
+		c.confirmMap()
+	}
+}
+
+// startRefresh returns the background refresh, and starts one if none is in progress.
+func (c *Client) startRefresh(minimumVersion uint64) *mapRefresh {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.refresh != nil {
+		return c.refresh
+	}
+	refresh := &mapRefresh{done: make(chan struct{})}
+	c.refresh = refresh
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), backgroundRefreshTimeout)
+		defer cancel()
+		_, refresh.err = c.fetchMap(ctx, minimumVersion)
+		c.mutex.Lock()
+		c.refresh = nil
+		c.mutex.Unlock()
+		close(refresh.done)
+	}()
+	return refresh
+}

@@ -1,0 +1,220 @@
+package catalog_test
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog/recovery"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// runWithOldVersion calls test with a cluster in which "key" is "old", and which replaces a dead voter within seconds.
+func runWithOldVersion(t *testing.T, options clustertest.Options, test func(t *testing.T, cluster *clustertest.Cluster, voters []string)) {
+	t.Parallel()
+	options.Timing.GracePeriod = 5 * time.Second
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		putKey(t, cluster, "old")
+		test(t, cluster, clustertest.FormatTargets(listVoters(t, cluster)...))
+	})
+}
+
+// putKey and requireKey use a new lab, which knows only the voters of its configuration.
+func putKey(t *testing.T, cluster *clustertest.Cluster, contents string) {
+	clienttest.PutData(t, clienttest.Open(t, cluster, coset.Options{}), "key", []byte(contents))
+}
+
+func requireKey(t *testing.T, cluster *clustertest.Cluster, contents string) {
+	clienttest.RequireData(t, clienttest.Open(t, cluster, coset.Options{}), "key", []byte(contents))
+}
+
+func requireRecovery(t *testing.T, cluster *clustertest.Cluster, isConfirmed bool) {
+	output, err := recoverCatalog(t, cluster, isConfirmed)
+	require.NoError(t, err, output)
+	cluster.WaitUntil(time.Minute, "the catalog has its voters", func() bool { return len(listVoters(t, cluster)) >= 10 })
+}
+
+// replaceVoters stops each of targets until it is no voter.
+func replaceVoters(t *testing.T, cluster *clustertest.Cluster, targets []string) {
+	for batch := range slices.Chunk(targets, 3) {
+		cluster.Stop(batch...)
+		cluster.WaitUntil(time.Minute, "the voters are replaced", func() bool {
+			return !slices.ContainsFunc(listVoters(t, cluster), func(voter topology.ServerID) bool { return slices.Contains(batch, voter.String()) })
+		})
+	}
+}
+
+// requireNoOpenGate checks for duration that no member of the first catalog serves.
+func requireNoOpenGate(t *testing.T, cluster *clustertest.Cluster, duration time.Duration) {
+	require.False(t, clustertest.PollUntil(duration, func() bool {
+		return slices.ContainsFunc(cluster.GetConfig().InitialVoters, func(voter topology.ServerID) bool {
+			running := cluster.GetServer(voter)
+			if running == nil {
+				return false
+			}
+			status := running.CatalogService.GetConsensusStatus()
+			return status.IsGateOpen && topology.CountRecoveries(status.Membership.Index) == 0
+		})
+	}), "a voter of the replaced catalog serves")
+}
+
+func TestReplacedQuorumReturnsAfterTheSurvivorsHaveLeft(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		cluster.Kill(voters[:7]...)
+		requireRecovery(t, cluster, true)
+		replaceVoters(t, cluster, voters[7:])
+		cluster.Start(voters[7:]...)
+		putKey(t, cluster, "new")
+		cluster.Launch(voters[:7]...)
+		requireNoOpenGate(t, cluster, 10*time.Second)
+		requireKey(t, cluster, "new")
+		_, err := cluster.GetDisk(cluster.ResolveTargets(voters[0])[0]).GetFiles().Stat(path.Join(clustertest.DataDirectory, "catalog-fenced"))
+		require.NoError(t, err)
+	})
+}
+
+// Seven voters of the replaced catalog start, which the restart gate alone would accept.
+func TestColdStartWithAGroupRolledBackRemembersTheRecovery(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		images := cluster.CopyDisks("g04")
+		cluster.Kill(voters[:5]...)
+		requireRecovery(t, cluster, false)
+		putKey(t, cluster, "new")
+		cluster.Kill("all")
+		cluster.RollBackDisks(images)
+		cluster.Launch(append(slices.Clone(voters[:5]), "g04")...)
+		requireNoOpenGate(t, cluster, 10*time.Second)
+		cluster.Launch("g00", "g01", "g02s00", "g02s01")
+		requireNoOpenGate(t, cluster, 10*time.Second)
+		cluster.Start("all")
+		requireKey(t, cluster, "new")
+	})
+}
+
+func TestColdStartNeedsHalfOfTheServersPlusEight(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		cluster.Kill("all")
+		others := slices.DeleteFunc(clustertest.FormatTargets(cluster.GetConfig().ListServers()...), func(name string) bool { return slices.Contains(voters, name) })
+		cluster.Launch(slices.Concat(voters, others[:35])...)
+		requireNoOpenGate(t, cluster, 10*time.Second)
+		output, err := recoverCatalog(t, cluster, false)
+		require.ErrorIs(t, err, errcode.ErrInvalid)
+		require.Contains(t, output, "Only 45 servers answer")
+		cluster.Launch(others[35])
+		cluster.WaitForLeader()
+	})
+}
+
+// The operator confirms on the wrong side of a partition, and the survivors are gone when it heals.
+func TestRunningQuorumStopsOnceItReachesAnyServer(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		cluster.Partition(voters[:7]...)
+		requireRecovery(t, cluster, true)
+		replaceVoters(t, cluster, voters[7:])
+		cluster.Heal()
+		time.Sleep(3 * time.Second)
+		requireNoOpenGate(t, cluster, 5*time.Second)
+	})
+}
+
+func TestRecoveriesOnBothSidesOfAPartitionStopBothCatalogs(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		lab, side := cluster.NewLab(clustertest.LabOptions{}), []string{"g00", "g01", "g02s13"}
+		cluster.Partition(append(slices.Clone(side), lab.Name)...)
+		otherSession := lab.OpenSession()
+		require.NoError(t, recovery.RecoverCatalog(t.Context(), otherSession, recovery.Options{IsConfirmed: true, Timeout: time.Minute, Output: t.Output()}))
+		requireRecovery(t, cluster, true)
+		time.Sleep(20 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		status, err := otherSession.Catalog.GetStatus(ctx)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, len(status.Map.Voters), 10)
+		cluster.Heal()
+		time.Sleep(15 * time.Second)
+		_, hasLeader := cluster.FindLeader()
+		require.False(t, hasLeader)
+		_, err = recoverCatalog(t, cluster, true)
+		require.ErrorContains(t, err, "hold different catalogs")
+
+		cluster.Kill(clustertest.FormatTargets(status.Map.Voters...)...)
+		_, err = recoverCatalog(t, cluster, false)
+		require.ErrorIs(t, err, errcode.ErrInvalid)
+		requireRecovery(t, cluster, true)
+		cluster.Start("all")
+		requireKey(t, cluster, "old")
+	})
+}
+
+func TestRecoveryFromOneSurvivorCanBeFollowed(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		time.Sleep(time.Second)
+		cluster.Wipe(voters[1:]...)
+		requireRecovery(t, cluster, true)
+		requireKey(t, cluster, "old")
+	})
+}
+
+// applyLineage signs a configuration with current as its anchor.
+func applyLineage(ctx context.Context, cluster *clustertest.Cluster, current *topology.Lineage) error {
+	return cluster.Session.Catalog.ApplyConfig(ctx, cluster.Identity.UpdateConfig(func(config *topology.Config) { config.Lineage = current }))
+}
+
+func TestUpgradeSignsTheFirstLineageAfterTheVotersHaveTurnedOver(t *testing.T) {
+	options := clustertest.Options{ConfigureCluster: func(config *topology.Config) { config.Lineage = nil }}
+	runWithOldVersion(t, options, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		outdatedLab := cluster.NewLab(clustertest.LabOptions{})
+		replaceVoters(t, cluster, voters)
+		requireKey(t, cluster, "old")
+		_, err := recovery.FetchLineage(t.Context(), cluster.Session, false)
+		require.ErrorContains(t, err, "10 servers")
+		cluster.Start("all")
+		_, err = cluster.GetDisk(topology.ServerID{}).GetFiles().Stat(path.Join(clustertest.DataDirectory, consensus.LineageFileName))
+		require.Error(t, err, "nothing is stored before the upgrade ends")
+
+		require.ErrorContains(t, applyLineage(t.Context(), cluster, topology.NewLineage(topology.InitialCatalogID, 1, cluster.GetConfig().InitialVoters)),
+			"fetch-lineage")
+		current, err := recovery.FetchLineage(t.Context(), cluster.Session, false)
+		require.NoError(t, err)
+		require.NoError(t, applyLineage(t.Context(), cluster, current))
+		replaceVoters(t, cluster, clustertest.FormatTargets(current.Voters...))
+		cluster.Start("all")
+		clienttest.RequireData(t, clienttest.OpenOnLab(t, outdatedLab, coset.Options{}), "key", []byte("old"))
+	})
+}
+
+func TestSignerOfARecoveryIsRevokedOnlyWithANewAnchor(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		signer := cluster.NewLab(clustertest.LabOptions{}).OpenSession()
+		cluster.Kill(voters[:5]...)
+		require.NoError(t, recovery.RecoverCatalog(t.Context(), signer, recovery.Options{Timeout: time.Minute, Output: t.Output()}))
+		cluster.Start("all")
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, cluster.Session.Catalog.ApplyConfig(t.Context(), cluster.Identity.RevokePeer(signer.Credentials.GetSelf())), "fetch-lineage")
+		current, err := recovery.FetchLineage(t.Context(), cluster.Session, false)
+		require.NoError(t, err)
+		require.NoError(t, applyLineage(t.Context(), cluster, current))
+		requireKey(t, cluster, "old")
+	})
+}
+
+func TestMinDimensionRefusesWritesWhileAZoneIsDown(t *testing.T) {
+	options := clustertest.Options{ConfigureCluster: func(config *topology.Config) { config.MinDimension = config.Dimension }}
+	runWithOldVersion(t, options, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		cluster.Kill("z1")
+		client := clienttest.Open(t, cluster, coset.Options{Timeout: 15 * time.Second})
+		_, err := client.Put(t.Context(), bucket, "key", strings.NewReader("new"), coset.PutOptions{})
+		require.ErrorIs(t, err, coset.ErrUnavailable)
+		requireKey(t, cluster, "old")
+	})
+}
