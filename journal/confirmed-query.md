@@ -33,4 +33,7 @@ A flag that lets the second request skip the log would have let a lab skip it fo
 | Ask a follower at the same time as the leader | Adds almost nothing, but a slow commit makes the hedge ask every voter. |
 | Ask a follower for the stored result in its applied state (chosen) | One round trip. An applied result is committed, so only its absence needs ReadIndex. |
 
+In virtual time, with 30 ms between the zones and a client in each, the mean small write took 86.8 ms before. Asking the next voter in the client's
+order made that 111.7 ms, and asking the nearest one 87.0 ms: it learns of the commit as soon as the client does. A listing took 75 to 90 ms before, and 78 to 93 ms after, in three runs each.
+
 A server's own mutations are not confirmed. It acts only on later queries, and during a rolling upgrade it must work with voters that lack the call.

@@ -56,7 +56,7 @@ type call[Request, Value any] struct {
 	// executors holds the server that answered each earlier run of this call. A further run asks another one.
 	executors []topology.ServerID
 
-	candidates []topology.ServerID // the servers that this round has not tried
+	candidates []topology.ServerID // the servers that this round has not tried; any that are set before run go first
 	pending    []topology.ServerID // the servers with an attempt in flight
 	results    chan attemptResult[Value]
 	roundCount int
@@ -93,7 +93,7 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	var backoff wait.Backoff
-	c.candidates = c.client.listCandidates(c.route)
+	c.candidates = slices.Concat(c.candidates, c.client.listCandidates(c.route))
 	for startCount := c.countMissingAttempts(); ctx.Err() == nil; {
 		isRoundOver := startCount > 0 && !c.startAttempt(ctx)
 		for startCount > 1 && c.startAttempt(ctx) {
@@ -158,7 +158,7 @@ func (c *call[Request, Value]) startAttempt(ctx context.Context) bool {
 		index = max(0, slices.Index(c.candidates, *leader))
 	}
 	server := c.candidates[index]
-	c.candidates = slices.Delete(c.candidates, index, index+1)
+	c.candidates = slices.DeleteFunc(c.candidates, func(candidate topology.ServerID) bool { return candidate == server })
 	c.pending = append(c.pending, server)
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -40,7 +41,7 @@ func queryVoters[Request, Value any](ctx context.Context, client *Client, endpoi
 	return runQuery(ctx, client, endpoint, request, &confirmedQuery[Value]{voterCount: agreeingVoterCount, decide: decide})
 }
 
-// runQuery does not ask the voters whose answers query already has.
+// runQuery does not ask the voters whose answers query already has. The caller has waited for those, so it asks the nearest other first.
 func runQuery[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request,
 	query *confirmedQuery[Value],
 ) (*Value, error) {
@@ -49,7 +50,22 @@ func runQuery[Request, Value any](ctx context.Context, client *Client, endpoint 
 	for _, answer := range query.answers {
 		call.executors = append(call.executors, answer.voter)
 	}
+	if len(call.executors) > 0 {
+		call.candidates = client.findNearestVoter(call.executors)
+	}
 	return fetchValue(ctx, call)
+}
+
+// findNearestVoter returns the responsive voter with the lowest measured latency that is not in excluded, or none.
+func (c *Client) findNearestVoter(excluded []topology.ServerID) (nearest []topology.ServerID) {
+	minLatency := time.Duration(math.MaxInt64)
+	for _, voter := range c.getVoters() {
+		load := c.transport.GetLoad(voter)
+		if load.Latency > 0 && load.Latency < minLatency && !load.IsDown && load.UnresponsiveDuration <= suspectTimeout && !slices.Contains(excluded, voter) {
+			nearest, minLatency = []topology.ServerID{voter}, load.Latency
+		}
+	}
+	return nearest
 }
 
 // addAnswer replaces any earlier answer of the same voter. It returns the confirmed value or refusal, or neither.

@@ -71,8 +71,7 @@ func addRequestID(err error, mutation *Mutation) error {
 // mutation to another server if two voters have none. A server's own mutations are not confirmed, because it acts only on
 // later queries.
 func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *Mutation) (*Reply[MutationResult], error) {
-	call := newCall(c, MutateEndpoint, mutation, toLeader)
-	for {
+	for call := newCall(c, MutateEndpoint, mutation, toLeader); ; {
 		reply, err := sendMutation(ctx, call)
 		switch {
 		case c.credentials.GetSelf().IsServer() || err == nil && reply.Value.IsProvisional && reply.Value.Code == errcode.Stale:

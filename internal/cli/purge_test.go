@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -127,5 +129,52 @@ func TestRetiredDisksMatchTheirContents(t *testing.T) {
 			}
 		}
 		require.GreaterOrEqual(t, cluster.FetchReport().ExposedIndexCount, catalog.ExposureWarningCount)
+	})
+}
+
+// Group 5 is cut off while it receives a move, and returns with copies after the move has been given up.
+func TestPurgeReachesTheFormerTargetOfAMove(t *testing.T) {
+	if testing.Short() {
+		t.Skip("moves placements")
+	}
+	options := clustertest.Options{GroupCount: 6, Timing: topology.Timing{Retention: time.Second, GracePeriod: 5 * time.Second}}
+	runOnClusterWith(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		waitUntilUnused := func(group topology.GroupID) {
+			cluster.WaitUntil(time.Minute, fmt.Sprint(group, " is in no placement"), func() bool {
+				clusterMap, err := cluster.Session.Catalog.RefreshMap(t.Context())
+				return err == nil && !slices.ContainsFunc(clusterMap.Placements, func(placement topology.Placement) bool { return placement.HasGroup(group) })
+			})
+		}
+		runSuccessfully(t, "admin", "drain", "g05", "--no-wait")
+		waitUntilUnused(5)
+		var ids []segment.ID
+		for _, key := range []string{"purged", "deleted"} {
+			putText(t, "data", "genomes/"+key)
+			ids = append(ids, lookUpSegment(t, cluster, key))
+		}
+		cluster.WaitUntilHealthy()
+		runSuccessfully(t, "admin", "repair", "pause")
+		runSuccessfully(t, "admin", "drain", "g05", "--cancel")
+		runSuccessfully(t, "admin", "drain", "g00", "--no-wait")
+		time.Sleep(10 * time.Second)
+		// These copies stand for the jobs of the move, which would otherwise commit before the cut.
+		source, target := cluster.GetServer(topology.ServerID{Slot: 3}).Store, cluster.GetServer(topology.ServerID{Group: 5, Slot: 3}).Store
+		for _, id := range ids {
+			info, _ := source.Stat(id)
+			share := make([]byte, info.Length)
+			require.NoError(t, source.ReadAt(id, share, 0))
+			_, err := target.Write(info.Descriptor, store.FromRepair, 0, share, info.Length)
+			require.NoError(t, err)
+		}
+		target.TakeNewIDs() // The move's probes do that.
+		cluster.Partition("g05")
+		runSuccessfully(t, "admin", "drain", "g00", "--cancel")
+		waitUntilUnused(5)
+		runSuccessfully(t, "rm", "genomes/deleted")
+		time.Sleep(5 * time.Second)
+		require.Error(t, target.CheckErased(ids[1:]))
+		cluster.Heal()
+		runSuccessfully(t, "rm", "--purge", "genomes/purged")
+		requireErased(t, cluster, ids...)
 	})
 }

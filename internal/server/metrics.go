@@ -104,6 +104,9 @@ func (c metricsCollector) collectStorage(sink metricSink) {
 	sink.addGauge("incomplete_bytes", "Bytes of the shares of unfinished writes and repairs.", float64(status.IncompleteBytes), nil)
 	sink.addCounter("corrupt_shares_total", "Corrupt shares that were dropped for repair.", int64(status.DamageCount), nil)
 	sink.addCounter("reported_shares_total", "Wrong shares that clients reported.", c.shares.GetReportCount(), nil)
+	usage := c.Store.GetUsage()
+	sink.addGauge("quarantined_shares", "Shares that are kept out of service until they are restored or erased.", float64(usage.QuarantinedCount), nil)
+	sink.addGauge("quarantined_bytes", "Bytes of quarantined shares.", float64(usage.QuarantinedBytes), nil)
 	sink.addGauge("unverified_shares", "Rebuilt shares that no codeword check has verified yet.", float64(status.UnverifiedCount), nil)
 	sink.addGauge("scrub_timestamp_seconds", "Start of the last complete scrub, or 0 if none has ended.",
 		convertToSeconds(status.ScrubbedAt), nil)

@@ -71,16 +71,17 @@ func (r *replica) dumpRecords() map[string]string {
 type harness struct {
 	*replica
 	*View
-	config    *topology.Config
-	log       [][]byte
-	lastNonce uint64
+	config     *topology.Config
+	identities *identitytest.Cluster
+	log        [][]byte
+	lastNonce  uint64
 }
 
 func newHarness(t testing.TB) *harness {
 	config := identitytest.NewConfig(10)
 	config.Timing.Retention, config.Timing.UploadWindow, config.Timing.UploadExpiry = testRetention, testUploadWindow, testUploadExpiry
-	signed := identitytest.NewCluster(t, config).GetSignedConfig()
-	h := &harness{replica: newReplica(t), config: config}
+	h := &harness{replica: newReplica(t), config: config, identities: identitytest.NewCluster(t, config)}
+	signed := h.identities.GetSignedConfig()
 	h.View = &View{reader: h.database}
 	t.Cleanup(func() { require.NoError(t, h.err) })
 	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 1, SignedConfig: signed, FormatVersion: FormatVersion}})

@@ -147,6 +147,32 @@ func TestOnlyARetiredDiskCanBeRecordedAsDestroyed(t *testing.T) {
 	require.Equal(t, []any{current.Disk, server, 20, "admin"}, []any{list.Disks[0].ID, *list.Disks[0].Server, list.Disks[0].ShareIndex, list.Disks[0].DestroyedBy})
 }
 
+func TestRemovedGroupRetiresItsDisks(t *testing.T) {
+	const removed = 5
+	m := &diskModel{harness: newHarness(t), files: map[string]catalog.SegmentRecord{}}
+	placements := m.listWritablePlacements()
+	head := m.newSegmentAt(&placements[slices.IndexFunc(placements, func(placement topology.Placement) bool { return placement.HasGroup(removed) })], "lab", 1)
+	m.requireCode(errcode.OK, makeCommit("key", head))
+	m.files["key"] = head.Record
+	// The servers that are up erase what moves away.
+	for slot := range uint8(7) {
+		m.setUp(topology.ServerID{Group: removed, Slot: slot}, false)
+	}
+	m.moveAway(removed)
+	isRemoved := func(voter topology.ServerID) bool { return voter.Group == removed }
+	m.applyCommand(&Command{UpdateServers: &ServerUpdate{Voters: slices.DeleteFunc(slices.Clone(m.getMap().Voters), isRemoved)}})
+	require.Empty(t, m.ListRetiredDisks().Disks)
+	m.requireCode(errcode.OK, catalog.Mutation{ApplyConfig: &catalog.ApplyConfigRequest{Signed: m.identities.UpdateConfig(func(config *topology.Config) {
+		config.Groups = slices.Delete(slices.Clone(config.Groups), removed, removed+1)
+		config.InitialVoters = slices.Clone(config.InitialVoters)
+		config.InitialVoters[slices.IndexFunc(config.InitialVoters, isRemoved)] = topology.ServerID{Slot: 1}
+	})}})
+	list := m.ListRetiredDisks()
+	require.Len(t, list.Disks, 15)
+	require.Equal(t, catalog.DiskGroupRemoved, list.Disks[0].Reason)
+	require.Equal(t, 7, list.ExposedIndexCount)
+}
+
 func TestFormerTargetOfAMoveGetsAStatementOnEverySegment(t *testing.T) {
 	h := newHarness(t)
 	moved, deleted := h.commitKey("moved", 1), h.commitKey("deleted", 1)
