@@ -71,7 +71,7 @@ type Server struct {
 	startedAt time.Time
 	// isEncrypted is that of membership.Status.
 	isEncrypted *bool
-	scrubber    *maintenance.Scrubber
+	scrubber    *maintenance.DiskScrubber
 	shares      *shareservice.Service
 	throttle    *throttle.Throttle
 
@@ -172,7 +172,7 @@ func (s *Server) startServices() (err error) {
 		Credentials: s.Credentials, Store: s.Store, Catalog: s.Catalog, Logger: logger, ProbeServer: s.probeServer, IsFull: isFull,
 		IsDisputed: func() bool { return s.CodewordChecker.IsDisputed() },
 	})
-	s.scrubber = maintenance.NewScrubber(s.Credentials, s.Store, logger)
+	s.scrubber = maintenance.NewDiskScrubber(s.Credentials, s.Store, logger)
 	s.Monitor = membership.New(membership.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
 		GetHeartbeat:       s.getHeartbeat,

@@ -33,29 +33,29 @@ type scrubState struct {
 	LogNumber uint64
 }
 
-// Scrubber verifies every share once per ScrubInterval. The store drops a corrupt share, which repair then rebuilds.
-type Scrubber struct {
+// DiskScrubber verifies every share once per ScrubInterval. The store drops a corrupt share, which repair then rebuilds.
+type DiskScrubber struct {
 	credentials *identity.Credentials
 	store       *store.Store
 	logger      *slog.Logger
 	published   atomic.Pointer[scrubState]
 }
 
-// NewScrubber returns a Scrubber, which does nothing until Run.
-func NewScrubber(credentials *identity.Credentials, store *store.Store, logger *slog.Logger) *Scrubber {
-	scrubber := &Scrubber{credentials: credentials, store: store, logger: logger}
+// NewDiskScrubber returns a DiskScrubber, which does nothing until Run.
+func NewDiskScrubber(credentials *identity.Credentials, store *store.Store, logger *slog.Logger) *DiskScrubber {
+	scrubber := &DiskScrubber{credentials: credentials, store: store, logger: logger}
 	scrubber.published.Store(new(scrubState))
 	return scrubber
 }
 
 // GetScrubTime returns the start of the last pass that read every share, or zero. No share has gone unchecked since then.
-func (s *Scrubber) GetScrubTime() time.Time { return s.published.Load().ScrubbedAt }
+func (s *DiskScrubber) GetScrubTime() time.Time { return s.published.Load().ScrubbedAt }
 
 // GetPassStart returns the start of the pass in progress, or zero.
-func (s *Scrubber) GetPassStart() time.Time { return s.published.Load().StartedAt }
+func (s *DiskScrubber) GetPassStart() time.Time { return s.published.Load().StartedAt }
 
 // Run scrubs until ctx ends. A pass is spread over half the interval, and reads the logs in their order on disk.
-func (s *Scrubber) Run(ctx context.Context) {
+func (s *DiskScrubber) Run(ctx context.Context) {
 	state := store.LoadState[scrubState](s.store, scrubStateName)
 	for {
 		s.published.Store(new(state))
@@ -78,7 +78,7 @@ func (s *Scrubber) Run(ctx context.Context) {
 }
 
 // runPass continues the pass of state until it is complete, or until a share can be neither verified nor dropped.
-func (s *Scrubber) runPass(ctx context.Context, state *scrubState, duration time.Duration) error {
+func (s *DiskScrubber) runPass(ctx context.Context, state *scrubState, duration time.Duration) error {
 	waitForRate := s.newPacer(ctx, duration)
 	for {
 		number, ids, err := s.store.ListNextLog(state.LogNumber)
@@ -102,7 +102,7 @@ func (s *Scrubber) runPass(ctx context.Context, state *scrubState, duration time
 }
 
 // newPacer returns a function that spreads reads of the store's current size over duration.
-func (s *Scrubber) newPacer(ctx context.Context, duration time.Duration) func(length int) error {
+func (s *DiskScrubber) newPacer(ctx context.Context, duration time.Duration) func(length int) error {
 	var owed time.Duration
 	return func(length int) error {
 		usage := s.store.GetUsage()

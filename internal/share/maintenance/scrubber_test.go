@@ -22,7 +22,7 @@ import (
 func TestScrubDropsTheSharesOfARemovedLog(t *testing.T) {
 	credentials, directory := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{}), t.TempDir()
 	shares := openStoreWithShare(t, vfs.Default, directory)
-	scrubber := NewScrubber(credentials, shares, slog.New(slog.DiscardHandler))
+	scrubber := NewDiskScrubber(credentials, shares, slog.New(slog.DiscardHandler))
 	require.NoError(t, scrubber.runPass(t.Context(), new(scrubState), time.Millisecond))
 	require.EqualValues(t, 1, shares.GetUsage().ShareCount)
 
@@ -41,7 +41,7 @@ func TestScrubThatCannotReadReportsNoFreshTime(t *testing.T) {
 		device := memdisk.New()
 		shares := openStoreWithShare(t, device.GetFS(), "/data/shares")
 		runScrubber := func(duration time.Duration) time.Time {
-			scrubber := NewScrubber(credentials, shares, slog.New(slog.DiscardHandler))
+			scrubber := NewDiskScrubber(credentials, shares, slog.New(slog.DiscardHandler))
 			ctx, cancel := context.WithTimeout(t.Context(), duration)
 			defer cancel()
 			scrubber.Run(ctx)
