@@ -40,8 +40,8 @@ type PurgeRecord struct {
 	UnconfirmedServers map[string]string
 	// UnerasedDisks have left the cluster, and nobody has confirmed their destruction. They may hold shares of any earlier version.
 	UnerasedDisks []RetiredDisk
-	// QuarantinedShareCount counts the shares that the servers keep although the catalog knows no key for them, such as
-	// those of failed uploads. Client.GetFailedUploadRetention says for how long.
+	// QuarantinedShareCount counts the shares that the servers keep although the catalog knows no key for them: those of
+	// failed uploads, and of versions whose deletion a server missed in a gap of its dead log. Client.GetFailedUploadRetention says for how long.
 	QuarantinedShareCount int
 }
 

@@ -231,7 +231,7 @@ func (c *call[Request, Value]) addAnswer(result attemptResult[Value]) (isFinal b
 		result.reply.Value = value
 		return true, nil
 	}
-	c.lastErr = fmt.Errorf("fewer than %d voters gave the same answer", c.query.voterCount)
+	c.lastErr = errors.New("no two voters gave the same answer")
 	return err != nil, err
 }
 

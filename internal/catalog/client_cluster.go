@@ -44,7 +44,7 @@ func findConfirmedPage(shorter, longer *DeadLogPage) *DeadLogPage {
 // Two voters agree on its ID, state and placement.
 func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, shares []ShareReference) ([]Statement, error) {
 	request := &ClassifyRequest{Group: group, Shares: shares, AcceptsAbsent: true}
-	return queryBatch(ctx, c, ClassifyEndpoint, request, len(shares), agreeingVoterCount)
+	return queryBatch(ctx, c, ClassifyEndpoint, request, len(shares))
 }
 
 // ReportGroup sends the state of the caller's group to the leader. A group that does not report for

@@ -120,13 +120,7 @@ func (c *Client) ListPlacementSegments(ctx context.Context, placement topology.P
 			return &IndexPage{Entries: merged.entries, IsTruncated: merged.isTruncated}
 		},
 	}
-	return queryVoters(ctx, c, IndexEndpoint, &IndexRequest{Placement: placement, AfterSequence: afterSequence, Limit: limit}, func(pages []*IndexPage) *IndexPage {
-		page := format.decidePage(pages)
-		if page != nil && page.Totals.SegmentCounts == nil {
-			page.Totals = pages[0].Totals
-		}
-		return page
-	})
+	return queryVoters(ctx, c, IndexEndpoint, &IndexRequest{Placement: placement, AfterSequence: afterSequence, Limit: limit}, format.decidePage)
 }
 
 // ListAuditRecords returns one page of the audit log. The caller must administer request.Bucket, or

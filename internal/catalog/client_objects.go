@@ -41,7 +41,7 @@ func (c *Client) ExtendRetention(ctx context.Context, version *Version) error {
 
 // GetSegments returns the current placement of each segment, or 0 for one that is not registered.
 func (c *Client) GetSegments(ctx context.Context, ids []segment.ID) ([]topology.PlacementID, error) {
-	return queryBatch(ctx, c, SegmentsEndpoint, &ids, len(ids), agreeingVoterCount)
+	return queryBatch(ctx, c, SegmentsEndpoint, &ids, len(ids))
 }
 
 // CreateBucket creates a bucket, or fails with errcode.ErrExists.

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
 	"math"
 	"slices"
@@ -19,9 +18,7 @@ const agreeingVoterCount = 2
 // confirmedQuery collects the answers of distinct voters to one request. Each answer is linearizable if its voter is honest,
 // so whatever two answers have in common was true at some time during the query.
 type confirmedQuery[Value any] struct {
-	// voterCount is the number of voters that must agree on a value.
-	voterCount int
-	// decide gets one value of each of at least voterCount voters. It returns nil if they do not agree.
+	// decide gets one value of each of at least two voters. It returns nil if they do not agree.
 	decide  func(values []*Value) *Value
 	answers []voterAnswer[Value]
 }
@@ -38,7 +35,7 @@ type voterAnswer[Value any] struct {
 func queryVoters[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request,
 	decide func(values []*Value) *Value,
 ) (*Value, error) {
-	return runQuery(ctx, client, endpoint, request, &confirmedQuery[Value]{voterCount: agreeingVoterCount, decide: decide})
+	return runQuery(ctx, client, endpoint, request, &confirmedQuery[Value]{decide: decide})
 }
 
 // runQuery does not ask the voters whose answers query already has. The caller has waited for those, so it asks the nearest other first.
@@ -84,7 +81,7 @@ func (q *confirmedQuery[Value]) addAnswer(added voterAnswer[Value], voters []top
 	switch {
 	case refusalCount >= agreeingVoterCount:
 		return nil, added.refusal
-	case len(values) >= q.voterCount:
+	case len(values) >= agreeingVoterCount:
 		return q.decide(values), nil
 	default:
 		return nil, nil
@@ -94,31 +91,21 @@ func (q *confirmedQuery[Value]) addAnswer(added voterAnswer[Value], voters []top
 // countNeededAnswers returns the number of attempts that an undecided query should have in flight. One more voter settles a
 // single lie or a single change of the state. If the state changes faster, only voters that are asked together can agree.
 func (q *confirmedQuery[Value]) countNeededAnswers() int {
-	if len(q.answers) > q.voterCount {
+	if len(q.answers) > agreeingVoterCount {
 		return math.MaxInt
 	}
-	return max(1, q.voterCount-len(q.answers))
+	return max(1, agreeingVoterCount-len(q.answers))
 }
 
-// findEqualValue returns a value that occurs twice, or nil.
+// findEqualValue returns a value whose encoding occurs twice, or nil.
 func findEqualValue[Value any](values []*Value) *Value {
-	return findRepeatedValue(values, agreeingVoterCount)
-}
-
-// findRepeatedValue returns a value whose encoding occurs count times, or nil.
-func findRepeatedValue[Value any](values []*Value, count int) *Value {
-	encodings := make([][]byte, len(values))
-	for index, value := range values {
-		encodings[index] = codec.Marshal(value)
-		equalCount := 0
-		for _, encoding := range encodings[:index+1] {
-			if bytes.Equal(encoding, encodings[index]) {
-				equalCount++
-			}
-		}
-		if equalCount >= count {
+	var encodings []string
+	for _, value := range values {
+		encoding := string(codec.Marshal(value))
+		if slices.Contains(encodings, encoding) {
 			return value
 		}
+		encodings = append(encodings, encoding)
 	}
 	return nil
 }
@@ -135,16 +122,16 @@ func findAgreedPair[Value any](values []*Value, reconcile func(a, b *Value) *Val
 	return nil
 }
 
-// queryBatch is a confirmed query whose response has length elements. On each element, voterCount voters must agree.
+// queryBatch is a confirmed query whose response has length elements. On each element, two voters must agree.
 func queryBatch[Request, Element any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[[]Element]], request *Request,
-	length, voterCount int,
+	length int,
 ) ([]Element, error) {
 	if length == 0 {
 		return nil, nil
 	}
 	decide := func(batches []*[]Element) *[]Element {
 		batches = slices.DeleteFunc(batches, func(batch *[]Element) bool { return len(*batch) != length })
-		if equal := findRepeatedValue(batches, voterCount); equal != nil {
+		if equal := findEqualValue(batches); equal != nil {
 			return equal
 		}
 		agreed, candidates := make([]Element, length), make([]*Element, len(batches))
@@ -152,7 +139,7 @@ func queryBatch[Request, Element any](ctx context.Context, client *Client, endpo
 			for index, batch := range batches {
 				candidates[index] = &(*batch)[position]
 			}
-			element := findRepeatedValue(candidates, voterCount)
+			element := findEqualValue(candidates)
 			if element == nil {
 				return nil
 			}
@@ -160,7 +147,7 @@ func queryBatch[Request, Element any](ctx context.Context, client *Client, endpo
 		}
 		return &agreed
 	}
-	elements, err := runQuery(ctx, client, endpoint, request, &confirmedQuery[[]Element]{voterCount: voterCount, decide: decide})
+	elements, err := queryVoters(ctx, client, endpoint, request, decide)
 	if err != nil {
 		return nil, err
 	}

@@ -82,7 +82,7 @@ func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *Mutation) 
 			c.leader.Store(nil)
 			continue
 		}
-		query := &confirmedQuery[StoredResult]{voterCount: agreeingVoterCount, decide: findEqualValue[StoredResult]}
+		query := &confirmedQuery[StoredResult]{decide: findEqualValue[StoredResult]}
 		query.answers = []voterAnswer[StoredResult]{{voter: call.executors[len(call.executors)-1], value: &StoredResult{Result: reply.Value}}}
 		stored, err := runQuery(ctx, c, ResultEndpoint, mutation.getResultReference(), query)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/shareapi"
 )
 
 // purgeDocument is the record of a purge.
@@ -72,8 +73,12 @@ func (r *removal) purgePath(ctx context.Context, path remotePath) error {
 		}
 		fmt.Fprintf(output, "not erased: disk %s %s, and is not recorded as destroyed\n", disk.ID, origin)
 	}
-	fmt.Fprintf(output, "failed uploads: their shares belong to no key, and remain for up to %.0f days of a server's uptime; %d are quarantined now\n",
-		math.Ceil(retention.Hours()/24), record.QuarantinedShareCount)
+	fmt.Fprintf(output, "failed uploads: their shares belong to no key, and remain for up to %.0f days of a server's uptime\n",
+		math.Ceil(retention.Hours()/24))
+	if record.QuarantinedShareCount > 0 {
+		fmt.Fprintf(output, "not erased: %d quarantined shares that belong to no key; they are of failed uploads, or of versions of any key "+
+			"whose deletion their server missed, and remain for up to %.0f days of uptime\n", record.QuarantinedShareCount, shareapi.QuarantineDuration.Hours()/24)
+	}
 	if err != nil {
 		fmt.Fprintln(output, "erasure: NOT confirmed; repeat the command")
 	} else {
