@@ -147,7 +147,7 @@ func (c *Client) fetchMap(ctx context.Context, minimumVersion uint64) (*topology
 }
 
 func (c *Client) fetchConfirmedMap(ctx context.Context, call *call[MapRequest, MapResponse], catalogID, minimumVersion uint64) error {
-	call.query = &confirmedQuery[MapResponse]{voterCount: agreeingVoterCount, decide: func(responses []*MapResponse) *MapResponse {
+	call.query = &confirmedQuery[MapResponse]{decide: func(responses []*MapResponse) *MapResponse {
 		return findAgreedPair(responses, func(a, b *MapResponse) *MapResponse {
 			if findEqualValue([]*MapResponse{{Map: a.Map}, {Map: b.Map}}) == nil || c.storeMap(a.Map, catalogID, minimumVersion) != nil {
 				return nil
