@@ -85,7 +85,6 @@ type Server struct {
 // Start opens the data directory and serves until Close. It does not wait for other servers.
 func Start(serverConfig config.Server, options Options) (*Server, error) {
 	s := &Server{config: serverConfig, options: options, bootID: rand.Uint64(), startedAt: time.Now()}
-	s.isEncrypted = detectEncryption(serverConfig.DataDirectory)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.closeOnce = sync.OnceValue(s.closeParts)
 	for _, step := range []func() error{s.openEnvironment, s.openStore, s.startServices, s.startMetrics} {
@@ -142,6 +141,7 @@ func (s *Server) openStore() (err error) {
 }
 
 func (s *Server) startServices() (err error) {
+	s.isEncrypted = detectEncryption(s.config.DataDirectory) // The store has created the directory.
 	logger, listener := s.options.Logger, s.options.Listener
 	if listener == nil {
 		if listener, err = openListener(s.config.ListenAddress); err != nil {

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,9 @@ func TestMonitoring(t *testing.T) {
 	devclustertest.RequireSuccess(t, cluster, "admin", "wait-healthy", "--timeout", "2m")
 	report := fetchStatus(t, cluster)
 	require.True(t, report.Healthy)
+	for server := range report.AllServers() {
+		require.Equal(t, runtime.GOOS == "linux", server.IsEncrypted != nil, "whether %s knows if its disk is encrypted", server.ID)
+	}
 	require.Equal(t, []int{18, 4, 4}, []int{report.FileSurvivableLosses, report.CatalogSurvivableLosses, report.SurvivableLosses})
 	require.EqualValues(t, len(content), report.LogicalBytes)
 

@@ -49,7 +49,7 @@ export function createDetails({ report, servers }, id, isStale) {
   if (history.last_error) rows.push(["Last error", `${history.last_error} (seen ${new Date(history.last_error_at).toLocaleString()})`]);
   if (server.up && !isStale) {
     rows.push(["Warnings", history.warnings?.join("; ") ?? "none"],
-      ["Shares", `${formatCount(server.share_count)}, ${formatBytes(server.stored_bytes)}`], ["Free", formatBytes(server.free_bytes)],
+      ["Shares", `${formatCount(server.share_count)} (${formatBytes(server.stored_bytes)})`], ["Free", formatBytes(server.free_bytes)],
       ["Catalog voter", server.voting ? "yes" : "no"], ["Certificate expires", server.certificate_expires_at?.slice(0, 10) ?? "unknown"],
       ["Last scrub", server.scrubbed_at?.slice(0, 10) ?? "none yet"]);
   }
