@@ -350,6 +350,21 @@ func TestCoordinatorCannotChooseChallenge(t *testing.T) {
 	require.ErrorIs(t, err, errcode.ErrNotFound, "a member answered twice under one mask")
 }
 
+// A coordinator that could replace all commitments would know the challenge before the ranges and masks are fixed.
+func TestMemberRejectsRunWithoutOwnCommitment(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(20), repairtest.Options{})
+	plan := newScrubPlan(fleet.Config)
+	m := prepareManualRun(t, fleet, newWholeShareJob(plan, writeToHolders(fleet, plan)))
+	clear(m.run.Commitments)
+	var results []<-chan *repair.Outcome
+	for _, server := range slices.Concat(plan.ListMembers(), plan.Dealers) {
+		results = append(results, m.startRun(server, &m.run))
+	}
+	for _, result := range results[:len(plan.ListMembers())] {
+		require.Nil(t, <-result)
+	}
+}
+
 func TestMemberRejectsRunWithOtherCommitments(t *testing.T) {
 	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(20), repairtest.Options{})
 	plan := newScrubPlan(fleet.Config)

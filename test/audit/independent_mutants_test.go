@@ -7,37 +7,37 @@ import (
 
 // independentMutants were chosen by a model that had not seen the others, nor the audit's code.
 var independentMutants = map[string]mutant{
-	"token leaves are not hashed": {"TestCluster/writes", `secret of the write token`, newEdit("internal/coding/segment/write_key.go",
-		"return s.hashNode(number, secret, []byte{byte(server.Group), byte(server.Group >> 8), server.Slot})", "return treeNode(secret)")},
-	"an upload ID hashes the metadata": {"TestCluster/other_bytes", `Should be empty`, slices.Concat(
+	"token leaves are not hashed": newMutant("TestCluster/writes", `secret of the write token`, newEdit("internal/coding/segment/write_key.go",
+		"return s.hashNode(number, secret, []byte{byte(server.Group), byte(server.Group >> 8), server.Slot})", "return treeNode(secret)")),
+	"an upload ID hashes the metadata": newMutant("TestCluster/other_bytes", `Should be empty`, slices.Concat(
 		newEdit("multipart.go", `"crypto/rand"`, "\"crypto/sha256\"\n\"fmt\""),
 		newEdit("multipart.go", "rand.Read(upload.ID[uploadTimeSize:])",
-			"digest := sha256.Sum256(fmt.Append(nil, upload, metadata))\ncopy(upload.ID[uploadTimeSize:], digest[:])"))},
-	"a refused request logs its MD5": {"TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/access_log.go",
+			"digest := sha256.Sum256(fmt.Append(nil, upload, metadata))\ncopy(upload.ID[uploadTimeSize:], digest[:])"))),
+	"a refused request logs its MD5": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/access_log.go",
 		`slog.String("error", convertError(err).Code.Name)`,
-		`slog.String("error", convertError(err).Code.Name), slog.String("content_md5", r.Header.Get("Content-MD5"))`)},
-	"the request counter has the content type": {"TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/metrics.go",
-		"m.requests.WithLabelValues(r.operation,", `m.requests.WithLabelValues(r.operation + " " + r.Header.Get("Content-Type"),`)},
-	"a fingerprint error quotes the computed value": {"TestFailureTexts", `depend on the shares`, newEdit("internal/coding/segment/fingerprint.go",
+		`slog.String("error", convertError(err).Code.Name), slog.String("content_md5", r.Header.Get("Content-MD5"))`)),
+	"the request counter has the content type": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/metrics.go",
+		"m.requests.WithLabelValues(r.operation,", `m.requests.WithLabelValues(r.operation + " " + r.Header.Get("Content-Type"),`)),
+	"a fingerprint error quotes the computed value": newMutant("TestFailureTexts", `depend on the shares`, newEdit("internal/coding/segment/fingerprint.go",
 		"in the block at offset %d\",\n\t\t\t\tshareIndex, id, shareOffset)",
 		"in the block at offset %d; expected %x\",\n"+
-			"shareIndex, id, shareOffset, fingerprinter.computeFingerprint(getBlockFactor(&id, blockIndex), data[:size]))")},
-	"both projections have one mask": {"TestScrubRevealsNothing", `a mask is not the symbol`, newEdit("internal/repair/deal.go",
+			"shareIndex, id, shareOffset, fingerprinter.computeFingerprint(getBlockFactor(&id, blockIndex), data[:size]))")),
+	"both projections have one mask": newMutant("TestScrubRevealsNothing", `a mask is not the symbol`, newEdit("internal/repair/deal.go",
 		"err = draw(masks, maskIndexes)\n",
-		"err = draw(masks, maskIndexes)\nfor index := range maskIndexes.All() { copy(masks[index][maskBytes/2:], masks[index]) }\n")},
-	"a mismatch reports unmasked projections": {"TestFailureTexts", `depend on the shares`, slices.Concat(
+		"err = draw(masks, maskIndexes)\nfor index := range maskIndexes.All() { copy(masks[index][maskBytes/2:], masks[index]) }\n")),
+	"a mismatch reports unmasked projections": newMutant("TestFailureTexts", `depend on the shares`, slices.Concat(
 		newEdit("internal/repair/check.go", "\t\"errors\"\n", "\t\"errors\"\n\"crypto/subtle\"\n\"fmt\"\n"),
 		newEdit("internal/repair/check.go", "\t\toutcome.Projections = slices.Concat(",
 			"var own [projectionBytes]byte\nsubtle.XORBytes(own[:], outcome.Projections, a.masks[:])\n"+
-				"outcome.Failure += fmt.Sprintf(\" (own projections %x)\", own)\noutcome.Projections = slices.Concat("))},
-	"local repair packs the key at threshold 12": {"TestCluster/writes", unexplainedOrLeaked + `|fits no job`,
-		newEdit("internal/repair/lanes.go", "[partCount]int{config.Shape.GroupSize - 2,", "[partCount]int{config.RandomCount,")},
-	"lanes rotate from block to block": {"TestLocalRepairAtThreshold6", unexplainedOrLeaked, newEdit("internal/repair/lanes.go",
-		"parts[reducedPart][lane*l.widths", "parts[reducedPart][(lane+column/l.runBytes)%laneCount*l.widths")},
-	"a scrub has 12 mask dealers": {"TestScrubRevealsNothing", unexplainedOrLeaked, newEdit("internal/repair/dealers.go",
+				"outcome.Failure += fmt.Sprintf(\" (own projections %x)\", own)\noutcome.Projections = slices.Concat("))),
+	"local repair packs the key at threshold 12": newMutant("TestCluster/writes", unexplainedOrLeaked+`|fits no job`,
+		newEdit("internal/repair/lanes.go", "[partCount]int{config.Shape.GroupSize - 2,", "[partCount]int{config.RandomCount,")),
+	"lanes rotate from block to block": newMutant("TestLocalRepairAtThreshold6", unexplainedOrLeaked, newEdit("internal/repair/lanes.go",
+		"parts[reducedPart][lane*l.widths", "parts[reducedPart][(lane+column/l.runBytes)%laneCount*l.widths")),
+	"a scrub has 12 mask dealers": newMutant("TestScrubRevealsNothing", unexplainedOrLeaked, newEdit("internal/repair/dealers.go",
 		"if rule.addDealer(dealer); position >= config.RandomCount && rule.getPadCount() > 0 {",
 		"if rule.addDealer(dealer); position >= config.RandomCount && rule.getPadCount() > 0 || "+
-			"len(plan.Targets) == 0 && position+1 == config.RandomCount {")},
+			"len(plan.Targets) == 0 && position+1 == config.RandomCount {")),
 }
 
 func init() { maps.Copy(mutants, independentMutants) }

@@ -10,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // TestLargestJobs applies the exact analysis to a local and a global job of the largest size, the latter with the most dealers.
@@ -17,7 +18,7 @@ func TestLargestJobs(t *testing.T) {
 	if testing.Short() {
 		t.Skip("analyses hundreds of megabytes")
 	}
-	dealerCount := selectCount(selectSize(16, 24), repair.MaxDealerCount)
+	dealerCount := selectCount(24, repair.MaxDealerCount)
 	c := startFleet(t, identitytest.NewConfig(max(5, dealerCount/15+1)), nil).newEncodedCampaign(12)
 	c.batch = []*writtenSegment{c.storeRandomSegment(selectSize(256<<10, repair.MaxJobBytes))}
 	adversaries := slices.DeleteFunc(c.listChosenAdversaries(), func(a *adversary) bool {
@@ -28,8 +29,14 @@ func TestLargestJobs(t *testing.T) {
 	c.keepsTranscripts = false
 	c.runDataJob(c.drawPlan(localRepair, adversaries[0]))
 
-	plan := c.drawPlan(forwardedRepair, adversaries[1])
-	plan.Dealers = c.orderServers(c.config.ListServers(), adversaries[1])[:dealerCount]
+	// All 12 deal, and each group with one of them among its helpers has it as its processing node.
+	plan, liars := c.drawPlan(forwardedRepair, adversaries[1]), adversaries[1].servers
+	moveLiarsToFront := func(servers []topology.ServerID) []topology.ServerID {
+		honest := slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return slices.Contains(liars, server) })
+		return append(slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return !slices.Contains(liars, server) }), honest...)
+	}
+	plan.Processors = repair.SelectProcessors(moveLiarsToFront(plan.Helpers), 0)
+	plan.Dealers = moveLiarsToFront(c.orderServers(c.config.ListServers(), adversaries[1]))[:dealerCount]
 	c.runDataJob(plan)
 	c.requireSecrecy()
 }

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"os/exec"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +21,14 @@ type mutant struct {
 	// tests selects the part of the audit that must fail, and finding is what it must report.
 	tests, finding string
 	edits          []overlay.Edit
+	// directory is that of the tests, if they are not the audit's.
+	directory string
+	// isForShortForm means that the tests must fail without the sizes of the full audit.
+	isForShortForm bool
+}
+
+func newMutant(tests, finding string, edits []overlay.Edit) mutant {
+	return mutant{tests: tests, finding: finding, edits: edits}
 }
 
 func newEdit(path, oldText, newText string) []overlay.Edit {
@@ -33,35 +43,42 @@ const (
 )
 
 var mutants = map[string]mutant{
-	"no random symbols from row 64 on": {"TestRealSizes", unexplainedOrLeaked, newEdit("internal/coding/segment/encoder.go",
+	"no random symbols from row 64 on": newMutant("TestRealSizes", unexplainedOrLeaked, newEdit("internal/coding/segment/encoder.go",
 		"offset int, data [][]byte) error {\n",
 		"offset int, data [][]byte) error {\nif blockIndex > 64 { copied := *e; copied.source = zeroSource{}; e = &copied }\n"+
 			"return e.encodeMutatedBlocks(w, code, blockIndex, shares, offset, data)\n}\n"+zeroSource+
-			"func (e *Encoder) encodeMutatedBlocks(w *rowWorkspace, code *mrlrc.Code, blockIndex int64, shares [][]byte, offset int, data [][]byte) error {\n")},
-	"a dealer repeats its pad every 16 KiB": {"TestLargestJobs", unexplainedOrLeaked, newEdit("internal/coding/mrlrc/pad.go",
+			"func (e *Encoder) encodeMutatedBlocks(w *rowWorkspace, code *mrlrc.Code, blockIndex int64, shares [][]byte, offset int, data [][]byte) error {\n")),
+	"a dealer repeats its pad every 16 KiB": newMutant("TestLargestJobs", unexplainedOrLeaked, newEdit("internal/coding/mrlrc/pad.go",
 		"w.outputs = appendShares(w.outputs[:0], outputs, s.dependent)",
 		"for _, input := range w.inputs { for offset := 16 << 10; offset < len(input); offset += 16 << 10 { copy(input[offset:], input[:16<<10]) } }\n"+
-			"w.outputs = appendShares(w.outputs[:0], outputs, s.dependent)")},
-	"a pad is never drawn beyond 1 MiB": {"TestLargestJobs", unexplainedOrLeaked + `|stale bytes`, newEdit("internal/coding/entropy/buffers.go",
-		"err = source.Fill(buffers[0])", "err = source.Fill(buffers[0][:min(len(buffers[0]), 1<<20)])")},
-	"pooled buffers are sent after an error": {"TestRealSizes", `stale bytes|plaintext in`, newEdit("internal/client/transfer/write_batch.go",
-		"\t\tb.attempt.abort(err)\n", "\t\ttime.AfterFunc(2*time.Second, func() { b.attempt.abort(err) })\n")},
-	"the gateway logs an MD5": {"TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/put.go",
-		`r.setHeader("ETag"`, `g.options.Logger.Debug("stored", "md5", body.GetValue(checksum.MD5).Text)`+"\n"+`r.setHeader("ETag"`)},
-	"the access log has a checksum": {"TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/access_log.go",
-		`"prefix": r.query`, `"crc32": r.Header.Get("X-Amz-Checksum-Crc32"), "prefix": r.query`)},
-	"a gateway metric has the content type": {"TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/metrics.go",
-		"m.durations.WithLabelValues(r.operation)", `m.durations.WithLabelValues(r.operation + " " + r.Header.Get("Content-Type"))`)},
-	"an error names the segment key": {"TestRealSizes", `a secret symbol in`, newEdit("internal/coding/segment/encoder.go",
-		`block %d: %w", blockIndex, err)`, `block %d under %x: %w", blockIndex, e.key, err)`)},
-	"a server ignores entropy_device": {"TestEntropyDevice", `is not greater than or equal`, newEdit("internal/server/server.go",
-		"entropy.Open(s.config.EntropyDevice)", `entropy.Open("")`)},
-	"a client ignores entropy_device": {"TestEntropyDevice", `is not greater than or equal`, newEdit("client.go",
-		"entropy.Open(settings.EntropyDevice)", `entropy.Open("")`)},
-	"the generator has a fixed key": {"TestRealSizes", `repeated a symbol|cycle test`, newEdit("internal/coding/entropy/chacha.go",
-		"chacha20poly1305.New(fromKernel[:chacha20poly1305.KeySize])", "chacha20poly1305.New(make([]byte, chacha20poly1305.KeySize))")},
-	"the extractor's threshold is 1 too low": {"TestSmallCodeWithEveryServerSet", `dimensions leak`, newEdit("internal/repair/dealers.go",
-		"return len(r.dealers) - r.getThreshold() }", "return len(r.dealers) - r.getThreshold() + 1 }")},
+			"w.outputs = appendShares(w.outputs[:0], outputs, s.dependent)")),
+	"a pad is never drawn beyond 1 MiB": newMutant("TestLargestJobs", unexplainedOrLeaked+`|stale bytes`, newEdit("internal/coding/entropy/buffers.go",
+		"err = source.Fill(buffers[0])", "err = source.Fill(buffers[0][:min(len(buffers[0]), 1<<20)])")),
+	"pooled buffers are sent after an error": newMutant("TestRealSizes", `stale bytes|plaintext in`, newEdit("internal/client/transfer/write_batch.go",
+		"\t\tb.attempt.abort(err)\n", "\t\ttime.AfterFunc(2*time.Second, func() { b.attempt.abort(err) })\n")),
+	"the gateway logs an MD5": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/put.go",
+		`r.setHeader("ETag"`, `g.options.Logger.Debug("stored", "md5", body.GetValue(checksum.MD5).Text)`+"\n"+`r.setHeader("ETag"`)),
+	"the access log has a checksum": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/access_log.go",
+		`"prefix": r.query`, `"crc32": r.Header.Get("X-Amz-Checksum-Crc32"), "prefix": r.query`)),
+	"a gateway metric has the content type": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/metrics.go",
+		"m.durations.WithLabelValues(r.operation)", `m.durations.WithLabelValues(r.operation + " " + r.Header.Get("Content-Type"))`)),
+	"an error names the segment key": newMutant("TestRealSizes", `a secret symbol in`, newEdit("internal/coding/segment/encoder.go",
+		`block %d: %w", blockIndex, err)`, `block %d under %x: %w", blockIndex, e.key, err)`)),
+	"a server ignores entropy_device": newMutant("TestEntropyDevice", `is not greater than or equal`, newEdit("internal/server/server.go",
+		"entropy.Open(s.config.EntropyDevice)", `entropy.Open("")`)),
+	"a client ignores entropy_device": newMutant("TestEntropyDevice", `is not greater than or equal`, newEdit("client.go",
+		"entropy.Open(settings.EntropyDevice)", `entropy.Open("")`)),
+	"the generator has a fixed key": newMutant("TestRealSizes", `repeated a symbol|cycle test`, newEdit("internal/coding/entropy/chacha.go",
+		"chacha20poly1305.New(fromKernel[:chacha20poly1305.KeySize])", "chacha20poly1305.New(make([]byte, chacha20poly1305.KeySize))")),
+	"the extractor's threshold is 1 too low": newMutant("TestSmallCodeWithEveryServerSet", `dimensions leak`, newEdit("internal/repair/dealers.go",
+		"return len(r.dealers) - r.getThreshold() }", "return len(r.dealers) - r.getThreshold() + 1 }")),
+	"the threshold is 1 too low above 20 dealers": {tests: "TestLargestJobs", finding: unexplainedOrLeaked, isForShortForm: true,
+		edits: newEdit("internal/repair/dealers.go", "- r.getThreshold() }", "- r.getThreshold() + min(1, len(r.dealers)/21) }")},
+	"a report of a wrong share quotes the file": newMutant("TestCluster/other_bytes", `Should be empty`, slices.Concat(
+		newEdit("internal/share/shareapi/shareapi.go", "type ReportCorruptRequest struct{ Segment segment.ID }",
+			"type ReportCorruptRequest struct{ Segment segment.ID; Expected []byte }"),
+		newEdit("internal/client/transfer/segment_reader.go", "\t\ts.reportWrongShares(servers, wrong)\n", "\t\ts.reportWrongShares(servers, wrong)\n"+
+			"_ = shareapi.ReportCorrupt.Send(s.engine.Transport, servers[0], &shareapi.ReportCorruptRequest{Expected: spans[0].plaintext.Bytes[:8]})\n"))),
 }
 
 // TestMutants shows that the audit finds leaks. It builds the audit once with each mutant, and requires it to report the leak.
@@ -72,7 +89,13 @@ func TestMutants(t *testing.T) {
 			if !*isFull && !*runsMutants {
 				t.Skip("the edits still apply; the audit of each needs -mutants")
 			}
-			command := exec.CommandContext(t.Context(), "go", "test", ".", "-vet=off", "-overlay", overlayPath, "-failfast", "-run", m.tests, "-real-sizes")
+			if m.directory != "" || m.finding == leakMessage {
+				t.Parallel() // These tests are small, so most of their time is that of the build.
+			}
+			command := exec.CommandContext(t.Context(), "go", "test", cmp.Or(m.directory, "."), "-vet=off", "-overlay", overlayPath, "-failfast", "-run", m.tests)
+			if m.directory == "" && !m.isForShortForm {
+				command.Args = append(command.Args, "-real-sizes")
+			}
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "the mutant survived")
 			finding := regexp.MustCompile(`.*(` + m.finding + `).*`).Find(output)

@@ -24,6 +24,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 )
 
 // maxRunPairCount bounds a comparison. A token that occurs at random survives with probability at most 4^-12.
@@ -136,6 +137,7 @@ func (b *testbed) auditOtherBytes() {
 		b.requireContents(client, "compared-parts", slices.Concat(contents, contents))
 		_, err := client.List(b.Context(), clustertest.Bucket, coset.ListOptions{Prefix: "compared"})
 		require.NoError(b, err)
+		b.readPastWrongShares(client, contents)
 		b.runVersioning(client, contents, metadata)
 	}, func(segments []*writtenSegment) {
 		code, err := b.config.GetCode(segments[0].descriptor.Dimension)
@@ -150,6 +152,26 @@ func (b *testbed) auditOtherBytes() {
 	})
 	require.Empty(b, result.suspects)
 	require.Empty(b, result.unexplained)
+}
+
+// readPastWrongShares makes the client decode around wrong shares, and report them.
+func (b *testbed) readPastWrongShares(client *coset.Client, contents []byte) {
+	const key = "damaged"
+	b.putFile(client, key, contents, nil)
+	version, err := b.cluster.Session.Catalog.Lookup(b.Context(), clustertest.Bucket, key)
+	require.NoError(b, err)
+	placement, err := b.cluster.Session.Catalog.GetPlacement(b.Context(), version.Head.Placement)
+	require.NoError(b, err)
+	// A read prefers these data shares, and corrects up to 8.
+	id, servers, recoveryCount := version.Head.Descriptor.ComputeID(), placement.ListServers(b.config), client.GetStatistics().RecoveryCount
+	for _, index := range []int{12, 13, 15, 16, 30, 31, 45, 46} {
+		shares := b.getNode(servers[index]).Store
+		if _, isStored := shares.Stat(id); isStored {
+			repairtest.PlantWrongShare(b, shares, id, segment.KeyBlockSize)
+		}
+	}
+	b.requireContents(client, key, contents)
+	require.Greater(b, client.GetStatistics().RecoveryCount, recoveryCount, "the read met no wrong share")
 }
 
 // auditHashInCatalog is a negative control: a client that registers a hash of its file under a name.

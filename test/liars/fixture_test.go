@@ -45,13 +45,8 @@ type fixture struct {
 
 // selectCode selects groups of 5 and dimension 14, except in the full form. In both codes four zones have rank k + 2.
 func selectCode(c *topology.Config) {
-	if *isFull {
-		return
-	}
-	small := repairtest.NewSmallConfig(len(c.Groups))
-	c.Shape, c.Dimension, c.RandomCount, c.InitialVoters = small.Shape, small.Dimension, small.RandomCount, small.InitialVoters
-	for position := range c.Groups {
-		c.Groups[position].Addresses = c.Groups[position].Addresses[:c.Shape.GroupSize]
+	if !*isFull {
+		repairtest.SelectSmallCode(c)
 	}
 }
 

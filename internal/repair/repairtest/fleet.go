@@ -32,12 +32,17 @@ const stallTimeout = time.Minute
 // NewSmallConfig returns a configuration with 5 zones, groups of 5, dimension 14 and 2 random symbols.
 func NewSmallConfig(groupCount int) *topology.Config {
 	config := identitytest.NewConfig(groupCount)
+	SelectSmallCode(config)
+	return config
+}
+
+// SelectSmallCode gives config the code of NewSmallConfig.
+func SelectSmallCode(config *topology.Config) {
 	config.Shape.GroupSize, config.Dimension, config.RandomCount = 5, 14, 2
 	for index := range config.Groups {
 		config.Groups[index].Addresses = config.Groups[index].Addresses[:config.Shape.GroupSize]
 	}
 	config.InitialVoters = config.SelectInitialVoters()
-	return config
 }
 
 // Options configures a Fleet. All fields are optional.
