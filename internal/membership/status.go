@@ -18,6 +18,8 @@ type Status struct {
 	StoredBytes int64 `json:"stored_bytes"`
 	// UnverifiedCount counts the rebuilt shares that no codeword check has verified yet.
 	UnverifiedCount int64 `json:"unverified_share_count"`
+	// FindingCount counts the segments in the server's copy of the scrub's ledger.
+	FindingCount int64 `json:"-" cbor:"FindingCount,omitempty"`
 	// IncompleteCount and IncompleteBytes count the shares of unfinished writes and repairs.
 	IncompleteCount int64  `json:"incomplete_share_count"`
 	IncompleteBytes int64  `json:"incomplete_bytes"`

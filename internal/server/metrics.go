@@ -162,7 +162,7 @@ func (c metricsCollector) collectRoles(sink metricSink) {
 	sink.addCounter("group_rebuilt_bytes_total", "Share bytes rebuilt under this coordinator.", progress.RebuiltBytes, nil)
 	sink.addFlag("group_repair_stalled", "1 while the group's repair cannot proceed.", progress.StallReason != "")
 	sink.addGauge("group_inconsistent_segments", "Segments whose shares the scrub found to contradict each other.",
-		float64(c.CodewordChecker.GetProgress().InconsistentSegmentCount), nil)
+		float64(c.CodewordChecker.GetFindingCount()), nil)
 	if progress.DegradedSegmentCount > 0 {
 		sink.addGauge("group_minimum_margin", "Lowest rank minus k among the group's degraded segments.", float64(progress.MinimumMargin), nil)
 	}

@@ -31,6 +31,7 @@ func (s *Server) getStatus() *membership.Status {
 		ShareCount:            usage.ShareCount,
 		StoredBytes:           usage.ShareBytes,
 		UnverifiedCount:       usage.UnverifiedCount,
+		FindingCount:          s.CodewordChecker.GetFindingCount(),
 		IncompleteCount:       usage.IncompleteCount,
 		IncompleteBytes:       usage.IncompleteBytes,
 		FreeBytes:             space.FreeBytes,

@@ -113,7 +113,12 @@ func TestFindingsSurviveRestartsAndNewCoordinators(t *testing.T) {
 			func() { f.rebuildServers(coordinators...) },
 		} {
 			changeServers()
-			time.Sleep(time.Minute)
+			for range 20 {
+				time.Sleep(time.Second)
+				report := f.FetchReport()
+				require.True(f.t, report.CatalogError != "" || report.Scrub.InconsistentSegmentCount == 1)
+			}
+			time.Sleep(20 * time.Second)
 			f.requireFindings(1)
 			require.Equal(f.t, checkedAt, f.FetchReport().Scrub.CheckedAt)
 		}

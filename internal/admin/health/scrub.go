@@ -38,6 +38,10 @@ func (r *Report) addScrubStatus(status *catalog.Status) {
 			}
 		}
 	}
+	// A new leader has no reports yet, and a new coordinator may have an empty disk.
+	for server := range r.AllServers() {
+		r.Scrub.InconsistentSegmentCount = max(r.Scrub.InconsistentSegmentCount, server.FindingCount)
+	}
 	r.Healthy = r.Healthy && r.Scrub.InconsistentSegmentCount == 0
 	isFirst := true
 	for _, placement := range status.Map.Placements {

@@ -9,7 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
-// missingShareDelay is the time after which a coordinator looks again for its own share of a finding, which repair rebuilds.
+// missingShareDelay is the time after which a server looks again for its own share of a finding, which repair rebuilds.
 const missingShareDelay = 10 * time.Second
 
 // IsDisputed reports whether a finding names this server, or may do so but for maxFindingCount. The server must then keep the
@@ -18,6 +18,9 @@ func (c *CodewordChecker) IsDisputed() bool {
 	contents := c.ledger.getContents()
 	return contents.isFull() || slices.ContainsFunc(contents.Findings, c.isSuspect)
 }
+
+// GetFindingCount returns the number of findings in this server's ledger.
+func (c *CodewordChecker) GetFindingCount() int64 { return int64(len(c.ledger.getContents().Findings)) }
 
 func (c *CodewordChecker) isSuspect(finding Finding) bool {
 	return slices.Contains(finding.Suspects, c.self)
@@ -66,8 +69,8 @@ func (c *CodewordChecker) recheckFinding(ctx context.Context, isCoordinator bool
 	case !isStored:
 		// A server that the segment has left cannot check it, and leaves the finding to the others.
 		if len(run.groups) > 0 && !slices.Contains(run.groups, c.self.Group) {
-			c.applyUpdate(c.self, update)
-		} else if isCoordinator {
+			c.publishUpdate(ctx, update, nil)
+		} else {
 			c.setDueTime(finding.Segment, now.Add(missingShareDelay))
 		}
 	case run.checkEntries(ctx, []*catalog.IndexEntry{{ID: finding.Segment, Descriptor: info.Descriptor, ShareLength: info.Length}}) != nil:

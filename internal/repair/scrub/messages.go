@@ -140,14 +140,19 @@ func fetchLedgers(ctx context.Context, client *transport.Client, servers []topol
 
 // mergeLedgers gives each of members, which are the group's live servers, what any of them remembers.
 func (c *CodewordChecker) mergeLedgers(ctx context.Context, members []topology.ServerID) {
-	// A member that does not answer has missed updates too, or is merged when the map shows that it has returned.
+	// The next merge covers a member that does not answer.
 	merged, _ := fetchLedgers(ctx, c.options.Client, append(removeServers(members, []topology.ServerID{c.self}), c.self))
 	merged.Passes = slices.DeleteFunc(merged.Passes, func(fetched pass) bool {
 		return fetched.StepCount < c.ledger.getContents().getPass(fetched.Placement).StepCount
 	})
+	known := c.ledger.getContents()
 	if len(merged.Findings)+len(merged.Passes) > 0 {
 		c.publishUpdate(ctx, &ledgerUpdate{ledgerContents: *merged}, nil)
-		c.setFindingsDue()
+	}
+	for _, finding := range merged.Findings {
+		if _, exists := known.findFinding(finding.Segment); !exists {
+			c.setDueTime(finding.Segment, time.Time{})
+		}
 	}
 }
 
@@ -237,6 +242,7 @@ func (c *CodewordChecker) handleStart(_ context.Context, peer *identity.Peer, re
 		})
 	}
 	c.setFindingsDue()
+	c.isMergeRequested.Store(true)
 	wait.SendSignal(c.wakeup)
 	return &struct{}{}, nil
 }

@@ -73,6 +73,7 @@ type CodewordChecker struct {
 	wakeup             chan struct{}
 	ledger             *ledger
 	replacedShareCount atomic.Int64
+	isMergeRequested   atomic.Bool
 
 	// mutex guards the fields below and those of each placementState.
 	mutex      sync.Mutex
@@ -108,16 +109,19 @@ func New(options Options) *CodewordChecker {
 // Run scrubs until ctx ends. Findings and unverified shares go before every step of a pass.
 func (c *CodewordChecker) Run(ctx context.Context) {
 	var mergedMembers []topology.ServerID
+	var mergedAt time.Time
 	for ctx.Err() == nil {
 		var placements []topology.Placement
 		isCoordinator := c.options.IsCoordinator()
 		if !isCoordinator {
 			mergedMembers = nil
 		} else if members := c.listLiveServers(c.self.Group); len(members) > 0 {
-			if placements = c.listPlacements(); !slices.Equal(members, mergedMembers) {
+			// A member that has missed an update without counting as down would keep a cleared finding, or lack a new one.
+			isMergeDue := c.isMergeRequested.Swap(false) || time.Since(mergedAt) >= c.getDelay(idleDelay)
+			if placements = c.listPlacements(); isMergeDue || !slices.Equal(members, mergedMembers) {
 				c.mergeLedgers(ctx, members)
+				mergedMembers, mergedAt = members, time.Now()
 			}
-			mergedMembers = members
 		}
 		runStep := func(step func(context.Context, topology.PlacementID) bool) bool {
 			return slices.ContainsFunc(placements, func(placement topology.Placement) bool { return step(ctx, placement.ID) })
