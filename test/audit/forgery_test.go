@@ -113,6 +113,9 @@ func (f *forgery) prepareRun(job *repair.Job, exceptions map[topology.ServerID]*
 			r.request.Commitments[position] = preparation.Commitment
 		}
 	}
+	if job.Plan.IsLocal() {
+		r.request.Commitments = nil
+	}
 	timeout := waitTimeout
 	if f.expectsSilence {
 		timeout = refusalTimeout
