@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -83,15 +84,17 @@ var mutants = map[string]mutant{
 
 // TestMutants shows that the audit finds leaks. It builds the audit once with each mutant, and requires it to report the leak.
 func TestMutants(t *testing.T) {
+	// The audit of one mutant uses about 8 cores.
+	slots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
 	for name, m := range mutants {
 		t.Run(name, func(t *testing.T) {
 			overlayPath := overlay.Write(t, m.edits...)
 			if !*isFull && !*runsMutants {
 				t.Skip("the edits still apply; the audit of each needs -mutants")
 			}
-			if m.directory != "" || m.finding == leakMessage {
-				t.Parallel() // These tests are small, so most of their time is that of the build.
-			}
+			t.Parallel()
+			slots <- struct{}{}
+			defer func() { <-slots }()
 			command := exec.CommandContext(t.Context(), "go", "test", cmp.Or(m.directory, "."), "-vet=off", "-overlay", overlayPath, "-failfast", "-run", m.tests)
 			if m.directory == "" && !m.isForShortForm {
 				command.Args = append(command.Args, "-real-sizes")
