@@ -1,16 +1,19 @@
 package liars
 
 import (
-	"fmt"
+	"bytes"
+	"path"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/repair/scrub"
+	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -148,20 +151,67 @@ func TestPassIsCompleteOnlyWithAllServers(t *testing.T) {
 	})
 }
 
-func TestPassEndsUnderWritesAndOperatorLimit(t *testing.T) {
+func TestPassWithoutFailingServerIsNotComplete(t *testing.T) {
 	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
-		// Each step of a pass then takes longer than the next write.
-		require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{BytesPerSecond: 100}))
-		clienttest.PutObjects(f.t, f.client, "earlier", 40, 3000)
-		time.Sleep(5 * time.Second)
+		f.liars.AddLiar(getServer(2, 3), repairtest.WrongNonces)
+		repairtest.PlantWrongShare(f.t, f.GetServer(getServer(4, 1)).Store, f.entries[0].ID, 0)
 		startedAt := time.Now()
 		f.startScrub()
-		f.startScrub()
-		for count := 0; f.FetchReport().Scrub.CheckedAt.Before(startedAt); count++ {
-			require.Less(f.t, count, 300, "the pass follows the writes")
-			clienttest.PutObjects(f.t, f.client, fmt.Sprint("later", count), 2, 3000)
-			time.Sleep(time.Second)
+		time.Sleep(40 * time.Second)
+		f.requireFindings(1)
+		require.True(f.t, f.FetchReport().Scrub.CheckedAt.Before(startedAt))
+		f.liars.AddLiar(getServer(2, 3), 0)
+		f.waitForCompleteCheck(2*time.Minute, startedAt)
+	})
+}
+
+// flipBit corrupts the share of the entry at position in the files of holder.
+func (f *fixture) flipBit(holder topology.ServerID, position int) {
+	index, _ := f.config.GetShareIndex(holder)
+	files, directory := f.GetDisk(holder).GetFiles(), path.Join(clustertest.DataDirectory, server.ShareDirectoryName)
+	names, err := files.List(directory)
+	require.NoError(f.t, err)
+	for _, name := range names {
+		data, _ := files.UnsafeGetFileDataBuffer(path.Join(directory, name))
+		if offset := bytes.Index(data, f.shares[position][index][segment.KeyBlockSize:][:16]); offset >= 0 {
+			data[offset] ^= 1
+			return
 		}
+	}
+	require.Fail(f.t, "the share is in no file")
+}
+
+func TestCompletePassHasFoundAllBitRot(t *testing.T) {
+	runFixture(t, selectCode, func(f *fixture) {
+		holder := getServer(1, 3)
+		for position := range f.entries {
+			f.flipBit(holder, position)
+		}
+		startedAt := time.Now()
+		f.startScrub()
+		f.waitForCompleteCheck(time.Minute, startedAt)
+		require.EqualValues(f.t, len(f.entries), f.GetServer(holder).Store.GetUsage().DamageCount)
+	})
+}
+
+func TestPassObeysRepairLimitAndEndsUnderWrites(t *testing.T) {
+	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
+		// A pass that followed the writes would fall further behind with each step.
+		bytesPerSecond := f.entries[0].ShareLength / 4
+		require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{BytesPerSecond: bytesPerSecond}))
+		time.Sleep(5 * time.Second)
+		var durations []time.Duration
+		for range 2 {
+			startedAt := time.Now()
+			f.startScrub()
+			for f.FetchReport().Scrub.CheckedAt.Before(startedAt) {
+				require.Less(f.t, time.Since(startedAt), 2*time.Minute, "the pass follows the writes")
+				clienttest.PutObjects(f.t, f.client, time.Since(startedAt).String(), 2, 3000)
+				time.Sleep(time.Second)
+			}
+			durations = append(durations, time.Since(startedAt))
+		}
+		require.Greater(f.t, durations[0]+durations[1], 4*time.Second*time.Duration(len(f.entries))/2, "the second pass did not wait for the limit")
 	})
 }
 

@@ -1,6 +1,7 @@
 package repairtest
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -36,6 +37,8 @@ const (
 	Equivocation
 	// WrongResults is a target that changes what it has rebuilt, and then accuses the others.
 	WrongResults
+	// WrongNonces is a member that fails every check, by disclosing another nonce than it has committed to.
+	WrongNonces
 )
 
 // fingerprintWeights are those of the first two symbols of a block; see docs/formats.md.
@@ -125,6 +128,12 @@ func (l *Liars) ChangeMessage(event transport.TapEvent) {
 	if event.IsResponse && event.Method == repair.CheckEndpoint.Method && len(event.Body) > 0 && l.lies[sender] == WrongProjections {
 		addError(event.Body, uint64(sender.Slot)+1)
 		l.counts[sender]++
+	}
+	if event.IsResponse && event.Method == repair.RunEndpoint.Method && l.lies[sender] == WrongNonces {
+		if outcome, err := repair.RunEndpoint.DecodeResponse(event.Header); err == nil && outcome.Nonce != nil {
+			event.Header[bytes.Index(event.Header, outcome.Nonce[:])]++
+			l.counts[sender]++
+		}
 	}
 	if event.IsResponse || event.Method != repair.DeliverEndpoint.Method {
 		return
