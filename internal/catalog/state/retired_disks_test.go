@@ -76,7 +76,11 @@ func (m *diskModel) moveAway(group topology.GroupID) {
 // Each week has new files, deletions and one replaced disk. Some servers fail first, and their group's files move before the
 // disk is replaced or the server returns.
 func TestExposureEqualsAnIndependentCountOverAYear(t *testing.T) {
-	for seed := range uint64(4) {
+	seedCount := uint64(4)
+	if testing.Short() {
+		seedCount = 1
+	}
+	for seed := range seedCount {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m := &diskModel{
 			harness: newHarness(t), files: map[string]catalog.SegmentRecord{}, holders: map[string]map[topology.DiskID]bool{}, retired: map[topology.DiskID]int{},

@@ -282,6 +282,9 @@ func TestQuarantinedShareReturnsIfItsSegmentIsLive(t *testing.T) {
 }
 
 func TestQuarantineEndsAfterAWeekAndANewStatement(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a week of the Collector's steps")
+	}
 	runFixture(t, func(f *fixture) {
 		f.quarantineShare()
 		time.Sleep(shareapi.QuarantineDuration - time.Hour)
