@@ -18,8 +18,11 @@ import (
 // minHoleLength is the length from which an erased range's blocks are freed, not overwritten.
 const minHoleLength = 32 << 10
 
-// erasureConcurrency is the number of logs that are zeroed at once. After a crash, Open scans that many sealed logs.
-const erasureConcurrency = 16
+// The logs of one group are zeroed at once, and Open scans them after a crash. These limits bound that scan.
+const (
+	maxGroupLogCount    = 16
+	maxGroupRecordCount = maxLogRecordCount
+)
 
 // Erasure is the argument of Erase. An absent share is no error.
 type Erasure struct {
@@ -142,7 +145,9 @@ func (s *Store) eraseData(erased erasedData) error {
 			s.setRemovalResult(err, erased.files...)
 		}
 	}
-	for logs := range slices.Chunk(slices.Collect(maps.Keys(erased.ranges)), erasureConcurrency) {
+	for remaining := slices.Collect(maps.Keys(erased.ranges)); len(remaining) > 0; {
+		logs := s.takeLogGroup(remaining)
+		remaining = remaining[len(logs):]
 		// A crash from here to the second update leaves the logs without a stamp, so that Open scans them.
 		errs = append(errs, s.updateSealedLogs(pebble.Sync, logs, func(batch indexBatch, log *logFile) {
 			for _, deleted := range sealed[log] {
@@ -156,7 +161,7 @@ func (s *Store) eraseData(erased erasedData) error {
 		for _, log := range logs {
 			zeroings.Go(func() error { return s.zeroRanges(log, erased.ranges[log]) })
 		}
-		errs = append(errs, zeroings.Wait(), s.updateSealedLogs(pebble.NoSync, logs, indexBatch.setStamp))
+		errs = append(errs, zeroings.Wait(), s.updateSealedLogs(&pebble.WriteOptions{Sync: len(remaining) == 0}, logs, indexBatch.setStamp))
 	}
 	if len(sealed) > 0 && s.getIndexFailure() == nil {
 		s.entryMutex.Lock()
@@ -165,6 +170,19 @@ func (s *Store) eraseData(erased erasedData) error {
 		s.entryMutex.Unlock()
 	}
 	return errors.Join(errs...)
+}
+
+// takeLogGroup returns the longest prefix of logs within the limits of a group, and at least one log if there is any.
+func (s *Store) takeLogGroup(logs []*logFile) []*logFile {
+	s.entryMutex.RLock()
+	defer s.entryMutex.RUnlock()
+	var recordCount int64
+	for count, log := range logs {
+		if recordCount += log.counts.ShareCount; count == maxGroupLogCount || count > 0 && recordCount > maxGroupRecordCount {
+			return logs[:count]
+		}
+	}
+	return logs
 }
 
 // removeFile removes and closes a file, which frees its space. An absent file is no error. Compact repeats a failed removal.

@@ -32,8 +32,9 @@ type diskIndex struct {
 	database *pebble.DB
 	fs       *failStopFS
 	// commitNumber is that of the last commit. maintenanceMutex guards it.
-	commitNumber uint64
-	isInvalid    atomic.Bool
+	commitNumber      uint64
+	hasUnsyncedCommit atomic.Bool
+	isInvalid         atomic.Bool
 }
 
 // openIndex opens or creates the index. The caller holds maintenanceMutex.
@@ -144,6 +145,7 @@ func (s *Store) updateIndex(durability *pebble.WriteOptions, build func(indexBat
 	defer batch.Close()
 	build(indexBatch{batch})
 	index.commitNumber++
+	index.hasUnsyncedCommit.Store(!durability.Sync)
 	indexBatch{batch}.setCommitNumber(index.commitNumber)
 	s.ensureIndexSpace(int64(batch.Len()))
 	return errors.Join(batch.Commit(durability), index.fs.getFailure())
@@ -163,6 +165,16 @@ func (s *Store) updateSealedLogs(durability *pebble.WriteOptions, logs []*logFil
 			build(batch, log)
 		}
 	})
+}
+
+// syncIndex makes the last commits durable. Otherwise a crash loses their stamps, and Open must scan those logs.
+func (s *Store) syncIndex() error {
+	if index := s.index.Load(); index == nil || !index.hasUnsyncedCommit.Load() || index.fs.getFailure() != nil {
+		return nil
+	}
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	return s.updateIndex(pebble.Sync, func(indexBatch) {})
 }
 
 // getIndexFailure returns why the index takes no more commits, or nil.

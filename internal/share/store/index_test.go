@@ -195,7 +195,7 @@ func TestScrubListingFindsACorruptHeaderInASealedLog(t *testing.T) {
 }
 
 func TestIndexWithoutStampsIsAdoptedWithoutAScanOfAllLogs(t *testing.T) {
-	const logCount = 2 * erasureConcurrency
+	const logCount = 2 * maxGroupLogCount
 	fs := vfs.NewMem()
 	store := openStore(t, fs)
 	for seed := range logCount {
@@ -205,7 +205,7 @@ func TestIndexWithoutStampsIsAdoptedWithoutAScanOfAllLogs(t *testing.T) {
 	for _, table := range []byte{commitTable, stampTable} {
 		require.NoError(t, store.index.Load().database.DeleteRange([]byte{table}, []byte{table + 1}, nil))
 	}
-	for _, expectedScanCount := range []int{erasureConcurrency, 0} {
+	for _, expectedScanCount := range []int{maxGroupLogCount, 0} {
 		require.NoError(t, store.Close())
 		store = openStore(t, fs)
 		unsealed, _ := store.listUnsealedLogs()

@@ -152,7 +152,7 @@ func (s *Store) findStaleLogs(hasStamps bool) ([]*logFile, error) {
 		// The commits that an index may have lost unnoticed are its last ones, which concern the logs that changed last.
 		logs := s.selectLogs(func(log *logFile) bool { return !slices.Contains(stale, log) })
 		slices.SortFunc(logs, func(a, b *logFile) int { return cmp.Compare(b.stamp, a.stamp) })
-		stale = append(stale, logs[:min(len(logs), erasureConcurrency)]...)
+		stale = append(stale, s.takeLogGroup(logs)...)
 	}
 	return stale, err
 }

@@ -18,7 +18,7 @@ const (
 // that were not read since the last call. The caller calls it every few seconds.
 func (s *Store) Checkpoint() error {
 	s.files.closeIdleFiles()
-	return errors.Join(s.tombstones.saveIDs(), s.saveUptime(uptimeSaveInterval), s.sealClosedLogs())
+	return errors.Join(s.tombstones.saveIDs(), s.saveUptime(uptimeSaveInterval), s.sealClosedLogs(), s.syncIndex())
 }
 
 func (s *Store) sealClosedLogs() error {

@@ -49,6 +49,13 @@ func listScenarios() []searchScenario {
 	return scenarios
 }
 
+func startSearch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the search takes minutes under the race detector")
+	}
+	t.Parallel()
+}
+
 // runCases runs all cases, or a sample of each class.
 func runCases(t *testing.T, cases []searchCase) {
 	random, counts := rand.New(rand.NewPCG(*searchSeed, 0)), map[string]int{}
@@ -171,7 +178,7 @@ func listDamageCases(points []crashPoint, random *rand.Rand) (cases []searchCase
 
 // TestSearchDamage crashes the store before each operation, damages one file, and restarts it.
 func TestSearchDamage(t *testing.T) {
-	t.Parallel()
+	startSearch(t)
 	var cases []searchCase
 	random := rand.New(rand.NewPCG(*searchSeed, 1))
 	for _, scenario := range listScenarios() {
@@ -227,7 +234,7 @@ func runWithError(t *testing.T, scenario searchScenario, injected injectedError,
 
 // TestSearchErrors fails each operation, once or from then on, while the workload continues.
 func TestSearchErrors(t *testing.T) {
-	t.Parallel()
+	startSearch(t)
 	var cases []searchCase
 	for _, scenario := range listScenarios() {
 		var mutex sync.Mutex
