@@ -15,6 +15,8 @@ const (
 	// A member is slow after slowOnsetDelay as an outlier, and until it has been none for slowRecoveryDelay.
 	slowOnsetDelay    = 3 * time.Second
 	slowRecoveryDelay = 10 * time.Second
+	// A slow disk with a service time of blockedServiceTime completes no write, so it adds no rank either way.
+	blockedServiceTime = 10 * time.Second
 )
 
 // slowness tracks whether one member is slow.
@@ -71,7 +73,8 @@ func isGroupOutlier(members []member, slot int) bool {
 func selectUpSlots(members []member) []bool {
 	isUp, acceptingCount := make([]bool, len(members)), 0
 	for slot, member := range members {
-		if isUp[slot] = member.isWorking(); isUp[slot] && !member.heartbeat.Full {
+		isBlocked := member.slowness.isSlow && member.heartbeat.DiskServiceTime >= blockedServiceTime
+		if isUp[slot] = member.isWorking() && !isBlocked; isUp[slot] && !member.heartbeat.Full {
 			acceptingCount++
 		}
 	}

@@ -67,12 +67,14 @@ func TestExclusionNeverCostsRank(t *testing.T) {
 	require.Equal(t, []int{5}, listDownSlots())
 	members[2].slowness.isSlow, members[2].heartbeat.DiskServiceTime = true, 2*time.Second
 	require.Equal(t, []int{5}, listDownSlots())
-	members[2].heartbeat.DiskServiceTime = 10 * time.Second
+	members[2].heartbeat.DiskServiceTime = 9 * time.Second
 	require.Equal(t, []int{2}, listDownSlots())
 	members[9].heartbeat.Full = true
 	require.Empty(t, listDownSlots())
 	members[9].heartbeat = Heartbeat{DiskFailure: "input/output error"}
 	require.Equal(t, []int{9}, listDownSlots())
+	members[2].heartbeat.DiskServiceTime = blockedServiceTime
+	require.Equal(t, []int{2, 9}, listDownSlots())
 }
 
 func TestEstimateWaitsForASteadyRate(t *testing.T) {

@@ -155,7 +155,7 @@ func listWorkloadSteps() []workloadStep {
 	flush, restart := workloadStep{"flush", (*searchWorkload).flushIndex}, workloadStep{"start", (*searchWorkload).restartStore}
 	return []workloadStep{
 		restart, write(Verified, 0, 1, 2, 3, 4, 5, 6, 7, 8), erase(0), seal, flush,
-		write(Unverified, 9, 10, 11, 12, 13, 14), seal, erase(2, 1, 10), flush, erase(12), restart, write(Verified, 15, 16), erase(4),
+		write(Unverified, 9, 10, 11, 12, 13, 14), seal, flush, erase(2, 1), flush, erase(10), flush, erase(12), restart, write(Verified, 15, 16), erase(4),
 		{"deletion", func(w *searchWorkload) {
 			w.changeState(listSearchShares(5, 6), stateOpen, stateOpen, func(ids []segment.ID) error { return w.store.Erase(Erasure{Moved: ids}) })
 		}},
