@@ -124,3 +124,27 @@ func TestFullClusterServesReadsAndDeletesAndRecovers(t *testing.T) {
 		cluster.WaitUntilHealthy()
 	})
 }
+
+func TestGroupRestartsWithoutAFreeByte(t *testing.T) {
+	t.Parallel()
+	options := clustertest.Options{Timing: topology.Timing{Retention: 2 * time.Second}}
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		kept := clienttest.PutObjects(t, client, "kept", 2, 100_000)
+		deleted := clienttest.PutObjects(t, client, "deleted", 2, 100_000)
+		cluster.WaitUntilHealthy()
+		cluster.Kill("g01")
+		cluster.SetFreeBytes(0, "g01")
+		cluster.Start("g01")
+		time.Sleep(5 * time.Second)
+		for key := range deleted {
+			require.NoError(t, client.Delete(t.Context(), clustertest.Bucket, key))
+		}
+		time.Sleep(20 * time.Second)
+		for _, id := range cluster.ResolveTargets("g01") {
+			require.EqualValues(t, len(kept), cluster.GetServer(id).Store.GetUsage().ShareCount, "server %s", id)
+		}
+		cluster.Kill("g00")
+		clienttest.RequireObjects(t, client, kept)
+	})
+}
