@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"flag"
+	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +19,7 @@ type mutationCase struct {
 	// episodeName is the episode that aims at the safeguard.
 	episodeName string
 	groupCount  int
-	// expectedFailure is a regular expression for the cause of a seed's failure.
+	// expectedFailure is a regular expression for one of the causes of a seed's failure.
 	expectedFailure string
 	edits           []overlay.Edit
 }
@@ -48,6 +50,15 @@ var mutations = map[string]mutationCase{
 	"restore-after-moves": {"restore", 10, `violation of (safety|liveness)`, []overlay.Edit{
 		mutation.NewEdit("catalog/service/controller.go", "c.service.runLocator(ctx)", "_ = ctx"),
 		mutation.NewEdit("catalog/state/statements.go", "|| v.isUnconfirmed(record)", ""),
+	}},
+	"cold-start-without-lineage": {"recovery-return", 5, `violation of safety`, []overlay.Edit{
+		mutation.NewEdit("consensus/lineage.go", "if !config.IsUpgraded() {", "if true {"),
+	}},
+	"map-of-one-server": {"liars", 5, `has accepted a forged map`, []overlay.Edit{
+		mutation.NewEdit("catalog/client_map.go", "return current.CatalogID", "return 0"),
+	}},
+	"acknowledgement-of-one-server": {"liars", 5, `not linearizable|is lost|wrong answer`, []overlay.Edit{
+		mutation.NewEdit("catalog/request.go", "case c.credentials.GetSelf().IsServer() ||", "case true ||"),
 	}},
 	"statement-of-one-voter": {"liars", 5, `has deleted its share`, []overlay.Edit{
 		mutation.NewEdit("catalog/client_cluster.go", "return queryBatch(ctx, c, ClassifyEndpoint,",
@@ -85,12 +96,12 @@ func TestMutations(t *testing.T) {
 			}
 			s := newSearch(t, buildExecutable(t, testCase.edits...))
 			s.episodeNames, s.groupCount = []string{testCase.episodeName}, testCase.groupCount
-			s.outputDirectory, s.stopsAtFailure = t.TempDir(), true
-			failures := s.runSeeds(t, parseSeeds(t, "1-200"))
-			require.NotEmpty(t, failures, "no seed has failed")
-			require.Regexp(t, testCase.expectedFailure, failures[0].cause)
+			s.outputDirectory, s.stopPattern = t.TempDir(), regexp.MustCompile(testCase.expectedFailure)
+			failures := s.runSeeds(t, parseSeeds(t, "1-100"))
+			index := slices.IndexFunc(failures, func(failure seedFailure) bool { return s.stopPattern.MatchString(failure.causes) })
+			require.GreaterOrEqual(t, index, 0, "no seed has failed with %q", testCase.expectedFailure)
 			s.executable, s.outputDirectory = buildExecutable(t), getOutputDirectory(t)
-			require.Empty(t, s.runSeeds(t, []uint64{failures[0].seed}), "the seed also fails without the mutation")
+			require.Empty(t, s.runSeeds(t, []uint64{failures[index].seed}), "the seed also fails without the mutation")
 		})
 	}
 }

@@ -37,12 +37,12 @@ var episodes = map[string]episode{
 	"disk-faults":      {(*simulation).runDiskFaults, 3, 5, false},
 	"transient-faults": {(*simulation).runTransientFaults, 3, 5, false},
 	"partition":        {(*simulation).runPartition, 2, 5, false},
-	"recovery-return":  {(*simulation).runReturnAfterRecovery, 0, 5, false},
-	"restore-return":   {(*simulation).runReturnAfterRestore, 0, 5, false},
-	"liars":            {(*simulation).runLiars, 0, 5, true},
-	"forged-plans":     {(*simulation).runForgedPlans, 0, 10, true},
-	"wrong-shares":     {(*simulation).runWrongShares, 0, 5, true},
-	"purge":            {(*simulation).runPurge, 0, 5, true},
+	"recovery-return":  {(*simulation).runReturnAfterRecovery, 2, 5, false},
+	"restore-return":   {(*simulation).runReturnAfterRestore, 1, 5, false},
+	"liars":            {(*simulation).runLiars, 4, 5, true},
+	"forged-plans":     {(*simulation).runForgedPlans, 1, 10, true},
+	"wrong-shares":     {(*simulation).runWrongShares, 2, 5, true},
+	"purge":            {(*simulation).runPurge, 2, 5, true},
 }
 
 // scenario is what a seed fixes before the run.

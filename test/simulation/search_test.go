@@ -52,12 +52,16 @@ type search struct {
 	groupCount      int
 	episodeNames    []string
 	outputDirectory string
-	stopsAtFailure  bool
-	coverage        coverageCounts
+	// stopPattern, if set, ends the search at the first seed whose causes match it.
+	stopPattern *regexp.Regexp
+	coverage    coverageCounts
 }
 
 func newSearch(t *testing.T, executable string) *search {
-	s := &search{executable: executable, groupCount: *groupsFlag, outputDirectory: getOutputDirectory(t), stopsAtFailure: *failFastFlag}
+	s := &search{executable: executable, groupCount: *groupsFlag, outputDirectory: getOutputDirectory(t)}
+	if *failFastFlag {
+		s.stopPattern = regexp.MustCompile(".")
+	}
 	for name := range strings.FieldsFuncSeq(*episodesFlag, func(character rune) bool { return character == ',' }) {
 		require.Contains(t, episodes, name)
 		s.episodeNames = append(s.episodeNames, name)
@@ -138,8 +142,9 @@ func TestReplay(t *testing.T) {
 
 // seedFailure is the result of a failed seed.
 type seedFailure struct {
-	seed  uint64
-	cause string
+	seed uint64
+	// causes has one line for each violation or error.
+	causes string
 }
 
 // runSeeds returns the failures in the order in which they occurred.
@@ -151,11 +156,11 @@ func (s *search) runSeeds(t *testing.T, seeds []uint64) (failures []seedFailure)
 	runs.SetLimit(*jobsFlag)
 	for _, seed := range seeds {
 		runs.Go(func() error {
-			cause, err := s.runSeed(ctx, seed)
-			if cause != "" {
+			causes, err := s.runSeed(ctx, seed)
+			if causes != "" {
 				mutex.Lock()
 				defer mutex.Unlock()
-				if failures = append(failures, seedFailure{seed, cause}); s.stopsAtFailure {
+				if failures = append(failures, seedFailure{seed, causes}); s.stopPattern != nil && s.stopPattern.MatchString(causes) {
 					stop()
 				}
 			}
@@ -172,7 +177,7 @@ var (
 )
 
 // runSeed prints the result of seed, unless ctx ends first. It keeps the log of a failure in the output directory.
-func (s *search) runSeed(ctx context.Context, seed uint64) (cause string, _ error) {
+func (s *search) runSeed(ctx context.Context, seed uint64) (causes string, _ error) {
 	var output bytes.Buffer
 	state, err := s.runProcess(ctx, seed, &output)
 	if ctx.Err() != nil {
@@ -187,12 +192,14 @@ func (s *search) runSeed(ctx context.Context, seed uint64) (cause string, _ erro
 		fmt.Printf("ok   %s %s cpu=%s\n", scenario, summaryPattern.Find(output.Bytes()), cpuTime)
 		return "", nil
 	}
-	cause, logPath := err.Error(), filepath.Join(s.outputDirectory, fmt.Sprintf("seed-%d.log", seed))
-	if match := failurePattern.FindSubmatch(output.Bytes()); match != nil {
-		cause = string(bytes.Join(match[1:], nil))
+	var lines []string
+	for _, match := range failurePattern.FindAllStringSubmatch(output.String(), -1) {
+		lines = append(lines, strings.Join(match[1:], ""))
 	}
-	fmt.Printf("FAIL %s cpu=%s log=%s: %s\n", scenario, cpuTime, logPath, cause)
-	return cause, os.WriteFile(logPath, output.Bytes(), 0o644)
+	lines = append(lines, err.Error())
+	logPath := filepath.Join(s.outputDirectory, fmt.Sprintf("seed-%d.log", seed))
+	fmt.Printf("FAIL %s cpu=%s log=%s: %s\n", scenario, cpuTime, logPath, lines[0])
+	return strings.Join(lines, "\n"), os.WriteFile(logPath, output.Bytes(), 0o644)
 }
 
 // runProcess returns a nil state if the process did not start.

@@ -3,8 +3,7 @@ package simulation
 import (
 	"bytes"
 	"log/slog"
-	"maps"
-	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,18 +12,26 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// TestShortSet runs seed 1 with each episode alone, on the smallest cluster that the episode allows.
+// shortSet holds the episodes of each cluster. They share clusters, because the first handshakes are most of their cost.
+// The episodes that it omits take a CPU-minute each.
+var shortSet = [][]string{
+	{"partition", "purge"},
+	{"restore", "restore-return"},
+	{"pending-commit", "cold-start", "transient-faults"},
+	{"replacement", "zone-loss"},
+	{"rank-loss", "disk-faults"},
+	{"move"},
+}
+
+// TestShortSet runs seed 1 on the smallest clusters that the episodes allow, with the ordinary runtime.
 func TestShortSet(t *testing.T) {
 	if testing.Short() {
-		t.Skip("runs a cluster for each episode")
+		t.Skip("runs several clusters")
 	}
-	for _, name := range slices.Sorted(maps.Keys(episodes)) {
-		t.Run(name, func(t *testing.T) {
-			if episodes[name].weight == 0 {
-				t.Skip("the episode is not among the default ones")
-			}
+	for _, names := range shortSet {
+		t.Run(strings.Join(names, "+"), func(t *testing.T) {
 			t.Parallel()
-			scenario := generateScenario(1, episodes[name].minGroupCount, []string{name})
+			scenario := generateScenario(1, episodes[names[0]].minGroupCount, names)
 			scenario.clusterOptions.Timing, scenario.minOperationCount = shortTiming, 0
 			var log bytes.Buffer
 			t.Cleanup(func() {
