@@ -139,7 +139,7 @@ audit:
 .PHONY: upgrade
 
 # Upgrades a running cluster of the previous release, which it builds from the repository's history.
-RELEASED_COMMIT := 0d2f5db
+RELEASED_COMMIT := dafce1d
 upgrade:
 	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(RELEASED_COMMIT) | tar -x -C "$$source" && \
 		go -C "$$source" build -buildvcs=false -o "$(CURDIR)/bin/tools/coset-$(RELEASED_COMMIT)" ./cmd/coset

@@ -67,6 +67,26 @@ func (n *node) updateSlowVotersLocked() {
 	}
 }
 
+// isOnlyDistantLocked reports whether the round trip to the nearest voter of its zone explains a slow voter's delay.
+// Such a voter makes a poor leader, but nothing is wrong with it.
+func (n *node) isOnlyDistantLocked(voter quorum.MemberID) bool {
+	config, peer := n.options.Lineage.GetState().Config, n.peers[voter]
+	isInZone := func(member quorum.MemberID) bool {
+		group, other := config.FindGroup(voter.GetServer().Group), config.FindGroup(member.GetServer().Group)
+		return group != nil && other != nil && group.Zone == other.Zone
+	}
+	if peer == nil || peer.report.Member == 0 || isInZone(n.identity.Member) {
+		return false
+	}
+	distance := peer.delay
+	for member, other := range n.peers {
+		if other.report.Member != 0 && isInZone(member) {
+			distance = min(distance, other.delay-other.report.DiskDelay)
+		}
+	}
+	return !isExcessiveDelay(peer.delay-distance, n.listPeerDelaysLocked())
+}
+
 // handOverIfSlowLocked makes a slow leader transfer the leadership to the fastest of the most up-to-date voters.
 func (n *node) handOverIfSlowLocked() {
 	pause := n.handovers.pause

@@ -68,7 +68,9 @@ func TestFollowerWithABlockedDiskIsUnresponsive(t *testing.T) {
 		c := startCluster(t)
 		blocked := c.listFollowers()[0]
 		c.setSyncDelay(time.Hour, blocked)
-		c.countCommits(3 * time.Second)
+		c.countCommits(7 * time.Second)
+		require.False(t, slices.ContainsFunc(c.getStatus(c.waitForLeader()).Progress, func(progress Progress) bool { return !progress.IsResponsive }))
+		c.countCommits(2 * time.Second)
 		for _, progress := range c.getStatus(c.waitForLeader()).Progress {
 			require.Equal(t, progress.Member != c.getStatus(blocked).Member, progress.IsResponsive, "member %s", progress.Member)
 		}

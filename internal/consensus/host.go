@@ -155,6 +155,9 @@ func (h *Host) retireNodeLocked(n *node, cause error) error {
 	err := context.Cause(n.ctx)
 	switch {
 	case errors.Is(closeErr, errCloseTimeout):
+		if storage.IsCorruption(err) {
+			err = errors.Join(err, h.quarantineDatabase(err)) // The restarted server must not meet the damage again.
+		}
 		return h.failLocked(err)
 	case errors.Is(err, errRemoved):
 		h.options.Logger.Info("catalog member removed; deleting its state", "member", n.identity.Member)

@@ -53,9 +53,12 @@ type slownessDetector struct {
 	contraryCount int
 }
 
+func isExcessiveDelay(delay time.Duration, allDelays []time.Duration) bool {
+	return delay > slowDelayFactor*slices.Sorted(slices.Values(allDelays))[len(allDelays)/2]+slowDelayMargin
+}
+
 func (d *slownessDetector) addSample(delay time.Duration, allDelays []time.Duration) {
-	median := slices.Sorted(slices.Values(allDelays))[len(allDelays)/2]
-	if isExcessive := delay > slowDelayFactor*median+slowDelayMargin; isExcessive == d.isSlow {
+	if isExcessive := isExcessiveDelay(delay, allDelays); isExcessive == d.isSlow {
 		d.contraryCount = 0
 	} else if d.contraryCount++; d.contraryCount == slowSampleCount {
 		*d = slownessDetector{isSlow: isExcessive}

@@ -148,7 +148,7 @@ func newNode(options *Options, directory string) *node {
 
 // fail stops the node after an error of its database.
 func (n *node) fail(err error) {
-	if !errors.Is(err, errcode.ErrCorrupt) {
+	if storage.IsDiskError(err) || !errors.Is(err, errcode.ErrCorrupt) {
 		n.hasDiskFailure.Store(true)
 	}
 	n.stop(err)

@@ -43,7 +43,7 @@ func (n *node) runScrubber() error {
 
 // verifyTable reads the file past the block cache.
 func (n *node) verifyTable(table pebble.SSTableInfo) error {
-	file, err := n.options.FS.Open(n.options.FS.PathJoin(n.directory, table.BackingSSTNum.String()+".sst"))
+	file, err := n.databaseOptions.FS.Open(n.options.FS.PathJoin(n.directory, table.BackingSSTNum.String()+".sst"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // A compaction has replaced the table.
 	} else if err != nil {

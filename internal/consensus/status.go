@@ -15,8 +15,9 @@ import (
 const (
 	// slowReportFactor is how long a voter must be slow before Status lists it.
 	slowReportFactor = 6
-	// blockedDiskFactor is the time by which a member's disk must trail the leader's to count as blocked.
-	blockedDiskFactor = 4
+	// blockedDiskFactor is the time by which a member's disk must trail the leader's to count as blocked. It outlasts
+	// the 7 s for which a hard disk with time-limited error recovery stalls.
+	blockedDiskFactor = 16
 )
 
 // GetStatus returns this server's view of the Raft cluster.
@@ -38,7 +39,7 @@ func (n *node) getStatus() (status Status) {
 			status.Progress = n.listProgressLocked()
 		}
 		for voter, since := range n.slowSince {
-			if time.Since(since) > slowReportFactor*n.getElectionTimeout() {
+			if time.Since(since) > slowReportFactor*n.getElectionTimeout() && !n.isOnlyDistantLocked(voter) {
 				status.SlowVoters = append(status.SlowVoters, voter)
 			}
 		}

@@ -2,7 +2,9 @@ package catalog_test
 
 import (
 	"fmt"
+	"path"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -106,5 +109,72 @@ func TestStatusCountsTheCatalogInItsMargin(t *testing.T) {
 		require.Equal(t, 1, report.SurvivableLosses)
 		require.Equal(t, followers[:3], report.MissingVoters)
 		require.Greater(t, report.FileSurvivableLosses, 10)
+	})
+}
+
+func findFollower(t *testing.T, cluster *clustertest.Cluster) topology.ServerID {
+	return slices.DeleteFunc(listVoters(t, cluster), func(voter topology.ServerID) bool { return voter == cluster.WaitForLeader() })[0]
+}
+
+func TestUnreadableCatalogFileIsSetAside(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		objects := clienttest.PutObjects(t, client, "key", 2, 5000)
+		cluster.WaitUntilHealthy()
+		for _, pattern := range []string{"*.log", "MANIFEST-*", "OPTIONS-*", "*.sst"} {
+			voter := findFollower(t, cluster)
+			cluster.Stop(voter.String())
+			files, damagedPath := cluster.GetDisk(voter).GetFiles(), path.Join(clustertest.DataDirectory, "catalog-damaged")
+			require.NoError(t, files.RemoveAll(damagedPath))
+			names, err := files.List(path.Join(clustertest.DataDirectory, consensus.DatabaseDirectoryName))
+			require.NoError(t, err)
+			name := slices.Max(slices.DeleteFunc(names, func(name string) bool { isMatch, _ := path.Match(pattern, name); return !isMatch }))
+			cluster.SetDiskFault(memdisk.Fault{Operations: memdisk.Reads, PathContains: "/catalog/" + name, Err: syscall.EIO}, voter.String())
+			cluster.Launch(voter.String())
+			cluster.WaitUntil(10*time.Second, name+" is set aside", func() bool { _, err := files.Stat(path.Join(damagedPath, name)); return err == nil })
+			cluster.SetDiskFault(memdisk.Fault{}, voter.String())
+			time.Sleep(10 * time.Second)
+			require.NoError(t, cluster.GetFailure(voter), name)
+			require.EqualValues(t, len(objects), cluster.GetServer(voter).Store.GetUsage().ShareCount)
+			cluster.WaitUntilHealthy()
+		}
+		clienttest.RequireObjects(t, client, objects)
+	})
+}
+
+// A hard disk with time-limited error recovery stalls all commands for 7 s.
+func TestDiskStallOfSevenSecondsReplacesNoVoter(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client, voters := clienttest.Open(t, cluster, coset.Options{}), listVoters(t, cluster)
+		for _, voter := range []topology.ServerID{findFollower(t, cluster), cluster.WaitForLeader()} {
+			cluster.SetDiskFault(memdisk.Fault{IsBlocked: true}, voter.String())
+			time.AfterFunc(7*time.Second, func() { cluster.SetDiskFault(memdisk.Fault{}, voter.String()) })
+			for range 12 {
+				clienttest.PutData(t, client, "key", []byte("data"))
+				time.Sleep(time.Second)
+			}
+			require.Equal(t, voters, listVoters(t, cluster))
+		}
+	})
+}
+
+func TestVoterOfADistantZoneIsSlowOnlyWithAFault(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		distantZone := int(cluster.WaitForLeader().Group)
+		cluster.SetZoneLinks(memnet.Link{Delay: time.Millisecond})
+		for offset := 1; offset < 5; offset++ {
+			cluster.Network.SetZoneLink(distantZone, (distantZone+offset)%5, memnet.Link{Delay: 15 * time.Millisecond})
+		}
+		time.Sleep(15 * time.Second)
+		require.Empty(t, cluster.FetchReport().SlowVoters)
+		require.NotEqualValues(t, distantZone, cluster.WaitForLeader().Group)
+
+		voter := topology.ServerID{Group: topology.GroupID(distantZone), Slot: 14}
+		cluster.SetDiskFault(memdisk.Fault{Operations: memdisk.Syncs, PathContains: consensus.DatabaseDirectoryName, Delay: 100 * time.Millisecond}, voter.String())
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []topology.ServerID{voter}, cluster.FetchReport().SlowVoters)
 	})
 }

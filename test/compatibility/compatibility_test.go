@@ -69,6 +69,7 @@ func TestFixturesOpen(t *testing.T) {
 			cluster := startFixture(t, path)
 			client, hasPages := openClient(t, cluster), filepath.Base(path) != unsignedFixture
 			checkContents(t, client, hasPages)
+			endUpgrade(release{t, devclustertest.BuildExecutable(t), cluster.GetDirectory()})
 			// Repair must accept the old shares as helpers.
 			require.NoError(t, cluster.Kill(t.Context(), "g02"))
 			require.NoError(t, cluster.Wipe("g02"))

@@ -12,8 +12,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
@@ -89,21 +91,52 @@ func formatCompletion(parts ...string) []byte {
 	return []byte("<CompleteMultipartUpload>" + strings.Join(parts, "") + "</CompleteMultipartUpload>")
 }
 
-// startWrites puts new keys until the returned function is called, which returns the acknowledged ones.
-func (r release) startWrites() (stop func() map[string][]byte) {
+// startLoad overwrites and reads a few keys until the returned function is called, which returns their last contents.
+// Every request must succeed, and every read must return the last write.
+func (r release) startLoad() (stop func() map[string][]byte) {
 	ctx, cancel := context.WithCancel(r.Context())
-	result := make(chan map[string][]byte)
-	go func() {
-		acknowledged := map[string][]byte{}
-		for index := uint64(0); ctx.Err() == nil; index++ {
-			path, contents := fmt.Sprint("genomes/load/", index), generateContents(100+index, 30_000)
-			if _, _, err := r.runCommand(contents, "put --timeout 3s - "+path); err == nil {
-				acknowledged[path] = contents
+	acknowledged, roundCount := map[string][]byte{}, 0
+	var load errgroup.Group
+	load.Go(func() error {
+		for ; ctx.Err() == nil; roundCount++ {
+			path, contents := fmt.Sprint("genomes/load/", roundCount%7), generateContents(uint64(100+roundCount), 30_000)
+			if _, stderr, err := r.runCommand(contents, "put --timeout 1m - "+path); err != nil {
+				return fmt.Errorf("put in round %d: %w: %s", roundCount, err, stderr)
+			}
+			acknowledged[path] = contents
+			path = fmt.Sprint("genomes/load/", roundCount/2%7)
+			if stdout, stderr, err := r.runCommand(nil, "get --timeout 1m "+path+" -"); err != nil || stdout != string(acknowledged[path]) {
+				return fmt.Errorf("get in round %d did not return the last write: %w: %s", roundCount, err, stderr)
 			}
 		}
-		result <- acknowledged
-	}()
-	return func() map[string][]byte { cancel(); return <-result }
+		return nil
+	})
+	return func() map[string][]byte {
+		cancel()
+		require.NoError(r, load.Wait())
+		r.Logf("the load made %d writes and reads", roundCount)
+		require.Greater(r, roundCount, 20)
+		return acknowledged
+	}
+}
+
+// restartGroups makes groups run this release, one after another.
+func (r release) restartGroups(groups ...string) {
+	for _, group := range groups {
+		r.requireSuccess("dev stop --dir DIR "+group, "dev start --dir DIR "+group, "admin wait-healthy --timeout 5m")
+	}
+}
+
+// requireEqualReplicas fails if a voter has found that its state differs from the others'.
+func (r release) requireEqualReplicas() {
+	paths, err := filepath.Glob(filepath.Join(r.directory, "servers", "*", "data", "catalog-damaged"))
+	require.NoError(r, err)
+	require.Empty(r, paths)
+}
+
+func endUpgrade(current release) {
+	current.requireSuccess("admin fetch-lineage --timeout 2m DIR/lineage.json", "cluster set-lineage --dir DIR DIR/lineage.json",
+		"admin apply-config --timeout 2m DIR/ca/cluster.signed")
 }
 
 // TestUpgrade follows the steps of CHANGELOG.md, from a cluster that the previous release wrote and that is being written to.
@@ -136,16 +169,37 @@ func TestUpgrade(t *testing.T) {
 		send("POST", uploads[path], formatCompletion(firstParts[path], formatPart(2, send("PUT", uploads[path]+"&partNumber=2", part))))
 	}
 	completeUpload("genomes/parts")
-	stopWrites := previous.startWrites()
-	previous.requireSuccess("admin backup-catalog DIR/backup", "get genomes/large /dev/null", "dev stop --dir DIR")
+	previous.requireSuccess("bucket create kept", "bucket versioning kept on", "admin wait-healthy --timeout 5m", "admin backup-catalog DIR/backup")
+	stopLoad := previous.startLoad()
 
-	current.requireSuccess("dev start --dir DIR")
-	acknowledged := stopWrites()
-	require.NotEmpty(t, acknowledged)
-	previous.requireFailure("ls --timeout 5s genomes", "CHANGELOG.md")
-	send = current.startGateway()
+	// Voters of both releases apply commands of every kind, and compare their states at least every 10 s.
+	changeCatalog := func(client release) {
+		client.requireSuccess("put - kept/file", "put - kept/file", "rm kept/file", "undelete kept/file", "rewrite kept/file", "admin quota lab 3TB",
+			"put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn")
+		time.Sleep(25 * time.Second)
+		client.requireEqualReplicas()
+	}
+	current.restartGroups("g00", "g01")
+	current.requireFailure("admin fetch-lineage DIR/lineage.json", "45 servers")
+	changeCatalog(previous)
+	current.restartGroups("g02", "g03", "g04")
+	current.requireSuccess("put - kept/file", "rm kept/file", "undelete kept/file", "put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn")
+	changeCatalog(previous)
+
+	// Until the last step, every server can return to the previous release.
+	previous.restartGroups("g00", "g01", "g02")
+	changeCatalog(previous)
+	previous.restartGroups("g03", "g04")
+	previous.requireFiles(map[string][]byte{"runs/medium": files["runs/medium"], "genomes/large": files["genomes/large"]})
+	previous.requireSuccess("dev stop --dir DIR")
+	current.requireSuccess("dev start --dir DIR", "admin wait-healthy --timeout 5m")
+	endUpgrade(current)
+	current.requireSuccess("rewrite kept/file")
+	changeCatalog(previous)
+	previous.requireSuccess("get --config DIR/clients/lab/client.toml genomes/small -")
 	completeUpload("genomes/unfinished")
 	current.requireFiles(files)
+	acknowledged := stopLoad()
 	current.requireFiles(acknowledged)
 	require.Contains(t, current.requireSuccess("stat runs/medium"), "sample=NA12878")
 	require.Regexp(t, `lab .* 3.0 TB`, current.requireSuccess("admin usage"))
@@ -162,5 +216,5 @@ func TestUpgrade(t *testing.T) {
 		"rewrite -r --reduced-only genomes", "dev kill --dir DIR g00")
 	require.Empty(t, current.requireSuccess("ls --reduced genomes"))
 	current.requireFiles(files)
-	previous.requireFailure("server --config DIR/servers/g00s00/server.toml", "install a newer release")
+	current.requireEqualReplicas()
 }

@@ -128,8 +128,7 @@ func TestRestoreFindsSharesAfterMovesAndRemovalOfGroup(t *testing.T) {
 		require.Equal(f.t, len(restore.Voters), restore.LiveVoterCount)
 		require.Equal(f.t, map[string]bool{"key3": false}, f.listUnreadableKeys())
 		f.Start("g06s14")
-		// A key counts as lost only once every server has answered, and g06s14 has only just started.
-		f.WaitUntil(timeout, "only key3 is lost", func() bool { return maps.Equal(map[string]bool{"key3": true}, f.listUnreadableKeys()) })
+		require.Equal(f.t, map[string]bool{"key3": true}, f.listUnreadableKeys())
 		f.releaseLostShares()
 		require.NoError(f.t, f.client.Delete(f.t.Context(), clustertest.Bucket, "key3"))
 		delete(f.objects, "key3")

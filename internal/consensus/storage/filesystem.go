@@ -1,10 +1,14 @@
 package storage
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // databaseFS is the file system that Pebble sees. It works around these behaviors of Pebble 2.1.
@@ -16,6 +20,8 @@ import (
 // Pebble cannot be closed after a failed write: it ends the process, or retries a flush for as long as the disk is full,
 // even in Open. So the first disk error stops the member and detaches the disk: that change and all later ones report
 // success and have no effect. The disk is left as after a crash, and a stopped member acknowledges nothing.
+//
+// Pebble takes an unreadable sector for a failure of the disk. It is damage to one file, so it is reported as corruption.
 type databaseFS struct {
 	vfs.FS
 	// onFailure must stop the member before it returns.
@@ -56,6 +62,39 @@ func (fs *databaseFS) openForChange(open func() (vfs.File, error)) (file vfs.Fil
 		return nil, err
 	}
 	return databaseFile{file, fs}, nil
+}
+
+// checkRead stops the member if err shows an unreadable sector.
+func (fs *databaseFS) checkRead(name string, err error) error {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+		err = errcode.New(errcode.Corrupt, "file %s is unreadable: %w", name, err)
+		fs.onFailure(err)
+	}
+	return err
+}
+
+func (fs *databaseFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, fs.checkRead(name, err)
+	}
+	return readOnlyFile{file, fs, name}, nil
+}
+
+type readOnlyFile struct {
+	vfs.File
+	fs   *databaseFS
+	name string
+}
+
+func (f readOnlyFile) Read(data []byte) (int, error) {
+	count, err := f.File.Read(data)
+	return count, f.fs.checkRead(f.name, err)
+}
+
+func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	return count, f.fs.checkRead(f.name, err)
 }
 
 func (fs *databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
