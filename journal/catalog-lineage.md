@@ -14,7 +14,7 @@ And any server could offer a map with a higher version, which named the voters t
 
 A recovery already moved the log to the next multiple of 2^40, and a restore now does too. So one number orders lineages by (recovery count,
 membership index). Each recovery and restore draws a new `CatalogID`. Two lineages **conflict** if they have one recovery count and different
-IDs, or one index and different voters. The signed configuration holds one lineage, the **anchor**. A server stores its chain in
+IDs, or one index and different voters. A recovery's own link yields to a lineage whose voters have changed since, because it may have been interrupted. The signed configuration holds one lineage, the **anchor**. A server stores its chain in
 `data/catalog-lineage`; a client keeps it in memory.
 
 ## Who signs
@@ -48,13 +48,14 @@ that its map has down: servers that follow another catalog do not report to this
   the recovery may have to be repeated, and moves it to `catalog-fenced/` once the new catalog has changed its voters or invites it.
 - **Recovery.** The command asks every server for its chain, takes states only from that lineage's voters and the members that they name, signs the
   survivors, and has the link stored by (servers + 15) / 2 + 1 servers, 46 of 75, before it changes a voter. Fewer need `--confirm`.
-- **Cold start.** A restarted voter that finds no leader passes its gate only after as many servers have shown their chains. The two sets share
+- **Cold start.** A restarted voter that finds no quorum of open gates passes its gate only after as many servers have shown their chains. The two sets share
   more than a group. A voter that has just been created from a bootstrap or restore file is exempt.
-- **Restore.** The link is in the restore file, and spreads from the new voters.
+- **Restore.** The link is in the restore file, and spreads from the new voters. Its count skips 99, because the servers that stored a recovery may be down.
+- **Join.** A server becomes a member only at the invitation of a voter of its lineage, which a second voter confirms.
 
 ## Upgrade
 
-A configuration of an earlier release has no anchor. Until it gets one, a process without a chain takes a map from any one server, as that release did, and nothing is
+A configuration of an earlier release has no anchor. Until it gets one, a process without a chain takes the newer map of any two servers, and nothing is
 signed or stored. Servers restart one group at a time. The anchor is signed last, and is the switch for every change of a stored format.
 No message changes its layout; the map request and response gain optional fields.
 
@@ -65,6 +66,16 @@ No message changes its layout; the map request and response gain optional fields
   that has: about a second after the network heals, or 5 s if every survivor is down.
 - A recovery that was confirmed on fewer servers, or a restore, is safe against a cold start only once that many servers have fetched a map from it.
 - A lying leader, or a voter that lies about its log in an election or a recovery, is outside this design.
+
+## What failed on the way
+
+- The first design let any server invite others into a catalog. A member signs what its leader gives it, so one server could have collected the
+  signatures of two former voters. Hence the rule for a join.
+- The map named new voters before their lineage was signed. A test that stopped the 3 survivors of a recovery as soon as the map showed 10 voters left a running
+  catalog that nobody could follow, in 2 of 2 tests of one run. The independent check had predicted it. Members now sign as they apply the change, the map and
+  waiting writes follow the signatures, and `recover-catalog` accepts a running catalog that has lost its signers.
+- A search for the lineage drew 4 new servers in each round. Voters behind the gate no longer serve a map, so in an outage every server connected to every other.
+  One of the 4 now changes per second, and a server that is asked by one with a higher lineage asks back.
 
 ## Options
 

@@ -28,6 +28,9 @@ const (
 	maxFrameSize = 16 << 20
 )
 
+// unseenRecoveryCount is added to a restore's recovery count, because the servers that stored a recovery may all be down.
+const unseenRecoveryCount = 99
+
 type backupHeader struct {
 	FormatVersion int
 	Position      quorum.LogPosition
@@ -82,7 +85,8 @@ func WriteRestoreFile(destination io.Writer, backup io.Reader, voters []topology
 	if err != nil {
 		return err
 	}
-	link, err := administrator.SignRecovery(header.Position.Index, voters)
+	knownIndex := max(header.Position.Index, administrator.GetState().Current.GetIndex())
+	link, err := administrator.SignRecovery(knownIndex+unseenRecoveryCount*topology.RecoveryIndexStep, voters)
 	if err != nil {
 		return err
 	}

@@ -348,9 +348,9 @@ func (c *testCluster) readByQuorum(ctx context.Context, key string) (result stri
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err == nil && !isAccepted {
-					var witnesses []topology.ServerID
-					result, witnesses = answers.Add(server.id, stamp, value, voterCount)
-					isAccepted = witnesses != nil
+					var agreeingVoters []topology.ServerID
+					result, agreeingVoters = answers.Add(server.id, stamp, value, voterCount)
+					isAccepted = agreeingVoters != nil
 				}
 			})
 		}

@@ -44,9 +44,9 @@ func (n *node) listSlowPeersLocked() (slow []quorum.MemberID) {
 // updateSlowVotersLocked marks the voters that most of the others judge slow. A voter cannot judge itself: while its
 // process or its link stalls, it sees nothing, or sees all the others as late.
 func (n *node) updateSlowVotersLocked() {
-	accusationCounts, reporterCount := map[quorum.MemberID]int{}, 0
+	slowReportCounts, reporterCount := map[quorum.MemberID]int{}, 0
 	for _, member := range n.listSlowPeersLocked() {
-		accusationCounts[member]++
+		slowReportCounts[member]++
 	}
 	for _, peer := range n.peers {
 		if peer.report.Member != 0 {
@@ -54,12 +54,12 @@ func (n *node) updateSlowVotersLocked() {
 		}
 		for _, voter := range n.knownMembership.Voters {
 			if slices.Contains(peer.report.SlowPeers, voter) {
-				accusationCounts[voter]++
+				slowReportCounts[voter]++
 			}
 		}
 	}
 	for _, voter := range n.knownMembership.Voters {
-		if accusationCounts[voter] < max(2, quorum.GetSize(reporterCount)) {
+		if slowReportCounts[voter] < max(2, quorum.GetSize(reporterCount)) {
 			delete(n.slowSince, voter)
 		} else if n.slowSince[voter].IsZero() {
 			n.slowSince[voter] = time.Now()

@@ -109,7 +109,7 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 		return err
 	}
 	servers = slices.DeleteFunc(servers, func(server topology.ServerID) bool { return server == n.options.Self })
-	removalWitnesses := map[topology.ServerID]bool{}
+	removalReporters := map[topology.ServerID]bool{}
 	n.probeServers(servers, request, func(server topology.ServerID, answer *probeResponse) bool {
 		if answer.ClusterID != n.identity.ClusterID || answer.Member.GetServer() != server ||
 			len(answer.Membership.ListMembers()) > maxMemberCount {
@@ -119,7 +119,7 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 			answers[answer.Member] = answer.Answer
 		}
 		if answer.Membership.Index >= own.Index && !answer.Membership.HasMember(n.identity.Member) {
-			removalWitnesses[server] = true
+			removalReporters[server] = true
 		}
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
@@ -129,10 +129,10 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 			n.gate.ObserveApplied(answer.Applied)
 		}
 		isComplete := gate.HasOpenQuorum(n.knownMembership, answers.list()) && gate.HasLeader(n.knownMembership, answers.list())
-		return !stopsEarly || len(removalWitnesses) > 0 || !isComplete
+		return !stopsEarly || len(removalReporters) > 0 || !isComplete
 	})
 	switch known = n.getKnownMembership(); {
-	case len(removalWitnesses) < quorum.GetSize(len(own.Voters)):
+	case len(removalReporters) < quorum.GetSize(len(own.Voters)):
 		return nil
 	case topology.CountRecoveries(known.Index) > topology.CountRecoveries(own.Index):
 		return errFenced

@@ -73,6 +73,9 @@ func (h *Host) getSurvivor(peer *identity.Peer, request *recoveryRequest) (*node
 		membership.Index < n.getKnownMembership().Index {
 		return nil, errcode.New(errcode.Stale, "the catalog member on %s has changed since the survey; run the command again", h.options.Self)
 	}
+	if state := h.options.Lineage.GetState(); state.Current != nil && state.Current.CatalogID != request.Applied.CatalogID {
+		return nil, errcode.New(errcode.Stale, "%s has not stored the lineage of this recovery; run the command again, with this release", h.options.Self)
+	}
 	return n, nil
 }
 

@@ -154,3 +154,17 @@ func TestRecoveryNeedsAnAdministratorAndNoLeader(t *testing.T) {
 		require.ErrorIs(t, err, errcode.ErrPermission)
 	})
 }
+
+// The previous release's command sends the same requests without a lineage.
+func TestSurvivorRefusesARecoveryWhoseLineageItLacks(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.crash(5, 6, 7, 8, 9)
+		plan := c.recoverCluster()
+		c.write("key", "value")
+		plan.request.Applied.CatalogID = 0
+		plan.request.Applied.Membership.Index += topology.RecoveryIndexStep
+		_, err := fenceEndpoint.Call(context.Background(), plan.client, c.servers[0].id, &plan.request)
+		require.ErrorContains(t, err, "has not stored the lineage")
+	})
+}

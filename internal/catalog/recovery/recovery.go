@@ -64,6 +64,10 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 		return fmt.Errorf("the catalog is rebuilt, and the survivors are still copying it; follow that with coset status: %w", err)
 	}
 	fmt.Fprintf(options.Output, "The catalog is running, with the leader %s. It adds new voters by itself.\n", status.Leader)
+	if len(plan.Survivors) == 1 {
+		fmt.Fprintf(options.Output, "%s alone can sign the voters until a configuration embeds them. Once they are complete, run "+
+			"'coset admin fetch-lineage FILE' and 'coset cluster set-lineage FILE'.\n", plan.Survivors[0])
+	}
 	if !plan.IsLossless {
 		fmt.Fprintln(options.Output, "Servers keep the shares of any lost commits until 'coset admin release-lost-shares'.")
 	}
