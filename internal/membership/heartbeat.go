@@ -22,8 +22,8 @@ type Heartbeat struct {
 	SchedulingDelay time.Duration `json:"scheduling_delay_ns" cbor:"7,keyasint"`
 	// DiskProbeTime is disk.Health.ProbeTime.
 	DiskProbeTime time.Duration `json:"-" cbor:"16,keyasint,omitempty"`
-	// HasResigned is set in the reply to a poll while the server stays out of the coordinator role.
-	HasResigned bool `json:"-" cbor:"15,keyasint,omitempty"`
+	// IsBackingOff is set in the reply to a poll while the server stays out of the coordinator role.
+	IsBackingOff bool `json:"-" cbor:"15,keyasint,omitempty"`
 }
 
 // GetGeneration returns a number other than 0 that changes whenever the server may have lost a share.

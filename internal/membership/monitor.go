@@ -71,7 +71,7 @@ type Monitor struct {
 	// lastPoll is when a coordinator that this server follows last polled it, and polledMapVersion what that named.
 	lastPoll         time.Time
 	polledMapVersion uint64
-	resignation      resignation
+	backoff          coordinatorBackoff
 	// members is indexed by slot. It is nil unless this server is a coordinator.
 	members           []member
 	update            pollRequest
@@ -119,7 +119,7 @@ func (m *Monitor) getTakeoverDelay() time.Duration {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	delay := min(m.resignation.updateDelay(&heartbeat, m.lastPoll, time.Now()), pollInterval)
+	delay := min(m.backoff.updateDelay(&heartbeat, m.lastPoll, time.Now()), pollInterval)
 	if m.self.Slot > 0 {
 		delay = max(delay, takeoverTimeout+time.Duration(m.self.Slot)*takeoverStep-time.Since(m.lastPoll))
 	}
@@ -133,10 +133,10 @@ func (m *Monitor) handlePoll(_ context.Context, peer *identity.Peer, request *po
 	heartbeat := m.options.GetHeartbeat()
 	m.mutex.Lock()
 	if request.IsImpaired && peer.Server.Slot > m.self.Slot {
-		m.resignation.resign(time.Now(), resignationDelay)
+		m.backoff.startBackoff(time.Now(), minBackoffDuration)
 	}
-	heartbeat.HasResigned = m.resignation.isActive
-	isFollowing := peer.Server.Slot < m.self.Slot || heartbeat.HasResigned
+	heartbeat.IsBackingOff = m.backoff.isActive
+	isFollowing := peer.Server.Slot < m.self.Slot || heartbeat.IsBackingOff
 	if isFollowing {
 		m.lastPoll, m.polledMapVersion = time.Now(), request.MapVersion
 	}
