@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/client/upload"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -112,7 +113,16 @@ func (e *Engine) runAttempt(ctx context.Context, in *input, request *WriteReques
 	if a.finish(err == nil || !in.canRewind() && a.isReadable()); err != nil {
 		return a, err
 	}
-	return a, a.commit(ctx, request, wait.GetMonotonicTime()-startTime > longWriteTime)
+	err = a.commit(ctx, request, wait.GetMonotonicTime()-startTime > longWriteTime)
+	if errors.Is(err, errcode.ErrStale) && a.isPlacementReplaced(e.Catalog.GetCachedMap()) {
+		deadline.RecordReplacement(wait.GetMonotonicTime())
+	}
+	return a, err
+}
+
+func (a *attempt) isPlacementReplaced(clusterMap *topology.Map) bool {
+	placement := clusterMap.FindPlacement(a.placement)
+	return placement == nil || placement.Successor != 0
 }
 
 func (a *attempt) commit(ctx context.Context, request *WriteRequest, isLong bool) error {
@@ -121,10 +131,8 @@ func (a *attempt) commit(ctx context.Context, request *WriteRequest, isLong bool
 	defer cancel()
 	// The catalog frees a segment that it refuses, and this may be the only copy of the stream.
 	if isLong && !a.input.canRewind() {
-		if clusterMap, err := e.Catalog.RefreshMap(ctx); err == nil {
-			if placement := clusterMap.FindPlacement(a.placement); placement == nil || placement.Successor != 0 {
-				return errcode.New(errcode.Stale, "placement %d was replaced during the write", a.placement)
-			}
+		if clusterMap, err := e.Catalog.RefreshMap(ctx); err == nil && a.isPlacementReplaced(clusterMap) {
+			return errcode.New(errcode.Stale, "placement %d was replaced during the write", a.placement)
 		}
 	}
 	err := request.Commit(ctx, a.getWrittenSegment())

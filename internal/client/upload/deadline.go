@@ -30,6 +30,12 @@ func (d *Deadline) recordLength(length int64, now time.Duration) {
 	}
 }
 
+// RecordReplacement records that an attempt has stored everything at a placement that was replaced meanwhile. The next
+// attempt cannot get further, and still deserves the whole timeout.
+func (d *Deadline) RecordReplacement(now time.Duration) {
+	d.advanceTime, d.activityTime, d.furthestLength = now, now, 0
+}
+
 // ExcludePeriod discounts a wait for which the cluster is not responsible: for the caller's reader, or behind other
 // transfers that make progress.
 func (d *Deadline) ExcludePeriod(startTime, endTime time.Duration) {
