@@ -44,6 +44,22 @@ type Settings struct {
 	// Each round adds the geometric mean of the limit and Increment. That favors small limits, so that controllers that share
 	// a resource converge.
 	Increment float64
+	// InitialLimit, if above MinLimit, is the limit at the start.
+	InitialLimit float64
+	// IsWindow says that the limit is the bytes in flight on a link, and that each Sample has its Load. Such a load often lasts
+	// only seconds, so the base is the lowest recent delay, which is known at once, and the steps are larger.
+	IsWindow bool
+}
+
+// Sample is the result of one request.
+type Sample struct {
+	StartTime time.Time
+	// Delay is the time at the resource. ServiceTime is the rest of the time for which requests count as load.
+	Delay, ServiceTime time.Duration
+	// Load includes the request, and is that at StartTime.
+	Load float64
+	// IsAlone says that the request was the whole load.
+	IsAlone bool
 }
 
 // Controller performs no I/O, and is not safe for concurrent use.
@@ -56,17 +72,24 @@ type Controller struct {
 	isLimited, hasQueued     bool
 	roundStart, lastSampleAt time.Time
 	roundDelays              []time.Duration
+	// delay is that of the last round. emptyRoundCount counts the consecutive limited rounds with almost no queue.
+	delay           time.Duration
+	emptyRoundCount int
 
 	base, lowestDelay time.Duration
 	drainedDelays     []time.Duration
 	// drainCount counts the samples of the drain that began at drainStart.
 	drainStart time.Time
 	drainCount int
+	// drainedLimit is the limit when a drain last gave a window its base.
+	drainedLimit float64
+	// periodDelay is the lowest since then.
+	periodDelay time.Duration
 }
 
-// New returns a Controller that starts at settings.MinLimit.
+// New returns a Controller at its initial limit.
 func New(settings Settings) *Controller {
-	return &Controller{settings: settings, limit: settings.MinLimit, lowestDelay: math.MaxInt64}
+	return &Controller{settings: settings, limit: max(settings.MinLimit, settings.InitialLimit), lowestDelay: math.MaxInt64}
 }
 
 // GetLimit returns the load that is allowed between drains.
@@ -74,10 +97,22 @@ func (c *Controller) GetLimit() float64 { return c.limit }
 
 // GetLimitAt returns the load that is allowed at now.
 func (c *Controller) GetLimitAt(now time.Time) float64 {
-	if start, duration := c.findDrain(now); now.Sub(start) < duration {
-		return max(c.settings.MinLimit, c.limit/drainDivisor)
+	limit, _ := c.GetLimitStep(now)
+	return limit
+}
+
+// GetLimitStep is GetLimitAt that also returns how soon the limit rises, or 0 if no drain lowers it.
+func (c *Controller) GetLimitStep(now time.Time) (limit float64, remainder time.Duration) {
+	start, duration := c.findDrain(now)
+	elapsed := now.Sub(start) - duration
+	if elapsed < 0 {
+		return max(c.settings.MinLimit, c.limit/drainDivisor), -elapsed
 	}
-	return c.limit
+	// A window that refilled at once would queue for a whole round trip.
+	if step := min(c.delay, minDrainInterval/8) / refillStepCount; c.settings.IsWindow && elapsed < step*(refillStepCount-1) {
+		return max(c.settings.MinLimit, c.limit*float64(elapsed/step+1)/refillStepCount), step - elapsed%step
+	}
+	return c.limit, 0
 }
 
 // GetBase returns the delay without the load of any controller, or 0 before the first sample.
@@ -95,6 +130,11 @@ func (c *Controller) MarkLimited() { c.isLimited = true }
 
 // findDrain returns the latest drain that began no later than now.
 func (c *Controller) findDrain(now time.Time) (start time.Time, duration time.Duration) {
+	if c.settings.IsWindow {
+		// A window sends nothing until its queue has emptied. One that has just joined a queue must drain with the others,
+		// whatever it takes for the base.
+		return now.Truncate(minDrainInterval), min(max(minDrainDuration, c.delay*9/8), minDrainInterval/4)
+	}
 	duration, interval := max(minDrainDuration, drainBaseCount*c.base), minDrainInterval
 	for interval < drainsPerInterval*duration && interval < resetTimeout {
 		interval *= 2
@@ -104,32 +144,49 @@ func (c *Controller) findDrain(now time.Time) (start time.Time, duration time.Du
 
 // ObserveDelay records the delay of a request that started at startTime. The load may add target to the base.
 func (c *Controller) ObserveDelay(now, startTime time.Time, delay, target time.Duration) {
+	c.Observe(now, Sample{StartTime: startTime, Delay: delay}, target)
+}
+
+// Observe is ObserveDelay for a whole sample.
+func (c *Controller) Observe(now time.Time, sample Sample, target time.Duration) {
 	if now.Sub(c.lastSampleAt) > resetTimeout {
 		*c = *New(c.settings)
 	}
-	c.lastSampleAt, c.lowestDelay = now, min(c.lowestDelay, delay)
-	drainStart, drainDuration := c.findDrain(startTime)
-	switch elapsed := startTime.Sub(drainStart); {
-	case len(c.drainedDelays) < drainSampleCount:
-		c.recordDrainedDelay(delay)
-	case elapsed < drainDuration:
-		if !drainStart.Equal(c.drainStart) {
-			c.drainStart, c.drainCount = drainStart, 0
-		}
-		// The queue takes the first third of a drain to empty.
-		if elapsed > drainDuration/3 && c.drainCount < drainSampleCount {
-			c.drainCount++
-			c.recordDrainedDelay(delay)
-		}
-	case startTime.Before(c.roundStart):
-		// This shows the effect of an earlier limit.
-	default:
-		c.roundDelays = append(c.roundDelays, delay)
-		if count := len(c.roundDelays); count >= roundSampleCount || count >= minSampleCount && now.Sub(c.roundStart) >= maxRoundDuration {
-			c.adjustLimit(selectQuantile(c.roundDelays, c.settings.Quantile), target)
-			c.roundStart, c.roundDelays, c.isLimited = now, c.roundDelays[:0], false
-		}
+	c.lastSampleAt, c.lowestDelay = now, min(c.lowestDelay, sample.Delay)
+	if c.updateBase(sample) || sample.StartTime.Before(c.roundStart) || c.settings.IsWindow && !c.showsWindow(sample, target) {
+		return
 	}
+	c.roundDelays = append(c.roundDelays, sample.Delay)
+	if count := len(c.roundDelays); count >= roundSampleCount || count >= minSampleCount && now.Sub(c.roundStart) >= maxRoundDuration {
+		c.delay = selectQuantile(c.roundDelays, c.settings.Quantile)
+		if factor := c.getFactor(target, sample.ServiceTime); factor < 1 || c.isLimited {
+			c.limit = min(c.settings.MaxLimit, max(c.settings.MinLimit, c.limit*factor+math.Sqrt(c.limit*c.settings.Increment)))
+		}
+		c.roundStart, c.roundDelays, c.isLimited = now, c.roundDelays[:0], false
+	}
+}
+
+// updateBase reports whether sample belongs to the base alone, and not to a round.
+func (c *Controller) updateBase(sample Sample) bool {
+	drainStart, drainDuration := c.findDrain(sample.StartTime)
+	elapsed := sample.StartTime.Sub(drainStart)
+	if drainStart.After(c.drainStart) {
+		c.drainStart, c.drainCount = drainStart, 0
+	}
+	switch {
+	case c.settings.IsWindow:
+		c.updateWindowBase(sample, elapsed > drainDuration/2)
+		// The queue during the refill says nothing about the limit.
+		return elapsed < drainDuration+min(c.delay+sample.ServiceTime, minDrainInterval/8)
+	case len(c.drainedDelays) < drainSampleCount:
+		c.recordDrainedDelay(sample.Delay)
+		return true
+	// The queue takes the first third of a drain to empty.
+	case elapsed < drainDuration && elapsed > drainDuration/3 && c.drainCount < drainSampleCount:
+		c.drainCount++
+		c.recordDrainedDelay(sample.Delay)
+	}
+	return elapsed < drainDuration
 }
 
 func (c *Controller) recordDrainedDelay(delay time.Duration) {
@@ -137,13 +194,18 @@ func (c *Controller) recordDrainedDelay(delay time.Duration) {
 	c.base = selectQuantile(c.drainedDelays, c.settings.Quantile+baseQuantileMargin)
 }
 
-func (c *Controller) adjustLimit(delay, target time.Duration) {
-	factor := min(maxFactor, max(minFactor, float64(c.base+target)/float64(max(1, delay))))
-	if c.hasQueued = c.hasQueued || delay > c.base+target; !c.hasQueued {
-		factor = startupFactor
-	}
-	if factor < 1 || c.isLimited {
-		c.limit = min(c.settings.MaxLimit, max(c.settings.MinLimit, c.limit*factor+math.Sqrt(c.limit*c.settings.Increment)))
+// getFactor returns the change of the limit after a round with c.delay.
+func (c *Controller) getFactor(target, serviceTime time.Duration) float64 {
+	latency := float64(max(1, c.delay+serviceTime))
+	factor := float64(c.base+target+serviceTime) / latency
+	c.hasQueued = c.hasQueued || factor < 1
+	switch {
+	case c.settings.IsWindow:
+		return c.getWindowFactor(factor, float64(c.base+target-c.delay)/float64(target), latency)
+	case c.hasQueued:
+		return min(maxFactor, max(minFactor, factor))
+	default:
+		return startupFactor
 	}
 }
 

@@ -59,7 +59,7 @@ func measureBandwidth(ctx context.Context, cluster *session.Session, reachable [
 
 // sendFlight calls every server once, and reports whether any answered.
 func (p *bandwidthProbe) sendFlight(ctx context.Context) bool {
-	size := min(p.window.GetEstimate().GetCallSize(), len(p.zeros))
+	size := min(p.window.GetEstimate().CallSize, len(p.zeros))
 	message := shareapi.MeasureLink.NewMessage(&shareapi.MeasureLinkRequest{ResponseLength: size}, nil)
 	if p.isUpload {
 		message = shareapi.MeasureLink.NewMessage(&shareapi.MeasureLinkRequest{}, p.zeros[:size])
@@ -77,7 +77,7 @@ func (p *bandwidthProbe) sendFlight(ctx context.Context) bool {
 			results <- call.Err
 		}}
 	}
-	flight.Reset(ctx, p.window, p.servers, calls, size)
+	flight.Reset(ctx, p.window, p.servers, calls, size, false)
 	flight.Send(indexes)
 	isAnswered := false
 	for range calls {

@@ -78,7 +78,7 @@ func raiseMaximum(maximum *atomic.Int64, value int64) {
 // the transfer may hold with it. Both follow the memory limit and the client's link.
 func (b *budget) planBatch(maxRowCount int, bytesPerRow int64) (rowCount int, allowance int64) {
 	equalPart, estimate := b.getEqualPart(), b.window.GetEstimate()
-	partRowCount, linkRowCount := int(equalPart/bytesPerRow), estimate.GetCallSize()/segment.BlockSize
+	partRowCount, linkRowCount := int(equalPart/bytesPerRow), estimate.CallSize/segment.BlockSize
 	rowCount = min(maxRowCount, linkRowCount, max(minBatchRows, partRowCount/batchesPerAllowance, min(partRowCount, efficientBatchRows)))
 	return rowCount, min(equalPart, max(2*int64(linkRowCount)*bytesPerRow, allowanceWindowCount*estimate.Limit))
 }

@@ -89,7 +89,7 @@ func (f *fetch) run(ctx context.Context, isUrgent bool, getDeadline func() time.
 		f.message.Priority = transport.Bulk
 		callContext, f.cancel = context.WithCancel(callContext)
 	}
-	f.flight.Reset(callContext, f.engine.window, f.servers, f.calls, f.bodyLength)
+	f.flight.Reset(callContext, f.engine.window, f.servers, f.calls, f.bodyLength, isUrgent)
 	defer f.finish()
 	fetchCount := f.engine.fetchCount.Add(1)
 	defer f.engine.fetchCount.Add(-1)

@@ -133,7 +133,7 @@ func (b *writeBatch) start() mrlrc.ShareSet {
 	if b.isBulk() && a.cancel == nil {
 		a.callContext, a.cancel = context.WithCancel(a.callContext)
 	}
-	b.flight.Reset(a.callContext, a.engine.window, a.servers, b.calls, b.MessageSize)
+	b.flight.Reset(a.callContext, a.engine.window, a.servers, b.calls, b.MessageSize, b.shareOffset == 0 && b.isFinal)
 	a.sentBatches = append(a.sentBatches, b)
 	maxBacklogBytes := max(minBacklogBytes, a.engine.budget.getEqualPart()/backlogDivisor)
 	recipients := a.state.StartBatch(&b.Batch, maxBacklogBytes, wait.GetMonotonicTime())

@@ -18,12 +18,13 @@ const callOverhead = 200
 // Flight is a set of calls of equal size, at most one for each share index: one batch of a write or one fetch of a read.
 // It may be reset for another use once all its calls are done.
 type Flight struct {
-	window  *Window
-	ctx     context.Context
-	servers []topology.ServerID
-	calls   []transport.Call
-	size    int64
-	charges []charge // by share index
+	window   *Window
+	ctx      context.Context
+	servers  []topology.ServerID
+	calls    []transport.Call
+	size     int64
+	charges  []charge // by share index
+	isUrgent bool
 
 	queuedCount atomic.Int32
 	// releaseTime is when a call that had waited for the window was last sent.
@@ -33,16 +34,19 @@ type Flight struct {
 // charge records where a call in flight is counted.
 type charge struct {
 	generation *generation // nil if the call is not counted
-	// roundID is the round that samples the call, or 0.
-	roundID  uint32
-	sendTime time.Duration
+	sendTime   time.Duration
+	// load and deliveredBytes are the window's at sendTime. load is 0 unless the call is measured.
+	load, deliveredBytes int64
+	wasQueued            bool
 }
 
 // Reset prepares f for calls that each move bodySize bytes, in either direction. servers and calls are indexed by share
-// index. Each call's Tag must be its index, and its OnDone must call Complete.
-func (f *Flight) Reset(ctx context.Context, window *Window, servers []topology.ServerID, calls []transport.Call, bodySize int) {
+// index. Each call's Tag must be its index, and its OnDone must call Complete. isUrgent says that a caller waits
+// for these calls alone. They then pass the queue and a drain, unless other urgent flights already wait.
+func (f *Flight) Reset(ctx context.Context, window *Window, servers []topology.ServerID, calls []transport.Call, bodySize int, isUrgent bool) {
 	f.window, f.ctx, f.servers, f.calls, f.size = window, ctx, servers, calls, int64(bodySize+callOverhead)
 	f.charges = slices.Grow(f.charges[:0], len(calls))[:len(calls)]
+	f.isUrgent = isUrgent
 	f.releaseTime.Store(0)
 }
 
@@ -56,7 +60,7 @@ func (f *Flight) Send(indexes mrlrc.ShareSet) {
 	w, ctx, servers, calls := f.window, f.ctx, f.servers, f.calls
 	w.mutex.Lock()
 	if !f.hasRoomLocked(count) {
-		isUnmeasured := w.controller.minDelay == 0
+		isUnmeasured := w.GetEstimate().TransitTime == 0
 		f.enqueueLocked(indexes)
 		if w.releaseCallsAndUnlock(false); isUnmeasured {
 			// Otherwise each of the first rounds would wait for handshakes of its own.
@@ -68,7 +72,7 @@ func (f *Flight) Send(indexes mrlrc.ShareSet) {
 	}
 	now := wait.GetMonotonicTime()
 	for index := range indexes.All() {
-		w.chargeLocked(f, index, now)
+		w.chargeLocked(f, index, now, false)
 	}
 	w.mutex.Unlock()
 	for index := range indexes.All() {
@@ -85,7 +89,11 @@ func (f *Flight) HasRoom(callCount int) bool {
 
 func (f *Flight) hasRoomLocked(callCount int) bool {
 	w := f.window
-	return w.queue.Len() == 0 && w.countBytesInFlight()+int64(callCount)*f.size <= w.controller.getLimit()
+	byteCount := w.countBytesInFlight() + int64(callCount)*f.size
+	if f.isUrgent && w.queue.urgentCount == 0 {
+		return byteCount <= w.GetEstimate().Limit
+	}
+	return w.queue.Len() == 0 && byteCount <= w.link.getLimitAt(time.Now())
 }
 
 func (f *Flight) enqueueLocked(indexes mrlrc.ShareSet) {
@@ -116,13 +124,17 @@ func (f *Flight) Complete(call *transport.Call) (latency time.Duration) {
 	}
 	charge.generation.byteCount.Add(-f.size)
 	now := wait.GetMonotonicTime()
-	// Most calls only read the shared time, which keeps its cache line from moving between the cores.
-	if call.Err == nil && now-time.Duration(w.deliveryTime.Load()) > time.Millisecond {
-		w.deliveryTime.Store(int64(now))
+	if call.Err == nil {
+		w.deliveredBytes.Add(f.size)
+		// Most calls only read the shared time, which keeps its cache line from moving between the cores.
+		if now-time.Duration(w.deliveryTime.Load()) > time.Millisecond {
+			w.deliveryTime.Store(int64(now))
+		}
 	}
-	if charge.roundID == w.roundID.Load() || w.isBlocked.Load() {
-		w.mutex.Lock()
-		w.recordCompletionLocked(charge, call.TransitTime, now)
+	if charge.load != 0 || w.isBlocked.Load() {
+		if w.mutex.Lock(); call.TransitTime != 0 {
+			w.recordDeliveryLocked(f, call, charge, now)
+		}
 		w.releaseCallsAndUnlock(false)
 	}
 	return now - charge.sendTime

@@ -17,6 +17,8 @@ type queuedCalls struct {
 type fairQueue struct {
 	entries     []*queuedCalls
 	virtualTime int64
+	// urgentCount counts the entries of urgent flights.
+	urgentCount int
 }
 
 func (q *fairQueue) add(entry *queuedCalls) {
@@ -57,11 +59,17 @@ func (q *fairQueue) Swap(a, b int) {
 func (q *fairQueue) Push(value any) {
 	entry := value.(*queuedCalls)
 	entry.heapIndex, q.entries = len(q.entries), append(q.entries, entry)
+	if entry.flight.isUrgent {
+		q.urgentCount++
+	}
 }
 
 func (q *fairQueue) Pop() any {
 	last := len(q.entries) - 1
 	entry := q.entries[last]
 	entry.heapIndex, q.entries[last], q.entries = -1, nil, q.entries[:last]
+	if entry.flight.isUrgent {
+		q.urgentCount--
+	}
 	return entry
 }

@@ -2,17 +2,18 @@
 // both directions.
 //
 // A transfer uses 75 TCP connections. Each runs its own congestion control and none can send less than a packet per
-// round trip, so together they overflow a lab's link. The window is one congestion controller above all of them. It
+// round trip, so together they overflow a lab's link. The window has one congestion.Controller above all of them. It
 // measures the transit time of calls, which excludes the servers' own time, and keeps a short queue at the bottleneck.
 package window
 
 import (
 	"context"
-	"slices"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/congestion"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
@@ -24,17 +25,18 @@ const (
 	minLateDelay = 20 * time.Millisecond
 	// A call that later ones have overtaken by overtakeFactor times the transit time is not in the link's queue.
 	overtakeFactor = 2
-	// A call should be at most 1/minCallCount of the window and occupy the link for at most maxCallDuration.
-	// Below minCallSize, its headers would waste more than 2% of the link.
-	minCallCount    = 8
-	maxCallDuration = 4 * time.Millisecond
-	minCallSize     = 16 << 10
+	// A link is congested if its queue exceeds congestedDelay.
+	congestedDelay = 20 * time.Millisecond
+	// Every call of minSampledSize is measured, and one in samplePeriod of the smaller ones.
+	minSampledSize = 8 << 10
+	samplePeriod   = 13
+	// estimateLifetime bounds the work of publishing estimates.
+	estimateLifetime = time.Millisecond
+	maxSendInterval  = 3 * time.Second
 	// maxProbeDelay bounds the backoff between the single calls that a full window sends while nothing completes.
 	// Before the first measurement, the delay is at least initialProbeDelay.
 	initialProbeDelay = 500 * time.Millisecond
 	maxProbeDelay     = 4 * time.Second
-	// A round is given up after maxTimeoutCount timeouts, because most of its calls may have gone to silent servers.
-	maxTimeoutCount = 3
 )
 
 // Sender starts calls as transport.Client does.
@@ -43,10 +45,12 @@ type Sender interface {
 	StartDialUnlessBusy(server topology.ServerID)
 }
 
-// Estimate is what a Window has measured. All but Limit are zero before the first measurement.
+// Estimate is what a Window has measured. All but Limit and CallSize are zero before the first measurement.
 type Estimate struct {
-	// Limit is the size of the window, in bytes.
+	// Limit is the most bytes in flight, with urgent flights.
 	Limit int64
+	// CallSize is the largest body with which calls still share the window finely.
+	CallSize int
 	// BytesPerSecond counts share bytes. It is a lower bound unless transfers have filled the window.
 	BytesPerSecond float64
 	// RoundTrip is the transit time of a call without queues, and TransitTime the latest one with them.
@@ -57,12 +61,7 @@ type Estimate struct {
 func (e Estimate) GetLateDelay() time.Duration { return max(minLateDelay, lateFactor*e.TransitTime) }
 
 // IsCongested reports whether the link has a queue.
-func (e Estimate) IsCongested() bool { return e.TransitTime > e.RoundTrip+queueTarget/2 }
-
-// GetCallSize returns the largest body with which calls still share the window finely.
-func (e Estimate) GetCallSize() int {
-	return int(max(minCallSize, min(e.Limit/minCallCount, int64(e.BytesPerSecond*maxCallDuration.Seconds()))))
-}
+func (e Estimate) IsCongested() bool { return e.TransitTime > e.RoundTrip+congestedDelay }
 
 // generation counts the bytes in flight of the calls that were sent during one period.
 type generation struct{ byteCount atomic.Int64 }
@@ -71,21 +70,21 @@ type generation struct{ byteCount atomic.Int64 }
 type Window struct {
 	sender   Sender
 	estimate atomic.Pointer[Estimate]
-	// deliveryTime is when a call last succeeded. roundID is round.id, and isBlocked says that queue has calls.
-	deliveryTime atomic.Int64
-	roundID      atomic.Uint32
-	isBlocked    atomic.Bool
+	// deliveryTime is when a call last succeeded, and isBlocked says that queue has calls.
+	deliveryTime   atomic.Int64
+	deliveredBytes atomic.Int64
+	isBlocked      atomic.Bool
 
-	mutex      sync.Mutex
-	controller controller
-	round      round
-	queue      fairQueue
-	sentBytes  int64
+	mutex        sync.Mutex
+	link         link
+	estimateTime time.Duration
+	queue        fairQueue
+	callCount    int
 	// The calls of previous were sent before rotationTime. Once later calls have overtaken them, they
 	// are waiting for their servers and not for the link, and stop counting.
 	current, previous *generation
 	rotationTime      time.Duration
-	// No queued call leaves before sendTime, at which sendTimer fires unless it is nil.
+	// sendTime is when a queued call last left. sendTimer, unless nil, paces the next one.
 	sendTime     time.Duration
 	sendTimer    *time.Timer
 	probeTimer   *time.Timer
@@ -94,8 +93,8 @@ type Window struct {
 
 // New returns a Window whose calls go to sender.
 func New(sender Sender) *Window {
-	w := &Window{sender: sender, controller: newController(), current: new(generation), previous: new(generation)}
-	w.startRoundLocked(wait.GetMonotonicTime())
+	w := &Window{sender: sender, link: newLink(), current: new(generation), previous: new(generation)}
+	w.estimate.Store(new(w.link.getEstimate()))
 	return w
 }
 
@@ -109,52 +108,34 @@ func (w *Window) countBytesInFlight() int64 {
 	return w.current.byteCount.Load() + w.previous.byteCount.Load()
 }
 
-func (w *Window) startRoundLocked(now time.Duration) {
-	w.round = round{
-		id: max(w.round.id+1, 1), startTime: now, startDeliveredBytes: w.sentBytes - w.countBytesInFlight(),
-		transitTimes: w.round.transitTimes[:0], serviceTimes: w.round.serviceTimes[:0],
-	}
-	w.roundID.Store(w.round.id)
-	w.publishEstimateLocked()
-}
-
-func (w *Window) publishEstimateLocked() {
-	c := &w.controller
-	w.estimate.Store(&Estimate{Limit: int64(c.limit), BytesPerSecond: c.bytesPerSecond, RoundTrip: c.minDelay, TransitTime: c.delay})
-}
-
-func (w *Window) chargeLocked(flight *Flight, index int, now time.Duration) {
+func (w *Window) chargeLocked(flight *Flight, index int, now time.Duration, wasQueued bool) {
 	w.current.byteCount.Add(flight.size)
-	w.sentBytes += flight.size
-	flight.charges[index] = charge{generation: w.current, sendTime: now}
-	if w.round.selectCall(flight.size, w.controller.getLimit()) {
-		w.round.selectionTime, flight.charges[index].roundID = now, w.round.id
+	flight.charges[index] = charge{generation: w.current, sendTime: now, wasQueued: wasQueued}
+	if w.callCount++; flight.size >= minSampledSize || w.callCount%samplePeriod == 0 {
+		flight.charges[index].load, flight.charges[index].deliveredBytes = w.countBytesInFlight(), w.deliveredBytes.Load()
 	}
-	w.round.peakBytes = max(w.round.peakBytes, w.countBytesInFlight())
 }
 
-func (w *Window) recordCompletionLocked(charge charge, transitTime, now time.Duration) {
-	if round := &w.round; charge.roundID == round.id && round.recordSample(transitTime, now-charge.sendTime) {
-		median, deliveredBytes := round.getMedian(round.transitTimes), w.sentBytes-w.countBytesInFlight()-round.startDeliveredBytes
-		bytesPerSecond := float64(deliveredBytes) / max(now-round.startTime, median).Seconds()
-		if w.controller.minDelay == 0 {
-			// The first round includes the handshakes, but half of its bytes have crossed the link within the median.
-			bytesPerSecond = max(bytesPerSecond, float64(round.peakBytes/2)/median.Seconds())
-		}
-		w.controller.recordRound(measurement{
-			endTime: now, transitTime: median, serviceTime: round.getMedian(round.serviceTimes),
-			minTransitTime: slices.Min(round.transitTimes), bytesPerSecond: bytesPerSecond,
-			peakBytes: round.peakBytes, isLimited: round.isLimited,
+func (w *Window) recordDeliveryLocked(flight *Flight, call *transport.Call, charge charge, now time.Duration) {
+	if charge.load != 0 {
+		wallTime, latency := time.Now(), now-charge.sendTime
+		sample := congestion.Sample{StartTime: wallTime.Add(-latency), Delay: call.TransitTime, ServiceTime: max(0, latency-call.TransitTime)}
+		sample.Load, sample.IsAlone = float64(charge.load), charge.load == flight.size
+		w.link.recordCall(wallTime, measurement{
+			Sample: sample, firstIndex: call.Tag - int(flight.servers[call.Tag].Slot),
+			deliveredBytes: w.deliveredBytes.Load() - charge.deliveredBytes, wasQueued: charge.wasQueued,
 		})
-		w.startRoundLocked(now)
-	}
-	if transitTime == 0 {
-		return
+		if now-w.estimateTime >= estimateLifetime || w.countBytesInFlight() == 0 {
+			w.estimateTime = now
+			w.estimate.Store(new(w.link.getEstimate()))
+		}
 	}
 	w.probeBackoff.Reset()
-	overtakeDelay := max(minLateDelay, overtakeFactor*max(w.controller.minDelay, transitTime))
-	if charge.generation == w.current && now-w.rotationTime > overtakeDelay && w.previous.byteCount.Load() > 0 {
-		w.previous = new(generation)
+	if charge.generation == w.current && w.previous.byteCount.Load() > 0 {
+		transitTime := max(call.TransitTime, w.GetEstimate().RoundTrip+w.link.getLongestQueue(time.Now()))
+		if now-w.rotationTime > max(minLateDelay, overtakeFactor*transitTime) {
+			w.previous = new(generation)
+		}
 	}
 }
 
@@ -168,13 +149,10 @@ func (w *Window) releaseCallsAndUnlock(isProbe bool) {
 	released, now := make([]releasedCall, 0, 8), wait.GetMonotonicTime()
 	// This precedes the count of the bytes in flight, so a concurrent Complete either sees it or is counted.
 	w.isBlocked.Store(w.queue.Len() > 0)
-	if w.queue.Len() > 0 {
-		w.superviseRoundLocked(now)
-	}
-	for ; w.queue.Len() > 0 && w.hasRoomLocked(now, isProbe); isProbe = false {
+	for limit := w.link.getLimitAt(time.Now()); w.queue.Len() > 0 && w.hasRoomLocked(now, limit, isProbe); isProbe = false {
 		flight, index := w.queue.takeCall()
-		w.sendTime = now + w.controller.getSendInterval(flight.size)
-		w.chargeLocked(flight, index, now)
+		w.sendTime = now
+		w.chargeLocked(flight, index, now, true)
 		flight.releaseTime.Store(int64(now))
 		flight.queuedCount.Add(-1)
 		released = append(released, releasedCall{flight.ctx, flight.servers[index], &flight.calls[index]})
@@ -182,6 +160,8 @@ func (w *Window) releaseCallsAndUnlock(isProbe bool) {
 	w.isBlocked.Store(w.queue.Len() > 0)
 	if w.queue.Len() > 0 && w.previous.byteCount.Load() == 0 {
 		w.previous, w.current, w.rotationTime = w.current, w.previous, now
+		// The window grows only once all of it has been delivered, so that the slowest path sets the pace.
+		w.link.controller.MarkLimited()
 	}
 	if w.queue.Len() > 0 && w.probeTimer == nil {
 		w.probeTimer = time.AfterFunc(w.getProbeDelayLocked(), w.sendProbe)
@@ -192,38 +172,32 @@ func (w *Window) releaseCallsAndUnlock(isProbe bool) {
 	}
 }
 
-// superviseRoundLocked runs while calls wait.
-func (w *Window) superviseRoundLocked(now time.Duration) {
-	round := &w.round
-	waitTime := now - round.selectionTime
-	if round.isSelectionClosed && waitTime > time.Duration(round.timeoutCount+1)*w.controller.getRoundTimeout() {
-		round.timeoutCount++
-		w.controller.recordTimeout(waitTime)
-		w.publishEstimateLocked()
+// hasRoomLocked reports whether the first queued call may leave. If time alone will change that, it starts sendTimer.
+func (w *Window) hasRoomLocked(now time.Duration, limit int64, isProbe bool) bool {
+	size, byteCount := w.queue.getNextSize(), w.countBytesInFlight()
+	delay := time.Duration(math.MaxInt64)
+	if isProbe || byteCount == 0 || byteCount+size/2 <= limit {
+		// A call that exceeds the window is sent less often than once per round trip.
+		delay = w.sendTime + min(w.GetEstimate().TransitTime*time.Duration(size)/time.Duration(limit), maxSendInterval) - now
+		if size <= limit || delay <= 0 {
+			return true
+		}
 	}
-	if round.timeoutCount == maxTimeoutCount || w.controller.startDrainIfDue(time.Now()) {
-		w.startRoundLocked(now)
+	if _, remainder := w.link.controller.GetLimitStep(time.Now()); remainder > 0 {
+		delay = min(delay, remainder)
 	}
-	round.isLimited = true
-}
-
-// hasRoomLocked reports whether the first queued call may leave. If only the time prevents it, it starts sendTimer.
-func (w *Window) hasRoomLocked(now time.Duration, isProbe bool) bool {
-	if byteCount := w.countBytesInFlight(); !isProbe && byteCount > 0 && byteCount+w.queue.getNextSize()/2 > w.controller.getLimit() {
-		return false
-	}
-	if now < w.sendTime && w.sendTimer == nil {
-		w.sendTimer = time.AfterFunc(w.sendTime-now, func() {
+	if w.sendTimer == nil && delay != math.MaxInt64 {
+		w.sendTimer = time.AfterFunc(delay, func() {
 			w.mutex.Lock()
 			w.sendTimer = nil
 			w.releaseCallsAndUnlock(false)
 		})
 	}
-	return now >= w.sendTime
+	return false
 }
 
 func (w *Window) getProbeDelayLocked() time.Duration {
-	if w.controller.minDelay == 0 {
+	if w.GetEstimate().TransitTime == 0 {
 		return initialProbeDelay
 	}
 	return min(w.GetEstimate().GetLateDelay(), maxProbeDelay)

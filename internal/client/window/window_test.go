@@ -3,6 +3,7 @@ package window_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,7 +27,9 @@ type bottleneck struct {
 	roundTrip      time.Duration
 	serviceTime    time.Duration
 	silent         mrlrc.ShareSet
-	idleTime       time.Time
+	// unlimited holds the share indexes whose calls bypass the queue.
+	unlimited mrlrc.ShareSet
+	idleTime  time.Time
 }
 
 func (b *bottleneck) Go(ctx context.Context, _ topology.ServerID, call *transport.Call, _ chan<- *transport.Call) {
@@ -36,9 +39,11 @@ func (b *bottleneck) Go(ctx context.Context, _ topology.ServerID, call *transpor
 		context.AfterFunc(ctx, func() { call.Err = ctx.Err(); call.OnDone(call) })
 		return
 	}
-	transferTime := time.Duration(float64(len(call.Request.Body)) / b.bytesPerSecond * float64(time.Second))
-	b.idleTime = time.Now().Add(max(time.Until(b.idleTime), 0) + transferTime)
-	call.TransitTime = time.Until(b.idleTime) + b.roundTrip
+	if call.TransitTime = b.roundTrip; !b.unlimited.Has(call.Tag) {
+		transferTime := time.Duration(float64(len(call.Request.Body)) / b.bytesPerSecond * float64(time.Second))
+		b.idleTime = time.Now().Add(max(time.Until(b.idleTime), 0) + transferTime)
+		call.TransitTime += time.Until(b.idleTime)
+	}
 	time.AfterFunc(call.TransitTime+b.serviceTime, func() { call.OnDone(call) })
 }
 
@@ -63,7 +68,7 @@ type client struct {
 var zeros = make([]byte, 256<<10)
 
 // sendFlight returns once answerCount calls of size bytes are done.
-func (c *client) sendFlight(ctx context.Context, size, answerCount int) {
+func (c *client) sendFlight(ctx context.Context, size, answerCount int, isUrgent bool) {
 	var flight window.Flight
 	calls, servers, done := make([]transport.Call, 75), make([]topology.ServerID, 75), make(chan struct{}, 75)
 	for index := range calls {
@@ -75,7 +80,7 @@ func (c *client) sendFlight(ctx context.Context, size, answerCount int) {
 			done <- struct{}{}
 		}}
 	}
-	flight.Reset(ctx, c.Window, servers, calls, size)
+	flight.Reset(ctx, c.Window, servers, calls, size, isUrgent)
 	flight.Send(shape.GetAllShares())
 	for range answerCount {
 		<-done
@@ -89,7 +94,7 @@ func startClient(t *testing.T, link *bottleneck) *client {
 	for range 8 {
 		senders.Go(func() {
 			for t.Context().Err() == nil {
-				c.sendFlight(t.Context(), min(c.GetEstimate().GetCallSize(), len(zeros)), answerCount)
+				c.sendFlight(t.Context(), min(c.GetEstimate().CallSize, len(zeros)), answerCount, false)
 			}
 		})
 	}
@@ -135,8 +140,9 @@ func TestWindowFillsLinkWithShortQueue(t *testing.T) {
 
 func TestClientsOnOneLinkConverge(t *testing.T) {
 	for _, bytesPerSecond := range []float64{1.25e6, 12.5e6, 125e6} {
-		// 32 clients on the slowest link have less than one call each, which makes their shares coarse.
-		for clientCount, minRelativeShare := range map[int]float64{2: 1.0 / 3, 8: 1.0 / 4, 32: 1.0 / 10} {
+		// A share may differ from an equal one by a factor of 2^maxLogRatio. 32 clients on the slowest link have less than
+		// one call each, which makes their shares coarse.
+		for clientCount, maxLogRatio := range map[int]float64{2: 1.5, 8: 1.5, 32: 3} {
 			t.Run(fmt.Sprint(bytesPerSecond, "-", clientCount), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					link := &bottleneck{bytesPerSecond: bytesPerSecond, roundTrip: 20 * time.Millisecond}
@@ -149,7 +155,7 @@ func TestClientsOnOneLinkConverge(t *testing.T) {
 					shares, queueDelay := measureShares(link, 30*time.Second, clients...)
 					t.Logf("%.2f %v", shares, queueDelay)
 					for _, share := range shares {
-						require.Greater(t, share*float64(clientCount), minRelativeShare)
+						require.InDelta(t, 0, math.Log2(share*float64(clientCount)), maxLogRatio)
 					}
 					require.Less(t, queueDelay, 600*time.Millisecond)
 				})
@@ -171,8 +177,24 @@ func TestDelayThatIsNotTheLinksDoesNotCloseWindow(t *testing.T) {
 				link.update(func() { change(link) })
 				time.Sleep(8 * time.Second)
 				shares, _ := measureShares(link, 10*time.Second, c)
-				require.Greater(t, shares[0], 0.8)
+				require.Greater(t, shares[0], 0.9)
 			})
+		})
+	}
+}
+
+func TestQueueOnOnePathLimitsWindow(t *testing.T) {
+	for _, bytesPerSecond := range []float64{2.5e6, 25e6} {
+		synctest.Test(t, func(t *testing.T) {
+			unlimited := shape.GetAllShares().Subtract(shape.GetZoneShares(1))
+			link := &bottleneck{bytesPerSecond: bytesPerSecond, roundTrip: 20 * time.Millisecond, unlimited: unlimited}
+			c := startClient(t, link)
+			// The calls of the first flights are sized for the other paths.
+			time.Sleep(30 * time.Second)
+			shares, queueDelay := measureShares(link, 10*time.Second, c)
+			t.Log(shares[0]/5, queueDelay)
+			require.Greater(t, shares[0]/5, 0.9)
+			require.Less(t, queueDelay, 25*time.Millisecond)
 		})
 	}
 }
@@ -205,8 +227,18 @@ func TestSmallFlightPassesLargeOnes(t *testing.T) {
 		c := startClient(t, &bottleneck{bytesPerSecond: 1.25e6, roundTrip: 20 * time.Millisecond})
 		time.Sleep(10 * time.Second)
 		startTime := time.Now()
-		c.sendFlight(t.Context(), 100, 75)
+		c.sendFlight(t.Context(), 100, 75, false)
 		require.Less(t, time.Since(startTime), 300*time.Millisecond, "the queued flights take 8 s")
+	})
+}
+
+func TestUrgentFlightPassesDrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, &bottleneck{bytesPerSecond: 125e6, roundTrip: 20 * time.Millisecond})
+		time.Sleep(10*time.Second + 10*time.Millisecond)
+		startTime := time.Now()
+		c.sendFlight(t.Context(), 20_000, 75, true)
+		require.Less(t, time.Since(startTime), 40*time.Millisecond, "a round trip, and 12 ms for the bytes")
 	})
 }
 
@@ -216,7 +248,7 @@ func TestCancellationEndsQueuedCalls(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		startTime := time.Now()
-		c.sendFlight(ctx, len(zeros), 75)
+		c.sendFlight(ctx, len(zeros), 75, false)
 		require.Equal(t, time.Second, time.Since(startTime))
 	})
 }

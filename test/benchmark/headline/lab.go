@@ -48,6 +48,7 @@ var labCases = []labCase{
 	{"aws s3 cp", 1, newAWSClient},
 	{"4 processes", 4, newCommandClient},
 	{"1 process", 1, newCommandClient},
+	{"beside ranges", 1, newColleagueClient},
 }
 
 // labReport is the result of one labCase.
@@ -94,14 +95,17 @@ func (t *testbed) runLabScenario(ctx context.Context) error {
 		return err
 	}
 	var cases sync.WaitGroup
-	failures, slots := make([]error, len(labCases)), make(chan struct{}, t.labs.parallelCount)
-	for site, c := range labCases {
+	failures, freeSites := make([]error, len(labCases)), make(chan int, zoneCount)
+	for site := range min(t.labs.parallelCount, zoneCount) {
+		freeSites <- site
+	}
+	for index, c := range labCases {
 		if pattern.MatchString(c.name) {
-			slots <- struct{}{}
+			site := <-freeSites
 			cases.Go(func() {
-				defer func() { <-slots }()
+				defer func() { freeSites <- site }()
 				if err := t.runLabCase(ctx, site, c); err != nil {
-					failures[site] = fmt.Errorf("%s: %w", c.name, err)
+					failures[index] = fmt.Errorf("%s: %w", c.name, err)
 				}
 			})
 		}

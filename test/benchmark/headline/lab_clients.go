@@ -102,8 +102,8 @@ func newAWSClient(l *lab) (labClient, error) {
 	return client, nil
 }
 
-func newLibraryClient(l *lab) (labClient, error) {
-	client, err := coset.Open(context.Background(), l.cluster.GetClientConfigPath(), coset.Options{
+func (l *lab) openLibraryClient() (*coset.Client, error) {
+	return coset.Open(context.Background(), l.cluster.GetClientConfigPath(), coset.Options{
 		DialContext: func(ctx context.Context, protocol, address string) (conn net.Conn, err error) {
 			err = l.enterZone(l.site, func() (err error) {
 				conn, err = new(net.Dialer).DialContext(ctx, protocol, address)
@@ -112,6 +112,10 @@ func newLibraryClient(l *lab) (labClient, error) {
 			return conn, err
 		},
 	})
+}
+
+func newLibraryClient(l *lab) (labClient, error) {
+	client, err := l.openLibraryClient()
 	return labClient{
 		put: func(ctx context.Context, key string) error {
 			_, err := client.Put(ctx, devcluster.Bucket, key, bytes.NewReader(l.data), coset.PutOptions{})
