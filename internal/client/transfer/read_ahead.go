@@ -15,7 +15,7 @@ const (
 	firstBatchDuration = 2 * time.Millisecond
 	// maxPrefetchBytes is the most that a Reader requests before a lookup has confirmed its version.
 	maxPrefetchBytes = 8 << 20
-	// The batches within the first maxUrgentBytes of a range are urgent: their caller waits for the slowest server.
+	// The batches within the first maxUrgentBytes of a range are urgent, unless the caller has started and has others before them.
 	maxUrgentBytes = maxFirstBytes + 64<<10
 
 	// Beyond slowStartBytes, or longSlowStartBytes on a long round trip, each consumed byte adds
@@ -69,18 +69,18 @@ func (a readAhead) getBatchBytes(link window.Estimate, rowSize int64) int64 {
 
 // getTarget returns how far a range that may be abandoned is requested ahead of its consumer. What has been requested
 // doubles in each round trip, or grows 2.5 times from firstBytes if round trips are long and the link would be
-// idle during them. It never exceeds two of the link's windows, which keep the link busy.
+// idle during them. It never exceeds link.Limit, two to three windows, which keep the link busy.
 func (a readAhead) getTarget(link window.Estimate, rowSize int64) int64 {
 	minBytes := minBatchRows * rowSize
 	target, lateBytes := max(minBytes, a.consumedBytes), a.consumedBytes-slowStartBytes
 	if (link.RoundTrip == 0 || link.RoundTrip >= longRoundTrip) && link.Limit >= 4*minBytes {
-		// Bytes beyond one window would take a second round trip anyway.
+		// Bytes beyond link.Limit would take a second round trip anyway. It counts share bytes, 4/3 per file byte.
 		firstBytes := min(a.firstBytes, link.Limit*3/4)
 		target, lateBytes = max(firstBytes-a.consumedBytes, getEarlyReadAhead(a.consumedBytes)), a.consumedBytes-longSlowStartBytes
 	}
 	target += lateGrowthFactor * max(0, lateBytes)
-	// The window counts share bytes, of which a file byte has about 4/3. One batch alone would leave the link idle.
-	return min(target, max(2*minBytes, 2*link.Limit*3/4))
+	// One batch alone would leave the link idle.
+	return min(target, max(2*minBytes, link.Limit))
 }
 
 // getEarlyReadAhead returns the read-ahead after consumedBytes of an open-ended range, on a long round trip.

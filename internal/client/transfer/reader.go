@@ -126,7 +126,7 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 	if rowCount == 0 {
 		return nil
 	}
-	isReadAhead := r.nextOffset-r.startOffset+min(length, rowCount*rowSize) > maxUrgentBytes
+	isReadAhead := r.nextOffset-r.startOffset+min(length, rowCount*rowSize) > maxUrgentBytes || r.readOffset > r.startOffset && len(r.batches) > 0
 	return &readBatch{
 		span:   rowSpan{firstRow: firstRow, rowCount: rowCount, isReadAhead: isReadAhead},
 		offset: int(offset - firstRow*rowSize), end: int(min(offset+length-firstRow*rowSize, rowCount*rowSize)),

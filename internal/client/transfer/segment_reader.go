@@ -26,7 +26,7 @@ const decodingChunkRows = segment.MaxRunRows
 // rowSpan is a run of rows and, after readSpans, their payload bytes.
 type rowSpan struct {
 	firstRow, rowCount int64
-	// isReadAhead is set if the span is so far into its range that throughput matters more than its latency.
+	// isReadAhead is set if throughput matters more than the latency of this span.
 	isReadAhead bool
 	plaintext   *buffer.Buffer
 }
