@@ -136,7 +136,9 @@ func listDamages(file fileSnapshot, random *rand.Rand) map[string]*fileSnapshot 
 
 // listDamageCases returns the cases of the last of points. The earlier points supply the older copies.
 func listDamageCases(points []crashPoint, random *rand.Rand) (cases []searchCase) {
-	point, olderNumber := points[len(points)-1], random.IntN(len(points))
+	// A copy is made from the running system, which the odd points show. An even one can pair old bytes with the modification
+	// time of a write that its crash undid, and only a history without that crash would reach this point.
+	point, olderNumber := points[len(points)-1], min(random.IntN(len(points))|1, len(points)-1)
 	addCase := func(kind, fault, detail string, damage func(*restartCheck)) {
 		class, description := fmt.Sprintf("%s, %s, %s", point.phase, kind, fault), fmt.Sprintf("crash point %d, %s", len(points)-1, detail)
 		cases = append(cases, searchCase{class, description, func(t *testing.T) error {
