@@ -15,6 +15,8 @@ const (
 	maxMapAge = 10 * time.Second
 	// mapRevalidationTimeout bounds how long GetMap waits before it returns an older map.
 	mapRevalidationTimeout = time.Second
+	// firstMapSpareCount keeps a new client from waiting for voters of its configuration that have been replaced or are down.
+	firstMapSpareCount = 2
 )
 
 // mapRefresh is one fetch of the map that several callers may wait for.
@@ -155,6 +157,9 @@ func (c *Client) fetchConfirmedMap(ctx context.Context, call *call[MapRequest, M
 			return a
 		})
 	}}
+	if c.GetCachedMap() == nil && !c.credentials.GetSelf().IsServer() {
+		call.query.spareCount = firstMapSpareCount
+	}
 	_, err := call.run(ctx)
 	return err
 }

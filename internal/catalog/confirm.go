@@ -21,6 +21,8 @@ type confirmedQuery[Value any] struct {
 	// decide gets one value of each of at least two voters. It returns nil if they do not agree.
 	decide  func(values []*Value) *Value
 	answers []voterAnswer[Value]
+	// spareCount is the number of further voters that are asked at once.
+	spareCount int
 }
 
 // voterAnswer is a value or a refusal.
@@ -94,7 +96,7 @@ func (q *confirmedQuery[Value]) countNeededAnswers() int {
 	if len(q.answers) > agreeingVoterCount {
 		return math.MaxInt
 	}
-	return max(1, agreeingVoterCount-len(q.answers))
+	return max(1, agreeingVoterCount+q.spareCount-len(q.answers))
 }
 
 // findEqualValue returns a value whose encoding occurs twice, or nil.

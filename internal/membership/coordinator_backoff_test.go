@@ -10,7 +10,7 @@ import (
 func TestBackoffLastsWhileTheServerIsSlow(t *testing.T) {
 	start, slow, fast := time.Now(), &Heartbeat{SchedulingDelay: time.Second}, &Heartbeat{}
 	var current coordinatorBackoff
-	require.Zero(t, current.updateDelay(slow, start, start), "a server resigns only as an outlier of its group")
+	require.Zero(t, current.updateDelay(slow, start, start), "a server backs off only as an outlier of its group")
 
 	current.startBackoff(start, minBackoffDuration)
 	require.Positive(t, current.updateDelay(fast, start, start.Add(time.Second)))

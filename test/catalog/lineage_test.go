@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/recovery"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -21,6 +22,9 @@ import (
 
 // runWithOldVersion calls test with a cluster in which "key" is "old", and which replaces a dead voter within seconds.
 func runWithOldVersion(t *testing.T, options clustertest.Options, test func(t *testing.T, cluster *clustertest.Cluster, voters []string)) {
+	if testing.Short() {
+		t.Skip("takes CPU-minutes under the race detector")
+	}
 	t.Parallel()
 	options.Timing.GracePeriod = 5 * time.Second
 	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
@@ -216,5 +220,26 @@ func TestMinDimensionRefusesWritesWhileAZoneIsDown(t *testing.T) {
 		_, err := client.Put(t.Context(), bucket, "key", strings.NewReader("new"), coset.PutOptions{})
 		require.ErrorIs(t, err, coset.ErrUnavailable)
 		requireKey(t, cluster, "old")
+	})
+}
+
+// A lookup is sent beside the request for the first map, so a read waits for the later of the two.
+func TestFirstMapTakesNoLongerAfterTwoVotersAreReplaced(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		const linkDelay = 20 * time.Millisecond
+		lab := cluster.NewLab(clustertest.LabOptions{Link: memnet.Link{Delay: linkDelay}})
+		measureFirstMap := func() time.Duration {
+			startTime := time.Now()
+			_, err := lab.OpenSession().Catalog.GetMap(t.Context())
+			require.NoError(t, err)
+			return time.Since(startTime)
+		}
+		expected := measureFirstMap()
+		replaceVoters(t, cluster, voters[:2])
+		cluster.Start(voters[0])
+		time.Sleep(5 * time.Second)
+		for range 30 {
+			require.Less(t, measureFirstMap(), expected+linkDelay)
+		}
 	})
 }
