@@ -89,7 +89,7 @@ func (a *attempt) discard() {
 	e := a.engine
 	e.backgroundCount.Add(1)
 	go func() {
-		defer e.backgroundCount.Add(-1)
+		defer e.finishBackgroundWork()
 		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 		defer cancel()
 		request := catalog.AbandonRequest{Descriptors: []segment.Descriptor{a.record.Descriptor}, Placement: a.placement}

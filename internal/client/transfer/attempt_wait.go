@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// A waiting attempt checks its progress every checkInterval, or every idleCheckInterval while it has sent nothing.
-	checkInterval      = 100 * time.Millisecond
-	idleCheckInterval  = time.Second
+	// An attempt in which no byte has moved for stallDelay pings its servers every pingInterval, until it can tell which
+	// are to blame. One that has sent nothing only checks its deadline, after idleCheckDelay.
+	stallDelay         = frozenTimeout / 2
+	pingInterval       = 100 * time.Millisecond
+	idleCheckDelay     = time.Second
 	controlServerCount = 5
 )
 
@@ -38,15 +40,18 @@ func (a *attempt) waitUntilStored(ctx context.Context) error {
 // memory is the reservation for which it waits, or nil.
 func (a *attempt) waitUntil(ctx context.Context, memory *reservation, isReady func() bool) error {
 	var timer *time.Timer
-	for checkTime := wait.GetMonotonicTime(); ; {
-		isDone, interval, err := a.pollState(isReady)
+	for checkTime, hasChecked := wait.GetMonotonicTime(), false; ; {
+		isDone, checkDelay, err := a.evaluateState(isReady)
 		if isDone || err != nil {
 			return err
 		}
 		if timer == nil {
-			timer = time.NewTimer(interval)
+			timer = time.NewTimer(checkDelay)
 			defer timer.Stop()
+		} else if hasChecked {
+			timer.Reset(checkDelay)
 		}
+		hasChecked = false
 		select {
 		case <-a.signal:
 		case <-ctx.Done():
@@ -55,13 +60,13 @@ func (a *attempt) waitUntil(ctx context.Context, memory *reservation, isReady fu
 			if err := a.checkProgress(checkTime, memory != nil); err != nil {
 				return err
 			}
-			checkTime = wait.GetMonotonicTime()
-			timer.Reset(interval)
+			checkTime, hasChecked = wait.GetMonotonicTime(), true
 		}
 	}
 }
 
-func (a *attempt) pollState(isReady func() bool) (isDone bool, interval time.Duration, err error) {
+// evaluateState also returns how soon the attempt may count as stalled.
+func (a *attempt) evaluateState(isReady func() bool) (isDone bool, checkDelay time.Duration, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	switch {
@@ -70,9 +75,9 @@ func (a *attempt) pollState(isReady func() bool) (isDone bool, interval time.Dur
 	case !a.state.CheckViability(!a.input.canRewind()):
 		return false, 0, a.explainShortageLocked(a.state.GetLive())
 	case a.state.IsIdle():
-		return isReady(), idleCheckInterval, nil
+		return isReady(), idleCheckDelay, nil
 	}
-	return isReady(), checkInterval, nil
+	return isReady(), max(pingInterval, min(stallDelay, a.engine.Timeout/4)-a.deadline.GetIdleTime(wait.GetMonotonicTime())), nil
 }
 
 // checkProgress updates the deadline, and drops the servers that hold the attempt up if that helps: if it can do without
@@ -120,7 +125,7 @@ func (a *attempt) findBlockers(previousCheckTime time.Duration, isQueued bool) (
 		return blockers, false, newUnreachableError(a.config, a.servers, waiting)
 	case isExpired && isQueued:
 		return blockers, false, errcode.New(errcode.Unavailable, "it waited for memory behind other writes, which made no progress either")
-	case !isSent || a.deadline.GetIdleTime(now) < checkInterval:
+	case !isSent || a.deadline.GetIdleTime(now) < pingInterval:
 		return blockers, false, nil
 	}
 	observation := a.observeServersLocked(waiting, frozenDelay, now)
@@ -144,7 +149,7 @@ func (a *attempt) observeServersLocked(waiting mrlrc.ShareSet, frozenDelay, now 
 	}
 	others, idleStart := a.state.GetLive().Subtract(waiting).ListIndexes(), now-a.deadline.GetIdleTime(now)
 	for position := 0; position < len(others); position += len(others)/controlServerCount + 1 {
-		if server := a.servers[others[position]]; e.Transport.GetLoad(server).ReadTime >= idleStart+checkInterval {
+		if server := a.servers[others[position]]; e.Transport.GetLoad(server).ReadTime >= idleStart+pingInterval {
 			observation.IsLinkAlive = true
 		} else {
 			e.Transport.Ping(server)

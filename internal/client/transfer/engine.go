@@ -29,6 +29,7 @@ const (
 	// Drain waits at most drainTimeout, and not for a server that is silent for drainResponseTimeout.
 	drainTimeout         = 3 * time.Second
 	drainResponseTimeout = 200 * time.Millisecond
+	drainPingDelay       = drainResponseTimeout / 8
 )
 
 // ErrTimeout is the cause of a context that ends because Options.Timeout has passed. Unlike
@@ -72,8 +73,9 @@ type Engine struct {
 	// mapRefreshTime is when mapRefresh last succeeded.
 	mapRefresh     singleflight.Group
 	mapRefreshTime atomic.Int64
-	// backgroundCount counts the batches and reports that a server has yet to answer.
+	// backgroundCount counts the batches and reports that a server has yet to answer. idleSignal is sent when it reaches 0.
 	backgroundCount atomic.Int64
+	idleSignal      chan struct{}
 	// fetchCount counts the fetches in progress.
 	fetchCount atomic.Int64
 
@@ -85,7 +87,7 @@ type Engine struct {
 func NewEngine(options Options) *Engine {
 	engine := &Engine{
 		Options: options, CatalogAdmission: newAdmission(options.Timeout),
-		readAdmission: newAdmission(options.Timeout),
+		readAdmission: newAdmission(options.Timeout), idleSignal: make(chan struct{}, 1),
 	}
 	engine.window = window.New(options.Transport)
 	engine.budget.limitBytes, engine.budget.window = options.MemoryLimit, engine.window
@@ -107,7 +109,7 @@ func (e *Engine) GetStatistics() Statistics {
 func (e *Engine) Drain() {
 	lateDelay := e.window.GetEstimate().GetLateDelay()
 	deadline := wait.GetMonotonicTime() + drainTimeout
-	for delay := time.Millisecond / 4; e.backgroundCount.Load() > 0 && wait.GetMonotonicTime() < deadline; delay += delay / 4 {
+	for e.backgroundCount.Load() > 0 && wait.GetMonotonicTime() < deadline {
 		isAnyResponsive, clusterMap := false, e.Catalog.GetCachedMap()
 		for _, server := range e.Credentials.GetConfig().ListServers() {
 			if clusterMap != nil && !clusterMap.GetServer(server).Up {
@@ -115,7 +117,7 @@ func (e *Engine) Drain() {
 			}
 			if load := e.Transport.GetLoad(server); load.PendingCallCount > 0 && load.UnresponsiveDuration < max(drainResponseTimeout, lateDelay) {
 				isAnyResponsive = true
-				if load.UnresponsiveDuration > drainResponseTimeout/8 {
+				if load.UnresponsiveDuration > drainPingDelay {
 					e.Transport.Ping(server)
 				}
 			}
@@ -123,7 +125,16 @@ func (e *Engine) Drain() {
 		if !isAnyResponsive {
 			return
 		}
-		time.Sleep(min(delay, drainResponseTimeout/8))
+		select {
+		case <-e.idleSignal:
+		case <-time.After(drainPingDelay):
+		}
+	}
+}
+
+func (e *Engine) finishBackgroundWork() {
+	if e.backgroundCount.Add(-1) == 0 {
+		wait.SendSignal(e.idleSignal)
 	}
 }
 

@@ -202,7 +202,7 @@ func (s *openSegment) reportWrongShares(servers []topology.ServerID, wrong mrlrc
 		e.backgroundCount.Add(1)
 		e.Transport.Go(context.Background(), servers[index], &transport.Call{Request: message, OnDone: func(call *transport.Call) {
 			call.Response.Body.Release()
-			e.backgroundCount.Add(-1)
+			e.finishBackgroundWork()
 		}}, nil)
 	}
 }

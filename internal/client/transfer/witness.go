@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
@@ -21,8 +20,6 @@ const (
 	toleratedLiarCount = 6
 	// A witness is unreachable after minWitnessTimeout, plus the time that the shares of its read took.
 	minWitnessTimeout = time.Second
-	// witnessPollInterval is how often a read that waits for witnesses checks their silence.
-	witnessPollInterval = 50 * time.Millisecond
 )
 
 // witnessQuery collects the digests of the same ranges from holders of one segment. It belongs to one goroutine.
@@ -93,7 +90,8 @@ func (q *witnessQuery) collectDigests(ctx context.Context, fetched, candidates m
 	defer timer.Stop()
 	for q.countToleratedLiars(fetched.Union(q.answered)) < toleratedLiarCount {
 		q.requestShortfall(fetched, candidates)
-		if !q.hasReachableWitness(minWitnessTimeout+elapsed, deadline) {
+		remainingTime := q.getRemainingTime(minWitnessTimeout+elapsed, deadline)
+		if remainingTime <= 0 && len(q.done) == 0 {
 			if candidates.Subtract(fetched).Subtract(q.requested).IsEmpty() {
 				return q.overloadErr
 			}
@@ -105,7 +103,7 @@ func (q *witnessQuery) collectDigests(ctx context.Context, fetched, candidates m
 			q.recordAnswer(call)
 		case <-timer.C:
 			q.requestDigests(candidates.Subtract(fetched))
-			timer.Reset(witnessPollInterval)
+		case <-time.After(remainingTime):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -113,16 +111,15 @@ func (q *witnessQuery) collectDigests(ctx context.Context, fetched, candidates m
 	return nil
 }
 
-// hasReachableWitness reports whether an answer may still come. A lying witness that keeps its connection busy is
-// given up at deadline.
-func (q *witnessQuery) hasReachableWitness(responseTimeout, deadline time.Duration) bool {
-	if len(q.done) > 0 {
-		return true
+// getRemainingTime returns how long an answer may still come, unless its witness sends other bytes meanwhile. A lying witness
+// that keeps its connection busy is given up at deadline.
+func (q *witnessQuery) getRemainingTime(responseTimeout, deadline time.Duration) (remainingTime time.Duration) {
+	for index := range q.pending.All() {
+		if load := q.segment.engine.Transport.GetLoad(q.servers[index]); !load.IsDown {
+			remainingTime = max(remainingTime, responseTimeout-load.UnresponsiveDuration)
+		}
 	}
-	return wait.GetMonotonicTime() < deadline && slices.ContainsFunc(q.pending.ListIndexes(), func(index int) bool {
-		load := q.segment.engine.Transport.GetLoad(q.servers[index])
-		return !load.IsDown && load.UnresponsiveDuration <= responseTimeout
-	})
+	return min(remainingTime, deadline-wait.GetMonotonicTime())
 }
 
 func isUnverified(call *transport.Call) bool {

@@ -156,7 +156,7 @@ func (b *writeBatch) releaseSharesLocked(indexes mrlrc.ShareSet) {
 	b.slab = nil
 	clear(b.shares)
 	batchMessagesPool.Put(b.batchMessages)
-	a.engine.backgroundCount.Add(-1)
+	a.engine.finishBackgroundWork()
 	a.removeBatchLocked(b)
 }
 
