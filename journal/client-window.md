@@ -84,5 +84,5 @@ the link has shown delay, and the window grows eightfold per round until it has 
 ## Hedges at the start of concurrent reads
 
 `TestTransfersFillSlowLink` demanded no hedge from one client. With 4 reads that start together at 100 Mbit/s, 1 run of 48 had 2 hedges, and another had 3.
-The likely cause is that the first fetches leave at once, and fill the queue before a round of the window has measured it. That is not fixed.
-The test now allows 6 in that case, and keeps its bounds in the others.
+The likely cause is that the first fetches leave at once, and fill the queue before a round of the window has measured it. The hedge delay of
+`read-tail.md` fixed that. The controllers above were later replaced; see `short-queue.md`.

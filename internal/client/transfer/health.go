@@ -68,12 +68,13 @@ func getSuspectDelay(load transport.Load, lateDelay time.Duration) time.Duration
 	return max(suspectTimeout+suspectLatencyFactor*load.Latency, lateDelay)
 }
 
-// findUnreachable returns those of shares whose server is silent, and is down according to the transport or the map.
+// findUnreachable returns those of shares whose server is silent, and is down according to the map. Failed dials alone
+// may be due to the client's own link.
 func (e *Engine) findUnreachable(servers []topology.ServerID, shares mrlrc.ShareSet) (unreachable mrlrc.ShareSet) {
 	clusterMap, lateDelay := e.Catalog.GetCachedMap(), e.window.GetEstimate().GetLateDelay()
 	for index := range shares.All() {
 		load := e.Transport.GetLoad(servers[index])
-		isDown := load.IsDown || clusterMap != nil && !clusterMap.GetServer(servers[index]).Up
+		isDown := clusterMap != nil && !clusterMap.GetServer(servers[index]).Up
 		if isDown && load.UnresponsiveDuration > max(maxHedgeMargin, getSuspectDelay(load, lateDelay)) {
 			unreachable.Add(index)
 		}

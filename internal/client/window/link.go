@@ -72,7 +72,7 @@ type link struct {
 
 func newLink() link {
 	return link{controller: congestion.New(congestion.Settings{
-		MinLimit: minLimit, InitialLimit: initialLimit, MaxLimit: maxLimit, Quantile: 0.5, IsWindow: true,
+		MinLimit: minLimit, InitialLimit: initialLimit, MaxLimit: maxLimit, Quantile: 0.25, IsWindow: true,
 	})}
 }
 
