@@ -12,6 +12,9 @@ import (
 )
 
 func TestCheckReportedCorrectsKeptVersion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("scrubs 75 servers")
+	}
 	runOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
 		runSuccessfully(t, "bucket", "versioning", "genomes", "on")
 		runWithInput(t, 0, "first", "put", "-", "genomes/sample")

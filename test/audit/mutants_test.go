@@ -37,8 +37,8 @@ func newEdit(path, oldText, newText string) []overlay.Edit {
 }
 
 const (
-	// zeroSource is an entropy source that a mutant declares.
-	zeroSource = "type zeroSource struct{}\nfunc (zeroSource) Fill(p []byte) error { clear(p); return nil }\n"
+	// zeroSource is an entropy source that a mutant declares. It still fails with its inner one, as the workload expects.
+	zeroSource = "type zeroSource struct{ inner entropy.Source }\nfunc (z zeroSource) Fill(p []byte) error { defer clear(p); return z.inner.Fill(p) }\n"
 	// unexplainedOrLeaked matches the findings of the linear analysis.
 	unexplainedOrLeaked = `not a linear function|Should be zero, but was`
 )
@@ -46,7 +46,7 @@ const (
 var mutants = map[string]mutant{
 	"no random symbols from row 64 on": newMutant("TestRealSizes", unexplainedOrLeaked, newEdit("internal/coding/segment/encoder.go",
 		"offset int, data [][]byte) error {\n",
-		"offset int, data [][]byte) error {\nif blockIndex > 64 { copied := *e; copied.source = zeroSource{}; e = &copied }\n"+
+		"offset int, data [][]byte) error {\nif blockIndex > 64 { copied := *e; copied.source = zeroSource{e.source}; e = &copied }\n"+
 			"return e.encodeMutatedBlocks(w, code, blockIndex, shares, offset, data)\n}\n"+zeroSource+
 			"func (e *Encoder) encodeMutatedBlocks(w *rowWorkspace, code *mrlrc.Code, blockIndex int64, shares [][]byte, offset int, data [][]byte) error {\n")),
 	"a dealer repeats its pad every 16 KiB": newMutant("TestLargestJobs", unexplainedOrLeaked, newEdit("internal/coding/mrlrc/pad.go",

@@ -194,6 +194,7 @@ func (f *fixture) plantCoordinatedErrors(group topology.GroupID) (framed topolog
 
 // No protocol that finishes despite one liar can avoid this wrong rebuild. The right shares then have rank k exactly.
 func TestThreeCoordinatedHoldersLoseNoFile(t *testing.T) {
+	skipIfShort(t)
 	for name, group := range map[string]topology.GroupID{"in a group that stays": 3, "in a group that is drained": 0} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, selectCode, func(f *fixture) {

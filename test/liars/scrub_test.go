@@ -102,6 +102,7 @@ func TestScrubNamesEightWrongShares(t *testing.T) {
 }
 
 func TestFindingsSurviveRestartsAndNewCoordinators(t *testing.T) {
+	skipIfShort(t)
 	runFixture(t, selectCode, func(f *fixture) {
 		repairtest.PlantWrongShare(f.t, f.GetServer(getServer(2, 3)).Store, f.entries[1].ID, 0)
 		startedAt := time.Now()
@@ -135,6 +136,7 @@ func TestFindingsSurviveRestartsAndNewCoordinators(t *testing.T) {
 }
 
 func TestPassIsCompleteOnlyWithAllServers(t *testing.T) {
+	skipIfShort(t)
 	runFixture(t, selectCode, func(f *fixture) {
 		f.plantWrongShares(getServer(2, 3))
 		f.Stop("g02s03")
@@ -152,6 +154,7 @@ func TestPassIsCompleteOnlyWithAllServers(t *testing.T) {
 }
 
 func TestPassWithoutFailingServerIsNotComplete(t *testing.T) {
+	skipIfShort(t)
 	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
 		f.liars.AddLiar(getServer(2, 3), repairtest.WrongNonces)
 		repairtest.PlantWrongShare(f.t, f.GetServer(getServer(4, 1)).Store, f.entries[0].ID, 0)
@@ -195,6 +198,7 @@ func TestCompletePassHasFoundAllBitRot(t *testing.T) {
 }
 
 func TestPassObeysRepairLimitAndEndsUnderWrites(t *testing.T) {
+	skipIfShort(t)
 	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
 		// A pass that followed the writes would fall further behind with each step.
 		bytesPerSecond := f.entries[0].ShareLength / 4

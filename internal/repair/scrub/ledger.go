@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,16 +91,16 @@ type ledger struct {
 	fs        vfs.FS
 	directory string
 	logger    *slog.Logger
-	// contents is replaced, never modified. writeMutex orders the changes.
-	contents   atomic.Pointer[ledgerContents]
-	writeMutex sync.Mutex
+	// contents is replaced, never modified. writeTurn, which is held while the disk works, orders the changes.
+	contents  atomic.Pointer[ledgerContents]
+	writeTurn chan struct{}
 	// written is the encoding that the file holds.
 	written []byte
 }
 
 // loadLedger returns an empty ledger if the file is damaged. The group's coordinator then sends its own.
 func loadLedger(fileSystem vfs.FS, directory string, logger *slog.Logger) *ledger {
-	l, contents := &ledger{fs: fileSystem, directory: directory, logger: logger}, &ledgerContents{}
+	l, contents := &ledger{fs: fileSystem, directory: directory, logger: logger, writeTurn: make(chan struct{}, 1)}, &ledgerContents{}
 	if err := l.readFile(contents); err != nil {
 		if contents = (&ledgerContents{}); !errors.Is(err, fs.ErrNotExist) {
 			logger.Warn("read the scrub's ledger", "error", err)
@@ -134,8 +133,8 @@ func (l *ledger) getContents() *ledgerContents { return l.contents.Load() }
 // updateContents applies change and makes the result durable. If the disk refuses that, the change holds in memory, and
 // the group's other copies remain.
 func (l *ledger) updateContents(change func(*ledgerContents)) {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
+	l.writeTurn <- struct{}{}
+	defer func() { <-l.writeTurn }()
 	previous := l.getContents()
 	contents := &ledgerContents{Findings: slices.Clone(previous.Findings), Passes: slices.Clone(previous.Passes)}
 	change(contents)

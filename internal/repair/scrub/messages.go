@@ -213,7 +213,12 @@ func (c *CodewordChecker) handleUpdate(_ context.Context, peer *identity.Peer, u
 			return nil, err
 		}
 	}
+	previousCount := c.GetFindingCount()
 	c.applyUpdate(sender, update)
+	if count := c.GetFindingCount(); count > previousCount {
+		// Any server can report a false finding, which lasts until its next check.
+		c.options.Logger.Warn("a server reported inconsistent segments", "sender", peer.Name, "finding_count", count)
+	}
 	return &struct{}{}, nil
 }
 
