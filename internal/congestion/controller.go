@@ -149,7 +149,7 @@ func (c *Controller) ObserveDelay(now, startTime time.Time, delay, target time.D
 
 // Observe is ObserveDelay for a whole sample.
 func (c *Controller) Observe(now time.Time, sample Sample, target time.Duration) {
-	if now.Sub(c.lastSampleAt) > resetTimeout {
+	if !c.lastSampleAt.IsZero() && now.Sub(c.lastSampleAt) > resetTimeout {
 		*c = *New(c.settings)
 	}
 	c.lastSampleAt, c.lowestDelay = now, min(c.lowestDelay, sample.Delay)

@@ -22,6 +22,11 @@ const (
 	collapseDivisor = 4
 )
 
+// RecordTimeout halves the limit of a window whose link is too congested to deliver a sample.
+func (c *Controller) RecordTimeout() {
+	c.limit, c.hasQueued = max(c.settings.MinLimit, c.limit/2), true
+}
+
 // showsWindow reports whether sample has met the queue that the limit causes. The start of a burst has not.
 func (c *Controller) showsWindow(sample Sample, target time.Duration) bool {
 	return sample.IsAlone && c.isLimited || sample.Load >= c.limit/2 || sample.Load >= c.limit/drainDivisor && sample.Delay > c.base+target
@@ -62,5 +67,5 @@ func (c *Controller) getWindowFactor(factor, headroom, latency float64) float64 
 	if excessCount := c.emptyRoundCount - restartRoundCount; excessCount > 0 {
 		factor = max(factor, 1+headroom*float64(excessCount)/restartRoundCount)
 	}
-	return min(max(factor, 1.0/startupFactor), startupFactor)
+	return min(max(factor, 1.0/collapseDivisor), startupFactor)
 }

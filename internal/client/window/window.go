@@ -37,6 +37,8 @@ const (
 	// Before the first measurement, the delay is at least initialProbeDelay.
 	initialProbeDelay = 500 * time.Millisecond
 	maxProbeDelay     = 4 * time.Second
+	// A full window halves after each stallTimeout in which nothing completes.
+	stallTimeout = time.Second
 )
 
 // Sender starts calls as transport.Client does.
@@ -89,6 +91,8 @@ type Window struct {
 	sendTimer    *time.Timer
 	probeTimer   *time.Timer
 	probeBackoff wait.Backoff
+	// timeoutTime is when stallTimeout last passed.
+	timeoutTime time.Duration
 }
 
 // New returns a Window whose calls go to sender.
@@ -210,6 +214,10 @@ func (w *Window) sendProbe() {
 	isStalled := wait.GetMonotonicTime()-w.GetDeliveryTime() >= delay
 	if isStalled {
 		delay = max(delay, w.probeBackoff.GetNextDelay(maxProbeDelay))
+	}
+	if now := wait.GetMonotonicTime(); isStalled && w.queue.Len() > 0 && now-max(w.GetDeliveryTime(), w.rotationTime, w.timeoutTime) > stallTimeout {
+		w.timeoutTime = now
+		w.link.controller.RecordTimeout()
 	}
 	if w.queue.Len() == 0 {
 		w.probeTimer = nil
