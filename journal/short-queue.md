@@ -45,3 +45,6 @@ The window uses `congestion.Controller`, and drains with repair at multiples of 
 ## Left
 
 If one path is far narrower than the others, the first flights are sized for the wide ones. In the model, with 20 Mbit/s beside unlimited paths, the queue then averaged 240 ms between the 10th and the 20th second.
+
+32 processes that start together at 10 Mbit/s spend half of the link on handshakes, and their dials time out. On the saturated machine a get failed in the previous release too: the fetch ended with 53 shares, and
+its successor began from nothing. A fetch whose own shares were slow now keeps them and repeats the failed dials. With that, and with a window that halves after each second without a delivery, one run of one passed; three earlier runs of this design had failed.

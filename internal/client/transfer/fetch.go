@@ -121,13 +121,15 @@ func (f *fetch) planRequests(deadline time.Duration) (additions mrlrc.ShareSet, 
 	defer f.mutex.Unlock()
 	now := wait.GetMonotonicTime()
 	isOverdue := !f.requested.IsEmpty() && now >= f.getOverdueTimeLocked(now)
+	// Dials time out on an overloaded link, and a new fetch would load it again with the shares that have arrived.
+	isLinkSlow := f.maxLatency > frozenTimeout && now-f.responseTime < f.engine.Timeout/2
 	switch {
 	case f.isComplete(isOverdue):
 		return additions, true, nil
 	// The remaining answers may turn a shortage into a final refusal, so they get until the fetch is overdue.
-	case f.getPending().IsEmpty() && !f.canComplete(mrlrc.ShareSet{}), f.isExpiredLocked(now, deadline),
+	case f.getPending().IsEmpty() && !f.canComplete(mrlrc.ShareSet{}, isLinkSlow), f.isExpiredLocked(now, deadline),
 		// A call to an unreachable server ends only with its dial. Meanwhile the segment may have moved.
-		isOverdue && !f.canComplete(f.engine.findUnreachable(f.servers, f.getPending())):
+		isOverdue && !f.canComplete(f.engine.findUnreachable(f.servers, f.getPending()), isLinkSlow):
 		return additions, false, f.explainShortage()
 	case isOverdue:
 		if additions, f.planTime = f.selectHedges(), now; !additions.IsEmpty() {
@@ -148,6 +150,9 @@ func (f *fetch) getOverdueTimeLocked(now time.Duration) time.Duration {
 	link, releaseTime := f.engine.window.GetEstimate(), f.flight.GetReleaseTime()
 	if f.flight.IsQueued() || releaseTime != 0 && link.TransitTime == 0 {
 		return now + link.GetLateDelay()
+	}
+	if f.getPending().IsEmpty() {
+		return f.planTime + maxHedgeMargin
 	}
 	delay := getHedgeDelay(f.maxLatency, f.bodyLength, link, releaseTime != 0 || link.IsCongested())
 	if f.isExhaustive || !f.hasHalfOfShares() || f.hedgeCount >= exhaustiveHedgeCount {

@@ -52,8 +52,13 @@ func (p *fetchPlan) isComplete(isOverdue bool) bool {
 }
 
 // canComplete reports whether rank k remains without the failed shares and the outstanding ones of unreachable servers.
-func (p *fetchPlan) canComplete(unreachable mrlrc.ShareSet) bool {
-	return p.hasRank(p.code.GetShape().GetAllShares().Subtract(p.failed).Subtract(unreachable))
+// With isLinkSlow, the client's own link may have caused the retryable failures, so those shares still count.
+func (p *fetchPlan) canComplete(unreachable mrlrc.ShareSet, isLinkSlow bool) bool {
+	remaining := p.code.GetShape().GetAllShares().Subtract(p.failed).Subtract(unreachable)
+	if isLinkSlow {
+		remaining = remaining.Union(p.retryable)
+	}
+	return p.hasRank(remaining)
 }
 
 // selectRequests returns the shares that make up rank k with those still expected, and marks them as requested.

@@ -8,6 +8,17 @@ import (
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 )
 
+func TestFetchOnSlowLinkKeepsItsSharesAndRepeatsFailedDials(t *testing.T) {
+	code, err := mrlrc.GetCode(defaultShape, 54, 12)
+	require.NoError(t, err)
+	all, failed := defaultShape.GetAllShares(), defaultShape.GetZoneShares(0).Union(defaultShape.GetZoneShares(1))
+	plan := fetchPlan{code: code, requested: all, received: all.Subtract(failed), failed: failed, retryable: failed}
+	require.False(t, plan.canComplete(mrlrc.ShareSet{}, false))
+	require.True(t, plan.canComplete(mrlrc.ShareSet{}, true))
+	require.Equal(t, failed, plan.selectHedges())
+	require.Equal(t, failed, plan.getPending())
+}
+
 func TestFetchDoesNotWaitForEachPausedServer(t *testing.T) {
 	code, err := mrlrc.GetCode(defaultShape, 54, 12)
 	require.NoError(t, err)
