@@ -45,12 +45,12 @@ func (c *restartCheck) hasIntactRecord(share *expectedShare, inlineData []byte) 
 			}
 			position += distance
 			start := bytes.LastIndex(file.contents[:position], binary.LittleEndian.AppendUint32(nil, recordMagic))
-			dataOffset := position + len(share.descriptor.Nonce)
-			if inlineData != nil {
-				dataOffset = position + bytes.Index(file.contents[position:], inlineData)
+			if start < 0 {
+				continue
 			}
-			if start >= 0 && dataOffset > position && dataOffset-start < maxHeaderLength &&
-				c.isRangeIntact(name, start, dataOffset+len(inlineData)) {
+			descriptorLength, markCount := binary.LittleEndian.Uint32(file.contents[start+24:]), binary.LittleEndian.Uint32(file.contents[start+28:])
+			dataOffset := start + recordHeaderSize + alignRecordLength(int(descriptorLength)) + int(markCount)*markSize
+			if dataOffset > position && bytes.HasPrefix(file.contents[dataOffset:], inlineData) && c.isRangeIntact(name, start, dataOffset+len(inlineData)) {
 				return true
 			}
 		}
