@@ -41,11 +41,9 @@ func (s *simulation) runReturnAfterRecovery() {
 	s.stopServers(s.config.ListServers())
 	s.rollBackDisks(images)
 	late := excludeServers(survivors, group)
-	if s.drawChance(40) {
-		// The servers that start first may then be too few to know of the recovery.
-		others := excludeServers(s.config.ListServers(), group, missing)
-		late = append(late, drawSubset(s.random, others, s.random.IntN(len(others)+1))...)
-	}
+	// Often none of the servers that start first knows of the recovery.
+	others := excludeServers(s.config.ListServers(), group, missing)
+	late = append(late, drawSubset(s.random, others, drawElement(s.random, []int{0, s.random.IntN(len(others)), len(others)}))...)
 	s.startServers(excludeServers(s.config.ListServers(), late))
 	s.readWithNewClients()
 }
