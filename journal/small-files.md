@@ -72,3 +72,15 @@ backoff; it was not measured here.
   busy client. It was not built.
 - After these changes the read profile is flat: outside the kernel's scheduler, no function has more than 4%. The remaining
   cost is 61 messages per file, which the code's dimension sets.
+
+## Counts after write tokens and the index on disk
+
+One run each with `coset bench` on 75 processes, at a load average above 200, from `/proc`. The servers' figures are sums over all 75, and include their idle work.
+
+| Per write | Servers: CPU ms | read and write calls | wake-ups | Client: CPU ms |
+|---|---|---|---|---|
+| 4 KB, 128 at once: first release; now | 9.3; 13.6 | 45; 72 | 103; 147 | 1.8; 3.4 |
+| 8 MiB, 8 at once: first release; now | 174; 255 | 1,491; 2,014 | 1,827; 2,386 | 71; 70 |
+
+The largest item of the servers' profile after context switches was the search of Pebble's memtable, 8%, on every server. In the client, the write key and the signature took 4%, and the encoding of the 75 headers 5%.
+None of this is removed yet. The window of `short-queue.md` changed nothing measurable in three alternating runs.
