@@ -20,10 +20,16 @@ type mailboxKey struct {
 	position int
 }
 
+// mailbox is the state of one incomplete message.
+type mailbox struct {
+	// position is that of the message among those of its inbox.
+	position, receivedBytes int
+}
+
 // inbox collects a job's messages of one kind: exactly one of messageBytes bytes for each key.
 type inbox struct {
 	messageBytes int
-	// isSummed makes the inbox add each message to the first, and keep only that one.
+	// isSummed makes the inbox add each fragment to one sum as it arrives, and keep only that sum.
 	isSummed bool
 	// The message of each of maskSenders ends in maskBytes more bytes, which go to masks.
 	maskSenders []topology.ServerID
@@ -34,32 +40,38 @@ type inbox struct {
 	arrival chan struct{}
 
 	mutex sync.Mutex
-	// empty maps the key of each unfilled mailbox to its position in bodies.
-	empty  map[mailboxKey]int
+	// incomplete holds the mailboxes that still lack bytes, and isFilled marks the positions of the others.
+	incomplete map[mailboxKey]mailbox
+	isFilled   []bool
+	// bodies holds the message at each position, or the sum at position 0.
 	bodies []*buffer.Buffer
-	// partial holds the fragments so far of each incomplete message.
-	partial map[mailboxKey]*buffer.Buffer
 }
 
 // newInbox returns an inbox with positionCount mailboxes for each of senders.
 func newInbox(senders []topology.ServerID, positionCount, messageBytes int) *inbox {
-	b := &inbox{messageBytes: messageBytes, complete: make(chan struct{}), partial: map[mailboxKey]*buffer.Buffer{}}
-	b.arrival = make(chan struct{}, 1)
-	b.empty = make(map[mailboxKey]int, len(senders)*positionCount)
+	b := &inbox{messageBytes: messageBytes, complete: make(chan struct{}), arrival: make(chan struct{}, 1)}
+	b.incomplete = make(map[mailboxKey]mailbox, len(senders)*positionCount)
 	for _, sender := range senders {
 		for position := range positionCount {
-			b.empty[mailboxKey{sender, position}] = len(b.empty)
+			b.incomplete[mailboxKey{sender, position}] = mailbox{position: len(b.incomplete)}
 		}
 	}
-	b.bodies = make([]*buffer.Buffer, len(b.empty))
-	if len(b.empty) == 0 {
+	b.isFilled, b.bodies = make([]bool, len(b.incomplete)), make([]*buffer.Buffer, len(b.incomplete))
+	if len(b.incomplete) == 0 {
 		close(b.complete)
 	}
 	return b
 }
 
-// getCapacityBytes counts every mailbox also for a sum, because the fragments of all messages may be incomplete at once.
-func (b *inbox) getCapacityBytes() int { return len(b.bodies) * b.messageBytes }
+// enableSum sets isSummed before the first delivery, unless there is nothing to add.
+func (b *inbox) enableSum() {
+	if len(b.bodies) > 1 {
+		b.isSummed, b.bodies = true, b.bodies[:1]
+	}
+}
+
+// getCapacityBytes counts every mailbox also for a sum, because the transport may be receiving all messages at once.
+func (b *inbox) getCapacityBytes() int { return len(b.isFilled) * b.messageBytes }
 
 func (b *inbox) getMessageBytes(key mailboxKey) int {
 	if slices.Contains(b.maskSenders, key.sender) {
@@ -68,72 +80,64 @@ func (b *inbox) getMessageBytes(key mailboxKey) int {
 	return b.messageBytes
 }
 
-// deliverFragment is deliver for the next part of a message.
-func (b *inbox) deliverFragment(key mailboxKey, delivery *Delivery, fragment *buffer.Buffer) error {
-	if delivery.Offset == 0 && delivery.RemainingBytes == 0 {
-		return b.deliver(key, fragment)
-	}
-	defer eraseBuffer(fragment)
-	body, err := b.appendFragment(key, delivery, fragment.GetBytes())
-	if body == nil {
-		return err
-	}
-	return b.deliver(key, body)
-}
-
-// appendFragment returns the message if fragment completes it.
-func (b *inbox) appendFragment(key mailboxKey, delivery *Delivery, fragment []byte) (*buffer.Buffer, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	body := b.partial[key]
-	_, isExpected := b.empty[key]
-	if !isExpected || delivery.Offset != len(body.GetBytes()) ||
-		delivery.RemainingBytes < 0 || delivery.RemainingBytes != b.getMessageBytes(key)-delivery.Offset-len(fragment) {
-		return nil, errcode.New(errcode.Invalid, "unexpected or repeated repair fragment of %d bytes at offset %d from %s",
-			len(fragment), delivery.Offset, key.sender)
-	}
-	if body == nil {
-		body = buffer.Get(b.getMessageBytes(key))
-		body.Bytes, b.partial[key] = body.Bytes[:0], body
-	}
-	body.Bytes = append(body.Bytes, fragment...)
-	if delivery.RemainingBytes > 0 {
-		return nil, nil
-	}
-	delete(b.partial, key)
-	return body, nil
-}
-
-// deliver takes ownership of body, also when it refuses it.
+// deliver is deliverFragment for a whole message.
 func (b *inbox) deliver(key mailboxKey, body *buffer.Buffer) error {
+	return b.deliverFragment(key, &Delivery{}, body)
+}
+
+// deliverFragment accepts the next part of a message. It takes ownership of fragment, also when it refuses it.
+func (b *inbox) deliverFragment(key mailboxKey, delivery *Delivery, fragment *buffer.Buffer) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	position, isExpected := b.empty[key]
-	if length := len(body.GetBytes()); !isExpected || length != b.getMessageBytes(key) {
-		eraseBuffer(body)
-		return errcode.New(errcode.Invalid, "unexpected or repeated repair message of %d bytes from %s", length, key.sender)
+	box, isExpected := b.incomplete[key]
+	offset, length := delivery.Offset, len(fragment.GetBytes())
+	if !isExpected || offset != box.receivedBytes || length == 0 ||
+		delivery.RemainingBytes < 0 || delivery.RemainingBytes != b.getMessageBytes(key)-offset-length {
+		eraseBuffer(fragment)
+		return errcode.New(errcode.Invalid, "unexpected or repeated repair message of %d bytes at offset %d from %s", length, offset, key.sender)
 	}
-	if mask := body.Bytes[b.messageBytes:]; len(mask) > 0 {
+	if maskStart := max(0, b.messageBytes-offset); maskStart < length {
+		mask := fragment.Bytes[maskStart:]
+		maskDelivery := Delivery{Offset: offset + maskStart - b.messageBytes, RemainingBytes: delivery.RemainingBytes}
 		// A sender that has delivered another mask before keeps that one.
-		_ = b.masks.deliver(key, cloneToBuffer(mask))
+		_ = b.masks.deliverFragment(key, &maskDelivery, cloneToBuffer(mask))
 		clear(mask)
-		body.Bytes = body.Bytes[:b.messageBytes]
+		fragment.Bytes = fragment.Bytes[:maskStart]
 	}
-	switch {
-	case !b.isSummed:
-		b.bodies[position] = body
-	case b.bodies[0] == nil:
-		b.bodies = append(b.bodies[:0], body)
-	default:
-		gf64.Add(b.bodies[0].Bytes, body.Bytes)
-		eraseBuffer(body)
+	b.storeFragmentLocked(box.position, min(offset, b.messageBytes), fragment)
+	if box.receivedBytes += length; delivery.RemainingBytes > 0 {
+		b.incomplete[key] = box
+		return nil
 	}
-	delete(b.empty, key)
+	delete(b.incomplete, key)
+	b.isFilled[box.position] = true
 	wait.SendSignal(b.arrival)
-	if len(b.empty) == 0 {
+	if len(b.incomplete) == 0 {
 		close(b.complete)
 	}
 	return nil
+}
+
+// storeFragmentLocked takes ownership of fragment, and puts it at offset in the message at position, or adds it to the sum.
+func (b *inbox) storeFragmentLocked(position, offset int, fragment *buffer.Buffer) {
+	if b.isSummed {
+		position = 0
+	}
+	if b.bodies[position] == nil {
+		if len(fragment.Bytes) == b.messageBytes {
+			b.bodies[position] = fragment
+			return
+		}
+		if b.bodies[position] = buffer.Get(b.messageBytes); b.isSummed {
+			clear(b.bodies[position].Bytes)
+		}
+	}
+	if destination := b.bodies[position].Bytes[offset:][:len(fragment.Bytes)]; b.isSummed {
+		gf64.Add(destination, fragment.Bytes)
+	} else {
+		copy(destination, fragment.Bytes)
+	}
+	eraseBuffer(fragment)
 }
 
 // wait returns the messages in the order of the senders and positions, or their sum. They are valid until erase.
@@ -157,7 +161,7 @@ func (b *inbox) waitForMessage(ctx context.Context, position int) ([]byte, error
 		b.mutex.Lock()
 		var body *buffer.Buffer
 		isExpected := position < len(b.bodies)
-		if isExpected {
+		if isExpected && b.isFilled[position] {
 			body = b.bodies[position]
 		}
 		b.mutex.Unlock()
@@ -179,7 +183,7 @@ func (b *inbox) explainFailure(cause error) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if errors.Is(cause, errMessageTimeout) {
-		for key := range b.empty {
+		for key := range b.incomplete {
 			return &participantError{key.sender, cause}
 		}
 	}
@@ -193,10 +197,7 @@ func (b *inbox) erase() {
 	for _, body := range b.bodies {
 		eraseBuffer(body)
 	}
-	for _, body := range b.partial {
-		eraseBuffer(body)
-	}
-	b.empty, b.bodies, b.partial = nil, nil, nil
+	b.incomplete, b.bodies = nil, nil
 }
 
 // eraseBuffer zeroes a buffer before it returns to its pool, so that no later user of the memory finds a pad in it.

@@ -1,6 +1,9 @@
 package repair
 
 import (
+	"context"
+	"crypto/subtle"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +27,40 @@ func TestInboxAcceptsOnlyConsecutiveFragments(t *testing.T) {
 	messages, err := box.wait(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, [][]byte{[]byte("abcdefgh")}, messages)
+}
+
+// Every fragment length makes some fragment end before, at and after the start of the mask, and within a symbol.
+func TestInboxSumsInterleavedFragmentsAndTheirMasks(t *testing.T) {
+	const padBytes = 40
+	senders, random := []topology.ServerID{{Slot: 0}, {Slot: 1}, {Slot: 2}}, rand.NewChaCha8([32]byte{})
+	for fragmentBytes := 1; fragmentBytes <= padBytes+maskBytes; fragmentBytes++ {
+		pads, masks := newInbox(senders, 1, padBytes), newInbox(senders, 1, maskBytes)
+		pads.enableSum()
+		masks.enableSum()
+		pads.maskSenders, pads.masks = senders, masks
+		expected := make([]byte, padBytes+maskBytes)
+		for offset := 0; offset < len(expected); offset += fragmentBytes {
+			for _, sender := range senders {
+				fragment := make([]byte, min(fragmentBytes, len(expected)-offset))
+				_, _ = random.Read(fragment)
+				subtle.XORBytes(expected[offset:], expected[offset:], fragment)
+				delivery := &Delivery{Offset: offset, RemainingBytes: len(expected) - offset - len(fragment)}
+				require.NoError(t, pads.deliverFragment(mailboxKey{sender: sender}, delivery, cloneToBuffer(fragment)))
+			}
+		}
+		for box, expectedSum := range map[*inbox][]byte{pads: expected[:padBytes], masks: expected[padBytes:]} {
+			sum, err := box.wait(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, [][]byte{expectedSum}, sum, "fragments of %d bytes", fragmentBytes)
+		}
+	}
+}
+
+func TestInboxWithholdsAnIncompleteMessage(t *testing.T) {
+	box := newInbox([]topology.ServerID{{}}, 1, 8)
+	require.NoError(t, box.deliverFragment(mailboxKey{}, &Delivery{RemainingBytes: 5}, cloneToBuffer([]byte("abc"))))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := box.waitForMessage(ctx, 0)
+	require.ErrorIs(t, err, context.Canceled)
 }

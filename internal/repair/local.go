@@ -37,7 +37,7 @@ func (a *attempt) createLocalInboxes() {
 		a.inboxes[kind] = newInbox(nil, 0, 0)
 	}
 	a.inboxes[KindPackedShare], a.inboxes[KindPackedSum] = newInbox(a.plan.helpers, 1, messageBytes), newInbox(slots, 1, messageBytes)
-	a.inboxes[KindPackedShare].isSummed = true
+	a.inboxes[KindPackedShare].enableSum()
 	a.reservedBytes += a.getJobBytes() + a.layout.getLaneBytes()
 }
 

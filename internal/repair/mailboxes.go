@@ -49,7 +49,7 @@ func (a *attempt) createInboxes() {
 		KindPackedSum:    newInbox(nil, 0, 0),
 	}
 	for _, kind := range []Kind{KindKeyPad, KindAggregate, KindKeyMask, KindDataMask} {
-		a.inboxes[kind].isSummed = true
+		a.inboxes[kind].enableSum()
 	}
 	for padKind, maskKind := range maskKinds {
 		a.inboxes[padKind].maskSenders, a.inboxes[padKind].masks = senders[maskKind], a.inboxes[maskKind]
