@@ -15,6 +15,9 @@ const (
 	minDrawSize = 256
 )
 
+// zeros is the plaintext and the nonce of every draw. It is never written, so the kernel backs it with one page, which stays in the cache.
+var zeros [maxDrawSize]byte
+
 // chachaSource is the ChaCha20 key stream under a new key from the kernel for every draw. The kernel's
 // generator is ChaCha20 too, so this adds no assumption to it. The health tests run on the kernel's output.
 type chachaSource struct{ kernel Source }
@@ -47,8 +50,7 @@ func (s chachaSource) fillDraw(p []byte) error {
 	// The cipher holds a copy of the key, and has no method that erases it.
 	defer reflect.ValueOf(cipher).Elem().SetZero()
 	stream := p[:len(p)-chacha20poly1305.Overhead]
-	clear(stream)
-	cipher.Seal(stream[:0], make([]byte, chacha20poly1305.NonceSize), stream, nil)
+	cipher.Seal(stream[:0], zeros[:chacha20poly1305.NonceSize], zeros[:len(stream)], nil)
 	copy(p[len(stream):], fromKernel[chacha20poly1305.KeySize:])
 	return nil
 }
