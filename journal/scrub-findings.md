@@ -39,7 +39,8 @@ gets a wrong, verified share, and the source erases the right one. `TestThreeCoo
 Such a file needs `rewrite`, because repair takes no helper from outside the placement.
 
 A read erases a zone and 3 more shares. Decoding all 171,000 choices would take about 25 s by estimate. Testing each against the 6 symbols of the
-syndrome leaves at most 455 per zone in this attack, and the recovery of a row took 0.14 s.
+syndrome leaves at most 455 per zone in this attack, and the recovery of a row took 0.14 s. The simulation then found that without local parities every triple
+can explain it: one diagnosis decoded 40,000 candidates. They are now limited, and a diagnosis, which needs a rank above k, skips them.
 
 ## Where findings live
 

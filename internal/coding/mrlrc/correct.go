@@ -8,13 +8,8 @@ import "github.com/tinmoor/coset/internal/coding/gf64"
 // The result is the original if at most (rank(available)-k)/2 symbols are wrong. Beyond that, servers that choose their
 // errors together can make it any other, so it may only guide a retry.
 func (c *Code) CorrectWord(word []uint64, available ShareSet) []uint64 {
-	if c.shape.GetRank(available) <= c.dimension {
-		return nil
-	}
-	for consistent := range c.SearchConsistentSets(word, available) {
-		if c.shape.GetRank(consistent) > c.dimension {
-			return c.extendWord(word, c.shape.SelectIndependent(consistent.ListIndexes(), c.dimension))
-		}
+	for consistent := range c.searchConsistentSets(word, available, c.dimension+1) {
+		return c.extendWord(word, c.shape.SelectIndependent(consistent.ListIndexes(), c.dimension))
 	}
 	return nil
 }

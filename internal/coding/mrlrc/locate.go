@@ -8,7 +8,8 @@ import (
 	"github.com/tinmoor/coset/internal/coding/gf64"
 )
 
-// maxSearchAttempts bounds the random subsets that SearchConsistentSets decodes.
+// maxSearchAttempts bounds the random subsets that SearchConsistentSets decodes, and those for each erased zone. With all
+// shares of the default code, at most 1,820 triples explain one syndrome by chance.
 const maxSearchAttempts = 4096
 
 // SearchConsistentSets yields, most plausible first, distinct subsets of available that have rank
@@ -19,24 +20,33 @@ const maxSearchAttempts = 4096
 // ones. The search then erases each zone in turn, then each zone with any extraErasureCount
 // shares, and finally up to maxSearchAttempts random subsets. It depends on word only through its errors.
 func (c *Code) SearchConsistentSets(word []uint64, available ShareSet) iter.Seq[ShareSet] {
+	return c.searchConsistentSets(word, available, c.dimension)
+}
+
+// searchConsistentSets is SearchConsistentSets for the sets of minRank or more.
+func (c *Code) searchConsistentSets(word []uint64, available ShareSet, minRank int) iter.Seq[ShareSet] {
 	return func(yield func(ShareSet) bool) {
 		rank := c.shape.GetRank(available)
-		if rank < c.dimension {
+		if rank < minRank {
 			return
 		}
 		locator := newErrorLocator(c, word, (rank-c.dimension)/2)
-		attempted, yielded := map[ShareSet]bool{}, []ShareSet{}
-		for subset := range c.generateSubsets(word, available) {
+		attempted, yielded := map[ShareSet]bool{}, map[ShareSet]bool{}
+		// redundant holds the few yielded sets above rank k, each of which contains many subsets.
+		var redundant []ShareSet
+		for subset := range c.generateSubsets(word, available, minRank) {
 			isDecoded := func(consistent ShareSet) bool { return subset.Subtract(consistent).IsEmpty() }
-			if subset.Count() < c.dimension || attempted[subset] || slices.ContainsFunc(yielded, isDecoded) {
+			if subset.Count() < c.dimension || attempted[subset] || slices.ContainsFunc(redundant, isDecoded) {
 				continue
 			}
 			attempted[subset] = true
 			consistent := locator.findConsistentSet(subset, available)
-			if c.shape.GetRank(consistent) < c.dimension || slices.Contains(yielded, consistent) {
+			if c.shape.GetRank(consistent) < minRank || yielded[consistent] {
 				continue
 			}
-			yielded = append(yielded, consistent)
+			if yielded[consistent] = true; c.shape.GetRank(consistent) > c.dimension {
+				redundant = append(redundant, consistent)
+			}
 			// If word is a codeword on all of available, every subset decodes to it.
 			if !yield(consistent) || consistent == available {
 				return
@@ -46,7 +56,7 @@ func (c *Code) SearchConsistentSets(word []uint64, available ShareSet) iter.Seq[
 }
 
 // generateSubsets yields linearly independent subsets of available.
-func (c *Code) generateSubsets(word []uint64, available ShareSet) iter.Seq[ShareSet] {
+func (c *Code) generateSubsets(word []uint64, available ShareSet, minRank int) iter.Seq[ShareSet] {
 	return func(yield func(ShareSet) bool) {
 		rank := c.shape.GetRank(available)
 		// The zone -1 is empty, so the first subset erases nothing.
@@ -56,9 +66,13 @@ func (c *Code) generateSubsets(word []uint64, available ShareSet) iter.Seq[Share
 			}
 		}
 		for zone := range c.shape.ZoneCount {
+			count := 0
 			for agreeing := range c.generateAgreeingSets(word, available.Subtract(c.shape.GetZoneShares(zone))) {
-				if !yield(c.shape.SelectIndependent(agreeing.ListIndexes(), c.dimension)) {
+				if c.shape.GetRank(agreeing) >= minRank && !yield(c.shape.SelectIndependent(agreeing.ListIndexes(), c.dimension)) {
 					return
+				}
+				if count++; count == maxSearchAttempts {
+					break
 				}
 			}
 		}
