@@ -98,6 +98,9 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 		return *record, errcode.New(errcode.Unavailable, unconfirmed, "the keys are removed", len(names), record.ServerCount, "their shares", strings.Join(names, " "))
 	case len(names) > 0:
 		return *record, errcode.New(errcode.Unavailable, unconfirmed, noMatch, len(names), record.ServerCount, "earlier versions", strings.Join(names, " "))
+	case !hasMatch && record.QuarantinedShareCount > 0:
+		return *record, errcode.New(errcode.NotFound, "%s; the servers keep %d quarantined shares that belong to no key, and may be of its earlier versions",
+			noMatch, record.QuarantinedShareCount)
 	case !hasMatch:
 		return *record, errcode.New(errcode.NotFound, "%s", noMatch)
 	default:

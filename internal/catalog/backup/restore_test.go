@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -211,5 +212,26 @@ func TestKeptVersionsSurviveRestore(t *testing.T) {
 		bucket, err := f.client.StatBucket(ctx, clustertest.Bucket)
 		require.NoError(f.t, err)
 		require.True(f.t, bucket.Versioning == coset.VersioningEnabled && bucket.VersionExpiry == expiry && bucket.KeptCount == 4)
+	})
+}
+
+// The upload epoch of the deleted version was open at the backup, so no sweep may erase its share before the release.
+func TestServerThatReturnsAfterRestoreErasesWhatDiedBeforeTheBackup(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		version, err := f.Session.Catalog.Lookup(f.t.Context(), clustertest.Bucket, "key1")
+		require.NoError(f.t, err)
+		ids, holder := []segment.ID{version.Head.Descriptor.ComputeID()}, topology.ServerID{Group: 2, Slot: 5}
+		f.WaitUntilHealthy()
+		require.Error(f.t, f.GetServer(holder).Store.CheckErased(ids))
+		f.Kill(holder.String())
+		require.NoError(f.t, f.client.Delete(f.t.Context(), clustertest.Bucket, "key1"))
+		time.Sleep(2 * sweepInterval)
+		others := slices.DeleteFunc(slices.Clone(f.GetConfig().ListServers()), func(server topology.ServerID) bool { return server == holder })
+		f.writeBackup()
+		f.restoreCatalog(f.Administrator, clustertest.FormatTargets(others...)...)
+		f.Start(holder.String())
+		_, err = f.client.Purge(f.t.Context(), clustertest.Bucket, "key1", coset.PurgeOptions{})
+		require.ErrorIs(f.t, err, coset.ErrNotFound)
+		require.NoError(f.t, f.GetServer(holder).Store.CheckErased(ids))
 	})
 }

@@ -152,6 +152,31 @@ func TestWriteOnceBucketRefusesOverwritesAndDeletesByLabs(t *testing.T) {
 	h.requireCode(errcode.OK, makeDelete("key"))
 }
 
+func TestDeadLogKeepsItsStatementsAcrossRestores(t *testing.T) {
+	h := newHarness(t)
+	var expected []catalog.Statement
+	var lostCursor uint64
+	for range 2 {
+		head := h.commitKey("key", 1)
+		h.requireCode(errcode.OK, makeDelete("key"))
+		h.advanceClock(2 * testRetention)
+		expected = append(expected, catalog.Statement{ID: head.Descriptor.ComputeID(), State: catalog.ShareDead})
+		lostCursor = h.GetDeadLogCursor(0) + 5
+		h.restoreState()
+	}
+	end := h.GetDeadLogCursor(0)
+	for cursor, expectedPage := range map[uint64]catalog.DeadLogPage{
+		0:              {Statements: expected[:1], NextCursor: 1, IsTruncated: true},
+		1:              {Statements: expected[1:], NextCursor: lostCursor - 5, IsTruncated: true, WasTrimmed: true},
+		lostCursor - 5: {NextCursor: end, WasTrimmed: true},
+		lostCursor:     {NextCursor: end, WasTrimmed: true},
+		end:            {NextCursor: end},
+		end + 1:        {NextCursor: end, WasTrimmed: true},
+	} {
+		require.Equal(t, &expectedPage, h.ListDeadSegments(&catalog.DeadLogRequest{Group: 0, Cursor: cursor}), "cursor %d", cursor)
+	}
+}
+
 func TestRestoreProtectsSharesOfLostCommits(t *testing.T) {
 	h := newHarness(t)
 	abandoned := h.newSegment(1)

@@ -124,5 +124,5 @@ type expiryTask struct {
 	FirstSequence uint64
 }
 
-// deadLogBounds says that a group's dead log holds the statements with cursors in (Start, End].
+// deadLogBounds says that a group's dead log holds the statements with cursors in (Start, End]. A restore leaves the earlier ones below Start.
 type deadLogBounds struct{ Start, End uint64 }

@@ -31,7 +31,10 @@ func (t *transaction) finishRestore(initialization *Initialization) {
 	t.counters.Sequence = skipAhead(t.counters.Sequence)
 	for _, group := range clusterMap.Groups {
 		cursor := skipAhead(t.GetDeadLogCursor(group.ID))
-		t.trimDeadLog(group.ID, cursor)
+		// The statements are still true, and a server that is down needs them. Voters of the previous release discard them.
+		if !t.config.IsUpgraded() {
+			t.trimDeadLog(group.ID, cursor)
+		}
 		t.storeRecord(makeKey(tableDeadLogBounds, uint64(group.ID)), &deadLogBounds{Start: cursor, End: cursor})
 	}
 	t.appendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.counters.Totals.ObjectCount))

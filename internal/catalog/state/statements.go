@@ -12,19 +12,25 @@ import (
 // behind classifies all its shares instead.
 const deadLogCapacity = 1 << 18
 
-// ListDeadSegments returns one page of a group's dead log.
+// ListDeadSegments returns one page of a group's dead log, with consecutive cursors. The statements that precede a restore are
+// below the log's start, and the gap after them counts as trimmed.
 func (v *View) ListDeadSegments(request *catalog.DeadLogRequest) *catalog.DeadLogPage {
 	bounds := v.getDeadLogBounds(request.Group)
 	page := &catalog.DeadLogPage{NextCursor: request.Cursor}
-	if page.WasTrimmed = request.Cursor < bounds.Start || request.Cursor > bounds.End; page.WasTrimmed {
+	if page.WasTrimmed = request.Cursor > bounds.End; page.WasTrimmed {
 		page.NextCursor = bounds.Start
 	}
 	for key, statement := range scanAfter[catalog.Statement](v, tableDeadLog, uint64(request.Group), page.NextCursor) {
-		if page.IsTruncated = len(page.Statements) == catalog.MaxSegmentBatchSize; page.IsTruncated {
+		hasGap := getLastNumber(key) != page.NextCursor+1
+		if len(page.Statements) == catalog.MaxSegmentBatchSize || hasGap && len(page.Statements) > 0 {
 			break
 		}
-		page.Statements, page.NextCursor = append(page.Statements, *statement), getLastNumber(key)
+		page.Statements, page.NextCursor, page.WasTrimmed = append(page.Statements, *statement), getLastNumber(key), page.WasTrimmed || hasGap
 	}
+	if len(page.Statements) == 0 && page.NextCursor < bounds.Start {
+		page.NextCursor, page.WasTrimmed = bounds.Start, true
+	}
+	page.IsTruncated = len(page.Statements) > 0 && page.NextCursor < bounds.End
 	return page
 }
 

@@ -24,7 +24,8 @@ func WaitUntilErased(ctx context.Context, client *transport.Client, servers []to
 	responses := map[topology.ServerID]*shareapi.CheckErasureResponse{}
 	message := shareapi.CheckErasure.NewMessage(request, nil)
 	for deadline := time.Now().Add(timeout); ; {
-		callContext, cancel := context.WithTimeout(ctx, min(timeout, erasureCallTimeout))
+		// A server refuses the first call, so a silent one must leave time for a second round.
+		callContext, cancel := context.WithTimeout(ctx, min(timeout/2, erasureCallTimeout))
 		done, failures := make(chan *transport.Call, len(servers)), map[topology.ServerID]error{}
 		for _, server := range servers {
 			client.Go(callContext, server, &transport.Call{Request: message}, done)
