@@ -54,7 +54,6 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 		newBackupCatalogCommand(flags),
 		newListUnreadableCommand(flags),
 		newQuotaCommand(flags),
-		newRecoverCatalogCommand(flags),
 		newReleaseLostSharesCommand(flags),
 		newRestoreCatalogCommand(flags),
 		newRetiredDisksCommand(flags),

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
@@ -135,8 +136,8 @@ func (r release) requireEqualReplicas() {
 }
 
 func endUpgrade(current release) {
-	current.requireSuccess("admin fetch-lineage --timeout 2m DIR/lineage.json", "cluster set-lineage --dir DIR DIR/lineage.json",
-		"admin apply-config --timeout 2m DIR/ca/cluster.signed")
+	require.Contains(current, current.requireSuccess("admin fetch-lineage --timeout 2m DIR/lineage.json", "cluster set-lineage --dir DIR DIR/lineage.json",
+		"admin apply-config --timeout 2m DIR/ca/cluster.signed"), "end the upgrade")
 }
 
 // TestUpgrade follows the steps of CHANGELOG.md, from a cluster that the previous release wrote and that is being written to.
@@ -217,4 +218,11 @@ func TestUpgrade(t *testing.T) {
 	require.Empty(t, current.requireSuccess("ls --reduced genomes"))
 	current.requireFiles(files)
 	current.requireEqualReplicas()
+
+	var status struct {
+		Leader string `json:"catalog_leader"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(current.requireSuccess("status --json")), &status))
+	current.requireSuccess("dev stop --dir DIR " + status.Leader)
+	previous.requireFailure("server --config DIR/servers/"+status.Leader+"/server.toml", "the catalog has format version 3")
 }

@@ -207,6 +207,15 @@ func listConfigChanges(current, next *topology.Config) []string {
 	if current.GetLocalRepairThreshold() != next.GetLocalRepairThreshold() {
 		add("set the local repair threshold to %d", next.GetLocalRepairThreshold())
 	}
+	if next.IsUpgraded() && !current.IsUpgraded() {
+		add("end the upgrade, after which no server can return to the previous release")
+	}
+	if next.Lineage.GetIndex() != current.Lineage.GetIndex() {
+		add("set the catalog's lineage to %v", next.Lineage)
+	}
+	if current.MinDimension != next.MinDimension {
+		add("set the lowest dimension of new files to %d", next.MinDimension)
+	}
 	if current.Timing != next.Timing {
 		add("set the timing to %+v", next.Timing)
 	}
