@@ -38,6 +38,8 @@ type Client struct {
 	certificateCheck chan struct{}
 	// hasReply is set once the catalog has answered.
 	hasReply atomic.Bool
+	// hasQueriedResult is set once the client has asked voters to confirm a mutation.
+	hasQueriedResult atomic.Bool
 }
 
 // NewClient returns a client that sends its requests through transportClient. It does no I/O.

@@ -84,6 +84,10 @@ func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *Mutation) 
 		}
 		query := &confirmedQuery[StoredResult]{decide: findEqualValue[StoredResult]}
 		query.answers = []voterAnswer[StoredResult]{{voter: call.executors[len(call.executors)-1], value: &StoredResult{Result: reply.Value}}}
+		// No latency is known yet that would keep the client away from a voter with a slow disk.
+		if !c.hasQueriedResult.Swap(true) {
+			query.spareCount = 1
+		}
 		stored, err := runQuery(ctx, c, ResultEndpoint, mutation.getResultReference(), query)
 		if err != nil {
 			return nil, newUnknownOutcomeError(err)
