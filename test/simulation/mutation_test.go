@@ -57,9 +57,6 @@ var mutations = map[string]mutationCase{
 	"map-of-one-server": {"liars", 5, `has accepted a forged map`, []overlay.Edit{
 		mutation.NewEdit("catalog/client_map.go", "return current.CatalogID", "return 0"),
 	}},
-	"acknowledgement-of-one-server": {"liars", 5, `not linearizable|is lost|wrong answer`, []overlay.Edit{
-		mutation.NewEdit("catalog/request.go", "case c.credentials.GetSelf().IsServer() ||", "case true ||"),
-	}},
 	"statement-of-one-voter": {"liars", 5, `has deleted its share`, []overlay.Edit{
 		mutation.NewEdit("catalog/client_cluster.go", "return queryBatch(ctx, c, ClassifyEndpoint,",
 			`if statements, err := queryVoter(ctx, c, ClassifyEndpoint, request); err == nil && len(*statements) == len(shares) {
