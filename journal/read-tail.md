@@ -13,8 +13,8 @@ These are round trips of 20 ms in virtual time. Each row is a test in `test/read
 |---|---|---|---|
 | 3 spare shares in the first 2 MiB | 3 slow servers, other ones for each read | 2 | 1 |
 | All 60 shares while a group is down | 6 slow servers in 4 groups | 2 | 1 |
-| The first request follows recent ranges | 64 open-ended ranges of 4 KB to 1 MiB: how many take a second round trip | 16 | 0 |
-| | Their mean share bytes | 0.72 MB | 1.38 MB |
+| The first request follows recent ranges | 64 open-ended ranges of 4 KB to 1 MiB: how many take a second round trip | 16 | 1 |
+| | Their mean share bytes | 0.72 MB | 1.34 MB |
 | The version comes from a voter in the client's site, with a hedge of its own; 8 voters are asked | 2 slow voters | 3 | 1 |
 | A removed placement is remembered | The first read of a part whose move has ended | 2 | 1 |
 

@@ -27,8 +27,12 @@ func (c *Controller) RecordTimeout() {
 	c.limit, c.hasQueued = max(c.settings.MinLimit, c.limit/2), true
 }
 
-// showsWindow reports whether sample has met the queue that the limit causes. The start of a burst has not.
+// showsWindow reports whether sample has met the queue that the limit causes. The start of a burst has not, nor has a
+// load that was allowed to exceed the limit.
 func (c *Controller) showsWindow(sample Sample, target time.Duration) bool {
+	if !sample.IsAlone && sample.Load > 1.5*c.limit {
+		return false
+	}
 	return sample.IsAlone && c.isLimited || sample.Load >= c.limit/2 || sample.Load >= c.limit/drainDivisor && sample.Delay > c.base+target
 }
 

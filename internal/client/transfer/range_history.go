@@ -24,7 +24,7 @@ type rangeHistory struct {
 
 func (h *rangeHistory) getFirstBytes() int64 { return max(minFirstBytes, h.firstBytes.Load()) }
 
-// recordAbandonedRange makes the first request cover nearly all recent ranges, with a quarter to spare. It stays below twice the
+// recordAbandonedRange makes the first request cover nearly all recent ranges, with an eighth to spare. It stays below twice the
 // mean of what those would have fetched from a first request of minFirstBytes, so a few long ranges do not inflate many short ones.
 func (h *rangeHistory) recordAbandonedRange(consumedBytes int64) {
 	h.mutex.Lock()
@@ -41,5 +41,5 @@ func (h *rangeHistory) recordAbandonedRange(consumedBytes int64) {
 	}
 	// A full history ignores its longest range.
 	longBytes := sorted[len(sorted)-1-len(sorted)/rangeHistoryLength]
-	h.firstBytes.Store(min(longBytes*5/4, 2*totalBytes/int64(len(sorted)), maxFirstBytes))
+	h.firstBytes.Store(min(longBytes*9/8, 2*totalBytes/int64(len(sorted)), maxFirstBytes))
 }

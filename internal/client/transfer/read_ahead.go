@@ -79,8 +79,8 @@ func (a readAhead) getTarget(link window.Estimate, rowSize int64) int64 {
 		target, lateBytes = max(firstBytes-a.consumedBytes, getEarlyReadAhead(a.consumedBytes)), a.consumedBytes-longSlowStartBytes
 	}
 	target += lateGrowthFactor * max(0, lateBytes)
-	// One batch alone would leave the link idle.
-	return min(target, max(2*minBytes, link.Limit))
+	// With fewer than three batches, the link would idle while the first waits for its last share.
+	return min(target, max(3*minBytes, link.Limit))
 }
 
 // getEarlyReadAhead returns the read-ahead after consumedBytes of an open-ended range, on a long round trip.
