@@ -83,3 +83,54 @@ New defects, both in code that was written to fix the above:
 |---|---|
 | 911ed63 | 1,998 passed. Seeds 1052 and 1220 stopped on a fault of the testbed, which e2040e9 fixed. |
 | 671237f, 9cc7eef | All 2,000 passed on each. |
+
+## Replay
+
+Three runs of one seed killed different servers, and a planted bug showed in 4 of 8, so a failure could not be studied twice.
+
+| Option | Result |
+|---|---|
+| Seed the servers' `math/rand`, and record and replay the fault steps | Not built. About 25 files would need a generator passed in, and `select`, maps and the order of goroutines would still differ. A recorded step aims at a state that the next run does not reach. |
+| A deterministic runtime, through `go test -overlay` | Chosen, against the first choice above. It is about 100 lines in one test file, and no product code. Two runs of each of seeds 1 to 8 logged the same lines at the same virtual times. |
+
+The overlay gives the bubble its own run queue and random sequence, stops preemption, collects garbage only while the bubble is blocked, and
+hashes all pointers alike. `testing/cryptotest` seeds `crypto/rand`. The edits name lines of Go 1.26, so a new release of Go may need new
+ones; the build then fails and names the line. The short set keeps the ordinary runtime, because the overlay rebuilds every package.
+
+## Liars, recoveries and claims
+
+A liar is a production server whose handlers, and those of its peers, are wrapped. That reaches every method, also one that is added later,
+and one lie changes a random field of any header. The threat model is built into the coalition, so no violation needs an excuse. The
+administrator's session gets true answers, because the census lists the segments through it.
+
+Each seed below is the first failure of its episode alone, on 5 groups or, for `forged-plans`, 10.
+
+| Defect | On dafce1d, before the fix | With the fix removed, as a mutation |
+|---|---|---|
+| A replaced catalog returns | `recovery-return` 1 and 3; `restore-return` 1, 2 and 3 | `cold-start-without-lineage`: 3 |
+| One server forges the map | `liars` 3 | `map-of-one-server`: 8 |
+| One voter has live shares deleted | `liars` 2, with that lie alone | `statement-of-one-voter`: 7 |
+| Servers outside a placement get a wrong codeword verified | `forged-plans` 2 | `holders-outside-placement`: 2 |
+| `status` overlooks wrong shares | `wrong-shares` 1 and 2 | `findings-lower-no-margin`: 3; `findings-in-memory`: 4 |
+| A purge asks no server | `purge` 1, where it answered that nothing was left | `purge-asks-no-server`: 1; `purge-omits-replaced-disk`: 21 |
+
+The campaign's mutations: `linearizable-lookup` fails seed 1, `restart-gate` 1, `share-fsync` 4 and `catalog-fsync` 4. The first had survived 26
+seeds of 26, in which no client was cut off with a minority of the voters. Of the earlier ones, `dead-zone-voters` fails seed 3,
+`cold-start-with-quorum` 6 and `acknowledgement-before-restart` 15.
+
+On the fixed code the new episodes found three more defects:
+
+- **The scrub's findings vanished for some seconds** when the leader and the coordinators stopped together, and `status` said margin 15 for 12. Fixed.
+- **A group whose disks were all blocked counted as up for 20 s**, with margin 17 for 3, once slow servers were no longer excluded at the cost of rank. Fixed.
+- **Two liars kept a coordinator's core busy for minutes.** The correction of a word decoded every set of rank k, on which any word is consistent.
+  That search is now bounded. Each failed check still costs up to 4,096 decodes, and seed 6 was stopped after 218 CPU-seconds.
+
+What failed:
+
+- **The cold-start mutation survived 24 seeds.** Any running server tells the old voters of the new lineage, so the rule matters only when none
+  that knows of it starts. The episode now aims at that.
+- **A commit that one server acknowledges alone** was found by none of 14 seeds, so it is no mutation. The liar must be a voter, and the client must try it first.
+- **The first runs with liars blamed the liars' own disks** for dropped and unpurged shares.
+
+Open: `move-at-rank-k` survived 28 seeds of `rank-loss` and 25 of `move`, although the earlier generator found it in 10. `restore-after-moves`
+passed 4 seeds, and the next three were stopped before their timeouts for liveness had passed.

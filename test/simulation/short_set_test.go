@@ -13,10 +13,9 @@ import (
 )
 
 // shortSet holds the episodes of each cluster. They share clusters, because the first handshakes are most of their cost.
-// The episodes that it omits take a CPU-minute each.
+// The other episodes have regression tests of their own in other packages.
 var shortSet = [][]string{
-	{"partition", "purge"},
-	{"restore", "restore-return"},
+	{"restore", "partition"},
 	{"pending-commit", "cold-start", "transient-faults"},
 	{"replacement", "zone-loss"},
 	{"rank-loss", "disk-faults"},
