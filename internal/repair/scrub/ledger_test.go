@@ -56,6 +56,22 @@ func TestLiarClearsFindingOnlyOnOtherMembersOfItsGroup(t *testing.T) {
 	}
 }
 
+func TestFullSuspectListDoesNotDisplaceOwnEntry(t *testing.T) {
+	self := topology.ServerID{Group: 1, Slot: 2}
+	c := newChecker(t, self)
+	var falseSuspects []topology.ServerID
+	for slot := range uint8(maxSuspectCount) {
+		falseSuspects = append(falseSuspects, topology.ServerID{Group: 99, Slot: slot})
+	}
+	for _, suspects := range [][]topology.ServerID{falseSuspects, {self}, falseSuspects} {
+		findings := []Finding{{Segment: segment.ID{1}, Suspects: suspects}}
+		c.applyUpdate(topology.ServerID{Group: 3}, &ledgerUpdate{ledgerContents: ledgerContents{Findings: findings}})
+	}
+	require.Len(t, c.ledger.getContents().Findings[0].Suspects, maxSuspectCount)
+	c.applyUpdate(topology.ServerID{Group: self.Group}, &ledgerUpdate{Cleared: []segment.ID{{1}}})
+	require.True(t, c.IsDisputed())
+}
+
 func TestFullLedgerDisputesEveryShare(t *testing.T) {
 	c, update := newChecker(t, topology.ServerID{}), &ledgerUpdate{}
 	for number := range maxFindingCount + 1 {

@@ -177,6 +177,11 @@ func (c *CodewordChecker) applyUpdate(sender topology.ServerID, update *ledgerUp
 				c.setDueTime(finding.Segment, time.Now().Add(c.getDelay(verificationDelay)))
 			}
 			contents.addFinding(finding)
+			// A liar can report maxSuspectCount other suspects first. This server's own entry then displaces the last of them.
+			if position, exists := contents.findFinding(finding.Segment); exists && c.isSuspect(finding) && !c.isSuspect(contents.Findings[position]) {
+				stored := &contents.Findings[position]
+				stored.Suspects = slices.Concat([]topology.ServerID{c.self}, stored.Suspects[:maxSuspectCount-1])
+			}
 		}
 		for _, id := range update.Cleared {
 			position, exists := contents.findFinding(id)
