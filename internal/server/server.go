@@ -170,7 +170,7 @@ func (s *Server) startServices() (err error) {
 	isFull := func() bool { return s.Store.GetMonitor().GetSpace().IsFull }
 	collector := maintenance.NewCollector(maintenance.Options{
 		Credentials: s.Credentials, Store: s.Store, Catalog: s.Catalog, Logger: logger, ProbeServer: s.probeServer, IsFull: isFull,
-		IsDisputed: func() bool { return s.CodewordChecker.IsDisputed() },
+		IsDisputed: func(id segment.ID) bool { return s.CodewordChecker.IsDisputed(id) },
 	})
 	s.scrubber = maintenance.NewDiskScrubber(s.Credentials, s.Store, logger)
 	s.Monitor = membership.New(membership.Options{

@@ -12,11 +12,12 @@ import (
 // missingShareDelay is the time after which a server looks again for its own share of a finding, which repair rebuilds.
 const missingShareDelay = 10 * time.Second
 
-// IsDisputed reports whether a finding names this server, or may do so but for maxFindingCount. The server must then keep the
-// shares that have moved away: three lying holders can make a right share look wrong, and its successor's wrong one right.
-func (c *CodewordChecker) IsDisputed() bool {
+// IsDisputed reports whether segment id has a finding, or any finding names this server, or may do so but for maxFindingCount.
+// The server must then keep its share after a move: three lying holders can get the successor's wrong share verified.
+func (c *CodewordChecker) IsDisputed(id segment.ID) bool {
 	contents := c.ledger.getContents()
-	return contents.isFull() || slices.ContainsFunc(contents.Findings, c.isSuspect)
+	_, hasFinding := contents.findFinding(id)
+	return hasFinding || contents.isFull() || slices.ContainsFunc(contents.Findings, c.isSuspect)
 }
 
 // GetFindingCount returns the number of findings in this server's ledger.

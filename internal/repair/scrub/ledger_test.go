@@ -51,7 +51,8 @@ func TestLiarClearsFindingOnlyOnOtherMembersOfItsGroup(t *testing.T) {
 			Cleared:        []segment.ID{finding.Segment},
 		})
 		require.Equal(t, expectedCount, c.GetFindingCount(), self)
-		require.Equal(t, self == suspect, c.IsDisputed(), self)
+		require.Equal(t, self == suspect, c.IsDisputed(segment.ID{2}), self)
+		require.Equal(t, expectedCount == 1, c.IsDisputed(finding.Segment), self)
 		require.Equal(t, self.Group == liar.Group, len(c.GetProgress().Passes) > 0, self)
 	}
 }
@@ -69,7 +70,7 @@ func TestFullSuspectListDoesNotDisplaceOwnEntry(t *testing.T) {
 	}
 	require.Len(t, c.ledger.getContents().Findings[0].Suspects, maxSuspectCount)
 	c.applyUpdate(topology.ServerID{Group: self.Group}, &ledgerUpdate{Cleared: []segment.ID{{1}}})
-	require.True(t, c.IsDisputed())
+	require.True(t, c.IsDisputed(segment.ID{255, 255}))
 }
 
 func TestFullLedgerDisputesEveryShare(t *testing.T) {
@@ -79,5 +80,5 @@ func TestFullLedgerDisputesEveryShare(t *testing.T) {
 	}
 	c.applyUpdate(topology.ServerID{Group: 3}, update)
 	require.EqualValues(t, maxFindingCount, c.GetFindingCount())
-	require.True(t, c.IsDisputed())
+	require.True(t, c.IsDisputed(segment.ID{255, 255}))
 }

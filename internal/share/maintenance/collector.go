@@ -43,8 +43,8 @@ type Options struct {
 	ProbeServer func(context.Context, topology.ServerID, *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error)
 	// IsFull reports whether the disk needs the space of the quarantined shares.
 	IsFull func() bool
-	// IsDisputed, if set, reports whether a codeword check doubts shares that count as verified. No moved share is erased meanwhile.
-	IsDisputed func() bool
+	// IsDisputed, if set, reports whether a codeword check doubts the verified shares of a segment. Its moved share is kept meanwhile.
+	IsDisputed func(segment.ID) bool
 }
 
 // Collector is the only code that erases shares. New shares, the dead log, sweeps and the quarantine all feed one queue, and one

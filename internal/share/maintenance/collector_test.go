@@ -79,7 +79,8 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 		f.script.Store(&script{state: catalog.ShareLive})
 		f.Collector = NewCollector(Options{
 			Credentials: credentials, Store: openStoreWithShare(t, f.device.GetFS(), "/data/shares"), Catalog: f, Logger: slog.New(slog.DiscardHandler),
-			ProbeServer: f.probeServer, IsFull: func() bool { return f.script.Load().isFull }, IsDisputed: func() bool { return f.script.Load().isDisputed },
+			ProbeServer: f.probeServer, IsFull: func() bool { return f.script.Load().isFull },
+			IsDisputed: func(id segment.ID) bool { return id == shareID && f.script.Load().isDisputed },
 		})
 		f.restartCollector()
 		defer func() { f.stop() }()

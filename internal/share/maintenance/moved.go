@@ -19,10 +19,8 @@ const successorProbeTimeout = 2 * time.Second
 // eraseMovedShares erases those of shares whose move this server has verified, and returns the others. Such a share may be the
 // only right one of its index, and lets the scrub verify or correct its successor.
 func (c *Collector) eraseMovedShares(ctx context.Context, shares []*dueShare) (retained []*dueShare, err error) {
-	if len(shares) == 0 || c.IsDisputed != nil && c.IsDisputed() {
-		return shares, nil
-	}
-	isVerified := c.verifyMoves(ctx, shares)
+	isDisputed := func(share *dueShare) bool { return c.IsDisputed != nil && c.IsDisputed(share.id) }
+	isVerified := c.verifyMoves(ctx, slices.DeleteFunc(slices.Clone(shares), isDisputed))
 	if verified := slices.DeleteFunc(slices.Clone(shares), func(share *dueShare) bool { return !isVerified[share.id] }); len(verified) > 0 {
 		c.withLock(func() { c.leaving = isVerified })
 		defer c.withLock(func() { c.leaving = nil })
@@ -42,8 +40,8 @@ func (c *Collector) eraseMovedShares(ctx context.Context, shares []*dueShare) (r
 }
 
 // verifyMoves returns the segments of which the successor group has a verified share of this server's index, or all the other
-// shares, from which it can rebuild that one. So no single server keeps a share from being erased, and one that claims a share
-// falsely loses only that of its own index.
+// shares, from which it can rebuild that one. So no single server of that group keeps a share from being erased. One that claims
+// a share falsely loses that of its own index and, if exactly one other member lacks a verified share, that one.
 func (c *Collector) verifyMoves(ctx context.Context, shares []*dueShare) map[segment.ID]bool {
 	config, self, clusterMap := c.Credentials.GetConfig(), c.Credentials.GetSelf(), c.Catalog.GetCachedMap()
 	moved := map[topology.GroupID][]segment.ID{}
