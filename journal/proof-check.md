@@ -54,3 +54,26 @@ index 14. The other 59 holders tolerate 2 liars, so the wrong shares become veri
 - The scheduler's and the scrub's choice of plans, and so whether repair always finishes without the liars.
 - Raft, the restart gate and recovery; the pages of part lists; the search for wrong shares in a read.
 - Timing, and races between jobs. One is known: ranges staged to replace an unverified share survive if that share is lost and rebuilt as verified meanwhile. It needs 2 liars.
+
+## Second check: placements, findings and moves
+
+A model that wrote none of it read the changes since dafce1d to the codeword check, to the replacement of shares and to their proofs. No person has checked them.
+
+| Claim | Verdict |
+|---|---|
+| Findings and holder groups reveal nothing new | Holds. A finding is a function of the blinded projections and of public values, and a placement is public |
+| The inbox that sums fragments | Holds. It accepts each byte of a sender once and in order, clears the sum first, and returns it only when all senders are complete. So masks are fixed before the nonce |
+| The entropy source | Holds. The cipher overwrites the whole destination with the key stream, and the kernel's bytes replace the tag |
+| Verified shares are right, with 2 liars | Holds. A target's cached placement can be a former one, which the proof now says |
+| No job replaces a verified share | Holds, except for a race: the mark is read before the write, not under the store's lock. It needs 2 lying holders or 7 other servers, and the old share is quarantined |
+| A move loses no index whose servers are honest | False. If one member of the new group lacks a verified share, a lying member's claim makes that index's source erase its own. P1 still holds. The claim is corrected |
+| After three liars the right shares keep rank 54 | False. See below |
+
+Three holders planned the jobs of two successive drains, without the source and a fourth server, and then restored their own shares. On the small code, with honest
+coordinators, the findings named only other servers, both sources erased their right shares, and all 5 files were lost.
+
+- Fixed: a source keeps its share of any segment with a finding. The same one-off test then left all 5 files readable.
+- Fixed: one server could fill a finding's list of suspects in advance, so that the true suspect erased its share (`TestFullSuspectListDoesNotDisplaceOwnEntry`).
+- Open, by reading, and stated as limits: liars can suppress the finding, because a move commits without a successful scrub; and a finding keeps the bucket of its first report.
+
+The read's search for a zone and 3 shares, and the audit's forged requests, were not checked.
