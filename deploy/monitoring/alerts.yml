@@ -44,6 +44,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The repair of group {{ $labels.group }} is stalled. coset status gives the reason."
+      - alert: CosetRepairLate
+        expr: max by (group) (coset_group_repair_late) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The rebuild of group {{ $labels.group }} will miss its deadline. coset status names what limits it."
       - alert: CosetDiskFailed
         expr: coset_disk_failed == 1
         labels: {severity: critical}

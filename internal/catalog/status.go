@@ -46,6 +46,10 @@ type RepairProgress struct {
 	RebuiltBytes   int64
 	BytesPerSecond int64
 	StallReason    string
+	// Bottleneck names the resource that has limited most of the recent jobs.
+	Bottleneck string `cbor:",omitempty"`
+	// IsLate means that the rebuild will miss its deadline at its mean rate so far.
+	IsLate bool `cbor:",omitempty"`
 	// IsConnecting means that the participants of a rebuild are opening their connections, before its first job.
 	IsConnecting bool `cbor:",omitempty"`
 	// Generations holds, by slot, the generation of each member that Surveys covers, and 0 for the others.

@@ -50,6 +50,9 @@ func newDoctorCommand(flags *sharedFlags) *cobra.Command {
 				for _, note := range notes {
 					fmt.Fprintf(command.OutOrStdout(), "Note: %s; %s\n", note.Problem, note.Action)
 				}
+				for _, bottleneck := range report.Repair.Bottlenecks {
+					fmt.Fprintf(command.OutOrStdout(), "Note: what limits the rebuild of %s\n", bottleneck)
+				}
 				_, err = fmt.Fprintf(command.OutOrStdout(), "Checked %d servers; problems: %d\n", report.ServersTotal, len(findings))
 			}
 			return cmp.Or(err, newFindingsError(findings))

@@ -75,6 +75,12 @@ func printStatus(output io.Writer, report *health.Report) error {
 	for _, stall := range report.Repair.Stalls {
 		fmt.Fprintf(table, "Stalled:\t%s\n", stall)
 	}
+	for _, bottleneck := range report.Repair.Bottlenecks {
+		fmt.Fprintf(table, "Limited by:\t%s\n", bottleneck)
+	}
+	if len(report.Repair.LateGroups) > 0 {
+		fmt.Fprintf(table, "Late:\tthe rebuild of %s is behind repair_deadline\n", strings.Join(report.Repair.LateGroups, ", "))
+	}
 	var zones [][]string
 	for _, group := range report.Groups {
 		zones = append(zones, make([][]string, max(0, group.Zone+1-len(zones)))...)

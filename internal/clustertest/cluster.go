@@ -19,7 +19,6 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
-	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -49,8 +48,6 @@ type Options struct {
 	RestartDelay time.Duration
 	// Logger receives the servers' logs. The default depends on LogVariable.
 	Logger *slog.Logger
-	// NewMachine, if set, gives each server a model of its cores, and so turns on repair's CPU throttle.
-	NewMachine func(*memnet.Host) throttle.Machine
 	// ConfigureCluster, if set, may change the configuration before it is signed.
 	ConfigureCluster func(*topology.Config)
 	// ConfigureServer, if set, is called before each start of a server, concurrently. It may wrap options.FS and options.Dial.

@@ -96,9 +96,6 @@ func (c *Cluster) launchLocked(node *node) *process {
 	options := server.Options{
 		Logger: c.options.Logger, FS: node.disk.GetFS(), Dial: newDial(launched.endpoint),
 	}
-	if c.options.NewMachine != nil {
-		options.Machine = c.options.NewMachine(node.host)
-	}
 	go func() {
 		err := c.runServer(ctx, node.id, launched, settings, options)
 		c.handleExit(ctx, node, launched, err)

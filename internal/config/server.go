@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -28,7 +29,9 @@ type Server struct {
 	LogLevel slog.Level `toml:"log_level"`
 	// ReservedSpace is the free space below which client writes are refused. Zero selects the default.
 	ReservedSpace ByteSize `toml:"reserved_space"`
-	// RepairCPUShare is the number of cores that repair gets however busy clients keep the server, short of saturation. Zero selects the default.
+	// RepairDeadline is the time in which the rebuilds that this server coordinates should end. Zero selects the default.
+	RepairDeadline time.Duration `toml:"repair_deadline"`
+	// RepairCPUShare is the number of cores that repair gets for this server on a host with several, however busy clients are. Zero selects the default.
 	RepairCPUShare float64 `toml:"repair_cpu_share"`
 	// RepairNetworkRate and RepairDiskRate limit the bytes per second that repair sends, and reads or writes. Zero means no limit.
 	RepairNetworkRate ByteSize `toml:"repair_network_rate"`
@@ -58,6 +61,9 @@ func LoadServer(path string) (Server, error) {
 	}
 	if server.RepairDSCP < 0 || server.RepairDSCP > rawtcp.MaxDSCP {
 		return Server{}, errcode.New(errcode.Config, "configuration file %s: repair_dscp is %d; expected 0 to %d", path, server.RepairDSCP, rawtcp.MaxDSCP)
+	}
+	if server.RepairDeadline != 0 && server.RepairDeadline < time.Second {
+		return Server{}, errcode.New(errcode.Config, `configuration file %s: repair_deadline is %s; expected at least "1s", such as "72h"`, path, server.RepairDeadline)
 	}
 	if server.DataDirectory == "" {
 		return Server{}, errcode.New(errcode.Config, "configuration file %s: data_directory is empty", path)

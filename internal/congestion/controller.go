@@ -31,6 +31,9 @@ const (
 	drainSampleCount = 12
 	// baseQuantileMargin sets the base above the rounds' own quantile, so that noise alone lets the limit grow.
 	baseQuantileMargin = 0.25
+	// A base that is too high builds a queue that the next drain cannot empty. So it starts at most baseGrowthFactor targets above the
+	// lowest delay, and each drain raises that excess by at most the same factor.
+	baseGrowthFactor = 2
 	// After resetTimeout without a sample, the resource may be another one.
 	resetTimeout = time.Minute
 )
@@ -78,6 +81,8 @@ type Controller struct {
 
 	base, lowestDelay time.Duration
 	drainedDelays     []time.Duration
+	// drainedDelay is their quantile. It becomes the base only up to maxForeignDelay above lowestDelay.
+	drainedDelay, maxForeignDelay time.Duration
 	// drainCount counts the samples of the drain that began at drainStart.
 	drainStart time.Time
 	drainCount int
@@ -153,7 +158,11 @@ func (c *Controller) Observe(now time.Time, sample Sample, target time.Duration)
 		*c = *New(c.settings)
 	}
 	c.lastSampleAt, c.lowestDelay = now, min(c.lowestDelay, sample.Delay)
-	if c.updateBase(sample) || sample.StartTime.Before(c.roundStart) || c.settings.IsWindow && !c.showsWindow(sample, target) {
+	isBaseSample := c.updateBase(sample)
+	if !c.settings.IsWindow {
+		c.base = min(c.drainedDelay, c.lowestDelay+max(c.maxForeignDelay, baseGrowthFactor*target))
+	}
+	if isBaseSample || sample.StartTime.Before(c.roundStart) || c.settings.IsWindow && !c.showsWindow(sample, target) {
 		return
 	}
 	c.roundDelays = append(c.roundDelays, sample.Delay)
@@ -171,7 +180,7 @@ func (c *Controller) updateBase(sample Sample) bool {
 	drainStart, drainDuration := c.findDrain(sample.StartTime)
 	elapsed := sample.StartTime.Sub(drainStart)
 	if drainStart.After(c.drainStart) {
-		c.drainStart, c.drainCount = drainStart, 0
+		c.drainStart, c.drainCount, c.maxForeignDelay = drainStart, 0, baseGrowthFactor*c.GetForeignDelay()
 	}
 	switch {
 	case c.settings.IsWindow:
@@ -181,8 +190,8 @@ func (c *Controller) updateBase(sample Sample) bool {
 	case len(c.drainedDelays) < drainSampleCount:
 		c.recordDrainedDelay(sample.Delay)
 		return true
-	// The queue takes the first third of a drain to empty.
-	case elapsed < drainDuration && elapsed > drainDuration/3 && c.drainCount < drainSampleCount:
+	// The queue takes the first third of a drain to empty. A limit that can hardly shrink is as good as drained.
+	case c.drainCount < drainSampleCount && elapsed > drainDuration/3 && (elapsed < drainDuration || c.hasQueued && c.limit < 2*c.settings.MinLimit):
 		c.drainCount++
 		c.recordDrainedDelay(sample.Delay)
 	}
@@ -191,7 +200,7 @@ func (c *Controller) updateBase(sample Sample) bool {
 
 func (c *Controller) recordDrainedDelay(delay time.Duration) {
 	c.drainedDelays = append(c.drainedDelays[max(0, len(c.drainedDelays)-baseSampleCount+1):], delay)
-	c.base = selectQuantile(c.drainedDelays, c.settings.Quantile+baseQuantileMargin)
+	c.drainedDelay = selectQuantile(c.drainedDelays, c.settings.Quantile+baseQuantileMargin)
 }
 
 // getFactor returns the change of the limit after a round with c.delay.

@@ -37,6 +37,8 @@ func (e *JobError) Unwrap() error { return e.Cause }
 type Coordinator struct {
 	// Client must have a server's certificate.
 	Client *transport.Client
+	// ObserveWait, if set, receives the waits that participants report. Its calls are not concurrent.
+	ObserveWait func(server topology.ServerID, wait Wait)
 }
 
 // RunJob prepares job on all its participants, runs it and checks it. When it returns nil, every target has stored its
@@ -160,6 +162,9 @@ func (c Coordinator) runPhase(ctx context.Context, message transport.Message, se
 		}
 		if outcome.Culprit != nil {
 			return &JobError{*outcome.Culprit, errcode.New(cmp.Or(outcome.Code, errcode.Unavailable), "%s: %.300s", call.Server, outcome.Failure)}
+		}
+		if outcome.Wait != nil && c.ObserveWait != nil {
+			c.ObserveWait(call.Server, *outcome.Wait)
 		}
 		outcome.Projections = bytes.Clone(call.Response.Body.GetBytes())
 		if position := slices.Index(members, call.Server); position >= 0 {

@@ -91,6 +91,8 @@ type Outcome struct {
 	HasMismatch bool `cbor:",omitempty"`
 	// Nonce is a member's, in the reply to Run.
 	Nonce *Nonce `cbor:",omitempty"`
+	// Wait is the participant's longest so far.
+	Wait *Wait `cbor:",omitempty"`
 	// Projections is the body of a reply to Check: the member's message of KindProjection and then, if it is a verifier that
 	// found a mismatch, those that it got from the holders.
 	Projections []byte `cbor:"-"`

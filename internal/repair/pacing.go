@@ -33,17 +33,21 @@ type pacer struct {
 
 	waitingCount atomic.Int32
 	wasAdmitted  atomic.Bool
+	waits        waitTotals
 }
 
 func (p *Participant) newPacer(priority throttle.Priority) *pacer {
 	return &pacer{throttle: p.options.Throttle, client: p.options.Client, priority: priority, start: time.Now()}
 }
 
-func (p *pacer) admitWork(ctx context.Context, kind throttle.Kind, peer topology.ServerID, byteCount int) (throttle.Permit, error) {
+func (p *pacer) admitWork(ctx context.Context, work throttle.Work) (throttle.Permit, error) {
 	p.waitingCount.Add(1)
 	defer p.waitingCount.Add(-1)
 	defer p.wasAdmitted.Store(true)
-	return p.throttle.AdmitWork(ctx, throttle.Work{Kind: kind, Peer: peer, ByteCount: byteCount, Priority: p.priority, JobStart: p.start})
+	work.Priority, work.JobStart = p.priority, p.start
+	permit, err := p.throttle.AdmitWork(ctx, work)
+	p.waits.addWaits(permit.Waits, work.Peer.Group)
+	return permit, err
 }
 
 // takeActivity reports whether a step waits for the throttle, or has left it since the previous call.
@@ -54,7 +58,7 @@ func (p *pacer) takeActivity() bool {
 
 // runStep runs step, which is of kind Compute or Disk and must not wait for a message, once the throttle admits it.
 func (p *pacer) runStep(ctx context.Context, kind throttle.Kind, byteCount int, step func() error) error {
-	permit, err := p.admitWork(ctx, kind, topology.ServerID{}, byteCount)
+	permit, err := p.admitWork(ctx, throttle.Work{Kind: kind, ByteCount: byteCount})
 	if err == nil {
 		err = step()
 		permit.Finish(err)
@@ -67,7 +71,7 @@ func (p *pacer) openConnection(ctx context.Context, peer topology.ServerID) erro
 	if p.client.GetLoad(peer).IsConnected {
 		return nil
 	}
-	permit, err := p.admitWork(ctx, throttle.Dial, peer, 0)
+	permit, err := p.admitWork(ctx, throttle.Work{Kind: throttle.Dial, Peer: peer})
 	if err == nil {
 		err = p.client.Connect(ctx, peer, transport.Background)
 		permit.Finish(err)
@@ -77,7 +81,7 @@ func (p *pacer) openConnection(ctx context.Context, peer topology.ServerID) erro
 
 // sendFragments sends body to peer in consecutive fragments of the sizes that the throttle admits, each in the message that
 // newMessage returns, and waits until all have been accepted. The transport keeps their order.
-func (p *pacer) sendFragments(ctx context.Context, peer topology.ServerID, body []byte,
+func (p *pacer) sendFragments(ctx context.Context, peer topology.ServerID, body []byte, hasOtherSenders bool,
 	newMessage func(offset int, fragment []byte) transport.Message) error {
 	if err := p.openConnection(ctx, peer); err != nil {
 		return err
@@ -87,7 +91,7 @@ func (p *pacer) sendFragments(ctx context.Context, peer topology.ServerID, body 
 	// The transport borrows body until every call is done.
 	var pending sync.WaitGroup
 	for offset := 0; offset < len(body); {
-		permit, err := p.admitWork(ctx, throttle.Send, peer, len(body)-offset)
+		permit, err := p.admitWork(ctx, throttle.Work{Kind: throttle.Send, Peer: peer, ByteCount: len(body) - offset, HasOtherSenders: hasOtherSenders})
 		if err != nil {
 			cancel(err)
 			break
@@ -101,7 +105,9 @@ func (p *pacer) sendFragments(ctx context.Context, peer topology.ServerID, body 
 				cancel(call.Err)
 			}
 		}}, nil)
-		offset += permit.ByteCount
+		if offset += permit.ByteCount; permit.IsSerial {
+			pending.Wait()
+		}
 	}
 	pending.Wait()
 	return context.Cause(ctx)

@@ -186,6 +186,9 @@ func (p *Participant) reportOutcome(ctx context.Context, a *attempt, outcome *Ou
 	if failure, hasCulprit := errors.AsType[*participantError](err); hasCulprit {
 		return &Outcome{Culprit: &failure.server, Code: errcode.GetCode(failure.cause), Failure: failure.Error()}, nil
 	}
+	if wait := a.pacer.waits.getLongest(); err == nil && wait.Duration > 0 {
+		outcome.Wait = &wait
+	}
 	return outcome, err
 }
 

@@ -60,7 +60,8 @@ func (a *attempt) sendMessage(ctx context.Context, receiver topology.ServerID, d
 	if receiver == a.self {
 		return a.receiveMessage(a.self, &delivery, cloneToBuffer(body))
 	}
-	err := a.pacer.sendFragments(ctx, receiver, body, func(offset int, fragment []byte) transport.Message {
+	hasOtherSenders := delivery.Kind == KindBlindedShare || delivery.Kind == KindPackedSum
+	err := a.pacer.sendFragments(ctx, receiver, body, hasOtherSenders, func(offset int, fragment []byte) transport.Message {
 		delivery.Offset, delivery.RemainingBytes = offset, len(body)-offset-len(fragment)
 		return DeliverEndpoint.NewMessage(&delivery, fragment)
 	})

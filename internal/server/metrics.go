@@ -161,6 +161,10 @@ func (c metricsCollector) collectRoles(sink metricSink) {
 	sink.addGauge("group_repair_remaining_bytes", "Share bytes that the group has yet to rebuild.", float64(progress.RemainingBytes), nil)
 	sink.addCounter("group_rebuilt_bytes_total", "Share bytes rebuilt under this coordinator.", progress.RebuiltBytes, nil)
 	sink.addFlag("group_repair_stalled", "1 while the group's repair cannot proceed.", progress.StallReason != "")
+	sink.addFlag("group_repair_late", "1 while the group's rebuild is behind repair_deadline.", progress.IsLate)
+	if progress.Bottleneck != "" {
+		sink.addGauge("group_repair_bottleneck", "1 for the resource that limits the group's rebuild.", 1, prometheus.Labels{"resource": progress.Bottleneck})
+	}
 	sink.addGauge("group_inconsistent_segments", "Segments whose shares the scrub found to contradict each other.",
 		float64(c.CodewordChecker.GetFindingCount()), nil)
 	if progress.DegradedSegmentCount > 0 {

@@ -38,7 +38,7 @@ import (
 // ShareDirectoryName is the share store's directory within the data directory.
 const ShareDirectoryName = "shares"
 
-// Options replace a server's environment. The zero value is that of production, without a log and a Machine.
+// Options replace a server's environment. The zero value is that of production, without a log.
 type Options struct {
 	Logger   *slog.Logger
 	FS       vfs.FS
@@ -46,7 +46,7 @@ type Options struct {
 	Tap      transport.Tap
 	Listener net.Listener
 	Dial     transport.DialFunc
-	// Machine measures the cores for repair's throttle. Nil, which suits several servers in one process, leaves them without a limit.
+	// Machine is throttle.Options.Machine. Nil suits several servers in one process.
 	Machine throttle.Machine
 	// InlineLength is store.Options.InlineLength. It lets a test create share files from small objects.
 	InlineLength int64
@@ -203,7 +203,7 @@ func (s *Server) startServices() (err error) {
 	})
 	s.Scheduler = scheduler.New(scheduler.Options{
 		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger, GetGroupView: s.Monitor.GetView,
-		Scrubber: s.CodewordChecker, IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
+		Scrubber: s.CodewordChecker, Deadline: s.config.RepairDeadline, IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
 	})
 
 	for _, run := range []func(context.Context){

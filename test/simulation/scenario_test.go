@@ -12,7 +12,6 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/config"
-	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -72,7 +71,6 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string) scenar
 	options := clustertest.Options{
 		GroupCount:   drawWeighted(random, map[int]int{5: 46, 10: 46, 20: 6, 40: 2}),
 		RestartDelay: restartDelay,
-		NewMachine:   func(host *memnet.Host) throttle.Machine { return machine{host} },
 		ConfigureServer: func(id topology.ServerID, settings *config.Server, options *server.Options) {
 			settings.DirectAggregation = seed%4 == 0
 			// Small objects then have shares in files of their own as well as in logs.

@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -40,6 +41,8 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 			"%d audit records are not exported, and the log keeps only the last %d", report.UnexportedAuditCount, catalog.AuditCapacity)
 		addFinding(report.Repair.IsPaused, "run coset admin repair resume", "repair is paused")
 		findings = appendFinding(findings, "repair is stalled", report.Repair.Stalls, "remove the cause; repair then continues by itself")
+		findings = appendFinding(findings, "the rebuild will miss repair_deadline at its rate so far", report.Repair.LateGroups,
+			fmt.Sprintf("add capacity to what limits it (%s)", strings.Join(report.Repair.Bottlenecks, "; ")))
 		findings = append(findings, report.listVoterFindings(credentials.GetConfig())...)
 	}
 	if err := credentials.GetConfig().ValidateTrunkLayout(); err != nil {

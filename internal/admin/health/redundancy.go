@@ -121,6 +121,11 @@ func (r *Report) addGroup(config *topology.Config, group *GroupReport) {
 	r.Repair.BytesPerSecond += progress.BytesPerSecond
 	if progress.StallReason != "" {
 		r.Repair.Stalls = append(r.Repair.Stalls, fmt.Sprintf("%s: %s", group.ID, progress.StallReason))
+	} else if progress.Bottleneck != "" {
+		r.Repair.Bottlenecks = append(r.Repair.Bottlenecks, fmt.Sprintf("%s: %s", group.ID, progress.Bottleneck))
+	}
+	if progress.IsLate {
+		r.Repair.LateGroups = append(r.Repair.LateGroups, group.ID)
 	}
 }
 

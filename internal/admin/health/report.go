@@ -99,6 +99,9 @@ type RepairReport struct {
 	// MovingPlacementCount counts the placements whose segments move to other groups.
 	MovingPlacementCount int      `json:"moving_placement_count"`
 	Stalls               []string `json:"stalls"`
+	// Bottlenecks names what limits each running rebuild, and LateGroups those that are behind their deadline.
+	Bottlenecks []string `json:"bottlenecks,omitempty"`
+	LateGroups  []string `json:"late_groups,omitempty"`
 }
 
 // GroupReport is the state of one group.

@@ -118,7 +118,7 @@ func (c *controller) acceptReport(reporter topology.ServerID, report *catalog.Gr
 		countUpMembers(&previous.GroupReport) > countUpMembers(report) {
 		return false
 	}
-	report.Repair.StallReason = truncateText(report.Repair.StallReason)
+	report.Repair.StallReason, report.Repair.Bottleneck = truncateText(report.Repair.StallReason), truncateText(report.Repair.Bottleneck)
 	c.reports[report.Group] = &receivedReport{GroupReport: *report, reporter: reporter, receivedAt: c.now}
 	return true
 }

@@ -28,7 +28,11 @@ func (s *Scheduler) getWeight(batch *batch, ranges *repair.Ranges) int64 {
 
 // waitForLimits waits until the operator's rate limit admits rebuiltBytes. It fails while repair is paused.
 func (s *Scheduler) waitForLimits(ctx context.Context, rebuiltBytes int64) error {
+	start := time.Now()
 	err := s.rateLimiter.Admit(ctx, float64(rebuiltBytes), func() float64 { return float64(s.getLimits().BytesPerSecond) })
+	if s.getLimits().BytesPerSecond > 0 {
+		s.recordBottleneck("the limit of 'coset admin repair limit'", time.Since(start))
+	}
 	if err == nil && s.getLimits().Paused {
 		return errPaused
 	}
@@ -51,8 +55,8 @@ func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, rang
 }
 
 // getPriority describes a job of batch to the participants' throttles.
-func getPriority(batch *batch, retryLevel int) throttle.Priority {
-	return throttle.Priority{RiskLevel: throttle.GetRiskLevel(batch.margin), RetryLevel: retryLevel, StartNanoseconds: time.Now().UnixNano()}
+func getPriority(batch *batch, urgencyLevel int) throttle.Priority {
+	return throttle.Priority{RiskLevel: throttle.GetRiskLevel(batch.margin), UrgencyLevel: urgencyLevel, StartNanoseconds: time.Now().UnixNano()}
 }
 
 func (s *Scheduler) newCoordinator() repair.Coordinator {

@@ -15,7 +15,8 @@ import (
 
 const (
 	// maxJobBytes is the largest number of data bytes per share index in one job.
-	maxJobBytes = 2 << 20
+	// Larger jobs take longer for the same bytes in flight.
+	maxJobBytes = 1 << 20
 	// maxSingleJobBytes is the size of the largest local batch that is one job.
 	maxSingleJobBytes = 1 << 20
 	// A batch of at least minSplitBytes has minJobCount data jobs, so that no processing node carries it all, and

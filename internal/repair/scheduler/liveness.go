@@ -30,7 +30,15 @@ func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job) error {
 			}
 		}
 	}()
-	err := s.newCoordinator().RunJob(attemptContext, job)
+	var longest jobWait
+	start := time.Now()
+	err := repair.Coordinator{Client: s.options.Client, ObserveWait: longest.observeWait}.RunJob(attemptContext, job)
+	if duration := time.Since(start); err == nil {
+		s.recordBottleneck(longest.describeResource(s.options.Credentials.GetConfig(), duration), duration)
+		if longest.isOutlier(&job.Plan, duration) {
+			s.suspects.addServer(longest.server)
+		}
+	}
 	if cause, isCancelled := errors.AsType[*repair.JobError](context.Cause(attemptContext)); err != nil && isCancelled && ctx.Err() == nil {
 		return cause
 	}

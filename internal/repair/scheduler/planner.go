@@ -19,6 +19,8 @@ const (
 	balancedPadCount = 7
 	// maxDealerCount limits the connections of a job.
 	maxDealerCount = 35
+	// dealerSlotStride is a power of 2, so that it visits every slot of an odd group size.
+	dealerSlotStride = 4
 	// firstProcessorSlot is where the rotation of a group's processing nodes begins. It is above the slots that deal
 	// for the placements of a lost group, so in a short rebuild no server has both roles.
 	firstProcessorSlot = topology.PlacementsPerGroup + 1
@@ -54,10 +56,13 @@ func (s *Scheduler) planJob(task *task, batch *batch, ranges *repair.Ranges, fai
 	s.mutex.Lock()
 	rotation := task.rotation
 	task.rotation++
-	retryLevel := failureCount + task.claimed.failureCount
+	urgencyLevel := failureCount + task.claimed.failureCount
+	if s.deadline.isLate {
+		urgencyLevel++
+	}
 	s.mutex.Unlock()
 	job, err := s.newJobPlanner(task, batch, current).buildJob(batch, ranges, rotation)
-	job.Priority = getPriority(batch, retryLevel)
+	job.Priority = getPriority(batch, urgencyLevel)
 	return job, err
 }
 
@@ -156,6 +161,10 @@ func (p *jobPlanner) listHolders(members mrlrc.ShareSet, others remoteHolders) [
 func (p *jobPlanner) selectDealers(plan *repair.Plan) ([]topology.ServerID, error) {
 	candidates := p.listGlobalDealers()
 	p.orderCandidates(candidates)
+	if len(plan.Targets) > 1 {
+		// The targets of all placements receive more than any other participant.
+		moveGroupToEnd(candidates, plan.Targets[0].Group)
+	}
 	padCount := getPadCount(p.config.RandomCount, plan.DataBytes)
 	// A suspect that is its group's only candidate would be selected despite its position.
 	unsuspected := slices.DeleteFunc(slices.Clone(candidates), func(server topology.ServerID) bool { return !p.failedAt[server].IsZero() })
@@ -172,11 +181,16 @@ func (p *jobPlanner) selectDealers(plan *repair.Plan) ([]topology.ServerID, erro
 func (p *jobPlanner) listGlobalDealers() []topology.ServerID {
 	groupCount, groupSize := len(p.config.Groups), p.config.Shape.GroupSize
 	candidates := make([]topology.ServerID, 0, p.config.CountServers())
+	// Where a group has several dealers, those of the next placements lie between them.
+	stride := dealerSlotStride
+	if groupSize%2 == 0 {
+		stride = 1
+	}
 	for slotStep := range groupSize {
 		for groupStep := range groupCount {
 			server := topology.ServerID{
 				Group: p.config.Groups[(p.ordinal*groupCount/topology.PlacementsPerGroup+groupStep)%groupCount].ID,
-				Slot:  uint8((p.ordinal + slotStep) % groupSize),
+				Slot:  uint8((p.ordinal + slotStep*stride) % groupSize),
 			}
 			if p.clusterMap.GetServer(server).Up {
 				candidates = append(candidates, server)
@@ -214,5 +228,13 @@ func moveToEnd(servers []topology.ServerID, server topology.ServerID) {
 	if position := slices.Index(servers, server); position >= 0 {
 		copy(servers[position:], servers[position+1:])
 		servers[len(servers)-1] = server
+	}
+}
+
+func moveGroupToEnd(servers []topology.ServerID, group topology.GroupID) {
+	for _, server := range slices.Clone(servers) {
+		if server.Group == group {
+			moveToEnd(servers, server)
+		}
 	}
 }

@@ -85,9 +85,13 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 		progress.DegradedSegmentCount += total.segmentCount
 		progress.RemainingBytes += total.remainingBytes
 	}
+	s.deadline.observeProgress(time.Now(), progress.RemainingBytes, margin, s.options.Deadline)
 	if progress.DegradedSegmentCount == 0 {
 		progress.StallReason = ""
 		return progress
+	}
+	if progress.IsLate = s.deadline.isLate; progress.RemainingBytes > 0 {
+		progress.Bottleneck = s.bottlenecks.getLargest()
 	}
 	progress.MinimumMargin, progress.BytesPerSecond = margin, int64(s.counters.bytesPerSecond)
 	if s.getLimits().Paused {

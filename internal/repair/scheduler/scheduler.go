@@ -62,6 +62,8 @@ type Options struct {
 	IsForwarded bool
 	// FullSurveyInterval is the time between two surveys of all of a placement's segments. Zero selects the default.
 	FullSurveyInterval time.Duration
+	// Deadline is the time in which a rebuild should end at a margin of 3 or more. Zero selects the default.
+	Deadline time.Duration
 }
 
 // Scheduler runs on every server, and works only while the server is its group's coordinator.
@@ -89,12 +91,15 @@ type Scheduler struct {
 	holdStart, holdEnd time.Time
 	activeWorkerCount  int
 	counters           counters
+	deadline           deadlineTracker
+	bottlenecks        bottleneckTally
 }
 
 // New returns a Scheduler. The caller runs Run and passes it the catalog's replies with ObserveGroupUpdate.
 func New(options Options) *Scheduler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.FullSurveyInterval = cmp.Or(options.FullSurveyInterval, defaultFullSurveyInterval)
+	options.Deadline = cmp.Or(options.Deadline, DefaultDeadline)
 	self := options.Credentials.GetSelf()
 	maxRunningBytes := int64(max(cmp.Or(options.MemoryLimit, repair.DefaultMemoryLimit)/memoryPerJobByte, repair.MaxJobBytes))
 	return &Scheduler{

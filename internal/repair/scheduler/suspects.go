@@ -8,7 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// suspicionDuration is how long a server that failed a job is the last choice for a role.
+// suspicionDuration is how long a server that has failed or delayed a job is the last choice for a role.
 const suspicionDuration = 30 * time.Second
 
 // suspects remembers when each server last failed a job.

@@ -1,11 +1,9 @@
 package throttle
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/tinmoor/coset/internal/codec"
@@ -15,121 +13,113 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// roundTripInterval is the time between two measurements of the round trip to another zone, while cores are requested.
-const roundTripInterval = 10 * time.Second
+// An arbiter holds the window of a resource that several servers share. It has no durable state: a successor starts with the smallest
+// window, and two arbiters at once share a link like two zones.
 
-// arbiter holds the shared limits for the servers that select this one. It has no durable state: a successor starts
-// with small windows, and two arbiters at once share a link like two zones.
-type arbiter struct {
-	// links is indexed by the receivers' zone.
-	links   []*gate[*linkPolicy]
-	cores   gate[*corePolicy]
-	machine Machine
-	// measureRoundTrip returns the round trip to another zone, or 0 after a failure.
-	measureRoundTrip func() time.Duration
-	isReadingWait    atomic.Bool
-	// nextMeasurementAt belongs to whoever has set isReadingWait.
-	nextMeasurementAt time.Time
+const (
+	// acquireTimeout is the time after which an arbiter that does not answer has failed.
+	acquireTimeout = 2 * maxAcquireWait
+	// The role passes to the next server after each termDuration of the wall clock, so that no liar keeps it.
+	termDuration = 5 * time.Minute
+	// selectionInterval is the time for which a selection stands unless its arbiter fails.
+	selectionInterval = time.Second
+	// failureMemory is the time for which a failed arbiter is not selected. A server that knows of
+	// maxFailedArbiterCount failures is probably cut off, and arbitrates for itself.
+	failureMemory         = 10 * time.Second
+	maxFailedArbiterCount = 3
+)
+
+// arbiterSelector finds the arbiter of the servers that share a resource. They agree on it without a message, because
+// each takes the first live one in the same order.
+type arbiterSelector struct {
+	options *Options
+	// isSharing reports whether a server shares the resource with this one.
+	isSharing func(config *topology.Config, server topology.ServerID) bool
+
+	mutex      sync.Mutex
+	selected   topology.ServerID
+	selectedAt time.Time
+	failedAt   map[topology.ServerID]time.Time
 }
 
-func newArbiter(zoneCount int, limits coreLimits) *arbiter {
-	a := &arbiter{cores: gate[*corePolicy]{policy: newCorePolicy(limits)}}
-	for range zoneCount {
-		a.links = append(a.links, &gate[*linkPolicy]{policy: newLinkPolicy()})
+func (s *arbiterSelector) selectArbiter() topology.ServerID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if now.Truncate(selectionInterval).Equal(s.selectedAt) {
+		return s.selected
 	}
-	return a
-}
-
-func (a *arbiter) findLink(id gateID) (*gate[*linkPolicy], error) {
-	if id < 0 || int(id) >= len(a.links) {
-		return nil, errcode.New(errcode.Invalid, "throttle gate %d is not one of the %d zones", id, len(a.links))
-	}
-	return a.links[id], nil
-}
-
-func (a *arbiter) acquire(ctx context.Context, sender topology.ServerID, request *acquireRequest) (*grant, error) {
-	if request.Gate == coreGate {
-		a.measureCoreWait()
-		return new(a.cores.acquire(ctx, sender, request)), nil
-	}
-	link, err := a.findLink(request.Gate)
-	if err != nil {
-		return nil, err
-	}
-	return new(link.acquire(ctx, sender, request)), nil
-}
-
-func (a *arbiter) release(request *releaseRequest) error {
-	link, err := a.findLink(request.Gate)
-	if err == nil {
-		link.update(func(now time.Time) { link.policy.releaseLease(now, request) })
-	}
-	return err
-}
-
-// measureCoreWait reads the machine's statistics, outside the mutex, if an adjustment is due.
-func (a *arbiter) measureCoreWait() {
-	if a.machine == nil || a.isReadingWait.Swap(true) {
-		return
-	}
-	defer a.isReadingWait.Store(false)
-	if now := time.Now(); now.After(a.nextMeasurementAt) {
-		a.nextMeasurementAt = now.Add(roundTripInterval)
-		go a.updateRoundTrip()
-	}
-	var isDue bool
-	a.cores.update(func(now time.Time) { isDue = a.cores.policy.controller.isAdjustmentDue(now) })
-	if isDue {
-		wait := a.machine.ReadCoreWait()
-		a.cores.update(func(now time.Time) { a.cores.policy.observeWait(now, wait) })
-	}
-}
-
-func (a *arbiter) updateRoundTrip() {
-	roundTrip := a.measureRoundTrip()
-	a.cores.update(func(time.Time) {
-		// The lowest has the least queueing delay in it.
-		if policy := a.cores.policy; roundTrip > 0 && (policy.roundTrip == 0 || roundTrip < policy.roundTrip) {
-			policy.roundTrip = roundTrip
+	for server, failedAt := range s.failedAt {
+		if now.Sub(failedAt) > failureMemory {
+			delete(s.failedAt, server)
 		}
-	})
+	}
+	s.selected, s.selectedAt = s.options.Credentials.GetSelf().Server, now.Truncate(selectionInterval)
+	config, clusterMap := s.options.Credentials.GetConfig(), s.options.GetMap()
+	if clusterMap == nil || len(s.failedAt) >= maxFailedArbiterCount {
+		return s.selected
+	}
+	servers := slices.DeleteFunc(config.ListServers(), func(server topology.ServerID) bool { return !s.isSharing(config, server) })
+	for step := range servers {
+		server := servers[(int(now.UnixNano()/int64(termDuration))+step)%len(servers)]
+		// Every read waits for the voters.
+		if _, hasFailed := s.failedAt[server]; !hasFailed && clusterMap.GetServer(server).Up && !slices.Contains(clusterMap.Voters, server) {
+			s.selected = server
+			break
+		}
+	}
+	return s.selected
 }
 
-// measureZoneRoundTrip returns the lowest round trip of a few probes to the first live server of another zone, or 0.
-func (t *Throttle) measureZoneRoundTrip() (lowest time.Duration) {
-	config, clusterMap := t.options.Credentials.GetConfig(), t.options.GetMap()
-	servers := config.ListServers()
-	position := slices.IndexFunc(servers, func(server topology.ServerID) bool {
-		return clusterMap != nil && config.FindGroup(server.Group).Zone != t.self.Zone && clusterMap.GetServer(server).Up
-	})
-	if position < 0 {
-		return 0
+func (s *arbiterSelector) recordFailure(server topology.ServerID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failedAt == nil {
+		s.failedAt = map[topology.ServerID]time.Time{}
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, roundTripInterval)
+	s.failedAt[server], s.selectedAt = time.Now(), time.Time{}
+}
+
+func (t *Throttle) findGate(peer *identity.Peer, id gateID) (*gate, error) {
+	if t.gates[id] == nil {
+		return nil, errcode.New(errcode.Invalid, "throttle gate %d is neither a zone nor %d", id, machineGate)
+	}
+	return t.gates[id], peer.RequireServer()
+}
+
+func (t *Throttle) callArbiter(arbiter topology.ServerID, request *acquireRequest) (*grant, error) {
+	if arbiter == t.self.Server {
+		return new(t.gates[request.Gate].acquire(t.ctx, t.getHost(arbiter), request)), nil
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, acquireTimeout)
 	defer cancel()
-	for range roundSampleCount {
-		start := time.Now()
-		if _, err := probeEndpoint.Call(ctx, t.options.Client, servers[position], &struct{}{}); err != nil {
-			return 0
-		}
-		lowest = min(cmp.Or(lowest, math.MaxInt64), time.Since(start))
+	return acquireEndpoint.Call(ctx, t.options.Client, arbiter, request)
+}
+
+// sendRelease does not wait. A lease whose release is lost expires.
+func (t *Throttle) sendRelease(arbiter topology.ServerID, request *releaseRequest) {
+	if arbiter == t.self.Server {
+		t.gates[request.Gate].release(t.getHost(arbiter), request)
+	} else {
+		_ = releaseEndpoint.Send(t.options.Client, arbiter, request)
 	}
-	return lowest
 }
 
 func (t *Throttle) registerHandlers(server *transport.Server) {
 	acquireEndpoint.Handle(server, func(ctx context.Context, peer *identity.Peer, request *acquireRequest) (*grant, error) {
-		if err := peer.RequireServer(); err != nil {
+		gate, err := t.findGate(peer, request.Gate)
+		if err != nil {
 			return nil, err
 		}
-		return t.arbiter.acquire(ctx, peer.Server, request)
+		return new(gate.acquire(ctx, t.getHost(peer.Server), request)), nil
 	})
 	server.HandleInline(releaseEndpoint.Method, releaseEndpoint.NewHandler(
 		func(_ context.Context, peer *identity.Peer, request *releaseRequest) (*struct{}, error) {
-			if err := peer.RequireServer(); err != nil {
-				return nil, err
+			gate, err := t.findGate(peer, request.Gate)
+			if err == nil {
+				gate.release(t.getHost(peer.Server), request)
 			}
-			return &struct{}{}, t.arbiter.release(request)
+			return &struct{}{}, err
 		}))
 	server.HandleInline(probeEndpoint.Method, func(_ context.Context, request *transport.Request) (transport.Response, error) {
 		return transport.Response{Header: codec.Marshal(probeResponse{HasClients: t.hasClients()})}, request.Peer.RequireServer()

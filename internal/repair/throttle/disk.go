@@ -3,53 +3,52 @@ package throttle
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/congestion"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
-	// Client reads may take their usual time plus a latencyDivisor-th of it, plus latencySlack.
-	latencyDivisor = 5
-	latencySlack   = time.Millisecond
-	// usualLatencySmoothing is the reciprocal of the weight of one read in the usual time.
-	usualLatencySmoothing = 64
-	// diskFloor is the fraction of the time for which repair may use the disk however slow client reads are.
-	diskFloor = 0.1
-	// The usual time of a read is measured once repair has left the disk alone for diskIdleTimeout.
-	diskIdleTimeout = 3 * time.Second
+	// Repair may use the disk for minBusyFraction of the time however slow client reads are, and an urgent job for urgentBusyFraction.
+	minBusyFraction, urgentBusyFraction = 0.1, 0.5
+	// Client reads may take their usual time plus a diskTargetDivisor-th of it, plus minLinkTarget.
+	diskTargetDivisor = 5
+	// diskQuantile is high, because a read waits only if it meets a step.
+	diskQuantile = 0.7
+	maxDiskPause = 1500 * time.Millisecond
 )
 
 // diskPacer runs one step at a time while clients are active, so that a client waits behind one at most,
-// and pauses between steps if the clients' reads become slower than usual.
+// and pauses between steps if they slow the clients' reads.
 type diskPacer struct {
-	turn chan struct{}
-	// These are in nanoseconds. A client's read only adds to them, and takes no mutex.
-	usualLatency, latencySum, readCount, lastStepAt atomic.Int64
-
-	mutex      sync.Mutex
-	controller timeController
+	// nextStepAt belongs to whoever has sent to turn.
+	turn       chan struct{}
 	nextStepAt time.Time
+
+	mutex sync.Mutex
+	// controller's limit is the fraction of the time for which steps may run.
+	controller *congestion.Controller
 }
 
-func newDiskPacer() *diskPacer { return &diskPacer{turn: make(chan struct{}, 1)} }
+func newDiskPacer() *diskPacer {
+	return &diskPacer{
+		turn:       make(chan struct{}, 1),
+		controller: congestion.New(congestion.Settings{MinLimit: minBusyFraction, MaxLimit: 1, Quantile: diskQuantile}),
+	}
+}
 
+// observeRead drops the sample if the mutex is held, so that no client waits for it.
 func (d *diskPacer) observeRead(now time.Time, latency time.Duration) {
-	switch usual := d.usualLatency.Load(); {
-	case usual == 0:
-		d.usualLatency.Store(int64(latency))
-	case now.UnixNano()-d.lastStepAt.Load() > int64(diskIdleTimeout):
-		// Concurrent reads may lose a sample.
-		d.usualLatency.Store(usual + (int64(latency)-usual)/usualLatencySmoothing)
-	default:
-		d.latencySum.Add(int64(latency))
-		d.readCount.Add(1)
+	if d.mutex.TryLock() {
+		defer d.mutex.Unlock()
+		d.controller.MarkLimited()
+		d.controller.ObserveDelay(now, now.Add(-latency), latency, d.controller.GetBase()/diskTargetDivisor+minLinkTarget)
 	}
 }
 
 // admitStep returns a function that must be called when the step has ended.
-func (d *diskPacer) admitStep(ctx context.Context, level int) (finish func(), err error) {
+func (d *diskPacer) admitStep(ctx context.Context, isUrgent bool) (finish func(), err error) {
 	select {
 	case d.turn <- struct{}{}:
 	case <-ctx.Done():
@@ -62,29 +61,31 @@ func (d *diskPacer) admitStep(ctx context.Context, level int) (finish func(), er
 		}
 	}
 	start := time.Now()
-	d.lastStepAt.Store(start.UnixNano())
 	return func() {
-		d.recordStep(start, level)
+		now := time.Now()
+		d.nextStepAt = now.Add(min(maxDiskPause, convertSeconds(now.Sub(start).Seconds()*(1/d.getBusyFraction(isUrgent)-1))))
 		<-d.turn
 	}, nil
 }
 
+// getPause includes the rest of a drain, in which no step starts.
 func (d *diskPacer) getPause() time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return time.Until(d.nextStepAt)
+	start := getLater(time.Now(), d.nextStepAt)
+	_, drainRemainder := d.controller.GetLimitStep(start)
+	return time.Until(start) + drainRemainder
 }
 
-func (d *diskPacer) recordStep(start time.Time, level int) {
+func (d *diskPacer) getBusyFraction(isUrgent bool) float64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	now := time.Now()
-	if d.controller.isAdjustmentDue(now) {
-		usual := time.Duration(d.usualLatency.Load())
-		meanLatency := time.Duration(d.latencySum.Swap(0) / max(1, d.readCount.Swap(0)))
-		d.controller.isLimited = true
-		d.controller.adjustLimit(now, meanLatency, usual+usual/latencyDivisor+latencySlack, diskFloor, 1)
+	switch {
+	case !d.controller.HasQueued():
+		// A disk that is being rebuilt may serve too few reads to raise the limit.
+		return 1
+	case isUrgent:
+		return max(urgentBusyFraction, d.controller.GetLimit())
 	}
-	busyShare := min(1, max(d.controller.limit, diskFloor*getFloorFactor(level)))
-	d.nextStepAt = start.Add(min(convertSeconds(now.Sub(start).Seconds()/busyShare), now.Sub(start)+diskIdleTimeout/2))
+	return d.controller.GetLimit()
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest/bubble"
-	"github.com/tinmoor/coset/internal/topology"
 )
 
 const wideRoundTrip = 20 * time.Millisecond
@@ -35,7 +34,7 @@ func TestRepairTakesWhatReadersLeave(t *testing.T) {
 					result := newBusyModel(seed, rate, wideRoundTrip, readerShare, senderCount).runFor(40 * time.Second)
 					// The lookup takes another round trip.
 					require.Less(t, float64(result.readP99+wideRoundTrip), 1.3*float64(healthy.readP99+wideRoundTrip))
-					require.Greater(t, result.utilization, 0.55)
+					require.Greater(t, result.utilization, 0.65)
 				})
 			}
 		}
@@ -60,60 +59,83 @@ func TestZonesConvergeOnASharedLink(t *testing.T) {
 	require.Greater(t, slices.Min(shares), slices.Max(shares)/2)
 }
 
-func TestRepairYieldsWithinAFewRoundTrips(t *testing.T) {
-	model := newBusyModel(1, 1000, wideRoundTrip, 0.01, 1)
-	const standingDelay = 30 * time.Millisecond
-	model.standingDelay = standingDelay
-	model.runFor(10 * (wideRoundTrip + standingDelay))
-	require.Less(t, model.runFor(time.Second).utilization, 0.1)
-	model.standingDelay = 0
-	model.runFor(2 * time.Second)
-	require.Greater(t, model.runFor(time.Second).utilization, 0.8)
+func TestJitterDoesNotCloseTheWindow(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, wideRoundTrip} {
+		for _, jitter := range []time.Duration{3 * time.Millisecond, 10 * time.Millisecond, 30 * time.Millisecond} {
+			model := newBusyModel(1, 1000, roundTrip, 0.01, 1)
+			model.jitter = jitter
+			model.runFor(time.Minute)
+			require.Greater(t, model.runFor(20*time.Second).utilization, 0.9, "round trip %v, jitter %v", roundTrip, jitter)
+		}
+	}
 }
 
-func TestFloorRisesAsTheMarginFalls(t *testing.T) {
-	for margin, expected := range map[int]float64{16: 0.04, 2: 0.08, 1: 0.16, 0: 0.32} {
-		model := newBusyModel(1, 1000, wideRoundTrip, 0.01, 1)
-		model.level, model.standingDelay = GetRiskLevel(margin), 100*time.Millisecond
-		model.runFor(5 * time.Second)
-		require.InEpsilon(t, expected, model.runFor(10*time.Second).utilization, 0.2, "margin %d", margin)
-	}
+// addStandingQueue adds a transfer that fills the link and 100 ms of queue.
+func addStandingQueue(model *linkModel) {
+	model.addBulkTransfer(model.bytesPerSecond * (model.roundTrip + 100*time.Millisecond).Seconds())
+}
+
+func TestRepairYieldsToABulkTransfer(t *testing.T) {
+	model := newBusyModel(1, 1000, wideRoundTrip, 0.01, 1)
+	addStandingQueue(model)
+	model.runFor(1500 * time.Millisecond)
+	require.Less(t, model.runFor(time.Second).utilization, 0.1)
+	model.runFor(2 * time.Minute)
+	require.Less(t, model.runFor(time.Minute).utilization, 0.25)
+}
+
+func TestUrgentRepairGetsUpToHalfOfASaturatedLink(t *testing.T) {
+	model := newBusyModel(1, 1000, wideRoundTrip, 0.01, 1)
+	model.isUrgent = true
+	addStandingQueue(model)
+	model.runFor(4 * time.Minute)
+	require.InDelta(t, 0.42, model.runFor(time.Minute).utilization, 0.08)
 }
 
 func TestOwnQueueDoesNotBecomeTheBaseDelay(t *testing.T) {
 	sender, model := newLinkPolicy(), newLinkModel(1, 100, wideRoundTrip, 0)
 	model.addSender(sender)
-	model.runFor(3 * basePeriodCount * basePeriod)
-	require.InDelta(t, wideRoundTrip, sender.controller.bases.getLinkBase(), float64(time.Millisecond))
+	model.runFor(30 * time.Minute)
+	require.InDelta(t, wideRoundTrip, sender.controller.GetBase(), float64(time.Millisecond))
 
-	// A longer route becomes the base once the shorter one is forgotten.
 	model.roundTrip = 3 * wideRoundTrip
-	model.runFor((basePeriodCount + 1) * basePeriod)
-	require.Greater(t, model.runFor(time.Minute).utilization, 0.95)
+	model.runFor(2 * time.Minute)
+	require.Greater(t, model.runFor(time.Minute).utilization, 0.95, "on a longer route")
 }
 
 func TestLeaseOfADeadSenderExpires(t *testing.T) {
 	sender := newLinkPolicy()
-	for granted := (grant{Amount: 1}); granted.Amount > 0; {
-		granted, _ = sender.tryGrant(modelStart, topology.ServerID{}, 0, maxFragmentBytes)
+	for granted := (grant{ByteCount: 1}); granted.ByteCount > 0; {
+		granted, _, _ = sender.tryGrant(modelStart, "", maxFragmentBytes)
 	}
 	require.Positive(t, sender.inFlightBytes)
-	granted, _ := sender.tryGrant(modelStart.Add(2*minLeaseTimeout), topology.ServerID{}, 0, maxFragmentBytes)
-	require.Equal(t, granted.Amount, sender.inFlightBytes)
+	granted, _, _ := sender.tryGrant(modelStart.Add(2*minLeaseTimeout), "", maxFragmentBytes)
+	require.Equal(t, granted.ByteCount, sender.inFlightBytes)
 }
 
-func TestWaitingSenderPassesOneWithItsShare(t *testing.T) {
-	link := &gate[*linkPolicy]{policy: newLinkPolicy()}
-	busy, other := topology.ServerID{Slot: 1}, topology.ServerID{Slot: 2}
-	link.policy.addInFlightBytes(busy, minFragmentBytes)
+func TestQueueOfOneHostStaysShort(t *testing.T) {
+	model := newLinkModel(1, 1000, wideRoundTrip, 0.01)
+	model.slowHostRate = 5e6
+	model.addSender(newLinkPolicy())
+	model.runFor(5 * time.Second)
+	for range 100 {
+		require.Greater(t, model.runFor(time.Second).utilization, 0.7, "the other hosts")
+		require.Less(t, model.slowHostBusyUntil.Sub(model.now), wideRoundTrip)
+	}
+}
+
+func TestRequestPassesOneWhoseHostHasItsShare(t *testing.T) {
+	policy := newWindowPolicy(minLinkFragmentBytes, 3, linkQuantile)
+	link := &gate{policy: policy}
+	policy.getTarget, policy.hosts = func() time.Duration { return minLinkTarget }, map[string]*hostFlow{"busy": {window: minLinkFragmentBytes}}
 	bubble.Test(t, func(t *testing.T) {
-		time.Sleep(drainDuration)
+		// The clock starts in a drain.
+		time.Sleep(time.Second)
 		var older, younger *waiter[grant]
+		link.update(func(now time.Time) { link.policy.tryGrant(now, "busy", minLinkFragmentBytes) })
 		link.update(func(now time.Time) {
-			link.policy.lastGrantAt = now
-			link.policy.addInFlightBytes(topology.ServerID{}, int(initialWindow)-2*minFragmentBytes)
-			older, younger = link.requests.add(precedence{}, minFragmentBytes), link.requests.add(precedence{orderTime: now}, minFragmentBytes)
-			older.sender, younger.sender = busy, other
+			older, younger = link.requests.add(time.Time{}, minLinkFragmentBytes), link.requests.add(now, minLinkFragmentBytes)
+			older.host, younger.host = "busy", "other"
 		})
 		require.Len(t, younger.result, 1)
 		require.Empty(t, older.result)

@@ -32,7 +32,7 @@ func (m *linuxMachine) ReadCoreWait() time.Duration {
 	}
 	if runCount == 0 {
 		// A kernel without these statistics keeps repair at its floor.
-		return saturationWait
+		return time.Second
 	}
 	meanWait := max(0, wait-m.lastWait) / max(1, runCount-m.lastRunCount)
 	m.lastWait, m.lastRunCount = wait, runCount

@@ -1,48 +1,47 @@
 package throttle
 
 import (
-	"github.com/tinmoor/coset/internal/topology"
+	"time"
+
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// gateID names a resource: the link from the sender's zone to the zone of that number, or coreGate. A server
-// arbitrates the link to its own zone, which is its network interface, for itself alone.
+// gateID names a resource: the link from the sender's zone to the zone of that number, or machineGate.
 type gateID int
 
-// coreGate is the cores of the sender's machine.
-const coreGate gateID = -1
+// machineGate is the cores and the network interface of the sender's machine.
+const machineGate gateID = -1
 
-// acquireRequest asks an arbiter for a part of a resource.
+// acquireRequest asks an arbiter for a part of a window.
 type acquireRequest struct {
 	_    struct{} `cbor:",toarray"`
 	Gate gateID
-	// ByteCount is the most that the sender could use of a link.
+	// ByteCount is the most that the sender could use.
 	ByteCount int
-	// Level and OrderNanoseconds are the request's precedence.
-	Level            int
-	OrderNanoseconds int64
-	HasClients       bool
+	// OrderNanoseconds is the request's position in the queue; see getOrderTime.
+	OrderNanoseconds     int64
+	IsUrgent, HasClients bool
 }
 
-// grant answers an acquireRequest. Amount is in bytes or microseconds, and is 0 if the sender must ask again.
+// grant answers an acquireRequest. ByteCount is 0 if the request has waited for maxAcquireWait.
 type grant struct {
-	_      struct{} `cbor:",toarray"`
-	Amount int
-	Lease  uint64
-	// NeedsProbe asks the sender to measure the link's round trip.
+	_         struct{} `cbor:",toarray"`
+	ByteCount int
+	Lease     uint64
+	// NeedsProbe asks the sender to measure the resource's round trip.
 	NeedsProbe bool
 }
 
-// releaseRequest ends the lease of a link's grant.
+// releaseRequest ends the lease of a grant.
 type releaseRequest struct {
-	_         struct{} `cbor:",toarray"`
-	Gate      gateID
-	Lease     uint64
-	SentBytes int
-	// RoundTripMicroseconds is the result of the probe, or 0.
-	RoundTripMicroseconds    int32
-	SenderGroup, ProbedGroup topology.GroupID
-	HasClients               bool
+	_     struct{} `cbor:",toarray"`
+	Gate  gateID
+	Lease uint64
+	// IsDelivered means that the lease has lasted until a fragment's acknowledgement.
+	IsDelivered bool
+	// RoundTrip is 0, or the result of a probe that started ProbeAge ago.
+	RoundTrip, ProbeAge time.Duration
+	HasClients          bool
 }
 
 type probeResponse struct {
@@ -50,9 +49,9 @@ type probeResponse struct {
 	HasClients bool
 }
 
-// The throttle's methods. Only servers may call them.
+// The throttle's methods. Only servers may call them. The first two numbers of the range are retired.
 var (
-	acquireEndpoint = transport.Endpoint[acquireRequest, grant]{Method: transport.ThrottleMethods, Priority: transport.Interactive}
-	releaseEndpoint = transport.Endpoint[releaseRequest, struct{}]{Method: transport.ThrottleMethods + 1, Priority: transport.Interactive}
 	probeEndpoint   = transport.Endpoint[struct{}, probeResponse]{Method: transport.ThrottleMethods + 2, Priority: transport.Background}
+	acquireEndpoint = transport.Endpoint[acquireRequest, grant]{Method: transport.ThrottleMethods + 3, Priority: transport.Interactive}
+	releaseEndpoint = transport.Endpoint[releaseRequest, struct{}]{Method: transport.ThrottleMethods + 4, Priority: transport.Interactive}
 )

@@ -6,17 +6,12 @@ import (
 	"slices"
 	"sort"
 	"time"
-
-	"github.com/tinmoor/coset/internal/topology"
 )
 
 var modelStart = time.Date(2027, 1, 1, 0, 0, 1, 0, time.UTC)
 
-// modelPolicy is the part of linkPolicy that the model drives.
-type modelPolicy interface {
-	policy
-	releaseLease(now time.Time, release *releaseRequest)
-}
+// modelHosts send in each zone.
+var modelHosts = []string{"a", "b", "c", "d"}
 
 type event struct {
 	time   time.Time
@@ -30,11 +25,14 @@ type linkModel struct {
 	roundTrip      time.Duration
 	// readerShare is the fraction of the link that the reads use.
 	readerShare float64
-	// standingDelay is a queue that bulk transfers keep. Probes see it, and repair does not shorten it.
-	standingDelay time.Duration
 	// readFraction is the part of each read that crosses this link.
 	readFraction float64
-	level        int
+	isUrgent     bool
+	// jitter is the most that each probe is delayed at random, whatever the load.
+	jitter time.Duration
+	// slowHostRate, if positive, gives the first host a queue of its own, with that many bytes per second.
+	slowHostRate      float64
+	slowHostBusyUntil time.Time
 
 	readRandom, noiseRandom *rand.Rand
 	now, busyUntil          time.Time
@@ -47,7 +45,7 @@ type linkModel struct {
 
 func newLinkModel(seed uint64, megabitsPerSecond float64, roundTrip time.Duration, readerShare float64) *linkModel {
 	m := &linkModel{
-		bytesPerSecond: megabitsPerSecond * 1e6 / 8, roundTrip: roundTrip, readerShare: readerShare, level: 2, readFraction: 1, now: modelStart,
+		bytesPerSecond: megabitsPerSecond * 1e6 / 8, roundTrip: roundTrip, readerShare: readerShare, readFraction: 1, now: modelStart,
 		readRandom: rand.New(rand.NewPCG(seed, 1)), noiseRandom: rand.New(rand.NewPCG(seed, 2)),
 	}
 	m.scheduleEvent(modelStart, m.startRead)
@@ -60,10 +58,15 @@ func (m *linkModel) scheduleEvent(at time.Time, action func()) {
 }
 
 // transmitBytes returns the round trips of the first and the last of byteCount bytes.
-func (m *linkModel) transmitBytes(byteCount float64) (first, last time.Duration) {
+func (m *linkModel) transmitBytes(host string, byteCount float64) (first, last time.Duration) {
+	if m.slowHostRate > 0 && host == modelHosts[0] {
+		start := getLater(m.now, m.slowHostBusyUntil)
+		m.slowHostBusyUntil = start.Add(convertSeconds(byteCount / m.slowHostRate))
+		return start.Sub(m.now) + m.roundTrip, m.slowHostBusyUntil.Sub(m.now) + m.roundTrip
+	}
 	start := getLater(m.now, m.busyUntil)
 	m.busyUntil = start.Add(convertSeconds(byteCount / m.bytesPerSecond))
-	return start.Sub(m.now) + m.roundTrip + m.standingDelay, m.busyUntil.Sub(m.now) + m.roundTrip + m.standingDelay
+	return start.Sub(m.now) + m.roundTrip, m.busyUntil.Sub(m.now) + m.roundTrip
 }
 
 func (m *linkModel) startRead() {
@@ -72,29 +75,55 @@ func (m *linkModel) startRead() {
 		return
 	}
 	size := m.readFraction * minSize * math.Pow(maxSize/minSize, m.readRandom.Float64())
-	_, latency := m.transmitBytes(size)
+	_, latency := m.transmitBytes("", size)
 	m.latencies, m.readBytes = append(m.latencies, latency), m.readBytes+size
 	meanInterval := m.readFraction * (maxSize - minSize) / math.Log(maxSize/minSize) / (m.readerShare * m.bytesPerSecond)
 	m.scheduleEvent(m.now.Add(convertSeconds(m.readRandom.ExpFloat64()*meanInterval)), m.startRead)
 }
 
-func (m *linkModel) addSender(sender modelPolicy) {
+// addBulkTransfer keeps windowBytes of a client in flight, whatever the delay.
+func (m *linkModel) addBulkTransfer(windowBytes float64) {
+	const callCount = 64
+	var sendCall func()
+	sendCall = func() {
+		_, latency := m.transmitBytes("", windowBytes/callCount)
+		m.scheduleEvent(m.now.Add(latency), sendCall)
+	}
+	for range callCount {
+		sendCall()
+	}
+}
+
+func (m *linkModel) addSender(sender *windowPolicy) {
 	index := len(m.repairBytes)
 	m.repairBytes = append(m.repairBytes, 0)
 	var sendFragments func()
 	var timerAt time.Time
+	hostIndex := 0
 	sendFragments = func() {
-		sender.observeRequest(m.now, &acquireRequest{HasClients: m.readerShare > 0})
-		granted, retryAt := sender.tryGrant(m.now, topology.ServerID{}, m.level, maxFragmentBytes)
-		for ; granted.Amount > 0; granted, retryAt = sender.tryGrant(m.now, topology.ServerID{}, m.level, maxFragmentBytes) {
-			first, last := m.transmitBytes(float64(granted.Amount))
-			release := &releaseRequest{Lease: granted.Lease, SentBytes: granted.Amount}
+		sender.observeRequest(m.now, &acquireRequest{HasClients: m.readerShare > 0, IsUrgent: m.isUrgent})
+		var retryAt time.Time
+		for refusalCount := 0; refusalCount < len(modelHosts); hostIndex++ {
+			host := modelHosts[hostIndex%len(modelHosts)]
+			granted, readyAt, isFull := sender.tryGrant(m.now, host, maxFragmentBytes)
+			if granted.ByteCount == 0 {
+				if refusalCount++; refusalCount == 1 || readyAt.Before(retryAt) {
+					retryAt = readyAt
+				}
+				if isFull {
+					break
+				}
+				continue
+			}
+			refusalCount = 0
+			first, last := m.transmitBytes(host, float64(granted.ByteCount))
+			release := &releaseRequest{Lease: granted.Lease, IsDelivered: true}
 			if granted.NeedsProbe {
-				release.RoundTripMicroseconds = int32((first + m.drawNoise()).Microseconds())
+				release.RoundTrip, release.ProbeAge = first+m.drawNoise(), last
 			}
 			m.scheduleEvent(m.now.Add(last), func() {
-				m.repairBytes[index] += float64(release.SentBytes)
-				sender.releaseLease(m.now, release)
+				m.repairBytes[index] += float64(granted.ByteCount)
+				sender.releaseLease(m.now, host, release)
 				sendFragments()
 			})
 		}
@@ -115,7 +144,7 @@ func (m *linkModel) drawNoise() time.Duration {
 	if m.noiseRandom.IntN(10) == 0 {
 		return 150 * time.Millisecond
 	}
-	return convertSeconds(m.noiseRandom.ExpFloat64() * 200e-6)
+	return convertSeconds(m.noiseRandom.ExpFloat64()*200e-6 + m.noiseRandom.Float64()*m.jitter.Seconds())
 }
 
 // modelResult describes one period.

@@ -6,45 +6,37 @@ import (
 	"sort"
 	"sync"
 	"time"
-
-	"github.com/tinmoor/coset/internal/topology"
 )
 
 // levelLead is the time by which each level of priority moves a job ahead in a queue. A finite lead starves no job.
 const levelLead = time.Minute
 
-// precedence is a request's position in a queue.
-type precedence struct {
-	level int
-	// orderTime is the job's start less its lead. The earliest goes first, so that jobs end one after the other.
-	orderTime time.Time
-}
-
-func getPrecedence(work Work) precedence {
-	level := min(maxLevel, min(maxLevel, max(0, work.Priority.RiskLevel))+min(maxLevel, max(0, work.Priority.RetryLevel)))
+// getOrderTime returns the job's start less its lead. The earliest goes first, so that jobs end one after the other.
+func getOrderTime(work Work) time.Time {
+	level := min(maxLevel, min(maxLevel, max(0, work.Priority.RiskLevel))+min(maxLevel, max(0, work.Priority.UrgencyLevel)))
 	start := work.JobStart.Round(0)
 	if work.Priority.StartNanoseconds != 0 {
 		start = time.Unix(0, work.Priority.StartNanoseconds)
 	}
-	return precedence{level: level, orderTime: start.Add(-time.Duration(level) * levelLead)}
+	return start.Add(-time.Duration(level) * levelLead)
 }
 
 // waiter is one blocked request for a result of type T.
 type waiter[T any] struct {
-	precedence
-	// amount is in the unit of the resource.
-	amount int
-	// sender is set in an arbiter's queue.
-	sender topology.ServerID
+	orderTime time.Time
+	byteCount int
+	// host is set in an arbiter's queue, and work in a sender's.
+	host   string
+	work   Work
 	result chan T
 }
 
-// queue holds waiters in order of precedence. Its owner's mutex guards it.
+// queue holds waiters by their order time. Its owner's mutex guards it.
 type queue[T any] struct{ waiters []*waiter[T] }
 
-func (q *queue[T]) add(order precedence, amount int) *waiter[T] {
-	added := &waiter[T]{precedence: order, amount: amount, result: make(chan T, 1)}
-	position := sort.Search(len(q.waiters), func(index int) bool { return q.waiters[index].orderTime.After(order.orderTime) })
+func (q *queue[T]) add(orderTime time.Time, byteCount int) *waiter[T] {
+	added := &waiter[T]{orderTime: orderTime, byteCount: byteCount, result: make(chan T, 1)}
+	position := sort.Search(len(q.waiters), func(index int) bool { return q.waiters[index].orderTime.After(orderTime) })
 	q.waiters = slices.Insert(q.waiters, position, added)
 	return added
 }
@@ -56,8 +48,6 @@ func (q *queue[T]) getFirst() *waiter[T] {
 	}
 	return q.waiters[0]
 }
-
-func (q *queue[T]) finishFirst(result T) { q.finishWaiter(0, result) }
 
 func (q *queue[T]) finishWaiter(position int, result T) {
 	q.waiters[position].result <- result

@@ -1,133 +1,144 @@
 package throttle
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-const (
-	// acquireTimeout is the time after which an arbiter that does not answer has failed.
-	acquireTimeout = 2 * maxAcquireWait
-	// arbiterSelectionInterval is the time for which a selection stands unless its arbiter fails.
-	arbiterSelectionInterval = time.Second
-	// failureMemory is the time for which a failed arbiter is not selected. A server that knows of
-	// maxFailedArbiterCount failures is probably cut off, and arbitrates for itself.
-	failureMemory         = 10 * time.Second
-	maxFailedArbiterCount = 3
-)
-
-// arbiterSelector finds the arbiter of the servers that share a resource. They agree on it without a message, because
-// each takes the first live one in the same order.
-type arbiterSelector struct {
-	options *Options
-	// isSharing reports whether a server shares the resource with this one.
-	isSharing func(config *topology.Config, server topology.ServerID) bool
-
-	mutex      sync.Mutex
-	selected   topology.ServerID
-	selectedAt time.Time
-	failedAt   map[topology.ServerID]time.Time
-}
-
-func (s *arbiterSelector) selectArbiter() topology.ServerID {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if time.Since(s.selectedAt) < arbiterSelectionInterval {
-		return s.selected
-	}
-	for server, failedAt := range s.failedAt {
-		if time.Since(failedAt) > failureMemory {
-			delete(s.failedAt, server)
-		}
-	}
-	s.selected, s.selectedAt = s.options.Credentials.GetSelf().Server, time.Now()
-	config, clusterMap := s.options.Credentials.GetConfig(), s.options.GetMap()
-	if clusterMap == nil || len(s.failedAt) >= maxFailedArbiterCount {
-		return s.selected
-	}
-	// The highest slots come first, because the lowest coordinate their groups. Every read waits for the voters.
-	for slot := config.Shape.GroupSize - 1; slot >= 0; slot-- {
-		for _, group := range config.Groups {
-			server := topology.ServerID{Group: group.ID, Slot: uint8(slot)}
-			_, hasFailed := s.failedAt[server]
-			if !hasFailed && s.isSharing(config, server) && clusterMap.GetServer(server).Up && !slices.Contains(clusterMap.Voters, server) {
-				s.selected = server
-				return server
-			}
-		}
-	}
-	return s.selected
-}
-
-func (s *arbiterSelector) recordFailure(server topology.ServerID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.failedAt == nil {
-		s.failedAt = map[topology.ServerID]time.Time{}
-	}
-	s.failedAt[server], s.selectedAt = time.Now(), time.Time{}
-}
-
 // requester queues this server's steps for one resource, and asks the resource's arbiter for grants while any waits.
-type requester[T any] struct {
+type requester struct {
 	throttle *Throttle
 	gate     gateID
 	selector *arbiterSelector
-	// useGrant finishes as many steps as a grant of arbiter covers. It is called under the mutex.
-	useGrant func(arbiter topology.ServerID, granted grant)
+	// useGrant admits the steps that a grant covers. It is called under the mutex.
+	useGrant func(arbiter topology.ServerID, granted *grant)
+	// lastProbedReceiver is set for a link.
+	lastProbedReceiver atomic.Pointer[topology.ServerID]
 
 	mutex sync.Mutex
-	steps queue[T]
+	steps queue[leasePart]
 	// pending holds the order time of each unanswered request.
 	pending []time.Time
 }
 
-// requestGrantLocked asks for the first step, unless a request of at least its precedence is pending.
-func (r *requester[T]) requestGrantLocked() {
+func (t *Throttle) newRequester(id gateID, selector *arbiterSelector) *requester {
+	r := &requester{throttle: t, gate: id, selector: selector}
+	r.useGrant = r.divideGrant
+	return r
+}
+
+// heldLease is a grant that one or more steps share.
+type heldLease struct {
+	throttle *Throttle
+	arbiter  topology.ServerID
+
+	mutex sync.Mutex
+	// userCount counts the steps and the probe that have not ended.
+	userCount  int
+	release    releaseRequest
+	probeStart time.Time
+}
+
+// leasePart is a step's part of a lease. The step must call finish.
+type leasePart struct {
+	lease      *heldLease
+	byteCount  int
+	needsProbe bool
+}
+
+// probeIfAsked measures the round trip to the peer that selectPeer returns. It must precede finish.
+func (p leasePart) probeIfAsked(selectPeer func() topology.ServerID) {
+	if p.needsProbe {
+		p.lease.startProbe(selectPeer())
+	}
+}
+
+func (p leasePart) finish(isDelivered bool) {
+	p.lease.removeUser(func() { p.lease.release.IsDelivered = p.lease.release.IsDelivered || isDelivered })
+}
+
+// acquire returns a part of at most byteCount bytes.
+func (r *requester) acquire(ctx context.Context, work Work, byteCount int) (leasePart, error) {
+	r.mutex.Lock()
+	queued := r.steps.add(getOrderTime(work), byteCount)
+	queued.work = work
+	r.requestGrantLocked()
+	r.mutex.Unlock()
+	return r.steps.wait(ctx, &r.mutex, queued)
+}
+
+// requestGrantLocked asks for the first step, unless a request that is no later in the order is pending.
+func (r *requester) requestGrantLocked() {
 	first := r.steps.getFirst()
 	if first == nil || r.throttle.ctx.Err() != nil ||
 		slices.ContainsFunc(r.pending, func(orderTime time.Time) bool { return !orderTime.After(first.orderTime) }) {
 		return
 	}
-	byteCount := 0
+	request := &acquireRequest{
+		Gate: r.gate, OrderNanoseconds: first.orderTime.UnixNano(), IsUrgent: first.work.Priority.UrgencyLevel > 0, HasClients: r.throttle.hasClients(),
+	}
 	for _, step := range r.steps.waiters {
-		if byteCount += step.amount; byteCount >= maxFragmentBytes {
+		if request.ByteCount += step.byteCount; request.ByteCount >= maxFragmentBytes {
 			break
 		}
 	}
 	r.pending = append(r.pending, first.orderTime)
-	go r.fetchGrant(first.precedence, byteCount)
+	go r.fetchGrant(first.orderTime, request)
 }
 
-func (r *requester[T]) fetchGrant(order precedence, byteCount int) {
+func (r *requester) fetchGrant(orderTime time.Time, request *acquireRequest) {
 	arbiter := r.selector.selectArbiter()
-	granted, err := r.throttle.callArbiter(arbiter, &acquireRequest{
-		Gate: r.gate, ByteCount: byteCount, Level: order.level, OrderNanoseconds: order.orderTime.UnixNano(),
-		HasClients: r.throttle.hasClients(),
-	})
+	granted, err := r.throttle.callArbiter(arbiter, request)
 	if err != nil {
 		r.selector.recordFailure(arbiter)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	position := slices.Index(r.pending, order.orderTime)
+	position := slices.Index(r.pending, orderTime)
 	r.pending = slices.Delete(r.pending, position, position+1)
-	if granted = cmp.Or(granted, &grant{}); granted.Amount > 0 {
-		r.useGrant(arbiter, *granted)
+	if err == nil {
+		// Whatever an arbiter answers, the sender may send one fragment.
+		granted.ByteCount = min(maxFragmentBytes, max(minLinkFragmentBytes, granted.ByteCount))
+		r.useGrant(arbiter, granted)
 	}
 	r.requestGrantLocked()
 }
 
-func (t *Throttle) callArbiter(arbiter topology.ServerID, request *acquireRequest) (*grant, error) {
-	if arbiter == t.self.Server {
-		return t.arbiter.acquire(t.ctx, arbiter, request)
+// divideGrant gives the first step a fragment, and the rest of the grant to following steps that fit in it whole.
+func (r *requester) divideGrant(arbiter topology.ServerID, granted *grant) {
+	lease := &heldLease{throttle: r.throttle, arbiter: arbiter, userCount: 1, release: releaseRequest{Gate: r.gate, Lease: granted.Lease}}
+	defer lease.removeUser(func() {})
+	remainingBytes := granted.ByteCount
+	for isFirst := true; r.steps.getFirst() != nil && (isFirst || r.steps.getFirst().byteCount <= remainingBytes); isFirst = false {
+		part := leasePart{lease: lease, byteCount: min(remainingBytes, r.steps.getFirst().byteCount), needsProbe: isFirst && granted.NeedsProbe}
+		remainingBytes -= part.byteCount
+		lease.addUser()
+		r.steps.finishWaiter(0, part)
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, acquireTimeout)
-	defer cancel()
-	return acquireEndpoint.Call(ctx, t.options.Client, arbiter, request)
+}
+
+func (l *heldLease) addUser() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.userCount++
+}
+
+// removeUser calls record under the lease's mutex, and releases the lease if no user remains.
+func (l *heldLease) removeUser(record func()) {
+	l.mutex.Lock()
+	record()
+	l.userCount--
+	isReleased := l.userCount == 0
+	l.mutex.Unlock()
+	if isReleased {
+		if l.release.RoundTrip > 0 {
+			l.release.ProbeAge = time.Since(l.probeStart)
+		}
+		l.throttle.sendRelease(l.arbiter, &l.release)
+	}
 }

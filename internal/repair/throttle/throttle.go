@@ -1,13 +1,11 @@
-// Package throttle gives repair and scrubbing the capacity of links, cores and disks that clients leave.
+// Package throttle gives repair and scrubbing the capacity of links, machines and disks that clients leave.
 //
-// It measures each resource's queueing delay and holds that near a target. A resource that several servers share, which is the
-// link from one zone to another or a machine's cores, has one limit, which one of those servers arbitrates. A floor that rises with
-// a job's priority prevents starvation. See "Throttle" in docs/repair.md.
+// Each resource has a congestion.Controller, which yields to the delay that repair causes there. The link from one zone to another,
+// and a machine, each have one window for all servers that share them, which one of those servers arbitrates. See "Throttle" in docs/repair.md.
 package throttle
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -22,25 +20,13 @@ const (
 	MinByteRate = 2 << 20
 	// limitedFragmentBytes is the largest fragment under Options.NetworkRate.
 	limitedFragmentBytes = 64 << 10
-	// clientIdleTimeout is the time without a client request after which repair has no limit on cores and disks.
+	// clientIdleTimeout is the time without a client request after which repair has no limit on the machine and its disk.
 	clientIdleTimeout = 5 * time.Second
-	// defaultCoreFraction of a machine's cores is the default floor.
-	defaultCoreFraction = 0.1
-	// minClusterCoreCount is the lowest sum of all machines' default floors, even under saturation, because the
-	// handshakes of one placement cost 10 CPU-seconds however small the machines are.
-	minClusterCoreCount = 1.0
-	// lowestCPUShare is the lowest Options.MinCPUShare.
-	lowestCPUShare = 0.005
+	// serialFragmentBytes is what each of a group's servers may have in flight when all send to one. No sender's probes show that queue.
+	serialFragmentBytes = 64 << 10
+	// minMessageCostBytes is the part of a machine's window that the smallest message takes.
+	minMessageCostBytes = 16 << 10
 )
-
-// Machine measures the cores.
-type Machine interface {
-	// ReadProcessTime returns the CPU time that this process has used.
-	ReadProcessTime() time.Duration
-	// ReadCoreWait returns the mean time for which a runnable thread has waited for a core since the previous call.
-	// It is not called concurrently.
-	ReadCoreWait() time.Duration
-}
 
 // Options configures a Throttle.
 type Options struct {
@@ -50,10 +36,9 @@ type Options struct {
 	Client *transport.Client
 	// GetMap returns the cached map, or nil.
 	GetMap func() *topology.Map
-	// Machine is nil if cores have no limit.
+	// Machine limits the cores of a host with several servers. If it is nil, they have no limit.
 	Machine Machine
-	// MinCPUShare is the number of cores per server of the machine that repair gets however busy clients are, short of saturation.
-	// Zero selects the default.
+	// MinCPUShare is the number of cores per server that repair gets on such a host however busy clients are. Zero selects the default.
 	MinCPUShare float64
 	// NetworkRate limits the bytes that repair sends per second, and DiskRate those that it reads and writes.
 	// Zero means no limit; any other value counts as at least MinByteRate.
@@ -65,57 +50,64 @@ type Throttle struct {
 	ctx     context.Context
 	options Options
 	self    *identity.Peer
-	arbiter *arbiter
-	// links is indexed by the receivers' zone.
-	links []*linkSender
-	// cores is nil without Options.Machine.
-	cores                       *coreAccount
+	// gates holds the windows that this server has as an arbiter, and requesters its own queues.
+	gates                       map[gateID]*gate
+	requesters                  map[gateID]*requester
 	disk                        *diskPacer
 	networkLimiter, diskLimiter wait.Limiter
+	zoneRoundTrip               zoneRoundTrip
+	isHostShared                bool
+	// cores is nil unless the host is shared.
+	cores *coreAccount
 
-	prepaidBytes          atomic.Int64
+	// unusedTokenBytes have passed the operator's limit and the machine's window, but not yet a link's.
+	unusedTokenBytes      atomic.Int64
 	lastClientNanoseconds atomic.Int64
 }
 
 // New registers the throttle's methods with options.Server. The Throttle works until ctx ends.
 func New(ctx context.Context, options Options) *Throttle {
 	config := options.Credentials.GetConfig()
-	t := &Throttle{ctx: ctx, options: options, self: options.Credentials.GetSelf(), disk: newDiskPacer()}
-	t.arbiter = newArbiter(config.Shape.ZoneCount, getCoreLimits(config, t.self.Server, options.MinCPUShare, runtime.NumCPU()))
-	t.arbiter.machine, t.arbiter.measureRoundTrip = options.Machine, t.measureZoneRoundTrip
-	zoneSelector := t.newSelector(func(config *topology.Config, server topology.ServerID) bool {
-		return config.FindGroup(server.Group).Zone == t.self.Zone
-	})
-	for zone := range config.Shape.ZoneCount {
-		t.links = append(t.links, newLinkSender(t, zone, zoneSelector))
+	t := &Throttle{
+		ctx: ctx, options: options, self: options.Credentials.GetSelf(), disk: newDiskPacer(),
+		gates: map[gateID]*gate{}, requesters: map[gateID]*requester{},
 	}
-	t.links[t.self.Zone].selector = t.newSelector(func(*topology.Config, topology.ServerID) bool { return false })
-	if options.Machine != nil {
-		t.cores = newCoreAccount(t, t.newSelector(t.isOnSameHost))
+	t.gates[machineGate] = &gate{policy: newMachinePolicy(t.getMachineTarget)}
+	t.requesters[machineGate] = t.newRequester(machineGate, &arbiterSelector{options: &t.options, isSharing: t.isOnSameHost})
+	hostServerCount := config.CountHostServers(t.self.Server)
+	if t.isHostShared = hostServerCount > 1; t.isHostShared && options.Machine != nil {
+		t.gates[machineGate].policy = &corePolicy{
+			machine: options.Machine, getZoneRoundTrip: t.getZoneRoundTrip, floor: getCoreFloor(config, hostServerCount, options.MinCPUShare),
+		}
+		t.cores = newCoreAccount(t.requesters[machineGate])
+	}
+	zoneSelector := &arbiterSelector{options: &t.options, isSharing: t.isInSameZone}
+	for id := range gateID(config.Shape.ZoneCount) {
+		t.gates[id] = &gate{policy: newLinkPolicy()}
+		t.requesters[id] = t.newRequester(id, zoneSelector)
 	}
 	t.registerHandlers(options.Server)
 	return t
 }
 
-func (t *Throttle) newSelector(isSharing func(*topology.Config, topology.ServerID) bool) *arbiterSelector {
-	return &arbiterSelector{options: &t.options, isSharing: isSharing}
+func (t *Throttle) getMachineTarget() time.Duration {
+	return max(minMachineTarget, t.getZoneRoundTrip()/machineTargetDivisor)
+}
+
+func (t *Throttle) getHost(server topology.ServerID) string {
+	return t.options.Credentials.GetConfig().GetHost(server)
 }
 
 func (t *Throttle) isOnSameHost(config *topology.Config, server topology.ServerID) bool {
 	return config.GetHost(server) == config.GetHost(t.self.Server)
 }
 
-func getCoreLimits(config *topology.Config, self topology.ServerID, minCPUShare float64, coreCount int) coreLimits {
-	serverCount, total := float64(max(1, config.CountHostServers(self))), float64(coreCount)
-	if minCPUShare > 0 {
-		floor := max(lowestCPUShare, minCPUShare) * serverCount
-		return coreLimits{floor: floor, saturatedFloor: floor / 2, total: total}
-	}
-	floor, lowest := defaultCoreFraction*total, minClusterCoreCount*serverCount/float64(config.CountServers())
-	return coreLimits{floor: max(lowest, floor), saturatedFloor: max(lowest, floor/2), total: total}
+func (t *Throttle) isInSameZone(config *topology.Config, server topology.ServerID) bool {
+	group := config.FindGroup(server.Group)
+	return group == nil || group.Zone == t.self.Zone
 }
 
-// ObserveClientRequest records a client's request, and the time that the server took for it. It takes no mutex.
+// ObserveClientRequest records a client's request, and the time that the server took for it. It does not block.
 func (t *Throttle) ObserveClientRequest(isRead bool, latency time.Duration) {
 	now := time.Now()
 	t.lastClientNanoseconds.Store(now.UnixNano())
@@ -130,65 +122,133 @@ func (t *Throttle) hasClients() bool {
 
 // AdmitWork returns when work may start.
 func (t *Throttle) AdmitWork(ctx context.Context, work Work) (Permit, error) {
-	if t.cores == nil || !t.hasClients() {
-		return t.admitDevice(ctx, work)
+	permit := Permit{ByteCount: work.ByteCount, Finish: func(error) {}}
+	var err error
+	if t.cores != nil && t.hasClients() {
+		err = t.cores.admitStep(ctx, work, &permit, func() error { return t.admitKind(ctx, work, &permit) })
+	} else {
+		err = t.admitKind(ctx, work, &permit)
 	}
-	if err := t.cores.admitStep(ctx, work); err != nil {
-		return Permit{}, err
-	}
-	permit, err := t.admitDevice(ctx, work)
-	if err != nil {
-		t.cores.returnDeposit()
-		return Permit{}, err
-	}
-	t.cores.countRunningStep(work.Kind, 1)
-	return Permit{ByteCount: permit.ByteCount, Finish: func(err error) {
-		permit.Finish(err)
-		t.cores.countRunningStep(work.Kind, -1)
-		t.cores.returnDeposit()
-	}}, nil
-}
-
-// admitDevice waits for the operator's limits, and for the link or the disk.
-func (t *Throttle) admitDevice(ctx context.Context, work Work) (Permit, error) {
-	switch work.Kind {
-	case Send:
-		return t.admitSend(ctx, work)
-	case Disk:
-		if err := admitBytes(ctx, &t.diskLimiter, work.ByteCount, t.options.DiskRate); err != nil {
-			return Permit{}, err
-		}
-		if t.hasClients() {
-			finish, err := t.disk.admitStep(ctx, getPrecedence(work).level)
-			return Permit{ByteCount: work.ByteCount, Finish: func(error) { finish() }}, err
-		}
-	case Compute, Dial:
-	}
-	return Permit{ByteCount: work.ByteCount, Finish: func(error) {}}, ctx.Err()
-}
-
-func (t *Throttle) admitSend(ctx context.Context, work Work) (Permit, error) {
-	if t.options.NetworkRate > 0 {
-		work.ByteCount = min(work.ByteCount, limitedFragmentBytes)
-	}
-	// No lease may wait for the operator's limit, so that is charged first, and what the link does not admit is kept for the next step.
-	if err := admitBytes(ctx, &t.networkLimiter, work.ByteCount-int(t.prepaidBytes.Swap(0)), t.options.NetworkRate); err != nil {
-		return Permit{}, err
-	}
-	config := t.options.Credentials.GetConfig()
-	group := config.FindGroup(work.Peer.Group)
-	// A message within one host crosses no link.
-	if work.ByteCount == 0 || group == nil || t.isOnSameHost(config, work.Peer) {
-		return Permit{ByteCount: work.ByteCount, Finish: func(error) {}}, ctx.Err()
-	}
-	permit, err := t.links[group.Zone].admitSend(ctx, work)
-	t.prepaidBytes.Add(int64(work.ByteCount - permit.ByteCount))
 	return permit, err
 }
 
-func admitBytes(ctx context.Context, limiter *wait.Limiter, byteCount int, rate int64) error {
-	if rate <= 0 || byteCount <= 0 {
-		return nil
+func (t *Throttle) admitKind(ctx context.Context, work Work, permit *Permit) (err error) {
+	switch work.Kind {
+	case Send:
+		err = t.admitSend(ctx, work, permit)
+	case Disk:
+		err = t.admitDisk(ctx, work, permit)
+	case Dial:
+		err = t.admitDial(ctx, work, permit)
+	case Compute:
+		_, err = t.admitMachine(ctx, work, minMachineFragmentBytes, permit)
 	}
+	return err
+}
+
+// measureWait adds the time from now until the call of its result to total.
+func measureWait(total *time.Duration) (stop func()) {
+	start := time.Now()
+	return func() { *total += time.Since(start) }
+}
+
+// admitMachine returns the part of byteCount that the machine's window admits, which permit then holds.
+func (t *Throttle) admitMachine(ctx context.Context, work Work, byteCount int, permit *Permit) (int, error) {
+	if t.isHostShared || !t.hasClients() {
+		return byteCount, ctx.Err()
+	}
+	defer measureWait(&permit.Waits[Host])()
+	part, err := t.requesters[machineGate].acquire(ctx, work, max(minMessageCostBytes, byteCount))
+	if err == nil {
+		permit.Finish = func(err error) {
+			// A probe at the start of a burst would pass before its queue has formed.
+			part.probeIfAsked(t.selectGroupPeer)
+			part.finish(err == nil && work.Kind == Send)
+		}
+	}
+	return min(byteCount, part.byteCount), err
+}
+
+func (t *Throttle) admitDisk(ctx context.Context, work Work, permit *Permit) error {
+	if err := admitBytes(ctx, &t.diskLimiter, work.ByteCount, t.options.DiskRate, permit); err != nil || !t.hasClients() {
+		return err
+	}
+	defer measureWait(&permit.Waits[Storage])()
+	finish, err := t.disk.admitStep(ctx, work.Priority.UrgencyLevel > 0)
+	permit.Finish = func(error) { finish() }
+	return err
+}
+
+func (t *Throttle) admitSend(ctx context.Context, work Work, permit *Permit) (err error) {
+	if !t.crossesLink(work.Peer) {
+		if work.HasOtherSenders && !t.isHostShared && t.hasClients() {
+			work.ByteCount, permit.IsSerial = min(work.ByteCount, serialFragmentBytes), true
+		}
+		permit.ByteCount, err = t.admitOutput(ctx, work, permit)
+		return err
+	}
+	tokenBytes := int(t.unusedTokenBytes.Swap(0))
+	if tokenBytes < min(work.ByteCount, minLinkFragmentBytes) {
+		admittedBytes, err := t.admitOutput(ctx, work, permit)
+		if err != nil {
+			return err
+		}
+		t.finishAfterDeparture(permit)
+		tokenBytes += admittedBytes
+	}
+	part, err := t.admitLink(ctx, work, min(work.ByteCount, tokenBytes), permit)
+	t.unusedTokenBytes.Add(int64(tokenBytes - part.byteCount))
+	permit.ByteCount, permit.Finish = part.byteCount, func(err error) { part.finish(err == nil) }
+	return err
+}
+
+// admitDial counts a handshake as the smallest fragment of the machine and of the link.
+func (t *Throttle) admitDial(ctx context.Context, work Work, permit *Permit) error {
+	if _, err := t.admitMachine(ctx, work, minMachineFragmentBytes, permit); err != nil || !t.crossesLink(work.Peer) {
+		return err
+	}
+	t.finishAfterDeparture(permit)
+	part, err := t.admitLink(ctx, work, minLinkFragmentBytes, permit)
+	permit.Finish = func(error) { part.finish(false) }
+	return err
+}
+
+// crossesLink is false within a zone or a host.
+func (t *Throttle) crossesLink(peer topology.ServerID) bool {
+	config := t.options.Credentials.GetConfig()
+	return !t.isInSameZone(config, peer) && !t.isOnSameHost(config, peer)
+}
+
+// finishAfterDeparture ends the machine's lease of a step that goes on to wait for a link. No lease of a link may wait for anything
+// else, so the machine's comes first. A fragment leaves its machine long before it is acknowledged, so that lease lasts for a fixed time.
+func (t *Throttle) finishAfterDeparture(permit *Permit) {
+	finish := permit.Finish
+	time.AfterFunc(t.getMachineTarget(), func() { finish(nil) })
+}
+
+func (t *Throttle) admitLink(ctx context.Context, work Work, byteCount int, permit *Permit) (leasePart, error) {
+	defer measureWait(&permit.Waits[Link])()
+	link := t.requesters[gateID(t.options.Credentials.GetConfig().FindGroup(work.Peer.Group).Zone)]
+	part, err := link.acquire(ctx, work, byteCount)
+	part.probeIfAsked(func() topology.ServerID { return link.selectRemotePeer(work.Peer) })
+	return part, err
+}
+
+// admitOutput returns the bytes of a Send that the operator's limit and the machine's window admit.
+func (t *Throttle) admitOutput(ctx context.Context, work Work, permit *Permit) (int, error) {
+	if t.options.NetworkRate > 0 {
+		work.ByteCount = min(work.ByteCount, limitedFragmentBytes)
+	}
+	if err := admitBytes(ctx, &t.networkLimiter, work.ByteCount, t.options.NetworkRate, permit); err != nil {
+		return 0, err
+	}
+	return t.admitMachine(ctx, work, work.ByteCount, permit)
+}
+
+func admitBytes(ctx context.Context, limiter *wait.Limiter, byteCount int, rate int64, permit *Permit) error {
+	if rate <= 0 || byteCount <= 0 {
+		return ctx.Err()
+	}
+	defer measureWait(&permit.Waits[Setting])()
 	return limiter.Admit(ctx, float64(byteCount), func() float64 { return float64(max(rate, MinByteRate)) })
 }

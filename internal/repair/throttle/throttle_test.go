@@ -13,13 +13,8 @@ import (
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
-
-// fakeMachine has the CPU time and the wait that a test sets.
-type fakeMachine struct{ processTime, coreWait atomic.Int64 }
-
-func (m *fakeMachine) ReadProcessTime() time.Duration { return time.Duration(m.processTime.Load()) }
-func (m *fakeMachine) ReadCoreWait() time.Duration    { return time.Duration(m.coreWait.Load()) }
 
 // newLoneThrottle returns the throttle of a server that has no map, and so arbitrates for itself.
 func newLoneThrottle(t *testing.T, options Options) *Throttle {
@@ -32,79 +27,63 @@ func newLoneThrottle(t *testing.T, options Options) *Throttle {
 
 const stepDuration = 10 * time.Millisecond
 
-// measureBusyShare runs steps of stepDuration on 4 goroutines for 20 seconds, and returns the mean number that run in the last 10.
-// Each step takes as much CPU time. A client reads with readLatency before each, unless that is 0.
-func measureBusyShare(throttle *Throttle, work Work, readLatency time.Duration) float64 {
+// measureBusyFraction runs steps of stepDuration on 4 goroutines for 40 seconds, and returns the mean number that run in the last 20.
+// Unless getLatency is nil, a client reads every 3 ms, with a latency that depends on whether a step has started in the last 30 ms.
+func measureBusyFraction(throttle *Throttle, work Work, getLatency func(isBusy bool) time.Duration) float64 {
 	start := time.Now()
-	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), 40*time.Second)
 	defer cancel()
-	var stepCount atomic.Int64
+	var stepCount, lastStepAt atomic.Int64
 	var workers sync.WaitGroup
+	lastStepAt.Store(int64(-time.Second))
+	workers.Go(func() {
+		for getLatency != nil && wait.Sleep(ctx, 3*time.Millisecond) == nil {
+			throttle.ObserveClientRequest(true, getLatency(time.Since(start)-time.Duration(lastStepAt.Load()) < 3*stepDuration))
+		}
+	})
 	for range 4 {
 		workers.Go(func() {
-			for {
-				if readLatency > 0 {
-					throttle.ObserveClientRequest(true, readLatency)
-				}
-				permit, err := throttle.AdmitWork(ctx, work)
-				if err != nil {
-					return
-				}
+			time.Sleep(time.Second)
+			for permit, err := throttle.AdmitWork(ctx, work); err == nil; permit, err = throttle.AdmitWork(ctx, work) {
+				lastStepAt.Store(int64(time.Since(start)))
 				time.Sleep(stepDuration)
-				if machine, isFake := throttle.options.Machine.(*fakeMachine); isFake {
-					machine.processTime.Add(int64(stepDuration))
-				}
-				if permit.Finish(nil); time.Since(start) > 10*time.Second {
+				if permit.Finish(nil); time.Since(start) > 20*time.Second {
 					stepCount.Add(1)
 				}
 			}
 		})
 	}
 	workers.Wait()
-	return float64(stepCount.Load()) * stepDuration.Seconds() / 10
+	return float64(stepCount.Load()) * stepDuration.Seconds() / 20
 }
 
-func TestCoresFollowTheWaitForACore(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		const floor, latency = 0.4, time.Millisecond
-		machine := &fakeMachine{}
-		throttle := newLoneThrottle(t, Options{Machine: machine})
-		throttle.arbiter.cores.policy = newCorePolicy(coreLimits{floor: floor, saturatedFloor: floor / 2, total: 2})
-		require.InEpsilon(t, 2, measureBusyShare(throttle, Work{}, latency), 0.2, "on an idle machine")
-		machine.coreWait.Store(int64(10 * minTargetWait))
-		require.InEpsilon(t, floor, measureBusyShare(throttle, Work{}, latency), 0.1, "on a busy machine")
-		require.InEpsilon(t, 4*floor, measureBusyShare(throttle, Work{Priority: Priority{RiskLevel: GetRiskLevel(0)}}, latency), 0.2, "at margin 0")
-		require.InEpsilon(t, 2*floor, measureBusyShare(throttle, Work{Priority: Priority{RiskLevel: 1, RetryLevel: 2}}, latency), 0.1, "in a retry")
-		machine.coreWait.Store(int64(2 * saturationWait))
-		require.InEpsilon(t, floor/2, measureBusyShare(throttle, Work{}, latency), 0.1, "on a saturated machine")
-		require.InEpsilon(t, 4, measureBusyShare(throttle, Work{}, 0), 0.01, "without clients")
-		throttle.arbiter.measureRoundTrip = func() time.Duration { return 4 * waitDivisor * saturationWait }
-		require.InEpsilon(t, 2, measureBusyShare(throttle, Work{}, latency), 0.2, "with distant zones")
-	})
-}
-
-func TestCoreFloors(t *testing.T) {
-	config, self := identitytest.NewConfig(5), topology.ServerID{}
-	for _, group := range config.Groups {
-		for slot := range group.Addresses {
-			group.Addresses[slot] = "host:1"
+func TestDiskYieldsOnlyToTheDelayThatItCauses(t *testing.T) {
+	const usualLatency = 5 * time.Millisecond
+	getCausedLatency := func(isBusy bool) time.Duration {
+		if isBusy {
+			return usualLatency + stepDuration
 		}
+		return usualLatency
 	}
-	require.Equal(t, coreLimits{floor: 4, saturatedFloor: 2, total: 40}, getCoreLimits(config, self, 0, 40))
-	require.Equal(t, coreLimits{floor: 1, saturatedFloor: 1, total: 2}, getCoreLimits(config, self, 0, 2))
-	require.Equal(t, coreLimits{floor: 37.5, saturatedFloor: 18.75, total: 2}, getCoreLimits(config, self, 0.5, 2))
-}
-
-func TestDiskYieldsToSlowReads(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		const usualLatency = 5 * time.Millisecond
-		throttle, work := newLoneThrottle(t, Options{}), Work{Kind: Disk, ByteCount: 1}
-		require.InEpsilon(t, 1, measureBusyShare(throttle, work, usualLatency), 0.05, "while reads take their usual time")
-		require.InEpsilon(t, diskFloor, measureBusyShare(throttle, work, 3*usualLatency), 0.05, "while reads are slow")
-		work.Priority.RiskLevel = GetRiskLevel(1)
-		require.InEpsilon(t, 2*diskFloor, measureBusyShare(throttle, work, 3*usualLatency), 0.05, "at margin 1")
-		require.InEpsilon(t, 4, measureBusyShare(throttle, work, 0), 0.01, "without clients")
-	})
+	for name, test := range map[string]struct {
+		urgencyLevel     int
+		getLatency       func(isBusy bool) time.Duration
+		minimum, maximum float64
+	}{
+		"without clients":            {0, nil, 3.9, 4.1},
+		"reads that are always slow": {0, func(bool) time.Duration { return 10 * usualLatency }, 0.95, 1.01},
+		"reads that a step delays":   {0, getCausedLatency, minBusyFraction, 0.25},
+		"an urgent job":              {1, getCausedLatency, 0.47, 0.51},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				work := Work{Kind: Disk, ByteCount: 1, Priority: Priority{UrgencyLevel: test.urgencyLevel}}
+				fraction := measureBusyFraction(newLoneThrottle(t, Options{}), work, test.getLatency)
+				require.GreaterOrEqual(t, fraction, test.minimum)
+				require.LessOrEqual(t, fraction, test.maximum)
+			})
+		})
+	}
 }
 
 func TestOperatorLimitsApplyWithoutClients(t *testing.T) {
@@ -129,10 +108,44 @@ func TestQueueOrdersByStartAndLevel(t *testing.T) {
 		{RiskLevel: 1, StartNanoseconds: int64(2 * levelLead)}, {RiskLevel: 1, StartNanoseconds: int64(2*levelLead + 1)},
 		{RiskLevel: 2, StartNanoseconds: int64(2*levelLead + 2)}, {StartNanoseconds: -1},
 	} {
-		steps.add(getPrecedence(Work{Priority: priority}), index)
+		steps.add(getOrderTime(Work{Priority: priority}), index)
 	}
 	for _, expected := range []int{3, 2, 0, 1} {
-		require.Equal(t, expected, steps.getFirst().amount)
-		steps.finishFirst(0)
+		require.Equal(t, expected, steps.getFirst().byteCount)
+		steps.finishWaiter(0, 0)
+	}
+}
+
+// fakeMachine has the CPU time and the wait that a test sets.
+type fakeMachine struct{ processTime, coreWait time.Duration }
+
+func (m *fakeMachine) ReadProcessTime() time.Duration { return m.processTime }
+func (m *fakeMachine) ReadCoreWait() time.Duration    { return m.coreWait }
+
+func TestSharedHostFollowsTheWaitForACore(t *testing.T) {
+	const floor = 0.2
+	for name, test := range map[string]struct {
+		coreWait     time.Duration
+		urgencyLevel int
+		expected     float64
+	}{"idle": {0, 0, 1}, "busy": {time.Millisecond, 0, floor}, "urgent": {time.Millisecond, 1, urgentCoreFactor * floor}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				machine := &fakeMachine{coreWait: test.coreWait}
+				throttle := newLoneThrottle(t, Options{Machine: machine})
+				throttle.isHostShared, throttle.cores = true, newCoreAccount(throttle.requesters[machineGate])
+				throttle.gates[machineGate].policy = &corePolicy{machine: machine, getZoneRoundTrip: throttle.getZoneRoundTrip, floor: floor}
+				start := time.Now()
+				for range 30_000 {
+					throttle.ObserveClientRequest(false, 0)
+					permit, err := throttle.AdmitWork(t.Context(), Work{Priority: Priority{UrgencyLevel: test.urgencyLevel}})
+					require.NoError(t, err)
+					time.Sleep(time.Millisecond)
+					machine.processTime += time.Millisecond
+					permit.Finish(nil)
+				}
+				require.InEpsilon(t, test.expected, float64(machine.processTime)/float64(time.Since(start)), 0.1)
+			})
+		})
 	}
 }

@@ -27,8 +27,8 @@ type Priority struct {
 	_ struct{} `cbor:",toarray"`
 	// RiskLevel is the result of GetRiskLevel for the job's segments.
 	RiskLevel int
-	// RetryLevel counts the failures of earlier attempts.
-	RetryLevel int
+	// UrgencyLevel counts the failures of earlier attempts, and 1 if the rebuild is behind its deadline. A job with a positive level is urgent.
+	UrgencyLevel int
 	// StartNanoseconds is the Unix time at which the coordinator planned the job. Of two jobs with equal levels the older goes
 	// first, on all servers alike.
 	StartNanoseconds int64
@@ -45,7 +45,9 @@ type Work struct {
 	Kind      Kind
 	Peer      topology.ServerID
 	ByteCount int
-	Priority  Priority
+	// HasOtherSenders means that the rest of a group sends Peer as much at the same time.
+	HasOtherSenders bool
+	Priority        Priority
 	// JobStart is the time at which this server accepted the job. It replaces a Priority.StartNanoseconds of 0.
 	JobStart time.Time
 }
@@ -54,6 +56,29 @@ type Work struct {
 type Permit struct {
 	// ByteCount is the number of bytes that a Send may carry: at least 1, unless Work.ByteCount is 0.
 	ByteCount int
+	// IsSerial means that the message's next fragment must wait for the acknowledgement of this one.
+	IsSerial bool
+	// Waits holds the time for which the step has waited for each resource.
+	Waits Waits
 	// Finish must be called once, with the step's result, as soon as the step has ended. It does not block.
 	Finish func(err error)
 }
+
+// Resource is what a step waits for.
+type Resource uint8
+
+// The resources of a server.
+const (
+	// Host is its cores and its network interface.
+	Host Resource = iota
+	// Link is the link to the zone of Work.Peer.
+	Link
+	// Storage is its disk.
+	Storage
+	// Setting is Options.NetworkRate or Options.DiskRate.
+	Setting
+	resourceCount
+)
+
+// Waits is indexed by Resource.
+type Waits [resourceCount]time.Duration
