@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,11 +10,24 @@ import (
 )
 
 // In a listing, each name's entries were current at some time during the call, and so was the absence of every other name up
-// to the end of the page. A truncated page may be shorter than its limit.
+// to the end of the page. A truncated page of versions, uploads or parts may be shorter than its limit.
 
-// List returns one page of a bucket's keys.
+// List returns one page of a bucket's keys. It continues a page that ends early, because programs that expect fewer keys than
+// the limit often read only one.
 func (c *Client) List(ctx context.Context, request ListRequest) (*ListResponse, error) {
-	return c.listObjects(ctx, ListEndpoint, &request)
+	page, limit := &ListResponse{}, cmp.Or(request.Limit, MaxListLimit)
+	for {
+		next, err := c.listObjects(ctx, ListEndpoint, &request)
+		if err != nil {
+			return nil, err
+		}
+		next.Objects, next.CommonPrefixes = append(page.Objects, next.Objects...), append(page.CommonPrefixes, next.CommonPrefixes...)
+		page, request.Limit = next, min(limit, MaxListLimit)-len(next.Objects)-len(next.CommonPrefixes)
+		if !page.IsTruncated || request.Limit <= 0 || page.NextStartAfter <= request.StartAfter {
+			return page, nil
+		}
+		request.StartAfter = page.NextStartAfter
+	}
 }
 
 func (c *Client) listObjects(ctx context.Context, endpoint transport.Endpoint[ListRequest, Reply[ListResponse]], request *ListRequest) (*ListResponse, error) {

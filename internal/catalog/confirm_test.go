@@ -176,6 +176,9 @@ func TestListingUnderWritesAndOneLiarHasExactlyTheStableKeys(t *testing.T) {
 			for request := (catalog.ListRequest{Limit: 1 + random.IntN(80)}); ; {
 				page, err := client.List(t.Context(), request)
 				require.NoError(t, err)
+				if page.IsTruncated {
+					require.Equal(t, request.Limit, len(page.Objects)+len(page.CommonPrefixes), "a page that ends early")
+				}
 				names := slices.Clone(page.CommonPrefixes)
 				for _, object := range page.Objects {
 					require.Zero(t, object.Size)

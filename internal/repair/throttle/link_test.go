@@ -78,8 +78,14 @@ func addStandingQueue(model *linkModel) {
 func TestRepairYieldsToABulkTransfer(t *testing.T) {
 	model := newBusyModel(1, 1000, wideRoundTrip, 0.01, 1)
 	addStandingQueue(model)
-	model.runFor(1500 * time.Millisecond)
+	model.runFor(10 * (wideRoundTrip + 100*time.Millisecond))
 	require.Less(t, model.runFor(time.Second).utilization, 0.1)
+	model.isBulkStopped = true
+	model.runFor(2 * time.Second)
+	require.Greater(t, model.runFor(time.Second).utilization, 0.8)
+
+	model.isBulkStopped = false
+	addStandingQueue(model)
 	model.runFor(2 * time.Minute)
 	require.Less(t, model.runFor(time.Minute).utilization, 0.25)
 }

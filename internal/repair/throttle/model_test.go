@@ -26,8 +26,9 @@ type linkModel struct {
 	// readerShare is the fraction of the link that the reads use.
 	readerShare float64
 	// readFraction is the part of each read that crosses this link.
-	readFraction float64
-	isUrgent     bool
+	readFraction  float64
+	isBulkStopped bool
+	isUrgent      bool
 	// jitter is the most that each probe is delayed at random, whatever the load.
 	jitter time.Duration
 	// slowHostRate, if positive, gives the first host a queue of its own, with that many bytes per second.
@@ -87,7 +88,9 @@ func (m *linkModel) addBulkTransfer(windowBytes float64) {
 	var sendCall func()
 	sendCall = func() {
 		_, latency := m.transmitBytes("", windowBytes/callCount)
-		m.scheduleEvent(m.now.Add(latency), sendCall)
+		if !m.isBulkStopped {
+			m.scheduleEvent(m.now.Add(latency), sendCall)
+		}
 	}
 	for range callCount {
 		sendCall()
