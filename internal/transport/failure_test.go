@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ import (
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/transport/transporttest"
 )
 
 func TestClientReconnectsWithBackoff(t *testing.T) {
@@ -39,6 +41,36 @@ func TestClientReconnectsWithBackoff(t *testing.T) {
 	f.startServer(transport.ServerOptions{})
 	waitUntil(t, func() bool { return callEcho(client) == nil })
 	require.False(t, client.GetLoad(serverID).IsDown)
+}
+
+func TestFirstCallAfterAddressChangeDialsNewAddress(t *testing.T) {
+	for name, isDialPending := range map[string]bool{"during backoff": false, "during dial": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				t.Cleanup(func() { time.Sleep(time.Minute) }) // The bubble must outlast the closing connections.
+				const newAddress = "replacement.invalid:7000"
+				f := &fixture{Network: transporttest.NewNetwork(t), cluster: identitytest.NewCluster(t, identitytest.NewConfig(5))}
+				f.serverCredentials, f.clientCredentials = f.cluster.NewServerCredentials(serverID), f.cluster.NewClientCredentials("lab1", "genomes:read")
+				f.startServer(transport.ServerOptions{})
+				client := f.newClient(transport.ClientOptions{Dial: func(ctx context.Context, server topology.ServerID, address string) (net.Conn, error) {
+					if address == newAddress {
+						return f.Dial(ctx, server, address)
+					}
+					if isDialPending {
+						<-ctx.Done()
+					}
+					return nil, net.ErrClosed
+				}})
+				done := startCalls(t.Context(), client, 1, transport.Message{Method: echoMethod})
+				synctest.Wait()
+				require.NoError(t, f.clientCredentials.ApplySignedConfig(f.cluster.UpdateConfig(func(config *topology.Config) {
+					config.Groups[serverID.Group].Addresses[serverID.Slot] = newAddress
+				})))
+				require.NoError(t, callEcho(client))
+				require.ErrorIs(t, (<-done).Err, transport.ErrNotSent)
+			})
+		})
+	}
 }
 
 func TestUnresponsiveServerNeverBlocksCaller(t *testing.T) {

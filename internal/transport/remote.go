@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -45,6 +46,8 @@ type remote struct {
 	// retired holds the connections that take no more calls, until their last ones end.
 	retired []*clientConnection
 	latency time.Duration
+	// address is the server's configured address when the last dial started.
+	address string
 	// Until retryTime, calls fail with failure, without a dial.
 	failure   error
 	backoff   wait.Backoff
@@ -52,6 +55,9 @@ type remote struct {
 }
 
 func (r *remote) getConnectionLocked(priority Priority) (*clientConnection, error) {
+	if r.connection == nil || r.connection.peer == nil {
+		r.updateAddressLocked()
+	}
 	if r.connection == nil {
 		if r.client.ctx.Err() != nil {
 			return nil, errClientClosed
@@ -64,6 +70,19 @@ func (r *remote) getConnectionLocked(priority Priority) (*clientConnection, erro
 	}
 	r.connection.markUsedLocked(priority)
 	return r.connection, nil
+}
+
+// updateAddressLocked discards the pending dial and the backoff if the configuration has changed the server's address.
+func (r *remote) updateAddressLocked() {
+	address, err := r.client.getAddress(r.server)
+	if err != nil || address == r.address {
+		return
+	}
+	if r.connection != nil {
+		r.connection.closeLocked(errcode.New(errcode.Unavailable, "the address of server %s changed to %s during the dial", r.server, address), false)
+	}
+	r.address, r.failure, r.retryTime = address, nil, 0
+	r.backoff.Reset()
 }
 
 func (r *remote) recordFailureLocked(err error) {
