@@ -182,6 +182,12 @@ func TestUpgradeSignsTheFirstLineageAfterTheVotersHaveTurnedOver(t *testing.T) {
 		requireKey(t, cluster, "old")
 		_, err := recovery.FetchLineage(t.Context(), cluster.Session, false)
 		require.ErrorContains(t, err, "10 servers")
+		cluster.Start(voters[1:]...)
+		_, err = recovery.FetchLineage(t.Context(), cluster.Session, false)
+		require.ErrorContains(t, err, "1 server is down or runs an earlier release, such as ["+voters[0]+"]")
+		cluster.Launch(voters[0]) // The session's dial backoff for this server has not ended.
+		_, err = recovery.FetchLineage(t.Context(), cluster.Session, false)
+		require.NoError(t, err)
 		cluster.Start("all")
 		_, err = cluster.GetDisk(topology.ServerID{}).GetFiles().Stat(path.Join(clustertest.DataDirectory, consensus.LineageFileName))
 		require.Error(t, err, "nothing is stored before the upgrade ends")
