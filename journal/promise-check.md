@@ -1,8 +1,11 @@
 # The independent promise check
 
 I am an independent checker, a model, and wrote none of the code under test before this check. My recorder and checker
-share nothing with `test/faults` or `internal/bench`, and are not in the repository. No recorded reply broke a promise.
-The check found two defects, both fixed: `wait-healthy` missed removed share files, and commits stalled after a partition healed.
+share nothing with `test/faults` or `internal/bench`, and are not in the repository. This file has twelve checks, and
+[promise-check-2.md](promise-check-2.md) the next. The twelfth found three [violations](#violations), which are fixed: two let a second catalog
+serve old versions, and one left a share on a disk after a confirmed purge. The others list lesser defects under their findings.
+
+The first check, which follows, found two, both fixed: `wait-healthy` missed removed share files, and commits stalled after a partition healed.
 
 ## Promises and results
 
