@@ -69,3 +69,39 @@ virtual-time cluster, a client in a partitioned zone got an overwritten version 
 - The index may keep a deleted share's descriptor until Pebble compacts it, which a summary did not. It holds no share bytes.
 - `TestExamples` now needs processes, so the race detector's short run skips it.
 - Nothing tests the throttle's reader of `/proc/self/task/*/schedstat`. The reader of `/proc/stat` that it replaced had two tests.
+
+# Second review: from dafce1d to ebac7df
+
+A model that did not write the changes read every removed or altered line of a test that existed in dafce1d. The verdicts come from reading, except
+where a run is named.
+
+## Weaker, and restored by the authors
+
+| Test | What was lost |
+|---|---|
+| `TestUpgrade` | That the previous release refuses the upgraded data. It now asserts that of a voter |
+| `TestRepairYieldsToABulkTransfer` | That repair fills the link again within 2 s after the client's transfer, and the bound of 10 round trips |
+
+## Weaker, and not restored
+
+| Test | Change |
+|---|---|
+| `TestRepairTakesWhatReadersLeave` | It allows a p99 of 1.3 times and 65% of the link. That is stricter than the release's 55%, but the targets are 1.2 and 70% |
+| `TestVerificationCostsNoRoundTripAndFewBytes` | A signed read may fetch 57 shares instead of 54, because a range now asks for 3 spares. The margin of 2% is unchanged |
+| `TestUpgrade` | It starts from the second release. The first release's data is still opened from a stored cluster, but no test runs its binary |
+| The simulation's `TestMutations` | Each mutation runs the episode that aims at it, and any of 100 seeds may report it. It no longer shows that ordinary seeds find the defect |
+| The throttle's floors | The exact floors per margin, for links and cores, went with their code. Links and disks have ranges for an ordinary and an urgent job |
+
+## As strict, or explained by a required change
+
+| Change | Verdict |
+|---|---|
+| Hedges on a slow link, the window's fairness and utilization, read-ahead, the full disk, the service time, the restore's `lost`, the recovery's retries | Stricter: the earlier bounds are back |
+| An unregistered share of a closed epoch is absent instead of dead; a replaced share is quarantined; a share file outlasts its log | Required. The tests also assert the later erasure |
+| The collector's and the sweep's tests, `TestLateStatementCannotDeleteAShareThatMovedBack`, `TestOneVoterCannotDeclareALiveShareDead` | Replaced by tests with more cases |
+| The scrub reports a wrong verified share instead of replacing it | Required. The tests assert the finding, and intact shares after the correction |
+| The resumption of `sync` | As strict. It moved, and also covers damaged and truncated partial files |
+| A blocked voter is unresponsive after 9 s instead of 3 | Required, and now bounded from both sides |
+| The simulation's exemptions | They apply only to lying servers and to segments with planted wrong shares |
+| `TestHedgeRatioStaysInRange` | Deleted with its code |
+| The mutation `acknowledgement-of-one-server`, which was added and dropped | With that edit, `TestOneLyingFollowerCannotAcknowledgeAMutation` fails (run) |
