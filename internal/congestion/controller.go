@@ -30,7 +30,7 @@ const (
 	baseSampleCount  = 36
 	drainSampleCount = 12
 	// baseQuantileMargin sets the base above the rounds' own quantile, so that noise alone lets the limit grow.
-	baseQuantileMargin = 0.25
+	baseQuantileMargin = 0.2
 	// A base that is too high builds a queue that the next drain cannot empty. So it starts at most baseGrowthFactor targets above the
 	// lowest delay, and each drain raises that excess by at most the same factor.
 	baseGrowthFactor = 2

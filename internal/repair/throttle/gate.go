@@ -2,6 +2,7 @@ package throttle
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,7 +14,7 @@ const maxAcquireWait = 2 * time.Second
 type policy interface {
 	observeRequest(now time.Time, request *acquireRequest)
 	hasFullShare(host string) bool
-	tryGrant(now time.Time, host string, byteCount int) (granted grant, retryAt time.Time, isFull bool)
+	tryGrant(now time.Time, host string, byteCount int) (granted grant, retryAt time.Time)
 	releaseLease(now time.Time, host string, release *releaseRequest)
 }
 
@@ -49,34 +50,16 @@ func (g *gate) update(change func(now time.Time)) {
 	defer g.mutex.Unlock()
 	now := time.Now()
 	change(now)
-	retryAt := now.Add(maxAcquireWait)
-	if g.grantRequests(now, g.policy.hasFullShare, &retryAt) {
-		g.grantRequests(now, func(string) bool { return false }, &retryAt)
-	}
-	if len(g.requests.waiters) > 0 {
-		g.scheduleRetry(retryAt.Sub(now))
-	}
-}
-
-// grantRequests reports whether the resource has room left, and lowers retryAt to the time at which a refused request may succeed.
-func (g *gate) grantRequests(now time.Time, isSkipped func(host string) bool, retryAt *time.Time) bool {
-	for position := 0; position < len(g.requests.waiters); position++ {
+	for len(g.requests.waiters) > 0 {
+		position := max(0, slices.IndexFunc(g.requests.waiters, func(next *waiter[grant]) bool { return !g.policy.hasFullShare(next.host) }))
 		next := g.requests.waiters[position]
-		if isSkipped(next.host) {
-			continue
+		granted, retryAt := g.policy.tryGrant(now, next.host, next.byteCount)
+		if granted.ByteCount == 0 {
+			g.scheduleRetry(retryAt.Sub(now))
+			return
 		}
-		granted, readyAt, isFull := g.policy.tryGrant(now, next.host, next.byteCount)
-		if granted.ByteCount > 0 {
-			g.requests.finishWaiter(position, granted)
-			position--
-		} else if readyAt.Before(*retryAt) {
-			*retryAt = readyAt
-		}
-		if isFull {
-			return false
-		}
+		g.requests.finishWaiter(position, granted)
 	}
-	return true
 }
 
 func (g *gate) scheduleRetry(delay time.Duration) {

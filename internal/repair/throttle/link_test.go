@@ -34,7 +34,7 @@ func TestRepairTakesWhatReadersLeave(t *testing.T) {
 					result := newBusyModel(seed, rate, wideRoundTrip, readerShare, senderCount).runFor(40 * time.Second)
 					// The lookup takes another round trip.
 					require.Less(t, float64(result.readP99+wideRoundTrip), 1.3*float64(healthy.readP99+wideRoundTrip))
-					require.Greater(t, result.utilization, 0.65)
+					require.Greater(t, result.utilization, 0.7)
 				})
 			}
 		}
@@ -112,28 +112,17 @@ func TestOwnQueueDoesNotBecomeTheBaseDelay(t *testing.T) {
 func TestLeaseOfADeadSenderExpires(t *testing.T) {
 	sender := newLinkPolicy()
 	for granted := (grant{ByteCount: 1}); granted.ByteCount > 0; {
-		granted, _, _ = sender.tryGrant(modelStart, "", maxFragmentBytes)
+		granted, _ = sender.tryGrant(modelStart, "", maxFragmentBytes)
 	}
 	require.Positive(t, sender.inFlightBytes)
-	granted, _, _ := sender.tryGrant(modelStart.Add(2*minLeaseTimeout), "", maxFragmentBytes)
+	granted, _ := sender.tryGrant(modelStart.Add(2*minLeaseTimeout), "", maxFragmentBytes)
 	require.Equal(t, granted.ByteCount, sender.inFlightBytes)
 }
 
-func TestQueueOfOneHostStaysShort(t *testing.T) {
-	model := newLinkModel(1, 1000, wideRoundTrip, 0.01)
-	model.slowHostRate = 5e6
-	model.addSender(newLinkPolicy())
-	model.runFor(5 * time.Second)
-	for range 100 {
-		require.Greater(t, model.runFor(time.Second).utilization, 0.7, "the other hosts")
-		require.Less(t, model.slowHostBusyUntil.Sub(model.now), wideRoundTrip)
-	}
-}
-
 func TestRequestPassesOneWhoseHostHasItsShare(t *testing.T) {
-	policy := newWindowPolicy(minLinkFragmentBytes, 3, linkQuantile)
+	policy := newWindowPolicy(minLinkFragmentBytes, 2, linkQuantile)
 	link := &gate{policy: policy}
-	policy.getTarget, policy.hosts = func() time.Duration { return minLinkTarget }, map[string]*hostFlow{"busy": {window: minLinkFragmentBytes}}
+	policy.getTarget = func() time.Duration { return minLinkTarget }
 	bubble.Test(t, func(t *testing.T) {
 		// The clock starts in a drain.
 		time.Sleep(time.Second)
@@ -147,4 +136,20 @@ func TestRequestPassesOneWhoseHostHasItsShare(t *testing.T) {
 		require.Empty(t, older.result)
 		link.timer.Stop()
 	})
+}
+
+func TestCeilingFallsOnlyIfSeveralHostsQueueWhileOthersDoNot(t *testing.T) {
+	const initialBytes = 4 << 20
+	for lateHostCount, isLowered := range map[int]bool{0: false, 2: false, 3: true, 8: false} {
+		limit, hosts, now := ceiling{bytes: initialBytes, intervalStart: modelStart}, make([]hostFlow, 8), modelStart
+		for probeIndex := range 1000 {
+			now = now.Add(time.Millisecond)
+			excess := time.Duration(0)
+			if probeIndex%len(hosts) < lateHostCount {
+				excess = 100 * time.Millisecond
+			}
+			limit.observeProbe(now, now, &hosts[probeIndex%len(hosts)], excess, minLinkTarget, initialBytes)
+		}
+		require.Equal(t, isLowered, limit.bytes < initialBytes, "%d late hosts", lateHostCount)
+	}
 }

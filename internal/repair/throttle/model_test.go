@@ -31,9 +31,6 @@ type linkModel struct {
 	isUrgent      bool
 	// jitter is the most that each probe is delayed at random, whatever the load.
 	jitter time.Duration
-	// slowHostRate, if positive, gives the first host a queue of its own, with that many bytes per second.
-	slowHostRate      float64
-	slowHostBusyUntil time.Time
 
 	readRandom, noiseRandom *rand.Rand
 	now, busyUntil          time.Time
@@ -59,12 +56,7 @@ func (m *linkModel) scheduleEvent(at time.Time, action func()) {
 }
 
 // transmitBytes returns the round trips of the first and the last of byteCount bytes.
-func (m *linkModel) transmitBytes(host string, byteCount float64) (first, last time.Duration) {
-	if m.slowHostRate > 0 && host == modelHosts[0] {
-		start := getLater(m.now, m.slowHostBusyUntil)
-		m.slowHostBusyUntil = start.Add(convertSeconds(byteCount / m.slowHostRate))
-		return start.Sub(m.now) + m.roundTrip, m.slowHostBusyUntil.Sub(m.now) + m.roundTrip
-	}
+func (m *linkModel) transmitBytes(byteCount float64) (first, last time.Duration) {
 	start := getLater(m.now, m.busyUntil)
 	m.busyUntil = start.Add(convertSeconds(byteCount / m.bytesPerSecond))
 	return start.Sub(m.now) + m.roundTrip, m.busyUntil.Sub(m.now) + m.roundTrip
@@ -76,7 +68,7 @@ func (m *linkModel) startRead() {
 		return
 	}
 	size := m.readFraction * minSize * math.Pow(maxSize/minSize, m.readRandom.Float64())
-	_, latency := m.transmitBytes("", size)
+	_, latency := m.transmitBytes(size)
 	m.latencies, m.readBytes = append(m.latencies, latency), m.readBytes+size
 	meanInterval := m.readFraction * (maxSize - minSize) / math.Log(maxSize/minSize) / (m.readerShare * m.bytesPerSecond)
 	m.scheduleEvent(m.now.Add(convertSeconds(m.readRandom.ExpFloat64()*meanInterval)), m.startRead)
@@ -87,7 +79,7 @@ func (m *linkModel) addBulkTransfer(windowBytes float64) {
 	const callCount = 64
 	var sendCall func()
 	sendCall = func() {
-		_, latency := m.transmitBytes("", windowBytes/callCount)
+		_, latency := m.transmitBytes(windowBytes / callCount)
 		if !m.isBulkStopped {
 			m.scheduleEvent(m.now.Add(latency), sendCall)
 		}
@@ -106,20 +98,13 @@ func (m *linkModel) addSender(sender *windowPolicy) {
 	sendFragments = func() {
 		sender.observeRequest(m.now, &acquireRequest{HasClients: m.readerShare > 0, IsUrgent: m.isUrgent})
 		var retryAt time.Time
-		for refusalCount := 0; refusalCount < len(modelHosts); hostIndex++ {
+		for ; ; hostIndex++ {
 			host := modelHosts[hostIndex%len(modelHosts)]
-			granted, readyAt, isFull := sender.tryGrant(m.now, host, maxFragmentBytes)
-			if granted.ByteCount == 0 {
-				if refusalCount++; refusalCount == 1 || readyAt.Before(retryAt) {
-					retryAt = readyAt
-				}
-				if isFull {
-					break
-				}
-				continue
+			granted, readyAt := sender.tryGrant(m.now, host, maxFragmentBytes)
+			if retryAt = readyAt; granted.ByteCount == 0 {
+				break
 			}
-			refusalCount = 0
-			first, last := m.transmitBytes(host, float64(granted.ByteCount))
+			first, last := m.transmitBytes(float64(granted.ByteCount))
 			release := &releaseRequest{Lease: granted.Lease, IsDelivered: true}
 			if granted.NeedsProbe {
 				release.RoundTrip, release.ProbeAge = first+m.drawNoise(), last

@@ -23,14 +23,27 @@ const (
 	idleTarget = 10 * time.Millisecond
 	// urgentTargetFactor multiplies the target while an urgent job waits.
 	urgentTargetFactor = 3
-	// A host's window starts at a link's over hostShareDivisor, and beyond that much in flight other hosts pass it.
-	hostShareDivisor, minShareDivisor = 8, 4
+	// While other hosts wait, one gets the bytes in flight over hostShareDivisor.
+	hostShareDivisor = 8
+	// pacingGain is the rate of grants over that which the window sustains. timerAllowance is the time by which a grant may be early.
+	pacingGain     = 1.5
+	timerAllowance = 2 * time.Millisecond
+	// There are up to probesPerHold probes per mean hold time, at least minProbeInterval apart.
+	probesPerHold    = 8
+	minProbeInterval = 2 * time.Millisecond
 	// holdSmoothing is the reciprocal of the weight of one lease in the mean hold time.
 	holdSmoothing = 16
 	// A lease ends without a release after leaseTimeoutFactor mean hold times, and at least minLeaseTimeout.
 	leaseTimeoutFactor = 8
 	minLeaseTimeout    = 250 * time.Millisecond
 )
+
+// hostFlow is one sending host's part of a resource.
+type hostFlow struct {
+	inFlightBytes int
+	// lateProbeStart is set if the last probe was late; see ceiling.
+	lateProbeStart time.Time
+}
 
 type lease struct {
 	host      *hostFlow
@@ -49,15 +62,16 @@ type windowPolicy struct {
 	// getTarget returns the delay that repair may add while clients are active.
 	getTarget func() time.Duration
 	// leases is in order of time.
-	leases      []lease
-	lastLeaseID uint64
-	flow
+	leases            []lease
+	lastLeaseID       uint64
+	inFlightBytes     int
 	meanInFlightBytes float64
-	// hosts is nil for a machine.
-	hosts map[string]*hostFlow
+	hosts             map[string]*hostFlow
+	// ceiling is nil for a machine.
+	ceiling *ceiling
 	// holdTime is the mean time from a grant to its release.
-	holdTime                   time.Duration
-	lastClientAt, lastUrgentAt time.Time
+	holdTime                                             time.Duration
+	nextGrantAt, lastProbeAt, lastClientAt, lastUrgentAt time.Time
 }
 
 func newWindowPolicy(minFragmentBytes int, minFragmentCount, quantile float64) *windowPolicy {
@@ -66,13 +80,13 @@ func newWindowPolicy(minFragmentBytes int, minFragmentCount, quantile float64) *
 			MinLimit: minFragmentCount * float64(minFragmentBytes), MaxLimit: maxWindowBytes, Quantile: quantile,
 			Increment: windowIncrementBytes,
 		}),
-		minFragmentBytes: minFragmentBytes, holdTime: minLinkTarget,
+		minFragmentBytes: minFragmentBytes, holdTime: minLinkTarget, hosts: map[string]*hostFlow{},
 	}
 }
 
 func newLinkPolicy() *windowPolicy {
 	p := newWindowPolicy(minLinkFragmentBytes, 1, linkQuantile)
-	p.hosts = map[string]*hostFlow{}
+	p.ceiling = &ceiling{bytes: minCeilingBytes}
 	p.getTarget = func() time.Duration { return max(minLinkTarget, p.controller.GetBase()/linkTargetDivisor) }
 	return p
 }
@@ -104,74 +118,73 @@ func (p *windowPolicy) observeRequest(now time.Time, request *acquireRequest) {
 	}
 }
 
-// findHost returns a flow without a limit of its own for a machine.
-func (p *windowPolicy) findHost(name string) *hostFlow {
-	if p.hosts == nil {
-		return &hostFlow{window: maxWindowBytes}
+// getLimit applies the ceiling of a link while clients are active.
+func (p *windowPolicy) getLimit(now time.Time) float64 {
+	if p.ceiling == nil || now.Sub(p.lastClientAt) >= clientIdleTimeout {
+		return p.controller.GetLimit()
 	}
+	return min(p.ceiling.bytes, p.controller.GetLimit())
+}
+
+func (p *windowPolicy) findHost(name string) *hostFlow {
 	if p.hosts[name] == nil {
-		p.hosts[name] = &hostFlow{window: max(2*minLinkFragmentBytes, p.controller.GetLimit()/hostShareDivisor)}
+		p.hosts[name] = &hostFlow{}
 	}
 	return p.hosts[name]
 }
 
-// tryGrant returns a grant of some bytes, or the time at which to try again and whether that holds for all hosts.
-func (p *windowPolicy) tryGrant(now time.Time, hostName string, byteCount int) (granted grant, retryAt time.Time, isFull bool) {
-	leaseTimeout, expiresAt := max(minLeaseTimeout, leaseTimeoutFactor*p.holdTime), now
+// tryGrant returns a grant of some bytes, or the time at which to try again.
+func (p *windowPolicy) tryGrant(now time.Time, hostName string, byteCount int) (granted grant, retryAt time.Time) {
+	leaseTimeout := max(minLeaseTimeout, leaseTimeoutFactor*p.holdTime)
 	// A dead sender, or one whose receiver is frozen, must not hold the window.
-	for len(p.leases) > 0 {
-		if expiresAt = p.leases[0].grantedAt.Add(leaseTimeout); expiresAt.After(now) {
-			break
-		}
+	for len(p.leases) > 0 && now.Sub(p.leases[0].grantedAt) >= leaseTimeout {
 		p.removeLease(0)
 	}
-	host, limit, holdSeconds := p.findHost(hostName), p.controller.GetLimit(), p.holdTime.Seconds()
-	// A host's probes cannot tell its own queue from a lack of CPU time, so it keeps a part of an equal share.
-	host.window = max(host.window, limit/float64(minShareDivisor*max(1, len(p.hosts))))
-	window, hostWindow := limit, min(limit, host.window)
+	limit := p.getLimit(now)
+	window, rate := limit, limit/p.holdTime.Seconds()
 	// A fragment arrives as one burst, so it must fit in half of the target delay.
-	fragmentBytes := min(maxFragmentBytes, hostWindow/2, min(limit, hostTargetFactor*hostWindow)/holdSeconds*p.selectTarget(now).Seconds()/2)
+	fragmentBytes := min(maxFragmentBytes, limit/2, rate*p.selectTarget(now).Seconds()/2)
 	drainedLimit, drainRemainder := p.controller.GetLimitStep(now)
 	if drainRemainder > 0 {
-		// Jobs send in bursts, so the mean load may be far below the limit. Small fragments give a drain enough probes.
-		fraction := drainedLimit / limit
-		if p.hosts != nil {
-			// A window may be mostly queue.
-			fraction *= min(1, 2*(p.controller.GetBase()-p.controller.GetForeignDelay()).Seconds()/holdSeconds)
+		// Jobs send in bursts, so the mean load may be far below the limit. A link's window may be mostly queue.
+		window = drainedLimit / p.controller.GetLimit() * min(limit, p.meanInFlightBytes)
+		if p.ceiling != nil {
+			window *= min(1, 2*(p.controller.GetBase()-p.controller.GetForeignDelay()).Seconds()/p.holdTime.Seconds())
 		}
-		window, hostWindow = fraction*min(limit, p.meanInFlightBytes), fraction*hostWindow
+		// Small fragments give a drain enough probes.
 		fragmentBytes = min(fragmentBytes, window/probesPerHold)
 	}
 	byteCount = min(byteCount, max(p.minFragmentBytes, int(fragmentBytes)))
-	if retryAt = p.getReadyTime(byteCount, int(window), expiresAt); now.Before(retryAt) {
-		if float64(p.inFlightBytes+byteCount) > limit/2 && !p.hasBacklog(now) {
+	load := float64(p.inFlightBytes + byteCount)
+	if retryAt = p.nextGrantAt.Add(-timerAllowance); p.inFlightBytes > 0 && load > window {
+		retryAt = p.leases[0].grantedAt.Add(leaseTimeout)
+	}
+	if now.Before(retryAt) {
+		if load > limit/2 && limit < p.controller.GetLimit() {
+			p.ceiling.isBinding = true
+		} else if load > limit/2 {
 			p.controller.MarkLimited()
 		}
-		return grant{}, retryAt, true
+		return grant{}, retryAt
 	}
-	if retryAt = host.getReadyTime(byteCount, int(hostWindow), expiresAt); now.Before(retryAt) {
-		host.isLimited = host.isLimited || drainRemainder == 0 && host.window < limit && !p.hasBacklog(now)
-		return grant{}, retryAt, false
-	}
+	host := p.findHost(hostName)
 	p.lastLeaseID++
 	p.leases = append(p.leases, lease{host, p.lastLeaseID, byteCount, now})
-	needsProbe := p.addBytes(now, byteCount, limit/holdSeconds, p.holdTime/probesPerHold)
-	needsHostProbe := p.hosts != nil && host.addBytes(now, byteCount, host.window/holdSeconds, 2*p.holdTime/probesPerHold)
+	p.inFlightBytes, host.inFlightBytes = p.inFlightBytes+byteCount, host.inFlightBytes+byteCount
 	if drainRemainder == 0 {
-		p.meanInFlightBytes += (float64(p.inFlightBytes) - p.meanInFlightBytes) / holdSmoothing
+		p.meanInFlightBytes += (load - p.meanInFlightBytes) / holdSmoothing
 	}
-	return grant{ByteCount: byteCount, Lease: p.lastLeaseID, NeedsProbe: needsProbe || needsHostProbe}, time.Time{}, false
+	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(float64(byteCount) / rate / pacingGain))
+	granted = grant{ByteCount: byteCount, Lease: p.lastLeaseID}
+	if granted.NeedsProbe = now.Sub(p.lastProbeAt) >= max(minProbeInterval, p.holdTime/probesPerHold); granted.NeedsProbe {
+		p.lastProbeAt = now
+	}
+	return granted, time.Time{}
 }
 
 // hasFullShare reports whether the requests of other hosts should pass those of this one.
 func (p *windowPolicy) hasFullShare(hostName string) bool {
-	return float64(p.findHost(hostName).inFlightBytes) > p.controller.GetLimit()/hostShareDivisor
-}
-
-// hasBacklog reports whether most of a link's bytes in flight wait where no probe sees them, as behind the small window of a new TCP
-// connection. They will reach the link together, so no window may grow meanwhile.
-func (p *windowPolicy) hasBacklog(now time.Time) bool {
-	return p.hosts != nil && len(p.leases) > 0 && now.Sub(p.leases[len(p.leases)/2].grantedAt) > p.controller.GetBase()+p.selectTarget(now)
+	return float64(p.findHost(hostName).inFlightBytes) > p.meanInFlightBytes/hostShareDivisor
 }
 
 func (p *windowPolicy) removeLease(position int) {
@@ -188,7 +201,9 @@ func (p *windowPolicy) releaseLease(now time.Time, hostName string, release *rel
 	if release.RoundTrip > 0 {
 		startTime, delay, target := now.Add(-release.ProbeAge), min(release.RoundTrip, probeTimeout), p.selectTarget(now)
 		p.controller.ObserveDelay(now, startTime, delay, target)
-		p.findHost(hostName).observeProbe(now, startTime, delay, p.controller.GetBase()+hostTargetFactor*target)
+		if p.ceiling != nil {
+			p.ceiling.observeProbe(now, startTime, p.findHost(hostName), delay-p.controller.GetBase(), target, p.meanInFlightBytes)
+		}
 	}
 	if position := slices.IndexFunc(p.leases, func(held lease) bool { return held.id == release.Lease }); position >= 0 {
 		if release.IsDelivered {

@@ -18,11 +18,11 @@ const (
 	// however small the hosts are.
 	minClusterCoreCount = 2.0
 	// The mean wait for a core may be a separate machine's target over coreWaitDivisor. After each adjustmentInterval the limit is multiplied
-	// by that over the measured wait, by a factor from minCoreFactor to maxHostFactor.
-	coreWaitDivisor    = 8
-	minCoreFactor      = 0.5
-	minCoreWaitTarget  = 15 * time.Microsecond
-	adjustmentInterval = 250 * time.Millisecond
+	// by that over the measured wait, by a factor from minCoreFactor to maxCoreFactor.
+	coreWaitDivisor              = 8
+	minCoreFactor, maxCoreFactor = 0.5, 1.25
+	minCoreWaitTarget            = 15 * time.Microsecond
+	adjustmentInterval           = 250 * time.Millisecond
 	// cpuQuantum is the CPU time of one grant. A step reserves half of that until its cost is known, which limits the steps that start at once.
 	cpuQuantum      = 4 * time.Millisecond
 	reservedCPUTime = cpuQuantum / 2
@@ -60,7 +60,7 @@ func getCoreFloor(config *topology.Config, hostServerCount int, cpuShare float64
 
 func (p *corePolicy) adjustLimit(now time.Time) {
 	target := max(minCoreWaitTarget, p.getZoneRoundTrip()/machineTargetDivisor/coreWaitDivisor)
-	factor := min(maxHostFactor, max(minCoreFactor, float64(target)/float64(max(1, p.machine.ReadCoreWait()))))
+	factor := min(maxCoreFactor, max(minCoreFactor, float64(target)/float64(max(1, p.machine.ReadCoreWait()))))
 	if now.Sub(p.adjustedAt) > clientIdleTimeout {
 		factor = 0
 	}
@@ -80,20 +80,20 @@ func (*corePolicy) hasFullShare(string) bool { return false }
 
 func (*corePolicy) releaseLease(time.Time, string, *releaseRequest) {}
 
-func (p *corePolicy) tryGrant(now time.Time, _ string, _ int) (granted grant, retryAt time.Time, isFull bool) {
+func (p *corePolicy) tryGrant(now time.Time, _ string, _ int) (granted grant, retryAt time.Time) {
 	if now.Sub(p.adjustedAt) >= adjustmentInterval {
 		p.adjustLimit(now)
 	}
 	if retryAt = p.nextGrantAt.Add(-timerAllowance); now.Before(retryAt) {
 		p.isLimited = true
-		return grant{}, retryAt, true
+		return grant{}, retryAt
 	}
 	coreCount := p.limit
 	if now.Sub(p.lastUrgentAt) < maxAcquireWait {
 		coreCount = max(coreCount, urgentCoreFactor*p.floor)
 	}
 	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(cpuQuantum.Seconds() / coreCount))
-	return grant{ByteCount: 1}, time.Time{}, false
+	return grant{ByteCount: 1}, time.Time{}
 }
 
 // coreAccount pays for this server's steps with its host's grants. The cost is the process's CPU time while a step runs. The receiver of
