@@ -51,7 +51,7 @@ Wrong guesses, each found by logging the windows or by the model:
 
 A floor in bytes per second needs the capacity, to stop at half of it, and a starved rebuild never measures that. With a rebuild that cannot meet its deadline, such a floor
 would saturate the links for weeks. So a late job gets a *target* equal to the clients' own queue, which is half of a first-in, first-out resource whatever its speed (the model gives 34 to 50%).
-The sender enforces only one fragment per answer of its arbiter. Against a lying arbiter, the role rotates.
+The sender enforces only one fragment per 16 refusals of its arbiter; one per refusal overflowed a link of 10 Mbit/s. Against a lying arbiter, the role rotates.
 
 ## The model's limit
 

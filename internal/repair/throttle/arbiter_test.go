@@ -29,6 +29,11 @@ func newLiveMap(config *topology.Config) *topology.Map {
 }
 
 func TestLyingArbiterCannotStopASender(t *testing.T) {
+	t.Run("one byte", func(t *testing.T) { requireFragmentFromLiar(t, 1, 1) })
+	t.Run("nothing", func(t *testing.T) { requireFragmentFromLiar(t, 0, maxRefusalCount+1) })
+}
+
+func requireFragmentFromLiar(t *testing.T, grantedBytes, expectedRequestCount int) {
 	bubble.Test(t, func(t *testing.T) {
 		config := identitytest.NewConfig(5)
 		for slot := range config.Groups[1].Addresses {
@@ -43,7 +48,7 @@ func TestLyingArbiterCannotStopASender(t *testing.T) {
 		acquireEndpoint.Handle(network.StartServer(transport.ServerOptions{Credentials: cluster.NewServerCredentials(liar)}),
 			func(context.Context, *identity.Peer, *acquireRequest) (*grant, error) {
 				requestCount++
-				return &grant{ByteCount: 1}, nil
+				return &grant{ByteCount: grantedBytes}, nil
 			})
 		sender := New(t.Context(), Options{
 			Credentials: credentials, GetMap: getMap, Server: network.StartServer(transport.ServerOptions{Credentials: credentials}),
@@ -52,7 +57,7 @@ func TestLyingArbiterCannotStopASender(t *testing.T) {
 		permit, err := sender.AdmitWork(t.Context(), Work{Kind: Send, Peer: topology.ServerID{Group: 1}, ByteCount: maxFragmentBytes})
 		require.NoError(t, err)
 		permit.Finish(nil)
-		require.Equal(t, 1, requestCount)
+		require.Equal(t, expectedRequestCount, requestCount)
 		require.Equal(t, minLinkFragmentBytes, permit.ByteCount)
 
 		time.Sleep(termDuration)

@@ -10,6 +10,9 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
+// After maxRefusalCount empty grants, a sender sends one fragment anyway. A lower count would let the senders of a zone overflow a slow link.
+const maxRefusalCount = 15
+
 // requester queues this server's steps for one resource, and asks the resource's arbiter for grants while any waits.
 type requester struct {
 	throttle *Throttle
@@ -24,6 +27,8 @@ type requester struct {
 	steps queue[leasePart]
 	// pending holds the order time of each unanswered request.
 	pending []time.Time
+	// refusalCount counts the empty grants since the last fragment.
+	refusalCount int
 }
 
 func (t *Throttle) newRequester(id gateID, selector *arbiterSelector) *requester {
@@ -101,8 +106,12 @@ func (r *requester) fetchGrant(orderTime time.Time, request *acquireRequest) {
 	defer r.mutex.Unlock()
 	position := slices.Index(r.pending, orderTime)
 	r.pending = slices.Delete(r.pending, position, position+1)
-	if err == nil {
-		// Whatever an arbiter answers, the sender may send one fragment.
+	if err == nil && granted.ByteCount <= 0 {
+		r.refusalCount++
+	}
+	// No answer of an arbiter stops the sender, or makes its fragments tiny.
+	if err == nil && (granted.ByteCount > 0 || r.refusalCount > maxRefusalCount) {
+		r.refusalCount = 0
 		granted.ByteCount = min(maxFragmentBytes, max(minLinkFragmentBytes, granted.ByteCount))
 		r.useGrant(arbiter, granted)
 	}
