@@ -23,7 +23,7 @@ const (
 	idleTarget = 10 * time.Millisecond
 	// urgentTargetFactor multiplies the target while an urgent job waits.
 	urgentTargetFactor = 3
-	// While other hosts wait, one gets the bytes in flight over hostShareDivisor.
+	// While other hosts wait, one gets the window over hostShareDivisor.
 	hostShareDivisor = 8
 	// pacingGain is the rate of grants over that which the window sustains. timerAllowance is the time by which a grant may be early.
 	pacingGain     = 1.5
@@ -35,7 +35,7 @@ const (
 	holdSmoothing = 16
 	// A lease ends without a release after leaseTimeoutFactor mean hold times, and at least minLeaseTimeout.
 	leaseTimeoutFactor = 8
-	minLeaseTimeout    = 250 * time.Millisecond
+	minLeaseTimeout    = time.Second
 )
 
 // hostFlow is one sending host's part of a resource.
@@ -184,7 +184,7 @@ func (p *windowPolicy) tryGrant(now time.Time, hostName string, byteCount int) (
 
 // hasFullShare reports whether the requests of other hosts should pass those of this one.
 func (p *windowPolicy) hasFullShare(hostName string) bool {
-	return float64(p.findHost(hostName).inFlightBytes) > p.meanInFlightBytes/hostShareDivisor
+	return float64(p.findHost(hostName).inFlightBytes) > p.controller.GetLimit()/hostShareDivisor
 }
 
 func (p *windowPolicy) removeLease(position int) {
