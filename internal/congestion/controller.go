@@ -18,6 +18,8 @@ const (
 	maxRoundDuration = 100 * time.Millisecond
 	// One round multiplies the limit by a factor from minFactor to maxFactor, or by startupFactor until a queue has first formed.
 	minFactor, maxFactor, startupFactor = 0.7, 1.25, 2
+	// A queue of longQueueTargetCount targets makes the rounds slow, so one of them multiplies the limit by longQueueFactor.
+	longQueueTargetCount, longQueueFactor = 25, 0.4
 
 	// A drain divides the limit by drainDivisor, for drainBaseCount times the base and at least minDrainDuration.
 	drainDivisor     = 8
@@ -190,8 +192,8 @@ func (c *Controller) updateBase(sample Sample) bool {
 	case len(c.drainedDelays) < drainSampleCount:
 		c.recordDrainedDelay(sample.Delay)
 		return true
-	// The queue takes the first third of a drain to empty. A limit that can hardly shrink is as good as drained.
-	case c.drainCount < drainSampleCount && elapsed > drainDuration/3 && (elapsed < drainDuration || c.hasQueued && c.limit < 2*c.settings.MinLimit):
+	// The queue takes the first third of a drain to empty.
+	case c.drainCount < drainSampleCount && elapsed > drainDuration/3 && elapsed < drainDuration:
 		c.drainCount++
 		c.recordDrainedDelay(sample.Delay)
 	}
@@ -211,6 +213,8 @@ func (c *Controller) getFactor(target, serviceTime time.Duration) float64 {
 	switch {
 	case c.settings.IsWindow:
 		return c.getWindowFactor(factor, float64(c.base+target-c.delay)/float64(target), latency)
+	case c.delay > c.base+longQueueTargetCount*target:
+		return longQueueFactor
 	case c.hasQueued:
 		return min(maxFactor, max(minFactor, factor))
 	default:
