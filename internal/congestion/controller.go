@@ -17,7 +17,7 @@ const (
 	minSampleCount   = 2
 	maxRoundDuration = 100 * time.Millisecond
 	// One round multiplies the limit by a factor from minFactor to maxFactor, or by startupFactor until a queue has first formed.
-	minFactor, maxFactor, startupFactor = 0.7, 1.25, 2
+	minFactor, maxFactor, startupFactor = 0.7, 1.25, 1.6
 	// A queue of longQueueTargetCount targets makes the rounds slow, so one of them multiplies the limit by longQueueFactor.
 	longQueueTargetCount, longQueueFactor = 25, 0.4
 
