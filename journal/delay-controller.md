@@ -24,7 +24,8 @@ Designs that were only reasoned about:
   raise their bases in turn (ratios of 1.4 to 1.6 in some variants). Dropped.
 - *Cut the window at once while the last probes show a queue.* Built in the model: 5 to 10 points less of the link at the same ratio. Dropped.
 
-A probe to a member of the group sees the kernel's run queue, Go's, and the network interface, so the machine's window replaces the CPU controller, its accounting and `/proc`.
+A probe to a member of the group sees the kernel's run queue, Go's, and the network interface, so on a separate machine its window replaces the CPU controller. A host with several servers
+keeps a limit on CPU time: there the window's grants and probes cost more CPU time than the steps that they admitted.
 
 ## What each change gained, for a group plus 2
 
@@ -47,14 +48,33 @@ Wrong guesses, each found by logging the windows or by the model:
 - A probe timeout of 200 ms hid every longer queue: an urgent job took 98% of a saturated link.
 - A disk that is being rebuilt serves almost no reads, so a limit that starts low never rises. It now applies only once a read has been delayed.
 
+## A shaper with a queue for each source
+
+600 servers on 40 machines, with 300 Mbit/s between sites. The shaper divides a link equally among its busy machines, so a queue builds at the machine that sends most, and the link's
+probes from other machines do not see it. Each row is one run, with 0.5 to 2 GB to rebuild. dafce1d had a ratio of 1.31 at 30 MB/s.
+
+| Design | p99 ratio | Time |
+|---|---|---|
+| The controller above | 15 | |
+| A window for each host | 11 to 36 | |
+| A rule on the probes' tail | 9.6 | |
+| A fixed limit of 450 KB | 2.0 | |
+| A fixed 12.5% of the cores | 1.39 | 136 s |
+| An adaptive limit on CPU time | 5.6 | 64 s |
+| The same, with host windows, and a ceiling on the link's load after a delay of 10 targets | 1.41 | 113 s |
+
+The last design slowed the layout with one server per machine from 31 s to 98 s, and to 52 s without the host windows. That layout has priority, so the host windows were removed
+and the ceiling needs a delay of 25 targets. [docs/multi-site.md](../docs/multi-site.md) has both layouts' results; this one is
+worse than at dafce1d, and is unsolved. The throttle is not smaller than the one that it replaced.
+
 ## Deadline
 
 A floor in bytes per second needs the capacity, to stop at half of it, and a starved rebuild never measures that. With a rebuild that cannot meet its deadline, such a floor
 would saturate the links for weeks. So a late job gets a *target* equal to the clients' own queue, which is half of a first-in, first-out resource whatever its speed (the model gives 34 to 50%).
-The sender enforces only one fragment per 16 refusals of its arbiter; one per refusal overflowed a link of 10 Mbit/s. Against a lying arbiter, the role rotates.
+The sender enforces only one fragment per 15 refusals of its arbiter; one per refusal overflowed a link of 10 Mbit/s. Against a lying arbiter, the role rotates.
 
 ## The model's limit
 
-On a modelled link the ratio is 1.04 to 1.25 at 77 to 98% of the spare capacity; 5 of 16 cases are above 1.2, most with readers at 30%. A window keeps a whole round trip of bytes in the queue while
+Before the ceiling was added, on a modelled link the ratio was 1.04 to 1.25 at 77 to 98% of the spare capacity; 5 of 16 cases are above 1.2, most with readers at 30%. A window keeps a whole round trip of bytes in the queue while
 a client's burst lasts. Twelve variants of quantile, round length, step and target moved along one line, on which the worst case reaches 1.2 at 54%. The test therefore has its 70% back, but still
 allows 1.3.
