@@ -7,6 +7,8 @@ import (
 
 // This file has the rules for Settings.IsWindow.
 const (
+	// After its startup, one round multiplies a window by at most maxWindowFactor.
+	maxWindowFactor = 2
 	// A window's first rounds may multiply it by maxStartupFactor, if the overshoot would last at most maxStartupDelay. It
 	// starts up again after restartRoundCount rounds with almost no queue.
 	maxStartupFactor  = 8
@@ -63,7 +65,7 @@ func (c *Controller) getWindowFactor(factor, headroom, latency float64) float64 
 		c.emptyRoundCount++
 	}
 	if !c.hasQueued {
-		maxStep := min(max(float64(maxStartupDelay)/latency, startupFactor), maxStartupFactor)
+		maxStep := min(max(float64(maxStartupDelay)/latency, maxWindowFactor), maxStartupFactor)
 		return min(max(factor, 1+(maxStep-1)*math.Pow(headroom, 4)), maxStep)
 	}
 	// If only one of a window's paths has the queue, a change of the limit moves that queue several times as much.
@@ -71,5 +73,5 @@ func (c *Controller) getWindowFactor(factor, headroom, latency float64) float64 
 	if excessCount := c.emptyRoundCount - restartRoundCount; excessCount > 0 {
 		factor = max(factor, 1+headroom*float64(excessCount)/restartRoundCount)
 	}
-	return min(max(factor, 1.0/collapseDivisor), startupFactor)
+	return min(max(factor, 1.0/collapseDivisor), maxWindowFactor)
 }

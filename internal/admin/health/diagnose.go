@@ -64,8 +64,13 @@ func (r *Report) AdviseOnQuorum() string {
 	})
 	switch {
 	case r.IsCallerCutOff:
-		return "check this machine's network, and run coset status in another zone, where the catalog may work; " +
+		// A leader that has just lost its quorum is still heard, so the voters may be the cause here too.
+		advice := "check this machine's network, and run coset status in another zone, where the catalog may work; " +
 			"if the servers that do not answer are down, start them"
+		if len(downVoters) > 0 {
+			advice += fmt.Sprintf(", above all the voters %v", downVoters)
+		}
+		return advice
 	case len(downVoters) > 0:
 		return fmt.Sprintf("start the voters %v with their disks; if those are lost, %s", downVoters, recovery)
 	case len(r.Voters) == 0 && r.ServersUp < r.ServersTotal:
