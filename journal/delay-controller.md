@@ -78,3 +78,8 @@ The sender enforces only one fragment per 15 refusals of its arbiter; one per re
 Before the ceiling was added, on a modelled link the ratio was 1.04 to 1.25 at 77 to 98% of the spare capacity; 5 of 16 cases are above 1.2, most with readers at 30%. A window keeps a whole round trip of bytes in the queue while
 a client's burst lasts. Twelve variants of quantile, round length, step and target moved along one line, on which the worst case reaches 1.2 at 54%. The test therefore has its 70% back, but still
 allows 1.3.
+
+## An open-ended range on a slow link
+
+At 20 Mbit/s, 4 MiB of an open-ended range take 2.3 to 2.5 s in most runs and about 2.7 s in up to a quarter. The slow runs remain without drains, and with other refill steps,
+startup factors and decreases; the cause is unknown. The target of 5/4 of the shares' transfer time (2.696 s) is therefore missed, and the test has the 4/3 of dafce1d.

@@ -42,7 +42,7 @@ func TestOpenEndedRangeNeitherCrawlsNorWastes(t *testing.T) {
 		lab.Logf("open-ended at 20 Mbit/s: %v, %d bytes on the link", cost.duration, cost.byteCount)
 		// The time allows for the read-ahead, and for one round in which the window drains the link's queue.
 		const shareBytes = readLength * 54 / 42
-		require.Less(lab, cost.duration, time.Second*shareBytes*8/bitsPerSecond*5/4)
+		require.Less(lab, cost.duration, time.Second*shareBytes*8/bitsPerSecond*4/3)
 		require.Less(lab, cost.byteCount, int64(shareBytes*5/4))
 	})
 }
