@@ -22,12 +22,12 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
-	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/transport/transporttest"
+	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 const (
@@ -178,7 +178,7 @@ func (c *testCluster) wipe(indexes ...int) {
 		server := c.servers[index]
 		server.disk, server.directory = vfs.NewCrashableMem(), testDataDirectory
 		require.NoError(c.test, server.disk.MkdirAll(testDataDirectory, 0o700))
-		require.NoError(c.test, storage.SyncDirectory(server.disk, "/"))
+		require.NoError(c.test, vfsfile.SyncDirectory(server.disk, "/"))
 	}
 }
 
@@ -187,7 +187,7 @@ func (c *testCluster) writeFile(index int, name string, content []byte) {
 	file, err := server.disk.Create(server.disk.PathJoin(server.directory, name), vfs.WriteCategoryUnspecified)
 	require.NoError(c.test, err)
 	_, err = file.Write(slices.Clone(content))
-	require.NoError(c.test, errors.Join(err, file.Sync(), file.Close(), storage.SyncDirectory(server.disk, server.directory)))
+	require.NoError(c.test, errors.Join(err, file.Sync(), file.Close(), vfsfile.SyncDirectory(server.disk, server.directory)))
 }
 
 // copyDisk returns what a power loss would leave of the server's disk now.

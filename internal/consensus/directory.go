@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 const (
@@ -76,7 +77,7 @@ func (h *Host) openStoredNode() (*node, error) {
 		fs := h.options.FS
 		if err = h.storeLineage(); err == nil {
 			err = errors.Join(fs.RemoveAll(h.getPath(BootstrapFileName)), fs.RemoveAll(h.getPath(RestoreFileName)),
-				storage.SyncDirectory(fs, h.options.DataDirectory))
+				vfsfile.SyncDirectory(fs, h.options.DataDirectory))
 		}
 		if err != nil {
 			return nil, errors.Join(err, n.close(err))
@@ -124,7 +125,7 @@ func (n *node) openDatabase() (err error) {
 		return err
 	}
 	stagingPath := fs.PathJoin(n.directory, stagingDirectoryName)
-	if err := errors.Join(lock.Close(), storage.SyncDirectory(fs, n.options.DataDirectory), fs.RemoveAll(stagingPath)); err != nil {
+	if err := errors.Join(lock.Close(), vfsfile.SyncDirectory(fs, n.options.DataDirectory), fs.RemoveAll(stagingPath)); err != nil {
 		return err
 	}
 	n.database, err = pebble.Open(n.directory, n.databaseOptions)
@@ -202,7 +203,7 @@ func (h *Host) moveDatabase(name string) error {
 	if err := fs.Rename(h.getPath(DatabaseDirectoryName), h.getPath(name)); err != nil {
 		return err
 	}
-	return storage.SyncDirectory(fs, h.options.DataDirectory)
+	return vfsfile.SyncDirectory(fs, h.options.DataDirectory)
 }
 
 func (h *Host) deleteDatabase() error {

@@ -3,18 +3,15 @@ package consensus
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tinmoor/coset/internal/codec"
-	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/vfsfile"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -27,10 +24,9 @@ const lineageRetryDelay = 5 * time.Second
 // loadLineage treats a damaged file like an empty disk: the server learns the lineage again from the others.
 func (h *Host) loadLineage() {
 	var chains []lineage.Chain
-	file, err := h.options.FS.Open(h.getPath(LineageFileName))
+	contents, err := vfsfile.Read(h.options.FS, h.getPath(LineageFileName))
 	if err == nil {
-		contents, readErr := io.ReadAll(file)
-		err = errors.Join(readErr, file.Close(), codec.Unmarshal(contents, &chains))
+		err = codec.Unmarshal(contents, &chains)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		h.options.Logger.Warn("cannot read the catalog's lineage", "error", err)
@@ -46,15 +42,7 @@ func (h *Host) storeLineage() error {
 	if state == h.storedLineage || len(state.ListChains()) == 0 || h.ctx.Err() != nil {
 		return h.ctx.Err()
 	}
-	disk, path := h.options.FS, h.getPath(LineageFileName)
-	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(codec.Marshal(state.ListChains()))
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = errors.Join(disk.Rename(path+".new", path), storage.SyncDirectory(disk, h.options.DataDirectory))
-	}
+	err := vfsfile.Replace(h.options.FS, h.getPath(LineageFileName), codec.Marshal(state.ListChains()))
 	if err == nil {
 		h.storedLineage = state
 	}

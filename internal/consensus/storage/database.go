@@ -80,15 +80,6 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	runtime.Goexit()
 }
 
-// SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // IsCorruption reports whether err means that the database is damaged.
 func IsCorruption(err error) bool {
 	return errors.Is(err, errcode.ErrCorrupt) || pebble.IsCorruptionError(err)

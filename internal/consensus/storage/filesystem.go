@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 // databaseFS is the file system that Pebble sees. It works around these behaviors of Pebble 2.1.
@@ -147,7 +148,7 @@ func (fs *databaseFS) syncBeforeMarkerChange(name string) error {
 	if !strings.HasPrefix(fs.PathBase(name), "marker.") {
 		return nil
 	}
-	return SyncDirectory(fs.FS, fs.PathDir(name))
+	return vfsfile.SyncDirectory(fs.FS, fs.PathDir(name))
 }
 
 // tableFile deletes itself if a write fails. No manifest names it yet, and it would keep the last free space.

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -17,6 +16,8 @@ import (
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/vfsfile"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -88,19 +89,19 @@ func (l *ledgerContents) isFull() bool { return len(l.Findings) >= maxFindingCou
 
 // ledger is one server's copy. Readers never wait for the disk.
 type ledger struct {
-	fs        vfs.FS
-	directory string
-	logger    *slog.Logger
-	// contents is replaced, never modified. writeTurn, which is held while the disk works, orders the changes.
-	contents  atomic.Pointer[ledgerContents]
-	writeTurn chan struct{}
+	fs     vfs.FS
+	path   string
+	logger *slog.Logger
+	// contents is replaced, never modified. writeMutex, which is held while the disk works, orders the changes.
+	contents   atomic.Pointer[ledgerContents]
+	writeMutex wait.Mutex
 	// written is the encoding that the file holds.
 	written []byte
 }
 
 // loadLedger returns an empty ledger if the file is damaged. The group's coordinator then sends its own.
 func loadLedger(fileSystem vfs.FS, directory string, logger *slog.Logger) *ledger {
-	l, contents := &ledger{fs: fileSystem, directory: directory, logger: logger, writeTurn: make(chan struct{}, 1)}, &ledgerContents{}
+	l, contents := &ledger{fs: fileSystem, path: fileSystem.PathJoin(directory, ledgerFileName), logger: logger}, &ledgerContents{}
 	if err := l.readFile(contents); err != nil {
 		if contents = (&ledgerContents{}); !errors.Is(err, fs.ErrNotExist) {
 			logger.Warn("read the scrub's ledger", "error", err)
@@ -112,12 +113,7 @@ func loadLedger(fileSystem vfs.FS, directory string, logger *slog.Logger) *ledge
 }
 
 func (l *ledger) readFile(contents *ledgerContents) error {
-	file, err := l.fs.Open(l.fs.PathJoin(l.directory, ledgerFileName))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
+	data, err := vfsfile.Read(l.fs, l.path)
 	if err != nil {
 		return err
 	}
@@ -133,37 +129,17 @@ func (l *ledger) getContents() *ledgerContents { return l.contents.Load() }
 // updateContents applies change and makes the result durable. If the disk refuses that, the change holds in memory, and
 // the group's other copies remain.
 func (l *ledger) updateContents(change func(*ledgerContents)) {
-	l.writeTurn <- struct{}{}
-	defer func() { <-l.writeTurn }()
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
 	previous := l.getContents()
 	contents := &ledgerContents{Findings: slices.Clone(previous.Findings), Passes: slices.Clone(previous.Passes)}
 	change(contents)
 	l.contents.Store(contents)
 	if encoded := codec.Marshal(contents); !bytes.Equal(encoded, l.written) {
-		if err := l.writeFile(append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)); err != nil {
+		if err := vfsfile.Replace(l.fs, l.path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)); err != nil {
 			l.logger.Warn("write the scrub's ledger", "error", err)
 		} else {
 			l.written = encoded
 		}
 	}
-}
-
-func (l *ledger) writeFile(data []byte) error {
-	path := l.fs.PathJoin(l.directory, ledgerFileName)
-	file, err := l.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = l.fs.Rename(path+".new", path)
-	}
-	if err != nil {
-		return err
-	}
-	directory, err := l.fs.OpenDir(l.directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -189,7 +189,7 @@ func (c *CodewordChecker) applyUpdate(sender topology.ServerID, update *ledgerUp
 				continue
 			}
 			c.setDueTime(id, time.Time{})
-			if sender == c.self || sender.Group == c.self.Group && !slices.Contains(contents.Findings[position].Suspects, c.self) {
+			if sender == c.self || sender.Group == c.self.Group && !c.isSuspect(contents.Findings[position]) {
 				contents.Findings = slices.Delete(contents.Findings, position, position+1)
 			}
 		}

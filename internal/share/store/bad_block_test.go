@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 // setUnreadableBlock needs the file system of snapshot.createDisk.
@@ -81,7 +82,7 @@ func TestScrubIndexesAnUnlistedRecordAgain(t *testing.T) {
 	writeTinyShares(t, store, 0, 3)
 	log := store.activeLog.logFile
 	sealAllLogs(t, store)
-	contents, err := readWholeFile(fs, log.path)
+	contents, err := vfsfile.Read(fs, log.path)
 	require.NoError(t, err)
 	require.NoError(t, store.Delete(unlisted.id))
 	require.NoError(t, store.modifyLog(log, func(file vfs.File, _ int64) error {

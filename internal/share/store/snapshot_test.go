@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 // fileSnapshot is the immutable state of a file.
@@ -41,7 +42,7 @@ func takeSnapshot(test testing.TB, files vfs.FS, directory string) snapshot {
 			}
 			continue
 		}
-		contents, err := readWholeFile(files, path.Join(directory, name))
+		contents, err := vfsfile.Read(files, path.Join(directory, name))
 		require.NoError(test, err)
 		taken[name] = fileSnapshot{contents: contents, modificationTime: info.ModTime()}
 	}

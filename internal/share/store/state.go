@@ -4,11 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 // A state file has stateSize bytes: the CRC-32C of the rest, the length of the value in 4 bytes, the value (CBOR) and zeros.
@@ -41,7 +39,7 @@ func (s *Store) SaveState(name string, value any) error {
 // LoadState returns the value that SaveState kept, or the zero value if there is no valid one.
 func LoadState[Value any](s *Store, name string) Value {
 	var value Value
-	sector, err := readWholeFile(s.fs, s.getPath(stateNameFormat, name))
+	sector, err := vfsfile.Read(s.fs, s.getPath(stateNameFormat, name))
 	if err != nil || len(sector) != stateSize || binary.LittleEndian.Uint32(sector) != crc32.Checksum(sector[crc32.Size:], checksumTable) {
 		return value
 	}
@@ -50,14 +48,4 @@ func LoadState[Value any](s *Store, name string) Value {
 		return *new(Value)
 	}
 	return value
-}
-
-// readWholeFile returns the readable prefix with an error.
-func readWholeFile(files vfs.FS, path string) ([]byte, error) {
-	file, err := files.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(file)
 }

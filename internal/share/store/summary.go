@@ -3,6 +3,8 @@ package store
 import (
 	"encoding/binary"
 	"hash/crc32"
+
+	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 // Format 2 kept a summary beside most closed logs: their records without the shares. The upgrade reads it in place of a
@@ -20,7 +22,7 @@ func (s *Store) visitRecords(log *logFile, hasSummary bool, visit func(record) e
 		return s.scanLog(log, visit)
 	}
 	path := s.getPath(summaryNameFormat, log.number, log.salt)
-	encoded, _ := readWholeFile(s.fs, path) // An unreadable summary is invalid.
+	encoded, _ := vfsfile.Read(s.fs, path) // An unreadable summary is invalid.
 	if err := s.fs.Remove(path); err != nil {
 		return scanResult{}, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/vfsfile"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -50,7 +51,7 @@ type tombstoneSet struct {
 
 func loadTombstones(files vfs.FS, path string, directory vfs.File) *tombstoneSet {
 	t := &tombstoneSet{fs: files, path: path, directory: directory, ids: map[segment.ID]struct{}{}}
-	encoded, err := readWholeFile(files, path)
+	encoded, err := vfsfile.Read(files, path)
 	for ; len(encoded) >= tombstoneSize && len(t.ring) < maxTombstoneCount; encoded = encoded[tombstoneSize:] {
 		var id segment.ID
 		if binary.LittleEndian.Uint32(encoded) == crc32.Checksum(encoded[crc32.Size:tombstoneSize], checksumTable) {
