@@ -14,7 +14,7 @@ func TestBackoffLastsWhileTheServerIsSlow(t *testing.T) {
 
 	current.startBackoff(start, minBackoffDuration)
 	require.Positive(t, current.updateDelay(fast, start, start.Add(time.Second)))
-	require.Positive(t, current.updateDelay(slow, start, start.Add(time.Minute)), "missed polls ended the coordinatorBackoff")
+	require.Positive(t, current.updateDelay(slow, start, start.Add(time.Minute)), "missed polls ended the backoff")
 	require.Positive(t, current.updateDelay(slow, start.Add(time.Hour), start.Add(time.Hour+time.Minute)))
 	require.Zero(t, current.updateDelay(fast, start.Add(time.Hour), start.Add(time.Hour+time.Minute)))
 	require.False(t, current.isActive)

@@ -172,5 +172,12 @@ func TestVerificationCostsNoRoundTripAndFewBytes(t *testing.T) {
 			require.EqualValues(t, 2, time.Since(start)/roundTrip, "round trips: the lookup and the fetch")
 			require.Less(t, client.GetStatistics().FetchedBytes-fetchedBytes, int64(fileSize*shareCount/42*102/100))
 		}
+		// Only the start of a range has spares, so a large signed file meets the bound of 54 shares.
+		const largeFileSize = 32 << 20
+		data := clienttest.GenerateData("large", largeFileSize)
+		clienttest.PutData(t, client, "large", data)
+		fetchedBytes := client.GetStatistics().FetchedBytes
+		clienttest.RequireData(t, client, "large", data)
+		require.Less(t, client.GetStatistics().FetchedBytes-fetchedBytes, int64(largeFileSize*54/42*102/100))
 	})
 }

@@ -226,12 +226,14 @@ func TestLocallyRepairedSharesAreCheckedFirst(t *testing.T) {
 		f.plantWrongShares(getServer(2, 1))
 		f.rebuildServers("g02s03")
 		f.WaitUntilHealthy()
-		require.Positive(f.t, f.countGroupShares(2).wrongUnverified)
+		wrongCount := f.countGroupShares(2).wrongUnverified
+		require.Positive(f.t, wrongCount)
 		require.GreaterOrEqual(f.t, f.FetchReport().Scrub.UnverifiedShareCount, int64(len(f.entries)))
 		f.ignored = []topology.ServerID{getServer(2, 1)}
 		f.waitUntilIntact(6 * time.Minute)
 		f.waitForFindings(len(f.entries))
 		require.Zero(f.t, f.FetchReport().Scrub.UnverifiedShareCount)
+		require.GreaterOrEqual(f.t, f.FetchReport().Scrub.ReplacedShareCount, int64(wrongCount))
 		f.requireFindings(len(f.entries))
 	})
 }

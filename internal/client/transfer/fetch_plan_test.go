@@ -25,8 +25,8 @@ func TestFetchDoesNotWaitForEachPausedServer(t *testing.T) {
 	paused := defaultShape.GetZoneShares(0).Union(mrlrc.NewShareSet(15, 16))
 	plan := fetchPlan{code: code, suspects: paused.Union(mrlrc.NewShareSet(30, 31, 45, 46, 60, 61, 62))}
 	plan.received = plan.selectRequests().Subtract(paused)
-	for !plan.isComplete(false) {
-		require.Less(t, plan.hedgeCount, 3)
+	for roundCount := 1; !plan.isComplete(false); roundCount++ {
+		require.LessOrEqual(t, roundCount, 3)
 		plan.received = plan.received.Union(plan.selectHedges().Subtract(paused))
 	}
 }

@@ -81,8 +81,8 @@ func findArbiter(cluster *clustertest.Cluster, group topology.GroupID) topology.
 
 func TestLocalRepairFillsTheLinksOfSeparateMachines(t *testing.T) {
 	const bitsPerSecond, fileBytes = 40e6, 60_000_000
-	// The target receives 28 values of a third of its share, and every job needs a member that runs for two thirds of the time.
-	const minDuration = fileBytes / 42 * 28 / 3 * 8 * time.Second / bitsPerSecond * 3 / 2
+	// The target receives 28 values of a third of its share.
+	const minDuration = fileBytes / 42 * 28 / 3 * 8 * time.Second / bitsPerSecond
 	options := clustertest.Options{ConfigureServer: func(_ topology.ServerID, settings *config.Server, _ *server.Options) {
 		settings.RepairDeadline = time.Second
 	}}

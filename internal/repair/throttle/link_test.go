@@ -78,7 +78,7 @@ func addStandingQueue(model *linkModel) {
 func TestRepairYieldsToABulkTransfer(t *testing.T) {
 	model := newBusyModel(1, 1000, wideRoundTrip, 0.01, 1)
 	addStandingQueue(model)
-	model.runFor(10 * (wideRoundTrip + 100*time.Millisecond))
+	model.runFor(500 * time.Millisecond)
 	require.Less(t, model.runFor(time.Second).utilization, 0.1)
 	model.isBulkStopped = true
 	model.runFor(2 * time.Second)
@@ -87,7 +87,9 @@ func TestRepairYieldsToABulkTransfer(t *testing.T) {
 	model.isBulkStopped = false
 	addStandingQueue(model)
 	model.runFor(2 * time.Minute)
-	require.Less(t, model.runFor(time.Minute).utilization, 0.25)
+	utilization := model.runFor(time.Minute).utilization
+	require.Positive(t, utilization)
+	require.Less(t, utilization, 0.048)
 }
 
 func TestUrgentRepairGetsUpToHalfOfASaturatedLink(t *testing.T) {

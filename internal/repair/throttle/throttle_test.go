@@ -2,6 +2,7 @@ package throttle
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -72,7 +73,7 @@ func TestDiskYieldsOnlyToTheDelayThatItCauses(t *testing.T) {
 	}{
 		"without clients":            {0, nil, 3.9, 4.1},
 		"reads that are always slow": {0, func(bool) time.Duration { return 10 * usualLatency }, 0.95, 1.01},
-		"reads that a step delays":   {0, getCausedLatency, minBusyFraction, 0.25},
+		"reads that a step delays":   {0, getCausedLatency, minBusyFraction, 0.18},
 		"an urgent job":              {1, getCausedLatency, 0.47, 0.51},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -125,19 +126,28 @@ func (m *fakeMachine) ReadCoreWait() time.Duration    { return m.coreWait }
 func TestSharedHostFollowsTheWaitForACore(t *testing.T) {
 	const floor = 0.2
 	for name, test := range map[string]struct {
-		coreWait     time.Duration
-		urgencyLevel int
-		expected     float64
-	}{"idle": {0, 0, 1}, "busy": {time.Millisecond, 0, floor}, "urgent": {time.Millisecond, 1, urgentCoreFactor * floor}} {
+		coreWait, zoneRoundTrip time.Duration
+		urgencyLevel            int
+		isWithoutClients        bool
+		expected                float64
+	}{
+		"idle":            {expected: 1},
+		"busy":            {coreWait: time.Millisecond, expected: floor},
+		"urgent":          {coreWait: time.Millisecond, urgencyLevel: 1, expected: urgentCoreFactor * floor},
+		"without clients": {coreWait: time.Millisecond, isWithoutClients: true, expected: 1},
+		"distant zones":   {coreWait: time.Millisecond, zoneRoundTrip: 4 * machineTargetDivisor * coreWaitDivisor * time.Millisecond, expected: 1},
+	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				machine := &fakeMachine{coreWait: test.coreWait}
 				throttle := newLoneThrottle(t, Options{Machine: machine})
 				throttle.isHostShared, throttle.cores = true, newCoreAccount(throttle.requesters[machineGate])
-				throttle.gates[machineGate].policy = &corePolicy{machine: machine, getZoneRoundTrip: throttle.getZoneRoundTrip, floor: floor}
+				throttle.gates[machineGate].policy = &corePolicy{machine: machine, getZoneRoundTrip: func() time.Duration { return test.zoneRoundTrip }, floor: floor}
 				start := time.Now()
 				for range 30_000 {
-					throttle.ObserveClientRequest(false, 0)
+					if !test.isWithoutClients {
+						throttle.ObserveClientRequest(false, 0)
+					}
 					permit, err := throttle.AdmitWork(t.Context(), Work{Priority: Priority{UrgencyLevel: test.urgencyLevel}})
 					require.NoError(t, err)
 					time.Sleep(time.Millisecond)
@@ -148,4 +158,11 @@ func TestSharedHostFollowsTheWaitForACore(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCoreFloors(t *testing.T) {
+	config, hostFloor := identitytest.NewConfig(5), float64(runtime.NumCPU())/8
+	require.Equal(t, max(2, hostFloor), getCoreFloor(config, 75, 0), "one host has the cluster's 2 cores")
+	require.Equal(t, max(0.4, hostFloor), getCoreFloor(config, 15, 0))
+	require.Equal(t, 37.5, getCoreFloor(config, 75, 0.5))
 }
