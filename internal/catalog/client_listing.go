@@ -1,143 +1,151 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/transport"
 )
 
 // In a listing, each name's entries were current at some time during the call, and so was the absence of every other name up
-// to the end of the page. A truncated page of versions, uploads or parts may be shorter than its limit.
+// to the end of the page. A truncated page has as many entries as its limit, unless the listing is a filtered one.
 
-// List returns one page of a bucket's keys. It continues a page that ends early, because programs that expect fewer keys than
-// the limit often read only one.
+// List returns one page of a bucket's keys.
 func (c *Client) List(ctx context.Context, request ListRequest) (*ListResponse, error) {
-	page, limit := &ListResponse{}, cmp.Or(request.Limit, MaxListLimit)
-	for {
-		next, err := c.listObjects(ctx, ListEndpoint, &request)
-		if err != nil {
-			return nil, err
-		}
-		next.Objects, next.CommonPrefixes = append(page.Objects, next.Objects...), append(page.CommonPrefixes, next.CommonPrefixes...)
-		page, request.Limit = next, min(limit, MaxListLimit)-len(next.Objects)-len(next.CommonPrefixes)
-		if !page.IsTruncated || request.Limit <= 0 || page.NextStartAfter <= request.StartAfter {
-			return page, nil
-		}
-		request.StartAfter = page.NextStartAfter
-	}
+	return queryFullPage(ctx, c, ListEndpoint, &request, newObjectFormat(request.Limit), func(page *ListResponse, limit int) {
+		request.StartAfter, request.Limit = page.NextStartAfter, limit
+	})
 }
 
-func (c *Client) listObjects(ctx context.Context, endpoint transport.Endpoint[ListRequest, Reply[ListResponse]], request *ListRequest) (*ListResponse, error) {
+func newObjectFormat(limit int) pageFormat[ListResponse, string, ListedObject] {
 	type contents = pageContents[string, ListedObject]
-	return queryVoters(ctx, c, endpoint, request, pageFormat[ListResponse, string, ListedObject]{
-		limit: request.Limit, maxLimit: MaxListLimit,
+	return pageFormat[ListResponse, string, ListedObject]{
+		limit: limit, maxLimit: MaxListLimit,
 		getName: func(object *ListedObject) string { return object.Key },
 		getContents: func(page *ListResponse) contents {
 			return contents{entries: page.Objects, commonPrefixes: page.CommonPrefixes, isTruncated: page.IsTruncated}
 		},
-		makePage: func(merged contents) *ListResponse {
-			return &ListResponse{Objects: merged.entries, CommonPrefixes: merged.commonPrefixes, IsTruncated: merged.isTruncated, NextStartAfter: merged.lastName}
+		setContents: func(page *ListResponse, from contents) {
+			page.Objects, page.CommonPrefixes, page.IsTruncated = from.entries, from.commonPrefixes, from.isTruncated
 		},
-	}.decidePage)
+		completePage: func(page *ListResponse, merged contents, _ []*ListResponse) bool {
+			page.NextStartAfter = merged.lastName
+			return true
+		},
+	}
 }
 
 // ListVersions returns one page of a bucket's versions and delete markers.
 func (c *Client) ListVersions(ctx context.Context, request ListVersionsRequest) (*ListVersionsResponse, error) {
 	type contents = pageContents[string, ListedVersion]
-	format := pageFormat[ListVersionsResponse, string, ListedVersion]{
+	return queryFullPage(ctx, c, VersionsEndpoint, &request, pageFormat[ListVersionsResponse, string, ListedVersion]{
 		limit: request.Limit, maxLimit: MaxListLimit,
 		getName: func(version *ListedVersion) string { return version.Key },
 		getContents: func(page *ListVersionsResponse) contents {
 			return contents{entries: page.Versions, commonPrefixes: page.CommonPrefixes, isTruncated: page.IsTruncated}
 		},
-		makePage: func(merged contents) *ListVersionsResponse {
-			page := &ListVersionsResponse{
-				Versions: merged.entries, CommonPrefixes: merged.commonPrefixes, IsTruncated: merged.isTruncated, NextStartAfter: merged.lastName,
-			}
-			if last := merged.findLastEntry(); last != nil {
-				page.NextAfterVersion = &last.ID
-			}
-			return page
+		setContents: func(page *ListVersionsResponse, from contents) {
+			page.Versions, page.CommonPrefixes, page.IsTruncated = from.entries, from.commonPrefixes, from.isTruncated
 		},
-	}
-	return queryVoters(ctx, c, VersionsEndpoint, &request, func(pages []*ListVersionsResponse) *ListVersionsResponse {
-		page := format.decidePage(pages)
-		if page != nil && page.NextAfterVersion != nil && page.NextPosition == nil {
-			page.NextPosition = findAgreedPosition(pages, *page.NextAfterVersion)
-		}
-		return page
+		completePage: setVersionCursor,
+	}, func(page *ListVersionsResponse, limit int) {
+		request.StartAfter, request.AfterVersion, request.Position, request.Limit = page.NextStartAfter, page.NextAfterVersion, page.NextPosition, limit
 	})
 }
 
-// findAgreedPosition returns the position after a merged page that ends with the version lastID, or nil if the voters disagree on it.
-func findAgreedPosition(pages []*ListVersionsResponse, lastID Tag) *VersionPosition {
-	var positions []*VersionPosition
-	for _, page := range pages {
-		if page.NextAfterVersion != nil && *page.NextAfterVersion == lastID {
-			positions = append(positions, page.NextPosition)
+// setVersionCursor returns false if the merged page may end within a key, and no two voters agree on the position there.
+func setVersionCursor(page *ListVersionsResponse, merged pageContents[string, ListedVersion], pages []*ListVersionsResponse) bool {
+	page.NextStartAfter = merged.lastName
+	last := merged.findLastEntry()
+	if last == nil {
+		return true
+	}
+	if page.NextAfterVersion, page.NextPosition = &last.ID, new(VersionPosition); !merged.mayRepeatLastName {
+		return true
+	}
+	var positions []**VersionPosition
+	for _, answer := range pages {
+		if answer.NextAfterVersion != nil && *answer.NextAfterVersion == last.ID {
+			positions = append(positions, &answer.NextPosition)
 		}
 	}
-	if len(positions) < agreeingVoterCount {
-		return new(VersionPosition) // The agreeing pages continue with another key.
+	agreed := findEqualValue(positions)
+	if agreed != nil {
+		page.NextPosition = *agreed
 	}
-	return findEqualValue(positions)
+	return agreed != nil
 }
 
 // ListUploads returns one page of a bucket's unfinished uploads.
 func (c *Client) ListUploads(ctx context.Context, request ListUploadsRequest) (*ListUploadsResponse, error) {
 	type contents = pageContents[string, Upload]
-	return queryVoters(ctx, c, UploadsEndpoint, &request, pageFormat[ListUploadsResponse, string, Upload]{
+	return queryFullPage(ctx, c, UploadsEndpoint, &request, pageFormat[ListUploadsResponse, string, Upload]{
 		limit: request.Limit, maxLimit: MaxListLimit,
 		getName: func(upload *Upload) string { return upload.Key },
 		getContents: func(page *ListUploadsResponse) contents {
 			return contents{entries: page.Uploads, commonPrefixes: page.CommonPrefixes, isTruncated: page.IsTruncated}
 		},
-		makePage: func(merged contents) *ListUploadsResponse {
-			page := &ListUploadsResponse{
-				Uploads: merged.entries, CommonPrefixes: merged.commonPrefixes, IsTruncated: merged.isTruncated, NextStartAfter: merged.lastName,
-			}
+		setContents: func(page *ListUploadsResponse, from contents) {
+			page.Uploads, page.CommonPrefixes, page.IsTruncated = from.entries, from.commonPrefixes, from.isTruncated
+		},
+		completePage: func(page *ListUploadsResponse, merged contents, _ []*ListUploadsResponse) bool {
 			if last := merged.findLastEntry(); last != nil {
 				page.NextAfterUpload = &last.ID
 			}
-			return page
+			page.NextStartAfter = merged.lastName
+			return true
 		},
-	}.decidePage)
+	}, func(page *ListUploadsResponse, limit int) {
+		request.StartAfter, request.AfterUpload, request.Limit = page.NextStartAfter, page.NextAfterUpload, limit
+	})
 }
 
 // ListParts returns one page of the parts of an unfinished upload.
 func (c *Client) ListParts(ctx context.Context, request ListPartsRequest) (*ListPartsResponse, error) {
 	type contents = pageContents[int, Part]
-	return queryVoters(ctx, c, PartsEndpoint, &request, pageFormat[ListPartsResponse, int, Part]{
+	return queryFullPage(ctx, c, PartsEndpoint, &request, pageFormat[ListPartsResponse, int, Part]{
 		limit: request.Limit, maxLimit: MaxListLimit,
 		getName: func(part *Part) int { return part.Segment.PartNumber },
 		getContents: func(page *ListPartsResponse) contents {
 			return contents{entries: page.Parts, isTruncated: page.IsTruncated}
 		},
-		makePage: func(merged contents) *ListPartsResponse {
-			return &ListPartsResponse{Parts: merged.entries, IsTruncated: merged.isTruncated}
+		setContents: func(page *ListPartsResponse, from contents) {
+			page.Parts, page.IsTruncated = from.entries, from.isTruncated
 		},
-	}.decidePage)
+	}, func(page *ListPartsResponse, limit int) {
+		request.AfterPartNumber, request.Limit = page.Parts[len(page.Parts)-1].Segment.PartNumber, limit
+	})
 }
 
 // ListPlacementSegments returns the index entries of a placement with a sequence above afterSequence. A limit of 0 means
 // MaxSegmentBatchSize. A removed placement has no entries. The caller must be a server or an administrator.
 func (c *Client) ListPlacementSegments(ctx context.Context, placement topology.PlacementID, afterSequence uint64, limit int) (*IndexPage, error) {
 	type contents = pageContents[uint64, IndexEntry]
-	format := pageFormat[IndexPage, uint64, IndexEntry]{
+	request := IndexRequest{Placement: placement, AfterSequence: afterSequence, Limit: limit}
+	return queryFullPage(ctx, c, IndexEndpoint, &request, pageFormat[IndexPage, uint64, IndexEntry]{
 		limit: limit, maxLimit: MaxSegmentBatchSize,
-		getName:     func(entry *IndexEntry) uint64 { return entry.Sequence },
-		getContents: func(page *IndexPage) contents { return contents{entries: page.Entries, isTruncated: page.IsTruncated} },
-		makePage: func(merged contents) *IndexPage {
-			return &IndexPage{Entries: merged.entries, IsTruncated: merged.isTruncated}
-		},
-	}
-	return queryVoters(ctx, c, IndexEndpoint, &IndexRequest{Placement: placement, AfterSequence: afterSequence, Limit: limit}, format.decidePage)
+		getName:      func(entry *IndexEntry) uint64 { return entry.Sequence },
+		getContents:  func(page *IndexPage) contents { return contents{entries: page.Entries, isTruncated: page.IsTruncated} },
+		setContents:  func(page *IndexPage, from contents) { page.Entries, page.IsTruncated = from.entries, from.isTruncated },
+		completePage: setLastSequence,
+	}, func(page *IndexPage, limit int) {
+		request.AfterSequence, request.Limit = page.Entries[len(page.Entries)-1].Sequence, limit
+	})
 }
 
-// ListAuditRecords returns one page of the audit log. The caller must administer request.Bucket, or
+// setLastSequence takes the second highest last sequence. If two voters state it, or a third a lower one, no single voter can
+// have put it outside the range of the honest answers.
+func setLastSequence(page *IndexPage, _ pageContents[uint64, IndexEntry], pages []*IndexPage) bool {
+	var sequences []uint64
+	for _, answer := range pages {
+		sequences = append(sequences, answer.Totals.LastSequence)
+	}
+	slices.Sort(sequences)
+	page.Totals.LastSequence = sequences[len(sequences)-agreeingVoterCount]
+	return len(sequences) > agreeingVoterCount || sequences[0] == sequences[1]
+}
+
+// ListAuditRecords returns one page of the audit log, which may be empty and truncated. The caller must administer request.Bucket, or
 // the cluster if it is empty.
 func (c *Client) ListAuditRecords(ctx context.Context, request AuditQuery) (*AuditPage, error) {
 	type contents = pageContents[uint64, AuditRecord]
@@ -145,12 +153,11 @@ func (c *Client) ListAuditRecords(ctx context.Context, request AuditQuery) (*Aud
 		maxLimit:    MaxSegmentBatchSize,
 		getName:     func(record *AuditRecord) uint64 { return record.Sequence },
 		getContents: func(page *AuditPage) contents { return contents{entries: page.Records, isTruncated: page.IsTruncated} },
-		makePage: func(merged contents) *AuditPage {
-			page := &AuditPage{Records: merged.entries, IsTruncated: merged.isTruncated, NextAfterSequence: request.AfterSequence}
+		setContents: func(page *AuditPage, from contents) {
+			page.Records, page.IsTruncated, page.NextAfterSequence = from.entries, from.isTruncated, request.AfterSequence
 			if len(page.Records) > 0 {
 				page.NextAfterSequence = page.Records[len(page.Records)-1].Sequence
 			}
-			return page
 		},
 	}.decidePage)
 }
@@ -197,8 +204,8 @@ func newPageFormat[Item any](getName func(*Item) string) pageFormat[Page[Item], 
 	return pageFormat[Page[Item], string, Item]{
 		maxLimit: MaxListLimit, getName: getName,
 		getContents: func(page *Page[Item]) contents { return contents{entries: page.Items, isTruncated: page.IsTruncated} },
-		makePage: func(merged contents) *Page[Item] {
-			return &Page[Item]{Items: merged.entries, IsTruncated: merged.isTruncated, NextStartAfter: merged.lastName}
+		setContents: func(page *Page[Item], from contents) {
+			page.Items, page.IsTruncated, page.NextStartAfter = from.entries, from.isTruncated, from.lastName
 		},
 	}
 }

@@ -2,8 +2,11 @@ package catalog
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
+
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 // pageContents is the form in which the pages of every listing are compared. Its entries are in ascending order of name.
@@ -12,8 +15,10 @@ type pageContents[Name cmp.Ordered, Entry any] struct {
 	entries        []Entry
 	commonPrefixes []Name
 	isTruncated    bool
-	// lastName is the last name of a truncated page. Only mergePages sets it.
-	lastName Name
+	// lastName is the last name of a truncated page, and mayRepeatLastName is set if the next page may have more entries of it.
+	// Only mergePages sets them.
+	lastName          Name
+	mayRepeatLastName bool
 }
 
 // namedEntries is what one page has under one name.
@@ -30,9 +35,42 @@ type pageFormat[Page any, Name cmp.Ordered, Entry any] struct {
 	limit, maxLimit int
 	getName         func(*Entry) Name
 	getContents     func(*Page) pageContents[Name, Entry]
-	makePage        func(pageContents[Name, Entry]) *Page
+	setContents     func(*Page, pageContents[Name, Entry])
+	// completePage, if set, gives a merged page its other fields. It returns false if pages do not determine them.
+	completePage func(page *Page, merged pageContents[Name, Entry], pages []*Page) bool
 	// findAgreedEntries replaces findEqualValue if it is set.
 	findAgreedEntries func([]*namedEntries[Entry]) *namedEntries[Entry]
+}
+
+func (f pageFormat[Page, Name, Entry]) getLimit() int {
+	if f.limit <= 0 || f.limit > f.maxLimit {
+		return f.maxLimit
+	}
+	return f.limit
+}
+
+func (p pageContents[Name, Entry]) countItems() int { return len(p.entries) + len(p.commonPrefixes) }
+
+// queryFullPage returns a page that is truncated only at its limit, because programs that expect fewer entries often read
+// one page only. If the voters' disagreement ends a page early, continueRequest sets request to the limit entries after it.
+func queryFullPage[Request, Page any, Name cmp.Ordered, Entry any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Page]],
+	request *Request, format pageFormat[Page, Name, Entry], continueRequest func(page *Page, limit int),
+) (*Page, error) {
+	var all pageContents[Name, Entry]
+	for {
+		page, err := queryVoters(ctx, client, endpoint, request, format.decidePage)
+		if err != nil {
+			return nil, err
+		}
+		contents := format.getContents(page)
+		all.entries, all.commonPrefixes = append(all.entries, contents.entries...), append(all.commonPrefixes, contents.commonPrefixes...)
+		all.isTruncated, format.limit = contents.isTruncated, format.getLimit()-contents.countItems()
+		if !all.isTruncated || format.limit <= 0 || contents.countItems() == 0 {
+			format.setContents(page, all)
+			return page, nil
+		}
+		continueRequest(page, format.limit)
+	}
 }
 
 // decidePage returns a page in which two voters agree on every name, and on the absence of every other name up to its end.
@@ -41,14 +79,14 @@ func (f pageFormat[Page, Name, Entry]) decidePage(pages []*Page) *Page {
 	if equal := findEqualValue(pages); equal != nil {
 		return equal
 	}
-	if f.limit <= 0 || f.limit > f.maxLimit {
-		f.limit = f.maxLimit
-	}
-	merged := f.mergePages(pages)
-	if count := len(merged.entries) + len(merged.commonPrefixes); merged.isTruncated && (count == 0 || count < f.limit && len(pages) == agreeingVoterCount) {
+	merged, page := f.mergePages(pages), new(Page)
+	if count := merged.countItems(); merged.isTruncated && (count == 0 || count < f.getLimit() && len(pages) == agreeingVoterCount) {
 		return nil
 	}
-	return f.makePage(merged)
+	if f.setContents(page, merged); f.completePage != nil && !f.completePage(page, merged, pages) {
+		return nil
+	}
+	return page
 }
 
 // mergePages ends before the first name on which no two pages agree.
@@ -78,12 +116,13 @@ func (f pageFormat[Page, Name, Entry]) mergePages(pages []*Page) pageContents[Na
 			return merged
 		case !agreed.IsCommonPrefix && len(agreed.Entries) == 0:
 			continue
-		case len(merged.entries)+len(merged.commonPrefixes)+max(1, len(agreed.Entries)) > f.limit:
+		case merged.countItems()+max(1, len(agreed.Entries)) > f.getLimit():
 			return merged
 		case agreed.IsCommonPrefix:
 			merged.commonPrefixes = append(merged.commonPrefixes, name)
 		}
 		if merged.entries, merged.lastName = append(merged.entries, agreed.Entries...), name; agreed.IsLast {
+			merged.mayRepeatLastName = true
 			return merged
 		}
 	}

@@ -12,7 +12,7 @@ var ListReducedEndpoint = newEndpoint[ListRequest, ListResponse](0x238, transpor
 // ListReduced returns those keys of a page of a listing whose version has a segment below the full dimension.
 // The result may be empty and truncated. The caller needs the bucket's read grant.
 func (c *Client) ListReduced(ctx context.Context, request ListRequest) (*ListResponse, error) {
-	return c.listObjects(ctx, ListReducedEndpoint, &request)
+	return queryVoters(ctx, c, ListReducedEndpoint, &request, newObjectFormat(request.Limit).decidePage)
 }
 
 // CountReducedSegments returns the number of segments below fullDimension.

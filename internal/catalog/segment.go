@@ -20,7 +20,7 @@ type IndexEntry struct {
 type IndexPage struct {
 	Entries     []IndexEntry
 	IsTruncated bool
-	// Totals covers the whole placement. A Client returns it only if two voters' pages are equal.
+	// Totals covers the whole placement. Unless two voters' pages are equal, a Client returns only its LastSequence.
 	Totals PlacementTotals
 }
 
