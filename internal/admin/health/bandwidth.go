@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// The window finds the link's rate during warmUpDuration, and the bytes of the next measureDuration count.
-	warmUpDuration  = time.Second
-	measureDuration = time.Second
+	// A call's bytes count when it completes, so each end of the measurement errs by up to the bytes in flight. The window's
+	// startup overshoots to 300 ms of them, and has subsided after warmUpDuration.
+	warmUpDuration = 2 * time.Second
+	// measureDuration may include one of the window's periodic drains, which idles the link for about 100 ms.
+	measureDuration = 3 * time.Second
 	// concurrentFlightCount flights keep the window full.
 	concurrentFlightCount = 3
 )

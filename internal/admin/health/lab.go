@@ -42,7 +42,7 @@ type ZoneReport struct {
 	RoundTripSeconds float64 `json:"round_trip_seconds"`
 }
 
-// CheckLab contacts every server, and fills the client's link for about two seconds in each direction.
+// CheckLab contacts every server, and fills the client's link for five seconds in each direction.
 // timeout bounds each step that needs the catalog.
 func CheckLab(ctx context.Context, cluster *session.Session, timeout time.Duration) (*LabReport, error) {
 	self := cluster.Credentials.GetSelf()
