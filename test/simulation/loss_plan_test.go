@@ -106,8 +106,8 @@ func (p *lossPlan) addEach(servers []topology.ServerID) {
 }
 
 // extendToRankBoundary adds holders of one segment until it, or another one, has exactly rank k. The holders are from
-// one group after another, or spread over several.
-func (p *lossPlan) extendToRankBoundary() {
+// one group after another, or spread over several, and none is in one of sparedSlots.
+func (p *lossPlan) extendToRankBoundary(sparedSlots ...uint8) {
 	if len(p.constraints) == 0 {
 		return
 	}
@@ -118,7 +118,7 @@ func (p *lossPlan) extendToRankBoundary() {
 	}
 	for batch := range slices.Chunk(drawSubset(p.random, slices.Compact(groups), len(groups)), drawElement(p.random, []int{1, 1, 2, 5})) {
 		for _, id := range drawSubset(p.random, constraint.holders, len(constraint.holders)) {
-			if slices.Contains(batch, id.Group) && p.getMargin(constraint) > 0 {
+			if slices.Contains(batch, id.Group) && !slices.Contains(sparedSlots, id.Slot) && p.getMargin(constraint) > 0 {
 				p.tryAdd(id)
 			}
 		}

@@ -58,6 +58,14 @@ func (s *simulation) destroyToRankBoundary() {
 	}, s.destroyServers)
 }
 
+// destroyToRankBoundaryOfMove leaves rank k with the first or the last slot of every group running. If no server is replaced, only
+// a move can raise the rank, and that slot's index is then both a target of the move and an indispensable helper.
+func (s *simulation) destroyToRankBoundaryOfMove() {
+	sparedSlot := drawElement(s.random, []uint8{0, uint8(s.config.Shape.GroupSize - 1)})
+	s.planLoss(func(plan *lossPlan) { plan.extendToRankBoundary(sparedSlot) }, s.destroyServers)
+	s.recordCoverage("only a move can raise the rank")
+}
+
 // replaceSomeServers lets none, some or all of the destroyed servers return with empty disks.
 func (s *simulation) replaceSomeServers() {
 	destroyed := s.listDestroyedServers()
@@ -74,6 +82,10 @@ func (s *simulation) runRankLoss() {
 	}
 	if s.drawChance(75) {
 		s.writeWithFewestAcknowledgements()
+	}
+	if len(s.config.Groups) > s.config.Shape.ZoneCount && s.drawChance(40) {
+		s.destroyToRankBoundaryOfMove()
+		return
 	}
 	s.destroyToRankBoundary()
 	s.replaceSomeServers()
