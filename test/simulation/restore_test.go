@@ -35,6 +35,8 @@ func (s *simulation) runReturnAfterRestore() {
 		s.stopServers(oldVoters)
 		restoreFile := s.createRestoreFile(file, voters)
 		s.stopServers(voters)
+		// A recently removed voter still has its database, beside which a server refuses a restore file.
+		s.destroyCatalogs(voters)
 		s.writeRestoreFiles(restoreFile, voters)
 		s.startServers(voters)
 		s.sleepBetween(5*time.Second, 30*time.Second)
