@@ -30,3 +30,11 @@ rule covers expiry, rotation, withdrawn grants and added grants.
 A copy of `ca/` could undo a revocation in two ways. It could sign a configuration with a higher serial, which every process now compares with its
 own. Or it could renew the revoked lab's certificate, whose serial follows the clock and so exceeded the revoked one. No configuration is involved in
 that, so each certificate now names the revocation that its issuer knew.
+
+## A revoked client and unreachable voters
+
+A call ended with "permission denied" only after as many servers as a quorum had rejected its certificate, and it asked only the voters that it knew.
+A revoked client learns of no new voter, so once half of those were down it got exit code 4 for ever. The background fetch of the map asks other servers
+too: it now adds one for each rejection, and its refusal ends the call.
+
+While the catalog has no quorum, the exit code can still be 4. No server can then tell whether a renewal replaces the certificate, so a retry may succeed.

@@ -17,6 +17,19 @@ each granted more than its author meant.
 A change of grants is audited when its certificate is published, as the difference to the lab's published one. Enrolment publishes
 nothing, so the first change usually has no predecessor in the catalog; the certificate therefore carries the previous grants as a claim.
 
+## Why a recovery needs an administrator
+
+A recovery is a signed link that names the catalog's new voters, and every process follows it. The command decides whether the survivors hold
+every commit; the servers check only the signature. So its signer can delete files.
+
+| Option for `operate` | Result |
+|---|---|
+| Sign recoveries | A modified client names one outdated voter and calls the recovery lossless. Later files are forgotten, and their shares erased after the quarantine. With one server that it controls as the only voter, it declares any share dead. |
+| Sign only without `--confirm` | The same, because that check runs on the signer's machine. |
+| The survivors sign a lossless recovery, on the operator's request | Safe only if each verifies the others' signed log positions: a third kind of link, and a second recovery protocol. It would not cover the loss of a quorum's disks, an ambiguous cold start or a restore. Not built. |
+
+The step that loses nothing, starting the voters with their disks, needs no grant.
+
 ## The keys file
 
 | After an edit with an error | Result |

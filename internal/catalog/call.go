@@ -65,6 +65,8 @@ type call[Request, Value any] struct {
 	lastErr     error
 	// rejecters are the servers with which the TLS handshake failed on a certificate or on the protocol version.
 	rejecters []topology.ServerID
+	// refresh is the fetch of the map that the last round started, or nil.
+	refresh *mapRefresh
 }
 
 type attemptResult[Value any] struct {
@@ -116,6 +118,10 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 			}
 		case <-timer.C:
 			if isRoundOver {
+				// The refresh also asks servers that are no voters, so it detects a rejected certificate while the voters are down.
+				if err := c.refresh.getError(); errors.Is(err, errcode.ErrPermission) {
+					return nil, err
+				}
 				c.startRound()
 			}
 		case <-ctx.Done():
@@ -138,9 +144,9 @@ func (c *call[Request, Value]) startRound() {
 	switch {
 	case c.route == toAnyServer:
 	case c.roundCount >= searchRoundCount:
-		c.client.startRefresh(c.client.getMapVersion() + 1)
+		c.refresh = c.client.startRefresh(c.client.getMapVersion() + 1)
 	case c.client.leader.Load() == nil:
-		c.client.startRefresh(0)
+		c.refresh = c.client.startRefresh(0)
 	}
 	c.candidates = c.client.listCandidates(c.route)
 }
@@ -194,6 +200,9 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		isRejected := errcode.GetCode(result.err) == errcode.Permission || errors.Is(result.err, transport.ErrOutdatedServer)
 		if isRejected && !slices.Contains(c.rejecters, result.server) {
 			c.rejecters = append(c.rejecters, result.server)
+			if c.route == toAnyServer { // Too few voters may be up to reach that count.
+				c.candidates = append(c.candidates, c.client.drawServer(rand.Uint64()))
+			}
 		}
 		return len(c.rejecters) > len(c.client.credentials.GetConfig().InitialVoters)/2, result.err
 	}
@@ -295,17 +304,21 @@ func (c *Client) isSuspect(voter topology.ServerID, load transport.Load) bool {
 func (c *Client) listCandidates(route route) []topology.ServerID {
 	candidates := c.listVoters()
 	if route == toAnyServer {
-		config := c.credentials.GetConfig()
 		// One of them changes each second, so that an outage does not connect every server to every other.
 		for index := range uint64(fallbackServerCount) {
-			random := rand.New(rand.NewPCG(uint64(c.voterOffset), uint64(time.Since(c.createdAt)/time.Second)+index))
-			group := config.Groups[random.IntN(len(config.Groups))]
-			if server := (topology.ServerID{Group: group.ID, Slot: uint8(random.IntN(len(group.Addresses)))}); !slices.Contains(candidates, server) {
+			if server := c.drawServer(uint64(time.Since(c.createdAt)/time.Second) + index); !slices.Contains(candidates, server) {
 				candidates = append(candidates, server)
 			}
 		}
 	}
 	return candidates
+}
+
+// drawServer returns a pseudorandom server that depends only on the client, the configuration and seed.
+func (c *Client) drawServer(seed uint64) topology.ServerID {
+	random, groups := rand.New(rand.NewPCG(uint64(c.voterOffset), seed)), c.credentials.GetConfig().Groups
+	group := groups[random.IntN(len(groups))]
+	return topology.ServerID{Group: group.ID, Slot: uint8(random.IntN(len(group.Addresses)))}
 }
 
 func newUnreachableError(cause error) error {

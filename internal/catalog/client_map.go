@@ -25,6 +25,19 @@ type mapRefresh struct {
 	err  error
 }
 
+// getError returns nil if r is nil or still in progress.
+func (r *mapRefresh) getError() error {
+	if r == nil {
+		return nil
+	}
+	select {
+	case <-r.done:
+		return r.err
+	default:
+		return nil
+	}
+}
+
 // GetCachedMap returns the newest map that the client has fetched, or nil. It never blocks.
 func (c *Client) GetCachedMap() *topology.Map { return c.clusterMap.Load() }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -72,4 +73,9 @@ func (c *Client) ListRetiredDisks(ctx context.Context) (*RetiredDisks, error) {
 func (c *Client) ConfirmDisksDestroyed(ctx context.Context, ids []topology.DiskID) error {
 	_, err := c.executeMutation(ctx, &Mutation{ConfirmDisksDestroyed: &ids})
 	return err
+}
+
+// NewNotRetiredError returns the refusal to record the destruction of a disk that has not left the cluster.
+func NewNotRetiredError(id topology.DiskID) error {
+	return errcode.New(errcode.NotFound, "disk %s is not a retired disk; coset admin retired-disks lists them", FormatDiskID(id))
 }

@@ -85,6 +85,9 @@ func TestPurgeRecordNamesEachDiskThatLeftUnerased(t *testing.T) {
 		runWithInput(t, exitPermission, "", lab, "admin", "retired-disks", "--confirm-destroyed", diskID)
 		require.Contains(t, runSuccessfully(t, "admin", "retired-disks"), "holds shares of existing files")
 		operator := "--config=" + cluster.NewLab(clustertest.LabOptions{Name: "oncall", Grants: "operate"}).ConfigPath
+		runWithInput(t, exitNotFound, "", operator, "admin", "retired-disks", "--dry-run", "--confirm-destroyed", "1", diskID)
+		require.Contains(t, runSuccessfully(t, operator, "admin", "retired-disks", "--dry-run", "--confirm-destroyed", diskID), "Would record disk "+diskID)
+		require.NotContains(t, runSuccessfully(t, "admin", "retired-disks"), "destroyed")
 		require.Contains(t, runSuccessfully(t, operator, "admin", "retired-disks", "--confirm-destroyed", strings.ToUpper(diskID)), "destroyed, recorded by oncall")
 		require.Empty(t, runForJSON[purgeDocument](t, exitSuccess, "rm", "--purge", "genomes/second").UnerasedDisks)
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -38,7 +39,7 @@ type retiredDisksDocument struct {
 }
 
 func newRetiredDisksCommand(flags *sharedFlags) *cobra.Command {
-	var isJSON, isConfirmation bool
+	var isJSON, isConfirmation, isDryRun bool
 	command := &cobra.Command{
 		Use:   "retired-disks [--confirm-destroyed ID...]",
 		Short: "List the disks that have left the cluster, or record their destruction",
@@ -48,18 +49,19 @@ func newRetiredDisksCommand(flags *sharedFlags) *cobra.Command {
 			if isConfirmation != (len(arguments) > 0) {
 				return errcode.New(errcode.Invalid, "--confirm-destroyed and the IDs of the disks go together; without both, the command lists the IDs")
 			}
-			if isConfirmation {
-				ids, err := parseDiskIDs(arguments)
-				if err != nil {
-					return err
-				}
-				if err := cluster.Catalog.ConfirmDisksDestroyed(command.Context(), ids); err != nil {
-					return err
-				}
+			ids, err := parseDiskIDs(arguments)
+			if err == nil && isConfirmation && !isDryRun {
+				err = cluster.Catalog.ConfirmDisksDestroyed(command.Context(), ids)
+			}
+			if err != nil {
+				return err
 			}
 			retired, err := cluster.Catalog.ListRetiredDisks(command.Context())
 			if err != nil {
 				return err
+			}
+			if isConfirmation && isDryRun {
+				return printPlannedConfirmations(command.OutOrStdout(), retired, ids)
 			}
 			document := newRetiredDisksDocument(retired, cluster.Credentials.GetConfig())
 			if isJSON {
@@ -70,7 +72,23 @@ func newRetiredDisksCommand(flags *sharedFlags) *cobra.Command {
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	command.Flags().BoolVar(&isConfirmation, "confirm-destroyed", false, "record that the disks with these IDs are destroyed or cryptographically erased")
+	registerDryRunFlag(command, &isDryRun)
+	command.MarkFlagsMutuallyExclusive("json", "dry-run")
 	return command
+}
+
+// printPlannedConfirmations fails as the catalog would if one of ids is not in retired.
+func printPlannedConfirmations(output io.Writer, retired *catalog.RetiredDisks, ids []topology.DiskID) error {
+	var plan strings.Builder
+	for _, id := range ids {
+		index := slices.IndexFunc(retired.Disks, func(disk catalog.RetiredDisk) bool { return disk.ID == id })
+		if index < 0 {
+			return catalog.NewNotRetiredError(id)
+		}
+		fmt.Fprintf(&plan, "Would record disk %s of %s as destroyed.\n", catalog.FormatDiskID(id), cmp.Or(retired.Disks[index].GetServerName(), "an unknown server"))
+	}
+	_, err := fmt.Fprintf(output, "%sDry run: nothing was changed.\n", &plan)
+	return err
 }
 
 func parseDiskIDs(arguments []string) (ids []topology.DiskID, err error) {

@@ -54,6 +54,10 @@ func PlanRecovery(ctx context.Context, client *transport.Client, tracker *lineag
 	exchange.Go(func() { plan.ServerCount = len(tracker.AskAllServers(ctx, client)) })
 	states := surveyServers(ctx, client, tracker.GetState().Config.ListServers())
 	exchange.Wait()
+	if plan.ServerCount == 0 {
+		return nil, errcode.New(errcode.Unavailable, "no server answers; check that the servers run and can be reached from here, "+
+			"and that this certificate is neither revoked nor expired")
+	}
 	known := tracker.GetState()
 	if states = selectTrustedStates(states, known); len(states) == 0 {
 		return nil, errcode.New(errcode.Precondition, "no server that answers holds catalog state; start the voters, or restore a backup")

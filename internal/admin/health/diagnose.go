@@ -57,7 +57,7 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 
 // AdviseOnQuorum returns the next step for a catalog that does not answer. Voters is then that of the servers' newest map.
 func (r *Report) AdviseOnQuorum() string {
-	const recovery = "run coset admin recover-catalog, or if no voter has a disk left, restore a backup"
+	const recovery = "have an administrator run coset admin recover-catalog, or if no voter has a disk left, restore a backup"
 	downVoters := slices.DeleteFunc(slices.Clone(r.Voters), func(voter topology.ServerID) bool {
 		server := r.FindServer(voter)
 		return server == nil || server.Up || server.HasRevocation

@@ -53,8 +53,8 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 		report.IsCallerCutOff = report.isCallerCutOff()
 		report.markUnconfirmedOutages(func(topology.ServerID) bool { return report.IsCallerCutOff })
 	default:
-		return nil, errcode.New(errcode.Unavailable, "none of the %d servers answers; check that the cluster runs and can be reached from here: %v",
-			report.ServersTotal, catalogErr)
+		return nil, errcode.New(errcode.Unavailable, "none of the %d servers answers; check that the cluster runs and can be reached from here, "+
+			"and that this certificate is not revoked: %v", report.ServersTotal, catalogErr)
 	}
 	return report, nil
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -115,7 +114,7 @@ func (t *transaction) confirmDisksDestroyed(ids []topology.DiskID) error {
 	current := collectCurrentDisks(&t.cluster.Map)
 	for _, id := range ids {
 		if current[id] || !t.loadRecord(makeKey(tableRetiredDisk, uint64(id)), new(bool)) {
-			return errcode.New(errcode.NotFound, "disk %s is not a retired disk; coset admin retired-disks lists them", catalog.FormatDiskID(id))
+			return catalog.NewNotRetiredError(id)
 		}
 	}
 	for _, id := range ids {

@@ -12,6 +12,7 @@ tests:
       - {series: 'coset_scrub_timestamp_seconds{server="old"}', values: 1x800}
       - {series: 'coset_scrub_pass_start_timestamp_seconds{server="old"}', values: 2505600x800}
       - {series: coset_audit_unexported_records, values: 49999999 50000000}
+      - {series: coset_retired_disk_exposed_indexes, values: 5 6}
     alert_rule_test:
       - alertname: CosetScrubOverdue
         eval_time: 31d
@@ -26,3 +27,9 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "50M audit records are not exported, and the log keeps 100 million. Export them with coset admin audit-log."}
+      - {alertname: CosetRetiredDisksExposeFiles, eval_time: 0h}
+      - alertname: CosetRetiredDisksExposeFiles
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Retired disks hold 6 share indexes of one file. Destroy them, and record that with coset admin retired-disks."}
