@@ -95,7 +95,7 @@ bench-catalog:
 .PHONY: bench-headline
 bench: bench-headline
 
-# Each scenario starts its own cluster under TMPDIR; see docs/rebuild.md. PLOTS names a directory for the plots.
+# Each scenario starts its own cluster under TMPDIR; see docs/benchmarks.md. PLOTS names a directory for the plots.
 HEADLINE := go run ./test/benchmark/headline -output "$(PLOTS)"
 bench-headline: build
 	$(HEADLINE) -scenarios zipf,cold,leader,frozen,crashes,saturation,in-place
@@ -124,7 +124,7 @@ bench-links: build
 .PHONY: bench-lab
 bench: bench-lab
 
-# Labs behind rate-limited links; needs ip, tc and aws. See docs/links.md.
+# Labs behind rate-limited links; needs ip, tc and aws. See docs/benchmarks.md.
 LAB := $(HEADLINE) -groups 5 -scenarios lab -link-queue 50ms
 bench-lab: build
 	$(LAB) -link-rate 10 -lab-duration 150s

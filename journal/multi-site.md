@@ -1,6 +1,6 @@
 # What separate machines showed
 
-The current figures are in [docs/multi-site.md](../docs/multi-site.md).
+The current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## First round, up to 524dd26
 
@@ -72,11 +72,11 @@ servers were slower. That run had 20,000 files, and was not compared with the ol
 
 ## Figures of the first release
 
-These were in docs/multi-site.md at 0d2f5db, and have not been measured again.
+These were in the manual at 0d2f5db, and have not been measured again.
 
 600 servers in 5 sites with 20 ms round trips between sites, on AMD EPYC virtual machines. Their network is a user-space tunnel that
 takes part of each machine's CPU, and their speeds vary by up to a factor of 2, so compare figures within a table only. Each row is
-one run. [rebuild.md](../docs/rebuild.md) has the same scenario on one machine.
+one run. [earlier-figures.md](earlier-figures.md) has the same scenario on one machine.
 
 Figures are for commit 6f53633 with default settings. Those marked **earlier** were measured at commit 524dd26 or before, on other
 machines of the same type.

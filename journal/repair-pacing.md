@@ -42,7 +42,7 @@ The floor was first a constant 0.5% of a core, which suits 600 servers on one ma
 In the first runs the worst seconds were the first three of the rebuild (p99 18 to 67 ms): key dealing cost 4 to 8 times its estimate, and the
 coordinators were not paced. The next version changed five things at once, for lack of quiet machine time: that estimate, pacing of
 the coordinator, no role for catalog voters where another server can take it, moves committed 48 segments at a time, and 3 spare
-shares in each small read. [docs/rebuild.md](../docs/rebuild.md) has its figures.
+shares in each small read. [earlier-figures.md](earlier-figures.md) has its figures.
 
 The target of 1.2 is missed. The load is even for 20 s, but the last placements end 3 to 8 s later, on few servers, so the same 30 s
 could hold a lower rate. The larger gain would be to open the connections during the grace period. Neither is built.

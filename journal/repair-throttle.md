@@ -5,7 +5,7 @@
 Repair was paced by a fitted model of CPU time ([repair-pacing.md](repair-pacing.md)), tuned on loopback. It knew nothing of links. With each zone
 behind 300 Mbit/s and a queue of 100 ms, an unthrottled rebuild raised the range-read p99 from 42 ms to 5.4 s, and still used only 63% of the
 link: thousands of connections each ran their own congestion control. The aim was a p99 within 1.2 times healthy, with 70% of the spare capacity,
-and 90% without clients. The current figures are in [docs/rebuild.md](../docs/rebuild.md) and [docs/multi-site.md](../docs/multi-site.md).
+and 90% without clients. The current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Controllers
 
@@ -118,5 +118,5 @@ have carried nothing but background messages get it. A second set of connections
 
 ## The published runs
 
-Two rows of docs/rebuild.md, 1,000 Mbit/s with readers at 10% and the group that returns late, ran before the last three changes: twice as many jobs in flight, jobs of
+Two rows of [earlier-figures.md](earlier-figures.md), 1,000 Mbit/s with readers at 10% and the group that returns late, ran before the last three changes: twice as many jobs in flight, jobs of
 1 MiB, and a coordinator's calls not yet spread out.

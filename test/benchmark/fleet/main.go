@@ -1,5 +1,5 @@
 // Command fleet measures the headline on separate machines. "fleet init" creates a cluster from a list of hosts. "fleet run", with
-// the same flags on every host, then performs that host's part, and the client of zone 0 prints one JSON line. See docs/multi-site.md.
+// the same flags on every host, then performs that host's part, and the client of zone 0 prints one JSON line. See docs/benchmarks.md.
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Command headline measures what a lab sees while a cluster loses a group plus 2 servers and rebuilds them.
 // For each selected scenario it starts a local cluster of real server processes and prints one JSON line.
-// See docs/rebuild.md.
+// See docs/benchmarks.md.
 package main
 
 import (
