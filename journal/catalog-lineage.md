@@ -74,6 +74,8 @@ No message changes its layout; the map request and response gain optional fields
 - The map named new voters before their lineage was signed. A test that stopped the 3 survivors of a recovery as soon as the map showed 10 voters left a running
   catalog that nobody could follow, in 2 of 2 tests of one run. The independent check had predicted it. Members now sign as they apply the change, the map and
   waiting writes follow the signatures, and `recover-catalog` accepts a running catalog that has lost its signers.
+- Only the request for the map carried the lineage, and only to fetch a newer one. A voter that a later lineage named, and that still ran the earlier
+  catalog, answered maps, lookups, listings, statements and mutations from that. A test showed all five.
 - A search for the lineage drew 4 new servers in each round. Voters behind the gate no longer serve a map, so in an outage every server connected to every other.
   One of the 4 now changes per second, and a server that is asked by one with a higher lineage asks back.
 
@@ -82,7 +84,8 @@ No message changes its layout; the map request and response gain optional fields
 | Option | Why not |
 |---|---|
 | The lineage in the replicated state | Voters of two releases compare a hash of that state, so the upgrade could not roll. |
-| The lineage in every request | The envelopes are CBOR arrays, so the previous release's clients would be locked out. |
+| The lineage in every request's header | The envelopes are CBOR arrays, so the previous release's clients would be locked out. It is in the body, which was unused. |
+| A sole survivor signs the next voters alone | It was built first. That one server could then forge a lineage until the next anchor, even after it had left the voters. |
 | The CA signs recoveries | The CA is offline, and a recovery is urgent. |
 | Every configuration embeds the current lineage by itself | The offline CA cannot know it. It embeds the last one that it was given. |
 | Every server gossips with random servers | Each would end up with a connection to every other. |

@@ -180,7 +180,11 @@ func (c *call[Request, Value]) sendRequest(ctx context.Context, server topology.
 	if err := c.client.transport.Connect(ctx, server, c.endpoint.Priority); err != nil {
 		return nil, fmt.Errorf("%w: %w", transport.ErrNotSent, err)
 	}
-	return c.endpoint.Call(ctx, c.client.transport, server, c.request)
+	var body []byte
+	if c.route != toAnyServer { // A request for the map has the whole lineage, and gets a newer one from any server.
+		body = c.client.encodeRequestLineage()
+	}
+	return c.endpoint.CallWithBody(ctx, c.client.transport, server, c.request, body)
 }
 
 // handleResult reports whether result ends the call, and with which error.

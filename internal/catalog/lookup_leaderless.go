@@ -137,7 +137,7 @@ func (l *leaderlessLookup) askVoters(count, tag int) {
 // sendRequests starts calls that are never cancelled, because a cancellation costs more than the answer.
 func (l *leaderlessLookup) sendRequests(voters []topology.ServerID, tag int) {
 	l.request.IncludesVersion = tag == versionTag
-	message := StampedLookupEndpoint.NewMessage(&l.request, nil)
+	message := StampedLookupEndpoint.NewMessage(&l.request, l.client.encodeRequestLineage())
 	for _, voter := range voters {
 		l.pendingCount++
 		l.client.transport.Go(context.Background(), voter, &transport.Call{Request: message, Tag: tag}, l.done)

@@ -39,6 +39,19 @@ func (n *node) isReplacedLocked() bool {
 		state.HasConflict() || state.Current != nil && state.Current.CatalogID != n.getCatalogIDLocked()
 }
 
+// IsSupersededBy reports whether claimed, which may be nil, is of a catalog that replaces or conflicts with that of this server's
+// member. The claim is not verified, so it may decide only what its own sender gets.
+func (h *Host) IsSupersededBy(claimed *topology.Lineage) (isSuperseded bool) {
+	if n := h.current.Load(); n != nil && claimed != nil {
+		_ = n.withLock(func() error { // A member that has stopped serves nothing.
+			isSuperseded = claimed.CatalogID != n.getCatalogIDLocked() &&
+				topology.CountRecoveries(claimed.Index) >= topology.CountRecoveries(n.log.Applied.Membership.Index)
+			return nil
+		})
+	}
+	return isSuperseded
+}
+
 // isAwaitingRecoveryLocked reports whether the member knows the membership of the current catalog, but lacks its state.
 func (n *node) isAwaitingRecoveryLocked() bool {
 	count := topology.CountRecoveries(n.knownMembership.Index)

@@ -31,6 +31,9 @@ type RecoveryPlan struct {
 	HasQuorum bool
 	// IsLossless reports whether the survivors hold every commit, even if one group's disks were rolled back.
 	IsLossless bool
+	// IsAddingVoters reports whether the only survivor leads the catalog of an earlier recovery. Execute would restart the
+	// transfers to its new voters.
+	IsAddingVoters bool
 	// NewerLineage is set if the servers know a lineage whose commits the survivors may lack.
 	NewerLineage *topology.Lineage
 	// ServerCount is the number of servers that answered. Half of the voters can be lossless on both sides of a partition,
@@ -62,8 +65,8 @@ func PlanRecovery(ctx context.Context, client *transport.Client, tracker *lineag
 	if states = selectTrustedStates(states, known); len(states) == 0 {
 		return nil, errcode.New(errcode.Precondition, "no server that answers holds catalog state; start the voters, or restore a backup")
 	}
-	// A catalog that has lost the signers of its last change runs, but nobody can follow it.
-	isFollowed := known.Current == nil || len(known.Current.Voters) == 1 || 1 < len(slices.DeleteFunc(slices.Clone(states),
+	// A catalog without two voters of its lineage runs, but nobody can follow it.
+	isFollowed := known.Current == nil || 1 < len(slices.DeleteFunc(slices.Clone(states),
 		func(state *surveyResponse) bool { return !known.Current.HasVoter(state.Member.GetServer()) }))
 	for _, state := range states {
 		if state.IsLeader && isFollowed {
@@ -131,6 +134,8 @@ func (p *RecoveryPlan) selectSurvivors(states []*surveyResponse, known *lineage.
 		slices.ContainsFunc(current.Voters, func(voter topology.ServerID) bool { return !slices.Contains(p.Survivors, voter) }) {
 		p.NewerLineage = current
 	}
+	p.IsAddingVoters = len(survivors) == 1 && source.IsLeader && source.IsOpen && p.NewerLineage == nil &&
+		known.Current != nil && known.Current.CatalogID == source.CatalogID
 	p.IsLossless = p.NewerLineage == nil && gate.IncludesEveryCommit(membership, answers)
 	if p.link, err = p.tracker.SignRecovery(logIndex, p.Survivors); err != nil {
 		return err

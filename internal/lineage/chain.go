@@ -71,7 +71,7 @@ func (l *Link) isSuccessorOf(config *topology.Config, previous *topology.Lineage
 			signers = append(signers, signer.Server)
 		}
 	}
-	return !isRecovery && len(signers) == countSigners(previous)
+	return !isRecovery && len(signers) == signerCount
 }
 
 // canFollow reports whether next is a later lineage of the catalog of previous.
@@ -79,9 +79,6 @@ func canFollow(previous, next *topology.Lineage) bool {
 	return previous != nil && previous.Index < next.Index && previous.CatalogID == next.CatalogID &&
 		topology.CountRecoveries(previous.Index) == topology.CountRecoveries(next.Index)
 }
-
-// countSigners returns signerCount, unless a recovery has left fewer voters.
-func countSigners(previous *topology.Lineage) int { return min(signerCount, len(previous.Voters)) }
 
 func encodeMessage(config *topology.Config, lineage *topology.Lineage) []byte {
 	return append([]byte(signatureLabel), codec.Marshal([]any{config.ClusterID, lineage})...)

@@ -147,3 +147,13 @@ func TestChainGrowsOnlyWhenTheVotersTurnOver(t *testing.T) {
 		require.Equal(t, next, f.newTracker().AddChains(chains...).Current)
 	}
 }
+
+func TestSoleSurvivorCannotSignAChange(t *testing.T) {
+	f := newFixture(t)
+	survivor := f.anchor.Voters[0]
+	recovery := f.signRecovery(0, []topology.ServerID{survivor})
+	next := topology.NewLineage(recovery.Lineage.CatalogID, recovery.Lineage.Index+10, append(listSlot(1), survivor))
+	for _, signers := range [][]topology.ServerID{{survivor}, {survivor, survivor}, {survivor, next.Voters[0]}} {
+		require.Equal(t, &recovery.Lineage, f.newTracker().AddChains(lineage.Chain{recovery, f.signAsServers(next, signers...)}).Current, signers)
+	}
+}

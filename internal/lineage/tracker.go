@@ -133,7 +133,7 @@ func (t *Tracker) ExtendChain(next *topology.Lineage, signatures map[topology.Se
 				link.Signatures = append(link.Signatures, signatures[signer])
 			}
 		}
-		if canFollow(previous, next) && len(link.Signatures) == countSigners(previous) {
+		if len(link.Signatures) == signerCount {
 			t.AddChains(append(slices.Clone(state.chain[:length]), link))
 			break
 		}

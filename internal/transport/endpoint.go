@@ -40,7 +40,12 @@ func (e Endpoint[In, Out]) DecodeResponse(header []byte) (*Out, error) {
 
 // Call sends request to server and waits for the response.
 func (e Endpoint[In, Out]) Call(ctx context.Context, client *Client, server topology.ServerID, request *In) (*Out, error) {
-	response, err := client.Call(ctx, server, e.NewMessage(request, nil))
+	return e.CallWithBody(ctx, client, server, request, nil)
+}
+
+// CallWithBody is Call for a request that has a body.
+func (e Endpoint[In, Out]) CallWithBody(ctx context.Context, client *Client, server topology.ServerID, request *In, body []byte) (*Out, error) {
+	response, err := client.Call(ctx, server, e.NewMessage(request, body))
 	if err != nil {
 		return nil, err
 	}

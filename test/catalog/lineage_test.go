@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"bytes"
 	"context"
 	"path"
 	"slices"
@@ -8,16 +9,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/catalog/recovery"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 // runWithOldVersion calls test with a cluster in which "key" is "old", and which replaces a dead voter within seconds.
@@ -160,12 +168,105 @@ func TestRecoveriesOnBothSidesOfAPartitionStopBothCatalogs(t *testing.T) {
 	})
 }
 
-func TestRecoveryFromOneSurvivorCanBeFollowed(t *testing.T) {
+// The survivor later leaves the voters, and signs a lineage of its own.
+func TestRecoveryFromOneSurvivorGivesItNoPower(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
 		time.Sleep(time.Second)
 		cluster.Wipe(voters[1:]...)
+		// The first command ends before the survivor has a second voter.
+		require.ErrorContains(t, recovery.RecoverCatalog(t.Context(), cluster.Session,
+			recovery.Options{IsConfirmed: true, Timeout: 500 * time.Millisecond, Output: t.Output()}), "repeat the command")
 		requireRecovery(t, cluster, true)
+		require.EqualValues(t, 2, topology.CountRecoveries(cluster.Session.Catalog.GetLineage().GetState().Current.Index))
 		requireKey(t, cluster, "old")
+		replaceVoters(t, cluster, voters[:1])
+		putKey(t, cluster, "new")
+
+		tracker, survivor := cluster.Session.Catalog.GetLineage(), cluster.ResolveTargets(voters[0])[0]
+		state := tracker.GetState()
+		forged := topology.NewLineage(state.Current.CatalogID, state.Current.Index+1000, []topology.ServerID{survivor})
+		signature := lineage.NewTracker(cluster.Identity.NewServerCredentials(survivor)).SignLineage(forged)
+		chain := state.ListChains()[0]
+		for length := range len(chain) + 1 {
+			forgedChain := append(slices.Clone(chain[:length]), lineage.Link{Lineage: *forged, Signatures: []identity.Signature{signature}})
+			require.Equal(t, state.Current, state.AddChains(forgedChain).Current)
+		}
+	})
+}
+
+// The caller has verified a recovery that names the running voters, and no server has heard of it.
+func TestVotersRefuseACallerThatFollowsALaterCatalog(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		link, err := cluster.Session.Catalog.GetLineage().SignRecovery(0, cluster.ResolveTargets(voters...))
+		require.NoError(t, err)
+		client := cluster.NewLab(clustertest.LabOptions{}).OpenSession().Catalog
+		_, err = client.RefreshMap(t.Context())
+		require.NoError(t, err)
+		client.GetLineage().AddChains(lineage.Chain{link})
+		for name, call := range map[string]func(context.Context) (any, error){
+			"map":       func(ctx context.Context) (any, error) { return client.RefreshMap(ctx) },
+			"lookup":    func(ctx context.Context) (any, error) { return client.Lookup(ctx, bucket, "key") },
+			"listing":   func(ctx context.Context) (any, error) { return client.List(ctx, catalog.ListRequest{Bucket: bucket}) },
+			"statement": func(ctx context.Context) (any, error) { return client.GetSegments(ctx, []segment.ID{{1}}) },
+			"mutation":  func(ctx context.Context) (any, error) { return nil, client.CreateBucket(ctx, "other", false) },
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			_, err := call(ctx)
+			cancel()
+			assert.ErrorIs(t, err, errcode.ErrUnavailable, name)
+		}
+		requireKey(t, cluster, "old")
+	})
+}
+
+// installRestoreFile gives the stopped voters restoreFile in place of any database.
+func installRestoreFile(t *testing.T, cluster *clustertest.Cluster, voters []topology.ServerID, restoreFile []byte) {
+	for _, voter := range voters {
+		files := cluster.GetDisk(voter).GetFiles()
+		require.NoError(t, files.RemoveAll(path.Join(clustertest.DataDirectory, consensus.DatabaseDirectoryName)))
+		require.NoError(t, vfsfile.Replace(files, path.Join(clustertest.DataDirectory, consensus.RestoreFileName), slices.Clone(restoreFile)))
+	}
+}
+
+// Every server that has stored the recovery is down while the restore is signed. Later the restore file is used again.
+func TestRestoreReplacesAnUnseenRecoveryAndYieldsToALaterOne(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		var backupFile, restoreFile bytes.Buffer
+		_, err := backup.Write(t.Context(), cluster.Session, &backupFile, time.Minute)
+		require.NoError(t, err)
+		cluster.Kill("g03", "g04", "g02s13", "g02s14")
+		requireRecovery(t, cluster, true)
+		require.NoError(t, cluster.Session.Catalog.CreateBucket(t.Context(), "recovered", false))
+		cluster.Kill("all")
+
+		cluster.Launch("g03", "g04")
+		var voters []topology.ServerID
+		for group := range topology.GroupID(5) {
+			voters = append(voters, topology.ServerID{Group: group, Slot: 3}, topology.ServerID{Group: group, Slot: 4})
+		}
+		_, err = backup.WriteRestoreFile(t.Context(), cluster.NewLab(clustertest.LabOptions{}).OpenSession(), &restoreFile, &backupFile, voters)
+		require.NoError(t, err)
+		targets := clustertest.FormatTargets(voters...)
+		cluster.Kill(targets...)
+		installRestoreFile(t, cluster, voters, restoreFile.Bytes())
+		cluster.Start("all")
+		time.Sleep(5 * time.Second)
+		_, err = cluster.Session.Catalog.GetBucket(t.Context(), "recovered")
+		require.ErrorIs(t, err, errcode.ErrBucketNotFound)
+		requireKey(t, cluster, "old")
+
+		cluster.Kill(targets[:6]...)
+		requireRecovery(t, cluster, true)
+		replaceVoters(t, cluster, targets[6:])
+		cluster.Start("all")
+		putKey(t, cluster, "new")
+		cluster.Kill(targets...)
+		installRestoreFile(t, cluster, voters, restoreFile.Bytes())
+		cluster.Launch(targets...)
+		for _, voter := range voters {
+			require.Zero(t, cluster.GetServer(voter).CatalogService.GetConsensusStatus().Member, "%s has accepted the restore file", voter)
+		}
+		requireKey(t, cluster, "new")
 	})
 }
 

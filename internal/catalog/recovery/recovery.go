@@ -2,6 +2,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,10 +12,15 @@ import (
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
-// electionWait is how long a catalog may take to elect a leader by itself.
-const electionWait = 5 * time.Second
+const (
+	// electionWait is how long a catalog may take to elect a leader by itself.
+	electionWait = 5 * time.Second
+	// voterPollInterval is the time between two surveys of a catalog that is adding voters.
+	voterPollInterval = time.Second
+)
 
 // Options configures RecoverCatalog.
 type Options struct {
@@ -56,22 +62,39 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 	if options.IsConfirmed {
 		minServerCount = 0
 	}
-	if err := plan.Execute(ctx, minServerCount); err != nil {
-		return err
+	if !plan.IsAddingVoters {
+		if err := plan.Execute(ctx, minServerCount); err != nil {
+			return err
+		}
+	}
+	if len(plan.Survivors) == 1 {
+		if err := signAddedVoters(ctx, cluster, minServerCount); err != nil {
+			return fmt.Errorf("the catalog is rebuilt on %s, and serves only once it has a second voter; repeat the command: %w", plan.Survivors[0], err)
+		}
 	}
 	status, err := cluster.Catalog.GetStatus(ctx)
 	if err != nil {
 		return fmt.Errorf("the catalog is rebuilt, and the survivors are still copying it; follow that with coset status: %w", err)
 	}
 	fmt.Fprintf(options.Output, "The catalog is running, with the leader %s. It adds new voters by itself.\n", status.Leader)
-	if len(plan.Survivors) == 1 {
-		fmt.Fprintf(options.Output, "%s alone can sign the voters until a configuration embeds them. Once they are complete, run "+
-			"'coset admin fetch-lineage FILE' and 'coset cluster set-lineage FILE'.\n", plan.Survivors[0])
-	}
 	if !plan.IsLossless {
 		fmt.Fprintln(options.Output, "Servers keep the shares of any lost commits until 'coset admin release-lost-shares'.")
 	}
 	return nil
+}
+
+// signAddedVoters repeats the recovery once a sole survivor has added voters. No server may sign them alone, or it could
+// forge the catalog for as long as that link is valid.
+func signAddedVoters(ctx context.Context, cluster *session.Session, minServerCount int) error {
+	for {
+		plan, err := consensus.PlanRecovery(ctx, cluster.Transport, cluster.Catalog.GetLineage())
+		if err == nil && len(plan.Survivors) > 1 {
+			return plan.Execute(ctx, minServerCount)
+		}
+		if sleepErr := wait.Sleep(ctx, voterPollInterval); sleepErr != nil {
+			return errcode.New(errcode.Unavailable, "wait for the new voters: %w", cmp.Or(err, sleepErr))
+		}
+	}
 }
 
 // FindRunningCatalog returns the status of the catalog, or nil if it does not answer within the time of some elections.
@@ -98,6 +121,8 @@ func describePlan(plan *consensus.RecoveryPlan) string {
 	case plan.IsLossless && plan.ServerCount < plan.RequiredServerCount:
 		verdict = fmt.Sprintf("Only %d servers answer, and a recovery or a cold start needs %d. If the others are only cut off, "+
 			"recover on their side and never here: two recoveries make two catalogs.", plan.ServerCount, plan.RequiredServerCount)
+	case plan.IsAddingVoters:
+		verdict = "The survivor is copying the catalog to new voters, which this command must then sign."
 	case plan.IsLossless && plan.HasQuorum:
 		verdict = "The survivors hold every commit and should elect a leader by themselves; check the network between them."
 	case plan.IsLossless:

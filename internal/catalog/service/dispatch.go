@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/transport"
@@ -27,10 +28,10 @@ func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 }
 
 // newReplyHandler wraps the result of handler in a catalog.Reply. errcode.ErrNotLeader becomes a
-// reply without a value, which tells the client that nothing was executed.
+// reply without a value, which tells the client that nothing was executed. A caller that follows a later catalog gets that too.
 func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
 	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) transport.Handler {
-	return endpoint.NewHandler(func(ctx context.Context, peer *identity.Peer, request *Request) (*catalog.Reply[Value], error) {
+	serve := endpoint.NewHandler(func(ctx context.Context, peer *identity.Peer, request *Request) (*catalog.Reply[Value], error) {
 		value, err := handler(ctx, peer, request)
 		if err != nil && errcode.GetCode(err) != errcode.NotLeader {
 			return nil, err
@@ -44,6 +45,12 @@ func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 		}
 		return reply, nil
 	})
+	return func(ctx context.Context, request *transport.Request) (transport.Response, error) {
+		if s.host.IsSupersededBy(catalog.DecodeRequestLineage(request.Body)) {
+			return transport.Response{Header: codec.Marshal(new(catalog.Reply[Value]))}, nil
+		}
+		return serve(ctx, request)
+	}
 }
 
 // registerQuery registers a linearizable read. authorize also validates the request.

@@ -32,6 +32,9 @@ func (s *Service) registerHandlers() {
 
 func (s *Service) handleMap(_ context.Context, _ *identity.Peer, request *catalog.MapRequest) (*catalog.MapResponse, error) {
 	ownMap := s.getOwnMap()
+	if s.host.IsSupersededBy(request.KnownLineage) {
+		ownMap = nil
+	}
 	clusterMap := cmp.Or(ownMap, s.options.Catalog.GetCachedMap())
 	response := &catalog.MapResponse{IsCached: ownMap == nil, Update: s.options.Catalog.GetLineage().AnswerQuery(&request.Query)}
 	switch {
