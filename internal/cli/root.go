@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 		newClusterCommand(),
 		newDevCommand(),
 		newServerCommand(flags),
+		newConvertStoreCommand(),
 		newStatusCommand(flags),
 		newDoctorCommand(flags),
 		newDashboardCommand(flags),

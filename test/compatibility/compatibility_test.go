@@ -108,6 +108,7 @@ func startFixture(t *testing.T, path string) *devcluster.Cluster {
 	require.NoError(t, issuer.RenewCertificate(administrator))
 	require.NoError(t, issuer.Commit(directory))
 	t.Cleanup(func() { require.NoError(t, cluster.Kill(context.Background(), devcluster.AllServers)) })
+	release{t, cluster.GetExecutable(), directory}.convertStores()
 	require.NoError(t, cluster.Start(t.Context()))
 	return cluster
 }

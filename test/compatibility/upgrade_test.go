@@ -94,7 +94,7 @@ func formatCompletion(parts ...string) []byte {
 
 // startLoad overwrites and reads a few keys until the returned function is called, which returns their last contents.
 // Every request must succeed, and every read must return the last write.
-func (r release) startLoad() (stop func() map[string][]byte) {
+func (r release) startLoad(minRoundCount int) (stop func() map[string][]byte) {
 	ctx, cancel := context.WithCancel(r.Context())
 	acknowledged, roundCount := map[string][]byte{}, 0
 	var load errgroup.Group
@@ -116,7 +116,7 @@ func (r release) startLoad() (stop func() map[string][]byte) {
 		cancel()
 		require.NoError(r, load.Wait())
 		r.Logf("the load made %d writes and reads", roundCount)
-		require.Greater(r, roundCount, 20)
+		require.Greater(r, roundCount, minRoundCount)
 		return acknowledged
 	}
 }
@@ -135,6 +135,12 @@ func (r release) requireEqualReplicas() {
 	require.Empty(r, paths)
 }
 
+func (r release) convertStores() string {
+	paths, err := filepath.Glob(filepath.Join(r.directory, "servers", "*", "server.toml"))
+	require.NoError(r, err)
+	return r.requireSuccess("convert-store " + strings.Join(paths, " "))
+}
+
 func endUpgrade(current release) {
 	require.Contains(current, current.requireSuccess("admin fetch-lineage --timeout 2m DIR/lineage.json", "cluster set-lineage --dir DIR DIR/lineage.json",
 		"admin apply-config --timeout 2m DIR/ca/cluster.signed"), "end the upgrade")
@@ -145,6 +151,7 @@ func TestUpgrade(t *testing.T) {
 	if *releasedPath == "" {
 		t.Skip("needs -released")
 	}
+	t.Parallel()
 	previous, current := release{t, *releasedPath, t.TempDir()}, release{t, devclustertest.BuildExecutable(t), ""}
 	current.directory = previous.directory
 	t.Cleanup(func() { current.requireSuccess("dev kill --dir DIR all") })
@@ -171,7 +178,7 @@ func TestUpgrade(t *testing.T) {
 	}
 	completeUpload("genomes/parts")
 	previous.requireSuccess("bucket create kept", "bucket versioning kept on", "admin wait-healthy --timeout 5m", "admin backup-catalog DIR/backup")
-	stopLoad := previous.startLoad()
+	stopLoad := previous.startLoad(20)
 
 	// Voters of both releases apply commands of every kind, and compare their states at least every 10 s.
 	changeCatalog := func(client release) {

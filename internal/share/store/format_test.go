@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 var writesFixture = flag.Bool("write-fixture", false, "write testdata/formatN for the current format, which must not exist")
@@ -33,9 +34,17 @@ func listFixtureShares() (shares []testShare) {
 	return shares
 }
 
-func copyFixture(t *testing.T, version int) string {
+func copyUnconvertedFixture(t *testing.T, version int) string {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS(fmt.Sprintf("testdata/format%d", version))))
+	return directory
+}
+
+func copyFixture(t *testing.T, version int) string {
+	directory := copyUnconvertedFixture(t, version)
+	isConverted, err := ConvertFormat(vfs.Default, directory)
+	require.NoError(t, err)
+	require.Equal(t, version < FormatVersion, isConverted)
 	return directory
 }
 
@@ -63,7 +72,7 @@ func TestEveryReleasedFormatOpens(t *testing.T) {
 	}
 	for version := oldestFormatVersion; version <= FormatVersion; version++ {
 		directory := copyFixture(t, version)
-		marker := filepath.Base(findFile(t, directory, "format-*"))
+		marker := filepath.Base(findFile(t, fmt.Sprintf("testdata/format%d", version), "format-*"))
 		for range 2 {
 			store, err := Open(newOptions(vfs.Default, directory))
 			require.NoError(t, err)
@@ -74,6 +83,53 @@ func TestEveryReleasedFormatOpens(t *testing.T) {
 			sealAllLogs(t, store)
 			require.NoError(t, store.Close())
 		}
+	}
+}
+
+func TestOpenLeavesTheFirstReleasesDirectoryUnchanged(t *testing.T) {
+	directory := copyUnconvertedFixture(t, oldestFormatVersion)
+	lock, err := lockDirectory(vfs.Default, directory)
+	require.NoError(t, err)
+	_, err = ConvertFormat(vfs.Default, directory)
+	require.ErrorContains(t, err, "is another server using it")
+	require.NoError(t, lock.Close())
+
+	expected := takeSnapshot(t, vfs.Default, directory)
+	_, err = Open(newOptions(vfs.Default, directory))
+	require.ErrorIs(t, err, errcode.ErrConfig)
+	require.ErrorContains(t, err, "coset convert-store")
+	actual := takeSnapshot(t, vfs.Default, directory)
+	delete(expected, lockName)
+	delete(actual, lockName)
+	require.Equal(t, expected, actual)
+}
+
+// The released code wrote no trailers.
+func TestShareFilesOfEarlierReleasesOutlastTheirRecordsOnceVerified(t *testing.T) {
+	for version := oldestFormatVersion; version <= FormatVersion; version++ {
+		directory := copyFixture(t, version)
+		reopenWithout := func(patterns ...string) *Store {
+			for _, pattern := range patterns {
+				paths, _ := filepath.Glob(filepath.Join(directory, pattern))
+				for _, path := range paths {
+					require.NoError(t, os.RemoveAll(path))
+				}
+			}
+			store, err := Open(newOptions(vfs.Default, directory))
+			require.NoError(t, err)
+			require.NoError(t, store.Compact())
+			return store
+		}
+		store := reopenWithout(indexName, "summary-*")
+		requireFixtureShares(t, store)
+		for _, id := range store.ListIDs() {
+			require.NoError(t, store.Verify(id, func(int) error { return nil }))
+		}
+		require.NoError(t, store.Close())
+
+		store = reopenWithout(indexName, "log-*")
+		requireFixtureShares(t, store, 0, 2, 4, 6)
+		require.NoError(t, store.Close())
 	}
 }
 

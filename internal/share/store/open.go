@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 // FormatVersion is the version of the data directory's layout, records and shares.
@@ -50,7 +53,7 @@ func drawNumber() uint64 {
 	return max(1, binary.LittleEndian.Uint64(bytes[:]))
 }
 
-// Open locks the directory and loads the index. It refuses a directory of a newer format or of another server with
+// Open locks the directory and loads the index. It refuses a directory of another format or of another server with
 // errcode.ErrConfig.
 // Every share that it indexes is durable, even if the previous process was killed before its fsync.
 func Open(options Options) (*Store, error) {
@@ -67,8 +70,8 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	var err error
-	if s.lock, err = options.FS.Lock(s.getPath(lockName)); err != nil {
-		return nil, fmt.Errorf("lock %s (is another server using it?): %w", options.Directory, err)
+	if s.lock, err = lockDirectory(options.FS, options.Directory); err != nil {
+		return nil, err
 	}
 	s.monitor = disk.NewMonitor(disk.Options{
 		FS: options.FS, Directory: options.Directory, ReservedSpace: options.ReservedSpace, Logger: options.Logger,
@@ -159,7 +162,7 @@ func (s *Store) loadDirectory() error {
 		return errcode.New(errcode.Config, "%s holds the shares of server %s, not of %s; return the disk to that server, or erase it",
 			s.options.Directory, listing.server, s.options.Server)
 	}
-	if err := s.upgradeFormat(listing); err != nil {
+	if err := s.checkFormat(listing); err != nil {
 		return err
 	}
 	if listing.server == "" {
@@ -180,21 +183,51 @@ func (s *Store) loadDirectory() error {
 	return nil
 }
 
-// upgradeFormat gives the directory the marker of FormatVersion.
-func (s *Store) upgradeFormat(listing *directoryListing) error {
+// checkFormat gives a new directory its marker.
+func (s *Store) checkFormat(listing *directoryListing) error {
 	switch version := listing.formatVersion; {
 	case listing.markerName == "":
 		s.diskID = topology.DiskID(drawNumber())
 		return s.createMarker(s.getMarkerPath())
-	case version < oldestFormatVersion || version > FormatVersion:
+	case version == oldestFormatVersion:
+		return errcode.New(errcode.Config, "%s has format version %d of the first release, and is unchanged; install that release again, "+
+			"or stop all servers and run 'coset convert-store' with this server's configuration file, which cannot be undone", s.options.Directory, version)
+	case version != FormatVersion:
 		return errcode.New(errcode.Config, "%s has format version %d, and this release reads %d to %d; install the release that wrote it",
 			s.options.Directory, version, oldestFormatVersion, FormatVersion)
-	case version < FormatVersion:
-		// The logs of version 2 are valid unsealed logs. Its readers must refuse the directory now, or they would erase new records.
-		return s.fs.Rename(s.getPath("%s", listing.markerName), s.getMarkerPath())
 	default:
 		return nil
 	}
+}
+
+// ConvertFormat lets Open accept a directory of format 2, and reports whether it had that format. The logs of that format are
+// valid unsealed logs, so only the marker changes. The first release then refuses the directory, whose new records it would erase.
+func ConvertFormat(fs vfs.FS, directory string) (isConverted bool, err error) {
+	names, err := fs.List(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false, err
+	}
+	var version, diskID uint64
+	index := slices.IndexFunc(names, func(name string) bool { return scanName(name, markerNameFormat, &version, &diskID) })
+	if index < 0 || version != oldestFormatVersion {
+		return false, nil
+	}
+	lock, err := lockDirectory(fs, directory)
+	if err != nil {
+		return false, err
+	}
+	if err = fs.Rename(fs.PathJoin(directory, names[index]), fs.PathJoin(directory, fmt.Sprintf(markerNameFormat, FormatVersion, diskID))); err == nil {
+		err = vfsfile.SyncDirectory(fs, directory)
+	}
+	return err == nil, errors.Join(err, lock.Close())
+}
+
+func lockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
+	lock, err := fs.Lock(fs.PathJoin(directory, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s (is another server using it?): %w", directory, err)
+	}
+	return lock, nil
 }
 
 func (s *Store) getMarkerPath() string {

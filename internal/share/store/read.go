@@ -176,7 +176,7 @@ func visitChunks(shareLength int64, visit func(chunk []byte, offset int64) error
 }
 
 // Verify reads a whole share as ReadAt does, and then its record header. If that is corrupt, a small share is dropped, and
-// the record of a large one is written again. It calls waitForRate with the length of each read first.
+// the record of a large one is written again. So is a missing or corrupt trailer. It calls waitForRate with the length of each read first.
 func (s *Store) Verify(id segment.ID, waitForRate func(length int) error) error {
 	entry, err := s.requireEntry(id)
 	if err != nil {
@@ -189,6 +189,9 @@ func (s *Store) Verify(id segment.ID, waitForRate func(length int) error) error 
 		return s.ReadAt(id, chunk, offset)
 	}); err != nil {
 		return err
+	}
+	if entry.fileNumber != 0 {
+		s.restoreTrailer(id, entry)
 	}
 	header := make([]byte, entry.getHeaderLength())
 	if err = s.readFile(fileKey{log: entry.log}, header, int64(entry.recordOffset)); err == nil {

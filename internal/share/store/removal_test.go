@@ -79,7 +79,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		"completeFile: Rename", "writeQuarantineFile: createFile", "writeQuarantineFile: Rename", "ensureTrailer: openForWriting",
 		"writeAndSync: writeZeros", "clearMark: modifyLog", "clearMark: writeZeros",
 		// The file holds no share.
-		"createMarker: createFile", "upgradeFormat: Rename", "loadShares: discardIndex", "discardIndex: Remove", "discardIndex: RemoveAll",
+		"createMarker: createFile", "ConvertFormat: Rename", "loadShares: discardIndex", "discardIndex: Remove", "discardIndex: RemoveAll",
 		"restoreBallast: createFile", "ensureIndexSpace: Remove", "loadLogs: Remove", "visitRecords: Remove", "SaveState: Remove",
 		"SaveState: openForWriting", "writeSlots: Create", "writeSlots: OpenReadWrite", "clearIDs: Remove",
 	}, calls)

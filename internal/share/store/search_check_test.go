@@ -93,7 +93,7 @@ func (c *restartCheck) startStore() (err error) {
 		if c.store != nil {
 			_ = c.store.Close()
 		}
-		if c.store, err = Open(newSearchOptions(c.files)); err != nil {
+		if c.store, err = openSearchStore(c.files); err != nil {
 			return fmt.Errorf("the store does not open: %w", err)
 		}
 		for id := range c.expected {

@@ -58,6 +58,12 @@ func newSearchOptions(files vfs.FS) Options {
 	return options
 }
 
+// openSearchStore first converts the directory, as an operator would.
+func openSearchStore(files vfs.FS) (*Store, error) {
+	_, _ = ConvertFormat(files, testDirectory) // Open refuses a directory that is not converted.
+	return Open(newSearchOptions(files))
+}
+
 // newSearchShare returns a large share for an odd seed.
 func newSearchShare(seed int) testShare {
 	return newShare(100+seed, segment.KeyBlockSize+[]int{1, 7, 6, 8}[seed%4]*segment.BlockSize)
@@ -134,7 +140,7 @@ func (w *searchWorkload) restartStore() {
 	if w.store != nil {
 		_ = w.store.Close()
 	}
-	w.store, _ = Open(newSearchOptions(w.files))
+	w.store, _ = openSearchStore(w.files)
 }
 
 func listSearchShares(seeds ...int) (shares []testShare) {
@@ -186,6 +192,7 @@ func loadFixture(test testing.TB, version int) (snapshot, expectations, []worklo
 	phase := fmt.Sprintf("migration from %d", version)
 	return takeSnapshot(test, vfs.Default, fmt.Sprintf("testdata/format%d", version)), expected, []workloadStep{
 		{phase, (*searchWorkload).restartStore},
+		{phase, func(w *searchWorkload) { _ = w.store.Verify(shares[3].id, func(int) error { return nil }) }},
 		{phase, func(w *searchWorkload) { w.eraseShares(shares[2], shares[5]) }},
 		{phase, func(w *searchWorkload) { _ = sealLogs(w.store) }},
 		{phase, (*searchWorkload).compactLogs},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -15,7 +16,7 @@ import (
 //	      its record header without a mark, whose checksum is seeded with the low half of the file number
 //	8     share length, little-endian
 //
-// The trailer is optional in format 3: a file that lacks it is known only through its record.
+// The trailer is optional in format 3: a file of an earlier release is known only through its record, until Verify adds one.
 const trailerLengthSize = 8
 
 func writeTrailer(file io.WriterAt, share entry, fileNumber uint64) error {
@@ -59,4 +60,16 @@ func (s *Store) ensureTrailer(share *entry) error {
 		return err
 	}
 	return errors.Join(writeTrailer(file, *share, share.fileNumber), file.SyncData(), file.Close())
+}
+
+// restoreTrailer is ensureTrailer for a share that may have been erased since. The next call repeats a failed one.
+func (s *Store) restoreTrailer(id segment.ID, share entry) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if !s.isCurrent(id, &share) {
+		return
+	}
+	if err := s.ensureTrailer(&share); err != nil {
+		s.options.Logger.Warn("write the trailer of a share file", "path", s.getFilePath(share.getFileKey()), "error", err)
+	}
 }
