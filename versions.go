@@ -51,7 +51,7 @@ type VersionInfo struct {
 
 // IsAliasOf reports whether the entry is an alias of the version id.
 func (v VersionInfo) IsAliasOf(id VersionID) bool {
-	return v.Alias && [catalog.VersionIDPrefixLength]byte(v.Version[:]) == [catalog.VersionIDPrefixLength]byte(id[:])
+	return v.Alias && catalog.IsSameVersion(v.Version, id)
 }
 
 // ListVersionsOptions selects one page of versions.

@@ -75,9 +75,6 @@ func (r *LookupRequest) isAnsweredBy(version *Version) bool {
 		return !version.IsVersioned
 	default:
 		hasHead := !version.IsDeleteMarker && r.Purpose != LookupForSummary
-		isRequested := func(id Tag) bool {
-			return [VersionIDPrefixLength]byte(id[:]) == [VersionIDPrefixLength]byte(r.Version[:])
-		}
-		return isRequested(version.ID) && (!hasHead || isRequested(GetTag(version.Head.Descriptor.ComputeID())))
+		return IsSameVersion(version.ID, *r.Version) && (!hasHead || IsSameVersion(GetTag(version.Head.Descriptor.ComputeID()), *r.Version))
 	}
 }

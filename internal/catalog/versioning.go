@@ -40,6 +40,11 @@ const (
 // VersionIDPrefixLength is the number of bytes that the ID of an alias shares with that of its version.
 const VersionIDPrefixLength = 12
 
+// IsSameVersion reports whether two IDs, each of a version or of one of its aliases, belong to one version.
+func IsSameVersion(a, b Tag) bool {
+	return [VersionIDPrefixLength]byte(a[:]) == [VersionIDPrefixLength]byte(b[:])
+}
+
 // NullVersion selects the version or delete marker of a key that was written while versioning was not enabled. A key has at most one.
 var NullVersion = Tag{}
 

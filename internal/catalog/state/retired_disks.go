@@ -15,32 +15,42 @@ import (
 // ListRetiredDisks omits a disk that has returned to its server.
 func (v *View) ListRetiredDisks() *catalog.RetiredDisks {
 	list, current := new(catalog.RetiredDisks), collectCurrentDisks(&v.getCluster().Map)
-	byID := map[topology.DiskID]*catalog.RetiredDisk{}
+	var exposing map[topology.DiskID]bool
+	exposing, list.ExposedIndexCount = v.findExposingDisks(current)
 	for key := range scanRecords[bool](v, makeKey(tableRetiredDisk), makePrefixEnd(makeKey(tableRetiredDisk))) {
 		if id := topology.DiskID(getLastNumber(key)); !current[id] {
-			byID[id] = v.getRetiredDisk(id)
+			disk := v.getRetiredDisk(id)
+			disk.ExposesFiles = exposing[id]
+			list.Disks = append(list.Disks, *disk)
 		}
-	}
-	for key, history := range scanRecords[placementHistory](v, makeKey(tablePlacementHistory), makePrefixEnd(makeKey(tablePlacementHistory))) {
-		for oldest := range scanAfter[indexRecord](v, tableIndex, getLastNumber(key), 0) {
-			var exposed mrlrc.ShareSet
-			for id, lastSequence := range history.Disks {
-				if disk := byID[id]; disk != nil && disk.Server != nil && getLastNumber(oldest) <= lastSequence {
-					disk.ExposesFiles = true
-					exposed.Add(disk.ShareIndex)
-				}
-			}
-			list.ExposedIndexCount = max(list.ExposedIndexCount, exposed.Count())
-			break
-		}
-	}
-	for _, disk := range byID {
-		list.Disks = append(list.Disks, *disk)
 	}
 	slices.SortFunc(list.Disks, func(a, b catalog.RetiredDisk) int {
 		return cmp.Or(cmp.Compare(a.RetiredAt, b.RetiredAt), cmp.Compare(a.ID, b.ID))
 	})
 	return list
+}
+
+// findExposingDisks returns the retired disks that may hold a share of an existing file, and the most share indexes of one file
+// that they hold. It reads only the disks that the placements' histories name, which excludes the destroyed ones.
+func (v *View) findExposingDisks(current map[topology.DiskID]bool) (exposing map[topology.DiskID]bool, maxIndexCount int) {
+	exposing = map[topology.DiskID]bool{}
+	for key, history := range scanRecords[placementHistory](v, makeKey(tablePlacementHistory), makePrefixEnd(makeKey(tablePlacementHistory))) {
+		for oldest := range scanAfter[indexRecord](v, tableIndex, getLastNumber(key), 0) {
+			var exposed mrlrc.ShareSet
+			for id, lastSequence := range history.Disks {
+				if getLastNumber(oldest) > lastSequence || current[id] {
+					continue
+				}
+				if disk := v.getRetiredDisk(id); disk.Server != nil {
+					exposing[id] = true
+					exposed.Add(disk.ShareIndex)
+				}
+			}
+			maxIndexCount = max(maxIndexCount, exposed.Count())
+			break
+		}
+	}
+	return exposing, maxIndexCount
 }
 
 func collectCurrentDisks(clusterMap *topology.Map) map[topology.DiskID]bool {

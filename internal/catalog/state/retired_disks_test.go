@@ -123,6 +123,7 @@ func TestExposureEqualsAnIndependentCountOverAYear(t *testing.T) {
 			list := m.ListRetiredDisks()
 			require.Len(t, list.Disks, week+1)
 			require.Equal(t, m.countExposedIndexes(), list.ExposedIndexCount, "seed %d, week %d", seed, week)
+			require.Equal(t, list.ExposedIndexCount, m.GetStatus().ExposedIndexCount)
 			counts[list.ExposedIndexCount] = true
 		}
 		require.True(t, counts[catalog.ExposureWarningCount], "seed %d never reached the warning", seed)

@@ -7,7 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// GetStatus returns the replicated part of the cluster's status. It reads one record per placement.
+// GetStatus returns the replicated part of the cluster's status. Its work grows with the placements, and not with the files or the destroyed disks.
 func (v *View) GetStatus() *catalog.Status {
 	status := &catalog.Status{Map: &v.getCluster().Map, Totals: v.getCounters().Totals, Placements: map[topology.PlacementID]catalog.PlacementTotals{}}
 	for _, placement := range status.Map.Placements {
@@ -15,7 +15,7 @@ func (v *View) GetStatus() *catalog.Status {
 	}
 	counters := v.getCounters()
 	status.UnexportedAuditCount = int64(counters.AuditSequence - counters.ExportedAuditSequence)
-	status.ExposedIndexCount = v.ListRetiredDisks().ExposedIndexCount
+	_, status.ExposedIndexCount = v.findExposingDisks(collectCurrentDisks(status.Map))
 	return status
 }
 
