@@ -31,6 +31,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [Versioning, purge and the audit of denials](versioning.md)
 - [Continuing a listing of versions after a delete](version-listing.md)
 - [One history for every point in time](undelete-aliases.md)
+- [The gateway against ceph/s3-tests](s3-tests.md)
 
 ## Share store
 
