@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -41,10 +42,16 @@ func findConfirmedPage(shorter, longer *DeadLogPage) *DeadLogPage {
 }
 
 // ClassifyShares returns one statement for each of up to MaxSegmentBatchSize shares in the caller's group.
-// Two voters agree on its ID, state and placement.
+// Two voters agree on its state and placement, and it names the share at its position.
 func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, shares []ShareReference) ([]Statement, error) {
 	request := &ClassifyRequest{Group: group, Shares: shares, AcceptsAbsent: true}
-	return queryBatch(ctx, c, ClassifyEndpoint, request, len(shares))
+	statements, err := queryBatch(ctx, c, ClassifyEndpoint, request, len(shares))
+	for index, statement := range statements {
+		if statement.ID != shares[index].ID {
+			return nil, errcode.New(errcode.Corrupt, "the catalog's statement on segment %s names segment %s", shares[index].ID, statement.ID)
+		}
+	}
+	return statements, err
 }
 
 // ReportGroup sends the state of the caller's group to the leader. A group that does not report for

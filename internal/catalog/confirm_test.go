@@ -84,6 +84,15 @@ func TestOneVoterCannotForgeAStatement(t *testing.T) {
 	}
 }
 
+func TestClassifySharesRejectsAStatementOnAnotherSegment(t *testing.T) {
+	client := startMockVoters(t, catalog.ClassifyEndpoint, 0, func(*catalog.ClassifyRequest, bool) (*[]catalog.Statement, error) {
+		return &[]catalog.Statement{{ID: segment.ID{2}, State: catalog.ShareDead}}, nil
+	})
+	statements, err := client.ClassifyShares(t.Context(), 0, []catalog.ShareReference{{ID: segment.ID{1}}})
+	require.ErrorIs(t, err, errcode.ErrCorrupt)
+	require.Empty(t, statements)
+}
+
 func TestLookupByIDRejectsAnotherVersionFromTwoVoters(t *testing.T) {
 	newVersion := func(nonce byte) *catalog.Version {
 		version := new(catalog.Version)

@@ -58,11 +58,11 @@ var mutations = map[string]mutationCase{
 		mutation.NewEdit("catalog/client_map.go", "return current.CatalogID", "return 0"),
 	}},
 	"statement-of-one-voter": {"liars", 5, `has deleted its share`, []overlay.Edit{
-		mutation.NewEdit("catalog/client_cluster.go", "return queryBatch(ctx, c, ClassifyEndpoint,",
+		mutation.NewEdit("catalog/client_cluster.go", "statements, err := queryBatch(ctx, c, ClassifyEndpoint,",
 			`if statements, err := queryVoter(ctx, c, ClassifyEndpoint, request); err == nil && len(*statements) == len(shares) {
 				return *statements, nil
 			}
-			return queryBatch(ctx, c, ClassifyEndpoint,`),
+			statements, err := queryBatch(ctx, c, ClassifyEndpoint,`),
 	}},
 	"holders-outside-placement": {"forged-plans", 10, `stores a wrong share`, []overlay.Edit{
 		mutation.NewEdit("repair/assurance.go", "slices.Contains(a.holderGroups[position], group) {", "group == group {"),
