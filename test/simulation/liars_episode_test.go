@@ -44,7 +44,7 @@ type coalition struct {
 }
 
 // runLiars lets a coalition lie while servers restart and are repaired. It may deny service, but must not break safety. The liars
-// are then replaced, and nothing that they have said may keep the cluster from recovering.
+// then restart as honest servers, and nothing that they have said may keep the cluster from recovering.
 func (s *simulation) runLiars() {
 	keys := *s.workload.archiveKeys.Load()
 	tracked := s.trackSegments(keys[len(keys)-1])
@@ -59,6 +59,7 @@ func (s *simulation) runLiars() {
 	}
 	s.recordStep("let %v lie in %d%% of their messages: %v", c.servers, c.percent, names)
 	s.liars.Store(&c.servers)
+	s.hasHadLiars.Store(true)
 	for range 3 {
 		c.lieFor(drawDuration(s.random, 3*time.Second, 20*time.Second), tracked)
 		c.injectFault()

@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -139,10 +141,22 @@ func (m *monitor) checkDeletions(previous, current *census) {
 
 // confirmDeletion reports the deletion unless the segment died or moved between the listing and the count of shares.
 func (m *monitor) confirmDeletion(server topology.ServerID, id segment.ID, live liveSegment) {
+	if m.hasQuarantinedWrongShare(server, id) {
+		m.recordCoverage("a client reports a share that liars have rebuilt")
+		return
+	}
 	later, err := m.takeCensus()
 	if err == nil && later.segments[id].placement != nil && later.segments[id].placement.ID == live.placement.ID {
 		m.reportViolation(safety, "%s has deleted its share of segment %s, which is live at placement %+v", server, id, *live.placement)
 	}
+}
+
+// hasQuarantinedWrongShare reports whether server has set aside an unverified share of id, which a client has found wrong.
+func (m *monitor) hasQuarantinedWrongShare(server topology.ServerID, id segment.ID) bool {
+	running := m.GetServer(server)
+	return m.hasHadLiars.Load() && running != nil && slices.ContainsFunc(running.Store.ListQuarantined(), func(share store.QuarantinedShare) bool {
+		return share.ID == id && share.Reason == store.Reported && share.WasUnverified
+	})
 }
 
 // hasFailedDisk reports whether every call to a server's disk has failed or blocked for longer than detectionDelay.

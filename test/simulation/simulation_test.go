@@ -49,6 +49,8 @@ type simulation struct {
 	isStopping atomic.Bool
 	// liars is set from the first lie until the cluster has recovered from the last.
 	liars atomic.Pointer[[]topology.ServerID]
+	// hasHadLiars stays set, because a wrong share that liars have rebuilt outlasts them.
+	hasHadLiars atomic.Bool
 	// replaceableSegments holds the IDs of the segments that may have wrong shares.
 	replaceableSegments sync.Map
 	// mutex guards the fields below.

@@ -64,7 +64,7 @@ func (s *Store) createQuarantineFile(reason QuarantineReason, source *record) er
 	entry := &source.entry
 	share := QuarantinedShare{
 		ID: source.id, UploadEpoch: entry.uploadEpoch, Length: entry.shareLength, Reason: reason, fileNumber: entry.fileNumber,
-		wasUnverified: entry.unverifiedSince != 0, uptimeSeconds: int64((s.quarantine.getUptime() + time.Second - 1) / time.Second),
+		WasUnverified: entry.unverifiedSince != 0, uptimeSeconds: int64((s.quarantine.getUptime() + time.Second - 1) / time.Second),
 	}
 	data := make([]byte, entry.getInlineLength())
 	if isIntact, err := s.readIfIntact(source, data); !isIntact {
@@ -148,7 +148,7 @@ func (s *Store) copyFromQuarantine(share *QuarantinedShare) error {
 	if err != nil {
 		return err
 	}
-	descriptor, isUnverified := trailer.entry.getDescriptor(), share.wasUnverified || share.Reason != Unknown
+	descriptor, isUnverified := trailer.entry.getDescriptor(), share.WasUnverified || share.Reason != Unknown
 	isStored := false
 	err = visitChunks(share.Length, func(chunk []byte, offset int64) (err error) {
 		if err = s.readFile(key, chunk, offset); err == nil {

@@ -35,19 +35,20 @@ type QuarantinedShare struct {
 	Reason      QuarantineReason
 	// Age is the server's uptime since the quarantine, summed over restarts. A crash loses up to a minute of it.
 	Age time.Duration
+	// WasUnverified means that the stored share had an UnverifiedSince.
+	WasUnverified bool
 
-	wasUnverified bool
 	uptimeSeconds int64
 	fileNumber    uint64
 }
 
 func (q *QuarantinedShare) getFileName() string {
-	return fmt.Sprintf(quarantineNameFormat, q.ID[:], q.UploadEpoch, q.Length, q.Reason, q.wasUnverified, q.uptimeSeconds, q.fileNumber)
+	return fmt.Sprintf(quarantineNameFormat, q.ID[:], q.UploadEpoch, q.Length, q.Reason, q.WasUnverified, q.uptimeSeconds, q.fileNumber)
 }
 
 func parseQuarantineName(name string) (share QuarantinedShare, isValid bool) {
 	var id []byte
-	isValid = scanName(name, quarantineNameFormat, &id, &share.UploadEpoch, &share.Length, &share.Reason, &share.wasUnverified,
+	isValid = scanName(name, quarantineNameFormat, &id, &share.UploadEpoch, &share.Length, &share.Reason, &share.WasUnverified,
 		&share.uptimeSeconds, &share.fileNumber)
 	copy(share.ID[:], id)
 	return share, isValid && share.getFileName() == name
