@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 }
 
 func newAdminCommand(flags *sharedFlags) *cobra.Command {
-	admin := &cobra.Command{Use: "admin", Short: "Operate a running cluster, with an administrator's grant"}
+	admin := &cobra.Command{Use: "admin", Short: "Operate a running cluster, with the operate grant or an administrator's"}
 	admin.AddCommand(
 		newAuditLogCommand(flags),
 		newConfirmAuditExportCommand(flags),

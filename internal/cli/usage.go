@@ -27,7 +27,7 @@ func newUsageCommand(flags *sharedFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "usage [--json]",
 		Short: "Show each lab's objects, unfinished uploads and quota",
-		Long:  "Show each lab's objects, unfinished uploads and quota. Without an administrator's grant, show only the caller's.",
+		Long:  "Show each lab's objects, unfinished uploads and quota. Without the operate grant, show only the caller's.",
 		Args:  cobra.NoArgs,
 		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
 			labs, err := cluster.Catalog.ListUsage(command.Context())
