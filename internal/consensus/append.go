@@ -12,7 +12,7 @@ import (
 // After the start of Raft it is the only writer of log.Last and log.HardState, so it reads them without mutex.
 func (n *node) runAppender() error {
 	for {
-		messages := n.takeQueue(&n.appendQueue, n.wakeAppender)
+		messages := n.appendQueue.takeMessages(n.lifetime)
 		if messages == nil {
 			return nil
 		}

@@ -13,16 +13,13 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/storage"
 )
 
-// maxRetentionFactor bounds, as a multiple of RetainedEntryCount, the log that is kept for a member after a snapshot.
-const maxRetentionFactor = 100
-
 var errSuperseded = errors.New("a snapshot has superseded the entries")
 
 // runApplier applies committed entries. Its writes need no fsync: they follow the entries in the same write-ahead
 // log, and after a crash the entries are applied again.
 func (n *node) runApplier() error {
 	for {
-		messages := n.takeQueue(&n.applyQueue, n.wakeApplier)
+		messages := n.applyQueue.takeMessages(n.lifetime)
 		if messages == nil {
 			return nil
 		}
@@ -57,7 +54,7 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 		}
 		n.log.Applied = applied
 		n.conflicts.removeThrough(applied.Position.Index)
-		n.completeProposalsLocked(results)
+		n.proposals.completeProposals(results)
 		n.deliverResponsesLocked(messages)
 		n.broadcastChangeLocked()
 		truncation = n.planTruncationLocked()
@@ -66,7 +63,7 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 	if err != nil || truncation.Index == 0 {
 		return err
 	}
-	return storage.DeleteEntries(n.database, truncation)
+	return storage.DeleteEntries(n.database.DB, truncation)
 }
 
 // applyThroughCheckpoints applies entries, and ends a batch at each checkpoint in order to hash the state there.
@@ -128,24 +125,14 @@ func (n *node) applyMembershipChange(entry *raftpb.Entry, applied *storage.Appli
 	})
 }
 
-// planTruncationLocked advances the start of the log once a tenth of the retained length can go, and returns the new
-// start. It returns the zero position if nothing is to be deleted.
+// planTruncationLocked advances the start of the log, and returns it. It returns the zero position if nothing is to be deleted.
 func (n *node) planTruncationLocked() quorum.LogPosition {
-	retainedCount, appliedIndex := n.options.RetainedEntryCount, n.log.Applied.Position.Index
-	if appliedIndex < n.log.Truncated.Index+retainedCount+retainedCount/10+1 || n.restoredIndex > appliedIndex {
+	appliedIndex := n.log.Applied.Position.Index
+	if n.restoredIndex > appliedIndex {
 		return quorum.LogPosition{}
 	}
-	index := appliedIndex - retainedCount
-	for member, snapshotIndex := range n.snapshotIndexes {
-		progress, isMember := n.getProgressLocked(member)
-		if neededIndex := max(snapshotIndex, progress.Match); isMember && neededIndex+maxRetentionFactor*retainedCount > appliedIndex {
-			index = min(index, neededIndex)
-		}
-		if !isMember || progress.Match+retainedCount/2 > appliedIndex {
-			delete(n.snapshotIndexes, member)
-		}
-	}
-	if index <= n.log.Truncated.Index+retainedCount/10 {
+	index := n.retention.planTruncation(n.log.Truncated.Index, appliedIndex, n.getProgressLocked)
+	if index == 0 {
 		return quorum.LogPosition{}
 	}
 	term, err := n.log.Term(index)

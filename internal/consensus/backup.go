@@ -108,7 +108,7 @@ func (n *node) restoreFromFile(path string) error {
 	if header.ClusterID == 0 {
 		return errcode.New(errcode.Config, "%s is a plain backup; convert it with the restore command", path)
 	}
-	state, err := storage.ReadState(n.database)
+	state, err := storage.ReadState(n.database.DB)
 	switch {
 	case err != nil:
 		return storage.ClassifyDamage(err)
@@ -119,7 +119,7 @@ func (n *node) restoreFromFile(path string) error {
 		n.options.Lineage.AddChains(header.Chain)
 		return nil
 	case state.Identity.Member != 0:
-		return errcode.New(errcode.Config, "both %s and the database %s exist; remove one of them", path, n.directory)
+		return errcode.New(errcode.Config, "both %s and the database %s exist; remove one of them", path, n.database.directory)
 	}
 	return n.createState(header.ClusterID, header.Voters, header.Position, func(builder *storage.TableBuilder) error {
 		err := reader.readChunks(builder.AddChunk)

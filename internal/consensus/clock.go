@@ -3,7 +3,6 @@ package consensus
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -52,24 +51,40 @@ type contact struct {
 	replicationTerm uint64
 }
 
-func (n *node) recordContactLocked(message *raftpb.Message) {
+// contactTable records the messages of the other members, and feeds the gaps between them to the election clock.
+type contactTable struct {
+	electionClock
+	last map[quorum.MemberID]contact
+	// probeTimes holds, for each member, when a heartbeat response was last allowed to cause a probe.
+	probeTimes map[quorum.MemberID]time.Time
+}
+
+func newContactTable() contactTable {
+	return contactTable{last: map[quorum.MemberID]contact{}, probeTimes: map[quorum.MemberID]time.Time{}}
+}
+
+// getSilence returns the time since the last message of member.
+func (t *contactTable) getSilence(member quorum.MemberID) time.Duration {
+	return time.Since(t.last[member].time)
+}
+
+// admitsProbe returns true at most once per interval for each member.
+func (t *contactTable) admitsProbe(member quorum.MemberID, interval time.Duration) bool {
+	if time.Since(t.probeTimes[member]) < interval {
+		return false
+	}
+	t.probeTimes[member] = time.Now()
+	return true
+}
+
+func (t *contactTable) recordMessage(message *raftpb.Message, electionTimeout time.Duration) {
 	sender, current := quorum.MemberID(message.GetFrom()), contact{time: time.Now()}
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgApp, raftpb.MsgAppResp:
 		current.replicationTerm = message.GetTerm()
-		if previous := n.lastContact[sender]; previous.replicationTerm == current.replicationTerm {
-			n.clock.observeGap(float64(current.time.Sub(previous.time)) / float64(n.getElectionTimeout()))
+		if previous := t.last[sender]; previous.replicationTerm == current.replicationTerm {
+			t.observeGap(float64(current.time.Sub(previous.time)) / float64(electionTimeout))
 		}
 	}
-	n.lastContact[sender] = current
-}
-
-// tickLocked keeps the heartbeats at their full rate while the election timers run slowly.
-func (n *node) tickLocked() {
-	if n.clock.advance() {
-		n.raw.Tick()
-	} else if n.isLeader {
-		// RawNode accepts a local message only from one of its local threads.
-		_ = n.raw.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
-	}
+	t.last[sender] = current
 }

@@ -90,7 +90,7 @@ func (n *node) compareDigestsLocked() error {
 		return nil
 	}
 	digests := map[quorum.MemberID]stateDigest{n.identity.Member: own}
-	for member, peer := range n.peers {
+	for member, peer := range n.peers.states {
 		if peer.report.Digest.Index == own.Index {
 			digests[member] = peer.report.Digest
 		}

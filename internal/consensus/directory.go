@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -92,7 +91,7 @@ func (h *Host) openNode(initialize func(*node) error) (*node, error) {
 	n := newNode(&h.options, h.getPath(DatabaseDirectoryName))
 	adjustReserve(&h.options)
 	err := <-startGuarded(func() error {
-		if err := n.openDatabase(); err != nil {
+		if err := n.database.open(); err != nil {
 			return err
 		}
 		if initialize != nil {
@@ -114,33 +113,15 @@ func (h *Host) openNode(initialize func(*node) error) (*node, error) {
 	return n, nil
 }
 
-func (n *node) openDatabase() (err error) {
-	fs := n.options.FS
-	if err := fs.MkdirAll(n.directory, 0o700); err != nil {
-		return err
-	}
-	// A lock that another process holds must not be mistaken for damage below.
-	lock, err := pebble.LockDirectory(n.directory, fs)
-	if err != nil {
-		return err
-	}
-	stagingPath := fs.PathJoin(n.directory, stagingDirectoryName)
-	if err := errors.Join(lock.Close(), vfsfile.SyncDirectory(fs, n.options.DataDirectory), fs.RemoveAll(stagingPath)); err != nil {
-		return err
-	}
-	n.database, err = pebble.Open(n.directory, n.databaseOptions)
-	return storage.ClassifyDamage(err)
-}
-
 func (n *node) loadState() (err error) {
-	if n.log, err = storage.OpenLog(n.database); err != nil {
+	if n.log, err = storage.OpenLog(n.database.DB); err != nil {
 		return storage.ClassifyDamage(err)
 	}
 	n.identity, n.knownMembership = n.log.Identity, n.log.Applied.Membership
 	if !n.hasStateLocked() {
 		return nil
 	}
-	if err := storage.CheckContinuity(n.database, n.log.Applied.Position.Index); err != nil {
+	if err := storage.CheckContinuity(n.database.DB, n.log.Applied.Position.Index); err != nil {
 		return storage.ClassifyDamage(err)
 	}
 	err = n.log.ScanEntries(n.log.Applied.Position.Index+1, n.log.Last.Index+1, func(entry *raftpb.Entry) bool {
@@ -150,12 +131,12 @@ func (n *node) loadState() (err error) {
 	if err != nil {
 		return storage.ClassifyDamage(err)
 	}
-	return n.options.StateMachine.Load(n.database)
+	return n.options.StateMachine.Load(n.database.DB)
 }
 
 // bootstrap writes the first state of an initial voter, unless an earlier start has.
 func (n *node) bootstrap() error {
-	state, err := storage.ReadState(n.database)
+	state, err := storage.ReadState(n.database.DB)
 	if err != nil || state.Identity.Member != 0 {
 		return storage.ClassifyDamage(err)
 	}
@@ -182,7 +163,7 @@ func (n *node) createState(clusterID uint64, voters []topology.ServerID, positio
 	if !state.Applied.Membership.HasMember(state.Identity.Member) {
 		return errcode.New(errcode.Config, "%s has a bootstrap or restore file, but the voters are %v; remove the file", n.options.Self, voters)
 	}
-	builder, err := n.newTableBuilder()
+	builder, err := n.database.newTableBuilder()
 	if err != nil {
 		return err
 	}
@@ -191,7 +172,7 @@ func (n *node) createState(clusterID uint64, voters []topology.ServerID, positio
 		return err
 	}
 	n.isNewCatalog = true
-	return builder.Ingest(n.database, state)
+	return builder.Ingest(n.database.DB, state)
 }
 
 // moveDatabase renames the database directory, so that a crash never leaves a part of it in use.

@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -121,9 +120,7 @@ func (n *node) getGateAnswerLocked() gate.Answer {
 func (n *node) recordRestart(ctx context.Context, restart *restartNotice) error {
 	var requiredIndex uint64
 	err := n.withLock(func() error {
-		if server := restart.Member.GetServer(); n.bootIDs[server] != restart.BootID {
-			n.bootIDs[server], n.voteToken = restart.BootID, rand.Uint64()
-		}
+		n.tokens.recordRestart(restart.Member.GetServer(), restart.BootID)
 		if n.countsLostAcknowledgementLocked(restart) {
 			n.adoptTermLocked(n.raw.BasicStatus().GetTerm() + 1)
 		}
@@ -159,32 +156,16 @@ func (n *node) admitMessageLocked(message *raftpb.Message) bool {
 			n.handovers.recordHandover()
 		}
 		last := quorum.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}
-		isCurrent := message.GetType() == raftpb.MsgPreVote || message.GetRejectHint() == n.voteToken
 		// The answer to a pre-vote for a term that has begun brings the sender to the current term.
 		isOutdated := message.GetType() == raftpb.MsgPreVote && message.GetTerm() <= n.term
-		return isOutdated || isCurrent && n.gate.AdmitsCandidate(message.GetTerm(), last)
+		return isOutdated || n.tokens.admitsRequest(message) && n.gate.AdmitsCandidate(message.GetTerm(), last)
 	case raftpb.MsgTimeoutNow:
 		n.handovers.recordHandover()
 		return n.checkGateLocked() == nil
 	case raftpb.MsgPreVoteResp:
-		n.peerVoteTokens[quorum.MemberID(message.GetFrom())] = message.GetRejectHint()
+		n.tokens.recordPreVoteResponse(message)
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
 		return n.admitLeaderMessageLocked(message)
 	}
 	return true
-}
-
-// addVoteTokenLocked stores a vote token in the field RejectHint, which Raft does not use in these messages.
-//
-// A member draws a new token whenever it learns of a restart, and votes only for a candidate that knew the token when
-// its candidacy began. So no candidate counts both a vote that a rolled-back member has forgotten, and the vote of a
-// member that answered the gate without knowing the candidate's term. That keeps a term from having two leaders.
-func (n *node) addVoteTokenLocked(message *raftpb.Message) *raftpb.Message {
-	switch message.GetType() {
-	case raftpb.MsgPreVoteResp:
-		message.RejectHint = new(n.voteToken)
-	case raftpb.MsgVote:
-		message.RejectHint = new(n.peerVoteTokens[quorum.MemberID(message.GetTo())])
-	}
-	return message
 }

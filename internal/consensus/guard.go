@@ -1,9 +1,7 @@
 package consensus
 
 import (
-	"context"
 	"errors"
-	"fmt"
 
 	"github.com/tinmoor/coset/internal/consensus/storage"
 )
@@ -29,17 +27,4 @@ func startGuarded(operation func() error) <-chan error {
 		err = operation()
 	}()
 	return result
-}
-
-// closeDatabase tolerates the panic with which Close reports a leaked table reference, if the member has stopped
-// because of damage or a disk error. Close has released the directory's lock by then.
-func (n *node) closeDatabase() (err error) {
-	if cause := context.Cause(n.ctx); storage.IsCorruption(cause) || storage.IsDiskError(cause) {
-		defer func() {
-			if value := recover(); value != nil {
-				err = fmt.Errorf("close the damaged catalog database: %v", value)
-			}
-		}()
-	}
-	return n.database.Close()
 }

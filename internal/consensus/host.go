@@ -188,32 +188,3 @@ func (h *Host) failLocked(err error) error {
 	}
 	return h.terminalError
 }
-
-// closeTimeout applies only after a disk error. A failed read can leave Pebble's locks held permanently.
-const closeTimeout = 2 * time.Second
-
-var errCloseTimeout = errors.New("the catalog database did not close after a disk error")
-
-func (n *node) close(cause error) error {
-	n.mutex.Lock() // No user of the database is added after this section.
-	n.stop(cause)
-	n.mutex.Unlock()
-	result := startGuarded(func() error {
-		n.users.Wait()
-		n.discardTransfer()
-		if n.database == nil {
-			return nil
-		}
-		return n.closeDatabase()
-	})
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(closeTimeout):
-			if n.hasDiskFailure.Load() {
-				return errCloseTimeout
-			}
-		}
-	}
-}

@@ -184,7 +184,7 @@ func (n *node) waitForLearner(ctx context.Context, learner quorum.MemberID) erro
 			}
 			progress, _ := n.getProgressLocked(learner)
 			isCaughtUp = progress.State == tracker.StateReplicate && progress.Match+maxLearnerLag >= n.log.Applied.Position.Index
-			if silence := min(time.Since(n.lastContact[learner].time), time.Since(startTime)); silence > joinTimeoutFactor*n.getElectionTimeout() {
+			if silence := min(n.contacts.getSilence(learner), time.Since(startTime)); silence > joinTimeoutFactor*n.getElectionTimeout() {
 				return errcode.New(errcode.Unavailable, "catalog learner %s has been silent for %s", learner, silence.Round(time.Second))
 			}
 			return nil

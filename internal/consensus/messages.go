@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -106,8 +105,7 @@ func (n *node) repeatsProbeLocked(message *raftpb.Message) bool {
 		return false
 	}
 	sender := quorum.MemberID(message.GetFrom())
-	if time.Since(n.probeTimes[sender]) >= n.options.TickInterval/2 {
-		n.probeTimes[sender] = time.Now()
+	if n.contacts.admitsProbe(sender, n.options.TickInterval/2) {
 		return false
 	}
 	progress, isMember := n.getProgressLocked(sender)
@@ -127,6 +125,6 @@ func (n *node) checkSenderLocked(peer *identity.Peer, clusterID uint64, message 
 		// If the sender has joined since, runMonitor learns that from the known members.
 		return errcode.New(errcode.Unavailable, "%s does not know catalog member %s", n.options.Self, sender)
 	}
-	n.recordContactLocked(message)
+	n.contacts.recordMessage(message, n.getElectionTimeout())
 	return nil
 }

@@ -58,7 +58,7 @@ func TestGateFiltersMessages(t *testing.T) {
 	n.gate.RequirePosition(quorum.LogPosition{Term: 4, Index: 12})
 	vote := newMessage(raftpb.MsgVote, 4, 12, 0)
 	require.False(t, n.admitMessageLocked(vote), "the candidate lacks the vote token")
-	vote.RejectHint = new(n.voteToken)
+	vote.RejectHint = new(n.tokens.own)
 	require.True(t, n.admitMessageLocked(vote))
 	vote.Index = new(uint64(11))
 	require.False(t, n.admitMessageLocked(vote))
@@ -99,7 +99,7 @@ func TestDelayedHeartbeatResponsesCauseOneProbe(t *testing.T) {
 		require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgHeartbeatResp, replicating)), "reads wait for these responses")
 	}
 	require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgAppResp, probed)))
-	n.probeTimes[probed] = time.Now().Add(-time.Hour)
+	n.contacts.probeTimes[probed] = time.Now().Add(-time.Hour)
 	require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgHeartbeatResp, probed)), "a lost probe must be sent again")
 }
 
@@ -120,7 +120,7 @@ func FuzzReadBackup(f *testing.F) {
 		func(write func([]byte) error) error { return write(chunk) }))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, backup []byte) {
-		builder, err := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem()}, "catalog").newTableBuilder()
+		builder, err := newDatabase(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem()}, "catalog", func(error) {}).newTableBuilder()
 		require.NoError(t, err)
 		defer builder.Discard()
 		reader, _, err := openBackup(bytes.NewReader(backup))

@@ -22,17 +22,6 @@ type peerReport struct {
 	SlowPeers  []quorum.MemberID
 }
 
-// peerState is this member's view of another voter.
-type peerState struct {
-	report     peerReport
-	isInFlight bool
-	// answerTime starts at the first poll.
-	answerTime time.Time
-	// delay is the round trip of the last poll plus the disk delay that it reported.
-	delay    time.Duration
-	slowness slownessDetector
-}
-
 func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (*peerReport, error) {
 	if err := peer.RequireServer(); err != nil {
 		return nil, err
@@ -43,8 +32,8 @@ func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (
 	}
 	report := &peerReport{ClusterID: n.identity.ClusterID, Member: n.identity.Member, DiskDelay: n.getDiskDelay()}
 	return report, n.withLock(func() error {
-		report.VoteToken, report.Digest = n.voteToken, n.digests.own
-		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.listSlowPeersLocked()
+		report.VoteToken, report.Digest = n.tokens.own, n.digests.own
+		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.peers.listSlowPeers()
 		return nil
 	})
 }
@@ -72,10 +61,10 @@ func (n *node) startPollsLocked() {
 		if voter == n.identity.Member {
 			continue
 		}
-		if n.peers[voter] == nil {
-			n.peers[voter] = &peerState{answerTime: time.Now()}
+		if n.peers.states[voter] == nil {
+			n.peers.states[voter] = &peerState{answerTime: time.Now()}
 		}
-		if peer := n.peers[voter]; !peer.isInFlight {
+		if peer := n.peers.states[voter]; !peer.isInFlight {
 			peer.isInFlight = true
 			n.spawnLocked(func() error { return n.pollPeer(voter, peer) })
 		}
@@ -90,24 +79,13 @@ func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
 	roundTrip := time.Since(startTime)
 	return n.withLock(func() error {
 		peer.isInFlight = false
-		if err != nil || report.ClusterID != n.identity.ClusterID || report.Member != voter || n.peers[voter] != peer {
+		if err != nil || report.ClusterID != n.identity.ClusterID || report.Member != voter || n.peers.states[voter] != peer {
 			*peer = peerState{answerTime: peer.answerTime}
 			return nil
 		}
-		peer.report, n.peerVoteTokens[voter] = *report, report.VoteToken
-		peer.answerTime, peer.delay = time.Now(), roundTrip+report.DiskDelay
-		peer.slowness.addSample(peer.delay, n.listPeerDelaysLocked())
-		n.updateSlowVotersLocked()
+		n.tokens.peers[voter] = report.VoteToken
+		n.peers.recordReport(peer, report, roundTrip, n.knownMembership.Voters)
 		n.handOverIfSlowLocked()
 		return nil
 	})
-}
-
-func (n *node) listPeerDelaysLocked() (delays []time.Duration) {
-	for _, peer := range n.peers {
-		if peer.report.Member != 0 {
-			delays = append(delays, peer.delay)
-		}
-	}
-	return delays
 }

@@ -146,11 +146,11 @@ func (n *node) learnMembershipLocked(membership quorum.Membership) {
 		return
 	}
 	n.knownMembership = membership
-	forgetOtherMembers(n.lastContact, membership)
-	forgetOtherMembers(n.probeTimes, membership)
-	forgetOtherMembers(n.peerVoteTokens, membership)
-	forgetOtherMembers(n.peers, membership)
-	forgetOtherMembers(n.slowSince, membership)
+	forgetOtherMembers(n.contacts.last, membership)
+	forgetOtherMembers(n.contacts.probeTimes, membership)
+	forgetOtherMembers(n.tokens.peers, membership)
+	forgetOtherMembers(n.peers.states, membership)
+	forgetOtherMembers(n.peers.slowSince, membership)
 }
 
 func forgetOtherMembers[Value any](values map[quorum.MemberID]Value, membership quorum.Membership) {

@@ -36,8 +36,8 @@ func (n *node) startRaftLocked() (err error) {
 		return err
 	}
 	n.term = n.log.HardState.Term
-	tasks := []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runScrubber, n.runReserveMonitor,
-		n.runLineageMonitor}
+	tasks := []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runReserveMonitor, n.runLineageMonitor,
+		func() error { return n.database.runScrubber(n.ctx) }}
 	for _, task := range tasks {
 		n.spawnLocked(task)
 	}
@@ -64,10 +64,10 @@ func (n *node) runReadyLoop() error {
 		err := n.withLock(func() error {
 			if isTick && n.gate.GetPhase() != gate.Probing {
 				n.tickLocked()
-				n.retryReadsLocked()
+				n.reads.advanceTick()
 			}
 			n.flushProposalsLocked()
-			n.flushReadsLocked()
+			n.reads.flushBatch()
 			outgoing = n.processReadyLocked()
 			return nil
 		})
@@ -75,6 +75,16 @@ func (n *node) runReadyLoop() error {
 			return err
 		}
 		n.sendMessages(outgoing)
+	}
+}
+
+// tickLocked keeps the heartbeats at their full rate while the election timers run slowly.
+func (n *node) tickLocked() {
+	if n.contacts.advance() {
+		n.raw.Tick()
+	} else if n.isLeader {
+		// RawNode accepts a local message only from one of its local threads.
+		_ = n.raw.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
 
@@ -93,21 +103,19 @@ func (n *node) processReadyLocked() (outgoing []*raftpb.Message) {
 	if len(ready.Entries) > 0 {
 		n.lastQueued = storage.GetEntryPosition(ready.Entries[len(ready.Entries)-1])
 	}
-	n.completeReadsLocked(ready.ReadStates)
+	n.reads.completeBatches(ready.ReadStates)
 	for _, message := range ready.Messages {
 		switch {
 		case message.GetTo() == raft.LocalAppendThread:
-			n.appendQueue = append(n.appendQueue, message)
-			n.wakeAppender.notify()
+			n.appendQueue.addMessageLocked(message)
 		case message.GetTo() == raft.LocalApplyThread:
-			n.applyQueue = append(n.applyQueue, message)
-			n.wakeApplier.notify()
+			n.applyQueue.addMessageLocked(message)
 		case message.GetType() == raftpb.MsgSnap:
 			n.startSnapshotLocked(message)
 		case message.GetType() == raftpb.MsgPreVote && n.gate.GetPhase() != gate.Open:
 			// Without pre-votes, a member behind the restart gate never becomes a candidate.
 		default:
-			outgoing = append(outgoing, n.addVoteTokenLocked(message))
+			outgoing = append(outgoing, n.tokens.addToken(message))
 		}
 	}
 	return outgoing
@@ -121,25 +129,10 @@ func (n *node) updateLeaderLocked() {
 	n.leader, n.term = quorum.MemberID(status.Lead), status.GetTerm()
 	n.isLeader = status.RaftState == raft.StateLeader
 	n.leaderChangeTime = time.Now()
-	n.abandonProposalsLocked()
-	clear(n.snapshotIndexes)
-	for id := range n.reads.inFlight {
-		n.requestReadIndexLocked(id)
-	}
+	n.proposals.abandonProposals(n.options.Self, n.newNotLeaderError())
+	clear(n.retention.snapshotIndexes)
+	n.reads.repeatRequests()
 	n.broadcastChangeLocked()
-}
-
-// takeQueue waits for messages in queue, which mutex guards. It returns nil once the node has stopped.
-func (n *node) takeQueue(queue *[]*raftpb.Message, wake signal) (messages []*raftpb.Message) {
-	for len(messages) == 0 {
-		if n.waitForChannel(n.ctx, wake) != nil {
-			return nil
-		}
-		n.mutex.Lock()
-		messages, *queue = *queue, nil
-		n.mutex.Unlock()
-	}
-	return messages
 }
 
 // deliverResponsesLocked steps the local responses of completed storage messages, and returns the others.
@@ -149,7 +142,7 @@ func (n *node) deliverResponsesLocked(messages []*raftpb.Message) (outgoing []*r
 			if response.GetTo() == uint64(n.identity.Member) {
 				_ = n.raw.Step(response) // Fails only for a member that has since been removed.
 			} else {
-				outgoing = append(outgoing, n.addVoteTokenLocked(response))
+				outgoing = append(outgoing, n.tokens.addToken(response))
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 )
 
 // rollbackDetector finds out that a leader counts on entries which this member's log does not hold.
@@ -24,7 +25,7 @@ func (n *node) admitLeaderMessageLocked(message *raftpb.Message) bool {
 		return true // Raft answers with its own term.
 	}
 	n.leaderContactTime = time.Now()
-	if message.GetTerm() > n.rollback.term && n.revealsLostEntriesLocked(message) {
+	if message.GetTerm() > n.rollback.term && n.rollback.revealsLostEntries(message, n.log, n.restoredIndex) {
 		n.logger.Warn("the catalog log lacks acknowledged entries; the member must rejoin", "member", n.identity.Member, "last_index",
 			n.log.Last.Index)
 		n.rollback.term = message.GetTerm()
@@ -37,21 +38,21 @@ func (n *node) admitLeaderMessageLocked(message *raftpb.Message) bool {
 	return message.GetTerm() > n.rollback.term
 }
 
-// revealsLostEntriesLocked reports whether the leader's message relies on entries that this member acknowledged and
+// revealsLostEntries reports whether the leader's message relies on entries that this member acknowledged and
 // no longer has, or contradicts an entry that it has applied. The library would panic on such a heartbeat, and its
 // leader never lowers a follower's match index.
-func (n *node) revealsLostEntriesLocked(message *raftpb.Message) bool {
-	acknowledged := &n.rollback.acknowledged
+func (d *rollbackDetector) revealsLostEntries(message *raftpb.Message, log *storage.Log, restoredIndex uint64) bool {
+	acknowledged := &d.acknowledged
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		*acknowledged = quorum.SelectLater(*acknowledged, quorum.LogPosition{Term: message.GetTerm(), Index: message.GetCommit()})
-		return message.GetCommit() > n.log.Last.Index
+		return message.GetCommit() > log.Last.Index
 	case raftpb.MsgApp:
 		isAcknowledged := message.GetTerm() == acknowledged.Term && message.GetIndex() <= acknowledged.Index
-		if !isAcknowledged && message.GetIndex() > n.log.Applied.Position.Index || message.GetIndex() <= n.restoredIndex {
+		if !isAcknowledged && message.GetIndex() > log.Applied.Position.Index || message.GetIndex() <= restoredIndex {
 			return false
 		}
-		term, err := n.log.Term(message.GetIndex())
+		term, err := log.Term(message.GetIndex())
 		return err == nil && term != message.GetLogTerm()
 	}
 	return false

@@ -31,19 +31,10 @@ type snapshotRequest struct {
 	Chunk      []byte
 }
 
-// incomingSnapshot is a transfer in progress.
-type incomingSnapshot struct {
-	transferID   uint64
-	nextSequence int
-	applied      storage.Applied
-	builder      *storage.TableBuilder
-	installed    chan struct{}
-}
-
 // startSnapshotLocked streams the state in the background, in place of Raft's MsgSnap.
 func (n *node) startSnapshotLocked(message *raftpb.Message) {
 	member := quorum.MemberID(message.GetTo())
-	n.snapshotIndexes[member] = message.GetSnapshot().GetMetadata().GetIndex()
+	n.retention.snapshotIndexes[member] = message.GetSnapshot().GetMetadata().GetIndex()
 	n.spawnLocked(func() error {
 		status := raft.SnapshotFinish
 		if err := n.sendSnapshot(member, message.GetTerm()); err != nil {
@@ -56,7 +47,7 @@ func (n *node) startSnapshotLocked(message *raftpb.Message) {
 				n.raw.ReportSnapshot(uint64(member), status)
 			}
 			if status == raft.SnapshotFailure {
-				delete(n.snapshotIndexes, member)
+				delete(n.retention.snapshotIndexes, member)
 			}
 			return nil
 		})
@@ -125,51 +116,9 @@ func (h *Host) handleSnapshot(_ context.Context, peer *identity.Peer, request *s
 	if err != nil {
 		return nil, err
 	}
-	return &struct{}{}, n.useDatabase(func() error { return n.receiveChunk(request, message) })
-}
-
-func (n *node) receiveChunk(request *snapshotRequest, message *raftpb.Message) error {
-	n.transferLock.Lock()
-	defer n.transferLock.Unlock()
-	if n.ctx.Err() != nil {
-		return n.getStopError() // The appender may still use the files of the previous transfer.
-	}
-	if request.Sequence == 0 {
-		n.discardTransfer()
-		builder, err := n.newTableBuilder()
-		if err != nil {
-			return err
-		}
-		n.transfer = &incomingSnapshot{transferID: request.TransferID, applied: request.Applied, builder: builder, installed: make(chan struct{})}
-	}
-	transfer := n.transfer
-	if transfer == nil || transfer.transferID != request.TransferID || transfer.nextSequence != request.Sequence {
-		return errcode.New(errcode.Stale, "%s does not expect chunk %d of this catalog snapshot", n.options.Self, request.Sequence)
-	}
-	transfer.nextSequence++
-	if len(request.Chunk) > 0 {
-		err := transfer.builder.AddChunk(request.Chunk)
-		if err != nil {
-			n.discardTransfer()
-		}
-		return err
-	}
-	if err := n.offerSnapshot(transfer, message); err != nil {
-		return err
-	}
-	n.discardTransfer()
-	return nil
-}
-
-func (n *node) newTableBuilder() (*storage.TableBuilder, error) {
-	return storage.NewTableBuilder(n.databaseOptions, n.options.FS.PathJoin(n.directory, stagingDirectoryName))
-}
-
-func (n *node) discardTransfer() {
-	if n.transfer != nil {
-		n.transfer.builder.Discard()
-		n.transfer = nil
-	}
+	return &struct{}{}, n.useDatabase(func() error {
+		return n.receiver.receiveChunk(request, func(transfer *incomingSnapshot) error { return n.offerSnapshot(transfer, message) })
+	})
 }
 
 // offerSnapshot passes a complete snapshot to Raft and, if Raft accepts it, waits until the appender has installed it.
@@ -207,10 +156,10 @@ func (n *node) installSnapshot(hardState storage.HardState) error {
 	position := transfer.applied.Position
 	hardState.Commit = position.Index // Later entries of the same message are not durable yet.
 	state := storage.State{Applied: transfer.applied, HardState: hardState, Identity: n.identity, Truncated: position}
-	if err := transfer.builder.Ingest(n.database, state); err != nil {
+	if err := transfer.builder.Ingest(n.database.DB, state); err != nil {
 		return err
 	}
-	if err := n.options.StateMachine.Load(n.database); err != nil {
+	if err := n.options.StateMachine.Load(n.database.DB); err != nil {
 		return errors.Join(errors.New("load the state of a snapshot"), err)
 	}
 	n.logger.Info("catalog snapshot installed", "member", n.identity.Member, "index", position.Index)
