@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,9 @@ const (
 )
 
 var (
+	// fixturesWithoutLineage also lack what createHistory stores.
+	fixturesWithoutLineage = []string{unsignedFixture, "format-3.zip", "second-release.zip"}
+
 	metadata = coset.Metadata{"sample": "NA12878"}
 	contents = map[string]bench.Content{
 		"empty": {Seed: 1}, "one byte": {Seed: 2, Size: 1}, "runs/é.bam": {Seed: 3, Size: 50_000},
@@ -69,7 +73,11 @@ func TestFixturesOpen(t *testing.T) {
 			cluster := startFixture(t, path)
 			client, hasPages := openClient(t, cluster), filepath.Base(path) != unsignedFixture
 			checkContents(t, client, hasPages)
-			endUpgrade(release{t, devclustertest.BuildExecutable(t), cluster.GetDirectory()})
+			if current := (release{t, cluster.GetExecutable(), cluster.GetDirectory()}); slices.Contains(fixturesWithoutLineage, filepath.Base(path)) {
+				endUpgrade(current)
+			} else {
+				checkHistory(current)
+			}
 			// Repair must accept the old shares as helpers.
 			require.NoError(t, cluster.Kill(t.Context(), "g02"))
 			require.NoError(t, cluster.Wipe("g02"))
@@ -156,6 +164,7 @@ func TestCreateFixture(t *testing.T) {
 		_, err := client.Put(ctx, bucket, key, content.NewReader(), coset.PutOptions{Metadata: metadata})
 		require.NoError(t, err)
 	}
+	createHistory(release{t, cluster.GetExecutable(), cluster.GetDirectory()})
 	putFile(deletedKey, bench.Content{Seed: 9, Size: 100})
 	require.NoError(t, client.Delete(ctx, bucket, deletedKey))
 	for key, content := range contents {

@@ -17,7 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-var writesFixture = flag.Bool("write-fixture", false, "write testdata/formatN for the current format, which must not exist")
+var writesFixture = flag.Bool("write-fixture", false, "write testdata/formatN and its extended form for the current format, unless they exist")
 
 // Each fixture has two logs. The first has the seeds 0 to 3, and a summary in format 2 or an index in format 3. The share
 // of seed 1 is deleted, and those of 7 blocks have files. The released code wrote format 2.
@@ -67,9 +67,7 @@ func requireFixtureShares(t *testing.T, store *Store, lostSeeds ...int) {
 }
 
 func TestEveryReleasedFormatOpens(t *testing.T) {
-	if *writesFixture {
-		writeFixture(t)
-	}
+	writeFixture(t, fmt.Sprintf("testdata/format%d", FormatVersion), func(*Store) {})
 	for version := oldestFormatVersion; version <= FormatVersion; version++ {
 		directory := copyFixture(t, version)
 		marker := filepath.Base(findFile(t, fmt.Sprintf("testdata/format%d", version), "format-*"))
@@ -109,12 +107,7 @@ func TestShareFilesOfEarlierReleasesOutlastTheirRecordsOnceVerified(t *testing.T
 	for version := oldestFormatVersion; version <= FormatVersion; version++ {
 		directory := copyFixture(t, version)
 		reopenWithout := func(patterns ...string) *Store {
-			for _, pattern := range patterns {
-				paths, _ := filepath.Glob(filepath.Join(directory, pattern))
-				for _, path := range paths {
-					require.NoError(t, os.RemoveAll(path))
-				}
-			}
+			removeFiles(t, directory, patterns...)
 			store, err := Open(newOptions(vfs.Default, directory))
 			require.NoError(t, err)
 			require.NoError(t, store.Compact())
@@ -133,10 +126,49 @@ func TestShareFilesOfEarlierReleasesOutlastTheirRecordsOnceVerified(t *testing.T
 	}
 }
 
-func writeFixture(t *testing.T) {
-	options := newOptions(vfs.Default, fmt.Sprintf("testdata/format%d", FormatVersion))
+// The extended fixture also has trailers, the index's stamps and commit numbers, a tombstone and quarantined shares.
+func TestOptionalFilesOfTheCurrentFormatOpen(t *testing.T) {
+	const deadSeed, smallSeed, largeSeed = 4, 0, 3
+	shares, fixtureDirectory := listFixtureShares(), fmt.Sprintf("testdata/format%d-extended", FormatVersion)
+	writeFixture(t, fixtureDirectory, func(store *Store) {
+		require.NoError(t, store.Erase(Erasure{Dead: []segment.ID{shares[deadSeed].id}}))
+		require.NoError(t, store.Quarantine(Unknown, shares[smallSeed].id, shares[largeSeed].id))
+	})
+	for _, testCase := range []struct {
+		removedPatterns []string
+		lostSeeds       []int
+	}{{nil, []int{deadSeed}}, {[]string{indexName, "log-*"}, []int{deadSeed, 2, 6}}} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(fixtureDirectory)))
+		removeFiles(t, directory, testCase.removedPatterns...)
+		store, err := Open(newOptions(vfs.Default, directory))
+		require.NoError(t, err)
+		require.True(t, store.IsDead(shares[deadSeed].id))
+		require.Len(t, store.ListQuarantined(), 2)
+		for _, share := range store.ListQuarantined() {
+			require.NoError(t, store.Restore(share))
+		}
+		requireFixtureShares(t, store, testCase.lostSeeds...)
+		require.NoError(t, store.Close())
+	}
+}
+
+func removeFiles(t *testing.T, directory string, patterns ...string) {
+	for _, pattern := range patterns {
+		paths, _ := filepath.Glob(filepath.Join(directory, pattern))
+		for _, path := range paths {
+			require.NoError(t, os.RemoveAll(path))
+		}
+	}
+}
+
+// writeFixture does nothing without the flag, or if directory exists. It calls finish before it closes the store.
+func writeFixture(t *testing.T, directory string, finish func(*Store)) {
+	if _, err := os.Stat(directory); !*writesFixture || err == nil {
+		return
+	}
+	options := newOptions(vfs.Default, directory)
 	options.InlineLength = fixtureInlineLength
-	require.NoDirExists(t, options.Directory)
 	store, err := Open(options)
 	require.NoError(t, err)
 	for seed, share := range listFixtureShares() {
@@ -146,6 +178,7 @@ func writeFixture(t *testing.T) {
 		share.requireRepaired(t, store, map[int]RepairMode{2: Unverified, 5: Unverified}[seed])
 	}
 	require.NoError(t, store.Delete(listFixtureShares()[deletedFixtureSeed].id))
+	finish(store)
 	require.NoError(t, store.Close())
 }
 
