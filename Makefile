@@ -139,9 +139,12 @@ audit:
 
 .PHONY: upgrade
 
-# Upgrades a running cluster of the previous release, which it builds from the repository's history.
-RELEASED_COMMIT := dafce1d
-upgrade:
-	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(RELEASED_COMMIT) | tar -x -C "$$source" && \
-		go -C "$$source" build -buildvcs=false -o "$(CURDIR)/bin/tools/coset-$(RELEASED_COMMIT)" ./cmd/coset
-	go test ./test/compatibility -count=1 -timeout 20m -run TestUpgrade -released "$(CURDIR)/bin/tools/coset-$(RELEASED_COMMIT)"
+# Upgrades a running cluster of each earlier release, which it builds from the repository's history.
+FIRST_RELEASE := bin/tools/coset-0d2f5db
+PREVIOUS_RELEASE := bin/tools/coset-dafce1d
+$(FIRST_RELEASE) $(PREVIOUS_RELEASE): bin/tools/coset-%:
+	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
+		go -C "$$source" build -buildvcs=false -o "$(CURDIR)/$@" ./cmd/coset
+
+upgrade: $(FIRST_RELEASE) $(PREVIOUS_RELEASE)
+	go test ./test/compatibility -count=1 -timeout 20m -run TestUpgrade -released "$(CURDIR)/$(PREVIOUS_RELEASE)" -first-release "$(CURDIR)/$(FIRST_RELEASE)"
