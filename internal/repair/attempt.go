@@ -27,7 +27,7 @@ type attempt struct {
 	shareIndex        int
 
 	// isHelper implies isHolder. isVerifier is set for each of plan.verifiers.
-	isDealer, isHolder, isHelper, isTarget, isVerifier bool
+	isDealer, isRelay, isHolder, isHelper, isTarget, isVerifier bool
 	// processorPosition is the position of this server in plan.Processors, or -1.
 	processorPosition int
 
@@ -77,6 +77,7 @@ func newAttempt(participant *Participant, coordinator topology.ServerID, job *Jo
 		participant: participant, id: plan.ComputeID(), plan: plan, items: job.Items, descriptors: job.Descriptors,
 		self: self.Server, coordinator: coordinator, shareIndex: config.Shape.GetIndex(self.Zone, int(self.Server.Slot)),
 		isDealer:          slices.Contains(plan.Dealers, self.Server),
+		isRelay:           slices.Contains(plan.Relays, self.Server),
 		isHolder:          slices.Contains(plan.holders, self.Server),
 		isVerifier:        slices.Contains(plan.verifiers, self.Server),
 		isHelper:          slices.Contains(plan.Helpers, self.Server),
@@ -101,7 +102,7 @@ func newAttempt(participant *Participant, coordinator topology.ServerID, job *Jo
 
 func (a *attempt) validateRoles(job *Job) error {
 	if !a.isHolder && !a.isTarget {
-		if !a.isDealer {
+		if !a.isDealer && !a.isRelay {
 			return newPlanError("%s has no role", a.self)
 		}
 		return nil
@@ -178,8 +179,8 @@ func (a *attempt) listRoles() []role {
 		return []role{{a.isHelper, a.splitShares}, {true, a.addValues}, {a.isTarget, a.combineSums}}
 	}
 	return []role{
-		{a.isDealer, a.dealDataWords}, {a.isHelper && a.plan.KeyBytes > 0, a.dealKeyWords}, {a.isHolder, a.contributeShares},
-		{a.processorPosition >= 0, a.aggregateShares}, {a.isTarget, a.unblindShares}, {a.isChecked(), a.fixMasks},
+		{a.isDealer, a.dealDataWords}, {slices.Contains(a.plan.keyDealers, a.self), a.dealKeyWords}, {a.isRelay, a.relayKeySums},
+		{a.isHolder, a.contributeShares}, {a.processorPosition >= 0, a.aggregateShares}, {a.isTarget, a.unblindShares}, {a.isChecked(), a.fixMasks},
 	}
 }
 

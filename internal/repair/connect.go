@@ -41,16 +41,19 @@ func (c Coordinator) OpenConnections(ctx context.Context, plan *Plan) {
 	})
 }
 
-// listPeers returns the servers to which server deals or sends projections, each once.
+// listPeers returns the servers to which server deals, relays or sends projections, each once.
 func (p *validPlan) listPeers(server topology.ServerID) (peers []topology.ServerID) {
 	switch {
 	case slices.Contains(p.maskDealers, server):
 		peers = p.members
 	case slices.Contains(p.Dealers, server):
 		peers = p.receivers
-	case slices.Contains(p.Helpers, server) && p.KeyBytes > 0:
-		peers = slices.Concat(p.listKeyReceivers(server), p.Witnesses)
 	}
+	if slices.Contains(p.keyDealers, server) {
+		_, maskReceivers := p.listKeyReceivers(server)
+		peers = slices.Concat(peers, maskReceivers)
+	}
+	peers = slices.Concat(peers, p.listRelayedMembers(server))
 	if slices.Contains(p.holders, server) {
 		peers = slices.Concat(peers, p.verifiers)
 	}

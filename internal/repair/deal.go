@@ -29,13 +29,13 @@ func (a *attempt) dealDataWords(ctx context.Context) error {
 	return a.dealWords(ctx, KindDataPad, a.plan.dealtBytes, a.plan.receivers, maskReceivers, draw)
 }
 
-// dealKeyWords deals words of C(k) that are uniformly random at this helper and those before it in Plan.Helpers, and
-// zero at the later ones. The word of the last helper outside an adversary's set is then random at all the helpers
-// outside it, which is all that a pad or mask needs; see docs/secrecy.md.
+// dealKeyWords deals words of C(k) that are uniformly random at the helper of this server's index and those before it in
+// Plan.Helpers, and zero at the later ones. The word of the last index outside an adversary's set is then random at all the
+// helpers outside it, which is all that a pad or mask needs; see docs/secrecy.md.
 func (a *attempt) dealKeyWords(ctx context.Context) error {
 	plan := a.plan
-	helpers := plan.Helpers[:slices.Index(plan.Helpers, a.self)+1]
-	maskReceivers := slices.Concat(helpers, plan.Witnesses, plan.Targets)
+	helpers := plan.Helpers[:slices.Index(plan.keyDealers, a.self)+1]
+	padReceivers, maskReceivers := plan.listKeyReceivers(a.self)
 	draw := func(symbols words, indexes mrlrc.ShareSet) error {
 		inputs, dependent := make([][]byte, len(helpers)), indexes
 		for position, index := range plan.memberIndexes[:len(helpers)] {
@@ -51,7 +51,7 @@ func (a *attempt) dealKeyWords(ctx context.Context) error {
 		}
 		return err
 	}
-	return a.dealWords(ctx, KindKeyPad, plan.KeyBytes, plan.listKeyReceivers(a.self), maskReceivers, draw)
+	return a.dealWords(ctx, KindKeyPad, plan.KeyBytes, padReceivers, maskReceivers, draw)
 }
 
 // dealWords draws a pad of padBytes bytes for padReceivers, if the job has targets, and an independent mask for
@@ -111,19 +111,9 @@ func (w words) selectIndexes(indexes mrlrc.ShareSet) (selected [][]byte) {
 	return selected
 }
 
-// listKeyReceivers returns the helpers up to helper, and then the targets.
-func (p *validPlan) listKeyReceivers(helper topology.ServerID) []topology.ServerID {
-	return slices.Concat(p.Helpers[:slices.Index(p.Helpers, helper)+1], p.targets)
-}
-
-// listKeyDealers returns the helpers from receiver on, or all of them for another member.
-func (p *validPlan) listKeyDealers(receiver topology.ServerID) []topology.ServerID {
-	return p.Helpers[max(0, slices.Index(p.Helpers, receiver)):]
-}
-
 // extractPad returns this server's symbols of the job's pads: key blocks first, then data blocks.
 //
-// The key pad is the sum of the helpers' words. The data pads are the extractor's outputs, which the exposed dealers do not determine.
+// The key pad is the sum of the key dealers' words. The data pads are the extractor's outputs, which the exposed dealers do not determine.
 func (a *attempt) extractPad(ctx context.Context) (*buffer.Buffer, error) {
 	plan := a.plan
 	keySum, err := a.inboxes[KindKeyPad].wait(ctx)

@@ -1,19 +1,22 @@
 package repair
 
-import "github.com/tinmoor/coset/internal/topology"
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/topology"
+)
 
 // listSenders returns, for each kind, the servers from which the protocol sends this server a message.
 func (a *attempt) listSenders() (senders [kindCount][]topology.ServerID) {
 	plan := a.plan
-	var keyDealers []topology.ServerID
-	if plan.KeyBytes > 0 {
-		keyDealers = plan.listKeyDealers(a.self)
-	}
-	if len(plan.Targets) > 0 && (a.isHelper || a.isTarget) {
-		senders[KindKeyPad], senders[KindDataPad] = keyDealers, plan.Dealers
+	senders[KindKeyMask] = plan.listKeySenders(a.self)
+	if plan.usesPads(a.self) {
+		senders[KindKeyPad], senders[KindDataPad] = senders[KindKeyMask], plan.Dealers
+	} else if slices.ContainsFunc(plan.listRelayedMembers(a.self), plan.usesPads) {
+		senders[KindKeyPad] = senders[KindKeyMask]
 	}
 	if a.isChecked() {
-		senders[KindKeyMask], senders[KindDataMask] = keyDealers, plan.maskDealers
+		senders[KindDataMask] = plan.maskDealers
 	}
 	if a.processorPosition >= 0 {
 		senders[KindBlindedShare] = listGroupMembers(plan.helpers, a.self.Group)
@@ -61,7 +64,14 @@ func (a *attempt) createInboxes() {
 		return
 	}
 	if a.isHelper {
-		a.reservedBytes += a.getJobBytes() + len(plan.listKeyReceivers(a.self))*plan.KeyBytes
+		a.reservedBytes += a.getJobBytes()
+	}
+	if slices.Contains(plan.keyDealers, a.self) {
+		padReceivers, _ := plan.listKeyReceivers(a.self)
+		a.reservedBytes += len(padReceivers) * plan.KeyBytes
+	}
+	if a.isRelay {
+		a.reservedBytes += plan.KeyBytes
 	}
 	if a.isDealer {
 		a.reservedBytes += len(plan.receivers) * plan.dealtBytes

@@ -13,7 +13,7 @@ type Kind uint8
 
 // The kinds of Delivery. A body that covers a whole job holds the items' key blocks, then their data blocks.
 const (
-	// KindKeyPad is a helper's random word for the key blocks, at the receiver's share index.
+	// KindKeyPad is a random word for the key blocks, or a relay's sum of those, at the receiver's share index.
 	KindKeyPad Kind = iota
 	// KindDataPad is a dealer's random word for the data blocks, at the receiver's share index.
 	KindDataPad

@@ -46,7 +46,7 @@ func (id JobID) String() string { return hex.EncodeToString(id[:6]) }
 type Plan struct {
 	Dimension int
 	// Helpers hold linearly independent shares that determine those of Targets. No share index occurs twice in the two
-	// lists. Each helper deals key pads to the helpers before it and to the targets.
+	// lists. The relay of each helper deals key pads to those of the helpers before it and of the targets.
 	Helpers, Targets []topology.ServerID
 	// Witnesses are the other holders in the check. The helpers determine their shares. Their indexes may repeat any other.
 	Witnesses []topology.ServerID `cbor:",omitempty"`
@@ -58,8 +58,10 @@ type Plan struct {
 	Threshold int `cbor:",omitempty"`
 	// Processors holds the processing node of each helping group, which is one of its helpers.
 	Processors []topology.ServerID
-	// Dealers deal the pads and masks for data blocks. The helpers deal those for key blocks.
+	// Dealers deal the pads and masks for data blocks.
 	Dealers []topology.ServerID
+	// Relays are results of GetRelay. Each deals and receives the pads and masks for key blocks in place of the members of its index.
+	Relays []topology.ServerID `cbor:",omitempty"`
 	// IsForwarded makes each processing node pass its sum to the next of Processors, and only the last to the targets.
 	IsForwarded bool
 
@@ -87,7 +89,7 @@ func (p *Plan) IsLocal() bool {
 
 // ListParticipants returns every server with a role, once, in ascending order.
 func (p *Plan) ListParticipants() []topology.ServerID {
-	servers := slices.Concat(p.ListMembers(), p.Dealers)
+	servers := slices.Concat(p.ListMembers(), p.Dealers, p.Relays)
 	slices.SortFunc(servers, topology.ServerID.Compare)
 	return slices.Compact(servers)
 }

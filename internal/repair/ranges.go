@@ -26,8 +26,8 @@ func (r *Ranges) AddShare(id segment.ID, descriptor segment.Descriptor, shareLen
 	r.AddItem(Item{ID: id, ShareLength: shareLength, Length: shareLength}, descriptor)
 }
 
-// SplitShares cuts items that are whole shares into jobs. The key blocks come first, in one job, because every two helpers
-// exchange a message for them. Each other job ends with the block that brings it to dataBytes.
+// SplitShares cuts items that are whole shares into jobs. The key blocks come first, in one job, because the relays of every two
+// helpers exchange a message for them. Each other job ends with the block that brings it to dataBytes.
 func (r *Ranges) SplitShares(dataBytes int64) iter.Seq[*Ranges] {
 	return func(yield func(*Ranges) bool) {
 		current := &Ranges{}

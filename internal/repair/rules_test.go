@@ -25,6 +25,9 @@ func TestHelperRejectsForgedPlan(t *testing.T) {
 	useDealers := func(dealers ...topology.ServerID) func(*repair.Job) {
 		return func(job *repair.Job) { job.Plan.Dealers = dealers }
 	}
+	useRelays := func(relays ...topology.ServerID) func(*repair.Job) {
+		return func(job *repair.Job) { job.Plan.Relays = relays }
+	}
 	for _, test := range []struct {
 		name, expected string
 		forge          func(*repair.Job)
@@ -35,6 +38,11 @@ func TestHelperRejectsForgedPlan(t *testing.T) {
 		{"dealers in two helping groups", "can expose", useDealers(getServer(1, 0), getServer(2, 0), getServer(18, 0))},
 		{"dealers in the target group and a helping one", "can expose", useDealers(getServer(0, 0), getServer(1, 0), getServer(18, 0))},
 		{"unknown dealer", "not in configuration", func(j *repair.Job) { j.Plan.Dealers[0] = getServer(20, 0) }},
+		{"relay of the coordinator's choice", "not the relay", useRelays(getServer(11, 1))},
+		{"repeated relay", "is repeated", useRelays(getServer(6, 1), getServer(6, 1))},
+		{"relay of no member", "not the relay", useRelays(getServer(1, 0))},
+		{"unknown relay", "not the relay", useRelays(getServer(20, 0))},
+		{"local relay", "no key words", func(j *repair.Job) { useLocalPlan(j); useRelays(getServer(5, 1))(j) }},
 		{"repeated helper", "both have share index", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, j.Plan.Helpers[0]) }},
 		{"helper index in two groups", "both have share index", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, getServer(6, 1)) }},
 		{"target with a helper's index", "both have share index", func(j *repair.Job) { j.Plan.Targets[0] = getServer(6, 1) }},

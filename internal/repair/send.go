@@ -73,7 +73,8 @@ func (a *attempt) sendMessage(ctx context.Context, receiver topology.ServerID, d
 
 // receiveMessage puts a message or fragment into its mailbox. It takes ownership of body, also when it refuses it.
 func (a *attempt) receiveMessage(sender topology.ServerID, delivery *Delivery, body *buffer.Buffer) (err error) {
-	if delivery.Kind >= kindCount || !slices.Contains(a.plan.members, sender) && !slices.Contains(a.plan.Dealers, sender) {
+	isParticipant := slices.Contains(a.plan.members, sender) || slices.Contains(a.plan.Dealers, sender) || slices.Contains(a.plan.Relays, sender)
+	if delivery.Kind >= kindCount || !isParticipant {
 		err = errcode.New(errcode.Invalid, "unexpected repair message of kind %d from %s", delivery.Kind, sender)
 	} else {
 		err = a.gate.admitMessage(sender, delivery.Run)

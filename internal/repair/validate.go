@@ -34,6 +34,7 @@ type validPlan struct {
 	// extension maps a word's symbols at helperIndexes to those at extensionIndexes, the other indexes of members.
 	extension        *gf64.Matrix
 	extensionIndexes mrlrc.ShareSet
+	keyRoutes
 }
 
 func newPlanError(format string, arguments ...any) error {
@@ -65,6 +66,9 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	if min(plan.KeyBytes, plan.DataBytes) < 0 || plan.KeyBytes > MaxItemCount*segment.KeyBlockSize || plan.DataBytes > MaxJobBytes-plan.KeyBytes ||
 		plan.KeyBytes%segment.KeyBlockSize != 0 || plan.DataBytes%gf64.SymbolSize != 0 || plan.KeyBytes+plan.DataBytes == 0 {
 		return nil, newPlanError("%d key bytes and %d data bytes; expected whole blocks, 1 to %d bytes in all", plan.KeyBytes, plan.DataBytes, MaxJobBytes)
+	}
+	if err := valid.resolveRelays(); err != nil {
+		return nil, err
 	}
 	if valid.isLocal {
 		return valid, valid.resolveLocalPlan()

@@ -139,6 +139,9 @@ func (c *campaign) countJobs(recorded *recording) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, job := range jobs {
+		if len(job.Plan.Relays) > 0 {
+			c.counts["jobs with relays"]++
+		}
 		switch {
 		case job.Plan.IsLocal():
 			c.counts["local jobs"]++

@@ -211,39 +211,66 @@ func (s *checkSplitter) takeSymbols(m message) ([]byte, error) {
 	return m.body[:padBytes], s.addMask(part, m, decodeSymbols(m.body[padBytes:]))
 }
 
-// addMask finds the draw of the sender's word at its first message, and checks symbols against that word.
+// addMask checks symbols against the sender's word at the receiver's index or, from a relay to its own index, against the sum
+// of all the words that the relay has.
 func (s *checkSplitter) addMask(part *checkPart, m message, symbols []uint64) error {
 	index, _ := part.config.GetShareIndex(m.receiver)
+	senderIndex, _ := part.config.GetShareIndex(m.sender)
+	listDealers := func() []topology.ServerID {
+		if part.kind == keySecret && senderIndex == index && slices.Contains(part.job.Plan.Relays, m.sender) {
+			return part.masks[m.sender]
+		}
+		if part.words[m.sender] == nil {
+			return nil
+		}
+		return []topology.ServerID{m.sender}
+	}
 	if part.words[m.sender] == nil {
-		coefficients, err := part.getWordCoefficients(m.sender)
-		if err != nil {
+		remainder := &sentVector{symbols: slices.Clone(symbols), form: linearForm{}}
+		part.addWords(remainder, listDealers(), index)
+		if err := s.findWord(part, m.sender, index, remainder.symbols); err != nil {
 			return err
 		}
-		for _, draw := range s.draws[m.sender] {
-			if len(draw) != len(coefficients[index])*maskBytes || s.usedDraws[&draw[0]] {
-				continue
-			}
-			if word := (&maskWord{decodeSymbols(draw), coefficients}); slices.Equal(word.getSymbols(index), symbols) {
-				s.usedDraws[&draw[0]], part.words[m.sender] = true, word
-				part.transcript.draws[m.sender] = make([]drawnVector, len(coefficients[index]))
-				part.masks[m.sender] = append(part.masks[m.sender], m.sender)
-				break
-			}
-		}
 	}
-	word := part.words[m.sender]
-	if word == nil || !slices.Equal(word.getSymbols(index), symbols) {
+	expected := &sentVector{sender: m.sender, receiver: m.receiver, symbols: make([]uint64, maskWidth), form: linearForm{}}
+	if part.addWords(expected, listDealers(), index); len(expected.form) == 0 || !slices.Equal(expected.symbols, symbols) {
 		return fmt.Errorf("from %s to %s: %w", m.sender, m.receiver, errUnexplainedMask)
 	}
-	part.masks[m.receiver] = append(part.masks[m.receiver], m.sender)
-	part.transcript.vectors = append(part.transcript.vectors, &sentVector{
-		sender: m.sender, receiver: m.receiver, symbols: symbols, form: linearForm{m.sender: word.coefficients[index]},
-	})
+	part.masks[m.receiver] = append(part.masks[m.receiver], listDealers()...)
+	part.transcript.vectors = append(part.transcript.vectors, expected)
 	return nil
 }
 
+// findWord records the word of dealer, if one of its unused draws yields symbols at index.
+func (s *checkSplitter) findWord(part *checkPart, dealer topology.ServerID, index int, symbols []uint64) error {
+	coefficients, err := part.getWordCoefficients(dealer)
+	if err != nil {
+		return err
+	}
+	for _, draw := range s.draws[dealer] {
+		if len(draw) == 0 || len(draw) != len(coefficients[index])*maskBytes || s.usedDraws[&draw[0]] {
+			continue
+		}
+		if word := (&maskWord{decodeSymbols(draw), coefficients}); slices.Equal(word.getSymbols(index), symbols) {
+			s.usedDraws[&draw[0]], part.words[dealer] = true, word
+			part.transcript.draws[dealer] = make([]drawnVector, len(coefficients[index]))
+			part.masks[dealer] = append(part.masks[dealer], dealer)
+			break
+		}
+	}
+	return nil
+}
+
+// addWords adds the words of dealers at index to the symbols and the form of vector.
+func (p *checkPart) addWords(vector *sentVector, dealers []topology.ServerID, index int) {
+	for _, dealer := range dealers {
+		gf64.MulAdd(vector.symbols, p.words[dealer].getSymbols(index), 1)
+		vector.form.addMultiple(linearForm{dealer: p.words[dealer].coefficients[index]}, 1)
+	}
+}
+
 // getWordCoefficients returns maskWord.coefficients for dealer. A data word is free at the first independent indexes of the
-// members. A key word is free at the helpers up to its dealer, and zero at the later ones.
+// members. A key word is free at the helpers up to its dealer's index, and zero at the later ones.
 func (p *checkPart) getWordCoefficients(dealer topology.ServerID) ([][]uint64, error) {
 	plan := &p.job.Plan
 	members := p.config.GetShareIndexes(plan.ListMembers())
@@ -251,10 +278,12 @@ func (p *checkPart) getWordCoefficients(dealer topology.ServerID) ([][]uint64, e
 	free := basis.ListIndexes()
 	if p.kind == keySecret {
 		basis, free = p.config.GetShareIndexes(plan.Helpers), nil
-		for _, helper := range plan.Helpers[:slices.Index(plan.Helpers, dealer)+1] {
+		for _, helper := range plan.Helpers {
 			index, _ := p.config.GetShareIndex(helper)
 			free = append(free, index)
 		}
+		dealerIndex, _ := p.config.GetShareIndex(dealer)
+		free = free[:slices.Index(free, dealerIndex)+1]
 	}
 	rows, err := p.code.GetRepairCoefficients(basis, members)
 	if err != nil {
@@ -310,10 +339,7 @@ func (p *checkPart) explainProjections(m message) *sentVector {
 	shareCount := p.config.CountShares()
 	vector.symbols = projectSymbols(challenge, p.shares[index])
 	vector.form = newVariable(clientID, slices.Index(p.lanes, challenge)*shareCount+index, len(p.lanes)*shareCount)
-	for _, dealer := range p.masks[m.sender] {
-		gf64.MulAdd(vector.symbols, p.words[dealer].getSymbols(index), 1)
-		vector.form.addMultiple(linearForm{dealer: p.words[dealer].coefficients[index]}, 1)
-	}
+	p.addWords(vector, p.masks[m.sender], index)
 	return vector
 }
 

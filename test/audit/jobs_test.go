@@ -20,6 +20,7 @@ func newJob(plan repair.Plan, segments []*writtenSegment) *repair.Job {
 
 // runDataJob rebuilds the data blocks of the batch alone, which needs no connections between helpers.
 func (c *campaign) runDataJob(plan repair.Plan) {
+	plan.Relays = nil
 	c.completeJob(plan, segment.KeyBlockSize, c.analyseRecording)
 	c.analyseRecording()
 }
@@ -85,6 +86,7 @@ func (c *campaign) runAbortedAttempt(plan repair.Plan) {
 	ctx, cancel := context.WithCancel(c.Context())
 	defer cancel()
 	padMessageCount := len(plan.Helpers)*(len(plan.Helpers)-1)/2 + len(plan.Helpers)*len(plan.Targets) + len(plan.Dealers)*(len(plan.Helpers)+len(plan.Targets)-1)
+	padMessageCount += len(slices.DeleteFunc(slices.Clone(plan.Relays), func(s topology.ServerID) bool { return slices.Contains(plan.ListMembers(), s) }))
 	count := padMessageCount + c.random.IntN(len(plan.Helpers)-len(plan.Processors)+1)
 	if plan.IsLocal() {
 		count = 1 + c.random.IntN(len(plan.Helpers)*(len(plan.Helpers)+1))

@@ -73,6 +73,8 @@ var mutants = map[string]mutant{
 		"chacha20poly1305.New(fromKernel[:chacha20poly1305.KeySize])", "chacha20poly1305.New(make([]byte, chacha20poly1305.KeySize))")),
 	"the extractor's threshold is 1 too low": newMutant("TestSmallCodeWithEveryServerSet", `dimensions leak`, newEdit("internal/repair/dealers.go",
 		"return len(r.dealers) - r.getThreshold() }", "return len(r.dealers) - r.getThreshold() + 1 }")),
+	"a relay without a share deals zeros": newMutant("TestRelaysWithEverySetOfIndexes", `dimensions leak`, newEdit("internal/repair/deal.go",
+		"\t\t\tmatrix.Apply(", "for _, input := range inputs { if !a.isHolder && len(input) > maskBytes { clear(input) } }\nmatrix.Apply(")),
 	"the threshold is 1 too low above 20 dealers": {tests: "TestLargestJobs", finding: unexplainedOrLeaked, isForShortForm: true,
 		edits: newEdit("internal/repair/dealers.go", "- r.getThreshold() }", "- r.getThreshold() + min(1, len(r.dealers)/21) }")},
 	"a report of a wrong share quotes the file": newMutant("TestCluster/other_bytes", `Should be empty`, slices.Concat(

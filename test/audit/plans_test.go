@@ -72,7 +72,7 @@ func (c *campaign) drawPlan(shape repairShape, author *adversary) repair.Plan {
 	if len(plan.Helpers) == plan.Dimension {
 		plan.Witnesses = slices.DeleteFunc(c.listHolders(c.batch[0]), func(s topology.ServerID) bool { return slices.Contains(plan.ListMembers(), s) })
 	}
-	plan.Processors = repair.SelectProcessors(c.orderServers(plan.Helpers, author), 0)
+	plan.Processors, plan.Relays = repair.SelectProcessors(c.orderServers(plan.Helpers, author), 0), c.drawRelays(&plan)
 	rule, dealerCount := repair.NewDealerRule(c.config, &plan), c.config.RandomCount+1+c.random.IntN(maxPadCount)
 	for _, candidate := range c.orderServers(c.config.ListServers(), author) {
 		// Other groups deal from one slot, which bounds the number of connections.

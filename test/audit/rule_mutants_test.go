@@ -79,6 +79,8 @@ var ruleMutants = map[string]mutant{
 		disableCondition("repair/shares.go", "info.Length != item.ShareLength")),
 	"rule: independent helpers": newRefusalMutant("repair", "TestHelperRejectsForgedPlan/dependent_helpers",
 		disableCondition("repair/validate.go", "rank != len(plan.Helpers)")),
+	"rule: the configuration fixes the relays": newRefusalMutant("repair", "TestHelperRejectsForgedPlan/relay_of_the_coordinator",
+		disableCondition("repair/relays.go", "relay != GetRelay(p.config, index)")),
 	"rule: no index occurs twice": newRefusalMutant("repair", "TestHelperRejectsForgedPlan/target_with_a_helper",
 		newEdit("internal/repair/validate.go", "if indexes.Has(index) {", "if false {")),
 	"rule: key blocks match the key length": newRefusalMutant("repair", "TestHelperRejectsForgedPlan/key_block_under",

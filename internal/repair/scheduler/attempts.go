@@ -114,5 +114,9 @@ func (s *Scheduler) handleJobFailure(batch *batch, job *repair.Job, err error, c
 		current.accusations.AddServers(failure.Server)
 		return true
 	}
+	if len(job.Plan.Relays) > 0 {
+		// A relay may have forged err. A second failure starts the relayBackoff.
+		return true
+	}
 	return hasOtherHelpers && !errors.Is(err, errcode.ErrInvalid) && !slices.Contains(job.Plan.Targets, failure.Server)
 }

@@ -33,7 +33,11 @@ func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job) error {
 	var longest jobWait
 	start := time.Now()
 	err := repair.Coordinator{Client: s.options.Client, ObserveWait: longest.observeWait}.RunJob(attemptContext, job)
-	if duration := time.Since(start); err == nil {
+	duration := time.Since(start)
+	if len(job.Plan.Relays) > 0 && ctx.Err() == nil {
+		s.relayBackoff.recordAttempt(duration, err)
+	}
+	if err == nil {
 		s.recordBottleneck(longest.describeResource(s.options.Credentials.GetConfig(), duration), duration)
 		if longest.isOutlier(&job.Plan, duration) {
 			s.suspects.addServer(longest.server)

@@ -39,6 +39,8 @@ type jobPlanner struct {
 	// failedAt holds the suspects.
 	failedAt    map[topology.ServerID]time.Time
 	isForwarded bool
+	// omitsRelays is set during a relayBackoff.
+	omitsRelays bool
 }
 
 func (s *Scheduler) newJobPlanner(task *task, batch *batch, current evidence) *jobPlanner {
@@ -47,7 +49,7 @@ func (s *Scheduler) newJobPlanner(task *task, batch *batch, current evidence) *j
 	return &jobPlanner{
 		config: s.options.Credentials.GetConfig(), clusterMap: s.options.Catalog.GetCachedMap(),
 		source: &task.source, destination: &task.destination, ordinal: task.ordinal, rejecters: batch.rejecters, evidence: current,
-		failedAt: s.suspects.getFailureTimes(), isForwarded: s.options.IsForwarded,
+		failedAt: s.suspects.getFailureTimes(), isForwarded: s.options.IsForwarded, omitsRelays: s.relayBackoff.isActive(),
 	}
 }
 
@@ -89,7 +91,13 @@ func (p *jobPlanner) buildJob(batch *batch, ranges *repair.Ranges, rotation int)
 		})
 		job.Plan.Dealers, err = p.selectDealers(&job.Plan)
 	}
+	job.Plan.AddRelays(p.config, p.isRelayAvailable)
 	return job, err
+}
+
+// isRelayAvailable is false for all relays after a mismatch, so that a lying one cannot frame a holder twice.
+func (p *jobPlanner) isRelayAvailable(relay topology.ServerID) bool {
+	return p.variation == 0 && !p.omitsRelays && p.clusterMap.GetServer(relay).Up && p.failedAt[relay].IsZero()
 }
 
 // orderProcessors gives each job's forwarded value another path, so that the jobs load all links between zones equally.

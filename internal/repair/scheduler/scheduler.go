@@ -76,6 +76,7 @@ type Scheduler struct {
 	maxRunningBytes int64
 	jobBytes        *semaphore.Weighted
 	suspects        suspects
+	relayBackoff    relayBackoff
 	// connectingCount counts the running calls of openConnections.
 	connectingCount atomic.Int32
 	// rateLimiter applies the operator's limit.
