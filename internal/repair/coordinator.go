@@ -48,10 +48,13 @@ func (c Coordinator) RunJob(ctx context.Context, job *Job) error {
 	participants := job.Plan.ListParticipants()
 	run, err := c.prepareJob(ctx, job, participants)
 	if err == nil {
-		extensionContext, stopExtensions := context.WithCancel(ctx)
-		go c.extendJob(extensionContext, run.Job, participants)
-		err = c.runPhases(ctx, job, run, participants)
-		stopExtensions()
+		runContext, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			c.extendJob(runContext, run.Job, participants)
+		}()
+		err = c.runPhases(runContext, job, run, participants)
+		cancel()
 	}
 	if err != nil {
 		for _, server := range participants {
@@ -63,6 +66,8 @@ func (c Coordinator) RunJob(ctx context.Context, job *Job) error {
 }
 
 func (c Coordinator) prepareJob(ctx context.Context, job *Job, participants []topology.ServerID) (*RunRequest, error) {
+	ctx, cancel := context.WithTimeout(ctx, MaxJobDuration)
+	defer cancel()
 	members := job.Plan.ListMembers()
 	targetMessage := PrepareEndpoint.NewMessage(job, nil)
 	holderMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Priority: job.Priority, Items: job.Items}, nil)
@@ -78,7 +83,7 @@ func (c Coordinator) prepareJob(ctx context.Context, job *Job, participants []to
 		}
 	}
 	run := &RunRequest{Job: job.Plan.ComputeID(), Commitments: make([]Commitment, len(members))}
-	// An Abort that overtook its Prepare would leave the reservation until startTimeout, so no call is cancelled.
+	// An Abort that overtook its Prepare would leave the reservation until startTimeout, so no failure cancels a call.
 	var firstErr error
 	_ = c.callParticipants(ctx, participants, getMessage, func(call *transport.Call) error {
 		preparation, err := decodeReply(PrepareEndpoint, call)

@@ -17,6 +17,8 @@ const (
 	extensionInterval = MaxJobDuration / 4
 	// maxExtendedDuration ends the extensions, because a lying participant could claim a busy link for ever.
 	maxExtendedDuration = time.Hour
+	// replyTimeout runs from the last extension. The participants' own timeouts end before it, and name a missing sender.
+	replyTimeout = 2 * MaxJobDuration
 )
 
 type extendRequest struct {
@@ -36,10 +38,14 @@ var extendEndpoint = transport.Endpoint[extendRequest, extendResponse]{
 	Method: transport.RepairMethods + 0x43, Priority: transport.Background,
 }
 
-// extendJob works until ctx ends.
+// extendJob returns when ctx ends, or after replyTimeout. Only a participant that withholds its reply can cause that.
 func (c Coordinator) extendJob(ctx context.Context, id JobID, participants []topology.ServerID) {
 	request := &extendRequest{Job: id}
-	for start := time.Now(); wait.Sleep(ctx, extensionInterval) == nil && time.Since(start) < maxExtendedDuration; {
+	start := time.Now()
+	for extendedAt := start; wait.Sleep(ctx, extensionInterval) == nil && time.Since(extendedAt) < replyTimeout; {
+		if time.Since(start) >= maxExtendedDuration {
+			continue
+		}
 		message := extendEndpoint.NewMessage(request, nil)
 		request.RestartsTimeout = false
 		callContext, cancel := context.WithTimeout(ctx, extensionInterval/2)
@@ -47,7 +53,7 @@ func (c Coordinator) extendJob(ctx context.Context, id JobID, participants []top
 		_ = c.callParticipants(callContext, participants, getMessage, func(call *transport.Call) error {
 			// A participant that has done its part no longer knows the job.
 			if response, err := decodeReply(extendEndpoint, call); err == nil && response.IsActive {
-				request.RestartsTimeout = true
+				request.RestartsTimeout, extendedAt = true, time.Now()
 			}
 			return nil
 		})

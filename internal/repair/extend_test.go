@@ -66,3 +66,24 @@ func TestStalledJobTimesOut(t *testing.T) {
 		require.Less(t, duration, 2*repair.MaxJobDuration)
 	})
 }
+
+// stalledSendThrottle delays the end of every send by its value, after the receiver has accepted the message.
+type stalledSendThrottle time.Duration
+
+func (delay stalledSendThrottle) AdmitWork(_ context.Context, work throttle.Work) (throttle.Permit, error) {
+	return throttle.Permit{ByteCount: work.ByteCount, Finish: func(error) {
+		if work.Kind == throttle.Send {
+			time.Sleep(time.Duration(delay))
+		}
+	}}, nil
+}
+
+// No participant waits for this dealer, so only the coordinator can end the job.
+func TestWithheldReplyTimesOut(t *testing.T) {
+	clustertest.RunBubble(t, func(t *testing.T) {
+		const delay = 4 * repair.MaxJobDuration
+		duration, err := runJobWithDealer(t, func(options *repair.Options) { options.Throttle = stalledSendThrottle(delay) })
+		require.ErrorContains(t, err, "g19s00")
+		require.Less(t, duration, 3*repair.MaxJobDuration)
+	})
+}

@@ -2,9 +2,9 @@ package scheduler_test
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,23 +70,35 @@ func TestRebuildSurvivesFaultyRelays(t *testing.T) {
 	}
 }
 
-// A relay can give a failure any code, and attribute it to any participant.
-func TestForgedFailuresSuspendRelays(t *testing.T) {
+// A relay can give a failure any code and attribute it to any participant, or withhold a reply.
+func TestLyingRelaySuspendsRelays(t *testing.T) {
 	relay, helper := getServer(6, 1), getServer(2, 2)
-	for _, code := range []errcode.Code{errcode.Invalid, errcode.Overloaded, errcode.NotFound, errcode.Unavailable} {
-		t.Run(fmt.Sprint(code), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		code                 errcode.Code
+		ignoresPrepare       bool
+		expectedAttemptCount int32
+	}{
+		"invalid":     {code: errcode.Invalid, expectedAttemptCount: 2},
+		"overloaded":  {code: errcode.Overloaded, expectedAttemptCount: 2},
+		"not found":   {code: errcode.NotFound, expectedAttemptCount: 2},
+		"unavailable": {code: errcode.Unavailable, expectedAttemptCount: 2},
+		"no reply":    {ignoresPrepare: true, expectedAttemptCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				var attemptCount atomic.Int32
 				f := newFixture(t, 10, repairtest.Options{AdjustParticipant: func(server topology.ServerID, options *repair.Options) {
 					if server != relay {
 						return
 					}
-					repair.PrepareEndpoint.Handle(options.Server, func(context.Context, *identity.Peer, *repair.Job) (*repair.Preparation, error) {
-						attemptCount.Add(1)
+					repair.PrepareEndpoint.Handle(options.Server, func(ctx context.Context, _ *identity.Peer, _ *repair.Job) (*repair.Preparation, error) {
+						if attemptCount.Add(1); test.ignoresPrepare {
+							<-ctx.Done()
+						}
 						return &repair.Preparation{}, nil
 					})
 					repair.RunEndpoint.Handle(options.Server, func(context.Context, *identity.Peer, *repair.RunRequest) (*repair.Outcome, error) {
-						return &repair.Outcome{Culprit: &helper, Code: code}, nil
+						return &repair.Outcome{Culprit: &helper, Code: test.code}, nil
 					})
 					options.Server.HandleInline(repair.DeliverEndpoint.Method, func(context.Context, *transport.Request) (transport.Response, error) {
 						return transport.Response{}, nil
@@ -99,9 +111,11 @@ func TestForgedFailuresSuspendRelays(t *testing.T) {
 				for range f.pageLength {
 					segments = append(segments, f.writeSegment(dimension, smallLength, f.Config.ListGroupServers(0)...))
 				}
-				f.startScheduler(0)
+				if f.startScheduler(0); test.ignoresPrepare {
+					time.Sleep(repair.MaxJobDuration)
+				}
 				f.waitForShares(0, segments...)
-				require.EqualValues(t, 2, attemptCount.Load())
+				require.Equal(t, test.expectedAttemptCount, attemptCount.Load())
 			})
 		})
 	}
