@@ -1,5 +1,5 @@
 // Package gate decides when a restarted voter, whose disk may have been rolled back, can vote and serve again.
-// It does no I/O and reads no clock. docs/consensus.md has the argument for its safety.
+// It does no I/O and reads no clock. docs/consensus.md and ../README.md have the argument for its safety.
 package gate
 
 import (
