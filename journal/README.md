@@ -67,6 +67,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A throttle that yields only to its own delay](delay-controller.md)
 - [Verifying repairs: the codeword check](codeword-check.md)
 - [The scrub reports, and a client decides](scrub-findings.md)
+- [When the source of a move erases its share](moved-shares.md)
 
 ## Operations
 

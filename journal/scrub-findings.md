@@ -66,3 +66,4 @@ That job now assigns them.
 
 The package grew from 915 lines to about 1,400. The scheduler now admits and cancels its jobs, and batches are retried in one place, but the ledger is new,
 and the scrub still has a loop of its own. [A model's check](proof-check.md#second-check-placements-findings-and-moves) of the changed proof led to a further rule: a source keeps its share of any segment with a finding.
+Liars could suppress that finding, so [a comparison](moved-shares.md) has replaced both rules.

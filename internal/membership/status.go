@@ -20,6 +20,8 @@ type Status struct {
 	UnverifiedCount int64 `json:"unverified_share_count"`
 	// FindingCount counts the segments in the server's copy of the scrub's ledger.
 	FindingCount int64 `json:"-" cbor:"FindingCount,omitempty"`
+	// RegisteredCount is ShareCount without the shares of unfinished and failed writes.
+	RegisteredCount int64 `json:"-" cbor:"RegisteredCount,omitempty"`
 	// IncompleteCount and IncompleteBytes count the shares of unfinished writes and repairs.
 	IncompleteCount int64  `json:"incomplete_share_count"`
 	IncompleteBytes int64  `json:"incomplete_bytes"`

@@ -157,8 +157,6 @@ func (a *attempt) markCheckedRanges(assurances []assurance) error {
 			continue
 		}
 		if a.participant.coverage.addItem(item, info.Generation) {
-			// Its ranges were admitted under the rule for an unverified share.
-			a.participant.options.Store.Abort(item.ID, store.FromReplacement)
 			errs = append(errs, a.participant.options.Store.MarkVerified(item.ID, info.Generation))
 		}
 	}

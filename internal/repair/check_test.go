@@ -243,8 +243,7 @@ func TestFourLiarsCannotReplaceVerifiedShares(t *testing.T) {
 	honest := shape.GetAllShares().Subtract(shape.GetZoneShares(0)).Subtract(mrlrc.NewShareSet(15, 16, 17, 18))
 	wrong := addCodeword(t, fleet.Config, written, honest)
 	for slot := range 4 {
-		_, err := fleet.Nodes[getServer(1, slot)].Store.WriteRepaired(written.Descriptor, 0, wrong[15+slot], shareLength, store.Replacement)
-		require.NoError(t, err)
+		repairtest.StoreVerifiedShare(t, fleet.Nodes[getServer(1, slot)].Store, written.Descriptor, wrong[15+slot])
 	}
 	require.ErrorContains(t, runJob(t, fleet, newWholeShareJob(plan, written)), "only coset admin check")
 	require.NoError(t, fleet.CheckShares(plan.Targets, written))

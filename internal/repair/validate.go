@@ -116,7 +116,7 @@ func (p *validPlan) resolveMembers() (err error) {
 			return newPlanError("verifier %s is repeated, is not a holder, or is in a plan with targets", verifier)
 		}
 	}
-	if p.extension, err = p.code.GetRepairMatrix(p.helperIndexes, p.extensionIndexes); err != nil || p.extensionIndexes.IsEmpty() {
+	if p.extension, err = p.code.GetRepairMatrix(p.helperIndexes, p.extensionIndexes); err != nil || len(p.members) == len(p.Helpers) {
 		return newPlanError("helpers %v do not determine the other members %v, or there are none", p.helperIndexes, p.extensionIndexes)
 	}
 	return nil

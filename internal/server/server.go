@@ -71,6 +71,7 @@ type Server struct {
 	startedAt time.Time
 	// isEncrypted is that of membership.Status.
 	isEncrypted *bool
+	collector   *maintenance.Collector
 	scrubber    *maintenance.DiskScrubber
 	shares      *shareservice.Service
 	throttle    *throttle.Throttle
@@ -168,16 +169,18 @@ func (s *Server) startServices() (err error) {
 	}
 
 	isFull := func() bool { return s.Store.GetMonitor().GetSpace().IsFull }
-	collector := maintenance.NewCollector(maintenance.Options{
+	s.collector = maintenance.NewCollector(maintenance.Options{
 		Credentials: s.Credentials, Store: s.Store, Catalog: s.Catalog, Logger: logger, ProbeServer: s.probeServer, IsFull: isFull,
-		IsDisputed: func(id segment.ID) bool { return s.CodewordChecker.IsDisputed(id) },
+		CompareShares: func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID {
+			return s.CodewordChecker.CompareShares(ctx, placement, successor, ids)
+		},
 	})
 	s.scrubber = maintenance.NewDiskScrubber(s.Credentials, s.Store, logger)
 	s.Monitor = membership.New(membership.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
 		GetHeartbeat:       s.getHeartbeat,
 		GetRepairProgress:  s.getRepairProgress,
-		SetDeadLogEnd:      collector.SetDeadLogEnd,
+		SetDeadLogEnd:      s.collector.SetDeadLogEnd,
 		ObserveGroupUpdate: func(update *catalog.GroupUpdate) { s.Scheduler.ObserveGroupUpdate(update) },
 	})
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
@@ -193,7 +196,7 @@ func (s *Server) startServices() (err error) {
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
 		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: isFull,
-		ObserveProbe: collector.ObserveProbe, CheckBarrier: collector.CheckBarrier, ObserveRequest: s.throttle.ObserveClientRequest,
+		ObserveProbe: s.collector.ObserveProbe, CheckBarrier: s.collector.CheckBarrier, ObserveRequest: s.throttle.ObserveClientRequest,
 	})
 	s.CodewordChecker = scrub.New(scrub.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
@@ -207,7 +210,7 @@ func (s *Server) startServices() (err error) {
 	})
 
 	for _, run := range []func(context.Context){
-		s.monitorDisk, s.Monitor.Run, s.Scheduler.Run, s.CodewordChecker.Run, s.scrubber.Run, collector.Run,
+		s.monitorDisk, s.Monitor.Run, s.Scheduler.Run, s.CodewordChecker.Run, s.scrubber.Run, s.collector.Run,
 	} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}

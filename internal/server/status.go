@@ -32,6 +32,7 @@ func (s *Server) getStatus() *membership.Status {
 		StoredBytes:           usage.ShareBytes,
 		UnverifiedCount:       usage.UnverifiedCount,
 		FindingCount:          s.CodewordChecker.GetFindingCount(),
+		RegisteredCount:       s.collector.CountRegisteredShares(),
 		IncompleteCount:       usage.IncompleteCount,
 		IncompleteBytes:       usage.IncompleteBytes,
 		FreeBytes:             space.FreeBytes,

@@ -39,8 +39,8 @@ type fixture struct {
 	shares [][][]byte
 	// ignored holds the servers, other than those of liars, of whose shares nothing is required.
 	ignored []topology.ServerID
-	// expectsWrongRebuild is set if more holders lie than a check tolerates.
-	expectsWrongRebuild bool
+	// outvoted holds the honest servers that get wrong, verified shares because more holders lie than a check tolerates.
+	outvoted []topology.ServerID
 }
 
 // selectCode selects groups of 5 and dimension 14, except in the full form. In both codes four zones have rank k + 2.
@@ -70,7 +70,7 @@ func runFixtureWithFiles(t *testing.T, configureCluster func(*topology.Config), 
 	t.Parallel()
 	liars := &repairtest.Liars{}
 	clustertest.Run(t, clustertest.Options{
-		GroupCount: 7, ConfigureCluster: configureCluster, Timing: topology.Timing{GracePeriod: time.Minute},
+		GroupCount: 7, ConfigureCluster: configureCluster, Timing: topology.Timing{GracePeriod: time.Minute, Retention: 20 * time.Second},
 		ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
 			options.Tap = liars.ChangeMessage
 		},
@@ -132,6 +132,12 @@ func (f *fixture) waitUntilUnused(group topology.GroupID) {
 func (f *fixture) startDrain(group topology.GroupID) {
 	f.setGroupState(group+5, topology.GroupActive)
 	f.setGroupState(group, topology.GroupDraining)
+}
+
+func (f *fixture) waitForSuccessors(group topology.GroupID) {
+	f.WaitUntil(waitTimeout, "the moves have begun", func() bool {
+		return !slices.ContainsFunc(f.fetchMap().Placements, func(p topology.Placement) bool { return p.HasGroup(group) && p.Successor == 0 })
+	})
 }
 
 func (f *fixture) listEntries(placement topology.PlacementID) []catalog.IndexEntry {
@@ -202,9 +208,9 @@ func (f *fixture) countGroupShares(group topology.GroupID) shareCounts {
 func (f *fixture) waitUntilComplete(group topology.GroupID) {
 	f.WaitUntil(waitTimeout, group.String()+" has all its shares", func() bool {
 		time.Sleep(time.Second)
-		counts := f.countGroupShares(group)
-		require.True(f.t, counts.wrongVerified == 0 || f.expectsWrongRebuild, "%+v", counts)
-		return counts.missing == 0
+		servers := f.config.ListGroupServers(group)
+		require.Zero(f.t, f.countShares(slices.DeleteFunc(servers, func(id topology.ServerID) bool { return slices.Contains(f.outvoted, id) })).wrongVerified)
+		return f.countGroupShares(group).missing == 0
 	})
 }
 

@@ -25,11 +25,7 @@ func (f *fixture) rebuildAndDrain(beforeRepair func(target topology.GroupID)) {
 			f.rebuildServers("g02")
 		} else {
 			f.startDrain(target - 5)
-			f.WaitUntil(waitTimeout, "the moves have begun", func() bool {
-				return !slices.ContainsFunc(f.fetchMap().Placements, func(p topology.Placement) bool {
-					return p.HasGroup(target-5) && p.Successor == 0
-				})
-			})
+			f.waitForSuccessors(target - 5)
 		}
 		if beforeRepair != nil {
 			beforeRepair(target)
@@ -91,8 +87,15 @@ func (f *fixture) forgeRepair(liar topology.ServerID, target topology.GroupID) {
 	f.forgeMove(liar)
 }
 
-// forgeMove claims that every server of the successor holds all shares, and requires that the catalog moves no segment.
+// forgeMove requires that the catalog moves no segment at the request of liar.
 func (f *fixture) forgeMove(liar topology.ServerID) {
+	f.requestMoves(liar, func(request catalog.MoveRequest, refused []segment.ID) {
+		require.ElementsMatch(f.t, request.Segments, refused)
+	})
+}
+
+// requestMoves lets liar claim that every server of each successor holds all shares.
+func (f *fixture) requestMoves(liar topology.ServerID, checkResponse func(request catalog.MoveRequest, refused []segment.ID)) {
 	clusterMap := f.fetchMap()
 	for _, source := range clusterMap.Placements {
 		request := catalog.MoveRequest{From: source.ID, To: source.Successor}
@@ -107,7 +110,7 @@ func (f *fixture) forgeMove(liar topology.ServerID) {
 		}
 		response, err := f.GetServer(liar).Catalog.MoveSegments(f.t.Context(), request)
 		require.NoError(f.t, err)
-		require.ElementsMatch(f.t, request.Segments, response.Refused)
+		checkResponse(request, response.Refused)
 	}
 }
 
@@ -171,36 +174,21 @@ func TestTwoLiarsOfOneGroupLeaveRightUnverifiedShares(t *testing.T) {
 	})
 }
 
-// plantCoordinatedErrors gives three holders of group the errors that make its slot 4 look like the only wrong holder while
-// zone 2 is rebuilt. They are the symbols of a codeword that is zero in the three other zones.
-func (f *fixture) plantCoordinatedErrors(group topology.GroupID) (framed topology.ServerID) {
-	shape, zone := f.config.Shape, int(group)
-	f.ignored, framed = []topology.ServerID{getServer(group, 1), getServer(group, 2), getServer(group, 3)}, getServer(group, 4)
-	f.expectsWrongRebuild = true
-	liars := f.config.GetShareIndexes(f.ignored)
-	helpers := shape.SelectIndependent(shape.GetAllShares().Subtract(shape.GetZoneShares(2)).Subtract(liars).ListIndexes(), f.config.Dimension)
-	code, err := f.config.GetCode(f.config.Dimension)
-	require.NoError(f.t, err)
-	coefficients, err := code.GetRepairCoefficients(helpers, liars)
-	require.NoError(f.t, err)
-	column := slices.Index(helpers.ListIndexes(), shape.GetIndex(zone, int(framed.Slot)))
-	for row, liar := range f.ignored {
-		for _, entry := range f.entries {
-			repairtest.PlantError(f.t, f.GetServer(liar).Store, entry.ID, segment.KeyBlockSize, coefficients[row][column])
-		}
-	}
-	return framed
-}
-
 // No protocol that finishes despite one liar can avoid this wrong rebuild. The right shares then have rank k exactly.
 func TestThreeCoordinatedHoldersLoseNoFile(t *testing.T) {
 	skipIfShort(t)
 	for name, group := range map[string]topology.GroupID{"in a group that stays": 3, "in a group that is drained": 0} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, selectCode, func(f *fixture) {
-				framed := f.plantCoordinatedErrors(group)
+				f.ignored = []topology.ServerID{getServer(group, 1), getServer(group, 2), getServer(group, 3)}
+				framed := getServer(group, 4)
+				if f.outvoted = f.config.ListGroupServers(2); group == 0 {
+					// The drain continues the codeword of the rebuilt zone.
+					f.outvoted = append(f.outvoted, f.config.ListGroupServers(5)[1:5]...)
+				}
+				f.addCoordinatedErrors(2)
 				f.rebuildAndDrain(nil)
-				require.Equal(f.t, shareCounts{wrongVerified: f.countGroupEntries()}, f.countGroupShares(2), "the rebuild is wrong")
+				require.Equal(f.t, shareCounts{wrongVerified: len(f.outvoted) * len(f.entries)}, f.countPlacementShares(), "the rebuild is wrong")
 				f.startScrub()
 				time.Sleep(time.Minute)
 				require.Equal(f.t, shareCounts{}, f.countShares([]topology.ServerID{framed}))
@@ -215,10 +203,17 @@ func TestThreeCoordinatedHoldersLoseNoFile(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				clienttest.RequireObjects(f.t, f.client, f.objects)
-				if f.ignored = nil; group != 0 {
-					counts := f.countPlacementShares()
-					require.Zero(f.t, counts.wrongVerified+counts.wrongUnverified)
+				require.Equal(f.t, shareCounts{}, f.countShares([]topology.ServerID{framed}))
+				if f.ignored = nil; group == 0 {
+					f.rewriteObjects()
+					return
 				}
+				// A rebuild from rank k stays unverified for a scrub interval.
+				f.WaitUntil(waitTimeout, "all shares are right", func() bool {
+					time.Sleep(time.Second)
+					counts := f.countPlacementShares()
+					return counts == shareCounts{unverified: counts.unverified}
+				})
 			})
 		})
 	}

@@ -94,7 +94,7 @@ func TestScrubNamesEightWrongShares(t *testing.T) {
 		}
 		f.startScrub()
 		f.waitForFindings(1)
-		findings, err := scrub.FetchFindings(f.t.Context(), f.Session.Transport, f.fetchMap())
+		findings, err := scrub.FetchFindings(f.t.Context(), f.Session.Transport)
 		require.NoError(f.t, err)
 		require.ElementsMatch(f.t, liars, findings[0].Suspects)
 		f.correctFindings(1)

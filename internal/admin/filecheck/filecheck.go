@@ -80,7 +80,7 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 		report.Segments = append(report.Segments, segmentReport)
 		if check.HasFormerHolders {
 			report.NeedsRewrite, report.IsComplete = true, false
-		} else if len(segmentReport.Lacking) == 0 {
+		} else if len(segmentReport.Lacking) == 0 && check.Unread.IsEmpty() {
 			intact = append(intact, check.ID)
 		}
 	}
@@ -88,7 +88,7 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 	// again later.
 	engine.Drain()
 	if clusterMap := cluster.Catalog.GetCachedMap(); clusterMap != nil {
-		_ = scrub.ClearFindings(ctx, cluster.Transport, clusterMap, intact)
+		scrub.ClearFindings(ctx, cluster.Transport, clusterMap, intact)
 		if !report.IsComplete {
 			_ = scrub.RecheckFindings(ctx, cluster.Transport, clusterMap)
 		}

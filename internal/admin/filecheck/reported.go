@@ -32,19 +32,13 @@ func CheckReportedFiles(ctx context.Context, cluster *session.Session, timeout t
 	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
 		return 0, err
 	}
-	mapContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	clusterMap, err := cluster.Catalog.RefreshMap(mapContext)
-	if err != nil {
-		return 0, err
-	}
-	findings, err := scrub.FetchFindings(ctx, cluster.Transport, clusterMap)
+	findings, err := scrub.FetchFindings(ctx, cluster.Transport)
 	if err != nil {
 		return 0, err
 	}
 	buckets, isReported := map[string]bool{}, map[segment.ID]bool{}
 	for _, finding := range findings {
-		buckets[finding.Bucket], isReported[finding.Segment] = true, true
+		buckets[finding.Descriptor.Bucket], isReported[finding.Segment] = true, true
 	}
 	for _, bucket := range slices.Sorted(maps.Keys(buckets)) {
 		for reference, err := range listReferences(ctx, cluster, bucket, timeout) {

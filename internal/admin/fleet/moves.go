@@ -64,14 +64,35 @@ func (s *clusterState) listReceivers(source topology.GroupID) (receivers []topol
 	return receivers, freeBytes
 }
 
-// WaitForDrain waits until the group is in no placement and has no voter.
+// WaitForDrain waits until the group is in no placement and has no voter, and its servers have erased their moved shares.
 func (o *Operator) WaitForDrain(ctx context.Context, group topology.GroupID) error {
-	err := o.waitForMoves(ctx, func(state *clusterState) string { return state.describeDrain(group) })
+	err := o.waitForMoves(ctx, func(state *clusterState) string {
+		if remainder := state.describeDrain(group); remainder != "" {
+			return remainder
+		}
+		return o.describeKeptShares(ctx, state.config.ListGroupServers(group))
+	})
 	if err == nil {
 		o.printLine("Group %s holds no live share and no voter, so its disks can be wiped.", group)
 		o.printLine("Next: coset cluster remove-group %s --receipt %s", group, provision.ComputeDrainReceipt(o.Session.Credentials.GetConfig(), group))
 	}
 	return err
+}
+
+// describeKeptShares returns "" if none of servers that answers has a share. Such a share may be the only right one of its index.
+func (o *Operator) describeKeptShares(ctx context.Context, servers []topology.ServerID) string {
+	var holders []topology.ServerID
+	var shareCount int64
+	for server, status := range o.inspectServers(ctx, servers) {
+		if status.RegisteredCount > 0 {
+			holders, shareCount = append(holders, server), shareCount+status.RegisteredCount
+		}
+	}
+	if len(holders) == 0 {
+		return ""
+	}
+	slices.SortFunc(holders, topology.ServerID.Compare)
+	return fmt.Sprintf("%s remain on %s until the new servers have equal, verified ones", health.FormatCount(shareCount, "share", "shares"), formatServers(holders))
 }
 
 // WaitForBalance waits until no placement moves and the active groups of each zone have equally many, within one.
@@ -102,7 +123,7 @@ func (o *Operator) waitForMoves(ctx context.Context, describeRemainder func(*clu
 		}
 		remainder := describeRemainder(state)
 		if remainder == "" {
-			return "", nil
+			return "", ctx.Err()
 		}
 		var rebuiltBytes int64
 		for _, group := range state.Groups {

@@ -21,6 +21,8 @@ type SegmentCheck struct {
 	Servers []topology.ServerID
 	// Failed holds the shares that a server refused, or that differ from the authenticated decode.
 	Failed mrlrc.ShareSet
+	// Unread holds the shares of which some fetch did not wait for a range.
+	Unread mrlrc.ShareSet
 	// HasFormerHolders means that some of Servers are outside the placement, whose own shares did not suffice.
 	HasFormerHolders bool
 }
@@ -62,7 +64,7 @@ func (s *openSegment) checkShares(ctx context.Context) (*SegmentCheck, error) {
 	if err != nil {
 		return nil, err
 	}
-	var failed mrlrc.ShareSet
+	var failed, unread mrlrc.ShareSet
 	for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
 		spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
 		deadline := wait.GetMonotonicTime() + s.engine.Timeout
@@ -71,9 +73,9 @@ func (s *openSegment) checkShares(ctx context.Context) (*SegmentCheck, error) {
 		if err != nil {
 			return nil, err
 		}
-		failed = failed.Union(s.getFailedShares())
+		failed, unread = failed.Union(s.getFailedShares()), unread.Union(s.code.GetShape().GetAllShares().Subtract(spans[0].received))
 	}
-	return &SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers, Failed: failed, HasFormerHolders: s.hasFoundHolders()}, nil
+	return &SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers, Failed: failed, Unread: unread, HasFormerHolders: s.hasFoundHolders()}, nil
 }
 
 func (s *openSegment) hasFoundHolders() bool {

@@ -69,7 +69,8 @@ func PlantError(test testing.TB, shares *store.Store, id segment.ID, offset int6
 
 // StoreVerifiedShare adds share to shares, or replaces the present one, without a check against other shares.
 func StoreVerifiedShare(test testing.TB, shares *store.Store, descriptor segment.Descriptor, share []byte) {
-	_, err := shares.WriteRepaired(descriptor, 0, share, int64(len(share)), store.Replacement)
+	require.NoError(test, shares.Delete(descriptor.ComputeID()))
+	_, err := shares.WriteRepaired(descriptor, 0, share, int64(len(share)), store.Verified)
 	require.NoError(test, err)
 }
 

@@ -54,25 +54,20 @@ func (s *Scheduler) verifyMovedShares(ctx context.Context, task *task, entries [
 	return s.options.Scrubber.VerifyEntries(ctx, task.source.ID, unverified)
 }
 
-// checkDoubtfulLosses has the Scrubber check the segments of a round whose jobs cannot have shown that all holders agree: a
-// holder contradicted the others, or the shares of a move came from jobs that any server may have planned. The findings
-// keep a contradicting source from deleting its shares, so the check precedes the commit of a move.
+// checkDoubtfulLosses has the Scrubber check the segments of a round in which a holder contradicted the others, and so report it.
 func (s *Scheduler) checkDoubtfulLosses(ctx context.Context, task *task, losses []loss) {
 	s.mutex.Lock()
 	hasWrongHolder := task.hasWrongHolder
 	task.hasWrongHolder = false
-	hasLiveSource := task.isMove() && task.claimed.failureCount == 0
 	s.mutex.Unlock()
-	hasLiveSource = hasLiveSource && len(s.listLiveServers(task.source.Groups[s.zone:][:1])) > 0
+	if !hasWrongHolder || s.options.Scrubber == nil {
+		return
+	}
 	var entries []*catalog.IndexEntry
 	for _, loss := range losses {
-		if hasWrongHolder || hasLiveSource && loss.targets.IsEmpty() {
-			entries = append(entries, loss.entry)
-		}
+		entries = append(entries, loss.entry)
 	}
-	if len(entries) > 0 && s.options.Scrubber != nil {
-		if err := s.options.Scrubber.CheckEntries(ctx, task.source.ID, entries); err != nil {
-			s.options.Logger.Debug("check the holders of rebuilt shares", "placement", task.source.ID, "error", err)
-		}
+	if err := s.options.Scrubber.CheckEntries(ctx, task.source.ID, entries); err != nil {
+		s.options.Logger.Debug("check the holders of rebuilt shares", "placement", task.source.ID, "error", err)
 	}
 }

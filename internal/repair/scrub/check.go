@@ -50,6 +50,8 @@ type checkRun struct {
 	requiredServers []topology.ServerID
 	// isLimitedToVerifiable selects the segments with unverified shares and enough verified ones.
 	isLimitedToVerifiable bool
+	// comparedServers, if set, are the only holders: the source of a move and its successor.
+	comparedServers []topology.ServerID
 	// variation selects the helpers and dealers. It stays while jobs succeed, so that connections are reused.
 	variation atomic.Uint64
 
@@ -57,6 +59,8 @@ type checkRun struct {
 	isComplete, hasFinding bool
 	// uncheckable holds the segments with too few holders, which may have been deleted or moved since their listing.
 	uncheckable []segment.ID
+	// passed holds the segments whose holders have formed a codeword.
+	passed []segment.ID
 }
 
 func (c *CodewordChecker) newCheckRun(placement topology.PlacementID, suspects []topology.ServerID) *checkRun {
@@ -135,9 +139,12 @@ func (r *checkRun) checkChunk(ctx context.Context, entries []*catalog.IndexEntry
 		isMismatch := errors.Is(err, repair.ErrMismatch)
 		switch half := len(b.entries) / 2; {
 		case err == nil:
+			for _, entry := range b.entries {
+				r.passed = append(r.passed, entry.ID)
+			}
 		case ctx.Err() != nil || r.isPaused():
 			return cmp.Or(ctx.Err(), err)
-		case isMismatch && r.isLedgerFull(b):
+		case isMismatch && !r.ledger.getContents().hasRoom(b.entries[0].ID, true):
 			return errLedgerFull
 		case half > 0 && (isMismatch || errors.Is(err, errcode.ErrNotFound) || errors.Is(err, errcode.ErrCorrupt)):
 			if err = r.checkChunk(ctx, b.entries[:half], failures, failureCount); err == nil {
@@ -187,8 +194,8 @@ func (r *checkRun) findWrongHolders(ctx context.Context, b *batch) ([]topology.S
 		return mismatch.WrongHolders, err
 	}
 	if failure, isFailure := errors.AsType[*repair.JobError](err); isFailure && errors.Is(err, errcode.ErrInvalid) &&
-		slices.Contains(b.holders, failure.Server) {
-		// The holder's share has another length than the index states.
+		slices.Contains(b.holders, failure.Server) && r.comparedServers == nil {
+		// The holder's share has another length than the index states. A server of the previous release refuses every comparison.
 		return []topology.ServerID{failure.Server}, errors.Join(repair.ErrMismatch, err)
 	}
 	return nil, err
@@ -217,23 +224,19 @@ func (r *checkRun) replaceShares(ctx context.Context, b *batch) error {
 	return nil
 }
 
-// isLedgerFull reports whether the ledger may have no room for a finding in b.
-func (r *checkRun) isLedgerFull(b *batch) bool {
-	contents := r.ledger.getContents()
-	_, isKnown := contents.findFinding(b.entries[0].ID)
-	return contents.isFull() && (len(b.entries) > 1 || !isKnown)
-}
-
-// reportFinding stores a finding for the one segment of b in every group that holds it, or has a suspect.
+// reportFinding stores a finding for the one segment of b here, and in every group that holds it or has a suspect.
 func (r *checkRun) reportFinding(ctx context.Context, b *batch) error {
 	entry, groups := b.entries[0], r.listProbedGroups()
-	for _, suspect := range b.suspects {
+	finding := Finding{
+		Segment: entry.ID, Descriptor: entry.Descriptor, ShareLength: entry.ShareLength,
+		Suspects: slices.Concat(r.comparedServers, removeServers(b.suspects, r.comparedServers)), IsOwn: true, IsOfMovedShare: r.comparedServers != nil,
+	}
+	for _, suspect := range finding.Suspects {
 		groups = append(groups, suspect.Group)
 	}
 	r.hasFinding = true
 	r.options.Logger.Error("the shares of a segment do not form a codeword; run coset admin check --reported",
-		"placement", r.placement, "segment", entry.ID.String(), "suspects", b.suspects)
-	finding := Finding{Segment: entry.ID, Bucket: entry.Descriptor.Bucket, Suspects: b.suspects}
+		"placement", r.placement, "segment", entry.ID.String(), "suspects", finding.Suspects)
 	r.publishUpdate(ctx, &ledgerUpdate{ledgerContents: ledgerContents{Findings: []Finding{finding}}}, groups)
 	return ctx.Err()
 }

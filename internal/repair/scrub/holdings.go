@@ -104,6 +104,9 @@ func (r *checkRun) findHoldings(ctx context.Context, entries []*catalog.IndexEnt
 // findBatches returns one batch for each dimension and set of holders, in the order of their first entries. It leaves out
 // the servers that failures excludes.
 func (r *checkRun) findBatches(ctx context.Context, entries []*catalog.IndexEntry, failures repair.FailureCounts) (batches []*batch) {
+	if r.comparedServers != nil {
+		return r.listComparisonBatches(entries)
+	}
 	byKey := map[string]*batch{}
 	for _, held := range r.findHoldings(ctx, entries) {
 		r.isComplete = r.isComplete && !slices.ContainsFunc(held.holders, failures.IsExcluded)

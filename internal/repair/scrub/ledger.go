@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
@@ -23,9 +24,12 @@ import (
 const (
 	// ledgerFileName names a file that holds the CRC-32 of the rest, and then a ledgerContents in CBOR.
 	ledgerFileName = "scrub-ledger"
-	// maxFindingCount limits a ledger. At the limit, a pass waits at the next inconsistent segment.
+	// maxFindingCount limits a server's own findings, and separately those of others, so that false reports displace none.
+	// At the first limit, a pass waits at the next inconsistent segment.
 	maxFindingCount = 1024
 	maxSuspectCount = 64
+	// maxWriterLength exceeds the length of a name in a certificate.
+	maxWriterLength = 255
 	// maxPassCount is far above the placements of a group. Those with the lowest IDs, which have moved away, are dropped.
 	maxPassCount = 128
 )
@@ -33,9 +37,27 @@ const (
 // Finding is a segment whose shares do not form a codeword. Only a client can tell which of them are right.
 type Finding struct {
 	Segment segment.ID
-	Bucket  string
+	// Descriptor hashes to Segment, so no server can report a false bucket.
+	Descriptor  segment.Descriptor
+	ShareLength int64
 	// Suspects contradict the other holders, so either may be wrong. The list is empty if no large set of holders agrees.
 	Suspects []topology.ServerID `cbor:",omitempty"`
+	// IsOwn means that a check of this ledger's server has failed, and IsOfMovedShare that it was CompareShares. No other
+	// server can clear such a finding.
+	IsOwn, IsOfMovedShare bool `cbor:",omitempty"`
+}
+
+// selectValidFindings returns those of another server's findings that have the right descriptor, as reports.
+func selectValidFindings(findings []Finding) (valid []Finding) {
+	for _, finding := range findings[:min(len(findings), 2*maxFindingCount)] {
+		if finding.Descriptor.ComputeID() == finding.Segment && catalog.ValidateBucketName(finding.Descriptor.Bucket) == nil &&
+			len(finding.Descriptor.Writer) <= maxWriterLength {
+			finding.Suspects = finding.Suspects[:min(len(finding.Suspects), maxSuspectCount)]
+			finding.IsOwn, finding.IsOfMovedShare = false, false
+			valid = append(valid, finding)
+		}
+	}
+	return valid
 }
 
 // ledgerContents is what the scrub must remember. Every server of a group stores a copy, because any may become its coordinator.
@@ -71,21 +93,39 @@ func (l *ledgerContents) setPass(added pass) {
 	l.Passes = l.Passes[max(0, len(l.Passes)-maxPassCount):]
 }
 
-// addFinding keeps the earlier suspects of the segment, which a later check may have missed.
-func (l *ledgerContents) addFinding(added Finding) {
-	position, exists := l.findFinding(added.Segment)
-	if !exists {
-		if l.isFull() {
-			return
-		}
-		l.Findings = slices.Insert(l.Findings, position, Finding{Segment: added.Segment, Bucket: added.Bucket})
+// hasRoom reports whether addFinding would store a finding for id with the given IsOwn.
+func (l *ledgerContents) hasRoom(id segment.ID, isOwn bool) bool {
+	if position, exists := l.findFinding(id); exists && (l.Findings[position].IsOwn || !isOwn) {
+		return true
 	}
-	finding := &l.Findings[position]
-	suspects := slices.Concat(finding.Suspects, removeServers(added.Suspects, finding.Suspects))
-	finding.Suspects = suspects[:min(len(suspects), maxSuspectCount)]
+	count := 0
+	for position := range l.Findings {
+		if l.Findings[position].IsOwn == isOwn {
+			count++
+		}
+	}
+	return count < maxFindingCount
 }
 
-func (l *ledgerContents) isFull() bool { return len(l.Findings) >= maxFindingCount }
+// addFinding keeps the earlier suspects of the segment, which a later check may have missed. An own finding takes precedence.
+// It reports whether the segment had none.
+func (l *ledgerContents) addFinding(added Finding) (isNew bool) {
+	if !l.hasRoom(added.Segment, added.IsOwn) {
+		return false
+	}
+	position, exists := l.findFinding(added.Segment)
+	if !exists {
+		l.Findings = slices.Insert(l.Findings, position, added)
+	}
+	first, second := l.Findings[position], added
+	if added.IsOwn {
+		first, second = second, first
+	}
+	suspects := slices.Concat(first.Suspects, removeServers(second.Suspects, first.Suspects))
+	first.Suspects, first.IsOfMovedShare = suspects[:min(len(suspects), maxSuspectCount)], first.IsOfMovedShare || second.IsOfMovedShare
+	l.Findings[position] = first
+	return !exists
+}
 
 // ledger is one server's copy. Readers never wait for the disk.
 type ledger struct {

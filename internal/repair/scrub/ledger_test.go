@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -19,7 +20,7 @@ func TestLedgerSurvivesPowerLossAndIgnoresDamage(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	written := openLedger(fs)
 	written.updateContents(func(contents *ledgerContents) {
-		contents.addFinding(Finding{Segment: segment.ID{1}, Bucket: "genomes", Suspects: []topology.ServerID{{Group: 2, Slot: 3}}})
+		contents.addFinding(Finding{Segment: segment.ID{1}, Suspects: []topology.ServerID{{Group: 2, Slot: 3}}})
 		contents.setPass(pass{Placement: 7, Cursor: 100, End: 200})
 	})
 	crashed := fs.CrashClone(vfs.CrashCloneCfg{})
@@ -36,49 +37,82 @@ func TestLedgerSurvivesPowerLossAndIgnoresDamage(t *testing.T) {
 
 func newChecker(t *testing.T, self topology.ServerID) *CodewordChecker {
 	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(self)
-	return &CodewordChecker{options: Options{Credentials: credentials}, self: self, ledger: openLedger(vfs.NewMem()), dueTimes: map[segment.ID]time.Time{}}
+	return &CodewordChecker{options: Options{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}, self: self, ledger: openLedger(vfs.NewMem()), dueTimes: map[segment.ID]time.Time{}}
+}
+
+func newFinding(number int, suspects ...topology.ServerID) Finding {
+	descriptor := segment.Descriptor{Bucket: "genomes", UploadEpoch: uint64(number)}
+	return Finding{Segment: descriptor.ComputeID(), Descriptor: descriptor, Suspects: suspects}
+}
+
+// receiveUpdate passes update to the handler of c, as a request of sender.
+func receiveUpdate(t *testing.T, c *CodewordChecker, sender topology.ServerID, update ledgerUpdate) {
+	_, err := c.handleUpdate(t.Context(), &identity.Peer{Kind: identity.Server, Server: sender}, &update)
+	require.NoError(t, err)
+}
+
+func newReport(findings ...Finding) ledgerUpdate {
+	return ledgerUpdate{ledgerContents: ledgerContents{Findings: findings}}
+}
+
+func addOwnFinding(c *CodewordChecker, finding Finding) {
+	finding.IsOwn = true
+	c.applyUpdate(c.self, new(newReport(finding)))
 }
 
 func TestLiarClearsFindingOnlyOnOtherMembersOfItsGroup(t *testing.T) {
-	liar, suspect := topology.ServerID{Group: 1, Slot: 1}, topology.ServerID{Group: 1, Slot: 2}
-	finding := Finding{Segment: segment.ID{1}, Suspects: []topology.ServerID{suspect}}
-	for self, expectedCount := range map[topology.ServerID]int64{{Group: 1}: 0, suspect: 1, {Group: 2}: 1} {
+	liar, author, finding := topology.ServerID{Group: 1, Slot: 1}, topology.ServerID{Group: 1, Slot: 2}, newFinding(1)
+	for self, expectedCount := range map[topology.ServerID]int64{{Group: 1}: 0, author: 1, {Group: 2}: 1} {
 		c := newChecker(t, self)
-		c.applyUpdate(topology.ServerID{Group: 3}, &ledgerUpdate{ledgerContents: ledgerContents{Findings: []Finding{finding}}})
-		// It omits the suspect, claims a complete pass, and then clears the finding.
-		c.applyUpdate(liar, &ledgerUpdate{
-			ledgerContents: ledgerContents{Findings: []Finding{{Segment: finding.Segment}}, Passes: []pass{{Placement: 1, CheckedAt: 1}}},
+		if self == author {
+			addOwnFinding(c, finding)
+		}
+		// It claims a complete pass, and then clears the finding.
+		receiveUpdate(t, c, liar, ledgerUpdate{
+			ledgerContents: ledgerContents{Findings: []Finding{finding}, Passes: []pass{{Placement: 1, CheckedAt: 1}}},
 			Cleared:        []segment.ID{finding.Segment},
 		})
 		require.Equal(t, expectedCount, c.GetFindingCount(), self)
-		require.Equal(t, self == suspect, c.IsDisputed(segment.ID{2}), self)
-		require.Equal(t, expectedCount == 1, c.IsDisputed(finding.Segment), self)
 		require.Equal(t, self.Group == liar.Group, len(c.GetProgress().Passes) > 0, self)
 	}
 }
 
-func TestFullSuspectListDoesNotDisplaceOwnEntry(t *testing.T) {
-	self := topology.ServerID{Group: 1, Slot: 2}
-	c := newChecker(t, self)
-	var falseSuspects []topology.ServerID
-	for slot := range uint8(maxSuspectCount) {
-		falseSuspects = append(falseSuspects, topology.ServerID{Group: 99, Slot: slot})
+func TestFalseSuspectsDisplaceNoneOfAnOwnFinding(t *testing.T) {
+	c, suspect := newChecker(t, topology.ServerID{}), topology.ServerID{Group: 1, Slot: 2}
+	falseFinding := newFinding(1)
+	for slot := range uint8(2 * maxSuspectCount) {
+		falseFinding.Suspects = append(falseFinding.Suspects, topology.ServerID{Group: 99, Slot: slot})
 	}
-	for _, suspects := range [][]topology.ServerID{falseSuspects, {self}, falseSuspects} {
-		findings := []Finding{{Segment: segment.ID{1}, Suspects: suspects}}
-		c.applyUpdate(topology.ServerID{Group: 3}, &ledgerUpdate{ledgerContents: ledgerContents{Findings: findings}})
-	}
+	receiveUpdate(t, c, topology.ServerID{Group: 3}, newReport(falseFinding))
+	addOwnFinding(c, newFinding(1, suspect))
+	receiveUpdate(t, c, topology.ServerID{Group: 3}, newReport(falseFinding))
 	require.Len(t, c.ledger.getContents().Findings[0].Suspects, maxSuspectCount)
-	c.applyUpdate(topology.ServerID{Group: self.Group}, &ledgerUpdate{Cleared: []segment.ID{{1}}})
-	require.True(t, c.IsDisputed(segment.ID{255, 255}))
+	require.Contains(t, c.ledger.getContents().Findings[0].Suspects, suspect)
 }
 
-func TestFullLedgerDisputesEveryShare(t *testing.T) {
-	c, update := newChecker(t, topology.ServerID{}), &ledgerUpdate{}
-	for number := range maxFindingCount + 1 {
-		update.Findings = append(update.Findings, Finding{Segment: segment.ID{byte(number), byte(number >> 8)}})
+func TestFalseFindingsDisplaceNoOwnFinding(t *testing.T) {
+	c, liar, own := newChecker(t, topology.ServerID{}), topology.ServerID{Slot: 1}, newFinding(2*maxFindingCount)
+	var cleared []segment.ID
+	for first := 0; first < 2*maxFindingCount; first += maxFindingCount {
+		var findings []Finding
+		for number := range maxFindingCount {
+			finding := newFinding(first + number)
+			finding.IsOwn, finding.IsOfMovedShare = true, true
+			findings, cleared = append(findings, finding), append(cleared, finding.Segment)
+		}
+		receiveUpdate(t, c, liar, newReport(findings...))
 	}
-	c.applyUpdate(topology.ServerID{Group: 3}, update)
 	require.EqualValues(t, maxFindingCount, c.GetFindingCount())
-	require.True(t, c.IsDisputed(segment.ID{255, 255}))
+	addOwnFinding(c, own)
+	receiveUpdate(t, c, liar, ledgerUpdate{Cleared: cleared[:maxFindingCount]})
+	require.EqualValues(t, 1, c.GetFindingCount())
+	require.Equal(t, own.Segment, c.ledger.getContents().Findings[0].Segment)
+}
+
+func TestFalseBucketHidesNoFinding(t *testing.T) {
+	c, falseFinding := newChecker(t, topology.ServerID{}), newFinding(1)
+	falseFinding.Descriptor.Bucket = "other"
+	receiveUpdate(t, c, topology.ServerID{Group: 3}, newReport(falseFinding))
+	receiveUpdate(t, c, topology.ServerID{Group: 4}, newReport(newFinding(1)))
+	require.Equal(t, []Finding{newFinding(1)}, c.ledger.getContents().Findings)
 }

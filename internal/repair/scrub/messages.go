@@ -1,14 +1,14 @@
 package scrub
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/tinmoor/coset/internal/catalog"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -28,27 +28,17 @@ type ledgerUpdate struct {
 }
 
 var (
-	// startEndpoint also makes the receiver check its group's findings and unverified shares at once. It is for operators.
+	// startEndpoint also makes the receiver check its findings and its group's unverified shares at once. It is for operators.
 	startEndpoint  = transport.Endpoint[startRequest, struct{}]{Method: transport.RepairMethods + 9, Priority: transport.Interactive}
 	updateEndpoint = transport.Endpoint[ledgerUpdate, struct{}]{Method: transport.RepairMethods + 0x20, Priority: transport.Interactive}
 	ledgerEndpoint = transport.Endpoint[struct{}, ledgerContents]{Method: transport.RepairMethods + 0x21, Priority: transport.Interactive}
 )
 
-// callServers calls all servers concurrently, and returns the first of their errors.
-func callServers(ctx context.Context, servers []topology.ServerID, call func(context.Context, topology.ServerID) error) error {
+// sendUpdate ignores failures. A server that misses update gets it from mergeLedgers, or with the next check of the finding.
+func sendUpdate(ctx context.Context, client *transport.Client, servers []topology.ServerID, update *ledgerUpdate) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	errs := make([]error, len(servers))
-	var calls sync.WaitGroup
-	for position, server := range servers {
-		calls.Go(func() {
-			if err := call(ctx, server); err != nil {
-				errs[position] = fmt.Errorf("call the scrub on %s: %w", server, err)
-			}
-		})
-	}
-	calls.Wait()
-	return cmp.Or(errs...)
+	updateEndpoint.CallServers(ctx, client, servers, update, func(topology.ServerID, *struct{}, error) bool { return true })
 }
 
 // listCoordinators returns the lowest live slot of each group that has one.
@@ -66,7 +56,7 @@ func StartPasses(ctx context.Context, client *transport.Client, clusterMap *topo
 	return startChecks(ctx, client, clusterMap, clusterMap.Placements)
 }
 
-// RecheckFindings makes the coordinators check all findings and unverified shares now. client needs an operator's grant.
+// RecheckFindings makes the servers check all findings and unverified shares now. client needs an operator's grant.
 func RecheckFindings(ctx context.Context, client *transport.Client, clusterMap *topology.Map) error {
 	return startChecks(ctx, client, clusterMap, nil)
 }
@@ -83,49 +73,66 @@ func startChecks(ctx context.Context, client *transport.Client, clusterMap *topo
 			assigned[coordinator] = append(assigned[coordinator], placement.ID)
 		}
 	}
-	return callServers(ctx, coordinators, func(ctx context.Context, server topology.ServerID) error {
-		_, err := startEndpoint.Call(ctx, client, server, &startRequest{Placements: assigned[server]})
-		return err
-	})
-}
-
-// ClearFindings removes any findings for segments whose shares an administrator has all authenticated.
-func ClearFindings(ctx context.Context, client *transport.Client, clusterMap *topology.Map, segments []segment.ID) error {
-	findings, err := FetchFindings(ctx, client, clusterMap)
-	update := &ledgerUpdate{}
-	for _, finding := range findings {
-		if slices.Contains(segments, finding.Segment) {
-			update.Cleared = append(update.Cleared, finding.Segment)
-		}
-	}
-	if len(update.Cleared) == 0 {
-		return err
-	}
-	servers := client.GetCredentials().GetConfig().ListServers()
-	return callServers(ctx, slices.DeleteFunc(servers, func(server topology.ServerID) bool { return !clusterMap.GetServer(server).Up }),
-		func(ctx context.Context, server topology.ServerID) error {
-			_, err := updateEndpoint.Call(ctx, client, server, update)
-			return err
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, server := range listUpServers(client, clusterMap) {
+		calls.Go(func() error {
+			_, err := startEndpoint.Call(ctx, client, server, &startRequest{Placements: assigned[server]})
+			if err != nil && slices.Contains(coordinators, server) {
+				return fmt.Errorf("start the scrub on %s: %w", server, err)
+			}
+			return nil
 		})
+	}
+	return calls.Wait()
 }
 
-// FetchFindings returns the findings of all live coordinators. client needs an operator's grant.
-func FetchFindings(ctx context.Context, client *transport.Client, clusterMap *topology.Map) ([]Finding, error) {
-	merged, err := fetchLedgers(ctx, client, listCoordinators(clusterMap))
-	return merged.Findings, err
+func listUpServers(client *transport.Client, clusterMap *topology.Map) []topology.ServerID {
+	return slices.DeleteFunc(client.GetCredentials().GetConfig().ListServers(), func(server topology.ServerID) bool { return !clusterMap.GetServer(server).Up })
 }
 
-// fetchLedgers returns all findings and the newest passes of the servers that answer, and the first error of the others.
-func fetchLedgers(ctx context.Context, client *transport.Client, servers []topology.ServerID) (*ledgerContents, error) {
-	var mutex sync.Mutex
-	merged := &ledgerContents{}
-	return merged, callServers(ctx, servers, func(ctx context.Context, server topology.ServerID) error {
-		contents, err := ledgerEndpoint.Call(ctx, client, server, &struct{}{})
-		if err != nil {
-			return err
+// ClearFindings removes any findings for segments whose shares in the placement an administrator has all authenticated.
+func ClearFindings(ctx context.Context, client *transport.Client, clusterMap *topology.Map, segments []segment.ID) {
+	for cleared := range slices.Chunk(segments, maxFindingCount) {
+		sendUpdate(ctx, client, listUpServers(client, clusterMap), &ledgerUpdate{Cleared: cleared})
+	}
+}
+
+// FetchFindings returns one finding for each segment that any server reports. It asks all servers, because a lying coordinator
+// can omit a finding, or call its author down. It fails only if none answers. client needs an operator's grant.
+func FetchFindings(ctx context.Context, client *transport.Client) ([]Finding, error) {
+	findings := map[segment.ID]Finding{}
+	err := fetchLedgers(ctx, client, client.GetCredentials().GetConfig().ListServers(), func(contents *ledgerContents) {
+		for _, finding := range contents.Findings {
+			findings[finding.Segment] = finding
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
+	})
+	return slices.Collect(maps.Values(findings)), err
+}
+
+// fetchLedgers calls visit with the ledger of each server that answers, and fails if none does.
+func fetchLedgers(ctx context.Context, client *transport.Client, servers []topology.ServerID, visit func(*ledgerContents)) (failure error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	hasAnswer := false
+	ledgerEndpoint.CallServers(ctx, client, servers, &struct{}{}, func(server topology.ServerID, contents *ledgerContents, err error) bool {
+		if err == nil {
+			hasAnswer, failure, contents.Findings = true, nil, selectValidFindings(contents.Findings)
+			visit(contents)
+		} else if !hasAnswer {
+			failure = fmt.Errorf("fetch the scrub's findings from %s: %w", server, err)
+		}
+		return true
+	})
+	return failure
+}
+
+// mergeLedgers gives each of members, which are the group's live servers, what any of them remembers.
+func (c *CodewordChecker) mergeLedgers(ctx context.Context, members []topology.ServerID) {
+	merged := &ledgerContents{}
+	// The next merge covers a member that does not answer.
+	_ = fetchLedgers(ctx, c.options.Client, append(removeServers(members, []topology.ServerID{c.self}), c.self), func(contents *ledgerContents) {
 		for _, finding := range contents.Findings {
 			merged.addFinding(finding)
 		}
@@ -134,14 +141,7 @@ func fetchLedgers(ctx context.Context, client *transport.Client, servers []topol
 				merged.setPass(fetched)
 			}
 		}
-		return nil
 	})
-}
-
-// mergeLedgers gives each of members, which are the group's live servers, what any of them remembers.
-func (c *CodewordChecker) mergeLedgers(ctx context.Context, members []topology.ServerID) {
-	// The next merge covers a member that does not answer.
-	merged, _ := fetchLedgers(ctx, c.options.Client, append(removeServers(members, []topology.ServerID{c.self}), c.self))
 	merged.Passes = slices.DeleteFunc(merged.Passes, func(fetched pass) bool {
 		return fetched.StepCount < c.ledger.getContents().getPass(fetched.Placement).StepCount
 	})
@@ -160,27 +160,16 @@ func (c *CodewordChecker) mergeLedgers(ctx context.Context, members []topology.S
 func (c *CodewordChecker) publishUpdate(ctx context.Context, update *ledgerUpdate, otherGroups []topology.GroupID) {
 	c.applyUpdate(c.self, update)
 	groups := slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(otherGroups), c.self.Group))))
-	servers := removeServers(c.listLiveServers(groups...), []topology.ServerID{c.self})
-	// A server that misses the update gets it from mergeLedgers, or with the next check of the finding.
-	_ = callServers(ctx, servers, func(ctx context.Context, server topology.ServerID) error {
-		_, err := updateEndpoint.Call(ctx, c.options.Client, server, update)
-		return err
-	})
+	sendUpdate(ctx, c.options.Client, removeServers(c.listLiveServers(groups...), []topology.ServerID{c.self}), update)
 }
 
-// applyUpdate takes findings from any server, and passes only from this group. So one lying server cannot clear a finding in
-// another group, nor on a suspect: there, its claim only makes the finding due for a check.
+// applyUpdate takes findings from any server, and passes only from this group. So a lying server cannot clear a finding in
+// another group, nor on its author: there, its claim only makes the finding due for a check.
 func (c *CodewordChecker) applyUpdate(sender topology.ServerID, update *ledgerUpdate) {
 	c.ledger.updateContents(func(contents *ledgerContents) {
 		for _, finding := range update.Findings {
-			if _, exists := contents.findFinding(finding.Segment); !exists && !contents.isFull() {
+			if contents.addFinding(finding) {
 				c.setDueTime(finding.Segment, time.Now().Add(c.getDelay(verificationDelay)))
-			}
-			contents.addFinding(finding)
-			// A liar can report maxSuspectCount other suspects first. This server's own entry then displaces the last of them.
-			if position, exists := contents.findFinding(finding.Segment); exists && c.isSuspect(finding) && !c.isSuspect(contents.Findings[position]) {
-				stored := &contents.Findings[position]
-				stored.Suspects = slices.Concat([]topology.ServerID{c.self}, stored.Suspects[:maxSuspectCount-1])
 			}
 		}
 		for _, id := range update.Cleared {
@@ -189,7 +178,7 @@ func (c *CodewordChecker) applyUpdate(sender topology.ServerID, update *ledgerUp
 				continue
 			}
 			c.setDueTime(id, time.Time{})
-			if sender == c.self || sender.Group == c.self.Group && !c.isSuspect(contents.Findings[position]) {
+			if sender == c.self || sender.Group == c.self.Group && !contents.Findings[position].IsOwn {
 				contents.Findings = slices.Delete(contents.Findings, position, position+1)
 			}
 		}
@@ -213,9 +202,11 @@ func (c *CodewordChecker) handleUpdate(_ context.Context, peer *identity.Peer, u
 	if len(update.Findings)+len(update.Cleared) > maxFindingCount || len(update.Passes) > maxPassCount {
 		return nil, errcode.New(errcode.Invalid, "a ledger update exceeds %d findings or %d passes", maxFindingCount, maxPassCount)
 	}
-	for _, finding := range update.Findings {
-		if err := catalog.ValidateBucketName(finding.Bucket); err != nil {
-			return nil, err
+	update.Findings = selectValidFindings(update.Findings)
+	for _, id := range update.Cleared {
+		contents := c.ledger.getContents()
+		if position, exists := contents.findFinding(id); exists && sender == c.self && contents.Findings[position].IsOfMovedShare {
+			c.options.Store.DropCorrupt(id, fmt.Errorf("it differs from the share of its successor, which %s has authenticated", peer.Name))
 		}
 	}
 	previousCount := c.GetFindingCount()
@@ -240,6 +231,8 @@ func (c *CodewordChecker) handleStart(_ context.Context, peer *identity.Peer, re
 	if err := peer.RequireOperator(); err != nil {
 		return nil, err
 	}
+	c.setFindingsDue()
+	defer wait.SendSignal(c.wakeup)
 	if c.isPaused() || !c.options.IsCoordinator() {
 		return nil, errcode.New(errcode.Unavailable, "repair is paused, or this server is not its group's coordinator")
 	}
@@ -251,8 +244,6 @@ func (c *CodewordChecker) handleStart(_ context.Context, peer *identity.Peer, re
 			}
 		})
 	}
-	c.setFindingsDue()
 	c.isMergeRequested.Store(true)
-	wait.SendSignal(c.wakeup)
 	return &struct{}{}, nil
 }

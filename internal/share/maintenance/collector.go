@@ -43,15 +43,15 @@ type Options struct {
 	ProbeServer func(context.Context, topology.ServerID, *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error)
 	// IsFull reports whether the disk needs the space of the quarantined shares.
 	IsFull func() bool
-	// IsDisputed, if set, reports whether a codeword check doubts the verified shares of a segment. Its moved share is kept meanwhile.
-	IsDisputed func(segment.ID) bool
+	// CompareShares returns those of ids whose shares are equal on this server and on successor, a server of placement.
+	CompareShares func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID
 }
 
 // Collector is the only code that erases shares. New shares, the dead log, sweeps and the quarantine all feed one queue, and one
 // goroutine asks for the statements on the shares that are due and applies them.
 type Collector struct {
 	Options
-	signal, compactionSignal chan struct{}
+	signal, compactionSignal, comparisonSignal chan struct{}
 
 	// Only the goroutine of Run uses these, except where they say otherwise.
 	deadLog deadLog
@@ -68,11 +68,16 @@ type Collector struct {
 	barrier barrier
 	// leaving holds the moved shares whose last statement is in transit. It is replaced, never modified.
 	leaving map[segment.ID]bool
+	// uncompared holds the moved shares that wait for CompareShares.
+	uncompared map[segment.ID]move
 }
 
 // NewCollector returns a Collector, which does nothing until Run.
 func NewCollector(options Options) *Collector {
-	return &Collector{Options: options, sweep: sweep{quota: sweepQuota}, signal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1)}
+	return &Collector{
+		Options: options, sweep: sweep{quota: sweepQuota}, uncompared: map[segment.ID]move{},
+		signal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1), comparisonSignal: make(chan struct{}, 1),
+	}
 }
 
 // Run collects and maintains the store until ctx ends.
@@ -81,6 +86,7 @@ func (c *Collector) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { c.runCheckpoints(ctx) })
 	tasks.Go(func() { c.runCompactions(ctx) })
+	tasks.Go(func() { c.runComparisons(ctx) })
 	c.loadDeadLogState()
 	c.sweep.saved = store.LoadState[sweepState](c.Store, sweepStateName)
 	defer c.stopSweep()

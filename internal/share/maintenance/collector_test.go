@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -55,10 +56,18 @@ type script struct {
 	wasTrimmed bool
 	// verified and unverified hold the slots of the successor group that have the share.
 	verified, unverified []uint8
-	isFull, isDisputed   bool
+	isFull               bool
+	// hasOtherShare makes the comparison with the successor fail.
+	hasOtherShare bool
+	// placement, unless 0, replaces successorPlacement.
+	placement topology.PlacementID
 	// whileInTransit, if set, is called after a classification has read state.
 	whileInTransit func()
+	// whileComparing, if set, is called after a comparison has read hasOtherShare.
+	whileComparing func()
 }
+
+func (s *script) getPlacement() topology.PlacementID { return cmp.Or(s.placement, successorPlacement) }
 
 // fixture is a Collector of g00s00 in virtual time.
 type fixture struct {
@@ -80,7 +89,7 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 		f.Collector = NewCollector(Options{
 			Credentials: credentials, Store: openStoreWithShare(t, f.device.GetFS(), "/data/shares"), Catalog: f, Logger: slog.New(slog.DiscardHandler),
 			ProbeServer: f.probeServer, IsFull: func() bool { return f.script.Load().isFull },
-			IsDisputed: func(id segment.ID) bool { return id == shareID && f.script.Load().isDisputed },
+			CompareShares: f.compareShares,
 		})
 		f.restartCollector()
 		defer func() { f.stop() }()
@@ -113,7 +122,7 @@ func (f *fixture) getSweepInterval() time.Duration {
 }
 
 func (f *fixture) GetCachedMap() *topology.Map {
-	return &topology.Map{FirstOpenEpoch: firstOpenEpoch, Placements: []topology.Placement{{ID: successorPlacement, Groups: []topology.GroupID{5, 1, 2, 3, 4}}}}
+	return &topology.Map{FirstOpenEpoch: firstOpenEpoch, Placements: []topology.Placement{{ID: f.script.Load().getPlacement(), Groups: []topology.GroupID{5, 1, 2, 3, 4}}}}
 }
 
 func (f *fixture) ListDeadSegments(_ context.Context, _ topology.GroupID, cursor uint64) (*catalog.DeadLogPage, error) {
@@ -128,7 +137,7 @@ func (f *fixture) ClassifyShares(_ context.Context, _ topology.GroupID, shares [
 		f.asked.Store(share.ID, true)
 		statement := catalog.Statement{ID: share.ID, State: catalog.ShareLive}
 		if share.ID == shareID {
-			statement.State, statement.Placement = current.state, successorPlacement
+			statement.State, statement.Placement = current.state, current.getPlacement()
 		}
 		statements = append(statements, statement)
 	}
@@ -148,6 +157,17 @@ func (f *fixture) probeServer(_ context.Context, server topology.ServerID, _ *sh
 		response.AddShare(0, isUnverified)
 	}
 	return response, nil
+}
+
+func (f *fixture) compareShares(_ context.Context, _ topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID {
+	current := f.script.Load()
+	if current.whileComparing != nil {
+		current.whileComparing()
+	}
+	if current.hasOtherShare || successor != (topology.ServerID{Group: 5}) {
+		return nil
+	}
+	return ids
 }
 
 // The states of shareID in the store.
@@ -185,10 +205,10 @@ func TestCollectorErasesOnlyOnARecord(t *testing.T) {
 		"absent":                   {script{state: catalog.ShareAbsent}, quarantined},
 		"absent after a move":      {script{state: catalog.ShareAbsent, deadLog: named}, erased},
 		"moved away":               {script{state: catalog.ShareMovedAway, deadLog: named, verified: []uint8{0}}, erased},
-		"move disputed":            {script{state: catalog.ShareMovedAway, deadLog: named, verified: []uint8{0}, isDisputed: true}, stored},
+		"successor differs":        {script{state: catalog.ShareMovedAway, deadLog: named, verified: []uint8{0}, hasOtherShare: true}, stored},
 		"successor missing":        {script{state: catalog.ShareMovedAway, deadLog: named, verified: others[1:]}, stored},
 		"successor unverified":     {script{state: catalog.ShareMovedAway, deadLog: named, verified: others[1:], unverified: []uint8{0, 1}}, stored},
-		"only the successor lacks": {script{state: catalog.ShareMovedAway, deadLog: named, verified: others}, erased},
+		"only the successor lacks": {script{state: catalog.ShareMovedAway, deadLog: named, verified: others}, stored},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -202,9 +222,9 @@ func TestCollectorErasesOnlyOnARecord(t *testing.T) {
 	}
 }
 
-// The segment starts to move back, and a probe arrives, while one of the two statements is in transit.
+// The segment starts to move back, and a probe arrives, while one of the three statements is in transit. The first leads to the comparison.
 func TestShareThatAProbeHasFoundIsNotErased(t *testing.T) {
-	for probedStatement, expected := range []string{stored, erased} {
+	for probedStatement, expected := range []string{stored, stored, erased} {
 		runFixture(t, func(f *fixture) {
 			var statementCount atomic.Int64
 			var wasFound atomic.Bool
@@ -218,6 +238,31 @@ func TestShareThatAProbeHasFoundIsNotErased(t *testing.T) {
 			require.Equal(t, expected == stored, wasFound.Load())
 		})
 	}
+}
+
+// The segment moves back, and then to the same group again, which now has another share.
+func TestComparisonHoldsForOnePlacement(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		moved := script{state: catalog.ShareMovedAway, deadLog: []catalog.Statement{movedAway}, verified: []uint8{0}}
+		movedAgain := moved
+		movedAgain.placement, movedAgain.hasOtherShare = successorPlacement+2, true
+		moved.whileComparing = func() { f.script.Store(&movedAgain) }
+		f.applyScript(moved, 3*time.Minute)
+		f.requireState(stored)
+		require.EqualValues(t, 1, f.CountRegisteredShares())
+	})
+}
+
+func TestShareOfAnUnfinishedWriteIsNotRegistered(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		unfinished := segment.Descriptor{Bucket: "genomes", Dimension: 54, UploadEpoch: firstOpenEpoch}
+		_, err := f.Store.Write(unfinished, store.FromClient, 0, make([]byte, segment.KeyBlockSize), segment.KeyBlockSize)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		require.EqualValues(t, 1, f.CountRegisteredShares())
+		f.ObserveProbe([]segment.ID{unfinished.ComputeID()})
+		require.EqualValues(t, 2, f.CountRegisteredShares())
+	})
 }
 
 func TestProbesCannotDelayTheErasureOfAMovedShare(t *testing.T) {

@@ -3,7 +3,6 @@ package maintenance
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -11,16 +10,21 @@ import (
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // successorProbeTimeout is the time after which a silent server verifies nothing.
 const successorProbeTimeout = 2 * time.Second
 
-// eraseMovedShares erases those of shares whose move this server has verified, and returns the others. Such a share may be the
-// only right one of its index, and lets the scrub verify or correct its successor.
+// move names the placement of a segment that has left this server, and its server with this server's share index.
+type move struct {
+	placement topology.PlacementID
+	successor topology.ServerID
+}
+
+// eraseMovedShares erases those of shares whose move this server has verified, and returns the others.
 func (c *Collector) eraseMovedShares(ctx context.Context, shares []*dueShare) (retained []*dueShare, err error) {
-	isDisputed := func(share *dueShare) bool { return c.IsDisputed != nil && c.IsDisputed(share.id) }
-	isVerified := c.verifyMoves(ctx, slices.DeleteFunc(slices.Clone(shares), isDisputed))
+	isVerified := c.verifyMoves(ctx, shares)
 	if verified := slices.DeleteFunc(slices.Clone(shares), func(share *dueShare) bool { return !isVerified[share.id] }); len(verified) > 0 {
 		c.withLock(func() { c.leaving = isVerified })
 		defer c.withLock(func() { c.leaving = nil })
@@ -30,7 +34,7 @@ func (c *Collector) eraseMovedShares(ctx context.Context, shares []*dueShare) (r
 	}
 	var erasure store.Erasure
 	for _, share := range shares {
-		if isVerified[share.id] && share.statement.State == catalog.ShareMovedAway {
+		if isVerified[share.id] && share.statement.State == catalog.ShareMovedAway && share.statement.Placement == share.equalPlacement {
 			erasure.Moved = append(erasure.Moved, share.id)
 		} else {
 			retained = append(retained, share)
@@ -39,61 +43,99 @@ func (c *Collector) eraseMovedShares(ctx context.Context, shares []*dueShare) (r
 	return retained, c.eraseShares(erasure)
 }
 
-// verifyMoves returns the segments of which the successor group has a verified share of this server's index, or all the other
-// shares, from which it can rebuild that one. So no single server of that group keeps a share from being erased. One that claims
-// a share falsely loses that of its own index and, if exactly one other member lacks a verified share, that one.
+// verifyMoves returns the segments whose successor has a verified share that equals this server's, and queues the comparisons
+// that are still needed. The successor's mark alone is no evidence: three lying holders can get a wrong share verified. It
+// suffices only where this server has no verified share, because the same check could replace an unverified one.
 func (c *Collector) verifyMoves(ctx context.Context, shares []*dueShare) map[segment.ID]bool {
 	config, self, clusterMap := c.Credentials.GetConfig(), c.Credentials.GetSelf(), c.Catalog.GetCachedMap()
-	moved := map[topology.GroupID][]segment.ID{}
+	if clusterMap == nil {
+		return nil
+	}
+	moves := map[move][]*dueShare{}
 	for _, share := range shares {
-		if clusterMap == nil {
-			break
-		}
 		placement := clusterMap.FindPlacement(share.statement.Placement)
 		if placement != nil && placement.Validate(config) == nil && placement.Groups[self.Zone] != self.Server.Group {
-			moved[placement.Groups[self.Zone]] = append(moved[placement.Groups[self.Zone]], share.id)
+			key := move{placement.ID, topology.ServerID{Group: placement.Groups[self.Zone], Slot: self.Server.Slot}}
+			moves[key] = append(moves[key], share)
 		}
 	}
 	isVerified := map[segment.ID]bool{}
-	for group, ids := range moved {
-		successor := topology.ServerID{Group: group, Slot: self.Server.Slot}
-		others := slices.DeleteFunc(config.ListGroupServers(group), func(server topology.ServerID) bool { return server == successor })
-		for _, holders := range [][]topology.ServerID{{successor}, others} {
-			for _, id := range c.listVerifiedShares(ctx, holders, ids) {
-				isVerified[id] = true
+	for key, moved := range moves {
+		for _, share := range c.selectVerifiedShares(ctx, key.successor, moved) {
+			if info, isStored := c.Store.Stat(share.id); !isStored || !info.UnverifiedSince.IsZero() {
+				share.equalPlacement = key.placement
 			}
-			ids = slices.DeleteFunc(ids, func(id segment.ID) bool { return isVerified[id] })
+			if share.equalPlacement == key.placement {
+				isVerified[share.id] = true
+			} else {
+				c.withLock(func() { c.uncompared[share.id] = key })
+			}
 		}
+		wait.SendSignal(c.comparisonSignal)
 	}
 	return isVerified
 }
 
-// listVerifiedShares returns those of ids of which each of servers says that it holds a verified share.
-func (c *Collector) listVerifiedShares(ctx context.Context, servers []topology.ServerID, ids []segment.ID) (verified []segment.ID) {
-	if len(ids) == 0 {
-		return nil
-	}
+// selectVerifiedShares returns those of shares of which server says that it holds a verified one.
+func (c *Collector) selectVerifiedShares(ctx context.Context, server topology.ServerID, shares []*dueShare) (verified []*dueShare) {
 	ctx, cancel := context.WithTimeout(ctx, successorProbeTimeout)
 	defer cancel()
-	responses := make([]*shareapi.ProbeResponse, len(servers))
-	var probes sync.WaitGroup
-	for index, server := range servers {
-		probes.Go(func() {
-			var err error
-			if responses[index], err = c.ProbeServer(ctx, server, &shareapi.ProbeRequest{Segments: ids}); err != nil {
-				responses[index] = new(shareapi.ProbeResponse)
-				cancel()
-			}
-		})
+	request := &shareapi.ProbeRequest{}
+	for _, share := range shares {
+		request.Segments = append(request.Segments, share.id)
 	}
-	probes.Wait()
-	for position, id := range ids {
-		isLacking := func(response *shareapi.ProbeResponse) bool {
-			return !response.IsStored(position) || response.IsUnverified(position)
-		}
-		if !slices.ContainsFunc(responses, isLacking) {
-			verified = append(verified, id)
+	response, err := c.ProbeServer(ctx, server, request)
+	for position, share := range shares {
+		if err == nil && response.IsStored(position) && !response.IsUnverified(position) {
+			verified = append(verified, share)
 		}
 	}
 	return verified
+}
+
+// runComparisons makes each share due that equals its successor's. The others are queued again with their next statement.
+func (c *Collector) runComparisons(ctx context.Context) {
+	for ctx.Err() == nil {
+		key, ids := c.selectUncompared()
+		if len(ids) == 0 {
+			_ = wait.SleepUntilSignal(ctx, maxRetainedDelay, c.comparisonSignal)
+			continue
+		}
+		equal := c.CompareShares(ctx, key.placement, key.successor, ids)
+		c.withLock(func() {
+			for _, id := range ids {
+				delete(c.uncompared, id)
+			}
+			c.queueSharesLocked(equal, 0, func(share *queuedShare) { share.equalPlacement = key.placement })
+		})
+		wait.SendSignal(c.signal)
+	}
+}
+
+// selectUncompared returns up to classifyBatchSize segments of one move.
+func (c *Collector) selectUncompared() (selected move, ids []segment.ID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for id, key := range c.uncompared {
+		if len(ids) == 0 || key == selected {
+			if selected, ids = key, append(ids, id); len(ids) == classifyBatchSize {
+				break
+			}
+		}
+	}
+	return selected, ids
+}
+
+// CountRegisteredShares counts the stored shares, except those of writes that are unfinished or have failed. On a server in no
+// placement, each of them waits for its successor.
+func (c *Collector) CountRegisteredShares() int64 {
+	var unregistered []segment.ID
+	c.withLock(func() {
+		for id, share := range c.queue.byID {
+			if share.isNew || !share.unknownAt.IsZero() && !share.isInDeadLog {
+				unregistered = append(unregistered, id)
+			}
+		}
+	})
+	return c.Store.GetUsage().ShareCount - int64(len(slices.DeleteFunc(unregistered, func(id segment.ID) bool { return !c.isStored(id) })))
 }

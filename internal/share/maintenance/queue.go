@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // maxQueueLength bounds the memory of the queue. Sweeps find the shares beyond it.
@@ -21,6 +22,8 @@ type queuedShare struct {
 	deadLogCursor uint64
 	// retryDelay is the last delay of a share that waits for its successor.
 	retryDelay time.Duration
+	// equalPlacement is the placement whose share was found equal to this one. A segment never returns to a placement.
+	equalPlacement topology.PlacementID
 	// abandonAt is the earliest time for excluding the registration of a segment that the catalog does not know.
 	abandonAt time.Time
 	// unknownAt is when the catalog first said so, and abandonedAt when it was asked for the exclusion.

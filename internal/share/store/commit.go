@@ -122,7 +122,7 @@ func (s *Store) commitStaging(key stagingKey, descriptor *segment.Descriptor, st
 	case err != nil || isStored && !key.origin.isReplacing():
 		return err
 	case isStored:
-		err = s.replaceRecord(added, key.origin)
+		err = s.replaceRecord(added)
 	default:
 		err = s.commitRecords(added)
 	}

@@ -50,7 +50,11 @@ func (w *workload) run(store *Store) {
 	const deletedLength = segment.KeyBlockSize + 150*segment.BlockSize
 	for index, length := range []int{smallLength, deletedLength, largeLength, deletedLength, smallLength, largeLength} {
 		share := newShare(index, length)
-		w.writeShare(store, share, Verified)
+		mode := Verified
+		if index == 5 {
+			mode = Unverified
+		}
+		w.writeShare(store, share, mode)
 		if length == deletedLength {
 			_ = w.deleteShare(store, share)
 			_ = store.Compact()

@@ -76,7 +76,7 @@ func TestDamagedQuarantinedShareIsNotRestored(t *testing.T) {
 func TestErasureOfASegmentIncludesItsQuarantinedShares(t *testing.T) {
 	first, fs := newShare(1, largeLength), vfs.NewCrashableMem()
 	store, second := openStore(t, fs), newShare(1, smallLength).scramble()
-	first.requireWritten(t, store)
+	first.requireRepaired(t, store, Unverified)
 	second.requireRepaired(t, store, Replacement)
 	require.NoError(t, store.Quarantine(Unknown, first.id))
 	require.Len(t, store.ListQuarantined(), 2)

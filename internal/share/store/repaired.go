@@ -16,7 +16,7 @@ const (
 	Verified RepairMode = iota
 	// Unverified gives the share an UnverifiedSince, which is durable with it, whatever the modes of its other ranges.
 	Unverified
-	// Replacement is Verified for a share that supersedes the stored one when it is complete, and quarantines that.
+	// Replacement is Verified for a share that supersedes the stored, unverified one when it is complete, and quarantines that.
 	// A crash leaves one of the two stored. Its ranges do not combine with those of the other modes.
 	Replacement
 	// UnverifiedReplacement is Replacement for a range that is Unverified.
@@ -35,15 +35,15 @@ func (s *Store) WriteRepaired(descriptor segment.Descriptor, offset int64, data 
 	})
 }
 
-// replaceRecord quarantines the stored share and appends added. The caller holds the share's commit lock.
-func (s *Store) replaceRecord(added inlineRecord, origin Origin) error {
+// replaceRecord quarantines the stored share, unless that is verified, and appends added. The caller holds the share's commit lock.
+func (s *Store) replaceRecord(added inlineRecord) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	previous, err := s.findRecords([]segment.ID{added.id})
 	if err != nil {
 		return err
 	}
-	if origin == fromQuarantine && len(previous) > 0 && previous[0].entry.unverifiedSince == 0 {
+	if len(previous) > 0 && previous[0].entry.unverifiedSince == 0 {
 		return newVerifiedShareError(added.id)
 	}
 	if _, err := s.copyToQuarantine(Replaced, previous); err != nil {

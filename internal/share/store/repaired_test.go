@@ -69,3 +69,22 @@ func TestReplacementSupersedesAndQuarantinesTheStoredShare(t *testing.T) {
 		require.False(t, bytes.Contains(readAllFiles(t, crashed), wrong.data[100:132]))
 	}
 }
+
+// The share is verified while the ranges of its replacement arrive.
+func TestVerifiedShareIsNeverReplaced(t *testing.T) {
+	for _, length := range []int64{smallLength, largeLength} {
+		for _, mode := range []RepairMode{Replacement, UnverifiedReplacement} {
+			store, right := openStore(t, vfs.NewMem()), newShare(1, int(length))
+			wrong := right.scramble()
+			right.requireRepaired(t, store, Unverified)
+			_, err := store.WriteRepaired(wrong.descriptor, 0, wrong.data[:segment.KeyBlockSize], length, mode)
+			require.NoError(t, err)
+			info, _ := store.Stat(right.id)
+			require.NoError(t, store.MarkVerified(right.id, info.Generation))
+			_, err = store.WriteRepaired(wrong.descriptor, segment.KeyBlockSize, wrong.data[segment.KeyBlockSize:], length, mode)
+			require.ErrorIs(t, err, errcode.ErrExists)
+			right.requireReadable(t, store)
+			require.Equal(t, Usage{ShareCount: 1, ShareBytes: length}, store.GetUsage())
+		}
+	}
+}

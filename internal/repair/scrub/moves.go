@@ -1,0 +1,49 @@
+package scrub
+
+import (
+	"context"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// CompareShares returns those of ids, which have moved to placement, whose shares are equal on this server and on successor.
+// It records a finding for each that differs. The evidence is a check of these two servers alone, which this server
+// coordinates and decides. So a third server can fail it, as a dealer, but cannot make it pass.
+func (c *CodewordChecker) CompareShares(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID {
+	contents := c.ledger.getContents()
+	var entries []*catalog.IndexEntry
+	for _, id := range ids {
+		position, hasFinding := contents.findFinding(id)
+		if info, isStored := c.options.Store.Stat(id); isStored && (!hasFinding || !contents.Findings[position].IsOfMovedShare) {
+			entries = append(entries, &catalog.IndexEntry{ID: id, Descriptor: info.Descriptor, ShareLength: info.Length})
+		}
+	}
+	if c.isPaused() {
+		return nil
+	}
+	run := c.newCheckRun(placement, nil)
+	run.comparedServers = []topology.ServerID{c.self, successor}
+	if err := run.checkEntries(ctx, entries); err != nil {
+		c.options.Logger.Debug("compare moved shares", "placement", placement, "successor", successor, "error", err)
+	}
+	return run.passed
+}
+
+// listComparisonBatches returns one batch of comparedServers for each dimension.
+func (r *checkRun) listComparisonBatches(entries []*catalog.IndexEntry) (batches []*batch) {
+	for _, dimension := range r.config.ListDimensions() {
+		b := &batch{holders: r.comparedServers}
+		b.code, _ = r.config.GetCode(dimension) // It accepts each of ListDimensions.
+		for _, entry := range entries {
+			if entry.Descriptor.Dimension == dimension {
+				b.entries = append(b.entries, entry)
+			}
+		}
+		if len(b.entries) > 0 {
+			batches = append(batches, b)
+		}
+	}
+	return batches
+}

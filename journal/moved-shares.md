@@ -1,0 +1,47 @@
+# When the source of a move erases its share
+
+## Problem
+
+A source erased its share once the new group called its own verified, unless a finding disputed that. Three holders of one group can plan a move's job
+without the source and one honest holder, so that a wrong zone is verified. They can also request the commit, so that no honest coordinator ever looks.
+`TestThreeLiarsLoseNoFileOverTwoMoves` does that for two zones. Before the change, the first read failed with "no subset of 25 shares is authentic".
+
+The fault was the direction of the evidence: erasure needed the *absence* of a finding, and there were four ways to suppress one.
+
+## Options
+
+Share reads per moved segment are counted from the plans, at the default code. The move itself reads 75.
+
+| Option | Reads | Verdict |
+|---|---|---|
+| Close each way to suppress a finding | 0 | The next way loses files again |
+| Verify a move only at a tolerance of 6 or more | 0 | A move after a group's loss can never have it, and a target cannot know whether the source is really down |
+| The source sends its successor a hash | 30 | One trunk would show a function of 14 indexes, against P3 |
+| Each source scrubs the whole placement | 1,140 | Too slow, and it passes if the placement holds one wrong codeword that agrees with this source |
+| All sources verify one shared check | 90 | Needs a coordinator, which can lie, a fallback, and a cache of evidence |
+| Each source runs the codeword check with only its successor | 30 | Chosen. Two servers of one index get the same mask, so the check is a private test of equality |
+
+The proof no longer counts liars: an index that is right on an honest server stays so, unless its successor lies.
+
+## What it removed
+
+- `IsDisputed`, with its three rules, and the scrub before the commit of a move.
+- The rule that the 14 other members of the new group stand in for a missing successor. Liars can keep a successor empty, and fill it with a wrong share once its
+  source is gone. The price is that a drain waits for a new server that is down.
+- The protection of suspects in the ledger. A finding now belongs to the server whose check failed, has a quota of its own, and is fetched from every server.
+
+`admin drain` used to say that the disks can be wiped as soon as the catalog had switched. That made the kept shares worthless, so it now waits for them.
+
+## Wrong guesses
+
+- A plan of one helper and one witness of the same index was invalid. The refusal counted as a mismatch, which would also have made every server of the
+  previous release cause a false finding. In a comparison it is now only a failure.
+- A source with a wrong share would have kept its finding for ever, since three liars can make all 75 other shares one wrong codeword. It now drops its share when
+  an administrator has authenticated those 75. That check used to pass over slow servers, so it now says which shares it has read.
+
+## Also fixed
+
+| Fault | Fix | Test |
+|---|---|---|
+| A finding kept the bucket of its first report | It carries the descriptor, which hashes to the segment ID | `TestFalseBucketHidesNoFinding` |
+| A share that became verified during its replacement was replaced | The store refuses under its lock | `TestVerifiedShareIsNeverReplaced` |

@@ -1,0 +1,139 @@
+package liars
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/admin/filecheck"
+	"github.com/tinmoor/coset/internal/admin/fleet"
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// addCoordinatedErrors adds to the shares of f.ignored, which are slots 1 to 3 of one group, the symbols of a codeword that is
+// zero outside that group and targetZone, and in that group's other slots but 4.
+func (f *fixture) addCoordinatedErrors(targetZone int) {
+	shape, liars := f.config.Shape, f.config.GetShareIndexes(f.ignored)
+	helpers := shape.SelectIndependent(shape.GetAllShares().Subtract(shape.GetZoneShares(targetZone)).Subtract(liars).ListIndexes(), f.config.Dimension)
+	code, err := f.config.GetCode(f.config.Dimension)
+	require.NoError(f.t, err)
+	coefficients, err := code.GetRepairCoefficients(helpers, liars)
+	require.NoError(f.t, err)
+	column := slices.Index(helpers.ListIndexes(), shape.GetIndex(int(f.ignored[0].Group), 4))
+	for row, liar := range f.ignored {
+		for _, entry := range f.entries {
+			repairtest.PlantError(f.t, f.GetServer(liar).Store, entry.ID, segment.KeyBlockSize, coefficients[row][column])
+		}
+	}
+}
+
+// forgeWrongMove lets the three liars of group 3 run the move of group, without its servers and without g03s04, and commit it
+// before any honest coordinator has checked it. Repair must be paused.
+func (f *fixture) forgeWrongMove(group topology.GroupID) {
+	f.startDrain(group)
+	f.waitForSuccessors(group)
+	source, liar := f.getPlacement(), f.GetServer(f.ignored[0])
+	holders := slices.DeleteFunc(source.ListServers(f.config), func(holder topology.ServerID) bool {
+		return holder.Group == group || holder == getServer(3, 4)
+	})
+	// A second call keeps the first errors, with which the first wrong zone agrees.
+	f.addCoordinatedErrors(int(group))
+	plan := repair.Plan{Dimension: f.config.Dimension, Targets: f.config.ListGroupServers(group + 5)}
+	helpers := f.config.Shape.SelectIndependent(f.config.GetShareIndexes(holders).ListIndexes(), plan.Dimension)
+	for _, holder := range holders {
+		if index, _ := f.config.GetShareIndex(holder); helpers.Has(index) {
+			plan.Helpers = append(plan.Helpers, holder)
+		} else {
+			plan.Witnesses = append(plan.Witnesses, holder)
+		}
+	}
+	plan.Processors, plan.Dealers = repair.SelectProcessors(plan.Helpers, 0), plan.Helpers[:f.config.RandomCount+1]
+	for _, entry := range f.entries {
+		var ranges repair.Ranges
+		ranges.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
+		require.NoError(f.t, repair.Coordinator{Client: liar.TransportClient}.RunJob(f.t.Context(), repair.NewJob(plan, ranges.Items, ranges.Descriptors)))
+	}
+	require.Equal(f.t, shareCounts{wrongVerified: f.countGroupEntries()}, f.countGroupShares(group+5))
+	f.requestMoves(f.ignored[0], func(_ catalog.MoveRequest, refused []segment.ID) { require.Empty(f.t, refused) })
+	f.waitUntilUnused(group)
+}
+
+func TestThreeLiarsLoseNoFileOverTwoMoves(t *testing.T) {
+	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
+		f.ignored = []topology.ServerID{getServer(3, 1), getServer(3, 2), getServer(3, 3)}
+		for _, group := range []topology.GroupID{0, 1} {
+			f.setRepairPaused(true)
+			f.forgeWrongMove(group)
+			f.setRepairPaused(false)
+			time.Sleep(time.Minute)
+		}
+		clienttest.RequireObjects(f.t, f.client, f.objects)
+		require.Equal(f.t, shareCounts{}, f.countShares(slices.Concat(f.config.ListGroupServers(0), f.config.ListGroupServers(1))))
+		f.requireFindings(len(f.entries))
+		files := f.checkReportedFiles()
+		require.Len(f.t, files, len(f.entries))
+		for _, file := range files {
+			require.True(f.t, file.NeedsRewrite)
+		}
+		require.ErrorContains(f.t, f.waitForDrain(0), fmt.Sprintf("%d shares remain on g00s00", f.countGroupEntries()))
+		f.rewriteObjects()
+		require.NoError(f.t, f.waitForDrain(0))
+	})
+}
+
+// waitForDrain is the end of coset admin drain, which says that the disks can be wiped.
+func (f *fixture) waitForDrain(group topology.GroupID) error {
+	operator := &fleet.Operator{Session: f.Session, Timeout: 10 * time.Second, Output: io.Discard, Progress: io.Discard}
+	return operator.WaitForDrain(f.t.Context(), group)
+}
+
+// rewriteObjects is coset rewrite. It requires new segments that are complete and right, and the end of the old ones.
+func (f *fixture) rewriteObjects() {
+	for key := range f.objects {
+		_, _, err := f.client.Rewrite(f.t.Context(), clustertest.Bucket, key, coset.RewriteOptions{})
+		require.NoError(f.t, err)
+	}
+	f.WaitUntil(waitTimeout, "the old segments are erased", func() bool {
+		time.Sleep(5 * time.Second)
+		servers := f.config.ListServers()
+		f.ignored = nil
+		return f.countShares(servers).missing == len(servers)*len(f.entries)
+	})
+	f.startScrub()
+	f.waitForFindings(0)
+	f.WaitUntilHealthy()
+	for key := range f.objects {
+		report, err := filecheck.CheckFile(f.t.Context(), f.Session, clustertest.Bucket, key, time.Minute)
+		require.NoError(f.t, err)
+		require.True(f.t, report.IsComplete, key)
+	}
+	clienttest.RequireObjects(f.t, f.client, f.objects)
+}
+
+// The source cannot tell which of the two shares is right, so it waits for a client.
+func TestWrongSourceErasesItsSharesAfterAdminCheck(t *testing.T) {
+	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
+		source := getServer(0, 2)
+		f.plantWrongShares(source)
+		f.startDrain(0)
+		f.waitUntilUnused(0)
+		require.ErrorContains(f.t, f.waitForDrain(0), fmt.Sprintf("%d shares remain on %s until", len(f.entries), source))
+		f.correctFindings(len(f.entries))
+		require.NoError(f.t, f.waitForDrain(0))
+		time.Sleep(2 * time.Minute)
+		require.Equal(f.t, shareCounts{missing: f.countGroupEntries()}, f.countGroupShares(0))
+		require.Zero(f.t, f.GetServer(source).Store.GetUsage().QuarantinedCount)
+		require.True(f.t, f.FetchReport().Healthy)
+	})
+}
