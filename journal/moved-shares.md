@@ -45,3 +45,4 @@ The proof no longer counts liars: an index that is right on an honest server sta
 |---|---|---|
 | A finding kept the bucket of its first report | It carries the descriptor, which hashes to the segment ID | `TestFalseBucketHidesNoFinding` |
 | A share that became verified during its replacement was replaced | The store refuses under its lock | `TestVerifiedShareIsNeverReplaced` |
+| One coordinator lowered k for all writes on 5 groups, by reporting its members as down or full: 14 became 10 on the small code | Before a degraded write, the client asks those servers. A poll by the leader would instead delay every failure detection. A silent server costs one wait of about 0.75 s per minute | `TestLyingCoordinatorCannotLowerDimension` |

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -100,6 +101,11 @@ func TestOnlyEnoughHoldersVerifyShares(t *testing.T) {
 }
 
 func TestCheckRejectsAndLocatesLies(t *testing.T) {
+	t.Parallel()
+	clustertest.RunBubble(t, testCheckRejectsAndLocatesLies)
+}
+
+func testCheckRejectsAndLocatesLies(t *testing.T) {
 	var liars *repairtest.Liars
 	var mutex sync.Mutex
 	fleet := repairtest.NewFleet(t, identitytest.NewConfig(5), repairtest.Options{Tap: func(event transport.TapEvent) {
@@ -121,16 +127,14 @@ func TestCheckRejectsAndLocatesLies(t *testing.T) {
 		{"holder", repairtest.WrongProjections, witness, []topology.ServerID{witness}, nil},
 		{"equivocating holder", repairtest.Equivocation, witness, []topology.ServerID{witness}, nil},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			mutex.Lock()
-			liars = &repairtest.Liars{}
-			liars.AddLiar(test.liar, test.lie)
-			mutex.Unlock()
-			job := newWholeShareJob(plan, writeToHolders(fleet, plan))
-			mismatch := requireMismatch(t, runJob(t, fleet, job))
-			requireNothingStored(t, fleet, job)
-			require.Equal(t, repair.MismatchError{Rejecters: plan.Targets, WrongHolders: test.holders, WrongHelpers: test.helpers}, *mismatch)
-		})
+		mutex.Lock()
+		liars = &repairtest.Liars{}
+		liars.AddLiar(test.liar, test.lie)
+		mutex.Unlock()
+		job := newWholeShareJob(plan, writeToHolders(fleet, plan))
+		mismatch := requireMismatch(t, runJob(t, fleet, job))
+		requireNothingStored(t, fleet, job)
+		require.Equal(t, repair.MismatchError{Rejecters: plan.Targets, WrongHolders: test.holders, WrongHelpers: test.helpers}, *mismatch, test.name)
 	}
 }
 
@@ -236,6 +240,11 @@ func TestCompleteCheckAcceptsSharesAfterScrubInterval(t *testing.T) {
 
 // Four servers of one zone can present the other 56 holders with another codeword. They must not overwrite the fifth zone with it.
 func TestFourLiarsCannotReplaceVerifiedShares(t *testing.T) {
+	t.Parallel()
+	clustertest.RunBubble(t, testFourLiarsCannotReplaceVerifiedShares)
+}
+
+func testFourLiarsCannotReplaceVerifiedShares(t *testing.T) {
 	fleet := repairtest.NewFleet(t, identitytest.NewConfig(5), repairtest.Options{})
 	plan, shape := newCheckedPlan(fleet.Config), fleet.Config.Shape
 	plan.IsReplacement = true

@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/client/window"
 	"github.com/tinmoor/coset/internal/coding/entropy"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -73,6 +74,9 @@ type Engine struct {
 	// mapRefreshTime is when mapRefresh last succeeded.
 	mapRefresh     singleflight.Group
 	mapRefreshTime atomic.Int64
+	// confirmedMap is the last result of mapRefresh, which also owns unwritableUntil.
+	confirmedMap    atomic.Pointer[topology.Map]
+	unwritableUntil map[topology.ServerID]time.Duration
 	// backgroundCount counts the batches and reports that a server has yet to answer. idleSignal is sent when it reaches 0.
 	backgroundCount atomic.Int64
 	idleSignal      chan struct{}
@@ -87,7 +91,7 @@ type Engine struct {
 func NewEngine(options Options) *Engine {
 	engine := &Engine{
 		Options: options, CatalogAdmission: newAdmission(options.Timeout),
-		readAdmission: newAdmission(options.Timeout), idleSignal: make(chan struct{}, 1),
+		readAdmission: newAdmission(options.Timeout), idleSignal: make(chan struct{}, 1), unwritableUntil: map[topology.ServerID]time.Duration{},
 	}
 	engine.window = window.New(options.Transport)
 	engine.budget.limitBytes, engine.budget.window = options.MemoryLimit, engine.window

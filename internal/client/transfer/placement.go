@@ -38,7 +38,7 @@ type target struct {
 }
 
 // selectTarget returns a placement with the highest dimension that the cluster's map allows. What this client can reach
-// selects among such placements, and never lowers the dimension: the segment would keep it for life.
+// selects among such placements, and can raise the dimension but never lowers it: the segment would keep it for life.
 func (e *Engine) selectTarget(ctx context.Context) (target, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, e.Timeout, ErrTimeout)
 	defer cancel()
@@ -58,7 +58,11 @@ func (e *Engine) selectTarget(ctx context.Context) (target, error) {
 	if err != nil {
 		return target{}, err
 	}
-	return e.findBestTarget(e.Catalog.GetCachedMap())
+	// A newer map may make a write possible, but only confirmedMap can lower its dimension.
+	if best, err := e.findBestTarget(e.Catalog.GetCachedMap()); err != nil || best.dimension == best.config.Dimension {
+		return best, err
+	}
+	return e.findBestTarget(e.confirmedMap.Load())
 }
 
 // startMapRefresh confirms or replaces the cached map unless that has just happened. Concurrent callers share one request.
@@ -69,11 +73,16 @@ func (e *Engine) startMapRefresh() <-chan singleflight.Result {
 		}
 		ctx, cancel := context.WithTimeoutCause(context.Background(), e.Timeout/2, ErrTimeout)
 		defer cancel()
-		_, err := e.Catalog.RefreshMap(ctx)
-		if err == nil {
-			e.mapRefreshTime.Store(int64(wait.GetMonotonicTime()))
+		clusterMap, err := e.Catalog.RefreshMap(ctx)
+		if err != nil {
+			return nil, err
 		}
-		return nil, err
+		if best, err := e.findBestTarget(clusterMap); err == nil && best.dimension < best.config.Dimension {
+			clusterMap = e.correctMap(ctx, clusterMap)
+		}
+		e.confirmedMap.Store(clusterMap)
+		e.mapRefreshTime.Store(int64(wait.GetMonotonicTime()))
+		return nil, nil
 	})
 }
 

@@ -10,3 +10,6 @@ var MeasureLink = transport.Endpoint[MeasureLinkRequest, struct{}]{Method: 0x110
 
 // MeasureLinkRequest asks for a response body of ResponseLength bytes.
 type MeasureLinkRequest struct{ ResponseLength int }
+
+// CheckWritable succeeds if the server would now store a client's share. It needs no grant.
+var CheckWritable = transport.Endpoint[struct{}, struct{}]{Method: 0x111, Priority: transport.Interactive}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -21,4 +22,11 @@ func handleMeasureLink(_ context.Context, request *transport.Request) (transport
 	// A pooled buffer holds the shares of earlier requests.
 	clear(body.GetBytes())
 	return transport.Response{Header: emptyHeader, Body: body}, err
+}
+
+func (s *Service) handleCheckWritable(context.Context, *identity.Peer, *struct{}) (*struct{}, error) {
+	if !s.isReady() || s.options.IsFull() {
+		return nil, errcode.New(errcode.Unavailable, "the server is starting, or its disk is full")
+	}
+	return &struct{}{}, s.options.Store.CheckHealth()
 }

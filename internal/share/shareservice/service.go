@@ -66,6 +66,7 @@ func New(options Options) *Service {
 	options.Server.HandleInline(shareapi.MeasureLink.Method, handleMeasureLink)
 	shareapi.Abort.Handle(options.Server, s.handleAbort)
 	shareapi.CheckErasure.Handle(options.Server, s.handleCheckErasure)
+	shareapi.CheckWritable.Handle(options.Server, s.handleCheckWritable)
 	shareapi.Probe.Handle(options.Server, s.handleProbe)
 	shareapi.ReportCorrupt.Handle(options.Server, s.handleReportCorrupt)
 	return s
