@@ -101,6 +101,7 @@ func (m *Monitor) recordPoll(server topology.ServerID, heartbeat *Heartbeat, err
 		// The comparison with other groups finds a group whose disks are slow together.
 		isClusterOutlier := m.clusterServiceTime != nil && exceedsMedian(heartbeat.DiskServiceTime, *m.clusterServiceTime)
 		record.slowness.recordSample(isOutlier || isClusterOutlier, now)
+		record.slowness.recordLatency(heartbeat, now)
 		// A member that is backing off was an outlier for slowOnsetDelay before this server became its coordinator.
 		record.slowness.isSlow = record.slowness.isSlow || isOutlier && heartbeat.IsBackingOff
 		if server == m.self && isOutlier && record.slowness.isSlow {

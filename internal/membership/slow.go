@@ -17,6 +17,10 @@ const (
 	slowRecoveryDelay = 10 * time.Second
 	// A slow disk with a service time of blockedServiceTime completes no write, so it adds no rank either way.
 	blockedServiceTime = 10 * time.Second
+	// A write needs several disk operations in a row. It therefore also times out on a slow disk whose operations have each
+	// taken unusableLatency throughout unusableOnsetDelay.
+	unusableLatency    = 2 * time.Second
+	unusableOnsetDelay = 10 * time.Second
 )
 
 // slowness tracks whether one member is slow.
@@ -24,6 +28,18 @@ type slowness struct {
 	isSlow bool
 	// since is the start of the current run of outliers, or zero. lastOutlierAt is its latest.
 	since, lastOutlierAt time.Time
+	// unusableSince is the start of the current run of heartbeats with unusableLatency, or zero.
+	unusableSince time.Time
+	isUnusable    bool
+}
+
+func (s *slowness) recordLatency(heartbeat *Heartbeat, now time.Time) {
+	if max(heartbeat.DiskServiceTime, heartbeat.DiskProbeTime) < unusableLatency {
+		s.unusableSince = time.Time{}
+	} else if s.unusableSince.IsZero() {
+		s.unusableSince = now
+	}
+	s.isUnusable = !s.unusableSince.IsZero() && now.Sub(s.unusableSince) >= unusableOnsetDelay
 }
 
 func (s *slowness) recordSample(isOutlier bool, now time.Time) {
@@ -69,11 +85,12 @@ func isGroupOutlier(members []member, slot int) bool {
 }
 
 // selectUpSlots returns, by slot, whether a member counts as up. One slow member counts as down if all others take shares.
-// Any further exclusion would cost the group rank, and so lower the dimension of new segments.
+// Any further exclusion would cost the group rank, and so lower the dimension of new segments. It is only for disks on which
+// writes time out.
 func selectUpSlots(members []member) []bool {
 	isUp, acceptingCount := make([]bool, len(members)), 0
 	for slot, member := range members {
-		isBlocked := member.slowness.isSlow && member.heartbeat.DiskServiceTime >= blockedServiceTime
+		isBlocked := member.slowness.isSlow && (member.slowness.isUnusable || member.heartbeat.DiskServiceTime >= blockedServiceTime)
 		if isUp[slot] = member.isWorking() && !isBlocked; isUp[slot] && !member.heartbeat.Full {
 			acceptingCount++
 		}

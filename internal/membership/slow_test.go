@@ -42,6 +42,21 @@ func TestShortDelaysDoNotMakeAMemberSlow(t *testing.T) {
 	}
 }
 
+func TestOnlyALastingLatencyMakesADiskUnusable(t *testing.T) {
+	var state slowness
+	now := time.Now()
+	recordFor := func(duration, probeTime time.Duration) bool {
+		for end := now.Add(duration); now.Before(end); now = now.Add(pollInterval) {
+			state.recordLatency(&Heartbeat{DiskProbeTime: probeTime}, now)
+		}
+		return state.isUnusable
+	}
+	require.False(t, recordFor(9*time.Second, 7*time.Second))
+	require.False(t, recordFor(time.Minute, time.Second))
+	require.True(t, recordFor(11*time.Second, 2*time.Second))
+	require.False(t, recordFor(time.Second, time.Second))
+}
+
 func TestIdleDiskIsNoOutlierAmongBusyDisksOfItsKind(t *testing.T) {
 	for probeTime, isOutlier := range map[time.Duration]bool{200 * time.Millisecond: false, 10 * time.Millisecond: true} {
 		members := newMembers(10 * time.Millisecond)

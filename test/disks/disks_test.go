@@ -90,6 +90,22 @@ func TestDisksAreSlowOnlyRelativeToOthers(t *testing.T) {
 	})
 }
 
+// A write needs several disk operations in a row, so it times out long before a single one does.
+func TestWritesSucceedBesideAGroupOfVerySlowDisks(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{Timeout: 10 * time.Second})
+		cluster.SetDiskFault(memdisk.Fault{Delay: 4500 * time.Millisecond}, "g00")
+		time.Sleep(40 * time.Second)
+		objects := clienttest.PutObjects(t, client, "key", 3, 5000)
+		require.False(t, isUpInMap(t, cluster, "g00s07"))
+
+		cluster.SetDiskFault(memdisk.Fault{}, "g00")
+		cluster.WaitUntilHealthy()
+		clienttest.RequireObjects(t, client, objects)
+	})
+}
+
 func TestFullClusterServesReadsAndDeletesAndRecovers(t *testing.T) {
 	t.Parallel()
 	const reservedBytes = 64 << 20
