@@ -2,13 +2,17 @@ package mrlrc
 
 import "github.com/tinmoor/coset/internal/coding/gf64"
 
+// maxCorrectionAttempts bounds the random subsets that CorrectWord decodes. A liar can make a server correct a word for each
+// failed check, and a later check draws other subsets.
+const maxCorrectionAttempts = 256
+
 // CorrectWord returns the word of C(k), at all share indexes, that most plausibly became word at available, or nil. The
 // two agree on a set of rank above k, because any rank k symbols agree with some codeword and so are no evidence.
 //
 // The result is the original if at most (rank(available)-k)/2 symbols are wrong. Beyond that, servers that choose their
 // errors together can make it any other, so it may only guide a retry.
 func (c *Code) CorrectWord(word []uint64, available ShareSet) []uint64 {
-	for consistent := range c.searchConsistentSets(word, available, c.dimension+1) {
+	for consistent := range c.searchConsistentSets(word, available, c.dimension+1, maxCorrectionAttempts) {
 		return c.extendWord(word, c.shape.SelectIndependent(consistent.ListIndexes(), c.dimension))
 	}
 	return nil

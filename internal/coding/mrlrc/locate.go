@@ -20,11 +20,11 @@ const maxSearchAttempts = 4096
 // ones. The search then erases each zone in turn, then each zone with any extraErasureCount
 // shares, and finally up to maxSearchAttempts random subsets. It depends on word only through its errors.
 func (c *Code) SearchConsistentSets(word []uint64, available ShareSet) iter.Seq[ShareSet] {
-	return c.searchConsistentSets(word, available, c.dimension)
+	return c.searchConsistentSets(word, available, c.dimension, maxSearchAttempts)
 }
 
-// searchConsistentSets is SearchConsistentSets for the sets of minRank or more.
-func (c *Code) searchConsistentSets(word []uint64, available ShareSet, minRank int) iter.Seq[ShareSet] {
+// searchConsistentSets is SearchConsistentSets for the sets of minRank or more, with up to attemptCount random subsets.
+func (c *Code) searchConsistentSets(word []uint64, available ShareSet, minRank, attemptCount int) iter.Seq[ShareSet] {
 	return func(yield func(ShareSet) bool) {
 		rank := c.shape.GetRank(available)
 		if rank < minRank {
@@ -34,7 +34,7 @@ func (c *Code) searchConsistentSets(word []uint64, available ShareSet, minRank i
 		attempted, yielded := map[ShareSet]bool{}, map[ShareSet]bool{}
 		// redundant holds the few yielded sets above rank k, each of which contains many subsets.
 		var redundant []ShareSet
-		for subset := range c.generateSubsets(word, available, minRank) {
+		for subset := range c.generateSubsets(word, available, minRank, attemptCount) {
 			isDecoded := func(consistent ShareSet) bool { return subset.Subtract(consistent).IsEmpty() }
 			if subset.Count() < c.dimension || attempted[subset] || slices.ContainsFunc(redundant, isDecoded) {
 				continue
@@ -56,7 +56,7 @@ func (c *Code) searchConsistentSets(word []uint64, available ShareSet, minRank i
 }
 
 // generateSubsets yields linearly independent subsets of available.
-func (c *Code) generateSubsets(word []uint64, available ShareSet, minRank int) iter.Seq[ShareSet] {
+func (c *Code) generateSubsets(word []uint64, available ShareSet, minRank, attemptCount int) iter.Seq[ShareSet] {
 	return func(yield func(ShareSet) bool) {
 		rank := c.shape.GetRank(available)
 		// The zone -1 is empty, so the first subset erases nothing.
@@ -78,7 +78,7 @@ func (c *Code) generateSubsets(word []uint64, available ShareSet, minRank int) i
 		}
 		verified := c.findLocallyConsistentShares(word, available).ListIndexes()
 		order := available.ListIndexes()
-		for attempt := range maxSearchAttempts {
+		for attempt := range attemptCount {
 			rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 			preference := order
 			// Errors can cancel in a local parity, so only every second attempt relies on it.

@@ -17,12 +17,12 @@ func TestSearchIsBoundedOnRandomWord(t *testing.T) {
 		word[index] = random.Uint64()
 	}
 	available := shape.GetAllShares().Subtract(NewShareSet(0, 15, 30, 45, 60))
-	countSubsets := func(minRank int) (count int) {
-		for range code.generateSubsets(word, available, minRank) {
+	countSubsets := func(minRank, attemptCount int) (count int) {
+		for range code.generateSubsets(word, available, minRank, attemptCount) {
 			count++
 		}
 		return count
 	}
-	require.Equal(t, 1+shape.ZoneCount+maxSearchAttempts, countSubsets(code.dimension+1))
-	require.Equal(t, 1+shape.ZoneCount+(1+shape.ZoneCount)*maxSearchAttempts, countSubsets(code.dimension))
+	require.Equal(t, 1+shape.ZoneCount+maxCorrectionAttempts, countSubsets(code.dimension+1, maxCorrectionAttempts))
+	require.Equal(t, 1+shape.ZoneCount+(1+shape.ZoneCount)*maxSearchAttempts, countSubsets(code.dimension, maxSearchAttempts))
 }
