@@ -1,7 +1,7 @@
 package catalog
 
 import (
-	"regexp"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -33,11 +33,10 @@ const (
 	MaxTrailerLength = 1 << 20
 )
 
-var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
-
 // ValidateBucketName returns errcode.ErrInvalid unless name is a valid bucket name.
 func ValidateBucketName(name string) error {
-	if !bucketNamePattern.MatchString(name) {
+	isInvalid := func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') && r != '.' && r != '-' }
+	if len(name) < 3 || len(name) > 63 || strings.ContainsFunc(name, isInvalid) || strings.Trim(name, ".-") != name {
 		return errcode.New(errcode.Invalid,
 			"invalid bucket name %.80q: use 3 to 63 lower-case letters, digits, dots and hyphens, starting and ending with a letter or digit", name)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -52,11 +53,13 @@ type Service struct {
 
 	options     Options
 	reportCount atomic.Int64
+	// storedHeader acknowledges a durable share.
+	storedHeader []byte
 }
 
 // New registers the share methods with options.Server.
 func New(options Options) *Service {
-	s := &Service{options: options}
+	s := &Service{options: options, storedHeader: codec.Marshal(shareapi.WriteResponse{Disk: options.Store.GetDiskID()})}
 	options.Server.Register(shareapi.Write.Method, s.newWriteHandlers())
 	handleRead := s.wrapTransfer(&s.Reads, s.handleRead)
 	options.Server.Register(shareapi.Read.Method, transport.Handlers{Inline: s.handleCachedRead, Blocking: handleRead})

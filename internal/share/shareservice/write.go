@@ -18,6 +18,9 @@ import (
 // closes could never be collected.
 const maxEpochLead = 64
 
+// incompleteHeader acknowledges a range of a share that is not durable yet.
+var incompleteHeader = codec.Marshal(shareapi.WriteResponse{})
+
 // newWriteHandlers returns the transport's three entry points. They differ only in how long serveWrites may block.
 func (s *Service) newWriteHandlers() transport.Handlers {
 	serveWrite := func(request *transport.Request, mode store.WaitMode) (transport.Response, error) {
@@ -67,11 +70,11 @@ func (s *Service) serveWrites(requests []*transport.Request, results []transport
 		if !write.IsExecuted {
 			continue
 		}
-		var response shareapi.WriteResponse
+		header := incompleteHeader
 		if write.IsStored {
-			response.Disk = s.options.Store.GetDiskID()
+			header = s.storedHeader
 		}
-		results[positions[index]] = transport.Result{Response: transport.Response{Header: codec.Marshal(&response)}, Err: write.Err}
+		results[positions[index]] = transport.Result{Response: transport.Response{Header: header}, Err: write.Err}
 		s.observeRequest(&s.Writes, start, write.Err)
 	}
 }

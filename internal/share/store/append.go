@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,6 +33,7 @@ func (s *Store) commitRecords(records ...inlineRecord) error {
 		current = &batch{encoded: (*storage)[:0], done: make(chan struct{})}
 		s.pendingBatch = current
 	}
+	current.records = slices.Grow(current.records, len(records))
 	for _, added := range records {
 		current.add(added)
 	}

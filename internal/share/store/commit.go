@@ -20,6 +20,10 @@ type commitGroup struct {
 	unlocks []func()
 }
 
+func newCommitGroup(capacity int) commitGroup {
+	return commitGroup{make([]inlineRecord, 0, capacity), make([]*RangeWrite, 0, capacity), make([]func(), 0, capacity)}
+}
+
 // joinGroup returns false if another commit of id is in progress.
 func (s *Store) joinGroup(group *commitGroup, id segment.ID, write *RangeWrite) bool {
 	unlock, _ := s.tryLockCommit(id)
@@ -147,8 +151,12 @@ func (s *Store) completeFile(staging *staging, share *entry) error {
 	return s.directory.Sync()
 }
 
-// commitLocks maps the ID of each share whose record is being appended to a channel that is closed afterwards.
-type commitLocks struct{ commits sync.Map }
+// commitLocks holds the IDs of the shares whose records are being appended.
+type commitLocks struct {
+	commitMutex sync.Mutex
+	// commits has a channel, which is closed when the commit ends, only for an ID that a second caller has asked for.
+	commits map[segment.ID]chan struct{}
+}
 
 // lockCommit excludes other commits of id until the returned function is called.
 func (c *commitLocks) lockCommit(id segment.ID) (unlock func()) {
@@ -164,12 +172,25 @@ func (c *commitLocks) lockCommit(id segment.ID) (unlock func()) {
 // tryLockCommit is lockCommit if no other commit of id is in progress. Otherwise it returns a nil
 // function, and a channel that is closed when that commit ends.
 func (c *commitLocks) tryLockCommit(id segment.ID) (unlock func(), released <-chan struct{}) {
-	done := make(chan struct{})
-	if other, isHeld := c.commits.LoadOrStore(id, done); isHeld {
-		return nil, other.(chan struct{})
+	c.commitMutex.Lock()
+	defer c.commitMutex.Unlock()
+	if done, isHeld := c.commits[id]; isHeld {
+		if done == nil {
+			done = make(chan struct{})
+			c.commits[id] = done
+		}
+		return nil, done
 	}
+	if c.commits == nil {
+		c.commits = map[segment.ID]chan struct{}{}
+	}
+	c.commits[id] = nil
 	return func() {
-		c.commits.Delete(id)
-		close(done)
+		c.commitMutex.Lock()
+		defer c.commitMutex.Unlock()
+		if done := c.commits[id]; done != nil {
+			close(done)
+		}
+		delete(c.commits, id)
 	}, nil
 }

@@ -56,7 +56,7 @@ func newRecord(id segment.ID, descriptor *segment.Descriptor, shareLength int64,
 
 // appendRecordHeader appends a record up to its share, without its checksum, which setRecordChecksum adds.
 func appendRecordHeader(destination []byte, entry *entry) []byte {
-	descriptor := codec.Marshal(entry.getDescriptor())
+	descriptor, _ := entry.getDescriptor().MarshalCBOR() // It never fails.
 	var flags uint32
 	if entry.unverifiedSince != 0 {
 		flags = markFlag

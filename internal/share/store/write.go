@@ -64,6 +64,9 @@ func (w *RangeWrite) setResult(isStored bool, err error) {
 // any order and may repeat. A stored share changes only through a replacement.
 func (s *Store) WriteRanges(writes []RangeWrite, mode WaitMode) {
 	var group commitGroup
+	if mode == WaitForOneCommit {
+		group = newCommitGroup(len(writes))
+	}
 	for index := range writes {
 		write := &writes[index]
 		isWhole := write.Offset == 0 && write.ShareLength == int64(len(write.Data)) && write.ShareLength <= s.options.InlineLength &&
