@@ -16,6 +16,10 @@ const (
 	// efficientBatchRows: the cost per message then outweighs the overlap, which other transfers provide.
 	batchesPerAllowance = 3
 	efficientBatchRows  = 48
+	// From minOverlappingCount transfers on, each may wait for its one batch without leaving the link or the cores idle.
+	// That batch has up to fullBatchRows, so an S3 part of 8 MiB takes two.
+	minOverlappingCount = 4
+	fullBatchRows       = 112
 	// A transfer holds at most allowanceWindowCount times the bytes of the client's window, but may always hold two batches.
 	// That keeps the link busy for most of a second, while one of its batches waits for a TCP retransmission.
 	allowanceWindowCount = 20
@@ -26,7 +30,7 @@ const (
 // The methods in this file never block, because their bytes wait for a caller: a read's for its consumer, and a stream's
 // for its producer. Waiting for those would deadlock when a write consumes a read, or when a caller stops. So a transfer
 // that is refused waits for its own batches, and one that has none in flight overdraws the budget by minBatchRows.
-// budget_queue.go has the reservations that wait.
+// budget_queue.go and budget_full_batch.go have the reservations that wait.
 type budget struct {
 	window        *window.Window
 	limitBytes    int64
@@ -34,7 +38,12 @@ type budget struct {
 	peakBytes     atomic.Int64
 	transferCount atomic.Int64
 	queue         reservationQueue
+	// backoffEnd is the time before which no transfer waits for a full batch.
+	backoffEnd atomic.Int64
 }
+
+// hasOverlap reports whether so many transfers run that none needs short batches to keep its own pipeline full.
+func (b *budget) hasOverlap() bool { return b.transferCount.Load() >= minOverlappingCount }
 
 // getEqualPart returns one transfer's part of the limit.
 func (b *budget) getEqualPart() int64 {
@@ -79,7 +88,11 @@ func raiseMaximum(maximum *atomic.Int64, value int64) {
 func (b *budget) planBatch(maxRowCount int, bytesPerRow int64) (rowCount int, allowance int64) {
 	equalPart, estimate := b.getEqualPart(), b.window.GetEstimate()
 	partRowCount, linkRowCount := int(equalPart/bytesPerRow), estimate.CallSize/segment.BlockSize
-	rowCount = min(maxRowCount, linkRowCount, max(minBatchRows, partRowCount/batchesPerAllowance, min(partRowCount, efficientBatchRows)))
+	efficientRowCount := efficientBatchRows
+	if b.hasOverlap() {
+		efficientRowCount = fullBatchRows
+	}
+	rowCount = min(maxRowCount, linkRowCount, max(minBatchRows, partRowCount/batchesPerAllowance, min(partRowCount, efficientRowCount)))
 	return rowCount, min(equalPart, max(2*int64(linkRowCount)*bytesPerRow, allowanceWindowCount*estimate.Limit))
 }
 

@@ -28,6 +28,8 @@ const (
 	shareReservation reservationKind = iota
 	// headReservation is for the start of a stream; see input.bufferHead.
 	headReservation
+	// fullBatchReservation is for a whole batch; see waitForFullBatch. Callers free it, so its wait has a timeout.
+	fullBatchReservation
 	reservationKindCount
 )
 
@@ -104,6 +106,10 @@ func (b *budget) tryGrant(r *reservation) bool {
 	shareBytes, guaranteedBytes := b.queue.grantedBytes[shareReservation].Load(), b.limitBytes/guaranteedDivisor
 	kindBytes := b.queue.grantedBytes[r.kind].Load() + r.byteCount
 	switch {
+	case r.kind == fullBatchReservation:
+		if b.usedBytes.Load()+r.byteCount > b.limitBytes/8*maxFullBatchEighths || !b.tryReserve(r.byteCount) {
+			return false
+		}
 	case r.kind == shareReservation && shareBytes == 0 || max(kindBytes, shareBytes) <= guaranteedBytes:
 		b.reserve(r.byteCount)
 	case r.kind == headReservation && kindBytes > b.limitBytes/8*maxHeadEighths || !b.tryReserve(r.byteCount):
@@ -122,7 +128,7 @@ func (b *budget) grantReservations() {
 	q := &b.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, kind := range [...]reservationKind{headReservation, shareReservation} {
+	for _, kind := range [...]reservationKind{headReservation, shareReservation, fullBatchReservation} {
 		for first := q.waiters[kind].Front(); first != nil && b.tryGrant(first.Value.(*reservation)); first = q.waiters[kind].Front() {
 			q.wakeLocked(first.Value.(*reservation))
 		}

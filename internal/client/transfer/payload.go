@@ -79,7 +79,11 @@ func (p *payloadReader) countRemainingRows() int64 {
 // getPreferredRowCount returns the size of the next batch, if memory and the link allow it.
 func (p *payloadReader) getPreferredRowCount() int {
 	if remainingCount := p.countRemainingRows(); remainingCount > 0 {
-		return int(min(remainingCount, max(singleBatchRows, (p.nextRow+remainingCount)/minBatchCount+maxChunkRows), maxBatchRows))
+		minRowCount := int64(singleBatchRows)
+		if p.attempt.engine.budget.hasOverlap() {
+			minRowCount = fullBatchRows
+		}
+		return int(min(remainingCount, max(minRowCount, (p.nextRow+remainingCount)/minBatchCount+maxChunkRows), maxBatchRows))
 	}
 	return int(min(max(minBatchRows, 3*p.nextRow), maxBatchRows))
 }
@@ -99,10 +103,11 @@ func (p *payloadReader) readBatch(ctx context.Context) (chunks []chunk, err erro
 	if isStream {
 		bytesPerRow += int64(p.rowSize)
 	}
+	var heldBytes int64
 	if err := a.waitUntil(ctx, nil, func() bool {
 		var allowance int64
 		rowCount, allowance = budget.planBatch(p.getPreferredRowCount(), bytesPerRow)
-		heldBytes := a.state.CountUnsettledBytes() * int64(len(a.servers))
+		heldBytes = a.state.CountUnsettledBytes() * int64(len(a.servers))
 		if heldBytes == 0 {
 			// Shares that are pending at silent servers may hold the rest of the memory for seconds.
 			rowCount = min(rowCount, max(minBatchRows, int(budget.getRoomForShares()/bytesPerRow)-1))
@@ -111,13 +116,19 @@ func (p *payloadReader) readBatch(ctx context.Context) (chunks []chunk, err erro
 	}); err != nil {
 		return nil, err
 	}
+	defer a.excludeWait(wait.GetMonotonicTime())
 	var reservedBytes int64
-	if isStream {
+	if heldBytes == 0 && (p.input.sizeHint < 0 || p.input.sizeHint > singleBatchBytes) {
+		// The shares' part of this reservation ends below, just before admitBatch requests it again.
+		reservedBytes = int64(budget.waitForFullBatch(ctx, p.getPreferredRowCount(), bytesPerRow)) * bytesPerRow
+	}
+	if reservedBytes > 0 {
+		rowCount = int(reservedBytes / bytesPerRow)
+	} else if isStream {
 		rowCount = budget.reserveSomeRows(rowCount, int64(p.rowSize))
 		reservedBytes = int64(rowCount * p.rowSize)
 	}
 	rowCount = p.alignRowCount(rowCount)
-	defer a.excludeWait(wait.GetMonotonicTime())
 	for isFinal := false; rowCount > 0 && !isFinal && err == nil; rowCount -= maxChunkRows {
 		c := chunk{firstRow: p.nextRow}
 		err = p.readChunk(&c, min(rowCount, maxChunkRows)*p.rowSize)

@@ -36,12 +36,17 @@ type readAhead struct {
 	firstBytes int64
 	// isEager says that the caller will consume the whole range.
 	isEager bool
+	// hasOverlap is budget.hasOverlap.
+	hasOverlap bool
 }
 
 // getBatchBytes returns the most file bytes to request next, or 0 if the read-ahead is used up.
 func (a readAhead) getBatchBytes(link window.Estimate, rowSize int64) int64 {
 	// Each batch costs a message per server, so they are few.
 	maxBytes := max(singleBatchBytes, a.length/maxEagerBatchCount)
+	if a.isEager && a.hasOverlap && a.length > maxEagerBatchCount*singleBatchBytes {
+		return max(maxBytes, fullBatchRows*rowSize)
+	}
 	if a.isEager && (a.length <= singleBatchBytes || a.scheduledBytes > 0) {
 		return maxBytes
 	}

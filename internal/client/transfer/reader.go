@@ -111,6 +111,7 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 	limit := readAhead{
 		length: r.endOffset - r.startOffset, consumedBytes: r.readOffset - r.startOffset,
 		scheduledBytes: r.nextOffset - r.startOffset, isEager: r.isEager, firstBytes: engine.rangeHistory.getFirstBytes(),
+		hasOverlap: engine.budget.hasOverlap(),
 	}.getBatchBytes(engine.window.GetEstimate(), rowSize)
 	if limit == 0 {
 		return nil
@@ -121,9 +122,7 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 		rowCount = min(rowCount, alignRowCount(firstRow, maxRowCount))
 	}
 	shareBytesPerRow := int64(s.code.GetDimension() * segment.BlockSize)
-	rowCount = min(rowCount, maxBatchRows)
-	rowCount = int64(engine.budget.reserveRows(int(rowCount), rowSize+shareBytesPerRow, r.heldBytes.Load(), len(r.batches) == 0))
-	if rowCount == 0 {
+	if rowCount = int64(r.reserveRows(int(min(rowCount, maxBatchRows)), rowSize+shareBytesPerRow)); rowCount == 0 {
 		return nil
 	}
 	isReadAhead := r.nextOffset-r.startOffset+min(length, rowCount*rowSize) > maxUrgentBytes || r.readOffset > r.startOffset && len(r.batches) > 0
@@ -133,6 +132,17 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 		shareBytes: rowCount * shareBytesPerRow, plaintextBytes: rowCount * rowSize,
 		done: make(chan struct{}),
 	}
+}
+
+// reserveRows returns the rows of the next batch. It waits for memory only on behalf of a consumer that has used up its batches.
+func (r *Reader) reserveRows(maxRowCount int, bytesPerRow int64) int {
+	budget, isIdle := &r.version.engine.budget, len(r.batches) == 0
+	if isIdle && r.isEager && r.readOffset > r.startOffset && r.endOffset-r.startOffset > singleBatchBytes {
+		if rowCount := budget.waitForFullBatch(r.ctx, maxRowCount, bytesPerRow); rowCount > 0 {
+			return rowCount
+		}
+	}
+	return budget.reserveRows(maxRowCount, bytesPerRow, r.heldBytes.Load(), isIdle)
 }
 
 // startPageLoad appends an empty batch that is done once the page of nextOffset is loaded.
