@@ -188,6 +188,13 @@ func TestHeldRequestIsSentWithoutEarlierResponses(t *testing.T) {
 	require.NoError(t, callEcho(client))
 }
 
+func TestGroupedRequestIsSentWithoutOthers(t *testing.T) {
+	client, done := newFixture(t, transport.ServerOptions{}).newClient(transport.ClientOptions{StallTimeout: time.Hour}), make(chan *transport.Call, 1)
+	require.NoError(t, callEcho(client))
+	client.Go(t.Context(), serverID, &transport.Call{Request: transport.Message{Method: echoMethod}, IsGrouped: true}, done)
+	require.NoError(t, (<-done).Err)
+}
+
 func TestInteractiveRequestPassesBulkRequests(t *testing.T) {
 	f := newFixture(t, transport.ServerOptions{})
 	arrivals := make(chan transport.Priority, 3)

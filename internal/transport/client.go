@@ -104,6 +104,8 @@ type Call struct {
 	// OnDone, if set, is called in place of the delivery on Go's channel. It usually runs on a read loop,
 	// so it must not block. It is never called from within Go, and it may call Go.
 	OnDone func(*Call)
+	// IsGrouped says that more calls to the server are about to start. An Interactive request then waits briefly to share their write.
+	IsGrouped bool
 
 	// Go sets these fields.
 	Server   topology.ServerID

@@ -16,6 +16,8 @@ const (
 	holdThreshold = 2
 	minHoldTime   = time.Millisecond
 	maxHoldTime   = 10 * time.Millisecond
+	// groupHoldTime is how long the first request with Call.IsGrouped waits for the others.
+	groupHoldTime = 2 * time.Millisecond
 	// maxHeldSize is the payload size of the held requests at which they are sent.
 	maxHeldSize = 128 << 10
 )
@@ -52,13 +54,14 @@ func (h *requestHolder) findMethodLoad(frame *frameHeader) *methodLoad {
 }
 
 // flushOrHoldLocked ensures that a message that was just queued is sent.
-func (c *clientConnection) flushOrHoldLocked(frame *frameHeader) {
+func (c *clientConnection) flushOrHoldLocked(frame *frameHeader, isGrouped bool) {
 	holder := &c.holder
 	load := holder.findMethodLoad(frame)
 	if load != nil {
 		load.pendingCount++
 	}
-	if holder.size += frame.getPayloadSize(); load == nil || load.pendingCount-load.heldCount <= holdThreshold || holder.size > maxHeldSize {
+	holder.size += frame.getPayloadSize()
+	if load == nil || !isGrouped && load.pendingCount-load.heldCount <= holdThreshold || holder.size > maxHeldSize {
 		c.startFlush(c.claimFlushLocked())
 		return
 	}
@@ -66,6 +69,9 @@ func (c *clientConnection) flushOrHoldLocked(frame *frameHeader) {
 		return
 	}
 	holdTime := min(max((load.latency-load.minimumLatency)/2, minHoldTime), maxHoldTime)
+	if isGrouped {
+		holdTime = groupHoldTime
+	}
 	if deadline := wait.GetMonotonicTime() + holdTime; holder.deadline == 0 || deadline < holder.deadline {
 		holder.deadline = deadline
 		if holder.timer == nil {

@@ -76,7 +76,7 @@ func (c *clientConnection) startCallLocked(ctx context.Context, call *Call) erro
 	if len(c.calls) >= maxPendingCallCount {
 		return errcode.New(errcode.Overloaded, "%d calls to server %s are pending", len(c.calls), c.remote.server)
 	}
-	if err := c.enqueueLocked(kindRequest, &call.Request, &call.message); err != nil {
+	if err := c.enqueueLocked(kindRequest, &call.Request, &call.message, call.IsGrouped); err != nil {
 		return err
 	}
 	callID := c.lastCallID
@@ -98,11 +98,11 @@ func (c *clientConnection) sendOneWayLocked(message *Message) error {
 		return errcode.New(errcode.Overloaded, "%d bytes are queued for server %s", queuedSize, c.remote.server)
 	}
 	c.isUnconfirmed = true
-	return c.enqueueLocked(kindOneWay, message, new(outgoingMessage))
+	return c.enqueueLocked(kindOneWay, message, new(outgoingMessage), false)
 }
 
 // enqueueLocked fills outgoing with message and queues it.
-func (c *clientConnection) enqueueLocked(kind frameKind, message *Message, outgoing *outgoingMessage) error {
+func (c *clientConnection) enqueueLocked(kind frameKind, message *Message, outgoing *outgoingMessage, isGrouped bool) error {
 	c.lastCallID++
 	frame := frameHeader{kind: kind, priority: message.Priority, method: message.Method, callID: c.lastCallID}
 	outgoing.reset(frame, message.Header, message.Body)
@@ -114,7 +114,7 @@ func (c *clientConnection) enqueueLocked(kind frameKind, message *Message, outgo
 		c.recordRequest(outgoing)
 	}
 	c.sender.enqueue(outgoing)
-	c.flushOrHoldLocked(&outgoing.frame)
+	c.flushOrHoldLocked(&outgoing.frame, isGrouped)
 	return nil
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/shareapi"
-	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -72,12 +71,6 @@ func (e *Engine) newAttempt(target target, request *WriteRequest, in *input, dea
 			PartNumber: request.Binding.PartNumber, Upload: request.Binding.Upload,
 		},
 	}, nil
-}
-
-func (a *attempt) newMessage(index int, offset, shareLength int64, body []byte) transport.Message {
-	return shareapi.Write.NewMessage(&shareapi.WriteRequest{
-		Descriptor: a.encoder.GetDescriptor(), Offset: offset, ShareLength: shareLength, Token: a.encoder.GetWriteToken(index),
-	}, body)
 }
 
 // admitBatch waits until the budget has room for the shares of chunks, and returns their batch.

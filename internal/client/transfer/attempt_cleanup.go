@@ -51,7 +51,8 @@ func (a *attempt) renewShares() {
 		return
 	}
 	for index := range a.state.GetHolders().Intersect(a.state.GetLive()).All() {
-		call := &transport.Call{Request: a.newMessage(index, 0, shareapi.UnknownLength, nil), Tag: index, OnDone: a.recordRenewal}
+		renewal := shareapi.WriteRequest{Descriptor: a.encoder.GetDescriptor(), ShareLength: shareapi.UnknownLength, Token: a.encoder.GetWriteToken(index)}
+		call := &transport.Call{Request: shareapi.Write.NewMessage(&renewal, nil), Tag: index, OnDone: a.recordRenewal}
 		a.engine.Transport.Go(context.Background(), a.servers[index], call, nil)
 	}
 }

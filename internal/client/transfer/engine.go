@@ -71,6 +71,7 @@ type Engine struct {
 	health       healthTable
 	placements   placementCache
 	rangeHistory rangeHistory
+	writeGroups  writeGroups
 	// mapRefreshTime is when mapRefresh last succeeded.
 	mapRefresh     singleflight.Group
 	mapRefreshTime atomic.Int64

@@ -35,6 +35,8 @@ type target struct {
 	usable, recipients mrlrc.ShareSet
 	// needsAvoidedServers is set if the write rule depends on servers that have a penalty.
 	needsAvoidedServers bool
+	// sendSignal, if set, is closed when the writes that share this target send their shares; see writeGroups.
+	sendSignal chan struct{}
 }
 
 // selectTarget returns a placement with the highest dimension that the cluster's map allows. What this client can reach

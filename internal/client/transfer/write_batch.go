@@ -111,12 +111,17 @@ func (b *writeBatch) send() {
 	if b.isFinal {
 		shareLength = b.shareOffset + int64(b.MessageSize)
 	}
-	onDone := b.recordResponse
+	onDone, messages := b.recordResponse, shareapi.NewWriteMessages(a.encoder.GetDescriptor(), b.shareOffset, shareLength)
 	for index, share := range b.shares {
-		b.calls[index] = transport.Call{Request: a.newMessage(index, b.shareOffset, shareLength, share), Tag: index, OnDone: onDone}
+		b.calls[index] = transport.Call{
+			Request: messages.NewMessage(a.encoder.GetWriteToken(index), share), Tag: index, OnDone: onDone, IsGrouped: a.sendSignal != nil,
+		}
 		if b.isBulk() {
 			b.calls[index].Request.Priority = transport.Bulk
 		}
+	}
+	if a.sendSignal != nil {
+		<-a.sendSignal
 	}
 	// The messages stay allocated until the last call is done.
 	if flight, recipients := &b.flight, b.start(); !recipients.IsEmpty() {

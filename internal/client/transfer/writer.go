@@ -53,7 +53,7 @@ func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
 	deadline := upload.NewDeadline(e.Timeout, wait.GetMonotonicTime())
 	var backoff wait.Backoff
 	for retryCount := 0; ; retryCount++ {
-		a, err := e.runAttempt(ctx, in, &request, deadline)
+		a, err := e.runAttempt(ctx, in, &request, deadline, retryCount == 0 && in.sizeHint >= 0 && in.sizeHint <= maxGroupedSize)
 		if err == nil || errors.Is(err, errcode.ErrOutcomeUnknown) {
 			a.stopRenewals()
 			return err
@@ -92,9 +92,9 @@ func (e *Engine) findFinalError(ctx context.Context, in *input, deadline *upload
 }
 
 // runAttempt stores and commits the segment once. The attempt is nil if it has not used the input.
-func (e *Engine) runAttempt(ctx context.Context, in *input, request *WriteRequest, deadline *upload.Deadline) (*attempt, error) {
+func (e *Engine) runAttempt(ctx context.Context, in *input, request *WriteRequest, deadline *upload.Deadline, canGroup bool) (*attempt, error) {
 	startTime := wait.GetMonotonicTime()
-	target, err := e.selectTarget(ctx)
+	target, err := e.selectGroupedTarget(ctx, canGroup)
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +116,9 @@ func (e *Engine) runAttempt(ctx context.Context, in *input, request *WriteReques
 	err = a.commit(ctx, request, wait.GetMonotonicTime()-startTime > longWriteTime)
 	if errors.Is(err, errcode.ErrStale) && a.isPlacementReplaced(e.Catalog.GetCachedMap()) {
 		deadline.RecordReplacement(wait.GetMonotonicTime())
+	}
+	if err == nil && canGroup {
+		e.writeGroups.recordLatency(wait.GetMonotonicTime() - startTime)
 	}
 	return a, err
 }
