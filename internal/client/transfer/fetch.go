@@ -214,11 +214,15 @@ func (f *fetch) recordShareLocked(call *transport.Call, body []byte, latency tim
 }
 
 func (f *fetch) recordFailureLocked(call *transport.Call, err error) {
+	code := errcode.GetCode(err)
 	if f.failed.Add(call.Tag); f.isFinished {
+		// Spare shares have completed the fetch before this refusal arrived. The next one may have no spares.
+		if code == errcode.NotFound && f.hasRank(f.received) {
+			f.engine.health.recordFault(call.Server, readOperation)
+		}
 		return
 	}
 	f.failures.recordFailure(call.Server, err)
-	code := errcode.GetCode(err)
 	if code != errcode.Unavailable {
 		f.refused.Add(call.Tag)
 	}
