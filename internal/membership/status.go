@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/latency"
 	"github.com/tinmoor/coset/internal/topology"
@@ -39,6 +40,8 @@ type Status struct {
 	CrossGroupRepairBytes int64 `json:"repair_cross_group_bytes"`
 	// IsVoting reports whether the server is a catalog member that has passed the restart gate.
 	IsVoting bool `json:"voting,omitempty"`
+	// Member is that member's ID. An old disk brings back an ID that has been replaced. Earlier releases send 0.
+	Member quorum.MemberID `json:"-" cbor:"Member,omitempty"`
 	// HasCatalogLeader reports whether the server is a catalog member that is, or hears from, a leader.
 	HasCatalogLeader bool `json:"-" cbor:"HasCatalogLeader"`
 	// SlowVoters and UnresponsiveVoters are the view of the catalog's leader, and empty on other servers.

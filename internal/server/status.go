@@ -44,6 +44,7 @@ func (s *Server) getStatus() *membership.Status {
 		RepairBytes:           repair.SameGroup.SentBytes + repair.CrossGroup.SentBytes,
 		CrossGroupRepairBytes: repair.CrossGroup.SentBytes,
 		IsVoting:              consensus.IsGateOpen,
+		Member:                consensus.Member,
 		HasCatalogLeader:      consensus.IsGateOpen && consensus.Leader != 0,
 		Clock:                 time.Now(),
 		Uptime:                time.Since(s.startedAt),

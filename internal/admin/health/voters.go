@@ -15,14 +15,17 @@ func (r *Report) addVoters(config *topology.Config, membership quorum.Membership
 	if leader := r.FindServer(*r.Leader); leader != nil {
 		r.SlowVoters, unresponsive = leader.SlowVoters, leader.UnresponsiveVoters
 	}
-	isLive := func(voter topology.ServerID) bool {
-		server := r.FindServer(voter)
-		return server != nil && server.Up && server.IsVoting && !slices.Contains(unresponsive, voter)
+	isLiveIn := func(members []quorum.MemberID) func(topology.ServerID) bool {
+		return func(voter topology.ServerID) bool {
+			server := r.FindServer(voter)
+			return server != nil && server.Up && server.IsVoting && (server.Member == 0 || slices.Contains(members, server.Member)) &&
+				!slices.Contains(unresponsive, voter)
+		}
 	}
-	r.MissingVoters = slices.DeleteFunc(slices.Clone(r.Voters), isLive)
-	margin := quorum.CountSurvivableLosses(r.Voters, isLive)
-	if membership.IsJoint() {
-		margin = min(margin, quorum.CountSurvivableLosses(quorum.ListServers(membership.OutgoingVoters), isLive))
+	r.MissingVoters = slices.DeleteFunc(slices.Clone(r.Voters), isLiveIn(membership.Voters))
+	margin := quorum.CountSurvivableLosses(r.Voters, isLiveIn(membership.Voters))
+	if outgoing := membership.OutgoingVoters; membership.IsJoint() {
+		margin = min(margin, quorum.CountSurvivableLosses(quorum.ListServers(outgoing), isLiveIn(outgoing)))
 	}
 	// The catalog has answered, so it had a quorum, even if some voters have not answered this caller.
 	r.CatalogSurvivableLosses = max(0, margin)

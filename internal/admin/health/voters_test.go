@@ -30,3 +30,20 @@ func TestCatalogMarginFollowsMembershipAndNotMap(t *testing.T) {
 		require.Equal(t, expected, report.SurvivableLosses)
 	}
 }
+
+func TestServerWithAReplacedMemberIsNoLiveVoter(t *testing.T) {
+	config := identitytest.NewConfig(5)
+	servers := config.ListGroupServers(0)[:10]
+	group := GroupReport{ID: topology.GroupID(0).String()}
+	var members []quorum.MemberID
+	for _, id := range servers {
+		members = append(members, quorum.NewMemberID(id, 1))
+		group.Servers = append(group.Servers, ServerReport{ID: id, Up: true, Status: membership.Status{IsVoting: true, Member: quorum.NewMemberID(id, 1)}})
+	}
+	members[3] = quorum.NewMemberID(servers[3], 2)
+	report := &Report{Leader: &servers[0], Groups: []GroupReport{group}, FileSurvivableLosses: 18, Healthy: true}
+	report.addVoters(config, quorum.Membership{Voters: members})
+	require.Equal(t, 3, report.CatalogSurvivableLosses)
+	require.Equal(t, servers[3:4], report.MissingVoters)
+	require.False(t, report.Healthy)
+}
