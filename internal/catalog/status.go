@@ -56,7 +56,11 @@ type RepairProgress struct {
 	Generations []uint64
 	// Surveys has the placements that contain the group, except those whose survey must restart.
 	Surveys map[topology.PlacementID]PlacementSurvey
-	Scrub   ScrubProgress
+	// PartialSurveys takes the role of Surveys unless IsSurveyComplete. It does not cover the members in UnsurveyedSlots,
+	// which may have lost shares since the last complete survey.
+	PartialSurveys  map[topology.PlacementID]PlacementSurvey `cbor:",omitempty"`
+	UnsurveyedSlots []int                                    `cbor:",omitempty"`
+	Scrub           ScrubProgress
 }
 
 // GroupReport is what a group's coordinator sends to the catalog leader periodically, and at once

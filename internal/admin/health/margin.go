@@ -56,14 +56,18 @@ type placementState struct {
 // addSurvey accounts for one group. It trusts a survey only for the servers that have neither restarted nor dropped a
 // share since: a share count proves nothing, because it includes dead shares.
 func (p *placementState) addSurvey(config *topology.Config, group *GroupReport, progress *catalog.RepairProgress) {
+	surveys := progress.PartialSurveys
+	if progress.IsSurveyComplete {
+		surveys = progress.Surveys
+	}
 	var covered []int
 	for slot := range group.Servers {
 		index := config.Shape.GetIndex(group.Zone, slot)
-		if p.live.Has(index) && isSurveyed(&group.Servers[slot], progress) {
+		if p.live.Has(index) && isSurveyed(&group.Servers[slot], progress) && !slices.Contains(progress.UnsurveyedSlots, slot) {
 			covered = append(covered, index)
 		}
 	}
-	if survey, exists := progress.Surveys[p.placement.ID]; exists && progress.IsSurveyComplete && len(covered) > survey.MaxMissingCount {
+	if survey, exists := surveys[p.placement.ID]; exists && len(covered) > survey.MaxMissingCount {
 		p.surveyed = p.surveyed.Union(mrlrc.NewShareSet(covered[survey.MaxMissingCount:]...))
 		p.surveyedSequence = min(p.surveyedSequence, survey.Sequence)
 	}

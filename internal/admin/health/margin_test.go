@@ -32,6 +32,11 @@ func TestSurveysBoundTheMarginOfALargePlacement(t *testing.T) {
 			}
 		}, 3},
 		"two unfinished surveys": {func(zone int, progress *catalog.RepairProgress) { progress.IsSurveyComplete = zone > 1 }, unknown},
+		"a restarted server in each of two groups": {func(zone int, progress *catalog.RepairProgress) {
+			if zone < 2 {
+				progress.IsSurveyComplete, progress.PartialSurveys, progress.UnsurveyedSlots = false, progress.Surveys, []int{7}
+			}
+		}, 16},
 		"unsurveyed segments": {func(_ int, progress *catalog.RepairProgress) {
 			progress.Surveys[1] = catalog.PlacementSurvey{Sequence: 5}
 		}, unknown},

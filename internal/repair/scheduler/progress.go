@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -58,7 +59,7 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 		IsConnecting: s.connectingCount.Load() > 0,
 	}
 	var downMembers []topology.ServerID
-	progress.Surveys = s.listSurveys()
+	progress.Surveys = s.listSurveys((*surveyState).isComplete)
 	for slot, member := range s.members {
 		progress.Generations = append(progress.Generations, member.GetGeneration())
 		if !member.Up {
@@ -85,6 +86,12 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 		progress.DegradedSegmentCount += total.segmentCount
 		progress.RemainingBytes += total.remainingBytes
 	}
+	if !progress.IsSurveyComplete {
+		progress.PartialSurveys = s.listSurveys(func(survey *surveyState) bool { return survey.hasEndedPass })
+		if !s.areSurveysComplete() {
+			progress.UnsurveyedSlots = slices.Clone(s.unsurveyedSlots)
+		}
+	}
 	s.deadline.observeProgress(time.Now(), progress.RemainingBytes, margin, s.options.Deadline)
 	if progress.DegradedSegmentCount == 0 {
 		progress.StallReason = ""
@@ -102,11 +109,11 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 	return progress
 }
 
-// listSurveys returns the complete surveys of the placements that contain the group.
-func (s *Scheduler) listSurveys() map[topology.PlacementID]catalog.PlacementSurvey {
+// listSurveys returns the selected surveys of the placements that contain the group.
+func (s *Scheduler) listSurveys(isSelected func(*surveyState) bool) map[topology.PlacementID]catalog.PlacementSurvey {
 	surveys := map[topology.PlacementID]catalog.PlacementSurvey{}
 	for _, task := range s.tasks {
-		if task.isMove() || !task.survey.isComplete() {
+		if task.isMove() || !isSelected(&task.survey) {
 			continue
 		}
 		survey := catalog.PlacementSurvey{Sequence: task.survey.followedSequence}

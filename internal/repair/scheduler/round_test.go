@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // logBuffer collects the scheduler's warnings.
@@ -75,6 +76,38 @@ func TestFirstJobPrecedesEndOfSurvey(t *testing.T) {
 		require.False(t, f.scheduler.GetProgress().IsSurveyComplete)
 		close(resumed)
 		f.waitForShares(0, segments...)
+	})
+}
+
+func TestSurveyStillCoversTheOtherMembersAfterARestart(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t, 5, repairtest.Options{})
+		f.writeSegment(dimension, smallLength)
+		expected := map[topology.PlacementID]catalog.PlacementSurvey{1: {Sequence: f.lastSequence}}
+		pages := make(chan struct{})
+		f.beforeList = func(uint64) {
+			select {
+			case <-pages:
+			case <-t.Context().Done():
+			}
+		}
+		f.startScheduler(0)
+		time.Sleep(5 * time.Second)
+		require.Empty(t, f.scheduler.GetProgress().PartialSurveys, "no pass has ended")
+		for _, slots := range [][]int{{2, 3}, {1}} {
+			for !f.scheduler.GetProgress().IsSurveyComplete {
+				wait.SendSignal(pages)
+				time.Sleep(time.Millisecond)
+			}
+			for _, slot := range slots {
+				f.update(func() { f.members[slot].BootID++ })
+				time.Sleep(2 * time.Second)
+			}
+			progress := f.scheduler.GetProgress()
+			require.False(t, progress.IsSurveyComplete)
+			require.Equal(t, expected, progress.PartialSurveys)
+			require.Equal(t, slots, progress.UnsurveyedSlots)
+		}
 	})
 }
 

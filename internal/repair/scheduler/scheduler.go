@@ -87,7 +87,9 @@ type Scheduler struct {
 	totals        map[topology.PlacementID]catalog.PlacementTotals
 	expectedMoves []catalog.ExpectedMove
 	members       []membership.Member
-	tasks         map[taskKey]*task
+	// unsurveyedSlots holds the members that may have lost shares since all surveys were last complete.
+	unsurveyedSlots []int
+	tasks           map[taskKey]*task
 	// No job starts before holdEnd, so that servers that return together are rebuilt together.
 	holdStart, holdEnd time.Time
 	activeWorkerCount  int

@@ -31,12 +31,15 @@ type surveyState struct {
 	// needsRestart begins a new pass at the next step. isRoutine means that the pass has no cause but nextRestartAt.
 	needsRestart, isRoutine bool
 	nextRestartAt           time.Time
+	// hasEndedPass means that every entry up to followedSequence has been probed at some time.
+	hasEndedPass bool
 }
 
 func (s *surveyState) observeSequence(lastSequence uint64, now time.Time) {
 	if s.observedAt.IsZero() || lastSequence < s.observedSequence {
 		// The task is new, or the catalog was restored from a backup.
 		s.observedSequence, s.settledSequence, s.observedAt, s.needsRestart = lastSequence, lastSequence, now, true
+		s.hasEndedPass = false
 	}
 	if now.Sub(s.observedAt) >= stragglerDelay {
 		s.settledSequence, s.observedSequence, s.observedAt = s.observedSequence, lastSequence, now
@@ -67,12 +70,16 @@ func (s *surveyState) getNextRange(now time.Time, fullSurveyInterval time.Durati
 // restartPass begins a pass where the current one stands, and wraps around. So every entry is reached, however often
 // members restart.
 func (s *surveyState) restartPass() {
+	if !s.hasEndedPass {
+		s.followedSequence = s.settledSequence
+	}
 	position := uint64(0)
 	if len(s.pending) > 0 {
-		position = min(s.pending[0].after, s.settledSequence)
+		position = min(s.pending[0].after, s.followedSequence)
 	}
-	s.isRoutine, s.needsRestart, s.followedSequence = s.isComplete(), false, s.settledSequence
-	s.pending = slices.DeleteFunc([]sequenceRange{{position, s.settledSequence}, {0, position}}, sequenceRange.isEmpty)
+	s.isRoutine, s.needsRestart = s.isComplete(), false
+	s.pending = slices.DeleteFunc([]sequenceRange{{position, s.followedSequence}, {0, position}}, sequenceRange.isEmpty)
+	s.hasEndedPass = s.hasEndedPass || len(s.pending) == 0
 }
 
 // recordRange takes covered, which is the start of the last result of getNextRange.
@@ -83,6 +90,7 @@ func (s *surveyState) recordRange(covered sequenceRange) {
 	}
 	s.pending[0].after = covered.last
 	s.pending = slices.DeleteFunc(s.pending, sequenceRange.isEmpty)
+	s.hasEndedPass = s.hasEndedPass || s.isComplete()
 }
 
 // startSurveys starts a survey for each task that needs one. Surveys run beside the workers, so the first job waits for one page.

@@ -54,6 +54,9 @@ func (s *Scheduler) refreshTasks(view membership.View) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
+	if s.areSurveysComplete() {
+		s.unsurveyedSlots = nil
+	}
 	needsRestart := s.observeMembers(view.Members, now)
 	s.counters.sampleRate(now)
 	tasks := map[taskKey]*task{}
@@ -82,6 +85,15 @@ func (s *Scheduler) refreshTasks(view membership.View) {
 	s.tasks = tasks
 }
 
+func (s *Scheduler) areSurveysComplete() bool {
+	for _, task := range s.tasks {
+		if !task.isMove() && !task.survey.isComplete() {
+			return false
+		}
+	}
+	return true
+}
+
 // getOrdinal returns the value of task.ordinal, counted from 1.
 func (s *Scheduler) getOrdinal(clusterMap *topology.Map, source *topology.Placement) int {
 	ordinal := 0
@@ -105,7 +117,11 @@ func (s *Scheduler) observeMembers(members []membership.Member, now time.Time) (
 		hasArrival = hasArrival || member.Up && (!previous.Up || member.BootID != previous.BootID)
 		// A disk that fills has lost nothing.
 		previous.IsFull = member.IsFull
-		mayLackShares = mayLackShares || member.Up && member != previous
+		if member.Up && member != previous {
+			if mayLackShares = true; !slices.Contains(s.unsurveyedSlots, slot) {
+				s.unsurveyedSlots = append(s.unsurveyedSlots, slot)
+			}
+		}
 	}
 	s.members = slices.Clone(members)
 	switch {
