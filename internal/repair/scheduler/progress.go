@@ -1,12 +1,14 @@
 package scheduler
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -133,7 +135,8 @@ func (t *task) summarizeSpans() span {
 	total := span{margin: math.MaxInt}
 	addSpan := func(added *span) {
 		total.addCounts(added)
-		if added.failureCount >= stuckFailureCount {
+		// A round that ends with a mismatch has already tried maxFailureCount plans, which can take minutes.
+		if added.failureCount >= stuckFailureCount || errors.Is(added.failure, repair.ErrMismatch) {
 			total.failure = added.failure
 		}
 	}
