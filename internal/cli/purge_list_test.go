@@ -12,8 +12,8 @@ import (
 )
 
 func TestPurgeRemovesExactlyTheListedKeys(t *testing.T) {
-	t.Chdir(t.TempDir())
 	runOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
+		t.Chdir(t.TempDir())
 		purgeList := func(exitCode int, list string, flags ...string) (string, string) {
 			t.Helper()
 			require.NoError(t, os.WriteFile("keys.txt", []byte(list), 0o600))

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/bubble"
 )
 
 // runOnVirtualCluster runs test in virtual time, with commands that reach its cluster as an administrator.
@@ -14,6 +15,7 @@ func runOnVirtualCluster(t *testing.T, test func(*testing.T, *clustertest.Cluste
 }
 
 func runOnClusterWith(t *testing.T, options clustertest.Options, test func(*testing.T, *clustertest.Cluster)) {
+	bubble.Isolate(t)
 	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		t.Setenv(configVariable, cluster.Administrator.ConfigPath)
 		clusterDialContext = cluster.Administrator.DialContext

@@ -14,7 +14,7 @@ import (
 )
 
 func TestRewriteAndLabDoctor(t *testing.T) {
-	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+	runOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
 		lab := cluster.NewLab(clustertest.LabOptions{Grants: "genomes:read+write", Link: memnet.Link{BitsPerSecond: 10e6}})
 		t.Setenv(configVariable, lab.ConfigPath)
 		clusterDialContext = lab.DialContext
@@ -46,9 +46,7 @@ func requireRewrite(t *testing.T, expectedCount int, arguments ...string) {
 }
 
 func TestRewriteCoversKeptVersions(t *testing.T) {
-	clustertest.Run(t, clustertest.Options{Timing: topology.Timing{Retention: 10 * time.Second}}, func(t *testing.T, cluster *clustertest.Cluster) {
-		t.Setenv(configVariable, cluster.Administrator.ConfigPath)
-		clusterDialContext = cluster.Administrator.DialContext
+	runOnClusterWith(t, clustertest.Options{Timing: topology.Timing{Retention: 10 * time.Second}}, func(t *testing.T, cluster *clustertest.Cluster) {
 		runSuccessfully(t, "bucket", "versioning", "genomes", "on")
 		cluster.Kill("g03")
 		putText(t, "reduced", "genomes/overwritten")

@@ -17,9 +17,9 @@ import (
 )
 
 func TestSyncOnLinux(t *testing.T) {
-	defer func(size int64) { resumeSize = size }(resumeSize)
-	resumeSize = 100_000
 	runOnVirtualCluster(t, func(t *testing.T, _ *clustertest.Cluster) {
+		defer func(size int64) { resumeSize = size }(resumeSize)
+		resumeSize = 100_000
 		for _, test := range []func(*testing.T){checkPartialFiles, checkConcurrentDownloads, checkOpenFileIsSkipped, checkModes, checkSwappedDownloads} {
 			t.Chdir(t.TempDir())
 			test(t)

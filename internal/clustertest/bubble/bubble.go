@@ -23,3 +23,13 @@ func Test(t *testing.T, test func(*testing.T)) {
 	}
 	synctest.Test(t, test)
 }
+
+// Isolate replaces t.Parallel for a test that calls Test and changes its process: the environment, the working directory or
+// a global variable. Under the race detector it moves t to its child process at once, in parallel with other tests.
+func Isolate(t *testing.T) {
+	t.Helper()
+	if isRaceEnabled && os.Getenv(childVariable) == "" {
+		t.Parallel()
+		runInChildProcess(t)
+	}
+}
