@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -89,15 +90,19 @@ func requireNothingStored(t *testing.T, fleet *repairtest.Fleet, job *repair.Job
 	}
 }
 
+// In real time, the handshakes of 75 servers can outlast the start timeout of a job.
 func TestDefaultCodeRebuildsServerAndGroup(t *testing.T) {
-	fleet := repairtest.NewFleet(t, identitytest.NewConfig(5), repairtest.Options{})
-	for _, plan := range []repair.Plan{newLocalPlan(fleet.Config), newGlobalPlan(fleet.Config)} {
-		require.Zero(t, fleet.CountRepairBytes(transport.CrossGroupLink))
-		written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
-		require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
-		require.NoError(t, fleet.CheckShares(plan.Targets, written))
-	}
-	require.Positive(t, fleet.CountRepairBytes(transport.CrossGroupLink))
+	t.Parallel()
+	clustertest.RunBubble(t, func(t *testing.T) {
+		fleet := repairtest.NewFleet(t, identitytest.NewConfig(5), repairtest.Options{})
+		for _, plan := range []repair.Plan{newLocalPlan(fleet.Config), newGlobalPlan(fleet.Config)} {
+			require.Zero(t, fleet.CountRepairBytes(transport.CrossGroupLink))
+			written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
+			require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
+			require.NoError(t, fleet.CheckShares(plan.Targets, written))
+		}
+		require.Positive(t, fleet.CountRepairBytes(transport.CrossGroupLink))
+	})
 }
 
 func TestGlobalJobRebuildsShares(t *testing.T) {
