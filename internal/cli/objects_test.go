@@ -49,26 +49,31 @@ func readTree(t *testing.T, directory string) map[string]string {
 // clusterDialContext reaches the cluster that configVariable names.
 var clusterDialContext DialContext
 
-func TestObjectCommands(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{})
-	t.Setenv(configVariable, cluster.Administrator.ConfigPath)
-	clusterDialContext = cluster.Administrator.DialContext
-	defer func(size int64) { resumeSize = size }(resumeSize)
-	resumeSize = 100_000
-	for name, test := range map[string]func(*testing.T){
-		"files": testFileCommands, "trees": testTreeCommands, "unsafe keys": testUnsafeKeys, "interrupt": testInterruptedPut, "bench": testBenchCommand,
-		"sync": testSync, "md5": testCheckMD5, "md5 names": testCheckMD5Names, "sync contents": testSyncComparesContents, "sync flags": testSyncFlags,
-		"sync purged": testSyncRefusesPurgedKey, "resumed upload": testResumedUpload, "sealed checksum": testChecksumNeedsNoDownload,
-		"bad input": func(t *testing.T) {
-			testBadObjectInput(t, cluster.NewLab(clustertest.LabOptions{Name: "reader", Grants: "genomes:read"}).ConfigPath)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
+// runCases runs each of cases in an empty working directory, on one cluster.
+func runCases(t *testing.T, cases ...func(*testing.T)) {
+	runOnVirtualCluster(t, func(t *testing.T, _ *clustertest.Cluster) {
+		defer func(size int64) { resumeSize = size }(resumeSize)
+		resumeSize = 100_000
+		for _, runCase := range cases {
 			t.Chdir(t.TempDir())
-			test(t)
-		})
-	}
-	t.Run("unavailable", func(t *testing.T) {
+			runCase(t)
+		}
+	})
+}
+
+func TestObjectCommands(t *testing.T) {
+	runCases(t, testFileCommands, testTreeCommands, testUnsafeKeys, testInterruptedPut, testBenchCommand, testCheckMD5, testCheckMD5Names)
+}
+
+func TestBadObjectInput(t *testing.T) {
+	runOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
+		t.Chdir(t.TempDir())
+		testBadObjectInput(t, cluster.NewLab(clustertest.LabOptions{Name: "reader", Grants: "genomes:read"}).ConfigPath)
+	})
+}
+
+func TestUnavailableClusterChangesNoLocalFile(t *testing.T) {
+	runOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
 		t.Chdir(t.TempDir())
 		runWithInput(t, exitSuccess, "data", "put", "-", "genomes/lost")
 		require.NoError(t, os.WriteFile("kept", []byte("old"), 0o600))

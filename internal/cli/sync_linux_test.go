@@ -13,18 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinmoor/coset"
-	"github.com/tinmoor/coset/internal/clustertest"
 )
 
 func TestSyncOnLinux(t *testing.T) {
-	runOnVirtualCluster(t, func(t *testing.T, _ *clustertest.Cluster) {
-		defer func(size int64) { resumeSize = size }(resumeSize)
-		resumeSize = 100_000
-		for _, test := range []func(*testing.T){checkPartialFiles, checkConcurrentDownloads, checkOpenFileIsSkipped, checkModes, checkSwappedDownloads} {
-			t.Chdir(t.TempDir())
-			test(t)
-		}
-	})
+	runCases(t, checkPartialFiles, checkConcurrentDownloads, checkOpenFileIsSkipped, checkModes, checkSwappedDownloads)
 }
 
 // startPartialFile leaves what a download of version to output/a/large has after it wrote data. The caller closes it.

@@ -22,6 +22,10 @@ func writeTestFile(t *testing.T, path, contents string, modifiedAt time.Time) {
 	require.NoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
 }
 
+func TestSync(t *testing.T) {
+	runCases(t, testSync, testSyncComparesContents, testSyncFlags, testSyncRefusesPurgedKey, testResumedUpload, testChecksumNeedsNoDownload)
+}
+
 func testSync(t *testing.T) {
 	modifiedAt := time.Unix(1_700_000_000, 123_456_789)
 	files := map[string]string{"empty": "", "a/é 1": "ACGT", "a/large": strings.Repeat("0123456", 50_000)}
