@@ -4,11 +4,16 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
 CORE_COUNT := $(shell nproc)
 # Most test packages start whole clusters, so few of them run at once on a small machine.
-PACKAGE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 7) / 8 )))
-# Under the race detector, each package runs its bubbles on up to a quarter of the cores, in about 2 GB each.
-RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
+PACKAGE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
+# Under the race detector, the bubbles of all packages share three quarters of the cores; see internal/clustertest/bubble.
+RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+# go test starts packages in the order of its arguments, so the slowest come first.
+SLOW_PACKAGES := ./test/audit ./test/simulation ./test/faults ./test/operations ./test/liars ./internal/cli ./test/catalog ./test/compatibility
+SLOW_RACE_PACKAGES := ./test/catalog . ./internal/repair/throttle ./internal/share/store ./internal/cli ./test/reads ./test/liars ./test/disks
+# The standard library's arithmetic for TLS handshakes is not instrumented. That would take 40% of a cluster's start.
+RACE_FLAGS := -race $(foreach package,mlkem edwards25519/... nistec/...,-gcflags=crypto/internal/fips140/$(package)=-race=false)
 # A cluster in one process needs 8 cores under the race detector. With fewer, it covers the packages that start none.
-RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),./...,$(addprefix ./internal/, \
+RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),$(SLOW_RACE_PACKAGES) ./...,$(addprefix ./internal/, \
 	bench buffer catalog coding/entropy devcluster/netfault identity share/maintenance share/store transport wait))
 
 .PHONY: build demo test test-arm64 race lint check-generated bench
@@ -20,14 +25,14 @@ demo: build
 	go run ./test/demo -coset bin/coset
 
 test:
-	go test -p $(PACKAGE_PARALLELISM) -timeout 30m ./...
+	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(SLOW_PACKAGES) ./...
 
 # The arm64 kernel, and the code on top of it, under Debian's qemu-user.
 test-arm64:
 	GOARCH=arm64 go test -exec qemu-aarch64 -short ./internal/coding/gf64 ./internal/coding/mrlrc ./internal/coding/segment
 
 race:
-	CGO_ENABLED=1 go test -race -short -p $(RACE_PARALLELISM) -timeout 30m $(RACE_PACKAGES)
+	CGO_ENABLED=1 go test $(RACE_FLAGS) -short -p $(RACE_PARALLELISM) -timeout 30m $(RACE_PACKAGES)
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/bin/tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -14,12 +13,8 @@ import (
 // childVariable is set in the environment of a child process.
 const childVariable = "COSET_TEST_BUBBLE_CHILD"
 
-var (
-	// childSemaphore leaves cores for the other packages and for the tests that run in real time.
-	childSemaphore = make(chan struct{}, (runtime.NumCPU()+3)/4)
-	// executable is resolved before a test can change the working directory.
-	executable, errExecutable = os.Executable()
-)
+// executable is resolved before a test can change the working directory.
+var executable, errExecutable = os.Executable()
 
 // runInChildProcess runs t in a new process of the test binary, and ends t with its output. It does not return.
 func runInChildProcess(t *testing.T) {
@@ -27,8 +22,11 @@ func runInChildProcess(t *testing.T) {
 	if errExecutable != nil {
 		t.Fatal(errExecutable)
 	}
-	childSemaphore <- struct{}{}
-	defer func() { <-childSemaphore }()
+	slot, err := acquireSlot()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer slot.Close()
 	command := exec.CommandContext(t.Context(), executable, buildChildArguments(t)...)
 	command.Env = append(os.Environ(), childVariable+"=1", "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	output, err := command.CombinedOutput()
