@@ -5,6 +5,8 @@ GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
 CORE_COUNT := $(shell nproc)
 # Most test packages start whole clusters, so few of them run at once on a small machine.
 PACKAGE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
+# The short tests start no cluster of processes, and many of their packages use only one core.
+SHORT_PARALLELISM := $(shell echo $$(( $(CORE_COUNT) / 4 + 2 )))
 # Under the race detector, the bubbles of all packages share three quarters of the cores; see internal/clustertest/bubble.
 RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 # go test starts packages in the order of its arguments, so the slowest come first.
@@ -16,7 +18,7 @@ RACE_FLAGS := -race $(foreach package,mlkem edwards25519/... nistec/...,-gcflags
 RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),$(SLOW_RACE_PACKAGES) ./...,$(addprefix ./internal/, \
 	bench buffer catalog coding/entropy devcluster/netfault identity share/maintenance share/store transport wait))
 
-.PHONY: build demo test test-arm64 race lint check-generated bench
+.PHONY: build demo test test-all test-arm64 race lint check-generated bench
 
 build:
 	go build -trimpath -o bin/coset ./cmd/coset
@@ -25,6 +27,9 @@ demo: build
 	go run ./test/demo -coset bin/coset
 
 test:
+	go test -short -p $(SHORT_PARALLELISM) -timeout 30m ./...
+
+test-all:
 	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(SLOW_PACKAGES) ./...
 
 # The arm64 kernel, and the code on top of it, under Debian's qemu-user.
@@ -38,11 +43,10 @@ $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/bin/tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 	mv bin/tools/golangci-lint $@
 
-# Regenerates the amd64 kernel and fails if that changed it.
-GENERATED_FILES := internal/coding/gf64/generated_amd64.go internal/coding/gf64/generated_amd64.s
+# Regenerates the amd64 kernel in a copy, because other targets may be compiling it.
 check-generated:
-	@before=$$(cksum $(GENERATED_FILES)) && go generate ./internal/coding/gf64 && [ "$$before" = "$$(cksum $(GENERATED_FILES))" ] || \
-		{ echo "go generate ./internal/coding/gf64 failed or changed $(GENERATED_FILES)" >&2; exit 1; }
+	copy=$$(mktemp -d) && trap 'rm -rf "$$copy"' EXIT && cp -R internal/coding/gf64/. "$$copy" && go -C "$$copy" generate kernel.go && \
+		diff -rq internal/coding/gf64 "$$copy" || { echo "run go generate ./internal/coding/gf64" >&2; exit 1; }
 
 lint: $(GOLANGCI_LINT) check-generated
 	go mod tidy -diff
