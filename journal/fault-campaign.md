@@ -90,3 +90,21 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | 9cc7eef | 6 | 19 seeds passed. Seed 10 missed the 3 minutes a third time, which is open. In the run before, a group's jobs of 2,048 segments took 30 to 58 s each on the saturated machine. |
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.
+
+## Totals of the second release
+
+Seeds 1 to 20 of the release at dafce1d, each on a virtual machine with 6 cores. The totals are those of the seeds that passed.
+
+| | Total |
+|---|---|
+| Seeds that passed | 19 of 20 |
+| Faults | 1,072 |
+| Checked operations | 1,654,412 |
+| Of these, acknowledged puts and deletes | 189,729 |
+| Refusals; unknown outcomes | 27,625; 6,482 |
+| Wrong bytes, histories that are not linearizable, lost writes | 0 |
+
+Seed 10 repaired too slowly there. It passes on 6 cores at aca94ab, in one run with 61,232 checked operations.
+The sweeps pass, and all four mutations are caught.
+
+In `TestLies`, after a group was rebuilt with six forged helpers, every read was refused.
