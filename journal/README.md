@@ -78,6 +78,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [The operate grant, and gateway keys that fail closed](least-privilege.md)
 - [Erasing discarded disks by key rotation](disk-encryption.md)
 - [A margin that is a lower bound](status-margin.md)
+- [A shorter manual](manual.md)
 
 ## Tests and checks
 
