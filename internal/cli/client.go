@@ -24,8 +24,11 @@ func (f *sharedFlags) runWithClient(run func(*cobra.Command, *coset.Client, []st
 		defer func() { warnBeforeExpiry(command.ErrOrStderr(), client.GetCertificateExpiry()) }()
 		defer client.Close()
 		// The heap is mostly pooled buffers, so collect only at the limit. That also spares a short command every collection.
-		defer debug.SetMemoryLimit(debug.SetMemoryLimit(client.GetMemoryLimit() + runtimeMemoryBytes))
-		defer debug.SetGCPercent(debug.SetGCPercent(-1))
+		// A program that supplies the connections shares its heap with the command, and keeps its own settings.
+		if getDialContext(command.Context()) == nil {
+			defer debug.SetMemoryLimit(debug.SetMemoryLimit(client.GetMemoryLimit() + runtimeMemoryBytes))
+			defer debug.SetGCPercent(debug.SetGCPercent(-1))
+		}
 		return run(command, client, arguments)
 	}
 }
