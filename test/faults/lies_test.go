@@ -4,6 +4,8 @@ package faults
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -79,7 +81,20 @@ func TestLies(t *testing.T) {
 		c.startServers(wiped)
 	}
 	wipeGroup()
-	c.waitForFullRedundancy()
+	// Once the scrub has found a forged share, the cluster is not healthy until an administrator acts. So only the shares are counted.
+	c.waitUntil("the group has a share of every segment", func(ctx context.Context) error {
+		report, err := health.FetchReport(ctx, c.session)
+		if err != nil {
+			return err
+		}
+		for _, server := range wiped {
+			if shareCount := report.FindServer(server).ShareCount; shareCount < report.SegmentCount || report.DegradedSegmentCount > 0 || report.SegmentCount == 0 {
+				return fmt.Errorf("%s has %d shares of %d segments, and %d are degraded", server, shareCount, report.SegmentCount, report.DegradedSegmentCount)
+			}
+		}
+		return nil
+	})
+	c.waitForVoters()
 	require.Zero(t, countRefusals(c.openClient(4, 0)))
 
 	// With 8 more forged shares in the other groups, the right ones are below rank k. Repair must then stall, and store nothing.
