@@ -38,17 +38,18 @@ func TestConcurrentConditionalCompletion(t *testing.T) {
 			}
 		}
 	}})
-	var templates [2]fixture
-	for i := range templates {
-		client := openClient(t, cluster, 3*time.Second)
-		templates[i] = fixture{endpoint: gatewaytest.Start(t, client, gateway.Options{MinPartSize: minPartSize, MemoryLimit: gateway.MinMemoryLimit}), client: client}
+	startGateway := func(timeout time.Duration) fixture {
+		client := openClient(t, cluster, timeout)
+		return fixture{endpoint: gatewaytest.Start(t, client, gateway.Options{MinPartSize: minPartSize, MemoryLimit: gateway.MinMemoryLimit}), client: client}
 	}
+	// Only the request that must time out has a short timeout, which a write's handshakes could exceed on a loaded machine.
+	gateways, other := map[bool]fixture{false: startGateway(time.Minute), true: startGateway(3 * time.Second)}, startGateway(time.Minute)
 	for isDelayed, expectedStatus := range map[bool]int{false: 200, true: 503} {
 		name := fmt.Sprint("delayed-", isDelayed)
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, templates, name)
-			upload := f.createUpload("key")
-			body := formatCompletion(f.putPart(upload, 1, []byte("part")))
+			f := newFixture(t, [2]fixture{gateways[isDelayed], other}, name)
+			upload := f.other.createUpload("key")
+			body := formatCompletion(f.other.putPart(upload, 1, []byte("part")))
 			barrier, statuses := make(chan struct{}), make(chan int, 1)
 			// OnceFunc also blocks hedged lookups. The other completion has no condition, so it sends no lookup.
 			lookupHook.Store(new(sync.OnceFunc(func() {

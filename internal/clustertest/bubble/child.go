@@ -27,7 +27,8 @@ func runInChildProcess(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer slot.Close()
-	command := exec.CommandContext(t.Context(), executable, buildChildArguments(t)...)
+	// Virtual time does not depend on the child's share of a core, so the tests that run in real time come first.
+	command := exec.CommandContext(t.Context(), "nice", append([]string{"-n", "5", executable}, buildChildArguments(t)...)...)
 	command.Env = append(os.Environ(), childVariable+"=1", "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	output, err := command.CombinedOutput()
 	hasResult := func(result string) bool { return bytes.Contains(output, []byte("--- "+result+": "+t.Name()+" (")) }
