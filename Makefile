@@ -146,7 +146,7 @@ bench-lab: build
 audit:
 	go test ./test/audit ./test/liars -count=1 -timeout 2h -v -full
 
-.PHONY: upgrade
+.PHONY: earlier-releases upgrade
 
 # Upgrades a running cluster of each earlier release, which it builds from the repository's history.
 FIRST_RELEASE := bin/tools/coset-0d2f5db
@@ -155,5 +155,7 @@ $(FIRST_RELEASE) $(PREVIOUS_RELEASE): bin/tools/coset-%:
 	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
 		go -C "$$source" build -buildvcs=false -o "$(CURDIR)/$@" ./cmd/coset
 
-upgrade: $(FIRST_RELEASE) $(PREVIOUS_RELEASE)
+earlier-releases: $(FIRST_RELEASE) $(PREVIOUS_RELEASE)
+
+upgrade: earlier-releases
 	go test ./test/compatibility -count=1 -timeout 20m -run TestUpgrade -released "$(CURDIR)/$(PREVIOUS_RELEASE)" -first-release "$(CURDIR)/$(FIRST_RELEASE)"
