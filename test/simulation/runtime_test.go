@@ -86,6 +86,8 @@ func listRuntimeEdits(root string) (edits []overlay.Edit) {
 	insertBefore("runtime/rand.go", "// Note: We avoid acquirem here", "if bubble := getg().bubble; bubble != nil { return mixBits(uint64(bubble.now)) }")
 	addEdit("runtime/select.go", "j := cheaprandn(uint32(norder + 1))", "j := uint32(drawUserValue() % uint64(norder+1))")
 	addEdit("runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(drawBubbleValue())")
+	// A timer draws when it enters the heap, so whether a stopped one is still there must not depend on the heap's layout.
+	addEdit("runtime/time.go", "\tts.cleanHead()\n", "\tif !t.isFake { ts.cleanHead() }\n")
 	for _, path := range []string{"math/rand/rand.go", "math/rand/v2/rand.go"} {
 		addEdit(path, "//go:linkname runtime_rand runtime.rand", "//go:linkname runtime_rand runtime.drawUserValue")
 	}
