@@ -134,10 +134,10 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 	}
 }
 
-// reserveRows returns the rows of the next batch. It waits for memory only on behalf of a consumer that has used up its batches.
+// reserveRows returns the rows of the next batch. Only a long eager range with no batch may wait for memory.
 func (r *Reader) reserveRows(maxRowCount int, bytesPerRow int64) int {
 	budget, isIdle := &r.version.engine.budget, len(r.batches) == 0
-	if isIdle && r.isEager && r.readOffset > r.startOffset && r.endOffset-r.startOffset > singleBatchBytes {
+	if isIdle && r.isEager && r.endOffset-r.startOffset > singleBatchBytes {
 		if rowCount := budget.waitForFullBatch(r.ctx, maxRowCount, bytesPerRow); rowCount > 0 {
 			return rowCount
 		}
