@@ -48,7 +48,8 @@ func (c *cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.processes = map[topology.ServerID]*exec.Cmd{}
-	for _, server := range append(slices.Clone(voters), spareServer) {
+	// A cold start must hear from more than half of all servers.
+	for _, server := range c.admin.Credentials.GetConfig().ListServers() {
 		if err := c.startProcess(server); err != nil {
 			return err
 		}
@@ -161,8 +162,8 @@ func (c *cluster) replaceVoter(ctx context.Context) error {
 
 func (c *cluster) printMemory() error {
 	var peaks []uint64
-	for _, process := range c.processes {
-		stats, err := procfs.NewProc(process.Process.Pid)
+	for _, voter := range c.admin.Catalog.GetCachedMap().Voters {
+		stats, err := procfs.NewProc(c.processes[voter].Process.Pid)
 		if err != nil {
 			return err
 		}
@@ -172,6 +173,6 @@ func (c *cluster) printMemory() error {
 		}
 		peaks = append(peaks, status.VmHWM/1e6)
 	}
-	fmt.Printf("%d entries: peak resident MB of each process: %d\n", c.entryCount, slices.Sorted(slices.Values(peaks)))
+	fmt.Printf("%d entries: peak resident MB of each voter: %d\n", c.entryCount, slices.Sorted(slices.Values(peaks)))
 	return nil
 }

@@ -103,11 +103,15 @@ func (c *cluster) writeEntries(ctx context.Context, database *pebble.DB, config 
 	}
 	makeObject := func(entry int) *syntheticObject {
 		head := newHead(config, machine.GetSummary().Map, entry, ^uint64(entry)*multiplier)
-		return &syntheticObject{number: uint64(entry + 1), key: getKey(entry), head: head, shareLength: objectSize / 42}
+		return &syntheticObject{number: uint64(entry + 1), key: getKey(entry), head: head, shareLength: objectSize / 42, partCount: *partCount}
 	}
 	for table := range syntheticTableCount {
-		source := func(entry int) ([]byte, any) { return makeObject(entry).makeRecord(counters, table) }
-		if err := ingestRecords(ctx, database, c.getSeedPath(), c.entryCount, source); err != nil {
+		count := makeObject(0).countRecords(table)
+		if count == 0 {
+			continue
+		}
+		source := func(index int) ([]byte, any) { return makeObject(index/count).makeRecord(counters, table, index%count) }
+		if err := ingestRecords(ctx, database, c.getSeedPath(), c.entryCount*count, source); err != nil {
 			return err
 		}
 		fmt.Printf("%d entries: generated table %d of %d\n", c.entryCount, table+1, syntheticTableCount)

@@ -64,6 +64,10 @@ func (c *cluster) runOperation(isLookup bool, entry int) error {
 		if err == nil && !bytes.HasPrefix(version.Head.Descriptor.Nonce[:], head.Record.Descriptor.Nonce[:8]) {
 			return fmt.Errorf("the lookup of entry %d returned another entry", entry)
 		}
+		// An overwritten entry has no parts.
+		if err == nil && version.Size != int64(len(version.Parts)+1)*objectSize {
+			return fmt.Errorf("the lookup of entry %d returned %d parts for %d bytes", entry, len(version.Parts), version.Size)
+		}
 		return err
 	}
 	for _, server := range clusterMap.Placements[0].ListServers(config) {

@@ -1,7 +1,7 @@
 // Command catalog compares lookups on a small and a large catalog, and replaces a voter of the large
 // one under load. docs/benchmarks.md describes the method.
 //
-// Each catalog has 10 voter processes that run the catalog service and no share store. Its entries are
+// Each catalog has 75 processes, 10 of them voters, that run the catalog service and no share store. Its entries are
 // written once, as sorted tables, and the voters start from hard links to that database.
 package main
 
@@ -23,6 +23,7 @@ var (
 	directory   = flag.String("dir", "", "keep the generated catalogs in this directory and reuse them (default: a temporary one)")
 	smallCount  = flag.Int("small", 1_000_000, "entries of the small catalog")
 	largeCount  = flag.Int("large", 50_000_000, "entries of the large catalog")
+	partCount   = flag.Int("parts", 0, "parts of each entry; a lookup returns them all")
 	rate        = flag.Int("rate", 1000, "operations per second, of which 87% are lookups")
 	window      = flag.Duration("window", 10*time.Second, "duration of one measurement")
 	roundCount  = flag.Int("rounds", 5, "measurements of each catalog, in alternation")
@@ -55,7 +56,7 @@ func runBenchmark(ctx context.Context) (err error) {
 	var clusters []*cluster
 	var generation errgroup.Group
 	for index, entryCount := range []int{*smallCount, *largeCount} {
-		c := &cluster{entryCount: entryCount, directory: filepath.Join(*directory, fmt.Sprint(entryCount))}
+		c := &cluster{entryCount: entryCount, directory: filepath.Join(*directory, fmt.Sprintf("%d-%d", entryCount, *partCount))}
 		clusters = append(clusters, c)
 		generation.Go(func() error { return c.generate(ctx, *basePort+75*index) })
 	}

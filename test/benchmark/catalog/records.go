@@ -13,18 +13,40 @@ import (
 	"github.com/tinmoor/coset/internal/codec"
 )
 
-// syntheticTableCount is the number of tables in which a syntheticObject has a record.
-const syntheticTableCount = 4
+// The tables in which a syntheticObject has records.
+const (
+	objectTable = iota
+	segmentTable
+	indexTable
+	partTable
+	auditTable
+	syntheticTableCount
+)
 
 // syntheticObject describes the lasting records of one commit, in the format of "Catalog" in docs/formats.md. Writing
 // them as sorted tables is much faster than applying tens of millions of commits.
 type syntheticObject struct {
 	// number counts from 1.
-	number      uint64
-	key         string
-	head        catalog.SegmentRecord
+	number uint64
+	key    string
+	head   catalog.SegmentRecord
+	// shareLength and the head's DataLength are also those of each part.
 	shareLength int64
+	partCount   int
 }
+
+// countRecords returns the number of the object's records in table.
+func (o *syntheticObject) countRecords(table int) int {
+	switch table {
+	case segmentTable, indexTable:
+		return o.partCount + 1
+	case partTable:
+		return o.partCount
+	}
+	return 1
+}
+
+func (o *syntheticObject) getSize() int64 { return int64(o.partCount+1) * o.head.DataLength }
 
 // catalogCounters is the record N.
 type catalogCounters struct {
@@ -50,18 +72,26 @@ func makeNumberKey(table string, numbers ...uint64) []byte {
 	return key
 }
 
-// makeRecord returns the object's key and record in a table from 0 to syntheticTableCount-1. Its sequences continue from counters.
-func (o *syntheticObject) makeRecord(counters *catalogCounters, table int) (key []byte, record any) {
-	descriptor, sequence := o.head.Descriptor, counters.Sequence+o.number
-	id := descriptor.ComputeID()
+// makeRecord returns the key and the value of the object's record at position in table. The parts precede the head. The
+// sequences continue from counters.
+func (o *syntheticObject) makeRecord(counters *catalogCounters, table, position int) (key []byte, record any) {
+	stored, headSequence := o.head, counters.Sequence+o.number*uint64(o.partCount+1)
+	if position < o.partCount && table != objectTable && table != auditTable {
+		stored.PartNumber, stored.Upload = position+1, o.head.Descriptor.Nonce
+		binary.LittleEndian.PutUint64(stored.Descriptor.Nonce[8:], (headSequence+uint64(position))*multiplier)
+	}
+	descriptor, sequence := stored.Descriptor, headSequence-uint64(o.partCount-position)
+	id, partList := descriptor.ComputeID(), headSequence*uint64(min(1, o.partCount))
 	switch table {
-	case 0:
-		charges := []any{[]any{descriptor.Writer, o.head.DataLength}}
-		return []byte("o" + descriptor.Bucket + "\x00" + o.key), []any{id, o.head.DataLength, counters.Time, 0, 0, charges}
-	case 1:
-		return append([]byte("s"), id[:]...), []any{o.head, sequence, o.shareLength, 0}
-	case 2:
-		return makeNumberKey("i", uint64(o.head.Placement), sequence), []any{descriptor, o.shareLength, 0}
+	case objectTable:
+		charges := []any{[]any{descriptor.Writer, o.getSize()}}
+		return []byte("o" + descriptor.Bucket + "\x00" + o.key), []any{id, o.getSize(), counters.Time, o.partCount, partList, charges}
+	case segmentTable:
+		return append([]byte("s"), id[:]...), []any{stored, sequence, o.shareLength, 0}
+	case indexTable:
+		return makeNumberKey("i", uint64(stored.Placement), sequence), []any{descriptor, o.shareLength, 0}
+	case partTable:
+		return makeNumberKey("p", partList, uint64(stored.PartNumber)), []any{id, counters.Time, []any{descriptor.Writer, stored.DataLength}}
 	default:
 		tag := catalog.GetTag(id)
 		return makeNumberKey("a", counters.AuditSequence+o.number), &catalog.AuditRecord{
@@ -96,10 +126,10 @@ func updateRecord[Record any](batch *pebble.Batch, key []byte, update func(*Reco
 // differ from last only in their keys and nonces.
 func countObjects(batch *pebble.Batch, last *syntheticObject) error {
 	descriptor, objectCount := last.head.Descriptor, int64(last.number)
-	logicalBytes, lastSequence := objectCount*last.head.DataLength, uint64(0)
+	logicalBytes, segmentCount, lastSequence := objectCount*last.getSize(), objectCount*int64(last.partCount+1), uint64(0)
 	return cmp.Or(
 		updateRecord(batch, []byte("N"), func(counters *catalogCounters) {
-			counters.Sequence += last.number
+			counters.Sequence += uint64(segmentCount)
 			counters.AuditSequence += last.number
 			counters.Totals.ObjectCount, counters.Totals.LogicalBytes, lastSequence = objectCount, logicalBytes, counters.Sequence
 		}),
@@ -110,7 +140,7 @@ func countObjects(batch *pebble.Batch, last *syntheticObject) error {
 			usage.Lab, usage.ObjectCount, usage.ObjectBytes = descriptor.Writer, objectCount, logicalBytes
 		}),
 		updateRecord(batch, makeNumberKey("I", uint64(last.head.Placement)), func(totals *catalog.PlacementTotals) {
-			totals.SegmentCount, totals.ShareBytes, totals.LastSequence = objectCount, objectCount*last.shareLength, lastSequence
-			totals.SegmentCounts = map[int]int64{descriptor.Dimension: objectCount}
+			totals.SegmentCount, totals.ShareBytes, totals.LastSequence = segmentCount, segmentCount*last.shareLength, lastSequence
+			totals.SegmentCounts = map[int]int64{descriptor.Dimension: segmentCount}
 		}))
 }

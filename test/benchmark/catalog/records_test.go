@@ -56,8 +56,10 @@ func TestSyntheticObjectsEqualCommittedOnes(t *testing.T) {
 		require.NoError(t, err)
 		object = &syntheticObject{number: uint64(entry + 1), key: commit.Key, head: commit.Head.Record, shareLength: command.Request.ShareLength}
 		for table := range syntheticTableCount {
-			key, record := object.makeRecord(counters, table)
-			require.NoError(t, synthetic.Set(key, codec.Marshal(record), nil))
+			for position := range object.countRecords(table) {
+				key, record := object.makeRecord(counters, table, position)
+				require.NoError(t, synthetic.Set(key, codec.Marshal(record), nil))
+			}
 		}
 	}
 	require.NoError(t, countObjects(synthetic, object))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -41,6 +42,7 @@ func openVoter(configPath string) (*voter, error) {
 	}
 	v.service, err = service.New(service.Options{
 		Credentials: credentials, Server: v.server, Client: v.client, Catalog: catalog.NewClient(v.client, credentials), DataDirectory: settings.DataDirectory,
+		Logger: slog.Default(),
 	})
 	return v, err
 }
