@@ -32,7 +32,8 @@ processes, yet also drop unsynced writes, fail an fsync and crash at an exact st
   satisfy the write rule. The campaign now restarts one of them after three grace periods, and then requires the move.
 - **A server that had ended was not restarted.** After a failed fsync it exited as designed, but `faultnode` was still saving its disk and
   confirmed the next hooks. It no longer does. A second model reproduced this with a slow save and judged the campaign as strict as before.
-  It also showed that a race remains, which can only fail a run: a voter whose shutdown outlasts the fault by more than 3 s is not restarted.
+  It also showed a race: a voter whose shutdown outlasted the fault by more than 3 s was not restarted. `faultnode` now restarts the server
+  itself after an injected disk error, as systemd would, however long the shutdown takes.
 - **Cost.** With 26% puts, 12 shared cores checked about 260 operations a second, too few for a million. Before the first
   full run, the share of puts was halved to 13%, and the load went from 12 clients pausing 10 ms to 36 pausing 60 ms. To fit
   the shared machine, the seeds with 10 groups became 8, and 20 groups became a flag.
@@ -88,6 +89,7 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | ffdd90d | 6 | Interrupted after 10 seeds had passed. Seed 10 missed the 3 minutes. In its profile, sweeps' classifications took 18% and moving idle rebuilt shares to files 12%. Sweeps now yield, and those shares stay in memory. |
 | 671237f | 6 | 14 seeds, the sweeps and the mutation checks passed, and 2 seeds had not ended. Seeds 5, 14 and 16 failed on an unconfirmed purge; see [versioning.md](versioning.md#purge-during-a-repair). Seed 10 missed the 3 minutes. |
 | 9cc7eef | 6 | 19 seeds passed. Seed 10 missed the 3 minutes a third time, which is open. In the run before, a group's jobs of 2,048 segments took 30 to 58 s each on the saturated machine. |
+| d7ab7e8 | 6 | All 20 seeds, the sweeps and the mutation checks passed: 1,122 faults and 1,610,886 checked operations. A seed took 8 to 18 minutes, and seed 17 took 23. |
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.
 

@@ -83,6 +83,17 @@ New defects, both in code that was written to fix the above:
 |---|---|
 | 911ed63 | 1,998 passed. Seeds 1052 and 1220 stopped on a fault of the testbed, which e2040e9 fixed. |
 | 671237f, 9cc7eef | All 2,000 passed on each. |
+| 2ce0eeb's generator on d7ab7e8, with the episodes of liars, recoveries and claims | 1,972 passed, 19 failed, and 9 had not ended when the machines were released. A seed took 53 CPU-seconds on average. |
+
+The 19 failures had five causes:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1017 and 10 others | A liar's replayed request got statements on other segments. Its collector applied them by position, erased a live share and kept the tombstone, so every later repair "succeeded" and stored nothing. | The client compares each statement's ID with the request. An honest server was exposed only to two lying voters. |
+| 527 | A group's disks took 4.5 s per operation. They stayed up, because only 10 s counted as blocked, and a write needs up to 5 operations in a row. | 2 s per operation throughout 10 s counts as down. Measured with a whole slow group: 1.9 s gives writes of 3.8 to 9.5 s. A stall of 7 s still excludes no second server. |
+| 1712 | A server on an old disk voted under a member ID that had been replaced, and `status` counted it: margin 4 for 3. | `status` compares the ID. |
+| 16, 586, 901, 1540 | The episode gave a restore file to a former voter without removing its database, which the manual requires. | The episode follows the manual. |
+| 1149, 1501 | A liar corrupted a local repair. A client reported the unverified share, its holder quarantined it, and the checker called that a deletion. | The checker accepts exactly that: after liars, an unverified share that is in the quarantine as reported. |
 
 ## Replay
 
@@ -96,6 +107,11 @@ Three runs of one seed killed different servers, and a planted bug showed in 4 o
 The overlay gives the bubble its own run queue and random sequence, stops preemption, collects garbage only while the bubble is blocked, and
 hashes all pointers alike. `testing/cryptotest` seeds `crypto/rand`. The edits name lines of Go 1.26, so a new release of Go may need new
 ones; the build then fails and names the line. The short set keeps the ordinary runtime, because the overlay rebuilds every package.
+
+Eight seeds were too few. Seed 1149 failed on one machine, replayed on a second and passed on a third. A count of the random draws at each
+instant showed runs that differed by one draw, at 17.0 or 39.5 s: a ticker entered the timer heap again in one run, and was still there in the other.
+The runtime removes a stopped timer early if it is the heap's last element. The overlay now turns that off. We did not find why the
+layouts differed; the first guess, the times of the collector, was wrong, because runs with six thresholds agreed.
 
 ## Liars, recoveries and claims
 
@@ -123,7 +139,8 @@ On the fixed code the new episodes found three more defects:
 - **The scrub's findings vanished for some seconds** when the leader and the coordinators stopped together, and `status` said margin 15 for 12. Fixed.
 - **A group whose disks were all blocked counted as up for 20 s**, with margin 17 for 3, once slow servers were no longer excluded at the cost of rank. Fixed.
 - **Two liars kept a coordinator's core busy for minutes.** The correction of a word decoded every set of rank k, on which any word is consistent.
-  That search is now bounded. Each failed check still costs up to 4,096 decodes, and seed 6 was stopped after 218 CPU-seconds.
+  That search was bounded at 4,096 random subsets, which were still 45 to 68% of the CPU time in five of the seven slowest seeds. Those seeds
+  were slow, not stalled: virtual time advanced. The correction only guides a retry, so it now tries 256.
 
 What failed:
 
@@ -131,6 +148,6 @@ What failed:
   that knows of it starts. The episode now aims at that.
 - **A commit that one server acknowledges alone** was found by none of 14 seeds, so it is no mutation. The liar must be a voter, and the client must try it first.
 - **The first runs with liars blamed the liars' own disks** for dropped and unpurged shares.
-
-Open: `move-at-rank-k` survived 28 seeds of `rank-loss` and 25 of `move`, although the earlier generator found it in 10. `restore-after-moves`
-passed 4 seeds, and the next three were stopped before their timeouts for liveness had passed.
+- **`move-at-rank-k` survived 54 seeds.** The defect needs rank k with the first slot alive in every damaged group, and nothing else that raises
+  the rank. A wholly lost group or a replaced server does, and most seeds had one. With an aimed branch of `rank-loss`, seed 7 finds it.
+  `restore-after-moves` fails seed 6; it had only been stopped too early.
