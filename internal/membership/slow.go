@@ -33,8 +33,13 @@ type slowness struct {
 	isUnusable    bool
 }
 
+// HasUnusableLatency reports whether a write would time out on the server's disk at its present speed.
+func (h *Heartbeat) HasUnusableLatency() bool {
+	return max(h.DiskServiceTime, h.DiskProbeTime) >= unusableLatency
+}
+
 func (s *slowness) recordLatency(heartbeat *Heartbeat, now time.Time) {
-	if max(heartbeat.DiskServiceTime, heartbeat.DiskProbeTime) < unusableLatency {
+	if !heartbeat.HasUnusableLatency() {
 		s.unusableSince = time.Time{}
 	} else if s.unusableSince.IsZero() {
 		s.unusableSince = now

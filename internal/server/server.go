@@ -196,6 +196,7 @@ func (s *Server) startServices() (err error) {
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
 		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: isFull,
+		IsTooSlow:    func() bool { return new(s.getHeartbeat()).HasUnusableLatency() },
 		ObserveProbe: s.collector.ObserveProbe, CheckBarrier: s.collector.CheckBarrier, ObserveRequest: s.throttle.ObserveClientRequest,
 	})
 	s.CodewordChecker = scrub.New(scrub.Options{

@@ -25,8 +25,8 @@ func handleMeasureLink(_ context.Context, request *transport.Request) (transport
 }
 
 func (s *Service) handleCheckWritable(context.Context, *identity.Peer, *struct{}) (*struct{}, error) {
-	if !s.isReady() || s.options.IsFull() {
-		return nil, errcode.New(errcode.Unavailable, "the server is starting, or its disk is full")
+	if !s.isReady() || s.options.IsFull() || s.options.IsTooSlow != nil && s.options.IsTooSlow() {
+		return nil, errcode.New(errcode.Unavailable, "the server is starting, or its disk is full or too slow")
 	}
 	return &struct{}{}, s.options.Store.CheckHealth()
 }

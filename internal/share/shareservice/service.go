@@ -34,6 +34,8 @@ type Options struct {
 	GetMap func() *topology.Map
 	// IsFull reports whether the remaining space is reserved for repair and deletion.
 	IsFull func() bool
+	// IsTooSlow, if set, reports whether a write would time out on the disk.
+	IsTooSlow func() bool
 	// ObserveProbe and CheckBarrier are those of maintenance.Collector.
 	ObserveProbe func([]segment.ID) (isHidden map[segment.ID]bool)
 	CheckBarrier func(id [32]byte) error
