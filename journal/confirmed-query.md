@@ -24,6 +24,16 @@ The price is that a page is no longer one snapshot: each key was true at some ti
 audit log. That was overlooked at first, and a test that counts the records found it. The leader now pairs equal records of different voters.
 A flag that lets the second request skip the log would have let a lab skip it for both.
 
+A merged page first ended early, and a program that read one page took the rest for absent. Every listing that has a limit now continues until its page is full.
+Two fields of a merged page were also wrong: the position within a key's versions, which one voter could withhold, and the index's last sequence, which was 0.
+A scrub that began beside a write therefore called its pass complete after one chunk.
+
+## The leader
+
+Any voter could answer as the leader. It could state a false status, and keep a coordinator's reports until the real leader marked that group down, which
+lowers k on 5 groups. Asking a second voter with every report would double that traffic, so its word holds for 10 s. A backup still comes from one voter: a second
+one has no snapshot at the same index to compare it with.
+
 ## Writes
 
 | Option | Result, on paper |

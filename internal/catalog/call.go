@@ -50,7 +50,7 @@ type call[Request, Value any] struct {
 	request  *Request
 	route    route
 	// checkReply, if set, may reject an executed request. The call then tries again.
-	checkReply func(*Reply[Value]) error
+	checkReply func(topology.ServerID, *Reply[Value]) error
 	// query, if set, collects the answers of several voters, and the call ends when it has decided.
 	query *confirmedQuery[Value]
 	// executors holds the server that answered each earlier run of this call. A further run asks another one.
@@ -220,7 +220,7 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		return false, nil
 	}
 	if c.checkReply != nil {
-		if c.lastErr = c.checkReply(reply); c.lastErr != nil {
+		if c.lastErr = c.checkReply(result.server, reply); c.lastErr != nil {
 			if c.route == toLeader {
 				c.candidates = nil
 			}

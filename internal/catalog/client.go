@@ -21,7 +21,10 @@ type Client struct {
 	// voterOffset rotates the order of preference, so that clients spread over the voters.
 	voterOffset int
 
-	leader     atomic.Pointer[topology.ServerID]
+	// leader is the last hint of any voter.
+	leader          atomic.Pointer[topology.ServerID]
+	confirmedLeader atomic.Pointer[leaderConfirmation]
+
 	clusterMap atomic.Pointer[topology.Map]
 	// mapConfirmedAt is when, after createdAt, a reply last showed that clusterMap is current.
 	mapConfirmedAt atomic.Int64

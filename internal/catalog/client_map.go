@@ -136,7 +136,7 @@ func (c *Client) fetchMap(ctx context.Context, minimumVersion uint64) (*topology
 		}
 		// The versions of two catalogs do not compare, so the request is repeated.
 		callContext, cancel := context.WithCancel(ctx)
-		call.checkReply = func(reply *Reply[MapResponse]) error {
+		call.checkReply = func(_ topology.ServerID, reply *Reply[MapResponse]) error {
 			voters := c.getVoters()
 			err := c.lineage.ApplyUpdate(&reply.Value.Update)
 			if c.getCatalogID() != catalogID {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -21,10 +22,6 @@ func fetchValue[Request, Value any](ctx context.Context, call *call[Request, Val
 // queryVoter believes one voter. It is for answers that are authenticated otherwise, or on which no action depends.
 func queryVoter[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request) (*Value, error) {
 	return fetchValue(ctx, newCall(client, endpoint, request, toAnyVoter))
-}
-
-func callLeader[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request) (*Value, error) {
-	return fetchValue(ctx, newCall(client, endpoint, request, toLeader))
 }
 
 // executeMutation executes mutation at most once and returns its result if that is a success.
@@ -103,7 +100,7 @@ func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *Mutation) 
 // sendMutation returns a reply that is the mutation's one outcome, or an error.
 func sendMutation(ctx context.Context, call *call[Mutation, MutationResult]) (*Reply[MutationResult], error) {
 	var deferral error
-	call.checkReply = func(reply *Reply[MutationResult]) error {
+	call.checkReply = func(_ topology.ServerID, reply *Reply[MutationResult]) error {
 		deferral = nil
 		if reply.Value.IsProvisional && reply.Value.Code == errcode.Unavailable {
 			deferral = reply.Value.GetError()
