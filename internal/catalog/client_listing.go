@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -122,7 +123,7 @@ func (c *Client) ListParts(ctx context.Context, request ListPartsRequest) (*List
 func (c *Client) ListPlacementSegments(ctx context.Context, placement topology.PlacementID, afterSequence uint64, limit int) (*IndexPage, error) {
 	type contents = pageContents[uint64, IndexEntry]
 	request := IndexRequest{Placement: placement, AfterSequence: afterSequence, Limit: limit}
-	return queryFullPage(ctx, c, IndexEndpoint, &request, pageFormat[IndexPage, uint64, IndexEntry]{
+	page, err := queryFullPage(ctx, c, IndexEndpoint, &request, pageFormat[IndexPage, uint64, IndexEntry]{
 		limit: limit, maxLimit: MaxSegmentBatchSize,
 		getName:      func(entry *IndexEntry) uint64 { return entry.Sequence },
 		getContents:  func(page *IndexPage) contents { return contents{entries: page.Entries, isTruncated: page.IsTruncated} },
@@ -131,6 +132,16 @@ func (c *Client) ListPlacementSegments(ctx context.Context, placement topology.P
 	}, func(page *IndexPage, limit int) {
 		request.AfterSequence, request.Limit = page.Entries[len(page.Entries)-1].Sequence, limit
 	})
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range page.Entries {
+		if entry.Sequence <= afterSequence {
+			return nil, errcode.New(errcode.Corrupt, "the index of placement %d has sequence %d after %d", placement, entry.Sequence, afterSequence)
+		}
+		afterSequence = entry.Sequence
+	}
+	return page, nil
 }
 
 // setLastSequence takes the second highest last sequence. If two voters state it, or a third a lower one, no single voter can

@@ -93,6 +93,16 @@ func TestClassifySharesRejectsAStatementOnAnotherSegment(t *testing.T) {
 	require.Empty(t, statements)
 }
 
+func TestListPlacementSegmentsRejectsAPageOfAnotherRange(t *testing.T) {
+	client := startMockVoters(t, catalog.IndexEndpoint, 0, func(*catalog.IndexRequest, bool) (*catalog.IndexPage, error) {
+		return &catalog.IndexPage{Entries: []catalog.IndexEntry{{Sequence: 3}, {Sequence: 8}}}, nil
+	})
+	_, err := client.ListPlacementSegments(t.Context(), 1, 2, 0)
+	require.NoError(t, err)
+	_, err = client.ListPlacementSegments(t.Context(), 1, 3, 0)
+	require.ErrorIs(t, err, errcode.ErrCorrupt)
+}
+
 func TestLookupByIDRejectsAnotherVersionFromTwoVoters(t *testing.T) {
 	newVersion := func(nonce byte) *catalog.Version {
 		version := new(catalog.Version)
