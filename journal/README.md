@@ -9,6 +9,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [The entropy source](entropy.md)
 - [The share format](share-format.md)
 - [Key pads in one direction](key-pads.md)
+- [Key relays](key-relays.md)
 - [Write tokens](write-tokens.md)
 - [Reads that a past reader cannot forge](signed-rows.md)
 - [Reading past wrong shares](wrong-shares.md)

@@ -31,7 +31,7 @@ They remain 2,241 per placement, and with the data dealers' they are two thirds 
 |---|---|
 | A balanced tournament in place of the order, so that each helper dials equally often | It leaks. With 14 corrupt targets and 15 honest helpers, each honest word has about 8 random symbols, and the targets see 14 combinations of them |
 | A sparser graph | With all targets and 39 helpers corrupt, any 15 helpers must stay connected. That allows dropping the edges inside groups, 15% of all, and needs masks of 14 symbols per edge |
-| One fixed server per share index deals for all 8 placements | It is private, since sets count by share index, and would save 15,000 of 28,000 connections. But those 69 servers would carry 4 times the mean traffic, and servers that hold nothing of a segment would know its key's pad. Not built |
+| One fixed server per share index deals for all 8 placements | It is private, since sets count by share index, and would save 15,000 of 28,000 connections. But those 69 servers would carry 4 times the mean traffic, and servers that hold nothing of a segment would know its key's pad. Built later: [key-relays.md](key-relays.md) |
 | Pads relayed under end-to-end encryption | The key's secrecy below rank k would become computational |
 | Connections that stay open | 480 per server: 144,000 handshakes and about 10 GB for 600 servers on one machine |
 | X25519 alone between servers | A quarter of a handshake, but recorded traffic would lose its protection against a quantum computer |

@@ -61,4 +61,3 @@ A group's rebuild on real processes still costs 88, against a target of 60. A pr
 | 4% | The targets' writes |
 
 In a local job, AES-GCM takes 19%, ChaCha20 13% (it also computes a Poly1305 tag that is discarded), and copies 9%, mostly between the transport and `crypto/tls`.
-Key relays were not built.

@@ -38,7 +38,7 @@ was so busy that this rebuild took 682 CPU-seconds, so only the shares mean anyt
 | Growing the handshake's stack in one step | Stack copies fell from 3.3% to 2.8% of the samples. Not kept |
 | A listener without Multipath TCP and keep-alive | 0.2% of the samples. Not kept |
 | One data job and 16 dealers for a batch below 1 MiB, in place of 4 jobs and 19 | 15, 16 and 15 CPU-seconds against 17, 18 and 19, alternately, for one placement of 780 files. But the busiest helper carries 3.2 times the mean instead of 1.3, and 15% more bytes cross groups. Not kept |
-| One relay for each share index, which deals key pads for all placements | Not built: it needs a new proof and a signed assignment. It is the largest gain left, by estimate 15,000 connections and so a quarter of the time, and would not reach 50 alone |
+| One relay for each share index, which deals key pads for all placements | [Built](key-relays.md): 8,900 fewer connections, and 12% less CPU time |
 
 ## Large files
 
@@ -65,3 +65,25 @@ Whole rebuilds and `BenchmarkJob` did not resolve either gain from the noise.
 
 We had guessed that the garbage collector empties the buffer pools. In these rebuilds of 10 s it did not: one process faulted 138 MB and then held 132 MB, so
 the faults are first uses. Longer rebuilds were not measured. The unused Poly1305 stays, for the reasons in [entropy.md](entropy.md).
+
+## On an idle machine
+
+With the relays, on 32 vCPUs that ran nothing else, and under a sampling profiler. Three alternating runs each. **The three targets are still missed.**
+
+| CPU time | 0d2f5db | Now | Ratio of the medians | Target |
+|---|---|---|---|---|
+| A group of 1.2 GB, seconds per GB | 101, 102, 128 | 103, 108, 111 | 1.06 | 0.7 |
+| A server of 80 MB, seconds per GB | 485, 488, 518 | 308, 317, 318 | 0.65 | 0.5 |
+| A group of 50,000 small files on 600 servers, seconds | | 140, 145, 157 | | 50 |
+
+**Large files.** Dealing fell from 25 to about 12 of the group's 120 to 130 CPU-seconds, through the faster generator. The check, and the messages of 1 MiB jobs, took that back:
+system calls for sending rose from 17 to 22, and the scheduler from 6.5 to 9.5. TLS and the copies around it are 22, as before.
+
+An unthrottled rebuild keeps all 32 vCPUs busy, and everything then costs more. One extraction of pads takes 0.17 to 0.23 ms in the cache, 0.3 ms from memory, and
+about 1.5 ms in that rebuild, where it includes the erasure of its inputs. The same rebuild cost 86 CPU-seconds per GB on a machine where other work left it a few cores. We suspect the memory's
+bandwidth, and did not confirm it. The kernel already prefetches, so we changed nothing. Larger jobs would send fewer messages, but
+[raised the read p99](delay-controller.md) on separate machines.
+
+**Small files.** The window's 280 CPU-seconds include about 135 for the clients. Go's scheduler has 33, its monitor thread 25, CBOR 26 and the handshakes about 35. Nothing else has
+more than 16. The same 8 placements cost 45 CPU-seconds on 150 servers without clients (one run), so 600 servers cannot reach 50 by saving connections. A throttled rebuild probably wakes
+an idle process for most messages, which would explain the first two items.
