@@ -47,6 +47,11 @@ The loss of one group of 40, in virtual time, with one job for each placement an
 | Rebuild, after the grace period | 19.1, 21.7, 27.0 s | 17.6, 17.6, 18.4 s |
 | Read p99 ratio | 1.46, 1.55, and one run with a disturbed healthy period | 1.35, 1.40, 1.62 |
 
+## Cost
+
+The relays carry the key traffic of all placements: about 120 messages of 40 bytes per segment each. That is nothing beside a file of 50 MB, but with small files a helper
+that is also a relay stands out. On 150 servers the busiest helper carried 2.2 times the mean in two runs, where earlier rebuilds of larger clusters had 1.3 to 1.5.
+
 ## Not built
 
 | Idea | Why not |
