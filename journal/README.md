@@ -26,6 +26,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [The tail of range reads](read-tail.md)
 - [Large files: the client's side](large-files.md)
 - [Small files: what a request costs on the servers](small-files.md)
+- [The cost of a small write, a part and a range](request-costs.md)
 - [The transport](transport.md)
 - [The S3 gateway](gateway.md)
 - [What sync may reuse](sync-verification.md)
