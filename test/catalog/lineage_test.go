@@ -213,8 +213,11 @@ func TestVotersRefuseACallerThatFollowsALaterCatalog(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			_, err := call(ctx)
 			cancel()
-			assert.ErrorIs(t, err, errcode.ErrUnavailable, name)
+			// The outcome of the mutation is unknown if an attempt is in flight at the deadline.
+			assert.ErrorContains(t, err, "the catalog did not answer", name)
 		}
+		_, err = cluster.Session.Catalog.GetBucket(t.Context(), "other")
+		require.ErrorIs(t, err, errcode.ErrBucketNotFound)
 		requireKey(t, cluster, "old")
 	})
 }
