@@ -99,7 +99,7 @@ func (t *Throttle) callArbiter(arbiter topology.ServerID, request *acquireReques
 // sendRelease does not wait. A lease whose release is lost expires.
 func (t *Throttle) sendRelease(arbiter topology.ServerID, request *releaseRequest) {
 	if arbiter == t.self.Server {
-		t.gates[request.Gate].release(t.getHost(arbiter), request)
+		t.gates[request.Gate].release(request)
 	} else {
 		_ = releaseEndpoint.Send(t.options.Client, arbiter, request)
 	}
@@ -117,7 +117,7 @@ func (t *Throttle) registerHandlers(server *transport.Server) {
 		func(_ context.Context, peer *identity.Peer, request *releaseRequest) (*struct{}, error) {
 			gate, err := t.findGate(peer, request.Gate)
 			if err == nil {
-				gate.release(t.getHost(peer.Server), request)
+				gate.release(request)
 			}
 			return &struct{}{}, err
 		}))

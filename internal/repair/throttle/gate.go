@@ -2,7 +2,6 @@ package throttle
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 )
@@ -13,12 +12,12 @@ const maxAcquireWait = 2 * time.Second
 // policy decides when a resource is free. windowPolicy describes the methods.
 type policy interface {
 	observeRequest(now time.Time, request *acquireRequest)
-	hasFullShare(host string) bool
 	tryGrant(now time.Time, host string, byteCount int) (granted grant, retryAt time.Time)
-	releaseLease(now time.Time, host string, release *releaseRequest)
+	releaseLease(now time.Time, release *releaseRequest)
 }
 
-// gate is an arbiter's queue of the requests for one resource.
+// gate is an arbiter's queue of the requests for one resource. It does not divide a window among hosts: on a link with a queue for each host,
+// every further host that sends would take a part of the link from a client.
 type gate struct {
 	mutex    sync.Mutex
 	policy   policy
@@ -40,8 +39,8 @@ func (g *gate) acquire(ctx context.Context, host string, request *acquireRequest
 	return granted
 }
 
-func (g *gate) release(host string, request *releaseRequest) {
-	g.update(func(now time.Time) { g.policy.releaseLease(now, host, request) })
+func (g *gate) release(request *releaseRequest) {
+	g.update(func(now time.Time) { g.policy.releaseLease(now, request) })
 }
 
 // update calls change under the mutex, and then grants what the policy allows.
@@ -50,15 +49,13 @@ func (g *gate) update(change func(now time.Time)) {
 	defer g.mutex.Unlock()
 	now := time.Now()
 	change(now)
-	for len(g.requests.waiters) > 0 {
-		position := max(0, slices.IndexFunc(g.requests.waiters, func(next *waiter[grant]) bool { return !g.policy.hasFullShare(next.host) }))
-		next := g.requests.waiters[position]
+	for next := g.requests.getFirst(); next != nil; next = g.requests.getFirst() {
 		granted, retryAt := g.policy.tryGrant(now, next.host, next.byteCount)
 		if granted.ByteCount == 0 {
 			g.scheduleRetry(retryAt.Sub(now))
 			return
 		}
-		g.requests.finishWaiter(position, granted)
+		g.requests.finishFirst(granted)
 	}
 }
 

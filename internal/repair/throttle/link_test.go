@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tinmoor/coset/internal/clustertest/bubble"
 )
 
 const wideRoundTrip = 20 * time.Millisecond
@@ -121,37 +119,20 @@ func TestLeaseOfADeadSenderExpires(t *testing.T) {
 	require.Equal(t, granted.ByteCount, sender.inFlightBytes)
 }
 
-func TestRequestPassesOneWhoseHostHasItsShare(t *testing.T) {
-	policy := newWindowPolicy(minLinkFragmentBytes, 2, linkQuantile)
-	link := &gate{policy: policy}
-	policy.getTarget = func() time.Duration { return minLinkTarget }
-	bubble.Test(t, func(t *testing.T) {
-		// The clock starts in a drain.
-		time.Sleep(time.Second)
-		var older, younger *waiter[grant]
-		link.update(func(now time.Time) { link.policy.tryGrant(now, "busy", minLinkFragmentBytes) })
-		link.update(func(now time.Time) {
-			older, younger = link.requests.add(time.Time{}, minLinkFragmentBytes), link.requests.add(now, minLinkFragmentBytes)
-			older.host, younger.host = "busy", "other"
-		})
-		require.Len(t, younger.result, 1)
-		require.Empty(t, older.result)
-		link.timer.Stop()
-	})
-}
-
-func TestCeilingFallsOnlyIfSeveralHostsQueueWhileOthersDoNot(t *testing.T) {
-	const initialBytes = 4 << 20
-	for lateHostCount, isLowered := range map[int]bool{0: false, 2: false, 3: true, 8: false} {
-		limit, hosts, now := ceiling{bytes: initialBytes, intervalStart: modelStart}, make([]hostFlow, 8), modelStart
-		for probeIndex := range 1000 {
-			now = now.Add(time.Millisecond)
-			excess := time.Duration(0)
-			if probeIndex%len(hosts) < lateHostCount {
-				excess = 100 * time.Millisecond
+func TestRepairSeesTheLongestQueueOfAFairLink(t *testing.T) {
+	for hostCount, readHostCount := range map[int]int{8: 1, 30: 13} {
+		var results [2]modelResult
+		for senderCount := range results {
+			model := newLinkModel(1, 300, wideRoundTrip, 0.1)
+			model.isFair, model.hostCount, model.readHostCount, model.readFraction = true, hostCount, readHostCount, 1.0/3
+			for range senderCount {
+				model.addSender(newLinkPolicy())
 			}
-			limit.observeProbe(now, now, &hosts[probeIndex%len(hosts)], excess, minLinkTarget, initialBytes)
+			model.runFor(5 * time.Second)
+			results[senderCount] = model.runFor(40 * time.Second)
 		}
-		require.Equal(t, isLowered, limit.bytes < initialBytes, "%d late hosts", lateHostCount)
+		// Probes from all hosts give 2.5 and more.
+		require.Less(t, float64(results[1].readP99+wideRoundTrip), 1.5*float64(results[0].readP99+wideRoundTrip), "%d hosts", hostCount)
+		require.Greater(t, results[1].utilization, 0.7, "%d hosts", hostCount)
 	}
 }

@@ -5,38 +5,50 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"strconv"
 	"time"
 )
 
 var modelStart = time.Date(2027, 1, 1, 0, 0, 1, 0, time.UTC)
-
-// modelHosts send in each zone.
-var modelHosts = []string{"a", "b", "c", "d"}
 
 type event struct {
 	time   time.Time
 	action func()
 }
 
-// linkModel is a first-in, first-out link that carries Poisson arrivals of range reads, and the fragments of senders
-// that always have more to send.
+// transmission ends when the link has served each backlogged queue up to finishBytes.
+type transmission struct {
+	finishBytes float64
+	queueIndex  int
+	onSent      func()
+}
+
+// linkModel is a link that carries Poisson arrivals of range reads, and the fragments of senders that always have more to send.
 type linkModel struct {
 	bytesPerSecond float64
 	roundTrip      time.Duration
 	// readerShare is the fraction of the link that the reads use.
 	readerShare float64
+	// Each zone has hostCount hosts, and a read has parts on readHostCount of them. Each sender has messageCount messages at a time.
+	hostCount, readHostCount, messageCount int
 	// readFraction is the part of each read that crosses this link.
-	readFraction  float64
+	readFraction float64
+	// isFair gives each host its own queue. Otherwise all share one that is first in, first out.
+	isFair        bool
 	isBulkStopped bool
 	isUrgent      bool
 	// jitter is the most that each probe is delayed at random, whatever the load.
 	jitter time.Duration
 
 	readRandom, noiseRandom *rand.Rand
-	now, busyUntil          time.Time
+	now                     time.Time
 	events                  []event
-	latencies               []time.Duration
-	readBytes               float64
+	// transmissions is in the order of finishBytes. queueEnds has the highest one of each backlogged queue.
+	transmissions []transmission
+	queueEnds     map[int]float64
+	servedBytes   float64
+	latencies     []time.Duration
+	readBytes     float64
 	// repairBytes has an entry for each policy.
 	repairBytes []float64
 }
@@ -44,6 +56,7 @@ type linkModel struct {
 func newLinkModel(seed uint64, megabitsPerSecond float64, roundTrip time.Duration, readerShare float64) *linkModel {
 	m := &linkModel{
 		bytesPerSecond: megabitsPerSecond * 1e6 / 8, roundTrip: roundTrip, readerShare: readerShare, readFraction: 1, now: modelStart,
+		hostCount: 8, readHostCount: 1, messageCount: 3, queueEnds: map[int]float64{},
 		readRandom: rand.New(rand.NewPCG(seed, 1)), noiseRandom: rand.New(rand.NewPCG(seed, 2)),
 	}
 	m.scheduleEvent(modelStart, m.startRead)
@@ -55,11 +68,37 @@ func (m *linkModel) scheduleEvent(at time.Time, action func()) {
 	m.events = slices.Insert(m.events, position, event{at, action})
 }
 
-// transmitBytes returns the round trips of the first and the last of byteCount bytes.
-func (m *linkModel) transmitBytes(byteCount float64) (first, last time.Duration) {
-	start := getLater(m.now, m.busyUntil)
-	m.busyUntil = start.Add(convertSeconds(byteCount / m.bytesPerSecond))
-	return start.Sub(m.now) + m.roundTrip, m.busyUntil.Sub(m.now) + m.roundTrip
+// transmitBytes passes onAcknowledged the round trip of the last of byteCount bytes from a host.
+func (m *linkModel) transmitBytes(hostIndex int, byteCount float64, onAcknowledged func(roundTrip time.Duration)) {
+	if !m.isFair {
+		hostIndex = 0
+	}
+	start, finishBytes := m.now, max(m.servedBytes, m.queueEnds[hostIndex])+max(1, byteCount)
+	m.queueEnds[hostIndex] = finishBytes
+	position := sort.Search(len(m.transmissions), func(index int) bool { return m.transmissions[index].finishBytes > finishBytes })
+	m.transmissions = slices.Insert(m.transmissions, position, transmission{finishBytes, hostIndex, func() {
+		m.scheduleEvent(m.now.Add(m.roundTrip), func() { onAcknowledged(m.now.Sub(start)) })
+	}})
+}
+
+// serveQueues advances the time to end, or to the end of a transmission before it, and reports whether one has ended.
+func (m *linkModel) serveQueues(end time.Time) bool {
+	if len(m.transmissions) == 0 {
+		m.now = end
+		return false
+	}
+	first, queueRate := m.transmissions[0], m.bytesPerSecond/float64(len(m.queueEnds))
+	finishTime := m.now.Add(convertSeconds((first.finishBytes - m.servedBytes) / queueRate))
+	if finishTime.After(end) {
+		m.servedBytes, m.now = m.servedBytes+end.Sub(m.now).Seconds()*queueRate, end
+		return false
+	}
+	m.servedBytes, m.now, m.transmissions = first.finishBytes, finishTime, m.transmissions[1:]
+	if m.queueEnds[first.queueIndex] == first.finishBytes {
+		delete(m.queueEnds, first.queueIndex)
+	}
+	first.onSent()
+	return true
 }
 
 func (m *linkModel) startRead() {
@@ -68,8 +107,14 @@ func (m *linkModel) startRead() {
 		return
 	}
 	size := m.readFraction * minSize * math.Pow(maxSize/minSize, m.readRandom.Float64())
-	_, latency := m.transmitBytes(size)
-	m.latencies, m.readBytes = append(m.latencies, latency), m.readBytes+size
+	firstHost, remainingCount := m.readRandom.IntN(m.hostCount), m.readHostCount
+	for step := range m.readHostCount {
+		m.transmitBytes((firstHost+step)%m.hostCount, size/float64(m.readHostCount), func(roundTrip time.Duration) {
+			if remainingCount--; remainingCount == 0 {
+				m.latencies, m.readBytes = append(m.latencies, roundTrip), m.readBytes+size
+			}
+		})
+	}
 	meanInterval := m.readFraction * (maxSize - minSize) / math.Log(maxSize/minSize) / (m.readerShare * m.bytesPerSecond)
 	m.scheduleEvent(m.now.Add(convertSeconds(m.readRandom.ExpFloat64()*meanInterval)), m.startRead)
 }
@@ -77,16 +122,24 @@ func (m *linkModel) startRead() {
 // addBulkTransfer keeps windowBytes of a client in flight, whatever the delay.
 func (m *linkModel) addBulkTransfer(windowBytes float64) {
 	const callCount = 64
-	var sendCall func()
-	sendCall = func() {
-		_, latency := m.transmitBytes(windowBytes / callCount)
+	var sendCall func(time.Duration)
+	sendCall = func(time.Duration) {
 		if !m.isBulkStopped {
-			m.scheduleEvent(m.now.Add(latency), sendCall)
+			m.transmitBytes(0, windowBytes/callCount, sendCall)
 		}
 	}
 	for range callCount {
-		sendCall()
+		sendCall(0)
 	}
+}
+
+// drawMessage returns a processing node's values or, more often, a dealer's pads.
+func (m *linkModel) drawMessage() *waiter[grant] {
+	message := &waiter[grant]{host: strconv.Itoa(m.noiseRandom.IntN(m.hostCount)), byteCount: 600_000}
+	if m.noiseRandom.IntN(30) == 0 {
+		message.byteCount = 15 << 20
+	}
+	return message
 }
 
 func (m *linkModel) addSender(sender *windowPolicy) {
@@ -94,24 +147,27 @@ func (m *linkModel) addSender(sender *windowPolicy) {
 	m.repairBytes = append(m.repairBytes, 0)
 	var sendFragments func()
 	var timerAt time.Time
-	hostIndex := 0
+	var messages []*waiter[grant]
 	sendFragments = func() {
 		sender.observeRequest(m.now, &acquireRequest{HasClients: m.readerShare > 0, IsUrgent: m.isUrgent})
 		var retryAt time.Time
-		for ; ; hostIndex++ {
-			host := modelHosts[hostIndex%len(modelHosts)]
-			granted, readyAt := sender.tryGrant(m.now, host, maxFragmentBytes)
+		for {
+			for len(messages) < m.messageCount {
+				messages = append(messages, m.drawMessage())
+			}
+			// A server has one request at the arbiter, so the next message's fragments come between its own.
+			position := m.noiseRandom.IntN(len(messages))
+			message := messages[position]
+			granted, readyAt := sender.tryGrant(m.now, message.host, min(maxFragmentBytes, message.byteCount))
 			if retryAt = readyAt; granted.ByteCount == 0 {
 				break
 			}
-			first, last := m.transmitBytes(float64(granted.ByteCount))
-			release := &releaseRequest{Lease: granted.Lease, IsDelivered: true}
-			if granted.NeedsProbe {
-				release.RoundTrip, release.ProbeAge = first+m.drawNoise(), last
+			if message.byteCount -= granted.ByteCount; message.byteCount == 0 {
+				messages = slices.Delete(messages, position, position+1)
 			}
-			m.scheduleEvent(m.now.Add(last), func() {
+			m.sendFragment(message.host, granted, func(release *releaseRequest) {
 				m.repairBytes[index] += float64(granted.ByteCount)
-				sender.releaseLease(m.now, host, release)
+				sender.releaseLease(m.now, release)
 				sendFragments()
 			})
 		}
@@ -125,6 +181,18 @@ func (m *linkModel) addSender(sender *windowPolicy) {
 		}
 	}
 	m.scheduleEvent(m.now, sendFragments)
+}
+
+func (m *linkModel) sendFragment(host string, granted grant, onReleased func(*releaseRequest)) {
+	hostIndex, _ := strconv.Atoi(host)
+	release := &releaseRequest{Lease: granted.Lease, IsDelivered: true}
+	if granted.NeedsProbe {
+		m.transmitBytes(hostIndex, 0, func(roundTrip time.Duration) { release.RoundTrip = roundTrip + m.drawNoise() })
+	}
+	m.transmitBytes(hostIndex, float64(granted.ByteCount), func(roundTrip time.Duration) {
+		release.ProbeAge = roundTrip
+		onReleased(release)
+	})
 }
 
 // drawNoise returns a probe's wait for a core. One probe in ten reaches a server that is 150 ms late.
@@ -146,13 +214,14 @@ type modelResult struct {
 func (m *linkModel) runFor(duration time.Duration) (result modelResult) {
 	m.latencies, m.readBytes = nil, 0
 	clear(m.repairBytes)
-	end := m.now.Add(duration)
-	for len(m.events) > 0 && m.events[0].time.Before(end) {
-		next := m.events[0]
-		m.events, m.now = m.events[1:], next.time
-		next.action()
+	for end := m.now.Add(duration); m.now.Before(end); {
+		if len(m.events) == 0 || !m.events[0].time.Before(end) {
+			m.serveQueues(end)
+		} else if next := m.events[0]; !m.serveQueues(next.time) {
+			m.events = m.events[1:]
+			next.action()
+		}
 	}
-	m.now = end
 	if slices.Sort(m.latencies); len(m.latencies) > 0 {
 		result.readP99 = m.latencies[len(m.latencies)*99/100]
 	}

@@ -23,8 +23,8 @@ const (
 	idleTarget = 10 * time.Millisecond
 	// urgentTargetFactor multiplies the target while an urgent job waits.
 	urgentTargetFactor = 3
-	// While other hosts wait, one gets the window over hostShareDivisor.
-	hostShareDivisor = 8
+	// A host sends probes only if it has busiestHostFraction of the bytes in flight of every other.
+	busiestHostFraction = 0.75
 	// pacingGain is the rate of grants over that which the window sustains. timerAllowance is the time by which a grant may be early.
 	pacingGain     = 1.5
 	timerAllowance = 2 * time.Millisecond
@@ -38,15 +38,8 @@ const (
 	minLeaseTimeout    = time.Second
 )
 
-// hostFlow is one sending host's part of a resource.
-type hostFlow struct {
-	inFlightBytes int
-	// lateProbeStart is set if the last probe was late; see ceiling.
-	lateProbeStart time.Time
-}
-
 type lease struct {
-	host      *hostFlow
+	host      string
 	id        uint64
 	byteCount int
 	grantedAt time.Time
@@ -66,9 +59,13 @@ type windowPolicy struct {
 	lastLeaseID       uint64
 	inFlightBytes     int
 	meanInFlightBytes float64
-	hosts             map[string]*hostFlow
-	// ceiling is nil for a machine.
-	ceiling *ceiling
+	// hostBytes has the bytes in flight of each host that has any.
+	hostBytes map[string]int
+	headroom headroom
+isLink bool
+rtts []time.Duration
+loggedAt time.Time
+logBytes float64
 	// holdTime is the mean time from a grant to its release.
 	holdTime                                             time.Duration
 	nextGrantAt, lastProbeAt, lastClientAt, lastUrgentAt time.Time
@@ -80,19 +77,20 @@ func newWindowPolicy(minFragmentBytes int, minFragmentCount, quantile float64) *
 			MinLimit: minFragmentCount * float64(minFragmentBytes), MaxLimit: maxWindowBytes, Quantile: quantile,
 			Increment: windowIncrementBytes,
 		}),
-		minFragmentBytes: minFragmentBytes, holdTime: minLinkTarget, hosts: map[string]*hostFlow{},
+		minFragmentBytes: minFragmentBytes, holdTime: minLinkTarget, hostBytes: map[string]int{},
 	}
 }
 
 func newLinkPolicy() *windowPolicy {
 	p := newWindowPolicy(minLinkFragmentBytes, 1, linkQuantile)
-	p.ceiling = &ceiling{bytes: minCeilingBytes}
-	p.getTarget = func() time.Duration { return max(minLinkTarget, p.controller.GetBase()/linkTargetDivisor) }
+p.isLink=true
+	p.getTarget = func() time.Duration { return max(minLinkTarget, p.controller.GetBase()/time.Duration(Knob["div"])) }
 	return p
 }
 
 func newMachinePolicy(getTarget func() time.Duration) *windowPolicy {
-	p := newWindowPolicy(minMachineFragmentBytes, 1, machineQuantile)
+	// With one fragment at a time, a machine would be idle whenever its receiver is busy.
+	p := newWindowPolicy(minMachineFragmentBytes, 2, machineQuantile)
 	p.getTarget = getTarget
 	return p
 }
@@ -118,95 +116,92 @@ func (p *windowPolicy) observeRequest(now time.Time, request *acquireRequest) {
 	}
 }
 
-// getLimit applies the ceiling of a link while clients are active.
-func (p *windowPolicy) getLimit(now time.Time) float64 {
-	if p.ceiling == nil || now.Sub(p.lastClientAt) >= clientIdleTimeout {
-		return p.controller.GetLimit()
-	}
-	return min(p.ceiling.bytes, p.controller.GetLimit())
-}
-
-func (p *windowPolicy) findHost(name string) *hostFlow {
-	if p.hosts[name] == nil {
-		p.hosts[name] = &hostFlow{}
-	}
-	return p.hosts[name]
-}
-
 // tryGrant returns a grant of some bytes, or the time at which to try again.
-func (p *windowPolicy) tryGrant(now time.Time, hostName string, byteCount int) (granted grant, retryAt time.Time) {
+func (p *windowPolicy) tryGrant(now time.Time, host string, byteCount int) (granted grant, retryAt time.Time) {
 	leaseTimeout := max(minLeaseTimeout, leaseTimeoutFactor*p.holdTime)
 	// A dead sender, or one whose receiver is frozen, must not hold the window.
 	for len(p.leases) > 0 && now.Sub(p.leases[0].grantedAt) >= leaseTimeout {
 		p.removeLease(0)
 	}
-	limit := p.getLimit(now)
+	limit := p.controller.GetLimit()
 	window, rate := limit, limit/p.holdTime.Seconds()
 	// A fragment arrives as one burst, so it must fit in half of the target delay.
 	fragmentBytes := min(maxFragmentBytes, limit/2, rate*p.selectTarget(now).Seconds()/2)
 	drainedLimit, drainRemainder := p.controller.GetLimitStep(now)
 	if drainRemainder > 0 {
-		// Jobs send in bursts, so the mean load may be far below the limit. A link's window may be mostly queue.
+p.headroom.observeDrain(now)
+		// Jobs send in bursts, so the mean load may be far below the limit. The window may also be mostly queue.
 		window = drainedLimit / p.controller.GetLimit() * min(limit, p.meanInFlightBytes)
-		if p.ceiling != nil {
-			window *= min(1, 2*(p.controller.GetBase()-p.controller.GetForeignDelay()).Seconds()/p.holdTime.Seconds())
-		}
+		window *= min(1, 2*(p.controller.GetBase()-p.controller.GetForeignDelay()).Seconds()/p.holdTime.Seconds())
 		// Small fragments give a drain enough probes.
 		fragmentBytes = min(fragmentBytes, window/probesPerHold)
 	}
 	byteCount = min(byteCount, max(p.minFragmentBytes, int(fragmentBytes)))
+pace := Knob["gain"]*rate
+if p.isLink { pace = min(pace, p.headroom.getMaxRate(now, p.selectTarget(now) == p.getTarget())) }
 	load := float64(p.inFlightBytes + byteCount)
 	if retryAt = p.nextGrantAt.Add(-timerAllowance); p.inFlightBytes > 0 && load > window {
 		retryAt = p.leases[0].grantedAt.Add(leaseTimeout)
 	}
 	if now.Before(retryAt) {
-		if load > limit/2 && limit < p.controller.GetLimit() {
-			p.ceiling.isBinding = true
-		} else if load > limit/2 {
+		if load > limit/2 && (pace == Knob["gain"]*rate || load > window) {
 			p.controller.MarkLimited()
 		}
 		return grant{}, retryAt
 	}
-	host := p.findHost(hostName)
 	p.lastLeaseID++
 	p.leases = append(p.leases, lease{host, p.lastLeaseID, byteCount, now})
-	p.inFlightBytes, host.inFlightBytes = p.inFlightBytes+byteCount, host.inFlightBytes+byteCount
+	p.inFlightBytes, p.hostBytes[host] = p.inFlightBytes+byteCount, p.hostBytes[host]+byteCount
 	if drainRemainder == 0 {
 		p.meanInFlightBytes += (load - p.meanInFlightBytes) / holdSmoothing
 	}
-	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(float64(byteCount) / rate / pacingGain))
+	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(float64(byteCount) / pace))
 	granted = grant{ByteCount: byteCount, Lease: p.lastLeaseID}
-	if granted.NeedsProbe = now.Sub(p.lastProbeAt) >= max(minProbeInterval, p.holdTime/probesPerHold); granted.NeedsProbe {
+	if granted.NeedsProbe = now.Sub(p.lastProbeAt) >= max(minProbeInterval, p.holdTime/probesPerHold) && p.isBusiest(host); granted.NeedsProbe {
 		p.lastProbeAt = now
 	}
 	return granted, time.Time{}
 }
 
-// hasFullShare reports whether the requests of other hosts should pass those of this one.
-func (p *windowPolicy) hasFullShare(hostName string) bool {
-	return float64(p.findHost(hostName).inFlightBytes) > p.controller.GetLimit()/hostShareDivisor
+// isBusiest reports whether host has about the most bytes in flight. On a link with a queue for each host, only the probes of such a host
+// meet the longest queue.
+func (p *windowPolicy) isBusiest(host string) bool {
+	for _, byteCount := range p.hostBytes {
+		if float64(p.hostBytes[host]) < Knob["busy"]*float64(byteCount) {
+			return false
+		}
+	}
+	return true
 }
 
 func (p *windowPolicy) removeLease(position int) {
 	removed := p.leases[position]
 	p.leases = slices.Delete(p.leases, position, position+1)
 	p.inFlightBytes -= removed.byteCount
-	removed.host.inFlightBytes -= removed.byteCount
+	if p.hostBytes[removed.host] -= removed.byteCount; p.hostBytes[removed.host] == 0 {
+		delete(p.hostBytes, removed.host)
+	}
 }
 
-func (p *windowPolicy) releaseLease(now time.Time, hostName string, release *releaseRequest) {
+func (p *windowPolicy) releaseLease(now time.Time, release *releaseRequest) {
 	if release.HasClients {
 		p.lastClientAt = now
 	}
 	if release.RoundTrip > 0 {
-		startTime, delay, target := now.Add(-release.ProbeAge), min(release.RoundTrip, probeTimeout), p.selectTarget(now)
-		p.controller.ObserveDelay(now, startTime, delay, target)
-		if p.ceiling != nil {
-			p.ceiling.observeProbe(now, startTime, p.findHost(hostName), delay-p.controller.GetBase(), target, p.meanInFlightBytes)
-		}
+		before := p.controller.GetLimit()
+		p.controller.ObserveDelay(now, now.Add(-release.ProbeAge), min(release.RoundTrip, probeTimeout), p.selectTarget(now))
+		if p.controller.GetLimit() < before && p.holdTime < 2*p.controller.GetBase() { p.headroom.observeQueue(now) }
+	}
+	if release.RoundTrip > 0 { p.rtts = append(p.rtts, release.RoundTrip) }
+	if Knob["log"] > 0 && p.isLink && now.Sub(p.loggedAt) > 500*time.Millisecond && len(p.rtts) > 0 {
+		slices.Sort(p.rtts); n := len(p.rtts)
+		println("W", p, now.Format("04:05.0"), "lim", int(p.controller.GetLimit()/1000), "fl", int(p.meanInFlightBytes/1000), "MB/s", int(p.logBytes/now.Sub(p.loggedAt).Seconds()/1e6), "cap", int(p.headroom.getMaxRate(now, true)/1e6), "hold", p.holdTime.Milliseconds(), "base", p.controller.GetBase().Microseconds()/100, "n", n, "rtt", p.rtts[n/4].Milliseconds(), p.rtts[n/2].Milliseconds(), p.rtts[n*9/10].Milliseconds(), p.rtts[n-1].Milliseconds())
+		p.loggedAt, p.rtts, p.logBytes = now, nil, 0
 	}
 	if position := slices.IndexFunc(p.leases, func(held lease) bool { return held.id == release.Lease }); position >= 0 {
 		if release.IsDelivered {
+p.logBytes += float64(p.leases[position].byteCount)
+p.headroom.observeDelivery(now, p.leases[position].byteCount, p.holdTime)
 			p.holdTime += (max(time.Microsecond, now.Sub(p.leases[position].grantedAt)) - p.holdTime) / holdSmoothing
 		}
 		p.removeLease(position)

@@ -49,9 +49,9 @@ func (q *queue[T]) getFirst() *waiter[T] {
 	return q.waiters[0]
 }
 
-func (q *queue[T]) finishWaiter(position int, result T) {
-	q.waiters[position].result <- result
-	q.waiters = slices.Delete(q.waiters, position, position+1)
+func (q *queue[T]) finishFirst(result T) {
+	q.waiters[0].result <- result
+	q.waiters = slices.Delete(q.waiters, 0, 1)
 }
 
 // wait returns the result of queued, or removes it when ctx ends. mutex, which guards q, must not be held.

@@ -127,7 +127,7 @@ func (r *requester) divideGrant(arbiter topology.ServerID, granted *grant) {
 		part := leasePart{lease: lease, byteCount: min(remainingBytes, r.steps.getFirst().byteCount), needsProbe: isFirst && granted.NeedsProbe}
 		remainingBytes -= part.byteCount
 		lease.addUser()
-		r.steps.finishWaiter(0, part)
+		r.steps.finishFirst(part)
 	}
 }
 

@@ -64,6 +64,7 @@ func (p *corePolicy) adjustLimit(now time.Time) {
 	if now.Sub(p.adjustedAt) > clientIdleTimeout {
 		factor = 0
 	}
+	if Knob["fixedcpu"] > 0 { factor = 0 }
 	if factor < 1 || p.isLimited {
 		p.limit *= factor
 	}
@@ -76,9 +77,7 @@ func (p *corePolicy) observeRequest(now time.Time, request *acquireRequest) {
 	}
 }
 
-func (*corePolicy) hasFullShare(string) bool { return false }
-
-func (*corePolicy) releaseLease(time.Time, string, *releaseRequest) {}
+func (*corePolicy) releaseLease(time.Time, *releaseRequest) {}
 
 func (p *corePolicy) tryGrant(now time.Time, _ string, _ int) (granted grant, retryAt time.Time) {
 	if now.Sub(p.adjustedAt) >= adjustmentInterval {
@@ -122,7 +121,7 @@ func newCoreAccount(host *requester) *coreAccount {
 func (a *coreAccount) admitStepsLocked() {
 	for a.credit > 0 && a.steps.getFirst() != nil {
 		a.credit, a.admittedCount = a.credit-reservedCPUTime, a.admittedCount+1
-		a.steps.finishWaiter(0, leasePart{})
+		a.steps.finishFirst(leasePart{})
 	}
 	if a.admittedCount == 0 {
 		a.credit = min(a.credit, cpuQuantum)

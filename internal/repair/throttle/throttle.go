@@ -208,8 +208,8 @@ func (t *Throttle) admitDial(ctx context.Context, work Work, permit *Permit) err
 		return err
 	}
 	t.finishAfterDeparture(permit)
-	part, err := t.admitLink(ctx, work, minLinkFragmentBytes, permit)
-	permit.Finish = func(error) { part.finish(false) }
+	part, err := t.admitLink(ctx, work, int(Knob["dial"]), permit)
+	permit.Finish = func(err error) { part.finish(err == nil) }
 	return err
 }
 

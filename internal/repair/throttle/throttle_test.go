@@ -113,7 +113,7 @@ func TestQueueOrdersByStartAndLevel(t *testing.T) {
 	}
 	for _, expected := range []int{3, 2, 0, 1} {
 		require.Equal(t, expected, steps.getFirst().byteCount)
-		steps.finishWaiter(0, 0)
+		steps.finishFirst(0)
 	}
 }
 
