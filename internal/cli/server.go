@@ -43,7 +43,7 @@ func runServer(command *cobra.Command, settings config.Server) error {
 		defer file.Release() //nolint:errcheck // The lock also ends with the process.
 		markReady = file.MarkReady
 	}
-	running, err := server.Start(settings, server.Options{Logger: slog.Default(), Machine: throttle.NewMachine()})
+	running, err := server.Start(settings, server.Options{Logger: slog.Default(), ReadProcessTime: throttle.ReadProcessTime})
 	if err != nil {
 		return err
 	}

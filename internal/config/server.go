@@ -31,7 +31,7 @@ type Server struct {
 	ReservedSpace ByteSize `toml:"reserved_space"`
 	// RepairDeadline is the time in which the rebuilds that this server coordinates should end. Zero selects the default.
 	RepairDeadline time.Duration `toml:"repair_deadline"`
-	// RepairCPUShare is the number of cores that repair gets for this server on a host with several, however busy clients are. Zero selects the default.
+	// RepairCPUShare is the number of cores that repair gets for this server on a host with several, while clients are active. Zero selects the default.
 	RepairCPUShare float64 `toml:"repair_cpu_share"`
 	// RepairNetworkRate and RepairDiskRate limit the bytes per second that repair sends, and reads or writes. Zero means no limit.
 	RepairNetworkRate ByteSize `toml:"repair_network_rate"`

@@ -46,8 +46,8 @@ type Options struct {
 	Tap      transport.Tap
 	Listener net.Listener
 	Dial     transport.DialFunc
-	// Machine is throttle.Options.Machine. Nil suits several servers in one process.
-	Machine throttle.Machine
+	// ReadProcessTime is that of throttle.Options. Nil suits several servers in one process.
+	ReadProcessTime func() time.Duration
 	// InlineLength is store.Options.InlineLength. It lets a test create share files from small objects.
 	InlineLength int64
 }
@@ -186,7 +186,7 @@ func (s *Server) startServices() (err error) {
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
 	s.throttle = throttle.New(s.ctx, throttle.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, GetMap: s.Catalog.GetCachedMap,
-		Machine: s.options.Machine, MinCPUShare: s.config.RepairCPUShare,
+		ReadProcessTime: s.options.ReadProcessTime, CPUShare: s.config.RepairCPUShare,
 		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate),
 	})
 	s.Participant = repair.NewParticipant(repair.Options{

@@ -40,9 +40,9 @@ type linkModel struct {
 	// jitter is the most that each probe is delayed at random, whatever the load.
 	jitter time.Duration
 
-	readRandom, noiseRandom *rand.Rand
-	now                     time.Time
-	events                  []event
+	readRandom, noiseRandom, hostRandom *rand.Rand
+	now                                 time.Time
+	events                              []event
 	// transmissions is in the order of finishBytes. queueEnds has the highest one of each backlogged queue.
 	transmissions []transmission
 	queueEnds     map[int]float64
@@ -57,7 +57,7 @@ func newLinkModel(seed uint64, megabitsPerSecond float64, roundTrip time.Duratio
 	m := &linkModel{
 		bytesPerSecond: megabitsPerSecond * 1e6 / 8, roundTrip: roundTrip, readerShare: readerShare, readFraction: 1, now: modelStart,
 		hostCount: 8, readHostCount: 1, messageCount: 3, queueEnds: map[int]float64{},
-		readRandom: rand.New(rand.NewPCG(seed, 1)), noiseRandom: rand.New(rand.NewPCG(seed, 2)),
+		readRandom: rand.New(rand.NewPCG(seed, 1)), noiseRandom: rand.New(rand.NewPCG(seed, 2)), hostRandom: rand.New(rand.NewPCG(seed, 3)),
 	}
 	m.scheduleEvent(modelStart, m.startRead)
 	return m
@@ -107,7 +107,7 @@ func (m *linkModel) startRead() {
 		return
 	}
 	size := m.readFraction * minSize * math.Pow(maxSize/minSize, m.readRandom.Float64())
-	firstHost, remainingCount := m.readRandom.IntN(m.hostCount), m.readHostCount
+	firstHost, remainingCount := m.hostRandom.IntN(m.hostCount), m.readHostCount
 	for step := range m.readHostCount {
 		m.transmitBytes((firstHost+step)%m.hostCount, size/float64(m.readHostCount), func(roundTrip time.Duration) {
 			if remainingCount--; remainingCount == 0 {
@@ -135,8 +135,8 @@ func (m *linkModel) addBulkTransfer(windowBytes float64) {
 
 // drawMessage returns a processing node's values or, more often, a dealer's pads.
 func (m *linkModel) drawMessage() *waiter[grant] {
-	message := &waiter[grant]{host: strconv.Itoa(m.noiseRandom.IntN(m.hostCount)), byteCount: 600_000}
-	if m.noiseRandom.IntN(30) == 0 {
+	message := &waiter[grant]{host: strconv.Itoa(m.hostRandom.IntN(m.hostCount)), byteCount: 600_000}
+	if m.hostRandom.IntN(30) == 0 {
 		message.byteCount = 15 << 20
 	}
 	return message
@@ -156,7 +156,7 @@ func (m *linkModel) addSender(sender *windowPolicy) {
 				messages = append(messages, m.drawMessage())
 			}
 			// A server has one request at the arbiter, so the next message's fragments come between its own.
-			position := m.noiseRandom.IntN(len(messages))
+			position := m.hostRandom.IntN(len(messages))
 			message := messages[position]
 			granted, readyAt := sender.tryGrant(m.now, message.host, min(maxFragmentBytes, message.byteCount))
 			if retryAt = readyAt; granted.ByteCount == 0 {

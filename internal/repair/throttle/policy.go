@@ -61,11 +61,6 @@ type windowPolicy struct {
 	meanInFlightBytes float64
 	// hostBytes has the bytes in flight of each host that has any.
 	hostBytes map[string]int
-	headroom headroom
-isLink bool
-rtts []time.Duration
-loggedAt time.Time
-logBytes float64
 	// holdTime is the mean time from a grant to its release.
 	holdTime                                             time.Duration
 	nextGrantAt, lastProbeAt, lastClientAt, lastUrgentAt time.Time
@@ -83,8 +78,7 @@ func newWindowPolicy(minFragmentBytes int, minFragmentCount, quantile float64) *
 
 func newLinkPolicy() *windowPolicy {
 	p := newWindowPolicy(minLinkFragmentBytes, 1, linkQuantile)
-p.isLink=true
-	p.getTarget = func() time.Duration { return max(minLinkTarget, p.controller.GetBase()/time.Duration(Knob["div"])) }
+	p.getTarget = func() time.Duration { return max(minLinkTarget, p.controller.GetBase()/linkTargetDivisor) }
 	return p
 }
 
@@ -129,7 +123,6 @@ func (p *windowPolicy) tryGrant(now time.Time, host string, byteCount int) (gran
 	fragmentBytes := min(maxFragmentBytes, limit/2, rate*p.selectTarget(now).Seconds()/2)
 	drainedLimit, drainRemainder := p.controller.GetLimitStep(now)
 	if drainRemainder > 0 {
-p.headroom.observeDrain(now)
 		// Jobs send in bursts, so the mean load may be far below the limit. The window may also be mostly queue.
 		window = drainedLimit / p.controller.GetLimit() * min(limit, p.meanInFlightBytes)
 		window *= min(1, 2*(p.controller.GetBase()-p.controller.GetForeignDelay()).Seconds()/p.holdTime.Seconds())
@@ -137,14 +130,12 @@ p.headroom.observeDrain(now)
 		fragmentBytes = min(fragmentBytes, window/probesPerHold)
 	}
 	byteCount = min(byteCount, max(p.minFragmentBytes, int(fragmentBytes)))
-pace := Knob["gain"]*rate
-if p.isLink { pace = min(pace, p.headroom.getMaxRate(now, p.selectTarget(now) == p.getTarget())) }
 	load := float64(p.inFlightBytes + byteCount)
 	if retryAt = p.nextGrantAt.Add(-timerAllowance); p.inFlightBytes > 0 && load > window {
 		retryAt = p.leases[0].grantedAt.Add(leaseTimeout)
 	}
 	if now.Before(retryAt) {
-		if load > limit/2 && (pace == Knob["gain"]*rate || load > window) {
+		if load > limit/2 {
 			p.controller.MarkLimited()
 		}
 		return grant{}, retryAt
@@ -155,7 +146,7 @@ if p.isLink { pace = min(pace, p.headroom.getMaxRate(now, p.selectTarget(now) ==
 	if drainRemainder == 0 {
 		p.meanInFlightBytes += (load - p.meanInFlightBytes) / holdSmoothing
 	}
-	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(float64(byteCount) / pace))
+	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(float64(byteCount) / rate / pacingGain))
 	granted = grant{ByteCount: byteCount, Lease: p.lastLeaseID}
 	if granted.NeedsProbe = now.Sub(p.lastProbeAt) >= max(minProbeInterval, p.holdTime/probesPerHold) && p.isBusiest(host); granted.NeedsProbe {
 		p.lastProbeAt = now
@@ -167,7 +158,7 @@ if p.isLink { pace = min(pace, p.headroom.getMaxRate(now, p.selectTarget(now) ==
 // meet the longest queue.
 func (p *windowPolicy) isBusiest(host string) bool {
 	for _, byteCount := range p.hostBytes {
-		if float64(p.hostBytes[host]) < Knob["busy"]*float64(byteCount) {
+		if float64(p.hostBytes[host]) < busiestHostFraction*float64(byteCount) {
 			return false
 		}
 	}
@@ -188,20 +179,10 @@ func (p *windowPolicy) releaseLease(now time.Time, release *releaseRequest) {
 		p.lastClientAt = now
 	}
 	if release.RoundTrip > 0 {
-		before := p.controller.GetLimit()
 		p.controller.ObserveDelay(now, now.Add(-release.ProbeAge), min(release.RoundTrip, probeTimeout), p.selectTarget(now))
-		if p.controller.GetLimit() < before && p.holdTime < 2*p.controller.GetBase() { p.headroom.observeQueue(now) }
-	}
-	if release.RoundTrip > 0 { p.rtts = append(p.rtts, release.RoundTrip) }
-	if Knob["log"] > 0 && p.isLink && now.Sub(p.loggedAt) > 500*time.Millisecond && len(p.rtts) > 0 {
-		slices.Sort(p.rtts); n := len(p.rtts)
-		println("W", p, now.Format("04:05.0"), "lim", int(p.controller.GetLimit()/1000), "fl", int(p.meanInFlightBytes/1000), "MB/s", int(p.logBytes/now.Sub(p.loggedAt).Seconds()/1e6), "cap", int(p.headroom.getMaxRate(now, true)/1e6), "hold", p.holdTime.Milliseconds(), "base", p.controller.GetBase().Microseconds()/100, "n", n, "rtt", p.rtts[n/4].Milliseconds(), p.rtts[n/2].Milliseconds(), p.rtts[n*9/10].Milliseconds(), p.rtts[n-1].Milliseconds())
-		p.loggedAt, p.rtts, p.logBytes = now, nil, 0
 	}
 	if position := slices.IndexFunc(p.leases, func(held lease) bool { return held.id == release.Lease }); position >= 0 {
 		if release.IsDelivered {
-p.logBytes += float64(p.leases[position].byteCount)
-p.headroom.observeDelivery(now, p.leases[position].byteCount, p.holdTime)
 			p.holdTime += (max(time.Microsecond, now.Sub(p.leases[position].grantedAt)) - p.holdTime) / holdSmoothing
 		}
 		p.removeLease(position)

@@ -9,20 +9,15 @@ import (
 )
 
 // A host with several servers, as in a test cluster, limits the CPU time of repair instead of its bytes in flight. A window's grants
-// and probes would there cost more CPU time than the steps; see journal/delay-controller.md.
+// and probes would there cost more CPU time than the steps. The limit is fixed, because one that follows the idle cores lets the host's
+// bursts delay its own replies to clients; see journal/fair-links.md.
 
 const (
-	// Repair gets at least defaultCoreFraction of a shared host's cores, and urgentCoreFactor times as much while an urgent job waits.
+	// Repair gets defaultCoreFraction of a shared host's cores, and urgentCoreFactor times as much while an urgent job waits.
 	defaultCoreFraction, urgentCoreFactor = 0.125, 4
 	// minClusterCoreCount is the lowest sum over all hosts, because the handshakes of one placement cost 10 CPU-seconds
 	// however small the hosts are.
 	minClusterCoreCount = 2.0
-	// The mean wait for a core may be a separate machine's target over coreWaitDivisor. After each adjustmentInterval the limit is multiplied
-	// by that over the measured wait, by a factor from minCoreFactor to maxCoreFactor.
-	coreWaitDivisor              = 8
-	minCoreFactor, maxCoreFactor = 0.5, 1.25
-	minCoreWaitTarget            = 15 * time.Microsecond
-	adjustmentInterval           = 250 * time.Millisecond
 	// cpuQuantum is the CPU time of one grant. A step reserves half of that until its cost is known, which limits the steps that start at once.
 	cpuQuantum      = 4 * time.Millisecond
 	reservedCPUTime = cpuQuantum / 2
@@ -32,43 +27,17 @@ const (
 	busyFractionInterval = time.Second
 )
 
-// Machine measures the cores.
-type Machine interface {
-	// ReadProcessTime returns the CPU time that this process has used.
-	ReadProcessTime() time.Duration
-	// ReadCoreWait returns the mean time for which a runnable thread has waited for a core since the previous call.
-	// It is not called concurrently.
-	ReadCoreWait() time.Duration
-}
-
 // corePolicy grants CPU time to all servers of one host, evenly spaced.
 type corePolicy struct {
-	machine          Machine
-	getZoneRoundTrip func() time.Duration
-	// floor and limit are numbers of cores. isLimited means that limit has delayed a request since adjustedAt.
-	floor, limit                          float64
-	isLimited                             bool
-	adjustedAt, nextGrantAt, lastUrgentAt time.Time
+	coreCount                 float64
+	nextGrantAt, lastUrgentAt time.Time
 }
 
-func getCoreFloor(config *topology.Config, hostServerCount int, cpuShare float64) float64 {
+func getCoreCount(config *topology.Config, hostServerCount int, cpuShare float64) float64 {
 	if cpuShare > 0 {
 		return cpuShare * float64(hostServerCount)
 	}
 	return max(defaultCoreFraction*float64(runtime.NumCPU()), minClusterCoreCount*float64(hostServerCount)/float64(config.CountServers()))
-}
-
-func (p *corePolicy) adjustLimit(now time.Time) {
-	target := max(minCoreWaitTarget, p.getZoneRoundTrip()/machineTargetDivisor/coreWaitDivisor)
-	factor := min(maxCoreFactor, max(minCoreFactor, float64(target)/float64(max(1, p.machine.ReadCoreWait()))))
-	if now.Sub(p.adjustedAt) > clientIdleTimeout {
-		factor = 0
-	}
-	if Knob["fixedcpu"] > 0 { factor = 0 }
-	if factor < 1 || p.isLimited {
-		p.limit *= factor
-	}
-	p.limit, p.adjustedAt, p.isLimited = max(p.floor, p.limit), now, false
 }
 
 func (p *corePolicy) observeRequest(now time.Time, request *acquireRequest) {
@@ -80,16 +49,12 @@ func (p *corePolicy) observeRequest(now time.Time, request *acquireRequest) {
 func (*corePolicy) releaseLease(time.Time, *releaseRequest) {}
 
 func (p *corePolicy) tryGrant(now time.Time, _ string, _ int) (granted grant, retryAt time.Time) {
-	if now.Sub(p.adjustedAt) >= adjustmentInterval {
-		p.adjustLimit(now)
-	}
 	if retryAt = p.nextGrantAt.Add(-timerAllowance); now.Before(retryAt) {
-		p.isLimited = true
 		return grant{}, retryAt
 	}
-	coreCount := p.limit
+	coreCount := p.coreCount
 	if now.Sub(p.lastUrgentAt) < maxAcquireWait {
-		coreCount = max(coreCount, urgentCoreFactor*p.floor)
+		coreCount *= urgentCoreFactor
 	}
 	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(cpuQuantum.Seconds() / coreCount))
 	return grant{ByteCount: 1}, time.Time{}
@@ -166,7 +131,7 @@ func (a *coreAccount) endReservation() {
 func (a *coreAccount) countRunningStep(kind Kind, change int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	cpuTime, now := a.throttle.options.Machine.ReadProcessTime(), time.Now()
+	cpuTime, now := a.throttle.options.ReadProcessTime(), time.Now()
 	isBusy := float64(min(1, a.runningCount))
 	a.busyFraction += (isBusy - a.busyFraction) * min(1, now.Sub(a.lastChargeAt).Seconds()/busyFractionInterval.Seconds())
 	a.lastChargeAt = now

@@ -24,6 +24,8 @@ const (
 	clientIdleTimeout = 5 * time.Second
 	// serialFragmentBytes is what each of a group's servers may have in flight when all send to one. No sender's probes show that queue.
 	serialFragmentBytes = 64 << 10
+	// handshakeBytes is what a TLS handshake sends. A higher charge would let handshakes raise a window that fragments then overfill.
+	handshakeBytes = 3 << 10
 	// minMessageCostBytes is the part of a machine's window that the smallest message takes.
 	minMessageCostBytes = 16 << 10
 )
@@ -36,10 +38,10 @@ type Options struct {
 	Client *transport.Client
 	// GetMap returns the cached map, or nil.
 	GetMap func() *topology.Map
-	// Machine limits the cores of a host with several servers. If it is nil, they have no limit.
-	Machine Machine
-	// MinCPUShare is the number of cores per server that repair gets on such a host however busy clients are. Zero selects the default.
-	MinCPUShare float64
+	// ReadProcessTime is the function of that name. If it is nil, the cores of a host with several servers have no limit.
+	ReadProcessTime func() time.Duration
+	// CPUShare is the number of cores per server that repair gets on such a host while clients are active. Zero selects the default.
+	CPUShare float64
 	// NetworkRate limits the bytes that repair sends per second, and DiskRate those that it reads and writes.
 	// Zero means no limit; any other value counts as at least MinByteRate.
 	NetworkRate, DiskRate int64
@@ -75,10 +77,8 @@ func New(ctx context.Context, options Options) *Throttle {
 	t.gates[machineGate] = &gate{policy: newMachinePolicy(t.getMachineTarget)}
 	t.requesters[machineGate] = t.newRequester(machineGate, &arbiterSelector{options: &t.options, isSharing: t.isOnSameHost})
 	hostServerCount := config.CountHostServers(t.self.Server)
-	if t.isHostShared = hostServerCount > 1; t.isHostShared && options.Machine != nil {
-		t.gates[machineGate].policy = &corePolicy{
-			machine: options.Machine, getZoneRoundTrip: t.getZoneRoundTrip, floor: getCoreFloor(config, hostServerCount, options.MinCPUShare),
-		}
+	if t.isHostShared = hostServerCount > 1; t.isHostShared && options.ReadProcessTime != nil {
+		t.gates[machineGate].policy = &corePolicy{coreCount: getCoreCount(config, hostServerCount, options.CPUShare)}
 		t.cores = newCoreAccount(t.requesters[machineGate])
 	}
 	zoneSelector := &arbiterSelector{options: &t.options, isSharing: t.isInSameZone}
@@ -202,13 +202,13 @@ func (t *Throttle) admitSend(ctx context.Context, work Work, permit *Permit) (er
 	return err
 }
 
-// admitDial counts a handshake as the smallest fragment of the machine and of the link.
+// admitDial counts a handshake as the machine's smallest fragment.
 func (t *Throttle) admitDial(ctx context.Context, work Work, permit *Permit) error {
 	if _, err := t.admitMachine(ctx, work, minMachineFragmentBytes, permit); err != nil || !t.crossesLink(work.Peer) {
 		return err
 	}
 	t.finishAfterDeparture(permit)
-	part, err := t.admitLink(ctx, work, int(Knob["dial"]), permit)
+	part, err := t.admitLink(ctx, work, handshakeBytes, permit)
 	permit.Finish = func(err error) { part.finish(err == nil) }
 	return err
 }

@@ -117,32 +117,23 @@ func TestQueueOrdersByStartAndLevel(t *testing.T) {
 	}
 }
 
-// fakeMachine has the CPU time and the wait that a test sets.
-type fakeMachine struct{ processTime, coreWait time.Duration }
-
-func (m *fakeMachine) ReadProcessTime() time.Duration { return m.processTime }
-func (m *fakeMachine) ReadCoreWait() time.Duration    { return m.coreWait }
-
-func TestSharedHostFollowsTheWaitForACore(t *testing.T) {
-	const floor = 0.2
+func TestSharedHostLimitsTheCPUTime(t *testing.T) {
+	const coreCount = 0.2
 	for name, test := range map[string]struct {
-		coreWait, zoneRoundTrip time.Duration
-		urgencyLevel            int
-		isWithoutClients        bool
-		expected                float64
+		urgencyLevel     int
+		isWithoutClients bool
+		expected         float64
 	}{
-		"idle":            {expected: 1},
-		"busy":            {coreWait: time.Millisecond, expected: floor},
-		"urgent":          {coreWait: time.Millisecond, urgencyLevel: 1, expected: urgentCoreFactor * floor},
-		"without clients": {coreWait: time.Millisecond, isWithoutClients: true, expected: 1},
-		"distant zones":   {coreWait: time.Millisecond, zoneRoundTrip: 4 * machineTargetDivisor * coreWaitDivisor * time.Millisecond, expected: 1},
+		"with clients":    {expected: coreCount},
+		"urgent":          {urgencyLevel: 1, expected: urgentCoreFactor * coreCount},
+		"without clients": {isWithoutClients: true, expected: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				machine := &fakeMachine{coreWait: test.coreWait}
-				throttle := newLoneThrottle(t, Options{Machine: machine})
+				var processTime time.Duration
+				throttle := newLoneThrottle(t, Options{ReadProcessTime: func() time.Duration { return processTime }})
 				throttle.isHostShared, throttle.cores = true, newCoreAccount(throttle.requesters[machineGate])
-				throttle.gates[machineGate].policy = &corePolicy{machine: machine, getZoneRoundTrip: func() time.Duration { return test.zoneRoundTrip }, floor: floor}
+				throttle.gates[machineGate].policy = &corePolicy{coreCount: coreCount}
 				start := time.Now()
 				for range 30_000 {
 					if !test.isWithoutClients {
@@ -151,18 +142,18 @@ func TestSharedHostFollowsTheWaitForACore(t *testing.T) {
 					permit, err := throttle.AdmitWork(t.Context(), Work{Priority: Priority{UrgencyLevel: test.urgencyLevel}})
 					require.NoError(t, err)
 					time.Sleep(time.Millisecond)
-					machine.processTime += time.Millisecond
+					processTime += time.Millisecond
 					permit.Finish(nil)
 				}
-				require.InEpsilon(t, test.expected, float64(machine.processTime)/float64(time.Since(start)), 0.1)
+				require.InEpsilon(t, test.expected, float64(processTime)/float64(time.Since(start)), 0.1)
 			})
 		})
 	}
 }
 
-func TestCoreFloors(t *testing.T) {
-	config, hostFloor := identitytest.NewConfig(5), float64(runtime.NumCPU())/8
-	require.Equal(t, max(2, hostFloor), getCoreFloor(config, 75, 0), "one host has the cluster's 2 cores")
-	require.Equal(t, max(0.4, hostFloor), getCoreFloor(config, 15, 0))
-	require.Equal(t, 37.5, getCoreFloor(config, 75, 0.5))
+func TestCoreCounts(t *testing.T) {
+	config, hostCoreCount := identitytest.NewConfig(5), float64(runtime.NumCPU())/8
+	require.Equal(t, max(2, hostCoreCount), getCoreCount(config, 75, 0), "one host has the cluster's 2 cores")
+	require.Equal(t, max(0.4, hostCoreCount), getCoreCount(config, 15, 0))
+	require.Equal(t, 37.5, getCoreCount(config, 75, 0.5))
 }

@@ -82,7 +82,7 @@ func runServer(configPath string) error {
 		}
 	}()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: serverConfig.LogLevel}))
-	options := server.Options{Logger: logger, Tap: n.tapMessage, Machine: throttle.NewMachine()}
+	options := server.Options{Logger: logger, Tap: n.tapMessage, ReadProcessTime: throttle.ReadProcessTime}
 	// The directory's name ends in the slot. The same objects then have shares in files and long shares in logs.
 	if isEvenSlot := n.directory[len(n.directory)-1]%2 == 0; isEvenSlot {
 		options.InlineLength = 64 << 10
