@@ -64,8 +64,8 @@ probes from other machines do not see it. Each row is one run, with 0.5 to 2 GB 
 | The same, with host windows, and a ceiling on the link's load after a delay of 10 targets | 1.41 | 113 s |
 
 The last design slowed the layout with one server per machine from 31 s to 98 s, and to 52 s without the host windows. That layout has priority, so the host windows were removed
-and the ceiling needs a delay of 25 targets. [docs/benchmarks.md](../docs/benchmarks.md) has both layouts' results; this one is
-worse than at dafce1d, and is unsolved. The throttle is not smaller than the one that it replaced.
+and the ceiling needs a delay of 25 targets. This layout was then
+worse than at dafce1d; [fair-links.md](fair-links.md) has the causes.
 
 ## Deadline
 
