@@ -7,6 +7,7 @@ package compatibility
 import (
 	"archive/zip"
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -20,8 +21,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 	"github.com/tinmoor/coset/internal/provision"
@@ -83,10 +86,25 @@ func TestFixturesOpen(t *testing.T) {
 			require.NoError(t, cluster.Wipe("g02"))
 			require.NoError(t, cluster.Start(t.Context()))
 			devclustertest.RequireSuccess(t, cluster, "admin", "wait-healthy", "--timeout", "2m")
+			requireCleanScrub(t, cluster)
 			require.NoError(t, cluster.Kill(t.Context(), "g00"))
 			checkContents(t, client, hasPages)
 		})
 	}
+}
+
+// requireCleanScrub requires a complete pass that leaves no finding and no unverified share.
+func requireCleanScrub(t *testing.T, cluster *devcluster.Cluster) {
+	current, startedAt := release{t, cluster.GetExecutable(), cluster.GetDirectory()}, time.Now().Truncate(time.Second)
+	var report struct{ Scrub health.ScrubReport }
+	require.True(t, clustertest.PollUntil(2*time.Minute, func() bool {
+		// A coordinator that has just changed refuses the request, and a degraded status has an exit code.
+		_, _, _ = current.runCommand(nil, "admin scrub")
+		time.Sleep(time.Second)
+		output, _, _ := current.runCommand(nil, "status --json")
+		return json.Unmarshal([]byte(output), &report) == nil && !report.Scrub.CheckedAt.Before(startedAt) && report.Scrub.UnverifiedShareCount == 0
+	}), "no complete pass")
+	require.Zero(t, report.Scrub.InconsistentSegmentCount)
 }
 
 // startFixture gives the stored servers free ports and current certificates, and leaves their data as it is.

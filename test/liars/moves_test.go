@@ -1,9 +1,11 @@
 package liars
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,13 +72,14 @@ func (f *fixture) forgeWrongMove(group topology.GroupID) {
 }
 
 func TestThreeLiarsLoseNoFileOverTwoMoves(t *testing.T) {
+	skipIfShort(t)
 	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
 		f.ignored = []topology.ServerID{getServer(3, 1), getServer(3, 2), getServer(3, 3)}
 		for _, group := range []topology.GroupID{0, 1} {
 			f.setRepairPaused(true)
 			f.forgeWrongMove(group)
 			f.setRepairPaused(false)
-			time.Sleep(time.Minute)
+			time.Sleep(20 * time.Second)
 		}
 		clienttest.RequireObjects(f.t, f.client, f.objects)
 		require.Equal(f.t, shareCounts{}, f.countShares(slices.Concat(f.config.ListGroupServers(0), f.config.ListGroupServers(1))))
@@ -86,16 +89,32 @@ func TestThreeLiarsLoseNoFileOverTwoMoves(t *testing.T) {
 		for _, file := range files {
 			require.True(f.t, file.NeedsRewrite)
 		}
-		require.ErrorContains(f.t, f.waitForDrain(0), fmt.Sprintf("%d shares remain on g00s00", f.countGroupEntries()))
+		f.requireDrainWaits(0, fmt.Sprintf("%d shares remain on g00s00", f.countGroupEntries()))
 		f.rewriteObjects()
-		require.NoError(f.t, f.waitForDrain(0))
+		f.requireDrainEnds(0)
 	})
 }
 
-// waitForDrain is the end of coset admin drain, which says that the disks can be wiped.
-func (f *fixture) waitForDrain(group topology.GroupID) error {
-	operator := &fleet.Operator{Session: f.Session, Timeout: 10 * time.Second, Output: io.Discard, Progress: io.Discard}
-	return operator.WaitForDrain(f.t.Context(), group)
+// waitForDrain is the end of coset admin drain, which says that the disks can be wiped. It returns the progress lines of 5 s.
+func (f *fixture) waitForDrain(group topology.GroupID) (progress string, err error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 5*time.Second)
+	defer cancel()
+	var lines strings.Builder
+	err = (&fleet.Operator{Session: f.Session, Timeout: time.Minute, Output: io.Discard, Progress: &lines}).WaitForDrain(ctx, group)
+	return lines.String(), err
+}
+
+func (f *fixture) requireDrainWaits(group topology.GroupID, expectedProgress string) {
+	progress, err := f.waitForDrain(group)
+	require.Error(f.t, err)
+	require.Contains(f.t, progress, expectedProgress)
+}
+
+func (f *fixture) requireDrainEnds(group topology.GroupID) {
+	f.WaitUntil(waitTimeout, "the drain ends", func() bool {
+		_, err := f.waitForDrain(group)
+		return err == nil
+	})
 }
 
 // rewriteObjects is coset rewrite. It requires new segments that are complete and right, and the end of the old ones.
@@ -128,12 +147,15 @@ func TestWrongSourceErasesItsSharesAfterAdminCheck(t *testing.T) {
 		f.plantWrongShares(source)
 		f.startDrain(0)
 		f.waitUntilUnused(0)
-		require.ErrorContains(f.t, f.waitForDrain(0), fmt.Sprintf("%d shares remain on %s until", len(f.entries), source))
+		f.waitForFindings(len(f.entries))
+		f.WaitUntil(waitTimeout, "the other sources have erased their shares", func() bool {
+			return f.countGroupShares(0).missing == f.countGroupEntries()-len(f.entries)
+		})
+		f.requireDrainWaits(0, fmt.Sprintf("%d shares remain on %s until", len(f.entries), source))
 		f.correctFindings(len(f.entries))
-		require.NoError(f.t, f.waitForDrain(0))
-		time.Sleep(2 * time.Minute)
+		f.requireDrainEnds(0)
+		f.WaitUntil(waitTimeout, "the quarantine is empty", func() bool { return f.GetServer(source).Store.GetUsage().QuarantinedCount == 0 })
 		require.Equal(f.t, shareCounts{missing: f.countGroupEntries()}, f.countGroupShares(0))
-		require.Zero(f.t, f.GetServer(source).Store.GetUsage().QuarantinedCount)
-		require.True(f.t, f.FetchReport().Healthy)
+		f.WaitUntilHealthy()
 	})
 }
