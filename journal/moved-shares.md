@@ -46,3 +46,20 @@ The proof no longer counts liars: an index that is right on an honest server sta
 | A finding kept the bucket of its first report | It carries the descriptor, which hashes to the segment ID | `TestFalseBucketHidesNoFinding` |
 | A share that became verified during its replacement was replaced | The store refuses under its lock | `TestVerifiedShareIsNeverReplaced` |
 | One coordinator lowered k for all writes on 5 groups, by reporting its members as down or full: 14 became 10 on the small code | Before a degraded write, the client asks those servers. A poll by the leader would instead delay every failure detection. A silent server costs one wait of about 0.75 s per minute | `TestLyingCoordinatorCannotLowerDimension` |
+
+## An independent check
+
+A model that wrote none of this read the change and its proof, and wrote tests against it. It found no leak, and these faults.
+
+| Fault | Outcome |
+|---|---|
+| A read took one former holder per index, so four wrong moves left a file intact but unreadable | It now tries the combinations (`TestThreeLiarsLoseNoFileOverFourMoves`) |
+| `admin check` made a right source drop its share while the successor was unverified, which broke the proof | It clears a finding only if all 75 shares are verified |
+| One missed inspection ended a drain with "its disks can be wiped" | The drain waits for a silent server, and names one that is down |
+| A missing share cost a comparison 7 s of retries; a batch could exceed the drain's timeout | No retry; batches of 64 MiB |
+| By reading: with 2^19 kept shares the collector's queue is full, so after a gap in the dead log that server blocks purges | Open. It needs a dead successor or paused repair during a large drain |
+
+## Cost of the checks in a rebuild
+
+A group of 1.1 GB on 75 processes and tmpfs, with the first release, which has no check, and this version alternately. CPU-seconds of all servers: 117, 107 and 121
+against 110, 133 and 85. The machine's load was 130 to 250 and other code has changed too, so this shows no cost beyond the noise, and does not isolate the check.

@@ -67,16 +67,20 @@ func runDefaultCodeFixture(t *testing.T, test func(f *fixture)) {
 }
 
 func runFixtureWithFiles(t *testing.T, configureCluster func(*topology.Config), hasLargeFile bool, test func(f *fixture)) {
+	runFixtureWithGroups(t, 7, configureCluster, hasLargeFile, test)
+}
+
+func runFixtureWithGroups(t *testing.T, groupCount int, configureCluster func(*topology.Config), hasLargeFile bool, test func(f *fixture)) {
 	t.Parallel()
 	liars := &repairtest.Liars{}
 	clustertest.Run(t, clustertest.Options{
-		GroupCount: 7, ConfigureCluster: configureCluster, Timing: topology.Timing{GracePeriod: time.Minute, Retention: 20 * time.Second},
+		GroupCount: groupCount, ConfigureCluster: configureCluster, Timing: topology.Timing{GracePeriod: time.Minute, Retention: 20 * time.Second},
 		ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
 			options.Tap = liars.ChangeMessage
 		},
 	}, func(t *testing.T, cluster *clustertest.Cluster) {
 		f := &fixture{Cluster: cluster, t: t, config: cluster.GetConfig(), liars: liars}
-		f.drainGroups(5, 6)
+		f.drainSpareGroups()
 		// Servers would drop the wrong shares that an administrator reports.
 		f.client = clienttest.OpenOnLab(t, cluster.NewLab(clustertest.LabOptions{Grants: clustertest.Bucket + ":read+write"}), coset.Options{})
 		f.objects = clienttest.PutObjects(t, f.client, "small", 5, 3000)
@@ -115,10 +119,13 @@ func (f *fixture) setRepairPaused(isPaused bool) {
 	time.Sleep(5 * time.Second)
 }
 
-func (f *fixture) drainGroups(groups ...topology.GroupID) {
-	for _, group := range groups {
-		f.setGroupState(group, topology.GroupDraining)
-		f.waitUntilUnused(group)
+func (f *fixture) drainSpareGroups() {
+	spares := f.config.Groups[f.config.Shape.ZoneCount:]
+	for _, group := range spares {
+		f.setGroupState(group.ID, topology.GroupDraining)
+	}
+	for _, group := range spares {
+		f.waitUntilUnused(group.ID)
 	}
 }
 
@@ -128,7 +135,7 @@ func (f *fixture) waitUntilUnused(group topology.GroupID) {
 	})
 }
 
-// startDrain starts the move of group 0 or 1 to the other group of its zone.
+// startDrain starts the move of group to the next group of its zone.
 func (f *fixture) startDrain(group topology.GroupID) {
 	f.setGroupState(group+5, topology.GroupActive)
 	f.setGroupState(group, topology.GroupDraining)

@@ -3,7 +3,6 @@ package liars
 import (
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -17,15 +16,17 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // addCoordinatedErrors adds to the shares of f.ignored, which are slots 1 to 3 of one group, the symbols of a codeword that is
 // zero outside that group and targetZone, and in that group's other slots but 4.
-func (f *fixture) addCoordinatedErrors(targetZone int) {
+func (f *fixture) addCoordinatedErrors(targetZone int, factor uint64) {
 	shape, liars := f.config.Shape, f.config.GetShareIndexes(f.ignored)
 	helpers := shape.SelectIndependent(shape.GetAllShares().Subtract(shape.GetZoneShares(targetZone)).Subtract(liars).ListIndexes(), f.config.Dimension)
 	code, err := f.config.GetCode(f.config.Dimension)
@@ -35,14 +36,16 @@ func (f *fixture) addCoordinatedErrors(targetZone int) {
 	column := slices.Index(helpers.ListIndexes(), shape.GetIndex(int(f.ignored[0].Group), 4))
 	for row, liar := range f.ignored {
 		for _, entry := range f.entries {
-			repairtest.PlantError(f.t, f.GetServer(liar).Store, entry.ID, segment.KeyBlockSize, coefficients[row][column])
+			repairtest.PlantError(f.t, f.GetServer(liar).Store, entry.ID, segment.KeyBlockSize, gf64.Mul(factor, coefficients[row][column]))
 		}
 	}
 }
 
 // forgeWrongMove lets the three liars of group 3 run the move of group, without its servers and without g03s04, and commit it
-// before any honest coordinator has checked it. Repair must be paused.
+// before any honest coordinator has checked it.
 func (f *fixture) forgeWrongMove(group topology.GroupID) {
+	f.ignored = []topology.ServerID{getServer(3, 1), getServer(3, 2), getServer(3, 3)}
+	f.setRepairPaused(true)
 	f.startDrain(group)
 	f.waitForSuccessors(group)
 	source, liar := f.getPlacement(), f.GetServer(f.ignored[0])
@@ -50,7 +53,7 @@ func (f *fixture) forgeWrongMove(group topology.GroupID) {
 		return holder.Group == group || holder == getServer(3, 4)
 	})
 	// A second call keeps the first errors, with which the first wrong zone agrees.
-	f.addCoordinatedErrors(int(group))
+	f.addCoordinatedErrors(int(group)%f.config.Shape.ZoneCount, 1<<group)
 	plan := repair.Plan{Dimension: f.config.Dimension, Targets: f.config.ListGroupServers(group + 5)}
 	helpers := f.config.Shape.SelectIndependent(f.config.GetShareIndexes(holders).ListIndexes(), plan.Dimension)
 	for _, holder := range holders {
@@ -69,19 +72,22 @@ func (f *fixture) forgeWrongMove(group topology.GroupID) {
 	require.Equal(f.t, shareCounts{wrongVerified: f.countGroupEntries()}, f.countGroupShares(group+5))
 	f.requestMoves(f.ignored[0], func(_ catalog.MoveRequest, refused []segment.ID) { require.Empty(f.t, refused) })
 	f.waitUntilUnused(group)
+	f.setRepairPaused(false)
+	time.Sleep(20 * time.Second)
+}
+
+// requireReadableByNewClient uses a client that has cached no former placement.
+func (f *fixture) requireReadableByNewClient() {
+	lab := f.NewLab(clustertest.LabOptions{Grants: clustertest.Bucket + ":read"})
+	clienttest.RequireObjects(f.t, clienttest.OpenOnLab(f.t, lab, coset.Options{}), f.objects)
 }
 
 func TestThreeLiarsLoseNoFileOverTwoMoves(t *testing.T) {
 	skipIfShort(t)
 	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
-		f.ignored = []topology.ServerID{getServer(3, 1), getServer(3, 2), getServer(3, 3)}
-		for _, group := range []topology.GroupID{0, 1} {
-			f.setRepairPaused(true)
-			f.forgeWrongMove(group)
-			f.setRepairPaused(false)
-			time.Sleep(20 * time.Second)
-		}
-		clienttest.RequireObjects(f.t, f.client, f.objects)
+		f.forgeWrongMove(0)
+		f.forgeWrongMove(1)
+		f.requireReadableByNewClient()
 		require.Equal(f.t, shareCounts{}, f.countShares(slices.Concat(f.config.ListGroupServers(0), f.config.ListGroupServers(1))))
 		f.requireFindings(len(f.entries))
 		files := f.checkReportedFiles()
@@ -95,12 +101,12 @@ func TestThreeLiarsLoseNoFileOverTwoMoves(t *testing.T) {
 	})
 }
 
-// waitForDrain is the end of coset admin drain, which says that the disks can be wiped. It returns the progress lines of 5 s.
-func (f *fixture) waitForDrain(group topology.GroupID) (progress string, err error) {
+// waitForDrain is the end of coset admin drain, which says that the disks can be wiped. It returns the output of 5 s.
+func (f *fixture) waitForDrain(group topology.GroupID) (output string, err error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), 5*time.Second)
 	defer cancel()
 	var lines strings.Builder
-	err = (&fleet.Operator{Session: f.Session, Timeout: time.Minute, Output: io.Discard, Progress: &lines}).WaitForDrain(ctx, group)
+	err = (&fleet.Operator{Session: f.Session, Timeout: time.Minute, Output: &lines, Progress: &lines}).WaitForDrain(ctx, group)
 	return lines.String(), err
 }
 
@@ -157,5 +163,58 @@ func TestWrongSourceErasesItsSharesAfterAdminCheck(t *testing.T) {
 		f.WaitUntil(waitTimeout, "the quarantine is empty", func() bool { return f.GetServer(source).Store.GetUsage().QuarantinedCount == 0 })
 		require.Equal(f.t, shareCounts{missing: f.countGroupEntries()}, f.countGroupShares(0))
 		f.WaitUntilHealthy()
+	})
+}
+
+// Each of the two zones then has a right and a wrong former group.
+func TestThreeLiarsLoseNoFileOverFourMoves(t *testing.T) {
+	skipIfShort(t)
+	runFixtureWithGroups(t, 12, selectCode, false, func(f *fixture) {
+		for _, group := range []topology.GroupID{0, 5, 1, 6} {
+			f.forgeWrongMove(group)
+		}
+		f.requireReadableByNewClient()
+		require.Len(f.t, f.checkReportedFiles(), len(f.entries))
+		f.requireReadableByNewClient()
+	})
+}
+
+func TestSourceKeepsRightSharesUntilSuccessorIsVerified(t *testing.T) {
+	skipIfShort(t)
+	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
+		f.forgeWrongMove(0)
+		f.setRepairPaused(true)
+		// This is the state after admin check has dropped the wrong shares, and a repair from too few holders.
+		for _, holder := range slices.Concat(f.config.ListGroupServers(5), f.ignored) {
+			index, _ := f.config.GetShareIndex(holder)
+			for position, entry := range f.entries {
+				shares := f.GetServer(holder).Store
+				require.NoError(f.t, shares.Delete(entry.ID))
+				_, err := shares.WriteRepaired(entry.Descriptor, 0, f.shares[position][index], entry.ShareLength, store.Unverified)
+				require.NoError(f.t, err)
+			}
+		}
+		require.Len(f.t, f.checkReportedFiles(), len(f.entries))
+		require.Equal(f.t, shareCounts{}, f.countGroupShares(0))
+
+		f.Stop("g00")
+		f.requireDrainEnds(0)
+		output, err := f.waitForDrain(0)
+		require.NoError(f.t, err)
+		require.Contains(f.t, output, "not compared with the new servers: g00s00")
+		require.NotContains(f.t, output, "can be wiped")
+	})
+}
+
+// A successor lacks its shares after a deletion, after a second move, and with a new disk.
+func TestComparisonDoesNotWaitForMissingShares(t *testing.T) {
+	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
+		var ids []segment.ID
+		for _, entry := range f.entries {
+			ids = append(ids, entry.ID)
+		}
+		placement, startTime := f.getPlacement(), time.Now()
+		require.Empty(f.t, f.GetServer(getServer(0, 2)).CodewordChecker.CompareShares(f.t.Context(), placement.ID, getServer(5, 2), ids))
+		require.Less(f.t, time.Since(startTime), time.Second)
 	})
 }

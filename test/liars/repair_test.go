@@ -186,7 +186,7 @@ func TestThreeCoordinatedHoldersLoseNoFile(t *testing.T) {
 					// The drain continues the codeword of the rebuilt zone.
 					f.outvoted = append(f.outvoted, f.config.ListGroupServers(5)[1:5]...)
 				}
-				f.addCoordinatedErrors(2)
+				f.addCoordinatedErrors(2, 1)
 				f.rebuildAndDrain(nil)
 				require.Equal(f.t, shareCounts{wrongVerified: len(f.outvoted) * len(f.entries)}, f.countPlacementShares(), "the rebuild is wrong")
 				f.startScrub()

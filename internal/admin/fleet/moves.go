@@ -66,33 +66,46 @@ func (s *clusterState) listReceivers(source topology.GroupID) (receivers []topol
 
 // WaitForDrain waits until the group is in no placement and has no voter, and its servers have erased their moved shares.
 func (o *Operator) WaitForDrain(ctx context.Context, group topology.GroupID) error {
-	err := o.waitForMoves(ctx, func(state *clusterState) string {
-		if remainder := state.describeDrain(group); remainder != "" {
-			return remainder
+	var unchecked []topology.ServerID
+	err := o.waitForMoves(ctx, func(state *clusterState) (remainder string) {
+		if remainder = state.describeDrain(group); remainder == "" {
+			remainder, unchecked = o.describeKeptShares(ctx, state, group)
 		}
-		return o.describeKeptShares(ctx, state.config.ListGroupServers(group))
+		return remainder
 	})
-	if err == nil {
-		o.printLine("Group %s holds no live share and no voter, so its disks can be wiped.", group)
-		o.printLine("Next: coset cluster remove-group %s --receipt %s", group, provision.ComputeDrainReceipt(o.Session.Credentials.GetConfig(), group))
+	if err != nil {
+		return err
 	}
-	return err
+	if len(unchecked) == 0 {
+		o.printLine("Group %s holds no live share and no voter, so its disks can be wiped.", group)
+	} else {
+		o.printLine("Group %s is in no placement and has no voter. Down, and so not compared with the new servers: %s.", group, formatServers(unchecked))
+		o.printLine("Keep any working disk of those until 'coset admin scrub' has completed without a finding.")
+	}
+	o.printLine("Next: coset cluster remove-group %s --receipt %s", group, provision.ComputeDrainReceipt(o.Session.Credentials.GetConfig(), group))
+	return nil
 }
 
-// describeKeptShares returns "" if none of servers that answers has a share. Such a share may be the only right one of its index.
-func (o *Operator) describeKeptShares(ctx context.Context, servers []topology.ServerID) string {
+// describeKeptShares returns "" if each server of group has no share, or is down. Such a share may be the only right one of its index.
+func (o *Operator) describeKeptShares(ctx context.Context, state *clusterState, group topology.GroupID) (remainder string, down []topology.ServerID) {
 	var holders []topology.ServerID
 	var shareCount int64
-	for server, status := range o.inspectServers(ctx, servers) {
-		if status.RegisteredCount > 0 {
+	servers := state.config.ListGroupServers(group)
+	statuses := o.inspectServers(ctx, servers)
+	for _, server := range servers {
+		switch status := statuses[server]; {
+		case status == nil && state.Map.GetServer(server).Up:
+			return fmt.Sprintf("server %s does not answer", server), nil
+		case status == nil:
+			down = append(down, server)
+		case status.RegisteredCount > 0:
 			holders, shareCount = append(holders, server), shareCount+status.RegisteredCount
 		}
 	}
-	if len(holders) == 0 {
-		return ""
+	if len(holders) > 0 {
+		remainder = fmt.Sprintf("%s remain on %s until the new servers have equal, verified ones", health.FormatCount(shareCount, "share", "shares"), formatServers(holders))
 	}
-	slices.SortFunc(holders, topology.ServerID.Compare)
-	return fmt.Sprintf("%s remain on %s until the new servers have equal, verified ones", health.FormatCount(shareCount, "share", "shares"), formatServers(holders))
+	return remainder, down
 }
 
 // WaitForBalance waits until no placement moves and the active groups of each zone have equally many, within one.

@@ -48,7 +48,7 @@ func (v *Version) CheckShares(ctx context.Context) ([]SegmentCheck, error) {
 	var checks []SegmentCheck
 	for _, s := range v.listSegments() {
 		check, err := s.checkShares(ctx)
-		if err != nil && s.hasFoundHolders() {
+		for err == errOtherHolders { //nolint:errorlint // errors.Is compares only the code.
 			check, err = s.checkShares(ctx)
 		}
 		if err != nil {

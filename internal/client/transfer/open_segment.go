@@ -48,6 +48,10 @@ type openSegment struct {
 	// foundHolders maps a share index to its holder outside placement. It is nil until searchHolders has run, at searchTime.
 	foundHolders map[int]topology.ServerID
 	searchTime   time.Duration
+	// placementServers is servers without foundHolders. selections holds the untried results of listSelections, and selectionTime is their last change.
+	placementServers []topology.ServerID
+	selections       []map[int]topology.ServerID
+	selectionTime    time.Duration
 }
 
 // checkRecord verifies what can be verified of a catalog record before any share is read.
@@ -114,6 +118,7 @@ func (s *openSegment) setPlacement(placement topology.PlacementID) {
 func (s *openSegment) setPlacementLocked(placement topology.PlacementID) {
 	if placement != s.placement {
 		s.placement, s.servers, s.foundHolders = placement, nil, nil
+		s.placementServers, s.selections, s.selectionTime = nil, nil, 0
 		s.failedShares, s.unverifiedShares = mrlrc.ShareSet{}, mrlrc.ShareSet{}
 	}
 }
@@ -164,6 +169,7 @@ func (s *openSegment) resolveServers(ctx context.Context, isRefresh bool, timeou
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.setPlacementLocked(placementID)
-	s.setServersLocked(placement.ListServers(s.engine.Credentials.GetConfig()))
+	s.placementServers = placement.ListServers(s.engine.Credentials.GetConfig())
+	s.setServersLocked(s.placementServers)
 	return s.servers, nil
 }

@@ -71,6 +71,8 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 			return err
 		case wait.GetMonotonicTime() > getDeadline():
 			return newTimeoutError(s.engine.Timeout, err)
+		case err == errOtherHolders: //nolint:errorlint // errors.Is compares only the code.
+			continue
 		}
 		if err := waitBeforeRetry(ctx, &backoff, attempt); err != nil {
 			return err
@@ -109,8 +111,7 @@ func (s *openSegment) tryReadSpans(
 	}
 	wrong, err := s.decodeSpans(decoder, spans, shares, f)
 	if isRecovery && errors.Is(err, errcode.ErrCorrupt) {
-		// The source of a move keeps a share that contradicted the others, and it may be a right one.
-		return cmp.Or(s.searchHolders(ctx, servers, s.code.GetShape().GetAllShares()), err)
+		return cmp.Or(s.selectFormerHolders(ctx, servers), err)
 	}
 	if err == nil && f.witnesses != nil {
 		f.witnesses.unverified = f.unverified

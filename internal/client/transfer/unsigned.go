@@ -88,7 +88,7 @@ func (s *openSegment) searchHolders(ctx context.Context, servers []topology.Serv
 		s.setServersLocked(servers)
 	}
 	if !slices.Equal(s.servers, servers) {
-		return errcode.New(errcode.Unavailable, "segment %s has shares outside the placement that the catalog names", s.id)
+		return errOtherHolders
 	}
 	return nil
 }

@@ -152,6 +152,9 @@ func (r *checkRun) checkChunk(ctx context.Context, entries []*catalog.IndexEntry
 			}
 		case isMismatch:
 			err = r.reportFinding(ctx, b)
+		case r.comparedServers != nil && (errors.Is(err, errcode.ErrNotFound) || errors.Is(err, errcode.ErrCorrupt)):
+			// The caller asks again if both shares still exist.
+			err = nil
 		case failureCount+1 == maxFailureCount:
 			r.options.Logger.Warn("the scrub skipped segments", "placement", r.placement, "segment_count", len(b.entries), "error", err)
 			r.isComplete, err = false, nil

@@ -69,13 +69,13 @@ type Collector struct {
 	// leaving holds the moved shares whose last statement is in transit. It is replaced, never modified.
 	leaving map[segment.ID]bool
 	// uncompared holds the moved shares that wait for CompareShares.
-	uncompared map[segment.ID]move
+	uncompared map[segment.ID]comparison
 }
 
 // NewCollector returns a Collector, which does nothing until Run.
 func NewCollector(options Options) *Collector {
 	return &Collector{
-		Options: options, sweep: sweep{quota: sweepQuota}, uncompared: map[segment.ID]move{},
+		Options: options, sweep: sweep{quota: sweepQuota}, uncompared: map[segment.ID]comparison{},
 		signal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1), comparisonSignal: make(chan struct{}, 1),
 	}
 }

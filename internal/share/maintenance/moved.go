@@ -13,8 +13,18 @@ import (
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// successorProbeTimeout is the time after which a silent server verifies nothing.
-const successorProbeTimeout = 2 * time.Second
+const (
+	// successorProbeTimeout is the time after which a silent server verifies nothing.
+	successorProbeTimeout = 2 * time.Second
+	// maxComparedBytes ends the shares of one call of CompareShares, so that a drain shows progress.
+	maxComparedBytes = 64 << 20
+)
+
+// comparison is a share that waits for CompareShares.
+type comparison struct {
+	move
+	shareLength int64
+}
 
 // move names the placement of a segment that has left this server, and its server with this server's share index.
 type move struct {
@@ -62,13 +72,14 @@ func (c *Collector) verifyMoves(ctx context.Context, shares []*dueShare) map[seg
 	isVerified := map[segment.ID]bool{}
 	for key, moved := range moves {
 		for _, share := range c.selectVerifiedShares(ctx, key.successor, moved) {
-			if info, isStored := c.Store.Stat(share.id); !isStored || !info.UnverifiedSince.IsZero() {
+			info, isStored := c.Store.Stat(share.id)
+			if !isStored || !info.UnverifiedSince.IsZero() {
 				share.equalPlacement = key.placement
 			}
 			if share.equalPlacement == key.placement {
 				isVerified[share.id] = true
 			} else {
-				c.withLock(func() { c.uncompared[share.id] = key })
+				c.withLock(func() { c.uncompared[share.id] = comparison{key, info.Length} })
 			}
 		}
 		wait.SendSignal(c.comparisonSignal)
@@ -116,11 +127,13 @@ func (c *Collector) runComparisons(ctx context.Context) {
 func (c *Collector) selectUncompared() (selected move, ids []segment.ID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for id, key := range c.uncompared {
-		if len(ids) == 0 || key == selected {
-			if selected, ids = key, append(ids, id); len(ids) == classifyBatchSize {
-				break
-			}
+	var byteCount int64
+	for id, queued := range c.uncompared {
+		if len(ids) == 0 || queued.move == selected {
+			selected, ids, byteCount = queued.move, append(ids, id), byteCount+queued.shareLength
+		}
+		if len(ids) == classifyBatchSize || byteCount >= maxComparedBytes {
+			break
 		}
 	}
 	return selected, ids
