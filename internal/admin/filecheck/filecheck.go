@@ -71,8 +71,7 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 	for _, check := range checks {
 		// The fetches may have passed over a slow server, so each server also verifies its own share.
 		request := &shareapi.ProbeRequest{Segments: []segment.ID{check.ID}, Verify: true}
-		probe := survey.ProbeServers(ctx, cluster.Transport, config, check.Servers, request, timeout)
-		holders := probe.Holders[0].Subtract(check.Failed)
+		holders := survey.ProbeServers(ctx, cluster.Transport, config, check.Servers, request, timeout).Holders[0].Subtract(check.Failed)
 		segmentReport := SegmentReport{ID: check.ID.String(), Dimension: check.Dimension, ShareCount: holders.Count(), Lacking: []topology.ServerID{}}
 		for index := range config.Shape.GetAllShares().Subtract(holders).All() {
 			segmentReport.Lacking, report.IsComplete = append(segmentReport.Lacking, check.Servers[index]), false
@@ -81,7 +80,7 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 		report.Segments = append(report.Segments, segmentReport)
 		if check.HasFormerHolders {
 			report.NeedsRewrite, report.IsComplete = true, false
-		} else if len(segmentReport.Lacking) == 0 && check.Unread.IsEmpty() && probe.Unverified[0].IsEmpty() {
+		} else if len(segmentReport.Lacking) == 0 && check.Unconfirmed.IsEmpty() {
 			// The source of a move drops its share on this word, so no job may be able to replace one of these.
 			intact = append(intact, check.ID)
 		}

@@ -21,8 +21,8 @@ type SegmentCheck struct {
 	Servers []topology.ServerID
 	// Failed holds the shares that a server refused, or that differ from the authenticated decode.
 	Failed mrlrc.ShareSet
-	// Unread holds the shares of which some fetch did not wait for a range.
-	Unread mrlrc.ShareSet
+	// Unconfirmed holds the shares of which a range was too late, or was unverified and so may have been replaced since.
+	Unconfirmed mrlrc.ShareSet
 	// HasFormerHolders means that some of Servers are outside the placement, whose own shares did not suffice.
 	HasFormerHolders bool
 }
@@ -48,7 +48,7 @@ func (v *Version) CheckShares(ctx context.Context) ([]SegmentCheck, error) {
 	var checks []SegmentCheck
 	for _, s := range v.listSegments() {
 		check, err := s.checkShares(ctx)
-		for err == errOtherHolders { //nolint:errorlint // errors.Is compares only the code.
+		for count := 0; err == errOtherHolders && count < maxSelectionCount; count++ { //nolint:errorlint // errors.Is compares only the code.
 			check, err = s.checkShares(ctx)
 		}
 		if err != nil {
@@ -64,7 +64,7 @@ func (s *openSegment) checkShares(ctx context.Context) (*SegmentCheck, error) {
 	if err != nil {
 		return nil, err
 	}
-	var failed, unread mrlrc.ShareSet
+	var failed, unconfirmed mrlrc.ShareSet
 	for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
 		spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
 		deadline := wait.GetMonotonicTime() + s.engine.Timeout
@@ -73,9 +73,9 @@ func (s *openSegment) checkShares(ctx context.Context) (*SegmentCheck, error) {
 		if err != nil {
 			return nil, err
 		}
-		failed, unread = failed.Union(s.getFailedShares()), unread.Union(s.code.GetShape().GetAllShares().Subtract(spans[0].received))
+		failed, unconfirmed = failed.Union(s.getFailedShares()), unconfirmed.Union(s.code.GetShape().GetAllShares().Subtract(spans[0].confirmed))
 	}
-	return &SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers, Failed: failed, Unread: unread, HasFormerHolders: s.hasFoundHolders()}, nil
+	return &SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers, Failed: failed, Unconfirmed: unconfirmed, HasFormerHolders: s.hasFoundHolders()}, nil
 }
 
 func (s *openSegment) hasFoundHolders() bool {

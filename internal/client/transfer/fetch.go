@@ -46,7 +46,7 @@ type fetchState struct {
 	fetchPlan
 	// refused holds the failed shares whose server answered. It is constant once isFinished is set.
 	refused mrlrc.ShareSet
-	// unverified holds the received shares of format 1 that repair has not checked.
+	// unverified holds the received shares that repair has not checked, in format 1 or in an exhaustive fetch.
 	unverified mrlrc.ShareSet
 	// planTime is when the fetch last requested shares or was overdue, and responseTime when the last share arrived.
 	planTime, responseTime time.Duration
@@ -203,7 +203,7 @@ func (f *fetch) recordShareLocked(call *transport.Call, body []byte, latency tim
 	hadHalfOfShares := f.hasHalfOfShares()
 	f.received.Add(call.Tag)
 	f.bodies[call.Tag], f.responseTime, f.maxLatency = body, wait.GetMonotonicTime(), max(f.maxLatency, latency)
-	if f.witnesses != nil && isUnverified(call) {
+	if (f.witnesses != nil || f.isExhaustive) && isUnverified(call) {
 		f.unverified.Add(call.Tag)
 	}
 	if f.hasRank(f.received) || f.getPending().IsEmpty() {

@@ -29,8 +29,8 @@ type rowSpan struct {
 	// isReadAhead is set if throughput matters more than the latency of this span.
 	isReadAhead bool
 	plaintext   *buffer.Buffer
-	// received is set on the first span of a fetch with isRecovery, and holds the shares that it has compared.
-	received mrlrc.ShareSet
+	// confirmed is set on the first span of a fetch with isRecovery, and holds the verified shares that it has compared.
+	confirmed mrlrc.ShareSet
 }
 
 // readSpans fetches, decodes and authenticates spans in one round trip. It retries until the
@@ -123,7 +123,7 @@ func (s *openSegment) tryReadSpans(
 	if isRecovery {
 		s.decoder.Store(decoder)
 		s.reportWrongShares(servers, wrong)
-		spans[0].received = f.received
+		spans[0].confirmed = f.received.Subtract(f.unverified)
 	}
 	s.decoder.CompareAndSwap(nil, decoder)
 	return nil

@@ -65,7 +65,7 @@ type ReadRequest struct {
 
 // ReadResponse describes the share of a Read or ReadDigest.
 type ReadResponse struct {
-	// IsUnverified marks a share of format 1 that repair stored without a check against other shares. It may be wrong
+	// IsUnverified marks a share that repair stored without a check against other shares. It may be wrong
 	// although its server is honest.
 	IsUnverified bool `cbor:"1,keyasint,omitempty"`
 }

@@ -91,7 +91,7 @@ func (s *Service) readRanges(request *transport.Request, isCachedOnly bool) (tra
 
 // selectReadHeader returns the encoded shareapi.ReadResponse. info is from before the read, which repair may have overlapped.
 func (s *Service) selectReadHeader(id segment.ID, info store.Info) []byte {
-	if info.Descriptor.IsSigned {
+	if info.Descriptor.IsSigned && info.UnverifiedSince.IsZero() {
 		return emptyHeader
 	}
 	if current, _ := s.options.Store.Stat(id); current.Generation != info.Generation || !info.UnverifiedSince.IsZero() {
