@@ -72,3 +72,16 @@ A restart voided the survey of its whole group, and a new one takes 14 minutes a
 ([status-margin.md](status-margin.md)). But the old survey still holds for the 14 members that have not changed. The coordinator now reports it together with the slots that it no
 longer covers, so the bound is 17 of 18 with the next report, whatever the number of shares. If the restarted server had missed writes, it is counted twice, and the bound is 16.
 The survey is in the coordinator's memory, so the restart of a coordinator still gives 3 until the new survey ends.
+
+## Against the targets
+
+[benchmarks.md](../docs/benchmarks.md#the-s3-gateway) has the gateway's figures, from 3 runs on a quiet host that alternated with d7ab7e8.
+
+| Measure | d7ab7e8 | Now | Target |
+|---|---|---|---|
+| CPU time per GB in 8 MiB parts over that of one stream (now), write | 1.75 | 1.49 | 1.3 |
+| The same, read | 1.19 | 1.09 | 1.1 |
+| The mix, MB/s | 1,122 | 1,216 | 1.25 times MinIO's 2,164 |
+
+A written part still costs each server an fsync and about 20 wake-ups. A catalog of 4 million files with 64 parts was not measured: at 154 bytes for each segment it
+takes about 40 GB. Its lookups read one record for each part, at a hashed key, so they will depend on the page cache.
