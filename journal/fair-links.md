@@ -42,7 +42,7 @@ The model now has fair queues. Its p99 ratios, at 93 to 98% of the spare capacit
 ## Staying below saturation
 
 A fixed window of 0.7 times the link's bandwidth-delay product is better than any setting of the delay controller: on a first-in, first-out link it has a ratio of 1.00 to 1.18 at 63 to 80%.
-That needs the capacity. Commit EXPERIMENT measures it after a drain, by raising the window until a queue forms, and then paces at a fraction of the highest rate. At three quarters the model gave 1.11 to 1.23,
+That needs the capacity. Commit 7a4d6a6 measures it after a drain, by raising the window until a queue forms, and then paces at a fraction of the highest rate. At three quarters the model gave 1.11 to 1.23,
 instead of 1.08 to 1.27, at 62 to 86%. On the cluster, a wait for a core often passed for the queue, and a link then stayed at 2 MB/s of 37 for 10 s. It was removed.
 
 ## The cluster
