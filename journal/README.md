@@ -71,6 +71,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [Verifying repairs: the codeword check](codeword-check.md)
 - [The scrub reports, and a client decides](scrub-findings.md)
 - [When the source of a move erases its share](moved-shares.md)
+- [Check of the comparison of moved shares](move-check.md)
 - [Check of the key relays](relay-check.md)
 
 ## Operations
