@@ -35,6 +35,7 @@ that, so each certificate now names the revocation that its issuer knew.
 
 A call ended with "permission denied" only after as many servers as a quorum had rejected its certificate, and it asked only the voters that it knew.
 A revoked client learns of no new voter, so once half of those were down it got exit code 4 for ever. The background fetch of the map asks other servers
-too: it now adds one for each rejection, and its refusal ends the call.
+too: each round now adds one for each rejection so far, and its refusal ends the call. Both apply only until a server has replied. Otherwise a zone with wrong
+clocks, whose servers reject every certificate, could deny a valid client during an election.
 
 While the catalog has no quorum, the exit code can still be 4. No server can then tell whether a renewal replaces the certificate, so a retry may succeed.

@@ -65,6 +65,8 @@ type call[Request, Value any] struct {
 	lastErr     error
 	// rejecters are the servers with which the TLS handshake failed on a certificate or on the protocol version.
 	rejecters []topology.ServerID
+	// hasReply is set once a server has accepted the certificate.
+	hasReply bool
 	// refresh is the fetch of the map that the last round started, or nil.
 	refresh *mapRefresh
 }
@@ -119,7 +121,7 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 		case <-timer.C:
 			if isRoundOver {
 				// The refresh also asks servers that are no voters, so it detects a rejected certificate while the voters are down.
-				if err := c.refresh.getError(); errors.Is(err, errcode.ErrPermission) {
+				if err := c.refresh.getError(); !c.hasReply && errors.Is(err, errcode.ErrPermission) {
 					return nil, err
 				}
 				c.startRound()
@@ -149,6 +151,12 @@ func (c *call[Request, Value]) startRound() {
 		c.refresh = c.client.startRefresh(0)
 	}
 	c.candidates = c.client.listCandidates(c.route)
+	// Too few voters may be up to confirm a rejection. After any reply, the rejecters are at fault, as with a wrong clock.
+	if c.route == toAnyServer && !c.hasReply {
+		for range c.rejecters {
+			c.candidates = append(c.candidates, c.client.drawServer(rand.Uint64()))
+		}
+	}
 }
 
 // startAttempt sends the request to the next candidate, and reports whether there was one.
@@ -204,13 +212,11 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		isRejected := errcode.GetCode(result.err) == errcode.Permission || errors.Is(result.err, transport.ErrOutdatedServer)
 		if isRejected && !slices.Contains(c.rejecters, result.server) {
 			c.rejecters = append(c.rejecters, result.server)
-			if c.route == toAnyServer { // Too few voters may be up to reach that count.
-				c.candidates = append(c.candidates, c.client.drawServer(rand.Uint64()))
-			}
 		}
 		return len(c.rejecters) > len(c.client.credentials.GetConfig().InitialVoters)/2, result.err
 	}
 	reply := result.reply
+	c.hasReply = true
 	if c.route != toAnyServer {
 		c.client.observeMapVersion(reply.MapVersion)
 	}
