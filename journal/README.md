@@ -9,7 +9,6 @@ day. The [manual](../README.md#manual) describes the current product.
 - [The entropy source](entropy.md)
 - [The share format](share-format.md)
 - [Key pads in one direction](key-pads.md)
-- [Key relays](key-relays.md)
 - [Write tokens](write-tokens.md)
 - [Reads that a past reader cannot forge](signed-rows.md)
 - [Reading past wrong shares](wrong-shares.md)
@@ -73,6 +72,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [When the source of a move erases its share](moved-shares.md)
 - [Check of the comparison of moved shares](move-check.md)
 - [Check of the key relays](relay-check.md)
+- [Key relays](key-relays.md)
 
 ## Operations
 
