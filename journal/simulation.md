@@ -83,7 +83,7 @@ New defects, both in code that was written to fix the above:
 |---|---|
 | 911ed63 | 1,998 passed. Seeds 1052 and 1220 stopped on a fault of the testbed, which e2040e9 fixed. |
 | 671237f, 9cc7eef | All 2,000 passed on each. |
-| 2ce0eeb's generator on d7ab7e8, with the episodes of liars, recoveries and claims | 1,972 passed, 19 failed, and 9 had not ended when the machines were released. A seed took 53 CPU-seconds on average. |
+| d7ab7e8 with the generator of 2ce0eeb, the first run with liars, recoveries and claims | 1,972 passed, 19 failed, and 9 had not ended when the machines were released. A seed took 53 CPU-seconds on average. |
 
 The 19 failures had five causes:
 
@@ -94,6 +94,10 @@ The 19 failures had five causes:
 | 1712 | A server on an old disk voted under a member ID that had been replaced, and `status` counted it: margin 4 for 3. | `status` compares the ID. |
 | 16, 586, 901, 1540 | The episode gave a restore file to a former voter without removing its database, which the manual requires. | The episode follows the manual. |
 | 1149, 1501 | A liar corrupted a local repair. A client reported the unverified share, its holder quarantined it, and the checker called that a deletion. | The checker accepts exactly that: after liars, an unverified share that is in the quarantine as reported. |
+
+The 9 unfinished seeds were repeated after these fixes. Eight passed. In seed 212 a lying coordinator's replayed requests gave it index pages of
+different ranges, and its scheduler panicked; the client now refuses a page that is out of order. Seed 527 then failed once more, because a new
+check let the slow servers confirm that they accept shares.
 
 ## Replay
 
