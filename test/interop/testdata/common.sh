@@ -40,4 +40,6 @@ create_tree() {
 	echo two >"$1/50% é&<x>.txt"
 	: >"$1/empty"
 	cp "$FIXTURES/large.bin" "$1/large.bin"
+	# S3 lists whole seconds, so a file with a fraction would be newer than an upload in the same second.
+	find "$1" -type f -exec touch -d "@$(date +%s)" {} +
 }
