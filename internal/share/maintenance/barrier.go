@@ -25,6 +25,10 @@ type barrier struct {
 	requested, started, completed uint64
 	isRunning                     bool
 	nextStartAt                   time.Time
+	// trimCount is the number of gaps when the pass had read the dead log, which sets hasReadDeadLog. Later gaps do not delay the
+	// pass: their statements, or the last classification of their shares, follow its start.
+	trimCount      uint64
+	hasReadDeadLog bool
 	// queuedAt is when the pass made all queued shares due. It is zero before that.
 	queuedAt time.Time
 }
@@ -61,7 +65,7 @@ func (c *Collector) startBarrier() {
 	defer c.mutex.Unlock()
 	if b, now := &c.barrier, time.Now(); b.isRequested() && !now.Before(b.nextStartAt) {
 		b.started, b.isRunning, b.nextStartAt, b.queuedAt = b.requested, true, now.Add(barrierInterval), time.Time{}
-		c.deadLog.isReadRequested, c.deadLog.readableAt = true, now
+		b.hasReadDeadLog, c.deadLog.isReadRequested, c.deadLog.readableAt = false, true, now
 	}
 }
 
@@ -69,10 +73,13 @@ func (c *Collector) advanceBarrier() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	b := &c.barrier
-	if !b.isRunning || c.hasUnsweptGap() {
+	if !b.hasReadDeadLog {
+		b.trimCount, b.hasReadDeadLog = c.deadLog.trimCount, !c.deadLog.isReadRequested
+	}
+	if !b.isRunning || !b.hasReadDeadLog || !c.hasSweptGaps(b.trimCount) {
 		return
 	}
-	if b.queuedAt.IsZero() && !c.deadLog.isReadRequested {
+	if b.queuedAt.IsZero() {
 		b.queuedAt = time.Now()
 		c.queueNewSharesLocked()
 		c.queue.makeAllDue(b.queuedAt)

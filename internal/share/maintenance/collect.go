@@ -42,7 +42,7 @@ func (c *Collector) collectDueShares(ctx context.Context) error {
 	}
 	startTime := time.Now()
 	err := c.classifyShares(ctx, shares)
-	c.postponeSweep(time.Since(startTime))
+	defer c.postponeSweep(time.Since(startTime))
 	var batch collection
 	var retained []*dueShare
 	if err == nil {
@@ -144,7 +144,10 @@ func (c *Collector) requeueShares(shares, retained, unknown []*dueShare) (abando
 	c.queueNewSharesLocked()
 	now, isKept := time.Now(), map[segment.ID]bool{}
 	for _, share := range retained {
-		if entry := c.queue.byID[share.id]; entry != nil {
+		if entry := c.queue.byID[share.id]; !c.queue.canRetainShare() {
+			// The dead log will not name the share again, so its removal from the queue is a gap.
+			c.recordGap()
+		} else if entry != nil {
 			entry.retryDelay, entry.isNew, isKept[share.id] = min(max(2*entry.retryDelay, retryInterval), maxRetainedDelay), false, true
 			c.queue.setDueTime(entry, now.Add(entry.retryDelay))
 		}

@@ -75,7 +75,7 @@ type Collector struct {
 // NewCollector returns a Collector, which does nothing until Run.
 func NewCollector(options Options) *Collector {
 	return &Collector{
-		Options: options, sweep: sweep{quota: sweepQuota}, uncompared: map[segment.ID]comparison{},
+		Options: options, sweep: sweep{quota: sweepQuota}, queue: shareQueue{capacity: maxQueueLength}, uncompared: map[segment.ID]comparison{},
 		signal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1), comparisonSignal: make(chan struct{}, 1),
 	}
 }

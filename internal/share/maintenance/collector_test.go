@@ -49,11 +49,14 @@ func openStoreWithShare(t *testing.T, fs vfs.FS, directory string) *store.Store 
 
 // script is what the catalog and the successor group answer.
 type script struct {
-	// state is that of shareID. Every other share is live.
-	state      catalog.ShareState
-	err        error
-	deadLog    []catalog.Statement
-	wasTrimmed bool
+	// state is that of shareID. Every other share is live, or moved away with areOthersMoved.
+	state          catalog.ShareState
+	areOthersMoved bool
+	// isSuccessorSilent makes each probe time out.
+	isSuccessorSilent bool
+	err               error
+	deadLog           []catalog.Statement
+	wasTrimmed        bool
 	// verified and unverified hold the slots of the successor group that have the share.
 	verified, unverified []uint8
 	isFull               bool
@@ -105,6 +108,7 @@ func (f *fixture) restartCollector() {
 	ctx, cancel := context.WithCancel(f.Context())
 	var running sync.WaitGroup
 	collector := NewCollector(f.Options)
+	collector.queue.capacity = f.queue.capacity
 	f.Collector, f.stop = collector, func() { cancel(); running.Wait() }
 	collector.SetDeadLogEnd(uint64(len(f.script.Load().deadLog)))
 	running.Go(func() { collector.Run(ctx) })
@@ -138,6 +142,8 @@ func (f *fixture) ClassifyShares(_ context.Context, _ topology.GroupID, shares [
 		statement := catalog.Statement{ID: share.ID, State: catalog.ShareLive}
 		if share.ID == shareID {
 			statement.State, statement.Placement = current.state, current.getPlacement()
+		} else if current.areOthersMoved {
+			statement.State, statement.Placement = catalog.ShareMovedAway, current.getPlacement()
 		}
 		statements = append(statements, statement)
 	}
@@ -151,10 +157,16 @@ func (f *fixture) AbandonSegments(context.Context, catalog.AbandonRequest) error
 	return errors.ErrUnsupported
 }
 
-func (f *fixture) probeServer(_ context.Context, server topology.ServerID, _ *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
+func (f *fixture) probeServer(ctx context.Context, server topology.ServerID, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
 	current, response := f.script.Load(), new(shareapi.ProbeResponse)
+	if current.isSuccessorSilent {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	if isUnverified := slices.Contains(current.unverified, server.Slot); server.Group == 5 && (isUnverified || slices.Contains(current.verified, server.Slot)) {
-		response.AddShare(0, isUnverified)
+		for position := range request.Segments {
+			response.AddShare(position, isUnverified)
+		}
 	}
 	return response, nil
 }

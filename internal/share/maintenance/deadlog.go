@@ -126,8 +126,7 @@ func (c *Collector) applyDeadLogPage(ctx context.Context) (isTruncated bool, err
 		share.isInDeadLog, share.deadLogCursor = true, page.NextCursor-uint64(len(page.Statements))
 	})
 	if page.WasTrimmed || !isQueued {
-		c.deadLog.trimCount++
-		c.sweep.dueAt = time.Time{}
+		c.recordGap()
 	}
 	c.deadLog.cursor = page.NextCursor
 	return page.IsTruncated, nil

@@ -79,12 +79,21 @@ func (c *Collector) verifyMoves(ctx context.Context, shares []*dueShare) map[seg
 			if share.equalPlacement == key.placement {
 				isVerified[share.id] = true
 			} else {
-				c.withLock(func() { c.uncompared[share.id] = comparison{key, info.Length} })
+				c.queueComparison(share.id, comparison{key, info.Length})
 			}
 		}
 		wait.SendSignal(c.comparisonSignal)
 	}
 	return isVerified
+}
+
+// queueComparison omits a share beyond the queue's capacity, which is offered again with its next statement.
+func (c *Collector) queueComparison(id segment.ID, queued comparison) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.uncompared) < c.queue.capacity {
+		c.uncompared[id] = queued
+	}
 }
 
 // selectVerifiedShares returns those of shares of which server says that it holds a verified one.

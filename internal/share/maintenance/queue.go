@@ -31,10 +31,11 @@ type queuedShare struct {
 	heapIndex              int
 }
 
-// shareQueue holds each share once, in the order of the due times. The zero value is empty. It is not safe for concurrent use.
+// shareQueue holds each share once, in the order of the due times. It is not safe for concurrent use.
 type shareQueue struct {
-	byID    map[segment.ID]*queuedShare
-	byDueAt shareHeap
+	capacity int
+	byID     map[segment.ID]*queuedShare
+	byDueAt  shareHeap
 }
 
 // addShare returns the entry of id, which is due at dueAt at the latest, or nil if the queue is full.
@@ -45,7 +46,7 @@ func (q *shareQueue) addShare(id segment.ID, dueAt time.Time) (share *queuedShar
 		}
 		return share, true
 	}
-	if len(q.byID) == maxQueueLength {
+	if len(q.byID) == q.capacity {
 		return nil, false
 	}
 	if q.byID == nil {
@@ -64,9 +65,12 @@ func (q *shareQueue) setDueTime(share *queuedShare, dueAt time.Time) {
 func (q *shareQueue) removeShare(share *queuedShare) {
 	heap.Remove(&q.byDueAt, share.heapIndex)
 	if delete(q.byID, share.id); len(q.byID) == 0 {
-		*q = shareQueue{} // Frees the memory of a burst.
+		*q = shareQueue{capacity: q.capacity} // Frees the memory of a burst.
 	}
 }
+
+// canRetainShare reports whether a share that waits for its successor may stay queued. A quarter of capacity is reserved for other work.
+func (q *shareQueue) canRetainShare() bool { return len(q.byID) <= q.capacity/4*3 }
 
 // hasDueShare reports whether a share is due at now.
 func (q *shareQueue) hasDueShare(now time.Time) bool {

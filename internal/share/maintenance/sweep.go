@@ -17,6 +17,8 @@ const (
 	sweepScanLength = 1 << 16
 	// It also pauses for sweepYieldFactor times the duration of a classification, so that a busy catalog gets fewer.
 	sweepYieldFactor = 10
+	// A sweep's batch is overdue by sweepPrecedence, so it precedes a backlog, which is served in the pauses.
+	sweepPrecedence = 24 * time.Hour
 	// sweepQuota is the number of old shares that one sweep classifies. So the catalog's load does not grow with their count.
 	sweepQuota     = 1 << 18
 	sweepStateName = "sweep"
@@ -55,7 +57,7 @@ func (c *Collector) advanceSweep() {
 	}
 	s.dueAt = now.Add(sweepPause)
 	var isBusy bool
-	c.withLock(func() { isBusy = c.hasBacklog || len(c.queue.byID)+classifyBatchSize > maxQueueLength })
+	c.withLock(func() { isBusy = len(c.queue.byID)+classifyBatchSize > c.queue.capacity })
 	if isBusy || clusterMap == nil || now.Sub(c.catalogFailedAt) < 2*retryInterval {
 		return
 	}
@@ -70,7 +72,7 @@ func (c *Collector) advanceSweep() {
 		s.dueAt = now.Add(retryInterval)
 	case exists:
 		s.wasBatchQueued = len(ids) > 0
-		c.withLock(func() { c.queueSharesLocked(ids, 0, nil) })
+		c.withLock(func() { c.queueSharesLocked(ids, -sweepPrecedence, nil) })
 	default:
 		c.finishSweep()
 	}
@@ -96,10 +98,22 @@ func (c *Collector) stopSweep() {
 	}
 }
 
+// recordGap makes the next sweep a full one, which follows the current one at once.
+func (c *Collector) recordGap() {
+	if c.deadLog.trimCount++; c.sweep.nextBatch == nil {
+		c.sweep.dueAt = time.Time{}
+	}
+}
+
+// hasSweptGaps reports whether a sweep has covered the first trimCount gaps.
+func (c *Collector) hasSweptGaps(trimCount uint64) bool {
+	return trimCount <= c.sweep.saved.TrimCount && c.sweep.saved.TrimCount <= c.deadLog.trimCount
+}
+
 // hasUnsweptGap reports whether the server may hold shares whose statements it has missed.
 func (c *Collector) hasUnsweptGap() bool { return c.sweep.saved.TrimCount != c.deadLog.trimCount }
 
-// postponeSweep is called after a classification that took duration.
+// postponeSweep is called after a batch whose classification took duration.
 func (c *Collector) postponeSweep(duration time.Duration) {
 	if s := &c.sweep; s.wasBatchQueued {
 		s.dueAt = time.Now().Add(sweepPause + min(sweepYieldFactor*duration, callTimeout))

@@ -74,3 +74,44 @@ func TestSweepClassifiesNewSharesAndAQuotaOfOldOnes(t *testing.T) {
 		}
 	})
 }
+
+// Twice as many shares as the queue holds wait for a successor, and one of them is deleted meanwhile.
+func TestRetainedSharesBeyondQueueCapacityBlockNoPurge(t *testing.T) {
+	const capacity = 48 * classifyBatchSize
+	for name, isSuccessorSilent := range map[string]bool{"empty successor": false, "silent successor": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runFixture(t, func(f *fixture) {
+				waitForBarrier := func(id BarrierID) {
+					for startTime := time.Now(); f.CheckBarrier(id) != nil; time.Sleep(10 * time.Millisecond) {
+						require.Less(f, time.Since(startTime), 20*time.Minute, "the purge is blocked")
+					}
+				}
+				f.stop()
+				writeShares(f.T, f.Store, 2*capacity, 1)
+				moved := script{state: catalog.ShareMovedAway, areOthersMoved: true, isSuccessorSilent: isSuccessorSilent}
+				require.NoError(f, f.Store.VisitShares(func(share store.Listing) bool {
+					if share.ID != shareID {
+						moved.deadLog = append(moved.deadLog, catalog.Statement{ID: share.ID, State: catalog.ShareMovedAway})
+					}
+					return true
+				}))
+				moved.deadLog = append(moved.deadLog, movedAway)
+				f.script.Store(&moved)
+				f.queue.capacity = capacity
+				f.restartCollector()
+				waitForBarrier(BarrierID{1})
+				require.EqualValues(f, 2*capacity+1, f.Store.GetUsage().ShareCount)
+
+				deleted := moved
+				deleted.state = catalog.ShareAbsent
+				f.script.Store(&deleted)
+				waitForBarrier(BarrierID{2})
+				f.requireState(quarantined)
+
+				f.applyScript(script{state: catalog.ShareAbsent, areOthersMoved: true, deadLog: moved.deadLog, verified: []uint8{0}}, 5*time.Minute)
+				require.Zero(f, f.Store.GetUsage().ShareCount)
+			})
+		})
+	}
+}
