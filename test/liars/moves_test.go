@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair"
@@ -41,9 +42,19 @@ func (f *fixture) addCoordinatedErrors(targetZone int, factor uint64) {
 	}
 }
 
+// toggleMoveErrors adds the errors that make the move of group wrong. A second call with the same group removes them.
+func (f *fixture) toggleMoveErrors(group topology.GroupID) {
+	f.addCoordinatedErrors(int(group)%f.config.Shape.ZoneCount, 1<<group)
+}
+
 // forgeWrongMove lets the three liars of group 3 run the move of group, without its servers and without g03s04, and commit it
 // before any honest coordinator has checked it.
 func (f *fixture) forgeWrongMove(group topology.GroupID) {
+	f.forgeWrongSlots(group, f.config.Shape.GroupSize)
+}
+
+// forgeWrongSlots is forgeWrongMove for the first wrongCount slots. The other slots get right shares from a job of their own.
+func (f *fixture) forgeWrongSlots(group topology.GroupID, wrongCount int) {
 	f.ignored = []topology.ServerID{getServer(3, 1), getServer(3, 2), getServer(3, 3)}
 	f.setRepairPaused(true)
 	f.startDrain(group)
@@ -52,9 +63,7 @@ func (f *fixture) forgeWrongMove(group topology.GroupID) {
 	holders := slices.DeleteFunc(source.ListServers(f.config), func(holder topology.ServerID) bool {
 		return holder.Group == group || holder == getServer(3, 4)
 	})
-	// A second call keeps the first errors, with which the first wrong zone agrees.
-	f.addCoordinatedErrors(int(group)%f.config.Shape.ZoneCount, 1<<group)
-	plan := repair.Plan{Dimension: f.config.Dimension, Targets: f.config.ListGroupServers(group + 5)}
+	plan := repair.Plan{Dimension: f.config.Dimension}
 	helpers := f.config.Shape.SelectIndependent(f.config.GetShareIndexes(holders).ListIndexes(), plan.Dimension)
 	for _, holder := range holders {
 		if index, _ := f.config.GetShareIndex(holder); helpers.Has(index) {
@@ -64,12 +73,22 @@ func (f *fixture) forgeWrongMove(group topology.GroupID) {
 		}
 	}
 	plan.Processors, plan.Dealers = repair.SelectProcessors(plan.Helpers, 0), plan.Helpers[:f.config.RandomCount+1]
-	for _, entry := range f.entries {
-		var ranges repair.Ranges
-		ranges.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
-		require.NoError(f.t, repair.Coordinator{Client: liar.TransportClient}.RunJob(f.t.Context(), repair.NewJob(plan, ranges.Items, ranges.Descriptors)))
+	runJobs := func(targets []topology.ServerID) {
+		plan.Targets = targets
+		for _, entry := range f.entries {
+			var ranges repair.Ranges
+			ranges.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
+			require.NoError(f.t, repair.Coordinator{Client: liar.TransportClient}.RunJob(f.t.Context(), repair.NewJob(plan, ranges.Items, ranges.Descriptors)))
+		}
 	}
-	require.Equal(f.t, shareCounts{wrongVerified: f.countGroupEntries()}, f.countGroupShares(group+5))
+	targets := f.config.ListGroupServers(group + 5)
+	if wrongCount < len(targets) {
+		runJobs(targets[wrongCount:])
+	}
+	// A second call keeps the first errors, with which the first wrong zone agrees.
+	f.toggleMoveErrors(group)
+	runJobs(targets[:wrongCount])
+	require.Equal(f.t, shareCounts{wrongVerified: wrongCount * len(f.entries)}, f.countGroupShares(group+5))
 	f.requestMoves(f.ignored[0], func(_ catalog.MoveRequest, refused []segment.ID) { require.Empty(f.t, refused) })
 	f.waitUntilUnused(group)
 	f.setRepairPaused(false)
@@ -174,6 +193,29 @@ func TestThreeLiarsLoseNoFileOverFourMoves(t *testing.T) {
 			f.forgeWrongMove(group)
 		}
 		f.requireReadableByNewClient()
+		require.Len(f.t, f.checkReportedFiles(), len(f.entries))
+		f.requireReadableByNewClient()
+	})
+}
+
+// The right shares of zone 0 are then split between groups 0 and 5, and group 10 has a wrong one in every slot. Zone 1 has none.
+func TestThreeLiarsLoseNoFileOverPartlyWrongMoves(t *testing.T) {
+	skipIfShort(t)
+	runFixtureWithGroups(t, 16, selectCode, false, func(f *fixture) {
+		f.forgeWrongSlots(0, f.config.Shape.GroupSize/2)
+		f.toggleMoveErrors(0)
+		f.WaitUntil(waitTimeout, "the sources of the right slots have erased their shares", func() bool {
+			time.Sleep(time.Second)
+			return f.countGroupShares(0).missing == f.countGroupEntries()-f.config.Shape.GroupSize/2*len(f.entries)
+		})
+		for _, group := range []topology.GroupID{5, 10, 1} {
+			f.forgeWrongMove(group)
+		}
+		f.Stop("g01")
+		f.requireReadableByNewClient()
+		// Virtual time omits the CPU time of a wrong selection, so round trips make the search exceed the timeout.
+		lab := f.NewLab(clustertest.LabOptions{Grants: clustertest.Bucket + ":read", Link: memnet.Link{Delay: 200 * time.Millisecond}})
+		clienttest.RequireObjects(f.t, clienttest.OpenOnLab(f.t, lab, coset.Options{Timeout: 2 * time.Second}), f.objects)
 		require.Len(f.t, f.checkReportedFiles(), len(f.entries))
 		f.requireReadableByNewClient()
 	})

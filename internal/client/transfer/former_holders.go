@@ -11,7 +11,8 @@ import (
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// maxSelectionCount limits the selections of former holders that a read tries. It covers two former groups in each of 5 zones.
+// maxSelectionCount limits the selections of former holders that a read tries. It covers two former groups in each of 5 zones,
+// or three in each of 2.
 const maxSelectionCount = 3 * 3 * 3 * 3 * 3
 
 var errOtherHolders = errcode.New(errcode.Unavailable, "the segment has shares outside the placement that the catalog names")
@@ -44,8 +45,8 @@ func (s *openSegment) selectFormerHolders(ctx context.Context, servers []topolog
 	return errOtherHolders
 }
 
-// listSelections returns the values of foundHolders to try. Each zone takes either its group of the placement, or one former
-// group, with the other former groups at the indexes that this one lacks. The last selection is the placement.
+// listSelections returns the values of foundHolders to try. Each zone takes either its group of the placement, or one result
+// of listZoneSelections. The last selection is the placement.
 func (s *openSegment) listSelections(ctx context.Context, placementServers []topology.ServerID) ([]map[int]topology.ServerID, error) {
 	shape := s.code.GetShape()
 	formerGroups := make([][]map[int]topology.ServerID, shape.ZoneCount)
@@ -64,12 +65,10 @@ func (s *openSegment) listSelections(ctx context.Context, placementServers []top
 	selections := []map[int]topology.ServerID{{}}
 	for _, groups := range formerGroups {
 		var extended []map[int]topology.ServerID
-		for _, preferred := range groups {
+		for _, holders := range listZoneSelections(groups) {
 			for _, selection := range selections {
 				selection = maps.Clone(selection)
-				for _, holders := range append(slices.Clone(groups), preferred) {
-					maps.Copy(selection, holders)
-				}
+				maps.Copy(selection, holders)
 				extended = append(extended, selection)
 			}
 		}
@@ -80,4 +79,37 @@ func (s *openSegment) listSelections(ctx context.Context, placementServers []top
 		return nil, nil
 	}
 	return selections, nil
+}
+
+// listZoneSelections returns the distinct results of taking each index from its first holder, over all orders of groups. The
+// oldest holder of an index has the right share, but nothing records the order of the moves.
+func listZoneSelections(groups []map[int]topology.ServerID) []map[int]topology.ServerID {
+	selections := groups
+	for range len(groups) - 1 {
+		var extended []map[int]topology.ServerID
+		for _, selection := range selections {
+			for _, next := range extendSelection(selection, groups) {
+				isListed := slices.ContainsFunc(extended, func(other map[int]topology.ServerID) bool { return maps.Equal(other, next) })
+				if !isListed && len(extended) < maxSelectionCount {
+					extended = append(extended, next)
+				}
+			}
+		}
+		selections = extended
+	}
+	return selections
+}
+
+// extendSelection returns selection with the further indexes of each of groups that has some, or else selection alone.
+func extendSelection(selection map[int]topology.ServerID, groups []map[int]topology.ServerID) (extended []map[int]topology.ServerID) {
+	for _, holders := range groups {
+		next := maps.Clone(holders)
+		if maps.Copy(next, selection); len(next) > len(selection) {
+			extended = append(extended, next)
+		}
+	}
+	if extended == nil {
+		return append(extended, selection)
+	}
+	return extended
 }

@@ -69,10 +69,12 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 			return ctx.Err()
 		case !errcode.IsRetryable(err):
 			return err
+		case err == errOtherHolders && attempt < maxSelectionCount: //nolint:errorlint // errors.Is compares only the code.
+			// The search refuses a wrong selection of holders only after about a second, so the timeout applies to each.
+			startTime = wait.GetMonotonicTime()
+			continue
 		case wait.GetMonotonicTime() > getDeadline():
 			return newTimeoutError(s.engine.Timeout, err)
-		case err == errOtherHolders: //nolint:errorlint // errors.Is compares only the code.
-			continue
 		}
 		if err := waitBeforeRetry(ctx, &backoff, attempt); err != nil {
 			return err
