@@ -28,8 +28,8 @@ with 5 zones of 5 slots and k = 14.
 | 5 | Each share that a deletion or a second move had removed stalled the source's comparisons for 7 s, or 2 hours for a full batch | 21 s for 3 segments | No retry: `TestComparisonDoesNotWaitForMissingShares` |
 | 6 | A batch of 1,024 large shares could exceed the drain's timeout without progress | Reading | Batches of 64 MiB |
 | 7 | Dealers of the previous release refuse a comparison too. After a restore, shares that await `release-lost-shares` block a drain | Reading | Documented |
-| 8 | At 2^19 kept shares the collector's queue is full, so its sweep stops and the server blocks purges. That takes a dead successor or paused repair during a large drain | Reading | Open |
-| 9 | Liars can make only some slots of a move wrong. With three former groups in a zone, no combination that a read tries need have all its right shares | Reading | Open. The shares stay on the disks |
+| 8 | At 2^19 kept shares the collector's queue is full, so its sweep stops and the server blocks purges. That takes a dead successor or paused repair during a large drain | Reading; later a test | [Fixed](moved-shares.md#retained-shares-beyond-the-queue): `TestRetainedSharesBeyondQueueCapacityBlockNoPurge` |
+| 9 | Liars can make only some slots of a move wrong. With three former groups in a zone, no combination that a read tries need have all its right shares | Reading; later a test | [Fixed, with a stated limit](moved-shares.md#partly-wrong-moves): `TestThreeLiarsLoseNoFileOverPartlyWrongMoves` |
 
 These cases passed: two wrong moves with errors in the key block; and a dead successor, whose source kept its shares across a restart, erased that of a
 deleted file, and erased the others after a second move. Until then the drain does not end, and so the group cannot be removed.

@@ -57,7 +57,35 @@ A model that wrote none of this read the change and its proof, and wrote tests a
 | `admin check` made a right source drop its share while the successor was unverified, which broke the proof | It clears a finding only if all 75 shares are verified |
 | One missed inspection ended a drain with "its disks can be wiped" | The drain waits for a silent server, and names one that is down |
 | A missing share cost a comparison 7 s of retries; a batch could exceed the drain's timeout | No retry; batches of 64 MiB |
-| By reading: with 2^19 kept shares the collector's queue is full, so after a gap in the dead log that server blocks purges | Open. It needs a dead successor or paused repair during a large drain |
+| By reading: with 2^19 kept shares the collector's queue is full, so after a gap in the dead log that server blocks purges | See below |
+
+## Retained shares beyond the queue
+
+With twice as many retained shares as the queue holds, a purge was still blocked after 20 minutes of virtual time. The sweep waited for room and for the end
+of the backlog, and a silent successor sustains a backlog by itself, at 2 s per batch.
+
+Retained shares now take at most three quarters of the queue. One beyond that leaves it, which counts as a gap in the dead log, so full sweeps repeat until
+the shares fit. A sweep's batch precedes the backlog. A purge waits only for the gaps before its start: a share that leaves the queue later was classified after that start.
+In this state a purge takes up to two full sweeps.
+
+## Partly wrong moves
+
+Liars can run a separate job for each slot. After three moves in one zone, its right shares were split between the first two groups, and the third had only wrong
+ones. With another zone wrong, a new client failed with "no subset of 25 shares is authentic". The options were compared on paper, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Choose each slot's holder by the local parity | Liars add the same error to every slot, and 2^14 choices pass |
+| Solve for all choices from the global syndrome, over GF(2) | After a wrong rebuild the right shares have rank k, so only the local parities are left |
+| A target verifies only if its reachable source took part | Lying sources would block the move |
+| Store a generation with each share, which an equal successor inherits, and read the lowest | Appears complete, but changes the store's format and two messages |
+| Try every order of a zone's former groups | Chosen. It changes only the client |
+
+By reading, two histories have no right order: a return to a group that kept some shares, and a source that erases after a comparison with a later group
+than its direct successor. Both need a further move in a zone whose earlier source still keeps shares. The [threat model](../docs/threat-model.md#limits) states them.
+
+The same test found that the client's timeout covered the whole search. A wrong choice costs about a second at the default code, which virtual time hides, so 30 s
+allowed far fewer than 243. The timeout now applies to each choice.
 
 ## Cost of the checks in a rebuild
 
