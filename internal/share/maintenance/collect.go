@@ -42,7 +42,9 @@ func (c *Collector) collectDueShares(ctx context.Context) error {
 	}
 	startTime := time.Now()
 	err := c.classifyShares(ctx, shares)
-	defer c.postponeSweep(time.Since(startTime))
+	classificationDuration := time.Since(startTime)
+	// The pause starts after the probes, whose timeout would otherwise leave the backlog no step.
+	defer c.postponeSweep(classificationDuration)
 	var batch collection
 	var retained []*dueShare
 	if err == nil {
