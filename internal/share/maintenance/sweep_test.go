@@ -77,6 +77,9 @@ func TestSweepClassifiesNewSharesAndAQuotaOfOldOnes(t *testing.T) {
 
 // Twice as many shares as the queue holds wait for a successor, and one of them is deleted meanwhile.
 func TestRetainedSharesBeyondQueueCapacityBlockNoPurge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute under the race detector")
+	}
 	const capacity = 48 * classifyBatchSize
 	for name, isSuccessorSilent := range map[string]bool{"empty successor": false, "silent successor": true} {
 		t.Run(name, func(t *testing.T) {
