@@ -14,7 +14,7 @@ const (
 	// Its frames have the same layout, and no request is executed under it.
 	previousProtocolName = "coset/1"
 
-	upgradeAdvice = `follow "Upgrade all processes together" in CHANGELOG.md`
+	upgradeAdvice = `follow "From the first release" in docs/upgrading.md`
 )
 
 // ErrOutdatedServer is the cause of a failed connection to a server of the previous release.

@@ -12,7 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-const upgradeStep = `"Upgrade all processes together" in CHANGELOG.md`
+const upgradeStep = `"From the first release" in docs/upgrading.md`
 
 func TestCallerOfPreviousProtocolIsToldToUpgrade(t *testing.T) {
 	f := newFixture(t, transport.ServerOptions{})

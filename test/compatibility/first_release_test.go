@@ -43,7 +43,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 	require.Equal(t, 75, strings.Count(current.convertStores(), ": converted"))
 	current.requireSuccess("dev start --dir DIR")
 	current.requireFiles(files)
-	first.requireFailure("get --timeout 5s genomes/small -", "CHANGELOG")
+	first.requireFailure("get --timeout 5s genomes/small -", "docs/upgrading.md")
 	stopLoad = current.startLoad(0)
 	endUpgrade(current)
 	current.requireSuccess("rewrite genomes/small", "admin wait-healthy --timeout 5m", "dev kill --dir DIR g02 g03s01 g04s05")

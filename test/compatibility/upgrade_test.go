@@ -146,7 +146,7 @@ func endUpgrade(current release) {
 		"admin apply-config --timeout 2m DIR/ca/cluster.signed"), "end the upgrade")
 }
 
-// TestUpgrade follows the steps of CHANGELOG.md, from a cluster that the previous release wrote and that is being written to.
+// TestUpgrade follows the steps of docs/upgrading.md, from a cluster that the previous release wrote and that is being written to.
 func TestUpgrade(t *testing.T) {
 	if *releasedPath == "" {
 		t.Skip("needs -released")
