@@ -67,7 +67,7 @@ func decodeFile(path string, settings any) (string, error) {
 	return filepath.Abs(filepath.Dir(path))
 }
 
-// DecodeTOML decodes text into settings. An unknown setting is an error, and no error quotes a secret.
+// DecodeTOML decodes text into settings. An unknown or repeated setting is an error, and no error quotes a secret.
 func DecodeTOML(text []byte, settings any) error {
 	metadata, err := toml.Decode(string(text), settings)
 	if syntaxErr, isSyntax := errors.AsType[toml.ParseError](err); isSyntax && strings.Contains(strings.ToLower(syntaxErr.LastKey), "secret") {
@@ -76,7 +76,23 @@ func DecodeTOML(text []byte, settings any) error {
 	if unknown := metadata.Undecoded(); err == nil && len(unknown) > 0 {
 		return fmt.Errorf("unknown setting %q; check its spelling, and that server and client files are not swapped", unknown[0])
 	}
-	return err
+	return cmp.Or(err, checkDistinctKeys(metadata))
+}
+
+// checkDistinctKeys refuses a setting that is repeated in another letter case, of whose values the decoder keeps a random one.
+func checkDistinctKeys(metadata toml.MetaData) error {
+	spellings := map[string]string{}
+	for _, key := range metadata.Keys() {
+		name, foldedName := key.String(), strings.ToLower(key.String())
+		if earlier, isRepeated := spellings[foldedName]; isRepeated && earlier != name {
+			return fmt.Errorf("%q and %q are the same setting; use one spelling", earlier, name)
+		}
+		if metadata.Type(key...) == "ArrayHash" {
+			clear(spellings) // Each table of an array has its own settings.
+		}
+		spellings[foldedName] = name
+	}
+	return nil
 }
 
 // ByteSize is a number of bytes, written as 4096, "10GB" or "10 GiB". It is also a command-line flag value.

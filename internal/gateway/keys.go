@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 )
@@ -42,7 +43,23 @@ type keyPair struct {
 	Prefixes []string `toml:"prefixes"`
 	Actions  []action `toml:"actions"`
 	// ExpiresAt is nil for a pair that never expires.
-	ExpiresAt *time.Time `toml:"expires_at"`
+	ExpiresAt *expiryTime `toml:"expires_at"`
+}
+
+// expiryTime is a TOML date or time, with or without quotes.
+type expiryTime struct{ time.Time }
+
+// UnmarshalTOML implements toml.Unmarshaler.
+func (e *expiryTime) UnmarshalTOML(value any) error {
+	var unquoted map[string]any
+	if text, isQuoted := value.(string); isQuoted && config.DecodeTOML([]byte("time = "+text), &unquoted) == nil {
+		value = unquoted["time"]
+	}
+	var isTime bool
+	if e.Time, isTime = value.(time.Time); !isTime {
+		return errors.New("expected a date such as 2027-12-31, or a time such as 2027-12-31T18:00:00Z")
+	}
+	return nil
 }
 
 func (k *keyPair) normalize() error {
@@ -115,7 +132,7 @@ func (k *keyPair) isParentOfPrefix(key string) bool {
 
 // authorize checks the request against the limits of its key pair.
 func (r *request) authorize(selected *route) error {
-	if expiresAt := r.pair.ExpiresAt; expiresAt != nil && !time.Now().Before(*expiresAt) {
+	if expiresAt := r.pair.ExpiresAt; expiresAt != nil && !time.Now().Before(expiresAt.Time) {
 		return s3error.AccessDenied.Errorf("The access key %s expired at %s. Ask the gateway's operator.", r.accessKey, expiresAt.Format(time.RFC3339))
 	}
 	if selected.resource == serviceResource {

@@ -114,7 +114,7 @@ func checkKeysReload(f *fixture) {
 		return "expires_at = " + time.Now().Add(lifetime).Format(time.RFC3339)
 	}
 	path := filepath.Join(f.TempDir(), "keys.toml")
-	accessKeys := []string{"kept", "renewed", "removed", "emptied", "misspelled", "repeated", "expired", "expired-on-date", "broken"}
+	accessKeys := []string{"kept", "renewed", "removed", "emptied", "misspelled", "repeated", "expired", "expired-on-date", "broken", "quoted", "quoted-expired", "ambiguous"}
 	var text string
 	for _, accessKey := range accessKeys {
 		text += formatEntry(accessKey, "")
@@ -134,10 +134,12 @@ func checkKeysReload(f *fixture) {
 
 	text = formatEntry("broken", `prefixes = ["open/`) + formatEntry("kept", "") + formatEntry("renewed", formatExpiry(time.Hour)) +
 		formatEntry("emptied", "prefixes = []") + formatEntry("misspelled", "prefix = ['closed/']") + formatEntry("repeated", "") +
-		formatEntry("repeated", "") + formatEntry("expired", formatExpiry(-time.Second)) + formatEntry("expired-on-date", "expires_at = 2020-01-31")
+		formatEntry("repeated", "") + formatEntry("expired", formatExpiry(-time.Second)) + formatEntry("expired-on-date", "expires_at = 2020-01-31") +
+		formatEntry("quoted", "Expires_At = '2999-01-31'") + formatEntry("quoted-expired", "expires_at = '2020-01-31'") +
+		formatEntry("ambiguous", "prefixes = ['open/']\nPrefixes = ['open/a']")
 	require.NoError(f, os.WriteFile(path, []byte(text), 0o600))
 	time.Sleep(textfile.ReloadInterval)
-	requireAccepted("kept", "renewed")
+	requireAccepted("kept", "renewed", "quoted")
 	require.NoError(f, os.Remove(path))
 	time.Sleep(textfile.ReloadInterval)
 	requireAccepted()
@@ -149,7 +151,7 @@ func TestInvalidKeysAreRefused(t *testing.T) {
 		{`"List"`, `"browse"`, `action "browse"`}, {"prefixes", "prefix", "unknown setting"}, {`"open/"`, `"open/*"`, "remove the *"},
 		{`"sequencer"`, `"analyst"`, "listed twice"}, {`"analyst-secret"`, "analystsecret", "must be one string in quotes"},
 		{`buckets = ["key-pairs"]`, "", "needs buckets"}, {`["open/"]`, "[]", "prefixes is empty"}, {`"open/"`, `"open/", ""`, "empty prefix"},
-		{"prefixes", `expires_at = "next year"` + "\nprefixes", "expires_at"},
+		{"prefixes", `expires_at = "next year"` + "\nprefixes", "expires_at"}, {"prefixes", "PREFIXES = ['a']\nprefixes", "are the same setting"},
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(strings.Replace(keysFile, edit[0], edit[1], 1)), 0o600))
 		err := gateway.Options{KeysFile: path}.Validate()
@@ -157,5 +159,7 @@ func TestInvalidKeysAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, edit[2])
 		require.NotContains(t, err.Error(), "analystsecret")
 	}
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(keysFile, "access_key", "Access_Key", 1)), 0o600))
+	require.NoError(t, gateway.Options{KeysFile: path}.Validate(), "two entries may differ in letter case")
 	require.ErrorContains(t, gateway.Options{Credentials: signature.Credentials{AccessKey: "lab\r", SecretKey: "secret\r"}}.Validate(), "CRLF")
 }
