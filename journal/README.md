@@ -97,5 +97,6 @@ day. The [manual](../README.md#manual) describes the current product.
 
 - [The baseline](baseline.md)
 - [Measuring again after signed rows](benchmarks.md)
+- [The cost of the defences against lying servers](integrity-costs.md)
 - [What separate machines showed](multi-site.md)
 - [Figures that left the manual](earlier-figures.md)

@@ -105,3 +105,7 @@ on a loaded machine, ended it in the repairs of `TestRealSizes`. The tests after
 On 671237f the 2,000 repairs stopped after 500, because a share's generation changed while a job read it, most likely in a compaction. A holder now reads it again, and the
 test then passed. The mutant with a lower extractor threshold survived `TestLargestJobs`, which had caught it only by a message length; the audit has since taken that
 length from the production code. The exhaustive test of the small code measures its leak, so the mutant now runs against that test.
+
+## The full audit after the relays and the comparison of moved shares
+
+`make audit` passed on 451f395 at the first attempt, with no skipped test, and killed all 55 mutants. It took 41 minutes and 153 CPU-minutes on 10 vCPUs of a shared machine.
