@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -41,5 +42,29 @@ func TestCheckErasedWaitsForZeroing(t *testing.T) {
 		isArmed = true
 		require.ErrorIs(t, store.Delete(share.id), zeroingErr)
 		require.Equal(t, zeroingErr == nil, <-results == nil)
+	}
+}
+
+func TestCompactionWithoutSpaceDoesNotFailCheckErased(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		device := memdisk.New()
+		store, kept, erased := openStore(t, device.GetFS()), newShare(1, smallLength), newShare(2, segment.KeyBlockSize+2*minCompactionGain)
+		kept.requireWritten(t, store)
+		erased.requireWritten(t, store)
+		if isSealed {
+			sealAllLogs(t, store)
+		}
+		log := getEntry(t, store, kept.id).log
+		require.NoError(t, store.Erase(Erasure{Dead: []segment.ID{erased.id}}))
+
+		device.SetFreeBytes(0)
+		store.monitor.MeasureSpace()
+		require.ErrorIs(t, store.Compact(), errcode.ErrNoSpace)
+		require.NoError(t, store.CheckErased([]segment.ID{erased.id}))
+
+		device.SetFreeBytes(8 << 20)
+		require.NoError(t, store.Compact())
+		require.Nil(t, store.findLog(log.number))
+		kept.requireReadable(t, store)
 	}
 }

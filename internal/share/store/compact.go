@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/disk"
 )
 
@@ -28,7 +29,7 @@ func (s *Store) Compact() error {
 	var errs []error
 	for _, log := range s.selectLogs(func(log *logFile) bool {
 		liveBytes := log.counts.RecordBytes
-		return liveBytes == 0 && log.length > 0 || log.length == 0 && !log.isActive || log.needsRewrite ||
+		return liveBytes == 0 && log.length > 0 || log.length == 0 && !log.isActive || log.needsRewrite || log.isCompactionUnfinished ||
 			log.allocatedBytes-liveBytes > max(liveBytes, minCompactionGain)/divisor
 	}) {
 		errs = append(errs, s.compactLog(log))
@@ -57,12 +58,18 @@ func (s *Store) compactLog(log *logFile) error {
 			erasedEnd, live = live[count-1].entry.getRecordEnd(), live[count:]
 		}
 	}
-	if err != nil {
-		// The log's estimate of its space is too low now, because the erased ranges may have included holes.
+	switch {
+	case err == nil:
+		return s.removeLog(log)
+	case errors.Is(err, errcode.ErrNoSpace):
+		// A refused reservation leaves no bytes to erase. A write or erasure that failed has requested a rewrite itself.
+		s.entryMutex.Lock()
+		log.isCompactionUnfinished = true
+		s.entryMutex.Unlock()
+	default:
 		s.requestRewrite(log)
-		return err
 	}
-	return s.removeLog(log)
+	return err
 }
 
 // moveRecords copies one batch of the first of live, and erases their log from erasedEnd to the last of them.

@@ -39,6 +39,8 @@ type logFile struct {
 	stamp int64
 	// needsRewrite is set by damage and by a failed write or erasure, which may have left bytes that no entry locates.
 	needsRewrite bool
+	// isCompactionUnfinished selects the log for Compact, because allocatedBytes is too low once a compaction has erased ranges with holes.
+	isCompactionUnfinished bool
 	// unerased holds the sorted ranges whose zeroing has failed. Their records must not be indexed again.
 	unerased []extent
 	// holeMutex is held for writing while a hole is punched.
