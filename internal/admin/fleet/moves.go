@@ -21,7 +21,7 @@ import (
 const settlingAllowance = time.Minute
 
 // BeginDrain starts to move the placements and voters of one group to the other groups of its zone.
-// It refuses if those groups lack the space or the servers.
+// It refuses if those groups lack the space or the servers, unless the drain has already begun.
 func (o *Operator) BeginDrain(ctx context.Context, group topology.GroupID) error {
 	state, err := o.fetchLiveState(ctx)
 	if err != nil {
@@ -32,14 +32,21 @@ func (o *Operator) BeginDrain(ctx context.Context, group topology.GroupID) error
 	}
 	load := state.getGroupLoad(group)
 	receivers, freeBytes := state.listReceivers(group)
-	if len(receivers) == 0 {
-		return errcode.New(errcode.Precondition, "no other group of the zone of %s is active with at most one server down; add or repair one first", group)
-	}
-	if load.shareBytes > freeBytes {
-		return errcode.New(errcode.Precondition, "each server of %s holds %s, and the groups %v have room for %s; add a group first",
+	switch {
+	case len(receivers) == 0:
+		err = errcode.New(errcode.Precondition, "no other group of the zone of %s is active with at most one server down; add or repair one first", group)
+	case load.shareBytes > freeBytes:
+		err = errcode.New(errcode.Precondition, "each server of %s holds %s, and the groups %v have room for %s; add a group first",
 			group, health.FormatBytes(load.shareBytes), receivers, health.FormatBytes(freeBytes))
+	default:
+		o.printLine("Drain %s: %s move to %v.", group, load, receivers)
 	}
-	o.printLine("Drain %s: %s move to %v.", group, load, receivers)
+	if err != nil {
+		if status := state.Map.FindGroup(group); status == nil || status.State != topology.GroupDraining {
+			return err
+		}
+		o.printLine("Warning: %v.", err)
+	}
 	return o.setGroupStates(ctx, state.config.ListGroupServers(group), topology.GroupActive, topology.GroupDraining)
 }
 
