@@ -47,6 +47,12 @@ func newDoctorCommand(flags *sharedFlags) *cobra.Command {
 			} else {
 				printFindings(command.OutOrStdout(), findings)
 				_, notes := report.CheckEncryption()
+				if !cluster.Credentials.GetConfig().IsUpgraded() {
+					notes = append(notes, health.Finding{
+						Problem: "the upgrade has not ended, so one server can forge the map and retired disks are not counted",
+						Action:  "finish the steps of docs/upgrading.md",
+					})
+				}
 				for _, note := range notes {
 					fmt.Fprintf(command.OutOrStdout(), "Note: %s; %s\n", note.Problem, note.Action)
 				}

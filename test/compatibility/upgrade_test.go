@@ -142,8 +142,14 @@ func (r release) convertStores() string {
 }
 
 func endUpgrade(current release) {
+	hasNote := func() bool {
+		stdout, _, _ := current.runCommand(nil, "doctor") // Other findings decide the exit code.
+		return strings.Contains(stdout, "the upgrade has not ended")
+	}
+	require.True(current, hasNote())
 	require.Contains(current, current.requireSuccess("admin fetch-lineage --timeout 2m DIR/lineage.json", "cluster set-lineage --dir DIR DIR/lineage.json",
 		"admin apply-config --timeout 2m DIR/ca/cluster.signed"), "end the upgrade")
+	require.False(current, hasNote())
 }
 
 // TestUpgrade follows the steps of docs/upgrading.md, from a cluster that the previous release wrote and that is being written to.
