@@ -214,6 +214,9 @@ func TestVotersRefuseACallerThatFollowsALaterCatalog(t *testing.T) {
 			_, err := call(ctx)
 			cancel()
 			// The outcome of the mutation is unknown if an attempt is in flight at the deadline.
+			if name != "mutation" || errcode.GetCode(err) != errcode.OutcomeUnknown {
+				assert.ErrorIs(t, err, errcode.ErrUnavailable, name)
+			}
 			assert.ErrorContains(t, err, "the catalog did not answer", name)
 		}
 		_, err = cluster.Session.Catalog.GetBucket(t.Context(), "other")

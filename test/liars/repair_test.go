@@ -208,6 +208,8 @@ func TestThreeCoordinatedHoldersLoseNoFile(t *testing.T) {
 					f.rewriteObjects()
 					return
 				}
+				counts := f.countPlacementShares()
+				require.Zero(f.t, counts.wrongVerified+counts.wrongUnverified)
 				// A rebuild from rank k stays unverified for a scrub interval.
 				f.WaitUntil(waitTimeout, "all shares are right", func() bool {
 					time.Sleep(time.Second)

@@ -41,6 +41,7 @@ func TestCompactionCountsHolesAfterARestart(t *testing.T) {
 		isCompacted bool
 	}{
 		"a hole is no gain":                     {[]testShare{hole, kept}, false},
+		"zeros after the last record count":     {append([]testShare{kept}, zeroed...), true},
 		"a hole at the end does not hide zeros": {append(zeroed, kept, hole), true},
 	} {
 		t.Run(name, func(t *testing.T) {
