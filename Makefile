@@ -24,10 +24,11 @@ build:
 	go build -trimpath -o bin/coset ./cmd/coset
 
 demo: build
-	go run ./test/demo -coset bin/coset
+	go run -trimpath ./test/demo -coset bin/coset
 
+# -trimpath reuses the packages that build has compiled, and lint runs go vet.
 test:
-	go test -short -p $(SHORT_PARALLELISM) -timeout 30m ./...
+	go test -trimpath -vet=off -short -p $(SHORT_PARALLELISM) -timeout 30m ./...
 
 test-all:
 	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(SLOW_PACKAGES) ./...
