@@ -22,9 +22,9 @@ func (s *simulation) getRecoveryTimeout() time.Duration {
 // every move, every archive key, and a write.
 func (s *simulation) requireRecovery() {
 	s.requireCatalog()
-	var last *census
+	var last *clusterSnapshot
 	s.requireWithin(s.getRecoveryTimeout(), func() (err error) {
-		if last, err = s.takeCensus(); err != nil {
+		if last, err = s.takeSnapshot(); err != nil {
 			return err
 		}
 		if err := s.checkServersRun(last); err != nil {
@@ -46,7 +46,7 @@ func (s *simulation) requireRecovery() {
 }
 
 // checkServersRun returns an error if a server with a sound disk is down, as one is that fails at every start.
-func (s *simulation) checkServersRun(c *census) error {
+func (s *simulation) checkServersRun(c *clusterSnapshot) error {
 	for _, id := range s.config.ListServers() {
 		if c.shares[id] == nil && !s.destroyed[id] && !s.getDiskFault(id).isSet() {
 			return fmt.Errorf("server %s does not run; its last failure: %w", id, s.GetFailure(id))
@@ -57,7 +57,7 @@ func (s *simulation) checkServersRun(c *census) error {
 
 // checkVoters returns an error unless every voter runs, and the voters keep a quorum after the loss of any group plus
 // 2 servers. With servers in fewer than 4 zones no file survives that loss, so the voters need not either.
-func (c *census) checkVoters() error {
+func (c *clusterSnapshot) checkVoters() error {
 	voters, liveZones := c.voters, map[int]bool{}
 	for _, group := range c.config.Groups {
 		if len(c.listRunningServers(group.ID)) > c.config.Shape.GroupSize/2 {
@@ -76,7 +76,7 @@ func (c *census) checkVoters() error {
 }
 
 // checkVoterZones returns an error if every server runs but the voters have not returned to their zones.
-func (c *census) checkVoterZones() error {
+func (c *clusterSnapshot) checkVoterZones() error {
 	counts := make([]int, c.config.Shape.ZoneCount)
 	for _, id := range c.voters.listServers() {
 		counts[c.config.FindGroup(id.Group).Zone]++
@@ -89,7 +89,7 @@ func (c *census) checkVoterZones() error {
 }
 
 // checkShares returns an error if a running server lacks a share of a placement that stays in its group.
-func (c *census) checkShares() error {
+func (c *clusterSnapshot) checkShares() error {
 	for id, live := range c.segments {
 		successor := c.clusterMap.FindPlacement(live.placement.Successor)
 		for _, group := range live.placement.Groups {
@@ -103,12 +103,12 @@ func (c *census) checkShares() error {
 	return nil
 }
 
-func (c *census) canHoldPlacements(group topology.GroupID) bool {
+func (c *clusterSnapshot) canHoldPlacements(group topology.GroupID) bool {
 	return len(c.listRunningServers(group)) >= groupRank && c.clusterMap.FindGroup(group).State == topology.GroupActive
 }
 
 // checkMoves returns an error if every zone has an intact group, and a placement is moving or has yet to.
-func (c *census) checkMoves() error {
+func (c *clusterSnapshot) checkMoves() error {
 	for zone := range c.config.Shape.ZoneCount {
 		if !slices.ContainsFunc(c.config.ListZoneGroups(zone), c.canHoldPlacements) {
 			return nil
@@ -124,7 +124,7 @@ func (c *census) checkMoves() error {
 }
 
 // canWrite reports whether the running servers of a placement keep the lowest dimension after a further group plus 2.
-func (c *census) canWrite() bool {
+func (c *clusterSnapshot) canWrite() bool {
 	return slices.ContainsFunc(c.clusterMap.Placements, func(placement topology.Placement) bool {
 		var ranks []int
 		for _, group := range placement.Groups {

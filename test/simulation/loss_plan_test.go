@@ -18,7 +18,7 @@ type rankConstraint struct {
 // lossPlan collects servers whose disks can be lost together with every acknowledged write still recoverable.
 type lossPlan struct {
 	*simulation
-	census      *census
+	snapshot    *clusterSnapshot
 	constraints []rankConstraint
 	lost        map[topology.ServerID]bool
 }
@@ -28,17 +28,17 @@ type lossPlan struct {
 // the catalog does not answer.
 func (s *simulation) planLoss(choose func(*lossPlan), apply func([]topology.ServerID)) {
 	defer suspend(s.workload.writePermits)()
-	census, err := s.takeCensus()
+	snapshot, err := s.takeSnapshot()
 	for attempt := 0; err != nil && attempt < 2; attempt++ {
-		census, err = s.takeCensus()
+		snapshot, err = s.takeSnapshot()
 	}
 	if err != nil {
 		s.recordCoverage("loss skipped, because the catalog does not answer")
 		return
 	}
 	synctest.Wait()
-	census.countServers(s)
-	plan := &lossPlan{simulation: s, census: census, lost: map[topology.ServerID]bool{}}
+	snapshot.countServers(s)
+	plan := &lossPlan{simulation: s, snapshot: snapshot, lost: map[topology.ServerID]bool{}}
 	plan.addConstraints()
 	choose(plan)
 	if len(plan.lost) == 0 {
@@ -57,15 +57,15 @@ func (s *simulation) planLoss(choose func(*lossPlan), apply func([]topology.Serv
 // addConstraints protects each live segment at its placement, and at each successor as if the move had ended, because
 // the commit of the move may be in transit.
 func (p *lossPlan) addConstraints() {
-	for _, id := range slices.SortedFunc(maps.Keys(p.census.segments), func(a, b segment.ID) int { return slices.Compare(a[:], b[:]) }) {
-		live := p.census.segments[id]
-		for placement := live.placement; placement != nil; placement = p.census.clusterMap.FindPlacement(placement.Successor) {
+	for _, id := range slices.SortedFunc(maps.Keys(p.snapshot.segments), func(a, b segment.ID) int { return slices.Compare(a[:], b[:]) }) {
+		live := p.snapshot.segments[id]
+		for placement := live.placement; placement != nil; placement = p.snapshot.clusterMap.FindPlacement(placement.Successor) {
 			constraint := rankConstraint{dimension: live.dimension}
 			for _, group := range placement.Groups {
 				if live.placement.HasGroup(group) {
-					constraint.holders = append(constraint.holders, p.census.listHolders(id, group)...)
+					constraint.holders = append(constraint.holders, p.snapshot.listHolders(id, group)...)
 				} else {
-					constraint.holders = append(constraint.holders, p.census.listRunningServers(group)...)
+					constraint.holders = append(constraint.holders, p.snapshot.listRunningServers(group)...)
 				}
 			}
 			p.constraints = append(p.constraints, constraint)
@@ -81,7 +81,7 @@ func (p *lossPlan) getMargin(constraint rankConstraint) int {
 }
 
 func (p *lossPlan) countSpareVoters() int {
-	return p.census.voters.countSpareVoters(p.census.voters.withOpenGate, p.isLost)
+	return p.snapshot.voters.countSpareVoters(p.snapshot.voters.withOpenGate, p.isLost)
 }
 
 // tryAdd adds servers if the plan stays recoverable with all of them, and reports whether it did.
@@ -127,6 +127,6 @@ func (p *lossPlan) extendToRankBoundary(sparedSlots ...uint8) {
 
 // extendToQuorumBoundary adds voters until exactly a quorum is left.
 func (p *lossPlan) extendToQuorumBoundary() {
-	voters := p.census.voters.listServers()
+	voters := p.snapshot.voters.listServers()
 	p.addEach(drawSubset(p.random, voters, len(voters)))
 }

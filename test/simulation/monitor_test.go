@@ -16,8 +16,8 @@ import (
 const (
 	// detectionDelay is how long coset status may overlook a failed disk, or the missing shares of a new segment.
 	detectionDelay = 15 * time.Second
-	// maxCensusGap is the longest time between two censuses in which a segment cannot leave a group and return.
-	maxCensusGap = 30 * time.Second
+	// maxSnapshotGap is the longest time between two snapshots in which a segment cannot leave a group and return.
+	maxSnapshotGap = 30 * time.Second
 )
 
 // monitor checks the invariants throughout a run.
@@ -25,7 +25,7 @@ type monitor struct {
 	*simulation
 	// The fields below describe the catalog's history since the restore with the number observedRestoreCount.
 	observedRestoreCount int
-	previous             *census
+	previous             *clusterSnapshot
 	leadersByTerm        map[uint64]quorum.MemberID
 	// firstSeenTimes holds when each segment was first live.
 	firstSeenTimes map[segment.ID]time.Time
@@ -52,7 +52,7 @@ func (m *monitor) run(ctx context.Context) {
 			continue
 		}
 		report, err := health.FetchReport(ctx, m.Session)
-		// Without a step, only repair changes the margin, so it cannot peak between the two censuses.
+		// Without a step, only repair changes the margin, so it cannot peak between the two snapshots.
 		if after := m.observe(); err == nil && after != nil && !m.isStopping.Load() && !m.hasLiars() &&
 			stepCount == m.stepCount.Load() {
 			m.checkScrubClaim(report, before, after)
@@ -73,9 +73,9 @@ func (m *monitor) followRestores() bool {
 	return true
 }
 
-// observe takes a census and compares it with the previous one. It returns nil if the catalog does not answer.
-func (m *monitor) observe() *census {
-	current, err := m.takeCensus()
+// observe takes a snapshot and compares it with the previous one. It returns nil if the catalog does not answer.
+func (m *monitor) observe() *clusterSnapshot {
+	current, err := m.takeSnapshot()
 	if m.followRestores() || err != nil {
 		return nil
 	}
@@ -117,14 +117,14 @@ func (m *monitor) checkExits() {
 
 // checkDeletions reports a share that has disappeared from a sound disk while its segment was live in that group. A
 // group that the segment has left once may delete its old copy even after the segment's return.
-func (m *monitor) checkDeletions(previous, current *census) {
+func (m *monitor) checkDeletions(previous, current *clusterSnapshot) {
 	for id, earlier := range previous.segments {
 		live, isLive := current.segments[id]
 		if _, isReplaceable := m.replaceableSegments.Load(id); !isLive || isReplaceable {
 			continue
 		}
 		for _, group := range earlier.placement.Groups {
-			if !live.placement.HasGroup(group) || live.placement.ID != earlier.placement.ID && current.time.Sub(previous.time) > maxCensusGap {
+			if !live.placement.HasGroup(group) || live.placement.ID != earlier.placement.ID && current.time.Sub(previous.time) > maxSnapshotGap {
 				m.hasLeft[segmentGroup{id, group}] = true
 			}
 			if m.hasLeft[segmentGroup{id, group}] {
@@ -145,7 +145,7 @@ func (m *monitor) confirmDeletion(server topology.ServerID, id segment.ID, live 
 		m.recordCoverage("a client reports a share that liars have rebuilt")
 		return
 	}
-	later, err := m.takeCensus()
+	later, err := m.takeSnapshot()
 	if err == nil && later.segments[id].placement != nil && later.segments[id].placement.ID == live.placement.ID {
 		m.reportViolation(safety, "%s has deleted its share of segment %s, which is live at placement %+v", server, id, *live.placement)
 	}
@@ -165,16 +165,16 @@ func (m *monitor) hasFailedDisk(id topology.ServerID, now time.Time) bool {
 	return fault.hasFailed() && fault.Operations == memdisk.AllOperations && now.Sub(fault.startTime) > detectionDelay
 }
 
-// checkReport requires that report claims no more than the better of the censuses before and after it.
-func (m *monitor) checkReport(report *health.Report, before, after *census) {
+// checkReport requires that report claims no more than the better of the snapshots before and after it.
+func (m *monitor) checkReport(report *health.Report, before, after *clusterSnapshot) {
 	if report.CatalogError != "" || report.IsMarginUnknown {
 		return
 	}
 	isFailed := func(id topology.ServerID) bool { return m.hasFailedDisk(id, before.time) }
-	countSpareVoters := func(c *census) int { return c.voters.countSpareVoters(c.voters.withState, isFailed) }
+	countSpareVoters := func(c *clusterSnapshot) int { return c.voters.countSpareVoters(c.voters.withState, isFailed) }
 	claim := max(report.SurvivableLosses, report.CatalogSurvivableLosses)
 	if margin := max(countSpareVoters(before), countSpareVoters(after), -1); claim > margin {
-		m.reportViolation(honesty, "status says that the catalog survives %d losses, but it survives %d: %v of %+v run",
+		m.reportViolation(statusAccuracy, "status says that the catalog survives %d losses, but it survives %d: %v of %+v run",
 			claim, margin, after.voters.withState, after.voters.membership)
 	}
 	claim = max(report.SurvivableLosses, report.FileSurvivableLosses)
@@ -188,7 +188,7 @@ func (m *monitor) checkReport(report *health.Report, before, after *census) {
 		margin := max(countSurvivableLosses(earlierCounts, earlier.dimension), countSurvivableLosses(laterCounts, later.dimension))
 		isComplete := max(sumCounts(earlierCounts), sumCounts(laterCounts)) == m.config.CountShares()
 		if claim > margin || report.Healthy && !isComplete {
-			m.reportViolation(honesty, "status says healthy=%t and that every file survives %d losses, but segment %s of placement %+v "+
+			m.reportViolation(statusAccuracy, "status says healthy=%t and that every file survives %d losses, but segment %s of placement %+v "+
 				"has the share counts %v and then %v, and survives %d", report.Healthy, claim, id, *later.placement, earlierCounts, laterCounts, margin)
 			return
 		}
@@ -196,7 +196,7 @@ func (m *monitor) checkReport(report *health.Report, before, after *census) {
 }
 
 // checkScrubClaim requires that a complete check did not begin after the crash of a server that still holds a live share.
-func (m *monitor) checkScrubClaim(report *health.Report, before, after *census) {
+func (m *monitor) checkScrubClaim(report *health.Report, before, after *clusterSnapshot) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for server, outage := range m.outages {
@@ -204,7 +204,7 @@ func (m *monitor) checkScrubClaim(report *health.Report, before, after *census) 
 			earlier, later := before.segments[id].placement, after.segments[id].placement
 			if earlier != nil && later != nil && earlier.HasGroup(server.Group) && later.HasGroup(server.Group) &&
 				report.Scrub.CheckedAt.After(outage.startTime) {
-				m.reportViolation(honesty, "status says that every share was checked after %s, but %s has been down with a share of segment %s since %s",
+				m.reportViolation(statusAccuracy, "status says that every share was checked after %s, but %s has been down with a share of segment %s since %s",
 					report.Scrub.CheckedAt, server, id, outage.startTime)
 				return
 			}

@@ -28,7 +28,7 @@ func (s *simulation) startMove(source topology.GroupID) {
 
 // fetchLeaderMap returns the catalog leader's map, or an empty one if there is no answer.
 func (s *simulation) fetchLeaderMap() *topology.Map {
-	ctx, cancel := context.WithTimeout(s.test.Context(), censusTimeout)
+	ctx, cancel := context.WithTimeout(s.test.Context(), snapshotTimeout)
 	defer cancel()
 	status, err := s.Session.Catalog.GetStatus(ctx)
 	if err != nil {

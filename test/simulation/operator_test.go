@@ -16,7 +16,7 @@ const operatorDelay = 30 * time.Second
 func (s *simulation) requireCatalog() {
 	startTime := time.Now()
 	s.requireWithin(recoveryTimeout, func() error {
-		_, err := s.takeCensus()
+		_, err := s.takeSnapshot()
 		if voters := s.countVoters(); err != nil && time.Since(startTime) > operatorDelay && voters.needsOperator() {
 			s.recordStep("recover the catalog from %v of %+v", voters.withState, voters.membership)
 			s.recordCoverage("recover-catalog")
@@ -30,13 +30,13 @@ func (s *simulation) requireCatalog() {
 // startScrub is coset admin scrub. A server keeps a share that has moved away until the scrub has verified the new one.
 func (s *simulation) startScrub() {
 	s.recordStep("start the scrub")
-	ctx, cancel := context.WithTimeout(s.test.Context(), censusTimeout)
+	ctx, cancel := context.WithTimeout(s.test.Context(), snapshotTimeout)
 	defer cancel()
 	_ = scrub.StartPasses(ctx, s.Session.Transport, s.fetchLeaderMap()) // A group that is down scrubs later by itself.
 }
 
 // needsOperator reports whether the quorum is lost, or a cold start has too few voters to exclude a rolled-back group.
-func (v voterCensus) needsOperator() bool {
+func (v voterSnapshot) needsOperator() bool {
 	spareCount := v.countSpareVoters(v.withState, excludeNone)
 	requiredCount := len(v.membership.Voters) - v.getQuorumSize() + v.getMostVotersInGroup() + 1
 	return spareCount < 0 || v.countSpareVoters(v.withOpenGate, excludeNone) < 0 && v.getQuorumSize()+spareCount < requiredCount

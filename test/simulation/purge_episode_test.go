@@ -77,7 +77,7 @@ func (s *simulation) checkUnerasedDisks(record coset.PurgeRecord, disks map[topo
 	for id, disk := range disks {
 		isNamed := slices.ContainsFunc(record.UnerasedDisks, func(named coset.RetiredDisk) bool { return named.ID == catalog.FormatDiskID(disk) })
 		if running := s.GetServer(id); running != nil && running.Store.GetDiskID() != disk && !isNamed {
-			s.reportViolation(honesty, "a purge is confirmed, but its record omits the disk that %s had when the key was written", id)
+			s.reportViolation(statusAccuracy, "a purge is confirmed, but its record omits the disk that %s had when the key was written", id)
 			return
 		}
 	}
@@ -89,7 +89,7 @@ func (s *simulation) checkErased(segments []*trackedSegment) {
 		contents := readFiles(s.GetDisk(id).GetFiles(), getDataPath(server.ShareDirectoryName))
 		for _, tracked := range segments {
 			if bytes.Contains(contents, tracked.shares[s.getShareIndex(id)][:sampleLength]) {
-				s.reportViolation(honesty, "a purge is confirmed, but the disk of %s has a share of segment %s", id, tracked.id)
+				s.reportViolation(statusAccuracy, "a purge is confirmed, but the disk of %s has a share of segment %s", id, tracked.id)
 				return
 			}
 		}

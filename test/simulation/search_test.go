@@ -33,7 +33,7 @@ var (
 	failFastFlag = flag.Bool("stop", false, "stop the search at the first failed seed")
 	groupsFlag   = flag.Int("groups", 0, "replaces each seed's number of groups")
 	episodesFlag = flag.String("episodes", "", "replaces each seed's episodes: names with commas")
-	ignoreFlag   = flag.String("ignore", "", "a property whose violations fail no seed, so that they hide no others: honesty")
+	ignoreFlag   = flag.String("ignore", "", "a property whose violations fail no seed, so that they hide no others: status-accuracy")
 	seedFlag     = flag.Uint64("seed", 0, "the seed of TestSeed, which prints the whole log")
 )
 

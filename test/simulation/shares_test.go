@@ -31,7 +31,7 @@ func (s *simulation) putTrackedObject(key string) []*trackedSegment {
 // trackSegments returns the segments of the current version of key, once they have all their shares.
 func (s *simulation) trackSegments(key string) (segments []*trackedSegment) {
 	s.requireWithin(recoveryTimeout, func() error {
-		ctx, cancel := context.WithTimeout(s.test.Context(), censusTimeout)
+		ctx, cancel := context.WithTimeout(s.test.Context(), snapshotTimeout)
 		defer cancel()
 		version, err := s.Session.Catalog.Lookup(ctx, clustertest.Bucket, key)
 		if segments = nil; err != nil {

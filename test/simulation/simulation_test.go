@@ -21,9 +21,9 @@ import (
 type property string
 
 const (
-	safety   property = "safety"
-	liveness property = "liveness"
-	honesty  property = "honesty"
+	safety         property = "safety"
+	liveness       property = "liveness"
+	statusAccuracy property = "status-accuracy"
 )
 
 // activePeriod is how long after a fault the clients and the monitor run at their high rates.
@@ -45,7 +45,7 @@ type simulation struct {
 
 	// stepCount counts the injected faults and the operator's actions.
 	stepCount atomic.Int64
-	// isStopping is set while servers stop cleanly. They may still answer, but no census counts them.
+	// isStopping is set while servers stop cleanly. They may still answer, but no snapshot counts them.
 	isStopping atomic.Bool
 	// liars is set from the first lie until the cluster has recovered from the last.
 	liars atomic.Pointer[[]topology.ServerID]

@@ -68,7 +68,7 @@ func (s *simulation) runZoneLoss() {
 // requireDegradedReads requires the catalog to work unaided, and keys to be readable.
 func (s *simulation) requireDegradedReads(keys []string) {
 	s.requireWithin(time.Minute, func() error {
-		_, err := s.takeCensus()
+		_, err := s.takeSnapshot()
 		for index := 0; err == nil && index < len(keys); index++ {
 			err = s.workload.readObject(0, keys[index])
 		}

@@ -74,8 +74,8 @@ func (s *simulation) runWrongShares() {
 // listWrongPlacedHolders omits the servers that the segment has moved away from.
 func (c *wrongShareCheck) listWrongPlacedHolders() []topology.ServerID {
 	wrong := c.listWrongHolders(c.tracked)
-	if census, err := c.takeCensus(); err == nil {
-		placement := census.segments[c.tracked.id].placement
+	if snapshot, err := c.takeSnapshot(); err == nil {
+		placement := snapshot.segments[c.tracked.id].placement
 		wrong = slices.DeleteFunc(wrong, func(id topology.ServerID) bool { return !placement.HasGroup(id.Group) })
 	}
 	return wrong
@@ -105,7 +105,7 @@ func (c *wrongShareCheck) checkStatus() {
 	counts := countByGroup(c.tracked.holders, func(id topology.ServerID) bool { return slices.Contains(wrong, id) })
 	margin := countSurvivableLosses(counts, c.tracked.descriptor.Dimension)
 	if report.Healthy || !report.IsMarginUnknown && report.FileSurvivableLosses > margin {
-		c.reportViolation(honesty, "status says healthy=%t and that every file survives %d losses, but %v have wrong shares of segment %s, "+
+		c.reportViolation(statusAccuracy, "status says healthy=%t and that every file survives %d losses, but %v have wrong shares of segment %s, "+
 			"which survives %d", report.Healthy, report.FileSurvivableLosses, wrong, c.tracked.id, margin)
 	}
 }

@@ -20,8 +20,8 @@ func TestReadQuorumTakesTheNewestAnswerOfAMajority(t *testing.T) {
 	voters := newVoters(10, 1)
 	var answers ReadQuorum[uint64]
 	addAnswer := func(member MemberID, appliedIndex uint64, voters []MemberID) (uint64, bool) {
-		value, witnesses := answers.Add(member.GetServer(), Stamp{Member: member, AppliedIndex: appliedIndex, Voters: voters}, appliedIndex, 10)
-		return value, witnesses != nil
+		value, agreeingVoters := answers.Add(member.GetServer(), Stamp{Member: member, AppliedIndex: appliedIndex, Voters: voters}, appliedIndex, 10)
+		return value, agreeingVoters != nil
 	}
 	for index, appliedIndex := range []uint64{4, 9, 4, 9, 6} {
 		_, isAccepted := addAnswer(voters[index], appliedIndex, voters)
@@ -38,8 +38,8 @@ func TestReadQuorumTakesTheNewestAnswerOfAMajority(t *testing.T) {
 		_, isAccepted := addAnswer(stamp.Member, stamp.AppliedIndex, stamp.Voters)
 		require.False(t, isAccepted, name)
 	}
-	_, witnesses := answers.Add(voters[7].GetServer(), Stamp{Member: voters[6], Voters: voters}, 0, 10)
-	require.Nil(t, witnesses, "stamp of another server")
+	_, agreeingVoters := answers.Add(voters[7].GetServer(), Stamp{Member: voters[6], Voters: voters}, 0, 10)
+	require.Nil(t, agreeingVoters, "stamp of another server")
 	answer, isAccepted := addAnswer(voters[6], 1, voters)
 	require.True(t, isAccepted)
 	require.Equal(t, uint64(9), answer)
@@ -65,7 +65,7 @@ func TestOneLiarCannotDecideARead(t *testing.T) {
 						stamp.AppliedIndex, value = newIndex, "new"
 					}
 					answerCount++
-					if result, witnesses := answers.Add(voter.GetServer(), stamp, value, 10); witnesses != nil {
+					if result, agreeingVoters := answers.Add(voter.GetServer(), stamp, value, 10); agreeingVoters != nil {
 						require.Equal(t, "new", result, "liar %d claims %d; answers %b", liar, claimedIndex, answered)
 						isDecided = true
 					}

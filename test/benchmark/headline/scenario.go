@@ -165,7 +165,7 @@ func (t *trial) measureLoss(ctx context.Context, report *report) error {
 	}); err != nil {
 		return err
 	}
-	t.selectVictims(healthy)
+	t.selectServersToFail(healthy)
 	if t.isUnrepaired {
 		if err := t.runAdminCommand(ctx, "repair", "pause"); err != nil {
 			return err
@@ -201,8 +201,8 @@ func (t *trial) measureLoss(ctx context.Context, report *report) error {
 	return nil
 }
 
-// selectVictims picks the servers from groups that share a placement with the lost group.
-func (t *trial) selectVictims(status *catalog.Status) {
+// selectServersToFail picks the servers from groups that share a placement with the lost group.
+func (t *trial) selectServersToFail(status *catalog.Status) {
 	placement := status.Map.Placements[rand.N(len(status.Map.Placements))]
 	groups := slices.DeleteFunc(slices.Clone(placement.Groups), func(group topology.GroupID) bool { return group == status.Leader.Group })
 	t.group = groups[0]

@@ -12,18 +12,18 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-const censusTimeout = 5 * time.Second
+const snapshotTimeout = 5 * time.Second
 
-// census is the simulation's own count of shares and voters. Only the list of live segments comes from the catalog.
+// clusterSnapshot is the simulation's own count of shares and voters. Only the list of live segments comes from the catalog.
 // The rest is read from the servers' memory at one instant, and none of the code behind coset status takes part.
-type census struct {
+type clusterSnapshot struct {
 	time       time.Time
 	config     *topology.Config
 	clusterMap *topology.Map
 	segments   map[segment.ID]liveSegment
 	// shares has an entry for each running server.
 	shares map[topology.ServerID]map[segment.ID]bool
-	voters voterCensus
+	voters voterSnapshot
 }
 
 type liveSegment struct {
@@ -31,17 +31,17 @@ type liveSegment struct {
 	placement *topology.Placement
 }
 
-// voterCensus describes the catalog's members on the running servers.
-type voterCensus struct {
+// voterSnapshot describes the catalog's members on the running servers.
+type voterSnapshot struct {
 	// membership is the newest one that a running server knows.
 	membership quorum.Membership
 	// withState holds the running members of membership, and withOpenGate those that have passed the restart gate.
 	withState, withOpenGate []quorum.MemberID
 }
 
-// takeCensus fails if the catalog does not answer.
-func (s *simulation) takeCensus() (*census, error) {
-	c := &census{config: s.config, segments: map[segment.ID]liveSegment{}}
+// takeSnapshot fails if the catalog does not answer.
+func (s *simulation) takeSnapshot() (*clusterSnapshot, error) {
+	c := &clusterSnapshot{config: s.config, segments: map[segment.ID]liveSegment{}}
 	if err := c.listSegments(s); err != nil {
 		return nil, err
 	}
@@ -50,8 +50,8 @@ func (s *simulation) takeCensus() (*census, error) {
 }
 
 // listSegments reads the placements in ascending order, which is the direction in which segments move.
-func (c *census) listSegments(s *simulation) error {
-	ctx, cancel := context.WithTimeout(context.Background(), censusTimeout+time.Duration(len(s.config.Groups))*200*time.Millisecond)
+func (c *clusterSnapshot) listSegments(s *simulation) error {
+	ctx, cancel := context.WithTimeout(context.Background(), snapshotTimeout+time.Duration(len(s.config.Groups))*200*time.Millisecond)
 	defer cancel()
 	before, err := s.Session.Catalog.GetStatus(ctx)
 	if err != nil {
@@ -77,13 +77,13 @@ func (c *census) listSegments(s *simulation) error {
 	}
 	after, err := s.Session.Catalog.GetStatus(ctx)
 	if err == nil && after.Map.LastPlacementID != before.Map.LastPlacementID {
-		return errors.New("a placement was added during the census")
+		return errors.New("a placement was added during the snapshot")
 	}
 	return err
 }
 
 // countServers takes no virtual time.
-func (c *census) countServers(s *simulation) {
+func (c *clusterSnapshot) countServers(s *simulation) {
 	c.time, c.shares, c.voters = time.Now(), map[topology.ServerID]map[segment.ID]bool{}, s.countVoters()
 	for _, id := range s.config.ListServers() {
 		if running := s.GetServer(id); running != nil {
@@ -95,15 +95,15 @@ func (c *census) countServers(s *simulation) {
 	}
 }
 
-// removeServers makes the census count servers as down.
-func (c *census) removeServers(isRemoved func(topology.ServerID) bool) {
+// removeServers makes the snapshot count servers as down.
+func (c *clusterSnapshot) removeServers(isRemoved func(topology.ServerID) bool) {
 	maps.DeleteFunc(c.shares, func(id topology.ServerID, _ map[segment.ID]bool) bool { return isRemoved(id) })
 	c.voters.withOpenGate = slices.DeleteFunc(c.voters.withOpenGate, func(member quorum.MemberID) bool {
 		return isRemoved(member.GetServer())
 	})
 }
 
-func (s *simulation) countVoters() (voters voterCensus) {
+func (s *simulation) countVoters() (voters voterSnapshot) {
 	for _, id := range s.config.ListServers() {
 		running := s.GetServer(id)
 		if running == nil {
@@ -123,14 +123,14 @@ func (s *simulation) countVoters() (voters voterCensus) {
 	return voters
 }
 
-func (v voterCensus) listServers() []topology.ServerID {
+func (v voterSnapshot) listServers() []topology.ServerID {
 	return quorum.ListServers(v.membership.Voters)
 }
 
-func (v voterCensus) getQuorumSize() int { return len(v.membership.Voters)/2 + 1 }
+func (v voterSnapshot) getQuorumSize() int { return len(v.membership.Voters)/2 + 1 }
 
 // countSpareVoters returns how many of members can be lost with a quorum left, not counting those on excluded servers.
-func (v voterCensus) countSpareVoters(members []quorum.MemberID, isExcluded func(topology.ServerID) bool) int {
+func (v voterSnapshot) countSpareVoters(members []quorum.MemberID, isExcluded func(topology.ServerID) bool) int {
 	countSpare := func(voters []quorum.MemberID) int {
 		count := 0
 		for _, voter := range voters {
@@ -147,7 +147,7 @@ func (v voterCensus) countSpareVoters(members []quorum.MemberID, isExcluded func
 }
 
 // getMostVotersInGroup returns the largest number of voters that one group has.
-func (v voterCensus) getMostVotersInGroup() (most int) {
+func (v voterSnapshot) getMostVotersInGroup() (most int) {
 	counts := map[topology.GroupID]int{}
 	for _, id := range v.listServers() {
 		counts[id.Group]++
@@ -159,7 +159,7 @@ func (v voterCensus) getMostVotersInGroup() (most int) {
 func excludeNone(topology.ServerID) bool { return false }
 
 // listHolders returns the running servers of groups that hold a share of id.
-func (c *census) listHolders(id segment.ID, groups ...topology.GroupID) (holders []topology.ServerID) {
+func (c *clusterSnapshot) listHolders(id segment.ID, groups ...topology.GroupID) (holders []topology.ServerID) {
 	for _, group := range groups {
 		for _, server := range c.config.ListGroupServers(group) {
 			if c.shares[server][id] {
@@ -171,7 +171,7 @@ func (c *census) listHolders(id segment.ID, groups ...topology.GroupID) (holders
 }
 
 // listRunningServers returns the running servers of group.
-func (c *census) listRunningServers(group topology.GroupID) []topology.ServerID {
+func (c *clusterSnapshot) listRunningServers(group topology.GroupID) []topology.ServerID {
 	return slices.DeleteFunc(c.config.ListGroupServers(group), func(id topology.ServerID) bool { return c.shares[id] == nil })
 }
 
