@@ -115,3 +115,55 @@ where a run is named.
 | Repair behind a bulk transfer | It again yields within 0.5 s and stays below 4.8% of the link. It takes 0.1% until it is late, so the old lower bound of 3.2% is gone |
 | A disk whose reads a step delays | Weaker: repair takes 17% of its time, and the limit is 18% instead of 10.5% |
 | The bytes of a signed read | Weaker for a small file, which fetches 57 shares. A large one has the bound of 54 |
+
+# Third review: from ebac7df to 451f395
+
+A model that did not write the changes read every removed or altered line of a test, and every added skip.
+
+## Weaker, and restored
+
+| Test | What was lost | Runs after the restoration |
+|---|---|---|
+| `TestVotersRefuseACallerThatFollowsALaterCatalog` | The error category of all five calls, although only the mutation can have an unknown outcome | 20 of 20 pass |
+| `TestThreeCoordinatedHoldersLoseNoFile` | That no share is wrong one minute after the correction. It polled instead | 5 of 5 |
+| `TestCompactionCountsHolesAfterARestart` | Zeros after the last record. The other test of that case uses a file system without holes | 20 of 20 |
+
+## The throttle's link model over many seeds
+
+The model was rewritten and got a third random stream, after which borderline cases passed. It is deterministic, so its tests are not flaky.
+But at 451f395 several bounds hold only for most seeds. No median violates a bound.
+
+| Case | Bound | Median | Worst | Failing seeds |
+|---|---|---|---|---|
+| p99 ratio, a queue for each of 8 hosts | below 1.5 | 1.48 | 1.54 | 16 of 100; 0 of 20 when run ten times as long |
+| The same, 30 hosts | below 1.5 | 1.35 | 1.44 | 0 of 100 |
+| p99 ratio, one queue, 300 Mbit/s, readers at 30%, 4 zones | below 1.3 | 1.24 | 1.43 | 11 of 100; 1 to 4 in six other cases |
+| Utilization, 300 Mbit/s, readers at 30%, 1 zone | above 0.7 | 0.73 | 0.65 | 11 of 100; 9 at 100 Mbit/s |
+| The smaller of two zones' shares over the larger | above 0.5 | 0.66 | 0.24 | 8 of 30 |
+| Utilization 2 s after a bulk transfer | above 0.8 | 0.83 | 0.69 | 8 of 30 |
+| Utilization with jitter, worst of 6 cases | above 0.9 | 0.97 | 0.70 | 2 of 30 |
+
+The idle link, the yielding to a bulk transfer, the urgent share and the cases at 10 Gbit/s hold for all of 30 seeds.
+
+## Weaker, and not restored
+
+| Test | Change |
+|---|---|
+| `TestOpenEndedRangeNeitherCrawlsNorWastes` | Its bound returned from 5/4 to the 4/3 of dafce1d, because the client [misses 5/4](delay-controller.md#an-open-ended-range-on-a-slow-link) |
+| `TestQueueOfOneHostStaysShort`, `TestRequestPassesOneWhoseHostHasItsShare` | Deleted with the hosts' windows. The link model no longer shows that a host with a slow uplink leaves the link to the others |
+| The simulation's check of deletions | Once servers have lied, it accepts the quarantine of an unverified share that a client has reported. It does not check that the share was wrong |
+
+## As strict, or explained by a required change
+
+| Change | Verdict |
+|---|---|
+| The command line's, the repair jobs', the write token's and the lying catalog's tests in virtual time | As strict. Every case and assertion remains |
+| `make test` runs only the short tests | `.ci/run` runs `make test-all`, which is the former `make test` |
+| The cases of the rate ceiling and of the adaptive core limit | Deleted with their code. The fixed limit is tested with clients, without them, and for an urgent job |
+| `TestLies` counts shares instead of waiting for health | Required: a finding of the scrub keeps the cluster unhealthy. Reads from the rebuilt zone must still succeed |
+| The scrub's ledger has no disputes; the collector compares a moved share | Stricter. A share whose successor is missing now stays |
+| `waitUntilComplete` in `test/liars` | Stricter. It exempts the outvoted servers instead of all |
+| The store's tests replace only unverified shares | Required: the store refuses to replace a verified one |
+| `TestConcurrentConditionalCompletion` | As strict. The request that must time out keeps its 3 s |
+| The audit's explanation of masks | As strict. A relay's message must equal the sum of the words that it has |
+| `TestFetchDoesNotWaitForEachPausedServer`, `TestSearchIsBoundedOnRandomWord` | As strict: 3 rounds, and exact counts |
