@@ -37,6 +37,9 @@ func TestScrubRevealsNothing(t *testing.T) {
 }
 
 func TestControlMaskNotDrawnForItsCheck(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts 75 servers")
+	}
 	c := startFleet(t, identitytest.NewConfig(5), nil).newEncodedCampaign(12)
 	plan := c.drawScrubPlan(&adversary{})
 	require.NoError(t, c.runJob(t.Context(), newJob(plan, c.batch)))
@@ -50,6 +53,9 @@ func TestControlMaskNotDrawnForItsCheck(t *testing.T) {
 // TestControlChallengeChosenByCoordinator removes the rule that ties masks to one challenge, by rewriting the run ID of each
 // message as it arrives. The coordinator then commits to two nonces, and gives zone 0 another challenge than the other zones.
 func TestControlChallengeChosenByCoordinator(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts 75 servers")
+	}
 	c := startFleet(t, identitytest.NewConfig(5), nil).newEncodedCampaign(12)
 	coordinator := c.getServer(1, 0)
 	c.addAdversaries(&adversary{name: "coordinator", servers: []topology.ServerID{coordinator}})

@@ -37,6 +37,9 @@ func recoverCatalog(t *testing.T, cluster *clustertest.Cluster, isConfirmed bool
 func TestWriteAfterAZoneLossSurvivesAGroupPlusTwoVoters(t *testing.T) {
 	for name, groupCount := range map[string]int{"5 groups": 5, "10 groups": 10} {
 		t.Run(name, func(t *testing.T) {
+			if testing.Short() && groupCount > 5 {
+				t.Skip("starts 150 servers")
+			}
 			t.Parallel()
 			clustertest.Run(t, clustertest.Options{GroupCount: groupCount}, func(t *testing.T, cluster *clustertest.Cluster) {
 				client := clienttest.Open(t, cluster, coset.Options{})

@@ -239,6 +239,7 @@ func TestLocallyRepairedSharesAreCheckedFirst(t *testing.T) {
 }
 
 func TestFramedHolderKeepsItsShares(t *testing.T) {
+	skipIfShort(t)
 	runFixture(t, selectCode, func(f *fixture) {
 		for _, dealer := range f.config.ListServers() {
 			if dealer.Group >= 5 {
