@@ -13,12 +13,17 @@ import (
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/provision"
+	"github.com/tinmoor/coset/internal/repair/scrub"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // settlingAllowance extends the timeout of a move: the catalog gives a group placements
 // or voters only after it has been up for as much as a minute.
 const settlingAllowance = time.Minute
+
+// verificationInterval is the time without progress after which a drain asks the servers to verify their unverified shares.
+// A source keeps its share until its successor's is verified, which the scrub otherwise defers for longer than a drain's timeout.
+const verificationInterval = 10 * time.Second
 
 // BeginDrain starts to move the placements and voters of one group to the other groups of its zone.
 // It refuses if those groups lack the space or the servers, unless the drain has already begun.
@@ -74,9 +79,16 @@ func (s *clusterState) listReceivers(source topology.GroupID) (receivers []topol
 // WaitForDrain waits until the group is in no placement and has no voter, and its servers have erased their moved shares.
 func (o *Operator) WaitForDrain(ctx context.Context, group topology.GroupID) error {
 	var unchecked []topology.ServerID
+	lastRemainder, verifyAt := "", time.Time{}
 	err := o.waitForMoves(ctx, func(state *clusterState) (remainder string) {
 		if remainder = state.describeDrain(group); remainder == "" {
 			remainder, unchecked = o.describeKeptShares(ctx, state, group)
+			if remainder != lastRemainder {
+				lastRemainder, verifyAt = remainder, time.Now().Add(verificationInterval)
+			} else if remainder != "" && time.Now().After(verifyAt) {
+				_ = scrub.RecheckFindings(ctx, o.Session.Transport, state.Map) // The next call repeats a failed one.
+				verifyAt = time.Now().Add(verificationInterval)
+			}
 		}
 		return remainder
 	})
