@@ -67,6 +67,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [Repair as a scavenger](repair-throttle.md)
 - [A throttle that yields only to its own delay](delay-controller.md)
 - [Repair on a link with a queue for each host](fair-links.md)
+- [Repair on a link that readers keep busy](busy-links.md)
 - [Verifying repairs: the codeword check](codeword-check.md)
 - [The scrub reports, and a client decides](scrub-findings.md)
 - [When the source of a move erases its share](moved-shares.md)

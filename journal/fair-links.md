@@ -56,8 +56,8 @@ The 40 machines, with 17 GB of files. Each row is one run with the three faults 
 | **An eighth of the cores (kept)** | None | 1.19 | 75 s |
 
 The links carried 5 MB/s on average at an eighth and 10 at a quarter, so it is the bursts that overflow a host's queue. An even limit on each host's CPU time is the only thing here that
-bounds them. It meets the ratio at about a third of the target of 45 MB/s, and half the rate of dafce1d, whose p99 in the rebuild was 127 ms against 71 now. It also slows a shared host whose links are
-not limited. Tinmoor has no such hosts, and the adaptive limit was 125 lines.
+bounds them. It meets the ratio at an estimated 10 to 12 MB/s (about 0.7 GB in 65 s). The target is 45 MB/s, and dafce1d reached 30, with a p99 in the rebuild of 127 ms against 71 now. It also slows a shared host whose links are
+not limited. Tinmoor has no such hosts.
 
 Two runs on 20 machines of 2 cores taught nothing about links: the hosts lacked CPU time, and 20 groups with the trunk guarantee leave 14 dealers, so each pad costs 7 words.
 
