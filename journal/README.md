@@ -92,6 +92,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [The simulation](simulation.md)
 - [The independent promise check](promise-check.md)
 - [Thirteenth promise check: the index, the deletion queue, the lineage and the upgrade](promise-check-2.md)
+- [Fourteenth promise check: grouped writes, kept shares, the gateway and full disks](promise-check-3.md)
 - [Review of changed tests](test-review.md)
 
 ## Measurements
