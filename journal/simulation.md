@@ -84,8 +84,9 @@ New defects, both in code that was written to fix the above:
 | 911ed63 | 1,998 passed. Seeds 1052 and 1220 stopped on a fault of the testbed, which e2040e9 fixed. |
 | 671237f, 9cc7eef | All 2,000 passed on each. |
 | d7ab7e8 with the generator of 2ce0eeb, the first run with liars, recoveries and claims | 1,972 passed, 19 failed, and 9 had not ended when the machines were released. A seed took 53 CPU-seconds on average. |
+| 3b6945e | 1,999 passed. In seed 1571 a segment died and lost a share between the checker's listing and its count of shares. The checker now asks whether such a segment is dead, and the replayed seed passes. |
 
-The 19 failures had five causes:
+The 19 failures of d7ab7e8 had five causes:
 
 | Seeds | Cause | Fix |
 |---|---|---|

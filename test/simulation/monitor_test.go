@@ -151,6 +151,17 @@ func (m *monitor) confirmDeletion(server topology.ServerID, id segment.ID, live 
 	}
 }
 
+// isBeingErased reports whether id has lost a share between the snapshots and is now dead. It then died between the listing and the count of after.
+func (m *monitor) isBeingErased(id segment.ID, before, after *clusterSnapshot) bool {
+	if !slices.ContainsFunc(before.listHolders(id, after.segments[id].placement.Groups...), func(server topology.ServerID) bool {
+		return after.shares[server] != nil && !after.shares[server][id]
+	}) {
+		return false
+	}
+	current, err := m.takeSnapshot()
+	return err == nil && current.segments[id].placement == nil
+}
+
 // hasQuarantinedWrongShare reports whether server has set aside an unverified share of id, which a client has found wrong.
 func (m *monitor) hasQuarantinedWrongShare(server topology.ServerID, id segment.ID) bool {
 	running := m.GetServer(server)
@@ -187,7 +198,7 @@ func (m *monitor) checkReport(report *health.Report, before, after *clusterSnaps
 		laterCounts := countByGroup(after.listHolders(id, later.placement.Groups...), isFailed)
 		margin := max(countSurvivableLosses(earlierCounts, earlier.dimension), countSurvivableLosses(laterCounts, later.dimension))
 		isComplete := max(sumCounts(earlierCounts), sumCounts(laterCounts)) == m.config.CountShares()
-		if claim > margin || report.Healthy && !isComplete {
+		if (claim > margin || report.Healthy && !isComplete) && !m.isBeingErased(id, before, after) {
 			m.reportViolation(statusAccuracy, "status says healthy=%t and that every file survives %d losses, but segment %s of placement %+v "+
 				"has the share counts %v and then %v, and survives %d", report.Healthy, claim, id, *later.placement, earlierCounts, laterCounts, margin)
 			return
