@@ -199,7 +199,8 @@ func TestCompletePassHasFoundAllBitRot(t *testing.T) {
 
 func TestPassObeysRepairLimitAndEndsUnderWrites(t *testing.T) {
 	skipIfShort(t)
-	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
+	// With several placements, the durations would depend on which of them the writes draw.
+	runFixtureWithGroups(t, 5, selectCode, false, func(f *fixture) {
 		// A pass that followed the writes would fall further behind with each step.
 		bytesPerSecond := f.entries[0].ShareLength / 4
 		require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{BytesPerSecond: bytesPerSecond}))
