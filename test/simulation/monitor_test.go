@@ -198,7 +198,15 @@ func (m *monitor) checkReport(report *health.Report, before, after *clusterSnaps
 		laterCounts := countByGroup(after.listHolders(id, later.placement.Groups...), isFailed)
 		margin := max(countSurvivableLosses(earlierCounts, earlier.dimension), countSurvivableLosses(laterCounts, later.dimension))
 		isComplete := max(sumCounts(earlierCounts), sumCounts(laterCounts)) == m.config.CountShares()
-		if (claim > margin || report.Healthy && !isComplete) && !m.isBeingErased(id, before, after) {
+		if (claim > margin || report.Healthy && !isComplete) && m.isBeingErased(id, before, after) {
+			// The erased shares may have existed together with those that were rebuilt meanwhile.
+			holders := slices.Concat(before.listHolders(id, later.placement.Groups...), after.listHolders(id, later.placement.Groups...))
+			slices.SortFunc(holders, topology.ServerID.Compare)
+			counts := countByGroup(slices.Compact(holders), isFailed)
+			margin = max(margin, countSurvivableLosses(counts, later.dimension))
+			isComplete = isComplete || sumCounts(counts) == m.config.CountShares()
+		}
+		if claim > margin || report.Healthy && !isComplete {
 			m.reportViolation(statusAccuracy, "status says healthy=%t and that every file survives %d losses, but segment %s of placement %+v "+
 				"has the share counts %v and then %v, and survives %d", report.Healthy, claim, id, *later.placement, earlierCounts, laterCounts, margin)
 			return
