@@ -151,12 +151,14 @@ audit:
 
 # Upgrades a running cluster of each earlier release, which it builds from the repository's history.
 FIRST_RELEASE := bin/tools/coset-0d2f5db
-PREVIOUS_RELEASE := bin/tools/coset-dafce1d
-$(FIRST_RELEASE) $(PREVIOUS_RELEASE): bin/tools/coset-%:
+SECOND_RELEASE := bin/tools/coset-dafce1d
+THIRD_RELEASE := bin/tools/coset-dea6961
+$(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE): bin/tools/coset-%:
 	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
 		go -C "$$source" build -buildvcs=false -o "$(CURDIR)/$@" ./cmd/coset
 
-earlier-releases: $(FIRST_RELEASE) $(PREVIOUS_RELEASE)
+earlier-releases: $(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE)
 
 upgrade: earlier-releases
-	go test ./test/compatibility -count=1 -timeout 20m -run TestUpgrade -released "$(CURDIR)/$(PREVIOUS_RELEASE)" -first-release "$(CURDIR)/$(FIRST_RELEASE)"
+	go test ./test/compatibility -count=1 -timeout 20m -run TestUpgrade -released "$(CURDIR)/$(SECOND_RELEASE):$(CURDIR)/$(THIRD_RELEASE)" \
+		-first-release "$(CURDIR)/$(FIRST_RELEASE)"

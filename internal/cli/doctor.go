@@ -47,9 +47,9 @@ func newDoctorCommand(flags *sharedFlags) *cobra.Command {
 			} else {
 				printFindings(command.OutOrStdout(), findings)
 				_, notes := report.CheckEncryption()
-				if !cluster.Credentials.GetConfig().IsUpgraded() {
+				if !cluster.Credentials.GetConfig().HasCatalogFormat4() {
 					notes = append(notes, health.Finding{
-						Problem: "the upgrade has not ended, so one server can forge the map and retired disks are not counted",
+						Problem: "the upgrade has not ended, so the protections that need the new catalog format are off",
 						Action:  "finish the steps of docs/upgrading.md",
 					})
 				}

@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/textfile"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 func newFetchLineageCommand(flags *sharedFlags) *cobra.Command {
@@ -20,15 +21,17 @@ func newFetchLineageCommand(flags *sharedFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fetch-lineage [--force] FILE",
 		Short: "Save the catalog's identity and voters, for 'coset cluster set-lineage'",
-		Long: "Save the catalog's identity and voters, for 'coset cluster set-lineage'. The first lineage of an upgraded cluster\n" +
-			"ends the upgrade, so the command then refuses unless every server answers and runs this release.",
+		Long: "Save the catalog's identity and voters, for 'coset cluster set-lineage'. The first lineage after an upgrade\n" +
+			"ends that upgrade, so the command then refuses unless every server answers and runs this release.",
 		Args: cobra.ExactArgs(1),
 		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
 			current, err := recovery.FetchLineage(command.Context(), cluster, isForced)
 			if err != nil {
 				return err
 			}
-			contents, err := json.Marshal(provision.LineageFile{ClusterID: cluster.Credentials.GetConfig().ClusterID, Lineage: *current})
+			contents, err := json.Marshal(provision.LineageFile{
+				ClusterID: cluster.Credentials.GetConfig().ClusterID, Lineage: *current, CatalogFormat: topology.LatestCatalogFormat,
+			})
 			if err != nil {
 				return err
 			}

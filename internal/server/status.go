@@ -7,6 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/buildinfo"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // getHeartbeat and getStatus read memory only, so they answer while the disk blocks.
@@ -38,6 +39,7 @@ func (s *Server) getStatus() *membership.Status {
 		FreeBytes:             space.FreeBytes,
 		TotalBytes:            space.TotalBytes,
 		Version:               buildinfo.GetVersion(),
+		MaxCatalogFormat:      topology.LatestCatalogFormat,
 		ConfigSerial:          s.Credentials.GetConfig().Serial,
 		IsEncrypted:           s.isEncrypted,
 		ScrubbedAt:            s.scrubber.GetScrubTime(),

@@ -45,6 +45,8 @@ type Config struct {
 	// Lineage is the newest one that the CA has been given. The verification of later ones starts at it. It is nil in the
 	// configurations of earlier releases.
 	Lineage *Lineage `cbor:",omitempty"`
+	// CatalogFormat is the format of the catalog that every server reads. It is 0 below format 4; see GetCatalogFormat.
+	CatalogFormat int `cbor:",omitempty"`
 
 	// Authorities holds the DER certificates of the trusted CAs: two during a rotation, otherwise one.
 	Authorities [][]byte
@@ -99,6 +101,7 @@ func NewConfig(groups []Group) *Config {
 	}
 	config.InitialVoters = config.SelectInitialVoters()
 	config.Lineage = NewLineage(InitialCatalogID, 1, config.InitialVoters)
+	config.CatalogFormat = LatestCatalogFormat
 	return config
 }
 

@@ -22,6 +22,10 @@ func (c *Config) CheckSuccessor(next *Config) error {
 		return errcode.New(errcode.Precondition, "configuration %d has an older catalog lineage than configuration %d: it was signed by an earlier release, or %s",
 			next.Serial, c.Serial, staleAuthorityAdvice)
 	}
+	if next.GetCatalogFormat() < c.GetCatalogFormat() {
+		return errcode.New(errcode.Precondition, "configuration %d has an older catalog format than configuration %d: it was signed by an earlier release, or %s",
+			next.Serial, c.Serial, staleAuthorityAdvice)
+	}
 	// Authorities lists the newest CA first, so an unknown one after a known one is older.
 	isOlder := false
 	for _, authority := range next.Authorities {

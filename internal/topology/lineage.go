@@ -16,6 +16,8 @@ const (
 	InitialCatalogID = 1
 	// MaxVoterCount bounds the voters of a lineage.
 	MaxVoterCount = 32
+	// LatestCatalogFormat is the newest format of the catalog that this release reads.
+	LatestCatalogFormat = 4
 )
 
 // Lineage says which catalog is the cluster's, and who its voters are. It is immutable.
@@ -78,9 +80,20 @@ func (l *Lineage) String() string {
 	return fmt.Sprintf("recovery %d, entry %d, voters %v", CountRecoveries(l.Index), l.Index%RecoveryIndexStep, l.Voters)
 }
 
-// IsUpgraded reports whether the configuration has a lineage. Until then servers of an earlier release may run, and no
+// IsUpgraded reports whether the configuration has a lineage. Until then servers of the second release may run, and no
 // stored format may change.
 func (c *Config) IsUpgraded() bool { return c.Lineage != nil }
+
+// GetCatalogFormat returns the newest format of the catalog that every server reads.
+func (c *Config) GetCatalogFormat() int {
+	if !c.IsUpgraded() {
+		return 2
+	}
+	return max(3, c.CatalogFormat)
+}
+
+// HasCatalogFormat4 reports whether the upgrade to this release has ended. Until then servers of the third release may run.
+func (c *Config) HasCatalogFormat4() bool { return c.GetCatalogFormat() >= 4 }
 
 // CountLineageQuorum returns the number of servers that must store a recovery, and answer in a cold start. Two such sets
 // share more servers than one group has.

@@ -76,9 +76,13 @@ func TestFixturesOpen(t *testing.T) {
 			cluster := startFixture(t, path)
 			client, hasPages := openClient(t, cluster), filepath.Base(path) != unsignedFixture
 			checkContents(t, client, hasPages)
-			if current := (release{t, cluster.GetExecutable(), cluster.GetDirectory()}); slices.Contains(fixturesWithoutLineage, filepath.Base(path)) {
-				endUpgrade(current)
-			} else {
+			current := release{t, cluster.GetExecutable(), cluster.GetDirectory()}
+			hasHistory := !slices.Contains(fixturesWithoutLineage, filepath.Base(path))
+			if hasHistory {
+				checkHistory(current)
+			}
+			endUpgrade(current)
+			if hasHistory {
 				checkHistory(current)
 			}
 			// Repair must accept the old shares as helpers.

@@ -23,7 +23,7 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
-var releasedPath = flag.String("released", "", "the binary of the previous release, from which TestUpgrade starts; see make upgrade")
+var releasedPaths = flag.String("released", "", "the binaries of earlier releases, as a path list, from which TestUpgrade starts; see make upgrade")
 
 // release runs one binary on the cluster in directory. In a command line, DIR stands for that directory.
 type release struct {
@@ -154,11 +154,18 @@ func endUpgrade(current release) {
 
 // TestUpgrade follows the steps of docs/upgrading.md, from a cluster that the previous release wrote and that is being written to.
 func TestUpgrade(t *testing.T) {
-	if *releasedPath == "" {
+	if *releasedPaths == "" {
 		t.Skip("needs -released")
 	}
 	t.Parallel()
-	previous, current := release{t, *releasedPath, t.TempDir()}, release{t, devclustertest.BuildExecutable(t), ""}
+	for _, releasedPath := range filepath.SplitList(*releasedPaths) {
+		t.Run(filepath.Base(releasedPath), func(t *testing.T) { checkUpgrade(t, releasedPath) })
+	}
+}
+
+func checkUpgrade(t *testing.T, releasedPath string) {
+	t.Parallel()
+	previous, current := release{t, releasedPath, t.TempDir()}, release{t, devclustertest.BuildExecutable(t), ""}
 	current.directory = previous.directory
 	t.Cleanup(func() { current.requireSuccess("dev kill --dir DIR all") })
 	previous.requireSuccess(fmt.Sprint("dev start --dir DIR --base-port ", devclustertest.ReservePorts(t, 75)), "bucket create --write-once runs",
@@ -237,5 +244,5 @@ func TestUpgrade(t *testing.T) {
 	}
 	require.NoError(t, json.Unmarshal([]byte(current.requireSuccess("status --json")), &status))
 	current.requireSuccess("dev stop --dir DIR " + status.Leader)
-	previous.requireFailure("server --config DIR/servers/"+status.Leader+"/server.toml", "the catalog has format version 3")
+	previous.requireFailure("server --config DIR/servers/"+status.Leader+"/server.toml", "the catalog has format version 4")
 }

@@ -70,6 +70,13 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 			return errcode.New(errcode.Precondition, "%s; run 'coset admin drain %s' before the group is removed", remainder, group.ID)
 		}
 	}
+	for _, server := range next.ListServers() {
+		if details := state.servers[server]; details != nil && next.HasCatalogFormat4() && !current.HasCatalogFormat4() {
+			if err := details.CheckRelease(server); err != nil {
+				return err
+			}
+		}
+	}
 	if isForced {
 		return nil
 	}
@@ -207,7 +214,7 @@ func listConfigChanges(current, next *topology.Config) []string {
 	if current.GetLocalRepairThreshold() != next.GetLocalRepairThreshold() {
 		add("set the local repair threshold to %d", next.GetLocalRepairThreshold())
 	}
-	if next.IsUpgraded() && !current.IsUpgraded() {
+	if next.GetCatalogFormat() > current.GetCatalogFormat() {
 		add("end the upgrade, after which no server can return to the previous release")
 	}
 	if next.Lineage.GetIndex() != current.Lineage.GetIndex() {

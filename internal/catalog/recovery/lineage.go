@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -10,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -22,7 +22,7 @@ const (
 	serverRetryInterval = 250 * time.Millisecond
 )
 
-// FetchLineage returns the lineage of the running catalog, for the CA to sign. A cluster's first one lets its stored
+// FetchLineage returns the lineage of the running catalog, for the CA to sign. The first one after an upgrade lets the stored
 // formats change, so unless isForced, it is refused while any server does not answer as this release does.
 func FetchLineage(ctx context.Context, cluster *session.Session, isForced bool) (*topology.Lineage, error) {
 	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
@@ -33,9 +33,9 @@ func FetchLineage(ctx context.Context, cluster *session.Session, isForced bool) 
 		return nil, err
 	}
 	tracker := cluster.Catalog.GetLineage()
-	answered := tracker.AskAllServers(ctx, cluster.Transport)
-	if !tracker.GetState().Config.IsUpgraded() && !isForced {
-		if err := waitForAllServers(ctx, cluster, answered); err != nil {
+	tracker.AskAllServers(ctx, cluster.Transport)
+	if !tracker.GetState().Config.HasCatalogFormat4() && !isForced {
+		if err := waitForAllServers(ctx, cluster); err != nil {
 			return nil, err
 		}
 	}
@@ -46,19 +46,23 @@ func FetchLineage(ctx context.Context, cluster *session.Session, isForced bool) 
 	return consensus.FetchFirstLineage(ctx, cluster.Transport, clusterMap.Voters)
 }
 
-// waitForAllServers retries the servers that are not in answered until all have answered, for at most serverRetryTimeout.
-func waitForAllServers(ctx context.Context, cluster *session.Session, answered []topology.ServerID) error {
-	ctx, cancel := context.WithTimeout(ctx, serverRetryTimeout)
-	defer cancel()
-	for {
-		missing := slices.DeleteFunc(cluster.Credentials.GetConfig().ListServers(), func(server topology.ServerID) bool { return slices.Contains(answered, server) })
+// waitForAllServers retries the servers until all have answered as this release, for at most serverRetryTimeout.
+func waitForAllServers(ctx context.Context, cluster *session.Session) error {
+	missing := cluster.Credentials.GetConfig().ListServers()
+	for deadline := time.Now().Add(serverRetryTimeout); ; {
+		inspections := membership.InspectServers(ctx, cluster.Transport, missing, serverRetryTimeout)
+		missing = nil
+		for _, inspection := range inspections {
+			if inspection.Err != nil || inspection.Status.CheckRelease(inspection.Server) != nil {
+				missing = append(missing, inspection.Server)
+			}
+		}
 		if len(missing) == 0 {
 			return nil
 		}
-		if wait.Sleep(ctx, serverRetryInterval) != nil {
+		if time.Now().After(deadline) || wait.Sleep(ctx, serverRetryInterval) != nil {
 			return errcode.New(errcode.Precondition, "%s an earlier release, such as %v; upgrade and start every server, or pass --force to accept those that are down",
 				english.Plural(len(missing), "server is down or runs", "servers are down or run"), missing[:min(len(missing), maxListedServerCount)])
 		}
-		answered = append(answered, cluster.Catalog.GetLineage().AskServers(ctx, cluster.Transport, missing, len(missing), nil)...)
 	}
 }

@@ -26,8 +26,6 @@ const (
 	// backlogDelay is the pause between two ticks while due tasks remain. It leaves the state machine
 	// to client commands for part of the time.
 	backlogDelay = 2 * time.Millisecond
-	// previousFormatVersion is the state's format in the previous release.
-	previousFormatVersion = 2
 )
 
 var errLeadershipLost = errors.New("the leadership has ended")
@@ -69,7 +67,7 @@ func (c *controller) run(ctx context.Context) error {
 	if c.service.machine.GetSummary() == nil {
 		initialization.SignedConfig = c.service.options.Credentials.GetSignedConfig()
 	}
-	result, err := c.service.proposeCommand(ctx, &state.Command{Initialize: initialization})
+	result, err := c.service.proposeCommand(ctx, state.NewInitializeCommand(initialization))
 	if err != nil {
 		return err
 	}
@@ -100,10 +98,7 @@ func (c *controller) run(ctx context.Context) error {
 
 // getFormatVersion returns the newest format that every voter can read.
 func (c *controller) getFormatVersion() int {
-	if c.service.options.Credentials.GetConfig().IsUpgraded() {
-		return state.FormatVersion
-	}
-	return previousFormatVersion
+	return c.service.options.Credentials.GetConfig().GetCatalogFormat()
 }
 
 func (c *controller) newInitialization() *state.Initialization {
@@ -140,7 +135,7 @@ func (c *controller) runStep(ctx context.Context) error {
 func (c *controller) planCommands(summary *state.Summary, status *consensus.Status) []*state.Command {
 	var commands []*state.Command
 	if c.formatVersion < c.getFormatVersion() {
-		commands = append(commands, &state.Command{Initialize: c.newInitialization()})
+		commands = append(commands, state.NewInitializeCommand(c.newInitialization()))
 	}
 	if update := c.planServerUpdate(summary.Map, status); update != nil {
 		commands = append(commands, &state.Command{UpdateServers: update})

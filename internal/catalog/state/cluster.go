@@ -49,6 +49,9 @@ func (t *transaction) initializeCluster(initialization *Initialization) error {
 	return nil
 }
 
+// hasFormat4 reports whether no voter of an earlier release applies the command.
+func (t *transaction) hasFormat4() bool { return t.cluster.FormatVersion >= 4 }
+
 // upgradeFormat brings the state, which may just have been restored, to formatVersion.
 func (t *transaction) upgradeFormat(formatVersion int) {
 	if t.cluster.FormatVersion < formatVersion {

@@ -23,6 +23,9 @@ type Command struct {
 	UpdateServers   *ServerUpdate    `cbor:"6,keyasint,omitempty"`
 	ChangePlacement *PlacementChange `cbor:"7,keyasint,omitempty"`
 	UpdateLocations *LocationUpdate  `cbor:"8,keyasint,omitempty"`
+	// InitializeFormat4 replaces Initialize from format 4 on. A voter of an earlier release stops at this unknown
+	// operation, where it would apply the later commands differently.
+	InitializeFormat4 *Initialization `cbor:"9,keyasint,omitempty"`
 }
 
 // Request is a mutation that the leader has validated and authorized.
@@ -47,6 +50,14 @@ type Initialization struct {
 	// FormatVersion is the leader's, or 0 for format 1. The log decides when the state is upgraded, so that a replay
 	// of older entries gives the same records on every release.
 	FormatVersion int `cbor:",omitempty"`
+}
+
+// NewInitializeCommand returns the command that carries initialization.
+func NewInitializeCommand(initialization *Initialization) *Command {
+	if initialization.FormatVersion >= 4 {
+		return &Command{InitializeFormat4: initialization}
+	}
+	return &Command{Initialize: initialization}
 }
 
 // ServerUpdate changes the liveness and disks of some groups, and the voters.

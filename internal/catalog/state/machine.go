@@ -147,6 +147,8 @@ func (t *transaction) executeCommand(command *Command) error {
 	switch {
 	case command.Initialize != nil:
 		return t.initializeCluster(command.Initialize)
+	case command.InitializeFormat4 != nil:
+		return t.initializeCluster(command.InitializeFormat4)
 	case t.cluster == nil:
 		return t.deferRequest(errcode.Unavailable, "the catalog is not initialized")
 	case command.Request != nil:

@@ -10,8 +10,8 @@ import (
 
 // FormatVersion is the version of the keys and records. A catalog of a newer format is refused. Format 2 only adds to
 // format 1: signed descriptors, and the records of unconfirmed segments, kept versions, CORS rules and retired segments.
-// Format 3 adds aliases, the times of replacements and purge markers.
-const FormatVersion = 3
+// Format 3 adds aliases, the times of replacements and purge markers. Format 4 adds what hasFormat4 guards.
+const FormatVersion = topology.LatestCatalogFormat
 
 // clusterRecord is the state that changes rarely.
 type clusterRecord struct {
