@@ -50,12 +50,20 @@ func (i *Issuer) issueBundle(peer identity.Peer, currentKey ed25519.PublicKey) (
 		if publicKey, err = readSigningRequest(i.options.RequestDirectory, peer.Name); err != nil {
 			return nil, err
 		}
+		if !publicKey.Equal(currentKey) {
+			if err := i.refuseRevokedKey(peer.Name, publicKey); err != nil {
+				return nil, err
+			}
+		}
 	} else if publicKey == nil {
 		var key ed25519.PrivateKey
 		if key, files[config.KeyFileName], err = identity.GenerateKey(); err != nil {
 			return nil, err
 		}
 		publicKey = key.Public().(ed25519.PublicKey)
+	}
+	if err := i.retireKey(peer.Name, publicKey); err != nil {
+		return nil, err
 	}
 	lifetime := i.options.Lifetime
 	if lifetime == 0 {

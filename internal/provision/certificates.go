@@ -1,8 +1,6 @@
 package provision
 
 import (
-	"errors"
-
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -22,9 +20,6 @@ func (i *Issuer) EnrolClients(entries []ClientEntry) error {
 		if record, err := i.FindRecord(entry.Name); err == nil && !record.IsRevoked {
 			return errcode.New(errcode.Exists, "client %s is already enrolled; use 'coset cluster renew' or 'coset cluster set-grants', or revoke it first", entry.Name)
 		}
-		if err := i.refuseRevokedKey(entry.Name); err != nil {
-			return err
-		}
 		files, err := i.issueBundle(identity.NewClientPeer(entry.Name, entry.Grants), nil)
 		if err != nil {
 			return err
@@ -34,26 +29,14 @@ func (i *Issuer) EnrolClients(entries []ClientEntry) error {
 	return nil
 }
 
-// refuseRevokedKey returns an error if the signing request for name has the key of
-// its previous certificate. Certificates are public, so that would undo the revocation.
-func (i *Issuer) refuseRevokedKey(name string) error {
-	record, err := i.FindRecord(name)
-	if errors.Is(err, errcode.ErrNotFound) || i.options.RequestDirectory == "" {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	publicKey, err := readSigningRequest(i.options.RequestDirectory, name)
-	if err == nil && publicKey.Equal(record.publicKey) {
-		return errcode.New(errcode.Config, "the signing request of %s has the key of its revoked certificate; delete key.pem on its machine and make a new request", name)
-	}
-	return err
-}
-
 // RenewCertificate issues a new certificate with the same claims. The previous one stays valid until it expires.
 func (i *Issuer) RenewCertificate(record Record) error {
 	if record.IsRevoked {
 		return errcode.New(errcode.Precondition, "%s is revoked; use 'coset cluster enrol' for a client or 'coset cluster replace-server' for a server", record.GetSubject())
+	}
+	// A command that was interrupted after it wrote the record has not signed the revocation that the record implies.
+	if record.MinValidSerial > i.config.Revocations[record.GetSubject()]+1 {
+		i.setRevocation(record.GetSubject(), record.MinValidSerial-1)
 	}
 	_, err := i.issueBundle(record.Peer, record.publicKey)
 	return err
@@ -81,6 +64,9 @@ func (i *Issuer) RevokeCertificates(names []string) error {
 			return err
 		}
 		i.revokeSubject(record.Peer)
+		if err := i.retireKey(name, nil); err != nil {
+			return err
+		}
 	}
 	return nil
 }

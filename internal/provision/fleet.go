@@ -178,9 +178,6 @@ func (i *Issuer) ReplaceServer(entry ServerEntry) error {
 		}
 	}
 	i.revokeSubject(identity.NewServerPeer(entry.ID, entry.Zone))
-	if err := i.refuseRevokedKey(entry.ID.String()); err != nil {
-		return err
-	}
 	_, err := i.issueServerBundle(entry)
 	return err
 }

@@ -3,8 +3,6 @@ package provision
 import (
 	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -17,13 +15,8 @@ import (
 const maxServersPerHost = 2
 
 // checkHosts returns an error if the host of a new server would hold several share indexes, or more than maxServersPerHost servers.
-// A directory that has once accepted shared hosts keeps accepting them.
 func (i *Issuer) checkHosts(added []ServerEntry) error {
 	if i.options.AllowSharedHosts {
-		i.pendingFiles[sharedHostsFileName] = nil
-		return nil
-	}
-	if _, err := os.Stat(filepath.Join(i.directory, sharedHostsFileName)); err == nil {
 		return nil
 	}
 	serversByHost := map[string][]topology.ServerID{}

@@ -48,5 +48,6 @@ func TestFleetChangesDoNotShareHosts(t *testing.T) {
 	require.ErrorContains(t, f.commitChange(provision.Options{}, addGroup), "host host-2-2.example")
 	require.ErrorContains(t, f.commitChange(provision.Options{}, replaceServer), "host host-2-2.example")
 	require.NoError(t, f.commitChange(provision.Options{AllowSharedHosts: true}, addGroup))
-	f.requireChange(replaceServer)
+	require.ErrorContains(t, f.commitChange(provision.Options{}, replaceServer), "host host-2-2.example", "the flag applies to one command")
+	require.NoError(t, f.commitChange(provision.Options{AllowSharedHosts: true}, replaceServer))
 }

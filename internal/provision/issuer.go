@@ -30,7 +30,7 @@ import (
 //	coset-ca-ID-key.pem         each CA's private key
 //	last-serial                 the highest certificate serial used
 //	server-settings.toml        settings copied into every new server.toml
-//	allow-shared-hosts          exists if servers may share hosts
+//	retired-keys/KEY            each public key that was revoked or replaced
 //	issued/KIND/NAME.pem        each subject's newest certificate
 const (
 	// AuthorityDirectoryName is the CA directory inside the output directory of InitCluster.
@@ -40,7 +40,6 @@ const (
 
 	serialFileName         = "last-serial"
 	serverSettingsFileName = "server-settings.toml"
-	sharedHostsFileName    = "allow-shared-hosts"
 	lockFileName           = "lock"
 )
 

@@ -58,6 +58,7 @@ func (i *Issuer) AdoptCertificate(path string) error {
 	}
 	if record.Serial > existing.Serial {
 		i.pendingFiles[getRecordName(record.GetSubject())], i.lastSerial = certificatePEM, max(i.lastSerial, record.Serial)
+		return i.retireKey(record.Name, record.publicKey)
 	}
 	return nil
 }
