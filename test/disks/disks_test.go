@@ -37,10 +37,11 @@ func TestFaultyDiskCountsAsLostAndReturns(t *testing.T) {
 		fault   memdisk.Fault
 		finding string
 	}{
-		"failed":       {memdisk.Fault{Err: syscall.EIO}, "disk failed: g01s00"},
-		"read-only":    {memdisk.Fault{Operations: memdisk.Writes, Err: syscall.EROFS}, "disk failed: g01s00"},
-		"blocked sync": {memdisk.Fault{Operations: memdisk.Syncs, IsBlocked: true}, "slow disk or process: g01s00"},
-		"slow":         {memdisk.Fault{Delay: 300 * time.Millisecond}, "slow disk or process: g01s00"},
+		"failed":        {memdisk.Fault{Err: syscall.EIO}, "disk failed: g01s00"},
+		"read-only":     {memdisk.Fault{Operations: memdisk.Writes, Err: syscall.EROFS}, "disk failed: g01s00"},
+		"no permission": {memdisk.Fault{Err: syscall.EACCES}, "disk failed: g01s00"},
+		"blocked sync":  {memdisk.Fault{Operations: memdisk.Syncs, IsBlocked: true}, "slow disk or process: g01s00"},
+		"slow":          {memdisk.Fault{Delay: 300 * time.Millisecond}, "slow disk or process: g01s00"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -129,7 +129,8 @@ func (r *Report) listOutageFindings() (findings []Finding) {
 		}
 		silent = append(silent, silentMembers...)
 	}
-	findings = appendFinding(findings, "disk failed", failed, "replace or remount the disk and restart the server; repair rebuilds its shares")
+	findings = appendFinding(findings, "disk failed", failed,
+		"correct the named cause; if the disk is at fault, replace or remount it and restart the server, and repair rebuilds its shares")
 	findings = appendFinding(findings, "unreachable after a revocation", revoked,
 		"the revoked machine cannot return: run coset cluster replace-server, or if that is done, check the replacement")
 	action := "start or replace the servers"

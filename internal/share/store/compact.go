@@ -26,7 +26,7 @@ func (s *Store) Compact() error {
 	if space := s.monitor.GetSpace(); space.IsFull || space.FreeBytes < 2*space.ReservedBytes {
 		divisor = lowSpaceDivisor
 	}
-	var errs []error
+	errs := []error{s.adoptReturnedFiles()}
 	for _, log := range s.selectLogs(func(log *logFile) bool {
 		liveBytes := log.counts.RecordBytes
 		return liveBytes == 0 && log.length > 0 || log.length == 0 && !log.isActive || log.needsRewrite || log.isCompactionUnfinished ||

@@ -41,9 +41,9 @@ func (s *Store) DropMissing(ids []segment.ID) error {
 			isChecked[entry.log], err = true, s.checkLogLength(entry.log)
 		}
 		if found && err == nil && entry.fileNumber != 0 {
-			var length int64
-			if length, err = s.getFileLength(s.getFilePath(entry.getFileKey())); err == nil && length < entry.shareLength {
-				s.dropEntry(id, entry, io.ErrUnexpectedEOF)
+			if err = s.checkShareFile(&entry); err != nil && s.isDamage(err) {
+				s.dropEntry(id, entry, err)
+				continue
 			}
 		}
 		if err != nil {
@@ -53,9 +53,18 @@ func (s *Store) DropMissing(ids []segment.ID) error {
 	return nil
 }
 
+// checkShareFile returns io.ErrUnexpectedEOF if the file of a large share is shorter than the share.
+func (s *Store) checkShareFile(share *entry) error {
+	info, err := s.statFile(share.getFileKey())
+	if err == nil && info.Size() < share.shareLength {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
 // getFileLength returns 0 for a file that does not exist or whose inode is damaged.
-func (s *Store) getFileLength(path string) (int64, error) {
-	info, err := s.fs.Stat(path)
+func (s *Store) getFileLength(key fileKey) (int64, error) {
+	info, err := s.statFile(key)
 	switch {
 	case err == nil:
 		return info.Size(), nil
@@ -71,12 +80,16 @@ func (s *Store) checkLogLength(log *logFile) error {
 	s.entryMutex.RLock()
 	expectedLength := log.length
 	s.entryMutex.RUnlock()
-	length, err := s.getFileLength(log.path)
+	length, err := s.getFileLength(fileKey{log: log})
 	if err != nil || length >= expectedLength {
 		return err
 	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	// The log may have returned, and been adopted, since.
+	if length, err = s.getFileLength(fileKey{log: log}); err != nil || length >= expectedLength {
+		return err
+	}
 	// A removed log is still open, and must not receive the rebuilt shares.
 	s.closeLog(log)
 	records, err := s.listRecords(log)
@@ -96,10 +109,11 @@ func (s *Store) checkLogLength(log *logFile) error {
 // only if it cannot tell whether the share is damaged.
 func (s *Store) readIfIntact(share *record, destination []byte) (isIntact bool, err error) {
 	if share.entry.fileNumber != 0 {
-		length, err := s.getFileLength(s.getFilePath(share.entry.getFileKey()))
-		return length >= share.entry.shareLength, err
+		err = s.checkShareFile(&share.entry)
+	} else {
+		err = s.readEntry(share.id, &share.entry, destination, 0)
 	}
-	if err = s.readEntry(share.id, &share.entry, destination, 0); err != nil && s.isDamage(err) {
+	if err != nil && s.isDamage(err) {
 		return false, nil
 	}
 	return err == nil, err
@@ -112,6 +126,7 @@ func (s *Store) dropEntry(id segment.ID, expected entry, cause error) bool {
 	if !s.isCurrent(id, &expected) {
 		return false
 	}
+	s.absent.observeError(expected.getFileKey(), cause) // The file may have returned, and been adopted, since.
 	s.dropRecords([]record{{id, expected}}, cause)
 	return true
 }
@@ -122,6 +137,7 @@ func (s *Store) dropRecords(records []record, cause error) {
 	if len(records) == 0 {
 		return
 	}
+	s.absent.saveRecords(records)
 	err := s.eraseData(listShareData(records))
 	s.damageCount.Add(uint64(len(records)))
 	s.options.Logger.Warn("dropped damaged shares", "count", len(records), "first_segment", records[0].id.String(),

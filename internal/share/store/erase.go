@@ -74,6 +74,7 @@ func (s *Store) CheckErased(ids []segment.ID) error {
 	if err := s.CheckHealth(); err != nil {
 		return err
 	}
+	returnedCount := len(s.listReturnedFiles())
 	// An entry is removed before its bytes, and the mutex is held until those are erased.
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -95,7 +96,7 @@ func (s *Store) CheckErased(ids []segment.ID) error {
 		return errcode.New(errcode.Unavailable, "the server still stores %d of the shares", storedCount)
 	}
 	fileCount := len(s.selectLogs(func(log *logFile) bool { return log.needsRewrite })) + len(s.listUnremovedFiles()) + len(s.unidentified.fileNumbers)
-	if fileCount > 0 {
+	if fileCount += returnedCount; fileCount > 0 {
 		return errcode.New(errcode.Unavailable, "the server has yet to rewrite or remove %d files after damage or a failed write", fileCount)
 	}
 	return s.CheckHealth()
@@ -137,6 +138,7 @@ func (s *Store) eraseData(erased erasedData) error {
 	sealed := s.removeEntries(erased.records)
 	var errs []error
 	for _, key := range erased.files {
+		_, _ = s.statFile(key) // If the file is absent, this has it erased on its return.
 		errs = append(errs, s.removeFile(key))
 	}
 	if len(erased.files) > 0 {
@@ -187,7 +189,10 @@ func (s *Store) takeLogGroup(logs []*logFile) []*logFile {
 
 // removeFile removes and closes a file, which frees its space. An absent file is no error. Compact repeats a failed removal.
 func (s *Store) removeFile(key fileKey) error {
-	err := s.fs.Remove(s.getFilePath(key))
+	var err error
+	if !s.absent.hasFile(key) {
+		err = s.fs.Remove(s.getFilePath(key))
+	}
 	s.files.evictFile(key)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil

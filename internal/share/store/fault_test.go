@@ -21,7 +21,7 @@ import (
 )
 
 func TestUnreadableShareIsDroppedOnlyWhileTheDiskWorks(t *testing.T) {
-	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG, syscall.EILSEQ, syscall.EACCES} {
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG, syscall.EILSEQ} {
 		for failingPath, expected := range map[string]error{
 			"share-": errcode.ErrCorrupt, "log-": errcode.ErrCorrupt, "": errcode.ErrUnavailable,
 		} {

@@ -76,6 +76,7 @@ func (s *Store) acquireFile(key fileKey) (*openFile, error) {
 	}
 	opened, err := s.fs.Open(s.getFilePath(key))
 	if err != nil {
+		s.absent.observeError(key, err)
 		return nil, err
 	}
 	file = &openFile{File: opened, referenceCount: 1}

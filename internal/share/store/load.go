@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/disk"
 )
 
 // backlogPollInterval is the time between two checks of an index that is being rebuilt faster than it compacts.
@@ -22,7 +23,7 @@ func (s *Store) loadShares(listing *directoryListing) error {
 				return err
 			}
 		}
-		if probeErr := s.monitor.Probe(); probeErr != nil {
+		if probeErr := s.monitor.Probe(); probeErr != nil || disk.IsAccessError(err) {
 			return fmt.Errorf("open the share index: %w", errors.Join(err, probeErr))
 		}
 		s.options.Logger.Warn("the share index is unusable; scanning all logs", "error", err)
@@ -190,6 +191,7 @@ func (l *logLoader) loadRecord(loaded record) error {
 func (l *logLoader) isIntact(loaded *record, verifiesShare bool) (bool, error) {
 	if fileNumber := loaded.entry.fileNumber; fileNumber != 0 {
 		if _, hasFile := slices.BinarySearch(l.fileNumbers, fileNumber); !hasFile {
+			l.absent.addFile(loaded.entry.getFileKey())
 			return false, nil
 		}
 	}

@@ -52,6 +52,12 @@ func getStamp(info fs.FileInfo) int64 { return info.ModTime().UnixNano() }
 // modifyLog runs change on the file of log and updates the stamp. The caller holds maintenanceMutex.
 // It uses a descriptor of its own: the kernel reports a failed writeback once to each, and a batch must get it.
 func (s *Store) modifyLog(log *logFile, change func(file vfs.File, fileLength int64) error) (err error) {
+	// The open would create an absent log, and a log that has returned may hold intact records where entries were dropped.
+	if _, _ = s.statFile(fileKey{log: log}); s.absent.hasFile(fileKey{log: log}) {
+		log.stamp = 0 // The next Open scans the log.
+		s.requestRewrite(log)
+		return nil
+	}
 	file, err := s.openForWriting(log.path)
 	if err != nil {
 		return err

@@ -173,7 +173,9 @@ func (s *Store) loadDirectory() error {
 	if err := s.directory.Sync(); err != nil {
 		return err
 	}
-	s.tombstones = loadTombstones(s.fs, s.getPath(tombstonesName), s.directory)
+	if s.tombstones = loadTombstones(s.fs, s.getPath(tombstonesName), s.directory); disk.IsAccessError(s.tombstones.loadError) {
+		return s.tombstones.loadError
+	}
 	if err := s.loadShares(listing); err != nil {
 		return err
 	}

@@ -98,7 +98,8 @@ func (s *Store) findReferencedFiles(fileNumbers []uint64) ([]bool, error) {
 	}
 	var ids []segment.ID
 	if err := s.visitIndex(fileTable, nil, func(key, value []byte) (bool, error) {
-		if !markReferenced(binary.BigEndian.Uint64(key)) {
+		if fileNumber := binary.BigEndian.Uint64(key); !markReferenced(fileNumber) {
+			s.absent.addFile(fileKey{fileNumber: fileNumber})
 			ids = append(ids, segment.ID(value))
 		}
 		return true, nil

@@ -27,7 +27,7 @@ type logScanner struct {
 
 // scanLog calls visit for each valid and readable record header of a closed log.
 func (s *Store) scanLog(log *logFile, visit func(record) error) (scanResult, error) {
-	info, err := s.fs.Stat(log.path)
+	info, err := s.statFile(fileKey{log: log})
 	if err != nil {
 		if s.isDamage(err) {
 			return scanResult{damage: err}, nil
@@ -86,6 +86,9 @@ func (l *logScanner) readWindow(window []byte, offset int64) error {
 		if l.unreadable[block] {
 			clear(part)
 		} else if err := l.store.readFile(key, part, offset); err != nil {
+			if !l.store.isDamage(err) {
+				return err
+			}
 			l.unreadable[block], l.damage = true, err
 			clear(part)
 		}

@@ -236,6 +236,16 @@ func runWithError(t *testing.T, scenario searchScenario, injected injectedError,
 
 // TestSearchErrors fails each operation, once or from then on, while the workload continues.
 func TestSearchErrors(t *testing.T) {
+	searchErrors(t, []syscall.Errno{syscall.EIO}, []syscall.Errno{syscall.EIO, syscall.ENOSPC})
+}
+
+// TestSearchAccessErrors does the same with the errors of a missing permission and of exhausted descriptors.
+func TestSearchAccessErrors(t *testing.T) {
+	errnos := []syscall.Errno{syscall.EACCES, syscall.EMFILE}
+	searchErrors(t, errnos, errnos)
+}
+
+func searchErrors(t *testing.T, readErrnos, writeErrnos []syscall.Errno) {
 	startSearch(t)
 	var cases []searchCase
 	for _, scenario := range listScenarios() {
@@ -246,10 +256,15 @@ func TestSearchErrors(t *testing.T) {
 			defer mutex.Unlock()
 			kind := getFileKind(operation.Path)
 			counts[kind]++
-			variants := []injectedError{{kind, counts[kind], syscall.EIO, false}}
+			var variants []injectedError
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				variants = append(variants, injectedError{kind, counts[kind], syscall.EIO, true},
-					injectedError{kind, counts[kind], syscall.ENOSPC, false}, injectedError{kind, counts[kind], syscall.ENOSPC, true})
+				for _, errno := range writeErrnos {
+					variants = append(variants, injectedError{kind, counts[kind], errno, false}, injectedError{kind, counts[kind], errno, true})
+				}
+			} else {
+				for _, errno := range readErrnos {
+					variants = append(variants, injectedError{kind, counts[kind], errno, false})
+				}
 			}
 			for _, injected := range variants {
 				class := fmt.Sprintf("%s, %s, %v, lasting %t", phase, kind, injected.errno, injected.isLasting)

@@ -79,6 +79,7 @@ type Store struct {
 	lock        io.Closer
 	directory   vfs.File
 	files       fileCache
+	absent      absentFiles
 	damageCount atomic.Uint64
 	// requiredCacheHitCount is the number of hits in the page cache that TryReadRanges waits for after a miss.
 	requiredCacheHitCount atomic.Int32

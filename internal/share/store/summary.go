@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
@@ -22,7 +23,10 @@ func (s *Store) visitRecords(log *logFile, hasSummary bool, visit func(record) e
 		return s.scanLog(log, visit)
 	}
 	path := s.getPath(summaryNameFormat, log.number, log.salt)
-	encoded, _ := vfsfile.Read(s.fs, path) // An unreadable summary is invalid.
+	encoded, err := vfsfile.Read(s.fs, path)
+	if disk.IsAccessError(err) { // Any other error makes the summary invalid.
+		return scanResult{}, err
+	}
 	if err := s.fs.Remove(path); err != nil {
 		return scanResult{}, err
 	}

@@ -37,6 +37,8 @@ type tombstoneSet struct {
 	fs        vfs.FS
 	path      string
 	directory vfs.File
+	// loadError is the error with which the file was read.
+	loadError error
 
 	// fileMutex guards the file and savedCount, which is the number of the first tombstone that the file lacks.
 	fileMutex  wait.Mutex
@@ -61,7 +63,7 @@ func loadTombstones(files vfs.FS, path string, directory vfs.File) *tombstoneSet
 		t.ring = append(t.ring, id)
 	}
 	t.ring = append(t.ring, make([]segment.ID, max(0, int(min(t.count, maxTombstoneCount))-len(t.ring)))...)
-	if err == nil {
+	if t.loadError = err; err == nil {
 		t.savedCount = t.count
 	}
 	return t

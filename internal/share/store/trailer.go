@@ -29,7 +29,7 @@ func writeTrailer(file io.WriterAt, share entry, fileNumber uint64) error {
 
 // readTrailer returns a record without a location, or errcode.ErrCorrupt if the file has no valid trailer.
 func (s *Store) readTrailer(key fileKey, fileNumber uint64) (record, error) {
-	info, err := s.fs.Stat(s.getFilePath(key))
+	info, err := s.statFile(key)
 	if err != nil {
 		return record{}, err
 	}

@@ -63,6 +63,8 @@ type Monitor struct {
 	space   spaceLedger
 	// probeMutex serializes the use of the probe file.
 	probeMutex wait.Mutex
+	// inaccessiblePath is the last file whose read failed without a media error. The disk counts as failed until it opens.
+	inaccessiblePath atomic.Pointer[string]
 
 	// mutex guards the fields below.
 	mutex         sync.Mutex
@@ -142,10 +144,15 @@ func (m *Monitor) recordFailure(err error) {
 	m.lastError, m.lastErrorAt = err, time.Now()
 }
 
-// IsLocalDamage reports whether readError is a fault of one file, whose share may then be erased and rebuilt. It is
-// false if the disk as a whole fails, because its shares may be intact when it returns.
+// IsLocalDamage reports whether readError is a media error of one file, whose share may then be erased and rebuilt. It is
+// false if the disk as a whole fails, because its shares may be intact when it returns. Any other error of the device, such as
+// EACCES or ESTALE, makes the disk count as failed.
 func (m *Monitor) IsLocalDamage(readError error) bool {
-	if !isDeviceError(readError) || m.getRecentError() != nil || m.Probe() != nil {
+	if !isMediaError(readError) {
+		m.recordInaccessibleFile(readError)
+		return false
+	}
+	if m.getRecentError() != nil || m.Probe() != nil {
 		return false
 	}
 	m.mutex.Lock()
@@ -164,4 +171,15 @@ func (m *Monitor) IsLocalDamage(readError error) bool {
 		m.recordFailure(fmt.Errorf("reads of more than %d files failed within %s: %w", maxReadErrorCount, readErrorWindow, readError))
 	}
 	return isLocal
+}
+
+// recordInaccessibleFile makes the disk count as failed if err is an error of the device other than a media error.
+func (m *Monitor) recordInaccessibleFile(err error) {
+	if !isDeviceError(err) || isMediaError(err) {
+		return
+	}
+	if pathErr, hasPath := errors.AsType[*fs.PathError](err); hasPath {
+		m.inaccessiblePath.Store(&pathErr.Path)
+	}
+	m.recordFailure(err)
 }

@@ -32,6 +32,7 @@ func (m *Monitor) runProbes(ctx context.Context, checkDirectory func() error) er
 		if time.Since(probedAt) >= probeInterval || m.GetHealth().ServiceTime > suspectServiceTime {
 			probedAt = time.Now()
 			_ = m.Probe() // Probe records its error.
+			m.probeInaccessibleFile()
 		}
 		if wait.Sleep(ctx, sampleInterval) != nil {
 			return nil
@@ -67,4 +68,17 @@ func (m *Monitor) rewriteProbeFile() error {
 		_, err = io.ReadFull(io.NewSectionReader(file, 0, int64(len(sector))), sector)
 	}
 	return errors.Join(err, file.Close())
+}
+
+func (m *Monitor) probeInaccessibleFile() {
+	path := m.inaccessiblePath.Swap(nil)
+	if path == nil {
+		return
+	}
+	file, err := m.GetFS().Open(*path)
+	if err == nil {
+		_, err = file.ReadAt(make([]byte, 1), 0)
+		_ = file.Close() // The file was only read.
+	}
+	m.recordInaccessibleFile(err)
 }
