@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"time"
 )
@@ -12,3 +13,7 @@ func copyOwner(*os.File, os.FileInfo) error { return nil }
 func tryLockFile(*os.File) bool { return true }
 
 func getChangeState(*os.File) (stamp string, changedAt time.Time) { return "", time.Time{} }
+
+func getInode(os.FileInfo) uint64 { return 0 }
+
+func duplicateDescriptor(int, string) (*os.File, error) { return nil, errors.ErrUnsupported }

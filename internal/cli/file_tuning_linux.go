@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -52,10 +54,12 @@ func isOpenForWriting(file *os.File) bool {
 func copyAccessList(file *os.File, previousPath string) error {
 	accessList := make([]byte, maxAttributeSize)
 	size, err := unix.Getxattr(previousPath, accessListAttribute, accessList)
-	if err != nil {
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, errors.ErrUnsupported) {
 		// The directory's default list may have given file one.
 		_ = unix.Fremovexattr(int(file.Fd()), accessListAttribute)
 		return nil
+	} else if err != nil {
+		return &os.PathError{Op: "getxattr", Path: previousPath, Err: err}
 	}
 	return unix.Fsetxattr(int(file.Fd()), accessListAttribute, accessList[:size], 0)
 }
@@ -69,4 +73,8 @@ func getExtendedAttribute(file *os.File, name string) (string, error) {
 	value := make([]byte, 256)
 	size, err := unix.Fgetxattr(int(file.Fd()), name, value)
 	return string(value[:max(0, size)]), err
+}
+
+func getChangeTime(info os.FileInfo) time.Time {
+	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
 }

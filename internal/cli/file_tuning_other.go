@@ -5,6 +5,7 @@ package cli
 import (
 	"errors"
 	"os"
+	"time"
 
 	"github.com/tinmoor/coset"
 )
@@ -24,3 +25,9 @@ func copyAccessList(*os.File, string) error { return nil }
 func setExtendedAttribute(*os.File, string, string) error { return errors.ErrUnsupported }
 
 func getExtendedAttribute(*os.File, string) (string, error) { return "", errors.ErrUnsupported }
+
+func getChangeTime(os.FileInfo) time.Time { return time.Time{} }
+
+func renameExclusively(*os.Root, string, string) error { return errors.ErrUnsupported }
+
+func exchangeFiles(*os.Root, string, string) error { return errors.ErrUnsupported }

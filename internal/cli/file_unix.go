@@ -34,3 +34,13 @@ func getChangeState(file *os.File) (stamp string, changedAt time.Time) {
 	}
 	return fmt.Sprintf("%d:%d", status.Ino, status.Ctim.Nano()), time.Unix(status.Ctim.Unix())
 }
+
+func getInode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+
+func duplicateDescriptor(descriptor int, path string) (*os.File, error) {
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, &os.PathError{Op: "dup", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(duplicate), path), nil
+}

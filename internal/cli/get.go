@@ -81,6 +81,9 @@ func (g *getCommand) getObject(command *cobra.Command, source remotePath, destin
 	if err := source.requireKey(); err != nil {
 		return err
 	}
+	// The file is inspected before the lookup, so that no later change of it is lost. An error of the lookup takes precedence.
+	output, outputErr := selectOutputFile(source, destination)
+	defer output.close()
 	options := coset.PinOptions{Offset: g.byteRange.offset, Length: math.MaxInt64}
 	options.Version = coset.VersionID(g.version)
 	if g.byteRange.isSet && g.byteRange.length >= 0 {
@@ -107,14 +110,25 @@ func (g *getCommand) getObject(command *cobra.Command, source remotePath, destin
 		enlargePipe(command.OutOrStdout())
 		return download.writeTo(command.OutOrStdout())
 	}
+	if outputErr != nil {
+		return outputErr
+	}
+	return output.writeContents(download.getAttributes(), download.writeTo)
+}
+
+// selectOutputFile appends the key's last element to a destination that is a directory.
+func selectOutputFile(source remotePath, destination string) (outputFile, error) {
+	if destination == standardStream {
+		return outputFile{}, nil
+	}
 	if info, err := os.Stat(destination); err == nil && info.IsDir() {
 		name, err := localizeKey(source, path.Base(source.key))
 		if err != nil {
-			return err
+			return outputFile{}, err
 		}
-		return replaceFileIn(destination, name, download.getAttributes(), download.writeTo)
+		destination += string(filepath.Separator) + name
 	}
-	return writeOutputFile(destination, download.getAttributes(), download.writeTo)
+	return inspectOutputFile(destination)
 }
 
 // getLength returns the number of selected bytes in an object of objectSize bytes.
@@ -145,17 +159,20 @@ func (g *getCommand) getTree(command *cobra.Command, source remotePath, director
 	case err != nil:
 		return err
 	case len(page.Objects) == 0 && prefix != source.key:
-		return g.getObject(command, source, directory)
+		if err = g.getObject(command, source, directory); !errors.Is(err, coset.ErrNotFound) {
+			return err
+		}
 	case len(page.Objects) == 0 && prefix != "":
-		return errcode.New(errcode.NotFound, "no key starts with %s", source)
+		err = errcode.New(errcode.NotFound, "no key starts with %s", source)
 	}
-	return transferRemoteTree(command, g.client, source, &outputDirectory{path: directory}, nil,
-		func(ctx context.Context, object *coset.PinnedVersion, output *outputDirectory, name string, progress *progress) error {
+	// Without keys, the directory may still hold unfinished downloads of purged ones.
+	return errors.Join(err, transferRemoteTree(command, g.client, source, &outputDirectory{path: directory, isOptional: err != nil}, nil,
+		func(ctx context.Context, object *coset.PinnedVersion, target destination, progress *progress) error {
 			download, err := startDownload(ctx, object, 0, object.GetInfo().Size, progress)
 			if err != nil {
 				return err
 			}
 			defer download.reader.Close()
-			return replaceFile(output.root, name, download.getAttributes(), download.writeTo)
-		})
+			return replaceFile(target, download.getAttributes(), download.writeTo)
+		}))
 }

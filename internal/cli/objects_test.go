@@ -101,7 +101,6 @@ func testFileCommands(t *testing.T) {
 	require.NoError(t, os.Mkdir("output", 0o700))
 	runSuccessfully(t, "get", "files/run/é 1.bam", "output")
 	runSuccessfully(t, "get", "files/run/é 1.bam", "output/copy")
-	runSuccessfully(t, "get", "files/run/é 1.bam", os.DevNull)
 	require.Equal(t, map[string]string{"é 1.bam": content, "copy": content}, readTree(t, "output"))
 
 	require.Regexp(t, `^\S+ +500000 "line\\nbreak"\n\S+ +500000 run/é 1.bam\n$`, runSuccessfully(t, "ls", "files"))

@@ -40,6 +40,7 @@ type outputDirectory struct {
 	root *os.Root
 	// temporaryNames holds the temporary files that open has found.
 	temporaryNames []string
+	claims         fileClaims
 }
 
 func (d *outputDirectory) open() (err error) {
@@ -74,6 +75,14 @@ func (d *outputDirectory) createDirectory(name string) error {
 		return nil
 	}
 	return d.root.MkdirAll(name, 0o777)
+}
+
+func (d *outputDirectory) inspectFile(name string) (target destination, err error) {
+	if d.root != nil {
+		target, err = inspectDestination(d.root, name)
+	}
+	target.tree = d
+	return target, err
 }
 
 // openUnusedFile opens and locks a temporary file. It returns nil if the file is gone, or a running download holds it.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset"
-	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // writebackInterval is the number of bytes after which a new file's pages start for the disk, so that its Sync has little left.
@@ -29,13 +28,13 @@ type fileAttributes struct {
 	version coset.VersionID
 }
 
-// newFile is a locked temporary file that is written sequentially, and then replaces the file name below root.
+// newFile is a locked temporary file that is written sequentially, and then replaces its destination.
 type newFile struct {
 	fileAttributes
-	root                *os.Root
-	name, temporaryName string
-	file                *os.File
-	dirtyBytes          int
+	destination
+	temporaryName string
+	file          *os.File
+	dirtyBytes    int
 }
 
 func (f *newFile) Write(data []byte) (int, error) {
@@ -47,55 +46,24 @@ func (f *newFile) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// writeOutputFile calls write for the file that the user named. A device or a pipe is written
-// directly; a regular file, or the target of a link to one, is replaced atomically.
-func writeOutputFile(path string, attributes fileAttributes, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
-		enlargePipe(file)
-		return cmp.Or(write(file), file.Close())
-	}
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	directory, name := filepath.Split(path)
-	if name == "" {
-		return errcode.New(errcode.NotFound, "directory %q does not exist", path)
-	}
-	return replaceFileIn(cmp.Or(directory, "."), name, attributes, write)
-}
-
-func replaceFileIn(directory, name string, attributes fileAttributes, write func(io.Writer) error) error {
-	root, err := os.OpenRoot(directory)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	return replaceFile(root, name, attributes, write)
-}
-
 // replaceFile writes and syncs a temporary file and renames it to name, so that name has its previous or its new
 // contents, also after a power loss. It keeps the mode, group and access control list of a file that it replaces.
-func replaceFile(root *os.Root, name string, attributes fileAttributes, write func(io.Writer) error) error {
-	file := &newFile{fileAttributes: attributes, root: root, name: name}
+func replaceFile(target destination, attributes fileAttributes, write func(io.Writer) error) error {
+	file := &newFile{fileAttributes: attributes, destination: target}
 	err := file.open()
 	if err == nil {
 		err = file.finish(write(file))
 	}
 	if err != nil {
-		_ = root.Remove(file.temporaryName)
+		_ = target.root.Remove(file.temporaryName)
 	}
 	return err
 }
 
 // open creates the temporary file unless it is open already, and gives it the permissions of the file that it will replace.
 func (f *newFile) open() (err error) {
-	path, creationMode := filepath.Join(f.root.Name(), f.name), f.mode|ownerAccess
-	previous, statErr := f.root.Stat(f.name)
-	if statErr == nil {
+	path, previous, creationMode := f.getPath(), f.previous, f.mode|ownerAccess
+	if previous != nil {
 		f.mode, creationMode = previous.Mode().Perm(), ownerAccess
 	} else if err := f.root.MkdirAll(filepath.Dir(f.name), 0o777); err != nil {
 		return err
@@ -107,7 +75,7 @@ func (f *newFile) open() (err error) {
 		}
 		tryLockFile(f.file)
 	}
-	if statErr == nil {
+	if previous != nil {
 		if err := cmp.Or(copyOwner(f.file, previous), copyAccessList(f.file, path), f.file.Chmod(f.mode|ownerAccess)); err != nil {
 			return errors.Join(fmt.Errorf("keep the group and mode of %q; remove it, or name another file: %w", path, err), f.file.Close())
 		}
@@ -137,5 +105,5 @@ func (f *newFile) finish(writeErr error) error {
 		// A file system without modes, such as FAT, may refuse.
 		_ = f.file.Chmod(info.Mode().Perm() &^ (ownerAccess &^ f.mode))
 	}
-	return f.root.Rename(f.temporaryName, f.name)
+	return f.replaceWith(f.temporaryName)
 }

@@ -71,12 +71,10 @@ func (f *partialFile) adoptFile(output *outputDirectory, name string) (isAdopted
 }
 
 // resumeDownload is replaceFile that continues an earlier download of object, and keeps its own after an interruption.
-func resumeDownload(
-	ctx context.Context, object *coset.PinnedVersion, output *outputDirectory, name string, attributes fileAttributes, progress *progress,
-) error {
-	f := &partialFile{newFile: newFile{fileAttributes: attributes, root: output.root, name: name}, digest: xxh3.New()}
-	for _, temporaryName := range output.temporaryNames {
-		if f.adoptFile(output, temporaryName) {
+func resumeDownload(ctx context.Context, object *coset.PinnedVersion, target destination, attributes fileAttributes, progress *progress) error {
+	f := &partialFile{newFile: newFile{fileAttributes: attributes, destination: target}, digest: xxh3.New()}
+	for _, temporaryName := range target.tree.temporaryNames {
+		if f.adoptFile(target.tree, temporaryName) {
 			break
 		}
 	}
@@ -88,7 +86,7 @@ func resumeDownload(
 		err = f.finish(err)
 	}
 	if _, isLost := errors.AsType[*os.LinkError](err); isLost && errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("another process has taken over the download to %q: %w", name, err)
+		return fmt.Errorf("another process has taken over the download to %q: %w", target.name, err)
 	}
 	if err != nil && (f.checkpointSize == 0 || !isInterruption(ctx, err)) {
 		_ = f.root.Remove(f.temporaryName)

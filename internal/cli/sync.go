@@ -89,13 +89,8 @@ func isLocalSource(source, destination string) (bool, error) {
 	return exists(source), nil
 }
 
-// runAction counts action. For actionCopy it runs transfer, unless this is a dry run, and prints path.
-func (s *syncCommand) runAction(action syncAction, verb string, path remotePath, transfer func() error) (err error) {
-	if action == actionCopy && !s.isDryRun {
-		if err := transfer(); err != nil {
-			return err
-		}
-	}
+// recordAction counts action, and prints path for actionCopy.
+func (s *syncCommand) recordAction(action syncAction, verb string, path remotePath) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.actionCounts[action]++; action == actionCopy {

@@ -32,6 +32,10 @@ type filePair struct {
 	isTimeConclusive, needsEqualTimes bool
 }
 
+func (p filePair) isDestinationNewer() bool {
+	return !isSameTime(p.sourceTime, p.destinationTime) && p.destinationTime.After(p.sourceTime)
+}
+
 // getStoredTime returns the sealed modification time of an object, or else the time of its commit.
 func getStoredTime(object *coset.PinnedVersion, metadata coset.Metadata) (_ time.Time, isSealed bool) {
 	if sealed, isFound := parseModificationTime(metadata); isFound {
@@ -43,7 +47,7 @@ func getStoredTime(object *coset.PinnedVersion, metadata coset.Metadata) (_ time
 // selectAction decides for both directions.
 func (s *syncCommand) selectAction(ctx context.Context, pair filePair) (syncAction, error) {
 	switch hasSameTime := isSameTime(pair.sourceTime, pair.destinationTime); {
-	case s.skipsNewer && !hasSameTime && pair.destinationTime.After(pair.sourceTime):
+	case s.skipsNewer && pair.isDestinationNewer():
 		return actionSkip, nil
 	case pair.file.info.Size() != pair.object.GetInfo().Size:
 		return actionCopy, nil

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +24,7 @@ func (s *syncCommand) downloadTree(command *cobra.Command, source remotePath, di
 	return cmp.Or(transferRemoteTree(command, s.client, source, output, s.excluded, s.downloadFile), err)
 }
 
-func (s *syncCommand) downloadFile(ctx context.Context, object *coset.PinnedVersion, output *outputDirectory, name string, progress *progress) error {
+func (s *syncCommand) downloadFile(ctx context.Context, object *coset.PinnedVersion, target destination, progress *progress) error {
 	metadata, err := object.ReadMetadata(ctx)
 	if err != nil {
 		return err
@@ -34,28 +33,28 @@ func (s *syncCommand) downloadFile(ctx context.Context, object *coset.PinnedVers
 	storedTime, _ := getStoredTime(object, metadata)
 	if s.minAge.isTooRecent(storedTime) {
 		action = actionSkip
-	} else if output.root != nil {
-		if action, err = s.compareLocalFile(ctx, filePair{object: object, metadata: metadata, sourceTime: storedTime}, output.root, name); err != nil {
+	} else if target.previous != nil {
+		if action, err = s.compareLocalFile(ctx, filePair{object: object, metadata: metadata, sourceTime: storedTime}, target); err != nil {
 			return err
 		}
 	}
-	return s.runAction(action, "download", remotePath{info.Bucket, info.Key}, func() error {
-		return resumeDownload(ctx, object, output, name, fileAttributes{parseMode(metadata), storedTime, info.Version}, progress)
-	})
+	if action == actionCopy && !s.isDryRun {
+		if err := resumeDownload(ctx, object, target, fileAttributes{parseMode(metadata), storedTime, info.Version}, progress); err != nil {
+			return err
+		}
+	}
+	return s.recordAction(action, "download", remotePath{info.Bucket, info.Key})
 }
 
-// compareLocalFile completes pair with the file name, if that can be read, and selects the action.
-func (s *syncCommand) compareLocalFile(ctx context.Context, pair filePair, root *os.Root, name string) (syncAction, error) {
-	if info, err := root.Stat(name); err != nil || !info.Mode().IsRegular() {
-		return actionCopy, nil
-	}
-	opened, err := root.Open(name)
+// compareLocalFile completes pair with the existing file of target, and selects the action.
+func (s *syncCommand) compareLocalFile(ctx context.Context, pair filePair, target destination) (syncAction, error) {
+	opened, err := target.root.Open(target.name)
 	if err != nil {
 		return actionCopy, err
 	}
 	defer opened.Close()
 	if pair.file = newInputFile(opened); pair.file == nil {
-		return actionCopy, nil
+		return actionCopy, target.wrapError(errNotRegularFile)
 	}
 	pair.destinationTime, pair.needsEqualTimes = pair.file.info.ModTime(), true
 	var changedAt time.Time
@@ -63,6 +62,13 @@ func (s *syncCommand) compareLocalFile(ctx context.Context, pair filePair, root 
 	isSourceFile := pair.file.changeStamp == pair.metadata[changeStampName]
 	pair.isTimeConclusive = isSourceFile || isUnchangedDownload(pair.file, changedAt, pair.object.GetInfo())
 	action, err := s.selectAction(ctx, pair)
+	if err == nil && action == actionCopy {
+		err = pair.file.requireNoWriter()
+	} else if err == nil && action == actionUnchanged {
+		// A concurrent run may have written the compared file since target was inspected.
+		target.previous = pair.file.info
+		err = target.tree.claims.claimFile(&target, nil)
+	}
 	if err == nil && action == actionUnchanged && !pair.isTimeConclusive && !s.isDryRun {
 		writeDownloadRecord(opened, pair.object.GetInfo().Version)
 	}

@@ -24,7 +24,8 @@ func startPartialFile(t *testing.T, version coset.VersionID, data string) *parti
 	output := &outputDirectory{path: "output"}
 	require.NoError(t, output.open())
 	t.Cleanup(output.close)
-	partial := &partialFile{newFile: newFile{fileAttributes: fileAttributes{version: version}, root: output.root, name: "a/large"}, digest: xxh3.New()}
+	target := destination{root: output.root, name: "a/large"}
+	partial := &partialFile{newFile: newFile{fileAttributes: fileAttributes{version: version}, destination: target}, digest: xxh3.New()}
 	require.NoError(t, partial.open())
 	_, err := partial.Write([]byte(data))
 	require.NoError(t, err)

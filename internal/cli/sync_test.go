@@ -95,7 +95,8 @@ func testChecksumNeedsNoDownload(t *testing.T) {
 		require.NoError(t, err)
 		defer file.Close()
 		s := &syncCommand{client: client, comparesChecksums: true}
-		action, err := s.compareStoredObject(t.Context(), newInputFile(file), coset.BucketInfo{Name: "genomes"}, key+"/sample")
+		upload := &fileUpload{file: newInputFile(file), target: remotePath{"genomes", key + "/sample"}}
+		action, err := s.compareStoredObject(t.Context(), upload, coset.BucketInfo{Name: "genomes"})
 		require.NoError(t, err)
 		require.Equal(t, actionUnchanged, action)
 		require.Less(t, client.GetStatistics().FetchedBytes, int64(size/2))

@@ -5,25 +5,33 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/gateway/checksum"
 )
 
-const partConcurrency = 4
+// maxUploadAttempts limits how often sync compares and uploads a file whose key other clients write meanwhile.
+const maxUploadAttempts = 5
 
-// uploadMarker is the metadata of the unfinished uploads that sync continues. Their completion replaces its value.
-var uploadMarker = coset.Metadata{changeStampName: ""}
-
-// syncConditions also covers a purge between the check of a key and its commit.
-var syncConditions = coset.Conditions{IfNotPurged: true}
+// fileUpload is the state of one file during its comparisons and uploads.
+type fileUpload struct {
+	file     *inputFile
+	target   remotePath
+	progress *progress
+	// conditions name the version of the last comparison. They also cover a purge between that and the commit.
+	conditions coset.Conditions
+	// conflictCount counts the attempts that another client's write has failed.
+	conflictCount int
+	// isObjectNewer means that the compared version has a later time than the file.
+	isObjectNewer bool
+	// unfinished is the multipart upload of the last attempt, if any.
+	unfinished coset.Upload
+}
 
 func (s *syncCommand) uploadTree(command *cobra.Command, directory string, target remotePath) error {
 	if info, err := os.Stat(directory); err != nil || !info.IsDir() {
@@ -34,34 +42,68 @@ func (s *syncCommand) uploadTree(command *cobra.Command, directory string, targe
 		return err
 	}
 	return transferLocalTree(command, directory, target, s.excluded, func(ctx context.Context, file *inputFile, target remotePath, progress *progress) error {
-		action, err := s.compareStoredObject(ctx, file, bucket, target.key)
-		if err != nil {
-			return err
-		}
-		return s.runAction(action, "upload", target, func() error { return s.uploadFile(ctx, file, target, progress) })
+		return s.syncFile(ctx, &fileUpload{file: file, target: target, progress: progress}, bucket)
 	})
 }
 
+// syncFile replaces only the version that it has compared. After a conflict with another client, it compares again.
+func (s *syncCommand) syncFile(ctx context.Context, upload *fileUpload, bucket coset.BucketInfo) error {
+	for ; ; upload.conflictCount++ {
+		previous := upload.conditions
+		action, err := s.compareStoredObject(ctx, upload, bucket)
+		if err == nil && action == actionCopy && upload.conflictCount > 0 && upload.conditions != previous && upload.isObjectNewer {
+			err = errcode.New(errcode.Precondition, "another client stored newer contents during the upload; repeat the command to replace them")
+		}
+		if err == nil && action == actionCopy && !s.isDryRun {
+			err = s.uploadFile(ctx, upload)
+			if isWriteConflict(err) && upload.conflictCount+1 < maxUploadAttempts {
+				continue
+			} else if err == nil || upload.conflictCount < maxSharedAttempts {
+				// The upload is complete, or the next run continues it.
+				upload.unfinished = coset.Upload{}
+			}
+		}
+		if !isInterruption(ctx, err) {
+			// No run will continue these parts, and their key may be purged.
+			err = errors.Join(err, s.abortUpload(ctx, upload))
+		}
+		if err != nil {
+			return err
+		}
+		return s.recordAction(action, "upload", upload.target)
+	}
+}
+
+// isWriteConflict reports whether err results from another client's change of the key, or of the multipart upload.
+func isWriteConflict(err error) bool {
+	return slices.ContainsFunc([]error{coset.ErrPrecondition, coset.ErrNotFound, coset.ErrWriteOnce, coset.ErrInvalidPart, coset.ErrUploadNotFound},
+		func(conflict error) bool { return errors.Is(err, conflict) })
+}
+
 // compareStoredObject selects the action for file, or refuses it. From then on, any change of file fails its reads.
-func (s *syncCommand) compareStoredObject(ctx context.Context, file *inputFile, bucket coset.BucketInfo, key string) (syncAction, error) {
+func (s *syncCommand) compareStoredObject(ctx context.Context, upload *fileUpload, bucket coset.BucketInfo) (syncAction, error) {
+	file := upload.file
 	if s.minAge.isTooRecent(file.info.ModTime()) {
 		return actionSkip, nil
 	}
 	var changedAt time.Time
 	file.changeStamp, changedAt = getChangeState(file.file)
-	object, err := s.client.PinVersion(ctx, bucket.Name, key, wholeObject)
+	object, err := s.client.PinVersion(ctx, bucket.Name, upload.target.key, wholeObject)
 	if errors.Is(err, coset.ErrNotFound) {
-		return actionCopy, cmp.Or(s.requireNotPurged(ctx, bucket, key), file.requireNoWriter())
+		upload.conditions = coset.Conditions{IfNoneMatch: true, IfNotPurged: true}
+		return actionCopy, cmp.Or(s.requireNotPurged(ctx, upload.target), file.requireNoWriter())
 	} else if err != nil {
 		return actionCopy, err
 	}
 	defer object.Close()
+	upload.conditions = coset.Conditions{IfMatch: object.GetInfo().Version, IfNotPurged: true}
 	pair := filePair{file: file, object: object, sourceTime: file.info.ModTime()}
 	if pair.metadata, err = object.ReadMetadata(ctx); err != nil {
 		return actionCopy, err
 	}
 	var hasSealedTime bool
 	pair.destinationTime, hasSealedTime = getStoredTime(object, pair.metadata)
+	upload.isObjectNewer = pair.isDestinationNewer()
 	pair.needsEqualTimes = hasSealedTime && !bucket.WriteOnce
 	if stamp := pair.metadata[changeStampName]; stamp != "" {
 		pair.isTimeConclusive = stamp == file.changeStamp
@@ -77,11 +119,8 @@ func (s *syncCommand) compareStoredObject(ctx context.Context, file *inputFile, 
 	return action, err
 }
 
-func (s *syncCommand) requireNotPurged(ctx context.Context, bucket coset.BucketInfo, key string) error {
-	if bucket.PurgedKeyCount == 0 {
-		return nil
-	}
-	purgedAt, err := s.client.GetPurgeTime(ctx, bucket.Name, key)
+func (s *syncCommand) requireNotPurged(ctx context.Context, target remotePath) error {
+	purgedAt, err := s.client.GetPurgeTime(ctx, target.bucket, target.key)
 	if err != nil || purgedAt.IsZero() {
 		return err
 	}
@@ -89,98 +128,22 @@ func (s *syncCommand) requireNotPurged(ctx context.Context, bucket coset.BucketI
 		purgedAt.Format(time.RFC3339))
 }
 
-func (s *syncCommand) uploadFile(ctx context.Context, file *inputFile, target remotePath, progress *progress) error {
+func (s *syncCommand) uploadFile(ctx context.Context, upload *fileUpload) error {
+	file := upload.file
 	metadata := coset.Metadata{
 		modificationTimeName: formatModificationTime(file.info.ModTime()), modeName: formatMode(file.info.Mode()), changeStampName: file.changeStamp,
 	}
 	if file.info.Size() > 2*resumeSize {
-		return s.uploadParts(ctx, file, target, metadata, progress)
+		return s.uploadParts(ctx, upload, metadata)
 	}
 	whole, err := computeChecksum(ctx, file, 0, file.info.Size())
 	if err != nil {
 		return err
 	}
 	metadata[checksumName] = whole.Text
-	put := &putCommand{client: s.client, options: coset.PutOptions{Conditions: syncConditions, Metadata: metadata}}
-	return put.putRegularFile(ctx, file, target, progress)
-}
-
-// uploadParts continues an unfinished upload, of whose parts it keeps those that have the checksum of the file's bytes.
-func (s *syncCommand) uploadParts(ctx context.Context, file *inputFile, target remotePath, metadata coset.Metadata, progress *progress) error {
-	upload, storedParts, err := s.resumeUpload(ctx, target)
-	if err != nil {
+	put := &putCommand{client: s.client, options: coset.PutOptions{Conditions: upload.conditions, Metadata: metadata}}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	size := file.info.Size()
-	partSize := max(resumeSize, size/coset.MaxPartNumber+1)
-	parts := make([]coset.PartInfo, (size+partSize-1)/partSize)
-	checksums := make([]checksum.Part, len(parts))
-	group, partContext := errgroup.WithContext(ctx)
-	group.SetLimit(partConcurrency)
-	for index := range parts {
-		offset := int64(index) * partSize
-		group.Go(func() (err error) {
-			input := io.NewSectionReader(file, offset, min(partSize, size-offset))
-			if checksums[index], err = computeChecksum(partContext, file, offset, input.Size()); err != nil {
-				return err
-			}
-			var stored coset.Metadata
-			if parts[index] = storedParts[index+1]; parts[index].Size == input.Size() {
-				// A part that cannot be read is sent again.
-				stored, _ = s.client.ReadPartMetadata(partContext, parts[index])
-			}
-			if expected := (coset.Metadata{checksumName: checksums[index].Text}); !maps.Equal(stored, expected) {
-				parts[index], err = s.client.PutPart(partContext, upload, index+1, input, coset.PartOptions{Metadata: expected})
-			}
-			progress.byteCount.Add(input.Size())
-			return err
-		})
-	}
-	if err := cmp.Or(group.Wait(), file.checkUnchanged(), file.requireNoWriter()); err != nil {
-		return err
-	}
-	composite, err := checksum.SHA256.CombineParts(checksum.Composite, checksums)
-	if err != nil {
-		return err
-	}
-	metadata[checksumName] = composite.Text
-	_, err = s.client.CompleteUpload(ctx, upload, parts, coset.CompleteOptions{Conditions: syncConditions, Metadata: metadata})
-	return err
-}
-
-// resumeUpload returns an unfinished upload that sync began for target, with its parts by number, or else a new one.
-func (s *syncCommand) resumeUpload(ctx context.Context, target remotePath) (coset.Upload, map[int]coset.PartInfo, error) {
-	// The uploads of the key itself come before those of longer keys.
-	page, err := s.client.ListUploads(ctx, target.bucket, coset.ListUploadsOptions{Prefix: target.key})
-	if err != nil {
-		return coset.Upload{}, nil, err
-	}
-	for _, candidate := range page.Uploads {
-		if candidate.Key != target.key {
-			break
-		}
-		metadata, err := s.client.ReadUploadMetadata(ctx, candidate.Upload)
-		if err != nil && !errors.Is(err, coset.ErrUploadNotFound) {
-			return coset.Upload{}, nil, err
-		}
-		if maps.Equal(metadata, uploadMarker) {
-			parts, err := s.listParts(ctx, candidate.Upload)
-			return candidate.Upload, parts, err
-		}
-	}
-	upload, err := s.client.CreateUpload(ctx, target.bucket, target.key, uploadMarker)
-	return upload, nil, err
-}
-
-func (s *syncCommand) listParts(ctx context.Context, upload coset.Upload) (_ map[int]coset.PartInfo, err error) {
-	parts, lastPart := map[int]coset.PartInfo{}, coset.PartInfo{}
-	for page := (coset.PartPage{Truncated: true}); page.Truncated; {
-		if page, err = s.client.ListParts(ctx, upload, lastPart.Number, 0); err != nil {
-			return nil, err
-		}
-		for _, lastPart = range page.Parts {
-			parts[lastPart.Number] = lastPart
-		}
-	}
-	return parts, nil
+	return put.putRegularFile(ctx, file, upload.target, upload.progress)
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math"
@@ -78,8 +79,8 @@ func newFileTypeError(path string) error {
 
 var wholeObject = coset.PinOptions{Length: math.MaxInt64}
 
-// downloadFunc writes object to name below output.
-type downloadFunc func(ctx context.Context, object *coset.PinnedVersion, output *outputDirectory, name string, progress *progress) error
+// downloadFunc writes object to target.
+type downloadFunc func(ctx context.Context, object *coset.PinnedVersion, target destination, progress *progress) error
 
 // transferRemoteTree calls download, in parallel, for the keys under source. Then it removes the stale temporary files of output.
 func transferRemoteTree(
@@ -90,7 +91,7 @@ func transferRemoteTree(
 	}
 	defer output.close()
 	progress := startProgress(command.ErrOrStderr(), source.String(), unknownSize)
-	err := visitKeys(command, client, source, func(ctx context.Context, info coset.ObjectInfo, relativeKey string) error {
+	err := visitKeys(command, client, source, output.isOptional, func(ctx context.Context, info coset.ObjectInfo, relativeKey string) error {
 		if isDirectoryMarker(info) && relativeKey == "" || excluded.matchesFile(relativeKey) {
 			return nil
 		}
@@ -104,12 +105,17 @@ func transferRemoteTree(
 		if isDirectoryMarker(info) {
 			return output.createDirectory(name)
 		}
+		// In this order, a concurrent download of a later version counts as a change of the destination.
+		target, err := output.inspectFile(name)
+		if err != nil {
+			return err
+		}
 		object, err := client.PinVersion(ctx, info.Bucket, info.Key, wholeObject)
 		if err != nil {
 			return err
 		}
 		defer object.Close()
-		return download(ctx, object, output, name, progress)
+		return download(ctx, object, target, progress)
 	})
 	if progress.stop(); isInterruption(command.Context(), err) {
 		return err
@@ -122,9 +128,21 @@ func isDirectoryMarker(info coset.ObjectInfo) bool {
 	return info.Size == 0 && strings.HasSuffix(info.Key, "/")
 }
 
-// visitKeys calls visit, in parallel, for the keys under source.
-func visitKeys(command *cobra.Command, client *coset.Client, source remotePath, visit func(ctx context.Context, info coset.ObjectInfo, relativeKey string) error) error {
+// visitKeys calls visit, in parallel, for the keys under source. isOptional means that the caller has found none, and reports that.
+func visitKeys(
+	command *cobra.Command, client *coset.Client, source remotePath, isOptional bool,
+	visit func(ctx context.Context, info coset.ObjectInfo, relativeKey string) error,
+) error {
 	prefix, tree := source.getDirectoryPrefix(), newTreeTransfer(command.Context(), command.ErrOrStderr())
+	if prefix != source.key && !isOptional {
+		// rm -r deletes this key too, so a download must not omit it silently.
+		if _, err := client.Stat(tree.ctx, source.bucket, source.key); err == nil {
+			tree.recordResult(errcode.New(errcode.Invalid, "%s is a key as well as a prefix, and was not fetched; get it without -r, "+
+				"and name the tree as %s", source, remotePath{source.bucket, prefix}))
+		} else if !errors.Is(err, coset.ErrNotFound) {
+			return tree.finish(err)
+		}
+	}
 	for info, err := range client.ListAll(tree.ctx, source.bucket, prefix) {
 		if err == nil {
 			err = tree.startFile(info.Size, func(ctx context.Context) error { return visit(ctx, info, strings.TrimPrefix(info.Key, prefix)) })
