@@ -73,6 +73,9 @@ type Options struct {
 	// RetainedEntryCount is the number of applied entries that the log keeps for followers, by default 100,000,
 	// or fewer on a disk below 6 GiB.
 	RetainedEntryCount uint64
+
+	// allowsUnsafeVoterChanges skips quorum.IsSafeVoterChange, for tests that have too few spare servers to pass it.
+	allowsUnsafeVoterChanges bool
 }
 
 // Status is a member's view of the Raft cluster. On a server that is no member, it is the zero value.

@@ -130,7 +130,7 @@ func newClusterOfGroups(test testing.TB, directory string, groupCount int) *test
 	} else {
 		c.network = transporttest.NewNetwork(test)
 	}
-	c.options = Options{StateMachine: keyValueMachine{}, TickInterval: testTickInterval}
+	c.options = Options{StateMachine: keyValueMachine{}, TickInterval: testTickInterval, allowsUnsafeVoterChanges: true}
 	for index := range voterCount + 4 {
 		server := &testServer{id: topology.ServerID{Group: topology.GroupID(index % groupCount), Slot: uint8(index / groupCount)}}
 		c.servers = append(c.servers, server)

@@ -50,15 +50,22 @@ func (n *node) changeVoters(ctx context.Context, removed, added []topology.Serve
 		}
 	}
 	var changes []*raftpb.ConfChangeSingle
+	nextVoters := slices.Clone(added)
 	for _, voter := range membership.Voters {
-		if slices.Contains(removed, voter.GetServer()) {
+		switch server := voter.GetServer(); {
+		case slices.Contains(removed, server):
 			changes = append(changes, newChange(raftpb.ConfChangeRemoveNode, voter))
-		} else if slices.Contains(added, voter.GetServer()) {
-			return errcode.New(errcode.Precondition, "%s is a catalog voter already", voter.GetServer())
+		case slices.Contains(added, server):
+			return errcode.New(errcode.Precondition, "%s is a catalog voter already", server)
+		default:
+			nextVoters = append(nextVoters, server)
 		}
 	}
 	if len(changes) != len(removed) {
 		return errcode.New(errcode.Precondition, "cannot remove %v: the catalog voters are %v", removed, membership.Voters)
+	}
+	if !n.options.allowsUnsafeVoterChanges && !quorum.IsSafeVoterChange(quorum.ListServers(membership.Voters), nextVoters) {
+		return errcode.New(errcode.Precondition, "the catalog voters %v would not survive the loss of a group plus 2 servers", nextVoters)
 	}
 	learners, err := n.addLearners(ctx, membership, added)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -28,7 +29,8 @@ func (c *testCluster) replace(oldIndex, newIndex int) {
 
 func TestReplacedVotersDropTheirState(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		c := startCluster(t)
+		c := newClusterOfGroups(t, "", 10)
+		c.startAll()
 		largeValue := strings.Repeat("v", storage.ChunkSize*2/3)
 		for index := range 3 {
 			c.write(fmt.Sprint("large", index), largeValue)
@@ -52,9 +54,40 @@ func TestReplacedVotersDropTheirState(t *testing.T) {
 	})
 }
 
-func TestLaggingVoterCatchesUpAfterTruncation(t *testing.T) {
+func TestChangeThatLosesTheMarginIsRefused(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := newCluster(t, "")
+		c.options.allowsUnsafeVoterChanges = false
+		c.startAll()
+		err := c.getHost(c.waitForLeader()).ChangeVoters(t.Context(), c.listServerIDs(1), c.listServerIDs(10))
+		require.ErrorContains(t, err, "would not survive the loss of a group")
+		c.replace(1, 11)
+		c.waitUntilHealthy()
+	})
+}
+
+// With allowsUnsafeVoterChanges, the leader gives group 0 a third voter, as an earlier release does.
+func TestRemovedVoterKeepsItsStateUntilItsSuccessorsSurviveAGroupLoss(t *testing.T) {
+	for name, successor := range map[string]int{"another server joins": 11, "the removed voter rejoins": 1} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				c := startCluster(t)
+				member := c.getStatus(1).Member
+				c.crash(1)
+				c.replace(1, 10)
+				c.start(1)
+				time.Sleep(time.Minute)
+				require.Equal(t, member, c.getStatus(1).Member)
+				c.replace(10, successor)
+				c.waitUntilHealthy()
+			})
+		})
+	}
+}
+
+func TestLaggingVoterCatchesUpAfterTruncation(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := newClusterOfGroups(t, "", 10)
 		c.options.RetainedEntryCount = 10
 		c.start(listIndexes(0, len(c.servers)-1)...)
 		c.write("key", "old")

@@ -90,13 +90,16 @@ func (n *node) probeServers(servers []topology.ServerID, request *probeRequest, 
 
 // probeMembers adds the answers of the known members to answers and learns newer memberships from them. It returns
 // errRemoved once as many servers as form a quorum have applied this member's removal; until then the others may still
-// need its vote. With stopsEarly it returns as soon as the answers include an open quorum and the leader's.
+// need its vote. Unless a leader has invited it to rejoin, the member also keeps its state for a recovery while its
+// successors would not survive the loss of a group plus 2 servers.
+// With stopsEarly it returns as soon as the answers include an open quorum and the leader's.
 func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 	var known, own quorum.Membership
 	var servers []topology.ServerID
+	var isInvited bool
 	request := new(probeRequest)
 	if err := n.withLock(func() error {
-		known, own = n.knownMembership, n.log.Applied.Membership
+		known, own, isInvited = n.knownMembership, n.log.Applied.Membership, len(n.inviters) > 0
 		servers, n.inviters = slices.Concat(quorum.ListServers(known.ListMembers()), n.inviters), nil
 		answers[n.identity.Member] = n.getGateAnswerLocked()
 		if n.gate.GetPhase() != gate.Open {
@@ -136,8 +139,10 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 		return nil
 	case topology.CountRecoveries(known.Index) > topology.CountRecoveries(own.Index):
 		return errFenced
-	default:
+	case isInvited || quorum.SurvivesGroupLoss(quorum.ListServers(known.Voters), quorum.AssumeLive):
 		return errRemoved
+	default:
+		return nil
 	}
 }
 

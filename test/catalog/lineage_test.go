@@ -141,7 +141,7 @@ func TestRunningQuorumStopsOnceItReachesAnyServer(t *testing.T) {
 
 func TestRecoveriesOnBothSidesOfAPartitionStopBothCatalogs(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
-		lab, side := cluster.NewLab(clustertest.LabOptions{}), []string{"g00", "g01", "g02s13"}
+		lab, side := cluster.NewLab(clustertest.LabOptions{}), []string{"g00", "g01", "g02s09", "g02s10", "g02s11", "g02s12", "g02s13"}
 		cluster.Partition(append(slices.Clone(side), lab.Name)...)
 		otherSession := lab.OpenSession()
 		require.NoError(t, recovery.RecoverCatalog(t.Context(), otherSession, recovery.Options{IsConfirmed: true, Timeout: time.Minute, Output: t.Output()}))

@@ -37,7 +37,8 @@ var mutations = map[string]mutationCase{
 	}},
 	"dead-zone-voters": {"zone-loss", 5, `violation of liveness: .*(catalog did not answer|of the membership|do not survive a group plus 2)`, []overlay.Edit{
 		mutation.NewEdit("catalog/service/voter_plan.go",
-			"for len(selected) < voterCount && len(pool) > 0 {", "for len(selected) < voterCount && len(pool) > 0 && slices.Min(poolCounts) > 0 {"),
+			"return pool.selectVoters()", `if len(pool.countByZone(pool.preferred)) < pool.config.Shape.ZoneCount { return p.listVoters() }
+				return pool.selectVoters()`),
 	}},
 	"cold-start-with-quorum": {"cold-start", 5, `violation of safety`, []overlay.Edit{
 		mutation.NewEdit("consensus/gate/answers.go",

@@ -16,9 +16,6 @@ const (
 	// urgentReplacementDelay is how long a voter must be unresponsive before it is replaced, if the others would not
 	// survive the loss of a group plus 2 servers. Otherwise the settling time applies.
 	urgentReplacementDelay = 2 * time.Second
-	// extraVoterCount is added while a zone has no voters. Four zones of one group each survive the loss of a group
-	// plus 2 servers with 12 voters, and not with 10.
-	extraVoterCount = 2
 	// maxRecoverableDelay bounds the delay of writes if the loss of a group plus 2 servers would still leave voters from
 	// which a recovery provably loses nothing. A large catalog needs minutes to reach its new voters.
 	maxRecoverableDelay = 15 * time.Second
@@ -75,7 +72,7 @@ func (p *voterPlanner) mustDelayWrites(riskDuration time.Duration) bool {
 	if p.survivesGroupLoss() || isRecoverable && riskDuration > maxRecoverableDelay {
 		return false
 	}
-	return quorum.SurvivesGroupLoss(p.selectVoters(p.isLive, func(topology.GroupID) bool { return true }), p.isLive)
+	return quorum.SurvivesGroupLoss(p.selectVoters(nil, p.isLive, func(topology.GroupID) bool { return true }), p.isLive)
 }
 
 // planChange returns nil if the voters should stay. Dead voters and those of draining groups are replaced from any
@@ -92,67 +89,58 @@ func (p *voterPlanner) planChange() *voterChange {
 		return (p.isLive(voter) || p.getUnresponsiveDuration(voter) <= delay) && group != nil && group.State != topology.GroupDraining
 	}
 	needsRepair := change.isUrgent || slices.ContainsFunc(voters, func(voter topology.ServerID) bool { return !isRetained(voter) })
-	selected := p.selectVoters(isRetained, func(group topology.GroupID) bool {
+	acceptsNewVoters := func(group topology.GroupID) bool {
 		return p.isReporting(group) && (needsRepair || p.health.isSettled(group, p.now, timing))
-	})
-	change.removed, change.added = subtractServers(voters, selected), subtractServers(selected, voters)
-	// A quorum stays, so that two of the voters can sign the change after the loss of a group plus 2 servers.
-	if excess := len(change.removed) - len(voters) + quorum.GetSize(len(voters)); excess > 0 {
-		slices.SortStableFunc(change.removed, func(a, b topology.ServerID) int {
-			return cmp.Compare(p.getUnresponsiveDuration(b), p.getUnresponsiveDuration(a))
-		})
-		change.removed, change.added = change.removed[:len(change.removed)-excess], change.added[:max(len(change.added)-excess, 0)]
 	}
-	if len(change.removed) == 0 && len(change.added) == 0 {
+	selected := p.selectVoters(nil, isRetained, acceptsNewVoters)
+	// A quorum stays, so that two of the voters can sign the change after the loss of a group plus 2 servers.
+	if removed, maxRemovedCount := subtractServers(voters, selected), len(voters)-quorum.GetSize(len(voters)); len(removed) > maxRemovedCount {
+		slices.SortStableFunc(removed, func(a, b topology.ServerID) int { return p.compareUnresponsiveDurations(b, a) })
+		selected = p.selectVoters(subtractServers(voters, removed[:maxRemovedCount]), isRetained, acceptsNewVoters)
+	}
+	change.removed, change.added = subtractServers(voters, selected), subtractServers(selected, voters)
+	if len(change.removed) == 0 && len(change.added) == 0 || !quorum.IsSafeVoterChange(voters, selected) {
 		return nil
 	}
 	return change
 }
 
-// selectVoters spreads the voters evenly over the zones, and within a zone over its groups. Among equals it prefers the
-// leader, then other retained voters, and otherwise draws, so that a server that cannot join is not chosen every time.
-func (p *voterPlanner) selectVoters(isRetained func(topology.ServerID) bool,
-	acceptsNewVoters func(topology.GroupID) bool) []topology.ServerID {
-	config, voters := p.summary.Config, p.listVoters()
-	var retained []topology.ServerID
-	for _, voter := range voters {
-		if !isRetained(voter) || config.FindGroup(voter.Group) == nil {
-			continue
-		}
-		if retained = append(retained, voter); voter == p.status.Member.GetServer() {
-			retained[0], retained[len(retained)-1] = voter, retained[0]
-		}
-	}
-	pool := append(retained, p.listCandidates(acceptsNewVoters)...)
-	getZone := func(server topology.ServerID) int { return config.FindGroup(server.Group).Zone }
-	poolCounts := make([]int, config.Shape.ZoneCount)
-	for _, server := range pool {
-		poolCounts[getZone(server)]++
-	}
-	voterCount := topology.VotersPerZone * config.Shape.ZoneCount
-	if slices.Min(poolCounts) < topology.VotersPerZone && len(pool) >= voterCount+extraVoterCount {
-		voterCount += extraVoterCount
-	}
-	var selected []topology.ServerID
-	zoneCounts, groupCounts := make([]int, config.Shape.ZoneCount), map[topology.GroupID]int{}
-	for len(selected) < voterCount && len(pool) > 0 {
-		best := slices.MinFunc(pool, func(a, b topology.ServerID) int {
-			return cmp.Or(cmp.Compare(zoneCounts[getZone(a)], zoneCounts[getZone(b)]), cmp.Compare(groupCounts[a.Group], groupCounts[b.Group]))
-		})
-		zoneCounts[getZone(best)]++
-		groupCounts[best.Group]++
-		selected, pool = append(selected, best), subtractServers(pool, []topology.ServerID{best})
-	}
-	// Without enough servers, voters that should go stay: fewer voters would lose the overlap of two between quorums.
-	others := subtractServers(voters, selected)
-	return append(selected, others[:min(len(others), voterCount-len(selected))]...)
+func (p *voterPlanner) compareUnresponsiveDurations(a, b topology.ServerID) int {
+	return cmp.Compare(p.getUnresponsiveDuration(a), p.getUnresponsiveDuration(b))
 }
 
-// listCandidates returns, in random order, the servers that could become voters. It leaves out each group's lowest live
-// slot, which coordinates the group.
-func (p *voterPlanner) listCandidates(acceptsNewVoters func(topology.GroupID) bool) (candidates []topology.ServerID) {
+// selectVoters returns the next voters, which include required. Among equals it prefers the leader, then other retained
+// voters, and otherwise draws, so that a server that cannot join is not chosen every time. Where a zone's limit leaves no
+// other choice, it takes servers of groups that are not active, and at last keeps dead voters.
+func (p *voterPlanner) selectVoters(required []topology.ServerID, isRetained func(topology.ServerID) bool,
+	acceptsNewVoters func(topology.GroupID) bool) []topology.ServerID {
+	var retained, draining, dead []topology.ServerID
+	for _, voter := range p.listVoters() {
+		switch isConfigured := p.summary.Config.FindGroup(voter.Group) != nil; {
+		case isConfigured && isRetained(voter) && voter == p.status.Member.GetServer():
+			retained = slices.Insert(retained, 0, voter)
+		case isConfigured && isRetained(voter):
+			retained = append(retained, voter)
+		case isConfigured && p.isLive(voter):
+			draining = append(draining, voter)
+		default:
+			dead = append(dead, voter)
+		}
+	}
+	slices.SortStableFunc(dead, p.compareUnresponsiveDurations)
+	pool := voterPool{
+		config: p.summary.Config, required: required, dead: dead,
+		preferred: append(retained, p.listCandidates(true, acceptsNewVoters)...),
+		fallback:  append(draining, p.listCandidates(false, acceptsNewVoters)...),
+	}
+	return pool.selectVoters()
+}
+
+// listCandidates returns, in random order, the servers that could become voters, from the active groups if isActive and
+// otherwise from the rest. It leaves out each group's lowest live slot, which coordinates the group.
+func (p *voterPlanner) listCandidates(isActive bool, acceptsNewVoters func(topology.GroupID) bool) (candidates []topology.ServerID) {
 	for _, group := range p.summary.Map.Groups {
-		if group.State != topology.GroupActive || !acceptsNewVoters(group.ID) {
+		if (group.State == topology.GroupActive) != isActive || !acceptsNewVoters(group.ID) {
 			continue
 		}
 		coordinatorSlot := slices.IndexFunc(group.Servers, func(server topology.ServerStatus) bool { return server.Up })

@@ -140,3 +140,71 @@ func TestVoterPlanConvergesUnderRandomLosses(t *testing.T) {
 		}
 	}
 }
+
+// applyChanges applies plans until the voters stay. Each change must keep a quorum and must not lower a negative margin.
+func (c *plannedVoters) applyChanges(t *testing.T) {
+	for range 10 {
+		c.now += time.Hour
+		change := c.newPlanner(time.Hour).planChange()
+		if change == nil {
+			return
+		}
+		margin, retained := quorum.CountMarginAfterGroupLoss(c.voters, quorum.AssumeLive), subtractServers(c.voters, change.removed)
+		require.GreaterOrEqual(t, len(retained), quorum.GetSize(len(c.voters)))
+		c.voters = slices.Concat(retained, change.added)
+		require.GreaterOrEqual(t, quorum.CountMarginAfterGroupLoss(c.voters, quorum.AssumeLive), min(margin, 0), "voters %v", c.voters)
+	}
+	require.Fail(t, "the plans do not converge", "voters %v", c.voters)
+}
+
+func TestShutdownInAnyOrderKeepsTheVotersSpread(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for _, groupCount := range []int{5, 6, 10} {
+		for round := range 20 {
+			c := newPlannedVoters(groupCount)
+			servers := c.Config.ListServers()
+			for range round * round {
+				first, second := random.IntN(len(servers)), random.IntN(len(servers))
+				servers[first], servers[second] = servers[second], servers[first]
+			}
+			for batch := range slices.Chunk(servers, 1+round%4) {
+				if c.setUp(false, batch...); quorum.CountSurvivableLosses(c.voters, c.isUp) >= 0 {
+					c.applyChanges(t)
+					require.LessOrEqual(t, slices.Max(c.countByZone()), 3)
+				}
+			}
+		}
+	}
+}
+
+// An earlier release or a recovery can leave any set of voters.
+func TestConcentratedVotersSpreadOut(t *testing.T) {
+	for _, groupCount := range []int{5, 10} {
+		for _, isZoneDown := range []bool{false, true} {
+			for usedGroupCount := 1; usedGroupCount <= 4; usedGroupCount++ {
+				for voterCount := 1; voterCount <= 12; voterCount++ {
+					c := newPlannedVoters(groupCount)
+					c.setZoneUp(!isZoneDown, 4)
+					c.voters = nil
+					for index := range voterCount {
+						c.voters = append(c.voters, topology.ServerID{Group: topology.GroupID(index % usedGroupCount), Slot: uint8(1 + index)})
+					}
+					c.applyChanges(t)
+					require.True(t, quorum.SurvivesGroupLoss(c.voters, c.isUp), "%d voters in %d groups became %v", voterCount, usedGroupCount, c.voters)
+				}
+			}
+		}
+	}
+}
+
+func TestGroupInMaintenanceGetsAVoterOnlyIfTheMarginNeedsIt(t *testing.T) {
+	for groupCount, expectedCount := range map[int]int{5: 3, 10: 1} {
+		c := newPlannedVoters(groupCount)
+		c.Map.FindGroup(4).State = topology.GroupMaintenance
+		c.setZoneUp(false, 0)
+		require.True(t, c.newPlanner(time.Second).mustDelayWrites(0))
+		c.applyChanges(t)
+		require.True(t, quorum.SurvivesGroupLoss(c.voters, c.isUp), "voters %v", c.voters)
+		require.Len(t, subtractServers(c.voters, c.Config.ListGroupServers(4)), len(c.voters)-expectedCount)
+	}
+}

@@ -21,6 +21,15 @@ func SurvivesGroupLoss(voters []topology.ServerID, isLive func(topology.ServerID
 	return CountMarginAfterGroupLoss(voters, isLive) >= 0
 }
 
+// IsSafeVoterChange reports whether the voters in after survive the loss of a group plus 2 servers, or have at least the
+// margin of those in before. Dead voters count in both: their disks may return, whereas a removed voter deletes its state.
+func IsSafeVoterChange(before, after []topology.ServerID) bool {
+	return CountMarginAfterGroupLoss(after, AssumeLive) >= min(0, CountMarginAfterGroupLoss(before, AssumeLive))
+}
+
+// AssumeLive is the isLive argument that counts every voter.
+func AssumeLive(topology.ServerID) bool { return true }
+
 // GetSize returns the size of a quorum of voterCount voters.
 func GetSize(voterCount int) int { return voterCount/2 + 1 }
 
