@@ -34,7 +34,7 @@ type PinnedVersion struct {
 }
 
 func (v *PinnedVersion) getRenewalInterval() time.Duration {
-	return max(v.client.engine.Credentials.GetConfig().Timing.Retention/3, 100*time.Millisecond)
+	return max(v.client.GetRetention()/3, 100*time.Millisecond)
 }
 
 // renewRetention keeps the shares of a superseded version from being deleted.

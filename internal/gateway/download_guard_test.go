@@ -1,57 +1,97 @@
 package gateway_test
 
 import (
+	"fmt"
 	"net/http"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
-func checkOverwriteDuringDownload(f *fixture) {
-	requireRange := func(client *fixture, key, byteRange, expected string, headers ...string) {
-		f.Helper()
-		headers = append(headers, "Range", "bytes="+byteRange)
-		if expected == "" {
-			client.requireError("PreconditionFailed", "GET", key, nil, headers...)
-		} else {
-			require.Equal(f, expected, string(client.requireStatus(http.StatusPartialContent, "GET", key, nil, headers...).Body))
-		}
+// requireRange expects the guard's refusal if expected is empty.
+func (f *fixture) requireRange(key, byteRange, expected string, headers ...string) {
+	f.Helper()
+	headers = append(headers, "Range", "bytes="+byteRange)
+	if expected == "" {
+		require.Contains(f, f.requireError("PreconditionFailed", "GET", key, nil, headers...).GetElement("Message"), "overwritten")
+	} else {
+		require.Equal(f, expected, string(f.requireStatus(http.StatusPartialContent, "GET", key, nil, headers...).Body))
 	}
-	// Each client has one connection, as a process that sends one request at a time.
-	first, second := *f, *f
-	first.endpoint, second.endpoint = gatewaytest.NewEndpoint(f.endpoint.URL), gatewaytest.NewEndpoint(f.endpoint.URL)
-	defer first.endpoint.HTTPClient.CloseIdleConnections()
-	defer second.endpoint.HTTPClient.CloseIdleConnections()
+}
+
+// newProcess returns a client with one connection of its own, as a process that sends one request at a time.
+func (f *fixture) newProcess() *fixture {
+	process := *f
+	process.endpoint = gatewaytest.NewEndpoint(f.endpoint.URL)
+	process.endpoint.HTTPClient.Transport.(*http.Transport).MaxConnsPerHost = 1
+	f.Cleanup(process.endpoint.HTTPClient.CloseIdleConnections)
+	return &process
+}
+
+func checkOverwriteDuringDownload(f *fixture) {
+	first, second := f.newProcess(), f.newProcess()
 	startDownload := func(key string, ranges ...string) (newETag string) {
 		f.putObject(key, []byte("aaaa"))
 		first.requireStatus(http.StatusOK, "HEAD", key, nil)
 		for _, byteRange := range ranges {
-			requireRange(&first, key, byteRange, "aa")
+			first.requireRange(key, byteRange, "aa")
 		}
 		return f.other.putObject(key, []byte("bbbb"))
 	}
 
 	etag := startDownload("incomplete", "2-3", "2-3")
-	requireRange(&first, "incomplete", "0-1", "")
-	requireRange(&first, "incomplete", "0-1", "bb", "If-Match", etag)
-	requireRange(&first, "incomplete", "0-1", "bb", "User-Agent", "another tool")
-	first.requireContents("incomplete", []byte("bbbb"))
-	requireRange(&first, "incomplete", "0-1", "")
+	first.requireRange("incomplete", "0-1", "")
+	first.requireRange("incomplete", "0-1", "bb", "If-Match", etag)
+	first.requireRange("incomplete", "0-1", "bb", "If-Range", etag)
+	first.requireRange("incomplete", "0-1", "", "If-Match", "*")
+	first.requireRange("incomplete?versionId=null", "0-1", "")
+	first.requireRange("incomplete", "0-1", "", "User-Agent", "another tool")
+	first.requireRange("incomplete", "9-", "")
 	first.requireStatus(http.StatusOK, "HEAD", "incomplete", nil)
-	requireRange(&first, "incomplete", "0-1", "bb")
+	first.requireRange("incomplete", "0-1", "bb")
 
 	startDownload("unstarted")
-	requireRange(&first, "unstarted", "0-1", "")
+	first.requireRange("unstarted", "0-1", "")
 
+	// The client may repeat a range whose response was lost.
 	startDownload("complete", "2-3", "0-1")
-	requireRange(&first, "complete", "0-1", "bb")
+	second.requireStatus(http.StatusOK, "HEAD", "complete", nil, "User-Agent", "rclone/v1.60")
+	first.requireRange("complete", "0-1", "")
 
-	// Another process's HEAD does not end the download.
-	startDownload("concurrent", "0-1")
-	second.requireStatus(http.StatusOK, "HEAD", "concurrent", nil)
-	requireRange(&first, "concurrent", "2-3", "")
+	for name, target := range map[string][2]string{"head": {"HEAD", "%s"}, "get": {"GET", "%s"}, "list": {"GET", "?prefix=%s"}} {
+		startDownload(name, "2-3", "0-1")
+		second.requireStatus(http.StatusOK, target[0], fmt.Sprintf(target[1], name), nil)
+		second.requireRange(name, "2-3", "bb", "User-Agent", "another tool")
+		second.requireRange(name, "0-1", "bb")
+
+		// Neither another process's opening nor its refusal ends an unfinished download.
+		key := "concurrent-" + name
+		startDownload(key, "0-1")
+		for range 2 {
+			second.requireStatus(http.StatusOK, target[0], fmt.Sprintf(target[1], key), nil)
+			second.requireRange(key, "0-1", "")
+		}
+		first.requireRange(key, "2-3", "")
+	}
+}
+
+// checkRangesAcrossGateways also covers a restart, after which a gateway knows as little as f.other.
+func checkRangesAcrossGateways(f *fixture) {
+	for _, key := range []string{"unversioned", "versioned"} {
+		upload := f.createUpload(key)
+		f.putPart(upload, 1, []byte("replaced part"))
+		f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.putPart(upload, 1, []byte("aaaa"))))
+		f.requireRange(key, "0-1", "aa")
+		f.putObject(key, []byte("bbbb"))
+		f.other.requireRange(key, "2-3", "")
+		f.other.requireError("PreconditionFailed", "GET", key+"?partNumber=1", nil)
+		f.other.requireRange(key, "0-1", "bb", "User-Agent", "htslib/1.23")
+		f.other.requireRange(key, "2-3", "bb", "User-Agent", "htslib/1.23")
+		require.NoError(f, f.client.ConfigureBucket(f.Context(), f.bucket, coset.BucketSettings{Versioning: new(coset.VersioningEnabled)}))
+	}
 }
 
 func checkVirtualHosts(f *fixture) {

@@ -70,7 +70,7 @@ func (g *Gateway) logFailure(r *request, err error) {
 		"operation", r.operation, "bucket", r.bucket, "key", r.key, "request_id", r.id, "error", err)
 }
 
-func (r *request) isFromHtslib() bool { return strings.HasPrefix(r.UserAgent(), "htslib/") }
+func (r *request) isFromHtslib() bool { return strings.HasPrefix(r.UserAgent(), htslibProgram+"/") }
 
 // recordRefusedUpload logs and counts a failed upload request of htslib, which exits 0 after most
 // error responses. It reports whether the connection must be reset: on the last request of an

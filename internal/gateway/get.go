@@ -32,24 +32,25 @@ func (g *Gateway) getObject(r *request) error {
 		r.writeStatus(http.StatusNotModified)
 		return nil
 	}
-	var sent byteRange
-	finishTracking, err := g.downloads.trackRequest(r, info)
-	if err != nil {
-		return err
-	}
-	defer func() { finishTracking(sent) }()
 	selected, err := r.selectBytes(info, parts)
+	var bodyRange byteRange
+	if r.Method == http.MethodGet {
+		bodyRange = selected.byteRange
+	}
+	// A range beyond the end of a shorter version gets the guard's error, because a client may take 416 for the end of the file.
+	finishTracking, guardErr := g.guardRead(r, objectRead{r.getReadKind(info, selected), info, r.version, bodyRange})
+	if guardErr != nil {
+		return guardErr
+	}
+	defer func() { finishTracking(r.sentBytes) }()
 	if err != nil {
 		if s3error.GetCode(err) == s3error.InvalidRange {
 			r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
 		}
 		return err
 	}
-	body := &download{gateway: g, request: r, object: object, info: info}
+	body := &download{gateway: g, request: r, object: object, info: info, remaining: bodyRange}
 	defer body.close()
-	if r.Method == http.MethodGet {
-		body.remaining = selected.byteRange
-	}
 	// The first block and the metadata are fetched in the same round trip, and before the status
 	// is sent, so that a refused read gets an error status.
 	if err := body.start(); err != nil {
@@ -67,10 +68,7 @@ func (g *Gateway) getObject(r *request) error {
 	}
 	r.setMetadataHeaders(metadata)
 	r.writeObjectStatus(info, selected)
-	if err = body.writeBlocks(); err == nil {
-		sent = selected.byteRange
-	}
-	return err
+	return body.writeBlocks()
 }
 
 // pinObject returns the requested version, and its parts if the request names one.

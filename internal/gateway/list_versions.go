@@ -48,6 +48,11 @@ func (g *Gateway) listObjectVersions(r *request) error {
 	result := versionListing{objectListing: empty, KeyMarker: empty.encodeKey(keyMarker), VersionIDMarker: versionMarker}
 	if result.MaxKeys > 0 {
 		result.addPage(page)
+		for _, version := range page.Versions {
+			if version.Latest && !version.DeleteMarker {
+				g.downloads.recordListing(r.getDownloadClient(), g.client.GetRetention(), version.ObjectInfo)
+			}
+		}
 	}
 	return r.writeResult("ListVersionsResult", result)
 }

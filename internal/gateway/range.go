@@ -18,6 +18,10 @@ func (b byteRange) formatContentRange(size int64) string {
 	return fmt.Sprintf("bytes %d-%d/%d", b.offset, b.offset+b.length-1, size)
 }
 
+func (b byteRange) overlapsRange(other byteRange) bool {
+	return max(b.offset, other.offset) < min(b.offset+b.length, other.offset+other.length)
+}
+
 // subtractRange returns the non-empty parts of ranges that lie outside removed.
 func subtractRange(ranges []byteRange, removed byteRange) (remainder []byteRange) {
 	if removed.length == 0 {

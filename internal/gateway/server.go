@@ -19,7 +19,10 @@ const (
 	shutdownTimeout    = 10 * time.Second
 )
 
-type connectionKey struct{}
+type (
+	connectionKey struct{}
+	acceptTimeKey struct{}
+)
 
 // Serve handles connections from listener, a TCP listener with or without TLS, until ctx ends.
 // It then gives running requests shutdownTimeout to finish.
@@ -35,7 +38,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, unwrapTLS(connection))
+			return context.WithValue(context.WithValue(ctx, acceptTimeKey{}, time.Now()), connectionKey{}, unwrapTLS(connection))
 		},
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			switch {
@@ -70,14 +73,13 @@ func (r *request) resetConnection() {
 
 func (r *request) getConnection() net.Conn { return r.Context().Value(connectionKey{}).(net.Conn) }
 
-// newConnectionProbe returns a function that reports whether the connection of r is still open.
-func (r *request) newConnectionProbe() func() bool {
-	socket, isSocket := r.getConnection().(syscall.Conn)
+func isConnectionOpen(connection net.Conn) bool {
+	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket {
-		return func() bool { return true }
+		return true
 	}
-	connection, err := socket.SyscallConn()
-	return func() bool { return err == nil && connection.Control(func(uintptr) {}) == nil }
+	rawConnection, err := socket.SyscallConn()
+	return err == nil && rawConnection.Control(func(uintptr) {}) == nil
 }
 
 func closeWithReset(connection net.Conn) {

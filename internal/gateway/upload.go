@@ -92,6 +92,7 @@ func formatUploadName(upload coset.Upload) uploadName {
 }
 
 func (g *Gateway) createUpload(r *request) error {
+	g.recordArrowWrite(r)
 	metadata, err := parseMetadata(r.Header)
 	if err != nil {
 		return err

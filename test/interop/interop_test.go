@@ -34,7 +34,7 @@ func TestInterop(t *testing.T) {
 
 	t.Run("healthy", func(t *testing.T) {
 		scripts := map[string]string{}
-		for _, name := range []string{"regions", "htslib", "awscli", "boto3", "rclone", "s3cmd", "arrow", "javascript"} {
+		for _, name := range []string{"regions", "htslib", "awscli", "boto3", "rclone", "s3cmd", "arrow", "javascript", "overwrite"} {
 			scripts[name] = readScript(t, name)
 		}
 		for name, script := range scripts {

@@ -18,6 +18,7 @@ func (s *Service) registerHandlers() {
 	registerHandler(s, catalog.LookupEndpoint, s.handleLookup)
 	s.registerStampedLookup()
 	s.registerPartPages()
+	s.registerRecentReplacement()
 	registerHandler(s, catalog.ReportGroupEndpoint, s.handleGroupReport)
 	registerHandler(s, catalog.StatusEndpoint, s.handleStatus)
 	registerHandler(s, catalog.StartBackupEndpoint, s.handleStartBackup)

@@ -35,6 +35,16 @@ func (s *Service) registerPartPages() {
 		})
 }
 
+func (s *Service) registerRecentReplacement() {
+	registerQuery(s, catalog.RecentReplacementEndpoint,
+		func(peer *identity.Peer, key *catalog.KeyReference) error {
+			return authorizeLookup(peer, key.Bucket, key.Key)
+		},
+		func(view *state.View, _ *identity.Peer, key *catalog.KeyReference) (*bool, error) {
+			return new(view.HasRecentReplacement(key, s.options.Credentials.GetConfig().Timing.Retention)), nil
+		})
+}
+
 // After a lookup on a read loop has taken slowLookupTime, probably for the disk, the next
 // offloadedLookupCount lookups get goroutines, so that their disk reads overlap.
 const (

@@ -25,6 +25,7 @@ func (v *View) findPurgeMarker(bucket *bucketRecord, key string) *catalog.Versio
 
 // addPurgeMarker and removePurgeMarker leave it to the caller to store bucket.
 func (t *transaction) addPurgeMarker(bucket *bucketRecord, key string) {
+	t.recordRecentPurge(bucket)
 	if t.hasFullHistory() && t.findPurgeMarker(bucket, key) == nil {
 		t.storeRecord(makePurgeMarkerKey(bucket.Name, key), t.counters.Time)
 		bucket.PurgedKeyCount++

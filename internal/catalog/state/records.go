@@ -58,6 +58,10 @@ type bucketRecord struct {
 	UploadCount int64 `cbor:"16,keyasint"`
 	// ExpiryTask is the ID of the one expiryTask that applies VersionExpiry.
 	ExpiryTask uint64 `cbor:"17,keyasint,omitempty"`
+	// LastPurgeRetainedUntil is the catalog time at which the retention would have ended for the last purged key.
+	// RecentPurgesStartedAt is the wall clock at the first purge that followed such an end.
+	LastPurgeRetainedUntil time.Duration     `cbor:"23,keyasint,omitempty"`
+	RecentPurgesStartedAt  catalog.Timestamp `cbor:"24,keyasint,omitempty"`
 }
 
 // charge is the file bytes that one lab has in a version or an upload.

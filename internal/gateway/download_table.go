@@ -1,0 +1,193 @@
+package gateway
+
+import (
+	"hash/maphash"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/tinmoor/coset"
+)
+
+const (
+	// maxTrackedDownloadCount exceeds maxConnectionCount, so a full table always has a download without a request in progress.
+	maxTrackedDownloadCount = 2 * maxConnectionCount
+	maxDownloadsPerKey      = 256
+	maxListedVersionCount   = 1 << 15
+	evictionSlotCount       = 1 << 16
+	maxProgramNameLength    = 32
+)
+
+// downloadClient is the sender of a request. accessKey and host identify it. program and connection only tell which of
+// its downloads a request continues or ends.
+type downloadClient struct {
+	accessKey, host string
+	// program is the first product name in the User-Agent.
+	program    string
+	connection net.Conn
+}
+
+// versionEvidence is what a downloadGuard knows about the version that a client is reading.
+type versionEvidence int
+
+const (
+	noEvidence versionEvidence = iota
+	readsThisVersion
+	readsOtherVersion
+)
+
+// downloadGuard records which versions each client has opened and read within the retention.
+type downloadGuard struct {
+	seed maphash.Seed
+
+	mutex sync.Mutex
+	// downloads is indexed by hashKey. Each list is in the order of creation.
+	downloads     *simplelru.LRU[uint64, []*trackedDownload]
+	downloadCount int
+	// listingTimes is separate from downloads, so that a large listing evicts no download.
+	listingTimes *simplelru.LRU[listedVersion, time.Time]
+	// evictedActivityTimes holds, by hashKey modulo evictionSlotCount, the last activity of an evicted unfinished download.
+	evictedActivityTimes map[uint64]time.Time
+}
+
+type listedVersion struct {
+	keyHash uint64
+	version coset.VersionID
+}
+
+func newDownloadGuard() *downloadGuard {
+	g := &downloadGuard{seed: maphash.MakeSeed(), evictedActivityTimes: map[uint64]time.Time{}}
+	// NewLRU fails only for a size below 1. evictDownloads keeps the first below its size.
+	g.downloads, _ = simplelru.NewLRU[uint64, []*trackedDownload](2*maxTrackedDownloadCount, nil)
+	g.listingTimes, _ = simplelru.NewLRU[listedVersion, time.Time](maxListedVersionCount, nil)
+	return g
+}
+
+// hashKey identifies a client and an object. A collision can only cause a refusal, because no two keys share a version ID.
+func (g *downloadGuard) hashKey(client downloadClient, read objectRead) uint64 {
+	return maphash.Comparable(g.seed, struct {
+		accessKey, host, bucket, key string
+		selectedVersion              coset.VersionID
+	}{client.accessKey, client.host, read.info.Bucket, read.info.Key, read.selectedVersion})
+}
+
+// findEvidence takes a range without a validator. After readsOtherVersion the caller must refuse it.
+func (g *downloadGuard) findEvidence(client downloadClient, read objectRead, retention time.Duration) versionEvidence {
+	keyHash := g.hashKey(client, read)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	listedAt, _ := g.listingTimes.Peek(listedVersion{keyHash, read.info.Version})
+	isOpened := time.Since(listedAt) < retention
+	var isOpenedByProgram, hasOtherVersion, hasOtherVersionInProgram bool
+	for _, d := range g.removeDownloads(keyHash, func(d *trackedDownload) bool { return d.hasEnded(retention) }) {
+		isSameProgram := d.program == client.program
+		if d.version == read.info.Version {
+			isOpened, isOpenedByProgram = true, isOpenedByProgram || isSameProgram
+		} else if hasOtherVersion = true; isSameProgram {
+			hasOtherVersionInProgram = true
+			d.recordRefusal(client.connection)
+		}
+	}
+	switch {
+	case hasOtherVersionInProgram || hasOtherVersion && !isOpenedByProgram:
+		return readsOtherVersion
+	case isOpened && time.Since(g.evictedActivityTimes[keyHash%evictionSlotCount]) > retention:
+		return readsThisVersion
+	default:
+		return noEvidence
+	}
+}
+
+// startRequest records a read that will be served. The caller must call finish with the number of bytes sent.
+func (g *downloadGuard) startRequest(client downloadClient, read objectRead, retention time.Duration) (finish func(sentBytes int64)) {
+	keyHash := g.hashKey(client, read)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	download := g.recordRead(keyHash, client, read, retention)
+	download.requestCount++
+	g.evictDownloads(keyHash)
+	return func(sentBytes int64) {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		download.finishRequest(byteRange{read.bytes.offset + sentBytes, read.bytes.length - sentBytes})
+	}
+}
+
+// recordListing records that client has opened each of the current versions objects.
+func (g *downloadGuard) recordListing(client downloadClient, retention time.Duration, objects ...coset.ObjectInfo) {
+	for _, info := range objects {
+		read := objectRead{kind: openingRead, info: info}
+		keyHash := g.hashKey(client, read)
+		g.mutex.Lock()
+		g.listingTimes.Add(listedVersion{keyHash, info.Version}, time.Now())
+		if downloads, _ := g.downloads.Peek(keyHash); slices.ContainsFunc(downloads, func(d *trackedDownload) bool { return d.version != info.Version }) {
+			g.recordRead(keyHash, client, read, retention)
+			g.evictDownloads(keyHash)
+		}
+		g.mutex.Unlock()
+	}
+}
+
+// recordOverwrite sets isOverwrittenByReader in the program's downloads of the key of info that were active after connectedAt.
+func (g *downloadGuard) recordOverwrite(client downloadClient, info coset.ObjectInfo, connectedAt time.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	downloads, _ := g.downloads.Peek(g.hashKey(client, objectRead{info: info}))
+	for _, d := range downloads {
+		d.isOverwrittenByReader = d.isOverwrittenByReader || d.program == client.program && d.activeAt.After(connectedAt)
+	}
+}
+
+// recordRead returns the download that read starts or continues.
+func (g *downloadGuard) recordRead(keyHash uint64, client downloadClient, read objectRead, retention time.Duration) *trackedDownload {
+	downloads := g.removeDownloads(keyHash, func(d *trackedDownload) bool {
+		if read.kind == openingRead && d.program == client.program {
+			d.recordReopening(client.connection, read.info.Size)
+		}
+		return d.hasEnded(retention)
+	})
+	download := findContinuedDownload(downloads, client, read)
+	if download == nil {
+		download = newTrackedDownload(client.program, read.info)
+		g.downloads.Add(keyHash, append(downloads, download))
+		g.downloadCount++
+	}
+	download.recordRequest(client.connection, read)
+	return download
+}
+
+// removeDownloads returns the downloads of keyHash that remain.
+func (g *downloadGuard) removeDownloads(keyHash uint64, shouldRemove func(*trackedDownload) bool) []*trackedDownload {
+	downloads, _ := g.downloads.Get(keyHash)
+	remaining := slices.DeleteFunc(downloads, shouldRemove)
+	if g.downloadCount -= len(downloads) - len(remaining); len(remaining) == 0 {
+		g.downloads.Remove(keyHash)
+	} else {
+		g.downloads.Add(keyHash, remaining)
+	}
+	return remaining
+}
+
+// evictDownloads applies the table's limits after an addition under keyHash.
+func (g *downloadGuard) evictDownloads(keyHash uint64) {
+	if downloads, _ := g.downloads.Peek(keyHash); len(downloads) > maxDownloadsPerKey {
+		g.evictIdleDownloads(keyHash)
+	}
+	for attemptCount := g.downloads.Len(); attemptCount > 0 && g.downloadCount > maxTrackedDownloadCount; attemptCount-- {
+		oldest, _, _ := g.downloads.GetOldest()
+		g.evictIdleDownloads(oldest)
+	}
+}
+
+func (g *downloadGuard) evictIdleDownloads(keyHash uint64) {
+	slot := keyHash % evictionSlotCount
+	g.removeDownloads(keyHash, func(d *trackedDownload) bool {
+		if d.requestCount == 0 && d.isUnfinished() && d.activeAt.After(g.evictedActivityTimes[slot]) {
+			g.evictedActivityTimes[slot] = d.activeAt
+		}
+		return d.requestCount == 0
+	})
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"net"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+)
+
+const testRetention = 5 * time.Minute
+
+// newTestRead returns a read of the first length bytes of a version of 4 bytes.
+func newTestRead(kind readKind, key string, version byte, length int64) objectRead {
+	return objectRead{kind: kind, info: coset.ObjectInfo{Key: key, Version: coset.VersionID{version}, Size: 4}, bytes: byteRange{0, length}}
+}
+
+// openNewVersion opens version 2 of "key", and returns the evidence for a range of it.
+func openNewVersion(guard *downloadGuard, client downloadClient) versionEvidence {
+	guard.startRequest(client, newTestRead(openingRead, "key", 2, 0), testRetention)(0)
+	return guard.findEvidence(client, newTestRead(unvalidatedRange, "key", 2, 2), testRetention)
+}
+
+func TestEvictionOfUnfinishedDownloadVoidsEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard, client := newDownloadGuard(), downloadClient{}
+		guard.startRequest(client, newTestRead(unvalidatedRange, "key", 1, 2), testRetention)(2)
+		for index := range maxTrackedDownloadCount {
+			guard.startRequest(client, newTestRead(openingRead, strconv.Itoa(index), 1, 4), testRetention)(4)
+		}
+		require.Equal(t, maxTrackedDownloadCount, guard.downloads.Len())
+		require.Equal(t, noEvidence, openNewVersion(guard, client))
+		time.Sleep(testRetention + time.Second)
+		require.Equal(t, readsThisVersion, openNewVersion(guard, client))
+	})
+}
+
+func TestInterruptedResponseCountsUntilRetentionAfterItsEnd(t *testing.T) {
+	for idleTime, expected := range map[time.Duration]versionEvidence{testRetention: readsOtherVersion, testRetention + time.Second: readsThisVersion} {
+		synctest.Test(t, func(t *testing.T) {
+			guard, client := newDownloadGuard(), downloadClient{}
+			finish := guard.startRequest(client, newTestRead(openingRead, "key", 1, 4), testRetention)
+			time.Sleep(time.Hour)
+			finish(2)
+			time.Sleep(idleTime)
+			require.Equal(t, expected, openNewVersion(guard, client))
+		})
+	}
+}
+
+func TestRegionQueryEndsWithItsConnection(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	guard, otherProcess := newDownloadGuard(), downloadClient{program: htslibProgram}
+	guard.startRequest(downloadClient{program: htslibProgram, connection: connection}, newTestRead(openingRead, "key", 1, 4), testRetention)(4)
+	require.Equal(t, readsOtherVersion, openNewVersion(guard, otherProcess))
+	require.NoError(t, connection.Close())
+	require.Equal(t, readsThisVersion, openNewVersion(guard, otherProcess))
+}

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tinmoor/coset"
+)
+
+const (
+	// concurrentDownloadTimeout is how long after its HEAD a download without a range is taken to run beside a new one.
+	concurrentDownloadTimeout = 5 * time.Second
+	maxRangeCountInDownload   = 64
+
+	// htslib and Arrow read only some ranges of a file, so only their connections show whether they have finished.
+	htslibProgram = "htslib"
+	arrowProgram  = "aws-sdk-cpp"
+)
+
+// trackedDownload is one program's read of one version. The mutex of its downloadGuard protects it.
+type trackedDownload struct {
+	program string
+	version coset.VersionID
+	size    int64
+	// missing holds the ranges that have been neither sent nor requested by a request in progress.
+	missing      []byteRange
+	connections  []net.Conn
+	requestCount int // in progress
+	activeAt     time.Time
+	// hasUnvalidatedBytes is set once bytes were requested without a validator.
+	hasUnvalidatedBytes bool
+	// isRefused is set once the download has got errVersionChanged.
+	isRefused bool
+	// isOverwrittenByReader is set once the download's process has started to write the key.
+	isOverwrittenByReader bool
+	// isReopened is set once the program has opened the key again, and isAbandoned if it had given up this download by then.
+	isReopened, isAbandoned bool
+}
+
+func newTrackedDownload(program string, info coset.ObjectInfo) *trackedDownload {
+	return &trackedDownload{program: strings.Clone(program), version: info.Version, size: info.Size, missing: []byteRange{{0, info.Size}}}
+}
+
+// findContinuedDownload returns a download that misses bytes of read: that of the client's connection, or else the newest, or nil.
+func findContinuedDownload(downloads []*trackedDownload, client downloadClient, read objectRead) (found *trackedDownload) {
+	if read.kind == openingRead {
+		return nil
+	}
+	for _, d := range downloads {
+		if d.program == client.program && d.version == read.info.Version && slices.ContainsFunc(d.missing, read.bytes.overlapsRange) {
+			if found = d; slices.Contains(d.connections, client.connection) {
+				break
+			}
+		}
+	}
+	return found
+}
+
+func (d *trackedDownload) recordRequest(connection net.Conn, read objectRead) {
+	if !slices.Contains(d.connections, connection) {
+		d.connections = append(slices.DeleteFunc(d.connections, func(c net.Conn) bool { return !isConnectionOpen(c) }), connection)
+	}
+	d.activeAt = time.Now()
+	d.hasUnvalidatedBytes = d.hasUnvalidatedBytes || read.bytes.length > 0 && read.kind != validatedRange
+	// htslib discards most of each response, and requests the same bytes again.
+	if remainder := subtractRange(d.missing, read.bytes); d.program != htslibProgram && len(remainder) <= maxRangeCountInDownload {
+		d.missing = remainder
+	}
+}
+
+func (d *trackedDownload) finishRequest(unsent byteRange) {
+	d.requestCount, d.activeAt = d.requestCount-1, time.Now()
+	if unsent.length > 0 && len(d.missing) <= maxRangeCountInDownload {
+		d.missing = append(subtractRange(d.missing, unsent), unsent)
+	}
+}
+
+func (d *trackedDownload) isUnfinished() bool { return d.hasUnvalidatedBytes && len(d.missing) > 0 }
+
+// hasEnded requires isReopened even after the last byte was sent, because the client may not have received it.
+func (d *trackedDownload) hasEnded(retention time.Duration) bool {
+	return d.requestCount == 0 && (d.isAbandoned || d.isReopened && len(d.missing) == 0 || time.Since(d.activeAt) > retention)
+}
+
+// isOfOtherProcess reports whether d may belong to another running process than connection does.
+func (d *trackedDownload) isOfOtherProcess(connection net.Conn) bool {
+	return !slices.Contains(d.connections, connection) && slices.ContainsFunc(d.connections, isConnectionOpen)
+}
+
+// recordRefusal takes the connection on which the program has got errVersionChanged.
+func (d *trackedDownload) recordRefusal(connection net.Conn) {
+	d.isRefused = d.isRefused || !d.isOfOtherProcess(connection)
+}
+
+// recordReopening takes the connection on which the program has opened a version of size bytes.
+func (d *trackedDownload) recordReopening(connection net.Conn, size int64) {
+	d.isReopened = true
+	switch {
+	case d.isOverwrittenByReader:
+		d.isAbandoned = true
+	case !d.hasUnvalidatedBytes:
+		// Without earlier bytes, only an outdated size can make the result differ from the new version.
+		d.isAbandoned = size == d.size || !d.isOfOtherProcess(connection) || time.Since(d.activeAt) > concurrentDownloadTimeout
+	case d.isRefused || d.program == htslibProgram || d.program == arrowProgram:
+		d.isAbandoned = !d.isOfOtherProcess(connection)
+	}
+}
