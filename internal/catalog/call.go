@@ -33,6 +33,9 @@ const (
 	searchRoundCount = 12
 )
 
+// errRepeatAttempt is the result with which call.checkReply sends the request to the same server again at once.
+var errRepeatAttempt = errors.New("the leader asked for another attempt")
+
 // route says which servers can execute a request.
 type route int
 
@@ -174,17 +177,18 @@ func (c *call[Request, Value]) startAttempt(ctx context.Context) bool {
 	server := c.candidates[index]
 	c.candidates = slices.DeleteFunc(c.candidates, func(candidate topology.ServerID) bool { return candidate == server })
 	c.pending = append(c.pending, server)
+	request := c.request
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
-		reply, err := c.sendRequest(ctx, server)
+		reply, err := c.sendRequest(ctx, server, request)
 		c.results <- attemptResult[Value]{server, reply, err}
 	}()
 	return true
 }
 
 // sendRequest connects first, so that an attempt that ends during the dial is known not to have been sent.
-func (c *call[Request, Value]) sendRequest(ctx context.Context, server topology.ServerID) (*Reply[Value], error) {
+func (c *call[Request, Value]) sendRequest(ctx context.Context, server topology.ServerID, request *Request) (*Reply[Value], error) {
 	if err := c.client.transport.Connect(ctx, server, c.endpoint.Priority); err != nil {
 		return nil, fmt.Errorf("%w: %w", transport.ErrNotSent, err)
 	}
@@ -192,7 +196,7 @@ func (c *call[Request, Value]) sendRequest(ctx context.Context, server topology.
 	if c.route != toAnyServer { // A request for the map has the whole lineage, and gets a newer one from any server.
 		body = c.client.encodeRequestLineage()
 	}
-	return c.endpoint.CallWithBody(ctx, c.client.transport, server, c.request, body)
+	return c.endpoint.CallWithBody(ctx, c.client.transport, server, request, body)
 }
 
 // handleResult reports whether result ends the call, and with which error.
@@ -227,7 +231,9 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 	}
 	if c.checkReply != nil {
 		if c.lastErr = c.checkReply(result.server, reply); c.lastErr != nil {
-			if c.route == toLeader {
+			if errors.Is(c.lastErr, errRepeatAttempt) {
+				c.candidates = slices.Insert(c.candidates, 0, result.server)
+			} else if c.route == toLeader {
 				c.candidates = nil
 			}
 			return false, nil

@@ -30,9 +30,10 @@ type Client struct {
 	mapConfirmedAt atomic.Int64
 	createdAt      time.Time
 
-	// mutex serializes changes of clusterMap and refresh.
+	// mutex serializes changes of clusterMap, refresh and ticket.
 	mutex   sync.Mutex
 	refresh *mapRefresh // the background refresh in progress, or nil
+	ticket  Ticket
 	// mapCatalogID names the catalog whose voters confirmed clusterMap. It is 0 if the cluster had no lineage.
 	mapCatalogID uint64
 	// certificateEpoch is the last epoch in which the process looked for its renewal. certificateCheck is closed when the

@@ -61,6 +61,9 @@ type Mutation struct {
 	PublishCertificates *[]PublishedCertificate `cbor:"30,keyasint,omitempty"`
 	// ConfirmCertificate states that the caller has stored its published certificate.
 	ConfirmCertificate *CertificateReference `cbor:"31,keyasint,omitempty"`
+
+	// Ticket belongs to one attempt, and does not enter the log.
+	Ticket Ticket `cbor:"70,keyasint,omitempty"`
 }
 
 // GetWrittenSegment returns the segment that the mutation registers, or nil.
@@ -157,6 +160,8 @@ type MutationResult struct {
 	// DeletedVersions holds DeleteResult.Version by the index of the target.
 	DeletedVersions map[int]*VersionSummary `cbor:"8,keyasint,omitempty"`
 	Purge           *PurgeResponse          `cbor:"9,keyasint,omitempty"`
+	// Ticket is the leader's addition to its reply, and is not stored.
+	Ticket Ticket `cbor:"20,keyasint,omitempty"`
 }
 
 // GetError returns the result's error, or nil for a success.

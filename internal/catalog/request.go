@@ -11,6 +11,9 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
+// maxImmediateRepetitionCount is how often a mutation is sent again with a new Ticket before the call's backoff applies.
+const maxImmediateRepetitionCount = 4
+
 func fetchValue[Request, Value any](ctx context.Context, call *call[Request, Value]) (*Value, error) {
 	reply, err := call.run(ctx)
 	if err != nil {
@@ -68,7 +71,11 @@ func addRequestID(err error, mutation *Mutation) error {
 // mutation to another server if two voters have none. A server's own mutations are not confirmed, because it acts only on
 // later queries.
 func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *Mutation) (*Reply[MutationResult], error) {
-	for call := newCall(c, MutateEndpoint, mutation, toLeader); ; {
+	call := newCall(c, MutateEndpoint, mutation, toLeader)
+	if err := attachTicket(ctx, call, c.getTicket()); err != nil {
+		return nil, err
+	}
+	for {
 		reply, err := sendMutation(ctx, call)
 		switch {
 		case c.credentials.GetSelf().IsServer() || err == nil && reply.Value.IsProvisional && reply.Value.Code == errcode.Stale:
@@ -100,8 +107,15 @@ func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *Mutation) 
 // sendMutation returns a reply that is the mutation's one outcome, or an error.
 func sendMutation(ctx context.Context, call *call[Mutation, MutationResult]) (*Reply[MutationResult], error) {
 	var deferral error
+	repetitionCount := 0
 	call.checkReply = func(_ topology.ServerID, reply *Reply[MutationResult]) error {
-		deferral = nil
+		ticket := reply.Value.Ticket
+		deferral, reply.Value.Ticket = nil, Ticket{}
+		call.client.storeTicket(ticket)
+		if ticket.IsReserved && attachTicket(ctx, call, ticket) == nil && repetitionCount < maxImmediateRepetitionCount {
+			repetitionCount++
+			return errRepeatAttempt
+		}
 		if reply.Value.IsProvisional && reply.Value.Code == errcode.Unavailable {
 			deferral = reply.Value.GetError()
 		}

@@ -35,7 +35,7 @@ func TestShutDownWaitsForTheUsersOfTheDatabase(t *testing.T) {
 func TestProposalsEndWithTheirResultOrWithTheLeadership(t *testing.T) {
 	table := newProposalTable()
 	addProposal := func() *proposal {
-		added, err := table.addProposal(make([]byte, maxProposalBytes/3))
+		added, err := table.addProposal(make([]byte, maxProposalBytes/3), nil)
 		require.NoError(t, err)
 		return added
 	}
@@ -43,7 +43,7 @@ func TestProposalsEndWithTheirResultOrWithTheLeadership(t *testing.T) {
 	appliedID, _, _ := decodeProposal(table.queued[0])
 	table.queued = nil
 	queued := addProposal()
-	_, err := table.addProposal(make([]byte, proposalIDSize))
+	_, err := table.addProposal(make([]byte, proposalIDSize), nil)
 	require.ErrorIs(t, err, errcode.ErrOverloaded)
 
 	table.completeProposals([]proposalResult{{appliedID, "result"}, {appliedID - 1, "another member's"}})

@@ -33,6 +33,8 @@ type proposalResult struct {
 
 // proposalTable tracks the proposals of the current leadership.
 type proposalTable struct {
+	// leadershipID is drawn at each change of leadership.
+	leadershipID uint64
 	// nextID starts at a random value, so that entries of other members and earlier runs do not match.
 	nextID    uint64
 	inFlight  map[uint64]*proposal
@@ -42,13 +44,16 @@ type proposalTable struct {
 }
 
 func newProposalTable() proposalTable {
-	return proposalTable{nextID: rand.Uint64(), inFlight: map[uint64]*proposal{}}
+	return proposalTable{leadershipID: rand.Uint64(), nextID: rand.Uint64(), inFlight: map[uint64]*proposal{}}
 }
 
 // addProposal queues data, and stores the proposal's ID in its first proposalIDSize bytes.
-func (t *proposalTable) addProposal(data []byte) (*proposal, error) {
+func (t *proposalTable) addProposal(data []byte, admit func(leadershipID uint64) bool) (*proposal, error) {
 	if len(t.inFlight) >= maxProposalCount || t.byteCount+len(data) > maxProposalBytes {
 		return nil, errcode.New(errcode.Overloaded, "the catalog leader has %d commands of %d bytes in progress", len(t.inFlight), t.byteCount)
+	}
+	if admit != nil && !admit(t.leadershipID) {
+		return nil, errcode.ErrPrecondition
 	}
 	t.nextID++
 	binary.BigEndian.PutUint64(data, t.nextID)
@@ -83,6 +88,7 @@ func (t *proposalTable) refuseQueued(err error) {
 
 // abandonProposals ends every proposal after a change of leadership. Those that Raft has not seen get refusal.
 func (t *proposalTable) abandonProposals(self topology.ServerID, refusal error) {
+	t.leadershipID = rand.Uint64()
 	t.refuseQueued(refusal)
 	for id := range t.inFlight {
 		t.complete(id, nil, errcode.New(errcode.OutcomeUnknown,

@@ -11,6 +11,12 @@ import (
 // Propose replicates command and returns the result of applying it. Only the leader accepts proposals.
 // After errcode.ErrOutcomeUnknown the command may still take effect; after any other error it never does.
 func (h *Host) Propose(ctx context.Context, command []byte) (any, error) {
+	return h.ProposeIf(ctx, command, nil)
+}
+
+// ProposeIf is Propose that fails with errcode.ErrPrecondition unless admit is nil or returns true. Commands enter the log in the
+// order of the calls of admit, and only during the leadership with the random ID leadershipID. admit must not block.
+func (h *Host) ProposeIf(ctx context.Context, command []byte, admit func(leadershipID uint64) bool) (any, error) {
 	if len(command) > MaxCommandSize {
 		return nil, errcode.New(errcode.Invalid, "catalog command of %d bytes exceeds the limit of %d", len(command), MaxCommandSize)
 	}
@@ -22,7 +28,7 @@ func (h *Host) Propose(ctx context.Context, command []byte) (any, error) {
 	var pending *proposal
 	err = n.withLock(func() (err error) {
 		if err = n.checkLeaderLocked(); err == nil {
-			pending, err = n.proposals.addProposal(data)
+			pending, err = n.proposals.addProposal(data, admit)
 		}
 		return err
 	})

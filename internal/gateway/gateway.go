@@ -12,12 +12,14 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/signature"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // Defaults and limits of Options.
@@ -111,7 +113,11 @@ func (o Options) Validate() error {
 
 func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Request) {
 	startedAt := time.Now()
-	r := newRequest(writer, httpRequest)
+	// The library polls before it sends a mutation, so a request that its client has abandoned changes nothing.
+	connection := httpRequest.Context().Value(connectionKey{}).(net.Conn)
+	ctx, cancel := wait.WithCancellationPoll(httpRequest.Context(), func() bool { return isDisconnected(connection) })
+	defer cancel()
+	r := newRequest(writer, httpRequest.WithContext(ctx))
 	var err error
 	defer func() {
 		r.reservation.release()

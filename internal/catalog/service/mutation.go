@@ -24,7 +24,7 @@ func (s *Service) handleMutation(ctx context.Context, peer *identity.Peer, mutat
 		code = result.Code
 	}
 	level := slog.LevelInfo
-	if code == errcode.OK || code == errcode.NotLeader {
+	if code == errcode.OK || code == errcode.NotLeader || err == nil && result.Ticket.IsReserved {
 		level = slog.LevelDebug
 	}
 	if logger := s.options.Logger; logger.Enabled(ctx, level) {
@@ -67,7 +67,7 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 			return nil, err
 		}
 	}
-	result, err := s.proposeCommand(ctx, command)
+	result, err := s.proposeRequest(ctx, command)
 	switch errcode.GetCode(err) {
 	case errcode.OK:
 		if result.Move != nil {
@@ -79,6 +79,26 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	default:
 		return nil, errNotServing
 	}
+}
+
+// proposeRequest proposes the mutation in command, unless its ticket does not show that the sender still waits for it.
+func (s *Service) proposeRequest(ctx context.Context, command *state.Command) (*state.Result, error) {
+	attempt := s.ordering.StartAttempt(&command.Request.Mutation)
+	defer attempt.Close()
+	if err := attempt.WaitForPredecessors(ctx); err != nil {
+		return nil, errNotServing
+	}
+	command.Request.Mutation.Ticket = catalog.Ticket{}
+	result, err := s.proposeCommandIf(ctx, command, attempt.Admit)
+	if attempt.NextTicket.IsReserved {
+		result = &state.Result{MutationResult: catalog.MutationResult{
+			Code: errcode.Unavailable, Message: "a later change of the same key or setting overtook the request; try again", IsProvisional: true,
+		}}
+	} else if err != nil {
+		return nil, err
+	}
+	result.Ticket = attempt.NextTicket
+	return result, nil
 }
 
 // resultWaitTimeout is how long a voter waits for the leader's commit to reach it before it uses ReadIndex.

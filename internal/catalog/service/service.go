@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/ordering"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/consensus"
@@ -53,6 +54,7 @@ type Service struct {
 	denials    denialLimiter
 	duplicates duplicateFilter
 	backups    backupSessions
+	ordering   ordering.Table
 	// sparseRanges holds the next range to compact.
 	sparseRanges chan *state.KeyRange
 	// controller is set while this server leads an initialized catalog.
@@ -138,13 +140,18 @@ func (s *Service) isInitialized(status *consensus.Status) bool {
 }
 
 func (s *Service) proposeCommand(ctx context.Context, command *state.Command) (*state.Result, error) {
+	return s.proposeCommandIf(ctx, command, nil)
+}
+
+// proposeCommandIf passes admit to consensus.Host.ProposeIf.
+func (s *Service) proposeCommandIf(ctx context.Context, command *state.Command, admit func(leadershipID uint64) bool) (*state.Result, error) {
 	if command.Request != nil && command.Request.Mutation.GetWrittenSegment() != nil {
 		if err := s.checkVoterMargin(); err != nil {
 			return nil, err
 		}
 	}
 	command.Time = getWallTime()
-	result, err := s.host.Propose(ctx, codec.Marshal(command))
+	result, err := s.host.ProposeIf(ctx, codec.Marshal(command), admit)
 	if err != nil {
 		return nil, err
 	}
