@@ -51,9 +51,23 @@ type writeConditions struct {
 	isStricter bool
 }
 
-// resolveWriteConditions evaluates the headers against the current version, so that a failing write
+// resolveWriteConditions returns the conditions of a write. replacedVersion, unless zero, is the version of the same key that
+// the write copies. It must still be current at the commit, or the copy would revert another write.
+func (g *Gateway) resolveWriteConditions(r *request, replacedVersion coset.VersionID) (writeConditions, error) {
+	conditions, err := g.evaluateWriteHeaders(r)
+	switch {
+	case err != nil || replacedVersion == coset.VersionID{} || replacedVersion == conditions.IfMatch:
+		return conditions, err
+	case conditions != writeConditions{}:
+		return conditions, errSourceChanged
+	default:
+		return writeConditions{coset.Conditions{IfMatch: replacedVersion}, true}, nil
+	}
+}
+
+// evaluateWriteHeaders evaluates the headers against the current version, so that a failing write
 // is refused before its body is sent, and returns the condition that this version is still current.
-func (g *Gateway) resolveWriteConditions(r *request) (writeConditions, error) {
+func (g *Gateway) evaluateWriteHeaders(r *request) (writeConditions, error) {
 	ifMatch, ifNoneMatch := r.Header.Get("If-Match"), r.Header.Get("If-None-Match")
 	if ifMatch == "" && ifNoneMatch == "" {
 		return writeConditions{}, nil

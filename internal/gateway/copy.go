@@ -23,6 +23,15 @@ type copyResult struct {
 	Checksum     []xmlElement
 }
 
+// copySource is the pinned source of a copy.
+type copySource struct {
+	*coset.Object
+	// selectedVersion is zero unless the request names a version ID.
+	selectedVersion coset.VersionID
+	// isDestination is set if the request selects whichever version is current in the key that it writes.
+	isDestination bool
+}
+
 func (r *request) hasCopySource() bool { return len(r.Header["X-Amz-Copy-Source"]) > 0 }
 
 // parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which BUCKET/KEY is percent-encoded and + is a space.
@@ -38,13 +47,19 @@ func parseCopySource(text string) (bucket, key string, version coset.VersionID, 
 }
 
 // openCopySource pins the source of a copy and evaluates its conditions. The caller closes the result.
-func (g *Gateway) openCopySource(r *request) (*coset.Object, error) {
+func (g *Gateway) openCopySource(r *request) (*copySource, error) {
 	bucket, key, version, err := parseCopySource(r.Header.Get("X-Amz-Copy-Source"))
 	if err != nil {
 		return nil, err
 	}
 	if err := r.pair.requireAction(readAction, bucket, key); err != nil {
 		return nil, err
+	}
+	isDestination := bucket == r.bucket && key == r.key
+	if isDestination {
+		if isDestination, err = g.selectsCurrentVersion(r, version); err != nil {
+			return nil, err
+		}
 	}
 	r.setEncryptionHint()
 	source, err := g.client.OpenVersion(r.Context(), bucket, key, coset.LookupOptions{Version: version})
@@ -60,7 +75,20 @@ func (g *Gateway) openCopySource(r *request) (*coset.Object, error) {
 		_ = source.Close()
 		return nil, errPreconditionFailed
 	}
-	return source, nil
+	return &copySource{source, version, isDestination}, nil
+}
+
+// selectsCurrentVersion reports whether version, in the request's key, would also select the result of the next write.
+func (g *Gateway) selectsCurrentVersion(r *request, version coset.VersionID) (bool, error) {
+	if version != coset.NullVersion {
+		return version == coset.VersionID{}, nil
+	}
+	current, err := g.client.Stat(r.Context(), r.bucket, r.key)
+	if errors.Is(err, coset.ErrNotFound) {
+		_, isMarker := coset.GetDeleteMarker(err)
+		return !isMarker, nil
+	}
+	return !current.Versioned, err
 }
 
 func (g *Gateway) copyObject(r *request) error {
@@ -90,9 +118,13 @@ func (g *Gateway) copyObject(r *request) error {
 		}
 	}
 	data := checksum.NewReader(reader, source.GetInfo().Size)
+	var replacedVersion coset.VersionID
+	if source.isDestination {
+		replacedVersion = source.GetInfo().Version
+	}
 	var info coset.ObjectInfo
 	err = r.runWithKeepAlive(func() (err error) {
-		info, err = g.storeObject(r, data, metadata, algorithm)
+		info, err = g.storeObject(r, data, metadata, algorithm, replacedVersion)
 		return err
 	})
 	if err != nil {
@@ -104,7 +136,7 @@ func (g *Gateway) copyObject(r *request) error {
 	})
 }
 
-// getCopyMetadata applies x-amz-metadata-directive. The MD5 describes the contents, so a copy always keeps it.
+// getCopyMetadata applies x-amz-metadata-directive. A copy always keeps the MD5 and the file's mode, which S3 clients cannot send.
 func (r *request) getCopyMetadata(source coset.ObjectInfo, sourceMetadata coset.Metadata) (metadata coset.Metadata, err error) {
 	switch r.Header.Get("X-Amz-Metadata-Directive") {
 	case "REPLACE":
@@ -120,36 +152,10 @@ func (r *request) getCopyMetadata(source coset.ObjectInfo, sourceMetadata coset.
 	default:
 		return nil, s3error.InvalidArgument.Errorf("x-amz-metadata-directive must be COPY or REPLACE.")
 	}
-	if digest := sourceMetadata[contentMD5Name]; digest != "" {
-		metadata[contentMD5Name] = digest
+	for _, name := range []string{contentMD5Name, fileModeName} {
+		if value := sourceMetadata[name]; value != "" {
+			metadata[name] = value
+		}
 	}
 	return metadata, nil
-}
-
-func (g *Gateway) copyPart(r *request) error {
-	r.operation = "UploadPartCopy"
-	source, err := g.openCopySource(r)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	selected, err := parseCopyRange(r.Header.Get("X-Amz-Copy-Source-Range"), source.GetInfo().Size)
-	if err != nil {
-		return err
-	}
-	reader, err := source.NewRangeReader(r.Context(), selected.offset, selected.length)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	var part coset.PartInfo
-	var value checksum.Value
-	err = r.runWithKeepAlive(func() (err error) {
-		part, value, err = g.storePart(r, checksum.NewReader(reader, selected.length), nil)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return r.writeResult("CopyPartResult", copyResult{formatETag(part.ID), formatTime(part.ModifiedAt), formatPartChecksum(value)})
 }

@@ -63,7 +63,7 @@ func (r *request) writeError(err error) {
 // logFailure logs no header and no query: they hold checksums, metadata and signatures.
 func (g *Gateway) logFailure(r *request, err error) {
 	level := slog.LevelDebug
-	if code := convertError(err).Code; code.Status >= http.StatusInternalServerError && code != s3error.NotImplemented {
+	if code := convertError(err).Code; code.Status >= http.StatusInternalServerError && code != s3error.NotImplemented || r.status != 0 {
 		level = slog.LevelWarn
 	}
 	g.options.Logger.Log(r.Context(), level, "request failed",

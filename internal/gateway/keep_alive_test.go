@@ -30,3 +30,26 @@ func TestSlowCopySendsWhiteSpaceAndThenItsError(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedCopyIsNoCompleteStatusOKForUnknownClient(t *testing.T) {
+	for _, test := range []struct {
+		userAgent            string
+		duration             time.Duration
+		isKeptAlive, isReset bool
+	}{
+		{"MinIO (linux; amd64) minio-go/v7.0.90", 10 * time.Second, false, false},
+		{"MinIO (linux; amd64) minio-go/v7.0.90", time.Minute, true, true},
+		{"aws-sdk-cpp/1.11", time.Second, true, true},
+		{"aws-cli/2.9.19", time.Second, true, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRequest(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/bucket/key", nil))
+			r.Header.Set("User-Agent", test.userAgent)
+			require.Error(t, r.runWithKeepAlive(func() error {
+				time.Sleep(test.duration)
+				return coset.ErrQuota
+			}))
+			require.Equal(t, []bool{test.isKeptAlive, test.isReset}, []bool{r.isKeptAlive, r.status != 0}, "%v", test)
+		})
+	}
+}

@@ -27,6 +27,7 @@ const (
 	s3cmdAttributeName = userMetadataPrefix + "s3cmd-attrs"
 	// fileAttributePrefix starts the names under which coset put and sync describe the local file. S3 clients do not see them.
 	fileAttributePrefix = "coset-file-"
+	fileModeName        = fileAttributePrefix + "mode"
 
 	// maxMetadataSize bounds the names and values of user metadata and content headers together, in bytes.
 	maxMetadataSize = 16 << 10
@@ -50,6 +51,9 @@ func parseMetadata(header http.Header) (coset.Metadata, error) {
 		if !utf8.ValidString(value) || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
 			return nil, s3error.InvalidArgument.Errorf("Metadata must be UTF-8 and valid in an HTTP header.")
 		}
+		if strings.HasPrefix(name, userMetadataPrefix) {
+			value = decodeMetadataValue(value)
+		}
 		metadata[name] = value
 		size += len(name) + len(value)
 	}
@@ -57,6 +61,17 @@ func parseMetadata(header http.Header) (coset.Metadata, error) {
 		return nil, s3error.MetadataTooLarge.Errorf("The metadata has %d bytes; the limit is %d.", size, maxMetadataSize)
 	}
 	return metadata, nil
+}
+
+// encodeMetadataValue encodes a value that is not printable ASCII by RFC 2047, as S3 does.
+func encodeMetadataValue(value string) string { return mime.BEncoding.Encode("UTF-8", value) }
+
+// decodeMetadataValue is the inverse of encodeMetadataValue. It keeps any other encoding, so that a client reads back what it sent.
+func decodeMetadataValue(text string) string {
+	if value, err := new(mime.WordDecoder).DecodeHeader(text); err == nil && encodeMetadataValue(value) == text {
+		return value
+	}
+	return text
 }
 
 // removeChunkedEncoding removes aws-chunked, which describes the request and not the object, from a Content-Encoding.
@@ -67,19 +82,32 @@ func removeChunkedEncoding(value string) string {
 	return strings.TrimSpace(strings.Join(encodings, ","))
 }
 
-// setMetadataHeaders returns the content headers and user metadata of an object to the client.
+// selectVisibleMetadata returns the content headers and user metadata that S3 clients see, without a default content type.
 // Entries that the Go library stored under other names appear as user metadata.
+func selectVisibleMetadata(metadata coset.Metadata) coset.Metadata {
+	visible := coset.Metadata{}
+	for name, value := range metadata {
+		switch name = strings.ToLower(name); {
+		case isChecksumName(name), strings.HasPrefix(name, fileAttributePrefix), name == "content-type" && value == defaultContentType:
+		case slices.Contains(contentHeaderNames, name), name == "":
+			visible[name] = value
+		default:
+			visible[userMetadataPrefix+strings.TrimPrefix(name, userMetadataPrefix)] = value
+		}
+	}
+	return visible
+}
+
+// setMetadataHeaders returns the content headers and user metadata of an object to the client.
 func (r *request) setMetadataHeaders(metadata coset.Metadata) {
 	r.setHeader("Content-Type", defaultContentType)
 	missingCount := 0
-	for name, value := range metadata {
-		switch name = strings.ToLower(name); {
+	for name, value := range selectVisibleMetadata(metadata) {
+		switch {
 		case slices.Contains(contentHeaderNames, name):
 			r.setHeader(http.CanonicalHeaderKey(name), value)
-		case isChecksumName(name), strings.HasPrefix(name, fileAttributePrefix):
 		case httpguts.ValidHeaderFieldName(name):
-			// As in S3, a value that is not printable ASCII is encoded by RFC 2047.
-			r.setHeader(userMetadataPrefix+strings.TrimPrefix(name, userMetadataPrefix), mime.BEncoding.Encode("UTF-8", value))
+			r.setHeader(name, encodeMetadataValue(value))
 		default:
 			missingCount++
 			r.setHeader("x-amz-missing-meta", strconv.Itoa(missingCount))
@@ -99,12 +127,14 @@ func (r *request) setMD5Header(metadata coset.Metadata) {
 	digest := findMD5(metadata)
 	switch {
 	case digest == nil:
-	case strings.HasPrefix(r.UserAgent(), "rclone/") && metadata[rcloneMD5Name] == "":
+	case r.isFromRclone() && metadata[rcloneMD5Name] == "":
 		r.setHeader(rcloneMD5Name, base64.StdEncoding.EncodeToString(digest))
 	case r.isFromS3cmd() && metadata[s3cmdAttributeName] == "":
 		r.setHeader(s3cmdAttributeName, "md5:"+hex.EncodeToString(digest))
 	}
 }
+
+func (r *request) isFromRclone() bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
 
 // isFromS3cmd recognizes s3cmd, which is the only common client that sends no User-Agent.
 func (r *request) isFromS3cmd() bool {

@@ -28,7 +28,7 @@ func (g *Gateway) putObject(r *request) error {
 	if length := body.GetDeclaredLength(); length >= 0 && length <= g.options.MD5SizeLimit {
 		body.AddAlgorithm(checksum.MD5)
 	}
-	info, err := g.storeObject(r, body, metadata, algorithm)
+	info, err := g.storeObject(r, body, metadata, algorithm, coset.VersionID{})
 	if err != nil {
 		return err
 	}
@@ -42,9 +42,12 @@ func (g *Gateway) putObject(r *request) error {
 
 // storeObject writes data under the request's key and conditions. It adds the checksum of algorithm,
 // and the MD5 if data computes it, to metadata. Nothing is stored unless data ends with io.EOF.
-func (g *Gateway) storeObject(r *request, data *checksum.Reader, metadata coset.Metadata, algorithm *checksum.Algorithm) (coset.ObjectInfo, error) {
+// replacedVersion is that of resolveWriteConditions.
+func (g *Gateway) storeObject(
+	r *request, data *checksum.Reader, metadata coset.Metadata, algorithm *checksum.Algorithm, replacedVersion coset.VersionID,
+) (coset.ObjectInfo, error) {
 	length := data.GetDeclaredLength()
-	conditions, err := g.resolveWriteConditions(r)
+	conditions, err := g.resolveWriteConditions(r, replacedVersion)
 	mayBeWriteOnce, existing := true, (*coset.ObjectInfo)(nil)
 	if err == nil && (length < 0 || length >= earlyCheckSize) {
 		mayBeWriteOnce, existing, err = g.findTakenKey(r)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"strings"
 
@@ -129,7 +130,7 @@ func (g *Gateway) uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	part, value, err := g.storePart(r, body, algorithm)
+	part, value, err := g.storePart(r, body, algorithm, coset.Metadata{})
 	if err != nil {
 		return err
 	}
@@ -140,10 +141,12 @@ func (g *Gateway) uploadPart(r *request) error {
 	return nil
 }
 
-// storePart writes data as the request's part. It seals with it every checksum that CompleteMultipartUpload
+// storePart writes data as the request's part. It seals with it metadata and every checksum that CompleteMultipartUpload
 // may send: that of the upload, that of sentAlgorithm, and CRC64NVME, which is S3's default.
 // The returned checksum is that of sentAlgorithm, or else of the upload.
-func (g *Gateway) storePart(r *request, data *checksum.Reader, sentAlgorithm *checksum.Algorithm) (part coset.PartInfo, value checksum.Value, err error) {
+func (g *Gateway) storePart(
+	r *request, data *checksum.Reader, sentAlgorithm *checksum.Algorithm, metadata coset.Metadata,
+) (part coset.PartInfo, value checksum.Value, err error) {
 	number, err := r.parsePartNumber()
 	if err != nil {
 		return part, value, err
@@ -162,12 +165,13 @@ func (g *Gateway) storePart(r *request, data *checksum.Reader, sentAlgorithm *ch
 	}
 	getChecksums := func() coset.Metadata { return collectChecksums(data, algorithms...) }
 	part, err = g.client.PutPart(r.Context(), upload, number, data, coset.PartOptions{
-		GetTrailingMetadata: getChecksums, SizeHint: max(0, data.GetDeclaredLength()),
+		Metadata: metadata, GetTrailingMetadata: getChecksums, SizeHint: max(0, data.GetDeclaredLength()),
 	})
 	if err != nil {
 		return part, value, err
 	}
-	g.caches.parts.add(part.ID, getChecksums())
+	maps.Copy(metadata, getChecksums())
+	g.caches.parts.add(part.ID, metadata)
 	return part, data.GetValue(cmp.Or(sentAlgorithm, settings.algorithm)), nil
 }
 

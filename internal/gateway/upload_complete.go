@@ -81,13 +81,13 @@ func (g *Gateway) completeUpload(r *request) error {
 		return err
 	}
 	var conditions writeConditions
-	value, err := g.verifyCompletion(r, upload, listed)
+	value, copied, err := g.verifyCompletion(r, upload, listed)
 	if err == nil {
-		conditions, err = g.resolveWriteConditions(r)
+		conditions, err = g.resolveWriteConditions(r, copied.getReplacedVersion())
 	}
 	// An upload that has ended can no longer commit, so the call below then succeeds only as a repetition.
 	isRepeated := err != nil
-	if isRepeated && s3error.GetCode(err) == s3error.PreconditionFailed {
+	if code := s3error.GetCode(err); code == s3error.PreconditionFailed || code == s3error.InvalidRequest {
 		// The version that fails the condition may be this upload's own.
 		if _, listErr := g.client.ListParts(r.Context(), upload, 0, 1); listErr != nil {
 			err = listErr
@@ -96,9 +96,9 @@ func (g *Gateway) completeUpload(r *request) error {
 	if isRepeated && !errors.Is(err, coset.ErrUploadNotFound) {
 		return err
 	}
-	options := coset.CompleteOptions{Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize}
+	options := coset.CompleteOptions{Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize, Metadata: copied.getInheritedMetadata()}
 	if value.Algorithm != nil {
-		options.Metadata = coset.Metadata{value.Algorithm.GetHeaderName(): value.Text}
+		options.Metadata[value.Algorithm.GetHeaderName()] = value.Text
 	}
 	info, err := g.client.CompleteUpload(r.Context(), upload, listed.parts, options)
 	if err != nil {
@@ -120,21 +120,47 @@ func (g *Gateway) completeUpload(r *request) error {
 
 // readCompletedChecksum returns the checksum of a completed upload, or the zero Value if its version can no longer be read.
 func (g *Gateway) readCompletedChecksum(ctx context.Context, info coset.ObjectInfo) checksum.Value {
-	object, err := g.client.OpenVersion(ctx, info.Bucket, info.Key, coset.LookupOptions{Version: info.Version, MetadataOnly: true})
-	if err != nil {
-		return checksum.Value{}
-	}
-	defer object.Close()
-	metadata, err := object.ReadMetadata(ctx)
-	if err != nil {
-		return checksum.Value{}
-	}
+	metadata, _ := g.readVersionMetadata(ctx, info)
 	return findChecksum(metadata)
 }
 
-// verifyCompletion compares every checksum and the size in the request with the stored parts,
-// and returns the object's checksum, if it has one. It reads no part's contents.
-func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed completion) (checksum.Value, error) {
+// readVersionMetadata reads the current version if info.Version is zero.
+func (g *Gateway) readVersionMetadata(ctx context.Context, info coset.ObjectInfo) (coset.Metadata, error) {
+	object, err := g.client.OpenVersion(ctx, info.Bucket, info.Key, coset.LookupOptions{Version: info.Version, MetadataOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	defer object.Close()
+	return object.ReadMetadata(ctx)
+}
+
+// storedParts holds the record and the metadata of each part of a completion.
+type storedParts struct {
+	parts    []coset.PartInfo
+	metadata []coset.Metadata
+	// metadataErr is set if the client lacks the read grant, and some metadata is nil because it was not cached.
+	metadataErr error
+}
+
+// verifyCompletion returns the object's checksum, if it has one, and the sources of its copied parts. It reads no part's contents.
+func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed completion) (value checksum.Value, copied copiedParts, err error) {
+	var stored storedParts
+	if stored.parts, err = g.findStoredParts(r.Context(), upload, listed.parts); err != nil {
+		return value, copied, err
+	}
+	stored.metadata, stored.metadataErr = g.readPartMetadata(r.Context(), stored.parts)
+	if stored.metadataErr != nil && !errors.Is(stored.metadataErr, coset.ErrPermission) {
+		return value, copied, stored.metadataErr
+	}
+	if copied, err = g.verifyCopiedParts(r, upload, stored.metadata); err != nil {
+		return value, copied, err
+	}
+	value, err = g.verifyObjectChecksum(r, upload, listed, stored)
+	return value, copied, err
+}
+
+// verifyObjectChecksum compares every checksum and the size in the request with the stored parts, and returns the object's checksum, if it has one.
+func (g *Gateway) verifyObjectChecksum(r *request, upload coset.Upload, listed completion, stored storedParts) (checksum.Value, error) {
 	sentValues, err := checksum.ParseHeaders(r.Header)
 	if err != nil {
 		return checksum.Value{}, err
@@ -155,7 +181,7 @@ func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed compl
 	if settings.algorithm == nil && len(listed.checksums) == 0 && sizeText == "" {
 		return checksum.Value{}, nil
 	}
-	parts, size, err := g.verifyListedParts(r.Context(), upload, listed, settings.algorithm)
+	parts, size, err := verifyListedParts(listed, stored, settings.algorithm)
 	if err != nil {
 		return checksum.Value{}, err
 	}
@@ -175,15 +201,11 @@ func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed compl
 }
 
 // verifyListedParts checks the listed checksums of the parts. It returns each part's checksum of algorithm, and their total size.
-func (g *Gateway) verifyListedParts(ctx context.Context, upload coset.Upload, listed completion, algorithm *checksum.Algorithm) ([]checksum.Part, int64, error) {
-	parts, err := g.findStoredParts(ctx, upload, listed.parts)
-	if err != nil {
-		return nil, 0, err
+func verifyListedParts(listed completion, stored storedParts, algorithm *checksum.Algorithm) ([]checksum.Part, int64, error) {
+	if stored.metadataErr != nil {
+		return nil, 0, stored.metadataErr
 	}
-	metadata, err := g.readPartMetadata(ctx, parts)
-	if err != nil {
-		return nil, 0, err
-	}
+	parts, metadata := stored.parts, stored.metadata
 	checksums := make([]checksum.Part, len(parts))
 	var size int64
 	for i, part := range parts {

@@ -20,9 +20,13 @@ type progressReader struct {
 	responseTime time.Time
 }
 
+func (r *request) isFromBotocore() bool {
+	return strings.Contains(r.UserAgent(), "Botocore") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
+}
+
 // reportProgress wraps body for botocore, and so the AWS CLI, which skips any number of interim responses. Other clients limit them.
 func (r *request) reportProgress(body io.Reader) io.Reader {
-	if !strings.Contains(r.UserAgent(), "Botocore") && !strings.HasPrefix(r.UserAgent(), "aws-cli/") {
+	if !r.isFromBotocore() {
 		return body
 	}
 	return &progressReader{body, r.writer, time.Now()}

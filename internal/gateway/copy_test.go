@@ -1,0 +1,98 @@
+package gateway_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+)
+
+// copyPart returns the part's element for formatCompletion.
+func (f *fixture) copyPart(upload string, number int, source, byteRange string) string {
+	f.Helper()
+	response := f.requireStatus(http.StatusOK, "PUT", fmt.Sprintf("%s&partNumber=%d", upload, number), nil,
+		"X-Amz-Copy-Source", f.bucket+"/"+source, "X-Amz-Copy-Source-Range", "bytes="+byteRange)
+	return fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", number, response.GetElement("ETag"))
+}
+
+func (f *fixture) readSealedMetadata(key string) coset.Metadata {
+	object, err := f.client.OpenObject(f.Context(), f.bucket, key)
+	require.NoError(f, err)
+	defer object.Close()
+	metadata, err := object.ReadMetadata(f.Context())
+	require.NoError(f, err)
+	return metadata
+}
+
+func checkOverwriteDuringCopy(f *fixture) {
+	f.putObject("source", generateBytes(1, 2000))
+	upload := f.createUpload("copy")
+	first := f.copyPart(upload, 1, "source", "0-999")
+	contents := generateBytes(2, 3000)
+	f.putObject("source", contents)
+	for _, copier := range []*fixture{f, f.other} {
+		copier.requireError("PreconditionFailed", "PUT", upload+"&partNumber=2", nil,
+			"X-Amz-Copy-Source", f.bucket+"/source", "X-Amz-Copy-Source-Range", "bytes=1000-1999")
+	}
+	// After another process's HEAD, only the completion can tell.
+	f.other.requireStatus(http.StatusOK, "HEAD", "source", nil)
+	second, third := f.other.copyPart(upload, 2, "source", "1000-1999"), f.other.copyPart(upload, 3, "source", "2000-2999")
+	f.requireError("PreconditionFailed", "POST", upload, formatCompletion(first, second, third))
+	first = f.other.copyPart(upload, 1, "source", "0-999")
+	f.requireError("PreconditionFailed", "POST", upload, formatCompletion(first, second))
+	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(first, second, third))
+	f.requireContents("copy", contents)
+}
+
+func checkCopiesOntoSource(f *fixture) {
+	f.putObject("key", []byte("aaaa"), "X-Amz-Meta-State", "new")
+	for _, headers := range [][]string{nil, {"X-Amz-Meta-State", "new", "Content-Type", "binary/octet-stream"}} {
+		upload := f.createUpload("key", headers...)
+		f.requireError("InvalidRequest", "POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-3")))
+	}
+	early, late := f.createUpload("key", "X-Amz-Meta-State", "checked"), f.createUpload("key", "X-Amz-Meta-State", "late")
+	earlyPart, latePart := f.copyPart(early, 1, "key", "0-3"), f.copyPart(late, 1, "key", "0-3")
+	for range 2 {
+		f.requireStatus(http.StatusOK, "POST", early, formatCompletion(earlyPart))
+	}
+	f.putObject("key", []byte("bbbb"))
+	f.other.requireError("ConditionalRequestConflict", "POST", late, formatCompletion(latePart))
+	f.requireContents("key", []byte("bbbb"))
+
+	// Either order of a copy and a PUT leaves the contents of the PUT.
+	for _, source := range []string{"key", "key", "key?versionId=null", "key?versionId=null"} {
+		f.putObject("key", generateBytes(1, 2<<20))
+		var copier sync.WaitGroup
+		copier.Go(func() {
+			f.sendRequest("PUT", "key", nil, "X-Amz-Copy-Source", f.bucket+"/"+source, "X-Amz-Metadata-Directive", "REPLACE", "User-Agent", "rclone/v1.60")
+		})
+		f.other.requireStatus(http.StatusOK, "HEAD", "key", nil)
+		f.other.putObject("key", []byte("bbbb"))
+		copier.Wait()
+		f.requireContents("key", []byte("bbbb"))
+	}
+}
+
+func checkCopiesKeepFileMode(f *fixture) {
+	_, err := f.client.Put(f.Context(), f.bucket, "key", strings.NewReader("aaaa"), coset.PutOptions{Metadata: coset.Metadata{"coset-file-mode": "0600"}})
+	require.NoError(f, err)
+	upload := f.createUpload("copy")
+	f.other.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-3")))
+	f.putObject("key", nil, "X-Amz-Copy-Source", f.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Mtime", "1")
+	for _, key := range []string{"key", "copy"} {
+		require.Equal(f, "0600", f.readSealedMetadata(key)["coset-file-mode"], key)
+	}
+}
+
+func checkMetadataRoundTrip(f *fixture) {
+	const name = "x-amz-meta-site"
+	for _, value := range []string{"Zürich", strings.Repeat("Zürich ", 30) + "Süd", "=?UTF-8?q?plain?="} {
+		f.putObject("key", nil, name, value)
+		f.putObject("key", nil, "X-Amz-Copy-Source", f.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE", name, f.requireContents("key", nil).Header.Get(name))
+		require.Equal(f, value, f.readSealedMetadata("key")[name])
+	}
+}
