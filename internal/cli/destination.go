@@ -106,11 +106,17 @@ func (d *destination) requireNoWriter(name string) error {
 		return nil
 	}
 	file, err := d.root.Open(name)
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) {
+		// The writers of another user's file cannot be detected, even if it is readable.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
-	return (&inputFile{file: file, info: d.previous}).requireNoWriter()
+	if getWriterState(file) == writerPresent {
+		return d.wrapError(errOpenForWriting)
+	}
+	return nil
 }
 
 // replaceWith renames temporaryName to the destination if that is unchanged. It also succeeds, and removes temporaryName, if a
@@ -163,7 +169,7 @@ func (d *destination) renameAtomically(temporaryName string) error {
 	case !d.isPreviousFile(replaced):
 		err = d.wrapError(errDestinationChanged)
 	case writerErr != nil:
-		err = d.wrapError(writerErr)
+		err = writerErr
 	default:
 		return d.root.RemoveAll(temporaryName)
 	}

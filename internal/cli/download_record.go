@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -19,17 +18,45 @@ const (
 
 // writeDownloadRecord states that file holds version now. A failure costs a comparison in a later run.
 func writeDownloadRecord(file *os.File, version coset.VersionID) {
-	_ = setExtendedAttribute(file, downloadRecordName, fmt.Sprint(version, time.Now().Add(downloadRecordSlack).UnixNano()))
+	// This sets the change time to the clock of a file server, which may be behind.
+	if setExtendedAttribute(file, downloadRecordName, version.String()) != nil {
+		return
+	}
+	_, changedAt := getChangeState(file)
+	validUntil := min(changedAt.UnixNano(), time.Now().UnixNano()) + int64(downloadRecordSlack)
+	_ = setExtendedAttribute(file, downloadRecordName, fmt.Sprint(version, validUntil))
 }
 
-// isUnchangedDownload reports whether file, which has the size and modification time of object, needs no comparison with it.
-func isUnchangedDownload(file *inputFile, changedAt time.Time, object coset.ObjectInfo) bool {
-	record, err := getExtendedAttribute(file.file, downloadRecordName)
-	if errors.Is(err, errors.ErrUnsupported) {
-		// An earlier version was downloaded before the commit of this one. FAT and exFAT have no change time of their own.
-		return changedAt.IsZero() || changedAt.Equal(file.info.ModTime()) || changedAt.After(object.ModifiedAt)
+// recordComparison writes the record for contents that were found equal, if the file still has the stamp from before that.
+func (s *syncCommand) recordComparison(pair filePair, stamp string) {
+	if pair.isTimeConclusive || s.isDryRun || pair.file.requireNoWriter(s.minAge.getQuietPeriod()) != nil || !hasReliableChangeTime(pair.file.file) {
+		return
 	}
-	var recordedAt int64
-	_, err = fmt.Sscanf(record, object.Version.String()+" %d", &recordedAt)
-	return err == nil && changedAt.UnixNano() <= recordedAt
+	if current, _ := getChangeState(pair.file.file); current == stamp {
+		writeDownloadRecord(pair.file.file, pair.object.GetInfo().Version)
+	}
+}
+
+// waitForRecordSlack returns when a change of a file below directory can no longer fall within the slack of its record.
+func waitForRecordSlack(directory string) {
+	if file, err := os.OpenInRoot(directory, "."); err == nil {
+		defer file.Close()
+		if _, changedAt := getChangeState(file); hasReliableChangeTime(file) {
+			time.Sleep(downloadRecordSlack + getChangeTimeInterval(changedAt))
+		}
+	}
+}
+
+// isKnownEqual reports whether the file has not changed since it was uploaded as the object, downloaded from it or compared with it.
+func (p filePair) isKnownEqual() bool {
+	if p.file.changeStamp == "" || !hasReliableChangeTime(p.file.file) || getWriterState(p.file.file) == writerPresent {
+		return false
+	}
+	if p.file.changeStamp == p.metadata[changeStampName] {
+		return true
+	}
+	record, _ := getExtendedAttribute(p.file.file, downloadRecordName)
+	var validUntil int64
+	_, err := fmt.Sscanf(record, p.object.GetInfo().Version.String()+" %d", &validUntil)
+	return err == nil && p.file.changedAt.UnixNano() <= validUntil
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +17,8 @@ const (
 	modificationTimeName = "x-amz-meta-mtime"
 	// checksumName holds the SHA-256 of an object or a part, in the form of S3. The gateway uses the same.
 	checksumName = "x-amz-checksum-sha256"
+	// contentMD5Name holds the MD5 of the whole contents, in base64. The gateway gives it to rclone and s3cmd.
+	contentMD5Name = "content-md5"
 	// modeName holds the permission bits, in octal.
 	modeName = "coset-file-mode"
 	// changeStampName holds the result of getChangeState for the file that sync has read.
@@ -41,10 +44,19 @@ func formatModificationTime(value time.Time) string {
 	return fmt.Sprintf("%d.%09d", value.Unix(), value.Nanosecond())
 }
 
+// sealedTimePattern matches the results of formatModificationTime, which are seconds in any year.
+var sealedTimePattern = regexp.MustCompile(`^(-?)(\d{1,12})\.(\d{9})$`)
+
 // parseModificationTime also accepts the forms of other tools: RFC 3339, and a number in the largest unit that gives a time
 // before the year 2262. isFound is false if metadata has none of them.
 func parseModificationTime(metadata coset.Metadata) (_ time.Time, isFound bool) {
 	text := strings.TrimSpace(metadata[modificationTimeName])
+	if match := sealedTimePattern.FindStringSubmatch(text); match != nil {
+		// The pattern admits only valid numbers.
+		seconds, _ := strconv.ParseInt(match[1]+match[2], 10, 64)
+		nanoseconds, _ := strconv.ParseInt(match[1]+match[3], 10, 64)
+		return time.Unix(seconds, nanoseconds), true
+	}
 	for _, unit := range []string{"s", "ms", "us", "ns", ""} {
 		if sinceEpoch, err := time.ParseDuration(text + unit); err == nil {
 			return time.Unix(0, int64(sinceEpoch)), true

@@ -3,9 +3,6 @@ package cli
 import (
 	"errors"
 	"os"
-	"slices"
-	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,19 +34,6 @@ func startWriteback(file *os.File) {
 	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
 }
 
-// isOpenForWriting reports whether a process has file open for writing. It gives false if it cannot tell,
-// as for another user's file.
-func isOpenForWriting(file *os.File) bool {
-	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	if err == nil {
-		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
-	}
-	// A network file system also refuses a lease that its server has not delegated.
-	var fileSystem unix.Statfs_t
-	return errors.Is(err, unix.EAGAIN) && unix.Fstatfs(int(file.Fd()), &fileSystem) == nil &&
-		!slices.Contains([]uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}, uint32(fileSystem.Type))
-}
-
 // copyAccessList gives file the POSIX access control list of the file at previousPath.
 func copyAccessList(file *os.File, previousPath string) error {
 	accessList := make([]byte, maxAttributeSize)
@@ -73,8 +57,4 @@ func getExtendedAttribute(file *os.File, name string) (string, error) {
 	value := make([]byte, 256)
 	size, err := unix.Fgetxattr(int(file.Fd()), name, value)
 	return string(value[:max(0, size)]), err
-}
-
-func getChangeTime(info os.FileInfo) time.Time {
-	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
 }

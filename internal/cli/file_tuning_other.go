@@ -10,6 +10,9 @@ import (
 	"github.com/tinmoor/coset"
 )
 
+// defaultQuietPeriod is 0, because it would apply to every file here. A file is watched for minUnchangedDuration instead.
+const defaultQuietPeriod = 0
+
 func prefaultHeap(*coset.Client, int64) {}
 
 func enlargePipe(any) {}
@@ -18,7 +21,13 @@ func preallocateFile(*os.File, int64) {}
 
 func startWriteback(*os.File) {}
 
-func isOpenForWriting(*os.File) bool { return false }
+func detectWriter(*os.File) writerState { return writerUnknown }
+
+// hasReliableChangeTime recognizes FAT and exFAT, which have no change time of their own, by their precision.
+func hasReliableChangeTime(file *os.File) bool {
+	_, changedAt := getChangeState(file)
+	return getChangeTimeInterval(changedAt) == fineChangeTimeInterval
+}
 
 func copyAccessList(*os.File, string) error { return nil }
 

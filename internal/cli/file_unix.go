@@ -5,6 +5,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -22,8 +23,13 @@ func copyOwner(file *os.File, previous os.FileInfo) error {
 }
 
 // tryLockFile locks file until it is closed. It returns false only if another open file holds the lock.
-func tryLockFile(file *os.File) bool {
-	return !errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+// NFS grants only a shared lock if accessMode is os.O_RDONLY.
+func tryLockFile(file *os.File, accessMode int) bool {
+	operation := unix.LOCK_EX
+	if accessMode == os.O_RDONLY {
+		operation = unix.LOCK_SH
+	}
+	return !errors.Is(unix.Flock(int(file.Fd()), operation|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
 
 // getChangeState returns the change time of file, which no program can set, and a stamp of that time and the inode number.
@@ -43,4 +49,13 @@ func duplicateDescriptor(descriptor int, path string) (*os.File, error) {
 		return nil, &os.PathError{Op: "dup", Path: path, Err: err}
 	}
 	return os.NewFile(uintptr(duplicate), path), nil
+}
+
+// getDescriptorLimit returns the number of files and sockets that the process may have open.
+func getDescriptorLimit() int64 {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int64(min(limit.Cur, math.MaxInt32))
 }

@@ -86,12 +86,12 @@ func (d *outputDirectory) inspectFile(name string) (target destination, err erro
 }
 
 // openUnusedFile opens and locks a temporary file. It returns nil if the file is gone, or a running download holds it.
-func (d *outputDirectory) openUnusedFile(name string) (*os.File, error) {
-	file, err := d.root.OpenFile(name, os.O_RDWR, 0)
+func (d *outputDirectory) openUnusedFile(name string, accessMode int) (*os.File, error) {
+	file, err := d.root.OpenFile(name, accessMode, 0)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
-	case err != nil || tryLockFile(file):
+	case err != nil || tryLockFile(file, accessMode):
 		return file, err
 	}
 	return nil, file.Close()
@@ -102,13 +102,15 @@ func (d *outputDirectory) removeStaleFiles(errorOutput io.Writer) error {
 	var errs []error
 	for _, name := range d.temporaryNames {
 		path := filepath.Join(d.path, name)
-		file, err := d.openUnusedFile(name)
+		file, err := d.openUnusedFile(name, os.O_RDONLY)
 		if file != nil {
 			if err = errors.Join(d.root.Remove(name), file.Close()); err == nil {
 				fmt.Fprintf(errorOutput, "coset: removed the unfinished download %q\n", path)
 			}
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrPermission) {
+			fmt.Fprintf(errorOutput, "coset: %q is another user's unfinished download; that user's next sync or get -r removes it\n", path)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			errs = append(errs, fmt.Errorf("remove the unfinished download %q: %w", path, err))
 		}
 	}

@@ -73,7 +73,7 @@ func (f *newFile) open() (err error) {
 		if f.file, err = f.root.OpenFile(f.temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, creationMode); err != nil {
 			return fmt.Errorf("create %q: %w", path, err)
 		}
-		tryLockFile(f.file)
+		tryLockFile(f.file, os.O_WRONLY)
 	}
 	if previous != nil {
 		if err := cmp.Or(copyOwner(f.file, previous), copyAccessList(f.file, path), f.file.Chmod(f.mode|ownerAccess)); err != nil {

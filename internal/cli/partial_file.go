@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -55,8 +56,13 @@ func (f *partialFile) adoptFile(output *outputDirectory, name string) (isAdopted
 	if !isSameVersion || err != nil {
 		return false
 	}
-	file, _ := output.openUnusedFile(name)
+	file, _ := output.openUnusedFile(name, os.O_RDWR)
 	if file == nil {
+		return false
+	}
+	// Only its owner can set the times of a file.
+	if output.root.Chtimes(name, time.Now(), time.Now()) != nil {
+		_ = file.Close()
 		return false
 	}
 	adopted := partialFile{newFile: f.newFile, digest: xxh3.New()}

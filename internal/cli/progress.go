@@ -100,9 +100,9 @@ func (f *progressFile) ReadAt(data []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// wrapFile returns a reader of file that counts its bytes, and can still seek and be read in parallel.
+// wrapFile returns a reader of file that counts its bytes, and can still seek.
 // A small file is counted at once, since its stated size may be wrong, as in /proc.
-func (p *progress) wrapFile(file *inputFile) (io.Reader, error) {
+func (p *progress) wrapFile(file *inputFile) (io.ReadSeeker, error) {
 	offset, err := file.Seek(0, io.SeekCurrent)
 	if size := file.info.Size() - offset; size > smallFileSize {
 		return io.NewSectionReader(&progressFile{file: file, progress: p}, offset, size), err

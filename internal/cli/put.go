@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"crypto/md5"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"maps"
@@ -21,6 +23,8 @@ const standardStream = "-"
 
 type putCommand struct {
 	isRecursive bool
+	sealsSHA256 bool
+	minAge      minAge
 	ifMatch     string
 	options     coset.PutOptions
 	client      *coset.Client
@@ -40,8 +44,8 @@ func newPutCommand(flags *sharedFlags) *cobra.Command {
 	set.BoolVarP(&put.isRecursive, "recursive", "r", false, "store a directory tree")
 	set.BoolVar(&put.options.IfNoneMatch, "no-overwrite", false, "fail if the key exists")
 	set.StringVar(&put.ifMatch, "if-match", "", "fail unless `VERSION` is the current version")
-	set.StringToStringVar((*map[string]string)(&put.options.Metadata), "metadata", nil, "sealed metadata as `NAME=VALUE` pairs")
-	set.Lookup("metadata").DefValue = ""
+	set.Var((*metadataFlag)(&put.options.Metadata), "metadata", "sealed metadata as `NAME=VALUE` pairs")
+	set.Var(&put.minAge, "min-age", "with -r, fail the files that were modified within `DURATION` (default 15m where writers cannot be detected)")
 	command.MarkFlagsMutuallyExclusive("if-match", "recursive")
 	command.MarkFlagsMutuallyExclusive("if-match", "no-overwrite")
 	return command
@@ -50,6 +54,9 @@ func newPutCommand(flags *sharedFlags) *cobra.Command {
 func (p *putCommand) run(command *cobra.Command, client *coset.Client, arguments []string) (err error) {
 	p.client = client
 	source, target := arguments[0], parseRemotePath(arguments[1])
+	if p.minAge.isSet && !p.isRecursive {
+		return errcode.New(errcode.Invalid, "--min-age needs -r")
+	}
 	if command.Flags().Changed("if-match") {
 		if p.options.IfMatch, err = coset.ParseID[coset.VersionID](p.ifMatch); err != nil {
 			return err
@@ -113,17 +120,35 @@ func (p *putCommand) putReader(ctx context.Context, source io.Reader, target rem
 	return nil
 }
 
+// prepareOptions returns options that seal defaults, the user's metadata, and the checksums of what is written to hashes.
+func (p *putCommand) prepareOptions(defaults coset.Metadata) (options coset.PutOptions, hashes contentHashes) {
+	options, hashes = p.options, contentHashes{contentMD5Name: md5.New()}
+	if p.sealsSHA256 {
+		hashes[checksumName] = sha256.New()
+	}
+	options.Metadata, options.GetTrailingMetadata = defaults, hashes.getMetadata
+	maps.Copy(options.Metadata, p.options.Metadata)
+	// These placeholders count toward the limit of the metadata before any data is sent.
+	maps.Copy(options.Metadata, hashes.getMetadata())
+	return options, hashes
+}
+
 func (p *putCommand) putRegularFile(ctx context.Context, file *inputFile, target remotePath, progress *progress) error {
 	if err := file.waitForWriter(ctx); err != nil {
 		return err
 	}
-	input, err := progress.wrapFile(file)
+	input := newVerifiedReader(file, file)
+	if file.needsSecondRead() {
+		if err := input.copyPass(ctx, io.Discard); err != nil {
+			return err
+		}
+	}
+	source, err := progress.wrapFile(file)
 	if err != nil {
 		return err
 	}
-	options := p.options
-	options.Metadata = coset.Metadata{modeName: formatMode(file.info.Mode())}
-	maps.Copy(options.Metadata, p.options.Metadata)
+	options, hashes := p.prepareOptions(coset.Metadata{modeName: formatMode(file.info.Mode())})
+	input.source, input.hashes = source, hashes
 	if _, err := p.client.Put(ctx, target.bucket, target.key, input, options); err != nil {
 		return err
 	}
@@ -138,7 +163,8 @@ func (p *putCommand) putStream(ctx context.Context, stream *progressReader, targ
 	// never commits, so the command may leave it behind.
 	result := make(chan error, 1)
 	go func() {
-		_, err := p.client.Put(ctx, target.bucket, target.key, stream, p.options)
+		options, hashes := p.prepareOptions(coset.Metadata{})
+		_, err := p.client.Put(ctx, target.bucket, target.key, io.TeeReader(stream, hashes), options)
 		result <- err
 	}()
 	for {
@@ -158,7 +184,10 @@ func (p *putCommand) putTree(command *cobra.Command, directory string, target re
 		return err
 	}
 	return transferLocalTree(command, directory, target, nil, func(ctx context.Context, file *inputFile, target remotePath, progress *progress) error {
-		if err := file.requireNoWriter(); err != nil {
+		if p.minAge.isTooRecent(file.info.ModTime()) {
+			return errcode.New(errcode.Precondition, "%q was modified within --min-age, and was not stored", file.file.Name())
+		}
+		if err := file.requireNoWriter(p.minAge.getQuietPeriod()); err != nil {
 			return err
 		}
 		return p.putRegularFile(ctx, file, target, progress)

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +20,7 @@ func (s *syncCommand) downloadTree(command *cobra.Command, source remotePath, di
 	}
 	// Without keys, the directory may still hold unfinished downloads of purged ones.
 	output := &outputDirectory{path: directory, isDryRun: s.isDryRun, isOptional: err != nil}
+	defer waitForRecordSlack(directory)
 	return cmp.Or(transferRemoteTree(command, s.client, source, output, s.excluded, s.downloadFile), err)
 }
 
@@ -57,20 +57,20 @@ func (s *syncCommand) compareLocalFile(ctx context.Context, pair filePair, targe
 		return actionCopy, target.wrapError(errNotRegularFile)
 	}
 	pair.destinationTime, pair.needsEqualTimes = pair.file.info.ModTime(), true
-	var changedAt time.Time
-	pair.file.changeStamp, changedAt = getChangeState(opened)
-	isSourceFile := pair.file.changeStamp == pair.metadata[changeStampName]
-	pair.isTimeConclusive = isSourceFile || isUnchangedDownload(pair.file, changedAt, pair.object.GetInfo())
+	pair.isTimeConclusive = pair.isKnownEqual()
+	// The download record of a concurrent run changes the stamp, which must not fail the comparison.
+	stamp := pair.file.changeStamp
+	pair.file.changeStamp = ""
 	action, err := s.selectAction(ctx, pair)
 	if err == nil && action == actionCopy {
-		err = pair.file.requireNoWriter()
+		err = pair.file.requireNoWriter(s.minAge.getQuietPeriod())
 	} else if err == nil && action == actionUnchanged {
 		// A concurrent run may have written the compared file since target was inspected.
 		target.previous = pair.file.info
 		err = target.tree.claims.claimFile(&target, nil)
 	}
-	if err == nil && action == actionUnchanged && !pair.isTimeConclusive && !s.isDryRun {
-		writeDownloadRecord(opened, pair.object.GetInfo().Version)
+	if err == nil && action == actionUnchanged {
+		s.recordComparison(pair, stamp)
 	}
 	return action, err
 }

@@ -79,15 +79,19 @@ var (
 )
 
 // minAge is the value of --min-age, as the latest modification time that passes. It is zero if all do.
-type minAge struct{ pastTime }
+type minAge struct {
+	pastTime
+	isSet bool
+}
 
 func (a *minAge) Type() string { return "duration" }
 
 func (a *minAge) Set(text string) error {
 	if duration, err := time.ParseDuration(text); text == "off" || err == nil && duration == 0 {
-		*a = minAge{}
+		*a = minAge{isSet: true}
 		return nil
 	}
+	a.isSet = true
 	if match := longAgePattern.FindStringSubmatch(text); match != nil {
 		count, _ := strconv.ParseFloat(match[1], 64)
 		text = strconv.FormatFloat(count*longAgeSeconds[match[2]], 'f', -1, 64) + "s"
@@ -98,4 +102,12 @@ func (a *minAge) Set(text string) error {
 func (a *minAge) isTooRecent(modifiedAt time.Time) bool {
 	limit := time.Time(a.pastTime)
 	return !limit.IsZero() && modifiedAt.After(limit)
+}
+
+// getQuietPeriod returns the argument of requireNoWriter. With --min-age, the user says when a file counts as finished.
+func (a *minAge) getQuietPeriod() time.Duration {
+	if a.isSet {
+		return 0
+	}
+	return defaultQuietPeriod
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"sync"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"github.com/tinmoor/coset"
 )
@@ -121,9 +119,6 @@ func checkSwappedDownloads(t *testing.T) {
 	for _, names := range [][2]string{{"1", "3"}, {"2", "1"}, {"3", "2"}} {
 		require.NoError(t, os.Rename("output/"+names[0], "output/"+names[1]))
 	}
-	// Without extended attributes, only --checksum finds such a change.
-	if _, err := unix.Getxattr("output/1", downloadRecordName, nil); !errors.Is(err, errors.ErrUnsupported) {
-		require.Contains(t, runSuccessfully(t, "sync", "genomes/swapped", "./output"), "2 copied")
-		require.Equal(t, readTree(t, "input"), readTree(t, "output"))
-	}
+	require.Contains(t, runSuccessfully(t, "sync", "genomes/swapped", "./output"), "2 copied")
+	require.Equal(t, readTree(t, "input"), readTree(t, "output"))
 }

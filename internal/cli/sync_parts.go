@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"maps"
@@ -38,42 +40,64 @@ func (s *syncCommand) uploadParts(ctx context.Context, state *fileUpload, metada
 	if err != nil {
 		return err
 	}
-	file, upload := state.file, state.unfinished
-	size := file.info.Size()
-	partSize := max(resumeSize, size/coset.MaxPartNumber+1)
+	file, size := state.file, state.file.info.Size()
+	if err := file.waitForWriter(ctx); err != nil {
+		return err
+	}
+	var inputs []*verifiedReader
+	partSize, needsSecondRead := max(resumeSize, size/coset.MaxPartNumber+1), file.needsSecondRead()
 	parts := make([]coset.PartInfo, (size+partSize-1)/partSize)
-	checksums := make([]checksum.Part, len(parts))
+	checksums, wholeHashes := make([]checksum.Part, len(parts)), contentHashes{contentMD5Name: md5.New()}
 	group, partContext := errgroup.WithContext(ctx)
 	group.SetLimit(partConcurrency)
 	for index := range parts {
 		offset := int64(index) * partSize
+		checksums[index].Size = min(partSize, size-offset)
+		input := newVerifiedReader(file, io.NewSectionReader(file, offset, checksums[index].Size))
+		if err = input.copyPass(partContext, wholeHashes); err != nil {
+			break
+		}
+		inputs = append(inputs, input)
 		group.Go(func() (err error) {
-			input := io.NewSectionReader(file, offset, min(partSize, size-offset))
-			if checksums[index], err = computeChecksum(partContext, file, offset, input.Size()); err != nil {
-				return err
-			}
-			var stored coset.Metadata
-			if parts[index] = storedParts[index+1]; parts[index].Size == input.Size() {
-				// A part that cannot be read is sent again.
-				stored, _ = s.client.ReadPartMetadata(partContext, parts[index])
-			}
-			if expected := (coset.Metadata{checksumName: checksums[index].Text}); !maps.Equal(stored, expected) {
-				parts[index], err = s.client.PutPart(partContext, upload, index+1, input, coset.PartOptions{Metadata: expected})
-			}
-			state.progress.byteCount.Add(input.Size())
+			parts[index], checksums[index].Text, err = s.uploadPart(partContext, state.unfinished, index+1, input, storedParts[index+1])
+			state.progress.byteCount.Add(checksums[index].Size)
 			return err
 		})
 	}
-	if err := cmp.Or(group.Wait(), file.checkUnchanged(), file.requireNoWriter()); err != nil {
+	err = cmp.Or(group.Wait(), err)
+	for index := 0; index < len(inputs) && needsSecondRead && err == nil; index++ {
+		err = inputs[index].copyPass(ctx, io.Discard)
+	}
+	if err := cmp.Or(err, file.checkUnchanged(), file.requireNoWriter(0)); err != nil {
 		return err
 	}
+	maps.Copy(metadata, wholeHashes.getMetadata())
 	composite, err := checksum.SHA256.CombineParts(checksum.Composite, checksums)
 	if err != nil {
 		return err
 	}
 	metadata[checksumName] = composite.Text
-	_, err = s.client.CompleteUpload(ctx, upload, parts, coset.CompleteOptions{Conditions: state.conditions, Metadata: metadata})
+	_, err = s.client.CompleteUpload(ctx, state.unfinished, parts, coset.CompleteOptions{Conditions: state.conditions, Metadata: metadata})
 	return err
+}
+
+// uploadPart sends input as the part number, unless stored has its SHA-256. It returns the part and that checksum.
+func (s *syncCommand) uploadPart(
+	ctx context.Context, upload coset.Upload, number int, input *verifiedReader, stored coset.PartInfo,
+) (coset.PartInfo, string, error) {
+	hashes := contentHashes{checksumName: sha256.New()}
+	if err := input.copyPass(ctx, hashes); err != nil {
+		return coset.PartInfo{}, "", err
+	}
+	expected := hashes.getMetadata()
+	if stored.Number == number {
+		// A part that cannot be read is sent again.
+		if actual, _ := s.client.ReadPartMetadata(ctx, stored); maps.Equal(actual, expected) {
+			return stored, expected[checksumName], nil
+		}
+	}
+	part, err := s.client.PutPart(ctx, upload, number, input, coset.PartOptions{Metadata: expected})
+	return part, expected[checksumName], err
 }
 
 // abortUpload frees the parts of the last attempt, if they still exist.

@@ -80,18 +80,16 @@ func isWriteConflict(err error) bool {
 		func(conflict error) bool { return errors.Is(err, conflict) })
 }
 
-// compareStoredObject selects the action for file, or refuses it. From then on, any change of file fails its reads.
+// compareStoredObject selects the action for file, or refuses it.
 func (s *syncCommand) compareStoredObject(ctx context.Context, upload *fileUpload, bucket coset.BucketInfo) (syncAction, error) {
 	file := upload.file
 	if s.minAge.isTooRecent(file.info.ModTime()) {
 		return actionSkip, nil
 	}
-	var changedAt time.Time
-	file.changeStamp, changedAt = getChangeState(file.file)
 	object, err := s.client.PinVersion(ctx, bucket.Name, upload.target.key, wholeObject)
 	if errors.Is(err, coset.ErrNotFound) {
 		upload.conditions = coset.Conditions{IfNoneMatch: true, IfNotPurged: true}
-		return actionCopy, cmp.Or(s.requireNotPurged(ctx, upload.target), file.requireNoWriter())
+		return actionCopy, cmp.Or(s.requireNotPurged(ctx, upload.target), file.requireNoWriter(s.minAge.getQuietPeriod()))
 	} else if err != nil {
 		return actionCopy, err
 	}
@@ -105,14 +103,14 @@ func (s *syncCommand) compareStoredObject(ctx context.Context, upload *fileUploa
 	pair.destinationTime, hasSealedTime = getStoredTime(object, pair.metadata)
 	upload.isObjectNewer = pair.isDestinationNewer()
 	pair.needsEqualTimes = hasSealedTime && !bucket.WriteOnce
-	if stamp := pair.metadata[changeStampName]; stamp != "" {
-		pair.isTimeConclusive = stamp == file.changeStamp
-	} else {
-		pair.isTimeConclusive = hasSealedTime && changedAt.Before(object.GetInfo().ModifiedAt)
-	}
+	pair.isTimeConclusive = pair.isKnownEqual()
 	action, err := s.selectAction(ctx, pair)
+	if err == nil && action == actionUnchanged && pair.metadata[checksumName] == "" && file.info.Size() > 2*resumeSize {
+		// This spares the next run the download of a large object.
+		s.recordComparison(pair, file.changeStamp)
+	}
 	if err == nil && action == actionCopy {
-		if err = file.requireNoWriter(); err == nil && bucket.WriteOnce {
+		if err = file.requireNoWriter(s.minAge.getQuietPeriod()); err == nil && bucket.WriteOnce {
 			err = errcode.New(errcode.WriteOnce, "the key has other contents, and bucket %q is write-once; use another key", bucket.Name)
 		}
 	}
@@ -136,12 +134,7 @@ func (s *syncCommand) uploadFile(ctx context.Context, upload *fileUpload) error 
 	if file.info.Size() > 2*resumeSize {
 		return s.uploadParts(ctx, upload, metadata)
 	}
-	whole, err := computeChecksum(ctx, file, 0, file.info.Size())
-	if err != nil {
-		return err
-	}
-	metadata[checksumName] = whole.Text
-	put := &putCommand{client: s.client, options: coset.PutOptions{Conditions: upload.conditions, Metadata: metadata}}
+	put := &putCommand{client: s.client, sealsSHA256: true, options: coset.PutOptions{Conditions: upload.conditions, Metadata: metadata}}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}

@@ -23,6 +23,10 @@ const (
 	maxSlotsPerFile = 128
 )
 
+// descriptorLimitPerFile is the part of the descriptor limit that admits one transfer. A transfer holds up to 3 descriptors,
+// which leaves three quarters of the limit to the connections.
+const descriptorLimitPerFile = 12
+
 // treeTransfer runs the transfers of a recursive command in parallel. A failure that concerns one file is
 // reported and the others go on. Any other failure stops them all.
 type treeTransfer struct {
@@ -30,6 +34,8 @@ type treeTransfer struct {
 	cancel      context.CancelCauseFunc
 	slots       *semaphore.Weighted
 	errorOutput io.Writer
+	// minSlotsPerFile keeps the open files within the descriptor limit.
+	minSlotsPerFile int64
 
 	mutex                 sync.Mutex
 	fileCount, errorCount int
@@ -39,13 +45,15 @@ type treeTransfer struct {
 
 func newTreeTransfer(ctx context.Context, errorOutput io.Writer) *treeTransfer {
 	t := &treeTransfer{slots: semaphore.NewWeighted(slotCount), errorOutput: errorOutput}
+	maxFileCount := max(1, getDescriptorLimit()/descriptorLimitPerFile)
+	t.minSlotsPerFile = (slotCount + maxFileCount - 1) / maxFileCount
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	return t
 }
 
 // startFile waits for room and then runs transfer in the background. It returns an error once the command has stopped.
 func (t *treeTransfer) startFile(size int64, transfer func(context.Context) error) error {
-	weight := min(1+size/slotBytes, maxSlotsPerFile)
+	weight := max(min(1+size/slotBytes, maxSlotsPerFile), t.minSlotsPerFile)
 	if err := t.slots.Acquire(t.ctx, weight); err != nil {
 		return err
 	}
