@@ -46,6 +46,8 @@ type Client struct {
 	knownBuckets sync.Map
 	// writeOnlyUploads holds the metadata of the uploads that this client created without the read grant.
 	writeOnlyUploads *lru.Cache[Upload, Metadata]
+	// sentCompletions maps Completion.PartsHash to PartIDsHash for the completions that this client has sent.
+	sentCompletions *lru.Cache[partListHash, partListHash]
 }
 
 // Open reads the client configuration file at configPath. It contacts no server, so it succeeds while
@@ -76,6 +78,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 		return nil, err
 	}
 	writeOnlyUploads, _ := lru.New[Upload, Metadata](maxWriteOnlyUploadCount) // Fails only for a size below 1.
+	sentCompletions, _ := lru.New[partListHash, partListHash](maxSentCompletionCount)
 	engine := transfer.NewEngine(transfer.Options{
 		Session:     connections,
 		Entropy:     source,
@@ -83,7 +86,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 		Timeout:     cmp.Or(options.Timeout, DefaultTimeout),
 		MemoryLimit: cmp.Or(options.MemoryLimit, int64(settings.MemoryLimit), DefaultMemoryLimit),
 	})
-	return &Client{engine: engine, versions: transfer.NewVersionCache(engine), writeOnlyUploads: writeOnlyUploads}, nil
+	return &Client{engine: engine, versions: transfer.NewVersionCache(engine), writeOnlyUploads: writeOnlyUploads, sentCompletions: sentCompletions}, nil
 }
 
 // Close waits briefly for the last shares of acknowledged writes, which saves the cluster from

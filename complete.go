@@ -3,14 +3,18 @@ package coset
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
-	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
+
+const maxSentCompletionCount = 4096
+
+type partListHash = [sha256.Size]byte
 
 // CompleteUpload makes the given parts, in ascending order of number, the current version of the
 // upload's key, and frees the other parts. It copies no data. Repeating it returns the same version.
@@ -29,7 +33,7 @@ func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part
 		if record, getErr := c.getUpload(ctx, upload); getErr != nil {
 			err = getErr
 		} else if record.Completion != nil {
-			summary, err = &record.Completion.Version, c.checkCompletion(ctx, upload, parts, record.Completion.Version)
+			summary, err = &record.Completion.Version, c.checkCompletion(ctx, upload, parts, record.Completion)
 		}
 	}
 	if err != nil {
@@ -56,10 +60,11 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 			return nil, errcode.New(errcode.Invalid, "%w: part %d has %d bytes; expected at least %d", ErrPartTooSmall, record.PartNumber, record.DataLength, options.MinPartSize)
 		}
 	}
-	request := catalog.CompleteUploadRequest{Upload: upload.toCatalog(), Condition: options.toCatalog()}
+	request := catalog.CompleteUploadRequest{Upload: upload.toCatalog(), Condition: options.toCatalog(), PartIDsHash: new(hashPartIDs(parts))}
 	request.Parts = convertSlice(records, func(record catalog.SegmentRecord) catalog.PartReference {
 		return catalog.PartReference{Number: record.PartNumber, Tag: catalog.GetTag(record.Descriptor.ComputeID())}
 	})
+	c.sentCompletions.Add(catalog.HashPartReferences(request.Parts), *request.PartIDsHash)
 	var summary *catalog.VersionSummary
 	err = c.writeSegment(ctx, transfer.WriteRequest{
 		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RoleObject, 0), Input: bytes.NewReader(nil), MinDimension: options.rewriteDimension,
@@ -97,21 +102,36 @@ func (c *Client) resolveParts(ctx context.Context, upload Upload, parts []PartIn
 
 func isSamePart(a, b PartInfo) bool { return a.Number == b.Number && a.ID == b.ID }
 
-// checkCompletion returns nil if completed, the result of an earlier CompleteUpload, consists of parts.
-// Once that version is superseded, or without the read grant, only the number of its parts is known.
-func (c *Client) checkCompletion(ctx context.Context, upload Upload, parts []PartInfo, completed catalog.VersionSummary) error {
-	isSame := completed.PartCount == len(parts)
-	object, err := c.OpenVersion(ctx, upload.Bucket, upload.Key, LookupOptions{MetadataOnly: true})
-	if err == nil {
-		defer object.Close()
-		if object.info.Version == completed.ID {
-			isSame = slices.EqualFunc(object.ListParts(), parts, isSamePart)
+func hashPartIDs(parts []PartInfo) partListHash {
+	return catalog.HashPartReferences(convertSlice(parts, func(part PartInfo) catalog.PartReference {
+		return catalog.PartReference{Number: part.Number, Tag: part.ID}
+	}))
+}
+
+// checkCompletion returns nil if completion, the result of an earlier CompleteUpload, consists of parts.
+func (c *Client) checkCompletion(ctx context.Context, upload Upload, parts []PartInfo, completion *catalog.Completion) error {
+	if completion.Version.PartCount == len(parts) {
+		if hash, err := c.findPartIDsHash(ctx, upload, completion); err != nil || hash == hashPartIDs(parts) {
+			return err
 		}
-	} else if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPermission) {
-		return err
 	}
-	if !isSame {
-		return errcode.New(errcode.UploadNotFound, "upload %s was already completed with other parts", upload.ID)
+	return errcode.New(errcode.UploadNotFound, "upload %s was already completed with other parts", upload.ID)
+}
+
+// findPartIDsHash also covers a completion by an earlier release or before catalog format 4, while its version can be read.
+func (c *Client) findPartIDsHash(ctx context.Context, upload Upload, completion *catalog.Completion) (partListHash, error) {
+	if completion.PartIDsHash != nil {
+		return *completion.PartIDsHash, nil
+	} else if hash, isSent := c.sentCompletions.Get(completion.PartsHash); isSent {
+		return hash, nil
 	}
-	return nil
+	object, err := c.OpenVersion(ctx, upload.Bucket, upload.Key, LookupOptions{Version: completion.Version.ID, MetadataOnly: true})
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrPermission) {
+		err = errcode.New(errcode.UploadNotFound, "upload %s was already completed, and its parts can no longer be compared", upload.ID)
+	}
+	if err != nil {
+		return partListHash{}, err
+	}
+	defer object.Close()
+	return hashPartIDs(object.ListParts()), nil
 }

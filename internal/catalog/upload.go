@@ -31,6 +31,8 @@ type Upload struct {
 type Completion struct {
 	Version   VersionSummary
 	PartsHash [sha256.Size]byte // HashPartReferences of the selected parts
+	// PartIDsHash is that of the CompleteUploadRequest, from format 4 on.
+	PartIDsHash *[sha256.Size]byte `cbor:",omitempty"`
 }
 
 // Part is a registered part of an upload. Its tag is GetTag of its segment's ID.
@@ -76,6 +78,8 @@ type CompleteUploadRequest struct {
 	Head      WrittenSegment
 	Parts     []PartReference // in ascending order of part number
 	Condition Condition
+	// PartIDsHash identifies Parts by the IDs that a client's caller has. The catalog does not interpret it.
+	PartIDsHash *[sha256.Size]byte `cbor:",omitempty"`
 }
 
 // ListPartsRequest selects a page of the parts of an unfinished upload.

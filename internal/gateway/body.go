@@ -100,5 +100,5 @@ func parseXML(document []byte, target any) error {
 	if decoder.Decode(target) != nil || len(bytes.TrimSpace(document[decoder.InputOffset():])) > 0 {
 		return malformed
 	}
-	return nil
+	return checkXMLElements(document)
 }

@@ -26,10 +26,10 @@ type caches struct {
 	// firstBlocks serves the repeated reads of a region query: header, index and end marker.
 	firstBlocks cache[blockKey, []byte]
 	// uploads and parts let CompleteMultipartUpload verify checksums without reading each part's metadata.
-	uploads      cache[coset.Upload, uploadChecksum]
+	uploads      cache[coset.Upload, uploadSettings]
 	parts        cache[coset.PartID, coset.Metadata]
 	recentWrites cache[recentWriteKey, recentWrite]
-	// missingBuckets holds the first labels of host names that named no bucket.
+	// missingBuckets holds the leading labels of host names that named no bucket.
 	missingBuckets cache[string, struct{}]
 	corsRules      cache[string, []coset.CORSRule]
 }
@@ -50,7 +50,7 @@ func getVersionKey(info coset.ObjectInfo) versionKey {
 
 func newCaches(options Options) *caches {
 	c := &caches{
-		uploads:        newCache[coset.Upload, uploadChecksum](uploadCacheSize, uploadCacheLifetime),
+		uploads:        newCache[coset.Upload, uploadSettings](uploadCacheSize, uploadCacheLifetime),
 		parts:          newCache[coset.PartID, coset.Metadata](partCacheSize, uploadCacheLifetime),
 		recentWrites:   newCache[recentWriteKey, recentWrite](recentWriteCount, recentWriteLifetime),
 		missingBuckets: newCache[string, struct{}](hostCacheSize, time.Second),

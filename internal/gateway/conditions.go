@@ -44,6 +44,28 @@ func evaluateReadConditions(header http.Header, prefix string, info coset.Object
 	return http.StatusOK
 }
 
+// CreateMultipartUpload seals its etagConditions in the upload's metadata under these names.
+const (
+	uploadConditionPrefix = "coset-upload-"
+	uploadIfMatchName     = uploadConditionPrefix + "if-match"
+	uploadIfNoneMatchName = uploadConditionPrefix + "if-none-match"
+)
+
+// etagConditions holds the values of If-Match and If-None-Match.
+type etagConditions struct{ ifMatch, ifNoneMatch string }
+
+func (r *request) getETagConditions() etagConditions {
+	return etagConditions{r.Header.Get("If-Match"), r.Header.Get("If-None-Match")}
+}
+
+func (c etagConditions) addToMetadata(metadata coset.Metadata) {
+	for name, value := range map[string]string{uploadIfMatchName: c.ifMatch, uploadIfNoneMatchName: c.ifNoneMatch} {
+		if value != "" {
+			metadata[name] = value
+		}
+	}
+}
+
 // writeConditions is a write's If-Match and If-None-Match, reduced to a compare-and-swap that the catalog evaluates at the commit.
 type writeConditions struct {
 	coset.Conditions
@@ -54,7 +76,7 @@ type writeConditions struct {
 // resolveWriteConditions returns the conditions of a write. replacedVersion, unless zero, is the version of the same key that
 // the write copies. It must still be current at the commit, or the copy would revert another write.
 func (g *Gateway) resolveWriteConditions(r *request, replacedVersion coset.VersionID) (writeConditions, error) {
-	conditions, err := g.evaluateWriteHeaders(r)
+	conditions, err := g.evaluateWriteHeaders(r, r.getETagConditions())
 	switch {
 	case err != nil || replacedVersion == coset.VersionID{} || replacedVersion == conditions.IfMatch:
 		return conditions, err
@@ -65,10 +87,27 @@ func (g *Gateway) resolveWriteConditions(r *request, replacedVersion coset.Versi
 	}
 }
 
-// evaluateWriteHeaders evaluates the headers against the current version, so that a failing write
+// resolveCompletionConditions is resolveWriteConditions that also applies the conditions of the upload's creation.
+func (g *Gateway) resolveCompletionConditions(r *request, upload coset.Upload, replacedVersion coset.VersionID) (writeConditions, error) {
+	settings, err := g.readUploadSettings(r.Context(), upload)
+	if err != nil {
+		return writeConditions{}, err
+	}
+	conditions, err := g.resolveWriteConditions(r, replacedVersion)
+	if err != nil || settings.conditions == (etagConditions{}) || settings.conditions == r.getETagConditions() {
+		return conditions, err
+	}
+	initial, err := g.evaluateWriteHeaders(r, settings.conditions)
+	if err == nil && conditions != (writeConditions{}) && conditions.Conditions != initial.Conditions {
+		err = errPreconditionFailed
+	}
+	return initial, err
+}
+
+// evaluateWriteHeaders evaluates headers against the current version, so that a failing write
 // is refused before its body is sent, and returns the condition that this version is still current.
-func (g *Gateway) evaluateWriteHeaders(r *request) (writeConditions, error) {
-	ifMatch, ifNoneMatch := r.Header.Get("If-Match"), r.Header.Get("If-None-Match")
+func (g *Gateway) evaluateWriteHeaders(r *request, headers etagConditions) (writeConditions, error) {
+	ifMatch, ifNoneMatch := headers.ifMatch, headers.ifNoneMatch
 	if ifMatch == "" && ifNoneMatch == "" {
 		return writeConditions{}, nil
 	}

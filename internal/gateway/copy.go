@@ -92,7 +92,6 @@ func (g *Gateway) selectsCurrentVersion(r *request, version coset.VersionID) (bo
 }
 
 func (g *Gateway) copyObject(r *request) error {
-	r.operation = "CopyObject"
 	source, err := g.openCopySource(r)
 	if err != nil {
 		return err
@@ -148,7 +147,9 @@ func (r *request) getCopyMetadata(source coset.ObjectInfo, sourceMetadata coset.
 			return nil, s3error.InvalidRequest.Errorf("A copy of an object onto itself needs x-amz-metadata-directive: REPLACE.")
 		}
 		metadata = maps.Clone(sourceMetadata)
-		maps.DeleteFunc(metadata, func(name, _ string) bool { return isChecksumName(name) })
+		maps.DeleteFunc(metadata, func(name, _ string) bool {
+			return isChecksumName(name) || strings.HasPrefix(name, uploadConditionPrefix)
+		})
 	default:
 		return nil, s3error.InvalidArgument.Errorf("x-amz-metadata-directive must be COPY or REPLACE.")
 	}

@@ -33,7 +33,6 @@ type partSource struct {
 }
 
 func (g *Gateway) copyPart(r *request) error {
-	r.operation = "UploadPartCopy"
 	source, err := g.openCopySource(r)
 	if err != nil {
 		return err

@@ -112,6 +112,10 @@ func checkVirtualHosts(f *fixture) {
 	for _, host := range []string{"localhost", "[::1]:9000", "s3.lab.example", "gateway.unknown.example"} {
 		require.Equal(f, []string{"other-bucket/key"}, sendRequest("GET", host, "/"+f.bucket, "").ListElements("Key"), host)
 	}
+	require.NoError(f, f.client.CreateBucket(f.Context(), "lab.data", coset.BucketOptions{}))
+	for host, code := range map[string]string{"lab.data.unknown.example": "InvalidRequest", "lab_data.localhost": "NoSuchBucket"} {
+		require.Equal(f, code, sendRequest("PUT", host, "/"+f.bucket+"/key", "").GetElement("Code"), host)
+	}
 	refused := sendRequest("PUT", f.bucket+".unknown.example:9000", "/new-bucket", "")
 	require.Equal(f, http.StatusBadRequest, refused.Status)
 	require.Contains(f, refused.GetElement("Message"), "--domain unknown.example ")

@@ -157,7 +157,7 @@ func (g *Gateway) dispatchRequest(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.operation = selected.operation
+	r.operation = selected.getOperation(r)
 	if err := cmp.Or(r.authorize(selected), r.validate()); err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func selectVisibleMetadata(metadata coset.Metadata) coset.Metadata {
 	visible := coset.Metadata{}
 	for name, value := range metadata {
 		switch name = strings.ToLower(name); {
-		case isChecksumName(name), strings.HasPrefix(name, fileAttributePrefix), name == "content-type" && value == defaultContentType:
+		case isHiddenName(name), name == "content-type" && value == defaultContentType:
 		case slices.Contains(contentHeaderNames, name), name == "":
 			visible[name] = value
 		default:
@@ -156,6 +156,11 @@ func findMD5(metadata coset.Metadata) []byte {
 		}
 	}
 	return nil
+}
+
+// isHiddenName reports whether an entry is neither a content header nor user metadata.
+func isHiddenName(name string) bool {
+	return isChecksumName(name) || strings.HasPrefix(name, fileAttributePrefix) || strings.HasPrefix(name, uploadConditionPrefix)
 }
 
 func isChecksumName(name string) bool {

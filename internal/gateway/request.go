@@ -100,7 +100,7 @@ func (r *request) authenticate(keys *keyring) (err error) {
 		if headerName := http.CanonicalHeaderKey(name); strings.HasPrefix(headerName, "X-Amz-") {
 			// The JavaScript SDK presigns a PUT with the checksum of an empty body, because it does not know the real one.
 			if !checksum.IsOfEmptyBody(name, values[0]) && headerName != checksum.SDKAlgorithmHeader {
-				r.Header[headerName] = values
+				r.Header[headerName] = slices.Compact(append(values, r.Header[headerName]...))
 			}
 			delete(r.query, name)
 		}
@@ -123,14 +123,20 @@ func (r *request) validate() (err error) {
 	if r.version, err = parseVersionID(r.query.Get("versionId")); err != nil {
 		return err
 	}
+	if r.query.Has("versionId") && r.version == (coset.VersionID{}) {
+		return s3error.InvalidArgument.Errorf("versionId must not be empty.")
+	}
 	for name, values := range r.Header {
 		for prefix, acceptedValues := range unsupportedHeaders {
-			if strings.HasPrefix(name, prefix) && values[0] != "" && !slices.Contains(acceptedValues, values[0]) {
+			if strings.HasPrefix(name, prefix) && slices.ContainsFunc(values, func(value string) bool { return value != "" && !slices.Contains(acceptedValues, value) }) {
 				return s3error.NotImplemented.Errorf("The header %s asks for a feature that the gateway does not have.", strings.ToLower(name))
 			}
 		}
 	}
-	return nil
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return nil
+	}
+	return r.validateMutation()
 }
 
 // parseCount parses the value text of the parameter name as a non-negative integer and caps it at limit. The default is limit.

@@ -99,6 +99,18 @@ func findRoute(r *request) (*route, error) {
 		r.Method, strings.Join(names, " "))
 }
 
+// getOperation tells a copy from the upload whose route it shares.
+func (candidate *route) getOperation(r *request) string {
+	switch {
+	case candidate.operation == "PutObject" && r.hasCopySource():
+		return "CopyObject"
+	case candidate.operation == "UploadPart" && r.hasCopySource():
+		return "UploadPartCopy"
+	default:
+		return candidate.operation
+	}
+}
+
 func (candidate *route) matchesQuery(r *request) bool {
 	for name := range r.query {
 		if name != candidate.subresource && !slices.Contains(candidate.parameters, name) && isSelector(name, r.query.Get(name)) {

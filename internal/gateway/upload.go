@@ -47,14 +47,27 @@ func parseUploadChecksum(algorithmName, checksumType string) (uploadChecksum, er
 	return uploadChecksum{algorithm, checksumType}, nil
 }
 
-func (g *Gateway) readUploadChecksum(ctx context.Context, upload coset.Upload) (uploadChecksum, error) {
-	return g.caches.uploads.getOrLoad(upload, func() (uploadChecksum, error) {
+// uploadSettings is what CreateMultipartUpload asked for.
+type uploadSettings struct {
+	checksum   uploadChecksum
+	conditions etagConditions
+}
+
+func (g *Gateway) readUploadSettings(ctx context.Context, upload coset.Upload) (uploadSettings, error) {
+	return g.caches.uploads.getOrLoad(upload, func() (settings uploadSettings, err error) {
 		metadata, err := g.client.ReadUploadMetadata(ctx, upload)
 		if err != nil {
-			return uploadChecksum{}, err
+			return settings, err
 		}
-		return parseUploadChecksum(metadata[checksumAlgorithmName], metadata[checksumTypeName])
+		settings.conditions = etagConditions{metadata[uploadIfMatchName], metadata[uploadIfNoneMatchName]}
+		settings.checksum, err = parseUploadChecksum(metadata[checksumAlgorithmName], metadata[checksumTypeName])
+		return settings, err
 	})
+}
+
+func (g *Gateway) readUploadChecksum(ctx context.Context, upload coset.Upload) (uploadChecksum, error) {
+	settings, err := g.readUploadSettings(ctx, upload)
+	return settings.checksum, err
 }
 
 // readPartMetadata returns the metadata of each part.
@@ -113,11 +126,16 @@ func (g *Gateway) createUpload(r *request) error {
 			return cmp.Or[error](err, errWriteOnce)
 		}
 	}
+	conditions := r.getETagConditions()
+	if _, err := g.evaluateWriteHeaders(r, conditions); err != nil {
+		return err
+	}
+	conditions.addToMetadata(metadata)
 	upload, err := g.client.CreateUpload(r.Context(), r.bucket, r.key, metadata)
 	if err != nil {
 		return err
 	}
-	g.caches.uploads.add(upload, settings)
+	g.caches.uploads.add(upload, uploadSettings{settings, conditions})
 	r.setEncryptionHint()
 	return r.writeResult("InitiateMultipartUploadResult", formatUploadName(upload))
 }

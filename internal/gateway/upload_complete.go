@@ -40,20 +40,19 @@ func parseCompletion(body []byte) (completion, error) {
 	}
 	result := completion{checksums: map[int][]checksum.Value{}}
 	for _, part := range document.Parts {
-		// A part that was sent twice may be listed twice in a row. The later entry counts.
 		index := len(result.parts)
-		if index > 0 && part.PartNumber == result.parts[index-1].Number {
-			index--
-			delete(result.checksums, index)
-		} else if index > 0 && part.PartNumber < result.parts[index-1].Number {
-			return completion{}, s3error.InvalidPartOrder.Errorf("The parts must be listed in ascending order.")
+		if index > 0 && part.PartNumber <= result.parts[index-1].Number {
+			return completion{}, s3error.InvalidPartOrder.Errorf("The parts must be listed in ascending order, each number once.")
 		}
 		if part.PartNumber < 1 || part.PartNumber > coset.MaxPartNumber {
 			return completion{}, s3error.InvalidPart.Errorf("PartNumber must be from 1 to %d.", coset.MaxPartNumber)
 		}
-		result.parts = append(result.parts[:index], coset.PartInfo{Number: part.PartNumber, ID: parseETag[coset.PartID](part.ETag)})
+		result.parts = append(result.parts, coset.PartInfo{Number: part.PartNumber, ID: parseETag[coset.PartID](part.ETag)})
 		for _, element := range part.Others {
-			if name, ok := strings.CutPrefix(element.XMLName.Local, checksumElementPrefix); ok && element.Text != "" {
+			// Clients may echo a part as ListParts returns it. Its ETag already fixes its size and time.
+			if name, ok := strings.CutPrefix(element.XMLName.Local, checksumElementPrefix); !ok && name != "Size" && name != "LastModified" {
+				return completion{}, s3error.MalformedXML.Errorf("The element %.80s is unknown in Part.", name)
+			} else if ok && element.Text != "" {
 				algorithm, err := checksum.ParseAlgorithm(name)
 				if err != nil {
 					return completion{}, err
@@ -83,7 +82,7 @@ func (g *Gateway) completeUpload(r *request) error {
 	var conditions writeConditions
 	value, copied, err := g.verifyCompletion(r, upload, listed)
 	if err == nil {
-		conditions, err = g.resolveWriteConditions(r, copied.getReplacedVersion())
+		conditions, err = g.resolveCompletionConditions(r, upload, copied.getReplacedVersion())
 	}
 	// An upload that has ended can no longer commit, so the call below then succeeds only as a repetition.
 	isRepeated := err != nil

@@ -42,8 +42,12 @@ func checkProtectedDeletes(f *fixture) {
 		for _, limits := range []string{memberActions, `prefixes = ["open/"], actions = ["delete", "admin"]`} {
 			member := f.signWithLimits(limits)
 			for _, id := range versionIDs {
-				member.requireError("AccessDenied", "DELETE", "open/a?versionId="+id, nil)
-				batch := []byte("<Delete><Object><Key>open/a</Key><VersionId>" + id + "</VersionId></Object></Delete>")
+				query, element := "?versionId="+id, "<VersionId>"+id+"</VersionId>"
+				if id == "" {
+					query, element = "", ""
+				}
+				member.requireError("AccessDenied", "DELETE", "open/a"+query, nil)
+				batch := []byte("<Delete><Object><Key>open/a</Key>" + element + "</Object></Delete>")
 				require.Equal(f, "AccessDenied", member.requireStatus(http.StatusOK, "POST", "?delete", batch).GetElement("Code"))
 			}
 		}

@@ -11,6 +11,9 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
+// minBucketNameLength tells a bucket from a label of the gateway's own name, as in s3.localhost.
+const minBucketNameLength = 3
+
 // splitHost separates the bucket of a virtual-hosted request from the gateway's own name, which is one of domains or an
 // IP address. The bucket is empty for a path-style request. isKnown is false if the Host header contains no such name.
 func splitHost(hostHeader string, domains []string) (bucket string, isKnown bool) {
@@ -21,7 +24,7 @@ func splitHost(hostHeader string, domains []string) (bucket string, isKnown bool
 	host = strings.TrimSuffix(strings.ToLower(strings.Trim(host, "[]")), ".")
 	for name, hasDot := host, true; hasDot; _, name, hasDot = strings.Cut(name, ".") {
 		if _, err := netip.ParseAddr(name); err == nil || slices.ContainsFunc(domains, func(domain string) bool { return strings.EqualFold(domain, name) }) {
-			if bucket = strings.TrimSuffix(host[:len(host)-len(name)], "."); coset.ValidateBucketName(bucket) != nil {
+			if bucket = strings.TrimSuffix(host[:len(host)-len(name)], "."); len(bucket) < minBucketNameLength {
 				return "", true
 			}
 			return bucket, true
@@ -37,8 +40,24 @@ func (g *Gateway) resolveHost(r *request) error {
 	if bucket != "" {
 		r.bucket, r.key = bucket, strings.TrimPrefix(r.URL.Path, "/")
 	}
-	label, domain, hasDot := strings.Cut(strings.ToLower(r.Host), ".")
-	if isKnown || !hasDot || coset.ValidateBucketName(label) != nil {
+	if isKnown {
+		return nil
+	}
+	host := strings.ToLower(r.Host)
+	for index := range len(host) {
+		if host[index] != '.' {
+			continue
+		}
+		if err := g.checkHostPrefix(r, host[:index], host[index+1:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkHostPrefix refuses the host "label.domain" if label, which may have dots, names a bucket.
+func (g *Gateway) checkHostPrefix(r *request, label, domain string) error {
+	if coset.ValidateBucketName(label) != nil {
 		return nil
 	}
 	if _, isCached := g.caches.missingBuckets.get(label); isCached {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"hash/maphash"
 	"io"
@@ -18,6 +19,8 @@ import (
 const rcloneTimeName = userMetadataPrefix + "mtime"
 
 var errWriteOnce = s3error.AccessDenied.Errorf("The key exists with other contents or metadata, and the bucket is write-once. Use another key.")
+
+var errDeletedDuringWrite = s3error.ServiceUnavailable.Errorf("The key was taken, and was deleted during the request. Nothing was stored. Send it again.")
 
 // contentDigest identifies contents within this process. Its seed is secret, so clients cannot construct a collision.
 type contentDigest struct {
@@ -76,9 +79,11 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 	}
 	if errors.Is(err, coset.ErrPermission) {
 		if recent, isFound := g.caches.recentWrites.get(r.getRecentWriteKey(digest)); isFound && isSameMetadata(recent.metadata, metadata) {
-			return recent.info, nil
+			return recent.info, g.checkStillCurrent(r, recent.info.Version)
 		}
 		return coset.ObjectInfo{}, errWriteOnce
+	} else if errors.Is(err, coset.ErrNotFound) {
+		return coset.ObjectInfo{}, errDeletedDuringWrite
 	} else if err != nil {
 		return coset.ObjectInfo{}, err
 	}
@@ -105,13 +110,28 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 	return object.GetInfo(), nil
 }
 
+// checkStillCurrent returns nil if version is current in the request's key, which is in a write-once bucket. It needs no read grant:
+// the catalog refuses this write in any case, and evaluates IfMatch before the write-once rule.
+func (g *Gateway) checkStillCurrent(r *request, version coset.VersionID) error {
+	_, err := g.client.Put(r.Context(), r.bucket, r.key, strings.NewReader(""), coset.PutOptions{Conditions: coset.Conditions{IfMatch: version}})
+	switch {
+	case errors.Is(err, coset.ErrWriteOnce):
+		return nil
+	case errors.Is(err, coset.ErrPrecondition):
+		return errWriteOnce
+	case errors.Is(err, coset.ErrNotFound):
+		return errDeletedDuringWrite
+	default:
+		return cmp.Or[error](err, errWriteOnce)
+	}
+}
+
 // isSameMetadata ignores the digests of the contents, a default content type, rclone's time and file attributes.
 func isSameMetadata(stored, written coset.Metadata) bool {
 	normalize := func(metadata coset.Metadata) coset.Metadata {
 		metadata = maps.Clone(metadata)
 		maps.DeleteFunc(metadata, func(name, value string) bool {
-			return isChecksumName(name) || strings.HasPrefix(name, fileAttributePrefix) ||
-				name == rcloneMD5Name || name == rcloneTimeName || name == "content-type" && value == defaultContentType
+			return isHiddenName(name) || name == rcloneMD5Name || name == rcloneTimeName || name == "content-type" && value == defaultContentType
 		})
 		return metadata
 	}

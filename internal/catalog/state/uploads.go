@@ -150,6 +150,9 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 	t.removeUpload(bucket, upload, 0)
 	t.replaceObject(bucket, request.Upload.Key, previous, object, request.Condition)
 	upload.Upload.Completion = &catalog.Completion{Version: object.getSummary(), PartsHash: partsHash}
+	if t.hasFormat4() {
+		upload.Upload.Completion.PartIDsHash = request.PartIDsHash
+	}
 	upload.Upload.Metadata, upload.Charges = catalog.SegmentRecord{}, nil
 	t.storeRecord(completedKey, upload)
 	return nil

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+// limitingHeaderPrefixes start the names of the headers that limit a mutation or change what it acts on.
+var limitingHeaderPrefixes = []string{
+	"If-", "X-Amz-If-", "Range", "Content-Range", "X-Amz-Copy-Source", "X-Amz-Rename-", "X-Amz-Mp-", "X-Amz-Mfa", "X-Amz-Version-Id",
+	"X-Amz-Expected-", "X-Amz-Source-Expected-", "X-Amz-Coset-",
+}
+
+// headerRule names the operations that apply a limiting header.
+type headerRule struct {
+	// operations is nil if all do.
+	operations []string
+	// isValid is nil if the operation evaluates every value that is not empty.
+	isValid func(value string) bool
+}
+
+var (
+	copyOperations  = []string{"CopyObject", "UploadPartCopy"}
+	writeOperations = []string{"PutObject", "CopyObject", "CreateMultipartUpload", "CompleteMultipartUpload"}
+
+	headerRules = map[string]headerRule{
+		"If-Match":                              {operations: append([]string{"DeleteObject"}, writeOperations...)},
+		"If-None-Match":                         {operations: writeOperations},
+		"X-Amz-If-Match-Size":                   {operations: []string{"DeleteObject"}},
+		"X-Amz-If-Match-Last-Modified-Time":     {operations: []string{"DeleteObject"}},
+		"X-Amz-Mp-Object-Size":                  {operations: []string{"CompleteMultipartUpload"}},
+		"X-Amz-Copy-Source":                     {copyOperations, func(value string) bool { return !strings.HasSuffix(value, versionIDQuery) }},
+		"X-Amz-Copy-Source-Range":               {operations: []string{"UploadPartCopy"}},
+		"X-Amz-Copy-Source-If-Match":            {operations: copyOperations},
+		"X-Amz-Copy-Source-If-None-Match":       {operations: copyOperations},
+		"X-Amz-Copy-Source-If-Modified-Since":   {copyOperations, isHTTPDate},
+		"X-Amz-Copy-Source-If-Unmodified-Since": {copyOperations, isHTTPDate},
+		"X-Amz-Expected-Bucket-Owner":           {nil, isGatewayOwner},
+		"X-Amz-Source-Expected-Bucket-Owner":    {copyOperations, isGatewayOwner},
+		"X-Amz-Coset-Write-Once":                {[]string{"CreateBucket"}, isBoolean},
+	}
+)
+
+func isHTTPDate(value string) bool {
+	_, err := http.ParseTime(value)
+	return err == nil
+}
+
+func isGatewayOwner(value string) bool { return value == gatewayOwner.ID }
+
+func isBoolean(value string) bool {
+	return strings.EqualFold(value, "true") || strings.EqualFold(value, "false")
+}
+
+func isLimitingHeader(name string) bool {
+	return slices.ContainsFunc(limitingHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// validateMutation refuses whatever limits a mutation or changes its target, unless the operation will apply it.
+func (r *request) validateMutation() error {
+	for name, values := range r.Header {
+		switch rule, isKnown := headerRules[name]; {
+		case !isLimitingHeader(name):
+		case !isKnown || rule.operations != nil && !slices.Contains(rule.operations, r.operation):
+			return s3error.NotImplemented.Errorf("The gateway does not apply the header %.80s to %s.", strings.ToLower(name), r.operation)
+		case len(values) != 1 || strings.TrimSpace(values[0]) == "" || rule.isValid != nil && !rule.isValid(values[0]):
+			return s3error.InvalidArgument.Errorf("The header %s is empty, repeated or invalid.", strings.ToLower(name))
+		}
+	}
+	for name, values := range r.query {
+		isMisspelled := slices.ContainsFunc(selectorNames, func(selector string) bool {
+			return name != selector && strings.EqualFold(strings.NewReplacer("-", "", "_", "").Replace(name), selector)
+		})
+		if isMisspelled || isLimitingHeader(http.CanonicalHeaderKey(name)) || len(values) > 1 && slices.Contains(selectorNames, name) {
+			return s3error.InvalidArgument.Errorf("The parameter %.80s is repeated, misspelled or the name of a header.", name)
+		}
+	}
+	if r.hasCopySource() || r.operation == "CreateMultipartUpload" {
+		return r.validateAbsentContents()
+	}
+	return nil
+}
+
+// validateAbsentContents refuses contents, and their checksums, in a request whose operation takes none.
+func (r *request) validateAbsentContents() error {
+	values, err := checksum.ParseHeaders(r.Header)
+	if err != nil {
+		return err
+	}
+	if text := r.Header.Get("Content-Md5"); text != "" {
+		values = append(values, checksum.Value{Algorithm: checksum.MD5, Text: text})
+	}
+	hasBody := r.ContentLength > 0 && r.Header.Get("X-Amz-Decoded-Content-Length") != "0"
+	if r.hasCopySource() && hasBody || slices.ContainsFunc(values, func(value checksum.Value) bool {
+		return !checksum.IsOfEmptyBody(value.Algorithm.GetHeaderName(), value.Text)
+	}) {
+		return s3error.InvalidRequest.Errorf("%s takes neither contents nor their checksum.", r.operation)
+	}
+	return nil
+}
