@@ -3,6 +3,7 @@ package coset
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,7 +24,7 @@ const purgePollInterval = 250 * time.Millisecond
 
 // PurgeOptions configures Purge.
 type PurgeOptions struct {
-	// Recursive also purges every key under key + "/", or every key of the bucket if key is empty.
+	// Recursive also purges every key under key + "/", or every key of the bucket if key is empty. It needs the read grant.
 	Recursive bool
 }
 
@@ -70,14 +71,13 @@ type purge struct {
 func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOptions) (PurgeRecord, error) {
 	p := &purge{Client: c, failures: map[topology.ServerID]error{}}
 	p.record.SegmentCounts, p.record.UnconfirmedServers = map[string]int{}, map[string]string{}
-	isPrefix := options.Recursive && (key == "" || strings.HasSuffix(key, "/"))
-	selections := []catalog.PurgeRequest{{Bucket: bucket, Key: key, IsPrefix: isPrefix}}
-	if options.Recursive && !isPrefix && len(key) < MaxKeyLength {
-		selections = append(selections, catalog.PurgeRequest{Bucket: bucket, Key: key + "/", IsPrefix: true})
-	}
+	var bucketErr error
 	for _, step := range []func(context.Context, catalog.PurgeRequest) error{p.removeRecords, p.confirmSelection} {
-		for _, selection := range selections {
-			if err := step(ctx, selection); err != nil {
+		for _, selection := range options.listSelections(bucket, key) {
+			// A server that is down may hold shares of a deleted bucket, so the servers are asked all the same.
+			if err := step(ctx, selection); errors.Is(err, ErrBucketNotFound) {
+				bucketErr = err
+			} else if err != nil {
 				return p.record, err
 			}
 		}
@@ -98,6 +98,8 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 		return *record, errcode.New(errcode.Unavailable, unconfirmed, "the keys are removed", len(names), record.ServerCount, "their shares", strings.Join(names, " "))
 	case len(names) > 0:
 		return *record, errcode.New(errcode.Unavailable, unconfirmed, noMatch, len(names), record.ServerCount, "earlier versions", strings.Join(names, " "))
+	case !hasMatch && bucketErr != nil:
+		return *record, bucketErr
 	case !hasMatch && record.QuarantinedShareCount > 0:
 		return *record, errcode.New(errcode.NotFound, "%s; the servers keep %d quarantined shares that belong to no key, and may be of its earlier versions",
 			noMatch, record.QuarantinedShareCount)
@@ -106,6 +108,40 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 	default:
 		return *record, nil
 	}
+}
+
+// listSelections puts the prefix first, so that a client without its grant removes nothing.
+func (o PurgeOptions) listSelections(bucket, key string) []catalog.PurgeRequest {
+	selection := catalog.PurgeRequest{Bucket: bucket, Key: key, IsPrefix: o.Recursive && (key == "" || strings.HasSuffix(key, "/"))}
+	if o.Recursive && !selection.IsPrefix && len(key) < MaxKeyLength {
+		return []catalog.PurgeRequest{{Bucket: bucket, Key: key + "/", IsPrefix: true}, selection}
+	}
+	return []catalog.PurgeRequest{selection}
+}
+
+// ListUnconfirmedPurges returns those of the keys that Purge would cover whose earlier purge not every server has confirmed.
+// It needs the grants of Purge, and changes nothing.
+func (c *Client) ListUnconfirmedPurges(ctx context.Context, bucket, key string, options PurgeOptions) ([]string, error) {
+	keys := map[string]bool{}
+	for _, selection := range options.listSelections(bucket, key) {
+		for request := (catalog.ListPurgedRequest{Purge: selection}); ; {
+			page, err := callCatalog(ctx, c, c.engine.Catalog.ListPurged, request)
+			if err != nil {
+				return nil, err
+			}
+			for _, purged := range page.Segments {
+				keys[purged.Key] = true
+			}
+			// An empty page whose Next has no ID stands for a retention of format 1, which has no key.
+			if page.Next == nil || len(page.Segments) == 0 && page.Next.ID == (segment.ID{}) {
+				break
+			}
+			// A page also ends at a segment that is not dead yet, so the next one starts after its key.
+			keys[page.Next.Key] = true
+			request.Start = &catalog.PurgedSegment{Key: page.Next.Key, ID: segment.ID(slices.Repeat([]byte{0xff}, len(segment.ID{})))}
+		}
+	}
+	return slices.Sorted(maps.Keys(keys)), nil
 }
 
 // removeRecords repeats a pass of several steps until it finds nothing, because other clients can move a version behind its cursor.

@@ -84,7 +84,20 @@ func GetDeleteMarker(err error) (marker ObjectInfo, isFound bool) {
 
 // GetPurgeTime returns when key was purged, or the zero time if it never was or has been written since.
 func (c *Client) GetPurgeTime(ctx context.Context, bucket, key string) (time.Time, error) {
-	_, err := c.StatVersion(ctx, bucket, key, catalog.PurgeMarker)
+	return c.getMarkerTime(ctx, bucket, key, catalog.PurgeMarker)
+}
+
+// GetPurgeRequestTime is GetPurgeTime that also counts a purge of exactly this key that found nothing to remove.
+// Conditions.IfNotPurged fails unless it is zero.
+func (c *Client) GetPurgeRequestTime(ctx context.Context, bucket, key string) (time.Time, error) {
+	if purgedAt, err := c.GetPurgeTime(ctx, bucket, key); err != nil || !purgedAt.IsZero() {
+		return purgedAt, err
+	}
+	return c.getMarkerTime(ctx, bucket, key, catalog.UnmatchedPurgeMarker)
+}
+
+func (c *Client) getMarkerTime(ctx context.Context, bucket, key string, kind catalog.Tag) (time.Time, error) {
+	_, err := c.StatVersion(ctx, bucket, key, kind)
 	if marker, _ := GetDeleteMarker(err); errors.Is(err, ErrNotFound) {
 		return marker.ModifiedAt, nil
 	}

@@ -26,7 +26,9 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 	switch {
 	case m.Delete != nil:
 		return requireWriter(peer, m.Delete.Bucket)
-	case m.AbortUpload != nil, m.Undelete != nil, m.Purge != nil, m.ConfirmErasure != nil:
+	case m.Purge != nil:
+		return m.Purge.Authorize(peer)
+	case m.AbortUpload != nil, m.Undelete != nil, m.ConfirmErasure != nil:
 		return requireWriter(peer, m.DescribeAccess().Bucket)
 	case m.CreateBucket != nil, m.DeleteBucket != nil, m.ConfigureBucket != nil:
 		return requireBucketAdministrator(peer, m.DescribeAccess().Bucket)

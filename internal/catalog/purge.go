@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -27,6 +28,11 @@ func (r *PurgeRequest) Validate() error {
 		}
 	}
 	return cmp.Or(ValidateBucketName(r.Bucket), checkRange("cursor length", len(r.Cursor), 0, 2*MaxKeyLength))
+}
+
+// Authorize requires the write grant. A prefix also needs the read grant, because the confirmation lists the names of its keys.
+func (r *PurgeRequest) Authorize(peer *identity.Peer) error {
+	return cmp.Or(requireWriter(peer, r.Bucket), peer.RequireGrant(!r.IsPrefix || peer.CanRead(r.Bucket), "read", r.Bucket))
 }
 
 // PurgeResponse counts what one step of a purge has removed. The step was the last if NextCursor is nil.

@@ -51,6 +51,9 @@ var NullVersion = Tag{}
 // PurgeMarker selects, in a lookup, a delete marker with the time of the key's purge. It exists until the key is written again.
 var PurgeMarker = Tag{15: 2}
 
+// UnmatchedPurgeMarker is PurgeMarker for a key whose purge found nothing: it was deleted long before, or never existed.
+var UnmatchedPurgeMarker = Tag{15: 3}
+
 // VersionsEndpoint lists versions and delete markers.
 var VersionsEndpoint = newEndpoint[ListVersionsRequest, ListVersionsResponse](0x250, transport.Bulk)
 

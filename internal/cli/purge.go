@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -87,8 +88,36 @@ func (r *removal) purgePath(ctx context.Context, path remotePath) error {
 	return cmp.Or(output.Flush(), err)
 }
 
-// listPurge prints what purgePath would remove.
+// listPurge prints what purgePath would remove or confirm.
 func (r *removal) listPurge(ctx context.Context, path remotePath) error {
+	listErr := r.listRecords(ctx, path)
+	if listErr != nil && !isMissing(listErr) {
+		return listErr
+	}
+	keys, err := r.client.ListUnconfirmedPurges(ctx, path.bucket, path.key, coset.PurgeOptions{Recursive: r.isRecursive})
+	switch {
+	case getExitCode(err) == exitPermission && (listErr == nil || r.keyListPath == ""):
+		// The read grant suffices to list candidates. Only the result "already purged" of a list depends on keys.
+		return listErr
+	case err != nil:
+		return err
+	case len(keys) == 0:
+		return listErr
+	}
+	for _, key := range keys {
+		if _, err := fmt.Fprintf(r.output, "would confirm an unconfirmed purge: %s\n", remotePath{path.bucket, key}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isMissing(err error) bool {
+	return errors.Is(err, coset.ErrNotFound) || errors.Is(err, coset.ErrBucketNotFound)
+}
+
+// listRecords prints what purgePath would remove.
+func (r *removal) listRecords(ctx context.Context, path remotePath) error {
 	count := 0
 	for version, err := range listPathVersions(ctx, r.client, path, r.isRecursive) {
 		if err != nil {
@@ -98,7 +127,9 @@ func (r *removal) listPurge(ctx context.Context, path remotePath) error {
 		if count++; version.DeleteMarker {
 			kind = "delete marker"
 		}
-		fmt.Fprintf(r.output, "would purge %s %s: %s\n", kind, version.Version, remotePath{path.bucket, version.Key})
+		if _, err := fmt.Fprintf(r.output, "would purge %s %s: %s\n", kind, version.Version, remotePath{path.bucket, version.Key}); err != nil {
+			return err
+		}
 	}
 	options := coset.ListUploadsOptions{Prefix: path.key}
 	for page := (coset.UploadPage{Truncated: true}); page.Truncated; {
@@ -108,7 +139,9 @@ func (r *removal) listPurge(ctx context.Context, path remotePath) error {
 		}
 		for _, upload := range page.Uploads {
 			if options.StartAfterKey, options.StartAfterID = upload.Key, upload.ID; path.containsKey(upload.Key, r.isRecursive) {
-				fmt.Fprintf(r.output, "would purge upload %s: %s\n", upload.ID, remotePath{path.bucket, upload.Key})
+				if _, err := fmt.Fprintf(r.output, "would purge upload %s: %s\n", upload.ID, remotePath{path.bucket, upload.Key}); err != nil {
+					return err
+				}
 				count++
 			}
 		}

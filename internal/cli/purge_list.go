@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,21 +36,22 @@ type listedPurge struct {
 	// untrimmedKey is the key with the white space that ends its line.
 	untrimmedKey string
 
+	// done is closed once the results below are set.
+	done   chan struct{}
 	record bytes.Buffer
 	err    error
 	// purgedAt is set if an earlier purge has left nothing to remove or to confirm.
 	purgedAt time.Time
 }
 
-// parseKeyList reads one BUCKET/KEY per line, in the form of remotePath.String. It ignores blank lines, comments and repetitions.
+// parseKeyList reads one BUCKET/KEY per line, in the form of remotePath.String. It ignores blank lines and comments.
 func parseKeyList(text string) (purges []*listedPurge, _ error) {
-	isListed := map[remotePath]bool{}
 	for index, line := range strings.Split(text, "\n") {
 		if line = strings.TrimLeft(line, " \t"); strings.TrimSpace(line) == "" || line[0] == '#' {
 			continue
 		}
 		path := parseRemotePath(line)
-		purge := &listedPurge{lineNumber: index + 1, untrimmedKey: path.key}
+		purge := &listedPurge{lineNumber: index + 1, untrimmedKey: path.key, done: make(chan struct{})}
 		var quotingErr error
 		if path.key = strings.TrimRightFunc(path.key, unicode.IsSpace); strings.HasPrefix(path.key, `"`) {
 			if path.key, quotingErr = strconv.Unquote(path.key); quotingErr != nil {
@@ -59,9 +62,7 @@ func parseKeyList(text string) (purges []*listedPurge, _ error) {
 		if err := cmp.Or(coset.ValidateBucketName(path.bucket), quotingErr, path.requireKey(), catalog.ValidateKey(path.key)); err != nil {
 			return nil, fmt.Errorf("line %d is not BUCKET/KEY: %w", index+1, err)
 		}
-		if purge.path = path; !isListed[path] {
-			isListed[path], purges = true, append(purges, purge)
-		}
+		purge.path, purges = path, append(purges, purge)
 	}
 	if len(purges) == 0 {
 		return nil, errors.New("it lists no key")
@@ -72,7 +73,9 @@ func parseKeyList(text string) (purges []*listedPurge, _ error) {
 // purgeList purges exactly the keys in the file listPath, and prints their records in its order.
 func (r *removal) purgeList(ctx context.Context, listPath string, errorOutput io.Writer) error {
 	text, err := textfile.Read(listPath, maxKeyListSize)
-	if err != nil {
+	if errors.Is(err, textfile.ErrTooLarge) {
+		return errcode.New(errcode.Invalid, "key list %w; nothing was purged", err)
+	} else if err != nil {
 		return err
 	}
 	purges, err := parseKeyList(string(text))
@@ -84,31 +87,41 @@ func (r *removal) purgeList(ctx context.Context, listPath string, errorOutput io
 			return fmt.Errorf("key list %s: line %d ends in white space: %w; nothing was purged", listPath, purge.lineNumber, err)
 		}
 	}
-	var group errgroup.Group
-	group.SetLimit(purgeConcurrency)
-	for _, purge := range purges {
-		group.Go(func() error { purge.run(ctx, *r); return nil })
-	}
-	_ = group.Wait()
+	isListed := map[remotePath]bool{}
+	purges = slices.DeleteFunc(purges, func(purge *listedPurge) bool {
+		isRepeated := isListed[purge.path]
+		isListed[purge.path] = true
+		return isRepeated
+	})
+	go func() {
+		var group errgroup.Group
+		group.SetLimit(purgeConcurrency)
+		for _, purge := range purges {
+			group.Go(func() error { purge.run(ctx, *r); return nil })
+		}
+	}()
 	return cmp.Or(r.printRecords(purges), summarizePurges(purges, errorOutput))
 }
 
-// checkUnambiguous refuses a line whose final white space is part of an existing key.
+// checkUnambiguous refuses a line of whose final white space any part belongs to an existing key.
 func (p *listedPurge) checkUnambiguous(ctx context.Context, r removal) error {
-	if p.untrimmedKey == p.path.key {
-		return nil
-	}
 	r.output = io.Discard
-	untrimmed := remotePath{p.path.bucket, p.untrimmedKey}
-	if err := r.listPurge(ctx, untrimmed); err == nil {
-		return errcode.New(errcode.Invalid, "write either %s or %s", p.path, untrimmed)
-	} else if !errors.Is(err, coset.ErrNotFound) {
-		return err
+	for end := len(p.path.key) + 1; end <= min(len(p.untrimmedKey), coset.MaxKeyLength); end++ {
+		untrimmed := remotePath{p.path.bucket, p.untrimmedKey[:end]}
+		if !utf8.ValidString(untrimmed.key) {
+			continue
+		}
+		if err := r.listRecords(ctx, untrimmed); err == nil {
+			return errcode.New(errcode.Invalid, "write either %s or %s", p.path, untrimmed)
+		} else if !isMissing(err) {
+			return err
+		}
 	}
 	return nil
 }
 
 func (p *listedPurge) run(ctx context.Context, r removal) {
+	defer close(p.done)
 	if r.output = &p.record; r.isDryRun {
 		p.err = r.listPurge(ctx, p.path)
 	} else {
@@ -122,26 +135,30 @@ func (p *listedPurge) run(ctx context.Context, r removal) {
 	}
 }
 
-func (r *removal) printRecords(purges []*listedPurge) error {
-	var text bytes.Buffer
+// printRecords waits for every purge. It prints each text record at once, so that a killed run keeps those so far.
+func (r *removal) printRecords(purges []*listedPurge) (err error) {
 	documents := []any{}
 	for _, purge := range purges {
+		<-purge.done
+		text := purge.record.String()
 		if !purge.purgedAt.IsZero() {
-			fmt.Fprintf(&text, "already purged at %s: %s\n", purge.purgedAt.Format(time.RFC3339), purge.path)
+			text = fmt.Sprintf("already purged at %s: %s\n", purge.purgedAt.Format(time.RFC3339), purge.path)
 			documents = append(documents, map[string]any{"bucket": purge.path.bucket, "key": purge.path.key, "already_purged_at": purge.purgedAt})
-		} else if purge.record.Len() > 0 {
-			text.Write(purge.record.Bytes())
-			documents = append(documents, json.RawMessage(purge.record.Bytes()))
+		} else if text != "" {
+			documents = append(documents, json.RawMessage(text))
+		}
+		if !r.isJSON && err == nil {
+			_, err = io.WriteString(r.output, text)
 		}
 	}
 	if r.isJSON {
 		return printJSON(r.output, documents)
 	}
-	_, err := text.WriteTo(r.output)
 	return err
 }
 
-// summarizePurges names each failed line. A failure that a repetition may cure decides the exit code before any other.
+// summarizePurges names each failed line. A failure that a repetition may cure decides the exit code before any other,
+// and a line without a match after any other.
 func summarizePurges(purges []*listedPurge, errorOutput io.Writer) error {
 	var decisiveErr error
 	failureCount, hasMatch := 0, false
@@ -150,7 +167,7 @@ func summarizePurges(purges []*listedPurge, errorOutput io.Writer) error {
 			continue
 		}
 		fmt.Fprintf(errorOutput, "coset: line %d: %s: %v\n", purge.lineNumber, purge.path, purge.err)
-		if failureCount++; decisiveErr == nil || errcode.IsRetryable(purge.err) {
+		if failureCount++; decisiveErr == nil || isMissing(decisiveErr) || errcode.IsRetryable(purge.err) {
 			decisiveErr = purge.err
 		}
 	}

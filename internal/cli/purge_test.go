@@ -19,7 +19,11 @@ import (
 )
 
 func lookUpSegment(t *testing.T, cluster *clustertest.Cluster, key string) segment.ID {
-	version, err := cluster.Session.Catalog.Lookup(t.Context(), clustertest.Bucket, key)
+	return lookUpBucketSegment(t, cluster, clustertest.Bucket, key)
+}
+
+func lookUpBucketSegment(t *testing.T, cluster *clustertest.Cluster, bucket, key string) segment.ID {
+	version, err := cluster.Session.Catalog.Lookup(t.Context(), bucket, key)
 	require.NoError(t, err)
 	return version.Head.Descriptor.ComputeID()
 }

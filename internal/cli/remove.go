@@ -102,8 +102,8 @@ func (r *removal) removeKey(ctx context.Context, path remotePath) error {
 	if _, err := r.client.Stat(ctx, path.bucket, path.key); err != nil {
 		return err
 	}
-	fmt.Fprintln(r.output, "would delete", path)
-	return nil
+	_, err := fmt.Fprintln(r.output, "would delete", path)
+	return err
 }
 
 func (r *removal) removeVersion(ctx context.Context, path remotePath) error {
@@ -131,10 +131,10 @@ func (r *removal) removeTree(ctx context.Context, path remotePath) error {
 		isFound = isFound || len(page.Objects) > 0
 		var keys []coset.Deletion
 		for _, object := range page.Objects {
-			if r.isDryRun {
-				fmt.Fprintln(r.output, "would delete", remotePath{path.bucket, object.Key})
-			} else {
+			if !r.isDryRun {
 				keys = append(keys, coset.Deletion{Key: object.Key})
+			} else if _, err := fmt.Fprintln(r.output, "would delete", remotePath{path.bucket, object.Key}); err != nil {
+				return err
 			}
 		}
 		deletions.Go(func() error {

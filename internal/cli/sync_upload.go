@@ -118,7 +118,7 @@ func (s *syncCommand) compareStoredObject(ctx context.Context, upload *fileUploa
 }
 
 func (s *syncCommand) requireNotPurged(ctx context.Context, target remotePath) error {
-	purgedAt, err := s.client.GetPurgeTime(ctx, target.bucket, target.key)
+	purgedAt, err := s.client.GetPurgeRequestTime(ctx, target.bucket, target.key)
 	if err != nil || purgedAt.IsZero() {
 		return err
 	}

@@ -2,6 +2,7 @@
 package textfile
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,9 @@ import (
 
 // MaxSize is the usual limit of a file, in bytes.
 const MaxSize = 1 << 20
+
+// ErrTooLarge is wrapped by the error for a file of more than maxSize bytes.
+var ErrTooLarge = errors.New("exceeds the limit")
 
 var lineEndings = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
@@ -26,7 +30,7 @@ func Read(path string, maxSize int64) ([]byte, error) {
 	limited := &io.LimitedReader{R: file, N: maxSize + 1}
 	text, err := io.ReadAll(transform.NewReader(limited, unicode.BOMOverride(transform.Nop)))
 	if limited.N == 0 {
-		return nil, fmt.Errorf("%s exceeds the limit: expected at most %d bytes", path, maxSize)
+		return nil, fmt.Errorf("%s %w: expected at most %d bytes", path, ErrTooLarge, maxSize)
 	}
 	return []byte(lineEndings.Replace(string(text))), err
 }

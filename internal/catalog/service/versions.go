@@ -19,7 +19,7 @@ func (s *Service) registerVersionQueries() {
 	registerQuery(s, catalog.PurgedEndpoint,
 		func(peer *identity.Peer, request *catalog.ListPurgedRequest) error {
 			purge := &request.Purge
-			return cmp.Or(purge.Validate(), peer.RequireGrant(peer.CanWrite(purge.Bucket), "write", purge.Bucket))
+			return cmp.Or(purge.Validate(), purge.Authorize(peer))
 		},
 		func(view *state.View, peer *identity.Peer, request *catalog.ListPurgedRequest) (*catalog.PurgedPage, error) {
 			return view.ListPurged(request, peer.CanAdminister(request.Purge.Bucket))

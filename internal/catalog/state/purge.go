@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // purgeTables are the tables that refer to a key, in the order in which a purge visits them.
@@ -63,12 +64,26 @@ type purgeStep struct {
 	removedCount int
 }
 
+// getPurgeableBucket also returns a deleted bucket while its segments are retained, or their erasure is unconfirmed.
 func (v *View) getPurgeableBucket(name string, isAdministrator bool) (*bucketRecord, error) {
 	bucket, err := v.getBucketRecord(name)
-	if err != nil {
+	switch {
+	case err == nil:
+		return bucket, checkDestruction(bucket, isAdministrator, "a purge")
+	case v.getCluster().FormatVersion < 4 || !v.hasBucketRecords(tablePurged, name) && !v.hasBucketRecords(tableRetired, name):
 		return nil, err
+	case !isAdministrator:
+		return nil, errcode.New(errcode.Permission, "bucket %q was deleted and still has shares; a purge needs its admin grant", name)
 	}
-	return bucket, checkDestruction(bucket, isAdministrator, "a purge")
+	return &bucketRecord{Bucket: catalog.Bucket{Name: name}, isDeleted: true}, nil
+}
+
+func (v *View) hasBucketRecords(table byte, bucket string) bool {
+	prefix := makeBucketPrefix(table, bucket)
+	for range scanRecords[any](v, prefix, makePrefixEnd(prefix)) {
+		return true
+	}
+	return false
 }
 
 func (t *transaction) purgeKeys(request *catalog.PurgeRequest) error {
@@ -86,7 +101,12 @@ func (t *transaction) purgeKeys(request *catalog.PurgeRequest) error {
 	for ; len(tables) > 0 && step.response.NextCursor == nil; tables = tables[1:] {
 		step.purgeTable(tables[0])
 	}
-	t.storeBucket(bucket)
+	if !request.IsPrefix && step.response.NextCursor == nil {
+		t.markUnmatchedPurge(bucket, request.Key)
+	}
+	if !bucket.isDeleted {
+		t.storeBucket(bucket)
+	}
 	t.result.Purge = &step.response
 	return nil
 }

@@ -10,38 +10,62 @@ import (
 
 // A purge marker exists from the purge of a key until its next write. It holds the time, and only a hash of the key.
 
-func makePurgeMarkerKey(bucket, key string) []byte {
+var purgeMarkerKinds = []catalog.Tag{catalog.PurgeMarker, catalog.UnmatchedPurgeMarker}
+
+func makePurgeMarkerKey(bucket, key string, kind catalog.Tag) []byte {
 	hash := sha256.Sum256([]byte(key))
-	return append(makeBucketPrefix(tablePurgeMarker, bucket), hash[:]...)
+	markerKey := append(makeBucketPrefix(tablePurgeMarker, bucket), hash[:]...)
+	if kind == catalog.UnmatchedPurgeMarker {
+		return append(markerKey, 0)
+	}
+	return markerKey
 }
 
-func (v *View) findPurgeMarker(bucket *bucketRecord, key string) *catalog.VersionSummary {
-	marker := &catalog.VersionSummary{ID: catalog.PurgeMarker, IsDeleteMarker: true}
-	if bucket.PurgedKeyCount == 0 || !v.loadRecord(makePurgeMarkerKey(bucket.Name, key), &marker.ModifiedAt) {
+func (v *View) findPurgeMarker(bucket *bucketRecord, key string, kind catalog.Tag) *catalog.VersionSummary {
+	marker := &catalog.VersionSummary{ID: kind, IsDeleteMarker: true}
+	if bucket.PurgedKeyCount == 0 || !v.loadRecord(makePurgeMarkerKey(bucket.Name, key, kind), &marker.ModifiedAt) {
 		return nil
 	}
 	return marker
 }
 
-// addPurgeMarker and removePurgeMarker leave it to the caller to store bucket.
+// addPurgeMarker, markUnmatchedPurge and removePurgeMarker leave it to the caller to store bucket.
 func (t *transaction) addPurgeMarker(bucket *bucketRecord, key string) {
 	t.recordRecentPurge(bucket)
-	if t.hasFullHistory() && t.findPurgeMarker(bucket, key) == nil {
-		t.storeRecord(makePurgeMarkerKey(bucket.Name, key), t.counters.Time)
+	if t.hasFullHistory() && t.findPurgeMarker(bucket, key, catalog.PurgeMarker) == nil {
+		t.storePurgeMarker(bucket, key, catalog.PurgeMarker)
+	}
+}
+
+// markUnmatchedPurge gives key a marker if its purge has added none.
+func (t *transaction) markUnmatchedPurge(bucket *bucketRecord, key string) {
+	if t.hasFormat4() && t.checkNotPurged(bucket, key) == nil {
+		t.storePurgeMarker(bucket, key, catalog.UnmatchedPurgeMarker)
+	}
+}
+
+func (t *transaction) storePurgeMarker(bucket *bucketRecord, key string, kind catalog.Tag) {
+	if !bucket.isDeleted {
+		t.removePurgeMarker(bucket, key)
+		t.storeRecord(makePurgeMarkerKey(bucket.Name, key, kind), t.counters.Time)
 		bucket.PurgedKeyCount++
 	}
 }
 
 func (t *transaction) removePurgeMarker(bucket *bucketRecord, key string) {
-	if t.findPurgeMarker(bucket, key) != nil {
-		t.deleteRecord(makePurgeMarkerKey(bucket.Name, key))
-		bucket.PurgedKeyCount--
+	for _, kind := range purgeMarkerKinds {
+		if t.findPurgeMarker(bucket, key, kind) != nil {
+			t.deleteRecord(makePurgeMarkerKey(bucket.Name, key, kind))
+			bucket.PurgedKeyCount--
+		}
 	}
 }
 
 func (v *View) checkNotPurged(bucket *bucketRecord, key string) error {
-	if marker := v.findPurgeMarker(bucket, key); marker != nil {
-		return errcode.New(errcode.Precondition, "key %q was purged at %s", key, marker.ModifiedAt.ToTime().Format(time.RFC3339))
+	for _, kind := range purgeMarkerKinds {
+		if marker := v.findPurgeMarker(bucket, key, kind); marker != nil {
+			return errcode.New(errcode.Precondition, "key %q was purged at %s", key, marker.ModifiedAt.ToTime().Format(time.RFC3339))
+		}
 	}
 	return nil
 }

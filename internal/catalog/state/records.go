@@ -54,6 +54,9 @@ type counters struct {
 }
 
 type bucketRecord struct {
+	// isDeleted marks a result of getPurgeableBucket that must not be stored.
+	isDeleted bool
+
 	catalog.Bucket
 	UploadCount int64 `cbor:"16,keyasint"`
 	// ExpiryTask is the ID of the one expiryTask that applies VersionExpiry.
