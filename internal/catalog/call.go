@@ -273,9 +273,14 @@ func (c *call[Request, Value]) observeLeader(leader *topology.ServerID) {
 
 func (c *call[Request, Value]) finishAttempt(result attemptResult[Value]) {
 	c.pending = slices.DeleteFunc(c.pending, func(server topology.ServerID) bool { return server == result.server })
-	if err := result.err; err != nil && !errors.Is(err, transport.ErrNotSent) && !isRefusal(err) && errcode.GetCode(err) != errcode.Overloaded {
+	if result.err != nil && !excludesExecution(result.err) {
 		c.isAmbiguous = true
 	}
+}
+
+// excludesExecution reports whether an attempt that has failed with err was not sent, or was refused by its server.
+func excludesExecution(err error) bool {
+	return errors.Is(err, transport.ErrNotSent) || !errors.Is(err, transport.ErrInterrupted) && (isRefusal(err) || errcode.GetCode(err) == errcode.Overloaded)
 }
 
 func (c *call[Request, Value]) waitForPendingAttempts() {

@@ -195,6 +195,9 @@ func (c *clientConnection) closeLocked(err error, isFailure bool) {
 		} else {
 			_ = c.socket.Close()
 		}
+		if !errors.Is(err, ErrNotSent) {
+			err = interruptedError{err}
+		}
 		for _, call := range calls {
 			call.finish(Response{}, err)
 		}

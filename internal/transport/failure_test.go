@@ -277,3 +277,12 @@ func TestProtocolViolationsCloseConnection(t *testing.T) {
 	require.EqualValues(t, 1, f.server.GetStats().HandshakeCount)
 	f.waitForFreeMemory(t)
 }
+
+func TestResponseThatDoesNotFitIsNoRefusal(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{MaxRequestMemory: 1 << 20})
+	f.server.Handle(customMethod, func(context.Context, *transport.Request) (transport.Response, error) {
+		return transport.Response{Header: make([]byte, 1<<20)}, nil
+	})
+	_, err := f.newClient(transport.ClientOptions{}).Call(t.Context(), serverID, transport.Message{Method: customMethod})
+	require.Equal(t, errcode.Unavailable, errcode.GetCode(err), "errcode.Overloaded states that the handler has not run")
+}

@@ -68,6 +68,15 @@ var ErrNotSent = errors.New("request was not sent")
 // a missing route, or a connection that was replaced because it delivered nothing. The server may be intact.
 var ErrNoAnswer = errors.New("no answer")
 
+// ErrInterrupted matches, with errors.Is, the failure of a call whose established connection has closed. Whatever the
+// error's code, it is not the server's answer, and the server may have executed the request.
+var ErrInterrupted = errors.New("connection closed during the call")
+
+type interruptedError struct{ error }
+
+func (e interruptedError) Unwrap() error        { return e.error }
+func (e interruptedError) Is(target error) bool { return target == ErrInterrupted }
+
 type notSentError struct{ error }
 
 func (e notSentError) Unwrap() error        { return e.error }

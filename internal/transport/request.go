@@ -80,18 +80,19 @@ func (r *Request) prepareReply(response Response, err error) {
 }
 
 // admitResponse checks that the peer is still valid and that the response fits in memory. A response of up
-// to requestOverhead bytes always fits, so the result of a write is never replaced with a refusal.
+// to requestOverhead bytes always fits. The handler has run, so it returns neither errcode.ErrPermission nor
+// errcode.ErrOverloaded, which tell the caller that its request had no effect.
 func (r *Request) admitResponse(response Response) error {
 	headerSize, bodySize := len(response.Header), len(response.Body.GetBytes())
 	if err := validateSizes(headerSize, bodySize); err != nil {
 		return err
 	}
-	if err := r.connection.checkPeer(); err != nil {
-		// The handler has run, and errcode.ErrPermission would tell the caller that its request had no effect.
-		return errcode.New(errcode.Unavailable, "the response is withheld: %v", err)
+	err := r.connection.checkPeer()
+	if unreservedSize := headerSize + bodySize - r.allocatedSize; err == nil && unreservedSize > requestOverhead {
+		err = r.reserveMemory(unreservedSize)
 	}
-	if unreservedSize := headerSize + bodySize - r.allocatedSize; unreservedSize > requestOverhead {
-		return r.reserveMemory(unreservedSize)
+	if err != nil {
+		return errcode.New(errcode.Unavailable, "the response is withheld: %v", err)
 	}
 	return nil
 }
