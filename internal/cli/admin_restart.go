@@ -37,6 +37,7 @@ func newRestartCommand(flags *sharedFlags) *cobra.Command {
 	command.Flags().StringVar(&script, "command", "", "shell `SCRIPT` that restarts the server $COSET_SERVER on $COSET_HOST")
 	command.Flags().Uint16Var(&maxBatchSize, "batch-size", 0, "largest number of servers that restart together (default one per group)")
 	command.Flags().DurationVar(&plan.MinUptime, "min-uptime", 0, "skip servers that started more recently, to resume an interrupted run")
+	command.Flags().BoolVar(&plan.AllowsRankLoss, "allow-rank-loss", false, "also restart a server whose group has another that is down or lacks shares, within --margin")
 	requireFlags(command, "command")
 	return registerMarginFlag(command, &margin)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -172,10 +173,17 @@ func (h *Host) CheckConfig(config *topology.Config) error {
 		return err
 	}
 	applied, err := n.getStableLineage()
-	state := h.options.Lineage.GetState()
-	next := state.ApplyConfig(config).Current
-	if err != nil || next == nil && state.Current == nil {
+	if err != nil {
 		return err
+	}
+	return CheckAnchor(h.options.Lineage.GetState(), applied, config)
+}
+
+// CheckAnchor returns an error if the chains of state do not lead from the anchor of config to the catalog of applied.
+func CheckAnchor(state *lineage.State, applied *topology.Lineage, config *topology.Config) error {
+	next := state.ApplyConfig(config).Current
+	if next == nil && state.Current == nil {
+		return nil
 	}
 	if next != nil && next.CatalogID == applied.CatalogID && next.Index <= applied.Index && !next.ConflictsWith(applied) &&
 		quorum.CountSurvivableLosses(next.Voters, applied.HasVoter) >= 0 {

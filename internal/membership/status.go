@@ -32,6 +32,8 @@ type Status struct {
 	ConfigSerial    uint64 `json:"config_serial"`
 	// MaxCatalogFormat is the newest format of the catalog that the server reads. Earlier releases send none.
 	MaxCatalogFormat int `json:"max_catalog_format"`
+	// ReservedBytes is the part of FreeBytes that no share may take.
+	ReservedBytes int64 `json:"-" cbor:"ReservedBytes,omitempty"`
 	// IsEncrypted reports whether the data directory is on dm-crypt. It is nil if the server cannot tell.
 	IsEncrypted *bool `json:"disk_encrypted,omitempty"`
 	// ScrubbedAt is the start of the last scrub that read every share, or zero.

@@ -38,6 +38,7 @@ func (s *Server) getStatus() *membership.Status {
 		IncompleteBytes:       usage.IncompleteBytes,
 		FreeBytes:             space.FreeBytes,
 		TotalBytes:            space.TotalBytes,
+		ReservedBytes:         space.ReservedBytes,
 		Version:               buildinfo.GetVersion(),
 		MaxCatalogFormat:      topology.LatestCatalogFormat,
 		ConfigSerial:          s.Credentials.GetConfig().Serial,

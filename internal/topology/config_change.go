@@ -39,6 +39,29 @@ func (c *Config) CheckSuccessor(next *Config) error {
 	return nil
 }
 
+// CheckConfigChange returns an error if a catalog with this map and the configuration current refuses next.
+func (m *Map) CheckConfigChange(current, next *Config, mayRemoveUsedGroups bool) error {
+	if next.Serial <= current.Serial {
+		return errcode.New(errcode.Precondition, "the configuration has serial %d, and the cluster already has another with serial %d", next.Serial, current.Serial)
+	}
+	if next.ClusterID != current.ClusterID || next.Shape != current.Shape || next.Dimension != current.Dimension || next.RandomCount != current.RandomCount {
+		return errcode.New(errcode.Invalid, "the cluster ID and the code parameters cannot change")
+	}
+	for _, group := range current.Groups {
+		kept := next.FindGroup(group.ID)
+		switch {
+		case kept != nil && kept.Zone != group.Zone:
+			return errcode.New(errcode.Invalid, "group %s cannot change from zone %d to zone %d", group.ID, group.Zone, kept.Zone)
+		case kept != nil || mayRemoveUsedGroups:
+		case slices.ContainsFunc(m.Placements, func(placement Placement) bool { return placement.HasGroup(group.ID) }):
+			return errcode.New(errcode.Precondition, "group %s is still in a placement; drain it before it is removed", group.ID)
+		case slices.ContainsFunc(m.Voters, func(voter ServerID) bool { return voter.Group == group.ID }):
+			return errcode.New(errcode.Precondition, "group %s still has a catalog voter; drain it and wait until the voter is replaced", group.ID)
+		}
+	}
+	return current.CheckSuccessor(next)
+}
+
 // HasAuthority reports whether c trusts the CA with the given DER certificate.
 func (c *Config) HasAuthority(certificate []byte) bool {
 	return slices.ContainsFunc(c.Authorities, func(authority []byte) bool { return slices.Equal(authority, certificate) })

@@ -8,13 +8,18 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-const renewalTimeout = 10 * time.Second
+const (
+	renewalTimeout = 10 * time.Second
+	// reconnectTimeout exceeds the transport's dial backoff, which follows the end of a connection under a retired CA.
+	reconnectTimeout = 10 * time.Second
+)
 
 // ApplyConfig prints what a signed configuration changes, stores it in the catalog, and waits
 // until every server that answers uses it. Unless isForced, it refuses a configuration
@@ -39,6 +44,10 @@ func (o *Operator) ApplyConfig(ctx context.Context, signed []byte, isForced bool
 		if err := o.checkConfig(ctx, state, next, isForced); err != nil {
 			return err
 		}
+	} else if applied, err := o.fetchAppliedConfig(ctx, state); err != nil {
+		return err
+	} else if !slices.Equal(applied, signed) {
+		return o.checkConfig(ctx, state, next, isForced)
 	}
 	if err := o.commitChange(ctx, func(ctx context.Context) error { return o.Session.Catalog.ApplyConfig(ctx, signed) }); err != nil || o.IsDryRun {
 		return err
@@ -46,7 +55,7 @@ func (o *Operator) ApplyConfig(ctx context.Context, signed []byte, isForced bool
 	if err := o.Session.Credentials.ApplySignedConfig(signed); err != nil {
 		return err
 	}
-	return o.waitForConfig(ctx, next)
+	return o.waitForConfig(ctx, state, next)
 }
 
 func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *topology.Config, isForced bool) error {
@@ -58,9 +67,6 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 	if err != nil {
 		return err
 	}
-	if err := current.CheckSuccessor(next); err != nil {
-		return err
-	}
 	o.printLine("Configuration %d to %d:", current.Serial, next.Serial)
 	for _, change := range listConfigChanges(current, next) {
 		o.printLine("  %s", change)
@@ -69,6 +75,12 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 		if remainder := state.describeDrain(group.ID); next.FindGroup(group.ID) == nil && remainder != "" {
 			return errcode.New(errcode.Precondition, "%s; run 'coset admin drain %s' before the group is removed", remainder, group.ID)
 		}
+	}
+	if err := state.Map.CheckConfigChange(current, next, false); err != nil {
+		return err
+	}
+	if err := o.checkLineage(ctx, state.Map.Voters, next); err != nil {
+		return err
 	}
 	for _, server := range next.ListServers() {
 		if details := state.servers[server]; details != nil && next.HasCatalogFormat4() && !current.HasCatalogFormat4() {
@@ -98,6 +110,16 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 	}
 	if err := o.CheckStop(ctx, revoked, 0); err != nil {
 		return fmt.Errorf("configuration %d revokes running servers (--force applies it anyway): %w", next.Serial, err)
+	}
+	return nil
+}
+
+// checkLineage makes the check with which the leader refuses a configuration that cannot verify the voters.
+func (o *Operator) checkLineage(ctx context.Context, voters []topology.ServerID, next *topology.Config) error {
+	tracker := o.Session.Catalog.GetLineage()
+	tracker.AskServers(ctx, o.Session.Transport, voters, len(voters), nil)
+	if state := tracker.GetState(); state.Current != nil {
+		return consensus.CheckAnchor(state, state.Current, next)
 	}
 	return nil
 }
@@ -151,18 +173,23 @@ func listAuthorityNames(config *topology.Config) []string {
 	return names
 }
 
-func (o *Operator) waitForConfig(ctx context.Context, next *topology.Config) error {
-	pending := next.ListServers()
+// waitForConfig retries a server that answered before the change for reconnectTimeout, unless next revokes it.
+func (o *Operator) waitForConfig(ctx context.Context, before *clusterState, next *topology.Config) error {
+	pending, reconnectDeadline := next.ListServers(), time.Now().Add(min(o.Timeout/2, reconnectTimeout))
 	// This closes the connections that began under a certificate which next no longer trusts.
 	o.inspectServers(ctx, pending)
 	var unreachable []topology.ServerID
 	err := o.waitUntilDone(ctx, o.Timeout, func() (string, error) {
 		answers := o.inspectServers(ctx, pending)
 		pending = slices.DeleteFunc(pending, func(server topology.ServerID) bool {
-			if answers[server] == nil {
-				unreachable = append(unreachable, server)
+			if answers[server] != nil {
+				return answers[server].ConfigSerial >= next.Serial
 			}
-			return answers[server] == nil || answers[server].ConfigSerial >= next.Serial
+			if previous := before.servers[server]; previous != nil && !previous.Certificate.IsRevoked(next) && time.Now().Before(reconnectDeadline) {
+				return false
+			}
+			unreachable = append(unreachable, server)
+			return true
 		})
 		if len(pending) == 0 {
 			return "", ctx.Err()

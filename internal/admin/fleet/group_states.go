@@ -2,7 +2,9 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -11,10 +13,50 @@ import (
 // BeginMaintenance marks the groups of servers, so that their placements stay however long
 // they are down. It refuses if stopping those groups is not safe with margin.
 func (o *Operator) BeginMaintenance(ctx context.Context, servers []topology.ServerID, margin int) error {
-	if err := o.CheckStop(ctx, servers, margin); err != nil {
+	return o.markGroups(ctx, servers, topology.GroupMaintenance, func(state *clusterState) (string, error) {
+		return o.describeSafeStop(ctx, state, servers, margin)
+	})
+}
+
+// markGroups changes the groups of servers from active to the state to if check passes, and prints its verdict. If another
+// group's state has changed meanwhile, it checks again, and undoes its change on a failure. Of two concurrent
+// commands, the one that marks last sees the other's mark, so they do not both pass.
+func (o *Operator) markGroups(ctx context.Context, servers []topology.ServerID, to topology.GroupState, check func(*clusterState) (string, error)) error {
+	before, err := o.fetchLiveState(ctx)
+	if err != nil {
 		return err
 	}
-	return o.setGroupStates(ctx, servers, topology.GroupActive, topology.GroupMaintenance)
+	verdict, err := check(before)
+	if err != nil {
+		return err
+	}
+	// Nothing is printed before the second check, because an operator would act on it.
+	var output strings.Builder
+	buffered := *o
+	buffered.Output = &output
+	if err := buffered.setGroupStates(ctx, servers, topology.GroupActive, to); err != nil {
+		return err
+	}
+	marked := slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return before.getGroupState(server.Group) == to })
+	after, err := o.fetchLiveState(ctx)
+	if err == nil && slices.ContainsFunc(after.Map.Groups, func(group topology.GroupStatus) bool {
+		return group.State != before.getGroupState(group.ID) && !slices.Contains(servers, topology.ServerID{Group: group.ID})
+	}) {
+		verdict, err = check(after)
+	}
+	if err != nil {
+		return errors.Join(err, buffered.setGroupStates(context.WithoutCancel(ctx), marked, to, topology.GroupActive))
+	}
+	o.printLine("%s\n%s", verdict, strings.TrimSpace(output.String()))
+	return nil
+}
+
+// getGroupState returns topology.GroupActive for a group that the map lacks.
+func (s *clusterState) getGroupState(id topology.GroupID) topology.GroupState {
+	if group := s.Map.FindGroup(id); group != nil {
+		return group.State
+	}
+	return topology.GroupActive
 }
 
 // EndMaintenance returns the groups of servers to service.

@@ -28,45 +28,54 @@ const verificationInterval = 10 * time.Second
 // BeginDrain starts to move the placements and voters of one group to the other groups of its zone.
 // It refuses if those groups lack the space or the servers, unless the drain has already begun.
 func (o *Operator) BeginDrain(ctx context.Context, group topology.GroupID) error {
-	state, err := o.fetchLiveState(ctx)
+	initial, err := o.fetchState(ctx)
 	if err != nil {
 		return err
 	}
-	if state.config.FindGroup(group) == nil {
+	if initial.config.FindGroup(group) == nil {
 		return errcode.New(errcode.NotFound, "group %s is not in the cluster", group)
 	}
-	load := state.getGroupLoad(group)
-	receivers, freeBytes := state.listReceivers(group)
-	switch {
-	case len(receivers) == 0:
-		err = errcode.New(errcode.Precondition, "no other group of the zone of %s is active with at most one server down; add or repair one first", group)
-	case load.shareBytes > freeBytes:
-		err = errcode.New(errcode.Precondition, "each server of %s holds %s, and the groups %v have room for %s; add a group first",
-			group, health.FormatBytes(load.shareBytes), receivers, health.FormatBytes(freeBytes))
-	default:
-		o.printLine("Drain %s: %s move to %v.", group, load, receivers)
-	}
-	if err != nil {
-		if status := state.Map.FindGroup(group); status == nil || status.State != topology.GroupDraining {
-			return err
+	return o.markGroups(ctx, initial.config.ListGroupServers(group), topology.GroupDraining, func(state *clusterState) (string, error) {
+		verdict, err := state.describePossibleDrain(initial.config.FindGroup(group))
+		if err != nil && initial.getGroupState(group) == topology.GroupDraining {
+			return fmt.Sprintf("Warning: %v.", err), nil
 		}
-		o.printLine("Warning: %v.", err)
-	}
-	return o.setGroupStates(ctx, state.config.ListGroupServers(group), topology.GroupActive, topology.GroupDraining)
+		return verdict, err
+	})
 }
 
-// listReceivers returns the groups that can take the placements of source, and the sum of their fullest servers' free bytes.
-func (s *clusterState) listReceivers(source topology.GroupID) (receivers []topology.GroupID, freeBytes int64) {
+// describePossibleDrain returns an error unless the zone has room for the shares of group and of its other draining groups.
+func (s *clusterState) describePossibleDrain(group *topology.Group) (string, error) {
+	load := s.getGroupLoad(group.ID)
+	receivers, freeBytes := s.listReceivers(group)
+	for _, other := range s.config.ListZoneGroups(group.Zone) {
+		if other != group.ID && s.getGroupState(other) == topology.GroupDraining {
+			freeBytes = max(0, freeBytes-s.getGroupLoad(other).shareBytes)
+		}
+	}
+	switch {
+	case len(receivers) == 0:
+		return "", errcode.New(errcode.Precondition, "no other group of the zone of %s is active with at most one server down or full; add or repair one first", group.ID)
+	case load.shareBytes > freeBytes:
+		return "", errcode.New(errcode.Precondition, "each server of %s holds %s, and the groups %v have room for %s; add a group first",
+			group.ID, health.FormatBytes(load.shareBytes), receivers, health.FormatBytes(freeBytes))
+	}
+	return fmt.Sprintf("Drain %s: %s move to %v.", group.ID, load, receivers), nil
+}
+
+// listReceivers returns the groups that can take the placements of source, and the sum of their fullest servers' free
+// bytes beyond the reserve.
+func (s *clusterState) listReceivers(source *topology.Group) (receivers []topology.GroupID, freeBytes int64) {
 	for _, report := range s.Groups {
 		group, status := s.config.FindGroup(report.Group), s.Map.FindGroup(report.Group)
-		if group == nil || status == nil || group.ID == source || group.Zone != s.config.FindGroup(source).Zone || status.State != topology.GroupActive {
+		if group == nil || status == nil || group.ID == source.ID || group.Zone != source.Zone || status.State != topology.GroupActive {
 			continue
 		}
 		var free []int64
 		for slot, member := range report.Members {
-			server := s.servers[topology.ServerID{Group: group.ID, Slot: uint8(slot)}]
-			if member.Up && status.Servers[slot].Up && server != nil {
-				free = append(free, server.FreeBytes)
+			server := topology.ServerID{Group: group.ID, Slot: uint8(slot)}
+			if member.Up && status.Servers[slot].Up && s.isAccepting(server) {
+				free = append(free, max(0, s.servers[server].FreeBytes-s.servers[server].ReservedBytes))
 			}
 		}
 		if len(free) >= s.config.Shape.GroupSize-1 {
@@ -115,7 +124,7 @@ func (o *Operator) describeKeptShares(ctx context.Context, state *clusterState, 
 		switch status := statuses[server]; {
 		case status == nil && state.Map.GetServer(server).Up:
 			return fmt.Sprintf("server %s does not answer", server), nil
-		case status == nil:
+		case status == nil || status.DiskFailure != "":
 			down = append(down, server)
 		case status.RegisteredCount > 0:
 			holders, shareCount = append(holders, server), shareCount+status.RegisteredCount

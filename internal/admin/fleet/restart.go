@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -19,15 +20,17 @@ type RestartPlan struct {
 	MaxBatchSize int
 	// Margin is as for CheckStop.
 	Margin int
+	// AllowsRankLoss accepts a batch that lowers the rank of files, as it does beside a dead server.
+	AllowsRankLoss bool
 	// MinUptime skips servers that started more recently, which resumes an interrupted run.
 	MinUptime time.Duration
 	// RestartServer stops and starts one server. It is called concurrently.
 	RestartServer func(ctx context.Context, server topology.ServerID, address string) error
 }
 
-// RestartServers restarts servers in batches of at most one server per group and one voter. Each
-// group's parity covers that server, so no file loses rank. A batch starts once stopping it is safe,
-// and ends when its servers are back. Servers that are down are skipped.
+// RestartServers restarts servers in batches of at most one server per group and one voter. A batch
+// starts once stopping it is safe and each group's parity covers its server, so that no file loses rank.
+// It ends when its servers are back. Servers that are down are skipped.
 func (o *Operator) RestartServers(ctx context.Context, plan RestartPlan) error {
 	state, err := o.fetchLiveState(ctx)
 	if err != nil {
@@ -46,14 +49,16 @@ func (o *Operator) RestartServers(ctx context.Context, plan RestartPlan) error {
 	}
 	totalCount := len(pending)
 	for len(pending) > 0 {
+		if !o.IsDryRun {
+			if state, err = o.waitUntilSafe(ctx, pending, plan); err != nil {
+				return err
+			}
+		}
 		batch := selectBatch(pending, state.Map.Voters, plan.MaxBatchSize)
 		pending = slices.DeleteFunc(pending, func(server topology.ServerID) bool { return slices.Contains(batch, server) })
 		o.printLine("[%d/%d] %s", totalCount-len(pending), totalCount, formatServers(batch))
 		if o.IsDryRun {
 			continue
-		}
-		if state, err = o.waitUntilSafe(ctx, batch, plan.Margin); err != nil {
-			return err
 		}
 		if err := o.restartBatch(ctx, state, batch, plan); err != nil {
 			return err
@@ -82,16 +87,26 @@ func selectBatch(pending, voters []topology.ServerID, maxSize int) []topology.Se
 	return batch
 }
 
-func (o *Operator) waitUntilSafe(ctx context.Context, batch []topology.ServerID, margin int) (state *clusterState, err error) {
+// waitUntilSafe returns a state in which the next batch of pending can be stopped.
+func (o *Operator) waitUntilSafe(ctx context.Context, pending []topology.ServerID, plan RestartPlan) (state *clusterState, err error) {
+	lowestRankLossCount := math.MaxInt
 	err = o.waitUntilDone(ctx, o.Timeout, func() (string, error) {
 		if state, err = o.fetchLiveState(ctx); err != nil {
 			return "", err
 		}
-		assessment, err := o.assessStop(ctx, state, batch)
-		if err != nil || assessment.isSafe(margin) {
+		batch := selectBatch(pending, state.Map.Voters, plan.MaxBatchSize)
+		switch assessment, err := o.assessStop(ctx, state, batch); {
+		case err != nil:
 			return "", err
+		case !assessment.isSafe(plan.Margin):
+			return fmt.Sprintf("not safe to stop %s with a margin of %d: %s", formatServers(batch), plan.Margin, assessment), nil
+		case assessment.rankLossCount > 0 && !plan.AllowsRankLoss:
+			// New writes raise the count, which is no progress.
+			lowestRankLossCount = min(lowestRankLossCount, assessment.rankLossCount)
+			return fmt.Sprintf("stopping %s would lower the rank of at least %s, of which another server of the same group is down or lacks its share (--allow-rank-loss accepts that)",
+				formatServers(batch), health.FormatCount(lowestRankLossCount, "segment", "segments")), nil
 		}
-		return fmt.Sprintf("not safe to stop %s with a margin of %d: %s", formatServers(batch), margin, assessment), nil
+		return "", nil
 	})
 	return state, err
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -30,4 +32,16 @@ func TestBatchesHoldOneServerPerGroupAndOneVoter(t *testing.T) {
 		}
 		require.Equal(t, scenario.expectedBatchCount, batchCount, scenario)
 	}
+}
+
+func TestStopIsNotSafeWithAScrubFinding(t *testing.T) {
+	config := identitytest.NewConfig(5)
+	state := clusterState{config: config, servers: detailsByServer{}, Status: new(catalog.Status)}
+	state.Map = &topology.Map{Placements: topology.GeneratePlacements(config), Voters: config.InitialVoters}
+	for _, server := range config.ListServers() {
+		state.servers[server] = &membership.Status{IsVoting: true}
+	}
+	require.True(t, state.assessLiveness(state.servers).isSafe(DefaultMargin))
+	state.servers[topology.ServerID{}].FindingCount = 1
+	require.False(t, state.assessLiveness(state.servers).isSafe(0))
 }

@@ -24,9 +24,16 @@ type stopAssessment struct {
 	fileMargin, voterMargin int
 	// dimension is the best at which a write can succeed, or 0.
 	dimension int
+	// rankLossCount counts the segments whose rank the stop lowers.
+	rankLossCount int
+	// hasFindings means that the scrub has found wrong shares. The right ones of such a segment may have rank k exactly.
+	hasFindings bool
 }
 
 func (a stopAssessment) String() string {
+	if a.hasFindings {
+		return "a file has wrong shares and may survive no loss until 'coset admin check --reported' has corrected it"
+	}
 	writes := "writes are refused"
 	if a.dimension > 0 {
 		writes = fmt.Sprintf("writes use dimension %d", a.dimension)
@@ -43,7 +50,7 @@ func formatMargin(margin int, subject, failure string) string {
 }
 
 func (a stopAssessment) isSafe(margin int) bool {
-	return min(a.fileMargin, a.voterMargin) >= margin && a.dimension > 0
+	return min(a.fileMargin, a.voterMargin) >= margin && a.dimension > 0 && !a.hasFindings
 }
 
 // CheckStop returns errcode.ErrUnavailable unless, with servers stopped, writes succeed and every
@@ -53,21 +60,28 @@ func (o *Operator) CheckStop(ctx context.Context, servers []topology.ServerID, m
 	if err != nil {
 		return err
 	}
-	assessment, err := o.assessStop(ctx, state, servers)
-	if err != nil {
-		return err
+	verdict, err := o.describeSafeStop(ctx, state, servers, margin)
+	if err == nil {
+		o.printLine("%s", verdict)
 	}
-	if !assessment.isSafe(margin) {
-		return errcode.New(errcode.Unavailable, "not safe to stop %s with a margin of %d: %s; stop fewer servers, or wait for 'coset admin wait-healthy'",
-			formatServers(servers), margin, assessment)
-	}
-	o.printLine("Safe to stop %s: %s.", formatServers(servers), assessment)
-	return nil
+	return err
 }
 
-// assessStop asks the remaining servers which shares they hold now, for every placement that servers are in.
+func (o *Operator) describeSafeStop(ctx context.Context, state *clusterState, servers []topology.ServerID, margin int) (string, error) {
+	assessment, err := o.assessStop(ctx, state, servers)
+	if err != nil {
+		return "", err
+	}
+	if !assessment.isSafe(margin) {
+		return "", errcode.New(errcode.Unavailable, "not safe to stop %s with a margin of %d: %s; stop fewer servers, or wait for 'coset admin wait-healthy'",
+			formatServers(servers), margin, assessment)
+	}
+	return fmt.Sprintf("Safe to stop %s: %s.", formatServers(servers), assessment), nil
+}
+
+// assessStop asks the servers which shares they hold now, for every placement that servers are in.
 func (o *Operator) assessStop(ctx context.Context, state *clusterState, servers []topology.ServerID) (stopAssessment, error) {
-	remaining := state.selectRemainingServers(servers)
+	running, remaining := state.selectRemainingServers(nil), state.selectRemainingServers(servers)
 	assessment := state.assessLiveness(remaining)
 	for _, placement := range state.Map.Placements {
 		if !slices.ContainsFunc(servers, func(server topology.ServerID) bool { return placement.HasGroup(server.Group) }) {
@@ -76,11 +90,21 @@ func (o *Operator) assessStop(ctx context.Context, state *clusterState, servers 
 		if err := placement.Validate(state.config); err != nil {
 			return assessment, err
 		}
-		holders := slices.DeleteFunc(placement.ListServers(state.config), func(server topology.ServerID) bool { return remaining[server] == nil })
+		members := placement.ListServers(state.config)
+		kept := selectShareIndexes(members, remaining)
+		// A file may be written between this check and the stop, also to groups in maintenance.
+		if accepting := state.selectAcceptingIndexes(members, state.servers); placement.Successor == 0 && state.config.SelectDimension(accepting) > 0 {
+			assessment.fileMargin = min(assessment.fileMargin, state.config.CountSurvivableLosses(accepting.Intersect(kept), state.config.SelectDimension(accepting)))
+		}
+		holders := slices.DeleteFunc(members, func(server topology.ServerID) bool { return running[server] == nil })
 		err := health.VisitIndexPages(ctx, o.Session, placement.ID, func(entries []catalog.IndexEntry, request *shareapi.ProbeRequest) error {
 			result := survey.ProbeServers(ctx, o.Session.Transport, state.config, holders, request, o.Timeout)
 			for index, entry := range entries {
-				assessment.fileMargin = min(assessment.fileMargin, state.config.CountSurvivableLosses(result.Holders[index], entry.Descriptor.Dimension))
+				keptHolders := result.Holders[index].Intersect(kept)
+				assessment.fileMargin = min(assessment.fileMargin, state.config.CountSurvivableLosses(keptHolders, entry.Descriptor.Dimension))
+				if state.config.Shape.GetRank(keptHolders) < state.config.Shape.GetRank(result.Holders[index]) {
+					assessment.rankLossCount++
+				}
 			}
 			return nil
 		})
@@ -116,13 +140,39 @@ func (s *clusterState) assessLiveness(remaining detailsByServer) stopAssessment 
 		if placement.Successor != 0 || placement.Validate(s.config) != nil {
 			continue
 		}
-		var live mrlrc.ShareSet
-		for index, server := range placement.ListServers(s.config) {
-			if remaining[server] != nil {
-				live.Add(index)
-			}
-		}
-		assessment.dimension = max(assessment.dimension, s.config.SelectDimension(live))
+		assessment.dimension = max(assessment.dimension, s.config.SelectDimension(s.selectAcceptingIndexes(placement.ListServers(s.config), remaining)))
+	}
+	assessment.hasFindings = slices.ContainsFunc(s.Groups, func(group catalog.GroupStatus) bool { return group.Repair.Scrub.InconsistentSegmentCount > 0 })
+	for _, details := range s.servers {
+		assessment.hasFindings = assessment.hasFindings || details.FindingCount > 0
 	}
 	return assessment
+}
+
+// selectShareIndexes returns the indexes of a placement's members that are in servers.
+func selectShareIndexes(members []topology.ServerID, servers detailsByServer) (indexes mrlrc.ShareSet) {
+	for index, server := range members {
+		if servers[server] != nil {
+			indexes.Add(index)
+		}
+	}
+	return indexes
+}
+
+// selectAcceptingIndexes is selectShareIndexes without the servers that are full, failed or excluded as slow.
+func (s *clusterState) selectAcceptingIndexes(members []topology.ServerID, servers detailsByServer) (indexes mrlrc.ShareSet) {
+	for index := range selectShareIndexes(members, servers).All() {
+		if s.isAccepting(members[index]) {
+			indexes.Add(index)
+		}
+	}
+	return indexes
+}
+
+// isAccepting reports whether server gets the shares of a new segment.
+func (s *clusterState) isAccepting(server topology.ServerID) bool {
+	details := s.servers[server]
+	return details != nil && !details.Full && details.DiskFailure == "" && !slices.ContainsFunc(s.Groups, func(group catalog.GroupStatus) bool {
+		return group.Group == server.Group && int(server.Slot) < len(group.Members) && group.Members[server.Slot].Slow && !group.Members[server.Slot].Up
+	})
 }

@@ -67,7 +67,7 @@ func (p *placementState) addSurvey(config *topology.Config, group *GroupReport, 
 			covered = append(covered, index)
 		}
 	}
-	if survey, exists := surveys[p.placement.ID]; exists && len(covered) > survey.MaxMissingCount {
+	if survey, exists := surveys[p.placement.ID]; exists && survey.MaxMissingCount >= 0 && len(covered) > survey.MaxMissingCount {
 		p.surveyed = p.surveyed.Union(mrlrc.NewShareSet(covered[survey.MaxMissingCount:]...))
 		p.surveyedSequence = min(p.surveyedSequence, survey.Sequence)
 	}

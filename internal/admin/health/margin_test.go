@@ -22,7 +22,8 @@ func TestSurveysBoundTheMarginOfALargePlacement(t *testing.T) {
 		change   func(zone int, progress *catalog.RepairProgress)
 		expected int
 	}{
-		"complete": {func(int, *catalog.RepairProgress) {}, 18},
+		"complete":         {func(int, *catalog.RepairProgress) {}, 18},
+		"a negative count": {func(_ int, progress *catalog.RepairProgress) { setMissingCount(progress, -1) }, unknown},
 		"losses in two groups add up": {func(zone int, progress *catalog.RepairProgress) {
 			setMissingCount(progress, map[int]int{1: 15, 2: 2}[zone])
 		}, 1},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -101,6 +102,10 @@ func (r *Report) explainDegradation() error {
 		return fmt.Errorf("%d segments lack shares, with %d of %d servers up %q", r.DegradedSegmentCount, r.ServersUp, r.ServersTotal, r.Repair.Stalls)
 	case r.Scrub.InconsistentSegmentCount > 0:
 		return fmt.Errorf("%d segments have wrong shares", r.Scrub.InconsistentSegmentCount)
+	case slices.ContainsFunc(r.Groups, func(group GroupReport) bool { return group.PlacementCount > 0 && group.ServersUp < len(group.Servers) }):
+		return fmt.Errorf("a placement lacks servers, with %d of %d servers up", r.ServersUp, r.ServersTotal)
+	case r.WriteRefusal != "":
+		return errors.New("writes are refused: " + r.WriteRefusal)
 	case !r.Repair.IsSurveyComplete:
 		return errors.New("a group has not finished its survey")
 	default:

@@ -76,7 +76,7 @@ func (t *transaction) applyConfig(signed []byte) error {
 	}
 	// The history that a restore has lost may have drained and removed groups.
 	isFromLostHistory := t.request.IsLeaderConfig && len(t.cluster.ProtectedEpochs) > 0
-	if err := t.checkConfigChange(config, isFromLostHistory); err != nil {
+	if err := t.cluster.Map.CheckConfigChange(t.config, config, isFromLostHistory); err != nil {
 		return err
 	}
 	t.retireRemovedGroups(config)
@@ -85,29 +85,6 @@ func (t *transaction) applyConfig(signed []byte) error {
 	t.storeConfig(config, signed)
 	t.appendAudit(catalog.AuditApplyConfig, "", "", fmt.Sprintf("serial=%d", config.Serial))
 	return nil
-}
-
-func (t *transaction) checkConfigChange(next *topology.Config, mayRemoveUsedGroups bool) error {
-	current := t.config
-	if next.Serial <= current.Serial {
-		return errcode.New(errcode.Precondition, "the configuration has serial %d, and the cluster already has another with serial %d", next.Serial, current.Serial)
-	}
-	if next.ClusterID != current.ClusterID || next.Shape != current.Shape || next.Dimension != current.Dimension || next.RandomCount != current.RandomCount {
-		return errcode.New(errcode.Invalid, "the cluster ID and the code parameters cannot change")
-	}
-	for _, group := range current.Groups {
-		kept := next.FindGroup(group.ID)
-		switch {
-		case kept != nil && kept.Zone != group.Zone:
-			return errcode.New(errcode.Invalid, "group %s cannot change from zone %d to zone %d", group.ID, group.Zone, kept.Zone)
-		case kept != nil || mayRemoveUsedGroups:
-		case slices.ContainsFunc(t.cluster.Map.Placements, func(placement topology.Placement) bool { return placement.HasGroup(group.ID) }):
-			return errcode.New(errcode.Precondition, "group %s is still in a placement; drain it before it is removed", group.ID)
-		case slices.ContainsFunc(t.cluster.Map.Voters, func(voter topology.ServerID) bool { return voter.Group == group.ID }):
-			return errcode.New(errcode.Precondition, "group %s still has a catalog voter; drain it and wait until the voter is replaced", group.ID)
-		}
-	}
-	return current.CheckSuccessor(next)
 }
 
 func (t *transaction) storeConfig(config *topology.Config, signed []byte) {

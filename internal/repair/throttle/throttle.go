@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -228,7 +229,11 @@ func (t *Throttle) finishAfterDeparture(permit *Permit) {
 
 func (t *Throttle) admitLink(ctx context.Context, work Work, byteCount int, permit *Permit) (leasePart, error) {
 	defer measureWait(&permit.Waits[Link])()
-	link := t.requesters[gateID(t.options.Credentials.GetConfig().FindGroup(work.Peer.Group).Zone)]
+	group := t.options.Credentials.GetConfig().FindGroup(work.Peer.Group)
+	if group == nil {
+		return leasePart{}, errcode.New(errcode.Unavailable, "the group of %s has been removed", work.Peer)
+	}
+	link := t.requesters[gateID(group.Zone)]
 	part, err := link.acquire(ctx, work, byteCount)
 	part.probeIfAsked(func() topology.ServerID { return link.selectRemotePeer(work.Peer) })
 	return part, err

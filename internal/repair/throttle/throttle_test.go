@@ -157,3 +157,9 @@ func TestCoreCounts(t *testing.T) {
 	require.Equal(t, max(0.4, hostCoreCount), getCoreCount(config, 15, 0))
 	require.Equal(t, 37.5, getCoreCount(config, 75, 0.5))
 }
+
+// The group can be removed while the step waits for the machine's window.
+func TestLinkToARemovedGroupIsRefused(t *testing.T) {
+	_, err := newLoneThrottle(t, Options{}).admitLink(t.Context(), Work{Kind: Send, Peer: topology.ServerID{Group: 9}}, 1, new(Permit))
+	require.ErrorContains(t, err, "has been removed")
+}
