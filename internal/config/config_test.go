@@ -54,3 +54,10 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 	_, err := config.LoadClient(filepath.Join(t.TempDir(), "absent.toml"))
 	require.ErrorIs(t, err, errcode.ErrConfig)
 }
+
+func TestServerMemoryLimitMustHoldARepairJob(t *testing.T) {
+	_, err := config.LoadServer(writeFile(t, "listen_address = ':1'\nmemory_limit = '16 MiB'"))
+	require.ErrorContains(t, err, "memory_limit is 16777216 bytes")
+	_, err = config.LoadServer(writeFile(t, "listen_address = ':1'\nmemory_limit = '128 MB'"))
+	require.NoError(t, err)
+}

@@ -47,6 +47,9 @@ type Server struct {
 	Credentials *identity.Credentials `toml:"-"`
 }
 
+// minServerMemoryLimit holds the largest repair job. Its busiest participant reserves about 60 times the job's 1 MiB.
+const minServerMemoryLimit = 128_000_000
+
 // LoadServer reads and validates a server's configuration file. Errors match errcode.ErrConfig.
 func LoadServer(path string) (Server, error) {
 	server := Server{DataDirectory: "data"}
@@ -64,6 +67,9 @@ func LoadServer(path string) (Server, error) {
 	}
 	if server.RepairDeadline != 0 && server.RepairDeadline < time.Second {
 		return Server{}, errcode.New(errcode.Config, `configuration file %s: repair_deadline is %s; expected at least "1s", such as "72h"`, path, server.RepairDeadline)
+	}
+	if server.MemoryLimit != 0 && server.MemoryLimit < minServerMemoryLimit {
+		return Server{}, errcode.New(errcode.Config, "configuration file %s: memory_limit is %d bytes; a server needs at least 128 MB for one repair job", path, int64(server.MemoryLimit))
 	}
 	if server.DataDirectory == "" {
 		return Server{}, errcode.New(errcode.Config, "configuration file %s: data_directory is empty", path)

@@ -102,6 +102,23 @@ func (c *Config) getRankAfterLosses(counts []int, lossCount int) int {
 	return max(0, completeRank-lossCount+affectedCount)
 }
 
+// IsRebuiltAt reports whether holders, of the placement to, may replace a placement from that has lost a group, although
+// they miss the write rule. The groups that both have then cause that, since each added group has its full rank.
+func (m *Map) IsRebuiltAt(config *Config, from, to *Placement, holders mrlrc.ShareSet, dimension int) bool {
+	counts, hasLostGroup := config.countByZone(holders), false
+	accepting, full := m.ClassifyServers(from.ListServers(config))
+	for zone, upCount := range config.countByZone(accepting.Union(full)) {
+		if from.Groups[zone] == to.Groups[zone] {
+			continue
+		}
+		if counts[zone] < config.Shape.GroupSize-1 {
+			return false
+		}
+		hasLostGroup = hasLostGroup || upCount < config.Shape.GroupSize-1
+	}
+	return hasLostGroup && config.Shape.GetRank(holders) >= dimension
+}
+
 // ClassifyServers returns the indexes of servers that the map lists as able to store a share, and of those that are up but full.
 func (m *Map) ClassifyServers(servers []ServerID) (accepting, full mrlrc.ShareSet) {
 	for index, server := range servers {

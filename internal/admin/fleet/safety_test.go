@@ -165,3 +165,16 @@ func TestApplyConfigWaitsForAServerThatReconnects(t *testing.T) {
 		require.Contains(t, output, "in force on 75 of 75 servers")
 	})
 }
+
+func TestDeadGroupMovesWhileTwoServersOfAnotherAreDown(t *testing.T) {
+	runWithOperator(t, 6, func(t *testing.T, cluster *clustertest.Cluster, operator fleet.Operator) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		objects := clienttest.PutObjects(t, client, "more", 20, 1000)
+		cluster.Kill("g00", "g02s03", "g02s04")
+		time.Sleep(10 * time.Second)
+		require.NoError(t, operator.BeginDrain(t.Context(), 0))
+		require.NoError(t, operator.WaitForDrain(t.Context(), 0))
+		cluster.Kill("g03s01", "g03s02", "g03s03", "g03s04")
+		clienttest.RequireObjects(t, client, objects)
+	})
+}

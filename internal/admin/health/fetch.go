@@ -44,7 +44,7 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))
 		report.addVoters(config, status.Membership)
 		report.markUnconfirmedOutages(func(id topology.ServerID) bool { return status.Map.GetServer(id).Up })
-		if err := status.Map.CheckWritable(config); err != nil {
+		if err := report.checkWritable(config, status.Map); err != nil {
 			report.WriteRefusal = err.Error()
 		}
 		report.Healthy = report.Healthy && report.WriteRefusal == "" && !report.IsMarginUnknown

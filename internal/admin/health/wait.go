@@ -104,7 +104,7 @@ func (r *Report) explainDegradation() error {
 		return fmt.Errorf("%d segments have wrong shares", r.Scrub.InconsistentSegmentCount)
 	case slices.ContainsFunc(r.Groups, func(group GroupReport) bool { return group.PlacementCount > 0 && group.ServersUp < len(group.Servers) }):
 		return fmt.Errorf("a placement lacks servers, with %d of %d servers up", r.ServersUp, r.ServersTotal)
-	case r.WriteRefusal != "":
+	case r.WriteRefusal != "" && r.WriteRefusal != errNearlyFull.Error():
 		return errors.New("writes are refused: " + r.WriteRefusal)
 	case !r.Repair.IsSurveyComplete:
 		return errors.New("a group has not finished its survey")

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -15,6 +16,8 @@ type groupHealth struct {
 	since    time.Duration
 	// lastDownAt is the last time at which none of the group's servers was up.
 	lastDownAt time.Duration
+	// lastAcceptingAt is the last time at which the group could store its full rank of a segment.
+	lastAcceptingAt time.Duration
 }
 
 // healthTracker holds the health of each group, on the controller's clock.
@@ -30,6 +33,9 @@ func (h healthTracker) updateGroups(summary *state.Summary, now time.Duration) {
 		}
 		if upCount == 0 {
 			health.lastDownAt = now
+		}
+		if isAccepting(&group) {
+			health.lastAcceptingAt = now
 		}
 		h[group.ID] = health
 	}
@@ -48,7 +54,7 @@ func (h healthTracker) updateGroups(summary *state.Summary, now time.Duration) {
 func (h healthTracker) listReceivers(summary *state.Summary) [][]topology.GroupID {
 	receivers := make([][]topology.GroupID, summary.Config.Shape.ZoneCount)
 	for _, group := range summary.Config.Groups {
-		if status := summary.Map.FindGroup(group.ID); status.State == topology.GroupActive && h[group.ID].isIntact && !isFull(status) {
+		if status := summary.Map.FindGroup(group.ID); status.State == topology.GroupActive && h[group.ID].isIntact && isAccepting(status) {
 			receivers[group.Zone] = append(receivers[group.Zone], group.ID)
 		}
 	}
@@ -81,6 +87,11 @@ func countUpServers(group *topology.GroupStatus) int {
 		}
 	}
 	return count
+}
+
+// isAccepting reports whether at most one server of a group is down or full.
+func isAccepting(group *topology.GroupStatus) bool {
+	return len(slices.DeleteFunc(slices.Clone(group.Servers), func(server topology.ServerStatus) bool { return server.Up && !server.Full })) <= 1
 }
 
 // isFull reports whether a group lacks the space to contribute its full rank to a write.

@@ -31,11 +31,16 @@ func newPlacementPlanner(summary *state.Summary, health healthTracker, now time.
 }
 
 // planPlacementChange returns the most urgent change, or nil: first a move away from a lost or draining
-// group, then a move that balances a zone, then a new placement for a cluster that has grown.
+// group, then a placement for writes if all have a full group, then a move that balances a zone, then a new placement for a cluster that has grown.
 func planPlacementChange(summary *state.Summary, health healthTracker, now time.Duration) *state.PlacementChange {
 	p := newPlacementPlanner(summary, health, now)
 	if change := p.planEvacuation(p.Config.Timing.GracePeriod); change != nil {
 		return change
+	}
+	if !slices.ContainsFunc(p.writable, func(placement topology.Placement) bool { return !slices.ContainsFunc(placement.Groups, p.lacksSpace) }) {
+		if change := p.selectNewPlacement(); change != nil {
+			return change
+		}
 	}
 	// Optional moves run one at a time, and never beside the rebuild of a group.
 	if len(p.writable) < len(p.Map.Placements) {
@@ -68,7 +73,7 @@ func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.Plac
 		groups := slices.Clone(placement.Groups)
 		for zone, group := range placement.Groups {
 			groupState := p.Map.FindGroup(group).State
-			isLost := groupState == topology.GroupActive && p.health.isLost(group, p.now, gracePeriod)
+			isLost := groupState == topology.GroupActive && (p.health.isLost(group, p.now, gracePeriod) || p.isFullTarget(placement.ID, group, gracePeriod))
 			if (isLost || groupState == topology.GroupDraining) && len(p.receivers[zone]) > 0 {
 				groups[zone] = topology.SelectGroup(p.writable, slices.Delete(slices.Clone(groups), zone, zone+1), p.receivers[zone])
 			}
@@ -80,18 +85,37 @@ func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.Plac
 	return nil
 }
 
+// lacksSpace reports whether a group is intact, but has too many full servers to store a segment.
+func (p *placementPlanner) lacksSpace(group topology.GroupID) bool {
+	return p.health[group].isIntact && !isAccepting(p.Map.FindGroup(group))
+}
+
+// isFullTarget reports whether an unfinished move to destination waits for a group that has lacked space for gracePeriod.
+func (p *placementPlanner) isFullTarget(destination topology.PlacementID, group topology.GroupID, gracePeriod time.Duration) bool {
+	return p.lacksSpace(group) && p.now-p.health[group].lastAcceptingAt > gracePeriod &&
+		slices.ContainsFunc(p.Map.Placements, func(source topology.Placement) bool { return source.Successor == destination && !source.HasGroup(group) })
+}
+
+// listServingGroups returns the zone's receivers and its active groups that lack space.
+func (p *placementPlanner) listServingGroups(zone int) []topology.GroupID {
+	return slices.DeleteFunc(p.Config.ListZoneGroups(zone), func(group topology.GroupID) bool {
+		return p.Map.FindGroup(group).State != topology.GroupActive || !p.health[group].isIntact
+	})
+}
+
 // planRebalance moves a placement from the zone's fullest group to its emptiest, if they differ by two.
 func (p *placementPlanner) planRebalance(zone int) *state.PlacementChange {
 	counts := map[topology.GroupID]int{}
 	for _, placement := range p.writable {
 		counts[placement.Groups[zone]]++
 	}
-	groups := slices.DeleteFunc(slices.Clone(p.receivers[zone]), p.isUnsettled)
-	if len(groups) < 2 {
+	groups := slices.DeleteFunc(p.listServingGroups(zone), p.isUnsettled)
+	slices.SortStableFunc(groups, func(a, b topology.GroupID) int { return counts[a] - counts[b] })
+	position := slices.IndexFunc(groups, func(group topology.GroupID) bool { return !p.lacksSpace(group) })
+	if position < 0 {
 		return nil
 	}
-	slices.SortStableFunc(groups, func(a, b topology.GroupID) int { return counts[a] - counts[b] })
-	target, source := groups[0], groups[len(groups)-1]
+	target, source := groups[position], groups[len(groups)-1]
 	if counts[source]-counts[target] < 2 {
 		return nil
 	}
@@ -127,20 +151,25 @@ func (p *placementPlanner) countMeetings(groups []topology.GroupID, zone int) in
 }
 
 // planAddition adds a placement while there are fewer than a new cluster of this size would have.
-// It waits until all groups have settled, so that existing data is balanced first.
 func (p *placementPlanner) planAddition() *state.PlacementChange {
-	var groups []topology.GroupID
 	largestZone := 0
-	for _, receivers := range p.receivers {
-		if len(receivers) == 0 || slices.ContainsFunc(receivers, p.isUnsettled) {
-			return nil
-		}
-		largestZone = max(largestZone, len(receivers))
+	for zone := range p.receivers {
+		largestZone = max(largestZone, len(p.listServingGroups(zone)))
 	}
 	if len(p.writable) >= largestZone*min(topology.PlacementsPerGroup, largestZone) {
 		return nil
 	}
+	return p.selectNewPlacement()
+}
+
+// selectNewPlacement returns a further placement of receivers, or nil. It waits until all receivers have settled, so
+// that existing data is balanced first.
+func (p *placementPlanner) selectNewPlacement() *state.PlacementChange {
+	var groups []topology.GroupID
 	for _, receivers := range p.receivers {
+		if len(receivers) == 0 || slices.ContainsFunc(receivers, p.isUnsettled) {
+			return nil
+		}
 		groups = append(groups, topology.SelectGroup(p.writable, groups, receivers))
 	}
 	if slices.ContainsFunc(p.writable, func(placement topology.Placement) bool { return slices.Equal(placement.Groups, groups) }) {

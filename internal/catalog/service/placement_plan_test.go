@@ -143,3 +143,34 @@ func TestAddedGroupsGetPlacements(t *testing.T) {
 		newPlannedCluster(counts[0], counts[1]).requireBalanced(t)
 	}
 }
+
+func (c *plannedCluster) setFullCount(group topology.GroupID, fullCount int) {
+	for slot := range fullCount {
+		c.Map.FindGroup(group).Servers[slot].Full = true
+	}
+}
+
+func TestFullClusterUsesAddedGroups(t *testing.T) {
+	for _, counts := range [][2]int{{5, 10}, {10, 15}, {40, 45}} {
+		c := newPlannedCluster(counts[0], counts[1])
+		for group := range topology.GroupID(counts[0]) {
+			c.setFullCount(group, 15)
+		}
+		c.advanceClock(time.Hour)
+		require.NoError(t, c.Map.CheckWritable(c.Config), "writes do not wait for the moves")
+		c.requireBalanced(t)
+	}
+}
+
+func TestMoveLeavesATargetWithoutSpace(t *testing.T) {
+	for upCount, fullCount := range map[int]int{15: 2, 14: 1} {
+		c := newPlannedCluster(5, 6)
+		c.Map.Placements[0].Successor, c.Map.LastPlacementID = 2, 2
+		c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: 2, Groups: []topology.GroupID{5, 1, 2, 3, 4}})
+		c.setUpCount(5, upCount)
+		c.setFullCount(5, fullCount)
+		changes := c.advanceClock(c.Config.Timing.GracePeriod + time.Second)
+		require.Equal(t, []*state.PlacementChange{{Replaces: 2, Groups: []topology.GroupID{0, 1, 2, 3, 4}}}, changes)
+		require.Empty(t, c.advanceClock(time.Hour))
+	}
+}

@@ -140,7 +140,8 @@ func (t *transaction) moveSegments(request *catalog.MoveRequest) error {
 		switch record := t.findSegment(id); {
 		case record == nil || record.Record.Placement != from.ID:
 			response.AbsentCount++
-		case survivingRank < record.Record.Descriptor.Dimension:
+		case survivingRank < record.Record.Descriptor.Dimension &&
+			(!t.hasFormat4() || !t.cluster.Map.IsRebuiltAt(t.config, from, to, holders, record.Record.Descriptor.Dimension)):
 			response.Refused = append(response.Refused, id)
 		default:
 			t.switchPlacement(id, record, from, to, t.config.CountShares()-holders.Count())
