@@ -25,6 +25,9 @@ type Client struct {
 	leader          atomic.Pointer[topology.ServerID]
 	confirmedLeader atomic.Pointer[leaderConfirmation]
 
+	// requiredOrigin is the argument of RequireOrigin.
+	requiredOrigin atomic.Uint64
+
 	clusterMap atomic.Pointer[topology.Map]
 	// mapConfirmedAt is when, after createdAt, a reply last showed that clusterMap is current.
 	mapConfirmedAt atomic.Int64

@@ -19,9 +19,21 @@ func (c *Client) MoveSegments(ctx context.Context, request MoveRequest) (*MoveRe
 	return cmp.Or(result.Move, &MoveResponse{}), nil
 }
 
+// RequireOrigin makes ListDeadSegments and ClassifyShares fail unless the catalog has origin. 0 accepts any catalog.
+func (c *Client) RequireOrigin(origin topology.CatalogOrigin) { c.requiredOrigin.Store(uint64(origin)) }
+
+// GetRequiredOrigin returns the last argument of RequireOrigin, or 0.
+func (c *Client) GetRequiredOrigin() topology.CatalogOrigin {
+	return topology.CatalogOrigin(c.requiredOrigin.Load())
+}
+
 // ListDeadSegments returns the statements after cursor in the dead log of the caller's group. The log starts at cursor 0.
 func (c *Client) ListDeadSegments(ctx context.Context, group topology.GroupID, cursor uint64) (*DeadLogPage, error) {
-	return queryVoters(ctx, c, DeadLogEndpoint, &DeadLogRequest{Group: group, Cursor: cursor}, func(pages []*DeadLogPage) *DeadLogPage {
+	request := &DeadLogRequest{Group: group, Cursor: cursor, Origin: c.GetRequiredOrigin()}
+	if err := c.GetCachedMap().CheckOrigin(request.Origin); err != nil {
+		return nil, err
+	}
+	return queryVoters(ctx, c, DeadLogEndpoint, request, func(pages []*DeadLogPage) *DeadLogPage {
 		return findAgreedPair(pages, findConfirmedPage)
 	})
 }
@@ -44,7 +56,10 @@ func findConfirmedPage(shorter, longer *DeadLogPage) *DeadLogPage {
 // ClassifyShares returns one statement for each of up to MaxSegmentBatchSize shares in the caller's group.
 // Two voters agree on its state and placement, and it names the share at its position.
 func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, shares []ShareReference) ([]Statement, error) {
-	request := &ClassifyRequest{Group: group, Shares: shares, AcceptsAbsent: true}
+	request := &ClassifyRequest{Group: group, Shares: shares, AcceptsAbsent: true, Origin: c.GetRequiredOrigin()}
+	if err := c.GetCachedMap().CheckOrigin(request.Origin); err != nil {
+		return nil, err
+	}
 	statements, err := queryBatch(ctx, c, ClassifyEndpoint, request, len(shares))
 	for index, statement := range statements {
 		if statement.ID != shares[index].ID {

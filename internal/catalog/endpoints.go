@@ -109,6 +109,8 @@ type IndexRequest struct {
 type DeadLogRequest struct {
 	Group  topology.GroupID
 	Cursor uint64
+	// Origin, unless it is 0, is the only catalog that may answer.
+	Origin topology.CatalogOrigin `cbor:",omitempty"`
 }
 
 // ClassifyRequest asks for the states of shares that a server of Group stores.
@@ -117,6 +119,8 @@ type ClassifyRequest struct {
 	Shares []ShareReference
 	// AcceptsAbsent is false in a request of the previous release, which gets ShareDead for ShareAbsent.
 	AcceptsAbsent bool `cbor:",omitempty"`
+	// Origin, unless it is 0, is the only catalog that may answer.
+	Origin topology.CatalogOrigin `cbor:",omitempty"`
 }
 
 func newEndpoint[Request, Value any](method transport.Method, priority transport.Priority) transport.Endpoint[Request, Reply[Value]] {

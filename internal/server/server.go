@@ -71,6 +71,7 @@ type Server struct {
 	startedAt time.Time
 	// isEncrypted is that of membership.Status.
 	isEncrypted *bool
+	binding     *catalogBinding
 	collector   *maintenance.Collector
 	scrubber    *maintenance.DiskScrubber
 	shares      *shareservice.Service
@@ -122,6 +123,7 @@ func (s *Server) openStore() (err error) {
 	shareIndex := s.Credentials.GetConfig().Shape.GetIndex(self.Zone, int(self.Server.Slot))
 	options := store.Options{
 		Server:        self.Server,
+		ClusterID:     s.Credentials.GetConfig().ClusterID,
 		FS:            s.options.FS,
 		Directory:     s.options.FS.PathJoin(s.config.DataDirectory, ShareDirectoryName),
 		Logger:        s.options.Logger,
@@ -153,6 +155,7 @@ func (s *Server) startServices() (err error) {
 		Credentials: s.Credentials, Dial: s.options.Dial, Tap: s.options.Tap, BackgroundDSCP: s.config.RepairDSCP,
 	})
 	s.Catalog = catalog.NewClient(s.TransportClient, s.Credentials)
+	s.binding = newCatalogBinding(s.Store, s.Catalog)
 	s.TransportServer = transport.NewServer(transport.ServerOptions{
 		Credentials: s.Credentials, Tap: s.options.Tap, Logger: logger, MaxRequestMemory: int64(s.config.MemoryLimit),
 		FindCertificate: s.Catalog.FindCertificate,
@@ -162,7 +165,7 @@ func (s *Server) startServices() (err error) {
 	}
 	s.CatalogService, err = service.New(service.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog,
-		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Logger: logger, OnFailure: s.stop,
+		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Logger: logger, OnFailure: s.stop, CheckBootstrap: s.checkBootstrap,
 	})
 	if err != nil {
 		return errors.Join(fmt.Errorf("open the catalog: %w", err), listener.Close())
@@ -171,6 +174,7 @@ func (s *Server) startServices() (err error) {
 	isFull := func() bool { return s.Store.GetMonitor().GetSpace().IsFull }
 	s.collector = maintenance.NewCollector(maintenance.Options{
 		Credentials: s.Credentials, Store: s.Store, Catalog: s.Catalog, Logger: logger, ProbeServer: s.probeServer, IsFull: isFull,
+		MayHoldForeignShares: s.binding.mayHoldForeignShares,
 		CompareShares: func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID {
 			return s.CodewordChecker.CompareShares(ctx, placement, successor, ids)
 		},
@@ -184,6 +188,7 @@ func (s *Server) startServices() (err error) {
 		ObserveGroupUpdate: func(update *catalog.GroupUpdate) { s.Scheduler.ObserveGroupUpdate(update) },
 	})
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
+	shareapi.HasShares.Handle(s.TransportServer, s.handleHasShares)
 	s.throttle = throttle.New(s.ctx, throttle.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, GetMap: s.Catalog.GetCachedMap,
 		ReadProcessTime: s.options.ReadProcessTime, CPUShare: s.config.RepairCPUShare,
@@ -195,7 +200,7 @@ func (s *Server) startServices() (err error) {
 	})
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
-		Ready: s.Monitor.GetReadyChannel(), GetMap: s.Catalog.GetCachedMap, IsFull: isFull,
+		Ready: s.binding.ready, GetMap: s.Catalog.GetCachedMap, IsFull: isFull,
 		IsTooSlow:    func() bool { return new(s.getHeartbeat()).HasUnusableLatency() },
 		ObserveProbe: s.collector.ObserveProbe, CheckBarrier: s.collector.CheckBarrier, ObserveRequest: s.throttle.ObserveClientRequest,
 	})
@@ -215,6 +220,7 @@ func (s *Server) startServices() (err error) {
 	} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}
+	s.tasks.Go(func() { s.binding.runChecks(s.ctx, s.Monitor.GetReadyChannel()) })
 	s.tasks.Go(func() { s.stop(s.TransportServer.Serve(listener)) })
 	logger.Info("server started", "address", listener.Addr(), "share_count", s.Store.GetUsage().ShareCount)
 	return nil

@@ -26,6 +26,8 @@ type Map struct {
 	Repair RepairLimits
 	// CertificateEpoch grows whenever certificates are published. Each process then looks for its own.
 	CertificateEpoch uint64 `cbor:",omitempty"`
+	// Origin identifies the catalog to the share stores.
+	Origin CatalogOrigin `cbor:",omitempty"`
 }
 
 // GroupState is the operator's intent for a group.

@@ -65,6 +65,9 @@ func (c *controller) run(ctx context.Context) error {
 	// Once this command is applied, so are all those of earlier terms.
 	initialization := c.newInitialization()
 	if c.service.machine.GetSummary() == nil {
+		if err := c.checkBootstrap(ctx); err != nil {
+			return err
+		}
 		initialization.SignedConfig = c.service.options.Credentials.GetSignedConfig()
 	}
 	result, err := c.service.proposeCommand(ctx, state.NewInitializeCommand(initialization))

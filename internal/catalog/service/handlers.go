@@ -135,13 +135,13 @@ func (s *Service) registerSegmentQueries() {
 			return requireGroupMember(peer, request.Group)
 		},
 		func(view *state.View, _ *identity.Peer, request *catalog.DeadLogRequest) (*catalog.DeadLogPage, error) {
-			return view.ListDeadSegments(request), nil
+			return view.ListDeadSegments(request), view.CheckOrigin(request.Origin)
 		})
 	registerQuery(s, catalog.ClassifyEndpoint,
 		func(peer *identity.Peer, request *catalog.ClassifyRequest) error {
 			return cmp.Or(catalog.CheckBatchSize(len(request.Shares)), requireGroupMember(peer, request.Group))
 		},
 		func(view *state.View, _ *identity.Peer, request *catalog.ClassifyRequest) (*[]catalog.Statement, error) {
-			return new(view.ClassifyShares(request)), nil
+			return new(view.ClassifyShares(request)), view.CheckOrigin(request.Origin)
 		})
 }

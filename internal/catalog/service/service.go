@@ -43,6 +43,8 @@ type Options struct {
 	Logger        *slog.Logger
 	// OnFailure is called once if a disk error stops this server's voter.
 	OnFailure func(error)
+	// CheckBootstrap, if set, must return nil before this server, as the leader, creates an empty catalog.
+	CheckBootstrap func(context.Context) error
 }
 
 // Service is one server's part of the catalog.

@@ -148,6 +148,7 @@ func (t *transaction) executeCommand(command *Command) error {
 	case command.Initialize != nil:
 		return t.initializeCluster(command.Initialize)
 	case command.InitializeFormat4 != nil:
+		defer t.assignOrigin(t.cluster != nil)
 		return t.initializeCluster(command.InitializeFormat4)
 	case t.cluster == nil:
 		return t.deferRequest(errcode.Unavailable, "the catalog is not initialized")

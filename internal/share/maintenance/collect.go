@@ -164,6 +164,10 @@ func (c *Collector) requeueShares(shares, retained, unknown []*dueShare) (abando
 		if entry == nil || entry.abandonedAt.After(c.catalogFailedAt) || clusterMap == nil || share.uploadEpoch < clusterMap.FirstOpenEpoch {
 			continue
 		}
+		// Another catalog does not know a registered segment either. The share is quarantined once its epoch has closed.
+		if !entry.wasWritten && c.MayHoldForeignShares != nil && c.MayHoldForeignShares() {
+			continue
+		}
 		if isKept[share.id] = true; !entry.unknownAt.After(c.catalogFailedAt) {
 			entry.unknownAt = now
 		}

@@ -43,6 +43,8 @@ type Options struct {
 	ProbeServer func(context.Context, topology.ServerID, *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error)
 	// IsFull reports whether the disk needs the space of the quarantined shares.
 	IsFull func() bool
+	// MayHoldForeignShares, if set, reports whether the store may hold shares of another catalog than the one that answers.
+	MayHoldForeignShares func() bool
 	// CompareShares returns those of ids whose shares are equal on this server and on successor, a server of placement.
 	CompareShares func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID
 }
@@ -162,6 +164,7 @@ func (c *Collector) queueNewSharesLocked() {
 		if share == nil {
 			return
 		}
+		share.wasWritten = true
 		share.abandonAt, share.unknownAt, share.isNew = now.Add(timeout), time.Time{}, share.isNew || !wasQueued
 	}
 }

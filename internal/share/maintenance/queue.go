@@ -17,6 +17,8 @@ type queuedShare struct {
 	dueAt time.Time
 	// isNew means that the share is queued only because it was just stored.
 	isNew bool
+	// wasWritten means that the share was stored or renewed while it was queued.
+	wasWritten bool
 	// isInDeadLog means that the dead log has named the share as moved away, after deadLogCursor.
 	isInDeadLog   bool
 	deadLogCursor uint64

@@ -14,7 +14,8 @@ import (
 // activeLog is the log that takes batches.
 type activeLog struct {
 	*logFile
-	file vfs.File
+	file   vfs.File
+	pinned pinnedFile
 	// initializedLength is the end of the zeros after the last record.
 	initializedLength int64
 	recordCount       int
@@ -119,7 +120,11 @@ func (l *activeLog) writeAndSync(batch *batch, extension int64) error {
 		return err
 	}
 	l.initializedLength = max(l.initializedLength, end+extension)
-	return l.file.SyncData()
+	if err := l.file.SyncData(); err != nil {
+		return err
+	}
+	// No restart would find the batch if the log or its directory has been replaced.
+	return l.pinned.checkFile(end)
 }
 
 func (s *Store) indexBatch(log *logFile, batch *batch, hasNewShares bool) {
@@ -145,13 +150,14 @@ func (s *Store) createLog() error {
 	if err != nil {
 		return err
 	}
-	if err := s.directory.Sync(); err != nil {
+	pinned, err := s.pinFile(log.path)
+	if err := errors.Join(err, s.directory.Sync(), s.pinnedDirectory.checkFile(0)); err != nil {
 		return errors.Join(err, file.Close()) // The next Open finds an empty log, which Compact removes.
 	}
 	s.entryMutex.Lock()
 	s.logs[log.number], log.isActive = log, true
 	s.entryMutex.Unlock()
-	s.activeLog = &activeLog{logFile: log, file: file}
+	s.activeLog = &activeLog{logFile: log, file: file, pinned: pinned}
 	return nil
 }
 

@@ -1,10 +1,8 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -17,8 +15,8 @@ const indexRetryDelay = 10 * time.Minute
 // CheckDirectory returns an error if the store must be opened again. That is so if the directory was emptied, replaced or
 // unmounted, because no restart would find further appends. It is also so for a failed index once its disk works and has room.
 func (s *Store) CheckDirectory() error {
-	if _, err := s.fs.Stat(s.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the share directory was emptied or replaced while the server ran: %w", err)
+	if err := s.checkNotReplaced(); err != nil {
+		return err
 	}
 	failure, space := s.getIndexFailure(), s.monitor.GetSpace()
 	if failure == nil || s.indexOpenFailure != nil && time.Since(s.indexOpenTime) < indexRetryDelay ||

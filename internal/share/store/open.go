@@ -25,10 +25,12 @@ const FormatVersion = 3
 // oldestFormatVersion is the first that was released.
 const oldestFormatVersion = 2
 
-// The directory's files. The two markers are empty, so that bit rot cannot change the format version, the disk ID or the server.
+// The directory's files. The markers are empty, so that bit rot cannot change the format version, the disk ID or an owner.
 const (
 	markerNameFormat  = "format-%d-disk-%016x"
 	serverNameFormat  = "server-%s"
+	clusterNameFormat = "cluster-%s"
+	catalogNameFormat = "origin-%016x"
 	logNameFormat     = "log-%010d-%08x"
 	summaryNameFormat = "summary-%010d-%08x"
 	shareNameFormat   = "share-%016x"
@@ -53,8 +55,7 @@ func drawNumber() uint64 {
 	return max(1, binary.LittleEndian.Uint64(bytes[:]))
 }
 
-// Open locks the directory and loads the index. It refuses a directory of another format or of another server with
-// errcode.ErrConfig.
+// Open locks the directory and loads the index. It refuses a directory of another format, server or cluster with errcode.ErrConfig.
 // Every share that it indexes is durable, even if the previous process was killed before its fsync.
 func Open(options Options) (*Store, error) {
 	options.InlineLength = min(cmp.Or(options.InlineLength, maxInlineLength), maxInlineLength)
@@ -105,7 +106,8 @@ func createDirectory(fs vfs.FS, directory string) error {
 
 // directoryListing holds the parsed names of the directory. logs and fileNumbers are in ascending order.
 type directoryListing struct {
-	server                   string
+	servers, clusterIDs      []string
+	catalogOrigins           []topology.CatalogOrigin
 	markerName               string
 	formatVersion            uint64
 	logs                     []*logFile
@@ -123,6 +125,7 @@ func (s *Store) listDirectory() (*directoryListing, error) {
 	for _, name := range names {
 		var number uint64
 		var salt uint32
+		var owner string
 		switch {
 		case scanName(name, shareNameFormat, &number):
 			listing.fileNumbers = append(listing.fileNumbers, number)
@@ -134,6 +137,12 @@ func (s *Store) listDirectory() (*directoryListing, error) {
 			listing.summaryPaths[number] = s.getPath("%s", name)
 		case scanName(name, markerNameFormat, &listing.formatVersion, &s.diskID):
 			listing.markerName = name
+		case scanName(name, serverNameFormat, &owner):
+			listing.servers = append(listing.servers, owner)
+		case scanName(name, clusterNameFormat, &owner):
+			listing.clusterIDs = append(listing.clusterIDs, owner)
+		case scanName(name, catalogNameFormat, &number):
+			listing.catalogOrigins = append(listing.catalogOrigins, topology.CatalogOrigin(number))
 		case name == indexName:
 			listing.hasIndex = true
 		case name == invalidIndexName:
@@ -142,7 +151,6 @@ func (s *Store) listDirectory() (*directoryListing, error) {
 			if share, isValid := parseQuarantineName(name); isValid {
 				listing.quarantined = append(listing.quarantined, share)
 			}
-			scanName(name, serverNameFormat, &listing.server)
 		}
 	}
 	return listing, err
@@ -157,19 +165,17 @@ func (s *Store) loadDirectory() error {
 	if err != nil {
 		return err
 	}
-	if listing.server != "" && listing.server != s.options.Server.String() {
-		// Its shares would fail their fingerprints at this share index and be erased.
-		return errcode.New(errcode.Config, "%s holds the shares of server %s, not of %s; return the disk to that server, or erase it",
-			s.options.Directory, listing.server, s.options.Server)
+	if err := cmp.Or(s.checkOwner("cluster", listing.clusterIDs, s.options.ClusterID),
+		s.checkOwner("server", listing.servers, s.options.Server.String()), s.pinDirectory()); err != nil {
+		return err
 	}
 	if err := s.checkFormat(listing); err != nil {
 		return err
 	}
-	if listing.server == "" {
-		if err := s.createMarker(s.getPath(serverNameFormat, s.options.Server)); err != nil {
-			return err
-		}
+	if err := s.markOwners(listing); err != nil {
+		return err
 	}
+	s.catalogOrigins = listing.catalogOrigins
 	if err := s.directory.Sync(); err != nil {
 		return err
 	}

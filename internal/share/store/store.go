@@ -36,6 +36,8 @@ type Options struct {
 	Directory string
 	// Server is the server whose shares the directory holds.
 	Server topology.ServerID
+	// ClusterID is the cluster of Server. A directory that names no cluster adopts it.
+	ClusterID string
 	// VerifyBlocks checks the fingerprints of a block-aligned range of a share.
 	VerifyBlocks func(id segment.ID, dimension int, offset int64, data []byte) error
 	Logger       *slog.Logger
@@ -83,6 +85,9 @@ type Store struct {
 	damageCount atomic.Uint64
 	// requiredCacheHitCount is the number of hits in the page cache that TryReadRanges waits for after a miss.
 	requiredCacheHitCount atomic.Int32
+
+	pinnedDirectory, pinnedLock pinnedFile
+	catalogOrigins              []topology.CatalogOrigin
 
 	tombstones *tombstoneSet
 	quarantine *quarantineList

@@ -25,7 +25,7 @@ func observeOperation[Result any](m *Monitor, kind operationKind, byteCount int,
 	case IsSpaceError(err):
 		m.space.recordExhaustion()
 	case kind != readOperation && isDeviceError(err):
-		m.recordFailure(err)
+		m.RecordFailure(err)
 	}
 	return result, err
 }

@@ -131,8 +131,8 @@ func (m *Monitor) getRecentError() error {
 	return m.lastError
 }
 
-// recordFailure makes the disk count as failed from the next sample on.
-func (m *Monitor) recordFailure(err error) {
+// RecordFailure makes the disk count as failed from the next sample on.
+func (m *Monitor) RecordFailure(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch elapsed := time.Since(m.lastErrorAt); {
@@ -168,7 +168,7 @@ func (m *Monitor) IsLocalDamage(readError error) bool {
 	isLocal := m.readErrorCount <= maxReadErrorCount
 	m.mutex.Unlock()
 	if !isLocal {
-		m.recordFailure(fmt.Errorf("reads of more than %d files failed within %s: %w", maxReadErrorCount, readErrorWindow, readError))
+		m.RecordFailure(fmt.Errorf("reads of more than %d files failed within %s: %w", maxReadErrorCount, readErrorWindow, readError))
 	}
 	return isLocal
 }
@@ -181,5 +181,5 @@ func (m *Monitor) recordInaccessibleFile(err error) {
 	if pathErr, hasPath := errors.AsType[*fs.PathError](err); hasPath {
 		m.inaccessiblePath.Store(&pathErr.Path)
 	}
-	m.recordFailure(err)
+	m.RecordFailure(err)
 }

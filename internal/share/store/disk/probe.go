@@ -49,7 +49,7 @@ func (m *Monitor) Probe() error {
 		return nil
 	}
 	if isDeviceError(err) {
-		m.recordFailure(err)
+		m.RecordFailure(err)
 	}
 	return err
 }

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// checkOwner refuses a directory whose markers name a server or cluster other than expected. The shares of another server would
+// fail their fingerprints, and those of another cluster would count as abandoned.
+func (s *Store) checkOwner(kind string, owners []string, expected string) error {
+	if index := slices.IndexFunc(owners, func(owner string) bool { return owner != expected }); index >= 0 {
+		return errcode.New(errcode.Config, "%s holds the shares of %s %s, not of %s; return the disk to that %[2]s, or erase it",
+			s.options.Directory, kind, owners[index], expected)
+	}
+	return nil
+}
+
+// markOwners creates the markers that the directory lacks. A disk without a free inode gets that of the cluster at a later start.
+func (s *Store) markOwners(listing *directoryListing) error {
+	if len(listing.servers) == 0 {
+		if err := s.createMarker(s.getPath(serverNameFormat, s.options.Server)); err != nil {
+			return err
+		}
+	}
+	if len(listing.clusterIDs) == 0 && s.options.ClusterID != "" {
+		if err := s.createMarker(s.getPath(clusterNameFormat, s.options.ClusterID)); !disk.IsSpaceError(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListCatalogOrigins returns the catalogs to which the shares belong. There are several only if directories were merged.
+func (s *Store) ListCatalogOrigins() []topology.CatalogOrigin { return slices.Clone(s.catalogOrigins) }
+
+// BindCatalog durably makes origin the only result of ListCatalogOrigins; 0 leaves none. Calls of the two must not overlap.
+func (s *Store) BindCatalog(origin topology.CatalogOrigin) error {
+	var bound []topology.CatalogOrigin
+	if origin != 0 {
+		bound = append(bound, origin)
+	}
+	if slices.Equal(s.catalogOrigins, bound) {
+		return nil
+	}
+	for _, previous := range s.catalogOrigins {
+		if err := s.fs.RemoveAll(s.getPath(catalogNameFormat, uint64(previous))); err != nil {
+			return err
+		}
+	}
+	if s.catalogOrigins = nil; origin != 0 {
+		if err := s.createMarker(s.getPath(catalogNameFormat, uint64(origin))); err != nil {
+			return err
+		}
+	}
+	s.catalogOrigins = bound
+	return s.directory.Sync()
+}
