@@ -173,5 +173,5 @@ func (c *Client) openPart(part PartInfo) (*transfer.Version, error) {
 		return nil, errcode.New(errcode.Invalid, "part %d was not returned by PutPart or ListParts", part.Number)
 	}
 	upload := part.source.upload
-	return c.engine.OpenSegment(upload.Bucket, upload.newBinding(segment.RolePart, part.Number), part.source.record)
+	return c.engine.OpenSegment(upload.Bucket, upload.newBinding(segment.RolePart, part.source.record.PartNumber), part.source.record)
 }

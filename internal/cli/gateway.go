@@ -123,6 +123,7 @@ func (f gatewayFlags) getOptions(command *cobra.Command, settings config.Client)
 		level = slog.LevelDebug
 	}
 	return gateway.Options{
+		DescriptorLimit: int(getDescriptorLimit()),
 		Credentials: signature.Credentials{
 			AccessKey: cmp.Or(os.Getenv("COSET_S3_ACCESS_KEY"), settings.Gateway.AccessKey),
 			SecretKey: cmp.Or(os.Getenv("COSET_S3_SECRET_KEY"), settings.Gateway.SecretKey),

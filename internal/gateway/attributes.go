@@ -66,6 +66,10 @@ func (g *Gateway) describeObjectParts(r *request, parts []coset.PartInfo, algori
 		return nil, err
 	}
 	partCount := len(parts)
+	// GetObject selects a part by its position.
+	for index := range parts {
+		parts[index].Number = index + 1
+	}
 	for len(parts) > 0 && parts[0].Number <= page.PartNumberMarker {
 		parts = parts[1:]
 	}

@@ -35,8 +35,10 @@ func (r bodyReader) Read(p []byte) (int, error) {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return n, s3error.RequestTimeout.Errorf("The body made no progress for %v.", bodyTimeout)
 	}
-	// A deadline that stayed set would also end net/http's wait for a disconnect, and cancel the request.
-	_ = r.controller.SetReadDeadline(time.Time{})
+	// After the body, a deadline would also end net/http's wait for a disconnect, and cancel the request.
+	if err == io.EOF {
+		_ = r.controller.SetReadDeadline(time.Time{})
+	}
 	if err != nil && err != io.EOF {
 		return n, s3error.IncompleteBody.Errorf("The body is shorter than declared, or its transfer encoding is malformed.")
 	}

@@ -46,9 +46,8 @@ func evaluateReadConditions(header http.Header, prefix string, info coset.Object
 
 // CreateMultipartUpload seals its etagConditions in the upload's metadata under these names.
 const (
-	uploadConditionPrefix = "coset-upload-"
-	uploadIfMatchName     = uploadConditionPrefix + "if-match"
-	uploadIfNoneMatchName = uploadConditionPrefix + "if-none-match"
+	uploadIfMatchName     = uploadEntryPrefix + "if-match"
+	uploadIfNoneMatchName = uploadEntryPrefix + "if-none-match"
 )
 
 // etagConditions holds the values of If-Match and If-None-Match.

@@ -148,7 +148,7 @@ func (r *request) getCopyMetadata(source coset.ObjectInfo, sourceMetadata coset.
 		}
 		metadata = maps.Clone(sourceMetadata)
 		maps.DeleteFunc(metadata, func(name, _ string) bool {
-			return isChecksumName(name) || strings.HasPrefix(name, uploadConditionPrefix)
+			return isChecksumName(name) || strings.HasPrefix(name, uploadEntryPrefix)
 		})
 	default:
 		return nil, s3error.InvalidArgument.Errorf("x-amz-metadata-directive must be COPY or REPLACE.")

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/signature"
+	"github.com/tinmoor/coset/internal/httpserver"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -46,6 +47,8 @@ type Options struct {
 	MD5SizeLimit int64
 	// MinPartSize is the least size in bytes of every part of a multipart object but the last.
 	MinPartSize int64
+	// DescriptorLimit is the number of files that the process may open. Peers without credentials get at most half.
+	DescriptorLimit int
 	// DisableCache makes every read fetch from the servers. Benchmarks and fault tests set it.
 	DisableCache bool
 	// Domains are the names of the gateway, beside localhost. A request for BUCKET.DOMAIN is virtual-hosted.
@@ -55,13 +58,14 @@ type Options struct {
 
 // Gateway serves path-style and virtual-hosted S3 requests.
 type Gateway struct {
-	client     *coset.Client
-	options    Options
-	caches     *caches
-	metrics    *metrics
-	downloads  *downloadGuard
-	keys       *keyring
-	digestSeed maphash.Seed
+	client      *coset.Client
+	options     Options
+	caches      *caches
+	metrics     *metrics
+	downloads   *downloadGuard
+	keys        *keyring
+	connections *httpserver.ConnectionTable
+	digestSeed  maphash.Seed
 
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *budget
@@ -89,6 +93,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 	}
 	return &Gateway{
 		keys:        keys,
+		connections: httpserver.NewConnectionTable(maxConnectionCount, cmp.Or(options.DescriptorLimit/2, maxConnectionCount)),
 		digestSeed:  maphash.MakeSeed(),
 		client:      client,
 		options:     options,
@@ -124,6 +129,10 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 		g.logAccess(r, err, time.Since(startedAt))
 		g.metrics.recordRequest(r, time.Since(startedAt))
 	}()
+	// net/http reads the rest of a body that the handler has left, and sets no deadline for that.
+	if r.ContentLength != 0 {
+		_ = http.NewResponseController(writer).SetReadDeadline(startedAt.Add(bodyTimeout))
+	}
 	err = g.dispatchRequest(r)
 	if err != nil && r.Context().Err() == nil && !errors.Is(err, errClientGone) {
 		g.logFailure(r, err)
@@ -150,6 +159,7 @@ func (g *Gateway) dispatchRequest(r *request) error {
 	if err := r.authenticate(g.keys); err != nil {
 		return err
 	}
+	g.connections.MarkAuthenticated(r.getConnection())
 	if err := g.resolveHost(r); err != nil {
 		return err
 	}

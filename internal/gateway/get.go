@@ -7,6 +7,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/httpserver"
 )
 
 // selection is what a GetObject or HeadObject request asks for.
@@ -68,7 +69,13 @@ func (g *Gateway) getObject(r *request) error {
 	}
 	r.setMetadataHeaders(metadata)
 	r.writeObjectStatus(info, selected)
-	return body.writeBlocks()
+	// If the process ends during the body, the kernel must not end it cleanly.
+	httpserver.SetResetOnClose(r.getConnection(), true)
+	if err := body.writeBlocks(); err != nil {
+		return err
+	}
+	httpserver.SetResetOnClose(r.getConnection(), http.NewResponseController(r.writer).Flush() != nil)
+	return nil
 }
 
 // pinObject returns the requested version, and its parts if the request names one.

@@ -3,10 +3,13 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"regexp"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +19,11 @@ import (
 	"github.com/tinmoor/coset/internal/textfile"
 )
 
-var entryHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[\[key]]`)
+var (
+	entryHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[\[key]]`)
+	// accessKeyPattern finds the access keys in an entry that is not valid TOML, and skips comments.
+	accessKeyPattern = regexp.MustCompile(`(?im)^[ \t]*#.*|access[_-]?key(?:[_-]?id)?["']?[ \t]*[=:][ \t]*(?:["']+([^"'\r\n]+)|([^\s,}]+))`)
+)
 
 type keysDocument struct {
 	Pairs []*keyPair `toml:"key"`
@@ -77,6 +84,15 @@ func (r *keyring) findPair(accessKey string) *keyPair {
 	return r.pairs[accessKey]
 }
 
+// isSecretKey reports whether text is the secret key of a valid pair.
+func (r *keyring) isSecretKey(text string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(append(slices.Collect(maps.Values(r.pairs)), r.owner), func(pair *keyPair) bool {
+		return pair != nil && subtle.ConstantTimeCompare([]byte(pair.SecretKey), []byte(text)) == 1
+	})
+}
+
 func (r *keyring) loadFile() {
 	r.readAt = time.Now()
 	text, err := textfile.Read(r.path, textfile.MaxSize)
@@ -97,6 +113,9 @@ func (r *keyring) parsePairs(text []byte) (map[string]*keyPair, error) {
 		var entry keysDocument
 		if err := config.DecodeTOML(text[start:header[0]], &entry); err != nil {
 			firstError, entry.Pairs = cmp.Or(firstError, err), nil
+			for _, match := range accessKeyPattern.FindAllStringSubmatch(string(text[start:header[0]]), -1) {
+				pairs[match[1]+match[2]] = nil
+			}
 		}
 		start = header[0]
 		for _, pair := range entry.Pairs {

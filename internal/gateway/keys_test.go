@@ -72,6 +72,9 @@ func checkKeyPairs(f *fixture) {
 			client.requireError("AccessDenied", method, target, nil)
 		}
 	}
+	for _, key := range []string{"closed/a", "closed/absent"} {
+		analyst.requireStatus(http.StatusOK, "GET", "?versions&prefix=open/&version-id-marker=null&key-marker="+key, nil)
+	}
 	f.putObject("open", []byte("secret"))
 	for _, client := range []*fixture{analyst, sequencer} {
 		client.requireStatus(http.StatusNotFound, "HEAD", "open", nil)
@@ -89,6 +92,7 @@ func checkKeyPairs(f *fixture) {
 	require.NoError(f, os.WriteFile(path, []byte(strings.ReplaceAll(keysFile, "analyst", "visitor")), 0o600))
 	time.Sleep(textfile.ReloadInterval)
 	analyst.requireError("InvalidAccessKeyId", "GET", "open/a", nil)
+	f.signAs(endpoint, "visitor-secret").requireError("InvalidAccessKeyId", "GET", "open/a", nil)
 	f.signAs(endpoint, "visitor").requireContents("open/a", []byte("ACGT"))
 
 	text, err := os.ReadFile(log.Name())
@@ -102,6 +106,7 @@ func checkKeyPairs(f *fixture) {
 		}
 	}
 	require.Subset(f, records, [][4]any{{"sequencer", "PutObject", "open/a", 200.0}, {"analyst", "GetObject", "closed/a", 403.0}})
+	require.Contains(f, records, [4]any{"analyst", "Unknown", "open/a", 403.0})
 }
 
 // After an edit, only the entries that are valid in the new file grant anything.
@@ -114,7 +119,7 @@ func checkKeysReload(f *fixture) {
 		return "expires_at = " + time.Now().Add(lifetime).Format(time.RFC3339)
 	}
 	path := filepath.Join(f.TempDir(), "keys.toml")
-	accessKeys := []string{"kept", "renewed", "removed", "emptied", "misspelled", "repeated", "expired", "expired-on-date", "broken", "quoted", "quoted-expired", "ambiguous"}
+	accessKeys := []string{"kept", "renewed", "removed", "emptied", "misspelled", "repeated", "expired", "expired-on-date", "broken", "quoted", "quoted-expired", "ambiguous", "narrowed"}
 	var text string
 	for _, accessKey := range accessKeys {
 		text += formatEntry(accessKey, "")
@@ -136,7 +141,8 @@ func checkKeysReload(f *fixture) {
 		formatEntry("emptied", "prefixes = []") + formatEntry("misspelled", "prefix = ['closed/']") + formatEntry("repeated", "") +
 		formatEntry("repeated", "") + formatEntry("expired", formatExpiry(-time.Second)) + formatEntry("expired-on-date", "expires_at = 2020-01-31") +
 		formatEntry("quoted", "Expires_At = '2999-01-31'") + formatEntry("quoted-expired", "expires_at = '2020-01-31'") +
-		formatEntry("ambiguous", "prefixes = ['open/']\nPrefixes = ['open/a']")
+		formatEntry("ambiguous", "prefixes = ['open/']\nPrefixes = ['open/a']") +
+		formatEntry("narrowed", "") + formatEntry("narrowed", "prefix = ['closed/']\n# access_key = 'kept'")
 	require.NoError(f, os.WriteFile(path, []byte(text), 0o600))
 	time.Sleep(textfile.ReloadInterval)
 	requireAccepted("kept", "renewed", "quoted")

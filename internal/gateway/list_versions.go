@@ -40,6 +40,10 @@ func (g *Gateway) listObjectVersions(r *request) error {
 	if err != nil || versionMarker != "" && keyMarker == "" {
 		return s3error.InvalidArgument.Errorf("version-id-marker must be a version ID of the key in key-marker.")
 	}
+	// The result for a marker outside the prefix would tell whether a key exists that the key pair may not list.
+	if !strings.HasPrefix(keyMarker, options.Prefix) {
+		afterVersion, position = coset.VersionID{}, ""
+	}
 	selection := coset.ListVersionsOptions{ListOptions: options, StartAfterVersion: afterVersion, Position: position}
 	page, err := g.client.ListVersions(r.Context(), r.bucket, selection)
 	if err != nil {

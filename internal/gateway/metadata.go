@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"encoding/base64"
-	"encoding/hex"
 	"encoding/xml"
 	"mime"
 	"net/http"
@@ -28,6 +26,8 @@ const (
 	// fileAttributePrefix starts the names under which coset put and sync describe the local file. S3 clients do not see them.
 	fileAttributePrefix = "coset-file-"
 	fileModeName        = fileAttributePrefix + "mode"
+	// uploadEntryPrefix starts the names under which CreateMultipartUpload describes its request. S3 clients do not see them.
+	uploadEntryPrefix = "coset-upload-"
 
 	// maxMetadataSize bounds the names and values of user metadata and content headers together, in bytes.
 	maxMetadataSize = 16 << 10
@@ -102,7 +102,9 @@ func selectVisibleMetadata(metadata coset.Metadata) coset.Metadata {
 func (r *request) setMetadataHeaders(metadata coset.Metadata) {
 	r.setHeader("Content-Type", defaultContentType)
 	missingCount := 0
-	for name, value := range selectVisibleMetadata(metadata) {
+	visible := selectVisibleMetadata(metadata)
+	r.replaceClientMD5(visible, findMD5(metadata))
+	for name, value := range visible {
 		switch {
 		case slices.Contains(contentHeaderNames, name):
 			r.setHeader(http.CanonicalHeaderKey(name), value)
@@ -118,49 +120,11 @@ func (r *request) setMetadataHeaders(metadata coset.Metadata) {
 			r.setHeader(http.CanonicalHeaderKey(name), value)
 		}
 	}
-	r.setMD5Header(metadata)
-}
-
-// setMD5Header gives rclone and s3cmd the object's MD5 in the user metadata where each looks for it
-// when the ETag is not an MD5. Other clients get exactly the metadata that was stored.
-func (r *request) setMD5Header(metadata coset.Metadata) {
-	digest := findMD5(metadata)
-	switch {
-	case digest == nil:
-	case r.isFromRclone() && metadata[rcloneMD5Name] == "":
-		r.setHeader(rcloneMD5Name, base64.StdEncoding.EncodeToString(digest))
-	case r.isFromS3cmd() && metadata[s3cmdAttributeName] == "":
-		r.setHeader(s3cmdAttributeName, "md5:"+hex.EncodeToString(digest))
-	}
-}
-
-func (r *request) isFromRclone() bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
-
-// isFromS3cmd recognizes s3cmd, which is the only common client that sends no User-Agent.
-func (r *request) isFromS3cmd() bool {
-	return r.UserAgent() == "" || strings.HasPrefix(r.UserAgent(), "s3cmd")
-}
-
-// findMD5 returns the MD5 that the gateway, rclone or s3cmd stored, or nil.
-func findMD5(metadata coset.Metadata) []byte {
-	const digestSize = 16
-	for _, name := range []string{contentMD5Name, rcloneMD5Name} {
-		if digest, err := base64.StdEncoding.DecodeString(metadata[name]); err == nil && len(digest) == digestSize {
-			return digest
-		}
-	}
-	for attribute := range strings.SplitSeq(metadata[s3cmdAttributeName], "/") {
-		digits, ok := strings.CutPrefix(attribute, "md5:")
-		if digest, err := hex.DecodeString(digits); ok && err == nil && len(digest) == digestSize {
-			return digest
-		}
-	}
-	return nil
 }
 
 // isHiddenName reports whether an entry is neither a content header nor user metadata.
 func isHiddenName(name string) bool {
-	return isChecksumName(name) || strings.HasPrefix(name, fileAttributePrefix) || strings.HasPrefix(name, uploadConditionPrefix)
+	return isChecksumName(name) || strings.HasPrefix(name, fileAttributePrefix) || strings.HasPrefix(name, uploadEntryPrefix)
 }
 
 func isChecksumName(name string) bool {

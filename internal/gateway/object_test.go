@@ -174,3 +174,22 @@ func checkMD5Metadata(f *fixture) {
 		require.Equal(f, expected, []string{header.Get("X-Amz-Meta-Md5chksum"), header.Get("X-Amz-Meta-S3cmd-Attrs")}, userAgent)
 	}
 }
+
+// checkStaleMD5 passes on the metadata of other contents, as a program does that edits an object.
+func checkStaleMD5(f *fixture) {
+	data, stale := []byte("contents"), md5.Sum(nil)
+	digest, headers := md5.Sum(data), []string{
+		"X-Amz-Meta-Md5chksum", base64.StdEncoding.EncodeToString(stale[:]), "X-Amz-Meta-S3cmd-Attrs", fmt.Sprintf("md5:%x/uid:7", stale),
+	}
+	f.putObject("single", data, headers...)
+	upload := f.createUpload("parts", headers...)
+	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.putPart(upload, 1, data)))
+	f.putObject("copy", nil, "X-Amz-Copy-Source", f.bucket+"/parts")
+	computed := []string{base64.StdEncoding.EncodeToString(digest[:]), fmt.Sprintf("uid:7/md5:%x", digest)}
+	for key, expected := range map[string][]string{"single": computed, "copy": computed, "parts": {"", "uid:7"}} {
+		require.Equal(f, expected, []string{
+			f.requireContents(key, data, "User-Agent", "rclone/v1.60").Header.Get("X-Amz-Meta-Md5chksum"),
+			f.requireContents(key, data, "User-Agent", "").Header.Get("X-Amz-Meta-S3cmd-Attrs"),
+		}, key)
+	}
+}

@@ -56,6 +56,9 @@ func (g *Gateway) storeObject(
 		return coset.ObjectInfo{}, err
 	}
 	data.AddAlgorithm(algorithm)
+	if hasClientMD5(metadata) && metadata[contentMD5Name] == "" {
+		data.AddAlgorithm(checksum.MD5)
+	}
 	input, digest := io.Reader(data), g.newContentDigest()
 	if mayBeWriteOnce {
 		input = io.TeeReader(data, digest)

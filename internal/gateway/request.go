@@ -18,6 +18,9 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/signature"
 )
 
+// maxLoggedAccessKeyLength limits an unknown access key in the access log.
+const maxLoggedAccessKeyLength = 128
+
 // request is one S3 request and its response.
 type request struct {
 	*http.Request
@@ -35,7 +38,7 @@ type request struct {
 	operation   string
 	verified    *signature.Verified
 	reservation reservation
-	// accessKey is the known key that the request claims, and pair its entry. Both are verified once verified is set.
+	// accessKey is the key that the request claims, and pair its entry. Both are verified once verified is set.
 	accessKey string
 	pair      *keyPair
 	// deletedKeys holds the keys of a DeleteObjects that were deleted.
@@ -88,6 +91,10 @@ func (r *request) parseTarget() (err error) {
 func (r *request) authenticate(keys *keyring) (err error) {
 	r.verified, err = signature.VerifyRequest(r.Request, r.query, func(accessKey string) string {
 		if r.pair = keys.findPair(accessKey); r.pair == nil {
+			// A client may have swapped its two keys.
+			if !keys.isSecretKey(accessKey) {
+				r.accessKey = accessKey[:min(len(accessKey), maxLoggedAccessKeyLength)]
+			}
 			return ""
 		}
 		r.accessKey = accessKey

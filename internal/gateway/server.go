@@ -2,13 +2,13 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tinmoor/coset/internal/httpserver"
 )
 
 const (
@@ -25,9 +25,10 @@ type (
 )
 
 // Serve handles connections from listener, a TCP listener with or without TLS, until ctx ends.
-// It then gives running requests shutdownTimeout to finish.
+// It then gives running requests shutdownTimeout to finish. It resets the others, and waits until they are logged.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
-	var connectionCount atomic.Int64
+	requestContext, cancelRequests := context.WithCancel(context.Background())
+	defer cancelRequests()
 	var protocols http.Protocols
 	protocols.SetHTTP1(true) // resetConnection must not affect other requests
 	server := &http.Server{
@@ -38,16 +39,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(context.WithValue(ctx, acceptTimeKey{}, time.Now()), connectionKey{}, unwrapTLS(connection))
+			return context.WithValue(context.WithValue(ctx, acceptTimeKey{}, time.Now()), connectionKey{}, httpserver.UnwrapTLS(connection))
 		},
-		ConnState: func(connection net.Conn, state http.ConnState) {
-			switch {
-			case state == http.StateClosed:
-				connectionCount.Add(-1)
-			case state == http.StateNew && connectionCount.Add(1) > maxConnectionCount:
-				closeWithReset(unwrapTLS(connection))
-			}
-		},
+		ConnState:   g.connections.UpdateState,
+		BaseContext: func(net.Listener) context.Context { return requestContext },
 	}
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- server.Serve(listener) }()
@@ -59,7 +54,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	if server.Shutdown(shutdownCtx) != nil {
-		return server.Close()
+		g.connections.ResetConnections()
+		cancelRequests()
+		g.connections.WaitForHandlers()
 	}
 	return nil
 }
@@ -67,7 +64,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 // resetConnection ends the request with a TCP reset, which no client takes for the end of a response. It does not return.
 func (r *request) resetConnection() {
 	r.status = 0
-	closeWithReset(r.getConnection())
+	httpserver.CloseWithReset(r.getConnection())
 	panic(http.ErrAbortHandler)
 }
 
@@ -80,18 +77,4 @@ func isConnectionOpen(connection net.Conn) bool {
 	}
 	rawConnection, err := socket.SyscallConn()
 	return err == nil && rawConnection.Control(func(uintptr) {}) == nil
-}
-
-func closeWithReset(connection net.Conn) {
-	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
-		_ = tcpConnection.SetLinger(0)
-	}
-	_ = connection.Close()
-}
-
-func unwrapTLS(connection net.Conn) net.Conn {
-	if tlsConnection, ok := connection.(*tls.Conn); ok {
-		return tlsConnection.NetConn()
-	}
-	return connection
 }

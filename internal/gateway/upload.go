@@ -131,6 +131,7 @@ func (g *Gateway) createUpload(r *request) error {
 		return err
 	}
 	conditions.addToMetadata(metadata)
+	r.markUnverifiedMD5(metadata)
 	upload, err := g.client.CreateUpload(r.Context(), r.bucket, r.key, metadata)
 	if err != nil {
 		return err

@@ -114,3 +114,14 @@ func checkAbortRace(f *fixture) {
 		}
 	}
 }
+
+func checkPartPositions(f *fixture) {
+	contents := [][]byte{generateBytes(1, minPartSize), generateBytes(2, 5)}
+	upload := f.createUpload("key", "X-Amz-Checksum-Algorithm", "CRC32")
+	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.putPart(upload, 2, contents[0]), f.putPart(upload, 3, contents[1])))
+	attributes := f.other.requireStatus(http.StatusOK, "GET", "key?attributes", nil, "X-Amz-Object-Attributes", "ObjectParts")
+	require.Equal(f, []string{formatCRC32(contents[0]), formatCRC32(contents[1])}, attributes.ListElements("ChecksumCRC32"))
+	for index, number := range attributes.ListElements("PartNumber") {
+		require.Equal(f, contents[index], f.requireStatus(http.StatusPartialContent, "GET", "key?partNumber="+number, nil).Body)
+	}
+}

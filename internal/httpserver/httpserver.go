@@ -14,7 +14,11 @@ import (
 	"github.com/tinmoor/coset/internal/textfile"
 )
 
-const requestTimeout = time.Minute
+const (
+	requestTimeout = time.Minute
+	// maxConnectionCount keeps the peers of Serve from using up the file descriptors of the process.
+	maxConnectionCount = 256
+)
 
 // LoadTLSConfig reads a PEM certificate chain and its key, and again whenever they are renewed. It returns nil if both paths are empty.
 func LoadTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
@@ -61,6 +65,7 @@ func Listen(address string, tlsConfig *tls.Config) (net.Listener, error) {
 // Serve answers short requests on listener until ctx ends, and then returns nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{Handler: handler, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: 5 * requestTimeout}
+	server.ConnState = NewConnectionTable(maxConnectionCount, maxConnectionCount).UpdateState
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
