@@ -16,6 +16,9 @@ import (
 type Credentials struct {
 	keyPair atomic.Pointer[keyPair]
 	trust   atomic.Pointer[trustState]
+	// applied is the newest configuration that came from the cluster, or nil. A server's installed files may hold a newer one,
+	// which the administrator has not applied or apply-config has refused.
+	applied atomic.Pointer[trustState]
 	// applyMutex serializes changes of trust, with their writes to disk.
 	applyMutex sync.Mutex
 	// source is nil for credentials that are not backed by files.
@@ -37,6 +40,7 @@ func NewCredentials(certificatePEM, keyPEM, signedConfig []byte) (*Credentials, 
 	}
 	credentials := new(Credentials)
 	credentials.trust.Store(state)
+	credentials.applied.Store(state)
 	if err := credentials.ReplaceCertificate(certificatePEM, keyPEM); err != nil {
 		return nil, err
 	}
@@ -83,6 +87,15 @@ func (c *Credentials) GetConfig() *topology.Config { return c.trust.Load().confi
 // GetSignedConfig returns the signed form of the current cluster configuration. Callers must not modify it.
 func (c *Credentials) GetSignedConfig() []byte { return c.trust.Load().signed }
 
+// GetAppliedConfig returns the newest configuration that the cluster is known to use, and its signed form. Only that one may
+// be passed on. Without one, the configuration has serial 0.
+func (c *Credentials) GetAppliedConfig() (config *topology.Config, signed []byte) {
+	if applied := c.applied.Load(); applied != nil {
+		return applied.config, applied.signed
+	}
+	return new(topology.Config), nil
+}
+
 // VerifySignedConfig returns the configuration in signed if a currently trusted
 // CA vouches for it. It does not compare serials.
 func (c *Credentials) VerifySignedConfig(signed []byte) (*topology.Config, error) {
@@ -104,6 +117,9 @@ func (c *Credentials) ApplySignedConfig(signed []byte) error {
 		return err
 	}
 	currentSerial := c.GetConfig().Serial
+	if applied, _ := c.GetAppliedConfig(); applied.Serial < next.config.Serial && next.config.Serial <= currentSerial {
+		c.applied.Store(next)
+	}
 	if next.config.Serial < currentSerial {
 		return errcode.New(errcode.Stale, "configuration serial %d is lower than the current serial %d", next.config.Serial, currentSerial)
 	}
@@ -115,6 +131,7 @@ func (c *Credentials) ApplySignedConfig(signed []byte) error {
 	}
 	// A revocation takes effect even if the disk is full.
 	c.trust.Store(next)
+	c.applied.Store(next)
 	if c.source == nil {
 		return nil
 	}

@@ -38,6 +38,9 @@ func LoadCredentials(files Files) (*Credentials, error) {
 	}
 	credentials := new(Credentials)
 	credentials.trust.Store(state)
+	if stored, err := readTrustState(files.StoredConfig); err == nil {
+		credentials.applied.Store(stored)
+	}
 	reloader, err := textfile.NewReloader(func(contents [][]byte) error {
 		return credentials.replaceKeyPair(contents[0], contents[1], credentials.keyPair.Load() == nil)
 	}, files.Certificate, files.Key)

@@ -38,15 +38,15 @@ var ExchangeEndpoint = transport.Endpoint[ExchangeRequest, Update]{Method: 0x308
 
 // NewQuery describes the tracker's state.
 func (t *Tracker) NewQuery() Query {
-	state := t.GetState()
-	return Query{KnownConfigSerial: state.Config.Serial, KnownLineage: state.Current}
+	applied, _ := t.credentials.GetAppliedConfig()
+	return Query{KnownConfigSerial: applied.Serial, KnownLineage: t.GetState().Current}
 }
 
 // AnswerQuery returns what the sender of query lacks.
 func (t *Tracker) AnswerQuery(query *Query) (update Update) {
 	state := t.GetState()
-	if state.Config.Serial > query.KnownConfigSerial {
-		update.SignedConfig = t.credentials.GetSignedConfig()
+	if applied, signed := t.credentials.GetAppliedConfig(); applied.Serial > query.KnownConfigSerial {
+		update.SignedConfig = signed
 	}
 	if known := query.KnownLineage; state.Current.GetIndex() > known.GetIndex() || state.Current.ConflictsWith(known) || state.HasConflict() {
 		update.Chains = state.ListChains()

@@ -101,7 +101,11 @@ func (c *controller) run(ctx context.Context) error {
 
 // getFormatVersion returns the newest format that every voter can read.
 func (c *controller) getFormatVersion() int {
-	return c.service.options.Credentials.GetConfig().GetCatalogFormat()
+	credentials := c.service.options.Credentials
+	if applied, signed := credentials.GetAppliedConfig(); signed != nil {
+		return applied.GetCatalogFormat()
+	}
+	return credentials.GetConfig().GetCatalogFormat()
 }
 
 func (c *controller) newInitialization() *state.Initialization {
@@ -176,16 +180,16 @@ func (c *controller) planServerUpdate(clusterMap *topology.Map, status *consensu
 	return update
 }
 
-// planConfigUpdate offers the leader's signed configuration if it is newer than the catalog's, as it
+// planConfigUpdate offers the applied configuration if it is newer than the catalog's, as it
 // is after a restore from an older backup.
 func (c *controller) planConfigUpdate(summary *state.Summary) *state.Command {
 	credentials := c.service.options.Credentials
-	serial := credentials.GetConfig().Serial
-	if serial <= max(summary.Config.Serial, c.offeredConfigSerial) {
+	applied, signed := credentials.GetAppliedConfig()
+	if applied.Serial <= max(summary.Config.Serial, c.offeredConfigSerial) {
 		return nil
 	}
-	c.offeredConfigSerial = serial
+	c.offeredConfigSerial = applied.Serial
 	mutation := catalog.Mutation{RequestID: catalog.NewRequestID(summary.Map),
-		ApplyConfig: &catalog.ApplyConfigRequest{Signed: credentials.GetSignedConfig()}}
+		ApplyConfig: &catalog.ApplyConfigRequest{Signed: signed}}
 	return &state.Command{Request: &state.Request{Mutation: mutation, Caller: credentials.GetSelf().GetSubject(), IsLeaderConfig: true}}
 }
