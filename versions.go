@@ -45,7 +45,7 @@ type VersionInfo struct {
 	// Alias marks the entry that an undelete has left in the version's former position. Its ID reads that version, and its
 	// deletion removes only this entry.
 	Alias bool
-	// RestoredAt holds the times of undeletes by an earlier release, which left no alias.
+	// RestoredAt holds the other times at which the version became current, if an earlier release undeleted it and left no alias.
 	RestoredAt []time.Time
 }
 
@@ -164,7 +164,24 @@ func (c *Client) ListAllVersions(ctx context.Context, bucket, prefix string) ite
 // Undelete makes a kept version of key current again, with its ID and a new modification time, and copies no data. The version
 // that it replaces is kept, so the write grant suffices, except in a write-once bucket.
 func (c *Client) Undelete(ctx context.Context, bucket, key string, version VersionID, conditions Conditions) (ObjectInfo, error) {
-	request := catalog.UndeleteRequest{Bucket: bucket, Key: key, Condition: conditions.toCatalog()}
+	return c.undeleteVersion(ctx, catalog.UndeleteRequest{Bucket: bucket, Key: key, Condition: conditions.toCatalog()}, version)
+}
+
+// UndeleteIfLatest is Undelete for the key of latest, a version or delete marker from a listing. It returns ErrPrecondition
+// unless that is still the key's latest entry.
+func (c *Client) UndeleteIfLatest(ctx context.Context, latest ObjectInfo, version VersionID) (ObjectInfo, error) {
+	request := catalog.UndeleteRequest{
+		Bucket: latest.Bucket, Key: latest.Key, Condition: catalog.Condition{IfNoneMatch: latest.DeleteMarker},
+		IfLatest: &catalog.EntryReference{ID: latest.Version, ModifiedAt: catalog.Timestamp(latest.ModifiedAt.UnixNano())},
+	}
+	if !latest.DeleteMarker {
+		request.Condition.IfMatch = toOptionalTag(latest.Version)
+	}
+	return c.undeleteVersion(ctx, request, version)
+}
+
+func (c *Client) undeleteVersion(ctx context.Context, request catalog.UndeleteRequest, version VersionID) (ObjectInfo, error) {
+	bucket, key := request.Bucket, request.Key
 	selector := toVersionSelector(version)
 	if selector == nil {
 		return ObjectInfo{}, errcode.New(errcode.Invalid, "an undelete of key %q needs a version ID", key)
@@ -176,4 +193,11 @@ func (c *Client) Undelete(ctx context.Context, bucket, key string, version Versi
 		return ObjectInfo{}, err
 	}
 	return newObjectInfo(bucket, key, *summary), nil
+}
+
+// HasDestroyedVersion reports whether what key held at asOf may have been destroyed, which a listing does not always show.
+// With isRecursive it also covers every key under key + "/", or the whole bucket if key is empty.
+func (c *Client) HasDestroyedVersion(ctx context.Context, bucket, key string, asOf time.Time, isRecursive bool) (bool, error) {
+	query := catalog.DestroyedVersionQuery{Bucket: bucket, Key: key, IsRecursive: isRecursive, Time: catalog.Timestamp(asOf.UnixNano())}
+	return callCatalog(ctx, c, c.engine.Catalog.HasDestroyedVersion, query)
 }

@@ -153,6 +153,14 @@ type UndeleteRequest struct {
 	Version Tag
 	// Condition applies to the current version.
 	Condition Condition
+	// IfLatest, if set, must be the latest entry of the key. A catalog before format 4 ignores it.
+	IfLatest *EntryReference `cbor:",omitempty"`
+}
+
+// EntryReference names a version or a delete marker as a listing has returned it.
+type EntryReference struct {
+	ID         Tag
+	ModifiedAt Timestamp
 }
 
 // DeleteMarkerError is the cause of errcode.ErrNotFound if a lookup finds a delete marker.

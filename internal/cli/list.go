@@ -34,11 +34,15 @@ func newObjectDocument(info coset.ObjectInfo) objectDocument {
 	return objectDocument{Bucket: info.Bucket, Key: info.Key, Size: info.Size, ModifiedAt: info.ModifiedAt, Version: info.Version.String(), PartCount: info.PartCount}
 }
 
-func (d objectDocument) String() string { return formatListLine(d.ModifiedAt, d.Size, d.Key) }
-func (d bucketDocument) String() string { return formatListLine(d.CreatedAt, d.Size, d.Name) }
+func (d objectDocument) String() string {
+	return formatListLine(d.ModifiedAt.Format(time.RFC3339), d.Size, d.Key)
+}
+func (d bucketDocument) String() string {
+	return formatListLine(d.CreatedAt.Format(time.RFC3339), d.Size, d.Name)
+}
 
-func formatListLine(timestamp time.Time, size int64, name string) string {
-	return fmt.Sprintf("%s %13d %s", timestamp.Format(time.RFC3339), size, quoteKey(name))
+func formatListLine(timestamp string, size int64, name string) string {
+	return fmt.Sprintf("%s %13d %s", timestamp, size, quoteKey(name))
 }
 
 func newListCommand(flags *sharedFlags) *cobra.Command {

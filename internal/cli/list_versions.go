@@ -27,7 +27,7 @@ func (d listedVersionDocument) String() string {
 	} else if d.IsAlias {
 		state = "alias"
 	}
-	return fmt.Sprintf("%s %-7s %s", d.Version, state, d.objectDocument)
+	return fmt.Sprintf("%s %-7s %s", d.Version, state, formatListLine(d.ModifiedAt.Format(versionTimeLayout), d.Size, d.Key))
 }
 
 // versionFlag is the value of --version. It is zero if the flag is not given.

@@ -7,6 +7,9 @@ import (
 
 const pastTimeUsage = "an age such as 24h or 30d, a date such as 2027-01-31, or 2027-01-31T14:00:00Z; without a zone, UTC"
 
+// versionTimeLayout is RFC 3339 with nanoseconds. A time that is rounded down would select the previous version in --as-of.
+const versionTimeLayout = "2006-01-02T15:04:05.000000000Z07:00"
+
 // pastTime is a flag value that is an age or a point in time.
 type pastTime time.Time
 

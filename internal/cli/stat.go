@@ -5,7 +5,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +35,7 @@ func newStatCommand(flags *sharedFlags) *cobra.Command {
 				return printJSON(command.OutOrStdout(), document)
 			}
 			text := fmt.Sprintf("bucket:   %s\nkey:      %s\nsize:     %d\nmodified: %s\nversion:  %s\nparts:    %d\n",
-				document.Bucket, quoteKey(document.Key), document.Size, document.ModifiedAt.Format(time.RFC3339), document.Version, document.PartCount)
+				document.Bucket, quoteKey(document.Key), document.Size, document.ModifiedAt.Format(versionTimeLayout), document.Version, document.PartCount)
 			for _, name := range slices.Sorted(maps.Keys(document.Metadata)) {
 				text += fmt.Sprintf("metadata: %s=%s\n", quoteKey(name), quoteKey(document.Metadata[name]))
 			}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,6 +27,11 @@ type undeletion struct {
 	isRecursive, isDryRun bool
 	// asOf is zero for the newest version of each deleted key.
 	asOf time.Time
+	// mayHaveExpired means that asOf is longer ago than the bucket's expiry.
+	mayHaveExpired bool
+
+	isFound, isIncomplete atomic.Bool
+	changedKeyCount       atomic.Int64
 
 	outputMutex         wait.Mutex
 	output, errorOutput io.Writer
@@ -58,15 +65,20 @@ func newUndeleteCommand(flags *sharedFlags) *cobra.Command {
 // selectVersion returns the entry of a history that was the latest at asOf, or the newest version if asOf is zero. It returns nil
 // if there is none. isDestroyed means that the key is known to have had another entry then.
 func selectVersion(history []coset.VersionInfo, asOf time.Time) (selected *coset.VersionInfo, isDestroyed bool) {
+	if asOf.IsZero() {
+		return selectNewestVersion(history)
+	}
 	var selectedAt time.Time
 	for _, version := range history {
-		if asOf.IsZero() && !version.DeleteMarker {
-			return &version, false
-		}
-		for _, since := range append(version.RestoredAt, version.ModifiedAt) {
+		startTimes := append(slices.Clone(version.RestoredAt), version.ModifiedAt)
+		for _, since := range startTimes {
 			if !since.After(asOf) && since.After(selectedAt) {
 				selected, selectedAt = &version, since
 			}
+		}
+		// The older entries were replaced before asOf, even if an earlier release has given one of them a later time.
+		if !slices.ContainsFunc(startTimes, asOf.Before) {
+			break
 		}
 	}
 	if selected != nil && !selected.ReplacedAt.IsZero() && !selected.ReplacedAt.After(asOf) {
@@ -75,36 +87,83 @@ func selectVersion(history []coset.VersionInfo, asOf time.Time) (selected *coset
 	return selected, false
 }
 
+// selectNewestVersion is selectVersion for what a key holds, or held when it was deleted.
+func selectNewestVersion(history []coset.VersionInfo) (selected *coset.VersionInfo, isDestroyed bool) {
+	index := slices.IndexFunc(history, func(version coset.VersionInfo) bool { return !version.DeleteMarker })
+	if index < 0 {
+		return nil, false
+	}
+	if replacedAt := history[index].ReplacedAt; !replacedAt.IsZero() && (index == 0 || replacedAt.Before(history[index-1].ModifiedAt)) {
+		return nil, true
+	}
+	return &history[index], false
+}
+
 func (u *undeletion) restoreKeys(ctx context.Context, path remotePath) error {
 	bucket, err := u.client.StatBucket(ctx, path.bucket)
 	if err != nil {
 		return err
 	}
-	mayHaveExpired := !u.asOf.IsZero() && bucket.VersionExpiry > 0 && time.Since(u.asOf) > bucket.VersionExpiry
-	restores, ctx := errgroup.WithContext(ctx)
+	u.mayHaveExpired = !u.asOf.IsZero() && bucket.VersionExpiry > 0 && time.Since(u.asOf) > bucket.VersionExpiry
+	restores, restoreContext := errgroup.WithContext(ctx)
 	restores.SetLimit(undeleteConcurrency)
-	isFound, isIncomplete := false, mayHaveExpired && u.isRecursive
-	for history, err := range listHistories(ctx, u.client, path, u.isRecursive) {
+	for history, err := range listHistories(restoreContext, u.client, path, u.isRecursive) {
 		if err != nil {
 			return cmp.Or(restores.Wait(), err)
 		}
-		switch version, isDestroyed := selectVersion(history, u.asOf); {
-		case isDestroyed || version == nil && mayHaveExpired:
-			isIncomplete = true
-			fmt.Fprintf(u.errorOutput, "coset: no version of that time is kept: %s\n", remotePath{path.bucket, history[0].Key})
-		case version != nil && !version.DeleteMarker:
-			isFound = true
-			restores.Go(func() error { return u.restoreKey(ctx, version, history[0]) })
+		restores.Go(func() error { return u.restoreFromHistory(restoreContext, history) })
+	}
+	if err := restores.Wait(); err != nil {
+		return err
+	}
+	if count := u.changedKeyCount.Load(); count > 0 {
+		return errcode.New(errcode.Precondition, "%d keys of %s changed during the command, and were left as they are; a repetition may replace those changes", count, path)
+	}
+	isIncomplete := u.isIncomplete.Load() || u.mayHaveExpired && u.isRecursive
+	if !isIncomplete && u.isRecursive && !u.asOf.IsZero() {
+		if isIncomplete, err = u.client.HasDestroyedVersion(ctx, path.bucket, path.key, u.asOf, true); err != nil {
+			return err
 		}
 	}
-	switch err := restores.Wait(); {
-	case err != nil || isFound && !isIncomplete:
-		return err
-	case isFound:
-		return errcode.New(errcode.NotFound, "%s may be incomplete: versions of %s may have expired or been destroyed, and only the kept ones count",
-			path, u.asOf.UTC().Format(time.RFC3339))
+	switch {
+	case !u.isFound.Load():
+		return errcode.New(errcode.NotFound, "%s has no version to restore; only a versioned bucket keeps them, until they expire", path)
+	case isIncomplete:
+		return errcode.New(errcode.NotFound, "%s may be incomplete: versions of that time may have expired or been destroyed, and only the kept ones count", path)
 	}
-	return errcode.New(errcode.NotFound, "%s has no version to restore; only a versioned bucket keeps them, until they expire", path)
+	return nil
+}
+
+// restoreFromHistory returns only the errors that also concern the other keys.
+func (u *undeletion) restoreFromHistory(ctx context.Context, history []coset.VersionInfo) (err error) {
+	latest, path := history[0], remotePath{history[0].Bucket, history[0].Key}
+	version, isDestroyed := selectVersion(history, u.asOf)
+	asOf := u.asOf
+	if asOf.IsZero() && version == nil {
+		asOf = history[len(history)-1].ModifiedAt.Add(-time.Nanosecond) // The time before the first delete.
+	}
+	// One query at the end covers the keys of a tree that need no change.
+	if !isDestroyed && !asOf.IsZero() && (!u.isRecursive || version == nil || !version.Latest) {
+		if isDestroyed, err = u.client.HasDestroyedVersion(ctx, path.bucket, path.key, asOf, false); err != nil {
+			return err
+		}
+	}
+	if !isDestroyed && version != nil && !version.DeleteMarker {
+		u.isFound.Store(true)
+		err = u.restoreKey(ctx, version, latest)
+	}
+	switch {
+	case isDestroyed && u.asOf.IsZero():
+		u.isIncomplete.Store(true)
+		return u.printLine(u.errorOutput, "coset: the version that was deleted is not kept; --as-of selects an older one: %s", path)
+	case isDestroyed || version == nil && u.mayHaveExpired || errors.Is(err, coset.ErrNotFound):
+		u.isIncomplete.Store(true)
+		return u.printLine(u.errorOutput, "coset: no version of that time is kept: %s", path)
+	case errors.Is(err, coset.ErrPrecondition):
+		u.changedKeyCount.Add(1)
+		return u.printLine(u.errorOutput, "coset: not restored, because it changed after the listing: %s", path)
+	}
+	return err
 }
 
 // restoreKey fails if the key has changed since the listing.
@@ -117,19 +176,17 @@ func (u *undeletion) restoreKey(ctx context.Context, version *coset.VersionInfo,
 	if isCurrent {
 		verb = "already current:"
 	} else if !u.isDryRun {
-		conditions := coset.Conditions{IfNoneMatch: latest.DeleteMarker}
-		if !conditions.IfNoneMatch {
-			conditions.IfMatch = latest.Version
-		}
-		if _, err := u.client.Undelete(ctx, path.bucket, path.key, version.Version, conditions); errors.Is(err, coset.ErrPrecondition) {
-			return fmt.Errorf("%s was written meanwhile; repeat the command: %w", path, err)
-		} else if err != nil {
+		if _, err := u.client.UndeleteIfLatest(ctx, latest.ObjectInfo, version.Version); err != nil {
 			return fmt.Errorf("restore %s: %w", path, err)
 		}
 		verb = "restored"
 	}
+	return u.printLine(u.output, "%s version %s of %s: %s", verb, version.Version, version.ModifiedAt.Format(versionTimeLayout), path)
+}
+
+func (u *undeletion) printLine(output io.Writer, format string, arguments ...any) error {
 	u.outputMutex.Lock()
 	defer u.outputMutex.Unlock()
-	_, err := fmt.Fprintf(u.output, "%s version %s of %s: %s\n", verb, version.Version, version.ModifiedAt.Format(time.RFC3339), path)
+	_, err := fmt.Fprintf(output, format+"\n", arguments...)
 	return err
 }

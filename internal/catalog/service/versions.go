@@ -16,6 +16,14 @@ func (s *Service) registerVersionQueries() {
 		func(view *state.View, _ *identity.Peer, request *catalog.ListVersionsRequest) (*catalog.ListVersionsResponse, error) {
 			return view.ListVersions(request)
 		})
+	registerQuery(s, catalog.DestroyedVersionEndpoint,
+		func(peer *identity.Peer, query *catalog.DestroyedVersionQuery) error {
+			return cmp.Or(query.Validate(), requireReader(peer, query.Bucket))
+		},
+		func(view *state.View, _ *identity.Peer, query *catalog.DestroyedVersionQuery) (*bool, error) {
+			isDestroyed, err := view.HasDestroyedVersion(query)
+			return &isDestroyed, err
+		})
 	registerQuery(s, catalog.PurgedEndpoint,
 		func(peer *identity.Peer, request *catalog.ListPurgedRequest) error {
 			purge := &request.Purge

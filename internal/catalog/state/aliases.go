@@ -14,14 +14,16 @@ type aliasRecord struct {
 	// Summary has the alias's own ID, and the time at which the version became current then.
 	Summary catalog.VersionSummary `cbor:"1,keyasint"`
 	Target  catalog.Tag            `cbor:"2,keyasint"`
+	// EarlierTimes holds the times at which the version became current before that, if it had undeletes before format 3.
+	EarlierTimes []catalog.Timestamp `cbor:"3,keyasint,omitempty"`
 }
 
 // hasFullHistory reports whether the format has aliases, the times of replacements, purge markers and rewrites of kept versions.
 func (t *transaction) hasFullHistory() bool { return t.cluster.FormatVersion >= 3 }
 
 // storeAlias makes entry an alias of object. Its ID shares the prefix that clients compare with the version's head segment.
-func (t *transaction) storeAlias(bucket *bucketRecord, entry *historyRecord, object *objectRecord, modifiedAt catalog.Timestamp) {
-	alias := &aliasRecord{Summary: object.getSummary(), Target: catalog.GetTag(object.Head)}
+func (t *transaction) storeAlias(bucket *bucketRecord, entry *historyRecord, object *objectRecord, modifiedAt catalog.Timestamp, earlierTimes []catalog.Timestamp) {
+	alias := &aliasRecord{Summary: object.getSummary(), Target: catalog.GetTag(object.Head), EarlierTimes: earlierTimes}
 	suffix := alias.Summary.ID[catalog.VersionIDPrefixLength:]
 	alias.Summary.ModifiedAt = modifiedAt
 	for isTaken := true; isTaken; {
@@ -38,14 +40,21 @@ func (t *transaction) recordUndelete(bucket *bucketRecord, entry *historyRecord,
 		object.RestoredAt = append(object.RestoredAt[max(0, len(object.RestoredAt)+1-catalog.MaxRestoreTimeCount):], t.counters.Time)
 		return
 	}
-	if count := len(object.RestoredAt); count > 0 {
-		object.ModifiedAt = object.RestoredAt[count-1]
+	var earlierTimes []catalog.Timestamp
+	if count := len(object.RestoredAt); count > 0 && t.hasFormat4() {
+		earlierTimes = append([]catalog.Timestamp{object.ModifiedAt}, object.RestoredAt[:count-1]...)
 	}
-	t.storeAlias(bucket, entry, object, object.ModifiedAt)
-	object.ModifiedAt, object.RestoredAt, object.Aliases = t.counters.Time, nil, append(object.Aliases, entry.Sequence)
+	t.storeAlias(bucket, entry, object, entry.getStartTime(), earlierTimes)
+	object.ModifiedAt, object.RestoredAt, object.Aliases = t.getChangeTime(bucket, entry.Key), nil, append(object.Aliases, entry.Sequence)
 	if len(object.Aliases) > catalog.MaxRestoreTimeCount {
-		t.removeAliases(bucket, entry.Key, object.Aliases[:1])
+		t.destroyAliases(bucket, entry.Key, object.Aliases[:1])
 		object.Aliases = object.Aliases[1:]
+	}
+}
+
+func (t *transaction) destroyAliases(bucket *bucketRecord, key string, sequences []uint64) {
+	for _, entry := range t.removeAliases(bucket, key, sequences) {
+		t.recordDestroyedEntry(bucket, entry, catalog.AuditDeleteVersion)
 	}
 }
 

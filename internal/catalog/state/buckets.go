@@ -82,6 +82,9 @@ func (t *transaction) deleteBucket(name string) error {
 	if prefix = makeBucketPrefix(tablePurgeMarker, name); bucket.PurgedKeyCount > 0 {
 		t.deleteRange(prefix, makePrefixEnd(prefix))
 	}
+	if prefix = makeBucketPrefix(tableDestroyedPeriods, name); t.hasFormat4() {
+		t.deleteRange(prefix, makePrefixEnd(prefix))
+	}
 	t.deleteRecord(makeNameKey(tableBucket, name))
 	t.deleteRecord(makeNameKey(tableCORS, name))
 	t.counters.Totals.BucketCount--

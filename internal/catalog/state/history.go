@@ -1,9 +1,11 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"iter"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -80,11 +82,26 @@ func (v *View) findNewestHistoryEntry(bucket, key string) *historyRecord {
 	return nil
 }
 
+// scanEntriesAbove yields the current version of key, as an entry without a Sequence, and then its history down to,
+// but not including, sequence.
+func (v *View) scanEntriesAbove(bucket, key string, sequence uint64) iter.Seq[*historyRecord] {
+	return func(yield func(*historyRecord) bool) {
+		if current := v.findObject(bucket, key); current != nil && !yield(&historyRecord{Key: key, Object: current}) {
+			return
+		}
+		for _, entry := range scanRecords[historyRecord](v, makeNamePrefix(tableHistory, bucket, key), makeHistoryKey(bucket, key, sequence)) {
+			if !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
 // addHistoryEntry makes entry the newest of its key. The caller stores bucket.
 func (t *transaction) addHistoryEntry(bucket *bucketRecord, entry *historyRecord) {
 	entry.Sequence, entry.KeptAt = t.allocateSequence(), t.counters.Clock
 	if entry.Object != nil && t.hasFullHistory() {
-		entry.ReplacedAt = t.counters.Time
+		entry.ReplacedAt = t.getChangeTime(bucket, entry.Key)
 	}
 	t.storeHistoryEntry(bucket, entry)
 }
@@ -117,6 +134,7 @@ func (t *transaction) countHistoryEntry(bucket *bucketRecord, entry *historyReco
 }
 
 func (t *transaction) destroyHistoryEntry(bucket *bucketRecord, entry *historyRecord, action catalog.AuditAction) {
+	t.recordDestroyedEntry(bucket, entry, action)
 	t.removeHistoryEntry(bucket, entry)
 	if entry.Object != nil {
 		t.retireSegments(bucket.Name, entry.Key, entry.Object.Head, entry.Object.PartList)
@@ -158,15 +176,17 @@ func (t *transaction) addDeleteMarker(bucket *bucketRecord, key string) *catalog
 	// The request's nonce is random, and the sequence tells its markers apart.
 	id := sha256.Sum256(binary.BigEndian.AppendUint64(t.request.Mutation.RequestID.Nonce[:], t.counters.Sequence))
 	marker := &catalog.VersionSummary{
-		ID: catalog.GetTag(id), ModifiedAt: t.counters.Time, IsDeleteMarker: true, IsVersioned: bucket.Versioning == catalog.VersioningEnabled,
+		ID: catalog.GetTag(id), ModifiedAt: t.getChangeTime(bucket, key), IsDeleteMarker: true, IsVersioned: bucket.Versioning == catalog.VersioningEnabled,
 	}
 	t.addHistoryEntry(bucket, &historyRecord{Key: key, Marker: marker})
 	return marker
 }
 
 // promoteNewestVersion makes the newest entry of a key without a current version current, unless it is a delete marker.
-func (t *transaction) promoteNewestVersion(bucket *bucketRecord, key string) {
+// It keeps its time, as in S3. destroyed is the entry whose destruction precedes the promotion.
+func (t *transaction) promoteNewestVersion(bucket *bucketRecord, key string, destroyed *historyRecord) {
 	if entry := t.findNewestHistoryEntry(bucket.Name, key); entry != nil && entry.Object != nil && t.findObject(bucket.Name, key) == nil {
+		t.recordDestroyedPeriod(bucket, key, period{Start: cmp.Or(entry.ReplacedAt, destroyed.getStartTime()), End: t.getChangeTime(bucket, key)})
 		t.removeHistoryEntry(bucket, entry)
 		t.storeCurrentObject(bucket, key, entry.Object)
 	}

@@ -22,6 +22,7 @@ const (
 	tableRetired          = 'x' // bucket, 0, shifted key, 0, segment ID -> retiredRecord
 	tablePurged           = 'y' // like tableRetired -> purgedRecord
 	tablePurgeMarker      = 'z' // bucket, 0, SHA-256 of a key -> catalog.Timestamp
+	tableDestroyedPeriods = 'h' // bucket, 0, SHA-256 of a key or the start of that of a directory -> []period
 	tableIndex            = 'i' // placement, sequence -> indexRecord
 	tableUsage            = 'l' // lab -> catalog.Usage
 	tableObject           = 'o' // bucket, 0, key -> objectRecord

@@ -123,10 +123,11 @@ func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, 
 	case isKept(bucket, previous):
 		t.keepObject(bucket, key, previous)
 	default:
+		t.recordDestroyedEntry(bucket, &historyRecord{Key: key, Object: previous}, action)
 		t.retireObject(bucket, key, previous)
 	}
 	if !isRewrite(condition) {
-		object.ModifiedAt, object.IsVersioned = t.counters.Time, bucket.Versioning == catalog.VersioningEnabled
+		object.ModifiedAt, object.IsVersioned = t.getChangeTime(bucket, key), bucket.Versioning == catalog.VersioningEnabled
 		t.releaseNullVersion(bucket, key)
 		t.storeCurrentObject(bucket, key, object)
 	}
@@ -147,6 +148,7 @@ func (t *transaction) retireObject(bucket *bucketRecord, key string, object *obj
 
 // destroyObject removes the current version of key without keeping it. The caller stores bucket.
 func (t *transaction) destroyObject(bucket *bucketRecord, key string, object *objectRecord, action catalog.AuditAction) {
+	t.recordDestroyedEntry(bucket, &historyRecord{Key: key, Object: object}, action)
 	t.retireObject(bucket, key, object)
 	t.deleteRecord(makeObjectKey(bucket.Name, key))
 	t.appendVersionAudit(action, bucket.Name, key, catalog.GetTag(object.Head))

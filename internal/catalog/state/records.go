@@ -65,6 +65,8 @@ type bucketRecord struct {
 	// RecentPurgesStartedAt is the wall clock at the first purge that followed such an end.
 	LastPurgeRetainedUntil time.Duration     `cbor:"23,keyasint,omitempty"`
 	RecentPurgesStartedAt  catalog.Timestamp `cbor:"24,keyasint,omitempty"`
+	// DestroyedUntil is the latest time at which a version was current that has expired, or was destroyed without versioning.
+	DestroyedUntil catalog.Timestamp `cbor:"28,keyasint,omitempty"`
 }
 
 // charge is the file bytes that one lab has in a version or an upload.

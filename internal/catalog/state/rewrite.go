@@ -84,7 +84,7 @@ func (t *transaction) storeRewrittenObject(bucket *bucketRecord, key string, pre
 		t.storeHistoryEntry(bucket, entry)
 	}
 	for _, entry := range t.removeAliases(bucket, key, object.Aliases) {
-		t.storeAlias(bucket, entry, object, entry.Alias.Summary.ModifiedAt)
+		t.storeAlias(bucket, entry, object, entry.Alias.Summary.ModifiedAt, entry.Alias.EarlierTimes)
 	}
 }
 

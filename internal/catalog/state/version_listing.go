@@ -107,6 +107,8 @@ func (l *versionListing) fillPage() {
 		}
 		if version.ReplacedAt, version.IsAlias = entry.ReplacedAt, entry.Alias != nil; entry.Object != nil {
 			version.RestoredAt = entry.Object.RestoredAt
+		} else if entry.Alias != nil {
+			version.RestoredAt = entry.Alias.EarlierTimes
 		}
 		response.Versions, l.previousKey = append(response.Versions, version), entry.Key
 		response.NextStartAfter, response.NextAfterVersion = entry.Key, &version.ID

@@ -108,9 +108,9 @@ func (t *transaction) deleteVersion(bucket *bucketRecord, target catalog.DeleteT
 		t.destroyHistoryEntry(bucket, entry, catalog.AuditDeleteVersion)
 	}
 	if entry.Object != nil {
-		t.removeAliases(bucket, target.Key, entry.Object.Aliases)
+		t.destroyAliases(bucket, target.Key, entry.Object.Aliases)
 	}
-	t.promoteNewestVersion(bucket, target.Key)
+	t.promoteNewestVersion(bucket, target.Key, entry)
 	return catalog.DeleteSucceeded, &summary
 }
 
@@ -134,8 +134,14 @@ func (t *transaction) undeleteVersion(request *catalog.UndeleteRequest) error {
 			return err
 		}
 	}
+	if request.IfLatest != nil && t.hasFormat4() && !t.isLatestEntry(bucket.Name, request.Key, request.IfLatest) {
+		return errcode.New(errcode.Precondition, "the latest entry of key %q is no longer %x", request.Key, request.IfLatest.ID)
+	}
 	current, entry := t.resolveVersion(bucket.Name, request.Key, request.Version)
 	if current != nil {
+		if err := checkUndeleteCondition(bucket, request, current); err != nil && t.hasFormat4() {
+			return err
+		}
 		t.result.Version = new(current.getSummary())
 		return nil
 	}
@@ -143,7 +149,7 @@ func (t *transaction) undeleteVersion(request *catalog.UndeleteRequest) error {
 		return catalog.NewVersionLookupError(errcode.NotFound, bucket.Name, request.Key, &request.Version)
 	}
 	previous := t.findObject(bucket.Name, request.Key)
-	if err := checkCondition(bucket, request.Key, previous, request.Condition); err != nil && errcode.GetCode(err) != errcode.WriteOnce {
+	if err := checkUndeleteCondition(bucket, request, previous); err != nil {
 		return err
 	}
 	t.removeHistoryEntry(bucket, entry)
@@ -159,4 +165,20 @@ func (t *transaction) undeleteVersion(request *catalog.UndeleteRequest) error {
 	t.result.Version = new(object.getSummary())
 	t.appendVersionAudit(catalog.AuditUndelete, bucket.Name, request.Key, t.result.Version.ID)
 	return nil
+}
+
+func checkUndeleteCondition(bucket *bucketRecord, request *catalog.UndeleteRequest, current *objectRecord) error {
+	if err := checkCondition(bucket, request.Key, current, request.Condition); errcode.GetCode(err) != errcode.WriteOnce {
+		return err
+	}
+	return nil
+}
+
+// isLatestEntry also compares the time, because an undelete makes an earlier ID the latest again.
+func (v *View) isLatestEntry(bucket, key string, expected *catalog.EntryReference) bool {
+	for latest := range v.scanEntriesAbove(bucket, key, 0) {
+		summary := latest.getSummary()
+		return summary.ID == expected.ID && summary.ModifiedAt == expected.ModifiedAt
+	}
+	return false
 }

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
+)
+
+// callbackWriter calls a function before it discards each write.
+type callbackWriter func()
+
+func (w callbackWriter) Write(data []byte) (int, error) {
+	w()
+	return len(data), nil
+}
+
+// assertUndeleteExitCode runs undelete, calls onOutput at its first line of output, and returns its standard error.
+func assertUndeleteExitCode(t *testing.T, expected int, onOutput func(), arguments ...string) string {
+	t.Helper()
+	var stderr bytes.Buffer
+	ctx := WithDialContext(t.Context(), clusterDialContext)
+	actual := RunCommand(ctx, append([]string{"undelete"}, arguments...), nil, callbackWriter(sync.OnceFunc(onOutput)), &stderr)
+	assert.Equal(t, expected, actual, "undelete %q: %s", arguments, &stderr)
+	return stderr.String()
+}
+
+func TestUndeleteRestoresTheRightVersionOrRefuses(t *testing.T) {
+	runOnVirtualCluster(t, func(t *testing.T, _ *clustertest.Cluster) {
+		assertExitCode := func(expected int, arguments ...string) { assertUndeleteExitCode(t, expected, func() {}, arguments...) }
+		putVersions := func(directory string, contents ...string) (times []string) {
+			putText(t, "intact", directory+"/intact")
+			for _, text := range contents {
+				putText(t, text, directory+"/key")
+				times = append(times, markTime())
+			}
+			return times
+		}
+		destroyEntry := func(path string, index int) {
+			runSuccessfully(t, "rm", path, "--version", listVersions(t, path)[index].Version)
+		}
+
+		assertExitCode(exitNotFound, "-r", "--as-of", putVersions("genomes/unversioned", "first", "second")[0], "genomes/unversioned")
+		runSuccessfully(t, "bucket", "versioning", "genomes", "on")
+		unrelatedTime := putVersions("genomes/unrelated", "first")[0]
+
+		times := putVersions("genomes/promoted", "first", "second")
+		destroyEntry("genomes/promoted/key", 0)
+		putText(t, "third", "genomes/promoted/key")
+		assertExitCode(exitNotFound, "--as-of", times[1], "genomes/promoted/key")
+		assertExitCode(0, "--as-of", times[0], "genomes/promoted/key")
+
+		times = putVersions("genomes/only", "first")
+		destroyEntry("genomes/only/key", 0)
+		putText(t, "created later", "genomes/unrelated/later")
+		assertExitCode(exitNotFound, "-r", "--as-of", times[0], "genomes/only")
+		assertExitCode(0, "-r", "--as-of", times[0], "genomes/unrelated")
+		assertExitCode(0, "-r", "--dry-run", "--as-of", unrelatedTime, "genomes")
+
+		putVersions("genomes/deleted", "draft", "final")
+		runSuccessfully(t, "rm", "genomes/deleted/key")
+		for range 2 {
+			destroyEntry("genomes/deleted/key", 1)
+			assertExitCode(exitNotFound, "-r", "--dry-run", "genomes/deleted")
+		}
+
+		putVersions("genomes/listed", "draft", "right", "mistake")
+		listedLine := strings.Split(runSuccessfully(t, "ls", "--versions", "genomes/listed/key"), "\n")[1]
+		assertExitCode(0, "--as-of", strings.Fields(listedLine)[2], "genomes/listed/key")
+		assert.Equal(t, "right", runSuccessfully(t, "get", "genomes/listed/key", "-"))
+
+		checkUndeleteOfChangingTree(t)
+
+		times = putVersions("genomes/expired", "first", "second")
+		runSuccessfully(t, "bucket", "versioning", "genomes", "--expire-after", "1s")
+		time.Sleep(4 * time.Second)
+		runSuccessfully(t, "bucket", "versioning", "genomes", "--expire-after", "90d")
+		assertExitCode(exitNotFound, "-r", "--as-of", times[0], "genomes/expired")
+	})
+}
+
+// checkUndeleteOfChangingTree writes and deletes a key after the listing, while the blocked output holds the command up.
+func checkUndeleteOfChangingTree(t *testing.T) {
+	const keyCount = 3 * undeleteConcurrency
+	directory := t.TempDir()
+	for index := range keyCount {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%03d", index)), nil, 0o600))
+	}
+	runSuccessfully(t, "put", "-r", directory, "genomes/changing")
+	runSuccessfully(t, "rm", "-r", "genomes/changing")
+	changedPath := fmt.Sprintf("genomes/changing/%03d", undeleteConcurrency)
+	stderr := assertUndeleteExitCode(t, 1, func() {
+		putText(t, "final", changedPath)
+		runSuccessfully(t, "rm", changedPath)
+	}, "-r", "genomes/changing")
+	assert.Contains(t, stderr, changedPath)
+	assert.Equal(t, keyCount-1, strings.Count(runSuccessfully(t, "ls", "genomes/changing/"), "\n"))
+}
+
+func TestSelectVersionFollowsTheListingOrder(t *testing.T) {
+	var history []coset.VersionInfo
+	for _, seconds := range []int64{30, 10, 11} {
+		history = append(history, coset.VersionInfo{ObjectInfo: coset.ObjectInfo{ModifiedAt: time.Unix(seconds, 0)}})
+	}
+	selected, _ := selectVersion(history, time.Unix(20, 0))
+	require.Equal(t, &history[1], selected)
+}
