@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 )
 
@@ -53,7 +54,7 @@ func CreateAuthority(predecessor *Authority) (certificatePEM, keyPEM []byte, err
 		if err != nil {
 			return nil, nil, err
 		}
-		chain = append(append(chain, crossSigned), predecessor.listCrossCertificates()...)
+		chain = extendChain(append(chain, crossSigned), predecessor.chain[1:])
 	}
 	return encodeBlocks(certificateBlockType, chain...), keyPEM, nil
 }
@@ -96,7 +97,8 @@ func (a *Authority) IssueCertificate(peer Peer, publicKey ed25519.PublicKey) ([]
 	if err != nil {
 		return nil, err
 	}
-	return encodeBlocks(certificateBlockType, append([][]byte{leaf}, a.listCrossCertificates()...)...), nil
+	newest, _ := a.splitCrossCertificates()
+	return encodeBlocks(certificateBlockType, append([][]byte{leaf}, newest...)...), nil
 }
 
 // GetAuthorityName returns the name of the CA with the given DER certificate, which is
@@ -109,10 +111,21 @@ func GetAuthorityName(certificate []byte) string {
 	return parsed.Subject.CommonName
 }
 
-func (a *Authority) listCrossCertificates() [][]byte {
-	var encoded [][]byte
-	for _, certificate := range a.chain[1:min(len(a.chain), maxChainLength)] {
-		encoded = append(encoded, certificate.Raw)
+// splitCrossCertificates returns the cross-certificates within maxChainLength, and the others.
+func (a *Authority) splitCrossCertificates() (newest, earlier [][]byte) {
+	length := min(len(a.chain), maxChainLength)
+	return extendChain(nil, a.chain[1:length]), extendChain(nil, a.chain[length:])
+}
+
+// CompleteChain adds the cross-certificates that an earlier release has dropped, as far as readCertificates returns the
+// certificate files of retired CAs by their names.
+func (a *Authority) CompleteChain(readCertificates func(name string) ([]byte, error)) {
+	for {
+		certificatePEM, _ := readCertificates(a.chain[len(a.chain)-1].Issuer.CommonName) // An unreadable file holds no certificate.
+		earlier, err := ParseCertificates(certificatePEM)
+		if err != nil || len(earlier) < 2 || slices.ContainsFunc(a.chain, earlier[1].Equal) {
+			return
+		}
+		a.chain = append(a.chain, earlier[1:]...)
 	}
-	return encoded
 }

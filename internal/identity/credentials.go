@@ -74,6 +74,7 @@ func (c *Credentials) replaceKeyPair(certificatePEM, keyPEM []byte, mayBeOutdate
 		return errcode.New(errcode.Config, "the new certificate is for %s in zone %d, but this process is %s in zone %d",
 			self.GetSubject(), self.Zone, previous.self.GetSubject(), previous.self.Zone)
 	}
+	certificate.Certificate = certificate.Certificate[:min(len(chain), maxChainLength)]
 	c.keyPair.Store(&keyPair{certificate: certificate, self: self, keyPEM: keyPEM})
 	return nil
 }

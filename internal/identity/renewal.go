@@ -54,7 +54,9 @@ func (c *Credentials) InstallRenewal(certificatePEM []byte) (isInstalled bool, s
 	if stored, _ := os.ReadFile(path); bytes.Contains(stored, []byte(privateKeyBlockType)) {
 		return true, fmt.Errorf("store the renewed certificate: %s also holds the private key; move that to key_file", path)
 	}
-	return true, atomicfile.Write(path, certificatePEM, 0o644)
+	// The next process may start with the present configuration, and must reach its CA from the stored file.
+	chain := extendChain(c.keyPair.Load().certificate.Certificate, c.trust.Load().getSuccessors())
+	return true, atomicfile.Write(path, encodeBlocks(certificateBlockType, chain...), 0o644)
 }
 
 // IsCertificateStored reports whether the next process with these files would start with the current certificate.
@@ -76,9 +78,10 @@ func (c *Credentials) NewRenewalTLSConfig(expected topology.ServerID) *tls.Confi
 	return config
 }
 
-// isFromThisCluster reports whether a present or earlier CA of the cluster is named as the issuer of peer's certificate.
+// isFromThisCluster reports whether a present or earlier CA of the cluster may be the issuer of peer's certificate.
 func (s *trustState) isFromThisCluster(peer *Peer) bool {
-	return slices.ContainsFunc(slices.Concat(s.authorities, s.crossCertificates), func(authority *x509.Certificate) bool {
+	mayLackEarliest := len(s.crossCertificates) >= maxChainLength-1 // Earlier releases kept no more than these.
+	return mayLackEarliest || slices.ContainsFunc(slices.Concat(s.authorities, s.crossCertificates), func(authority *x509.Certificate) bool {
 		return authority.Issuer.CommonName == peer.Issuer
 	})
 }

@@ -27,8 +27,9 @@ type signedConfig struct {
 	Payload []byte
 	// Signature covers configSignatureLabel followed by Payload.
 	Signature []byte
-	// CrossCertificates link the signer to earlier CAs.
-	CrossCertificates [][]byte
+	// CrossCertificates link the signer to earlier CAs. EarlierCrossCertificates continues them beyond maxChainLength.
+	CrossCertificates        [][]byte
+	EarlierCrossCertificates [][]byte `cbor:",omitempty"`
 }
 
 // SignConfig validates and signs config, whose first authority must be a.
@@ -40,12 +41,19 @@ func (a *Authority) SignConfig(config *topology.Config) ([]byte, error) {
 		return nil, errors.New("the signing CA is not the first authority of the configuration")
 	}
 	payload := codec.Marshal(config)
-	return codec.Marshal(signedConfig{
-		Version:           signedConfigVersion,
-		Payload:           payload,
-		Signature:         ed25519.Sign(a.key, append([]byte(configSignatureLabel), payload...)),
-		CrossCertificates: a.listCrossCertificates(),
-	}), nil
+	newest, earlier := a.splitCrossCertificates()
+	signed := codec.Marshal(signedConfig{
+		Version:                  signedConfigVersion,
+		Payload:                  payload,
+		Signature:                ed25519.Sign(a.key, append([]byte(configSignatureLabel), payload...)),
+		CrossCertificates:        newest,
+		EarlierCrossCertificates: earlier,
+	})
+	// Revocations only grow. Neither the cluster nor the CA could read a configuration beyond the limits.
+	if _, err := parseTrustState(signed); err != nil {
+		return nil, err
+	}
+	return signed, nil
 }
 
 // ParseSignedConfig checks that signed is intact and signed by the CA that it
@@ -96,7 +104,7 @@ func decodeTrustState(signed []byte) (*trustState, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	crossCertificates, err := parseCertificateList(envelope.CrossCertificates)
+	crossCertificates, err := parseCertificateList(slices.Concat(envelope.CrossCertificates, envelope.EarlierCrossCertificates))
 	if err != nil {
 		return nil, err
 	}

@@ -15,10 +15,11 @@ func (c *Credentials) NewServerTLSConfig() *tls.Config {
 		// VerifyConnection checks the chain, because the trusted CAs change at run time.
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return &c.getKeyPair().certificate, nil
-		},
+		GetCertificate:         c.getServerCertificate,
 		VerifyConnection: func(connection tls.ConnectionState) error {
+			if length := len(connection.PeerCertificates); length > maxChainLength {
+				return errcode.New(errcode.Permission, "the certificate chain has %d entries, and the limit is %d", length, maxChainLength)
+			}
 			_, err := c.GetPeer(connection)
 			return err
 		},
@@ -30,6 +31,8 @@ func (c *Credentials) NewServerTLSConfig() *tls.Config {
 func (c *Credentials) NewClientTLSConfig(expected topology.ServerID) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
+		// The server sends the cross-certificates back to this CA.
+		ServerName: c.trust.Load().authorities[0].Subject.CommonName,
 		// VerifyConnection replaces the host name check with the server ID check.
 		InsecureSkipVerify:     true,
 		SessionTicketsDisabled: true,

@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -15,19 +15,21 @@ import (
 )
 
 const (
-	// maxChainLength limits a certificate and its cross-certificates. A peer that
-	// has missed more CA rotations than that needs a new configuration file.
+	// maxChainLength limits a certificate and its cross-certificates, as earlier releases require. Only a server exceeds it, for a
+	// client that has missed more CA rotations.
 	maxChainLength = 4
 	// peerCacheSize limits the verified certificates that a process remembers.
 	peerCacheSize = 2048
 )
 
-// trustState is one version of the cluster configuration, and what is derived from it. It is immutable.
+// trustState is one version of the cluster configuration, and what is derived from it. Only its caches change.
 type trustState struct {
 	signed            []byte
 	config            *topology.Config
 	authorities       []*x509.Certificate
 	crossCertificates []*x509.Certificate
+	// successors is the longest verified chain of cross-certificates from a later CA to one of authorities.
+	successors atomic.Pointer[[]*x509.Certificate]
 	// peers caches chain verification by the SHA-256 hash of the leaf certificate.
 	peers *lru.Cache[[sha256.Size]byte, *Peer]
 }
@@ -35,28 +37,6 @@ type trustState struct {
 func newTrustState(signed []byte, config *topology.Config, authorities, crossCertificates []*x509.Certificate) *trustState {
 	peers, _ := lru.New[[sha256.Size]byte, *Peer](peerCacheSize) // Fails only for a size below 1.
 	return &trustState{signed: signed, config: config, authorities: authorities, crossCertificates: crossCertificates, peers: peers}
-}
-
-// verifyChain returns the public keys of the CAs through which certificate is trusted.
-func (s *trustState) verifyChain(certificate *x509.Certificate, intermediates []*x509.Certificate) ([]string, error) {
-	if len(intermediates) >= maxChainLength {
-		return nil, fmt.Errorf("the certificate chain has %d entries, and the limit is %d", len(intermediates)+1, maxChainLength)
-	}
-	chains, err := certificate.Verify(x509.VerifyOptions{
-		Roots:         newCertificatePool(s.authorities),
-		Intermediates: newCertificatePool(intermediates),
-		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
-	})
-	if err != nil {
-		return nil, err
-	}
-	var keys []string
-	for _, chain := range chains {
-		for _, authority := range chain[1:] {
-			keys = append(keys, string(authority.RawSubjectPublicKeyInfo))
-		}
-	}
-	return keys, nil
 }
 
 func newCertificatePool(certificates []*x509.Certificate) *x509.CertPool {

@@ -92,9 +92,9 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	// Of the hybrid key exchanges, crypto/tls computes this one fastest.
 	config.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768}
 	config.ClientSessionCache = client.sessionCache
-	// The name is only the key of the session cache. A session keeps the certificate that it began with,
+	// The name is the key of the session cache. A session keeps the certificate that it began with,
 	// so a renewed certificate needs another key.
-	config.ServerName = fmt.Sprintf("%s.%d", server, client.options.Credentials.GetSelf().Serial)
+	config.ServerName = fmt.Sprintf("%s.%d.%s", server, client.options.Credentials.GetSelf().Serial, config.ServerName)
 	conn := tls.Client(newSocket(rawConn), config)
 	peer, err := authenticatePeer(ctx, conn, client.options.Credentials)
 	if err == nil && isPreviousProtocol(conn) {

@@ -93,7 +93,9 @@ func (p *placementPlanner) lacksSpace(group topology.GroupID) bool {
 // isFullTarget reports whether an unfinished move to destination waits for a group that has lacked space for gracePeriod.
 func (p *placementPlanner) isFullTarget(destination topology.PlacementID, group topology.GroupID, gracePeriod time.Duration) bool {
 	return p.lacksSpace(group) && p.now-p.health[group].lastAcceptingAt > gracePeriod &&
-		slices.ContainsFunc(p.Map.Placements, func(source topology.Placement) bool { return source.Successor == destination && !source.HasGroup(group) })
+		slices.ContainsFunc(p.Map.Placements, func(source topology.Placement) bool {
+			return source.Successor == destination && !source.HasGroup(group)
+		})
 }
 
 // listServingGroups returns the zone's receivers and its active groups that lack space.
