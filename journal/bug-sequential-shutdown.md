@@ -19,5 +19,6 @@ A longer delay before a replacement was rejected: a slower shutdown would have t
 **Cost.** With two zones down, 9 of 12 voters run, where all 12 did. No file is readable in that state. No format or protocol changes. A cluster that an earlier
 release has already shut down with its voters in one group needs all of them for its first start, or `recover-catalog --confirm`.
 
-**Tests.** `TestCatalogSurvivesTheLossOfTheGroupThatStoppedLast`, `TestShutdownInAnyOrderKeepsTheVotersSpread`, `TestConcentratedVotersSpreadOut`,
+**Tests.** `TestCatalogSurvivesTheLossOfTheGroupThatStoppedLast`, `TestShutdownInAnyOrderKeepsTheVotersSpread`,
 `TestChangeThatLosesTheMarginIsRefused` and `TestRemovedVoterKeepsItsStateUntilItsSuccessorsSurviveAGroupLoss`.
+`TestConcentratedVotersSpreadOut` shows that the check does not keep concentrated voters from spreading.

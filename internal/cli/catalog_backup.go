@@ -128,13 +128,13 @@ func (r *restoreCommand) parseVoters() ([]topology.ServerID, error) {
 
 // requireCatalogLoss guards against a second catalog beside a working one.
 func requireCatalogLoss(ctx context.Context, cluster *session.Session) error {
-	ctx, cancel := context.WithTimeout(ctx, catalogProbeTimeout)
+	probeContext, cancel := context.WithTimeout(ctx, catalogProbeTimeout)
 	defer cancel()
-	switch status, err := cluster.Catalog.GetStatus(ctx); {
+	switch status, err := cluster.Catalog.GetStatus(probeContext); {
 	case err == nil:
 		return errcode.New(errcode.Precondition, "the catalog is running, with the leader %s; a restore is only for the loss of its voters", status.Leader)
 	case errcode.IsRetryable(err):
-		return nil
+		return consensus.CheckRestore(ctx, cluster.Transport, cluster.Catalog.GetLineage())
 	default:
 		return err
 	}

@@ -13,7 +13,8 @@ func newRecoverCatalogCommand(flags *sharedFlags) *cobra.Command {
 		Use:   "recover-catalog [--confirm]",
 		Short: "Rebuild the catalog from its surviving voters, after the loss of its quorum",
 		Long: "Fence the missing voters and rebuild the catalog from the surviving ones, without a backup. If commits may be lost,\n" +
-			"as in a cold start with too few voters, report the last recovered commit and proceed only with --confirm.",
+			"as in a cold start with too few voters, report the last recovered commit and proceed only with --confirm.\n" +
+			"Half of all servers plus 8 must answer, also with --confirm. A server with an empty disk counts.",
 		Args: cobra.NoArgs,
 		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
 			options := recovery.Options{IsConfirmed: isConfirmed, Timeout: flags.timeout, Output: command.OutOrStdout()}

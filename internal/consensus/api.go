@@ -56,6 +56,8 @@ type Options struct {
 	Lineage *lineage.Tracker
 	// ListDownServers, if set, returns the servers that do not report to this catalog.
 	ListDownServers func() []topology.ServerID
+	// CountActiveServers, if set, returns the number of servers that have ever started and whose groups are not draining.
+	CountActiveServers func() int
 	// FS defaults to vfs.Default.
 	FS            vfs.FS
 	DataDirectory string

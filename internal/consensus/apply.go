@@ -34,7 +34,11 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 	defer n.applyLock.Unlock()
 	var applied storage.Applied
 	var restoredIndex uint64
-	if err := n.withLock(func() error { applied, restoredIndex = n.log.Applied, n.restoredIndex; return nil }); err != nil {
+	if err := n.withLock(func() error {
+		applied, restoredIndex = n.log.Applied, n.restoredIndex
+		applied.CatalogID = n.getRecoveredCatalogIDLocked()
+		return nil
+	}); err != nil {
 		return err
 	}
 	var entries []*raftpb.Entry

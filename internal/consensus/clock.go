@@ -57,10 +57,20 @@ type contactTable struct {
 	last map[quorum.MemberID]contact
 	// probeTimes holds, for each member, when a heartbeat response was last allowed to cause a probe.
 	probeTimes map[quorum.MemberID]time.Time
+	// watches holds the channels that the next message of a member closes.
+	watches map[quorum.MemberID]chan struct{}
 }
 
 func newContactTable() contactTable {
-	return contactTable{last: map[quorum.MemberID]contact{}, probeTimes: map[quorum.MemberID]time.Time{}}
+	return contactTable{last: map[quorum.MemberID]contact{}, probeTimes: map[quorum.MemberID]time.Time{}, watches: map[quorum.MemberID]chan struct{}{}}
+}
+
+// watchMember returns a channel that the next message of member closes.
+func (t *contactTable) watchMember(member quorum.MemberID) <-chan struct{} {
+	if t.watches[member] == nil {
+		t.watches[member] = make(chan struct{})
+	}
+	return t.watches[member]
 }
 
 // getSilence returns the time since the last message of member.
@@ -87,4 +97,8 @@ func (t *contactTable) recordMessage(message *raftpb.Message, electionTimeout ti
 		}
 	}
 	t.last[sender] = current
+	if watch := t.watches[sender]; watch != nil {
+		close(watch)
+		delete(t.watches, sender)
+	}
 }

@@ -57,19 +57,17 @@ func (d *database) open() (err error) {
 	return storage.ClassifyDamage(err)
 }
 
-// closeAfter tolerates the panic with which Close reports a leaked table reference, if the member has stopped
-// because of damage or a disk error. Close has released the directory's lock by then.
-func (d *database) closeAfter(cause error) (err error) {
+// closeDatabase turns the panic with which Close reports a leaked table reference into an error. Close has released the
+// directory's lock by then.
+func (d *database) closeDatabase() (err error) {
 	if d.DB == nil {
 		return nil
 	}
-	if storage.IsCorruption(cause) || storage.IsDiskError(cause) {
-		defer func() {
-			if value := recover(); value != nil {
-				err = fmt.Errorf("close the damaged catalog database: %v", value)
-			}
-		}()
-	}
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("close the catalog database: %v", value)
+		}
+	}()
 	return d.Close()
 }
 

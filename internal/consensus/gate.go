@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -23,11 +24,33 @@ type gateAnswers map[quorum.MemberID]gate.Answer
 
 func (a gateAnswers) list() []gate.Answer { return slices.Collect(maps.Values(a)) }
 
+// addEmptyServer records that server holds the state of none of its members in membership.
+func (a gateAnswers) addEmptyServer(membership quorum.Membership, server topology.ServerID) {
+	for _, member := range membership.ListMembers() {
+		if _, hasAnswered := a[member]; member.GetServer() == server && !hasAnswered {
+			a[member] = gate.Answer{Member: member, IsEmpty: true}
+		}
+	}
+}
+
+func (a gateAnswers) findLastIndex() (index uint64) {
+	for _, answer := range a {
+		index = max(index, answer.Last.Index)
+	}
+	return index
+}
+
+// isLineageAheadOf reports whether the lineage proves a commit that none of answers holds. It compares logs and not
+// applied memberships, which a power loss can undo.
+func (n *node) isLineageAheadOf(answers gateAnswers) bool {
+	return n.options.Lineage.GetState().Current.GetIndex() > answers.findLastIndex()
+}
+
 // passGate probes the other members until the phase gate.Probing ends. Each further answer covers one more rolled-back
 // disk, so unless the answers are conclusive, it waits two election timeouts for the remaining voters.
 func (n *node) passGate() error {
 	answers := gateAnswers{}
-	var coveredTime time.Time
+	var coveredTime, lineageQuorumTime time.Time
 	warningTime := time.Now().Add(gateWarningFactor * n.getElectionTimeout())
 	for {
 		if err := n.probeMembers(answers, true); err != nil {
@@ -39,8 +62,16 @@ func (n *node) passGate() error {
 		}
 		hasAnswers := gate.IsConclusive(membership, answers.list()) || !coveredTime.IsZero() && time.Since(coveredTime) > 2*n.getElectionTimeout()
 		// In a cold start, only the other servers can tell that this catalog is still the cluster's.
-		if hasAnswers && !n.isNewCatalog && !gate.HasOpenQuorum(membership, answers.list()) && !n.hasHeardFromLineageQuorum() {
-			hasAnswers, pause = false, n.getElectionTimeout()
+		lastIndex := answers.findLastIndex()
+		if isFirstStart := n.isNewCatalog && lastIndex == 1; hasAnswers && !isFirstStart && !gate.HasOpenQuorum(membership, answers.list()) {
+			if hasAnswers = n.hasHeardFromLineageQuorum(); hasAnswers && lineageQuorumTime.IsZero() {
+				lineageQuorumTime = time.Now()
+			}
+			// The log of a restored catalog ends at a multiple of the step until its first election.
+			awaitsLeaseExpiry := lastIndex%topology.RecoveryIndexStep == 0 && time.Since(lineageQuorumTime) < leaseExpiryDelay
+			if !hasAnswers || awaitsLeaseExpiry || n.isLineageAheadOf(answers) {
+				hasAnswers, pause = false, n.getElectionTimeout()
+			}
 		}
 		var isPassed bool
 		err := n.withLock(func() error {
@@ -65,6 +96,9 @@ func (n *node) passGate() error {
 }
 
 func (n *node) observeAnswersLocked(answers gateAnswers) {
+	if n.isLineageAheadOf(answers) {
+		return
+	}
 	if n.gate.ObserveAnswers(n.knownMembership, answers.list()) {
 		n.leaderContactTime = time.Now()
 		n.adoptTermLocked(n.gate.GetTerm())

@@ -51,10 +51,13 @@ func Open(options Options) (*Host, error) {
 	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, limits.retainedEntryCount)
 	h := &Host{options: options}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.loadLineage()
+	if err := h.loadLineage(); err != nil {
+		h.cancel()
+		return nil, fmt.Errorf("read the catalog's lineage: %w", err)
+	}
 	h.lifecycleLock.Lock()
 	defer h.lifecycleLock.Unlock()
-	if err := h.startStoredNodeLocked(); isDiskFull(err) {
+	if err := h.startStoredNodeLocked(); isResourceExhausted(err) {
 		h.suspendLocked(err)
 	} else if err != nil {
 		h.cancel()
@@ -119,7 +122,7 @@ func (h *Host) checkNotSuspended() error {
 		return errcode.New(errcode.Unavailable, "%s is stopping", h.options.Self)
 	}
 	if h.isSuspended.Load() {
-		return errcode.New(errcode.Unavailable, "the disk of %s is too full for the catalog", h.options.Self)
+		return errcode.New(errcode.Unavailable, "%s lacks the disk space or the file descriptors for the catalog", h.options.Self)
 	}
 	return nil
 }
@@ -172,7 +175,7 @@ func (h *Host) retireNodeLocked(n *node, cause error) error {
 	switch {
 	case err == nil:
 		h.current.Store(nil)
-	case isDiskFull(err):
+	case isResourceExhausted(err):
 		h.suspendLocked(err)
 	default:
 		return h.failLocked(err)

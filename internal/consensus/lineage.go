@@ -30,14 +30,37 @@ func (n *node) getAppliedLineageLocked() *topology.Lineage {
 }
 
 func (n *node) getCatalogIDLocked() uint64 {
-	return cmp.Or(n.log.Applied.CatalogID, n.identity.ClusterID)
+	return cmp.Or(n.getRecoveredCatalogIDLocked(), n.identity.ClusterID)
+}
+
+// getRecoveredCatalogIDLocked returns the ID that the last recovery drew, or zero. The second release drops that ID from
+// the database. While a rollback to it is possible, the lineage supplies the ID if it has the member's recovery count and
+// shares two voters with it.
+func (n *node) getRecoveredCatalogIDLocked() uint64 {
+	applied, state := &n.log.Applied, n.options.Lineage.GetState()
+	if applied.CatalogID != 0 || state.Config.IsUpgraded() || state.Current == nil || applied.Position.Term < recoveryTermStep ||
+		topology.CountRecoveries(state.Current.Index) != topology.CountRecoveries(applied.Membership.Index) {
+		return applied.CatalogID
+	}
+	voters := quorum.ListServers(applied.Membership.Voters)
+	if shared := slices.DeleteFunc(voters, func(voter topology.ServerID) bool { return !state.Current.HasVoter(voter) }); len(shared) < 2 {
+		return 0
+	}
+	return state.Current.CatalogID
 }
 
 // isReplacedLocked reports whether the member's state belongs to another catalog than the cluster's.
 func (n *node) isReplacedLocked() bool {
 	state := n.options.Lineage.GetState()
 	return topology.CountRecoveries(n.knownMembership.Index) > topology.CountRecoveries(n.log.Applied.Membership.Index) ||
-		state.HasConflict() || state.Current != nil && state.Current.CatalogID != n.getCatalogIDLocked()
+		state.HasConflict() || state.Current != nil && (state.Current.CatalogID != n.getCatalogIDLocked() || n.isSupersededByLocked(state.Current))
+}
+
+// isSupersededByLocked reports whether other is of a catalog that replaces or conflicts with the member's. A recovery by
+// the second release keeps the catalog ID.
+func (n *node) isSupersededByLocked(other *topology.Lineage) bool {
+	otherCount, ownCount := topology.CountRecoveries(other.Index), topology.CountRecoveries(n.log.Applied.Membership.Index)
+	return otherCount > ownCount || otherCount == ownCount && other.CatalogID != n.getCatalogIDLocked()
 }
 
 // IsSupersededBy reports whether claimed, which may be nil, is of a catalog that replaces or conflicts with that of this server's
@@ -45,8 +68,7 @@ func (n *node) isReplacedLocked() bool {
 func (h *Host) IsSupersededBy(claimed *topology.Lineage) (isSuperseded bool) {
 	if n := h.current.Load(); n != nil && claimed != nil {
 		_ = n.withLock(func() error { // A member that has stopped serves nothing.
-			isSuperseded = claimed.CatalogID != n.getCatalogIDLocked() &&
-				topology.CountRecoveries(claimed.Index) >= topology.CountRecoveries(n.log.Applied.Membership.Index)
+			isSuperseded = n.isSupersededByLocked(claimed)
 			return nil
 		})
 	}
@@ -64,8 +86,7 @@ func (n *node) isAwaitingRecoveryLocked() bool {
 // recovery may have to be repeated with this member's state.
 func (n *node) checkNotFencedLocked() error {
 	state := n.options.Lineage.GetState()
-	if current := state.Current; current != nil && n.hasStateLocked() && current.CatalogID != n.getCatalogIDLocked() && !state.HasConflict() &&
-		topology.CountRecoveries(current.Index) >= topology.CountRecoveries(n.log.Applied.Membership.Index) &&
+	if current := state.Current; current != nil && n.hasStateLocked() && n.isSupersededByLocked(current) && !state.HasConflict() &&
 		!current.IsRecovery() && !current.HasVoter(n.options.Self) {
 		return errFenced
 	}
@@ -158,12 +179,19 @@ func (h *Host) handleSign(ctx context.Context, peer *identity.Peer, index *uint6
 // hasHeardFromLineageQuorum asks all servers for their lineages. It reports whether the answers include a server that
 // has stored the last recovery, even if one group's disks have been rolled back.
 func (n *node) hasHeardFromLineageQuorum() bool {
-	config := n.options.Lineage.GetState().Config
+	return n.exchangeLineage((*topology.Config).CountLineageQuorum)
+}
+
+// exchangeLineage exchanges lineages with all servers. Once countRequired of them have answered, it extends the lease and
+// returns true.
+func (n *node) exchangeLineage(countRequired func(*topology.Config) int) bool {
+	config, startTime := n.options.Lineage.GetState().Config, time.Now()
 	if !config.IsUpgraded() {
 		return true // Servers of the previous release do not answer.
 	}
-	answered := n.options.Lineage.AskServers(n.ctx, n.options.Client, config.ListServers(), config.CountLineageQuorum(), nil)
-	return len(answered) >= n.options.Lineage.GetState().Config.CountLineageQuorum()
+	answered := n.options.Lineage.AskServers(n.ctx, n.options.Client, config.ListServers(), countRequired(config), nil)
+	return len(answered) >= countRequired(n.options.Lineage.GetState().Config) &&
+		n.withLock(func() error { n.extendLeaseLocked(startTime, leaseDuration); return nil }) == nil
 }
 
 // CheckConfig returns an error if a process that starts from config could not find this catalog.

@@ -22,9 +22,13 @@ const LineageFileName = "catalog-lineage"
 const lineageRetryDelay = 5 * time.Second
 
 // loadLineage treats a damaged file like an empty disk: the server learns the lineage again from the others.
-func (h *Host) loadLineage() {
+// It fails if permissions or descriptors keep it from opening the file, which may hold a recovery.
+func (h *Host) loadLineage() error {
 	var chains []lineage.Chain
 	contents, err := vfsfile.Read(h.options.FS, h.getPath(LineageFileName))
+	if errors.Is(err, fs.ErrPermission) || isResourceExhausted(err) {
+		return err
+	}
 	if err == nil {
 		err = codec.Unmarshal(contents, &chains)
 	}
@@ -32,6 +36,7 @@ func (h *Host) loadLineage() {
 		h.options.Logger.Warn("cannot read the catalog's lineage", "error", err)
 	}
 	h.storedLineage = h.options.Lineage.AddChains(chains...)
+	return nil
 }
 
 // storeLineage makes the current lineage durable.
@@ -64,7 +69,7 @@ func (h *Host) runLineageStore() {
 	}
 }
 
-// handleExchange also asks a server back that knows a higher lineage.
+// handleExchange also asks a server back that knows a higher lineage, so an answer means that this server has learned it.
 func (h *Host) handleExchange(ctx context.Context, peer *identity.Peer, request *lineage.ExchangeRequest) (*lineage.Update, error) {
 	if link := request.Recovery; link != nil {
 		if err := peer.RequireAdministrator(); err != nil {
@@ -85,6 +90,10 @@ func (h *Host) handleExchange(ctx context.Context, peer *identity.Peer, request 
 	}
 	if peer.IsServer() && request.KnownLineage.GetIndex() > h.options.Lineage.GetState().Current.GetIndex() {
 		h.options.Lineage.AskServers(ctx, h.options.Client, []topology.ServerID{peer.Server}, 1, nil)
+		// A later configuration may have voided that lineage, and the answer passes it on.
+		if state := h.options.Lineage.GetState(); request.KnownLineage.GetIndex() > state.Current.GetIndex() && request.KnownConfigSerial >= state.Config.Serial {
+			return nil, errcode.New(errcode.Unavailable, "%s cannot fetch or verify the lineage of %s (%s)", h.options.Self, peer.Server, request.KnownLineage)
+		}
 	}
 	return new(h.options.Lineage.AnswerQuery(&request.Query)), nil
 }

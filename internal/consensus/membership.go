@@ -83,7 +83,10 @@ func (n *node) changeVoters(ctx context.Context, removed, added []topology.Serve
 		return err
 	}
 	n.logger.Info("catalog voters changed", "removed", removed, "added", learners)
-	_ = n.extendLineage(ctx) // runLineageMonitor tries again.
+	// runLineageMonitor tries again after an error. A cold start must hear of the new voters, even from servers without a map.
+	if n.extendLineage(ctx) == nil && !slices.Equal(removed, added) {
+		go n.hasHeardFromLineageQuorum()
+	}
 	return nil
 }
 
@@ -177,9 +180,10 @@ func (n *node) changeMembership(ctx context.Context, isDone func(quorum.Membersh
 }
 
 // waitForLearner returns once learner follows the log closely. A change of leader ends the wait, because the next
-// leader removes the learner.
+// leader removes the learner. So does a learner that makes no progress: one whose disk blocks still answers heartbeats.
 func (n *node) waitForLearner(ctx context.Context, learner quorum.MemberID) error {
-	var term uint64
+	var term, position uint64
+	progressTime := time.Now()
 	for startTime := time.Now(); ctx.Err() == nil; {
 		var isCaughtUp bool
 		err := n.withLock(func() error {
@@ -191,6 +195,12 @@ func (n *node) waitForLearner(ctx context.Context, learner quorum.MemberID) erro
 			}
 			progress, _ := n.getProgressLocked(learner)
 			isCaughtUp = progress.State == tracker.StateReplicate && progress.Match+maxLearnerLag >= n.log.Applied.Position.Index
+			if current := progress.Match + n.sentChunkCounts[learner]; current != position {
+				position, progressTime = current, time.Now()
+			}
+			if stall := time.Since(progressTime); stall > snapshotTimeoutFactor*n.getElectionTimeout() {
+				return errcode.New(errcode.Unavailable, "catalog learner %s has made no progress for %s", learner, stall.Round(time.Second))
+			}
 			if silence := min(n.contacts.getSilence(learner), time.Since(startTime)); silence > joinTimeoutFactor*n.getElectionTimeout() {
 				return errcode.New(errcode.Unavailable, "catalog learner %s has been silent for %s", learner, silence.Round(time.Second))
 			}

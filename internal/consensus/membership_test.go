@@ -85,6 +85,24 @@ func TestRemovedVoterKeepsItsStateUntilItsSuccessorsSurviveAGroupLoss(t *testing
 	}
 }
 
+func TestLearnerWithABlockedDiskEndsTheChange(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c, unblocked := startCluster(t), make(chan struct{})
+		defer close(unblocked)
+		c.crash(10)
+		require.NoError(t, c.openHost(10, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, stagingDirectoryName) {
+				<-unblocked
+			}
+			return nil
+		})))
+		ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+		defer cancel()
+		err := c.getHost(c.waitForLeader()).ChangeVoters(ctx, c.listServerIDs(0), c.listServerIDs(10))
+		require.ErrorContains(t, err, "has made no progress")
+	})
+}
+
 func TestLaggingVoterCatchesUpAfterTruncation(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := newClusterOfGroups(t, "", 10)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -27,6 +26,7 @@ const electionTickCount = 10
 //	runMonitor    passes the restart gate, detects removal, and makes wiped members rejoin
 //	runPeerPolls  compares this member with the other voters
 //	runLineageMonitor  signs changes of the voters, and detects a recovery
+//	runLeaseRenewal    confirms with the servers that no recovery has replaced this catalog
 //
 // No goroutine waits for the disk or the network while it holds mutex, except to read old log entries.
 type node struct {
@@ -73,8 +73,12 @@ type node struct {
 	term     uint64
 	// leaderChangeTime and leaderContactTime start at the creation of the node.
 	leaderChangeTime, leaderContactTime time.Time
+	// leaseExpiryTime is zero until the first lease.
+	leaseExpiryTime time.Time
 	// lastQueued is the last entry that Raft has passed to the appender.
 	lastQueued quorum.LogPosition
+	// sentChunkCounts holds, for each member, the most chunks of one snapshot that it has acknowledged.
+	sentChunkCounts map[quorum.MemberID]uint64
 	// staged is the received snapshot that the appender is about to install.
 	staged *incomingSnapshot
 	// restoredIndex is the index of the last snapshot that Raft accepted.
@@ -94,7 +98,7 @@ func newNode(options *Options, directory string) *node {
 		tokens: newVoteTokens(), proposals: newProposalTable(), contacts: newContactTable(), peers: newPeerTable(),
 		conflicts:        conflictTable{indexes: map[string]uint64{}},
 		retention:        logRetention{retainedCount: options.RetainedEntryCount, snapshotIndexes: map[quorum.MemberID]uint64{}},
-		leaderChangeTime: time.Now(), leaderContactTime: time.Now(),
+		leaderChangeTime: time.Now(), leaderContactTime: time.Now(), sentChunkCounts: map[quorum.MemberID]uint64{},
 	}
 	n.database = newDatabase(options, directory, n.fail)
 	n.receiver = snapshotReceiver{member: n.lifetime, database: n.database}
@@ -105,7 +109,7 @@ func newNode(options *Options, directory string) *node {
 func (n *node) close(cause error) error {
 	return n.shutDown(cause, func() error {
 		n.receiver.discardTransfer()
-		return n.database.closeAfter(context.Cause(n.ctx))
+		return n.database.closeDatabase()
 	})
 }
 

@@ -20,6 +20,8 @@ type peerReport struct {
 	IsGateOpen bool
 	DiskDelay  time.Duration
 	SlowPeers  []quorum.MemberID
+	// LeaseDuration is what remains of the lease. It is zero unless IsGateOpen.
+	LeaseDuration time.Duration
 }
 
 func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (*peerReport, error) {
@@ -34,6 +36,9 @@ func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (
 	return report, n.withLock(func() error {
 		report.VoteToken, report.Digest = n.tokens.own, n.digests.own
 		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.peers.listSlowPeers()
+		if report.IsGateOpen {
+			report.LeaseDuration = max(0, time.Until(n.leaseExpiryTime))
+		}
 		return nil
 	})
 }
@@ -84,6 +89,7 @@ func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
 			return nil
 		}
 		n.tokens.peers[voter] = report.VoteToken
+		n.extendLeaseLocked(startTime, report.LeaseDuration)
 		n.peers.recordReport(peer, report, roundTrip, n.knownMembership.Voters)
 		n.handOverIfSlowLocked()
 		return nil

@@ -95,12 +95,13 @@ func (n *node) probeServers(servers []topology.ServerID, request *probeRequest, 
 // With stopsEarly it returns as soon as the answers include an open quorum and the leader's.
 func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 	var known, own quorum.Membership
-	var servers []topology.ServerID
+	var trusted, servers []topology.ServerID
 	var isInvited bool
 	request := new(probeRequest)
 	if err := n.withLock(func() error {
 		known, own, isInvited = n.knownMembership, n.log.Applied.Membership, len(n.inviters) > 0
-		servers, n.inviters = slices.Concat(quorum.ListServers(known.ListMembers()), n.inviters), nil
+		trusted = n.listTrustedServersLocked()
+		servers, n.inviters = slices.Concat(trusted, n.inviters), nil
 		answers[n.identity.Member] = n.getGateAnswerLocked()
 		if n.gate.GetPhase() != gate.Open {
 			request.Restart = &restartNotice{
@@ -114,6 +115,10 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 	servers = slices.DeleteFunc(servers, func(server topology.ServerID) bool { return server == n.options.Self })
 	removalReporters := map[topology.ServerID]bool{}
 	n.probeServers(servers, request, func(server topology.ServerID, answer *probeResponse) bool {
+		// Only the lineage tells a voter that has lost its disk from one that has deleted its state after its removal.
+		if answer.Member == 0 && n.options.Lineage.GetState().Config.IsUpgraded() {
+			answers.addEmptyServer(known, server)
+		}
 		if answer.ClusterID != n.identity.ClusterID || answer.Member.GetServer() != server ||
 			len(answer.Membership.ListMembers()) > maxMemberCount {
 			return true
@@ -127,7 +132,7 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		// A member's server stays trusted after it has rejoined under a new ID. Inviters are not trusted.
-		if slices.Contains(quorum.ListServers(known.ListMembers()), server) {
+		if slices.Contains(trusted, server) {
 			n.learnMembershipLocked(answer.Membership)
 			n.gate.ObserveApplied(answer.Applied)
 		}
@@ -139,11 +144,20 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 		return nil
 	case topology.CountRecoveries(known.Index) > topology.CountRecoveries(own.Index):
 		return errFenced
-	case isInvited || quorum.SurvivesGroupLoss(quorum.ListServers(known.Voters), quorum.AssumeLive):
+	case isInvited || known.SurvivesGroupLoss(quorum.AssumeLive):
 		return errRemoved
 	default:
 		return nil
 	}
+}
+
+// listTrustedServersLocked returns the servers of the known members, and the voters of the lineage if that is later.
+func (n *node) listTrustedServersLocked() []topology.ServerID {
+	servers := quorum.ListServers(n.knownMembership.ListMembers())
+	if current := n.options.Lineage.GetState().Current; current.GetIndex() > n.knownMembership.Index && !n.isReplacedLocked() {
+		servers = append(slices.DeleteFunc(servers, current.HasVoter), current.Voters...)
+	}
+	return servers
 }
 
 func (n *node) learnMembershipLocked(membership quorum.Membership) {
@@ -153,6 +167,8 @@ func (n *node) learnMembershipLocked(membership quorum.Membership) {
 	n.knownMembership = membership
 	forgetOtherMembers(n.contacts.last, membership)
 	forgetOtherMembers(n.contacts.probeTimes, membership)
+	forgetOtherMembers(n.contacts.watches, membership)
+	forgetOtherMembers(n.sentChunkCounts, membership)
 	forgetOtherMembers(n.tokens.peers, membership)
 	forgetOtherMembers(n.peers.states, membership)
 	forgetOtherMembers(n.peers.slowSince, membership)

@@ -37,7 +37,7 @@ func (n *node) startRaftLocked() (err error) {
 	}
 	n.term = n.log.HardState.Term
 	tasks := []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runReserveMonitor, n.runLineageMonitor,
-		func() error { return n.database.runScrubber(n.ctx) }}
+		n.runLeaseRenewal, func() error { return n.database.runScrubber(n.ctx) }}
 	for _, task := range tasks {
 		n.spawnLocked(task)
 	}

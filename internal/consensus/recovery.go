@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -21,6 +22,10 @@ type surveyResponse struct {
 	// KnownIndex is that of the newest membership that the member has heard of.
 	KnownIndex uint64
 	CatalogID  uint64
+	// HistoryID is the CatalogID of the last recovery that may have lost commits, or zero.
+	HistoryID uint64
+	// Leader is the member itself or the leader that it has just heard from, or zero.
+	Leader quorum.MemberID
 	// LastCommandTime is zero if the end of the log holds no command.
 	LastCommandTime time.Time
 }
@@ -46,7 +51,12 @@ func (n *node) surveyState() (*surveyResponse, error) {
 	response := new(surveyResponse)
 	return response, n.withLock(func() error {
 		response.probeResponse, response.KnownIndex = n.describeStateLocked(), n.knownMembership.Index
-		response.CatalogID = n.getCatalogIDLocked()
+		response.CatalogID, response.HistoryID = n.getCatalogIDLocked(), n.log.Applied.HistoryID
+		// A stored or fenced recovery closes the gate, but does not make the member's disk old.
+		response.IsOpen = response.IsOpen || n.isReplacedLocked() && n.gate.HasOpened() && !n.isRolledBackLocked() && !n.digests.isOutvoted
+		if n.isLeader || time.Since(n.leaderContactTime) < 4*n.getElectionTimeout() {
+			response.Leader = n.leader
+		}
 		lastIndex := n.log.Last.Index
 		for index := lastIndex; index > n.log.Truncated.Index && lastIndex-index < maxSurveyedEntryCount; index-- {
 			entries, err := n.log.Entries(index, index+1, 0)
@@ -118,7 +128,7 @@ func (h *Host) handleRebuild(_ context.Context, peer *identity.Peer, request *re
 		n.gate.RequirePosition(request.Applied.Position)
 		err = h.startNodeLocked(n)
 	}
-	if isDiskFull(err) {
+	if isResourceExhausted(err) {
 		h.suspendLocked(err)
 	} else if err != nil {
 		err = h.failLocked(err)

@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -31,6 +32,8 @@ type RecoveryPlan struct {
 	HasQuorum bool
 	// IsLossless reports whether the survivors hold every commit, even if one group's disks were rolled back.
 	IsLossless bool
+	// FollowsLossyRecovery reports whether the survivors are the catalog of an unfinished recovery that may have lost commits.
+	FollowsLossyRecovery bool
 	// IsAddingVoters reports whether the only survivor leads the catalog of an earlier recovery. Execute would restart the
 	// transfers to its new voters.
 	IsAddingVoters bool
@@ -52,34 +55,73 @@ type RecoveryPlan struct {
 // PlanRecovery asks all servers for their state and changes nothing. client and tracker must have an administrator's
 // certificate. It fails with errcode.ErrUnavailable if a leader exists.
 func PlanRecovery(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) (*RecoveryPlan, error) {
-	plan := &RecoveryPlan{client: client, tracker: tracker}
-	var exchange sync.WaitGroup
-	exchange.Go(func() { plan.ServerCount = len(tracker.AskAllServers(ctx, client)) })
-	states := surveyServers(ctx, client, tracker.GetState().Config.ListServers())
-	exchange.Wait()
-	if plan.ServerCount == 0 {
-		return nil, errcode.New(errcode.Unavailable, "no server answers; check that the servers run and can be reached from here, "+
-			"and that this certificate is neither revoked nor expired")
+	answered, states, err := surveyCluster(ctx, client, tracker)
+	if err != nil {
+		return nil, err
 	}
-	known := tracker.GetState()
-	if states = selectTrustedStates(states, known); len(states) == 0 {
+	if len(states) == 0 {
 		return nil, errcode.New(errcode.Precondition, "no server that answers holds catalog state; start the voters, or restore a backup")
 	}
-	// A catalog without two voters of its lineage runs, but nobody can follow it.
-	isFollowed := known.Current == nil || 1 < len(slices.DeleteFunc(slices.Clone(states),
-		func(state *surveyResponse) bool { return !known.Current.HasVoter(state.Member.GetServer()) }))
 	for _, state := range states {
-		if state.IsLeader && isFollowed {
-			return nil, errcode.New(errcode.Unavailable, "%s leads the catalog; check that it is reachable, and try again", state.Member.GetServer())
-		}
 		if first := states[0]; state.ClusterID != first.ClusterID || state.CatalogID != first.CatalogID &&
 			topology.CountRecoveries(state.Membership.Index) == topology.CountRecoveries(first.Membership.Index) {
 			return nil, errcode.New(errcode.Precondition, "%s and %s hold different catalogs; stop the voters of the one that is to be discarded",
 				first.Member.GetServer(), state.Member.GetServer())
 		}
 	}
-	plan.RequiredServerCount = known.Config.CountLineageQuorum()
+	known := tracker.GetState()
+	plan := &RecoveryPlan{client: client, tracker: tracker, ServerCount: len(answered), RequiredServerCount: known.Config.CountLineageQuorum()}
 	return plan, plan.selectSurvivors(states, known)
+}
+
+// CheckRestore returns an error if a voter hears from a leader, or too few servers answer for a restore. client and tracker
+// must have an administrator's certificate.
+func CheckRestore(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) error {
+	answered, _, err := surveyCluster(ctx, client, tracker)
+	return cmp.Or(err, checkServerCount(tracker.GetState().Config, len(answered)))
+}
+
+// CheckServerCount returns an error if too few servers have answered for a recovery, even a confirmed one.
+func (p *RecoveryPlan) CheckServerCount() error {
+	return checkServerCount(p.tracker.GetState().Config, p.ServerCount)
+}
+
+func checkServerCount(config *topology.Config, serverCount int) error {
+	if serverCount >= config.CountLineageQuorum() {
+		return nil
+	}
+	return errcode.New(errcode.Invalid, "nothing was changed: %d of %d servers answer, and %d must, or the others could still run the catalog; "+
+		"start them or repair the network, and start servers that are lost, or their replacements, with empty disks",
+		serverCount, config.CountServers(), config.CountLineageQuorum())
+}
+
+// surveyCluster returns the servers that answer and the trusted states. It fails with errcode.ErrUnavailable if a leader exists.
+func surveyCluster(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) (answered []topology.ServerID,
+	states []*surveyResponse, err error) {
+	var exchange sync.WaitGroup
+	config := tracker.GetState().Config
+	exchange.Go(func() { answered = tracker.AskAllServers(ctx, client) })
+	states = surveyServers(ctx, client, config.ListServers())
+	exchange.Wait()
+	if len(answered) == 0 {
+		return nil, nil, errcode.New(errcode.Unavailable, "no server answers; check that the servers run and can be reached from here, "+
+			"and that this certificate is neither revoked nor expired")
+	}
+	known := tracker.GetState()
+	if known.Config != config {
+		states = surveyServers(ctx, client, known.Config.ListServers())
+	}
+	states = selectTrustedStates(states, known)
+	// A catalog without two voters of its lineage runs, but nobody can follow it.
+	isFollowed := known.Current == nil || 1 < len(slices.DeleteFunc(slices.Clone(states),
+		func(state *surveyResponse) bool { return !known.Current.HasVoter(state.Member.GetServer()) }))
+	for _, state := range states {
+		if (state.IsLeader || state.Leader != 0) && isFollowed {
+			return nil, nil, errcode.New(errcode.Unavailable, "%s leads the catalog, as %s reports; check that it is reachable, and try again",
+				cmp.Or(state.Leader, state.Member).GetServer(), state.Member.GetServer())
+		}
+	}
+	return answered, states, nil
 }
 
 // surveyServers returns the states of the servers that run a member.
@@ -127,7 +169,9 @@ func (p *RecoveryPlan) selectSurvivors(states []*surveyResponse, known *lineage.
 	missing := slices.DeleteFunc(membership.ListMembers(), func(member quorum.MemberID) bool {
 		return !membership.HasVoter(member) || slices.Contains(survivors, member)
 	})
-	p.Survivors, p.Missing, p.HasQuorum = quorum.ListServers(survivors), quorum.ListServers(missing), membership.HasQuorum(survivors)
+	p.Survivors, p.Missing = quorum.ListServers(survivors), quorum.ListServers(missing)
+	p.HasQuorum = membership.HasQuorum(survivors) && (known.Current == nil || known.Current.CatalogID == source.CatalogID)
+	p.FollowsLossyRecovery = known.Current.IsRecovery() && source.HistoryID == source.CatalogID
 	p.LastIndex, p.LastCommandTime = source.Last.Index, source.LastCommandTime
 	// A later lineage is harmless if all its voters survive, as after an interrupted recovery: none of them has its state.
 	if current := known.Current; known.HasConflict() || current.GetIndex() > membership.Index &&
@@ -158,14 +202,26 @@ func selectSource(states []*surveyResponse) *surveyResponse {
 	})
 }
 
+// GetLeaseDelay returns the time for which Execute waits. The survivors of a lossless recovery leave the others no quorum.
+func (p *RecoveryPlan) GetLeaseDelay() time.Duration {
+	if p.IsLossless || p.HasQuorum && p.NewerLineage == nil {
+		return 0
+	}
+	return leaseExpiryDelay
+}
+
 // Execute has the new lineage stored by the survivors and by at least minServerCount servers, which stops the old
-// catalog for good. It then makes the survivors the only voters. After an error it is safe to plan again.
+// catalog for good. If the missing voters may be a quorum, it waits for their leases. It then makes the survivors the only
+// voters. After an error it is safe to plan again.
 func (p *RecoveryPlan) Execute(ctx context.Context, minServerCount int) error {
 	servers := p.tracker.GetState().Config.ListServers()
 	holders := p.tracker.AskServers(ctx, p.client, servers, len(servers), &p.link)
 	if len(holders) < minServerCount || slices.ContainsFunc(p.Survivors, func(survivor topology.ServerID) bool { return !slices.Contains(holders, survivor) }) {
 		return errcode.New(errcode.Unavailable, "%d servers have stored the recovery, which needs %d and every survivor; run the command again",
 			len(holders), minServerCount)
+	}
+	if err := wait.Sleep(ctx, p.GetLeaseDelay()); err != nil {
+		return errcode.New(errcode.Unavailable, "wait for the leases of the missing voters; run the command again: %w", err)
 	}
 	var states []*surveyResponse
 	var errs []error

@@ -168,3 +168,61 @@ func TestSurvivorRefusesARecoveryWhoseLineageItLacks(t *testing.T) {
 		require.ErrorContains(t, err, "has not stored the lineage")
 	})
 }
+
+func TestInterruptedLosslessRecoveryStaysLossless(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.crash(5, 6, 7, 8, 9)
+		time.Sleep(5 * time.Second)
+		plan, err := c.planRecovery()
+		require.NoError(t, err)
+		require.ErrorContains(t, plan.Execute(t.Context(), len(c.servers)), "9 servers have stored the recovery")
+		_, err = fenceEndpoint.Call(t.Context(), plan.client, c.servers[0].id, &plan.request)
+		require.NoError(t, err)
+		require.True(t, c.recoverCluster().IsLossless)
+		c.write("key", "value")
+	})
+}
+
+func TestRepeatedRecoveryReportsTheLossOfThePreviousOne(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.crash(listIndexes(1, 9)...)
+		require.False(t, c.recoverCluster().FollowsLossyRecovery)
+		require.True(t, c.recoverCluster().FollowsLossyRecovery)
+	})
+}
+
+// The second release rewrites the applied record without its CatalogID.
+func TestRecoveredCatalogServesAfterARollbackHasDroppedItsID(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c, survivors := startCluster(t), listIndexes(0, 4)
+		c.crash(5, 6, 7, 8, 9)
+		catalogID := c.recoverCluster().link.Lineage.CatalogID
+		c.write("key", "old")
+		time.Sleep(time.Second)
+		c.crash(survivors...)
+		for _, index := range survivors {
+			stored := c.openDatabase(index)
+			applied, err := storage.ReadApplied(stored.DB)
+			require.NoError(t, err)
+			applied.CatalogID = 0
+			require.NoError(t, storage.CommitApplied(stored.NewIndexedBatch(), applied, 0))
+			require.NoError(t, stored.Close())
+		}
+		c.start(survivors...)
+		c.write("key", "new")
+		applied, err := storage.ReadApplied(c.getHost(c.waitForLeader()).current.Load().database.DB)
+		require.NoError(t, err)
+		require.Equal(t, catalogID, applied.CatalogID)
+	})
+}
+
+func TestLaterRecoveryWithTheSameCatalogIDSupersedesAMember(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := newCluster(t, "")
+		c.start(0)
+		require.False(t, c.getHost(0).IsSupersededBy(topology.NewLineage(topology.InitialCatalogID, 7, nil)))
+		require.True(t, c.getHost(0).IsSupersededBy(topology.NewLineage(topology.InitialCatalogID, topology.RecoveryIndexStep+7, nil)))
+	})
+}

@@ -74,9 +74,14 @@ func (n *node) sendSnapshot(member quorum.MemberID, term uint64) error {
 		ctx, cancel := context.WithTimeout(n.ctx, snapshotTimeoutFactor*n.getElectionTimeout())
 		defer cancel()
 		request.Chunk = chunk
-		_, err := snapshotEndpoint.Call(ctx, n.options.Client, member.GetServer(), &request)
+		if _, err := snapshotEndpoint.Call(ctx, n.options.Client, member.GetServer(), &request); err != nil {
+			return err
+		}
 		request.Sequence++
-		return err
+		return n.withLock(func() error {
+			n.sentChunkCounts[member] = max(n.sentChunkCounts[member], uint64(request.Sequence))
+			return nil
+		})
 	}
 	var inTransit errgroup.Group
 	err = storage.ScanChunks(snapshot, func(chunk []byte) error {

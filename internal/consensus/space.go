@@ -36,6 +36,11 @@ func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// isResourceExhausted reports whether err shows a lack of disk space or file descriptors, which suspends a member.
+func isResourceExhausted(err error) bool {
+	return isDiskFull(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
 func getReservePath(options *Options) string {
 	return options.FS.PathJoin(options.DataDirectory, DatabaseDirectoryName, reserveFileName)
 }
@@ -68,7 +73,7 @@ func (n *node) runReserveMonitor() error {
 
 // suspendLocked leaves the server without a running member until the disk has room to open the database again.
 func (h *Host) suspendLocked(cause error) {
-	h.options.Logger.Error("the disk is full; the catalog member stops until space is free", "error", cause)
+	h.options.Logger.Error("the disk is full or no file descriptor is free; the catalog member stops until that changes", "error", cause)
 	h.isSuspended.Store(true)
 	h.current.Store(nil)
 	_ = h.options.FS.Remove(getReservePath(&h.options)) // It may be gone already.
@@ -79,7 +84,7 @@ func (h *Host) resumeWhenSpaceIsFree() {
 	timeout := electionTickCount * h.options.TickInterval
 	for delay := timeout; wait.Sleep(h.ctx, delay) == nil; delay = min(2*delay, 10*timeout) {
 		// Opening writes the recovered log to a table. An attempt that is bound to fail would take what space is left.
-		if limits, freeBytes := measureDisk(&h.options); freeBytes >= limits.memTableSize && !isDiskFull(h.resumeMember()) {
+		if limits, freeBytes := measureDisk(&h.options); freeBytes >= limits.memTableSize && !isResourceExhausted(h.resumeMember()) {
 			return
 		}
 	}
@@ -94,9 +99,9 @@ func (h *Host) resumeMember() error {
 	err := h.startStoredNodeLocked()
 	switch {
 	case err == nil:
-		h.options.Logger.Info("the disk has free space; the catalog member has resumed")
+		h.options.Logger.Info("the catalog member has resumed")
 		h.isSuspended.Store(false)
-	case !isDiskFull(err):
+	case !isResourceExhausted(err):
 		return h.failLocked(err)
 	}
 	return err

@@ -33,6 +33,8 @@ const writeConcurrency = 32
 type bundle struct {
 	peer  identity.Peer
 	files map[string][]byte
+	// obsoleteFileName, if set, is removed from a directory that an earlier command has written.
+	obsoleteFileName string
 }
 
 // GetBundleDirectory returns the directory that Commit writes for a subject.
@@ -111,7 +113,13 @@ func (i *Issuer) writeBundles(outputDirectory string) error {
 	// All bundles precede all records, so that a command that fails on its output can be repeated.
 	err := forEachBundle(i.bundles, func(entry bundle) error {
 		entry.files[config.SignedConfigFileName] = i.signed
-		return writeFiles(GetBundleDirectory(outputDirectory, entry.peer.Kind, entry.peer.Name), entry.files)
+		directory := GetBundleDirectory(outputDirectory, entry.peer.Kind, entry.peer.Name)
+		if entry.obsoleteFileName != "" {
+			if err := os.Remove(filepath.Join(directory, entry.obsoleteFileName)); err != nil && !os.IsNotExist(err) {
+				return err
+			}
+		}
+		return writeFiles(directory, entry.files)
 	})
 	if err != nil {
 		return err

@@ -30,6 +30,9 @@ type ClusterPlan struct {
 	ServerSettings map[string]any
 }
 
+// bootstrapFilePath is relative to the directory of a server.
+const bootstrapFilePath = "data/" + config.BootstrapFileName
+
 // InitCluster prepares a new CA in outputDirectory/ca, the first configuration, all
 // servers and the administrator. It refuses to overwrite another cluster.
 func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Issuer, error) {
@@ -66,7 +69,7 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 			return nil, err
 		}
 		if slices.Contains(issuer.config.InitialVoters, entry.ID) {
-			files[filepath.Join("data", config.BootstrapFileName)] = nil
+			files[bootstrapFilePath] = nil
 		}
 	}
 	administrator := ClientEntry{Name: AdministratorName, Grants: identity.Grants{identity.AllBuckets: identity.Admin}}
@@ -178,6 +181,10 @@ func (i *Issuer) ReplaceServer(entry ServerEntry) error {
 		}
 	}
 	i.revokeSubject(identity.NewServerPeer(entry.ID, entry.Zone))
-	_, err := i.issueServerBundle(entry)
-	return err
+	if _, err := i.issueServerBundle(entry); err != nil {
+		return err
+	}
+	// With the marker of an initial voter, the replacement would start an empty log under the old member ID.
+	i.bundles[len(i.bundles)-1].obsoleteFileName = bootstrapFilePath
+	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/catalog/recovery"
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
@@ -53,7 +54,19 @@ func requireKey(t *testing.T, cluster *clustertest.Cluster, contents string) {
 func requireRecovery(t *testing.T, cluster *clustertest.Cluster, isConfirmed bool) {
 	output, err := recoverCatalog(t, cluster, isConfirmed)
 	require.NoError(t, err, output)
+	waitForAllVoters(t, cluster)
+}
+
+func waitForAllVoters(t *testing.T, cluster *clustertest.Cluster) {
 	cluster.WaitUntil(time.Minute, "the catalog has its voters", func() bool { return len(listVoters(t, cluster)) >= 10 })
+}
+
+// recoverWithoutLineageQuorum is recover-catalog --confirm of the third release, which needs no minimum of servers.
+func recoverWithoutLineageQuorum(t *testing.T, administrator *session.Session) {
+	time.Sleep(5 * time.Second)
+	plan, err := consensus.PlanRecovery(t.Context(), administrator.Transport, administrator.Catalog.GetLineage())
+	require.NoError(t, err)
+	require.NoError(t, plan.Execute(t.Context(), 0))
 }
 
 // replaceVoters stops each of targets until it is no voter.
@@ -144,8 +157,9 @@ func TestRecoveriesOnBothSidesOfAPartitionStopBothCatalogs(t *testing.T) {
 		lab, side := cluster.NewLab(clustertest.LabOptions{}), []string{"g00", "g01", "g02s09", "g02s10", "g02s11", "g02s12", "g02s13"}
 		cluster.Partition(append(slices.Clone(side), lab.Name)...)
 		otherSession := lab.OpenSession()
-		require.NoError(t, recovery.RecoverCatalog(t.Context(), otherSession, recovery.Options{IsConfirmed: true, Timeout: time.Minute, Output: t.Output()}))
-		requireRecovery(t, cluster, true)
+		recoverWithoutLineageQuorum(t, otherSession)
+		recoverWithoutLineageQuorum(t, cluster.Session)
+		waitForAllVoters(t, cluster)
 		time.Sleep(20 * time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -241,7 +255,8 @@ func TestRestoreReplacesAnUnseenRecoveryAndYieldsToALaterOne(t *testing.T) {
 		_, err := backup.Write(t.Context(), cluster.Session, &backupFile, time.Minute)
 		require.NoError(t, err)
 		cluster.Kill("g03", "g04", "g02s13", "g02s14")
-		requireRecovery(t, cluster, true)
+		recoverWithoutLineageQuorum(t, cluster.Session)
+		waitForAllVoters(t, cluster)
 		require.NoError(t, cluster.Session.Catalog.CreateBucket(t.Context(), "recovered", false))
 		cluster.Kill("all")
 

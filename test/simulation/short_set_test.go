@@ -20,6 +20,7 @@ var shortSet = [][]string{
 	{"replacement", "zone-loss"},
 	{"rank-loss", "disk-faults"},
 	{"move"},
+	{"sequential-shutdown"},
 }
 
 // TestShortSet runs seed 1 on the smallest clusters that the episodes allow, with the ordinary runtime.

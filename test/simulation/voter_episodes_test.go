@@ -173,3 +173,26 @@ func (s *simulation) runRollbackDuringCommit() {
 	s.startServers(lagging)
 	s.sleepBetween(time.Second, 15*time.Second)
 }
+
+// runSequentialShutdown stops one server after another, slowly enough for the leader to replace their voters. The group
+// that stopped last then loses its catalogs before the start, or returns to those disks after further writes.
+func (s *simulation) runSequentialShutdown() {
+	lastGroup := s.drawVoterGroup(nil)
+	for _, id := range append(excludeServers(s.config.ListServers(), lastGroup), lastGroup...) {
+		s.stopServers([]topology.ServerID{id})
+		s.sleepBetween(500*time.Millisecond, 1500*time.Millisecond)
+	}
+	if s.drawChance(50) {
+		s.destroyCatalogs(lastGroup)
+		s.startServers(s.config.ListServers())
+		s.requireDegradedReads(*s.workload.archiveKeys.Load())
+		return
+	}
+	s.recordStep("copy the disks of %v", lastGroup)
+	images := s.CopyDisks(formatTargets(lastGroup)...)
+	s.startServers(s.config.ListServers())
+	s.writeArchive(2)
+	s.rollBackDisks(images)
+	s.startServers(lastGroup)
+	s.readWithNewClients()
+}

@@ -60,21 +60,27 @@ func (r *Report) AdviseOnQuorum() string {
 	const recovery = "have an administrator run coset admin recover-catalog, or if no voter has a disk left, restore a backup"
 	downVoters := slices.DeleteFunc(slices.Clone(r.Voters), func(voter topology.ServerID) bool {
 		server := r.FindServer(voter)
-		return server == nil || server.Up || server.HasRevocation
+		return server == nil || server.Up
 	})
+	voterList := fmt.Sprint(downVoters)
+	if slices.ContainsFunc(downVoters, func(voter topology.ServerID) bool { return r.FindServer(voter).HasRevocation }) {
+		voterList += " (for a revoked machine, its replacement)"
+	}
 	switch {
 	case r.IsCallerCutOff:
 		// A leader that has just lost its quorum is still heard, so the voters may be the cause here too.
 		advice := "check this machine's network, and run coset status in another zone, where the catalog may work; " +
 			"if the servers that do not answer are down, start them"
 		if len(downVoters) > 0 {
-			advice += fmt.Sprintf(", above all the voters %v", downVoters)
+			advice += ", above all the voters " + voterList
 		}
 		return advice
 	case len(downVoters) > 0:
-		return fmt.Sprintf("start the voters %v with their disks; if those are lost, %s", downVoters, recovery)
+		return fmt.Sprintf("start the voters %s with their disks; if those are lost, %s", voterList, recovery)
 	case len(r.Voters) == 0 && r.ServersUp < r.ServersTotal:
 		return "start the servers that are down, because no server knows the voters yet; if their disks are lost, " + recovery
+	case r.answerCount < r.lineageQuorumSize:
+		return "start the servers that are down; a cold start of the catalog needs half of all servers plus 8"
 	default:
 		return "no voter can be started; check the network between the voters and their logs, and if they have lost their state " +
 			"or wait for a confirmation, " + recovery

@@ -9,9 +9,9 @@ import (
 // A caller cannot tell a dead server from a broken path to it. The functions here use what other servers observe.
 
 // isCallerCutOff reports whether a catalog that did not answer may work all the same: a voter hears from a leader, or the
-// groups of which no server answers hold a majority of the voters. If no server knows the voters, any server may be one.
+// voters that time out, or of whose groups no server answers, are a majority. If no server knows the voters, any server may be one.
 func (r *Report) isCallerCutOff() bool {
-	silentGroupVoterCount, voterCount := 0, 0
+	silentVoterCount, voterCount := 0, 0
 	for _, group := range r.Groups {
 		isSilent := !slices.ContainsFunc(group.Servers, ServerReport.hasAnswered)
 		for _, server := range group.Servers {
@@ -19,13 +19,13 @@ func (r *Report) isCallerCutOff() bool {
 				return true
 			}
 			if len(r.Voters) == 0 || slices.Contains(r.Voters, server.ID) {
-				if voterCount++; isSilent {
-					silentGroupVoterCount++
+				if voterCount++; isSilent || server.hasTimedOut {
+					silentVoterCount++
 				}
 			}
 		}
 	}
-	return silentGroupVoterCount > voterCount/2
+	return silentVoterCount > voterCount/2
 }
 
 func (s ServerReport) hasAnswered() bool { return s.Up || s.DiskFailure != "" }

@@ -65,6 +65,8 @@ type Report struct {
 
 	// answerCount counts the servers that answered, with or without a working disk.
 	answerCount int
+	// lineageQuorumSize is the number of servers that a cold start needs.
+	lineageQuorumSize int
 }
 
 // MarshalJSON writes an unknown margin as null.

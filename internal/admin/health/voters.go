@@ -30,7 +30,8 @@ func (r *Report) addVoters(config *topology.Config, membership quorum.Membership
 	// The catalog has answered, so it had a quorum, even if some voters have not answered this caller.
 	r.CatalogSurvivableLosses = max(0, margin)
 	r.SurvivableLosses = min(r.FileSurvivableLosses, r.CatalogSurvivableLosses)
-	r.Healthy = r.Healthy && len(r.MissingVoters) == 0 && len(r.Voters) >= topology.VotersPerZone*config.Shape.ZoneCount
+	r.Healthy = r.Healthy && len(r.MissingVoters) == 0 && len(r.Voters) >= topology.VotersPerZone*config.Shape.ZoneCount &&
+		quorum.SurvivesGroupLoss(r.Voters, quorum.AssumeLive)
 }
 
 func (r *Report) listVoterFindings(config *topology.Config) (findings []Finding) {
@@ -39,6 +40,11 @@ func (r *Report) listVoterFindings(config *topology.Config) (findings []Finding)
 		findings = append(findings, Finding{
 			fmt.Sprintf("%d of %d catalog voters are up; missing: %v", liveCount, expectedCount, r.MissingVoters),
 			"the catalog replaces them by itself from live servers that have free space",
+		})
+	} else if !quorum.SurvivesGroupLoss(r.Voters, quorum.AssumeLive) {
+		findings = append(findings, Finding{
+			fmt.Sprintf("the catalog voters %v would not survive the loss of a group plus 2 servers", r.Voters),
+			"start the servers of the other zones and give them free space; the voters then spread out by themselves",
 		})
 	}
 	var slow []string

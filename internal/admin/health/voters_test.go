@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,4 +47,25 @@ func TestServerWithAReplacedMemberIsNoLiveVoter(t *testing.T) {
 	require.Equal(t, 3, report.CatalogSurvivableLosses)
 	require.Equal(t, servers[3:4], report.MissingVoters)
 	require.False(t, report.Healthy)
+}
+
+func TestVotersInOneGroupAreNotHealthy(t *testing.T) {
+	config := identitytest.NewConfig(5)
+	group := GroupReport{ID: topology.GroupID(0).String()}
+	var members []quorum.MemberID
+	for _, id := range config.ListGroupServers(0)[:10] {
+		members = append(members, quorum.NewMemberID(id, 1))
+		group.Servers = append(group.Servers, ServerReport{ID: id, Up: true, Status: membership.Status{IsVoting: true}})
+	}
+	report := &Report{Leader: &group.Servers[0].ID, Groups: []GroupReport{group}, Healthy: true}
+	report.addVoters(config, quorum.Membership{Voters: members})
+	require.False(t, report.Healthy)
+	require.Contains(t, fmt.Sprint(report.listVoterFindings(config)), "would not survive the loss of a group")
+}
+
+func TestQuorumAdviceNamesAVoterThatWasOnceReplaced(t *testing.T) {
+	voter := topology.ServerID{}
+	group := GroupReport{ID: voter.Group.String(), Servers: []ServerReport{{ID: voter, HasRevocation: true}}}
+	report := &Report{Voters: []topology.ServerID{voter}, Groups: []GroupReport{group}}
+	require.Contains(t, report.AdviseOnQuorum(), "start the voters [g00s00]")
 }

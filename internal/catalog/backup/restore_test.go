@@ -129,6 +129,7 @@ func TestRestoreFindsSharesAfterMovesAndRemovalOfGroup(t *testing.T) {
 		require.Equal(f.t, len(restore.Voters), restore.LiveVoterCount)
 		require.Equal(f.t, map[string]bool{"key3": false}, f.listUnreadableKeys())
 		f.Start("g06s14")
+		f.Session = f.Administrator.OpenSession() // Like a new command, it has no dial backoff for that server.
 		require.Equal(f.t, map[string]bool{"key3": true}, f.listUnreadableKeys())
 		f.releaseLostShares()
 		require.NoError(f.t, f.client.Delete(f.t.Context(), clustertest.Bucket, "key3"))
@@ -145,7 +146,8 @@ func TestReleaseKeepsSharesThatAreNotYetLocated(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.drainGroups(0, 1)
 		// Without g05 and g06 no object is readable, and without zone 2 no placement satisfies the write rule.
-		f.restoreCatalog(f.NewLab(clustertest.LabOptions{}), "g00", "g01", "z3", "z4")
+		// g02s00 completes the 61 of 105 servers that a restore needs.
+		f.restoreCatalog(f.NewLab(clustertest.LabOptions{}), "g00", "g01", "z3", "z4", "g02s00")
 		unreadable := f.listUnreadableKeys()
 		require.Len(f.t, unreadable, len(f.objects))
 		require.NotContains(f.t, slices.Collect(maps.Values(unreadable)), true, "a key whose servers are down counts as lost")

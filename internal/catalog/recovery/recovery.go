@@ -33,7 +33,7 @@ type Options struct {
 }
 
 // RecoverCatalog returns nil once the catalog answers. It changes nothing if the catalog answers already. If commits may
-// be lost or too few servers answer, and options.IsConfirmed is false, it reports that and fails with errcode.ErrInvalid.
+// be lost and options.IsConfirmed is false, or if too few servers answer, it reports that and fails with errcode.ErrInvalid.
 func RecoverCatalog(ctx context.Context, cluster *session.Session, options Options) error {
 	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
 		return err
@@ -52,23 +52,22 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 		fmt.Fprintf(options.Output, "The servers know a later or a competing catalog (%s), whose commits the survivors may lack.\n", plan.NewerLineage)
 	}
 	fmt.Fprint(options.Output, describePlan(plan))
-	if (!plan.IsLossless || plan.HasQuorum || plan.ServerCount < plan.RequiredServerCount) && !options.IsConfirmed {
+	if err := plan.CheckServerCount(); err != nil {
+		return err
+	}
+	if (!plan.IsLossless || plan.HasQuorum) && !options.IsConfirmed {
 		return errcode.New(errcode.Invalid,
 			"nothing was changed; start the missing voters, or repeat the command with --confirm to continue without them")
 	}
-	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout+plan.GetLeaseDelay())
 	defer cancel()
-	minServerCount := plan.RequiredServerCount
-	if options.IsConfirmed {
-		minServerCount = 0
-	}
 	if !plan.IsAddingVoters {
-		if err := plan.Execute(ctx, minServerCount); err != nil {
+		if err := plan.Execute(ctx, plan.RequiredServerCount); err != nil {
 			return err
 		}
 	}
 	if len(plan.Survivors) == 1 {
-		if err := signAddedVoters(ctx, cluster, minServerCount); err != nil {
+		if err := signAddedVoters(ctx, cluster); err != nil {
 			return fmt.Errorf("the catalog is rebuilt on %s, and serves only once it has a second voter; repeat the command: %w", plan.Survivors[0], err)
 		}
 	}
@@ -77,7 +76,7 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 		return fmt.Errorf("the catalog is rebuilt, and the survivors are still copying it; follow that with coset status: %w", err)
 	}
 	fmt.Fprintf(options.Output, "The catalog is running, with the leader %s. It adds new voters by itself.\n", status.Leader)
-	if !plan.IsLossless {
+	if !plan.IsLossless || plan.FollowsLossyRecovery {
 		fmt.Fprintln(options.Output, "Servers keep the shares of any lost commits until 'coset admin release-lost-shares'.")
 	}
 	return nil
@@ -85,11 +84,11 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 
 // signAddedVoters repeats the recovery once a sole survivor has added voters. No server may sign them alone, or it could
 // forge the catalog for as long as that link is valid.
-func signAddedVoters(ctx context.Context, cluster *session.Session, minServerCount int) error {
+func signAddedVoters(ctx context.Context, cluster *session.Session) error {
 	for {
 		plan, err := consensus.PlanRecovery(ctx, cluster.Transport, cluster.Catalog.GetLineage())
 		if err == nil && len(plan.Survivors) > 1 {
-			return plan.Execute(ctx, minServerCount)
+			return plan.Execute(ctx, plan.RequiredServerCount)
 		}
 		if sleepErr := wait.Sleep(ctx, voterPollInterval); sleepErr != nil {
 			return errcode.New(errcode.Unavailable, "wait for the new voters: %w", cmp.Or(err, sleepErr))
@@ -118,11 +117,13 @@ func describePlan(plan *consensus.RecoveryPlan) string {
 	}
 	verdict := "A quorum of voters is missing, so later commits may be lost."
 	switch {
-	case plan.IsLossless && plan.ServerCount < plan.RequiredServerCount:
+	case plan.ServerCount < plan.RequiredServerCount:
 		verdict = fmt.Sprintf("Only %d servers answer, and a recovery or a cold start needs %d. If the others are only cut off, "+
 			"recover on their side and never here: two recoveries make two catalogs.", plan.ServerCount, plan.RequiredServerCount)
 	case plan.IsAddingVoters:
 		verdict = "The survivor is copying the catalog to new voters, which this command must then sign."
+	case plan.IsLossless && plan.FollowsLossyRecovery:
+		verdict = "The previous recovery may have lost commits. The survivors hold every commit since then."
 	case plan.IsLossless && plan.HasQuorum:
 		verdict = "The survivors hold every commit and should elect a leader by themselves; check the network between them."
 	case plan.IsLossless:

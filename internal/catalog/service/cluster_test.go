@@ -19,6 +19,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -45,6 +46,8 @@ type testCluster struct {
 	mutex   wait.Mutex
 	running map[topology.ServerID]*testServer
 	isDown  map[topology.ServerID]bool
+	// stubs answer the lineage exchange for the servers without a Service.
+	stubs map[topology.ServerID]*transport.Server
 }
 
 type testServer struct {
@@ -61,7 +64,15 @@ func startCluster(t testing.TB, groupCount int, timing func(*topology.Timing)) *
 	t.Cleanup(cancel)
 	c := &testCluster{
 		TB: t, ctx: ctx, identities: identitytest.NewCluster(t, config), config: config, network: transporttest.NewNetwork(t),
-		running: map[topology.ServerID]*testServer{}, isDown: map[topology.ServerID]bool{},
+		running: map[topology.ServerID]*testServer{}, isDown: map[topology.ServerID]bool{}, stubs: map[topology.ServerID]*transport.Server{},
+	}
+	for _, id := range config.ListServers() {
+		if !slices.Contains(config.InitialVoters, id) {
+			c.stubs[id] = c.network.StartServer(transport.ServerOptions{Credentials: c.identities.NewServerCredentials(id)})
+			lineage.ExchangeEndpoint.Handle(c.stubs[id], func(context.Context, *identity.Peer, *lineage.ExchangeRequest) (*lineage.Update, error) {
+				return new(lineage.Update), nil
+			})
+		}
 	}
 	for _, voter := range config.InitialVoters {
 		c.startServer(voter, consensus.BootstrapFileName, nil)
@@ -80,6 +91,7 @@ func startCluster(t testing.TB, groupCount int, timing func(*topology.Timing)) *
 
 // startServer starts a Service on an empty disk, with one file in its data directory unless fileName is empty.
 func (c *testCluster) startServer(id topology.ServerID, fileName string, contents []byte) {
+	c.closeStub(id)
 	fs := vfs.NewMem()
 	require.NoError(c, fs.MkdirAll("data", 0o700))
 	if fileName != "" {
@@ -117,11 +129,19 @@ func (c *testCluster) startServer(id topology.ServerID, fileName string, content
 	c.running[id], c.isDown[id] = &testServer{service: started, stop: stop}, false
 }
 
+func (c *testCluster) closeStub(id topology.ServerID) {
+	if stub := c.stubs[id]; stub != nil {
+		stub.Close()
+	}
+}
+
 func (c *testCluster) setDown(isDown bool, servers ...topology.ServerID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, id := range servers {
-		c.isDown[id] = isDown
+		if c.isDown[id] = isDown; isDown {
+			c.closeStub(id)
+		}
 		if server := c.running[id]; server != nil && isDown {
 			server.stop()
 			delete(c.running, id)

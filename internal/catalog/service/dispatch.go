@@ -79,7 +79,7 @@ func readLinearizable[Value any](ctx context.Context, s *Service, query func(*st
 }
 
 func (s *Service) checkServing() error {
-	if status := s.host.GetStatus(); !s.isInitialized(&status) {
+	if status := s.host.GetStatus(); !s.isInitialized(&status) || s.host.CheckLease() != nil {
 		return errNotServing
 	}
 	return nil

@@ -79,7 +79,7 @@ func New(options Options) (*Service, error) {
 	s.host, err = consensus.Open(consensus.Options{
 		Self: s.getSelf(), InitialVoters: options.Credentials.GetConfig().InitialVoters,
 		Server: options.Server, Client: options.Client, FS: options.FS, DataDirectory: options.DataDirectory,
-		Lineage: options.Catalog.GetLineage(), ListDownServers: s.listDownServers,
+		Lineage: options.Catalog.GetLineage(), ListDownServers: s.listDownServers, CountActiveServers: s.countActiveServers,
 		StateMachine: s.machine, Logger: options.Logger, OnFailure: options.OnFailure, GetCommandTime: getCommandTime,
 	})
 	if err != nil {
@@ -134,6 +134,22 @@ func (s *Service) listDownServers() []topology.ServerID {
 	return slices.DeleteFunc(summary.Config.ListServers(), func(server topology.ServerID) bool { return summary.Map.GetServer(server).Up })
 }
 
+// countActiveServers returns the number of servers that have ever reported and whose groups are not draining.
+func (s *Service) countActiveServers() (count int) {
+	summary := s.machine.GetSummary()
+	if summary == nil {
+		return s.options.Credentials.GetConfig().CountServers()
+	}
+	for _, group := range summary.Map.Groups {
+		for _, server := range group.Servers {
+			if server.Disk != 0 && group.State != topology.GroupDraining {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // isInitialized reports whether the state belongs to the current consensus cluster. A restored state
 // does not, and must not be served, until the leader has adapted it.
 func (s *Service) isInitialized(status *consensus.Status) bool {
@@ -153,7 +169,11 @@ func (s *Service) proposeCommandIf(ctx context.Context, command *state.Command, 
 		}
 	}
 	command.Time = getWallTime()
+	proposalTime := time.Now()
 	result, err := s.host.ProposeIf(ctx, codec.Marshal(command), admit)
+	if err == nil {
+		err = s.confirmCommit(ctx, command, proposalTime)
+	}
 	if err != nil {
 		return nil, err
 	}

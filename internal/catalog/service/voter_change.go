@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -135,10 +136,10 @@ func listUnresponsiveVoters(status *consensus.Status) (voters []quorum.MemberID)
 	return voters
 }
 
-// permitsWrites is also false if a voter has become unresponsive since the controller's last step.
-func (v *voterChanger) permitsWrites(status *consensus.Status) bool {
+// permitsWrites is also false if a voter in missing was responsive at the controller's last step.
+func (v *voterChanger) permitsWrites(missing []quorum.MemberID) bool {
 	permit := v.writePermit.Load()
-	return permit != nil && !slices.ContainsFunc(listUnresponsiveVoters(status), func(voter quorum.MemberID) bool {
+	return permit != nil && !slices.ContainsFunc(missing, func(voter quorum.MemberID) bool {
 		return !slices.Contains(*permit, voter)
 	})
 }
@@ -155,9 +156,32 @@ func (s *Service) checkVoterMargin() error {
 	switch leader := s.controller.Load(); {
 	case leader == nil:
 		return errNotServing
-	case leader.voters.permitsWrites(new(s.host.GetStatus())):
+	case leader.voters.permitsWrites(listUnresponsiveVoters(new(s.host.GetStatus()))):
 		return nil
 	default:
 		return errcode.New(errcode.Overloaded, "writes wait until the catalog has replaced its dead voters")
 	}
+}
+
+// confirmCommit returns nil once command, which was proposed at proposalTime and is committed, may be acknowledged.
+// checkVoterMargin notices a silent voter only after an election timeout, so a write also waits until the voters that
+// have answered since proposalTime survive the loss of a group plus 2 servers, or the controller permits their absence.
+func (s *Service) confirmCommit(ctx context.Context, command *state.Command, proposalTime time.Time) (err error) {
+	if command.Request == nil || command.Request.IsLeaderConfig {
+		return nil
+	}
+	if command.Request.Mutation.GetWrittenSegment() != nil {
+		err = s.host.WaitForVoters(ctx, proposalTime, func(membership quorum.Membership, silent []quorum.MemberID) bool {
+			leader := s.controller.Load()
+			hasAnswered := func(voter topology.ServerID) bool { return !slices.Contains(quorum.ListServers(silent), voter) }
+			if len(silent) > 0 && membership.SurvivesGroupLoss(hasAnswered) {
+				silent = nil
+			}
+			return leader != nil && leader.voters.permitsWrites(silent)
+		})
+	}
+	if err = cmp.Or(err, s.host.CheckLease()); err != nil {
+		return errcode.New(errcode.OutcomeUnknown, "the catalog cannot confirm its commit: %v", err)
+	}
+	return nil
 }

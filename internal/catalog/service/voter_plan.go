@@ -60,16 +60,19 @@ func (p *voterPlanner) isLive(voter topology.ServerID) bool {
 
 // survivesGroupLoss reports whether the catalog would keep its quorum after the loss of any group plus 2 servers.
 func (p *voterPlanner) survivesGroupLoss() bool {
-	membership := p.status.Membership
-	return quorum.SurvivesGroupLoss(p.listVoters(), p.isLive) &&
-		(!membership.IsJoint() || quorum.SurvivesGroupLoss(quorum.ListServers(membership.OutgoingVoters), p.isLive))
+	return p.status.Membership.SurvivesGroupLoss(p.isLive)
 }
 
 // mustDelayWrites reports whether the catalog would not survive the loss of a group plus 2 servers, and a change of
 // the voters can restore that. riskDuration is the time for which it has lacked that margin.
 func (p *voterPlanner) mustDelayWrites(riskDuration time.Duration) bool {
 	isRecoverable := quorum.CountMarginAfterGroupLoss(p.listVoters(), p.isLive) >= -1
-	if p.survivesGroupLoss() || isRecoverable && riskDuration > maxRecoverableDelay {
+	// riskDuration starts again with each leader, but a voter's silence does not.
+	membership := p.status.Membership
+	isOverdue := membership.SurvivesGroupLoss(quorum.AssumeLive) && !membership.SurvivesGroupLoss(func(voter topology.ServerID) bool {
+		return p.isLive(voter) || p.getUnresponsiveDuration(voter) <= maxRecoverableDelay
+	})
+	if p.survivesGroupLoss() || isRecoverable && (riskDuration > maxRecoverableDelay || isOverdue) {
 		return false
 	}
 	return quorum.SurvivesGroupLoss(p.selectVoters(nil, p.isLive, func(topology.GroupID) bool { return true }), p.isLive)
@@ -109,7 +112,8 @@ func (p *voterPlanner) compareUnresponsiveDurations(a, b topology.ServerID) int 
 	return cmp.Compare(p.getUnresponsiveDuration(a), p.getUnresponsiveDuration(b))
 }
 
-// selectVoters returns the next voters, which include required. Among equals it prefers the leader, then other retained
+// selectVoters returns the next voters. Unless required is nil, exactly those of the present ones stay.
+// Among equals it prefers the leader, then other retained
 // voters, and otherwise draws, so that a server that cannot join is not chosen every time. Where a zone's limit leaves no
 // other choice, it takes servers of groups that are not active, and at last keeps dead voters.
 func (p *voterPlanner) selectVoters(required []topology.ServerID, isRetained func(topology.ServerID) bool,
@@ -117,6 +121,7 @@ func (p *voterPlanner) selectVoters(required []topology.ServerID, isRetained fun
 	var retained, draining, dead []topology.ServerID
 	for _, voter := range p.listVoters() {
 		switch isConfigured := p.summary.Config.FindGroup(voter.Group) != nil; {
+		case required != nil:
 		case isConfigured && isRetained(voter) && voter == p.status.Member.GetServer():
 			retained = slices.Insert(retained, 0, voter)
 		case isConfigured && isRetained(voter):

@@ -208,3 +208,10 @@ func TestGroupInMaintenanceGetsAVoterOnlyIfTheMarginNeedsIt(t *testing.T) {
 		require.Len(t, subtractServers(c.voters, c.Config.ListGroupServers(4)), len(c.voters)-expectedCount)
 	}
 }
+
+func TestNewLeaderDoesNotRestartTheDelayOfWrites(t *testing.T) {
+	c := newPlannedVoters(5)
+	c.setUp(false, c.voters[0])
+	require.True(t, c.newPlanner(maxRecoverableDelay).mustDelayWrites(0))
+	require.False(t, c.newPlanner(maxRecoverableDelay+time.Second).mustDelayWrites(0))
+}

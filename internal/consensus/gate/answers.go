@@ -11,7 +11,8 @@ import (
 // one group have been rolled back. A commit is on a quorum, so the answers that remain must outnumber the other voters.
 func IncludesEveryCommit(membership quorum.Membership, answers []Answer) bool {
 	return holdsForEachVoterSet(membership, answers, func(count answerCount) bool {
-		return count.total == count.voters || count.total-count.maxClosedInGroup > count.voters-quorum.GetSize(count.voters)
+		return count.total == count.voters || count.total-count.maxClosedInGroup > count.voters-quorum.GetSize(count.voters) ||
+			count.showsGroupLoss()
 	})
 }
 
@@ -41,6 +42,15 @@ func HasLeader(membership quorum.Membership, answers []Answer) bool {
 // answerCount counts the answers of one set of voters.
 type answerCount struct {
 	voters, total, open, maxClosedInGroup int
+	// empty answers are not part of total.
+	empty, maxEmptyInGroup int
+}
+
+// showsGroupLoss reports whether a quorum has answered, and the other voters are exactly the empty disks of one group plus
+// 2 servers. No further answer can come, and that group is the one whose disks the catalog may lose.
+func (c answerCount) showsGroupLoss() bool {
+	return c.total+c.empty == c.voters && c.total >= quorum.GetSize(c.voters) &&
+		c.empty > topology.ExtraLossCount && c.empty-c.maxEmptyInGroup <= topology.ExtraLossCount
 }
 
 func holdsForEachVoterSet(membership quorum.Membership, answers []Answer, condition func(answerCount) bool) bool {
@@ -49,16 +59,22 @@ func holdsForEachVoterSet(membership quorum.Membership, answers []Answer, condit
 
 func countAnswers(voters []quorum.MemberID, answers []Answer) answerCount {
 	count := answerCount{voters: len(voters)}
-	closedCounts := map[topology.GroupID]int{}
+	closedCounts, emptyCounts := map[topology.GroupID]int{}, map[topology.GroupID]int{}
 	for _, voter := range voters {
 		index := slices.IndexFunc(answers, func(answer Answer) bool { return answer.Member == voter })
 		if index < 0 {
 			continue
 		}
-		count.total++
-		if group := voter.GetServer().Group; answers[index].IsOpen {
+		switch group := voter.GetServer().Group; {
+		case answers[index].IsEmpty:
+			count.empty++
+			emptyCounts[group]++
+			count.maxEmptyInGroup = max(count.maxEmptyInGroup, emptyCounts[group])
+		case answers[index].IsOpen:
+			count.total++
 			count.open++
-		} else {
+		default:
+			count.total++
 			closedCounts[group]++
 			count.maxClosedInGroup = max(count.maxClosedInGroup, closedCounts[group])
 		}

@@ -28,6 +28,8 @@ type Answer struct {
 	IsOpen, IsLeader bool
 	Term             uint64
 	Last, Applied    quorum.LogPosition
+	// IsEmpty means that the member's server runs and holds no state.
+	IsEmpty bool `cbor:"-"`
 }
 
 // Gate is the restart gate of one member. The zero value is in the phase Probing.
@@ -40,10 +42,14 @@ type Gate struct {
 	abstentionTerm uint64
 	// fenceTerm, unless zero, is above every term in which the member acknowledged entries before the restart.
 	fenceTerm uint64
+	hasOpened bool
 }
 
 // GetPhase returns the current phase.
 func (g *Gate) GetPhase() Phase { return g.phase }
+
+// HasOpened reports whether the gate has been open since the restart, even if RequirePosition has closed it again.
+func (g *Gate) HasOpened() bool { return g.hasOpened }
 
 // GetTerm returns the term that the member must adopt before it handles a Raft message.
 func (g *Gate) GetTerm() uint64 { return g.abstentionTerm }
@@ -79,7 +85,7 @@ func (g *Gate) fenceLeader(membership quorum.Membership, answers []Answer, term 
 	if g.fenceTerm == 0 {
 		g.fenceTerm = term + 1
 	}
-	isUnfenced := func(answer Answer) bool { return answer.Term < g.fenceTerm }
+	isUnfenced := func(answer Answer) bool { return answer.Term < g.fenceTerm && !answer.IsEmpty }
 	return IncludesEveryCommit(membership, slices.DeleteFunc(slices.Clone(answers), isUnfenced))
 }
 
@@ -93,7 +99,7 @@ func (g *Gate) ObserveLog(last quorum.LogPosition) bool {
 	if g.phase != CatchingUp || last.IsBefore(g.minimum) {
 		return false
 	}
-	g.phase = Open
+	g.phase, g.hasOpened = Open, true
 	return true
 }
 

@@ -21,6 +21,11 @@ func SurvivesGroupLoss(voters []topology.ServerID, isLive func(topology.ServerID
 	return CountMarginAfterGroupLoss(voters, isLive) >= 0
 }
 
+// SurvivesGroupLoss reports whether the live voters, and if joint the live outgoing voters, keep a quorum after that loss.
+func (m Membership) SurvivesGroupLoss(isLive func(topology.ServerID) bool) bool {
+	return SurvivesGroupLoss(ListServers(m.Voters), isLive) && (!m.IsJoint() || SurvivesGroupLoss(ListServers(m.OutgoingVoters), isLive))
+}
+
 // IsSafeVoterChange reports whether the voters in after survive the loss of a group plus 2 servers, or have at least the
 // margin of those in before. Dead voters count in both: their disks may return, whereas a removed voter deletes its state.
 func IsSafeVoterChange(before, after []topology.ServerID) bool {

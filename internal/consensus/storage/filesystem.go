@@ -65,13 +65,21 @@ func (fs *databaseFS) openForChange(open func() (vfs.File, error)) (file vfs.Fil
 	return databaseFile{file, fs}, nil
 }
 
-// checkRead stops the member if err shows an unreadable sector.
+// checkRead stops the member if err is a disk error. Pebble and the state machine do not always pass the errno on, so
+// a refused permission or descriptor could otherwise be taken for damage.
 func (fs *databaseFS) checkRead(name string, err error) error {
 	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
 		err = errcode.New(errcode.Corrupt, "file %s is unreadable: %w", name, err)
+	}
+	if IsDiskError(err) {
 		fs.onFailure(err)
 	}
 	return err
+}
+
+func (fs *databaseFS) Stat(name string) (vfs.FileInfo, error) {
+	info, err := fs.FS.Stat(name)
+	return info, fs.checkRead(name, err)
 }
 
 func (fs *databaseFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -91,6 +99,11 @@ type readOnlyFile struct {
 func (f readOnlyFile) Read(data []byte) (int, error) {
 	count, err := f.File.Read(data)
 	return count, f.fs.checkRead(f.name, err)
+}
+
+func (f readOnlyFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.fs.checkRead(f.name, err)
 }
 
 func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {

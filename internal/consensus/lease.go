@@ -1,0 +1,78 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// A recovery or restore cannot tell a dead quorum from one that is paused or behind a partition, so that quorum must stop by
+// itself. A member holds its lease for leaseDuration from the start of a lineage exchange whose answers would have
+// revealed a stored recovery.
+const (
+	leaseDuration = 10 * time.Second
+	// leaseExpiryDelay is how long a new catalog waits after its lineage is stored. It allows for clock rates that differ by 10%.
+	leaseExpiryDelay = leaseDuration + leaseDuration/10
+	// The remaining durations below which a member renews its lease. Followers normally copy the leader's in their polls.
+	leaderRenewalThreshold   = leaseDuration * 4 / 5
+	followerRenewalThreshold = leaseDuration / 2
+)
+
+// CheckLease returns an error if another catalog may have replaced that of this server's member without its knowledge.
+func (h *Host) CheckLease() error {
+	n, err := h.getNode()
+	if err != nil {
+		return err
+	}
+	return n.withLock(func() error {
+		if n.options.Lineage.GetState().Config.IsUpgraded() && time.Until(n.leaseExpiryTime) <= 0 {
+			return errcode.New(errcode.Unavailable, "too few servers have confirmed the catalog of %s within %s", h.options.Self, leaseDuration)
+		}
+		return nil
+	})
+}
+
+// extendLeaseLocked makes the lease last at least duration from startTime, the time before the request that confirmed it.
+func (n *node) extendLeaseLocked(startTime time.Time, duration time.Duration) {
+	if expiryTime := startTime.Add(min(duration, leaseDuration)); expiryTime.After(n.leaseExpiryTime) {
+		n.leaseExpiryTime = expiryTime
+	}
+}
+
+// runLeaseRenewal renews the lease while the gate is open.
+func (n *node) runLeaseRenewal() error {
+	for hadLease := false; ; {
+		var isDue, hasLease bool
+		if err := n.waitUntil(n.ctx, func() (bool, error) {
+			remaining := time.Until(n.leaseExpiryTime)
+			hasLease = remaining > 0
+			isDue = remaining < followerRenewalThreshold || n.isLeader && remaining < leaderRenewalThreshold
+			return n.checkGateLocked() == nil, nil
+		}); err != nil {
+			return err
+		}
+		if hadLease && !hasLease {
+			n.logger.Warn("too few servers answer to exclude a recovery; the catalog refuses requests until more are reachable",
+				"required_server_count", n.countLeaseServers(n.options.Lineage.GetState().Config))
+		}
+		if hadLease = hasLease; isDue {
+			n.exchangeLineage(n.countLeaseServers)
+		}
+		if wait.Sleep(n.ctx, n.getElectionTimeout()/2) != nil {
+			return nil
+		}
+	}
+}
+
+// countLeaseServers returns the size of a set of servers that intersects every lineage quorum. It is at most a majority
+// of the active servers, so that groups that have never started, or are drained and stopped, cannot stop the catalog.
+func (n *node) countLeaseServers(config *topology.Config) int {
+	count := config.CountServers() - config.CountLineageQuorum() + 1
+	if n.options.CountActiveServers != nil {
+		count = min(count, quorum.GetSize(n.options.CountActiveServers()))
+	}
+	return count
+}

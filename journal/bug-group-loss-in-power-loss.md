@@ -1,0 +1,18 @@
+# A power loss that destroyed a group plus 2 needed a confirmed recovery
+
+**Found by** the catalog tester (a model). It was a documented limit.
+
+**Symptom.** All 75 servers ran, 4 of the 10 voters with empty disks, and the catalog refused until `recover-catalog --confirm`.
+
+**Cause.** The gate took an empty voter for a silent one, and 6 restarted voters do not exclude a rolled-back group.
+
+**Fix.** The gate also passes if a quorum answers with state, every other voter's server answers without, and those are one group plus at most 2 servers. The promise covers one group with lost or old disks,
+and the empty disks show which. A voter that deleted its state after its removal is empty too, but then a later lineage keeps the gate closed.
+
+**The refusal that stays.** Take two histories of voters in groups A to E. In the first, all hold the last commit, and A, B1 and C1 are destroyed. In the second, the commit is on A, B1, C1 and D, the power
+fails, D is rolled back, and A, B1 and C1 are slow to start. The 6 voters that answer see the same in both, and the second is within the promise. Starting would lose its commit, so the gate refuses while a
+missing voter is silent. Starting those servers with empty disks ends the wait.
+
+**Cost.** If a second group is rolled back in addition to that loss, and a commit was on exactly those 6 voters, the catalog now starts without it and without a confirmation. No disk holds that commit.
+
+**Test.** `TestColdStartAfterAGroupPlusTwoVotersHaveLostTheirDisks`, which checks the refusal too.

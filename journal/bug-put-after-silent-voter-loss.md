@@ -1,0 +1,15 @@
+# A put after the silent loss of a voter did not survive a group plus 2 unaided
+
+**Found by** the catalog tester (a model). It was a documented limit.
+
+**Symptom.** One voter was paused, a put was acknowledged, and a group plus 2 voters were killed. Five of 10 voters were left, and reads needed `recover-catalog`.
+
+**Cause.** The margin was checked only before the proposal, against a liveness that lags by an election timeout.
+
+**Fix.** After the commit, the leader waits until the voters that have sent a Raft message since the proposal survive a group plus 2. Any message counts, so a slow disk costs at most one heartbeat.
+
+**Cost.** With 5 groups, a put on an idle cluster waits for the slowest of 10 voters instead of the sixth: at most its round trip plus 50 ms. A change of leader in that wait makes the client repeat the request.
+
+**What remains.** As documented, puts stop waiting after 15 s if a lossless recovery stays possible, after 5 failed replacements, and if no server has room for a voter.
+
+**Test.** `TestPutAfterASilentVoterLossSurvivesAGroupPlusTwoVoters`.

@@ -1,0 +1,11 @@
+# Without a quorum, status omitted every voter that had ever been replaced
+
+**Found by** the fleet tester (a model).
+
+**Symptom.** `status` said that no voter could be started and advised a recovery, although starting five voters was enough.
+
+**Cause.** The advice left out each server whose name has a revocation, and `replace-server` leaves one for ever.
+
+**Fix.** It names those voters too, and adds that a revoked machine needs its replacement. If all voters run but too few servers do, it says to start the servers. There is no cost.
+
+**Test.** `TestQuorumAdviceNamesAVoterThatWasOnceReplaced`.
