@@ -95,7 +95,7 @@ type ListVersionsRequest struct {
 }
 
 // VersionPosition is the first entry of a key that a listing has not returned yet, or zero if there is none.
-// It stays valid when the entries before it are deleted, which may make that entry the current version.
+// It stays valid when the entries before it are deleted, which may make that entry the current version. Only package state interprets it.
 type VersionPosition struct {
 	_ struct{} `cbor:",toarray"`
 	// Sequence is the entry's position in the key's history.

@@ -97,6 +97,14 @@ func (v *View) scanEntriesAbove(bucket, key string, sequence uint64) iter.Seq[*h
 	}
 }
 
+// findLatestEntry returns the first entry of scanEntriesAbove, or nil.
+func (v *View) findLatestEntry(bucket, key string) *historyRecord {
+	for entry := range v.scanEntriesAbove(bucket, key, 0) {
+		return entry
+	}
+	return nil
+}
+
 // addHistoryEntry makes entry the newest of its key. The caller stores bucket.
 func (t *transaction) addHistoryEntry(bucket *bucketRecord, entry *historyRecord) {
 	entry.Sequence, entry.KeptAt = t.allocateSequence(), t.counters.Clock

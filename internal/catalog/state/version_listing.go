@@ -20,6 +20,12 @@ type versionListing struct {
 	response         catalog.ListVersionsResponse
 	// previousKey is the key of the previous entry, so the next is the latest of its key if it has another.
 	previousKey string
+	// resumed is the request's position if that is a timedPosition. undeleted then holds the versions that
+	// an undelete has moved ahead of it, in the order of those undeletes.
+	resumed   timedPosition
+	undeleted []*historyRecord
+	// resumedLatest is the latest entry of the key of resumed, or nil.
+	resumedLatest *historyRecord
 }
 
 // ListVersions returns one page of a bucket's versions and delete markers.
@@ -61,6 +67,10 @@ func (l *versionListing) seekStart() {
 		l.skipCommonPrefix(commonPrefix)
 		return
 	}
+	if position, isTimed := decodeTimedPosition(l.request.Position); isTimed {
+		l.seekTimedPosition(position)
+		return
+	}
 	objectStart, historyStart := makeNextKey(makeObjectKey(bucket, key)), makePrefixEnd(makeNamePrefix(tableHistory, bucket, key))
 	if l.position != nil {
 		historyStart = makeHistoryKey(bucket, key, l.position.Sequence)
@@ -82,13 +92,10 @@ func (l *versionListing) skipCommonPrefix(commonPrefix string) {
 
 func (l *versionListing) fillPage() {
 	response := &l.response
-	for remainingCount := clampLimit(l.request.Limit, catalog.MaxListLimit); l.objects.Valid() || l.history.Valid(); remainingCount-- {
+	for remainingCount := clampLimit(l.request.Limit, catalog.MaxListLimit); len(l.undeleted) > 0 || l.objects.Valid() || l.history.Valid(); remainingCount-- {
 		if response.IsTruncated = remainingCount == 0; response.IsTruncated {
 			if response.NextAfterVersion != nil {
-				response.NextPosition = new(catalog.VersionPosition)
-				if next := l.takeEntry(); l.err == nil && next.Key == response.NextStartAfter {
-					response.NextPosition.Sequence, response.NextPosition.ID = next.Sequence, next.getSummary().ID
-				}
+				response.NextPosition = l.findNextPosition()
 			}
 			return
 		}
@@ -105,6 +112,9 @@ func (l *versionListing) fillPage() {
 		version := catalog.ListedVersion{
 			ListedObject: catalog.ListedObject{Key: entry.Key, VersionSummary: entry.getSummary()}, IsLatest: entry.Key != l.previousKey,
 		}
+		if l.resumedLatest != nil && entry.Key == l.resumedLatest.Key {
+			version.IsLatest = entry.Sequence == l.resumedLatest.Sequence
+		}
 		if version.ReplacedAt, version.IsAlias = entry.ReplacedAt, entry.Alias != nil; entry.Object != nil {
 			version.RestoredAt = entry.Object.RestoredAt
 		} else if entry.Alias != nil {
@@ -116,8 +126,13 @@ func (l *versionListing) fillPage() {
 	response.NextStartAfter, response.NextAfterVersion = "", nil
 }
 
-// takeEntry returns the next entry of either iterator, one of which must be valid. A current version precedes its history.
+// takeEntry returns the next entry of undeleted or of either iterator, which must exist. A current version precedes its history.
 func (l *versionListing) takeEntry() *historyRecord {
+	if len(l.undeleted) > 0 {
+		entry := l.undeleted[0]
+		l.undeleted, l.resumed.listedUntil = l.undeleted[1:], entry.getStartTime()
+		return entry
+	}
 	entry := new(historyRecord)
 	if l.history.Valid() {
 		l.recordError(l.history.Key(), codec.Unmarshal(l.history.Value(), entry))

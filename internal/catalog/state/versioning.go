@@ -176,9 +176,6 @@ func checkUndeleteCondition(bucket *bucketRecord, request *catalog.UndeleteReque
 
 // isLatestEntry also compares the time, because an undelete makes an earlier ID the latest again.
 func (v *View) isLatestEntry(bucket, key string, expected *catalog.EntryReference) bool {
-	for latest := range v.scanEntriesAbove(bucket, key, 0) {
-		summary := latest.getSummary()
-		return summary.ID == expected.ID && summary.ModifiedAt == expected.ModifiedAt
-	}
-	return false
+	latest := v.findLatestEntry(bucket, key)
+	return latest != nil && latest.getSummary().ID == expected.ID && latest.getSummary().ModifiedAt == expected.ModifiedAt
 }
