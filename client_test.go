@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -244,14 +245,15 @@ func testInputErrors(t *testing.T, client *coset.Client) {
 	require.Zero(t, client.GetStatistics().RetryCount)
 }
 
-// failingReaderAt fails at and beyond an offset.
+// failingReaderAt fails at and beyond an offset, from its second read on.
 type failingReaderAt struct {
-	offset int64
-	err    error
+	offset    int64
+	err       error
+	readCount atomic.Int64
 }
 
-func (r failingReaderAt) ReadAt(data []byte, offset int64) (int, error) {
-	if offset+int64(len(data)) > r.offset {
+func (r *failingReaderAt) ReadAt(data []byte, offset int64) (int, error) {
+	if r.readCount.Add(1) > 1 && offset+int64(len(data)) > r.offset {
 		return 0, r.err
 	}
 	clear(data)
@@ -261,7 +263,7 @@ func (r failingReaderAt) ReadAt(data []byte, offset int64) (int, error) {
 // testChangingFile fails the workers that read an input in parallel.
 func testChangingFile(t *testing.T, client *coset.Client) {
 	for cause, message := range map[error]string{io.EOF: "became shorter", coset.ErrUnavailable: "read input"} {
-		_, err := client.Put(t.Context(), bucket, "changing", io.NewSectionReader(failingReaderAt{4_000_000, cause}, 0, 6_000_000), coset.PutOptions{})
+		_, err := client.Put(t.Context(), bucket, "changing", io.NewSectionReader(&failingReaderAt{offset: 4_000_000, err: cause}, 0, 6_000_000), coset.PutOptions{})
 		require.ErrorContains(t, err, message)
 	}
 	_, err := client.Stat(t.Context(), bucket, "changing")

@@ -48,6 +48,8 @@ type attempt struct {
 	renewal     renewal
 	err         error
 	failures    failureCounter
+	// Until reconnectDeadline, a failed dial does not drop its server.
+	reconnectDeadline time.Duration
 }
 
 func (e *Engine) newAttempt(target target, request *WriteRequest, in *input, deadline *upload.Deadline) (*attempt, error) {

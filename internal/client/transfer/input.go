@@ -67,7 +67,7 @@ func newInput(reader io.Reader, sizeHint int64, budget *budget) (*input, error) 
 		return in, nil
 	}
 	in.seeker, in.startOffset = seeker, startOffset
-	if endOffset, err := seeker.Seek(0, io.SeekEnd); err == nil {
+	if endOffset, err := seeker.Seek(0, io.SeekEnd); err == nil && !endsBeforeLimit(reader) {
 		in.sizeHint = max(0, endOffset-startOffset)
 		// Another type might embed one of these and replace only its Read.
 		switch reader.(type) {
@@ -76,6 +76,17 @@ func newInput(reader io.Reader, sizeHint int64, budget *budget) (*input, error) 
 		}
 	}
 	return in, in.rewind()
+}
+
+// endsBeforeLimit reports whether reader is an io.SectionReader whose size is only an upper bound of its length.
+func endsBeforeLimit(reader io.Reader) bool {
+	section, isSection := reader.(*io.SectionReader)
+	if !isSection || section.Size() == 0 {
+		return false
+	}
+	count, err := section.ReadAt(make([]byte, 1), section.Size()-1)
+	// A file may refuse an offset near math.MaxInt64 with EINVAL. Any other error recurs in the sequential read.
+	return count == 0 && err != nil
 }
 
 // canReadAt reports whether the bytes that skipBytes has just passed over must be read with readAt.

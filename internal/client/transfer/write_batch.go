@@ -15,12 +15,16 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
 // messageOverhead is the memory of a message's header and call, in bytes.
 const messageOverhead = 512
+
+// reconnectTimeout is how long after an outage of all connections a dial may still fail because of the transport's backoff.
+const reconnectTimeout = 3 * time.Second
 
 // writeBatch encodes and sends one upload.Batch.
 type writeBatch struct {
@@ -194,7 +198,7 @@ func (b *writeBatch) recordResponse(call *transport.Call) {
 // Sending the same bytes to the same server again reveals nothing, and is cheaper than a repair or another attempt.
 func (b *writeBatch) scheduleResendLocked(index int, err error, now time.Duration) bool {
 	a := b.attempt
-	isTransient := errors.Is(err, errcode.ErrOverloaded) || errors.Is(err, transport.ErrNoAnswer) && a.usable.Has(index)
+	isTransient := errors.Is(err, errcode.ErrOverloaded) || a.usable.Has(index) && a.isLinkFailureLocked(err, now)
 	if !isTransient || !a.state.GetLive().Has(index) || a.callContext.Err() != nil {
 		return false
 	}
@@ -206,4 +210,22 @@ func (b *writeBatch) scheduleResendLocked(index int, err error, now time.Duratio
 	}
 	time.AfterFunc(b.backoffs[index].GetNextDelay(maxRetryDelay), func() { b.flight.Send(mrlrc.NewShareSet(index)) })
 	return true
+}
+
+// isLinkFailureLocked reports whether the network or a relay can have caused err. A refused dial counts only if a
+// segment is partly stored and no connection to its servers was left recently, as during the restart of a relay.
+func (a *attempt) isLinkFailureLocked(err error, now time.Duration) bool {
+	switch {
+	case errors.Is(err, transport.ErrNoAnswer):
+		return true
+	case !errors.Is(err, errcode.ErrUnavailable):
+		return false
+	case !errors.Is(err, transport.ErrNotSent):
+		return errors.Is(err, transport.ErrInterrupted)
+	}
+	isConnected := func(server topology.ServerID) bool { return a.engine.Transport.GetLoad(server).IsConnected }
+	if !a.state.GetHolders().IsEmpty() && !slices.ContainsFunc(a.servers, isConnected) {
+		a.reconnectDeadline = now + reconnectTimeout
+	}
+	return now < a.reconnectDeadline
 }
