@@ -69,7 +69,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	}
 	source := entropy.New(options.Entropy)
 	if options.Entropy == nil {
-		if source, err = entropy.Open(settings.EntropyDevice); err != nil {
+		if source, err = entropy.OpenWithTimeout(settings.EntropyDevice, cmp.Or(options.Timeout, DefaultTimeout)); err != nil {
 			return nil, errcode.New(errcode.Config, "configuration file %s: %w", configPath, err)
 		}
 	}

@@ -16,7 +16,7 @@ const runtimeMemoryBytes = 104 << 20
 
 // runWithClient returns a RunE that calls run with an open client.
 func (f *sharedFlags) runWithClient(run func(*cobra.Command, *coset.Client, []string) error) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, arguments []string) error {
+	return limitShutdown(func(command *cobra.Command, arguments []string) error {
 		client, err := f.openClient(command.Context())
 		if err != nil {
 			return err
@@ -30,7 +30,7 @@ func (f *sharedFlags) runWithClient(run func(*cobra.Command, *coset.Client, []st
 			defer debug.SetGCPercent(debug.SetGCPercent(-1))
 		}
 		return run(command, client, arguments)
-	}
+	})
 }
 
 // openClient opens the client library with --config, --timeout and --zone.

@@ -80,7 +80,7 @@ func (d *destination) statEntry() (fs.FileInfo, error) {
 // checkUnchanged returns errDestinationChanged unless the entry is as inspectDestination found it.
 func (d *destination) checkUnchanged() error {
 	return d.checkEntry(func(current fs.FileInfo) bool {
-		return d.isPreviousFile(current) && getChangeTime(current).Equal(getChangeTime(d.previous))
+		return d.isPreviousFile(current) && !hasNewChangeTime(d.previous, current)
 	})
 }
 

@@ -69,6 +69,17 @@ func TestRenameDetectsChangeAfterTheLastCheck(t *testing.T) {
 	}
 }
 
+func TestDownloadReplacesEachHardLink(t *testing.T) {
+	runCases(t, func(t *testing.T) {
+		putText(t, "A", "genomes/cohort/a")
+		putText(t, "B", "genomes/cohort/b")
+		writeTestFile(t, "output/a", "old", time.Now())
+		require.NoError(t, os.Link("output/a", "output/b"))
+		runSuccessfully(t, "sync", "genomes/cohort", "./output")
+		require.Equal(t, map[string]string{"a": "A", "b": "B"}, readTree(t, "output"))
+	})
+}
+
 func TestDownloadKeepsSymbolicLinks(t *testing.T) {
 	runCases(t, func(t *testing.T) {
 		putText(t, "stored", "genomes/cohort/sample")

@@ -55,6 +55,8 @@ func hasReliableChangeTime(file *os.File) bool {
 	return !mayBeOnFileSystem(file, unreliableTimeFileSystems)
 }
 
-func getChangeTime(info os.FileInfo) time.Time {
-	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
+// hasNewChangeTime ignores a file with several hard links, since the download of each replaced link changes the time of the others.
+func hasNewChangeTime(previous, current os.FileInfo) bool {
+	status := previous.Sys().(*syscall.Stat_t)
+	return status.Nlink == 1 && status.Ctim != current.Sys().(*syscall.Stat_t).Ctim
 }

@@ -5,7 +5,6 @@ package cli
 import (
 	"errors"
 	"os"
-	"time"
 
 	"github.com/tinmoor/coset"
 )
@@ -35,7 +34,7 @@ func setExtendedAttribute(*os.File, string, string) error { return errors.ErrUns
 
 func getExtendedAttribute(*os.File, string) (string, error) { return "", errors.ErrUnsupported }
 
-func getChangeTime(os.FileInfo) time.Time { return time.Time{} }
+func hasNewChangeTime(_, _ os.FileInfo) bool { return false }
 
 func renameExclusively(*os.Root, string, string) error { return errors.ErrUnsupported }
 

@@ -24,7 +24,11 @@ func TestChangeThatKeepsTheFileTimesFailsTheUpload(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, writer.Close())
 		mapping[0], mapping[size-1] = 'A', 'A'
-		output := runWithHook(t, exitFailure, "put sample genomes/mixed", func() { mapping[0], mapping[size-1] = 'C', 'C' })
+		output := runWithHook(t, exitFailure, "put sample genomes/mixed", func() {
+			// Virtual time passes only when the client has read as far ahead as it can.
+			time.Sleep(time.Millisecond)
+			mapping[0], mapping[size-1] = 'C', 'C'
+		})
 		require.Contains(t, output, errFileChanged.Error())
 		require.NoError(t, unix.Munmap(mapping))
 		runWithInput(t, exitNotFound, "", "stat", "genomes/mixed")

@@ -93,7 +93,10 @@ func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintf(stderr, "coset: %v\n", err)
+	_ = runUntilInterrupted(ctx, errorOutputTimeout, func() error {
+		_, printErr := fmt.Fprintf(stderr, "coset: %v\n", err)
+		return printErr
+	})
 	if !hasStarted {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage

@@ -10,6 +10,8 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
+	"time"
 )
 
 // ErrUnhealthy is wrapped by the error of a source that has failed a health test.
@@ -36,9 +38,15 @@ func New(device io.Reader) Source {
 	return mixedSource{generator: generator, device: NewUnmixed(device)}
 }
 
-// Open returns New for the character device or named pipe at devicePath, or New(nil) if devicePath is empty.
-// The device stays open while the source is reachable. A regular file is refused, because every restart would replay its bytes.
+// Open is OpenWithTimeout with the timeout of a server.
 func Open(devicePath string) (Source, error) {
+	return OpenWithTimeout(devicePath, defaultDeviceTimeout)
+}
+
+// OpenWithTimeout returns New for the character device or named pipe at devicePath, or New(nil) if devicePath is empty.
+// The device stays open while the source is reachable. A regular file is refused, because every restart would replay its bytes.
+// A Fill fails with ErrStalled if the device delivers nothing for timeout.
+func OpenWithTimeout(devicePath string, timeout time.Duration) (Source, error) {
 	if devicePath == "" {
 		return New(nil), nil
 	}
@@ -49,13 +57,8 @@ func Open(devicePath string) (Source, error) {
 	if info.Mode()&(os.ModeCharDevice|os.ModeNamedPipe) == 0 {
 		return nil, fmt.Errorf("entropy device %q is not a character device or a named pipe", devicePath)
 	}
-	device, err := os.Open(devicePath)
-	if err != nil {
-		return nil, fmt.Errorf("open entropy device: %w", err)
-	}
-	source := New(device)
+	source := New(&deviceReader{getDevice: sync.OnceValues(func() (io.Reader, error) { return os.Open(devicePath) }), timeout: timeout})
 	if err := source.Fill(make([]byte, sampleSize)); err != nil {
-		device.Close()
 		return nil, fmt.Errorf("entropy device %q: %w", devicePath, err)
 	}
 	return source, nil

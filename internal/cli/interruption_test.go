@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestInterruptedCommandEndsAlthoughItsOutputIsBlocked(t *testing.T) {
+	runCases(t, func(t *testing.T) {
+		putText(t, "data", "genomes/key")
+		for _, command := range []string{"get genomes/key -", "ls genomes"} {
+			outputReader, stdout := io.Pipe()
+			errorReader, stderr := io.Pipe()
+			ctx, cancel := context.WithCancel(WithDialContext(t.Context(), clusterDialContext))
+			time.AfterFunc(time.Second, cancel)
+			exitCodes := make(chan int, 1)
+			go func() { exitCodes <- RunCommand(ctx, strings.Fields(command), nil, stdout, stderr) }()
+			time.Sleep(10 * time.Second)
+			require.Len(t, exitCodes, 1, "%s still runs", command)
+			require.Equal(t, exitFailure, <-exitCodes)
+			require.NoError(t, errors.Join(outputReader.Close(), errorReader.Close()))
+		}
+	})
+}
