@@ -172,7 +172,7 @@ func (s *Store) loadDirectory() error {
 	if err := s.checkFormat(listing); err != nil {
 		return err
 	}
-	if err := s.markOwners(listing); err != nil {
+	if err := errors.Join(s.markOwners(listing), s.renumberLogs(listing)); err != nil {
 		return err
 	}
 	s.catalogOrigins = listing.catalogOrigins

@@ -77,7 +77,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		// The name is new, or the range holds no share.
 		"createFile: Create", "openForWriting: OpenReadWrite", "createLog: createFile", "openStagingFile: createFile", "openStagingFile: openForWriting",
 		"completeFile: Rename", "writeQuarantineFile: createFile", "writeQuarantineFile: Rename", "ensureTrailer: openForWriting",
-		"writeAndSync: writeZeros", "clearMark: modifyLog", "clearMark: writeZeros",
+		"writeAndSync: writeZeros", "clearMark: modifyLog", "clearMark: writeZeros", "renumberLogs: Rename",
 		// The file holds no share.
 		"createMarker: createFile", "ConvertFormat: Rename", "loadShares: discardIndex", "discardIndex: Remove", "discardIndex: RemoveAll",
 		"restoreBallast: createFile", "ensureIndexSpace: Remove", "loadLogs: Remove", "visitRecords: Remove", "SaveState: Remove",
