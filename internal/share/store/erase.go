@@ -56,11 +56,28 @@ func (s *Store) Erase(erasure Erasure) error {
 	for _, share := range s.quarantine.removeShares(ids, erasure.Released) {
 		erased.files = append(erased.files, fileKey{name: share.getFileName()})
 	}
-	if err := s.eraseData(erased); err != nil || isTombstoneSaved {
+	if err := errors.Join(s.repeatFailedZeroing(), s.eraseData(erased)); err != nil || isTombstoneSaved {
 		return err
 	}
 	// The erasure may have made room. On a disk that is still full, the tombstones stay in memory until Checkpoint saves them.
 	if err := s.tombstones.saveIDs(); !disk.IsSpaceError(err) {
+		return err
+	}
+	return nil
+}
+
+// repeatFailedZeroing keeps a repeated Erase, which finds no entry, from succeeding while a restart would index the share again.
+// A lack of space is no error, because only later erasures end it. The caller holds maintenanceMutex.
+func (s *Store) repeatFailedZeroing() error {
+	ranges := map[*logFile][]extent{}
+	s.entryMutex.RLock()
+	for _, log := range s.logs {
+		if len(log.unerased) > 0 {
+			ranges[log] = slices.Clone(log.unerased)
+		}
+	}
+	s.entryMutex.RUnlock()
+	if err := s.eraseData(erasedData{ranges: ranges}); !disk.IsSpaceError(err) {
 		return err
 	}
 	return nil

@@ -71,7 +71,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		"dropRecords: eraseData", "dropEntry: dropRecords", "dropIfDamaged: dropEntry", "DropMissing: dropEntry", "checkLogLength: dropRecords",
 		"moveRecords: dropRecords", "findReferencedFiles: dropRecords", "searchNextLog: eraseData",
 		// An erasure is finished, or one of the two cases above applies.
-		"loadDirectory: Erase", "loadLog: eraseData", "loadShareFiles: eraseData", "Compact: eraseData", "adoptFile: eraseData",
+		"loadDirectory: Erase", "loadLog: eraseData", "loadShareFiles: eraseData", "Compact: eraseData", "adoptFile: eraseData", "repeatFailedZeroing: eraseData",
 		// The share was never acknowledged.
 		"finishStaging: removeFile", "writeQuarantineFile: removeFile", "writeBatch: writeZeros",
 		// The name is new, or the range holds no share.
