@@ -94,7 +94,16 @@ func (c *Collector) quarantineShares(ids []segment.ID) error {
 		return nil
 	}
 	c.Logger.Warn("quarantining shares of segments that the catalog does not know", "share_count", len(ids), "first_segment", ids[0].String())
-	return c.Store.Quarantine(store.Unknown, ids...)
+	if err := c.Store.Quarantine(store.Unknown, ids...); errcode.GetCode(err) != errcode.NoSpace {
+		return err
+	}
+	// A full disk must not fail the batch, for which every purge waits.
+	for _, id := range ids {
+		if info, isStored := c.Store.Stat(id); isStored {
+			c.keepForNextSweep(info.Descriptor.UploadEpoch)
+		}
+	}
+	return nil
 }
 
 func (c *Collector) restoreShares(copies []store.QuarantinedShare) error {
@@ -104,6 +113,7 @@ func (c *Collector) restoreShares(copies []store.QuarantinedShare) error {
 		case errcode.OK:
 			c.Logger.Warn("restored a quarantined share, because its segment is registered", "segment", quarantined.ID.String())
 		case errcode.Exists, errcode.Corrupt, errcode.NotFound:
+		case errcode.NoSpace: // The next probe or sweep repeats it.
 		default:
 			errs = append(errs, err)
 		}

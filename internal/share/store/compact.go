@@ -61,8 +61,8 @@ func (s *Store) compactLog(log *logFile) error {
 	switch {
 	case err == nil:
 		return s.removeLog(log)
-	case errors.Is(err, errcode.ErrNoSpace):
-		// A refused reservation leaves no bytes to erase. A write or erasure that failed has requested a rewrite itself.
+	case errors.Is(err, errcode.ErrNoSpace), disk.IsSpaceError(err), disk.IsAccessError(err):
+		// A refused reservation or open leaves no bytes to erase. A write or erasure that failed has requested a rewrite itself.
 		s.entryMutex.Lock()
 		log.isCompactionUnfinished = true
 		s.entryMutex.Unlock()
