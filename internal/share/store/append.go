@@ -64,6 +64,11 @@ func (s *Store) writeBatch(batch *batch, purpose disk.Purpose) error {
 	if active := s.activeLog; active != nil && (active.length >= s.getMaxLogSize() || active.recordCount >= maxLogRecordCount) {
 		s.closeActiveLog()
 	}
+	// An append to a truncated log would restore its length, and so hide the loss from checkLogLength.
+	if active := s.activeLog; active != nil && active.pinned.checkFile(active.length) != nil {
+		s.requestRewrite(active.logFile)
+		s.closeActiveLog()
+	}
 	extension := s.planExtension(batch.length)
 	reservation, err := s.monitor.Reserve(purpose, batch.length+extension)
 	if err != nil {

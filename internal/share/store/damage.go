@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -79,8 +80,10 @@ func (s *Store) checkLogLength(log *logFile) error {
 	expectedLength := log.length
 	s.entryMutex.RUnlock()
 	length, err := s.getFileLength(fileKey{log: log})
-	if err != nil || length >= expectedLength {
+	if err != nil {
 		return err
+	} else if length >= expectedLength {
+		return s.checkEntries(log)
 	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -101,6 +104,37 @@ func (s *Store) checkLogLength(log *logFile) error {
 		return record.entry.fileNumber != 0 || record.entry.getRecordEnd() <= length
 	}), fmt.Errorf("%s has %d of %d bytes", log.path, length, expectedLength))
 	return nil
+}
+
+// checkEntries drops the small shares that the index lists in log, if their records are gone and their bytes are not intact.
+func (s *Store) checkEntries(log *logFile) error {
+	if !log.hasUncheckedEntries.Load() {
+		return nil
+	}
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if !log.hasUncheckedEntries.Load() || s.findLog(log.number) != log {
+		return nil
+	}
+	hasRecord := map[uint32]bool{}
+	_, scanErr := s.scanLog(log, func(scanned record) error {
+		hasRecord[scanned.entry.recordOffset] = true
+		return nil
+	})
+	records, err := s.listRecords(log)
+	if err = errors.Join(scanErr, err); err != nil {
+		return err
+	}
+	s.dropRecords(slices.DeleteFunc(records, func(listed record) bool {
+		if hasRecord[listed.entry.recordOffset] || listed.entry.fileNumber != 0 {
+			return true
+		}
+		isIntact, readErr := s.readIfIntact(&listed, make([]byte, listed.entry.getInlineLength()))
+		err = errors.Join(err, readErr)
+		return isIntact || readErr != nil
+	}), fmt.Errorf("%s lacks records that the index lists", log.path))
+	log.hasUncheckedEntries.Store(err != nil)
+	return err
 }
 
 // readIfIntact reads and verifies a small share into destination, or checks the length of a large share's file. It fails

@@ -138,6 +138,7 @@ func (s *Store) findStaleLogs(hasStamps bool) ([]*logFile, error) {
 	}))
 	var stale []*logFile
 	for number, log := range s.logs {
+		log.hasUncheckedEntries.Store(!hasStamps)
 		info, err := s.fs.Stat(log.path)
 		if err == nil {
 			log.stamp, log.allocatedBytes = getStamp(info), getAllocatedSize(info)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,6 +38,8 @@ type logFile struct {
 	isActive, isSealed bool
 	// stamp is the modification time of a sealed log, in Unix nanoseconds, after the store's last change.
 	stamp int64
+	// hasUncheckedEntries is set for a log from an index without stamps, until checkEntries has scanned it.
+	hasUncheckedEntries atomic.Bool
 	// needsRewrite is set by damage and by a failed write or erasure, which may have left bytes that no entry locates.
 	needsRewrite bool
 	// isCompactionUnfinished selects the log for Compact, because allocatedBytes is too low once a compaction has erased ranges with holes.

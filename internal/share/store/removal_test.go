@@ -69,7 +69,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		"moveRecords: eraseData", "removeLog: eraseData", "quarantineShares: eraseData", "replaceRecord: eraseData", "Restore: Erase",
 		// The share's own bytes are missing, unreadable or fail their fingerprints.
 		"dropRecords: eraseData", "dropEntry: dropRecords", "dropIfDamaged: dropEntry", "DropMissing: dropEntry", "checkLogLength: dropRecords",
-		"moveRecords: dropRecords", "findReferencedFiles: dropRecords", "searchNextLog: eraseData",
+		"moveRecords: dropRecords", "findReferencedFiles: dropRecords", "searchNextLog: eraseData", "checkEntries: dropRecords",
 		// An erasure is finished, or one of the two cases above applies.
 		"loadDirectory: Erase", "loadLog: eraseData", "loadShareFiles: eraseData", "Compact: eraseData", "adoptFile: eraseData", "repeatFailedZeroing: eraseData",
 		// The share was never acknowledged.
