@@ -61,6 +61,7 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 		}
 	}
 	request := catalog.CompleteUploadRequest{Upload: upload.toCatalog(), Condition: options.toCatalog(), PartIDsHash: new(hashPartIDs(parts))}
+	request.RecordsWriteDuration = options.RecordWriteDuration
 	request.Parts = convertSlice(records, func(record catalog.SegmentRecord) catalog.PartReference {
 		return catalog.PartReference{Number: record.PartNumber, Tag: catalog.GetTag(record.Descriptor.ComputeID())}
 	})

@@ -32,7 +32,7 @@ func (c *Client) lookUpVersion(ctx context.Context, request catalog.LookupReques
 func newObjectInfo(bucket, key string, summary catalog.VersionSummary) ObjectInfo {
 	return ObjectInfo{
 		Bucket: bucket, Key: key, Version: summary.ID, Size: summary.Size, ModifiedAt: summary.ModifiedAt.ToTime(), PartCount: summary.PartCount,
-		Versioned: summary.IsVersioned, DeleteMarker: summary.IsDeleteMarker,
+		Versioned: summary.IsVersioned, DeleteMarker: summary.IsDeleteMarker, WriteDuration: summary.WriteDuration,
 	}
 }
 

@@ -25,7 +25,11 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: data, SizeHint: options.SizeHint,
 		MinDimension: options.rewriteDimension,
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
-			summary, err = c.engine.Catalog.Commit(ctx, catalog.CommitRequest{Key: key, Head: written, Condition: options.toCatalog()})
+			request := catalog.CommitRequest{Key: key, Head: written, Condition: options.toCatalog()}
+			if !options.StartedAt.IsZero() {
+				request.WriteDuration = time.Since(options.StartedAt)
+			}
+			summary, err = c.engine.Catalog.Commit(ctx, request)
 			return err
 		},
 	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata)

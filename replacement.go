@@ -2,6 +2,7 @@ package coset
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -32,4 +33,16 @@ func (c *Client) HasRecentReplacement(ctx context.Context, current ObjectInfo) (
 		return time.Since(current.ModifiedAt) < c.GetRetention(), nil
 	}
 	return isReplaced, err
+}
+
+// HasPromotionSince reports whether current became the current version of its key again after since, because a newer version
+// or delete marker was destroyed. That leaves its ModifiedAt unchanged.
+func (c *Client) HasPromotionSince(ctx context.Context, current ObjectInfo, since time.Time) (bool, error) {
+	// A Timestamp ends in the year 2262.
+	if since.After(catalog.Timestamp(math.MaxInt64).ToTime()) {
+		return false, nil
+	}
+	return callCatalog(ctx, c, c.engine.Catalog.HasDestroyedVersion, catalog.DestroyedVersionQuery{
+		Bucket: current.Bucket, Key: current.Key, Time: max(catalog.NewTimestamp(since), catalog.NewTimestamp(current.ModifiedAt)), IncludesLaterTimes: true,
+	})
 }

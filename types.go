@@ -52,6 +52,9 @@ type ObjectInfo struct {
 	Versioned bool
 	// DeleteMarker is set if this is no version, but the record of a deletion in a versioned bucket.
 	DeleteMarker bool
+	// WriteDuration is the time from the start of the write to ModifiedAt, if the writer asked to record it. It is 0 if both are in
+	// the same second, and does not reach back to the second of the replaced version.
+	WriteDuration time.Duration
 }
 
 // BucketInfo describes a bucket.
@@ -103,6 +106,8 @@ type PutOptions struct {
 	GetTrailingMetadata func() Metadata
 	// SizeHint is the expected size in bytes, or 0 if unknown. It only sizes buffers.
 	SizeHint int64
+	// StartedAt, unless zero, is the start of ObjectInfo.WriteDuration by this machine's clock.
+	StartedAt time.Time
 }
 
 // PartOptions configures PutPart. Its fields mean the same as in PutOptions.
@@ -219,4 +224,6 @@ type CompleteOptions struct {
 	// MinPartSize is the least size in bytes of every part but the last. A
 	// smaller part gives ErrPartTooSmall.
 	MinPartSize int64
+	// RecordWriteDuration starts ObjectInfo.WriteDuration at CreateUpload.
+	RecordWriteDuration bool
 }

@@ -16,6 +16,8 @@ type DestroyedVersionQuery struct {
 	Key         string
 	IsRecursive bool
 	Time        Timestamp
+	// IncludesLaterTimes also selects every time after Time.
+	IncludesLaterTimes bool `cbor:",omitempty"`
 }
 
 // Validate returns errcode.ErrInvalid unless the query is within the limits.

@@ -61,6 +61,13 @@ const (
 	LookupForSummary
 )
 
+// WithWriteDuration is a flag of a LookupPurpose that adds WriteDuration to the answer. A client of an earlier release
+// would drop that field, and so compute another digest.
+const WithWriteDuration LookupPurpose = 0x80
+
+// GetKind returns the purpose without its flag.
+func (p LookupPurpose) GetKind() LookupPurpose { return p &^ WithWriteDuration }
+
 // StampedLookupRequest is one voter's part of a leaderless lookup.
 type StampedLookupRequest struct {
 	_      struct{} `cbor:",toarray"`

@@ -41,6 +41,9 @@ func (c *Client) LookupVersion(ctx context.Context, request LookupRequest) (*Ver
 	if err := cmp.Or(ValidateBucketName(bucket), ValidateKey(key)); err != nil {
 		return nil, err
 	}
+	if c.credentials.GetConfig().HasCatalogFormat4() {
+		request.Purpose |= WithWriteDuration
+	}
 	version, err := c.findVersion(ctx, &request)
 	switch code := errcode.GetCode(err); {
 	case code == errcode.NotFound || code == errcode.BucketNotFound:
@@ -74,7 +77,7 @@ func (r *LookupRequest) isAnsweredBy(version *Version) bool {
 	case *r.Version == NullVersion:
 		return !version.IsVersioned
 	default:
-		hasHead := !version.IsDeleteMarker && r.Purpose != LookupForSummary
+		hasHead := !version.IsDeleteMarker && r.Purpose.GetKind() != LookupForSummary
 		return IsSameVersion(version.ID, *r.Version) && (!hasHead || IsSameVersion(GetTag(version.Head.Descriptor.ComputeID()), *r.Version))
 	}
 }

@@ -55,6 +55,8 @@ type VersionSummary struct {
 	// IsVersioned is false for the key's NullVersion.
 	IsVersioned    bool `cbor:"8,keyasint,omitempty"`
 	IsDeleteMarker bool `cbor:"9,keyasint,omitempty"`
+	// WriteDuration is the time from the start of the write to ModifiedAt, or 0 if it was not recorded.
+	WriteDuration time.Duration `cbor:"20,keyasint,omitempty"`
 }
 
 // Version is an immutable list of segments.
@@ -83,6 +85,8 @@ type CommitRequest struct {
 	Key       string
 	Head      WrittenSegment
 	Condition Condition
+	// WriteDuration is the time since the start of the write, if the version should record it.
+	WriteDuration time.Duration `cbor:",omitempty"`
 }
 
 // DeleteTarget is one key of a DeleteRequest.

@@ -78,6 +78,8 @@ type CompleteUploadRequest struct {
 	Head      WrittenSegment
 	Parts     []PartReference // in ascending order of part number
 	Condition Condition
+	// RecordsWriteDuration makes the version record the time since the creation of the upload.
+	RecordsWriteDuration bool `cbor:",omitempty"`
 	// PartIDsHash identifies Parts by the IDs that a client's caller has. The catalog does not interpret it.
 	PartIDsHash *[sha256.Size]byte `cbor:",omitempty"`
 }

@@ -56,7 +56,7 @@ func (g *Gateway) getObjectAttributes(r *request) error {
 	}
 	g.downloads.startRequest(r.getDownloadClient(), objectRead{kind: openingRead, info: info, selectedVersion: r.version}, g.client.GetRetention())(0)
 	r.setVersionID(info)
-	r.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
+	r.setHeader("Last-Modified", getLastModified(info).UTC().Format(http.TimeFormat))
 	return r.writeResult("GetObjectAttributesResponse", result)
 }
 

@@ -26,19 +26,22 @@ func matchesETagList(list string, version coset.VersionID) bool {
 // evaluateReadConditions applies the four conditional headers, whose names start with prefix, in
 // the order of RFC 9110, section 13.2.2. It returns the status 200, 304 or 412.
 func evaluateReadConditions(header http.Header, prefix string, info coset.ObjectInfo) int {
-	modifiedAt := info.ModifiedAt.Truncate(time.Second)
+	return evaluateConditions(header, prefix, info.Version, func(since time.Time) bool { return isCommittedSince(info, since) })
+}
+
+func evaluateConditions(header http.Header, prefix string, version coset.VersionID, isModifiedSince func(time.Time) bool) int {
 	if list := header.Get(prefix + "If-Match"); list != "" {
-		if !matchesETagList(list, info.Version) {
+		if !matchesETagList(list, version) {
 			return http.StatusPreconditionFailed
 		}
-	} else if since, err := http.ParseTime(header.Get(prefix + "If-Unmodified-Since")); err == nil && modifiedAt.After(since) {
+	} else if since, err := http.ParseTime(header.Get(prefix + "If-Unmodified-Since")); err == nil && isModifiedSince(since) {
 		return http.StatusPreconditionFailed
 	}
 	if list := header.Get(prefix + "If-None-Match"); list != "" {
-		if matchesETagList(list, info.Version) {
+		if matchesETagList(list, version) {
 			return http.StatusNotModified
 		}
-	} else if since, err := http.ParseTime(header.Get(prefix + "If-Modified-Since")); err == nil && !modifiedAt.After(since) {
+	} else if since, err := http.ParseTime(header.Get(prefix + "If-Modified-Since")); err == nil && !isModifiedSince(since) {
 		return http.StatusNotModified
 	}
 	return http.StatusOK

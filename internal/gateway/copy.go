@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"net/http"
@@ -71,9 +72,9 @@ func (g *Gateway) openCopySource(r *request) (*copySource, error) {
 	if source.GetInfo().Versioned {
 		r.setHeader("x-amz-copy-source-version-id", formatVersionID(source.GetInfo()))
 	}
-	if evaluateReadConditions(r.Header, "X-Amz-Copy-Source-", source.GetInfo()) != http.StatusOK {
+	if status, err := g.evaluateLookupConditions(r, "X-Amz-Copy-Source-", source.GetInfo(), version); err != nil || status != http.StatusOK {
 		_ = source.Close()
-		return nil, errPreconditionFailed
+		return nil, cmp.Or(err, errPreconditionFailed)
 	}
 	return &copySource{source, version, isDestination}, nil
 }
@@ -131,7 +132,7 @@ func (g *Gateway) copyObject(r *request) error {
 	}
 	r.setVersionID(info)
 	return r.writeResult("CopyObjectResult", copyResult{
-		formatETag(info.Version), formatTime(info.ModifiedAt), formatObjectChecksum(data.GetValue(algorithm)),
+		formatETag(info.Version), formatTime(getLastModified(info)), formatObjectChecksum(data.GetValue(algorithm)),
 	})
 }
 

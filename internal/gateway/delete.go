@@ -171,7 +171,7 @@ func (g *Gateway) resolveDeletion(r *request, target deleteTarget, getBucket fun
 	}
 	if target.ETag != "" && !matchesETagList(target.ETag, info.Version) ||
 		target.Size != "" && target.Size != strconv.FormatInt(info.Size, 10) ||
-		target.LastModifiedTime != "" && !matchesTime(target.LastModifiedTime, info.ModifiedAt) {
+		target.LastModifiedTime != "" && !matchesTime(target.LastModifiedTime, getLastModified(info)) {
 		return deletion, errPreconditionFailed
 	}
 	deletion.IfMatch = info.Version

@@ -39,6 +39,8 @@ func checkOverwriteDuringDownload(f *fixture) {
 		for _, byteRange := range ranges {
 			first.requireRange(key, byteRange, "aa")
 		}
+		// The next request on the connection waits until the handler of the last range has returned.
+		first.requireStatus(http.StatusOK, "HEAD", "", nil)
 		return f.other.putObject(key, []byte("bbbb"))
 	}
 

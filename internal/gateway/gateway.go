@@ -117,7 +117,6 @@ func (o Options) Validate() error {
 }
 
 func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Request) {
-	startedAt := time.Now()
 	// The library polls before it sends a mutation, so a request that its client has abandoned changes nothing.
 	connection := httpRequest.Context().Value(connectionKey{}).(net.Conn)
 	ctx, cancel := wait.WithCancellationPoll(httpRequest.Context(), func() bool { return isDisconnected(connection) })
@@ -126,12 +125,12 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	var err error
 	defer func() {
 		r.reservation.release()
-		g.logAccess(r, err, time.Since(startedAt))
-		g.metrics.recordRequest(r, time.Since(startedAt))
+		g.logAccess(r, err, time.Since(r.startedAt))
+		g.metrics.recordRequest(r, time.Since(r.startedAt))
 	}()
 	// net/http reads the rest of a body that the handler has left, and sets no deadline for that.
 	if r.ContentLength != 0 {
-		_ = http.NewResponseController(writer).SetReadDeadline(startedAt.Add(bodyTimeout))
+		_ = http.NewResponseController(writer).SetReadDeadline(r.startedAt.Add(bodyTimeout))
 	}
 	err = g.dispatchRequest(r)
 	if err != nil && r.Context().Err() == nil && !errors.Is(err, errClientGone) {

@@ -57,6 +57,7 @@ func TestGateway(t *testing.T) {
 		"false-repetitions": func(f *fixture) { checkRepetitionsAfterOverwrite(f, cluster) },
 		"stale-md5":         checkStaleMD5, "part-positions": checkPartPositions,
 		"anonymous-connections": checkAnonymousConnectionsAreEvicted, "shutdown": checkShutdownDuringDownloads,
+		"last-modified": checkLastModifiedIsStartOfWrite, "dates-after-promotion": checkDateConditionsAfterPromotion,
 		"key-pairs": checkKeyPairs, "client-habits": checkClientHabits,
 		"deletes-while-paging": checkDeletesWhilePaging, "protected-deletes": checkProtectedDeletes, "keys-reload": checkKeysReload,
 		"versioning": checkVersioning, "lifecycle": checkLifecycle, "cors": checkCORS,

@@ -25,7 +25,11 @@ func (g *Gateway) getObject(r *request) error {
 	}
 	defer object.Close()
 	info := object.GetInfo()
-	switch evaluateReadConditions(r.Header, "", info) {
+	status, err := g.evaluateLookupConditions(r, "", info, r.version)
+	if err != nil {
+		return err
+	}
+	switch status {
 	case http.StatusPreconditionFailed:
 		return errPreconditionFailed
 	case http.StatusNotModified:
@@ -177,11 +181,15 @@ func getStoredChecksum(metadata coset.Metadata, algorithm *checksum.Algorithm) c
 func (r *request) setVersionHeaders(info coset.ObjectInfo) {
 	r.setVersionID(info)
 	r.setHeader("ETag", formatETag(info.Version))
-	r.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
+	r.setHeader("Last-Modified", getLastModified(info).UTC().Format(http.TimeFormat))
 }
 
 func (r *request) writeObjectStatus(info coset.ObjectInfo, selected selection) {
 	r.setVersionHeaders(info)
+	// curl discards a response whose date is not after its If-Modified-Since.
+	if since, err := http.ParseTime(r.Header.Get("If-Modified-Since")); err == nil && r.Header.Get("If-None-Match") == "" && !getLastModified(info).After(since) {
+		r.writer.Header().Del("Last-Modified")
+	}
 	r.setEncryptionHint()
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))

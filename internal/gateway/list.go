@@ -72,7 +72,7 @@ func (r *request) parseObjectListing(startAfter string) (result objectListing, o
 }
 
 func (l *listing) newObjectEntry(info coset.ObjectInfo, entryOwner *owner) objectEntry {
-	entry := objectEntry{Key: l.encodeKey(info.Key), LastModified: formatTime(info.ModifiedAt), Owner: entryOwner}
+	entry := objectEntry{Key: l.encodeKey(info.Key), LastModified: formatTime(getLastModified(info)), Owner: entryOwner}
 	if !info.DeleteMarker {
 		entry.ETag, entry.Size, entry.StorageClass = formatETag(info.Version), &info.Size, storageClass
 	}

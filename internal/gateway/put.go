@@ -67,7 +67,7 @@ func (g *Gateway) storeObject(
 	switch {
 	case existing == nil:
 		info, err = g.client.Put(r.Context(), r.bucket, r.key, input, coset.PutOptions{
-			Conditions: conditions.Conditions, Metadata: metadata, SizeHint: max(0, length),
+			Conditions: conditions.Conditions, Metadata: metadata, SizeHint: max(0, length), StartedAt: r.startedAt,
 			GetTrailingMetadata: func() coset.Metadata { return collectObjectChecksums(data, algorithm) },
 		})
 	case length >= 0 && length != existing.Size:

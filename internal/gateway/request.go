@@ -30,6 +30,7 @@ type request struct {
 	// isKeptAlive is set once runWithKeepAlive has sent the response's header and XML declaration.
 	isKeptAlive bool
 	sentBytes   int64
+	startedAt   time.Time
 
 	bucket, key string
 	// version is the parameter versionId, or zero.
@@ -61,7 +62,7 @@ var unsupportedHeaders = map[string][]string{
 }
 
 func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request {
-	r := &request{Request: httpRequest, writer: writer, id: rand.Text(), operation: "Unknown"}
+	r := &request{Request: httpRequest, writer: writer, id: rand.Text(), operation: "Unknown", startedAt: time.Now()}
 	r.setHeader("x-amz-request-id", r.id)
 	// net/http omits this for an empty body. Older versions of botocore then stall on the connection's next response.
 	if r.ContentLength == 0 && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {

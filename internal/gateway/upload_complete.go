@@ -95,7 +95,9 @@ func (g *Gateway) completeUpload(r *request) error {
 	if isRepeated && !errors.Is(err, coset.ErrUploadNotFound) {
 		return err
 	}
-	options := coset.CompleteOptions{Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize, Metadata: copied.getInheritedMetadata()}
+	options := coset.CompleteOptions{
+		Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize, Metadata: copied.getInheritedMetadata(), RecordWriteDuration: true,
+	}
 	if value.Algorithm != nil {
 		options.Metadata[value.Algorithm.GetHeaderName()] = value.Text
 	}

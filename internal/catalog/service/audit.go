@@ -81,7 +81,7 @@ func describeAccess(request any) catalog.Access {
 	case *catalog.Mutation:
 		return request.DescribeAccess()
 	case *catalog.LookupRequest:
-		if request.Purpose == catalog.LookupForMetadata || request.Purpose == catalog.LookupForSummary {
+		if request.Purpose.GetKind() == catalog.LookupForMetadata || request.Purpose.GetKind() == catalog.LookupForSummary {
 			return catalog.Access{Action: catalog.AuditStat, Bucket: request.Bucket, Key: request.Key}
 		}
 		return catalog.Access{Action: catalog.AuditRead, Bucket: request.Bucket, Key: request.Key}

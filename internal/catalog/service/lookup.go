@@ -121,7 +121,7 @@ func (s *Service) recordLookup(peer *identity.Peer, request *catalog.LookupReque
 		return nil
 	}
 	detail := hex.EncodeToString(version.ID[:])
-	if request.Purpose == catalog.LookupForMetadata {
+	if request.Purpose.GetKind() == catalog.LookupForMetadata {
 		detail += " metadata"
 	}
 	return s.reads.addRecord(newAuditRecord(peer, describeAccess(request), detail))

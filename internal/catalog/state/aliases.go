@@ -46,6 +46,7 @@ func (t *transaction) recordUndelete(bucket *bucketRecord, entry *historyRecord,
 	}
 	t.storeAlias(bucket, entry, object, entry.getStartTime(), earlierTimes)
 	object.ModifiedAt, object.RestoredAt, object.Aliases = t.getChangeTime(bucket, entry.Key), nil, append(object.Aliases, entry.Sequence)
+	object.WriteDuration = 0
 	if len(object.Aliases) > catalog.MaxRestoreTimeCount {
 		t.destroyAliases(bucket, entry.Key, object.Aliases[:1])
 		object.Aliases = object.Aliases[1:]

@@ -53,7 +53,9 @@ func (v *View) HasDestroyedVersion(query *catalog.DestroyedVersionQuery) (bool, 
 	containsTime := func(name string, hashLength int) bool {
 		var periods []period
 		v.loadRecord(makePeriodsKey(bucket.Name, name, hashLength), &periods)
-		return slices.ContainsFunc(periods, func(destroyed period) bool { return destroyed.Start <= query.Time && query.Time < destroyed.End })
+		return slices.ContainsFunc(periods, func(destroyed period) bool {
+			return (destroyed.Start <= query.Time || query.IncludesLaterTimes) && query.Time < destroyed.End
+		})
 	}
 	prefix := query.Key
 	if prefix != "" && !strings.HasSuffix(prefix, "/") {

@@ -31,7 +31,10 @@ func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, 
 		return v.lookUpDeleteMarker(request, entry)
 	}
 	version := &catalog.Version{VersionSummary: object.getSummary()}
-	if request.Purpose != catalog.LookupForSummary {
+	if request.Purpose&catalog.WithWriteDuration == 0 {
+		version.WriteDuration = 0
+	}
+	if request.Purpose.GetKind() != catalog.LookupForSummary {
 		version.Head = v.requireSegment(object.Head).Record
 		v.selectVersionParts(version, object, request.Parts)
 	}
@@ -71,6 +74,7 @@ func (t *transaction) commitVersion(request *catalog.CommitRequest) error {
 	}
 	previous := t.findReplacedObject(bucket, request.Key, request.Condition)
 	object := newObjectRecord(head)
+	object.WriteDuration = request.WriteDuration
 	if err := t.checkReplacement(bucket, request.Key, previous, object, request.Condition); err != nil {
 		return err
 	}
@@ -128,6 +132,7 @@ func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, 
 	}
 	if !isRewrite(condition) {
 		object.ModifiedAt, object.IsVersioned = t.getChangeTime(bucket, key), bucket.Versioning == catalog.VersioningEnabled
+		t.limitWriteDuration(previous, object)
 		t.releaseNullVersion(bucket, key)
 		t.storeCurrentObject(bucket, key, object)
 	}

@@ -57,7 +57,7 @@ func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previou
 	case object.Size != previous.Size:
 		return errcode.New(errcode.Invalid, "the rewrite of key %q has %d bytes; expected %d", key, object.Size, previous.Size)
 	}
-	object.Charges, object.ModifiedAt = previous.Charges, previous.ModifiedAt
+	object.Charges, object.ModifiedAt, object.WriteDuration = previous.Charges, previous.ModifiedAt, previous.WriteDuration
 	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases
 	return nil
 }

@@ -126,6 +126,9 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 	}
 	object := newObjectRecord(head)
 	object.PartList = upload.PartList
+	if request.RecordsWriteDuration {
+		object.WriteDuration = t.counters.Time.ToTime().Sub(upload.Upload.CreatedAt.ToTime())
+	}
 	selected, unselected, err := t.selectParts(object, request.Parts)
 	if err != nil {
 		return err
