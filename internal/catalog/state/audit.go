@@ -17,19 +17,21 @@ const (
 	// maxAuditDisorder is how far the times of audit records may be out of sequence without a query
 	// by time missing any. Reads are recorded late, and the voters' clocks differ.
 	maxAuditDisorder = time.Hour
+	// maxAuditPageSize is the bytes of keys and details at which a page ends, so that it fits into a reply.
+	maxAuditPageSize = 2 << 20
 	// catalogCaller is the caller of the actions that the catalog takes by itself. No lab has this name.
 	catalogCaller = "(catalog)"
 )
 
-// ListAuditRecords returns the matching records among the next catalog.MaxSegmentBatchSize.
+// ListAuditRecords returns the matching records among the next catalog.MaxSegmentBatchSize, or fewer if they are large.
 func (v *View) ListAuditRecords(query *catalog.AuditQuery) *catalog.AuditPage {
 	page := &catalog.AuditPage{NextAfterSequence: query.AfterSequence}
 	if query.AfterSequence == 0 && query.Since != 0 {
 		page.NextAfterSequence = v.findAuditSequenceBefore(query.Since - catalog.Timestamp(maxAuditDisorder))
 	}
-	scannedCount := 0
+	scannedCount, pageSize := 0, 0
 	for key, record := range scanRecords[catalog.AuditRecord](v, makeNextKey(makeKey(tableAudit, page.NextAfterSequence)), makePrefixEnd(makeKey(tableAudit))) {
-		if page.IsTruncated = scannedCount == catalog.MaxSegmentBatchSize; page.IsTruncated {
+		if page.IsTruncated = scannedCount == catalog.MaxSegmentBatchSize || pageSize >= maxAuditPageSize; page.IsTruncated {
 			break
 		}
 		scannedCount++
@@ -37,6 +39,7 @@ func (v *View) ListAuditRecords(query *catalog.AuditQuery) *catalog.AuditPage {
 		page.NextAfterSequence = record.Sequence
 		if matchesAuditQuery(record, query) {
 			page.Records = append(page.Records, *record)
+			pageSize += len(record.Key) + len(record.Detail)
 		}
 	}
 	return page

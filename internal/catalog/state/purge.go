@@ -124,6 +124,7 @@ func (s *purgeStep) purgeTable(table byte) {
 		purgeRecords(s, table, func(_ []byte, upload *uploadRecord) {
 			s.discardUpload(s.bucket, upload)
 			s.addPurgeMarker(s.bucket, upload.Upload.Key)
+			s.auditPurgeWithoutVersion(upload.Upload.Key, "upload", upload.Upload.ID)
 			s.response.UploadCount++
 		})
 	case tableHistory:
@@ -146,10 +147,18 @@ func (s *purgeStep) purgeTable(table byte) {
 		purgeRecords(s, table, func(key []byte, retired *retiredRecord) {
 			s.deleteRecord(key)
 			s.addPurgeMarker(s.bucket, retired.Key)
+			s.auditPurgeWithoutVersion(retired.Key, "retained", catalog.GetTag(getLastSegmentID(key)))
 			s.retireSegments(s.bucket.Name, retired.Key, getLastSegmentID(key), retired.PartList)
 		})
 	case tableCompletedUpload:
 		purgeRecords(s, table, func(key []byte, _ *uploadRecord) { s.deleteRecord(key) })
+	}
+}
+
+// auditPurgeWithoutVersion records the purge of an unfinished upload, or of a segment in its retention.
+func (s *purgeStep) auditPurgeWithoutVersion(key, kind string, id catalog.Tag) {
+	if s.hasFormat4() {
+		s.appendAudit(catalog.AuditPurge, s.bucket.Name, key, fmt.Sprintf("%x %s", id, kind))
 	}
 }
 
