@@ -60,12 +60,12 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 			return nil, errcode.New(errcode.Invalid, "%w: part %d has %d bytes; expected at least %d", ErrPartTooSmall, record.PartNumber, record.DataLength, options.MinPartSize)
 		}
 	}
-	request := catalog.CompleteUploadRequest{Upload: upload.toCatalog(), Condition: options.toCatalog(), PartIDsHash: new(hashPartIDs(parts))}
+	request := catalog.CompleteUploadRequest{Upload: upload.toCatalog(), Condition: options.toCatalog()}
 	request.RecordsWriteDuration = options.RecordWriteDuration
 	request.Parts = convertSlice(records, func(record catalog.SegmentRecord) catalog.PartReference {
 		return catalog.PartReference{Number: record.PartNumber, Tag: catalog.GetTag(record.Descriptor.ComputeID())}
 	})
-	c.sentCompletions.Add(catalog.HashPartReferences(request.Parts), *request.PartIDsHash)
+	c.sentCompletions.Add(catalog.HashPartReferences(request.Parts), hashPartIDs(parts))
 	var summary *catalog.VersionSummary
 	err = c.writeSegment(ctx, transfer.WriteRequest{
 		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RoleObject, 0), Input: bytes.NewReader(nil), MinDimension: options.rewriteDimension,
@@ -119,7 +119,7 @@ func (c *Client) checkCompletion(ctx context.Context, upload Upload, parts []Par
 	return errcode.New(errcode.UploadNotFound, "upload %s was already completed with other parts", upload.ID)
 }
 
-// findPartIDsHash also covers a completion by an earlier release or before catalog format 4, while its version can be read.
+// findPartIDsHash also covers a completion before catalog format 4, while its version can be read.
 func (c *Client) findPartIDsHash(ctx context.Context, upload Upload, completion *catalog.Completion) (partListHash, error) {
 	if completion.PartIDsHash != nil {
 		return *completion.PartIDsHash, nil

@@ -40,7 +40,7 @@ func (u Upload) newBinding(role segment.Role, partNumber int) segment.Binding {
 // returns therefore keeps the catalog from misstating any of them to CompleteUpload.
 func newPartInfo(upload Upload, part catalog.Part) PartInfo {
 	return PartInfo{
-		Number: part.Segment.PartNumber, ID: PartID(transfer.HashParts(part.Segment)), Size: part.Segment.DataLength,
+		Number: part.Segment.PartNumber, ID: catalog.ComputePartID(part.Segment), Size: part.Segment.DataLength,
 		ModifiedAt: part.ModifiedAt.ToTime(), source: &partSource{upload, part.Segment},
 	}
 }

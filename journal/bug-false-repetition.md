@@ -10,6 +10,6 @@ Both got 200. A PUT to a write-once key that was deleted meanwhile got 404.
 **Fix.** The gateway asks the catalog, by a conditional write that is always refused, whether the remembered version is current. The completion stores a hash of the
 caller's part IDs. A PUT that meets a deletion gets 503, which clients retry.
 
-**Cost.** A field in catalog format 4. Before that, another process's repeated completion is refused once the version is gone.
+**Cost.** A field in catalog format 4, and one record read per part at the completion. Before that, another process's repeated completion is refused once the version is gone.
 
 **Tests.** `TestGateway/false-repetitions`.

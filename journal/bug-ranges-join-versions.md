@@ -15,7 +15,7 @@ whether the key had another version within the retention. If the table evicts an
 - Rejected: refusing such ranges for ever after an overwrite. Only that covers a pause of any length, because the requests of a paused process equal those of a new one.
   It would make the key unreadable for samtools and the AWS CLI 2.9.
 
-**Cost.** A client's first range of a key without a HEAD takes one more catalog query. After an overwrite, a client that never opens the key (`curl -r`, a browser)
+**Cost.** A client's first range of a key without a HEAD takes one more catalog query, beside its fetch. After an overwrite, a client that never opens the key (`curl -r`, a browser)
 gets 412 for the retention, and a program that had read only a part gets it once. In catalog format 4 a bucket records the time of its recent purges. Until an upgrade has ended,
 a query that fails for 2 s is replaced by the version's age.
 

@@ -31,7 +31,7 @@ type Upload struct {
 type Completion struct {
 	Version   VersionSummary
 	PartsHash [sha256.Size]byte // HashPartReferences of the selected parts
-	// PartIDsHash is that of the CompleteUploadRequest, from format 4 on.
+	// PartIDsHash is PartsHash with ComputePartID in place of each tag. It is nil before format 4.
 	PartIDsHash *[sha256.Size]byte `cbor:",omitempty"`
 }
 
@@ -58,6 +58,23 @@ func HashPartReferences(parts []PartReference) [sha256.Size]byte {
 	return sha256.Sum256(encoded)
 }
 
+// HashParts returns the hash of the IDs, numbers and lengths of parts, in order.
+func HashParts(parts ...SegmentRecord) []byte {
+	encoded := []byte("coset part list v1")
+	for _, part := range parts {
+		id := part.Descriptor.ComputeID()
+		encoded = append(encoded, id[:]...)
+		for _, value := range []int64{int64(part.PartNumber), part.DataLength, part.TrailerLength} {
+			encoded = binary.LittleEndian.AppendUint64(encoded, uint64(value))
+		}
+	}
+	hash := sha256.Sum256(encoded)
+	return hash[:]
+}
+
+// ComputePartID returns the ID by which a client's caller selects part.
+func ComputePartID(part SegmentRecord) Tag { return Tag(HashParts(part)) }
+
 // CreateUploadRequest starts the upload Metadata.Record.Upload in the descriptor's bucket.
 type CreateUploadRequest struct {
 	Key      string
@@ -80,8 +97,6 @@ type CompleteUploadRequest struct {
 	Condition Condition
 	// RecordsWriteDuration makes the version record the time since the creation of the upload.
 	RecordsWriteDuration bool `cbor:",omitempty"`
-	// PartIDsHash identifies Parts by the IDs that a client's caller has. The catalog does not interpret it.
-	PartIDsHash *[sha256.Size]byte `cbor:",omitempty"`
 }
 
 // ListPartsRequest selects a page of the parts of an unfinished upload.

@@ -38,12 +38,18 @@ func (g *Gateway) getObject(r *request) error {
 		return nil
 	}
 	selected, err := r.selectBytes(info, parts)
-	var bodyRange byteRange
+	body := &download{gateway: g, request: r, object: object, info: info}
+	defer body.close()
 	if r.Method == http.MethodGet {
-		bodyRange = selected.byteRange
+		body.remaining = selected.byteRange
+	}
+	// The first block, the metadata and the guard's query take the same round trip. That precedes
+	// the status, so that a refused read gets an error status.
+	if err := body.start(); err != nil {
+		return err
 	}
 	// A range beyond the end of a shorter version gets the guard's error, because a client may take 416 for the end of the file.
-	finishTracking, guardErr := g.guardRead(r, objectRead{r.getReadKind(info, selected), info, r.version, bodyRange})
+	finishTracking, guardErr := g.guardRead(r, objectRead{r.getReadKind(info, selected), info, r.version, body.remaining})
 	if guardErr != nil {
 		return guardErr
 	}
@@ -52,13 +58,6 @@ func (g *Gateway) getObject(r *request) error {
 		if s3error.GetCode(err) == s3error.InvalidRange {
 			r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
 		}
-		return err
-	}
-	body := &download{gateway: g, request: r, object: object, info: info, remaining: bodyRange}
-	defer body.close()
-	// The first block and the metadata are fetched in the same round trip, and before the status
-	// is sent, so that a refused read gets an error status.
-	if err := body.start(); err != nil {
 		return err
 	}
 	metadata, err := object.ReadMetadata(r.Context())

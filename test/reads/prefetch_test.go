@@ -105,9 +105,10 @@ func startGateway(lab *distantLab, cluster *clustertest.Cluster) *gatewaytest.En
 func TestGatewayTakesOneRoundTripForSeenVersion(t *testing.T) {
 	runWithLab(t, clustertest.Options{}, func(lab *distantLab, writer *coset.Client, cluster *clustertest.Cluster) {
 		endpoint := startGateway(lab, cluster)
+		var validator []string
 		countRoundTrips := func(rangeText string, expected []byte) int {
 			return lab.measureCost(func() {
-				response, err := endpoint.Call(lab.Context(), http.MethodGet, "/"+bucket+"/file", nil, "Range", rangeText)
+				response, err := endpoint.Call(lab.Context(), http.MethodGet, "/"+bucket+"/file", nil, append(validator, "Range", rangeText)...)
 				require.NoError(lab, err)
 				require.Equal(lab, http.StatusPartialContent, response.Status, "%.300s", response.Body)
 				require.True(lab, bytes.Equal(expected, response.Body), rangeText)
@@ -116,6 +117,14 @@ func TestGatewayTakesOneRoundTripForSeenVersion(t *testing.T) {
 		for _, label := range []string{"first", "second"} {
 			data := clienttest.GenerateData(label, fileSize)
 			clienttest.PutData(lab, writer, "file", data)
+			if label == "second" {
+				refused, err := endpoint.Call(lab.Context(), http.MethodGet, "/"+bucket+"/file", nil, "Range", "bytes=0-299999")
+				require.NoError(lab, err)
+				require.Equal(lab, http.StatusPreconditionFailed, refused.Status, "the range may continue the read of the first version")
+				unseen, err := writer.Put(lab.Context(), bucket, "file", bytes.NewReader(data), coset.PutOptions{})
+				require.NoError(lab, err)
+				validator = []string{"If-Match", unseen.Version.String() + "-1"}
+			}
 			require.Equal(lab, 2, countRoundTrips("bytes=0-299999", data[:300_000]))
 			require.Equal(lab, 1, countRoundTrips("bytes=0-65535", data[:65536]), "a cached first block")
 			require.Equal(lab, 1, countRoundTrips("bytes=0-299999", data[:300_000]), "a cached first block and more")

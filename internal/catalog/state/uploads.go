@@ -154,11 +154,19 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 	t.replaceObject(bucket, request.Upload.Key, previous, object, request.Condition)
 	upload.Upload.Completion = &catalog.Completion{Version: object.getSummary(), PartsHash: partsHash}
 	if t.hasFormat4() {
-		upload.Upload.Completion.PartIDsHash = request.PartIDsHash
+		upload.Upload.Completion.PartIDsHash = new(t.hashPartIDs(selected))
 	}
 	upload.Upload.Metadata, upload.Charges = catalog.SegmentRecord{}, nil
 	t.storeRecord(completedKey, upload)
 	return nil
+}
+
+func (v *View) hashPartIDs(parts []catalog.PartSummary) catalog.PartHash {
+	references := make([]catalog.PartReference, len(parts))
+	for index, part := range parts {
+		references[index] = catalog.PartReference{Number: part.Number, Tag: catalog.ComputePartID(v.requireSegment(part.ID).Record)}
+	}
+	return catalog.HashPartReferences(references)
 }
 
 // selectParts adds the selected parts of object's part list to it. It returns them, and the numbers of the others.

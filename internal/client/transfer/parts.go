@@ -2,8 +2,6 @@ package transfer
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sort"
@@ -27,19 +25,8 @@ type partRun struct {
 	segments []*openSegment
 }
 
-// HashParts returns the hash of the IDs, numbers and lengths of parts, in order.
-func HashParts(parts ...catalog.SegmentRecord) []byte {
-	encoded := []byte("coset part list v1")
-	for _, part := range parts {
-		id := part.Descriptor.ComputeID()
-		encoded = append(encoded, id[:]...)
-		for _, value := range []int64{int64(part.PartNumber), part.DataLength, part.TrailerLength} {
-			encoded = binary.LittleEndian.AppendUint64(encoded, uint64(value))
-		}
-	}
-	hash := sha256.Sum256(encoded)
-	return hash[:]
-}
+// HashParts returns the Trailer.PartsHash of parts.
+func HashParts(parts ...catalog.SegmentRecord) []byte { return catalog.HashParts(parts...) }
 
 // NewHeadTrailer returns the trailer that seals metadata and parts in the head of a multipart version.
 func NewHeadTrailer(metadata map[string]string, parts []catalog.SegmentRecord) Trailer {
