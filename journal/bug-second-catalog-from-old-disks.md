@@ -12,8 +12,8 @@ bootstrapped never asked the other servers for the lineage. `replace-server` rem
 memberships of all voters can be older than the stored lineage. After each change the leader passes the lineage to 46 servers, and a server answers only once it has learned it. A bootstrapped member
 skips those 46 answers only while every answering log ends at entry 1. `replace-server` removes the marker, and nothing else, because its output can be a real data directory.
 
-**Cost.** One request to every server after each change of voters. No format changes.
+While one group holds a quorum, deletes and other mutations wait for new voters, as puts do. A rollback of that group would undo them.
 
-**What remains.** Between a recovery from one group and its first change of voters, that group alone holds new commits. Puts wait for the change; deletes do not.
+**Cost.** That wait, and one request to every server after each change of voters. No format changes.
 
-**Tests.** `TestRolledBackSurvivorsOfARecoveryRunNoSecondCatalog`, `TestReplacedCatalogStaysStoppedWithAGroupOnItsFirstDiskImage` and `TestReplacementOfAnInitialVoterHasNoBootstrapFile`.
+**Tests.** `TestDeleteAfterARecoveryFromOneGroupWaitsForOtherVoters`, `TestRolledBackSurvivorsOfARecoveryRunNoSecondCatalog`, `TestReplacedCatalogStaysStoppedWithAGroupOnItsFirstDiskImage` and `TestReplacementOfAnInitialVoterHasNoBootstrapFile`.

@@ -186,12 +186,14 @@ func (n *node) hasHeardFromLineageQuorum() bool {
 // returns true.
 func (n *node) exchangeLineage(countRequired func(*topology.Config) int) bool {
 	config, startTime := n.options.Lineage.GetState().Config, time.Now()
+	extendLease := func() bool {
+		return n.withLock(func() error { n.extendLeaseLocked(startTime, leaseDuration); return nil }) == nil
+	}
 	if !config.IsUpgraded() {
-		return true // Servers of the previous release do not answer.
+		return extendLease() // Servers of the second release do not answer.
 	}
 	answered := n.options.Lineage.AskServers(n.ctx, n.options.Client, config.ListServers(), countRequired(config), nil)
-	return len(answered) >= countRequired(n.options.Lineage.GetState().Config) &&
-		n.withLock(func() error { n.extendLeaseLocked(startTime, leaseDuration); return nil }) == nil
+	return len(answered) >= countRequired(n.options.Lineage.GetState().Config) && extendLease()
 }
 
 // CheckConfig returns an error if a process that starts from config could not find this catalog.

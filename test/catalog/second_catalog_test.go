@@ -143,3 +143,16 @@ func TestReplacedCatalogStaysStoppedWithAGroupOnItsFirstDiskImage(t *testing.T) 
 		require.False(t, clustertest.PollUntil(20*time.Second, func() bool { _, hasLeader := cluster.FindLeader(); return hasLeader }))
 	})
 }
+
+func TestDeleteAfterARecoveryFromOneGroupWaitsForOtherVoters(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		time.Sleep(time.Second)
+		cluster.Kill(voters[:8]...)
+		cluster.Kill("g00") // The new leader waits 2 s for this group's report before it adds voters.
+		output, err := recoverCatalog(t, cluster, true)
+		require.NoError(t, err, output)
+		_, err = cluster.Session.Catalog.Delete(t.Context(), catalog.DeleteRequest{Bucket: bucket, Targets: []catalog.DeleteTarget{{Key: "key"}}})
+		require.NoError(t, err)
+		require.Len(t, cluster.GetServer(cluster.WaitForLeader()).CatalogService.GetConsensusStatus().Membership.Voters, 12)
+	})
+}

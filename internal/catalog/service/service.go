@@ -163,7 +163,7 @@ func (s *Service) proposeCommand(ctx context.Context, command *state.Command) (*
 
 // proposeCommandIf passes admit to consensus.Host.ProposeIf.
 func (s *Service) proposeCommandIf(ctx context.Context, command *state.Command, admit func(leadershipID uint64) bool) (*state.Result, error) {
-	if command.Request != nil && command.Request.Mutation.GetWrittenSegment() != nil {
+	if s.needsVoterMargin(command) {
 		if err := s.checkVoterMargin(); err != nil {
 			return nil, err
 		}

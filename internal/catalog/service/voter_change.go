@@ -150,6 +150,14 @@ func (c *controller) isReporting(group topology.GroupID) bool {
 	return c.reports[group] != nil && c.now-c.reports[group].receivedAt <= maxReportAge
 }
 
+// needsVoterMargin reports whether command waits for a change of the voters. A put does. The other mutations of clients do
+// while one group holds a quorum, as it can after a recovery, because its loss or rollback would undo them.
+func (s *Service) needsVoterMargin(command *state.Command) bool {
+	request := command.Request
+	return request != nil && !request.IsLeaderConfig && request.Mutation.RecordReads == nil &&
+		(request.Mutation.GetWrittenSegment() != nil || quorum.HasQuorumInOneGroup(quorum.ListServers(s.host.GetStatus().Membership.Voters)))
+}
+
 // checkVoterMargin refuses a write while dead voters are being replaced, so that the catalog survives the loss of a
 // group plus 2 servers after the acknowledgement. The client sends the write again.
 func (s *Service) checkVoterMargin() error {

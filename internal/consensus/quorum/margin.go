@@ -32,6 +32,12 @@ func IsSafeVoterChange(before, after []topology.ServerID) bool {
 	return CountMarginAfterGroupLoss(after, AssumeLive) >= min(0, CountMarginAfterGroupLoss(before, AssumeLive))
 }
 
+// HasQuorumInOneGroup reports whether the voters of one group can commit by themselves.
+func HasQuorumInOneGroup(voters []topology.ServerID) bool {
+	_, maxGroupCount := countByGroup(voters, AssumeLive)
+	return maxGroupCount >= GetSize(len(voters))
+}
+
 // AssumeLive is the isLive argument that counts every voter.
 func AssumeLive(topology.ServerID) bool { return true }
 
