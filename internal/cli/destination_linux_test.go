@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -67,6 +68,21 @@ func TestRenameDetectsChangeAfterTheLastCheck(t *testing.T) {
 		require.Error(t, target.renameAtomically("temporary"))
 		require.Equal(t, map[string]string{"file": edit, "temporary": "download"}, readTree(t, root.Name()))
 	}
+}
+
+func TestSyncAcceptsOpenFileWithTheContentsOfItsKey(t *testing.T) {
+	runCases(t, func(t *testing.T) {
+		putText(t, "ACGT", "genomes/cohort/calls")
+		for contents, exitCode := range map[string]int{"ACGT": exitSuccess, "TTTT": exitFailure} {
+			writeTestFile(t, "output/calls", contents, time.Unix(1, 0))
+			writer, err := os.OpenFile("output/calls", os.O_WRONLY|os.O_APPEND, 0)
+			require.NoError(t, err)
+			runWithInput(t, exitCode, "", "sync", "genomes/cohort", "./output")
+			_, err = writer.WriteString("N")
+			require.NoError(t, errors.Join(err, writer.Close()))
+			require.Equal(t, map[string]string{"calls": contents + "N"}, readTree(t, "output"))
+		}
+	})
 }
 
 func TestDownloadReplacesEachHardLink(t *testing.T) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -62,14 +63,23 @@ func (s *syncCommand) compareLocalFile(ctx context.Context, pair filePair, targe
 	stamp := pair.file.changeStamp
 	pair.file.changeStamp = ""
 	action, err := s.selectAction(ctx, pair)
-	if err == nil && action == actionCopy {
-		err = pair.file.requireNoWriter(s.minAge.getQuietPeriod())
-	} else if err == nil && action == actionUnchanged {
-		// A concurrent run may have written the compared file since target was inspected.
-		target.previous = pair.file.info
-		err = target.tree.claims.claimFile(&target, nil)
+	if err != nil || action == actionSkip {
+		return action, err
 	}
-	if err == nil && action == actionUnchanged {
+	if action == actionCopy {
+		err = pair.file.requireNoWriter(s.minAge.getQuietPeriod())
+		if errors.Is(err, errOpenForWriting) && !s.isDryRun && pair.file.info.Size() == pair.object.GetInfo().Size {
+			// The writer may be a download of the same contents that has just renamed its file. The rename decides.
+			err = nil
+		}
+		return action, err
+	}
+	// A concurrent run may have written the compared file since target was inspected.
+	target.previous = pair.file.info
+	if err = target.tree.claims.claimFile(&target, nil); errors.Is(err, errDestinationChanged) {
+		// The download replaces nothing, and succeeds only if the new file has the object's contents.
+		return actionCopy, nil
+	} else if err == nil {
 		s.recordComparison(pair, stamp)
 	}
 	return action, err
