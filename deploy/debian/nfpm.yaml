@@ -8,7 +8,7 @@ maintainer: Tinmoor Genomics Consortium
 description: |-
   secret-sharing storage cluster
   Server, client, S3 gateway and operator tool in one static binary.
-depends: [passwd]
+depends: [passwd, openssl]
 suggests: [clevis-systemd, cryptsetup, jq]
 umask: 0o022
 scripts:

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -17,14 +18,23 @@ func newFetchConfigCommand(flags *sharedFlags) *cobra.Command {
 		Short: "Save the signed configuration that the cluster uses, for 'coset cluster update-ca'",
 		Args:  cobra.ExactArgs(1),
 		RunE: runWithSession(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
-			signed, err := (&fleet.Operator{Session: cluster, Timeout: flags.timeout}).FetchSignedConfig(command.Context())
+			operator := &fleet.Operator{Session: cluster, Timeout: flags.timeout}
+			signed, err := operator.FetchSignedConfig(command.Context())
 			if err != nil {
+				return err
+			}
+			certificates, err := operator.FetchPublishedCertificates(command.Context())
+			if err != nil {
+				return err
+			}
+			certificatesPath := arguments[0] + provision.PublishedSuffix
+			if err := atomicfile.WriteFrom(certificatesPath, 0o644, func(file io.Writer) error { return printJSON(file, certificates) }); err != nil {
 				return err
 			}
 			if err := atomicfile.Write(arguments[0], signed, 0o644); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Saved the cluster's configuration to %s\n", arguments[0])
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Saved the cluster's configuration to %s, and its published certificates to %s\n", arguments[0], certificatesPath)
 			return err
 		}),
 	}
@@ -46,6 +56,6 @@ func newUpdateAuthorityCommand(flags *issuerFlags) *cobra.Command {
 					return err
 				}
 			}
-			return nil
+			return issuer.AdoptPublished(arguments[0] + provision.PublishedSuffix)
 		})
 }

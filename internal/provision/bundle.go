@@ -86,6 +86,9 @@ func (i *Issuer) issueServerBundle(entry ServerEntry) (map[string][]byte, error)
 	if err != nil {
 		return nil, err
 	}
+	if err := i.keepLocalAddresses(&entry); err != nil {
+		return nil, err
+	}
 	settings := map[string]any{"data_directory": "data"}
 	maps.Copy(settings, i.serverSettings)
 	settings["listen_address"] = getListenAddress(entry)

@@ -49,8 +49,9 @@ func (i *Issuer) SetGrants(entry ClientEntry) error {
 	if err != nil {
 		return err
 	}
-	if !entry.Grants.Includes(record.Grants) {
-		i.revokeSubject(record.Peer)
+	if !entry.Grants.Includes(record.Grants) && !record.IsRevoked {
+		// A serial from the clock would exceed, and so undo, a revocation that an outdated copy of the directory lacks.
+		i.setRevocation(record.GetSubject(), record.Serial)
 	}
 	record.PreviousGrants, record.Grants = record.Grants, entry.Grants
 	return i.RenewCertificate(record)

@@ -51,3 +51,16 @@ func TestFleetChangesDoNotShareHosts(t *testing.T) {
 	require.ErrorContains(t, f.commitChange(provision.Options{}, replaceServer), "host host-2-2.example", "the flag applies to one command")
 	require.NoError(t, f.commitChange(provision.Options{AllowSharedHosts: true}, replaceServer))
 }
+
+func TestReplacementKeepsTheLocalAddressesOfItsHost(t *testing.T) {
+	f, added := newFixture(t), readServers(t, formatInventory(5, 1))
+	added[0].ListenAddress, added[0].MetricsAddress = "127.0.0.2:1", "127.0.0.3:2"
+	f.requireChange(func(issuer *provision.Issuer) error { return issuer.AddGroups(added) })
+	for _, expected := range [][3]string{{"", "127.0.0.2:1", "127.0.0.3:2"}, {"other.example:3", ":3", ""}} {
+		f.requireChange(func(issuer *provision.Issuer) error {
+			return issuer.ReplaceServer(provision.ServerEntry{ID: added[0].ID, Address: expected[0]})
+		})
+		settings, _ := f.loadServer(added[0].ID.String())
+		require.Equal(t, expected[1:], []string{settings.ListenAddress, settings.MetricsAddress})
+	}
+}

@@ -30,6 +30,7 @@ import (
 //	coset-ca-ID-key.pem         each CA's private key
 //	last-serial                 the highest certificate serial used
 //	server-settings.toml        settings copied into every new server.toml
+//	local-addresses/SERVER.toml the inventory's listen_address and metrics_address
 //	retired-keys/KEY            each public key that was revoked or replaced
 //	issued/KIND/NAME.pem        each subject's newest certificate
 const (

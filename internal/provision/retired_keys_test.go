@@ -64,3 +64,20 @@ func TestRepeatedSetGrantsSignsTheInterruptedRevocation(t *testing.T) {
 	require.ErrorContains(t, f.checkPeer(earlier), "revoked")
 	require.NoError(t, f.checkPeer(f.loadClient("lab")))
 }
+
+func TestOutdatedCopyCannotUndoARevocationBySettingGrants(t *testing.T) {
+	f, outdated := newFixture(t), fixture{t, t.TempDir()}
+	f.requireChange(func(issuer *provision.Issuer) error {
+		return issuer.EnrolClients([]provision.ClientEntry{{Name: "lab", Grants: identity.Grants{"a": identity.Read, "b": identity.Read}}})
+	})
+	require.NoError(t, os.CopyFS(outdated.directory, os.DirFS(f.directory)))
+	f.requireChange(func(issuer *provision.Issuer) error { return issuer.RevokeCertificates([]string{"lab"}) })
+	outdated.requireChange(func(issuer *provision.Issuer) error {
+		return issuer.SetGrants(provision.ClientEntry{Name: "lab", Grants: identity.Grants{"a": identity.Read}})
+	})
+	outdated.requireChange(func(issuer *provision.Issuer) error {
+		record, err := issuer.FindRecord("lab")
+		require.ErrorContains(t, f.checkPeer(&record.Peer), "revoked")
+		return err
+	})
+}

@@ -1,9 +1,13 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
+	"io/fs"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/errcode"
@@ -42,6 +46,33 @@ func (i *Issuer) AdoptCertificate(path string) error {
 	if err != nil {
 		return err
 	}
+	return i.adoptRecord(path, certificatePEM)
+}
+
+// PublishedSuffix ends the name of the file that holds a cluster's published certificates, as a JSON array of PEM texts.
+const PublishedSuffix = ".certificates"
+
+var errUntrustedIssuer = errors.New("is not from a CA that this cluster trusts")
+
+// AdoptPublished is AdoptCertificate for those in the file at path, which need not exist. It skips those of a retired CA.
+func (i *Issuer) AdoptPublished(path string) error {
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var certificates []string
+	if err := cmp.Or(err, json.Unmarshal(contents, &certificates)); err != nil {
+		return errcode.New(errcode.Config, "%s is not a file from 'coset admin fetch-config': %v", path, err)
+	}
+	for _, certificate := range certificates {
+		if err := i.adoptRecord(path, []byte(certificate)); err != nil && !errors.Is(err, errUntrustedIssuer) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *Issuer) adoptRecord(path string, certificatePEM []byte) error {
 	record, certificate, err := i.parseRecord(path, certificatePEM)
 	if err != nil {
 		return err
@@ -50,7 +81,7 @@ func (i *Issuer) AdoptCertificate(path string) error {
 		authority, err := x509.ParseCertificate(encoded)
 		return err == nil && certificate.CheckSignatureFrom(authority) == nil
 	}) {
-		return errcode.New(errcode.Config, "%s is not from a CA that this cluster trusts", path)
+		return errcode.New(errcode.Config, "%s %w", path, errUntrustedIssuer)
 	}
 	existing, err := i.FindRecord(record.Name)
 	if err != nil && !errors.Is(err, errcode.ErrNotFound) {

@@ -202,6 +202,9 @@ func checkUpgrade(t *testing.T, releasedPath string) {
 	}
 	current.restartGroups("g00", "g01")
 	current.requireFailure("admin fetch-lineage DIR/lineage.json", "45 servers")
+	require.NoError(t, os.CopyFS(filepath.Join(current.directory, "forced", "ca"), os.DirFS(filepath.Join(current.directory, "ca"))))
+	current.requireSuccess("admin fetch-lineage --force --timeout 2m DIR/lineage.json", "cluster set-lineage --dir DIR/forced DIR/lineage.json")
+	current.requireFailure("admin apply-config --force --dry-run DIR/forced/ca/cluster.signed", "runs an earlier release")
 	changeCatalog(previous)
 	current.restartGroups("g02", "g03", "g04")
 	current.requireSuccess("put - kept/file", "rm kept/file", "undelete kept/file", "put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn")

@@ -119,6 +119,7 @@ func TestTangRotationErasesDiscardedDisks(t *testing.T) {
 	servers[0].isSilent.Store(false)
 	servers[3].isSilent.Store(false)
 	runLUKSScript(t, "is not blank", oldPins, "format", live)
+	requireExclusiveRebind(t, oldPins, copyImage(t, live))
 	discarded := copyImage(t, live)
 
 	for _, server := range servers {
@@ -141,4 +142,25 @@ func TestTangRotationErasesDiscardedDisks(t *testing.T) {
 	runLUKSScript(t, "advertises other keys", firstPin+"\n"+strings.SplitN(newPins, "\n", 2)[1], "rebind", live)
 	runLUKSScript(t, "keeps its previous key slots", strings.ReplaceAll(newPins, "http://", "invalid://"), "rebind", live)
 	runLUKSScript(t, "", "", "check", live)
+}
+
+// requireExclusiveRebind starts two runs at once, with a Clevis whose bind fails if another is in progress.
+func requireExclusiveRebind(t *testing.T, pins, image string) {
+	clevis, err := exec.LookPath("clevis")
+	require.NoError(t, err)
+	environment := installMocks(t, map[string]string{
+		"clevis": `[ "$2" != bind ] || { mkdir "$0.binding" && sleep 3 && rmdir "$0.binding"; } || exit 1; exec ` + clevis + ` "$@"`,
+	})
+	var runs sync.WaitGroup
+	for range 2 {
+		runs.Go(func() {
+			script := exec.CommandContext(t.Context(), "../../deploy/coset-luks", "rebind", image)
+			script.Stdin, script.Env = strings.NewReader(pins), environment
+			if output, err := script.CombinedOutput(); err != nil {
+				t.Errorf("coset-luks rebind: %v\n%s", err, output)
+			}
+		})
+	}
+	runs.Wait()
+	runLUKSScript(t, "", "", "check", image)
 }

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/config"
@@ -20,6 +23,51 @@ func (o *Operator) ListCertificates(ctx context.Context) ([]catalog.PublishedCer
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()
 	return o.Session.Catalog.ListCertificates(ctx)
+}
+
+// FetchPublishedCertificates returns the PEM text of every published certificate.
+func (o *Operator) FetchPublishedCertificates(ctx context.Context) ([]string, error) {
+	published, err := o.ListCertificates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return o.fetchCertificates(ctx, published)
+}
+
+// fetchCertificates returns the published PEM text for the subject of each of certificates, or "".
+func (o *Operator) fetchCertificates(ctx context.Context, certificates []catalog.PublishedCertificate) ([]string, error) {
+	const concurrency = 32
+	texts := make([]string, len(certificates))
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(concurrency)
+	for index, certificate := range certificates {
+		requests.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, o.Timeout)
+			defer cancel()
+			text, err := o.Session.Catalog.FindCertificate(ctx, certificate.Subject)
+			texts[index] = string(text)
+			return err
+		})
+	}
+	return texts, requests.Wait()
+}
+
+// checkGrantChanges refuses a certificate that lacks a grant of the published one without revoking it. Only a CA
+// directory that does not know the published one issues that.
+func (o *Operator) checkGrantChanges(ctx context.Context, certificates []catalog.PublishedCertificate) error {
+	texts, err := o.fetchCertificates(ctx, certificates)
+	if err != nil {
+		return err
+	}
+	for index, certificate := range certificates {
+		previous, previousErr := o.Session.Credentials.VerifyCertificate([]byte(texts[index]))
+		next, nextErr := o.Session.Credentials.VerifyCertificate(certificate.PEM)
+		if previousErr == nil && nextErr == nil && !next.Grants.Includes(previous.Grants) && next.MinValidSerial <= previous.MinValidSerial {
+			return errcode.New(errcode.Precondition, "the new certificate of %s lacks the grants %q of its published one, which the CA does not know; "+
+				"run 'coset cluster set-grants' for it with all the published grants, and then withdraw any", next.GetSubject(), previous.Grants.Subtract(next.Grants))
+		}
+	}
+	return nil
 }
 
 // PublishCertificates stores the valid certificates below directory that the catalog lacks. Their subjects then fetch and install them.
@@ -45,6 +93,9 @@ func (o *Operator) PublishCertificates(ctx context.Context, directory string) er
 			batches, batchSize = append(batches, nil), len(certificate.PEM)
 		}
 		batches[len(batches)-1], count = append(batches[len(batches)-1], certificate), count+1
+	}
+	if err := o.checkGrantChanges(ctx, slices.Concat(batches...)); err != nil {
+		return err
 	}
 	o.printLine("Certificates in %s: %d to publish, %d published before, %d revoked, expired or from another CA.",
 		directory, count, len(certificates)-count, invalidCount)

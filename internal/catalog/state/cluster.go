@@ -82,6 +82,7 @@ func (t *transaction) applyConfig(signed []byte) error {
 	t.retireRemovedGroups(config)
 	t.replaceRemovedGroups(config)
 	t.auditRevocations(config)
+	t.markRevokedServers(config)
 	t.storeConfig(config, signed)
 	t.appendAudit(catalog.AuditApplyConfig, "", "", fmt.Sprintf("serial=%d", config.Serial))
 	return nil

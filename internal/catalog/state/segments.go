@@ -80,9 +80,9 @@ func (t *transaction) registerSegment(written *catalog.WrittenSegment) error {
 // adds those of disks that the catalog has never seen, which their groups are about to report.
 func (t *transaction) checkAcknowledgements(placement *topology.Placement, acknowledgements []topology.DiskID) (holders, possibleHolders mrlrc.ShareSet) {
 	for index, disk := range acknowledgements {
-		switch {
-		case disk == 0:
-		case disk == t.cluster.Map.GetServer(placement.GetServer(t.config, index)).Disk:
+		switch server := placement.GetServer(t.config, index); {
+		case disk == 0 || t.mayBeRevoked(server):
+		case disk == t.cluster.Map.GetServer(server).Disk:
 			holders.Add(index)
 			possibleHolders.Add(index)
 		case !t.loadRecord(makeKey(tableRetiredDisk, uint64(disk)), new(bool)):

@@ -1,0 +1,72 @@
+package operations
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// installMocks returns an environment in which the shell scripts replace the programs of their names.
+func installMocks(t *testing.T, scripts map[string]string) []string {
+	directory := t.TempDir()
+	for name, script := range scripts {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("#!/bin/bash\n"+script+"\n"), 0o700))
+	}
+	return append(os.Environ(), "no_proxy=*", "PATH="+directory+":"+os.Getenv("PATH"))
+}
+
+func TestDeployKeepsTheCertificateThatFitsTheKey(t *testing.T) {
+	cluster, root, peer := identitytest.NewCluster(t, identitytest.NewConfig(5)), t.TempDir(), identity.NewServerPeer(topology.ServerID{}, 0)
+	fitting, key := cluster.IssueKeyPair(peer)
+	other, _ := cluster.IssueKeyPair(peer)
+	require.NoError(t, os.WriteFile(filepath.Join(root, "key.pem"), key, 0o600))
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "servers/g00s00"), 0o700))
+	environment := installMocks(t, map[string]string{"ssh": `exec sh -c "${5//\/var\/lib\/coset\/g00s00/.}"`, "sudo": `exec "${@:3}"`})
+	scriptPath, err := filepath.Abs("../../deploy/coset-deploy")
+	require.NoError(t, err)
+	for index, certificate := range [][]byte{fitting, other, nil} {
+		require.NoError(t, os.WriteFile(filepath.Join(root, "servers/g00s00/certificate.pem"), certificate, 0o600))
+		script := exec.CommandContext(t.Context(), scriptPath, "renew", "g00s00", "host")
+		script.Dir, script.Env = root, environment
+		output, err := script.CombinedOutput()
+		require.Equal(t, index == 0, err == nil, "%s", output)
+		installed, err := os.ReadFile(filepath.Join(root, "certificate.pem"))
+		require.NoError(t, err)
+		require.Equal(t, fitting, installed)
+	}
+}
+
+func TestRestoredAuthorityKeepsLaterGrants(t *testing.T) {
+	o := startCluster(t)
+	o.requireSuccess("cluster enrol --dir DIR widened --grants genomes:write")
+	o.requireSuccess("cluster enrol --dir DIR narrowed --grants genomes:read+write")
+	authority, backup := filepath.Join(o.cluster.GetDirectory(), "ca"), t.TempDir()
+	require.NoError(t, os.CopyFS(backup, os.DirFS(authority)))
+	restoreAuthority := func() {
+		require.NoError(t, os.RemoveAll(authority))
+		require.NoError(t, os.CopyFS(authority, os.DirFS(backup)))
+	}
+	o.requireSuccess("cluster set-grants --dir DIR widened --add genomes:read")
+	o.requireSuccess("cluster set-grants --dir DIR narrowed --remove genomes:write")
+	o.requireSuccess("admin apply-config DIR/ca/cluster.signed")
+
+	restoreAuthority()
+	o.requireSuccess("cluster renew --dir DIR widened")
+	o.requireFailure("admin publish-certificates DIR/ca/issued", exitFailure, "client/widened lacks the grants")
+
+	restoreAuthority()
+	o.requireSuccess("admin fetch-config DIR/current.signed")
+	o.requireSuccess("cluster update-ca --dir DIR DIR/current.signed")
+	o.requireSuccess("cluster renew --dir DIR widened narrowed")
+	o.requireSuccess("admin apply-config DIR/ca/cluster.signed")
+	for _, lab := range []string{"widened", "narrowed"} {
+		o.requireSuccess(getLabFlag(lab) + " ls genomes")
+	}
+}
