@@ -39,6 +39,7 @@ func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part
 	if err != nil {
 		return ObjectInfo{}, err
 	}
+	c.writeOnlyUploads.Remove(upload)
 	return newObjectInfo(upload.Bucket, upload.Key, *summary), nil
 }
 

@@ -93,7 +93,11 @@ func (c *Client) AbortUpload(ctx context.Context, upload Upload) error {
 	if err := validateName(upload.Bucket, upload.Key); err != nil {
 		return err
 	}
-	return runCatalog(ctx, c, c.engine.Catalog.AbortUpload, upload.toCatalog())
+	err := runCatalog(ctx, c, c.engine.Catalog.AbortUpload, upload.toCatalog())
+	if err == nil {
+		c.writeOnlyUploads.Remove(upload)
+	}
+	return err
 }
 
 // ListParts returns at most limit parts with a number above startAfter. A limit of 0 means MaxPageSize.
@@ -136,6 +140,8 @@ func (c *Client) getUpload(ctx context.Context, upload Upload) (*catalog.Upload,
 
 // ReadUploadMetadata returns the metadata that CreateUpload stored for an unfinished upload.
 func (c *Client) ReadUploadMetadata(ctx context.Context, upload Upload) (Metadata, error) {
+	// A concurrent completion removes the entry only after the catalog has recorded it.
+	metadata, isKept := c.writeOnlyUploads.Get(upload)
 	record, err := c.getUpload(ctx, upload)
 	if err != nil {
 		return nil, err
@@ -143,7 +149,7 @@ func (c *Client) ReadUploadMetadata(ctx context.Context, upload Upload) (Metadat
 	if record.Completion != nil {
 		return nil, errcode.New(errcode.UploadNotFound, "upload %s is already complete", upload.ID)
 	}
-	if metadata, isKept := c.writeOnlyUploads.Get(upload); isKept {
+	if isKept {
 		return maps.Clone(metadata), nil
 	}
 	if !c.canRead(upload.Bucket) {

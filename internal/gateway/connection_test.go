@@ -70,3 +70,18 @@ func checkShutdownDuringDownloads(f *fixture) {
 		require.ErrorIs(f, err, syscall.ECONNRESET)
 	}
 }
+
+func checkIdleConnectionsFitMemoryLimit(f *fixture) {
+	endpoint, keptCount := gatewaytest.Start(f.T, f.client, gateway.Options{MemoryLimit: gateway.MinMemoryLimit}), 0
+	for range 260 {
+		connection := f.openConnection(endpoint)
+		_, err := io.WriteString(connection, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		require.NoError(f, err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(f, err)
+		if require.NoError(f, response.Body.Close()); !response.Close {
+			keptCount++
+		}
+	}
+	require.Equal(f, 250, keptCount)
+}

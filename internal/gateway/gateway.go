@@ -132,6 +132,10 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	if r.ContentLength != 0 {
 		_ = http.NewResponseController(writer).SetReadDeadline(r.startedAt.Add(bodyTimeout))
 	}
+	// The download guard takes a closed connection of htslib or Arrow for the end of its process.
+	if int64(g.connections.GetCount()) > g.options.MemoryLimit/memoryPerIdleConnection && !isRandomAccessProgram(r.getDownloadClient().program) {
+		r.setHeader("Connection", "close")
+	}
 	err = g.dispatchRequest(r)
 	if err != nil && r.Context().Err() == nil && !errors.Is(err, errClientGone) {
 		g.logFailure(r, err)

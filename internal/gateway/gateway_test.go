@@ -58,6 +58,7 @@ func TestGateway(t *testing.T) {
 		"stale-md5":         checkStaleMD5, "part-positions": checkPartPositions,
 		"anonymous-connections": checkAnonymousConnectionsAreEvicted, "shutdown": checkShutdownDuringDownloads,
 		"last-modified": checkLastModifiedIsStartOfWrite, "dates-after-promotion": checkDateConditionsAfterPromotion,
+		"idle-connections": checkIdleConnectionsFitMemoryLimit, "browser-cache": checkBrowsersDoNotCache,
 		"key-pairs": checkKeyPairs, "client-habits": checkClientHabits,
 		"deletes-while-paging": checkDeletesWhilePaging, "protected-deletes": checkProtectedDeletes, "keys-reload": checkKeysReload,
 		"versioning": checkVersioning, "lifecycle": checkLifecycle, "cors": checkCORS,

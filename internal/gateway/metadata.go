@@ -101,6 +101,10 @@ func selectVisibleMetadata(metadata coset.Metadata) coset.Metadata {
 // setMetadataHeaders returns the content headers and user metadata of an object to the client.
 func (r *request) setMetadataHeaders(metadata coset.Metadata) {
 	r.setHeader("Content-Type", defaultContentType)
+	// A browser would serve ranges of an old version from its cache. S3 tools would store this header with a copy.
+	if strings.HasPrefix(r.UserAgent(), "Mozilla/") || r.Header.Get("X-Amz-Signature") != "" {
+		r.setHeader("Cache-Control", "no-store")
+	}
 	missingCount := 0
 	visible := selectVisibleMetadata(metadata)
 	r.replaceClientMD5(visible, findMD5(metadata))

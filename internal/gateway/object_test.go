@@ -193,3 +193,12 @@ func checkStaleMD5(f *fixture) {
 		}, key)
 	}
 }
+
+func checkBrowsersDoNotCache(f *fixture) {
+	f.putObject("plain", nil)
+	f.putObject("cached", nil, "Cache-Control", "max-age=60")
+	for key, expected := range map[string]string{"plain": "no-store", "cached": "max-age=60", "plain?response-cache-control=private": "private"} {
+		require.Equal(f, expected, f.requireContents(key, nil, "User-Agent", "Mozilla/5.0").Header.Get("Cache-Control"))
+	}
+	require.Empty(f, f.requireContents("plain", nil).Header.Get("Cache-Control"))
+}

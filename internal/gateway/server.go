@@ -17,6 +17,9 @@ const (
 	headerTimeout      = time.Minute
 	idleTimeout        = 5 * time.Minute
 	shutdownTimeout    = 10 * time.Second
+
+	// At most one connection per memoryPerIdleConnection of the memory limit stays open after its response.
+	memoryPerIdleConnection = 256_000
 )
 
 type (

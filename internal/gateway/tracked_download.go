@@ -19,6 +19,10 @@ const (
 	arrowProgram  = "aws-sdk-cpp"
 )
 
+func isRandomAccessProgram(program string) bool {
+	return program == htslibProgram || program == arrowProgram
+}
+
 // trackedDownload is one program's read of one version. The mutex of its downloadGuard protects it.
 type trackedDownload struct {
 	program string
@@ -103,7 +107,7 @@ func (d *trackedDownload) recordReopening(connection net.Conn, size int64) {
 	case !d.hasUnvalidatedBytes:
 		// Without earlier bytes, only an outdated size can make the result differ from the new version.
 		d.isAbandoned = size == d.size || !d.isOfOtherProcess(connection) || time.Since(d.activeAt) > concurrentDownloadTimeout
-	case d.isRefused || d.program == htslibProgram || d.program == arrowProgram:
+	case d.isRefused || isRandomAccessProgram(d.program):
 		d.isAbandoned = !d.isOfOtherProcess(connection)
 	}
 }

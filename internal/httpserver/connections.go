@@ -65,6 +65,13 @@ func (t *ConnectionTable) MarkAuthenticated(connection net.Conn) {
 	}
 }
 
+// GetCount returns the number of open connections.
+func (t *ConnectionTable) GetCount() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.connections)
+}
+
 // ResetConnections resets every open connection.
 func (t *ConnectionTable) ResetConnections() {
 	t.mutex.Lock()

@@ -1,0 +1,4 @@
+package coset
+
+// SetWriteOnlyUploadLimit replaces maxWriteOnlyUploadCount.
+func (c *Client) SetWriteOnlyUploadLimit(count int) { c.writeOnlyUploads.Resize(count) }
