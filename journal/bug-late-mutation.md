@@ -30,3 +30,5 @@ open, looks like one whose client waits. The poll for macOS and Windows is compi
 
 **Tests.** `TestLateMutationDoesNotFollowALaterOne` (15 pairs of mutations, each of which fails without the check), `TestAbandonedRequestChangesNothing`,
 `TestDistantWriterOfAContendedKeyIsNotStarved` and `TestTable` in `internal/catalog/ordering`.
+The simulation has the episode `late-requests`, and its mutation check `ticket-check` removes the fix. The history checker of the simulation and the fault campaign
+accepted a late change, and its test said so; both now reject one.

@@ -76,6 +76,9 @@ var mutations = map[string]mutationCase{
 	"findings-in-memory": {"wrong-shares", 5, `have wrong shares of segment`, []overlay.Edit{
 		mutation.NewEdit("repair/scrub/ledger.go", "l.readFile(contents); err", "fs.ErrNotExist; err"),
 	}},
+	"ticket-check": {"late-requests", 5, `not linearizable`, []overlay.Edit{
+		mutation.NewEdit("catalog/ordering/table.go", "if a.ticket.Sequence != 0 &&", "if false &&"),
+	}},
 	"purge-asks-no-server": {"purge", 5, `has a share of segment`, []overlay.Edit{
 		mutation.NewEdit("../purge.go", "if !p.isConfirmationCurrent {", "if false {"),
 	}},

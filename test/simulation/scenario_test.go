@@ -42,6 +42,7 @@ var episodes = map[string]episode{
 	"forged-plans":     {(*simulation).runForgedPlans, 1, 10, true},
 	"wrong-shares":     {(*simulation).runWrongShares, 2, 5, true},
 	"purge":            {(*simulation).runPurge, 2, 5, true},
+	"late-requests":    {(*simulation).runLateRequests, 0, 5, false},
 	// An episode of weight 0 runs only by name.
 	"sequential-shutdown": {(*simulation).runSequentialShutdown, 0, 5, false},
 }

@@ -20,6 +20,7 @@ var shortSet = [][]string{
 	{"replacement", "zone-loss"},
 	{"rank-loss", "disk-faults"},
 	{"move"},
+	{"late-requests"},
 	{"sequential-shutdown"},
 }
 

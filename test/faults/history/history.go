@@ -35,7 +35,7 @@ const (
 	Succeeded Outcome = iota
 	// Mismatched means that the condition did not hold.
 	Mismatched
-	// Unknown means that the change may take effect at any later time, or never.
+	// Unknown means that the change may take effect later, or never. It may not follow a successful change that began after its return.
 	Unknown
 )
 
@@ -61,6 +61,8 @@ type Event struct {
 	Label string
 	// readCount is, in a reduced history, the number of reads that return the value of this change.
 	readCount int
+	// callTime is set for a successful change, and giveUpTime for one with an unknown outcome; see addChangeTimes.
+	callTime, giveUpTime int64
 }
 
 // History is safe for concurrent use.
@@ -88,11 +90,11 @@ func (h *History) ListKeys() []string {
 	return slices.Sorted(maps.Keys(h.keys))
 }
 
-// Check returns ErrViolation if the history of a key is not linearizable, and draws that history in directory.
+// Check returns ErrViolation if the history of a key is not linearizable without a late change, and draws that history in directory.
 // No Record may run concurrently.
 func (h *History) Check(directory string) error {
 	for _, key := range h.ListKeys() {
-		operations := reduceOperations(h.keys[key])
+		operations := reduceOperations(addChangeTimes(h.keys[key]))
 		switch porcupine.CheckOperationsTimeout(model, operations, checkTimeout) {
 		case porcupine.Unknown:
 			return fmt.Errorf("the check of key %s, with %d operations, did not end within %s", key, len(operations), checkTimeout)

@@ -20,18 +20,21 @@ func TestCheckSequentialHistories(t *testing.T) {
 		events  []Event
 		isLegal bool
 	}{
-		"latest value":           {[]Event{read(Absent), put(1, Succeeded), read(1), remove(Succeeded), remove(Mismatched)}, true},
-		"unknown write, late":    {[]Event{put(1, Unknown), put(2, Succeeded), read(2), read(1)}, true},
-		"unknown write, never":   {[]Event{put(1, Unknown), read(Absent)}, true},
-		"conditions":             {[]Event{swap(Absent, 1, Succeeded), swap(Absent, 2, Mismatched), swap(1, 3, Succeeded)}, true},
-		"older value":            {[]Event{put(1, Succeeded), put(2, Succeeded), read(1)}, false},
-		"lost write":             {[]Event{put(1, Succeeded), read(Absent)}, false},
-		"refused write is read":  {[]Event{read(1)}, false},
-		"unknown write, twice":   {[]Event{put(1, Unknown), read(1), put(2, Succeeded), read(1)}, false},
-		"deleted value returns":  {[]Event{put(1, Succeeded), remove(Succeeded), read(1)}, false},
-		"false mismatch":         {[]Event{put(1, Succeeded), swap(1, 2, Mismatched)}, false},
-		"condition ignored":      {[]Event{put(1, Succeeded), swap(5, 2, Succeeded)}, false},
-		"delete of absent value": {[]Event{remove(Succeeded)}, false},
+		"latest value":            {[]Event{read(Absent), put(1, Succeeded), read(1), remove(Succeeded), remove(Mismatched)}, true},
+		"unknown write, late":     {[]Event{put(1, Unknown), put(2, Succeeded), read(2), read(1)}, false},
+		"unknown write, delayed":  {[]Event{put(1, Unknown), read(Absent), read(1)}, true},
+		"unknown delete, late":    {[]Event{remove(Unknown), put(2, Succeeded), read(Absent)}, false},
+		"unknown delete, delayed": {[]Event{put(2, Succeeded), remove(Unknown), read(2), read(Absent)}, true},
+		"unknown write, never":    {[]Event{put(1, Unknown), read(Absent)}, true},
+		"conditions":              {[]Event{swap(Absent, 1, Succeeded), swap(Absent, 2, Mismatched), swap(1, 3, Succeeded)}, true},
+		"older value":             {[]Event{put(1, Succeeded), put(2, Succeeded), read(1)}, false},
+		"lost write":              {[]Event{put(1, Succeeded), read(Absent)}, false},
+		"refused write is read":   {[]Event{read(1)}, false},
+		"unknown write, twice":    {[]Event{put(1, Unknown), read(1), put(2, Succeeded), read(1)}, false},
+		"deleted value returns":   {[]Event{put(1, Succeeded), remove(Succeeded), read(1)}, false},
+		"false mismatch":          {[]Event{put(1, Succeeded), swap(1, 2, Mismatched)}, false},
+		"condition ignored":       {[]Event{put(1, Succeeded), swap(5, 2, Succeeded)}, false},
+		"delete of absent value":  {[]Event{remove(Succeeded)}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			history := New()

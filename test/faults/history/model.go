@@ -19,17 +19,46 @@ type registerState struct {
 	// remainingReadCount counts the reads of value that are still to be ordered. A value never returns, so it must not be
 	// replaced before they are. That ends a wrong order at once.
 	remainingReadCount int
+	// lastCallTime is the latest callTime of the ordered changes. The pending puts expire once it passes the latest of their
+	// giveUpTime values, putGiveUpTime, and the pending deletes likewise.
+	lastCallTime, putGiveUpTime, deleteGiveUpTime int64
+}
+
+// addChangeTimes returns operations with the times by which the model rejects a late change.
+func addChangeTimes(operations []porcupine.Operation) []porcupine.Operation {
+	operations = slices.Clone(operations)
+	for index, operation := range operations {
+		event := operation.Input.(Event)
+		if event.Outcome == Unknown {
+			event.giveUpTime = operation.Return
+		} else if event.IsChange && event.Outcome == Succeeded {
+			event.callTime = operation.Call
+		}
+		operations[index].Input = event
+	}
+	return operations
+}
+
+func (s *registerState) expirePendingChanges(callTime int64) {
+	if s.lastCallTime = max(s.lastCallTime, callTime); s.putGiveUpTime < s.lastCallTime {
+		s.pendingPutCount = 0
+	}
+	if s.deleteGiveUpTime < s.lastCallTime {
+		s.pendingDeleteCount = 0
+	}
 }
 
 // applyTo returns the states in which e can leave state.
 func (e Event) applyTo(state registerState) []any {
 	switch {
 	case e.Outcome == Unknown && e.Value == Absent:
-		state.pendingDeleteCount++
+		state.pendingDeleteCount, state.deleteGiveUpTime = state.pendingDeleteCount+1, max(state.deleteGiveUpTime, e.giveUpTime)
 		return []any{state}
 	case e.Outcome == Unknown:
-		state.pendingPutCount++
+		state.pendingPutCount, state.putGiveUpTime = state.pendingPutCount+1, max(state.putGiveUpTime, e.giveUpTime)
 		return []any{state}
+	case e.giveUpTime != 0 && e.giveUpTime < state.lastCallTime:
+		return nil
 	}
 	if next := e.applyDefinite(state); next != nil {
 		return next
@@ -39,10 +68,14 @@ func (e Event) applyTo(state registerState) []any {
 	}
 	var next []any
 	if state.pendingPutCount > 0 {
-		next = e.applyDefinite(registerState{unobserved, state.pendingPutCount - 1, state.pendingDeleteCount, 0})
+		written := state
+		written.value, written.pendingPutCount = unobserved, state.pendingPutCount-1
+		next = e.applyDefinite(written)
 	}
 	if state.pendingDeleteCount > 0 {
-		next = append(next, e.applyDefinite(registerState{Absent, state.pendingPutCount, state.pendingDeleteCount - 1, 0})...)
+		deleted := state
+		deleted.value, deleted.pendingDeleteCount = Absent, state.pendingDeleteCount-1
+		next = append(next, e.applyDefinite(deleted)...)
 	}
 	return next
 }
@@ -60,6 +93,7 @@ func (e Event) applyDefinite(state registerState) []any {
 		return nil
 	default:
 		state.value, state.remainingReadCount = e.Value, e.readCount
+		state.expirePendingChanges(e.callTime)
 	}
 	return []any{state}
 }
