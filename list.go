@@ -19,7 +19,7 @@ func (c *Client) StatVersion(ctx context.Context, bucket, key string, id Version
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	return newObjectInfo(bucket, key, version.VersionSummary), nil
+	return newObjectInfo(bucket, key, version.GetSelectedSummary()), nil
 }
 
 func (c *Client) lookUpVersion(ctx context.Context, request catalog.LookupRequest) (*catalog.Version, error) {

@@ -40,7 +40,7 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 	dimensions := convertSlice(append(object.version.ListParts(), object.record.Head), func(record catalog.SegmentRecord) int {
 		return record.Descriptor.Dimension
 	})
-	conditions := Conditions{IfMatch: object.info.Version, rewriteDimension: slices.Max(dimensions)}
+	conditions := Conditions{IfMatch: object.record.ID, rewriteDimension: slices.Max(dimensions)}
 	if options.ReducedOnly {
 		if conditions.rewriteDimension = c.engine.Credentials.GetConfig().Dimension; slices.Min(dimensions) == conditions.rewriteDimension {
 			return object.info, false, nil

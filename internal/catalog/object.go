@@ -66,6 +66,18 @@ type Version struct {
 	Parts []SegmentRecord `cbor:"6,keyasint"` // in ascending order of part number
 	// Pages takes the place of Parts if the lookup's PartSelection permits it.
 	Pages []PartPage `cbor:"7,keyasint,omitempty"`
+	// Alias is the entry that the lookup's ID has selected, if that is an alias of the version.
+	Alias *VersionSummary `cbor:"30,keyasint,omitempty"`
+}
+
+// GetSelectedSummary describes the entry that the lookup has selected, as a listing does.
+func (v *Version) GetSelectedSummary() VersionSummary {
+	if v.Alias == nil {
+		return v.VersionSummary
+	}
+	summary := *v.Alias
+	summary.Size, summary.PartCount = v.Size, v.PartCount // A reader authenticates these.
+	return summary
 }
 
 // Condition restricts a mutation to certain current versions. The zero value always holds.

@@ -31,6 +31,11 @@ func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, 
 		return v.lookUpDeleteMarker(request, entry)
 	}
 	version := &catalog.Version{VersionSummary: object.getSummary()}
+	if request.Version != nil && *request.Version != version.ID {
+		if selected := v.findHistoryEntry(request.Bucket, request.Key, *request.Version); selected != nil && selected.Alias != nil {
+			version.Alias = &selected.Alias.Summary
+		}
+	}
 	if request.Purpose&catalog.WithWriteDuration == 0 {
 		version.WriteDuration = 0
 	}
