@@ -1,0 +1,83 @@
+package gateway_test
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptrace"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
+	"github.com/tinmoor/coset/internal/gateway"
+	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// startFixture returns a fixture on a cluster of its own.
+func startFixture(t *testing.T, timing topology.Timing, options gateway.Options) *fixture {
+	client := openClient(t, clustertest.Start(t, clustertest.Options{Timing: timing}), time.Minute)
+	return newFixture(t, [2]fixture{{endpoint: gatewaytest.Start(t, client, options)}, {endpoint: gatewaytest.Start(t, client, options)}}, "runs")
+}
+
+func TestKnownBugRangeAfterLongPauseJoinsVersions(t *testing.T) {
+	f := startFixture(t, topology.Timing{Retention: 2 * time.Second}, gateway.Options{})
+	f.putObject("key", []byte("aaaa"))
+	f.requireRange("key", "0-1", "aa")
+	f.putObject("key", []byte("bbbb"))
+	status := http.StatusPreconditionFailed
+	for deadline := time.Now().Add(2 * time.Minute); status == http.StatusPreconditionFailed && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		status = f.sendRequest("GET", "key", nil, "Range", "bytes=2-3").Status
+	}
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, http.StatusPartialContent, status) })
+}
+
+func TestKnownBugOtherProcessOpensVersionForRange(t *testing.T) {
+	f := startFixture(t, topology.Timing{}, gateway.Options{})
+	f.putObject("key", []byte("aaaa"))
+	f.requireRange("key", "0-1", "aa")
+	f.putObject("key", []byte("bbbb"))
+	f.other.newProcess().requireStatus(http.StatusOK, "HEAD", "key", nil)
+	status := f.other.sendRequest("GET", "key", nil, "Range", "bytes=2-3").Status
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, http.StatusPartialContent, status) })
+}
+
+func TestKnownBugMultipartUploadHasNoMD5(t *testing.T) {
+	f := startFixture(t, topology.Timing{}, gateway.Options{})
+	upload := f.createUpload("key")
+	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.putPart(upload, 1, []byte("ACGT"))))
+	header := f.requireContents("key", []byte("ACGT"), "User-Agent", "rclone/v1.60").Header
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, header.Get("X-Amz-Meta-Md5chksum")) })
+}
+
+func TestKnownBugConcurrentWriteHidesEditDuringUpload(t *testing.T) {
+	f := startFixture(t, topology.Timing{}, gateway.Options{})
+	upload := f.createUpload("key")
+	completion, editTime := formatCompletion(f.putPart(upload, 1, []byte("ACGT"))), time.Now()
+	time.Sleep(time.Second)
+	f.putObject("key", nil)
+	f.requireStatus(http.StatusOK, "POST", upload, completion)
+	lastModified, err := http.ParseTime(f.requireContents("key", []byte("ACGT")).Header.Get("Last-Modified"))
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, lastModified, editTime) })
+}
+
+func TestKnownBugAccessLogLacksRunningRequest(t *testing.T) {
+	log, err := os.Create(filepath.Join(t.TempDir(), "access.log"))
+	require.NoError(t, err)
+	defer log.Close()
+	f, texts := startFixture(t, topology.Timing{}, gateway.Options{AccessLog: slog.New(slog.NewJSONHandler(log, nil))}), make(chan string, 1)
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got100Continue: func() {
+		text, _ := os.ReadFile(log.Name())
+		texts <- string(text)
+	}})
+	response, err := f.endpoint.Call(ctx, "PUT", "/runs/key", []byte("ACGT"), "Expect", "100-continue")
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.Status)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, <-texts, "PutObject") })
+}
