@@ -4,7 +4,6 @@ package cli
 
 import (
 	"errors"
-	"math"
 	"os"
 	"time"
 )
@@ -18,5 +17,3 @@ func getChangeState(*os.File) (stamp string, changedAt time.Time) { return "", t
 func getInode(os.FileInfo) uint64 { return 0 }
 
 func duplicateDescriptor(int, string) (*os.File, error) { return nil, errors.ErrUnsupported }
-
-func getDescriptorLimit() int64 { return math.MaxInt32 }

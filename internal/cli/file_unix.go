@@ -5,7 +5,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"syscall"
 	"time"
@@ -49,13 +48,4 @@ func duplicateDescriptor(descriptor int, path string) (*os.File, error) {
 		return nil, &os.PathError{Op: "dup", Path: path, Err: err}
 	}
 	return os.NewFile(uintptr(duplicate), path), nil
-}
-
-// getDescriptorLimit returns the number of files and sockets that the process may have open.
-func getDescriptorLimit() int64 {
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return math.MaxInt32
-	}
-	return int64(min(limit.Cur, math.MaxInt32))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/fdlimit"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 	"github.com/tinmoor/coset/internal/httpserver"
@@ -123,7 +124,7 @@ func (f gatewayFlags) getOptions(command *cobra.Command, settings config.Client)
 		level = slog.LevelDebug
 	}
 	return gateway.Options{
-		DescriptorLimit: int(getDescriptorLimit()),
+		DescriptorLimit: int(fdlimit.GetLimit()),
 		Credentials: signature.Credentials{
 			AccessKey: cmp.Or(os.Getenv("COSET_S3_ACCESS_KEY"), settings.Gateway.AccessKey),
 			SecretKey: cmp.Or(os.Getenv("COSET_S3_SECRET_KEY"), settings.Gateway.SecretKey),

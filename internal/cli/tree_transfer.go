@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/fdlimit"
 )
 
 // A file takes one slot per slotBytes, so that up to slotCount small files, or slotCount/maxSlotsPerFile
@@ -45,7 +46,7 @@ type treeTransfer struct {
 
 func newTreeTransfer(ctx context.Context, errorOutput io.Writer) *treeTransfer {
 	t := &treeTransfer{slots: semaphore.NewWeighted(slotCount), errorOutput: errorOutput}
-	maxFileCount := max(1, getDescriptorLimit()/descriptorLimitPerFile)
+	maxFileCount := max(1, fdlimit.GetLimit()/descriptorLimitPerFile)
 	t.minSlotsPerFile = (slotCount + maxFileCount - 1) / maxFileCount
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	return t

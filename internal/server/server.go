@@ -21,6 +21,7 @@ import (
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/devcluster/netfault"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/fdlimit"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/repair"
@@ -89,7 +90,7 @@ func Start(serverConfig config.Server, options Options) (*Server, error) {
 	s := &Server{config: serverConfig, options: options, bootID: rand.Uint64(), startedAt: time.Now()}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.closeOnce = sync.OnceValue(s.closeParts)
-	for _, step := range []func() error{s.openEnvironment, s.openStore, s.startServices, s.startMetrics} {
+	for _, step := range []func() error{fdlimit.EnableReserve, s.openEnvironment, s.openStore, s.startServices, s.startMetrics} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}

@@ -25,5 +25,6 @@ func acquireResource[T any](acquire func() (T, error)) (T, error) {
 }
 
 func openListener(address string) (net.Listener, error) {
-	return acquireResource(func() (net.Listener, error) { return net.Listen("tcp", address) })
+	listener, err := acquireResource(func() (net.Listener, error) { return net.Listen("tcp", address) })
+	return reservingListener{listener}, err
 }

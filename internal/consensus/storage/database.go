@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/fdlimit"
 )
 
 // The block cache and the memtables are allocated as they fill, so a small state uses little memory.
@@ -45,6 +46,7 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pe
 			},
 		},
 	}
+	options.MaxOpenFiles = fdlimit.GetCacheCapacity(1000)
 	options.Experimental.FileCacheShards = 4
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.EnsureDefaults()

@@ -100,12 +100,12 @@ func (s *Store) openStagingFile(staging *staging) (err error) {
 	case staging.file != nil:
 	case staging.fileNumber == 0:
 		staging.fileNumber = drawNumber()
-		staging.file, err = s.createFile(s.getFilePath(makeIncompleteKey(staging.fileNumber)))
+		staging.file, err = admitFile(s.createFile(s.getFilePath(makeIncompleteKey(staging.fileNumber))))
 	default:
 		// The open would create a removed file again, without its ranges.
 		path := s.getFilePath(makeIncompleteKey(staging.fileNumber))
 		if _, err = s.fs.Stat(path); err == nil {
-			staging.file, err = s.openForWriting(path)
+			staging.file, err = admitFile(s.openForWriting(path))
 		}
 	}
 	return err

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/fdlimit"
 )
 
 // maxOpenFileCount bounds the descriptors that are kept for reading.
@@ -68,13 +70,24 @@ func (c *fileCache) findFile(key fileKey) (file *openFile, removalCount uint64) 
 	return file, c.removalCount
 }
 
+// admitFile passes the result of an open on, unless the descriptor is reserved. Requests can open any number of files at once.
+func admitFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	if err := fdlimit.CheckDescriptor(file.Fd(), fdlimit.OwnWork); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
 // acquireFile returns an open file, which the caller must release.
 func (s *Store) acquireFile(key fileKey) (*openFile, error) {
 	file, removalCount := s.files.findFile(key)
 	if file != nil {
 		return file, nil
 	}
-	opened, err := s.fs.Open(s.getFilePath(key))
+	opened, err := admitFile(s.fs.Open(s.getFilePath(key)))
 	if err != nil {
 		s.absent.observeError(key, err)
 		return nil, err
@@ -92,7 +105,7 @@ func (c *fileCache) insertFile(key fileKey, file *openFile, removalCount uint64)
 	if c.files[key] != nil || c.removalCount != removalCount {
 		return nil
 	}
-	if len(c.files) >= maxOpenFileCount {
+	if len(c.files) >= fdlimit.GetCacheCapacity(maxOpenFileCount) {
 		for other := range c.files {
 			evicted = c.files[other]
 			delete(c.files, other)

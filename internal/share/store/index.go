@@ -14,6 +14,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/fdlimit"
 	"github.com/tinmoor/coset/internal/share/store/disk"
 )
 
@@ -61,6 +62,7 @@ func (s *Store) openDatabase(isReadOnly bool) (*diskIndex, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.invalidateIndex(index, info.Details) },
 		},
 	}
+	options.MaxOpenFiles = fdlimit.GetCacheCapacity(1000)
 	options.Experimental.FileCacheShards = 1
 	options.Levels[0] = pebble.LevelOptions{
 		FilterPolicy: bloom.FilterPolicy(10),

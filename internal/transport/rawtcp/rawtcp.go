@@ -8,6 +8,9 @@ package rawtcp
 import (
 	"context"
 	"net"
+	"syscall"
+
+	"github.com/tinmoor/coset/internal/fdlimit"
 )
 
 // TryWriter is implemented by the connections that Wrap replaces.
@@ -19,7 +22,9 @@ type TryWriter interface {
 
 // Dial connects to address, without TCP keep-alive probes.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, socket syscall.RawConn) error {
+		return fdlimit.CheckSocket(socket, fdlimit.OwnWork)
+	}}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
