@@ -42,6 +42,7 @@ func (m *Monitor) coordinateGroup(ctx context.Context) {
 	tasks.Go(func() { m.sendReports(ctx) })
 	for ctx.Err() == nil && m.getTakeoverDelay() <= 0 {
 		m.mutex.Lock()
+		m.detectIsolation()
 		for slot, server := range servers {
 			if record := &m.members[slot]; !record.isPolling {
 				record.isPolling = true

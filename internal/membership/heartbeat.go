@@ -24,6 +24,8 @@ type Heartbeat struct {
 	DiskProbeTime time.Duration `json:"-" cbor:"16,keyasint,omitempty"`
 	// IsBackingOff is set in the reply to a poll while the server stays out of the coordinator role.
 	IsBackingOff bool `json:"-" cbor:"15,keyasint,omitempty"`
+	// ReachedLeader is set in the reply to a poll if the server has just called the leader, which hears no report of the group.
+	ReachedLeader *topology.ServerID `json:"-" cbor:"19,keyasint,omitempty"`
 }
 
 // GetGeneration returns a number other than 0 that changes whenever the server may have lost a share.

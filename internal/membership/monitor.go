@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -50,6 +51,8 @@ type Options struct {
 	Logger      *slog.Logger
 	// GetHeartbeat describes this server. It must not wait for the disk.
 	GetHeartbeat func() Heartbeat
+	// IsLeader reports whether this server leads the catalog.
+	IsLeader func() bool
 	// GetRepairProgress describes the repair that this server drives as coordinator.
 	GetRepairProgress func() catalog.RepairProgress
 	// SetDeadLogEnd receives the cursor at the end of the group's dead log.
@@ -66,12 +69,19 @@ type Monitor struct {
 	ready        chan struct{}
 	mapSignal    chan struct{}
 	reportSignal chan struct{}
+	// unreachableLeader is set while this server is isolated. It then coordinates only if no other slot does.
+	unreachableLeader atomic.Pointer[topology.ServerID]
 
 	mutex sync.Mutex
 	// lastPoll is when a coordinator that this server follows last polled it, and polledMapVersion what that named.
 	lastPoll         time.Time
 	polledMapVersion uint64
 	backoff          coordinatorBackoff
+	// reachedLeader and reachedLeaderAt describe the last callback.
+	reachedLeader   topology.ServerID
+	reachedLeaderAt time.Time
+	// unreportedSince is when, after this coordinator's last report, a member first named a callback, or zero.
+	unreportedSince time.Time
 	// members is indexed by slot. It is nil unless this server is a coordinator.
 	members           []member
 	update            pollRequest
@@ -91,6 +101,7 @@ func New(options Options) *Monitor {
 		lastPoll:     time.Now(),
 	}
 	pollEndpoint.Handle(options.Server, m.handlePoll)
+	callbackEndpoint.Handle(options.Server, m.handleCallback)
 	return m
 }
 
@@ -102,6 +113,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { m.followMap(ctx) })
+	tasks.Go(func() { m.requestCallbacks(ctx) })
 	for ctx.Err() == nil {
 		if delay := m.getTakeoverDelay(); delay > 0 {
 			_ = wait.Sleep(ctx, delay)
@@ -120,8 +132,12 @@ func (m *Monitor) getTakeoverDelay() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delay := min(m.backoff.updateDelay(&heartbeat, m.lastPoll, time.Now()), pollInterval)
-	if m.self.Slot > 0 {
-		delay = max(delay, takeoverTimeout+time.Duration(m.self.Slot)*takeoverStep-time.Since(m.lastPoll))
+	rank := int(m.self.Slot)
+	if m.unreachableLeader.Load() != nil {
+		rank += m.options.Credentials.GetConfig().Shape.GroupSize
+	}
+	if rank > 0 {
+		delay = max(delay, takeoverTimeout+time.Duration(rank)*takeoverStep-time.Since(m.lastPoll))
 	}
 	return delay
 }
@@ -136,7 +152,10 @@ func (m *Monitor) handlePoll(_ context.Context, peer *identity.Peer, request *po
 		m.backoff.startBackoff(time.Now(), minBackoffDuration)
 	}
 	heartbeat.IsBackingOff = m.backoff.isActive
-	isFollowing := peer.Server.Slot < m.self.Slot || heartbeat.IsBackingOff
+	if time.Since(m.reachedLeaderAt) < callbackLifetime {
+		heartbeat.ReachedLeader = new(m.reachedLeader)
+	}
+	isFollowing := peer.Server.Slot < m.self.Slot || heartbeat.IsBackingOff || m.unreachableLeader.Load() != nil
 	if isFollowing {
 		m.lastPoll, m.polledMapVersion = time.Now(), request.MapVersion
 	}

@@ -1,0 +1,60 @@
+package catalog_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func TestIsolatedCoordinatorIsReplaced(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		group := (cluster.WaitForLeader().Group + 1) % 5
+		first, second := topology.ServerID{Group: group}, topology.ServerID{Group: group, Slot: 1}
+		for offset := range topology.GroupID(4) {
+			cluster.DropTraffic([]string{first.String()}, []string{((group + 1 + offset) % 5).String()})
+		}
+		time.Sleep(20 * time.Second)
+		for range 10 {
+			clusterMap, err := cluster.Session.Catalog.RefreshMap(t.Context())
+			require.NoError(t, err)
+			require.True(t, clusterMap.GetServer(second).Up)
+			time.Sleep(2 * time.Second)
+		}
+		cluster.Heal()
+		cluster.WaitUntil(time.Minute, "slot 0 coordinates again", func() bool { return cluster.GetServer(first).Monitor.GetView().IsCoordinator })
+	})
+}
+
+func TestGroupWithOnlyOutdatedAddressesFindsTheCatalog(t *testing.T) {
+	t.Parallel()
+	outdated := map[topology.ServerID]*identity.Credentials{}
+	options := clustertest.Options{ConfigureServer: func(id topology.ServerID, settings *config.Server, _ *server.Options) {
+		if outdated[id] != nil {
+			settings.Credentials = outdated[id]
+		}
+	}}
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		cluster.Wipe("g04")
+		cluster.Identity.UpdateConfig(func(next *topology.Config) {
+			for _, group := range next.Groups[:4] {
+				for slot := range group.Addresses {
+					group.Addresses[slot] = "removed-" + group.Addresses[slot]
+				}
+			}
+		})
+		for _, id := range cluster.ResolveTargets("g04") {
+			outdated[id] = cluster.Identity.NewServerCredentials(id)
+		}
+		current := cluster.Identity.UpdateConfig(func(next *topology.Config) { next.Groups = cluster.GetConfig().Groups })
+		require.NoError(t, cluster.Session.Catalog.ApplyConfig(t.Context(), current))
+		cluster.Start("g04")
+	})
+}
