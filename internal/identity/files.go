@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/tinmoor/coset/internal/atomicfile"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -66,7 +67,8 @@ func readNewestConfig(files Files) (*trustState, error) {
 	}
 	stored, err := readTrustState(files.StoredConfig)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	// A damaged copy is fetched again, as after the loss of the disk.
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errcode.ErrInvalid), errors.Is(err, syscall.EIO):
 		return installed, nil
 	case err != nil:
 		return nil, err
