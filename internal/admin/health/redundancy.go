@@ -62,7 +62,7 @@ func (r *Report) addPlacement(config *topology.Config, status *catalog.Status, p
 		switch server := r.FindServer(id); {
 		case server.isServing():
 			state.live.Add(index)
-		case server.Up || status.Map.GetServer(id).Up:
+		case server.hasAnswered() || status.Map.GetServer(id).Up:
 			state.uncertain.Add(index)
 		}
 	}
