@@ -81,7 +81,11 @@ func (s *Store) writeBatch(batch *batch, purpose disk.Purpose) error {
 		}
 	}
 	active := s.activeLog
-	if err := active.writeAndSync(batch, extension); err != nil {
+	if err = active.writeAndSync(batch, extension); err == nil {
+		// No restart would find the batch if the log or its directory has been replaced.
+		err = active.pinned.checkFile(active.length + batch.length)
+	}
+	if err != nil {
 		// After a failed fsync the state of the file's pages is unknown, so nothing more is appended to it.
 		// The zeros keep a restart from finding records that are only in the page cache.
 		failed := extent{active.length, active.length + batch.length}
@@ -125,11 +129,7 @@ func (l *activeLog) writeAndSync(batch *batch, extension int64) error {
 		return err
 	}
 	l.initializedLength = max(l.initializedLength, end+extension)
-	if err := l.file.SyncData(); err != nil {
-		return err
-	}
-	// No restart would find the batch if the log or its directory has been replaced.
-	return l.pinned.checkFile(end)
+	return l.file.SyncData()
 }
 
 func (s *Store) indexBatch(log *logFile, batch *batch, hasNewShares bool) {
