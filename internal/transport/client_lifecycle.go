@@ -119,7 +119,7 @@ func (c *clientConnection) classifyError(err error) error {
 	if errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ETIMEDOUT) {
 		err = fmt.Errorf("%w: %s", ErrNoAnswer, err.Error())
 	}
-	if errors.Is(err, ErrOutdatedServer) || errors.Is(err, ErrNoAnswer) {
+	if errors.Is(err, ErrOutdatedServer) || errors.Is(err, ErrNoAnswer) || errors.Is(err, syscall.ECONNREFUSED) {
 		return errcode.New(errcode.Unavailable, "server %s: %w", c.remote.server, err)
 	}
 	if errors.As(err, new(x509.UnknownAuthorityError)) {

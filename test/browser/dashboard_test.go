@@ -210,3 +210,28 @@ func TestTokenIsTakenWithoutAReload(t *testing.T) {
 	f.waitForText("state", "Healthy")
 	require.Equal(t, f.url, f.evaluate(`location.href`))
 }
+
+func TestUnreachableServersAreUnknown(t *testing.T) {
+	f := startDashboard(t, tokenFragment)
+	setOutage := func(isUnconfirmed bool) {
+		f.setReport(func(report *health.Report) {
+			report.Healthy, report.CatalogError, report.IsCallerCutOff, report.ServersUp, report.StoredBytes = false, "timeout", isUnconfirmed, 30, 7000
+			for server := range report.AllServers() {
+				if server.ID.Group%5 != 0 {
+					server.Up, server.IsOutageUnconfirmed = false, isUnconfirmed
+				}
+			}
+		})
+	}
+	countTiles := func(class string) string {
+		return f.evaluate(`String(document.querySelectorAll("#zones .server.` + class + `").length)`)
+	}
+	setOutage(true)
+	f.waitForText("state", "cannot be reached from here")
+	require.Equal(t, []string{"120", "0"}, []string{countTiles("unknown"), countTiles("down")})
+	require.Regexp(t, "Servers upat least 30 of 150120 unknown.*Storedunknownunknown", f.getText("figures"))
+	setOutage(false)
+	f.waitForText("state", "No catalog quorum")
+	require.Equal(t, []string{"0", "120"}, []string{countTiles("unknown"), countTiles("down")})
+	require.Regexp(t, "Servers up30 of 150.*Stored7 kB", f.getText("figures"))
+}

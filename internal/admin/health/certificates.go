@@ -19,13 +19,18 @@ func CheckLabCertificates(ctx context.Context, cluster *session.Session, timeout
 	if err != nil {
 		return []Finding{{fmt.Sprintf("the labs' certificates were not checked: %v", err), "run coset doctor again"}}
 	}
-	var expiring []string
+	var expired, expiring []string
 	for _, certificate := range certificates {
 		name, isLab := strings.CutPrefix(certificate.Subject, identity.Client.String()+"/")
 		expiresAt := certificate.NotAfter.ToTime()
 		if isLab && time.Until(expiresAt) < identity.ExpiryWarningPeriod && certificate.GetState(cluster.Credentials.GetConfig()) != catalog.CertificateRevoked {
-			expiring = append(expiring, fmt.Sprintf("%s (%s)", name, expiresAt.Format(time.DateOnly)))
+			if description := fmt.Sprintf("%s (%s)", name, expiresAt.Format(time.DateOnly)); time.Now().After(expiresAt) {
+				expired = append(expired, description)
+			} else {
+				expiring = append(expiring, description)
+			}
 		}
 	}
-	return appendFinding(nil, "lab certificate expires within 30 days", expiring, "run coset cluster renew and coset admin publish-certificates, or revoke the lab")
+	const action = "run coset cluster renew and coset admin publish-certificates, or revoke the lab"
+	return appendFinding(appendFinding(nil, "lab certificate has expired", expired, action), "lab certificate expires within 30 days", expiring, action)
 }

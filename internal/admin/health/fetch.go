@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -111,6 +112,7 @@ func newServerReport(config *topology.Config, inspection membership.Inspection) 
 		_, isRevoked := config.Revocations[new(identity.NewServerPeer(inspection.Server, 0)).GetSubject()]
 		return ServerReport{
 			ID: inspection.Server, Error: inspection.Err.Error(), HasRevocation: isRevoked,
+			hasRefused:  errors.Is(inspection.Err, syscall.ECONNREFUSED),
 			hasTimedOut: errors.Is(inspection.Err, transport.ErrNoAnswer) || errors.Is(inspection.Err, context.DeadlineExceeded),
 		}
 	}

@@ -28,18 +28,19 @@ func (r *Report) isCallerCutOff() bool {
 	return silentVoterCount > voterCount/2
 }
 
-func (s ServerReport) hasAnswered() bool { return s.Up || s.DiskFailure != "" }
+// hasAnswered includes a refused connection, which shows that the path to the server's machine works.
+func (s ServerReport) hasAnswered() bool { return s.Up || s.DiskFailure != "" || s.hasRefused }
 
-// markUnconfirmedOutages sets isOutageUnconfirmed for each server with a timeout that mayBeUp accepts.
+// markUnconfirmedOutages sets IsOutageUnconfirmed for each server with a timeout that mayBeUp accepts.
 func (r *Report) markUnconfirmedOutages(mayBeUp func(topology.ServerID) bool) {
 	for server := range r.AllServers() {
-		server.isOutageUnconfirmed = server.hasTimedOut && mayBeUp(server.ID)
+		server.IsOutageUnconfirmed = server.hasTimedOut && mayBeUp(server.ID)
 	}
 }
 
 func (r *Report) countUnconfirmedOutages() (count int) {
 	for server := range r.AllServers() {
-		if server.isOutageUnconfirmed {
+		if server.IsOutageUnconfirmed {
 			count++
 		}
 	}

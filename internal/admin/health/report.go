@@ -75,11 +75,16 @@ func (r *Report) MarshalJSON() ([]byte, error) {
 	if !r.IsMarginUnknown {
 		return json.Marshal((*fields)(r))
 	}
+	var catalogLosses *int
+	if r.CatalogError == "" {
+		catalogLosses = &r.CatalogSurvivableLosses
+	}
 	return json.Marshal(struct {
 		*fields
-		SurvivableLosses     *int `json:"survivable_losses"`
-		FileSurvivableLosses *int `json:"file_survivable_losses"`
-	}{fields: (*fields)(r)})
+		SurvivableLosses        *int `json:"survivable_losses"`
+		FileSurvivableLosses    *int `json:"file_survivable_losses"`
+		CatalogSurvivableLosses *int `json:"catalog_survivable_losses"`
+	}{fields: (*fields)(r), CatalogSurvivableLosses: catalogLosses})
 }
 
 // RepairReport sums the repair of all groups.
@@ -130,6 +135,8 @@ type ServerReport struct {
 	Error string `json:"error,omitempty"`
 	// HasRevocation is set for a silent server if the configuration revokes a certificate of its name.
 	HasRevocation bool `json:"revoked,omitempty"`
+	// IsOutageUnconfirmed is set if the server timed out, but may be up for others.
+	IsOutageUnconfirmed bool `json:"unreachable_from_here,omitempty"`
 	// IsSlow is the verdict of the group's coordinator.
 	IsSlow bool `json:"slow,omitempty"`
 	// IsCatchingUp is set while the server holds fewer shares than its placements have segments.
@@ -142,8 +149,8 @@ type ServerReport struct {
 
 	// isExcluded is set while the group treats a slow server as down.
 	isExcluded bool
-	// hasTimedOut is set if the server neither answered nor refused, and isOutageUnconfirmed if it may also be up for others.
-	hasTimedOut, isOutageUnconfirmed bool
+	// hasTimedOut is set if the server neither answered nor refused, and hasRefused if its machine refused the connection.
+	hasTimedOut, hasRefused bool
 }
 
 // AllServers iterates over the servers in ascending order.

@@ -93,14 +93,3 @@ func countUpServers(group *topology.GroupStatus) int {
 func isAccepting(group *topology.GroupStatus) bool {
 	return len(slices.DeleteFunc(slices.Clone(group.Servers), func(server topology.ServerStatus) bool { return server.Up && !server.Full })) <= 1
 }
-
-// isFull reports whether a group lacks the space to contribute its full rank to a write.
-func isFull(group *topology.GroupStatus) bool {
-	fullCount := 0
-	for _, server := range group.Servers {
-		if server.Full {
-			fullCount++
-		}
-	}
-	return fullCount > 1
-}

@@ -34,12 +34,15 @@ function describeMargin(report) {
 function showFigures(report, isStale) {
   const fromServers = (value) => (isStale ? "unknown" : value);
   const fromCatalog = (value) => (isStale || report.catalog_error ? "unknown" : value);
+  const unknownCount = report.groups.flatMap((group) => group.servers).filter((server) => server.unreachable_from_here).length;
+  const fromAllServers = (value) => (isStale || unknownCount > 0 ? "unknown" : value);
+  const upCount = `${unknownCount > 0 ? "at least " : ""}${report.servers_up} of ${report.servers_total}`;
   const figures = [
     ["Safety margin", fromCatalog(describeMargin(report)), "further losses that every file survives"],
-    ["Servers up", fromServers(`${report.servers_up} of ${report.servers_total}`), `in ${formatQuantity(report.groups.length, "group")}`],
-    ["Degraded segments", fromCatalog(formatCount(report.degraded_segment_count)), `repair: ${fromCatalog(describeRepair(report))}`],
+    ["Servers up", fromServers(upCount), unknownCount > 0 ? `${unknownCount} unknown` : `in ${formatQuantity(report.groups.length, "group")}`],
+    ["Degraded segments", fromCatalog(fromAllServers(formatCount(report.degraded_segment_count))), `repair: ${fromCatalog(describeRepair(report))}`],
     ["Files", fromCatalog(formatCount(report.object_count)), fromCatalog(formatBytes(report.logical_bytes))],
-    ["Stored", fromServers(formatBytes(report.stored_bytes)), fromServers(`${formatBytes(report.free_bytes)} free of ${formatBytes(report.total_bytes)}`)],
+    ["Stored", fromAllServers(formatBytes(report.stored_bytes)), fromAllServers(`${formatBytes(report.free_bytes)} free of ${formatBytes(report.total_bytes)}`)],
   ];
   setChildren("figures", figures.map(([title, value, detail]) => createElement("div", { class: "panel" },
     createElement("h3", {}, title), createElement("div", { class: "value" }, value), createElement("div", { class: "detail" }, detail))));

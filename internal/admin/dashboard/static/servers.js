@@ -4,6 +4,7 @@ import { formatBytes, formatCount } from "./format.js";
 
 function getServerState(server, isStale) {
   if (isStale) return ["unknown", "unknown"];
+  if (server.unreachable_from_here) return ["unknown", "unknown (unreachable from here)"];
   if (!server.up) return ["down", server.disk_failure ? "disk failed" : "down"];
   if (server.slow) return ["slow", "slow"];
   if (server.full) return ["full", "full"];

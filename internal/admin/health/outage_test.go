@@ -1,0 +1,65 @@
+package health_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/admin/health"
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+func TestRefusedConnectionsAreAnOutage(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		cluster.Kill("z0", "z1", "z2")
+		time.Sleep(10 * time.Second)
+		report := cluster.FetchReport()
+		require.Contains(t, report.GetVerdict().Cause, "no catalog quorum")
+		encoded, err := json.Marshal(report)
+		require.NoError(t, err)
+		require.Contains(t, string(encoded), `"catalog_survivable_losses":null`)
+	})
+}
+
+func TestExpiredCertificateIsCalledExpired(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		lab := identity.NewClientPeer("lab", identity.Grants{"genomes": identity.Read})
+		lab.NotAfter = time.Now().Add(5 * time.Second)
+		text, _ := cluster.Identity.IssueKeyPair(lab)
+		issued, err := cluster.Session.Credentials.VerifyCertificate(text)
+		require.NoError(t, err)
+		require.NoError(t, cluster.Session.Catalog.PublishCertificates(t.Context(), []catalog.PublishedCertificate{
+			{Subject: issued.GetSubject(), Serial: issued.Serial, NotAfter: catalog.Timestamp(issued.NotAfter.UnixNano()), PEM: text},
+		}))
+		time.Sleep(6 * time.Second)
+		findings := health.CheckLabCertificates(t.Context(), cluster.Session, time.Minute)
+		require.Len(t, findings, 1)
+		require.Contains(t, findings[0].Problem, "has expired: lab")
+	})
+}
+
+func TestKnownBugSupersededVersionCountsAsUnreadable(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		clienttest.PutData(t, client, "key", []byte("old"))
+		cluster.Kill("g01")
+		time.Sleep(15 * time.Second)
+		clienttest.PutData(t, client, "key", []byte("new"))
+		cluster.Kill("g02s01", "g02s02", "g02s03", "g02s04")
+		time.Sleep(10 * time.Second)
+		clienttest.RequireData(t, client, "key", []byte("new"))
+		report := cluster.FetchReport()
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.GreaterOrEqual(t, report.SurvivableLosses, 0) })
+	})
+}
