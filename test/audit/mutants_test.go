@@ -68,7 +68,7 @@ var mutants = map[string]mutant{
 	"a server ignores entropy_device": newMutant("TestEntropyDevice", `is not greater than or equal`, newEdit("internal/server/server.go",
 		"entropy.Open(s.config.EntropyDevice)", `entropy.Open("")`)),
 	"a client ignores entropy_device": newMutant("TestEntropyDevice", `is not greater than or equal`, newEdit("client.go",
-		"entropy.Open(settings.EntropyDevice)", `entropy.Open("")`)),
+		"entropy.OpenWithTimeout(settings.EntropyDevice,", `entropy.OpenWithTimeout("",`)),
 	"the generator has a fixed key": newMutant("TestRealSizes", `repeated a symbol|cycle test`, newEdit("internal/coding/entropy/chacha.go",
 		"chacha20poly1305.New(fromKernel[:chacha20poly1305.KeySize])", "chacha20poly1305.New(make([]byte, chacha20poly1305.KeySize))")),
 	"the extractor's threshold is 1 too low": newMutant("TestSmallCodeWithEveryServerSet", `dimensions leak`, newEdit("internal/repair/dealers.go",

@@ -42,7 +42,8 @@ func (b *testbed) drawBases(length int) []byte {
 	return data
 }
 
-// interruptingReader calls interrupt once, in the first read that goes past offset, and fails with its error.
+// interruptingReader calls interrupt once, in the first read that goes past offset, and fails with its error. The
+// read of one byte, with which a put checks the size before it starts, does not count.
 type interruptingReader struct {
 	contents  []byte
 	offset    int64
@@ -50,7 +51,7 @@ type interruptingReader struct {
 }
 
 func (r interruptingReader) ReadAt(data []byte, offset int64) (int, error) {
-	if offset+int64(len(data)) > r.offset {
+	if len(data) > 1 && offset+int64(len(data)) > r.offset {
 		if err := r.interrupt(); err != nil {
 			return 0, err
 		}
