@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 )
 
 const wideRoundTrip = 20 * time.Millisecond
@@ -50,11 +53,22 @@ func TestRepairFillsAnIdleLink(t *testing.T) {
 }
 
 func TestZonesConvergeOnASharedLink(t *testing.T) {
-	model := newBusyModel(1, 300, wideRoundTrip, 0.1, 1)
+	assertZonesConverge(t, 1)
+}
+
+func TestKnownBugZonesShareALinkUnevenly(t *testing.T) {
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		for seed := uint64(1); seed <= 30 && assertZonesConverge(t, seed); seed++ {
+		}
+	})
+}
+
+func assertZonesConverge(t assert.TestingT, seed uint64) bool {
+	model := newBusyModel(seed, 300, wideRoundTrip, 0.1, 1)
 	model.addSender(newLinkPolicy())
 	model.runFor(30 * time.Second)
 	shares := model.runFor(30 * time.Second).shares
-	require.Greater(t, slices.Min(shares), slices.Max(shares)/2)
+	return assert.Greater(t, slices.Min(shares), slices.Max(shares)/2)
 }
 
 func TestJitterDoesNotCloseTheWindow(t *testing.T) {
