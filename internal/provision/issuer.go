@@ -119,7 +119,9 @@ func (i *Issuer) loadAuthority(certificate []byte) (err error) {
 	if err := errors.Join(certificateErr, keyErr); err != nil {
 		return err
 	}
-	i.authority, err = identity.ParseAuthority(certificatePEM, keyPEM)
+	if i.authority, err = identity.ParseAuthority(certificatePEM, keyPEM); err == nil {
+		i.authority.CompleteChain(i.readAuthorityCertificates)
+	}
 	return err
 }
 
