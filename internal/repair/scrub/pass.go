@@ -3,6 +3,7 @@ package scrub
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -23,6 +24,8 @@ type pass struct {
 	// The segments in (Cursor, End] remain. Some in (SkippedAfter, SkippedEnd] were checked without all their shares.
 	Cursor, End              uint64
 	SkippedAfter, SkippedEnd uint64
+	// BeganDuringMove means that segments were moving to the placement at StartedAt. The pass misses those that arrive later.
+	BeganDuringMove bool `cbor:",omitempty"`
 }
 
 // getPeriod returns the number of the placement's scrub interval at moment, and whether this group runs its pass. The zones
@@ -40,19 +43,25 @@ func (c *CodewordChecker) selectPass(placement topology.PlacementID) pass {
 	period, isResponsible := c.getPeriod(placement, now)
 	lastPeriod, _ := c.getPeriod(placement, current.StartedAt.ToTime())
 	isDue := isResponsible && (current.StartedAt == 0 || period != lastPeriod) && now.Sub(c.startedAt) >= c.getDelay(idleDelay)
+	isDestination := c.isMoveDestination(placement)
 	c.updateState(placement, func(state *placementState) {
 		switch {
 		case now.Before(state.retryAt):
 			current = pass{}
 		case current.Cursor < current.End:
-		case state.isPassRequested || isDue:
-			state.isPassRequested = false
+		case state.isPassRequested || isDue || current.BeganDuringMove && !isDestination:
+			state.isPassRequested, current.BeganDuringMove = false, isDestination
 			current.StartedAt, current.Cursor, current.End, current.SkippedEnd = catalog.NewTimestamp(now), 0, math.MaxUint64, 0
 		case current.SkippedEnd > 0 && c.areAllServersUp(placement):
 			current.Cursor, current.End, current.SkippedEnd = current.SkippedAfter, current.SkippedEnd, 0
 		}
 	})
 	return current
+}
+
+func (c *CodewordChecker) isMoveDestination(placement topology.PlacementID) bool {
+	clusterMap := c.options.Catalog.GetCachedMap()
+	return clusterMap == nil || slices.ContainsFunc(clusterMap.Placements, func(source topology.Placement) bool { return source.Successor == placement })
 }
 
 func (c *CodewordChecker) areAllServersUp(placement topology.PlacementID) bool {
@@ -74,7 +83,9 @@ func (c *CodewordChecker) advancePass(ctx context.Context, placement topology.Pl
 			state.retryDelay = min(max(2*state.retryDelay, pollInterval), c.getDelay(idleDelay))
 			state.retryAt = time.Now().Add(state.retryDelay)
 		} else if isAtEnd {
-			state.retryDelay, current.CheckedAt = 0, current.StartedAt
+			if state.retryDelay = 0; !current.BeganDuringMove {
+				current.CheckedAt = current.StartedAt
+			}
 		}
 	})
 	if err != nil {
