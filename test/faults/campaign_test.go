@@ -148,7 +148,7 @@ func (c *campaign) runFault(f fault) {
 }
 
 func (c *campaign) runNamedFaults(names ...string) {
-	faults := c.listFaults()
+	faults := append(c.listFaults(), listAccessFaults()...)
 	for _, name := range names {
 		index := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
 		require.GreaterOrEqual(c.test, index, 0, "fault %q does not exist in a cluster of %+v", name, c.variant)

@@ -91,6 +91,9 @@ func selectDiskError(settings *hook.Settings, kind errorfs.OpKind) error {
 	if settings.FailsDisk {
 		return syscall.EIO
 	}
+	if settings.OpenErrno != 0 && (kind == errorfs.OpOpen || kind == errorfs.OpCreate) {
+		return settings.OpenErrno
+	}
 	switch kind {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
 		if settings.FailsSyncs {

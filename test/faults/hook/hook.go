@@ -2,6 +2,7 @@
 package hook
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/tinmoor/coset/internal/repair"
@@ -38,6 +39,8 @@ type Settings struct {
 	DiskDelay  time.Duration
 	BlocksDisk bool
 	FailsDisk  bool
+	// OpenErrno, unless it is 0, fails every open and creation of a file.
+	OpenErrno syscall.Errno
 	// ClockOffset shifts the wall clock, in a binary built with the clockjump tag and its overlay.
 	ClockOffset time.Duration
 
