@@ -8,6 +8,7 @@ quarantine. A compaction that could not create a log marked its source as unclea
 **Fix.** Without space a share stays where it is until the next sweep. A compaction that lacks space, quota or a descriptor is only unfinished; a write or
 zeroing that fails still marks its own log.
 
-**Cost.** None. A log that is damaged on a disk with no room for its rewrite still keeps a purge unconfirmed, since it may hold bytes that no entry locates.
+**Cost.** None. A log that is damaged on a disk with no room for its rewrite still keeps a purge unconfirmed, since it may hold bytes that no entry locates
+(`TestKnownBugDamagedLogOnFullDiskBlocksPurge`).
 
 **Tests.** `TestQuarantineWithoutSpaceBlocksNoPurge`, `TestErasureIsConfirmedAlthoughNoLogCanBeCreated`.

@@ -10,7 +10,8 @@ file opens again. An absent file loses its entries, but is neither created, chan
 a purge is not confirmed until then. Rejected: renaming unreadable files, which would keep bytes that a purge must erase.
 
 **Cost.** One inaccessible file takes its server down until the operator corrects it. An erasure has one more `stat` per file. No format change.
-A file that is absent across a restart, and returns later, is indexed at the start after that.
+A file that is absent across a restart, and returns later, is indexed at the start after that, and a purge misses it until then
+(`TestKnownBugFileAddedToRunningStoreOutlastsPurge`). Finding it takes a comparison of the whole directory with the index for each purge, which was not tried.
 
 **Tests.** `access_test.go` and `TestSearchAccessErrors` in the store, and `TestAccessErrorsOnAllServersEraseNothing`.
 `TestUnreadableShareIsDroppedOnlyWhileTheDiskWorks` required the erasure for `EACCES`; `TestOnlyMediaErrorsEraseShares` replaces that case.

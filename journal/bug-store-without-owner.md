@@ -21,6 +21,7 @@ Rejected: a first epoch from the clock, which bundles of an earlier release woul
 which the third release ignores. Until the upgrade is ended, a write that was abandoned before a restart of its server keeps its space for the quarantine's 7 days.
 
 **Limits.** A directory of an earlier release names no cluster, so the first one adopts it; unknown shares are then quarantined. An empty catalog
-that was bootstrapped while no server with shares answered lists no files until it is replaced.
+that was bootstrapped while no server with shares answered lists no files until it is replaced (`TestKnownBugVotersAloneBootstrapEmptyCatalog`).
+Its voters see the same as those of a new cluster, so only a bootstrap that waits for most servers could refuse it. That was not tried.
 
 **Tests.** `test/disks/owner_test.go`, and `replaced_test.go` in the store.

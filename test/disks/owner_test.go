@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -85,12 +87,7 @@ func TestEmptyCatalogErasesNoShare(t *testing.T) {
 				} else if otherServers != "reachable" {
 					cluster.Kill(clustertest.FormatTargets(others...)...)
 				}
-				cluster.Wipe(clustertest.FormatTargets(voters...)...)
-				for _, id := range voters {
-					require.NoError(t, cluster.GetDisk(id).CreateDirectory(clustertest.DataDirectory, consensus.BootstrapFileName))
-				}
-				cluster.Launch(clustertest.FormatTargets(voters...)...)
-				time.Sleep(15 * time.Second)
+				reinstallVoters(t, cluster)
 				cluster.Heal()
 				cluster.Launch(clustertest.FormatTargets(others...)...)
 				time.Sleep(45 * time.Second)
@@ -101,10 +98,7 @@ func TestEmptyCatalogErasesNoShare(t *testing.T) {
 					}
 				}
 				if otherServers == "reachable" {
-					ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-					defer cancel()
-					_, err := cluster.Administrator.OpenSession().Catalog.GetMap(ctx)
-					require.Error(t, err, "the empty catalog serves")
+					require.False(t, isCatalogServing(t, cluster), "the empty catalog serves")
 				}
 				if otherServers == "stopped" {
 					restoreCatalog(t, cluster, file)
@@ -137,4 +131,32 @@ func TestStoresAcceptBackupFromBeforeFormat4(t *testing.T) {
 		}
 		cluster.WaitUntil(time.Minute, "the shares are erased", func() bool { return cluster.GetServer(id).Store.GetUsage().ShareCount == 0 })
 	})
+}
+
+// reinstallVoters starts the initial voters with empty disks and the bootstrap file, and waits for their election.
+func reinstallVoters(t *testing.T, cluster *clustertest.Cluster) {
+	voters := cluster.GetConfig().InitialVoters
+	cluster.Wipe(clustertest.FormatTargets(voters...)...)
+	for _, id := range voters {
+		require.NoError(t, cluster.GetDisk(id).CreateDirectory(clustertest.DataDirectory, consensus.BootstrapFileName))
+	}
+	cluster.Launch(clustertest.FormatTargets(voters...)...)
+	time.Sleep(15 * time.Second)
+}
+
+func TestKnownBugVotersAloneBootstrapEmptyCatalog(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		clienttest.PutObjects(t, clienttest.Open(t, cluster, coset.Options{}), "key", 1, 5000)
+		cluster.Kill(clustertest.AllServers)
+		reinstallVoters(t, cluster)
+		knownbug.ExpectFailure(t, func(check assert.TestingT) { assert.False(check, isCatalogServing(t, cluster)) })
+	})
+}
+
+func isCatalogServing(t *testing.T, cluster *clustertest.Cluster) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := cluster.Administrator.OpenSession().Catalog.GetMap(ctx)
+	return err == nil
 }
