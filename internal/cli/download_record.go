@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/tinmoor/coset"
@@ -34,6 +35,27 @@ func (s *syncCommand) recordComparison(pair filePair, stamp string) {
 	}
 	if current, _ := getChangeState(pair.file.file); current == stamp {
 		writeDownloadRecord(pair.file.file, pair.object.GetInfo().Version)
+	}
+}
+
+// deferRecord postpones recordComparison, which changes the file's change time, until writeDeferredRecords.
+func (s *syncCommand) deferRecord(pair filePair) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deferredRecords = append(s.deferredRecords, func() {
+		// O_NONBLOCK covers a path that has become a named pipe.
+		file, err := os.OpenFile(pair.file.file.Name(), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+		if err == nil {
+			defer file.Close()
+			pair.file.file = file
+			s.recordComparison(pair, pair.file.changeStamp)
+		}
+	})
+}
+
+func (s *syncCommand) writeDeferredRecords() {
+	for _, writeRecord := range s.deferredRecords {
+		writeRecord()
 	}
 }
 

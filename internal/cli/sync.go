@@ -26,6 +26,8 @@ type syncCommand struct {
 	mutex        sync.Mutex
 	output       io.Writer
 	actionCounts [actionSkip + 1]int
+	// deferredRecords write download records once no upload reads a file, perhaps through a link.
+	deferredRecords []func()
 }
 
 func newSyncCommand(flags *sharedFlags) *cobra.Command {

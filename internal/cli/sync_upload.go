@@ -41,6 +41,7 @@ func (s *syncCommand) uploadTree(command *cobra.Command, directory string, targe
 	if err != nil {
 		return err
 	}
+	defer s.writeDeferredRecords()
 	return transferLocalTree(command, directory, target, s.excluded, func(ctx context.Context, file *inputFile, target remotePath, progress *progress) error {
 		return s.syncFile(ctx, &fileUpload{file: file, target: target, progress: progress}, bucket)
 	})
@@ -105,9 +106,9 @@ func (s *syncCommand) compareStoredObject(ctx context.Context, upload *fileUploa
 	pair.needsEqualTimes = hasSealedTime && !bucket.WriteOnce
 	pair.isTimeConclusive = pair.isKnownEqual()
 	action, err := s.selectAction(ctx, pair)
-	if err == nil && action == actionUnchanged && pair.metadata[checksumName] == "" && file.info.Size() > 2*resumeSize {
+	if err == nil && action == actionUnchanged && !pair.isTimeConclusive && pair.metadata[checksumName] == "" && file.info.Size() > 2*resumeSize {
 		// This spares the next run the download of a large object.
-		s.recordComparison(pair, file.changeStamp)
+		s.deferRecord(pair)
 	}
 	if err == nil && action == actionCopy {
 		if err = file.requireNoWriter(s.minAge.getQuietPeriod()); err == nil && bucket.WriteOnce {

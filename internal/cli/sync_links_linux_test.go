@@ -1,0 +1,25 @@
+package cli
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Another transfer of the same run may be reading the file through a link.
+func TestComparisonDoesNotChangeTheFileDuringTheRun(t *testing.T) {
+	runCases(t, func(t *testing.T) {
+		resumeSize = 1 << 19
+		writeTestFile(t, "run/large", largeContents, time.Unix(1, 0))
+		putText(t, largeContents, "genomes/run/large")
+		client, link := openTestClient(t), openInputFile(t, "run/large")
+		bucket, err := client.StatBucket(t.Context(), "genomes")
+		require.NoError(t, err)
+		upload := &fileUpload{file: openInputFile(t, "run/large"), target: remotePath{"genomes", "run/large"}}
+		action, err := (&syncCommand{client: client}).compareStoredObject(t.Context(), upload, bucket)
+		require.NoError(t, err)
+		require.Equal(t, actionUnchanged, action)
+		require.NoError(t, link.checkUnchanged())
+	})
+}
