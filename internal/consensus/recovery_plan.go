@@ -116,7 +116,9 @@ func surveyCluster(ctx context.Context, client *transport.Client, tracker *linea
 	isFollowed := known.Current == nil || 1 < len(slices.DeleteFunc(slices.Clone(states),
 		func(state *surveyResponse) bool { return !known.Current.HasVoter(state.Member.GetServer()) }))
 	for _, state := range states {
-		if (state.IsLeader || state.Leader != 0) && isFollowed {
+		// A follower does not learn that its leader has stepped down, so it counts only for a leader that does not answer.
+		hasHiddenLeader := state.Leader != 0 && !slices.ContainsFunc(states, func(other *surveyResponse) bool { return other.Member == state.Leader })
+		if (state.IsLeader || hasHiddenLeader) && isFollowed {
 			return nil, nil, errcode.New(errcode.Unavailable, "%s leads the catalog, as %s reports; check that it is reachable, and try again",
 				cmp.Or(state.Leader, state.Member).GetServer(), state.Member.GetServer())
 		}

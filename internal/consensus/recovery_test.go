@@ -226,3 +226,13 @@ func TestLaterRecoveryWithTheSameCatalogIDSupersedesAMember(t *testing.T) {
 		require.True(t, c.getHost(0).IsSupersededBy(topology.NewLineage(topology.InitialCatalogID, topology.RecoveryIndexStep+7, nil)))
 	})
 }
+
+func TestRecoveryCanBePlannedAsSoonAsTheLeaderHasSteppedDown(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.crash(c.listFollowers()[:5]...)
+		c.waitUntil("the leader has stepped down", func() bool { return c.findLeader() < 0 })
+		_, err := c.planRecovery()
+		require.NoError(t, err)
+	})
+}
