@@ -9,7 +9,7 @@ abandoned writes. `CheckDirectory` tested only that a name exists.
 **Fix.**
 
 - The marker `cluster-ID` is created if absent, and refuses another cluster.
-- A leader creates no empty catalog while a server answers that it holds shares. This needs no format.
+- A leader creates no empty catalog while a server answers that it holds shares, or while fewer answer than a cold start needs. This needs no format.
 - For servers that are unreachable then, catalog format 4 has `Map.Origin`, and the store the marker `origin-NUMBER`. Each request for statements
   names the origin, because a running server keeps its cached map. A server that sees another origin counts as failed.
 - A store that cannot prove its catalog has only its newly written shares excluded. The others go through the quarantine.
@@ -17,11 +17,9 @@ abandoned writes. `CheckDirectory` tested only that a name exists.
 
 Rejected: a first epoch from the clock, which bundles of an earlier release would not get; and an exit at a wrong origin, because a restore needs running servers.
 
-**Cost.** One `stat` per batch. A bootstrap waits up to 3 s for silent servers. Two markers, a field of the map, two request fields and one method, all of
+**Cost.** One `stat` per batch. A bootstrap needs 46 of 75 servers, and waits up to 3 s for silent servers. Two markers, a field of the map, two request fields and one method, all of
 which the third release ignores. Until the upgrade is ended, a write that was abandoned before a restart of its server keeps its space for the quarantine's 7 days.
 
-**Limits.** A directory of an earlier release names no cluster, so the first one adopts it; unknown shares are then quarantined. An empty catalog
-that was bootstrapped while no server with shares answered lists no files until it is replaced (`TestKnownBugVotersAloneBootstrapEmptyCatalog`).
-Its voters see the same as those of a new cluster, so only a bootstrap that waits for most servers could refuse it. That was not tried.
+**Limits.** A directory of an earlier release names no cluster, so the first one adopts it; unknown shares are then quarantined.
 
 **Tests.** `test/disks/owner_test.go`, and `replaced_test.go` in the store.

@@ -94,7 +94,7 @@ func (c *Cluster) launchLocked(node *node) *process {
 	node.host.SetPoweredOff(false)
 	settings := config.Server{DataDirectory: DataDirectory, Credentials: node.credentials}
 	options := server.Options{
-		Logger: c.options.Logger, FS: node.disk.GetFS(), Dial: newDial(launched.endpoint),
+		Logger: c.options.Logger, FS: node.disk.GetFS(), Dial: newDial(launched.endpoint), SkipsBootstrapQuorum: true,
 	}
 	go func() {
 		err := c.runServer(ctx, node.id, launched, settings, options)

@@ -9,26 +9,36 @@ import (
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
-// bootstrapCheckTimeout is the time after which a silent server does not prevent a bootstrap. It also paces the refusals.
+// bootstrapCheckTimeout is the time after which a server counts as silent. It also paces the refusals.
 const bootstrapCheckTimeout = 3 * time.Second
 
-// checkBootstrap refuses a new catalog while a server holds shares. It would call their files absent.
+const bootstrapRetryDelay = 250 * time.Millisecond
+
+// checkBootstrap refuses a new catalog while a server holds shares. It would call their files absent. So it also needs
+// the answers of as many servers as a cold start.
 func (s *Server) checkBootstrap(ctx context.Context) (refusal error) {
 	ctx, cancel := context.WithTimeout(ctx, bootstrapCheckTimeout)
 	defer cancel()
-	shareapi.HasShares.CallServers(ctx, s.TransportClient, s.Credentials.GetConfig().ListServers(), &struct{}{},
+	signed, emptyCount := s.Credentials.GetConfig(), 0
+	shareapi.HasShares.CallServers(ctx, s.TransportClient, signed.ListServers(), &struct{}{},
 		func(server topology.ServerID, isUsed *bool, err error) bool {
 			if err == nil && *isUsed {
 				refusal = errcode.New(errcode.Precondition, "server %s holds shares of an earlier catalog, so %s must not start an empty one; "+
 					"run 'coset admin restore-catalog', or erase the data directories of all servers", server, config.BootstrapFileName)
+			} else if err == nil {
+				emptyCount++
 			}
 			return refusal == nil
 		})
 	if refusal != nil {
 		s.options.Logger.Error("the catalog is not bootstrapped", "error", refusal)
 		<-ctx.Done()
+	} else if requiredCount := signed.CountLineageQuorum(); emptyCount < requiredCount && !s.options.SkipsBootstrapQuorum {
+		_ = wait.Sleep(ctx, bootstrapRetryDelay)
+		return errcode.New(errcode.Unavailable, "a new catalog needs the answers of %d servers, and has %d", requiredCount, emptyCount)
 	}
 	return refusal
 }

@@ -49,6 +49,8 @@ type Options struct {
 	Dial     transport.DialFunc
 	// ReadProcessTime is that of throttle.Options. Nil suits several servers in one process.
 	ReadProcessTime func() time.Duration
+	// SkipsBootstrapQuorum lets a test start the catalog before the other servers.
+	SkipsBootstrapQuorum bool
 	// InlineLength is store.Options.InlineLength. It lets a test create share files from small objects.
 	InlineLength int64
 }

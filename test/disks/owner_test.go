@@ -5,20 +5,21 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
+	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -144,13 +145,18 @@ func reinstallVoters(t *testing.T, cluster *clustertest.Cluster) {
 	time.Sleep(15 * time.Second)
 }
 
-func TestKnownBugVotersAloneBootstrapEmptyCatalog(t *testing.T) {
+func TestVotersAloneBootstrapNoCatalog(t *testing.T) {
 	t.Parallel()
-	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+	var isReinstalled atomic.Bool
+	options := clustertest.Options{ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
+		options.SkipsBootstrapQuorum = !isReinstalled.Load()
+	}}
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		clienttest.PutObjects(t, clienttest.Open(t, cluster, coset.Options{}), "key", 1, 5000)
 		cluster.Kill(clustertest.AllServers)
+		isReinstalled.Store(true)
 		reinstallVoters(t, cluster)
-		knownbug.ExpectFailure(t, func(check assert.TestingT) { assert.False(check, isCatalogServing(t, cluster)) })
+		require.False(t, isCatalogServing(t, cluster))
 	})
 }
 
