@@ -41,8 +41,11 @@ type PurgeRecord struct {
 	UnconfirmedServers map[string]string
 	// UnerasedDisks have left the cluster, and nobody has confirmed their destruction. They may hold shares of any earlier version.
 	UnerasedDisks []RetiredDisk
-	// QuarantinedShareCount counts the shares that the servers keep although the catalog knows no key for them: those of
-	// failed uploads, and of versions whose deletion a server missed in a gap of its dead log. Client.GetFailedUploadRetention says for how long.
+	// RestorePoint is the time to which the catalog was last restored, or zero. UnerasedDisks lacks any disk that joined
+	// after it and left before that restore.
+	RestorePoint time.Time
+	// QuarantinedShareCount counts the shares without a key that servers of earlier releases keep in their quarantine.
+	// A server of this release does not confirm while it keeps one of the bucket.
 	QuarantinedShareCount int
 }
 
@@ -92,12 +95,16 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 	names := slices.Sorted(maps.Keys(record.UnconfirmedServers))
 	hasMatch := len(record.SegmentCounts)+record.VersionCount+record.DeleteMarkerCount+record.UploadCount > 0
 	noMatch := fmt.Sprintf("bucket %q has no version, delete marker or unfinished upload of %q", bucket, key)
-	const unconfirmed = "%s, but %d of %d servers have not confirmed the erasure of %s (%.200s); repeat the purge when they are up"
+	newUnconfirmedError := func(outcome, subject string) error {
+		return errcode.New(errcode.Unavailable, "%s, but %d of %d servers have not confirmed the erasure of %s (%.200s); repeat the purge when they are up "+
+			"and the cause is removed; for %s it is %q",
+			outcome, len(names), record.ServerCount, subject, strings.Join(names, " "), names[0], record.UnconfirmedServers[names[0]])
+	}
 	switch {
 	case len(names) > 0 && hasMatch:
-		return *record, errcode.New(errcode.Unavailable, unconfirmed, "the keys are removed", len(names), record.ServerCount, "their shares", strings.Join(names, " "))
+		return *record, newUnconfirmedError("the keys are removed", "their shares")
 	case len(names) > 0:
-		return *record, errcode.New(errcode.Unavailable, unconfirmed, noMatch, len(names), record.ServerCount, "earlier versions", strings.Join(names, " "))
+		return *record, newUnconfirmedError(noMatch, "earlier versions")
 	case !hasMatch && bucketErr != nil:
 		return *record, bucketErr
 	case !hasMatch && record.QuarantinedShareCount > 0:
@@ -242,6 +249,7 @@ func (p *purge) finishRecord(ctx context.Context, bucket string) error {
 	if err != nil {
 		return err
 	}
+	p.record.RestorePoint = retired.GetRestorePoint()
 	for _, disk := range retired.Disks {
 		if disk.DestroyedBy == "" {
 			p.record.UnerasedDisks = append(p.record.UnerasedDisks,
@@ -252,7 +260,7 @@ func (p *purge) finishRecord(ctx context.Context, bucket string) error {
 }
 
 // GetFailedUploadRetention returns the longest uptime, from the start of an upload that fails, for which a server may keep its
-// shares. No key refers to them, so Purge does not erase them. Usually they are erased within the cluster's retention.
+// shares. No key refers to them, so Purge does not erase them but waits for that. Usually they are erased within the cluster's retention.
 func (c *Client) GetFailedUploadRetention() time.Duration {
 	// The upload's epoch closes within two windows, and the next sweep then quarantines its shares.
 	timing := c.engine.Credentials.GetConfig().Timing

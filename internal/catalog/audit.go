@@ -29,6 +29,7 @@ const (
 	AuditBackup              AuditAction = "backup"
 	AuditRestore             AuditAction = "restore"
 	AuditReleaseLostShares   AuditAction = "release-lost-shares"
+	AuditAcceptLostCommits   AuditAction = "accept-lost-commits"
 	AuditPublishCertificates AuditAction = "publish-certificates"
 	AuditSetGrants           AuditAction = "set-grants"
 	AuditRevoke              AuditAction = "revoke"
@@ -52,7 +53,7 @@ var AuditActions = []AuditAction{
 	AuditRead, AuditWrite, AuditRewrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket,
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
-	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport,
+	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits,
 }
 
 // AuditRecord is one entry of the audit log.

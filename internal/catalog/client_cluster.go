@@ -118,6 +118,16 @@ func (c *Client) RecordReads(ctx context.Context, records []AuditRecord) error {
 	return err
 }
 
+// AcceptLostCommits unblocks the buckets in which a restore or a recovery may have lost commits. It erases nothing.
+func (c *Client) AcceptLostCommits(ctx context.Context) error {
+	// The map brings the newest signed configuration. No bucket is blocked before format 4.
+	_, err := c.RefreshMap(ctx)
+	if err == nil && c.credentials.GetConfig().HasCatalogFormat4() {
+		_, err = c.executeMutation(ctx, &Mutation{AcceptLostCommits: &Empty{}})
+	}
+	return err
+}
+
 // ReleaseLostShares lets servers delete the shares that were written after the backup from which the
 // catalog was restored.
 func (c *Client) ReleaseLostShares(ctx context.Context) error {

@@ -48,6 +48,8 @@ type Mutation struct {
 	// ReleaseLostShares ends the protection of the shares that a restore left unregistered.
 	ReleaseLostShares *Empty          `cbor:"17,keyasint,omitempty"`
 	Abandon           *AbandonRequest `cbor:"18,keyasint,omitempty"`
+	// AcceptLostCommits ends the refusal of reads after a restore.
+	AcceptLostCommits *Empty `cbor:"19,keyasint,omitempty"`
 
 	ConfigureBucket *ConfigureBucketRequest `cbor:"40,keyasint,omitempty"`
 	Undelete        *UndeleteRequest        `cbor:"41,keyasint,omitempty"`

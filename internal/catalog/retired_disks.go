@@ -61,6 +61,17 @@ type RetiredDisks struct {
 	Disks []RetiredDisk
 	// ExposedIndexCount is the most share indexes of one existing file that the disks which are not destroyed may hold.
 	ExposedIndexCount int
+	// RestoredTo is the time to which the last restore or lossy recovery returned, or 0. A disk that joined after it, and left
+	// before that restore, is in neither of the other fields.
+	RestoredTo Timestamp `cbor:",omitempty"`
+}
+
+// GetRestorePoint returns RestoredTo, or the zero time if that is 0.
+func (d *RetiredDisks) GetRestorePoint() time.Time {
+	if d.RestoredTo == 0 {
+		return time.Time{}
+	}
+	return d.RestoredTo.ToTime()
 }
 
 // ListRetiredDisks returns every disk that has left the cluster.

@@ -67,7 +67,7 @@ type ShareState uint8
 
 // The statements about a share.
 const (
-	// ShareUnknown means that the segment is not registered but may still be. Keep the share.
+	// ShareUnknown means that the segment is not registered but may still be, or is unconfirmed after a restore. Keep the share.
 	ShareUnknown ShareState = iota
 	// ShareLive means that the segment is at, or is moving to, a placement with the group.
 	ShareLive
@@ -84,7 +84,7 @@ type Statement struct {
 	_     struct{} `cbor:",toarray"`
 	ID    segment.ID
 	State ShareState
-	// Placement is, for ShareMovedAway, where the segment was at the time of the statement.
+	// Placement is, for ShareMovedAway and a registered ShareUnknown, where the segment was at the time of the statement.
 	// A segment only ever moves to placements with higher IDs.
 	Placement topology.PlacementID
 }

@@ -124,6 +124,8 @@ type Status struct {
 	UnexportedAuditCount int64 `cbor:",omitempty"`
 	// ExposedIndexCount is that of RetiredDisks.
 	ExposedIndexCount int `cbor:",omitempty"`
+	// BlockedBuckets names up to MaxListLimit buckets that refuse reads until AcceptLostCommits. "*" stands for all.
+	BlockedBuckets []string `cbor:",omitempty"`
 	// Groups has the groups that reported to this leader, in ascending order.
 	Groups []GroupStatus
 }

@@ -68,7 +68,7 @@ func newRestoreCatalogCommand(flags *sharedFlags) *cobra.Command {
 
 func (r *restoreCommand) run(command *cobra.Command, cluster *session.Session, arguments []string) error {
 	voters, err := r.parseVoters()
-	if err := cmp.Or(err, cluster.Credentials.GetSelf().RequireAdministrator()); err != nil {
+	if err := cmp.Or(err, cluster.Credentials.GetSelf().RequireAdministrator(), checkDistinctFiles(arguments[0], arguments[1])); err != nil {
 		return err
 	}
 	source, err := os.Open(arguments[0])
@@ -100,6 +100,14 @@ The restore returns every key to %s:
 	return printRestoreSteps(command.OutOrStdout(), arguments[1], restore)
 }
 
+func checkDistinctFiles(backupPath, outputPath string) error {
+	backupInfo, backupErr := os.Stat(backupPath)
+	if outputInfo, err := os.Stat(outputPath); cmp.Or(backupErr, err) == nil && os.SameFile(backupInfo, outputInfo) {
+		return errcode.New(errcode.Invalid, "OUTPUT %s is the backup itself; name another file", outputPath)
+	}
+	return nil
+}
+
 func printRestoreSteps(output io.Writer, path string, restore *backup.Restore) error {
 	fmt.Fprintf(output, "Wrote %s. Of its %d voters, %d answer now.\n", path, len(restore.Voters), restore.LiveVoterCount)
 	if restore.LiveVoterCount < len(restore.Voters) {
@@ -109,9 +117,12 @@ func printRestoreSteps(output io.Writer, path string, restore *backup.Restore) e
   1. Stop the new voters, and every server that still has catalog state. Move the directory %q out of their data directories.
   2. Copy the file into the data directory of each new voter, under the name %q: %v
   3. Start the servers. The catalog finds the shares that have moved since the backup.
-  4. Run 'coset admin list-unreadable', and write again or delete the keys that it lists as lost.
-  5. Repeat the writes, deletes, drains and quota changes that came after the backup.
-  6. Run 'coset admin release-lost-shares --confirm' once no newer backup can turn up.
+  4. Run 'coset admin accept-lost-commits --confirm'. Until then, buckets that may have changed since the backup refuse reads.
+  5. Run 'coset admin list-unreadable', and write again or delete the keys that it lists as lost.
+  6. Run 'coset admin publish-certificates ca/issued', so that labs and servers can fetch the certificates issued since the backup.
+  7. Repeat the writes, deletes, bucket settings, quotas and maintenance marks that came after the backup.
+  8. Run 'coset admin release-lost-shares --confirm' once no newer backup can turn up. Then repeat the purges and drains.
+The list of retired disks lacks any disk that both joined and left after the backup.
 `, consensus.DatabaseDirectoryName, consensus.RestoreFileName, restore.Voters)
 	return err
 }
@@ -145,8 +156,9 @@ func newReleaseLostSharesCommand(flags *sharedFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "release-lost-shares --confirm",
 		Short: "Let servers delete the shares that were written after a restored backup",
-		Long:  "Let servers delete the shares of writes that the restored catalog does not know. No share of a key in the catalog is affected.",
-		Args:  cobra.NoArgs,
+		Long: "Let servers delete the shares of writes that the catalog does not know: those that a restore has lost, and quarantined ones.\n" +
+			"No share of a key in the catalog is affected. This includes accept-lost-commits, and resumes the expiry of versions and uploads.",
+		Args: cobra.NoArgs,
 		RunE: runWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
 			if !isConfirmed {
 				return errcode.New(errcode.Invalid, "a newer backup cannot bring these files back afterwards; to accept that, repeat the command with --confirm")

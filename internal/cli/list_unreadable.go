@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -59,10 +61,25 @@ func newListUnreadableCommand(flags *sharedFlags) *cobra.Command {
 				return errcode.New(errcode.Unavailable, "lost keys: %d; every server answers, so write them again or delete them, "+
 					"and abort the uploads", keyCount)
 			}
-			_, err = fmt.Fprintln(command.ErrOrStderr(), "Every key is readable.")
-			return err
+			return printReadableVerdict(command, cluster, flags.timeout)
 		}),
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command
+}
+
+// printReadableVerdict is called if every key has enough shares.
+func printReadableVerdict(command *cobra.Command, cluster *session.Session, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	status, err := cluster.Catalog.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	verdict := "Every key is readable."
+	if len(status.BlockedBuckets) > 0 {
+		verdict = "Every key is readable once its bucket is unblocked: see 'coset doctor' and 'coset admin accept-lost-commits'."
+	}
+	_, err = fmt.Fprintln(command.ErrOrStderr(), verdict)
+	return err
 }

@@ -33,6 +33,7 @@ type purgeDocument struct {
 	UnerasedDisks                []unerasedDiskDocument `json:"unerased_disks"`
 	QuarantinedShareCount        int                    `json:"quarantined_share_count"`
 	FailedUploadRetentionSeconds int64                  `json:"failed_upload_retention_seconds"`
+	RestorePoint                 time.Time              `json:"disks_incomplete_since_restore_to,omitzero"`
 }
 
 type unerasedDiskDocument struct {
@@ -50,7 +51,7 @@ func (r *removal) purgePath(ctx context.Context, path remotePath) error {
 	document := purgeDocument{
 		time.Now().UTC(), path.bucket, path.key, r.isRecursive, record.VersionCount, record.DeleteMarkerCount, record.UploadCount,
 		record.SegmentCounts, record.ServerCount, record.UnconfirmedServers, err == nil,
-		[]unerasedDiskDocument{}, record.QuarantinedShareCount, int64(retention.Seconds()),
+		[]unerasedDiskDocument{}, record.QuarantinedShareCount, int64(retention.Seconds()), record.RestorePoint,
 	}
 	for _, disk := range record.UnerasedDisks {
 		document.UnerasedDisks = append(document.UnerasedDisks, unerasedDiskDocument(disk))
@@ -74,7 +75,8 @@ func (r *removal) purgePath(ctx context.Context, path remotePath) error {
 		}
 		fmt.Fprintf(output, "not erased: disk %s %s, and is not recorded as destroyed\n", disk.ID, origin)
 	}
-	fmt.Fprintf(output, "failed uploads: their shares belong to no key, and remain for up to %.0f days of a server's uptime\n",
+	fmt.Fprint(output, describeUnrecordedDisks(record.RestorePoint))
+	fmt.Fprintf(output, "failed uploads: if one that is still running fails, its shares remain for up to %.0f days of a server's uptime\n",
 		math.Ceil(retention.Hours()/24))
 	if record.QuarantinedShareCount > 0 {
 		fmt.Fprintf(output, "not erased: %d quarantined shares that belong to no key; they are of failed uploads, or of versions of any key "+

@@ -35,7 +35,8 @@ type retiredDisksDocument struct {
 	Disks             []retiredDiskDocument `json:"disks"`
 	ExposedIndexCount int                   `json:"exposed_share_index_count"`
 	// ToleratedIndexCount is the number of share indexes that reveal nothing of a file.
-	ToleratedIndexCount int `json:"tolerated_share_index_count"`
+	ToleratedIndexCount int       `json:"tolerated_share_index_count"`
+	RestorePoint        time.Time `json:"incomplete_since_restore_to,omitzero"`
 }
 
 func newRetiredDisksCommand(flags *sharedFlags) *cobra.Command {
@@ -104,6 +105,7 @@ func parseDiskIDs(arguments []string) (ids []topology.DiskID, err error) {
 
 func newRetiredDisksDocument(retired *catalog.RetiredDisks, config *topology.Config) *retiredDisksDocument {
 	document := &retiredDisksDocument{Disks: []retiredDiskDocument{}, ExposedIndexCount: retired.ExposedIndexCount, ToleratedIndexCount: config.RandomCount}
+	document.RestorePoint = retired.GetRestorePoint()
 	for _, disk := range retired.Disks {
 		entry := retiredDiskDocument{
 			ID: catalog.FormatDiskID(disk.ID), Server: disk.GetServerName(), Reason: disk.Reason, RetiredAt: disk.GetRetirementTime(),
@@ -120,9 +122,18 @@ func newRetiredDisksDocument(retired *catalog.RetiredDisks, config *topology.Con
 	return document
 }
 
+// describeUnrecordedDisks returns "" if restorePoint is zero.
+func describeUnrecordedDisks(restorePoint time.Time) string {
+	if restorePoint.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf("not listed or counted: any disk that joined after %s and left before the catalog was restored to that time; "+
+		"check your own records\n", restorePoint.Format(time.RFC3339))
+}
+
 func (d *retiredDisksDocument) printTable(output io.Writer) error {
 	if len(d.Disks) == 0 {
-		_, err := fmt.Fprintln(output, "No disk has left the cluster.")
+		_, err := fmt.Fprint(output, cmp.Or(describeUnrecordedDisks(d.RestorePoint), "No disk has left the cluster.\n"))
 		return err
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -143,5 +154,6 @@ func (d *retiredDisksDocument) printTable(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", disk.ID, cmp.Or(disk.Server, "-"), retiredAt, cmp.Or(disk.Reason, "-"), state)
 	}
 	fmt.Fprintf(table, "\nExposed share indexes of any one file: at most %d, of the %d that reveal nothing.\n", d.ExposedIndexCount, d.ToleratedIndexCount)
+	fmt.Fprint(table, describeUnrecordedDisks(d.RestorePoint))
 	return table.Flush()
 }

@@ -55,6 +55,7 @@ func newAdminCommand(flags *sharedFlags) *cobra.Command {
 		newBackupCatalogCommand(flags),
 		newListUnreadableCommand(flags),
 		newQuotaCommand(flags),
+		newAcceptLostCommitsCommand(flags),
 		newReleaseLostSharesCommand(flags),
 		newRestoreCatalogCommand(flags),
 		newRetiredDisksCommand(flags),

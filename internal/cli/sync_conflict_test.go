@@ -76,9 +76,17 @@ func TestSyncLeavesNoPartsOfKeyPurgedDuringTheRun(t *testing.T) {
 		client := openTestClient(t)
 		bucket, err := client.StatBucket(t.Context(), "genomes")
 		require.NoError(t, err)
-		output := runWithHook(t, exitFailure, "sync ./run genomes/run", func() { runSuccessfully(t, "rm", "--purge", "genomes/run/p17") })
+		requirePurge := func(timeout string, expectedExitCodes ...int) {
+			var output strings.Builder
+			arguments := []string{"rm", "--purge", "--timeout", timeout, "genomes/run/p17"}
+			exitCode := RunCommand(WithDialContext(t.Context(), clusterDialContext), arguments, nil, &output, &output)
+			require.Contains(t, expectedExitCodes, exitCode, output.String())
+		}
+		// A server that has received a share of the stalled part does not confirm until the run has ended.
+		output := runWithHook(t, exitFailure, "sync ./run genomes/run", func() { requirePurge("2s", exitSuccess, exitRefused) })
 		require.Contains(t, output, "the key was purged")
 		requireNoUploads(t)
+		requirePurge("30s", exitSuccess, exitNotFound)
 
 		// This run has read the bucket before the purge.
 		upload := &fileUpload{file: openInputFile(t, "run/p17"), target: remotePath{"genomes", "run/p17"}, progress: new(progress)}

@@ -113,7 +113,7 @@ func (n *node) restoreFromFile(path string) error {
 	case err != nil:
 		return storage.ClassifyDamage(err)
 	case !n.acceptsRestore(&header):
-		n.logger.Error("the restore file is ignored: the cluster has a later lineage, or does not trust its signer", "path", path)
+		n.logger.Error("the restore file is ignored: the cluster has a later lineage, or its signer is unknown, revoked or expired", "path", path)
 		return nil
 	case state.Identity.ClusterID == header.ClusterID:
 		n.options.Lineage.AddChains(header.Chain)
@@ -132,6 +132,9 @@ func (n *node) restoreFromFile(path string) error {
 
 // acceptsRestore reports whether the lineage of a restore file would become the current one.
 func (n *node) acceptsRestore(header *backupHeader) bool {
+	if slices.ContainsFunc(header.Chain, func(link lineage.Link) bool { return n.options.Lineage.CheckRecoverySigner(&link) != nil }) {
+		return false
+	}
 	next := n.options.Lineage.GetState().AddChains(header.Chain)
 	return !next.HasConflict() && (next.Current == nil && header.Chain == nil ||
 		next.Current.GetIndex() == header.Position.Index && next.Current.CatalogID == header.ClusterID)

@@ -1,10 +1,12 @@
 package lineage
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -110,10 +112,24 @@ func (t *Tracker) SignLineage(lineage *topology.Lineage) identity.Signature {
 func (t *Tracker) SignRecovery(logIndex uint64, voters []topology.ServerID) (Link, error) {
 	count := topology.CountRecoveries(max(logIndex, t.GetState().Current.GetIndex())) + 1
 	lineage := topology.NewLineage(rand.Uint64()|1<<63, count*topology.RecoveryIndexStep, voters)
-	if err := t.credentials.GetSelf().RequireAdministrator(); err != nil {
+	if err := cmp.Or(t.credentials.GetSelf().RequireAdministrator(), t.credentials.CheckSelf()); err != nil {
 		return Link{}, err
 	}
 	return Link{Lineage: *lineage, Signatures: []identity.Signature{t.SignLineage(lineage)}}, lineage.Validate()
+}
+
+// CheckRecoverySigner returns an error if the certificate that signed link has expired. A link that the
+// tracker has stored stays valid after that expiry.
+func (t *Tracker) CheckRecoverySigner(link *Link) error {
+	state := t.GetState()
+	if state.Current.GetIndex() >= link.Lineage.Index || len(link.Signatures) == 0 {
+		return nil
+	}
+	signer, err := link.Signatures[0].VerifyMessage(state.Config, encodeMessage(state.Config, &link.Lineage))
+	if err == nil && time.Now().After(signer.NotAfter) {
+		return errcode.New(errcode.Permission, "the certificate of %s, which signed the recovery, has expired", signer.GetSubject())
+	}
+	return err
 }
 
 // ExtendChain makes next the current lineage. Its link follows the earliest lineage that has enough of the signers as

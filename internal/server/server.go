@@ -206,7 +206,8 @@ func (s *Server) startServices() (err error) {
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
 		Ready: s.binding.ready, GetMap: s.Catalog.GetCachedMap, IsFull: isFull,
 		IsTooSlow:    func() bool { return new(s.getHeartbeat()).HasUnusableLatency() },
-		ObserveProbe: s.collector.ObserveProbe, CheckBarrier: s.collector.CheckBarrier, ObserveRequest: s.throttle.ObserveClientRequest,
+		ObserveProbe: s.collector.ObserveProbe, CheckPurge: s.collector.CheckPurge, ObserveRequest: s.throttle.ObserveClientRequest,
+		ListProtectedBuckets: s.collector.ListProtectedBuckets,
 	})
 	s.CodewordChecker = scrub.New(scrub.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,

@@ -28,6 +28,10 @@ type Map struct {
 	CertificateEpoch uint64 `cbor:",omitempty"`
 	// Origin identifies the catalog to the share stores.
 	Origin CatalogOrigin `cbor:",omitempty"`
+	// RestoreEpoch is the first upload epoch after the last restore or lossy recovery, or 0. HasProtectedShares is set from then
+	// until the release of the lost shares. Both need catalog format 4.
+	RestoreEpoch       uint64 `cbor:",omitempty"`
+	HasProtectedShares bool   `cbor:",omitempty"`
 }
 
 // GroupState is the operator's intent for a group.

@@ -61,7 +61,9 @@ func TestRestoreAfterTheLossOfEveryVoter(t *testing.T) {
 		}
 		require.Contains(t, f.runCommand(2, "admin", "restore-catalog", backupPath, restorePath), "with every commit up to "+time.Now().UTC().Format("2006"))
 		require.NoFileExists(t, restorePath)
-		f.runCommand(0, "admin", "restore-catalog", "--confirm", "--voters", strings.Join(newVoters, ","), backupPath, restorePath)
+		require.Contains(t, f.runCommand(2, "admin", "restore-catalog", "--confirm", backupPath, backupPath), "is the backup itself")
+		steps := f.runCommand(0, "admin", "restore-catalog", "--confirm", "--voters", strings.Join(newVoters, ","), backupPath, restorePath)
+		require.Contains(t, steps, "publish-certificates")
 		restoreFile, err := os.ReadFile(restorePath)
 		require.NoError(t, err)
 		f.editDataDirectory(func(disk vfs.FS, directory string) {
@@ -74,6 +76,10 @@ func TestRestoreAfterTheLossOfEveryVoter(t *testing.T) {
 		f.Launch(newVoters...)
 		f.WaitUntilHealthy()
 
+		_, err = f.client.Stat(f.Context(), bucket, "after")
+		require.ErrorIs(t, err, coset.ErrUnavailable)
+		f.runCommand(2, "admin", "accept-lost-commits")
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
 		_, err = f.client.Stat(f.Context(), bucket, "after")
 		require.ErrorIs(t, err, coset.ErrNotFound)
 		delete(f.contents, "after")

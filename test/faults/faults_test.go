@@ -185,6 +185,7 @@ func (c *campaign) injectColdStart(targets []string) {
 		require.ErrorContains(c.test, recovery.RecoverCatalog(c.test.Context(), c.session, options), "--confirm", "the catalog must refuse to serve")
 		options.IsConfirmed = true
 		require.NoError(c.test, recovery.RecoverCatalog(c.test.Context(), c.session, options))
+		c.waitUntil("the operator has accepted the possible loss", c.session.Catalog.AcceptLostCommits)
 	}
 	c.waitForAcknowledgement()
 	c.startServers(late)

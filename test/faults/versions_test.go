@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -41,7 +42,16 @@ func (c *campaign) checkKeptVersions() {
 }
 
 func (c *campaign) purgeVersionedBucket() {
-	_, err := c.versioned.Client.Purge(c.test.Context(), versions.Bucket, "", coset.PurgeOptions{Recursive: true})
+	purge := func() error {
+		_, err := c.versioned.Client.Purge(c.test.Context(), versions.Bucket, "", coset.PurgeOptions{Recursive: true})
+		return err
+	}
+	err := purge()
+	// The operator follows the error's instruction, which names the quarantined shares of failed uploads.
+	if err != nil && strings.Contains(err.Error(), "release-lost-shares") {
+		c.waitUntil("the operator has released the quarantined shares", c.session.Catalog.ReleaseLostShares)
+		err = purge()
+	}
 	if !errors.Is(err, coset.ErrNotFound) {
 		require.NoError(c.test, err)
 	}

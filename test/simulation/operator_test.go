@@ -14,17 +14,26 @@ const operatorDelay = 30 * time.Second
 
 // requireCatalog waits until the catalog answers. The operator steps in only where the product may ask for that.
 func (s *simulation) requireCatalog() {
-	startTime := time.Now()
+	startTime, wasRecovered := time.Now(), false
 	s.requireWithin(recoveryTimeout, func() error {
 		_, err := s.takeSnapshot()
 		if voters := s.countVoters(); err != nil && time.Since(startTime) > operatorDelay && voters.needsOperator() {
 			s.recordStep("recover the catalog from %v of %+v", voters.withState, voters.membership)
 			s.recordCoverage("recover-catalog")
+			wasRecovered = true
 			options := recovery.Options{IsConfirmed: true, Timeout: time.Minute, Output: io.Discard}
 			return recovery.RecoverCatalog(s.test.Context(), s.Session, options)
 		}
 		return err
 	})
+	if wasRecovered {
+		s.acceptLostCommits()
+	}
+}
+
+func (s *simulation) acceptLostCommits() {
+	s.recordStep("accept the lost commits")
+	s.callCatalog(s.Session.Catalog.AcceptLostCommits)
 }
 
 // startScrub is coset admin scrub. A server keeps a share that has moved away until the scrub has verified the new one.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,7 +70,14 @@ func (s *simulation) runPurge() {
 	}
 	s.endTransientFaults()
 	s.replaceDestroyedServers()
-	s.requireWithin(s.getRecoveryTimeout(), purge)
+	s.requireWithin(s.getRecoveryTimeout(), func() error {
+		err := purge()
+		// The operator follows the error's instruction, which names unregistered shares that may be of the key.
+		if err != nil && strings.Contains(err.Error(), "release-lost-shares") {
+			s.releaseLostShares()
+		}
+		return err
+	})
 }
 
 // checkUnerasedDisks requires record to name each of disks that its server no longer has.

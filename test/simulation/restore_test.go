@@ -163,6 +163,7 @@ func (s *simulation) finishRestore(voters []topology.ServerID) {
 		s.endTransientFaults()
 	}
 	s.requireCatalog()
+	s.acceptLostCommits()
 	if faultPhase == 1 {
 		s.injectSecondFault(s.drawGroupServers())
 		s.endTransientFaults()

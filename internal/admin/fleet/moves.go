@@ -132,6 +132,9 @@ func (o *Operator) describeKeptShares(ctx context.Context, state *clusterState, 
 	}
 	if len(holders) > 0 {
 		remainder = fmt.Sprintf("%s remain on %s until the new servers have equal, verified ones", health.FormatCount(shareCount, "share", "shares"), formatServers(holders))
+		if state.Map.HasProtectedShares {
+			remainder += "; those of commits that a restore has lost remain until 'coset admin release-lost-shares --confirm'"
+		}
 	}
 	return remainder, down
 }

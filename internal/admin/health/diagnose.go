@@ -39,6 +39,10 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		addFinding(report.UnexportedAuditCount >= catalog.AuditWarningCount,
 			"save the output of coset admin audit-log --json --after SEQUENCE, then run coset admin confirm-audit-export with its last sequence",
 			"%d audit records are not exported, and the log keeps only the last %d", report.UnexportedAuditCount, catalog.AuditCapacity)
+		findings = appendFinding(findings, "buckets refuse reads, because a restore or recovery may have lost commits", report.BlockedBuckets,
+			"restore a newer backup, or run coset admin accept-lost-commits --confirm")
+		addFinding(report.HasProtectedShares, "run coset admin release-lost-shares --confirm once no newer backup can turn up",
+			"since a restore or recovery, servers keep the shares of lost commits, and no kept version expires")
 		addFinding(report.Repair.IsPaused, "run coset admin repair resume", "repair is paused")
 		findings = appendFinding(findings, "repair is stalled", report.Repair.Stalls, "remove the cause; repair then continues by itself")
 		findings = appendFinding(findings, "the rebuild will miss repair_deadline at its rate so far", report.Repair.LateGroups,

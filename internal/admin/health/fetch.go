@@ -42,6 +42,7 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 	case catalogErr == nil:
 		placements := report.addCatalogStatus(config, status)
 		report.addScrubStatus(status)
+		report.BlockedBuckets, report.HasProtectedShares = status.BlockedBuckets, status.Map.HasProtectedShares
 		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))
 		report.addVoters(config, status.Membership)
 		report.markUnconfirmedOutages(func(id topology.ServerID) bool { return status.Map.GetServer(id).Up })

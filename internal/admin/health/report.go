@@ -49,6 +49,9 @@ type Report struct {
 	ReducedDimensionSegmentCount int64 `json:"reduced_dimension_segment_count"`
 	// UnexportedAuditCount counts the audit records after the last confirmed export.
 	UnexportedAuditCount int64 `json:"unexported_audit_record_count"`
+	// BlockedBuckets refuse reads after a restore; "*" stands for all. HasProtectedShares lasts until the release of the lost shares.
+	BlockedBuckets     []string `json:"blocked_buckets,omitempty"`
+	HasProtectedShares bool     `json:"has_protected_shares,omitempty"`
 	// ExposedIndexCount is the most share indexes that retired disks may hold of one existing file.
 	ExposedIndexCount int `json:"exposed_share_index_count"`
 	// SurvivableLosses is a lower bound on how many more servers, chosen in the worst way, can be lost with every file

@@ -77,6 +77,7 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 	}
 	fmt.Fprintf(options.Output, "The catalog is running, with the leader %s. It adds new voters by itself.\n", status.Leader)
 	if !plan.IsLossless || plan.FollowsLossyRecovery {
+		fmt.Fprintln(options.Output, "Buckets that may have lost commits refuse reads until 'coset admin accept-lost-commits --confirm'.")
 		fmt.Fprintln(options.Output, "Servers keep the shares of any lost commits until 'coset admin release-lost-shares'.")
 	}
 	return nil

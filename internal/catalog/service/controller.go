@@ -80,6 +80,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.service.controller.Store(c)
 	defer c.service.controller.Store(nil)
 	locator.Go(func() { c.service.runLocator(ctx) })
+	locator.Go(func() { c.service.runLostCommitSurvey(ctx) })
 	for lastStep := time.Now(); ; {
 		elapsed := time.Since(lastStep)
 		lastStep = lastStep.Add(elapsed)

@@ -53,10 +53,16 @@ func (s *Service) registerBucketQueries() {
 	}
 	registerQuery(s, catalog.ListReducedEndpoint, authorizeListing,
 		func(view *state.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
+			if err := s.checkNotBlocked(view, request.Bucket); err != nil {
+				return nil, err
+			}
 			return view.ListReducedObjects(request, s.options.Credentials.GetConfig().Dimension)
 		})
 	registerQuery(s, catalog.ListEndpoint, authorizeListing,
 		func(view *state.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
+			if err := s.checkNotBlocked(view, request.Bucket); err != nil {
+				return nil, err
+			}
 			return view.ListObjects(request)
 		})
 	registerQuery(s, catalog.BucketEndpoint,

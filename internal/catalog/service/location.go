@@ -21,14 +21,15 @@ const locatorProbeTimeout = 10 * time.Second
 type groupHolders map[topology.GroupID][]mrlrc.ShareSet
 
 // locateEntries probes placement for entries, and then all groups of the zones in which some entry lacks rank.
-func (s *Service) locateEntries(ctx context.Context, placement *topology.Placement, entries []catalog.IndexEntry) []state.SegmentLocation {
-	locations := make([]state.SegmentLocation, len(entries))
+func (s *Service) locateEntries(ctx context.Context, placement *topology.Placement,
+	entries []catalog.IndexEntry) (locations []state.SegmentLocation, merges []state.SegmentMerge) {
+	locations = make([]state.SegmentLocation, len(entries))
 	for position, entry := range entries {
 		locations[position].Sequence = entry.Sequence
 	}
 	summary := s.machine.GetSummary()
 	if summary == nil || len(entries) == 0 {
-		return locations
+		return locations, nil
 	}
 	// The highest placement ID cancels every moved-away statement that is still in transit.
 	request := &shareapi.ProbeRequest{Placement: summary.Map.LastPlacementID}
@@ -45,15 +46,21 @@ func (s *Service) locateEntries(ctx context.Context, placement *topology.Placeme
 	}
 	s.probeGroups(ctx, summary, slices.DeleteFunc(otherGroups, placement.HasGroup), request, holders)
 	for position, entry := range entries {
-		locations[position].Groups, locations[position].IsConfirmed = selectGroups(config, placement.Groups, entry.Descriptor.Dimension,
-			func(group topology.GroupID) (shares mrlrc.ShareSet) {
-				if probed := holders[group]; probed != nil {
-					return probed[position]
-				}
-				return shares
-			})
+		getShares := func(group topology.GroupID) (shares mrlrc.ShareSet) {
+			if probed := holders[group]; probed != nil {
+				return probed[position]
+			}
+			return shares
+		}
+		locations[position].Groups, locations[position].IsConfirmed = selectGroups(config, placement.Groups, entry.Descriptor.Dimension, getShares)
+		merge := selectMerge(summary, placement.Groups, entry.Descriptor.Dimension, getShares)
+		// Only format 4 has a RestoreEpoch.
+		if merge != nil && summary.Map.RestoreEpoch != 0 && !merge.MatchesMove(summary.Map, placement) {
+			merge.Sequence = entry.Sequence
+			merges = append(merges, *merge)
+		}
 	}
-	return locations
+	return locations, merges
 }
 
 // probeGroups adds the answers of the live servers of groups to holders.
@@ -80,16 +87,12 @@ func (s *Service) probeGroups(ctx context.Context, summary *state.Summary, group
 // unfinished moves and outages create no placements.
 func selectGroups(config *topology.Config, current []topology.GroupID, dimension int,
 	getShares func(topology.GroupID) mrlrc.ShareSet) (groups []topology.GroupID, isConfirmed bool) {
-	shape, best := config.Shape, slices.Clone(current)
-	var currentShares, bestShares mrlrc.ShareSet
-	for zone := range best {
-		for _, group := range config.ListZoneGroups(zone) {
-			if shape.GetRank(getShares(group)) > shape.GetRank(getShares(best[zone])) {
-				best[zone] = group
-			}
-		}
-		currentShares, bestShares = currentShares.Union(getShares(current[zone])), bestShares.Union(getShares(best[zone]))
+	var currentShares mrlrc.ShareSet
+	for _, group := range current {
+		currentShares = currentShares.Union(getShares(group))
 	}
+	shape := config.Shape
+	best, bestShares := maximizeRank(config, current, mrlrc.ShareSet{}, getShares)
 	switch {
 	case config.SatisfiesWriteRule(currentShares, dimension):
 		return nil, true
@@ -100,4 +103,48 @@ func selectGroups(config *topology.Config, current []topology.GroupID, dimension
 	default:
 		return nil, false
 	}
+}
+
+// maximizeRank returns, by zone, the group that adds the most rank to base, and the union of their shares with base.
+// A tie goes to the group in preferred.
+func maximizeRank(config *topology.Config, preferred []topology.GroupID, base mrlrc.ShareSet,
+	getShares func(topology.GroupID) mrlrc.ShareSet) (best []topology.GroupID, shares mrlrc.ShareSet) {
+	best, shares = slices.Clone(preferred), base
+	for zone := range best {
+		for _, group := range config.ListZoneGroups(zone) {
+			if config.Shape.GetRank(base.Union(getShares(group))) > config.Shape.GetRank(base.Union(getShares(best[zone]))) {
+				best[zone] = group
+			}
+		}
+		shares = shares.Union(getShares(best[zone]))
+	}
+	return best, shares
+}
+
+// selectMerge returns nil unless the segment is unreadable in every placement, and readable in the union of all groups.
+// If a zone's shares are in more than two groups, the next merge starts when this one has filled its target.
+func selectMerge(summary *state.Summary, current []topology.GroupID, dimension int, getShares func(topology.GroupID) mrlrc.ShareSet) *state.SegmentMerge {
+	config := summary.Config
+	target, targetShares := maximizeRank(config, current, mrlrc.ShareSet{}, getShares)
+	if config.Shape.GetRank(targetShares) >= dimension {
+		return nil
+	}
+	var allShares mrlrc.ShareSet
+	for _, group := range config.Groups {
+		allShares = allShares.Union(getShares(group.ID))
+	}
+	if config.Shape.GetRank(allShares) < dimension {
+		return nil
+	}
+	source, _ := maximizeRank(config, target, targetShares, getShares)
+	// The planner would give the move another target in place of a draining group.
+	isDraining := func(group topology.GroupID) bool { return summary.Map.FindGroup(group).State == topology.GroupDraining }
+	for zone := range target {
+		if source[zone] != target[zone] && isDraining(target[zone]) {
+			if source[zone], target[zone] = target[zone], source[zone]; isDraining(target[zone]) {
+				return nil
+			}
+		}
+	}
+	return &state.SegmentMerge{Source: source, Target: target}
 }

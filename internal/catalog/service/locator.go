@@ -65,10 +65,11 @@ func (s *Service) locatePlacement(ctx context.Context, placement *topology.Place
 		if len(entries) == 0 {
 			return s.examinePlacement(ctx, placement)
 		}
-		locations := slices.DeleteFunc(s.locateEntries(ctx, placement, entries), func(location state.SegmentLocation) bool {
+		locations, merges := s.locateEntries(ctx, placement, entries)
+		locations = slices.DeleteFunc(locations, func(location state.SegmentLocation) bool {
 			return location.Groups == nil && !location.IsConfirmed
 		})
-		if err := s.proposeLocations(ctx, placement, locations); err != nil {
+		if err := s.proposeLocations(ctx, placement, locations, merges); err != nil {
 			return err
 		}
 		afterSequence = entries[len(entries)-1].Sequence
@@ -93,10 +94,11 @@ func (s *Service) examinePlacement(ctx context.Context, placement *topology.Plac
 		}
 		entries := slices.DeleteFunc(page.Entries, func(entry catalog.IndexEntry) bool { return entry.Sequence > update.ExaminedSequence })
 		// The update below confirms the segments that are where the catalog says.
-		locations := slices.DeleteFunc(s.locateEntries(ctx, placement, entries), func(location state.SegmentLocation) bool {
+		locations, merges := s.locateEntries(ctx, placement, entries)
+		locations = slices.DeleteFunc(locations, func(location state.SegmentLocation) bool {
 			return location.Groups == nil && location.IsConfirmed
 		})
-		if err := s.proposeLocations(ctx, placement, locations); err != nil {
+		if err := s.proposeLocations(ctx, placement, locations, merges); err != nil {
 			return err
 		}
 		if current := s.machine.GetSummary(); current == nil || current.Map.FindPlacement(placement.ID) == nil {
@@ -108,9 +110,14 @@ func (s *Service) examinePlacement(ctx context.Context, placement *topology.Plac
 	}
 }
 
-func (s *Service) proposeLocations(ctx context.Context, placement *topology.Placement, locations []state.SegmentLocation) error {
+func (s *Service) proposeLocations(ctx context.Context, placement *topology.Placement, locations []state.SegmentLocation, merges []state.SegmentMerge) error {
 	for chunk := range slices.Chunk(locations, locationChunkLength) {
 		if err := s.proposeLocationUpdate(ctx, &state.LocationUpdate{Placement: *placement, Locations: chunk}); err != nil {
+			return err
+		}
+	}
+	for chunk := range slices.Chunk(merges, locationChunkLength) {
+		if err := s.proposeLocationUpdate(ctx, &state.LocationUpdate{Placement: *placement, Merges: chunk}); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"sync/atomic"
@@ -20,7 +21,8 @@ func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request
 		return nil, err
 	}
 	version, err := readLinearizable(ctx, s, func(view *state.View) (*catalog.Version, error) {
-		return view.LookupVersion(request)
+		version, err := view.LookupVersion(request)
+		return version, cmp.Or(s.checkLookupNotBlocked(view, request.Bucket, version), err)
 	})
 	if err != nil {
 		return nil, err
@@ -88,7 +90,7 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 	var response *catalog.StampedLookupResponse
 	stamp, err := s.host.ReadStamped(ctx, state.ListLookupConflictKeys(request.Bucket, request.Key), func(reader pebble.Reader) (err error) {
 		response, err = state.Read(reader, func(view *state.View) (*catalog.StampedLookupResponse, error) {
-			return answerStampedLookup(view, lookup, request.IncludesVersion), nil
+			return s.answerStampedLookup(view, lookup, request.IncludesVersion)
 		})
 		return err
 	})
@@ -103,16 +105,19 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 }
 
 // answerStampedLookup puts "not found" into the response, because that answer needs a quorum too.
-func answerStampedLookup(view *state.View, request *catalog.LookupRequest, includesVersion bool) *catalog.StampedLookupResponse {
+func (s *Service) answerStampedLookup(view *state.View, request *catalog.LookupRequest, includesVersion bool) (*catalog.StampedLookupResponse, error) {
 	version, err := view.LookupVersion(request)
+	if err := s.checkLookupNotBlocked(view, request.Bucket, version); err != nil {
+		return nil, err
+	}
 	if err != nil {
-		return &catalog.StampedLookupResponse{Code: errcode.GetCode(err)}
+		return &catalog.StampedLookupResponse{Code: errcode.GetCode(err)}, nil
 	}
 	response := &catalog.StampedLookupResponse{Digest: version.ComputeDigest()}
 	if includesVersion {
 		response.Version = version
 	}
-	return response
+	return response, nil
 }
 
 // recordLookup audits the disclosure of a version. Without its segments no share can be requested.

@@ -14,6 +14,9 @@ func (s *Service) registerVersionQueries() {
 			return cmp.Or(request.Validate(), requireReader(peer, request.Bucket))
 		},
 		func(view *state.View, _ *identity.Peer, request *catalog.ListVersionsRequest) (*catalog.ListVersionsResponse, error) {
+			if err := s.checkNotBlocked(view, request.Bucket); err != nil {
+				return nil, err
+			}
 			return view.ListVersions(request)
 		})
 	registerQuery(s, catalog.DestroyedVersionEndpoint,

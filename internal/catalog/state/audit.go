@@ -48,8 +48,11 @@ func (v *View) ListAuditRecords(query *catalog.AuditQuery) *catalog.AuditPage {
 // findAuditSequenceBefore returns, by binary search, the last sequence whose record is older than limit.
 func (v *View) findAuditSequenceBefore(limit catalog.Timestamp) uint64 {
 	return uint64(sort.Search(int(v.getCounters().AuditSequence), func(index int) bool {
-		var record catalog.AuditRecord
-		return v.loadRecord(makeKey(tableAudit, uint64(index+1)), &record) && record.Time >= limit
+		// index+1 may be trimmed, or in a gap.
+		for _, record := range scanRecords[catalog.AuditRecord](v, makeKey(tableAudit, uint64(index+1)), makePrefixEnd(makeKey(tableAudit))) {
+			return record.Time >= limit
+		}
+		return true
 	}))
 }
 
@@ -88,7 +91,7 @@ func (t *transaction) storeAuditRecord(record catalog.AuditRecord) {
 	sequence := t.counters.AuditSequence
 	t.storeRecord(makeKey(tableAudit, sequence), &record)
 	if sequence > catalog.AuditCapacity && sequence%auditTrimInterval == 0 {
-		t.deleteRange(makeKey(tableAudit), makeKey(tableAudit, sequence-catalog.AuditCapacity))
+		t.deleteRange(makeKey(tableAudit), makeKey(tableAudit, t.cluster.subtractAuditRecords(sequence, catalog.AuditCapacity)))
 	}
 }
 

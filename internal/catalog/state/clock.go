@@ -54,7 +54,9 @@ func (t *transaction) runDueTasks(budget int) int {
 			break
 		}
 		t.counters.QueueCursor = slices.Clone(key)
-		if due.Upload != nil {
+		if t.isExpirySuspended(due) {
+			t.scheduleTask(t.counters.Clock+t.config.Timing.Retention, due)
+		} else if due.Upload != nil {
 			t.expireUpload(due.Upload, due.PartList)
 		} else if due.Expiry != nil {
 			budget = t.expireVersions(due.Expiry, budget)

@@ -25,7 +25,8 @@ type Command struct {
 	UpdateLocations *LocationUpdate  `cbor:"8,keyasint,omitempty"`
 	// InitializeFormat4 replaces Initialize from format 4 on. A voter of an earlier release stops at this unknown
 	// operation, where it would apply the later commands differently.
-	InitializeFormat4 *Initialization `cbor:"9,keyasint,omitempty"`
+	InitializeFormat4 *Initialization   `cbor:"9,keyasint,omitempty"`
+	RecordLostCommits *LostCommitSurvey `cbor:"10,keyasint,omitempty"`
 }
 
 // Request is a mutation that the leader has validated and authorized.

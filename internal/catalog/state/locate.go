@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -20,6 +21,23 @@ type LocationUpdate struct {
 	// ExaminedSequence, unless it is 0, confirms the unexamined segments up to it for which no update has had a location.
 	ExaminedSequence uint64
 	Locations        []SegmentLocation
+	// Merges needs format 4.
+	Merges []SegmentMerge `cbor:",omitempty"`
+}
+
+// SegmentMerge says that only the union of two placements has enough shares of the segment of one index entry.
+// A move from Source to Target reads both.
+type SegmentMerge struct {
+	Sequence       uint64
+	Source, Target []topology.GroupID
+}
+
+// MatchesMove reports whether placement has the groups of Source, and its successor the other groups of Target.
+func (m *SegmentMerge) MatchesMove(clusterMap *topology.Map, placement *topology.Placement) bool {
+	successor := clusterMap.FindPlacement(placement.Successor)
+	return successor != nil && slices.Equal(placement.Groups, m.Source) && !slices.ContainsFunc(m.Target, func(group topology.GroupID) bool {
+		return !placement.HasGroup(group) && !successor.HasGroup(group)
+	})
 }
 
 // SegmentLocation says which groups hold the segment of one index entry.
@@ -90,6 +108,14 @@ func (t *transaction) updateLocations(update *LocationUpdate) error {
 			}
 		}
 	}
+	for _, merge := range update.Merges {
+		if err := cmp.Or((&topology.Placement{Groups: merge.Source}).Validate(t.config), (&topology.Placement{Groups: merge.Target}).Validate(t.config)); err != nil {
+			return err
+		}
+	}
+	for _, merge := range update.Merges {
+		t.startMerge(&from, &merge)
+	}
 	var lastDestination topology.PlacementID
 	for _, location := range update.Locations {
 		if destination := t.applyLocation(&from, location); destination != from.ID {
@@ -110,20 +136,43 @@ func (t *transaction) updateLocations(update *LocationUpdate) error {
 
 // applyLocation returns the placement that the segment is at afterwards. It ignores one that has left or is confirmed.
 func (t *transaction) applyLocation(from *topology.Placement, location SegmentLocation) topology.PlacementID {
-	var entry indexRecord
-	if !t.loadRecord(makeIndexKey(from.ID, location.Sequence), &entry) {
-		return from.ID
-	}
-	id := entry.Descriptor.ComputeID()
-	record := t.requireSegment(id)
-	if !t.isUnconfirmed(record) {
+	entry, record := t.findUnconfirmedSegment(from.ID, location.Sequence)
+	if record == nil {
 		return from.ID
 	}
 	if location.Groups != nil {
-		t.switchPlacement(id, record, from, t.findOrAddPlacement(location.Groups, from.ID), entry.MissingCount)
+		t.switchPlacement(entry.Descriptor.ComputeID(), record, from, t.findOrAddPlacement(location.Groups, from.ID), entry.MissingCount)
 	}
 	t.setUnconfirmed(record, !location.IsConfirmed)
 	return record.Record.Placement
+}
+
+// findUnconfirmedSegment returns nil for an index entry that has left placement or is confirmed.
+func (v *View) findUnconfirmedSegment(placement topology.PlacementID, sequence uint64) (*indexRecord, *segmentRecord) {
+	if entry := new(indexRecord); v.loadRecord(makeIndexKey(placement, sequence), entry) {
+		if record := v.requireSegment(entry.Descriptor.ComputeID()); v.isUnconfirmed(record) {
+			return entry, record
+		}
+	}
+	return nil, nil
+}
+
+// startMerge switches a segment to a placement that matches merge. It stays unconfirmed.
+func (t *transaction) startMerge(from *topology.Placement, merge *SegmentMerge) {
+	entry, record := t.findUnconfirmedSegment(from.ID, merge.Sequence)
+	if record == nil {
+		return
+	}
+	index := slices.IndexFunc(t.cluster.Map.Placements, func(placement topology.Placement) bool {
+		return placement.ID > from.ID && merge.MatchesMove(&t.cluster.Map, &placement)
+	})
+	if index < 0 {
+		index = len(t.cluster.Map.Placements)
+		source := t.addPlacement(merge.Source)
+		t.setSuccessor(source.ID, t.addPlacement(merge.Target).ID)
+	}
+	t.switchPlacement(entry.Descriptor.ComputeID(), record, from, &t.cluster.Map.Placements[index], entry.MissingCount)
+	t.setUnconfirmed(record, true)
 }
 
 // findOrAddPlacement returns the newest placement of groups with an ID above afterID, because segments only move to higher IDs.

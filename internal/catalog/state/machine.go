@@ -149,6 +149,7 @@ func (t *transaction) executeCommand(command *Command) error {
 		return t.initializeCluster(command.Initialize)
 	case command.InitializeFormat4 != nil:
 		defer t.assignOrigin(t.cluster != nil)
+		defer t.upgradeRestore()
 		return t.initializeCluster(command.InitializeFormat4)
 	case t.cluster == nil:
 		return t.deferRequest(errcode.Unavailable, "the catalog is not initialized")
@@ -163,6 +164,8 @@ func (t *transaction) executeCommand(command *Command) error {
 		return t.changePlacement(command.ChangePlacement)
 	case command.UpdateLocations != nil:
 		return t.updateLocations(command.UpdateLocations)
+	case command.RecordLostCommits != nil:
+		t.recordLostCommits(command.RecordLostCommits)
 	default:
 		t.err = errUnknownOperation
 	}
@@ -211,6 +214,9 @@ func (v *View) GetResult(caller string, reference *catalog.ResultReference) *cat
 }
 
 func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
+	if err := t.deferIfBlocked(mutation); err != nil {
+		return err
+	}
 	switch {
 	case mutation.Commit != nil:
 		return t.commitVersion(mutation.Commit)
@@ -243,6 +249,7 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 	case mutation.Move != nil:
 		return t.moveSegments(mutation.Move)
 	case mutation.ApplyConfig != nil:
+		defer t.skipAddedDeadLogs()
 		return t.applyConfig(mutation.ApplyConfig.Signed)
 	case mutation.SetGroupState != nil:
 		return t.setGroupState(mutation.SetGroupState)
@@ -262,6 +269,8 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 		return t.recordReads(*mutation.RecordReads)
 	case mutation.ReleaseLostShares != nil:
 		t.releaseLostShares()
+	case mutation.AcceptLostCommits != nil:
+		t.acceptLostCommits()
 	default:
 		t.err = errUnknownOperation
 	}

@@ -32,6 +32,8 @@ type clusterRecord struct {
 	WasRestored bool `cbor:",omitempty"`
 	// RestoredTo is the leader's wall clock at the last command of the most recently restored backup, or 0.
 	RestoredTo catalog.Timestamp `cbor:",omitempty"`
+	// AuditGaps has one element for each restore in format 4, in ascending order.
+	AuditGaps []auditGap `cbor:",omitempty"`
 }
 
 // epochRange is the upload epochs from First up to, but not including, End.

@@ -13,9 +13,6 @@ import (
 // voters. Servers and clients still hold numbers from that history, so every counter skips beyond
 // them. The epochs that were open in the backup, and all lost ones, become protected.
 func (t *transaction) finishRestore(initialization *Initialization) {
-	// The wall clock separates two restores of one backup. The fixed gap suffices for a single restore.
-	now := uint64(max(t.counters.Time, 0))
-	skipAhead := func(counter uint64) uint64 { return max(counter+1<<40, now) }
 	cluster := t.editCluster()
 	clusterMap := &cluster.Map
 	cluster.ClusterID, cluster.EpochStartedAt = initialization.ClusterID, t.counters.Clock
@@ -23,27 +20,100 @@ func (t *transaction) finishRestore(initialization *Initialization) {
 		// The stored counters are still those of the backup's last command.
 		cluster.RestoredTo = t.getCounters().Time
 	}
-	clusterMap.Version, clusterMap.UploadEpoch = skipAhead(clusterMap.Version), skipAhead(clusterMap.UploadEpoch)
-	clusterMap.LastPlacementID = max(clusterMap.LastPlacementID+1<<20, topology.PlacementID(now/uint64(time.Second)))
+	// The backup may be from before the upgrade.
+	if initialization.FormatVersion >= 4 {
+		cluster.FormatVersion = max(cluster.FormatVersion, initialization.FormatVersion)
+	}
+	clusterMap.Version, clusterMap.UploadEpoch = t.skipCounter(clusterMap.Version), t.skipCounter(clusterMap.UploadEpoch)
+	clusterMap.LastPlacementID = max(clusterMap.LastPlacementID+1<<20, topology.PlacementID(t.getUnixTime(time.Second)))
 	cluster.ProtectedEpochs = append(slices.Clone(cluster.ProtectedEpochs), epochRange{First: clusterMap.FirstOpenEpoch, End: clusterMap.UploadEpoch})
 	t.closeEpochsBelow(clusterMap.UploadEpoch)
 	cluster.ProtectedSequence = t.counters.Sequence
-	t.counters.Sequence = skipAhead(t.counters.Sequence)
+	t.counters.Sequence = t.skipCounter(t.counters.Sequence)
 	for _, group := range clusterMap.Groups {
-		cursor := skipAhead(t.GetDeadLogCursor(group.ID))
+		cursor := t.skipCounter(t.GetDeadLogCursor(group.ID))
 		// The statements are still true, and a server that is down needs them. Voters of the previous release discard them.
-		if !t.config.IsUpgraded() {
+		if !t.config.IsUpgraded() && !t.hasFormat4() {
 			t.trimDeadLog(group.ID, cursor)
 		}
-		t.storeRecord(makeKey(tableDeadLogBounds, uint64(group.ID)), &deadLogBounds{Start: cursor, End: cursor})
+		t.startDeadLog(group.ID, cursor)
+	}
+	if t.hasFormat4() {
+		t.finishFormat4Restore()
 	}
 	t.appendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.counters.Totals.ObjectCount))
+}
+
+func (t *transaction) getUnixTime(unit time.Duration) uint64 {
+	return uint64(max(t.counters.Time, 0)) / uint64(unit)
+}
+
+// skipCounter returns a value above those that counter has had in any lost history. The wall clock orders the restores, and
+// the fixed gap suffices for a single one under a wrong clock. A counter leads the clock by up to that gap: 4 s in format 4.
+func (t *transaction) skipCounter(counter uint64) uint64 {
+	gap := uint64(1 << 40)
+	if t.hasFormat4() {
+		gap = 1 << 32
+	}
+	return max(counter+gap, t.getUnixTime(time.Nanosecond))
+}
+
+// finishFormat4Restore is the part of finishRestore that earlier formats lack.
+func (t *transaction) finishFormat4Restore() {
+	clusterMap := &t.editCluster().Map
+	clusterMap.RestoreEpoch, clusterMap.HasProtectedShares = clusterMap.UploadEpoch, true
+	clusterMap.CertificateEpoch = t.skipCounter(clusterMap.CertificateEpoch)
+	t.skipAuditSequence()
+	t.blockReads()
+}
+
+// upgradeRestore brings a restore under an earlier format to format 4. It blocks reads only in the restore's first upload
+// epoch, which covers a first leader whose configuration was from before the upgrade.
+func (t *transaction) upgradeRestore() {
+	if t.cluster == nil || t.cluster.Map.RestoreEpoch != 0 {
+		return
+	}
+	for _, epochs := range slices.Concat(t.cluster.ReleasedEpochs, t.cluster.ProtectedEpochs) {
+		cluster := t.editCluster()
+		cluster.Map.RestoreEpoch, cluster.Map.HasProtectedShares = epochs.End, len(cluster.ProtectedEpochs) > 0
+	}
+	if clusterMap := &t.cluster.Map; clusterMap.HasProtectedShares && clusterMap.RestoreEpoch == clusterMap.UploadEpoch {
+		t.finishFormat4Restore()
+	}
+	t.skipAddedDeadLogs()
+}
+
+// skipAddedDeadLogs leaves a gap in the dead log of each group that the backup lacked. Its servers may have cursors of the lost history.
+func (t *transaction) skipAddedDeadLogs() {
+	for _, group := range t.cluster.Map.Groups {
+		if start := t.cluster.Map.RestoreEpoch; t.GetDeadLogCursor(group.ID) < start {
+			t.startDeadLog(group.ID, start)
+		}
+	}
+}
+
+func (t *transaction) startDeadLog(group topology.GroupID, cursor uint64) {
+	t.storeRecord(makeKey(tableDeadLogBounds, uint64(group)), &deadLogBounds{Start: cursor, End: cursor})
+}
+
+// isExpirySuspended reports whether due could destroy what the lost history has completed, undeleted or given a longer expiry.
+func (t *transaction) isExpirySuspended(due *task) bool {
+	return t.cluster.Map.HasProtectedShares && (due.Expiry != nil || due.Upload != nil && t.isRestoredUpload(due.Upload))
+}
+
+func (t *transaction) isRestoredUpload(reference *catalog.UploadReference) bool {
+	_, upload, err := t.getUnfinishedUpload(reference)
+	return err == nil && upload.Upload.Metadata.Descriptor.UploadEpoch < t.cluster.Map.RestoreEpoch
 }
 
 // releaseLostShares concerns only segments that the catalog does not know. Unconfirmed ones stay protected.
 func (t *transaction) releaseLostShares() {
 	cluster := t.editCluster()
-	if t.config.IsUpgraded() {
+	if t.hasFormat4() {
+		// This includes the quarantined shares of failed uploads, for which a purge would otherwise wait.
+		cluster.ReleasedEpochs, cluster.Map.HasProtectedShares = []epochRange{{End: cluster.Map.FirstOpenEpoch}}, false
+		t.unblockReads()
+	} else if t.config.IsUpgraded() {
 		cluster.ReleasedEpochs = slices.Concat(cluster.ReleasedEpochs, cluster.ProtectedEpochs)
 	}
 	cluster.ProtectedEpochs, cluster.ProtectedSequence = nil, 0

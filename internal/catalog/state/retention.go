@@ -70,7 +70,8 @@ func (t *transaction) endRetention(due *task, budget int) int {
 func (t *transaction) unregisterSegment(id segment.ID, record *segmentRecord, isPurged bool) {
 	t.deleteRecord(makeSegmentKey(id))
 	t.removeIndexEntry(record)
-	if isPurged && t.config.IsUpgraded() {
+	// A move that a restore has lost may have left shares in any group.
+	if isPurged && t.config.IsUpgraded() || record.Record.Descriptor.UploadEpoch < t.cluster.Map.RestoreEpoch {
 		t.declarePurged(id)
 	} else {
 		t.declareDead(id, record.Record.Placement)

@@ -14,7 +14,11 @@ import (
 
 // ListRetiredDisks omits a disk that has returned to its server.
 func (v *View) ListRetiredDisks() *catalog.RetiredDisks {
-	list, current := new(catalog.RetiredDisks), collectCurrentDisks(&v.getCluster().Map)
+	cluster := v.getCluster()
+	list, current := new(catalog.RetiredDisks), collectCurrentDisks(&cluster.Map)
+	if cluster.FormatVersion >= 4 {
+		list.RestoredTo = cluster.RestoredTo
+	}
 	var exposing map[topology.DiskID]bool
 	exposing, list.ExposedIndexCount = v.findExposingDisks(current)
 	for key := range scanRecords[bool](v, makeKey(tableRetiredDisk), makePrefixEnd(makeKey(tableRetiredDisk))) {

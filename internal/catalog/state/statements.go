@@ -58,7 +58,9 @@ func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statem
 		case slices.Contains(listHoldingGroups(&cluster.Map, record.Record.Placement), request.Group):
 			statement.State = catalog.ShareLive
 		case record.Sequence <= cluster.ProtectedSequence || v.isUnconfirmed(record):
-			statement.State = catalog.ShareUnknown
+			if statement.State = catalog.ShareUnknown; cluster.FormatVersion >= 4 {
+				statement.Placement = record.Record.Placement
+			}
 		default:
 			statement.State, statement.Placement = catalog.ShareMovedAway, record.Record.Placement
 		}

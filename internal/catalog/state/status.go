@@ -9,12 +9,14 @@ import (
 
 // GetStatus returns the replicated part of the cluster's status. Its work grows with the placements, and not with the files or the destroyed disks.
 func (v *View) GetStatus() *catalog.Status {
-	status := &catalog.Status{Map: &v.getCluster().Map, Totals: v.getCounters().Totals, Placements: map[topology.PlacementID]catalog.PlacementTotals{}}
+	cluster := v.getCluster()
+	status := &catalog.Status{Map: &cluster.Map, Totals: v.getCounters().Totals, Placements: map[topology.PlacementID]catalog.PlacementTotals{}}
 	for _, placement := range status.Map.Placements {
 		status.Placements[placement.ID] = v.GetPlacementTotals(placement.ID)
 	}
 	counters := v.getCounters()
-	status.UnexportedAuditCount = int64(counters.AuditSequence - counters.ExportedAuditSequence)
+	status.UnexportedAuditCount = int64(cluster.countAuditRecords(counters.ExportedAuditSequence, counters.AuditSequence))
+	status.BlockedBuckets = v.listBlockedBuckets(catalog.MaxListLimit)
 	_, status.ExposedIndexCount = v.findExposingDisks(collectCurrentDisks(status.Map))
 	return status
 }

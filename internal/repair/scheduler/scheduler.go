@@ -90,6 +90,7 @@ type Scheduler struct {
 	// unsurveyedSlots holds the members that may have lost shares since all surveys were last complete.
 	unsurveyedSlots []int
 	tasks           map[taskKey]*task
+	restoreEpoch    uint64 // of the map for which tasks was built
 	// No job starts before holdEnd, so that servers that return together are rebuilt together.
 	holdStart, holdEnd time.Time
 	activeWorkerCount  int

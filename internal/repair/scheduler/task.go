@@ -59,6 +59,10 @@ func (s *Scheduler) refreshTasks(view membership.View) {
 	}
 	needsRestart := s.observeMembers(view.Members, now)
 	s.counters.sampleRate(now)
+	// A restore brings back segments whose shares are gone, and need not lower a placement's last sequence.
+	if clusterMap.RestoreEpoch != s.restoreEpoch {
+		s.restoreEpoch, s.tasks = clusterMap.RestoreEpoch, nil
+	}
 	tasks := map[taskKey]*task{}
 	for _, source := range clusterMap.Placements {
 		if source.Validate(config) != nil {

@@ -18,10 +18,9 @@ const (
 type BarrierID = [32]byte
 
 // barrier tells a purge when this server has applied every deletion that preceded its request. A pass reads the dead log to its
-// end, waits for the sweep after any gap, and then classifies every queued share.
+// end, waits for the sweep after the start or any gap, and then classifies every queued share.
 type barrier struct {
-	// passes holds the number of the first pass that starts after each request.
-	passes                        map[BarrierID]uint64
+	requests                      map[BarrierID]barrierRequest
 	requested, started, completed uint64
 	isRunning                     bool
 	nextStartAt                   time.Time
@@ -31,6 +30,12 @@ type barrier struct {
 	hasReadDeadLog bool
 	// queuedAt is when the pass made all queued shares due. It is zero before that.
 	queuedAt time.Time
+}
+
+// barrierRequest holds the time of a request's first call, and the number of the first pass that starts after it.
+type barrierRequest struct {
+	receivedAt time.Time
+	pass       uint64
 }
 
 func (b *barrier) isRequested() bool { return !b.isRunning && b.requested > b.completed }
@@ -44,20 +49,28 @@ func (b *barrier) cancelPass() {
 
 // CheckBarrier returns nil once the server has applied every deletion that the catalog committed before the first call with id.
 func (c *Collector) CheckBarrier(id BarrierID) error {
+	_, err := c.passBarrier(id)
+	return err
+}
+
+// passBarrier is CheckBarrier, and also returns the time of the first call with id.
+func (c *Collector) passBarrier(id BarrierID) (requestedAt time.Time, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	b := &c.barrier
-	if b.passes[id] == 0 {
-		if b.passes == nil || len(b.passes) == maxBarrierCount {
-			b.passes = map[BarrierID]uint64{}
+	if b.requests[id].pass == 0 {
+		if b.requests == nil || len(b.requests) == maxBarrierCount {
+			b.requests = map[BarrierID]barrierRequest{}
 		}
-		b.requested, b.passes[id] = b.started+1, b.started+1
+		// The writtenAt of an earlier write must not follow receivedAt.
+		c.queueNewSharesLocked()
+		b.requested, b.requests[id] = b.started+1, barrierRequest{time.Now(), b.started + 1}
 		wait.SendSignal(c.signal)
 	}
-	if b.passes[id] > b.completed {
-		return errcode.New(errcode.Unavailable, "the server has not yet applied all the deletions that the catalog has recorded")
+	if b.requests[id].pass > b.completed {
+		err = errcode.New(errcode.Unavailable, "the server has not yet applied all the deletions that the catalog has recorded")
 	}
-	return nil
+	return b.requests[id].receivedAt, err
 }
 
 func (c *Collector) startBarrier() {
@@ -76,7 +89,7 @@ func (c *Collector) advanceBarrier() {
 	if !b.hasReadDeadLog {
 		b.trimCount, b.hasReadDeadLog = c.deadLog.trimCount, !c.deadLog.isReadRequested
 	}
-	if !b.isRunning || !b.hasReadDeadLog || !c.hasSweptGaps(b.trimCount) {
+	if !b.isRunning || !b.hasReadDeadLog || !c.sweep.hasFinishedOnce || !c.hasSweptGaps(b.trimCount) {
 		return
 	}
 	if b.queuedAt.IsZero() {

@@ -52,6 +52,7 @@ func (c *Collector) collectDueShares(ctx context.Context) error {
 			c.planShare(&batch, share)
 		}
 		err = errors.Join(c.eraseShares(batch.erasure), c.quarantineShares(batch.absent), c.restoreShares(batch.restored))
+		c.recordUnregistered(shares)
 	}
 	if err == nil {
 		retained, err = c.eraseMovedShares(ctx, batch.moved)
@@ -165,7 +166,7 @@ func (c *Collector) requeueShares(shares, retained, unknown []*dueShare) (abando
 			continue
 		}
 		// Another catalog does not know a registered segment either. The share is quarantined once its epoch has closed.
-		if !entry.wasWritten && c.MayHoldForeignShares != nil && c.MayHoldForeignShares() {
+		if entry.writtenAt.IsZero() && c.MayHoldForeignShares != nil && c.MayHoldForeignShares() {
 			continue
 		}
 		if isKept[share.id] = true; !entry.unknownAt.After(c.catalogFailedAt) {
@@ -178,6 +179,9 @@ func (c *Collector) requeueShares(shares, retained, unknown []*dueShare) (abando
 	}
 	for _, share := range shares {
 		if entry := c.queue.byID[share.id]; entry != nil && !isKept[share.id] {
+			if entry.uncommitted != nil && share.isStored {
+				c.retained[retainedClass{entry.uncommitted.Bucket, reasonOpenEpoch}] = c.sweep.startCount
+			}
 			c.queue.removeShare(entry)
 		}
 	}

@@ -72,6 +72,8 @@ type Collector struct {
 	leaving map[segment.ID]bool
 	// uncompared holds the moved shares that wait for CompareShares.
 	uncompared map[segment.ID]comparison
+	// retained holds the sweep's startCount at the last classification of a share of each class.
+	retained map[retainedClass]uint64
 }
 
 // NewCollector returns a Collector, which does nothing until Run.
@@ -79,6 +81,7 @@ func NewCollector(options Options) *Collector {
 	return &Collector{
 		Options: options, sweep: sweep{quota: sweepQuota}, queue: shareQueue{capacity: maxQueueLength}, uncompared: map[segment.ID]comparison{},
 		signal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1), comparisonSignal: make(chan struct{}, 1),
+		retained: map[retainedClass]uint64{},
 	}
 }
 
@@ -164,7 +167,7 @@ func (c *Collector) queueNewSharesLocked() {
 		if share == nil {
 			return
 		}
-		share.wasWritten = true
+		share.writtenAt = now
 		share.abandonAt, share.unknownAt, share.isNew = now.Add(timeout), time.Time{}, share.isNew || !wasQueued
 	}
 }

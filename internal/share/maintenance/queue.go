@@ -17,8 +17,10 @@ type queuedShare struct {
 	dueAt time.Time
 	// isNew means that the share is queued only because it was just stored.
 	isNew bool
-	// wasWritten means that the share was stored or renewed while it was queued.
-	wasWritten bool
+	// writtenAt is zero unless the share was stored or renewed while it was queued.
+	writtenAt time.Time
+	// uncommitted is the share's descriptor if its segment was not registered at the last classification.
+	uncommitted *segment.Descriptor
 	// isInDeadLog means that the dead log has named the share as moved away, after deadLogCursor.
 	isInDeadLog   bool
 	deadLogCursor uint64

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -42,6 +43,13 @@ type sweep struct {
 	saved, next sweepState
 	// dueAt is the time of the next batch, or of the next sweep.
 	dueAt time.Time
+	// startCount counts the sweeps of this process.
+	startCount      uint64
+	hasFinishedOnce bool
+	// isRequested makes the next sweep due. Any goroutine may set it.
+	isRequested atomic.Bool
+	// awaitsRelease is the map's HasProtectedShares at the start of the last sweep.
+	awaitsRelease bool
 	// wasBatchQueued is set until the next classification.
 	wasBatchQueued bool
 	// nextBatch and stop are nil between sweeps.
@@ -52,6 +60,9 @@ type sweep struct {
 // advanceSweep queues the next batch if that is due. The shares of the previous one have been classified by then.
 func (c *Collector) advanceSweep() {
 	s, now, clusterMap := &c.sweep, time.Now(), c.Catalog.GetCachedMap()
+	if s.nextBatch == nil && (s.isRequested.Swap(false) || s.awaitsRelease && clusterMap != nil && !clusterMap.HasProtectedShares) {
+		s.dueAt, s.awaitsRelease = now, false
+	}
 	if now.Before(s.dueAt) {
 		return
 	}
@@ -63,6 +74,7 @@ func (c *Collector) advanceSweep() {
 	}
 	if s.nextBatch == nil {
 		s.next = sweepState{CheckedEpoch: clusterMap.FirstOpenEpoch, TrimCount: c.deadLog.trimCount}
+		s.startCount, s.awaitsRelease = s.startCount+1, clusterMap.HasProtectedShares
 		s.nextBatch, s.stop = iter.Pull2(c.listSweepBatches(s.quota))
 	}
 	switch ids, err, exists := s.nextBatch(); {
@@ -80,6 +92,8 @@ func (c *Collector) advanceSweep() {
 
 func (c *Collector) finishSweep() {
 	s := &c.sweep
+	s.hasFinishedOnce = true
+	c.pruneRetained()
 	if c.stopSweep(); s.next != s.saved {
 		s.saved = s.next
 		saveState(c.Store, c.Logger, sweepStateName, s.saved)

@@ -11,7 +11,8 @@ import (
 const QuarantineDuration = 7 * 24 * time.Hour
 
 // CheckErasure succeeds only if the server has applied every deletion that the catalog committed before it first received the same
-// request, and its disk has no byte of a share of the segments. The caller repeats it until then. It erases nothing by itself.
+// request, and its disk has no byte of a share of the segments, nor of an unregistered segment of the bucket that is not being written.
+// The caller repeats it until then. It erases nothing by itself.
 var CheckErasure = transport.Endpoint[CheckErasureRequest, CheckErasureResponse]{Method: 0x120, Priority: transport.Bulk}
 
 // CheckErasureRequest names up to MaxProbeCount segments of Bucket, for which the caller needs the write grant.
@@ -22,7 +23,7 @@ type CheckErasureRequest struct {
 	Nonce [16]byte
 }
 
-// CheckErasureResponse counts the server's quarantined shares of segments that the catalog does not know. No key refers to them.
+// CheckErasureResponse counts the server's quarantined shares of segments that the catalog does not know. Only earlier releases set it.
 type CheckErasureResponse struct {
 	QuarantinedCount int `cbor:",omitempty"`
 }

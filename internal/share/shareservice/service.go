@@ -36,9 +36,10 @@ type Options struct {
 	IsFull func() bool
 	// IsTooSlow, if set, reports whether a write would time out on the disk.
 	IsTooSlow func() bool
-	// ObserveProbe and CheckBarrier are those of maintenance.Collector.
-	ObserveProbe func([]segment.ID) (isHidden map[segment.ID]bool)
-	CheckBarrier func(id [32]byte) error
+	// ObserveProbe, CheckPurge and ListProtectedBuckets are those of maintenance.Collector.
+	ObserveProbe         func([]segment.ID) (isHidden map[segment.ID]bool)
+	CheckPurge           func(ctx context.Context, id [32]byte, bucket string) error
+	ListProtectedBuckets func(id [32]byte) ([]string, error)
 	// ObserveRequest receives the duration of each read and write.
 	ObserveRequest func(isRead bool, duration time.Duration)
 }
@@ -72,6 +73,7 @@ func New(options Options) *Service {
 	shareapi.Abort.Handle(options.Server, s.handleAbort)
 	shareapi.CheckErasure.Handle(options.Server, s.handleCheckErasure)
 	shareapi.CheckWritable.Handle(options.Server, s.handleCheckWritable)
+	shareapi.ListProtectedBuckets.Handle(options.Server, s.handleListProtectedBuckets)
 	shareapi.Probe.Handle(options.Server, s.handleProbe)
 	shareapi.ReportCorrupt.Handle(options.Server, s.handleReportCorrupt)
 	return s

@@ -115,6 +115,15 @@ func (s *Store) ListQuarantined() []QuarantinedShare { return s.quarantine.listS
 // IsQuarantined reports whether id has a quarantined share. It may have a stored one too.
 func (s *Store) IsQuarantined(id segment.ID) bool { return s.quarantine.hasShare(id, 0) }
 
+// ReadQuarantinedBucket returns the bucket of a result of ListQuarantined, or "" if its file cannot be read.
+func (s *Store) ReadQuarantinedBucket(share *QuarantinedShare) string {
+	trailer, err := s.readTrailer(fileKey{name: share.getFileName()}, share.fileNumber)
+	if err != nil {
+		return ""
+	}
+	return trailer.entry.getDescriptor().Bucket
+}
+
 // Restore stores a result of ListQuarantined again. Unless its reason is Unknown, it is then unverified.
 // It returns errcode.ErrExists if a verified share of the segment is stored, and quarantines an unverified one as Replaced.
 // A damaged copy is erased and gives errcode.ErrCorrupt.

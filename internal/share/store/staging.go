@@ -30,6 +30,8 @@ type stagingKey struct {
 type staging struct {
 	// lastWrite is the time of the last range, and lastRenewal that of the last range or renewal.
 	lastWrite, lastRenewal atomic.Pointer[time.Time]
+	// descriptor is nil before the first range.
+	descriptor atomic.Pointer[segment.Descriptor]
 
 	// mutex guards the other fields and serializes the writes of the share.
 	mutex        wait.Mutex
@@ -188,6 +190,15 @@ func (s *Store) Abort(id segment.ID, origin Origin) {
 		staging.mutex.Lock()
 		defer staging.mutex.Unlock()
 		s.finishStaging(key, staging)
+	}
+}
+
+// VisitIncompleteUploads calls visit for each incomplete share from a client. It does not wait for the disk.
+func (s *Store) VisitIncompleteUploads(visit func(id segment.ID, descriptor *segment.Descriptor, renewedAt time.Time)) {
+	for key, staging := range s.listStagings() {
+		if descriptor := staging.descriptor.Load(); descriptor != nil && key.origin == FromClient {
+			visit(key.id, descriptor, *staging.lastRenewal.Load())
+		}
 	}
 }
 

@@ -151,6 +151,9 @@ func (s *Store) stageWrite(key stagingKey, write *RangeWrite, mode WaitMode) {
 		write.setResult(false, err)
 		return
 	}
+	if staging.descriptor.Load() == nil {
+		staging.descriptor.Store(new(*write.Descriptor))
+	}
 	staging.isUnverified = staging.isUnverified || write.IsUnverified
 	err = s.stageRange(key, staging, write, mode)
 	if write.setResult(staging.isComplete(), classifyDiskError(err)); err != nil || write.IsStored {

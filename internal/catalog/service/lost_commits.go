@@ -1,0 +1,108 @@
+package service
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	lostCommitPollInterval = 250 * time.Millisecond
+	lostCommitCallTimeout  = 2 * time.Second
+)
+
+// checkNotBlocked is that of view. It reads no record unless a restore awaits its release.
+func (s *Service) checkNotBlocked(view *state.View, bucket string) error {
+	if summary := s.machine.GetSummary(); summary != nil && !summary.Map.HasProtectedShares {
+		return nil
+	}
+	return view.CheckNotBlocked(bucket)
+}
+
+// checkLookupNotBlocked exempts a version that was written after the restore, because no lost commit follows it. version may be nil.
+func (s *Service) checkLookupNotBlocked(view *state.View, bucket string, version *catalog.Version) error {
+	if summary := s.machine.GetSummary(); summary != nil && version != nil && version.Head.Descriptor.UploadEpoch >= summary.Map.RestoreEpoch {
+		return nil
+	}
+	return s.checkNotBlocked(view, bucket)
+}
+
+// runLostCommitSurvey returns once the state needs no survey, or ctx ends. Only the leader runs it.
+func (s *Service) runLostCommitSurvey(ctx context.Context) {
+	answers := map[topology.ServerID][]string{}
+	for {
+		needsSurvey, err := readLocal(s, (*state.View).NeedsLostCommitSurvey)
+		if err == nil && !needsSurvey || wait.Sleep(ctx, lostCommitPollInterval) != nil {
+			return
+		}
+		if summary := s.machine.GetSummary(); summary != nil && needsSurvey {
+			if err := s.surveyLostCommits(ctx, summary.Map.RestoreEpoch, answers); err != nil && ctx.Err() == nil {
+				s.options.Logger.Warn("record the buckets with lost commits", "error", err)
+			}
+		}
+	}
+}
+
+// surveyLostCommits adds to answers, and proposes them once the other servers cannot hold all shares of a commit.
+func (s *Service) surveyLostCommits(ctx context.Context, restoreEpoch uint64, answers map[topology.ServerID][]string) error {
+	s.fetchProtectedBuckets(ctx, restoreEpoch, answers)
+	if config := s.options.Credentials.GetConfig(); countUnsurveyedIndexes(config, answers) >= slices.Min(config.ListDimensions()) {
+		return nil
+	}
+	buckets := slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(answers))...), func(name string) bool {
+		return catalog.ValidateBucketName(name) != nil
+	})
+	slices.Sort(buckets)
+	for buckets = slices.Compact(buckets); ; buckets = buckets[catalog.MaxListLimit:] {
+		count := min(len(buckets), catalog.MaxListLimit)
+		survey := &state.LostCommitSurvey{RestoreEpoch: restoreEpoch, Buckets: buckets[:count], IsComplete: count == len(buckets)}
+		if _, err := s.proposeCommand(ctx, &state.Command{RecordLostCommits: survey}); err != nil || survey.IsComplete {
+			return err
+		}
+	}
+}
+
+// fetchProtectedBuckets asks each server that answers lacks.
+func (s *Service) fetchProtectedBuckets(ctx context.Context, restoreEpoch uint64, answers map[topology.ServerID][]string) {
+	ctx, cancel := context.WithTimeout(ctx, lostCommitCallTimeout)
+	defer cancel()
+	config := s.options.Credentials.GetConfig()
+	servers := slices.DeleteFunc(slices.Clone(config.ListServers()), func(server topology.ServerID) bool {
+		_, hasAnswered := answers[server]
+		return hasAnswered
+	})
+	request := &shareapi.ListProtectedBucketsRequest{RestoreEpoch: restoreEpoch, ConfigSerial: config.Serial}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, server := range servers {
+		calls.Go(func() {
+			if buckets, err := shareapi.ListProtectedBuckets.Call(ctx, s.options.Client, server, request); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				answers[server] = *buckets
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// countUnsurveyedIndexes returns the most servers that answers lacks in any placement, including those of the lost history.
+func countUnsurveyedIndexes(config *topology.Config, answers map[topology.ServerID][]string) (count int) {
+	answerCounts := map[topology.GroupID]int{}
+	for server := range answers {
+		answerCounts[server.Group]++
+	}
+	for zone := range config.Shape.ZoneCount {
+		group := slices.MinFunc(config.ListZoneGroups(zone), func(a, b topology.GroupID) int { return answerCounts[a] - answerCounts[b] })
+		count += config.Shape.GroupSize - answerCounts[group]
+	}
+	return count
+}

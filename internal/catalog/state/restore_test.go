@@ -1,0 +1,154 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func (h *harness) completeSurvey(buckets ...string) {
+	h.applyCommand(&Command{RecordLostCommits: &LostCommitSurvey{RestoreEpoch: h.getMap().RestoreEpoch, Buckets: buckets, IsComplete: true}})
+}
+
+func (h *harness) setGroups(groups []topology.Group) {
+	signed := h.identities.UpdateConfig(func(config *topology.Config) { config.Groups = groups })
+	h.requireCode(errcode.OK, catalog.Mutation{ApplyConfig: &catalog.ApplyConfigRequest{Signed: signed}})
+}
+
+func (h *harness) keepVersionsFor(expiry time.Duration) {
+	request := &catalog.ConfigureBucketRequest{Name: testBucket, Versioning: new(catalog.VersioningEnabled), VersionExpiry: &expiry}
+	h.requireCode(errcode.OK, catalog.Mutation{ConfigureBucket: request})
+}
+
+func TestBlockedBucketRefusesMutationsThatDependOnLostCommits(t *testing.T) {
+	h := newHarness(t)
+	upload := h.createUpload("upload")
+	h.restoreState()
+	require.ErrorIs(t, h.CheckNotBlocked("other"), errcode.ErrUnavailable)
+	h.completeSurvey(testBucket)
+	require.NoError(t, h.CheckNotBlocked("other"))
+	h.commitKey("unconditional", 1)
+	conditional := makeCommit("created-after-the-backup", h.newSegment(1))
+	conditional.Commit.Condition.IfNoneMatch = true
+	mutations := []catalog.Mutation{conditional, makeRegisterPart(upload, 1, new(h.newSegment(1))), {AbortUpload: &upload}}
+	for _, mutation := range mutations {
+		h.requireCode(errcode.Unavailable, mutation)
+	}
+	h.requireCode(errcode.OK, catalog.Mutation{AcceptLostCommits: &catalog.Empty{}})
+	h.completeSurvey(testBucket)
+	for _, mutation := range mutations {
+		h.requireCode(errcode.OK, mutation)
+	}
+}
+
+func TestVersionedBucketIsBlockedWithoutLostShares(t *testing.T) {
+	h := newHarness(t)
+	h.keepVersionsFor(0)
+	h.commitKey("deleted-after-the-backup", 1)
+	h.restoreState()
+	h.completeSurvey()
+	require.Equal(t, []string{testBucket}, h.GetStatus().BlockedBuckets)
+	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
+	require.NoError(t, h.CheckNotBlocked(testBucket))
+}
+
+func TestNothingExpiresBetweenRestoreAndRelease(t *testing.T) {
+	h := newHarness(t)
+	h.keepVersionsFor(time.Hour)
+	h.commitKey("key", 1)
+	h.commitKey("key", 1)
+	h.createUpload("upload")
+	h.restoreState()
+	for _, expectedCount := range []int64{1, 0} {
+		h.advanceClock(testUploadExpiry + time.Hour)
+		h.advanceClock(testUploadExpiry + time.Hour)
+		bucket, err := h.getBucketRecord(testBucket)
+		require.NoError(t, err)
+		require.Equal(t, []int64{expectedCount, expectedCount}, []int64{bucket.KeptCount, bucket.UploadCount})
+		h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
+	}
+}
+
+func TestDeathOfRestoredSegmentReachesEveryGroup(t *testing.T) {
+	h := newHarness(t)
+	id := h.commitKey("key", 1).Descriptor.ComputeID()
+	h.restoreState()
+	h.requireCode(errcode.OK, makeDelete("key"))
+	h.advanceClock(testRetention + 1)
+	for _, group := range h.config.Groups {
+		require.Equal(t, []catalog.Statement{{ID: id, State: catalog.ShareDead}}, h.ListDeadSegments(&catalog.DeadLogRequest{Group: group.ID}).Statements)
+	}
+}
+
+func TestDeadLogOfGroupThatTheBackupLacksHasAGap(t *testing.T) {
+	h := newHarness(t)
+	h.commitKey("a", 1)
+	h.commitKey("b", 1)
+	h.restoreState()
+	h.setGroups(identitytest.NewConfig(11).Groups)
+	h.requireCode(errcode.OK, catalog.Mutation{Purge: &catalog.PurgeRequest{Bucket: testBucket, IsPrefix: true}})
+	h.advanceClock(1)
+	page := h.ListDeadSegments(&catalog.DeadLogRequest{Group: 10, Cursor: 1})
+	require.True(t, page.WasTrimmed)
+	require.Len(t, page.Statements, 2)
+}
+
+func TestRestoreSkipsAuditSequenceAndCertificateEpoch(t *testing.T) {
+	h := newHarness(t)
+	h.commitKey("key", 1)
+	recordCount := h.getCounters().AuditSequence
+	restoreTime := catalog.Timestamp(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano())
+	h.restoreStateAt(restoreTime)
+	require.Greater(t, h.getMap().CertificateEpoch, uint64(1<<30))
+	for _, query := range []catalog.AuditQuery{{AfterSequence: recordCount + 1000}, {Since: restoreTime}} {
+		records := h.ListAuditRecords(&query).Records
+		require.Len(t, records, 1)
+		require.Equal(t, catalog.AuditRestore, records[0].Action)
+		require.Less(t, records[0].Sequence, uint64(1<<53))
+	}
+	require.Len(t, h.ListAuditRecords(&catalog.AuditQuery{Since: 1}).Records, int(recordCount+1))
+	require.EqualValues(t, recordCount+1, h.GetStatus().UnexportedAuditCount)
+	require.Equal(t, recordCount-1, h.getCluster().subtractAuditRecords(h.getCounters().AuditSequence, 2))
+
+	h.machine.counters.AuditSequence += auditTrimInterval - h.machine.counters.AuditSequence%auditTrimInterval - 1
+	h.commitKey("trims-the-log", 1)
+	require.Len(t, h.ListAuditRecords(&catalog.AuditQuery{}).Records, int(recordCount+2))
+}
+
+func (h *harness) restoreStateAt(now catalog.Timestamp) {
+	command := NewInitializeCommand(&Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: FormatVersion})
+	command.Time = now
+	h.applyBatch(codec.Marshal(command))
+}
+
+func TestLaterRestoreOfOlderBackupHasHigherEpochs(t *testing.T) {
+	start := catalog.Timestamp(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano())
+	newer, older := newHarness(t), newHarness(t)
+	newer.restoreStateAt(start)
+	newer.restoreStateAt(start + catalog.Timestamp(time.Minute))
+	older.restoreStateAt(start + catalog.Timestamp(2*time.Minute))
+	require.Greater(t, older.getMap().UploadEpoch, newer.getMap().UploadEpoch)
+}
+
+func TestRestoreOfBackupFromBeforeFormat4(t *testing.T) {
+	for name, leaderFormats := range map[string][]int{"current leader": {4}, "first leader with an earlier configuration": {3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.machine.cluster.FormatVersion = 3
+			for _, format := range leaderFormats {
+				require.NoError(t, h.CheckNotBlocked(testBucket))
+				require.Zero(t, h.getMap().RestoreEpoch+h.getMap().CertificateEpoch)
+				h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 2, FormatVersion: format}))
+			}
+			require.ErrorIs(t, h.CheckNotBlocked(testBucket), errcode.ErrUnavailable)
+			require.NotZero(t, h.getMap().CertificateEpoch)
+		})
+	}
+}

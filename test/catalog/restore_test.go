@@ -1,0 +1,130 @@
+package catalog_test
+
+import (
+	"bytes"
+	"fmt"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog/backup"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func (f *fixture) writeBackup() []byte {
+	var file bytes.Buffer
+	_, err := backup.Write(f.Context(), f.Session, &file, time.Minute)
+	require.NoError(f, err)
+	return file.Bytes()
+}
+
+// restoreBackup kills all servers, wipes wipedTargets, and starts all with the catalog of file.
+func (f *fixture) restoreBackup(file []byte, wipedTargets ...string) {
+	var restoreFile bytes.Buffer
+	restore, err := backup.WriteRestoreFile(f.Context(), f.Session, &restoreFile, bytes.NewReader(file), nil)
+	require.NoError(f, err)
+	f.Kill(clustertest.AllServers)
+	for _, target := range wipedTargets {
+		f.Wipe(target)
+	}
+	for _, server := range f.GetConfig().ListServers() {
+		require.NoError(f, f.GetDisk(server).CreateDirectory(clustertest.DataDirectory))
+		require.NoError(f, f.GetDisk(server).GetFiles().RemoveAll(path.Join(clustertest.DataDirectory, consensus.DatabaseDirectoryName)))
+	}
+	installRestoreFile(f.T, f.Cluster, restore.Voters, restoreFile.Bytes())
+	f.Start(clustertest.AllServers)
+}
+
+func (f *fixture) countHeldShares(targets ...string) (count int64) {
+	for _, server := range f.ResolveTargets(targets...) {
+		usage := f.GetServer(server).Store.GetUsage()
+		count += usage.ShareCount + usage.QuarantinedCount + int64(usage.IncompleteCount)
+	}
+	return count
+}
+
+func TestRestoreBlocksReadsAndPurgesOfBucketWithLostCommits(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: time.Hour, SweepInterval: 6 * time.Hour}, func(t *testing.T, f *fixture) {
+		f.runCommand(0, "bucket", "create", "unchanged")
+		f.runCommand(0, "put", "-", "unchanged/key")
+		f.putObjects("patient")
+		file := f.writeBackup()
+		f.putObjects("patient")
+		f.WaitUntilHealthy()
+		samples := f.readShareSamples()
+		f.restoreBackup(file)
+
+		for _, command := range [][]string{{"get", bucket + "/patient", "-"}, {"ls", bucket}, {"stat", bucket + "/absent"}} {
+			require.Contains(t, f.runCommand(4, append(command, "--timeout", "3s")...), "accept-lost-commits")
+		}
+		f.runCommand(0, "get", "unchanged/key", "-")
+		require.Equal(t, []string{bucket}, f.FetchReport().BlockedBuckets)
+		require.Contains(t, f.runCommand(0, "admin", "retired-disks"), "before the catalog was restored")
+		f.putObjects("patient")
+		f.requireContents()
+
+		f.runCommand(0, "rm", "--purge", "unchanged/key")
+		require.Contains(t, f.runCommand(4, "rm", "--purge", "--timeout", "3s", bucket+"/patient"), "release-lost-shares")
+		require.Equal(t, len(f.GetConfig().ListServers()), f.countSamplesOnDisks(samples))
+		f.runCommand(0, "admin", "release-lost-shares", "--confirm")
+		require.Contains(t, f.runCommand(0, "rm", "--purge", bucket+"/patient"), "before the catalog was restored")
+		require.Zero(t, f.countSamplesOnDisks(samples))
+		require.Zero(t, f.countHeldShares(clustertest.AllServers))
+	})
+}
+
+func listSlots(group string, count int) (targets []string) {
+	for slot := range count {
+		targets = append(targets, fmt.Sprintf("%ss%02d", group, slot))
+	}
+	return targets
+}
+
+// putObjectInGroup overwrites key until its shares are in group.
+func (f *fixture) putObjectInGroup(key string, group topology.GroupID) {
+	f.waitUntil("the key is in the group", func() bool {
+		f.putObjects(key)
+		return len(f.listLiveSegments()[group]) > 0
+	})
+	f.WaitUntilHealthy()
+	f.waitUntilOnlyLiveSharesRemain()
+}
+
+func TestRestoreRebuildsSegmentThatIsSplitBetweenTwoGroups(t *testing.T) {
+	runWithFixture(t, 6, topology.Timing{GracePeriod: time.Hour}, func(t *testing.T, f *fixture) {
+		f.putObjectInGroup("key", 0)
+		file := f.writeBackup()
+		f.Stop(listSlots("g00", 7)...)
+		require.NoError(t, f.Session.Catalog.SetGroupState(f.Context(), 0, topology.GroupDraining))
+		f.waitUntil("the running servers of g00 are empty", func() bool { return f.countHeldShares(listSlots("g00", 15)[7:]...) == 0 })
+		f.restoreBackup(file, slices.Concat([]string{"g01"}, listSlots("g05", 7))...)
+		f.waitUntil("the key is readable", func() bool {
+			_, err := clienttest.ReadData(f.Context(), f.client, "key")
+			return err == nil
+		})
+		f.WaitUntilHealthy()
+		f.requireContents()
+	})
+}
+
+func TestDrainAfterRestoreEndsWithTheRelease(t *testing.T) {
+	runWithFixture(t, 6, topology.Timing{SweepInterval: 6 * time.Hour}, func(t *testing.T, f *fixture) {
+		file := f.writeBackup()
+		f.putObjectInGroup("key", 0)
+		f.restoreBackup(file)
+		f.WaitUntilHealthy()
+		require.NoError(t, f.Session.Catalog.SetGroupState(f.Context(), 0, topology.GroupDraining))
+		f.waitUntil("g00 has no voter", func() bool {
+			return !slices.ContainsFunc(listVoters(t, f.Cluster), func(voter topology.ServerID) bool { return voter.Group == 0 })
+		})
+		require.Contains(t, f.runCommand(4, "admin", "drain", "--timeout", "10s", "g00"), "release-lost-shares")
+		f.runCommand(0, "admin", "release-lost-shares", "--confirm")
+		f.runCommand(0, "admin", "drain", "g00")
+	})
+}
