@@ -8,11 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -44,7 +46,7 @@ func (f *fixture) restoreBackup(file []byte, wipedTargets ...string) {
 func (f *fixture) countHeldShares(targets ...string) (count int64) {
 	for _, server := range f.ResolveTargets(targets...) {
 		usage := f.GetServer(server).Store.GetUsage()
-		count += usage.ShareCount + usage.QuarantinedCount + int64(usage.IncompleteCount)
+		count += usage.ShareCount + usage.QuarantinedCount + usage.IncompleteCount
 	}
 	return count
 }
@@ -76,6 +78,17 @@ func TestRestoreBlocksReadsAndPurgesOfBucketWithLostCommits(t *testing.T) {
 		require.Contains(t, f.runCommand(0, "rm", "--purge", bucket+"/patient"), "before the catalog was restored")
 		require.Zero(t, f.countSamplesOnDisks(samples))
 		require.Zero(t, f.countHeldShares(clustertest.AllServers))
+	})
+}
+
+func TestKnownBugRestoreRevertsRecentDeleteWithoutAnError(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: time.Hour}, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		file := f.writeBackup()
+		f.deleteObject("key")
+		f.restoreBackup(file)
+		_, err := clienttest.ReadData(f.Context(), f.client, "key")
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
 	})
 }
 

@@ -70,7 +70,7 @@ func (t *transaction) finishFormat4Restore() {
 // upgradeRestore brings a restore under an earlier format to format 4. It blocks reads only in the restore's first upload
 // epoch, which covers a first leader whose configuration was from before the upgrade.
 func (t *transaction) upgradeRestore() {
-	if t.cluster == nil || t.cluster.Map.RestoreEpoch != 0 {
+	if t.cluster == nil || !t.cluster.WasRestored && len(t.cluster.ProtectedEpochs) == 0 || t.cluster.Map.RestoreEpoch != 0 {
 		return
 	}
 	for _, epochs := range slices.Concat(t.cluster.ReleasedEpochs, t.cluster.ProtectedEpochs) {

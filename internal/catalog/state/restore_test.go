@@ -152,3 +152,11 @@ func TestRestoreOfBackupFromBeforeFormat4(t *testing.T) {
 		})
 	}
 }
+
+func TestReleaseWithoutRestoreLeavesNoGapInDeadLogs(t *testing.T) {
+	h := newHarness(t)
+	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
+	h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 1, FormatVersion: FormatVersion}))
+	require.Zero(t, h.getMap().RestoreEpoch)
+	require.False(t, h.ListDeadSegments(&catalog.DeadLogRequest{}).WasTrimmed)
+}

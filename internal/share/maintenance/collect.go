@@ -97,6 +97,11 @@ func (c *Collector) takeDueShares() (shares []*dueShare) {
 
 func (s *dueShare) isHeld() bool { return s.isStored || len(s.quarantined) > 0 }
 
+// isDead reports whether a record of the catalog permits the erasure of the classified share.
+func (s *dueShare) isDead() bool {
+	return s.statement.State == catalog.ShareDead || s.statement.State == catalog.ShareAbsent && s.isInDeadLog
+}
+
 // classifyShares sets the statement of each of shares.
 func (c *Collector) classifyShares(ctx context.Context, shares []*dueShare) error {
 	references := make([]catalog.ShareReference, len(shares))
@@ -123,7 +128,7 @@ func (c *Collector) planShare(batch *collection, share *dueShare) {
 		if state != catalog.ShareLive {
 			c.Store.Abort(share.id, store.FromRepair)
 		}
-	case state == catalog.ShareDead, state == catalog.ShareAbsent && share.isInDeadLog:
+	case share.isDead():
 		batch.erasure.Dead = append(batch.erasure.Dead, share.id)
 	case state == catalog.ShareAbsent:
 		if c.planRelease(batch, share); share.isStored {

@@ -53,7 +53,7 @@ func (c *Collector) recordUnregistered(shares []*dueShare) {
 func (c *Collector) getRetainedClass(share *dueShare) retainedClass {
 	state, clusterMap := share.statement.State, c.Catalog.GetCachedMap()
 	switch {
-	case isRegistered(share.statement) || state == catalog.ShareDead || !share.isHeld() || !share.isStored && !c.Store.IsQuarantined(share.id):
+	case isRegistered(share.statement) || share.isDead() || !share.isHeld() || !share.isStored && !c.Store.IsQuarantined(share.id):
 		return retainedClass{}
 	case !share.isStored:
 		return retainedClass{c.Store.ReadQuarantinedBucket(&share.quarantined[0]), reasonQuarantined}
