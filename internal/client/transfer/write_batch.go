@@ -40,6 +40,10 @@ type writeBatch struct {
 	// attempt.mutex guards these fields. Both are zero until a message has to be sent again.
 	backoffs         []wait.Backoff // by share index
 	firstFailureTime time.Duration
+
+	// attempt.mutex guards these fields too. optionalTime is when reclaimMemory first found no required call pending, or 0.
+	reclaimTimer *time.Timer
+	optionalTime time.Duration
 }
 
 // batchMessages holds the per-server state of a batch, by share index, and is pooled.
@@ -47,9 +51,8 @@ type batchMessages struct {
 	flight window.Flight
 	calls  []transport.Call
 	shares [][]byte
-	// A bulk batch has one buffer per share, so that a slow server pins only its own. A small batch has slab.
+	// Each share has its own buffer, so that a slow server pins only that one.
 	buffers []*buffer.Buffer
-	slab    *buffer.Buffer
 }
 
 var batchMessagesPool = sync.Pool{New: func() any { return new(batchMessages) }}
@@ -80,16 +83,9 @@ func (b *writeBatch) allocateShares() {
 	if len(b.calls) != shareCount {
 		b.calls, b.shares, b.buffers = make([]transport.Call, shareCount), make([][]byte, shareCount), make([]*buffer.Buffer, shareCount)
 	}
-	if size <= bulkMessageSize {
-		b.slab = buffer.Get(shareCount * size)
-	}
 	for index := range shareCount {
-		if b.slab != nil {
-			b.shares[index] = b.slab.Bytes[index*size:][:size]
-		} else {
-			b.buffers[index] = buffer.Get(size)
-			b.shares[index] = b.buffers[index].Bytes
-		}
+		b.buffers[index] = buffer.Get(size)
+		b.shares[index] = b.buffers[index].Bytes
 	}
 }
 
@@ -146,6 +142,7 @@ func (b *writeBatch) start() mrlrc.ShareSet {
 	a.sentBatches = append(a.sentBatches, b)
 	maxBacklogBytes := max(minBacklogBytes, a.engine.budget.getEqualPart()/backlogDivisor)
 	recipients := a.state.StartBatch(&b.Batch, maxBacklogBytes, wait.GetMonotonicTime())
+	b.reclaimTimer = time.AfterFunc(reclaimInterval, b.reclaimMemory)
 	b.releaseSharesLocked(a.config.Shape.GetAllShares().Subtract(recipients))
 	return recipients
 }
@@ -155,15 +152,15 @@ func (b *writeBatch) releaseSharesLocked(indexes mrlrc.ShareSet) {
 	a := b.attempt
 	for index := range indexes.All() {
 		b.buffers[index].Release()
-		b.buffers[index], b.calls[index] = nil, transport.Call{}
+		b.buffers[index], b.shares[index], b.calls[index] = nil, nil, transport.Call{}
 	}
-	a.engine.budget.releaseGranted(shareReservation, int64(indexes.Count())*b.getBytesPerMessage())
+	a.engine.budget.releaseGranted(shareReservation, int64(indexes.Count()*b.MessageSize))
 	if !b.GetPending().IsEmpty() {
 		return
 	}
-	b.slab.Release()
-	b.slab = nil
-	clear(b.shares)
+	// One pending call pins all of batchMessages.
+	a.engine.budget.releaseGranted(shareReservation, int64(len(b.calls)*messageOverhead))
+	b.reclaimTimer.Stop()
 	batchMessagesPool.Put(b.batchMessages)
 	a.engine.finishBackgroundWork()
 	a.removeBatchLocked(b)
