@@ -51,6 +51,10 @@ func (r *Reader) WriteTo(destination io.Writer) (int64, error) { return r.reader
 // file does not. After an error, destination holds authentic bytes with gaps.
 func (r *Reader) WriteToAt(destination io.WriterAt) error { return r.reader.WriteToAt(destination) }
 
+// PauseReadAhead returns the number of unread bytes that have been requested from the servers, and requests no more until the
+// caller reads beyond them. A caller that reads exactly those bytes before Close discards nothing.
+func (r *Reader) PauseReadAhead() int64 { return r.reader.PauseReadAhead() }
+
 // Close stops all fetches at once and frees the buffers. It may be called during a Read, which then fails.
 func (r *Reader) Close() error {
 	if r.ownsVersion {

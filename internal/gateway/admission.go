@@ -16,15 +16,20 @@ const (
 	// the client's own budget: a fixed part, and a part that grows with the bytes it transfers.
 	baseRequestSize = 128 << 10
 	maxBufferedSize = 640 << 10
+	// baseWaiterSize and headerFieldSize estimate the memory of a waiting request: its goroutines and connection buffers,
+	// and the map entry of each header field.
+	baseWaiterSize  = 24 << 10
+	headerFieldSize = 96
 
 	admissionTimeout = time.Minute
 )
 
 // budget is memory that requests reserve. Those that do not fit wait in arrival order.
 type budget struct {
-	bytes       *semaphore.Weighted
-	size        int64
-	waiterCount atomic.Int64
+	bytes *semaphore.Weighted
+	size  int64
+	// waiterBytes is the memory of the waiting requests themselves. A new request is refused if that would exceed size.
+	waiterBytes atomic.Int64
 }
 
 func newBudget(size int64) *budget { return &budget{bytes: semaphore.NewWeighted(size), size: size} }
@@ -57,10 +62,16 @@ func (r *request) reserveMemory(bufferedSize int64) error {
 		// A download whose prefetch is running keeps its position in the queue.
 		return nil
 	}
+	wasAdmitted := r.reservation.size > 0 || r.status != 0
 	r.reservation.release()
 	if !budget.bytes.TryAcquire(size) {
-		budget.waiterCount.Add(1)
-		defer budget.waiterCount.Add(-1)
+		waiterSize := r.estimateWaiterSize()
+		defer budget.waiterBytes.Add(-waiterSize)
+		if budget.waiterBytes.Add(waiterSize) > budget.size && !wasAdmitted {
+			r.setHeader("Connection", "close")
+			return s3error.SlowDown.Errorf("Waiting requests already use %d bytes of the gateway's memory. "+
+				"Send fewer requests at once, or raise its memory limit.", budget.size)
+		}
 		ctx := r.Context()
 		if r.status == 0 {
 			var cancel context.CancelFunc
@@ -73,6 +84,17 @@ func (r *request) reserveMemory(bufferedSize int64) error {
 	}
 	r.reservation.size = size
 	return nil
+}
+
+func (r *request) estimateWaiterSize() int64 {
+	// The target is held as received and as parsed.
+	size := baseWaiterSize + 2*len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += headerFieldSize + len(name) + len(value)
+		}
+	}
+	return int64(size)
 }
 
 func (r *reservation) release() {

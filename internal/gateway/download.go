@@ -34,8 +34,10 @@ const (
 
 	// stallTimeout is how long a write to the client may block before its download is suspended.
 	stallTimeout = time.Second
-	// timeSlice is how long a download keeps its reservation while other requests wait for memory.
-	timeSlice = time.Second
+	// timeSlice is how long a download starts fetches while other requests wait for memory. It then keeps its reservation until
+	// it has sent what it has fetched, or until its writes to the client have taken drainTimeout.
+	timeSlice    = time.Second
+	drainTimeout = 2 * time.Second
 )
 
 // download streams a range of a pinned version to the client.
@@ -52,6 +54,7 @@ type download struct {
 	remaining  byteRange     // not yet read from the cluster or the cache
 	reader     *coset.Reader // at remaining.offset; nil while suspended
 	openedAt   time.Time     // of reader
+	drainTime  time.Duration // spent in writes after the time slice of reader
 	firstBlock []byte
 	rank       int64 // number of long downloads, with this one, at its start; 0 for a short download
 }
@@ -132,23 +135,41 @@ func (d *download) limitUnsentBytes(limit int) {
 // copyBytes sends the next byteCount bytes, or fewer if the range ends, through storage.
 func (d *download) copyBytes(byteCount int64, storage []byte) error {
 	for endOffset := d.remaining.offset + min(byteCount, d.remaining.length); d.remaining.offset < endOffset; {
-		if d.request.reservation.budget.waiterCount.Load() > 0 && time.Since(d.openedAt) > timeSlice {
-			d.closeReader()
+		block := storage[:min(int64(len(storage)), endOffset-d.remaining.offset)]
+		drainBytes := d.enforceTimeSlice()
+		if drainBytes > 0 {
+			block = block[:min(int64(len(block)), drainBytes)]
 		}
 		if d.reader == nil {
 			if err := d.openReader(); err != nil {
 				return err
 			}
 		}
-		block := storage[:min(int64(len(storage)), endOffset-d.remaining.offset)]
 		if err := d.readBlock(block); err != nil {
 			return err
 		}
+		writeStart := time.Now()
 		if err := d.writeBlock(block); err != nil {
 			return err
 		}
+		if drainBytes > 0 {
+			d.drainTime += time.Since(writeStart)
+		}
 	}
 	return nil
+}
+
+// enforceTimeSlice returns the fetched bytes that a download whose time slice has ended may still send. If there are
+// none, it closes the reader. During the time slice it returns 0.
+func (d *download) enforceTimeSlice() (drainBytes int64) {
+	if d.reader == nil || d.request.reservation.budget.waiterBytes.Load() == 0 || time.Since(d.openedAt) <= timeSlice {
+		return 0
+	}
+	if drainBytes = d.reader.PauseReadAhead(); drainBytes > 0 && d.drainTime < drainTimeout {
+		return drainBytes
+	}
+	d.closeReader()
+	return 0
 }
 
 func (d *download) readBlock(block []byte) error {
@@ -187,7 +208,7 @@ func (d *download) openReader() (err error) {
 	if err := d.reserveMemory(); err != nil {
 		return err
 	}
-	d.openedAt = time.Now()
+	d.openedAt, d.drainTime = time.Now(), 0
 	d.reader, err = d.object.NewRangeReader(d.request.Context(), d.remaining.offset, d.getReadLength())
 	return err
 }

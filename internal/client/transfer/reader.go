@@ -30,7 +30,9 @@ type Reader struct {
 	stopWatch  func() bool
 	// isWaitingForPages is set while batches has an empty one that loads pages.
 	isWaitingForPages bool
-	batches           []*readBatch
+	// isPaused is set from PauseReadAhead until the consumer needs a batch that is not scheduled.
+	isPaused bool
+	batches  []*readBatch
 	// heldBytes is the reservation of batches, which shrinks as each is decoded.
 	heldBytes atomic.Int64
 	err       error
@@ -83,8 +85,24 @@ func (r *Reader) Confirm(ctx context.Context, version *Version, offset, length i
 	return true
 }
 
+// PauseReadAhead schedules no further batch until the scheduled ones are consumed and the consumer reads on.
+// It returns their unread bytes.
+func (r *Reader) PauseReadAhead() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isPaused = true
+	return r.nextOffset - r.readOffset
+}
+
+func (r *Reader) resumeReadAhead() {
+	if r.isPaused && r.err == nil {
+		r.isPaused = false
+		r.scheduleBatches()
+	}
+}
+
 func (r *Reader) scheduleBatches() {
-	for r.nextOffset < r.endOffset && (!r.isPrefetch || r.nextOffset-r.startOffset < maxPrefetchBytes) {
+	for !r.isPaused && r.nextOffset < r.endOffset && (!r.isPrefetch || r.nextOffset-r.startOffset < maxPrefetchBytes) {
 		s, offset := r.version.locateOffset(r.nextOffset)
 		if s == nil {
 			r.startPageLoad()
@@ -197,6 +215,9 @@ func (r *Reader) peekBytes() ([]byte, error) {
 			}
 		}
 		return nil, io.EOF
+	}
+	if len(r.batches) == 0 {
+		r.resumeReadAhead()
 	}
 	batch := r.batches[0]
 	<-batch.done

@@ -15,6 +15,7 @@ const parallelWriteSize = 512 << 10
 func (r *Reader) WriteToAt(destination io.WriterAt) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.resumeReadAhead()
 	// writes holds the writes of the first batches, and offset is where those of the next one start.
 	var writes []*errgroup.Group
 	var offset int64
