@@ -53,6 +53,9 @@ func newDoctorCommand(flags *sharedFlags) *cobra.Command {
 						Action:  "finish the steps of docs/upgrading.md",
 					})
 				}
+				if report.CatalogError == "" {
+					notes = append(notes, health.CheckUnsignedSegments(command.Context(), cluster, flags.timeout)...)
+				}
 				for _, note := range notes {
 					fmt.Fprintf(command.OutOrStdout(), "Note: %s; %s\n", note.Problem, note.Action)
 				}
