@@ -161,7 +161,7 @@ func (s *Server) startServices() (err error) {
 	s.binding = newCatalogBinding(s.Store, s.Catalog)
 	s.TransportServer = transport.NewServer(transport.ServerOptions{
 		Credentials: s.Credentials, Tap: s.options.Tap, Logger: logger, MaxRequestMemory: int64(s.config.MemoryLimit),
-		FindCertificate: s.Catalog.FindCertificate,
+		FindCertificate: catalog.NewCertificateFinder(s.Catalog).FindCertificate,
 	})
 	if err := s.renewOutdatedCertificate(); err != nil {
 		return errors.Join(err, listener.Close())

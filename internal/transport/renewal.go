@@ -29,8 +29,6 @@ const (
 	renewalTimeout = 5 * time.Second
 	// minRenewalInterval is how long a client believes that it has no renewal.
 	minRenewalInterval = time.Second
-	// maxRenewalRate limits the catalog queries per second that unauthenticated peers cause on one server.
-	maxRenewalRate = 50
 )
 
 var errRenewalUnanswered = errors.New("the server could not look for a renewed certificate")
@@ -55,7 +53,7 @@ func (s *Server) serveRenewal(ctx context.Context, conn *tls.Conn) {
 	defer conn.Close()
 	presented := conn.ConnectionState().PeerCertificates[0]
 	claims, err := identity.ParseClaims(presented)
-	if err != nil || !s.renewalLimiter.Allow() {
+	if err != nil {
 		return
 	}
 	var published []byte

@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
@@ -32,6 +30,7 @@ type ServerOptions struct {
 	Tap         Tap
 	Logger      *slog.Logger
 	// FindCertificate answers the peers that ask for a renewed certificate. Without it, they get none.
+	// They are unauthenticated, so it must limit the load that they cause.
 	FindCertificate FindCertificateFunc
 	// MaxConnectionCount limits open connections. At the limit a new connection replaces an idle one,
 	// or is closed if there is none. The default is 16,384.
@@ -61,12 +60,11 @@ type ServerStats struct {
 // Server accepts connections and runs handlers. It is safe for concurrent use.
 type Server struct {
 	meter
-	options        ServerOptions
-	tlsConfig      *tls.Config
-	renewalLimiter *rate.Limiter
-	ctx            context.Context
-	cancel         context.CancelFunc
-	routes         atomic.Pointer[map[Method]*route] // replaced, never modified
+	options   ServerOptions
+	tlsConfig *tls.Config
+	ctx       context.Context
+	cancel    context.CancelFunc
+	routes    atomic.Pointer[map[Method]*route] // replaced, never modified
 
 	requestMemory, refusalCount, handshakeCount, resumptionCount atomic.Int64
 
@@ -85,11 +83,10 @@ func NewServer(options ServerOptions) *Server {
 	options.StallTimeout = cmp.Or(options.StallTimeout, time.Minute)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, 10*time.Minute)
 	server := &Server{
-		meter:          meter{tap: options.Tap},
-		options:        options,
-		tlsConfig:      acceptRenewals(configureTLS(options.Credentials.NewServerTLSConfig())),
-		renewalLimiter: rate.NewLimiter(maxRenewalRate, maxRenewalRate),
-		connections:    make(map[*serverConnection]struct{}),
+		meter:       meter{tap: options.Tap},
+		options:     options,
+		tlsConfig:   acceptRenewals(configureTLS(options.Credentials.NewServerTLSConfig())),
+		connections: make(map[*serverConnection]struct{}),
 	}
 	server.routes.Store(&map[Method]*route{})
 	server.ctx, server.cancel = context.WithCancel(context.Background())

@@ -19,7 +19,7 @@ func (s *Service) registerCertificateQueries() {
 			return view.GetCertificate(*subject), nil
 		})
 	registerQuery(s, catalog.CertificatesEndpoint,
-		func(peer *identity.Peer, _ *string) error { return peer.RequireOperator() },
+		func(peer *identity.Peer, _ *string) error { return requireServerOrOperator(peer) },
 		func(view *state.View, _ *identity.Peer, startAfter *string) (*catalog.Page[catalog.PublishedCertificate], error) {
 			return view.ListCertificates(*startAfter), nil
 		})
