@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 	"github.com/tinmoor/coset/internal/httpserver"
@@ -67,6 +69,8 @@ type Gateway struct {
 	connections *httpserver.ConnectionTable
 	digestSeed  maphash.Seed
 
+	clockOffsets *clockOffsetTable
+
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *budget
 	longDownloadCount       atomic.Int64
@@ -91,7 +95,10 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
+	clockOffsets, _ := lru.New[clockOffset, time.Duration](maxClockOffsetCount) // Fails only for a size below 1.
 	return &Gateway{
+		clockOffsets: clockOffsets,
+
 		keys:        keys,
 		connections: httpserver.NewConnectionTable(maxConnectionCount, cmp.Or(options.DescriptorLimit/2, maxConnectionCount)),
 		digestSeed:  maphash.MakeSeed(),
@@ -118,10 +125,11 @@ func (o Options) Validate() error {
 
 func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Request) {
 	// The library polls before it sends a mutation, so a request that its client has abandoned changes nothing.
-	connection := httpRequest.Context().Value(connectionKey{}).(net.Conn)
-	ctx, cancel := wait.WithCancellationPoll(httpRequest.Context(), func() bool { return isDisconnected(connection) })
+	check := &abandonmentCheck{ctx: httpRequest.Context(), connection: httpRequest.Context().Value(connectionKey{}).(net.Conn), clockOffsets: g.clockOffsets}
+	ctx, cancel := wait.WithCancellationPoll(httpRequest.Context(), check.isAbandoned)
 	defer cancel()
 	r := newRequest(writer, httpRequest.WithContext(ctx))
+	r.Body = pauseDetectingReader{r.Body, check}
 	var err error
 	defer func() {
 		r.reservation.release()
@@ -136,7 +144,7 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	if int64(g.connections.GetCount()) > g.options.MemoryLimit/memoryPerIdleConnection && !isRandomAccessProgram(r.getDownloadClient().program) {
 		r.setHeader("Connection", "close")
 	}
-	err = g.dispatchRequest(r)
+	err = g.dispatchRequest(r, check)
 	if err != nil && r.Context().Err() == nil && !errors.Is(err, errClientGone) {
 		g.logFailure(r, err)
 	}
@@ -149,7 +157,7 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	}
 }
 
-func (g *Gateway) dispatchRequest(r *request) error {
+func (g *Gateway) dispatchRequest(r *request, check *abandonmentCheck) error {
 	if err := r.parseTarget(); err != nil {
 		return err
 	}
@@ -163,6 +171,7 @@ func (g *Gateway) dispatchRequest(r *request) error {
 		return err
 	}
 	g.connections.MarkAuthenticated(r.getConnection())
+	check.observeSignature(r.verified)
 	if err := g.resolveHost(r); err != nil {
 		return err
 	}

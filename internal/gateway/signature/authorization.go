@@ -32,6 +32,11 @@ type authorization struct {
 	lifetime      time.Duration // of a presigned URL
 }
 
+// GetSigningTime returns the time by the signer's clock, and whether it is that of a presigned URL.
+func (v *Verified) GetSigningTime() (signedAt time.Time, isPresigned bool) {
+	return v.signedAt, v.isPresigned
+}
+
 // parseAuthorization reads the signature fields from the Authorization header or else from the query.
 func parseAuthorization(header http.Header, query url.Values) (authorization, error) {
 	headerValue := header.Get("Authorization")
