@@ -3,6 +3,7 @@ package coset_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"net"
@@ -13,10 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 )
 
@@ -84,5 +87,46 @@ func TestStreamSurvivesTheRestartOfARelay(t *testing.T) {
 			require.NoError(t, err, "refusal for %s", refusalDuration)
 			requireObjectData(t, reader, "key", data)
 		}
+	})
+}
+
+// putDuringRollingRestart restarts six servers of each group, one at a time, while a stream that cannot be replayed delivers
+// bytesPerRestart after each.
+func putDuringRollingRestart(t *testing.T, cluster *clustertest.Cluster, bytesPerRestart int) error {
+	const initialSize, slotCount = 3 << 20, 6
+	client, data := openClient(t, cluster, coset.Options{MemoryLimit: 2 << 20}), generateData(4<<20, 1)
+	readers := []io.Reader{bytes.NewReader(data[:initialSize])}
+	remaining := bytes.NewReader(data[initialSize:])
+	for slot := range slotCount {
+		readers = append(readers, callbackReader(func() {
+			var targets []string
+			for _, group := range cluster.GetConfig().Groups {
+				targets = append(targets, fmt.Sprintf("%ss%02d", group.ID, slot))
+			}
+			time.Sleep(time.Second)
+			cluster.Stop(targets...)
+			cluster.Start(targets...)
+			time.Sleep(2 * time.Second)
+		}), io.LimitReader(remaining, int64(bytesPerRestart)))
+	}
+	_, err := client.Put(t.Context(), bucket, "key", io.MultiReader(append(readers, remaining)...), coset.PutOptions{})
+	if err == nil {
+		requireObjectData(t, client, "key", data)
+	}
+	return err
+}
+
+func TestSlowStreamSurvivesARollingRestart(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		require.NoError(t, putDuringRollingRestart(t, cluster, 100))
+	})
+}
+
+func TestKnownBugSilentStreamFailsInRollingRestart(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		err := putDuringRollingRestart(t, cluster, 0)
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
 }

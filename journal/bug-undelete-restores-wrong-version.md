@@ -22,7 +22,8 @@ while versioning was suspended. They stay until the bucket is deleted. A purge w
 make the command exit with 3 for a kept version. Each restored key takes one more query. `ls --versions` and `stat` print longer times. After a leader's clock was ahead, the
 keys of a versioned bucket that it wrote keep later times until the clock has caught up.
 
-**Not covered.** The catalog has no record of what was destroyed or promoted before format 4. Until the upgrade is ended it also does not order times or check the latest entry.
+**Not covered.** The catalog has no record of what was destroyed or promoted before format 4, and the audit log is too short to rebuild one
+(`TestKnownBugPromotionBeforeFormat4IsNotRecorded`). Until the upgrade is ended it also does not order times or check the latest entry.
 
 **Tests.** `TestUndeleteRestoresTheRightVersionOrRefuses`, `TestSelectVersionFollowsTheListingOrder`, `TestVersionTimesIncreaseWhileTheClockGoesBack`,
 `TestAliasKeepsTheTimesOfFormat2Undeletes`, `TestUndeleteOfTheCurrentVersionChecksItsCondition`, `TestJoinedPeriodsStillCoverEveryDestroyedVersion`.

@@ -3,9 +3,11 @@ package state
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -85,4 +87,16 @@ func TestJoinedPeriodsStillCoverEveryDestroyedVersion(t *testing.T) {
 	h.purgeAndConfirm(catalog.PurgeRequest{IsPrefix: true})
 	h.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
 	h.requireNoKeyRecords(tableDestroyedPeriods)
+}
+
+func TestKnownBugPromotionBeforeFormat4IsNotRecorded(t *testing.T) {
+	h := newVersionedHarness(t)
+	h.machine.cluster.FormatVersion = 3
+	h.commitNewVersion("key")
+	destroyed := h.commitNewVersion("key")
+	h.requireCode(errcode.OK, makeVersionDelete("key", destroyed.ID))
+	h.machine.cluster.FormatVersion = FormatVersion
+	isDestroyed, err := h.HasDestroyedVersion(&catalog.DestroyedVersionQuery{Bucket: testBucket, Key: "key", Time: destroyed.ModifiedAt})
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isDestroyed) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/upload"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/shareapi"
@@ -131,10 +132,11 @@ func (a *attempt) getError() error {
 	return a.err
 }
 
-func (a *attempt) isSpool() bool {
+// hasLostWriteRule reports whether the attempt must read no more input: it has failed, or can only become a spool.
+func (a *attempt) hasLostWriteRule() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.state.IsSpool()
+	return !a.state.CanSpare(mrlrc.ShareSet{})
 }
 
 func (a *attempt) isReadable() bool {

@@ -17,6 +17,9 @@ import (
 // renewalsPerTimeout is how often per abandon timeout an attempt that sends nothing else renews its shares.
 const renewalsPerTimeout = 6
 
+// connectionCheckInterval is how often the attempt of a stream looks for servers that have closed their connection.
+const connectionCheckInterval = 250 * time.Millisecond
+
 // renewal keeps servers from discarding the shares of an attempt that waits: for its reader, for the link, or while it is
 // read back. attempt.mutex guards it.
 type renewal struct {
@@ -36,6 +39,25 @@ func (a *attempt) startRenewalsLocked(batch *writeBatch) {
 	a.renewal.hasFinalBatch = batch.isFinal
 	if a.renewal.timer == nil && batch.isBulk() {
 		a.renewal.timer = time.AfterFunc(a.getRenewalInterval(), a.renewShares)
+		if a.input.seeker == nil {
+			time.AfterFunc(connectionCheckInterval, a.renewDisconnectedShares)
+		}
+	}
+}
+
+// renewDisconnectedShares finds the servers that have lost their ranges in a restart while the attempt waited for its input.
+// A stream must learn of them while the others still have the rank for a spool.
+func (a *attempt) renewDisconnectedShares() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.state.IsFinished() || a.renewal.hasFinalBatch {
+		return
+	}
+	time.AfterFunc(connectionCheckInterval, a.renewDisconnectedShares)
+	for index := range a.state.GetHolders().Intersect(a.state.GetLive()).All() {
+		if load := a.engine.Transport.GetLoad(a.servers[index]); !load.IsConnected && load.PendingCallCount == 0 {
+			a.sendRenewalLocked(index)
+		}
 	}
 }
 
@@ -51,18 +73,23 @@ func (a *attempt) renewShares() {
 		return
 	}
 	for index := range a.state.GetHolders().Intersect(a.state.GetLive()).All() {
-		renewal := shareapi.WriteRequest{Descriptor: a.encoder.GetDescriptor(), ShareLength: shareapi.UnknownLength, Token: a.encoder.GetWriteToken(index)}
-		call := &transport.Call{Request: shareapi.Write.NewMessage(&renewal, nil), Tag: index, OnDone: a.recordRenewal}
-		a.engine.Transport.Go(context.Background(), a.servers[index], call, nil)
+		a.sendRenewalLocked(index)
 	}
 }
 
-// recordRenewal drops a server that has lost its ranges.
+func (a *attempt) sendRenewalLocked(index int) {
+	renewal := shareapi.WriteRequest{Descriptor: a.encoder.GetDescriptor(), ShareLength: shareapi.UnknownLength, Token: a.encoder.GetWriteToken(index)}
+	call := &transport.Call{Request: shareapi.Write.NewMessage(&renewal, nil), Tag: index, OnDone: a.recordRenewal}
+	a.engine.Transport.Go(context.Background(), a.servers[index], call, nil)
+}
+
+// recordRenewal drops a server that has lost its ranges, or whose process has ended before its share was complete.
 func (a *attempt) recordRenewal(call *transport.Call) {
 	call.Response.Body.Release()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if errors.Is(call.Err, errcode.ErrStale) && !a.state.GetStored().Has(call.Tag) {
+	hasExited := !a.renewal.hasFinalBatch && errors.Is(call.Err, transport.ErrNotSent) && !a.isLinkFailureLocked(call.Err, wait.GetMonotonicTime())
+	if (hasExited || errors.Is(call.Err, errcode.ErrStale)) && !a.state.GetStored().Has(call.Tag) {
 		a.recordErrorLocked(call.Tag, call.Err)
 		a.state.DropServers(mrlrc.NewShareSet(call.Tag), wait.GetMonotonicTime())
 		wait.SendSignal(a.signal)

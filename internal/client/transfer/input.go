@@ -133,11 +133,11 @@ func (in *input) recordFailure(err error) error {
 	return fmt.Errorf("read input: %w", err)
 }
 
-// readInto reads until destination is full or the input ends, and sets isAtEnd in the second case.
+// readInto reads until destination is full, mustStop returns true or the input ends, and sets isAtEnd in the last case.
 // Unlike io.ReadFull, it does not confuse a reader's own io.ErrUnexpectedEOF with the end.
-func (in *input) readInto(destination []byte) (int, error) {
+func (in *input) readInto(destination []byte, mustStop func() bool) (int, error) {
 	length := 0
-	for length < len(destination) && !in.isAtEnd {
+	for length < len(destination) && !in.isAtEnd && !mustStop() {
 		count, err := in.reader.Read(destination[length:])
 		length += count
 		if err == io.EOF {

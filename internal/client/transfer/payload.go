@@ -148,16 +148,22 @@ func (p *payloadReader) readBatch(ctx context.Context) (chunks []chunk, err erro
 // readChunk gives c length bytes of the payload, or fewer at its end.
 func (p *payloadReader) readChunk(c *chunk, length int) (err error) {
 	record := &p.attempt.record
-	isTruncated := p.trailer == nil && p.attempt.isSpool()
+	isTruncated := p.trailer == nil && p.attempt.hasLostWriteRule()
 	if p.trailer == nil && !isTruncated {
 		if c.inputOffset, c.dataLength, err = p.input.skipBytes(length); err == nil && !p.input.canReadAt() {
 			c.plaintext = buffer.GetPlaintext(length)
-			c.dataLength, err = p.input.readInto(c.plaintext.Bytes)
+			c.dataLength, err = p.input.readInto(c.plaintext.Bytes, p.attempt.hasLostWriteRule)
 		}
 		if record.DataLength += int64(c.dataLength); record.DataLength > maxDataLength {
 			return errcode.New(errcode.Invalid, "the input exceeds the limit of %d bytes per segment", int64(maxDataLength))
 		}
-		if err != nil || !p.input.isAtEnd {
+		if isTruncated = !p.input.isAtEnd; err != nil || isTruncated && c.dataLength == length {
+			return err
+		}
+	}
+	if isTruncated {
+		// This fails unless the attempt continues as a spool.
+		if _, _, err := p.attempt.evaluateState(func() bool { return true }); err != nil {
 			return err
 		}
 	}

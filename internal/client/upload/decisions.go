@@ -121,9 +121,6 @@ func (s *State) GetSettledCount() int { return s.settledCount }
 // ListAcknowledgements returns the disk of each durable share, and zero for the others.
 func (s *State) ListAcknowledgements() []topology.DiskID { return slices.Clone(s.disks) }
 
-// IsSpool reports whether the input must end early; see CheckViability.
-func (s *State) IsSpool() bool { return s.isSpool }
-
 // IsReadable reports whether the durable shares determine the segment.
 func (s *State) IsReadable() bool { return s.hasRank(s.stored) }
 
