@@ -21,6 +21,8 @@ import (
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+	"github.com/tinmoor/coset/internal/provision"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 var releasedPaths = flag.String("released", "", "the binaries of earlier releases, as a path list, from which TestUpgrade starts; see make upgrade")
@@ -152,6 +154,22 @@ func endUpgrade(current release) {
 	require.False(current, hasNote())
 }
 
+// requireEarlyEndIsRefused signs the end of the upgrade with a copy of the CA, as after fetch-lineage --force.
+func requireEarlyEndIsRefused(current release) {
+	directory := current.TempDir()
+	require.NoError(current, os.CopyFS(directory, os.DirFS(filepath.Join(current.directory, "ca"))))
+	issuer, err := provision.OpenIssuer(directory, provision.Options{})
+	require.NoError(current, err)
+	defer issuer.Close()
+	require.NoError(current, issuer.SetLineage(&provision.LineageFile{
+		ClusterID: issuer.GetConfig().ClusterID, CatalogFormat: topology.LatestCatalogFormat,
+		Lineage: *topology.NewLineage(topology.InitialCatalogID, 1, issuer.GetConfig().InitialVoters),
+	}))
+	require.NoError(current, issuer.Commit(directory))
+	require.NoError(current, os.Rename(filepath.Join(directory, "cluster.signed"), filepath.Join(current.directory, "early.signed")))
+	current.requireFailure("admin apply-config --force --timeout 2m DIR/early.signed", "runs an earlier release")
+}
+
 // TestUpgrade follows the steps of docs/upgrading.md, from a cluster that the previous release wrote and that is being written to.
 func TestUpgrade(t *testing.T) {
 	if *releasedPaths == "" {
@@ -202,9 +220,7 @@ func checkUpgrade(t *testing.T, releasedPath string) {
 	}
 	current.restartGroups("g00", "g01")
 	current.requireFailure("admin fetch-lineage DIR/lineage.json", "45 servers")
-	require.NoError(t, os.CopyFS(filepath.Join(current.directory, "forced", "ca"), os.DirFS(filepath.Join(current.directory, "ca"))))
-	current.requireSuccess("admin fetch-lineage --force --timeout 2m DIR/lineage.json", "cluster set-lineage --dir DIR/forced DIR/lineage.json")
-	current.requireFailure("admin apply-config --force --dry-run DIR/forced/ca/cluster.signed", "runs an earlier release")
+	requireEarlyEndIsRefused(current)
 	changeCatalog(previous)
 	current.restartGroups("g02", "g03", "g04")
 	current.requireSuccess("put - kept/file", "rm kept/file", "undelete kept/file", "put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn")
