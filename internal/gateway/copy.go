@@ -138,13 +138,18 @@ func (g *Gateway) copyObject(r *request) error {
 
 // getCopyMetadata applies x-amz-metadata-directive. A copy always keeps the MD5 and the file's mode, which S3 clients cannot send.
 func (r *request) getCopyMetadata(source coset.ObjectInfo, sourceMetadata coset.Metadata) (metadata coset.Metadata, err error) {
+	isOntoItself := source.Bucket == r.bucket && source.Key == r.key && !strings.Contains(r.Header.Get("X-Amz-Copy-Source"), versionIDQuery)
 	switch r.Header.Get("X-Amz-Metadata-Directive") {
 	case "REPLACE":
 		if metadata, err = parseMetadata(r.Header); err != nil {
 			return nil, err
 		}
+		// s5cmd sends every move in this form, with the User-Agent of its SDK, and then deletes the source.
+		if isOntoItself && len(metadata) == 0 && r.getDownloadClient().program == "aws-sdk-go" {
+			return nil, s3error.InvalidRequest.Errorf("A copy of an object onto itself must set metadata, because it may be part of a move.")
+		}
 	case "COPY", "":
-		if source.Bucket == r.bucket && source.Key == r.key && !strings.Contains(r.Header.Get("X-Amz-Copy-Source"), versionIDQuery) {
+		if isOntoItself {
 			return nil, s3error.InvalidRequest.Errorf("A copy of an object onto itself needs x-amz-metadata-directive: REPLACE.")
 		}
 		metadata = maps.Clone(sourceMetadata)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -83,7 +84,8 @@ func (g *Gateway) formatPartSource(r *request, source *copySource, read objectRe
 	keyHash := sha256.Sum256([]byte(read.info.Bucket + "/" + read.info.Key))
 	record := partSource{
 		KeyHash: keyHash[:], Version: read.info.Version, Offset: read.bytes.offset, Length: read.bytes.length, Size: read.info.Size,
-		IsValidated: read.kind == validatedRange, IsDestination: source.isDestination, MD5: metadata[contentMD5Name], Mode: metadata[fileModeName],
+		IsValidated: read.kind == validatedRange, IsDestination: source.isDestination,
+		MD5: base64.StdEncoding.EncodeToString(findMD5(metadata)), Mode: metadata[fileModeName],
 	}
 	if !record.IsValidated && record.Offset == 0 && record.Length < record.Size {
 		if record.IsRecentlyReplaced, err = g.client.HasRecentReplacement(r.Context(), read.info); err != nil {

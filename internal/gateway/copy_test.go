@@ -54,6 +54,8 @@ func checkCopiesOntoSource(f *fixture) {
 		upload := f.createUpload("key", headers...)
 		f.requireError("InvalidRequest", "POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-3")))
 	}
+	f.requireError("InvalidRequest", "PUT", "key", nil,
+		"X-Amz-Copy-Source", f.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE", "User-Agent", "aws-sdk-go/1.44.298")
 	early, late := f.createUpload("key", "X-Amz-Meta-State", "checked"), f.createUpload("key", "X-Amz-Meta-State", "late")
 	earlyPart, latePart := f.copyPart(early, 1, "key", "0-3"), f.copyPart(late, 1, "key", "0-3")
 	for range 2 {

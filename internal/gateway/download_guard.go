@@ -87,10 +87,8 @@ func (g *Gateway) guardRead(r *request, read objectRead) (finish func(sentBytes 
 	return g.downloads.startRequest(client, read, retention), nil
 }
 
-// recordArrowWrite lets an Arrow process read a key that it has read before and now overwrites. Arrow draws each request's
+// recordClientWrite lets a process read a key that it has opened before and now overwrites. An SDK draws each request's
 // connection from a pool, so a write on any connection that existed during a read is taken to come from the reader.
-func (g *Gateway) recordArrowWrite(r *request) {
-	if client := r.getDownloadClient(); client.program == arrowProgram {
-		g.downloads.recordOverwrite(client, coset.ObjectInfo{Bucket: r.bucket, Key: r.key}, r.Context().Value(acceptTimeKey{}).(time.Time))
-	}
+func (g *Gateway) recordClientWrite(r *request) {
+	g.downloads.recordOverwrite(r.getDownloadClient(), coset.ObjectInfo{Bucket: r.bucket, Key: r.key}, r.Context().Value(acceptTimeKey{}).(time.Time))
 }

@@ -80,6 +80,68 @@ func checkOverwriteDuringDownload(f *fixture) {
 	}
 }
 
+var arrowHeaders = []string{"User-Agent", "aws-sdk-cpp/1.11"}
+
+// openAndRead sends a HEAD, requests ranges, and returns after the gateway has recorded their end. f must come from newProcess.
+func (f *fixture) openAndRead(key string, headers []string, ranges ...string) {
+	f.Helper()
+	f.requireStatus(http.StatusOK, "HEAD", key, nil, headers...)
+	for _, byteRange := range ranges {
+		f.requireStatus(http.StatusPartialContent, "GET", key, nil, append([]string{"Range", "bytes=" + byteRange}, headers...)...)
+	}
+	f.requireStatus(http.StatusOK, "HEAD", "", nil)
+}
+
+func checkArrowReopening(f *fixture) {
+	first, second, third := f.newProcess(), f.newProcess(), f.newProcess()
+	f.putObject("half", []byte("aaaa"))
+	first.openAndRead("half", arrowHeaders, "0-1")
+	f.other.putObject("half", []byte("bbbb"))
+	second.openAndRead("half", arrowHeaders)
+	second.requireRange("half", "0-1", "", arrowHeaders...)
+	first.openAndRead("half", arrowHeaders)
+	first.requireRange("half", "2-3", "", arrowHeaders...)
+	first.openAndRead("half", arrowHeaders, "2-3")
+
+	f.putObject("listed", []byte("aa"))
+	first.requireStatus(http.StatusOK, "GET", "?prefix=listed", nil, arrowHeaders...)
+	f.other.putObject("listed", []byte("bbbb"))
+	second.openAndRead("listed", nil)
+	second.requireStatus(http.StatusOK, "GET", "?prefix=listed", nil)
+	first.requireRange("listed", "0-1", "", arrowHeaders...)
+
+	// One process inspects, scans and reopens a Parquet file on three connections.
+	const footer, rowGroup = "34464-99999", "4-99000"
+	f.putObject("parquet", generateBytes(1, 100_000))
+	first.openAndRead("parquet", arrowHeaders, footer)
+	second.openAndRead("parquet", arrowHeaders, footer, rowGroup)
+	for range 2 {
+		f.other.putObject("parquet", generateBytes(2, 100_000))
+		third.openAndRead("parquet", arrowHeaders, footer, "4-999")
+	}
+}
+
+func checkPooledConnections(f *fixture) {
+	first, second := f.newProcess(), f.newProcess()
+	second.putObject("own-write", []byte("aa"))
+	first.openAndRead("own-write", nil)
+	second.putObject("own-write", []byte("bbbb"))
+	second.openAndRead("own-write", nil, "0-1")
+
+	// Of two threads on one connection, one gets 412 and starts again.
+	f.putObject("threads", []byte("aaaa"))
+	for range 2 {
+		first.openAndRead("threads", nil, "0-1")
+	}
+	f.other.putObject("threads", []byte("bbbb"))
+	for range 2 {
+		first.requireRange("threads", "2-2", "")
+		first.requireRange("threads", "3-3", "")
+		first.openAndRead("threads", nil)
+	}
+	first.requireRange("threads", "0-1", "bb")
+}
+
 // checkRangesAcrossGateways also covers a restart, after which a gateway knows as little as f.other.
 func checkRangesAcrossGateways(f *fixture) {
 	for _, key := range []string{"unversioned", "versioned"} {

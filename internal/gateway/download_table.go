@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -56,6 +57,7 @@ type downloadGuard struct {
 type listedVersion struct {
 	keyHash uint64
 	version coset.VersionID
+	program string
 }
 
 func newDownloadGuard() *downloadGuard {
@@ -79,22 +81,29 @@ func (g *downloadGuard) findEvidence(client downloadClient, read objectRead, ret
 	keyHash := g.hashKey(client, read)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	listedAt, _ := g.listingTimes.Peek(listedVersion{keyHash, read.info.Version})
-	isOpened := time.Since(listedAt) < retention
-	var isOpenedByProgram, hasOtherVersion, hasOtherVersionInProgram bool
-	for _, d := range g.removeDownloads(keyHash, func(d *trackedDownload) bool { return d.hasEnded(retention) }) {
-		isSameProgram := d.program == client.program
+	downloads, _ := g.downloads.Peek(keyHash)
+	if client.program == arrowProgram {
+		abandonRestartedDownloads(downloads, read)
+	}
+	downloads = g.removeDownloads(keyHash, func(d *trackedDownload) bool { return d.hasEnded(retention) })
+	listedAt, _ := g.listingTimes.Peek(listedVersion{keyHash, read.info.Version, client.program})
+	isOpenedByProgram := time.Since(listedAt) < retention
+	var isOpenedOnConnection, hasOtherVersion bool
+	var outdatedDownloads []*trackedDownload
+	for _, d := range downloads {
 		if d.version == read.info.Version {
-			isOpened, isOpenedByProgram = true, isOpenedByProgram || isSameProgram
-		} else if hasOtherVersion = true; isSameProgram {
-			hasOtherVersionInProgram = true
-			d.recordRefusal(client.connection)
+			// Another program's opening does not show that this one knows the current size.
+			isOpenedByProgram = isOpenedByProgram || d.program == client.program
+			isOpenedOnConnection = isOpenedOnConnection || slices.Contains(d.connections, client.connection)
+		} else if hasOtherVersion = true; d.program == client.program {
+			outdatedDownloads = append(outdatedDownloads, d)
 		}
 	}
 	switch {
-	case hasOtherVersionInProgram || hasOtherVersion && !isOpenedByProgram:
+	case len(outdatedDownloads) > 0 || hasOtherVersion && !isOpenedByProgram:
+		recordRefusal(outdatedDownloads, client.connection, isOpenedByProgram)
 		return readsOtherVersion
-	case isOpened && time.Since(g.evictedActivityTimes[keyHash%evictionSlotCount]) > retention:
+	case (isOpenedByProgram || isOpenedOnConnection) && time.Since(g.evictedActivityTimes[keyHash%evictionSlotCount]) > retention:
 		return readsThisVersion
 	default:
 		return noEvidence
@@ -118,11 +127,12 @@ func (g *downloadGuard) startRequest(client downloadClient, read objectRead, ret
 
 // recordListing records that client has opened each of the current versions objects.
 func (g *downloadGuard) recordListing(client downloadClient, retention time.Duration, objects ...coset.ObjectInfo) {
+	program := strings.Clone(client.program)
 	for _, info := range objects {
 		read := objectRead{kind: openingRead, info: info}
 		keyHash := g.hashKey(client, read)
 		g.mutex.Lock()
-		g.listingTimes.Add(listedVersion{keyHash, info.Version}, time.Now())
+		g.listingTimes.Add(listedVersion{keyHash, info.Version, program}, time.Now())
 		if downloads, _ := g.downloads.Peek(keyHash); slices.ContainsFunc(downloads, func(d *trackedDownload) bool { return d.version != info.Version }) {
 			g.recordRead(keyHash, client, read, retention)
 			g.evictDownloads(keyHash)
@@ -143,6 +153,9 @@ func (g *downloadGuard) recordOverwrite(client downloadClient, info coset.Object
 
 // recordRead returns the download that read starts or continues.
 func (g *downloadGuard) recordRead(keyHash uint64, client downloadClient, read objectRead, retention time.Duration) *trackedDownload {
+	if downloads, _ := g.downloads.Peek(keyHash); read.kind == openingRead && client.program == arrowProgram {
+		recordFullScans(downloads)
+	}
 	downloads := g.removeDownloads(keyHash, func(d *trackedDownload) bool {
 		if read.kind == openingRead && d.program == client.program {
 			d.recordReopening(client.connection, read.info.Size)
@@ -151,7 +164,7 @@ func (g *downloadGuard) recordRead(keyHash uint64, client downloadClient, read o
 	})
 	download := findContinuedDownload(downloads, client, read)
 	if download == nil {
-		download = newTrackedDownload(client.program, read.info)
+		download = newTrackedDownload(client.program, read)
 		g.downloads.Add(keyHash, append(downloads, download))
 		g.downloadCount++
 	}

@@ -51,6 +51,8 @@ func TestGateway(t *testing.T) {
 		"slow-downloads": checkSlowDownloads, "sdk": checkSDK,
 		"overwrite-during-download": checkOverwriteDuringDownload, "virtual-hosts": checkVirtualHosts,
 		"ranges-across-gateways": checkRangesAcrossGateways,
+		"arrow-reopening":        checkArrowReopening,
+		"pooled-connections":     checkPooledConnections,
 		"overwrite-during-copy":  checkOverwriteDuringCopy, "copies-onto-source": checkCopiesOntoSource,
 		"copies-keep-file-mode": checkCopiesKeepFileMode, "metadata-round-trip": checkMetadataRoundTrip,
 		"mutation-limits": checkMutationLimits, "upload-conditions": checkUploadConditions,

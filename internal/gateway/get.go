@@ -43,13 +43,15 @@ func (g *Gateway) getObject(r *request) error {
 	if r.Method == http.MethodGet {
 		body.remaining = selected.byteRange
 	}
+	// A cache hit in body.start advances body.remaining.
+	requestedBytes := body.remaining
 	// The first block, the metadata and the guard's query take the same round trip. That precedes
 	// the status, so that a refused read gets an error status.
 	if err := body.start(); err != nil {
 		return err
 	}
 	// A range beyond the end of a shorter version gets the guard's error, because a client may take 416 for the end of the file.
-	finishTracking, guardErr := g.guardRead(r, objectRead{r.getReadKind(info, selected), info, r.version, body.remaining})
+	finishTracking, guardErr := g.guardRead(r, objectRead{r.getReadKind(info, selected), info, r.version, requestedBytes})
 	if guardErr != nil {
 		return guardErr
 	}

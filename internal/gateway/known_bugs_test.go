@@ -47,6 +47,28 @@ func TestKnownBugOtherProcessOpensVersionForRange(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, http.StatusPartialContent, status) })
 }
 
+func TestKnownBugOpenFileContinuesAfterNewRead(t *testing.T) {
+	f := startFixture(t, topology.Timing{}, gateway.Options{})
+	reader := f.newProcess()
+	f.putObject("key", []byte("aa"))
+	reader.openAndRead("key", arrowHeaders, "0-1")
+	f.putObject("key", []byte("bbbb"))
+	f.newProcess().openAndRead("key", arrowHeaders, "0-3")
+	status := reader.sendRequest("GET", "key", nil, append([]string{"Range", "bytes=0-1"}, arrowHeaders...)...).Status
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, http.StatusPartialContent, status) })
+}
+
+func TestKnownBugPartialReadBlocksOtherConnections(t *testing.T) {
+	f := startFixture(t, topology.Timing{}, gateway.Options{})
+	first, second := f.newProcess(), f.newProcess()
+	f.putObject("key", []byte("aaaa"))
+	first.openAndRead("key", arrowHeaders, "0-1")
+	f.putObject("key", []byte("bbbb"))
+	second.openAndRead("key", arrowHeaders)
+	status := second.sendRequest("GET", "key", nil, append([]string{"Range", "bytes=0-1"}, arrowHeaders...)...).Status
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, http.StatusPartialContent, status) })
+}
+
 func TestKnownBugMultipartUploadHasNoMD5(t *testing.T) {
 	f := startFixture(t, topology.Timing{}, gateway.Options{})
 	upload := f.createUpload("key")

@@ -13,7 +13,7 @@ import (
 const earlyCheckSize = 1 << 20
 
 func (g *Gateway) putObject(r *request) error {
-	g.recordArrowWrite(r)
+	g.recordClientWrite(r)
 	if r.hasCopySource() {
 		return g.copyObject(r)
 	}

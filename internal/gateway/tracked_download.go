@@ -41,10 +41,17 @@ type trackedDownload struct {
 	isOverwrittenByReader bool
 	// isReopened is set once the program has opened the key again, and isAbandoned if it had given up this download by then.
 	isReopened, isAbandoned bool
+	// isRestartPossible is set once Arrow has opened the key again on one of connections, or after a full scan. The next range clears it.
+	isRestartPossible bool
+	// hasOpeningRead is false if the first request was a range, which may repeat bytes of another download.
+	hasOpeningRead bool
 }
 
-func newTrackedDownload(program string, info coset.ObjectInfo) *trackedDownload {
-	return &trackedDownload{program: strings.Clone(program), version: info.Version, size: info.Size, missing: []byteRange{{0, info.Size}}}
+func newTrackedDownload(program string, read objectRead) *trackedDownload {
+	return &trackedDownload{
+		program: strings.Clone(program), version: read.info.Version, size: read.info.Size,
+		missing: []byteRange{{0, read.info.Size}}, hasOpeningRead: read.kind == openingRead,
+	}
 }
 
 // findContinuedDownload returns a download that misses bytes of read: that of the client's connection, or else the newest, or nil.
@@ -66,7 +73,7 @@ func (d *trackedDownload) recordRequest(connection net.Conn, read objectRead) {
 	if !slices.Contains(d.connections, connection) {
 		d.connections = append(slices.DeleteFunc(d.connections, func(c net.Conn) bool { return !isConnectionOpen(c) }), connection)
 	}
-	d.activeAt = time.Now()
+	d.activeAt, d.isRestartPossible = time.Now(), false
 	d.hasUnvalidatedBytes = d.hasUnvalidatedBytes || read.bytes.length > 0 && read.kind != validatedRange
 	// htslib discards most of each response, and requests the same bytes again.
 	if remainder := subtractRange(d.missing, read.bytes); d.program != htslibProgram && len(remainder) <= maxRangeCountInDownload {
@@ -90,23 +97,45 @@ func (d *trackedDownload) hasEnded(retention time.Duration) bool {
 
 // isOfOtherProcess reports whether d may belong to another running process than connection does.
 func (d *trackedDownload) isOfOtherProcess(connection net.Conn) bool {
-	return !slices.Contains(d.connections, connection) && slices.ContainsFunc(d.connections, isConnectionOpen)
+	return !slices.Contains(d.connections, connection) && d.hasOpenConnection()
 }
 
-// recordRefusal takes the connection on which the program has got errVersionChanged.
-func (d *trackedDownload) recordRefusal(connection net.Conn) {
-	d.isRefused = d.isRefused || !d.isOfOtherProcess(connection)
+func (d *trackedDownload) hasOpenConnection() bool {
+	return slices.ContainsFunc(d.connections, isConnectionOpen)
+}
+
+// recordRefusal takes a program's downloads of earlier versions, and the connection on which it has got errVersionChanged.
+// Threads share connections, so at most one unfinished download with its own opening and an open connection has isRefused.
+func recordRefusal(downloads []*trackedDownload, connection net.Conn, hasOpenedCurrentVersion bool) {
+	var candidates []*trackedDownload
+	for _, d := range downloads {
+		switch {
+		case d.isOfOtherProcess(connection):
+		case d.hasOpeningRead && d.isUnfinished() && d.hasOpenConnection() && !d.isAbandoned && !isRandomAccessProgram(d.program):
+			candidates = append(candidates, d)
+		default:
+			d.isRefused = true
+		}
+	}
+	if len(candidates) > 0 && !slices.ContainsFunc(candidates, func(d *trackedDownload) bool { return d.isRefused }) {
+		d := slices.MinFunc(candidates, func(a, b *trackedDownload) int { return a.requestCount - b.requestCount })
+		// With hasOpenedCurrentVersion, the refused range may belong to a new download that runs beside d.
+		d.isRefused = d.requestCount == 0 || !hasOpenedCurrentVersion
+	}
 }
 
 // recordReopening takes the connection on which the program has opened a version of size bytes.
 func (d *trackedDownload) recordReopening(connection net.Conn, size int64) {
 	d.isReopened = true
 	switch {
-	case d.isOverwrittenByReader:
+	case d.isOverwrittenByReader && (d.program == arrowProgram || !d.hasUnvalidatedBytes):
 		d.isAbandoned = true
 	case !d.hasUnvalidatedBytes:
 		// Without earlier bytes, only an outdated size can make the result differ from the new version.
 		d.isAbandoned = size == d.size || !d.isOfOtherProcess(connection) || time.Since(d.activeAt) > concurrentDownloadTimeout
+	case d.program == arrowProgram && !d.isRefused && slices.Contains(d.connections, connection):
+		// Arrow also sends a HEAD or a listing while the file stays open. The next range decides; see abandonRestartedDownloads.
+		d.isRestartPossible = true
 	case d.isRefused || isRandomAccessProgram(d.program):
 		d.isAbandoned = !d.isOfOtherProcess(connection)
 	}

@@ -1,0 +1,13 @@
+# An open file returns a newer version in its second pass
+
+**Found by** the second client tester (a model).
+
+**How it showed.** pyarrow read a file of 2 MiB and kept it open. After an overwrite with 3 MiB, a second process read the key. The first then got 2 MiB of the new version.
+
+**Cause.** A complete read ends when its program opens the key again.
+
+**Why it is open.** The gateway sees the same requests from one process with two pooled connections that reads the file, reopens it, and reads it and then a prefix.
+Ending a read only on its own connection would refuse that process until the retention ends, as it [did for Parquet](bug-arrow-reread-refused.md).
+Refusing a range that ends at the earlier size would miss versions of equal size, and refuse readers whose block ends there.
+
+**Test.** `TestKnownBugOpenFileContinuesAfterNewRead`.
