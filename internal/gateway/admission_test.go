@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/signature"
 )
 
 func TestMemoryOfWaitingRequestsIsBounded(t *testing.T) {
@@ -44,6 +46,18 @@ func TestMemoryOfWaitingRequestsIsBounded(t *testing.T) {
 		require.InDelta(t, g.writeBudget.size/(24<<10+metadataSize), waiterCount, 2)
 		require.Equal(t, waiterCount, admittedCount.Load())
 	})
+}
+
+func TestConnectionLimitFollowsMemoryLimit(t *testing.T) {
+	for memoryLimit, expectedCount := range map[int64]int{MinMemoryLimit: 2048, DefaultMemoryLimit: 16384, 2 * DefaultMemoryLimit: 16384} {
+		g, err := New(nil, Options{MemoryLimit: memoryLimit, Credentials: signature.Credentials{AccessKey: "test-access-key", SecretKey: "test-secret-key"}})
+		require.NoError(t, err)
+		for range expectedCount + 1 {
+			connection, _ := net.Pipe()
+			g.connections.UpdateState(connection, http.StateNew)
+		}
+		require.Equal(t, expectedCount, g.connections.GetCount())
+	}
 }
 
 // Each fetch takes longer than timeSlice, and the budget admits half of the downloads.

@@ -96,11 +96,12 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 		return nil, err
 	}
 	clockOffsets, _ := lru.New[clockOffset, time.Duration](maxClockOffsetCount) // Fails only for a size below 1.
+	connectionLimit := int(min(maxConnectionCount, options.MemoryLimit/memoryPerConnection))
 	return &Gateway{
 		clockOffsets: clockOffsets,
 
 		keys:        keys,
-		connections: httpserver.NewConnectionTable(maxConnectionCount, cmp.Or(options.DescriptorLimit/2, maxConnectionCount)),
+		connections: httpserver.NewConnectionTable(connectionLimit, cmp.Or(options.DescriptorLimit/2, connectionLimit)),
 		digestSeed:  maphash.MakeSeed(),
 		client:      client,
 		options:     options,

@@ -18,6 +18,8 @@ const (
 	idleTimeout        = 5 * time.Minute
 	shutdownTimeout    = 10 * time.Second
 
+	// At most one connection per memoryPerConnection of the memory limit is open.
+	memoryPerConnection = DefaultMemoryLimit / maxConnectionCount
 	// At most one connection per memoryPerIdleConnection of the memory limit stays open after its response.
 	memoryPerIdleConnection = 256_000
 )
