@@ -15,11 +15,11 @@ import (
 
 // The shares for the 5 silent servers alone exceed the memory limit.
 func TestCallsToSilentServersDoNotExhaustMemoryLimit(t *testing.T) {
-	for size, putCount := range map[int]int{100_000: 400, 1_500_000: 32} {
+	for size, putCount := range map[int]int{100_000: 160, 750_000: 28} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			runOnCluster(t, 5, func(t *testing.T, cluster *clustertest.Cluster) {
 				lab, data := cluster.NewLab(clustertest.LabOptions{}), clienttest.GenerateData("data", size)
-				client := clienttest.OpenOnLab(t, lab, coset.Options{MemoryLimit: 4 << 20})
+				client := clienttest.OpenOnLab(t, lab, coset.Options{MemoryLimit: 2 << 20})
 				clienttest.PutData(t, client, "key", nil)
 				slot := (cluster.WaitForLeader().Slot + 1) % 15
 				for group := range topology.GroupID(5) {
