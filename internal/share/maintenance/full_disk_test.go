@@ -18,6 +18,7 @@ func TestQuarantineWithoutSpaceBlocksNoPurge(t *testing.T) {
 				require.NoError(f, f.Store.Quarantine(store.Unknown, shareID))
 			}
 			f.device.SetFreeBytes(0)
+			f.Store.GetMonitor().MeasureSpace()
 			f.applyScript(script{state: state}, f.getSweepInterval())
 			require.Error(f, f.CheckBarrier(BarrierID{1}))
 			time.Sleep(10 * time.Second)
@@ -25,6 +26,7 @@ func TestQuarantineWithoutSpaceBlocksNoPurge(t *testing.T) {
 			require.Equal(f, state == catalog.ShareLive, f.Store.IsQuarantined(shareID))
 
 			f.device.SetFreeBytes(memdisk.DefaultCapacity)
+			f.Store.GetMonitor().MeasureSpace()
 			time.Sleep(2 * f.getSweepInterval())
 			require.Equal(f, state == catalog.ShareAbsent, f.Store.IsQuarantined(shareID))
 		})
