@@ -19,7 +19,8 @@ disk equals that of a history without it. So only blocking every bucket after ev
 `TestKnownBugRestoreRevertsRecentDeleteWithoutAnError` shows it.
 
 **Cost.** After a restore, reads wait for a full sweep or the administrator. An ambiguous cold start under load blocks the buckets of the interrupted writes.
-One table, one command, one mutation, one RPC and two fields of the map. Before the upgrade has ended, a restore blocks nothing.
+One table, one command, one mutation, one RPC and two fields of the map. Before the upgrade has ended, a restore blocks nothing. Nor does the end of the upgrade, which the second
+operator tester (a model) found to block accepted buckets (`TestEndOfUpgradeDoesNotBlockBucketsOfEarlierRestore`).
 
 **Tests.** `TestRestoreBlocksReadsAndPurgesOfBucketWithLostCommits`, `TestBlockedBucketRefusesMutationsThatDependOnLostCommits`, `TestVersionedBucketIsBlockedWithoutLostShares`,
 `TestNothingExpiresBetweenRestoreAndRelease`, `TestRestoreOfBackupFromBeforeFormat4`.

@@ -67,8 +67,8 @@ func (t *transaction) finishFormat4Restore() {
 	t.blockReads()
 }
 
-// upgradeRestore brings a restore under an earlier format to format 4. It blocks reads only in the restore's first upload
-// epoch, which covers a first leader whose configuration was from before the upgrade.
+// upgradeRestore brings a restore under an earlier format to format 4. It blocks reads only if the lost history had ended the upgrade
+// and the first leader did not know that. The format is then raised before the configuration is applied, and by apply-config after it.
 func (t *transaction) upgradeRestore() {
 	if t.cluster == nil || !t.cluster.WasRestored && len(t.cluster.ProtectedEpochs) == 0 || t.cluster.Map.RestoreEpoch != 0 {
 		return
@@ -77,7 +77,7 @@ func (t *transaction) upgradeRestore() {
 		cluster := t.editCluster()
 		cluster.Map.RestoreEpoch, cluster.Map.HasProtectedShares = epochs.End, len(cluster.ProtectedEpochs) > 0
 	}
-	if clusterMap := &t.cluster.Map; clusterMap.HasProtectedShares && clusterMap.RestoreEpoch == clusterMap.UploadEpoch {
+	if clusterMap := &t.cluster.Map; clusterMap.HasProtectedShares && clusterMap.RestoreEpoch == clusterMap.UploadEpoch && !t.config.HasCatalogFormat4() {
 		t.finishFormat4Restore()
 	}
 	t.skipAddedDeadLogs()

@@ -141,7 +141,7 @@ func TestRestoreOfBackupFromBeforeFormat4(t *testing.T) {
 	for name, leaderFormats := range map[string][]int{"current leader": {4}, "first leader with an earlier configuration": {3, 4}} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			h.machine.cluster.FormatVersion = 3
+			h.machine.cluster.FormatVersion, h.machine.config.CatalogFormat = 3, 0
 			for _, format := range leaderFormats {
 				require.NoError(t, h.CheckNotBlocked(testBucket))
 				require.Zero(t, h.getMap().RestoreEpoch+h.getMap().CertificateEpoch)
@@ -159,4 +159,13 @@ func TestReleaseWithoutRestoreLeavesNoGapInDeadLogs(t *testing.T) {
 	h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 1, FormatVersion: FormatVersion}))
 	require.Zero(t, h.getMap().RestoreEpoch)
 	require.False(t, h.ListDeadSegments(&catalog.DeadLogRequest{}).WasTrimmed)
+}
+
+func TestEndOfUpgradeDoesNotBlockBucketsOfEarlierRestore(t *testing.T) {
+	h := newHarness(t)
+	h.machine.cluster.FormatVersion = 3
+	for _, format := range []int{3, 4} {
+		h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 2, FormatVersion: format}))
+	}
+	require.NoError(t, h.CheckNotBlocked(testBucket))
 }
