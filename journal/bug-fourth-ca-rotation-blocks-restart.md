@@ -15,6 +15,11 @@ can miss about 700 rotations, and the CA's file of 1 MiB holds about 2,000. Both
 
 **Tests.** `TestFirstFilesWorkAfterManyRotations`, `TestClientCatchesUpOverManyRotations`, `TestIssuerCompletesChainThatEarlierReleaseTruncated`.
 
+## Renewals without a catalog
+
+The core tester (a model) then found that after one rotation a cold start with empty disks refused: it needs those servers, and only a serving
+catalog gave them their renewals. A voter that cannot serve now answers for a server's valid certificate from its local state. The first test above covers it.
+
 ## Other lists that grow
 
 | List | Grows with | Limit | At the limit |

@@ -1,7 +1,9 @@
 package operations
 
 import (
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 func TestFirstFilesWorkAfterManyRotations(t *testing.T) {
@@ -42,6 +45,14 @@ func TestFirstFilesWorkAfterManyRotations(t *testing.T) {
 	o.requireSuccess("dev wipe --dir DIR g02s03")
 	o.requireSuccess("dev start --dir DIR g01s03 g02s03")
 	o.requireSuccess("admin wait-healthy --timeout 2m")
+	// The cold start needs the answers of the empty servers, which first need their renewals.
+	config, err := o.cluster.ReadConfig()
+	require.NoError(t, err)
+	voters := slices.DeleteFunc(config.Lineage.Voters, func(voter topology.ServerID) bool { return voter.Group == 1 })
+	o.requireSuccess("dev kill --dir DIR all")
+	o.requireSuccess(fmt.Sprintf("dev wipe --dir DIR g01 %s %s", voters[0], voters[1]))
+	o.requireSuccess("dev start --dir DIR")
+	o.requireSuccess("ls genomes --timeout 2m")
 	// A read-only file has its first contents at each run.
 	for _, readOnly := range [][]string{nil, {"cluster.signed"}, {"certificate.pem"}, {"cluster.signed", "certificate.pem"}} {
 		for _, name := range readOnly {

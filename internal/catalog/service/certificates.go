@@ -1,6 +1,10 @@
 package service
 
 import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -8,16 +12,7 @@ import (
 )
 
 func (s *Service) registerCertificateQueries() {
-	registerQuery(s, catalog.CertificateEndpoint,
-		func(peer *identity.Peer, subject *string) error {
-			if *subject == peer.GetSubject() {
-				return nil
-			}
-			return requireServerOrOperator(peer)
-		},
-		func(view *state.View, _ *identity.Peer, subject *string) (*catalog.PublishedCertificate, error) {
-			return view.GetCertificate(*subject), nil
-		})
+	registerHandler(s, catalog.CertificateEndpoint, s.handleCertificate)
 	registerQuery(s, catalog.CertificatesEndpoint,
 		func(peer *identity.Peer, _ *string) error { return requireServerOrOperator(peer) },
 		func(view *state.View, _ *identity.Peer, startAfter *string) (*catalog.Page[catalog.PublishedCertificate], error) {
@@ -41,4 +36,27 @@ func (s *Service) verifyCertificates(certificates *[]catalog.PublishedCertificat
 		}
 	}
 	return nil
+}
+
+// handleCertificate answers a server from the local state while no catalog serves. A cold start or a recovery may need the
+// servers that wait for their renewals, and a certificate is verified without the catalog.
+func (s *Service) handleCertificate(ctx context.Context, peer *identity.Peer, subject *string) (published *catalog.PublishedCertificate, err error) {
+	if err := requireServerOrOperator(peer); err != nil && *subject != peer.GetSubject() {
+		return nil, err
+	}
+	query := func(view *state.View) (*catalog.PublishedCertificate, error) {
+		return view.GetCertificate(*subject), nil
+	}
+	if peer.IsServer() && (s.checkServing() != nil || s.host.GetStatus().Leader == 0) {
+		err := s.host.ReadLocal(func(reader pebble.Reader) (err error) {
+			published, err = state.Read(reader, query)
+			return err
+		})
+		if err == nil {
+			if holder, err := s.options.Credentials.VerifyCertificate(published.PEM); err == nil && holder.IsServer() {
+				return published, nil
+			}
+		}
+	}
+	return readLinearizable(ctx, s, query)
 }
