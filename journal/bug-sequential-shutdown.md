@@ -22,3 +22,7 @@ release has already shut down with its voters in one group needs all of them for
 **Tests.** `TestCatalogSurvivesTheLossOfTheGroupThatStoppedLast`, `TestShutdownInAnyOrderKeepsTheVotersSpread`,
 `TestChangeThatLosesTheMarginIsRefused` and `TestRemovedVoterKeepsItsStateUntilItsSuccessorsSurviveAGroupLoss`.
 `TestConcentratedVotersSpreadOut` shows that the check does not keep concentrated voters from spreading.
+
+**A defect of the first fix,** found by a second tester (a model). Former voters that had kept their state refused their first invitation, which failed the whole change. After
+5 failures a put was acknowledged with all voters in one group, and was lost with it. A server now waits up to 2 s for its removed member to stop before it refuses. No failure count lets a put pass while a group plus 2
+servers are a quorum. `TestFailedJoinsLetNoMutationPassWhileOneGroupHoldsAQuorum` shows it.

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // joinRequest invites a server to become a learner.
@@ -42,6 +44,18 @@ func (h *Host) handleJoin(ctx context.Context, peer *identity.Peer, request *joi
 		topology.CountRecoveries(request.Membership.Index) < topology.CountRecoveries(state.Current.GetIndex()) {
 		return nil, errcode.New(errcode.Stale, "a recovery or restore has replaced the catalog of %s", peer.Server)
 	}
+	// A removed member that has kept its state needs one probe to give it up.
+	timeout := electionTickCount * h.options.TickInterval
+	for deadline := time.Now().Add(4 * timeout); ; {
+		hadMember := h.current.Load() != nil
+		response, err := h.startEmptyMember(peer, request)
+		if err == nil || !hadMember || time.Now().After(deadline) || wait.Sleep(ctx, timeout/4) != nil {
+			return response, err
+		}
+	}
+}
+
+func (h *Host) startEmptyMember(peer *identity.Peer, request *joinRequest) (*joinResponse, error) {
 	// A disk that blocks can keep the lock held, and a handler that waited for it would keep the server from stopping.
 	if !h.lifecycleLock.TryLock() {
 		return nil, errcode.New(errcode.Unavailable, "%s is starting or stopping a catalog member", h.options.Self)

@@ -78,7 +78,7 @@ func TestRemovedVoterKeepsItsStateUntilItsSuccessorsSurviveAGroupLoss(t *testing
 				c.start(1)
 				time.Sleep(time.Minute)
 				require.Equal(t, member, c.getStatus(1).Member)
-				c.replace(10, successor)
+				require.NoError(t, c.getHost(c.waitForLeader()).ChangeVoters(t.Context(), c.listServerIDs(10), c.listServerIDs(successor)))
 				c.waitUntilHealthy()
 			})
 		})

@@ -91,7 +91,8 @@ func checkServerCount(config *topology.Config, serverCount int) error {
 		return nil
 	}
 	return errcode.New(errcode.Invalid, "nothing was changed: %d of %d servers answer, and %d must, or the others could still run the catalog; "+
-		"start them or repair the network, and start servers that are lost, or their replacements, with empty disks",
+		"start them or repair the network, and start servers that are lost, or their replacements, with empty disks; "+
+		"if their addresses are new, first copy ca/cluster.signed over this client's cluster.signed",
 		serverCount, config.CountServers(), config.CountLineageQuorum())
 }
 

@@ -164,7 +164,7 @@ func (s *Service) proposeCommand(ctx context.Context, command *state.Command) (*
 // proposeCommandIf passes admit to consensus.Host.ProposeIf.
 func (s *Service) proposeCommandIf(ctx context.Context, command *state.Command, admit func(leadershipID uint64) bool) (*state.Result, error) {
 	if s.needsVoterMargin(command) {
-		if err := s.checkVoterMargin(); err != nil {
+		if err := s.checkVoterMargin(command); err != nil {
 			return nil, err
 		}
 	}

@@ -22,7 +22,8 @@ const (
 	voterPlanInterval = time.Second
 	// voterRetryDelay is the pause after a failed change.
 	voterRetryDelay = 500 * time.Millisecond
-	// maxDelayingFailureCount is the number of consecutive failed changes after which writes no longer wait.
+	// maxDelayingFailureCount is the number of consecutive failed changes after which writes no longer wait, if their
+	// commits survive the loss of a group plus 2 servers.
 	maxDelayingFailureCount = 5
 	// A voter that keeps delaying writes is replaced even if it responds in between. Its delays add up to at most
 	// maxAccumulatedDelay, and are forgotten delayDecayDivisor times as slowly.
@@ -61,7 +62,8 @@ func (c *controller) updateVoters(ctx context.Context, summary *state.Summary, s
 	}
 	_, isSigned := c.listVoters(status)
 	awaitsSignatures := !isSigned && changer.writePermit.Load() == nil
-	if changer.failureCount.Load() < maxDelayingFailureCount && (awaitsSignatures || planner.mustDelayWrites(c.now-changer.lastMarginAt)) {
+	mayDelay := changer.failureCount.Load() < maxDelayingFailureCount || quorum.CanLoseCommit(planner.listVoters())
+	if mayDelay && (awaitsSignatures || planner.mustDelayWrites(c.now-changer.lastMarginAt)) {
 		changer.writePermit.Store(nil)
 	} else {
 		changer.writePermit.Store(new(listUnresponsiveVoters(status)))
@@ -154,17 +156,20 @@ func (c *controller) isReporting(group topology.GroupID) bool {
 // while one group holds a quorum, as it can after a recovery, because its loss or rollback would undo them.
 func (s *Service) needsVoterMargin(command *state.Command) bool {
 	request := command.Request
-	return request != nil && !request.IsLeaderConfig && request.Mutation.RecordReads == nil &&
+	return request != nil && request.Mutation.ApplyConfig == nil && request.Mutation.RecordReads == nil &&
 		(request.Mutation.GetWrittenSegment() != nil || quorum.HasQuorumInOneGroup(quorum.ListServers(s.host.GetStatus().Membership.Voters)))
 }
 
 // checkVoterMargin refuses a write while dead voters are being replaced, so that the catalog survives the loss of a
 // group plus 2 servers after the acknowledgement. The client sends the write again.
-func (s *Service) checkVoterMargin() error {
+func (s *Service) checkVoterMargin(command *state.Command) error {
+	status := s.host.GetStatus()
 	switch leader := s.controller.Load(); {
 	case leader == nil:
 		return errNotServing
-	case leader.voters.permitsWrites(listUnresponsiveVoters(new(s.host.GetStatus()))):
+	case command.Request.Mutation.GetWrittenSegment() != nil && quorum.CanLoseCommit(quorum.ListServers(status.Membership.Voters)):
+		return errcode.New(errcode.Overloaded, "writes wait until the catalog has voters in more groups")
+	case leader.voters.permitsWrites(listUnresponsiveVoters(&status)):
 		return nil
 	default:
 		return errcode.New(errcode.Overloaded, "writes wait until the catalog has replaced its dead voters")

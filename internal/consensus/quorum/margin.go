@@ -38,6 +38,12 @@ func HasQuorumInOneGroup(voters []topology.ServerID) bool {
 	return maxGroupCount >= GetSize(len(voters))
 }
 
+// CanLoseCommit reports whether one group plus 2 servers can be all the holders of a commit.
+func CanLoseCommit(voters []topology.ServerID) bool {
+	_, maxGroupCount := countByGroup(voters, AssumeLive)
+	return maxGroupCount+topology.ExtraLossCount >= GetSize(len(voters))
+}
+
 // AssumeLive is the isLive argument that counts every voter.
 func AssumeLive(topology.ServerID) bool { return true }
 
