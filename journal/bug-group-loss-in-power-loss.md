@@ -11,7 +11,7 @@ and the empty disks show which. A voter that deleted its state after its removal
 
 **The refusal that stays.** Take two histories of voters in groups A to E. In the first, all hold the last commit, and A, B1 and C1 are destroyed. In the second, the commit is on A, B1, C1 and D, the power
 fails, D is rolled back, and A, B1 and C1 are slow to start. The 6 voters that answer see the same in both, and the second is within the promise. Starting would lose its commit, so the gate refuses while a
-missing voter is silent. Starting those servers with empty disks ends the wait.
+missing voter is silent. Starting those servers with empty disks ends the wait. `TestKnownBugColdStartWaitsForALostGroupPlusTwoVoters` shows it.
 
 **Cost.** If a second group is rolled back in addition to that loss, and a commit was on exactly those 6 voters, the catalog now starts without it and without a confirmation. No disk holds that commit.
 

@@ -11,5 +11,9 @@
 **Cost.** With 5 groups, a put on an idle cluster waits for the slowest of 10 voters instead of the sixth: at most its round trip plus 50 ms. A change of leader in that wait makes the client repeat the request.
 
 **What remains.** As documented, puts stop waiting after 15 s if a lossless recovery stays possible, after 5 failed replacements, and if no server has room for a voter.
+They are durable, and `recover-catalog` loses nothing. Waiting longer would break the promised bound on a put's delay. `TestKnownBugPutAfterFailedVoterReplacementsNeedsARecovery` shows it.
 
 **Test.** `TestPutAfterASilentVoterLossSurvivesAGroupPlusTwoVoters`.
+
+A put now rarely ends on exactly a quorum, so the simulation's `cold-start` episode missed the mutation `cold-start-with-quorum` in 44 seeds. The new episode `cold-start-delete`
+reaches that boundary with a delete, and the mutation uses it.

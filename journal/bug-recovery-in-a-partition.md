@@ -21,7 +21,7 @@ The plan ignored followers that had a leader. The survey reported a member that 
 The poll and the survey have new fields, which earlier releases ignore.
 
 **What remains.** The lease relies on the rate of the monotonic clock. Without a clock, every read would have to reach 30 servers. A quorum on the smaller side can acknowledge deletes for the first 10 s, before the recovery takes effect; like
-the last commits of a dead quorum, they are the loss that `--confirm` accepts. The lease needs at most a majority of the active servers, or adding ten groups before starting them would stop the catalog. A recovery that
+the last commits of a dead quorum, they are the loss that `--confirm` accepts (`TestKnownBugConfirmedRecoveryLosesADeleteOfThePartitionedQuorum`). The lease needs at most a majority of the active servers, or adding ten groups before starting them would stop the catalog. A recovery that
 relies on such groups can therefore overlap with it.
 
 **Tests.** `TestMinorityOfServersCanNeitherRecoverNorRestore`, `TestServersWithEmptyDisksCountForARecovery`, `TestPartitionedQuorumStopsBeforeItsSuccessorServes`,

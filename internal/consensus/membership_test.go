@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -85,17 +87,40 @@ func TestRemovedVoterKeepsItsStateUntilItsSuccessorsSurviveAGroupLoss(t *testing
 	}
 }
 
+// blockSnapshots restarts a server with a disk that blocks each incoming snapshot until unblock is called.
+func (c *testCluster) blockSnapshots(index int) (unblock func()) {
+	unblocked := make(chan struct{})
+	c.crash(index)
+	require.NoError(c.test, c.openHost(index, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, stagingDirectoryName) {
+			<-unblocked
+		}
+		return nil
+	})))
+	return func() { close(unblocked) }
+}
+
+func TestKnownBugChangeOfLeaderDiscardsALearner(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		defer c.blockSnapshots(10)()
+		leader := c.waitForLeader()
+		host := c.getHost(leader)
+		go func() { _ = host.ChangeVoters(t.Context(), c.listServerIDs(0), c.listServerIDs(10)) }()
+		time.Sleep(time.Second)
+		learners := host.GetStatus().Membership.Learners
+		require.Len(t, learners, 1)
+		c.crash(leader)
+		time.Sleep(10 * time.Second)
+		actual := c.getStatus(c.waitForLeader()).Membership.Learners
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, learners, actual) })
+	})
+}
+
 func TestLearnerWithABlockedDiskEndsTheChange(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		c, unblocked := startCluster(t), make(chan struct{})
-		defer close(unblocked)
-		c.crash(10)
-		require.NoError(t, c.openHost(10, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, stagingDirectoryName) {
-				<-unblocked
-			}
-			return nil
-		})))
+		c := startCluster(t)
+		defer c.blockSnapshots(10)()
 		ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 		defer cancel()
 		err := c.getHost(c.waitForLeader()).ChangeVoters(ctx, c.listServerIDs(0), c.listServerIDs(10))

@@ -3,23 +3,62 @@ package catalog_test
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 )
+
+// putBetweenLosses silences a voter and writes "new". It then kills a group plus 2 more of voters, but not the leader.
+func putBetweenLosses(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+	client, leaderGroup := clienttest.Open(t, cluster, coset.Options{}), cluster.WaitForLeader().Group.String()
+	clienttest.PutData(t, client, "other", []byte("data"))
+	others := slices.DeleteFunc(voters, func(voter string) bool { return strings.HasPrefix(voter, leaderGroup) })
+	cluster.CutPower(others[0])
+	clienttest.PutData(t, client, "key", []byte("new"))
+	cluster.Kill(others[2][:len(leaderGroup)], others[4], others[6])
+}
+
+// expectCatalogOutage marks the lookup of "key" as expected to fail.
+func expectCatalogOutage(t *testing.T, cluster *clustertest.Cluster) {
+	_, err := clienttest.Open(t, cluster, coset.Options{Timeout: 15 * time.Second}).Stat(t.Context(), bucket, "key")
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	assert.ErrorIs(t, err, coset.ErrUnavailable)
+}
 
 func TestPutAfterASilentVoterLossSurvivesAGroupPlusTwoVoters(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
-		client, leaderGroup := clienttest.Open(t, cluster, coset.Options{}), cluster.WaitForLeader().Group.String()
-		clienttest.PutData(t, client, "other", []byte("data"))
-		others := slices.DeleteFunc(voters, func(voter string) bool { return strings.HasPrefix(voter, leaderGroup) })
-		cluster.CutPower(others[0])
-		clienttest.PutData(t, client, "key", []byte("new"))
-		cluster.Kill(others[2][:len(leaderGroup)], others[4], others[6])
+		putBetweenLosses(t, cluster, voters)
 		requireKey(t, cluster, "new")
+	})
+}
+
+func TestKnownBugPutAfterFailedVoterReplacementsNeedsARecovery(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		spares := slices.DeleteFunc(clustertest.FormatTargets(cluster.GetConfig().ListServers()...), func(name string) bool { return slices.Contains(voters, name) })
+		cluster.SetDiskFault(memdisk.Fault{PathContains: "/catalog/", Err: syscall.EACCES}, spares...)
+		putBetweenLosses(t, cluster, voters)
+		expectCatalogOutage(t, cluster)
+	})
+}
+
+func TestKnownBugColdStartWaitsForALostGroupPlusTwoVoters(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		cluster.CutPower("all")
+		lost := cluster.ResolveTargets("g00", voters[2], voters[4])
+		for _, server := range cluster.GetConfig().ListServers() {
+			if !slices.Contains(lost, server) {
+				cluster.Launch(server.String())
+			}
+		}
+		expectCatalogOutage(t, cluster)
 	})
 }
 

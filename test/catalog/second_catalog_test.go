@@ -8,11 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
@@ -154,5 +156,19 @@ func TestDeleteAfterARecoveryFromOneGroupWaitsForOtherVoters(t *testing.T) {
 		_, err = cluster.Session.Catalog.Delete(t.Context(), catalog.DeleteRequest{Bucket: bucket, Targets: []catalog.DeleteTarget{{Key: "key"}}})
 		require.NoError(t, err)
 		require.Len(t, cluster.GetServer(cluster.WaitForLeader()).CatalogService.GetConsensusStatus().Membership.Voters, 12)
+	})
+}
+
+func TestKnownBugConfirmedRecoveryLosesADeleteOfThePartitionedQuorum(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		lab := cluster.NewLab(clustertest.LabOptions{})
+		cluster.Partition(append(voters[:7], lab.Name)...)
+		_, err := lab.OpenSession().Catalog.Delete(t.Context(), catalog.DeleteRequest{Bucket: bucket, Targets: []catalog.DeleteTarget{{Key: "key"}}})
+		require.NoError(t, err)
+		requireRecovery(t, cluster, true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err = cluster.Session.Catalog.Lookup(ctx, bucket, "key")
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
 	})
 }

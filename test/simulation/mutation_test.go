@@ -40,7 +40,7 @@ var mutations = map[string]mutationCase{
 			"return pool.selectVoters()", `if len(pool.countByZone(pool.preferred)) < pool.config.Shape.ZoneCount { return p.listVoters() }
 				return pool.selectVoters()`),
 	}},
-	"cold-start-with-quorum": {"cold-start", 5, `violation of safety`, []overlay.Edit{
+	"cold-start-with-quorum": {"cold-start-delete", 5, `violation of safety`, []overlay.Edit{
 		mutation.NewEdit("consensus/gate/answers.go",
 			"count.total-count.maxClosedInGroup > count.voters-quorum.GetSize(count.voters)", "count.total >= quorum.GetSize(count.voters)"),
 	}},
