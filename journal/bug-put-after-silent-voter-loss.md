@@ -6,9 +6,10 @@
 
 **Cause.** The margin was checked only before the proposal, against a liveness that lags by an election timeout.
 
-**Fix.** After the commit, the leader waits until the voters that have sent a Raft message since the proposal survive a group plus 2. Any message counts, so a slow disk costs at most one heartbeat.
+**Fix.** After the commit, the leader waits until the voters that have sent a Raft message since the proposal survive a group plus 2. Any message counts, and the leader sends a heartbeat at once, so a slow disk costs nothing.
+Waiting for the next tick instead made `TestNoVoterDelaysPutsForLong` fail in 2 of 32 runs.
 
-**Cost.** With 5 groups, a put on an idle cluster waits for the slowest of 10 voters instead of the sixth: at most its round trip plus 50 ms. A change of leader in that wait makes the client repeat the request.
+**Cost.** With 5 groups, a put on an idle cluster waits for the slowest of 10 voters instead of the sixth: at most one more round trip. A change of leader in that wait makes the client repeat the request.
 
 **What remains.** As documented, puts stop waiting after 15 s if a lossless recovery stays possible, after 5 failed replacements, and if no server has room for a voter.
 They are durable, and `recover-catalog` loses nothing. Waiting longer would break the promised bound on a put's delay. `TestKnownBugPutAfterFailedVoterReplacementsNeedsARecovery` shows it.

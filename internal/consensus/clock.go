@@ -57,6 +57,8 @@ type contactTable struct {
 	last map[quorum.MemberID]contact
 	// probeTimes holds, for each member, when a heartbeat response was last allowed to cause a probe.
 	probeTimes map[quorum.MemberID]time.Time
+	// extraHeartbeatTime is when the leader last sent a heartbeat between two ticks.
+	extraHeartbeatTime time.Time
 	// watches holds the channels that the next message of a member closes.
 	watches map[quorum.MemberID]chan struct{}
 }

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 )
 
@@ -25,6 +28,7 @@ func (h *Host) WaitForVoters(ctx context.Context, startTime time.Time, isSuffici
 				return nil
 			}
 			if len(silent) > 0 {
+				n.sendHeartbeatAfterLocked(startTime)
 				nextMessage = n.contacts.watchMember(slices.MinFunc(silent, func(a, b quorum.MemberID) int {
 					return cmp.Compare(n.contacts.getSilence(a), n.contacts.getSilence(b))
 				}))
@@ -42,4 +46,19 @@ func (h *Host) WaitForVoters(ctx context.Context, startTime time.Time, isSuffici
 		}
 	}
 	return err
+}
+
+// sendHeartbeatAfterLocked sends an additional heartbeat unless it has done so since startTime. A voter whose disk is slow
+// then answers before the next tick.
+func (n *node) sendHeartbeatAfterLocked(startTime time.Time) {
+	if n.isLeader && n.contacts.extraHeartbeatTime.Before(startTime) {
+		n.contacts.extraHeartbeatTime = time.Now()
+		n.queueHeartbeatLocked()
+		n.wakeReadyLoop.notify()
+	}
+}
+
+func (n *node) queueHeartbeatLocked() {
+	// RawNode accepts a local message only from one of its local threads.
+	_ = n.raw.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 }

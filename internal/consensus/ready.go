@@ -83,8 +83,7 @@ func (n *node) tickLocked() {
 	if n.contacts.advance() {
 		n.raw.Tick()
 	} else if n.isLeader {
-		// RawNode accepts a local message only from one of its local threads.
-		_ = n.raw.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+		n.queueHeartbeatLocked()
 	}
 }
 
