@@ -127,6 +127,9 @@ func TestKnownBugSilentStreamFailsInRollingRestart(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		err := putDuringRollingRestart(t, cluster, 0)
+		if err != nil {
+			require.ErrorContains(t, err, "the input stream cannot be read again")
+		}
 		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
 }

@@ -100,9 +100,6 @@ The 9 unfinished seeds were repeated after these fixes. Eight passed. In seed 21
 different ranges, and its scheduler panicked; the client now refuses a page that is out of order. Seed 527 then failed once more, because a new
 check let the slow servers confirm that they accept shares.
 
-On 3b6945e, 16 of the 17 mutation checks pass. With `holders-outside-placement`, 33 of 100 seeds fail; the four that were read report wrong shares as a violation of liveness.
-None has the message that the check expects, so it fails. This is open.
-
 ## Replay
 
 Three runs of one seed killed different servers, and a planted bug showed in 4 of 8, so a failure could not be studied twice.

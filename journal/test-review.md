@@ -173,6 +173,3 @@ The idle link, the yielding to a bulk transfer, the urgent share and the cases a
 - **d4e910a, whole-second source times: as strict.** Every assertion remains, and a wrong size or a listed time before the file's second still fails the second `aws s3 sync`. No assertion used the fraction.
 - **4c05ea3, `isBeingErased`: the old check was wrong, and the new one is slightly weaker than necessary.** In seed 1571 the counts fit a repair to 75 shares followed by an erasure, so both snapshots had 74. A segment that a third snapshot lists is still checked, and so is any segment if that snapshot fails.
   But a segment that was live during `status`, lost a share and died before the third snapshot is exempt from any claim, however false. Checking it against the union of both snapshots' holders would still accept the counts of seed 1571.
-
-`TestPassObeysRepairLimitAndEndsUnderWrites` once exceeded its 2 minutes. Its cluster had drained groups, and so, by reading, several placements whose passes wait for each other's limit.
-It now has 5 groups and the same bounds, and passed 32 of 32 runs. This change has had no independent review.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/knownbug"
@@ -58,7 +59,10 @@ func survivesDelayedRequest(t *testing.T, cluster *clustertest.Cluster, delayed 
 	time.Sleep(delayed.closeDelay)
 	require.NoError(t, connection.Close())
 	time.Sleep(2 * time.Second)
-	contents, _ := clienttest.ReadData(ctx, client, "key")
+	contents, err := clienttest.ReadData(ctx, client, "key")
+	if err != nil {
+		require.ErrorIs(t, err, coset.ErrNotFound)
+	}
 	return string(contents) == "acknowledged"
 }
 

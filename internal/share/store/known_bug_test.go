@@ -36,4 +36,7 @@ func TestKnownBugDamagedLogOnFullDiskBlocksPurge(t *testing.T) {
 	require.NoError(t, store.Verify(share.id, func(int) error { return nil }))
 	require.Error(t, store.Compact())
 	knownbug.ExpectFailure(t, func(check assert.TestingT) { assert.NoError(check, store.CheckErased(nil)) })
+	device.SetFreeBytes(1 << 30)
+	require.NoError(t, store.Compact())
+	require.NoError(t, store.CheckErased(nil))
 }
