@@ -6,6 +6,7 @@ import (
 	"net/http/httptrace"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,6 +67,7 @@ func TestKnownBugPartialReadBlocksOtherConnections(t *testing.T) {
 	f.putObject("key", []byte("bbbb"))
 	second.openAndRead("key", arrowHeaders)
 	status := second.sendRequest("GET", "key", nil, append([]string{"Range", "bytes=0-1"}, arrowHeaders...)...).Status
+	require.Contains(t, []int{http.StatusPartialContent, http.StatusPreconditionFailed}, status)
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, http.StatusPartialContent, status) })
 }
 
@@ -101,5 +103,10 @@ func TestKnownBugAccessLogLacksRunningRequest(t *testing.T) {
 	response, err := f.endpoint.Call(ctx, "PUT", "/runs/key", []byte("ACGT"), "Expect", "100-continue")
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, response.Status)
+	require.Len(t, texts, 1, "the gateway sent no 100 Continue")
+	require.Eventually(t, func() bool {
+		text, _ := os.ReadFile(log.Name())
+		return strings.Contains(string(text), "PutObject")
+	}, time.Minute, 10*time.Millisecond, "the access log lacks the finished request")
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, <-texts, "PutObject") })
 }
