@@ -149,7 +149,7 @@ func (m *Monitor) sendReports(ctx context.Context) {
 		}
 		m.mutex.Lock()
 		m.update = pollRequest{MapVersion: update.MapVersion, DeadLogCursor: update.DeadLogCursor}
-		m.clusterServiceTime = &update.DiskServiceTime
+		m.clusterServiceTime, m.unreportedSince = &update.DiskServiceTime, time.Time{}
 		m.mutex.Unlock()
 		m.options.SetDeadLogEnd(update.DeadLogCursor)
 		m.options.ObserveGroupUpdate(update)

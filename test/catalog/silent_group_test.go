@@ -9,8 +9,10 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 func TestIsolatedCoordinatorIsReplaced(t *testing.T) {
@@ -30,6 +32,22 @@ func TestIsolatedCoordinatorIsReplaced(t *testing.T) {
 		}
 		cluster.Heal()
 		cluster.WaitUntil(time.Minute, "slot 0 coordinates again", func() bool { return cluster.GetServer(first).Monitor.GetView().IsCoordinator })
+	})
+}
+
+func TestReportingCoordinatorKeepsItsRoleAfterACallback(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		time.Sleep(10 * time.Second)
+		leader := cluster.WaitForLeader()
+		group := (leader.Group + 1) % 5
+		callback := transport.Endpoint[struct{}, lineage.Query]{Method: transport.MembershipMethods + 2}
+		for range 200 {
+			_, err := callback.Call(t.Context(), cluster.GetServer(leader).TransportClient, topology.ServerID{Group: group, Slot: 1}, &struct{}{})
+			require.NoError(t, err)
+			require.True(t, cluster.GetServer(topology.ServerID{Group: group}).Monitor.GetView().IsCoordinator)
+			time.Sleep(50 * time.Millisecond)
+		}
 	})
 }
 
