@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision or check: the problem, the options with their numbers, what failed, and the choice. An entry describes the code of its
+One file for each design decision, check or bug: the problem, the options with their numbers, what failed, and the choice. An entry describes the code of its
 day. The [manual](../README.md#manual) describes the current product.
 
 ## Coding and secrecy
@@ -102,3 +102,134 @@ day. The [manual](../README.md#manual) describes the current product.
 - [The cost of the defences against lying servers](integrity-costs.md)
 - [What separate machines showed](multi-site.md)
 - [Figures that left the manual](earlier-figures.md)
+
+## Bugs
+
+- [A HEAD before an overwrite made the next download fail](bug-head-before-overwrite-refuses-download.md)
+- [A browser read an old version from its cache](bug-browser-cache.md)
+- [A command that was blocked on a pipe ignored SIGTERM](bug-blocked-pipe-ignores-sigterm.md)
+- [A commit counted the acknowledgements of revoked servers](bug-commit-counts-revoked-servers.md)
+- [A confirmed recovery in a partition discarded the other side's writes](bug-recovery-in-a-partition.md)
+- [A copy made a private file readable](bug-copy-drops-file-mode.md)
+- [A copy onto its own key reverted a write, or let `mv` delete the key](bug-copy-onto-itself.md)
+- [A dead group never moved while 2 servers of another group were down](bug-dead-group-never-moves.md)
+- [A download in ranges joined two versions](bug-ranges-join-versions.md)
+- [A drain accepted a full group as its receiver](bug-drain-accepts-full-receiver.md)
+- [A drain waited for a server with a failed disk](bug-drain-waits-for-failed-disk.md)
+- [A dry run accepted a configuration that apply-config refused](bug-dry-run-accepts-refused-configuration.md)
+- [A flipped bit in the stored configuration kept a server from starting](bug-damaged-stored-configuration.md)
+- [A full cluster ignored added groups](bug-added-group-unused-when-full.md)
+- [A gateway with many downloads discarded most of what it fetched](bug-downloads-discard-fetches.md)
+- [A healthy coordinator left its role after a callback](bug-reporting-coordinator-leaves-role.md)
+- [A late mutation destroyed a newer write](bug-late-mutation.md)
+- [A learner with a blocked disk kept a change of voters running for ever](bug-learner-without-progress.md)
+- [A listing let an open Arrow file join two versions](bug-arrow-stat-joins-versions.md)
+- [A maintenance mark left the catalog without its margin](bug-maintenance-mark-voters.md)
+- [A move to a group that became full never ended](bug-move-to-full-group.md)
+- [A multipart copy lost rclone's MD5](bug-multipart-copy-drops-md5.md)
+- [A multipart copy stored a mix or a prefix of its source](bug-multipart-copy-joins-versions.md)
+- [A mutation that ran was reported as refused](bug-executed-mutation-reported-as-refused.md)
+- [A paged listing of versions omitted one](bug-version-listing-omits-version.md)
+- [A permission error erased intact shares](bug-permission-error-erases-shares.md)
+- [A permission or descriptor error could discard a voter's database](bug-discarded-voter-database.md)
+- [A power loss that destroyed a group plus 2 needed a confirmed recovery](bug-group-loss-in-power-loss.md)
+- [A purge left no `purge` record](bug-purge-without-audit-record.md)
+- [A purge left the shares of a second log with the same number](bug-duplicate-log-number.md)
+- [A purge list skipped keys, and its exit code hid failures](bug-purge-list-skips-keys.md)
+- [A purge was confirmed while shares without a key remained](bug-purge-ignores-unregistered-shares.md)
+- [A put after the silent loss of a voter did not survive a group plus 2 unaided](bug-put-after-silent-voter-loss.md)
+- [A put that died before the upgrade blocks the purges of its bucket (open)](bug-uncommitted-share-blocks-purges.md)
+- [A read of share format 1 without a witness is delivered](bug-unsigned-read-without-witness.md)
+- [A recursive purge gave key names to a lab without the read grant](bug-purge-reveals-names.md)
+- [A refused configuration spread and stopped the catalog](bug-refused-configuration-spreads.md)
+- [A repeated access key kept its rights if one entry had an error](bug-repeated-access-key.md)
+- [A restore never rebuilt a segment that was split between two groups](bug-restore-split-segment.md)
+- [A restore reused numbers that servers, labs and exports remember](bug-restore-reuses-numbers.md)
+- [A restored CA directory can admit a revoked lab again (open)](bug-restored-ca-readmits-revoked-lab.md)
+- [A restored CA directory reverted later changes of grants](bug-updated-ca-forgets-grants.md)
+- [A restored catalog returned old contents, and expired what a newer backup holds](bug-restore-returns-old-contents.md)
+- [A retransmitted S3 request destroyed a newer write](bug-retransmitted-s3-request.md)
+- [A revoked key was certified again](bug-revoked-key-certified-again.md)
+- [A rolling restart failed a slow stream](bug-rolling-restart-fails-stream.md)
+- [A rolling restart lowered the rank of files](bug-rolling-restart-lowers-rank.md)
+- [A round trip garbled non-ASCII metadata](bug-metadata-round-trip.md)
+- [A running `sync` stored the parts of a purged file](bug-sync-leaves-parts-of-purged-file.md)
+- [A running group stayed down](bug-silent-group.md)
+- [A scrub during a move was reported as complete](bug-move-fakes-complete-scrub.md)
+- [A shutdown ended downloads cleanly, and left them out of the access log](bug-gateway-shutdown.md)
+- [A shutdown in sequence moved every voter into one group](bug-sequential-shutdown.md)
+- [A small memory_limit stopped the rebuild of a group](bug-small-memory-limit.md)
+- [A stalled entropy device hung every write](bug-stalled-entropy-device.md)
+- [A store was tied to no cluster, catalog or directory](bug-store-without-owner.md)
+- [A version marker revealed keys outside the prefixes of a key pair](bug-version-marker-reveals-key.md)
+- [A voter's crash loses its newest read records (open)](bug-crash-loses-read-records.md)
+- [A write that resembled an earlier one got 200 and was not stored](bug-false-repetition.md)
+- [A write-only client could not complete its own upload](bug-write-only-upload-evicted.md)
+- [An Arrow data set returned a prefix of a new version](bug-listed-size-truncates-read.md)
+- [An alias answered with another ID than its listing](bug-alias-differs-from-listing.md)
+- [An expired administrator's key replaced a running catalog](bug-expired-administrator-restores.md)
+- [An interrupted set-grants never revoked](bug-interrupted-set-grants.md)
+- [An open file returns a newer version in its second pass](bug-open-file-continues-after-new-read.md)
+- [An unconfirmed purge was reported as complete](bug-unconfirmed-purge-exit-code.md)
+- [An upgrade after a recovery and a rollback left no catalog](bug-upgrade-after-recovery-and-rollback.md)
+- [Another user's unfinished download failed every `sync`](bug-other-users-unfinished-download.md)
+- [Arrow could not read a directory again after an overwrite](bug-arrow-reread-refused.md)
+- [Clients used up the voters' file descriptors](bug-descriptor-exhaustion.md)
+- [Downloads replaced newer local files](bug-download-destroys-local-data.md)
+- [Frozen servers stopped all uploads and doubled a gateway's memory](bug-frozen-servers-stall-uploads.md)
+- [Idle connections exceeded the gateway's memory limit](bug-idle-connections-memory.md)
+- [Mutations ignored a condition, or acted on another target](bug-mutation-ignores-limit.md)
+- [No server could restart after the fourth CA rotation](bug-fourth-ca-rotation-blocks-restart.md)
+- [One --allow-shared-hosts turned the host check off for ever](bug-shared-hosts-flag-persists.md)
+- [One full disk blocked every purge](bug-full-disk-blocks-purge.md)
+- [One group on old disks ran a second catalog](bug-second-catalog-from-old-disks.md)
+- [One reset of a client's connections failed a long stream](bug-connection-reset-fails-stream.md)
+- [One thread's retry let another join two versions](bug-retry-ends-other-threads-read.md)
+- [Peers without credentials could block certificate renewals](bug-renewal-limit.md)
+- [Peers without credentials could hold all connections of a gateway](bug-gateway-connections.md)
+- [Records of large grants blocked the audit log](bug-large-audit-records.md)
+- [Status called readable files unreadable](bug-read-only-disks-reported-unreadable.md)
+- [The dashboard showed unknown servers as down](bug-dashboard-shows-unknown-as-down.md)
+- [The download guard missed bytes that came from the cache](bug-cache-hit-hides-range.md)
+- [The restore's commands omitted steps and losses](bug-restore-procedure.md)
+- [The store claimed shares that it had lost](bug-store-claims-lost-shares.md)
+- [Three tests that were listed as flaky](bug-flaky-tests.md)
+- [Two keys were downloaded to one file](bug-two-keys-one-file.md)
+- [Two operators both passed the check of a maintenance](bug-concurrent-maintenance.md)
+- [Two runs of `sync` for one large file both failed](bug-concurrent-syncs-both-fail.md)
+- [Two runs of coset-luks rebind destroyed a volume](bug-concurrent-rebind.md)
+- [Two values from other servers could cause a panic](bug-panics-on-peer-values.md)
+- [Waiting requests took a gateway beyond its memory limit](bug-waiting-requests-memory.md)
+- [What the gateway's fixes leave open](bug-gateway-open-cases.md)
+- [Without a quorum, status omitted every voter that had ever been replaced](bug-quorum-advice.md)
+- [Write errors undid an erasure](bug-write-errors-undo-erasure.md)
+- [`If-Modified-Since` kept a destroyed version](bug-not-modified-after-promotion.md)
+- [`Put` failed for a section that ends past its file](bug-section-reader-past-end.md)
+- [`aws s3 sync` never uploaded an edit made during an upload](bug-edit-during-upload-missed.md)
+- [`get -r` kept the unfinished download of a purged prefix](bug-get-tree-keeps-unfinished-download.md)
+- [`get` to a descriptor link replaced the redirected file](bug-get-to-descriptor-link.md)
+- [`mc mv` deleted its source after a refused copy](bug-failed-copy-looks-successful.md)
+- [`partNumber` read another part than GetObjectAttributes listed](bug-part-numbers.md)
+- [`put --metadata` shortened values](bug-put-metadata-drops-characters.md)
+- [`put -r` and `sync` ran out of file descriptors](bug-tree-exceeds-descriptor-limit.md)
+- [`put` stored a mix of old and new contents](bug-put-stores-mixed-contents.md)
+- [`rclone move --checksum` deleted the only copy of a changed file](bug-put-seals-no-md5.md)
+- [`rm -r` deleted a key that `get -r` omitted](bug-get-tree-omits-prefix-key.md)
+- [`s5cmd mv` onto the same key deleted it](bug-s5cmd-move-onto-itself.md)
+- [`sync` and `put -r` stored another user's open file](bug-unknown-writer.md)
+- [`sync` called changed files unchanged](bug-sync-trusts-commit-time.md)
+- [`sync` replaced an object that was committed during its upload](bug-sync-overwrites-newer-object.md)
+- [`sync` sealed the SHA-256 of no bytes for a file with a stated size of 0](bug-sync-seals-wrong-checksum.md)
+- [`sync` uploaded a key whose purge had found nothing](bug-sync-uploads-purged-file.md)
+- [`undelete` restored the wrong version, or hid that the right one was gone](bug-undelete-restores-wrong-version.md)
+- [apply-config reported running servers as silent](bug-apply-config-skips-running-servers.md)
+- [can-stop ignored full disks, scrub findings and new files](bug-can-stop-too-optimistic.md)
+- [coset-deploy renew installed a certificate for another key](bug-deploy-renew-wrong-key.md)
+- [fetch-lineage --force ended an upgrade beside running old voters](bug-forced-lineage-diverges-voters.md)
+- [rclone and s3cmd got the MD5 of earlier contents](bug-stale-md5.md)
+- [replace-server dropped the inventory's listen and metrics addresses](bug-replacement-drops-addresses.md)
+- [set-grants on an outdated CA directory undid a revocation](bug-outdated-ca-undoes-revocation.md)
+- [status calls files unreadable because of a superseded version (open)](bug-superseded-version-unreadable.md)
+- [status was healthy while full disks refused ordinary files](bug-healthy-with-full-disks.md)
+- [sync failed a linked file that nobody changed](bug-sync-fails-on-linked-file.md)
+- [wait-healthy passed while servers were down](bug-wait-healthy-ignores-empty-placements.md)

@@ -13,7 +13,7 @@ import (
 func (r *Report) isCallerCutOff() bool {
 	silentVoterCount, voterCount := 0, 0
 	for _, group := range r.Groups {
-		isSilent := !slices.ContainsFunc(group.Servers, ServerReport.hasAnswered)
+		isSilent := !slices.ContainsFunc(group.Servers, ServerReport.isMachineReachable)
 		for _, server := range group.Servers {
 			if server.HasCatalogLeader {
 				return true
@@ -28,8 +28,10 @@ func (r *Report) isCallerCutOff() bool {
 	return silentVoterCount > voterCount/2
 }
 
-// hasAnswered includes a refused connection, which shows that the path to the server's machine works.
-func (s ServerReport) hasAnswered() bool { return s.Up || s.DiskFailure != "" || s.hasRefused }
+func (s ServerReport) hasAnswered() bool { return s.Up || s.DiskFailure != "" }
+
+// isMachineReachable includes a refused connection, which shows that the path works.
+func (s ServerReport) isMachineReachable() bool { return s.hasAnswered() || s.hasRefused }
 
 // markUnconfirmedOutages sets IsOutageUnconfirmed for each server with a timeout that mayBeUp accepts.
 func (r *Report) markUnconfirmedOutages(mayBeUp func(topology.ServerID) bool) {
