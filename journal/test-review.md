@@ -173,3 +173,52 @@ The idle link, the yielding to a bulk transfer, the urgent share and the cases a
 - **d4e910a, whole-second source times: as strict.** Every assertion remains, and a wrong size or a listed time before the file's second still fails the second `aws s3 sync`. No assertion used the fraction.
 - **4c05ea3, `isBeingErased`: the old check was wrong, and the new one is slightly weaker than necessary.** In seed 1571 the counts fit a repair to 75 shares followed by an erasure, so both snapshots had 74. A segment that a third snapshot lists is still checked, and so is any segment if that snapshot fails.
   But a segment that was live during `status`, lost a share and died before the third snapshot is exempt from any claim, however false. Checking it against the union of both snapshots' holders would still accept the counts of seed 1571.
+
+# Fifth review: from dea6961 to de26c65
+
+A model that did not write the changes read every removed or altered line of a test, harness, checker or mutation that existed in dea6961, and every
+`TestKnownBug` test. The verdicts come from reading, except where a run is named. No existing test got a skip.
+
+## Weaker, and not restored
+
+| Test | Change |
+|---|---|
+| The mutation `cold-start-with-quorum` | A put now rarely ends on exactly a quorum, so `cold-start` misses it. It names the episode `cold-start-delete` instead, which de26c65 does not define |
+| The purges of the campaign and the simulation | They run `release-lost-shares` if the error asks for it, which the fix requires. Neither checks that the request was justified, so a share that is protected in error no longer fails them |
+| `SkipsBootstrapQuorum` in `clustertest`, `allowsUnsafeVoterChanges` in `consensus` | No assertion changed, but these harnesses turn off two new refusals. One test each turns them on, and clusters of processes have both |
+
+## As strict, or required by a fix
+
+| Change | Verdict |
+|---|---|
+| The history checker; `checkSwappedDownloads`; `TestUpgrade`, `TestFixturesOpen`; the flag for shared hosts | Stricter: a late change is illegal, a condition is gone, and more releases and steps are checked |
+| `checkOverwriteDuringDownload` | Required. Two ranges that could join versions are now refused. One refusal is gone (run): after a 412, a GET of the whole object opens the new version, as a HEAD did |
+| The gateway's round trips; the campaign's S3 ranges | Required: `If-Match` follows a 412. The bounds and the checks of the bytes are unchanged |
+| `TestUnreadableShareIsDroppedOnlyWhileTheDiskWorks` without EACCES | Required: it asserted the erasure of an intact share. `access_test.go` covers that error |
+| `accept-lost-commits` after a restore or a confirmed recovery | Required. Every later assertion remains |
+| Two tests of `consensus` on 10 groups; a 61st server for a restore; stubs in `catalog/service` | Required by the voters' margin and the minimum of servers |
+| Two tests in `lineage_test.go` | Required. They recover without the new minimum of servers, as the third release does, and keep their assertions |
+| A new session in `TestRestoreFindsSharesAfterMovesAndRemovalOfGroup` | The assertion is the same. With the old session 1 of 3 runs fails, on the safe side: the key does not yet count as lost. Each real command has a new session |
+| `testChangingFile`; the audit's `interruptingReader` | As strict. They pass the put's new check of the size, so that the fault still hits the transfer |
+| `checkProtectedDeletes`, `searchErrors`, `TestZonesConvergeOnASharedLink`, new signatures | As strict |
+| A get to the null device | Replaced by a test with a FIFO, which checks the bytes but does not go through the command line |
+| Five more permitted calls in `TestOnlyEraseDestroysIntactShares` | Required by the store's fixes. The list is still exact |
+| The mutations `dead-zone-voters` and "a client ignores entropy_device" | The same defects in rewritten code |
+
+## Tests of known bugs
+
+Each shows the bug of its row, for one of the row's triggers. The test of uneven links does not show the delayed reads, and that of the audit log has no control without a crash.
+Five would also have passed after an unrelated error, and now check the error or a control: the delayed request, the access log, the partial read, the silent stream and the full disk.
+
+## Earlier changes after a failure
+
+| Change | Verdict |
+|---|---|
+| The scrub's test without drained groups (7eb97f7) | The old test was wrong. Of 157 runs none exceeded 2 minutes, but the second pass took up to 88 s, since it covers the writes during the first. 11 ended in 9.2 s, below the bound of 10 s, which assumes one coordinator although the limit is per group. 2 showed [a new bug](bug-reporting-coordinator-leaves-role.md). The present test passed 60 of 60 |
+| Dying segments in the simulation (dea6961) | As strict as two snapshots allow. The claim is checked against the union of their holders, and only if a third shows the segment dead |
+| Quarantines in the simulation (602e3e0) | Still weaker. It needs earlier liars, an unverified share and a client's report, but not that the share was wrong |
+| The store's search (376648d) | The old case was wrong: no history yields its copy |
+| The fleet test's load | The same on 10 or more cores, and so in CI |
+| The dropped mutation (1e2d438) | `TestOneLyingFollowerCannotAcknowledgeAMutation` covers it; the simulation does not |
+| An open-ended range within 5/4 | Not restored: 1 of 65 runs exceeds it, by 8 ms. It concerns only speed |
+| Repair within 10.5% of a disk's time | Not restored: it takes 17% (run). It concerns only speed, as do the deleted tests of slow uplinks |
