@@ -183,7 +183,7 @@ A model that did not write the changes read every removed or altered line of a t
 
 | Test | Change |
 |---|---|
-| The mutation `cold-start-with-quorum` | A put now rarely ends on exactly a quorum, so `cold-start` misses it. It names the episode `cold-start-delete` instead, which de26c65 does not define |
+| The mutation `cold-start-with-quorum` | A put now rarely ends on exactly a quorum, so `cold-start` misses it. It names the episode `cold-start-delete` instead. de26c65 had lost that episode in a merge, and it was restored after this review |
 | The purges of the campaign and the simulation | They run `release-lost-shares` if the error asks for it, which the fix requires. Neither checks that the request was justified, so a share that is protected in error no longer fails them |
 | `SkipsBootstrapQuorum` in `clustertest`, `allowsUnsafeVoterChanges` in `consensus` | No assertion changed, but these harnesses turn off two new refusals. One test each turns them on, and clusters of processes have both |
 

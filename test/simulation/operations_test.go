@@ -80,9 +80,11 @@ func putParts(client *coset.Client, key string, contents []byte) (upload coset.U
 	return upload, parts, nil
 }
 
-func (w *workload) deleteObject(clientIndex int, key string) {
+func (w *workload) deleteObject(clientIndex int, key string) (isAcknowledged bool) {
 	event, callTime := history.Event{IsChange: true, Value: history.Absent, Condition: history.IfPresent, Label: "delete"}, time.Now()
-	w.recordChange(clientIndex, key, callTime, event, w.clients[clientIndex].Delete(context.Background(), clustertest.Bucket, key))
+	err := w.clients[clientIndex].Delete(context.Background(), clustertest.Bucket, key)
+	w.recordChange(clientIndex, key, callTime, event, err)
+	return err == nil
 }
 
 // rewriteObject records nothing, because a rewrite must not change what any read returns.

@@ -44,6 +44,7 @@ var episodes = map[string]episode{
 	"purge":            {(*simulation).runPurge, 2, 5, true},
 	"late-requests":    {(*simulation).runLateRequests, 0, 5, false},
 	// An episode of weight 0 runs only by name.
+	"cold-start-delete":   {(*simulation).runColdStartAfterDelete, 0, 5, false},
 	"sequential-shutdown": {(*simulation).runSequentialShutdown, 0, 5, false},
 }
 

@@ -106,6 +106,20 @@ func (s *simulation) loseQuorum(servers []topology.ServerID) {
 // runColdStart restarts everything with one group rolled back, after writes that only a quorum of voters has. The
 // servers start in waves, and those that have the writes often come last.
 func (s *simulation) runColdStart() {
+	s.runColdStartAfter(func() bool { return s.workload.putArchiveObject() == nil })
+}
+
+// runColdStartAfterDelete is runColdStart with a delete, which unlike a put does not wait for the missing voters.
+func (s *simulation) runColdStartAfterDelete() {
+	key := fmt.Sprintf("hot/deleted/%d", s.workload.lastValue.Add(1))
+	s.requireWithin(failoverTimeout, func() error { return s.workload.putObject(0, key, false) })
+	s.runColdStartAfter(func() bool { return s.workload.deleteObject(0, key) })
+	s.requireCatalog()
+	s.workload.statWithNewClient(0, key)
+}
+
+// runColdStartAfter calls writeKey, which reports its acknowledgement, while only a quorum of voters is available.
+func (s *simulation) runColdStartAfter(writeKey func() bool) {
 	group := s.drawVoterGroup(nil)
 	s.recordStep("copy the disks of %v", group)
 	images := s.CopyDisks(formatTargets(group)...)
@@ -118,7 +132,7 @@ func (s *simulation) runColdStart() {
 	// The catalog delays writes as soon as it has noticed the loss, and replaces the voters.
 	s.sleepBetween(time.Millisecond, 4*time.Second)
 	membership := s.countVoters().membership
-	if s.workload.putArchiveObject() == nil && s.countVoters().membership.Index == membership.Index && len(lagging) == spareCount {
+	if writeKey() && s.countVoters().membership.Index == membership.Index && len(lagging) == spareCount {
 		s.recordCoverage("cold start after a write on exactly a quorum")
 	}
 	late := excludeServers(s.countVoters().listServers(), group, lagging)
