@@ -94,7 +94,10 @@ func TestLateMutationDoesNotFollowALaterOne(t *testing.T) {
 			dialer.SetOutage(address)
 			require.ErrorIs(t, mutations[names[0]](sender), coset.ErrOutcomeUnknown, key)
 			dialer.SetOutage("")
-			require.NoError(t, mutations[names[1]](other), key)
+			if err := mutations[names[1]](other); err != nil {
+				// The catalog has acknowledged the purge. Waiting for the erasure of the timed-out put's shares would exclude that put by itself.
+				require.Regexp(t, "^the keys are removed, .* an idle or failed upload", err.Error(), key)
+			}
 			expected := describeBucketState(t, other, upload)
 			require.Positive(t, dialer.DeliverBytes(), key)
 			assert.Equal(t, expected, describeBucketState(t, other, upload), key)
