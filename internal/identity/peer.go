@@ -4,10 +4,14 @@
 package identity
 
 import (
+	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/x509"
+	"encoding/binary"
 	"fmt"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -62,6 +66,8 @@ type Peer struct {
 	// Issuer is the name of the CA that signed the certificate, as GetAuthorityName returns it.
 	Issuer string
 
+	// keyFingerprint is that of the certificate's public key.
+	keyFingerprint uint64
 	// authorityKeys are the public keys of the CAs in the verified chains.
 	authorityKeys []string
 }
@@ -101,8 +107,19 @@ func (p *Peer) GetSubject() string { return p.Kind.String() + "/" + p.Name }
 // IsRevoked reports whether config revokes the peer's certificate. That includes a later certificate
 // from an outdated copy of the CA directory, which did not know the revocation.
 func (p *Peer) IsRevoked(config *topology.Config) bool {
+	return p.IsSerialRevoked(config) || slices.Contains(config.RevokedKeys[p.GetSubject()], p.keyFingerprint)
+}
+
+// IsSerialRevoked is the part of IsRevoked that earlier releases apply too.
+func (p *Peer) IsSerialRevoked(config *topology.Config) bool {
 	highestSerial, exists := config.Revocations[p.GetSubject()]
 	return exists && (p.Serial <= highestSerial || p.MinValidSerial != 0 && p.MinValidSerial <= highestSerial)
+}
+
+// GetKeyFingerprint returns the first 64 bits of the SHA-256 of publicKey. A collision can only cause a refusal.
+func GetKeyFingerprint(publicKey ed25519.PublicKey) uint64 {
+	digest := sha256.Sum256(publicKey)
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // ValidateClientName returns an error unless name is a valid lab name.
@@ -143,6 +160,8 @@ func ParseClaims(certificate *x509.Certificate) (*Peer, error) {
 		NotAfter: certificate.NotAfter,
 		Issuer:   certificate.Issuer.CommonName,
 	}
+	publicKey, _ := certificate.PublicKey.(ed25519.PublicKey)
+	peer.keyFingerprint = GetKeyFingerprint(publicKey)
 	var err error
 	switch claims.Host {
 	case Server.String():

@@ -74,6 +74,7 @@ func (i *Issuer) RevokeCertificates(names []string) error {
 
 func (i *Issuer) revokeSubject(peer identity.Peer) {
 	i.setRevocation(peer.GetSubject(), i.allocateSerial())
+	i.revokedSubjects = append(i.revokedSubjects, peer.GetSubject())
 }
 
 func (i *Issuer) setRevocation(subject string, highestSerial uint64) {

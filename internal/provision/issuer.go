@@ -74,6 +74,7 @@ type Issuer struct {
 	// pendingFiles maps names in the CA directory to the contents that Commit writes.
 	pendingFiles    map[string][]byte
 	bundles         []bundle
+	revokedSubjects []string
 	isConfigChanged bool
 }
 
@@ -158,6 +159,9 @@ func (i *Issuer) CountCertificates() int { return len(i.bundles) }
 // Commit writes the changes to the CA directory, and each new certificate with its
 // files to outputDirectory/servers/NAME or outputDirectory/clients/NAME.
 func (i *Issuer) Commit(outputDirectory string) (err error) {
+	if err := i.recordRevokedKeys(); err != nil {
+		return err
+	}
 	if i.isConfigChanged {
 		if i.signed, err = i.authority.SignConfig(i.config); err != nil {
 			return err

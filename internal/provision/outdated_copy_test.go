@@ -1,14 +1,10 @@
 package provision_test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/provision"
 )
@@ -19,16 +15,10 @@ func enrolReader(issuer *provision.Issuer) error {
 
 func revokeReader(issuer *provision.Issuer) error { return issuer.RevokeCertificates([]string{"lab"}) }
 
-func (f fixture) copyDirectory() fixture {
-	copied := fixture{f.T, f.TempDir()}
-	require.NoError(f, os.CopyFS(copied.directory, os.DirFS(f.directory)))
-	return copied
-}
-
-func TestKnownBugRenewalAndWithdrawalUndoAForgottenRevocation(t *testing.T) {
+func TestRenewalAndWithdrawalKeepAForgottenRevocation(t *testing.T) {
 	f := newFixture(t)
 	f.requireChange(enrolReader)
-	outdated := f.copyDirectory()
+	outdated := f.copyFixture()
 	f.requireChange(revokeReader)
 	var record provision.Record
 	readRecord := func(issuer *provision.Issuer) (err error) {
@@ -40,20 +30,36 @@ func TestKnownBugRenewalAndWithdrawalUndoAForgottenRevocation(t *testing.T) {
 	outdated.requireChange(func(issuer *provision.Issuer) error {
 		return issuer.SetGrants(provision.ClientEntry{Name: "lab", Grants: identity.Grants{"a": identity.Read}})
 	})
-	verdict := f.checkPeer(outdated.loadClient("lab"))
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, verdict) })
+	require.ErrorContains(t, f.checkPeer(outdated.loadClient("lab")), "is revoked")
+	_, current := f.readConfig()
+	_, next := outdated.readConfig()
+	require.ErrorContains(t, current.CheckSuccessor(next), "drops the revocation of client/lab")
+	outdated.requireChange(func(issuer *provision.Issuer) error { return issuer.AdoptConfig(current) })
+	_, next = outdated.readConfig()
+	require.NoError(t, current.CheckSuccessor(next))
+	outdated.requireChange(readRecord)
+	require.True(t, record.IsRevoked)
 }
 
-func TestKnownBugRestoredAuthorityForgetsRevokedKeys(t *testing.T) {
+func TestRestoredAuthorityRefusesRevokedKeys(t *testing.T) {
 	f, revokedKey := newFixture(t), provision.Options{RequestDirectory: t.TempDir()}
-	outdated := f.copyDirectory()
+	outdated := f.copyFixture()
 	_, err := provision.CreateRequest(revokedKey.RequestDirectory, "lab")
 	require.NoError(t, err)
 	require.NoError(t, f.commitChange(revokedKey, enrolReader))
-	f.requireChange(revokeReader)
-	_, current, err := provision.ReadSignedConfig(filepath.Join(f.directory, "ca", "cluster.signed"))
+	secondKey := provision.Options{RequestDirectory: t.TempDir()}
+	_, err = provision.CreateRequest(secondKey.RequestDirectory, "lab")
 	require.NoError(t, err)
+	require.NoError(t, f.commitChange(secondKey, func(issuer *provision.Issuer) error {
+		record, err := issuer.FindRecord("lab")
+		require.NoError(t, err)
+		return issuer.RenewCertificate(record)
+	}))
+	f.requireChange(revokeReader)
+	_, current := f.readConfig()
 	outdated.requireChange(func(issuer *provision.Issuer) error { return issuer.AdoptConfig(current) })
-	err = outdated.commitChange(revokedKey, enrolReader)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+	require.ErrorContains(t, outdated.commitChange(revokedKey, enrolReader), "revoked or replaced")
+	require.ErrorContains(t, outdated.commitChange(secondKey, enrolReader), "revoked or replaced")
+	outdated.requireChange(enrolReader)
+	require.NoError(t, f.checkPeer(outdated.loadClient("lab")))
 }

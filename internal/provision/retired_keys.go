@@ -5,10 +5,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
 )
 
 const retiredKeysDirectoryName = "retired-keys"
@@ -29,6 +33,50 @@ func (i *Issuer) retireKey(name string, nextKey ed25519.PublicKey) error {
 	return err
 }
 
+// recordRevokedKeys adds all known keys of the subjects that this command revokes to the configuration. Unlike the
+// CA directory, that cannot return to an earlier state.
+func (i *Issuer) recordRevokedKeys() error {
+	if len(i.revokedSubjects) == 0 {
+		return nil
+	}
+	entries, err := os.ReadDir(filepath.Join(i.directory, retiredKeysDirectoryName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		publicKey, _ := hex.DecodeString(entry.Name())
+		if len(publicKey) != ed25519.PublicKeySize {
+			continue
+		}
+		contents, err := os.ReadFile(filepath.Join(i.directory, retiredKeysDirectoryName, entry.Name()))
+		if err != nil {
+			return err
+		}
+		if subject := strings.TrimSpace(string(contents)); slices.Contains(i.revokedSubjects, subject) {
+			i.addRevokedKeys(subject, identity.GetKeyFingerprint(publicKey))
+		}
+	}
+	for _, subject := range i.revokedSubjects {
+		record, err := i.readRecord(filepath.Join(i.directory, getRecordName(subject)))
+		if err == nil {
+			i.addRevokedKeys(subject, identity.GetKeyFingerprint(record.publicKey))
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *Issuer) addRevokedKeys(subject string, fingerprints ...uint64) {
+	next := i.editConfig()
+	if next.RevokedKeys == nil {
+		next.RevokedKeys = map[string][]uint64{}
+	}
+	merged := slices.Concat(next.RevokedKeys[subject], fingerprints)
+	slices.Sort(merged)
+	next.RevokedKeys[subject] = slices.Compact(merged)
+}
+
 // refuseRevokedKey returns an error if publicKey, of the signing request for name, has been revoked or replaced.
 // Certificates are public, so a new one for that key would undo the revocation.
 func (i *Issuer) refuseRevokedKey(name string, publicKey ed25519.PublicKey) error {
@@ -37,8 +85,12 @@ func (i *Issuer) refuseRevokedKey(name string, publicKey ed25519.PublicKey) erro
 		return err
 	}
 	_, err = os.Stat(filepath.Join(i.directory, getRetiredKeyName(publicKey)))
+	fingerprint := identity.GetKeyFingerprint(publicKey)
+	isListed := slices.ContainsFunc(slices.Collect(maps.Values(i.config.RevokedKeys)), func(fingerprints []uint64) bool {
+		return slices.Contains(fingerprints, fingerprint)
+	})
 	switch {
-	case err == nil || record.IsRevoked && publicKey.Equal(record.publicKey):
+	case err == nil || isListed || record.IsRevoked && publicKey.Equal(record.publicKey):
 		return errcode.New(errcode.Config, "the signing request of %s has the key of its revoked certificate, or another key that was revoked or replaced; "+
 			"use its current request, or delete key.pem on its machine and make a new one", name)
 	case errors.Is(err, fs.ErrNotExist):

@@ -28,11 +28,14 @@ func (i *Issuer) AdoptConfig(current *topology.Config) error {
 	}
 	previous := i.config
 	adopted := *current
-	adopted.Revocations = maps.Clone(current.Revocations)
+	adopted.Revocations, adopted.RevokedKeys = maps.Clone(current.Revocations), maps.Clone(current.RevokedKeys)
 	i.config = &adopted
 	i.editConfig().Serial = max(previous.Serial, current.Serial) + 1
 	for subject, serial := range previous.Revocations {
 		i.setRevocation(subject, max(serial, current.Revocations[subject]))
+	}
+	for subject, fingerprints := range previous.RevokedKeys {
+		i.addRevokedKeys(subject, fingerprints...)
 	}
 	for _, serial := range current.Revocations {
 		i.lastSerial = max(i.lastSerial, serial)

@@ -52,6 +52,8 @@ type Config struct {
 	Authorities [][]byte
 	// Revocations maps a subject, such as server/g03s07 or client/lab1, to its highest revoked certificate serial.
 	Revocations map[string]uint64
+	// RevokedKeys maps a revoked subject to the fingerprints of the keys that it had until then; see identity.GetKeyFingerprint.
+	RevokedKeys map[string][]uint64 `cbor:",omitempty"`
 
 	Timing Timing
 }

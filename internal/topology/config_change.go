@@ -13,7 +13,10 @@ const staleAuthorityAdvice = "it was signed from an outdated copy of ca/; run 'c
 // or the voters of an earlier lineage.
 func (c *Config) CheckSuccessor(next *Config) error {
 	for _, subject := range slices.Sorted(maps.Keys(c.Revocations)) {
-		if next.Revocations[subject] < c.Revocations[subject] {
+		// An earlier release does not know RevokedKeys, and its voters accept a configuration without them.
+		dropsKey := c.HasCatalogFormat4() &&
+			slices.ContainsFunc(c.RevokedKeys[subject], func(key uint64) bool { return !slices.Contains(next.RevokedKeys[subject], key) })
+		if dropsKey || next.Revocations[subject] < c.Revocations[subject] {
 			return errcode.New(errcode.Precondition, "configuration %d drops the revocation of %s that configuration %d has: %s",
 				next.Serial, subject, c.Serial, staleAuthorityAdvice)
 		}

@@ -58,7 +58,7 @@ func (t *transaction) auditGrantChange(previous, next *identity.Peer) {
 		return
 	}
 	earlier := next.PreviousGrants
-	if previous != nil && !previous.IsRevoked(t.config) {
+	if previous != nil && !previous.IsSerialRevoked(t.config) {
 		earlier = previous.Grants
 	}
 	if !maps.Equal(earlier, next.Grants) {
