@@ -18,6 +18,11 @@ type Ticket struct {
 	IsReserved bool `cbor:"3,keyasint,omitempty"`
 }
 
+// NeedsTicket is false for a mutation that overwrites nothing, or that is conditional on exactly what it replaces.
+func (m *Mutation) NeedsTicket() bool {
+	return m.ExtendRetention == nil && m.Abandon == nil && m.Move == nil && m.RecordReads == nil && m.ConfirmCertificate == nil
+}
+
 // getTicket returns the newest ticket of any reply, or else one that every leader refuses.
 func (c *Client) getTicket() Ticket {
 	c.mutex.Lock()
@@ -36,7 +41,11 @@ func (c *Client) storeTicket(ticket Ticket) {
 
 // attachTicket puts ticket into the further attempts of call, unless the caller has given up.
 func attachTicket(ctx context.Context, call *call[Mutation, MutationResult], ticket Ticket) error {
-	if err := wait.PollCancellation(ctx); err != nil {
+	err := ctx.Err()
+	if call.request.NeedsTicket() {
+		err = wait.PollCancellation(ctx)
+	}
+	if err != nil {
 		return addContextError(ctx, err)
 	}
 	mutation := *call.request // Attempts in flight still read the previous request.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
@@ -32,6 +33,10 @@ type caches struct {
 	// missingBuckets holds the leading labels of host names that named no bucket.
 	missingBuckets cache[string, struct{}]
 	corsRules      cache[string, []coset.CORSRule]
+	// minSignatureAges holds an upper bound of the time by which each client's clock is behind.
+	minSignatureAges cache[signerKey, time.Duration]
+	// refusalTimes holds the time of each connection's last refusal by refuseOvertakenRequest.
+	refusalTimes cache[net.Conn, time.Time]
 }
 
 type versionKey struct {
@@ -55,6 +60,9 @@ func newCaches(options Options) *caches {
 		recentWrites:   newCache[recentWriteKey, recentWrite](recentWriteCount, recentWriteLifetime),
 		missingBuckets: newCache[string, struct{}](hostCacheSize, time.Second),
 		corsRules:      newCache[string, []coset.CORSRule](corsCacheSize, corsCacheLifetime),
+
+		minSignatureAges: newCache[signerKey, time.Duration](maxSignatureAgeCount, signatureAgeLifetime),
+		refusalTimes:     newCache[net.Conn, time.Time](maxRefusalTimeCount, refusalTimeLifetime),
 	}
 	if !options.DisableCache {
 		entryCount := int(options.MemoryLimit / 16 / firstBlockSize)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"io"
-	"net"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -14,8 +13,9 @@ import (
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// After packet loss, TCP delivers the bytes of an abandoned request first, and its FIN a round trip or more later.
-// A request that shows signs of a delay therefore changes nothing until its connection has stayed open for closeWaitTime.
+// After packet loss, TCP delivers the bytes of an abandoned request first, and its FIN a round trip or more later. A tunnel in
+// between acknowledges a probe. A request that shows signs of a delay therefore changes nothing until its connection has
+// stayed open for closeWaitTime.
 const (
 	closeWaitTime = time.Second
 	// maxPromptDelay is the largest age of a signature, which has whole seconds, and the longest pause of a body that are no such sign.
@@ -36,7 +36,7 @@ type clockOffsetTable = lru.Cache[clockOffset, time.Duration]
 // abandonmentCheck tells whether the client of one request has given it up. Times are those of wait.GetMonotonicTime.
 type abandonmentCheck struct {
 	ctx          context.Context
-	connection   net.Conn
+	request      *request
 	clockOffsets *clockOffsetTable
 	// unconfirmedOffset is set if the age of the signature causes the wait.
 	unconfirmedOffset *clockOffset
@@ -50,7 +50,7 @@ func (c *abandonmentCheck) recordDelay() {
 // observeSignature follows the authentication of the request.
 func (c *abandonmentCheck) observeSignature(verified *signature.Verified) {
 	signedAt, isPresigned := verified.GetSigningTime()
-	peer, _ := netip.ParseAddrPort(c.connection.RemoteAddr().String()) // Any other kind of address counts as one client.
+	peer, _ := netip.ParseAddrPort(c.request.RemoteAddr) // Any other kind of address counts as one client.
 	age := time.Since(signedAt)
 	offset := clockOffset{peer.Addr(), age.Truncate(time.Second)}
 	switch confirmedAt, isConfirmed := c.clockOffsets.Peek(offset); {
@@ -65,12 +65,19 @@ func (c *abandonmentCheck) observeSignature(verified *signature.Verified) {
 	}
 }
 
-// isAbandoned may block for closeWaitTime.
-func (c *abandonmentCheck) isAbandoned() bool {
-	if remaining := time.Duration(c.waitDeadline.Load()) - wait.GetMonotonicTime(); remaining > 0 && wait.Sleep(c.ctx, remaining) != nil {
-		return true
+// waitForClose returns an error if the request is cancelled within closeWaitTime of its last sign of a delay.
+func (c *abandonmentCheck) waitForClose() error {
+	if remaining := time.Duration(c.waitDeadline.Load()) - wait.GetMonotonicTime(); remaining > 0 {
+		return wait.Sleep(c.ctx, remaining)
 	}
-	if isDisconnected(c.connection) {
+	return nil
+}
+
+// isAbandoned may block for closeWaitTime and probeTimeout.
+func (c *abandonmentCheck) isAbandoned() bool {
+	// A connection without TLS is on loopback, where a FIN arrives before the client's close returns.
+	needsProbe := c.request.getProbingConn().usesTLS() || c.waitDeadline.Load() != 0
+	if c.waitForClose() != nil || needsProbe && c.request.probeClient(c.ctx) != nil || isDisconnected(c.request.getConnection()) {
 		return true
 	}
 	if c.unconfirmedOffset != nil {

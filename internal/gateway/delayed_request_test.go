@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -27,20 +28,25 @@ type delayedRequest struct {
 	closeDelay time.Duration
 }
 
-// survivesDelayedRequest stores an object during the delay of a request for its key, and reports whether it is intact afterwards.
-func survivesDelayedRequest(t *testing.T, cluster *clustertest.Cluster, delayed delayedRequest) bool {
-	client, lab := openClient(t, cluster, time.Minute), cluster.NewLab(clustertest.LabOptions{})
+func serveListener(t *testing.T, client *coset.Client, listener net.Listener) (stop func()) {
 	handler, err := gateway.New(client, gateway.Options{Credentials: gatewaytest.Credentials})
-	require.NoError(t, err)
-	listener, err := cluster.NewLab(clustertest.LabOptions{}).NewEndpoint().Listen(9000)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- handler.Serve(ctx, listener) }()
-	defer func() {
+	return func() {
 		cancel()
 		require.NoError(t, <-serveErrors)
-	}()
+	}
+}
+
+// survivesDelayedRequest stores an object during the delay of a request for its key, and reports whether it is intact afterwards.
+func survivesDelayedRequest(t *testing.T, cluster *clustertest.Cluster, delayed delayedRequest) bool {
+	client, lab := openClient(t, cluster, time.Minute), cluster.NewLab(clustertest.LabOptions{})
+	listener, err := cluster.NewLab(clustertest.LabOptions{}).NewEndpoint().Listen(9000)
+	require.NoError(t, err)
+	defer serveListener(t, client, listener)()
+	ctx := t.Context()
 
 	request, err := gatewaytest.NewEndpoint("http://localhost").NewRequest(ctx, delayed.method, "/"+clustertest.Bucket+"/key", []byte(delayed.body))
 	require.NoError(t, err)
@@ -77,9 +83,17 @@ func TestRetransmittedRequestWaitsForItsClose(t *testing.T) {
 	})
 }
 
-func TestKnownBugDelayedRequestOnOpenConnection(t *testing.T) {
+func TestDelayedRequestOnOpenConnection(t *testing.T) {
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
-		isIntact := survivesDelayedRequest(t, cluster, delayedRequest{method: http.MethodDelete, closeDelay: 3 * time.Second})
+		for method, body := range map[string]string{http.MethodDelete: "", http.MethodPut: "abandoned"} {
+			assert.True(t, survivesDelayedRequest(t, cluster, delayedRequest{method: method, body: body, closeDelay: 3 * time.Second}), method)
+		}
+	})
+}
+
+func TestKnownBugProxyDelaysBodyOnOpenConnection(t *testing.T) {
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		isIntact := survivesDelayedRequest(t, cluster, delayedRequest{method: http.MethodPut, body: "abandoned", isHeaderPrompt: true, closeDelay: 3 * time.Second})
 		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isIntact) })
 	})
 }

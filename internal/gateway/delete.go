@@ -113,13 +113,17 @@ func (g *Gateway) deleteTargets(r *request, targets []deleteTarget) ([]coset.Del
 	getBucket := sync.OnceValues(func() (coset.BucketInfo, error) { return g.client.StatBucket(r.Context(), r.bucket) })
 	var deletions []coset.Deletion
 	var targetIndexes []int
+	var keys []string
 	for i, target := range targets {
 		var deletion coset.Deletion
 		if deletion, results[i].Err = g.resolveDeletion(r, target, getBucket); results[i].Err == nil {
-			deletions, targetIndexes = append(deletions, deletion), append(targetIndexes, i)
+			deletions, targetIndexes, keys = append(deletions, deletion), append(targetIndexes, i), append(keys, target.Key)
 		}
 	}
 	if len(deletions) > 0 {
+		if err := g.refuseOvertakenRequest(r, keys...); err != nil {
+			return nil, err
+		}
 		deletionResults, err := g.client.DeleteVersions(r.Context(), r.bucket, deletions)
 		if err != nil {
 			return nil, err

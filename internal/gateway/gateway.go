@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -126,10 +125,11 @@ func (o Options) Validate() error {
 
 func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Request) {
 	// The library polls before it sends a mutation, so a request that its client has abandoned changes nothing.
-	check := &abandonmentCheck{ctx: httpRequest.Context(), connection: httpRequest.Context().Value(connectionKey{}).(net.Conn), clockOffsets: g.clockOffsets}
+	check := &abandonmentCheck{ctx: httpRequest.Context(), clockOffsets: g.clockOffsets}
 	ctx, cancel := wait.WithCancellationPoll(httpRequest.Context(), check.isAbandoned)
 	defer cancel()
 	r := newRequest(writer, httpRequest.WithContext(ctx))
+	r.abandonment, check.request = check, r
 	r.Body = pauseDetectingReader{r.Body, check}
 	var err error
 	defer func() {
@@ -145,7 +145,7 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	if int64(g.connections.GetCount()) > g.options.MemoryLimit/memoryPerIdleConnection && !isRandomAccessProgram(r.getDownloadClient().program) {
 		r.setHeader("Connection", "close")
 	}
-	err = g.dispatchRequest(r, check)
+	err = g.dispatchRequest(r)
 	if err != nil && r.Context().Err() == nil && !errors.Is(err, errClientGone) {
 		g.logFailure(r, err)
 	}
@@ -158,7 +158,7 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	}
 }
 
-func (g *Gateway) dispatchRequest(r *request, check *abandonmentCheck) error {
+func (g *Gateway) dispatchRequest(r *request) error {
 	if err := r.parseTarget(); err != nil {
 		return err
 	}
@@ -172,7 +172,8 @@ func (g *Gateway) dispatchRequest(r *request, check *abandonmentCheck) error {
 		return err
 	}
 	g.connections.MarkAuthenticated(r.getConnection())
-	check.observeSignature(r.verified)
+	r.abandonment.observeSignature(r.verified)
+	defer g.observeSignatureAge(r)()
 	if err := g.resolveHost(r); err != nil {
 		return err
 	}

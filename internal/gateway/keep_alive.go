@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -35,12 +36,7 @@ func (r *request) runWithKeepAlive(run func() error) (err error) {
 				return
 			case <-time.After(delay):
 			}
-			if !r.isKeptAlive {
-				r.isKeptAlive = true
-				r.setHeader("Content-Type", "application/xml")
-				r.writer.WriteHeader(http.StatusOK)
-			}
-			if r.writeBody([]byte(padding)) != nil || http.NewResponseController(r.writer).Flush() != nil {
+			if r.sendPadding(padding) != nil {
 				return
 			}
 		}
@@ -53,4 +49,19 @@ func (r *request) runWithKeepAlive(run func() error) (err error) {
 		}
 	}()
 	return run()
+}
+
+func (r *request) sendPadding(padding string) error {
+	r.earlyResponseMutex.Lock()
+	defer r.earlyResponseMutex.Unlock()
+	if !r.isKeptAlive {
+		r.isKeptAlive = true
+		r.setHeader("Content-Type", "application/xml")
+		r.writer.WriteHeader(http.StatusOK)
+	}
+	return r.flushPadding(padding)
+}
+
+func (r *request) flushPadding(padding string) error {
+	return errors.Join(r.writeBody([]byte(padding)), http.NewResponseController(r.writer).Flush())
 }

@@ -13,6 +13,9 @@ import (
 const earlyCheckSize = 1 << 20
 
 func (g *Gateway) putObject(r *request) error {
+	if err := g.refuseOvertakenRequest(r, r.key); err != nil {
+		return err
+	}
 	g.recordClientWrite(r)
 	if r.hasCopySource() {
 		return g.copyObject(r)

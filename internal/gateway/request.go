@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -31,6 +32,12 @@ type request struct {
 	isKeptAlive bool
 	sentBytes   int64
 	startedAt   time.Time
+	// earlyResponseMutex orders the writes of runWithKeepAlive and probeClient.
+	earlyResponseMutex sync.Mutex
+
+	abandonment *abandonmentCheck
+	// earliestSendTime is a lower bound, by the gateway's clock, of the time at which a late request was sent. It is zero for any other.
+	earliestSendTime time.Time
 
 	bucket, key string
 	// version is the parameter versionId, or zero.

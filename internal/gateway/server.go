@@ -44,13 +44,13 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(context.WithValue(ctx, acceptTimeKey{}, time.Now()), connectionKey{}, httpserver.UnwrapTLS(connection))
+			return context.WithValue(context.WithValue(ctx, acceptTimeKey{}, time.Now()), connectionKey{}, connection)
 		},
 		ConnState:   g.connections.UpdateState,
 		BaseContext: func(net.Listener) context.Context { return requestContext },
 	}
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.Serve(listener) }()
+	go func() { serveErrors <- server.Serve(probingListener{listener, g.options.Logger}) }()
 	select {
 	case err := <-serveErrors:
 		return err
@@ -73,7 +73,11 @@ func (r *request) resetConnection() {
 	panic(http.ErrAbortHandler)
 }
 
-func (r *request) getConnection() net.Conn { return r.Context().Value(connectionKey{}).(net.Conn) }
+func (r *request) getProbingConn() *probingConn {
+	return r.Context().Value(connectionKey{}).(*probingConn)
+}
+
+func (r *request) getConnection() net.Conn { return r.getProbingConn().NetConn() }
 
 func isConnectionOpen(connection net.Conn) bool {
 	socket, isSocket := connection.(syscall.Conn)

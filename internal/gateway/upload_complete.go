@@ -149,6 +149,12 @@ func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed compl
 	if stored.parts, err = g.findStoredParts(r.Context(), upload, listed.parts); err != nil {
 		return value, copied, err
 	}
+	// htslib does not repeat a refused completion, and may exit with 0.
+	if !r.isFromHtslib() {
+		if err := g.refuseOvertakenRequest(r, r.key); err != nil {
+			return value, copied, err
+		}
+	}
 	stored.metadata, stored.metadataErr = g.readPartMetadata(r.Context(), stored.parts)
 	if stored.metadataErr != nil && !errors.Is(stored.metadataErr, coset.ErrPermission) {
 		return value, copied, stored.metadataErr

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"container/list"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -101,9 +100,9 @@ func CloseWithReset(connection net.Conn) {
 	_ = connection.Close()
 }
 
-// UnwrapTLS returns the connection below a TLS connection, and any other unchanged.
+// UnwrapTLS returns the connection below a TLS connection or another wrapper with NetConn, and any other unchanged.
 func UnwrapTLS(connection net.Conn) net.Conn {
-	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
+	if tlsConnection, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
 		return tlsConnection.NetConn()
 	}
 	return connection

@@ -35,13 +35,13 @@ func visitConflicts(accesses []access, visit func(access)) {
 	}
 }
 
-// listAccesses returns nil for a mutation that overwrites nothing, or that is conditional on exactly what it replaces.
+// listAccesses returns nil for a mutation that needs no ticket.
 func listAccesses(mutation *catalog.Mutation) []access {
 	target := mutation.DescribeAccess()
 	bucket, key := scope{bucket: target.Bucket}, scope{bucket: target.Bucket, key: target.Key}
 	accesses := []access{bucket.makeSharedAccess()}
 	switch {
-	case mutation.ExtendRetention != nil, mutation.Abandon != nil, mutation.Move != nil, mutation.RecordReads != nil, mutation.ConfirmCertificate != nil:
+	case !mutation.NeedsTicket():
 		return nil
 	case mutation.Commit != nil, mutation.CompleteUpload != nil, mutation.AbortUpload != nil, mutation.Undelete != nil,
 		mutation.Purge != nil && !mutation.Purge.IsPrefix:

@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+)
+
+// A proxy acknowledges a probe whether or not its client still waits. Only the signature's time then shows that a request is late.
+
+const (
+	signatureAgeLifetime = time.Hour
+	maxSignatureAgeCount = 4096
+	maxRefusalTimeCount  = 1024
+	refusalTimeLifetime  = idleTimeout
+)
+
+type signerKey struct{ accessKey, host string }
+
+// observeSignatureAge sets r.earliestSendTime if r's signature is older, by more than maxPromptDelay, than the youngest of its
+// client. The caller must call finish at the end of r, so that requests which arrive together do not excuse each other.
+func (g *Gateway) observeSignatureAge(r *request) (finish func()) {
+	signedAt, isPresigned := r.verified.GetSigningTime()
+	if isPresigned {
+		return func() {}
+	}
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	signer, age := signerKey{r.accessKey, host}, r.startedAt.Sub(signedAt)
+	if clockOffset, _ := g.caches.minSignatureAges.get(signer); age-clockOffset > maxPromptDelay {
+		r.earliestSendTime = signedAt.Add(max(0, clockOffset-maxPromptDelay))
+		// A client sends its next request on a connection only after the response.
+		if refusedAt, _ := g.caches.refusalTimes.get(r.getConnection()); refusedAt.After(r.earliestSendTime) {
+			r.earliestSendTime = refusedAt
+		}
+	}
+	return func() {
+		if minAge, isKnown := g.caches.minSignatureAges.get(signer); !isKnown || age <= minAge {
+			g.caches.minSignatureAges.add(signer, max(0, age))
+		}
+	}
+}
+
+// refuseOvertakenRequest returns an error if r is late and one of keys may have changed since it was sent.
+func (g *Gateway) refuseOvertakenRequest(r *request, keys ...string) error {
+	if r.earliestSendTime.IsZero() {
+		return nil
+	}
+	// The lookups must also see a change during this wait.
+	if err := r.abandonment.waitForClose(); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		info, err := g.client.Stat(r.Context(), r.bucket, key)
+		isChanged := info.ModifiedAt.After(r.earliestSendTime)
+		if errors.Is(err, coset.ErrNotFound) {
+			isChanged, err = g.mayBeDeletedSinceSent(r, key)
+		}
+		// A gateway with only the write grant cannot look a key up.
+		if err != nil && !errors.Is(err, coset.ErrPermission) {
+			return err
+		} else if isChanged {
+			g.caches.refusalTimes.add(r.getConnection(), time.Now())
+			return s3error.ServiceUnavailable.Errorf("The request arrived late or its client's clock is behind, and the key %q may have "+
+				"changed since it was signed. The request had no effect. Send it again.", key)
+		}
+	}
+	return nil
+}
+
+// mayBeDeletedSinceSent takes an absent key. A deletion leaves no time, so any within the retention counts, unless r follows a refusal.
+func (g *Gateway) mayBeDeletedSinceSent(r *request, key string) (bool, error) {
+	if _, isRepeated := g.caches.refusalTimes.get(r.getConnection()); isRepeated {
+		return false, nil
+	}
+	return g.client.HasRecentReplacement(r.Context(), coset.ObjectInfo{Bucket: r.bucket, Key: key})
+}

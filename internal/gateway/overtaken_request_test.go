@@ -1,0 +1,75 @@
+package gateway_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+)
+
+// runInVirtualTime calls run with a gateway on the cluster's simulated network.
+func runInVirtualTime(t *testing.T, run func(*fixture)) {
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := openClient(t, cluster, time.Minute)
+		listener, err := cluster.NewLab(clustertest.LabOptions{}).NewEndpoint().Listen(9000)
+		require.NoError(t, err)
+		defer serveListener(t, client, listener)()
+		endpoint := gatewaytest.NewEndpoint("http://" + listener.Addr().String())
+		endpoint.HTTPClient.Transport.(*http.Transport).DialContext = cluster.NewLab(clustertest.LabOptions{}).DialContext
+		defer endpoint.HTTPClient.CloseIdleConnections()
+		run(&fixture{T: t, endpoint: endpoint, client: client, bucket: clustertest.Bucket})
+	})
+}
+
+// signRequest returns a function that sends the request, closes its connection if isLast, and returns the status.
+func (f *fixture) signRequest(method, target string, body []byte) func(isLast bool) int {
+	request, err := f.endpoint.NewRequest(f.Context(), method, "/"+f.bucket+"/"+target, body)
+	require.NoError(f, err)
+	return func(isLast bool) int {
+		request.Close = isLast
+		response, err := f.endpoint.Send(request)
+		require.NoError(f, err)
+		return response.Status
+	}
+}
+
+func TestLateRequestIsRefusedOnlyAfterChangeOfItsKey(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		f.putObject("deleted", nil)
+		f.putObject("unchanged", nil)
+		upload := f.createUpload("parts")
+		completion := formatCompletion(f.putPart(upload, 1, []byte("late")))
+		time.Sleep(time.Second)
+		sendPut, sendCompletion := f.signRequest("PUT", "deleted", nil), f.signRequest("POST", upload, completion)
+		sendRepetition, sendDelete := f.signRequest("POST", upload, completion), f.signRequest("DELETE", "unchanged", nil)
+		time.Sleep(5 * time.Second)
+		f.requireStatus(http.StatusNoContent, "DELETE", "deleted", nil)
+		f.putObject("parts", []byte("newer"))
+		require.Equal(f, http.StatusNoContent, sendDelete(true))
+		require.Equal(f, http.StatusServiceUnavailable, sendPut(true))
+		require.Equal(f, http.StatusServiceUnavailable, sendCompletion(false))
+		f.requireContents("parts", []byte("newer"))
+		require.Equal(f, http.StatusOK, sendRepetition(true))
+	})
+}
+
+func TestSlowClockCausesAtMostOneRefusal(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		var senders []func(bool) int
+		startTime := time.Now()
+		for _, method := range []string{"DELETE", "DELETE", "PUT", "PUT"} {
+			senders = append(senders, f.signRequest(method, "key", nil))
+			time.Sleep(2 * time.Second)
+		}
+		clienttest.PutData(f.T, f.client, "key", nil)
+		for index, expected := range []int{http.StatusServiceUnavailable, http.StatusNoContent, http.StatusOK, http.StatusOK} {
+			time.Sleep(time.Until(startTime.Add(time.Duration(10+2*index) * time.Second)))
+			require.Equal(f, expected, senders[index](true), "request %d", index)
+		}
+	})
+}
