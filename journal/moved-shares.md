@@ -82,7 +82,7 @@ ones. With another zone wrong, a new client failed with "no subset of 25 shares 
 | Try every order of a zone's former groups | Chosen. It changes only the client |
 
 By reading, two histories have no right order: a return to a group that kept some shares, and a source that erases after a comparison with a later group
-than its direct successor. Both need a further move in a zone whose earlier source still keeps shares. The [threat model](../docs/threat-model.md#limits) states them.
+than its direct successor. Both need a further move in a zone whose earlier source still keeps shares. The read [now also solves](bug-read-after-wrong-moves.md) the second option's system.
 
 The same test found that the client's timeout covered the whole search. A wrong choice costs about a second at the default code, which virtual time hides, so 30 s
 allowed far fewer than 243. The timeout now applies to each choice.

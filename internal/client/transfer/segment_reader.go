@@ -87,8 +87,27 @@ func newTimeoutError(timeout time.Duration, cause error) error {
 }
 
 // tryReadSpans makes one fetch. With isRecovery it fetches every share and the key blocks, and decodes around wrong ones.
+// If that fails, it turns to the holders outside servers.
 func (s *openSegment) tryReadSpans(
 	ctx context.Context, servers []topology.ServerID, spans []rowSpan, isRecovery bool, getDeadline func() time.Duration,
+) error {
+	return s.fetchSpans(ctx, servers, spans, isRecovery, getDeadline, func(f *fetch, recoveryErr error) (err error) {
+		if s.tryMixedHolders(ctx, f, func(holders []topology.ServerID) bool {
+			err = s.fetchSpans(ctx, holders, spans, true, getDeadline, nil)
+			return err == nil || err == errOtherHolders //nolint:errorlint // errors.Is compares only the code.
+		}) {
+			// The compared shares are not those of servers.
+			spans[0].confirmed = mrlrc.ShareSet{}
+			return err
+		}
+		return cmp.Or(s.selectFormerHolders(ctx, servers), recoveryErr)
+	})
+}
+
+// fetchSpans fills spans from servers alone. If no subset of a recovery is authentic, it returns the result of onUnauthentic, unless that is nil.
+func (s *openSegment) fetchSpans(
+	ctx context.Context, servers []topology.ServerID, spans []rowSpan, isRecovery bool, getDeadline func() time.Duration,
+	onUnauthentic func(*fetch, error) error,
 ) (err error) {
 	decoder := s.decoder.Load()
 	if isRecovery {
@@ -112,8 +131,8 @@ func (s *openSegment) tryReadSpans(
 		skipBytes(shares, segment.KeyBlockSize)
 	}
 	wrong, err := s.decodeSpans(decoder, spans, shares, f)
-	if isRecovery && errors.Is(err, errcode.ErrCorrupt) {
-		return cmp.Or(s.selectFormerHolders(ctx, servers), err)
+	if isRecovery && onUnauthentic != nil && errors.Is(err, errcode.ErrCorrupt) {
+		return onUnauthentic(f, err)
 	}
 	if err == nil && f.witnesses != nil {
 		f.witnesses.unverified = f.unverified

@@ -18,25 +18,31 @@ func (c *Code) generateAgreeingSets(word []uint64, available ShareSet) iter.Seq[
 		if rank := c.shape.GetRank(available); rank < c.dimension || rank >= c.dimension+2*extraErasureCount {
 			return
 		}
-		// There is one parity check for each share outside basis. A share's column holds its coefficient in each.
-		basis := c.shape.SelectIndependent(available.ListIndexes(), c.dimension)
-		parities := available.Subtract(basis)
-		matrix, syndrome := c.solveRepair(basis, parities), make([]uint64, parities.Count())
-		var columns []checkColumn
-		for position, index := range slices.Concat(basis.ListIndexes(), parities.ListIndexes()) {
-			column := checkColumn{index, make([]uint64, len(syndrome))}
-			if position >= c.dimension {
-				column.coefficients[position-c.dimension] = 1
-			} else {
-				for row := range syndrome {
-					column.coefficients[row] = matrix.GetRow(row)[position]
-				}
-			}
-			gf64.MulAdd(syndrome, column.coefficients, word[index])
-			columns = append(columns, column)
-		}
+		syndrome, columns := c.computeSyndrome(word, available)
 		eraseColumns(syndrome, columns, available, extraErasureCount, yield)
 	}
+}
+
+// computeSyndrome returns the parity checks of C(k) at available, which has rank k or more, and their values for word.
+func (c *Code) computeSyndrome(word []uint64, available ShareSet) ([]uint64, []checkColumn) {
+	// There is one parity check for each share outside basis. A share's column holds its coefficient in each.
+	basis := c.shape.SelectIndependent(available.ListIndexes(), c.dimension)
+	parities := available.Subtract(basis)
+	matrix, syndrome := c.solveRepair(basis, parities), make([]uint64, parities.Count())
+	var columns []checkColumn
+	for position, index := range slices.Concat(basis.ListIndexes(), parities.ListIndexes()) {
+		column := checkColumn{index, make([]uint64, len(syndrome))}
+		if position >= c.dimension {
+			column.coefficients[position-c.dimension] = 1
+		} else {
+			for row := range syndrome {
+				column.coefficients[row] = matrix.GetRow(row)[position]
+			}
+		}
+		gf64.MulAdd(syndrome, column.coefficients, word[index])
+		columns = append(columns, column)
+	}
+	return syndrome, columns
 }
 
 type checkColumn struct {
