@@ -69,6 +69,7 @@ var mutations = map[string]mutationCase{
 		mutation.NewEdit("repair/assurance.go", "slices.Contains(a.holderGroups[position], group) {", "group == group {"),
 		mutation.NewEdit("repair/assurance.go", "case info.UnverifiedSince.IsZero():",
 			"case info.UnverifiedSince.IsZero() && config.CountSurvivableLosses(holders.claimed, dimension) < 6:"),
+		mutation.NewEdit("share/store/repaired.go", "if len(previous) > 0 && previous[0].entry.unverifiedSince == 0 {", "if false {"),
 	}},
 	"findings-lower-no-margin": {"wrong-shares", 5, `have wrong shares of segment`, []overlay.Edit{
 		mutation.NewEdit("admin/health/redundancy.go", "if r.Scrub.InconsistentSegmentCount > 0 {", "if false {"),

@@ -22,6 +22,8 @@ var shortSet = [][]string{
 	{"move"},
 	{"late-requests"},
 	{"sequential-shutdown"},
+	{"purge"},
+	{"restore-return"},
 }
 
 // TestShortSet runs seed 1 on the smallest clusters that the episodes allow, with the ordinary runtime.
