@@ -43,6 +43,23 @@ func TestDeployKeepsTheCertificateThatFitsTheKey(t *testing.T) {
 	}
 }
 
+func TestDeployFailsIfItCannotReadAllFiles(t *testing.T) {
+	root := t.TempDir()
+	markerPath := filepath.Join(root, "servers/g00s00/data/catalog-bootstrap")
+	require.NoError(t, os.MkdirAll(filepath.Dir(markerPath), 0o700))
+	require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "servers/g00s00/server.toml"), nil, 0o600))
+	scriptPath, err := filepath.Abs("../../deploy/coset-deploy")
+	require.NoError(t, err)
+	script := exec.CommandContext(t.Context(), scriptPath, "install", "g00s00", "host")
+	script.Dir, script.Env = root, installMocks(t, map[string]string{"tar": "exit 2", "ssh": `cat; echo "$5"`})
+	output, err := script.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "install failed for g00s00")
+	require.NotContains(t, string(output), "systemctl")
+	require.FileExists(t, markerPath)
+}
+
 func TestRestoredAuthorityKeepsLaterGrants(t *testing.T) {
 	o := startCluster(t)
 	o.requireSuccess("cluster enrol --dir DIR widened --grants genomes:write")

@@ -120,6 +120,7 @@ func TestTangRotationErasesDiscardedDisks(t *testing.T) {
 	servers[3].isSilent.Store(false)
 	runLUKSScript(t, "is not blank", oldPins, "format", live)
 	requireExclusiveRebind(t, oldPins, copyImage(t, live))
+	requireSingleFileSystemCreation(t, copyImage(t, live))
 	discarded := copyImage(t, live)
 
 	for _, server := range servers {
@@ -163,4 +164,21 @@ func requireExclusiveRebind(t *testing.T, pins, image string) {
 	}
 	runs.Wait()
 	runLUKSScript(t, "", "", "check", image)
+}
+
+// requireSingleFileSystemCreation attaches image twice. Its mapping never exists, so blkid finds no superblock in it.
+func requireSingleFileSystemCreation(t *testing.T, image string) {
+	// The failure of touch ends the script before it changes /etc.
+	environment := installMocks(t, map[string]string{"clevis": "", "mkfs.ext4": "echo file system created", "touch": "exit 1"})
+	attachImage := func() string {
+		script := exec.CommandContext(t.Context(), "../../deploy/coset-luks", "attach", "test-image", image, t.TempDir())
+		script.Env = environment
+		output, err := script.CombinedOutput()
+		require.Error(t, err)
+		return string(output)
+	}
+	require.Contains(t, attachImage(), "file system created")
+	output := attachImage()
+	require.NotContains(t, output, "file system created")
+	require.Contains(t, output, "has no readable file system")
 }
