@@ -11,7 +11,8 @@ var (
 	ErrBucketNotFound = errcode.ErrBucketNotFound
 	// ErrUploadNotFound means that the multipart upload does not exist, or has been aborted.
 	ErrUploadNotFound = errcode.ErrUploadNotFound
-	// ErrUnavailable means that too few servers answered within the timeout. Nothing was changed, and a retry may succeed.
+	// ErrUnavailable means that too few servers answered within the timeout, and a retry may succeed. Nothing was changed,
+	// except by a Purge that returns its record too.
 	ErrUnavailable = errcode.ErrUnavailable
 	// ErrVersionExpired means that the retention of a superseded version or part has ended. Open the key again.
 	// Such an error also matches ErrUnavailable.

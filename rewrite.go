@@ -162,8 +162,9 @@ func (c *Client) rewriteParts(ctx context.Context, object *Object, metadata Meta
 	return info, err
 }
 
-// ListReduced is ListAll for the objects that have a segment below the full dimension, because they were written while a zone
-// was down. They need fewer servers to rebuild, and more space, until Rewrite encodes them again.
+// ListReduced is ListAll for the objects that have a segment below the full dimension, because they were written while a zone,
+// or several servers of a group, took no shares. They need fewer servers to rebuild, and more space,
+// until Rewrite encodes them again.
 func (c *Client) ListReduced(ctx context.Context, bucket, prefix string) iter.Seq2[ObjectInfo, error] {
 	return func(yield func(ObjectInfo, error) bool) {
 		request := catalog.ListRequest{Bucket: bucket, Prefix: prefix}

@@ -169,7 +169,7 @@ type Deletion struct {
 	MarkAbsentKey bool
 }
 
-// Upload identifies a multipart upload. Any client with a grant can continue it.
+// Upload identifies a multipart upload. Any client with the read and write grants can continue it; see CreateUpload.
 type Upload struct {
 	Bucket string
 	Key    string

@@ -15,8 +15,8 @@ import (
 
 // Report is the state of a cluster. Its JSON form is the output of coset status --json.
 type Report struct {
-	// Healthy means that the catalog answers with all its voters, every server of every placement is up, no segment lacks a share,
-	// the margin is known, and writes are accepted.
+	// Healthy means that the catalog answers with all its voters, every server of every placement is up, no segment lacks a share
+	// or has a wrong one, the margin is known, and writes are accepted.
 	Healthy      bool `json:"healthy"`
 	ServersTotal int  `json:"servers_total"`
 	ServersUp    int  `json:"servers_up"`
