@@ -13,7 +13,7 @@ type sessionCommand func(command *cobra.Command, cluster *session.Session, argum
 
 // runWithSession returns a RunE that connects to the cluster of --config and calls run.
 func runWithSession(flags *sharedFlags, run sessionCommand) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, arguments []string) error {
+	return limitShutdown(func(command *cobra.Command, arguments []string) error {
 		settings, err := flags.loadClientConfig()
 		if err != nil {
 			return err
@@ -26,7 +26,7 @@ func runWithSession(flags *sharedFlags, run sessionCommand) func(*cobra.Command,
 		defer func() { warnBeforeExpiry(command.ErrOrStderr(), cluster.Credentials.GetSelf().NotAfter) }()
 		defer cluster.Close()
 		return run(command, cluster, arguments)
-	}
+	})
 }
 
 // runWithSessionAndTimeout is runWithSession for a command whose context ends after --timeout.
