@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"hash"
 	"io"
 	"maps"
 	"time"
@@ -172,6 +173,21 @@ func (c *Client) ReadPartMetadata(ctx context.Context, part PartInfo) (Metadata,
 	}
 	trailer, err := version.ReadTrailer(ctx)
 	return trailer.Metadata, err
+}
+
+// HashPart writes the contents of a part that PutPart or ListParts returned to state. It needs the read grant.
+func (c *Client) HashPart(ctx context.Context, part PartInfo, state hash.Hash) error {
+	version, err := c.openPart(part)
+	if err != nil {
+		return err
+	}
+	if bucket := part.source.upload.Bucket; !c.canRead(bucket) {
+		return errcode.New(errcode.Permission, "reading part %d needs the read grant on bucket %q", part.Number, bucket)
+	}
+	reader := version.NewReader(ctx, 0, part.source.record.DataLength, true)
+	defer reader.Close()
+	_, err = reader.WriteTo(state)
+	return err
 }
 
 func (c *Client) openPart(part PartInfo) (*transfer.Version, error) {

@@ -6,7 +6,5 @@ The gateway's developer (a model) found these by reading, while fixing the teste
 |---|---|---|
 | `TestKnownBugRangeAfterLongPauseJoinsVersions` | The guard forgets an overwrite after the retention. | A paused reader and a new one send the same request. Only a permanent refusal of ranges of any overwritten key is always right, and htslib could then never read that key. |
 | `TestKnownBugOtherProcessOpensVersionForRange` | HTTP does not identify a process, so another's HEAD counts as evidence. | The gateway sees exactly the requests of a new download, which must work. The same holds on one gateway after the reader has lost its connections, and for two Arrow processes of which one overwrites. A stricter rule for Arrow refused 25 of 25 plain rewrites of a data set. |
-| `TestKnownBugMultipartUploadHasNoMD5` | MD5s of parts cannot be combined. A PUT above `--md5-size-limit` is not hashed either. | The completion would have to read the whole object before its status, and clients time out after a minute. Not attempted. |
-| `TestKnownBugConcurrentWriteHidesEditDuringUpload` | A version is dated no earlier than the one that it replaces. | Otherwise the dates of a key would go back, and tools that compare them would keep the replaced version. |
 | `TestKnownBugDateMissesWriteInSameSecond` | An HTTP date has whole seconds. | The catalog would have to mark a version that shares its second with the replaced one. Not attempted. |
 | `TestKnownBugAccessLogLacksRunningRequest` | A request's one record holds its result. | A second record at the start would break the promise of one line per request. |

@@ -27,9 +27,11 @@ type caches struct {
 	// firstBlocks serves the repeated reads of a region query: header, index and end marker.
 	firstBlocks cache[blockKey, []byte]
 	// uploads and parts let CompleteMultipartUpload verify checksums without reading each part's metadata.
-	uploads      cache[coset.Upload, uploadSettings]
-	parts        cache[coset.PartID, coset.Metadata]
-	recentWrites cache[recentWriteKey, recentWrite]
+	uploads       cache[coset.Upload, uploadSettings]
+	parts         cache[coset.PartID, coset.Metadata]
+	uploadHashers cache[coset.Upload, *uploadHasher]
+	selfCopies    cache[selfCopyKey, struct{}]
+	recentWrites  cache[recentWriteKey, recentWrite]
 	// missingBuckets holds the leading labels of host names that named no bucket.
 	missingBuckets cache[string, struct{}]
 	corsRules      cache[string, []coset.CORSRule]
@@ -57,6 +59,8 @@ func newCaches(options Options) *caches {
 	c := &caches{
 		uploads:        newCache[coset.Upload, uploadSettings](uploadCacheSize, uploadCacheLifetime),
 		parts:          newCache[coset.PartID, coset.Metadata](partCacheSize, uploadCacheLifetime),
+		uploadHashers:  newCache[coset.Upload, *uploadHasher](uploadHasherCacheSize, uploadCacheLifetime),
+		selfCopies:     newCache[selfCopyKey, struct{}](selfCopyCacheSize, selfCopyLifetime),
 		recentWrites:   newCache[recentWriteKey, recentWrite](recentWriteCount, recentWriteLifetime),
 		missingBuckets: newCache[string, struct{}](hostCacheSize, time.Second),
 		corsRules:      newCache[string, []coset.CORSRule](corsCacheSize, corsCacheLifetime),
@@ -90,6 +94,12 @@ func (c cache[Key, Value]) get(key Key) (value Value, ok bool) {
 func (c cache[Key, Value]) add(key Key, value Value) {
 	if c.entries != nil {
 		c.entries.Add(key, value)
+	}
+}
+
+func (c cache[Key, Value]) removeEntry(key Key) {
+	if c.entries != nil {
+		c.entries.Remove(key)
 	}
 }
 

@@ -130,6 +130,9 @@ func (g *Gateway) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	if source.isDestination && r.getProgram() == s5cmdProgram {
+		g.caches.selfCopies.add(r.getSelfCopyKey(r.key), struct{}{})
+	}
 	r.setVersionID(info)
 	return r.writeResult("CopyObjectResult", copyResult{
 		formatETag(info.Version), formatTime(getLastModified(info)), formatObjectChecksum(data.GetValue(algorithm)),
@@ -145,7 +148,7 @@ func (r *request) getCopyMetadata(source coset.ObjectInfo, sourceMetadata coset.
 			return nil, err
 		}
 		// s5cmd sends every move in this form, with the User-Agent of its SDK, and then deletes the source.
-		if isOntoItself && len(metadata) == 0 && r.getDownloadClient().program == "aws-sdk-go" {
+		if isOntoItself && len(metadata) == 0 && r.getProgram() == s5cmdProgram {
 			return nil, s3error.InvalidRequest.Errorf("A copy of an object onto itself must set metadata, because it may be part of a move.")
 		}
 	case "COPY", "":

@@ -98,3 +98,12 @@ func checkMetadataRoundTrip(f *fixture) {
 		require.Equal(f, value, f.readSealedMetadata("key")[name])
 	}
 }
+
+func checkMoveOntoItselfWithMetadata(f *fixture) {
+	const userAgent = "aws-sdk-go/1.44.298"
+	f.putObject("key", []byte("ACGT"))
+	f.putObject("key", nil, "User-Agent", userAgent, "X-Amz-Copy-Source", f.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Run", "7")
+	f.requireError("InvalidRequest", "POST", "?delete", []byte("<Delete><Object><Key>key</Key></Object></Delete>"), "User-Agent", userAgent)
+	f.requireContents("key", []byte("ACGT"))
+	f.requireStatus(http.StatusNoContent, "DELETE", "key", nil, "User-Agent", userAgent)
+}

@@ -29,7 +29,7 @@ type delayedRequest struct {
 }
 
 func serveListener(t *testing.T, client *coset.Client, listener net.Listener) (stop func()) {
-	handler, err := gateway.New(client, gateway.Options{Credentials: gatewaytest.Credentials})
+	handler, err := gateway.New(client, gateway.Options{Credentials: gatewaytest.Credentials, MinPartSize: 1})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	serveErrors := make(chan error, 1)

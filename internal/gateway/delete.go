@@ -163,6 +163,9 @@ func (r *request) authorizeDeletion(target deleteTarget, getBucket func() (coset
 // resolveDeletion evaluates the conditions of target and returns a deletion of the version for which they hold.
 func (g *Gateway) resolveDeletion(r *request, target deleteTarget, getBucket func() (coset.BucketInfo, error)) (coset.Deletion, error) {
 	version, err := r.authorizeDeletion(target, getBucket)
+	if err == nil {
+		err = g.refuseSelfMove(r, target.Key)
+	}
 	deletion := coset.Deletion{Key: target.Key, Version: version, MarkAbsentKey: target.ETag == ""}
 	if err != nil || (target.ETag == "" || target.ETag == "*") && target.Size == "" && target.LastModifiedTime == "" {
 		return deletion, err

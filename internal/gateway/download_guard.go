@@ -64,8 +64,12 @@ func (r *request) getReadKind(info coset.ObjectInfo, selected selection) readKin
 
 func (r *request) getDownloadClient() downloadClient {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return downloadClient{r.accessKey, host, r.getProgram(), r.getConnection()}
+}
+
+func (r *request) getProgram() string {
 	program, _, _ := strings.Cut(r.UserAgent(), "/")
-	return downloadClient{r.accessKey, host, program[:min(len(program), maxProgramNameLength)], r.getConnection()}
+	return program[:min(len(program), maxProgramNameLength)]
 }
 
 // guardRead returns errVersionChanged if read may join two versions. Otherwise the caller must call finish with the number of bytes sent.

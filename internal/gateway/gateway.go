@@ -12,11 +12,13 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/signature"
@@ -28,7 +30,7 @@ import (
 const (
 	DefaultMemoryLimit  = 512_000_000
 	MinMemoryLimit      = 64_000_000
-	DefaultMD5SizeLimit = 16 << 20
+	DefaultMD5SizeLimit = math.MaxInt64
 	DefaultMinPartSize  = 5 << 20
 )
 
@@ -44,7 +46,7 @@ type Options struct {
 	// The client must be opened with GetClientMemoryLimit(MemoryLimit).
 	MemoryLimit int64
 	// MD5SizeLimit is the size in bytes up to which an object gets an MD5 that its uploader did not send.
-	// The MD5 lets rclone and s3cmd compare contents, but limits an upload to the speed of MD5.
+	// The MD5 lets rclone and s3cmd compare contents, but limits an upload to the speed of MD5, and its parts are read back.
 	MD5SizeLimit int64
 	// MinPartSize is the least size in bytes of every part of a multipart object but the last.
 	MinPartSize int64
@@ -68,7 +70,8 @@ type Gateway struct {
 	connections *httpserver.ConnectionTable
 	digestSeed  maphash.Seed
 
-	clockOffsets *clockOffsetTable
+	clockOffsets     *clockOffsetTable
+	backgroundHashes *errgroup.Group
 
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *budget
@@ -96,8 +99,11 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 	}
 	clockOffsets, _ := lru.New[clockOffset, time.Duration](maxClockOffsetCount) // Fails only for a size below 1.
 	connectionLimit := int(min(maxConnectionCount, options.MemoryLimit/memoryPerConnection))
+	backgroundHashes := new(errgroup.Group)
+	backgroundHashes.SetLimit(maxBackgroundHashCount)
 	return &Gateway{
-		clockOffsets: clockOffsets,
+		backgroundHashes: backgroundHashes,
+		clockOffsets:     clockOffsets,
 
 		keys:        keys,
 		connections: httpserver.NewConnectionTable(connectionLimit, cmp.Or(options.DescriptorLimit/2, connectionLimit)),
@@ -142,7 +148,7 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 		_ = http.NewResponseController(writer).SetReadDeadline(r.startedAt.Add(bodyTimeout))
 	}
 	// The download guard takes a closed connection of htslib or Arrow for the end of its process.
-	if int64(g.connections.GetCount()) > g.options.MemoryLimit/memoryPerIdleConnection && !isRandomAccessProgram(r.getDownloadClient().program) {
+	if int64(g.connections.GetCount()) > g.options.MemoryLimit/memoryPerIdleConnection && !isRandomAccessProgram(r.getProgram()) {
 		r.setHeader("Connection", "close")
 	}
 	err = g.dispatchRequest(r)

@@ -22,21 +22,44 @@ func (r *request) findsErrorAfterStatusOK() bool {
 // runWithKeepAlive calls run, which must not touch the response. If that takes long, it meanwhile sends the status 200 and
 // white space, as S3 does for a copy. The result then follows in the body. So does an error if findsErrorAfterStatusOK;
 // for other clients, it resets the connection.
-func (r *request) runWithKeepAlive(run func() error) (err error) {
-	stopping, stopped := make(chan struct{}), make(chan struct{})
+func (r *request) runWithKeepAlive(run func() error) error {
 	delay := unknownClientKeepAliveDelay
 	if r.findsErrorAfterStatusOK() || strings.Contains(r.UserAgent(), "aws-sdk-") {
 		delay = keepAliveInterval
 	}
+	return r.recordErrorAfterPadding(runWithPeriodicCall(run, delay, r.sendPadding))
+}
+
+// runWithCompletionKeepAlive is runWithKeepAlive that withholds the status as long as the client waits for it, because a header
+// of the result has the version ID. The caller must pass the request's error to recordErrorAfterPadding.
+func (r *request) runWithCompletionKeepAlive(run func() error) error {
+	switch {
+	case r.isFromHtslib(): // It has no timeout.
+		return run()
+	case r.isFromBotocore():
+		return runWithPeriodicCall(run, interimResponseInterval, func() error {
+			sendInterimResponse(r.writer)
+			return nil
+		})
+	case r.getProgram() == arrowProgram:
+		return runWithPeriodicCall(run, keepAliveInterval, r.sendPadding)
+	default:
+		return runWithPeriodicCall(run, unknownClientKeepAliveDelay, r.sendPadding)
+	}
+}
+
+// runWithPeriodicCall calls run. Meanwhile it calls send after delay, and then at keepAliveInterval until that fails.
+func runWithPeriodicCall(run func() error, delay time.Duration, send func() error) error {
+	stopping, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for padding := xml.Header; ; padding, delay = "    ", keepAliveInterval {
+		for ; ; delay = keepAliveInterval {
 			select {
 			case <-stopping:
 				return
 			case <-time.After(delay):
 			}
-			if r.sendPadding(padding) != nil {
+			if send() != nil {
 				return
 			}
 		}
@@ -44,22 +67,28 @@ func (r *request) runWithKeepAlive(run func() error) (err error) {
 	defer func() {
 		close(stopping)
 		<-stopped
-		if err != nil && r.isKeptAlive && !r.findsErrorAfterStatusOK() {
-			r.status = http.StatusOK // handleRequest resets the connection after an error that follows the status.
-		}
 	}()
 	return run()
 }
 
-func (r *request) sendPadding(padding string) error {
+// recordErrorAfterPadding returns err.
+func (r *request) recordErrorAfterPadding(err error) error {
+	if err != nil && r.isKeptAlive && !r.findsErrorAfterStatusOK() {
+		r.status = http.StatusOK // handleRequest resets the connection after an error that follows the status.
+	}
+	return err
+}
+
+func (r *request) sendPadding() error {
 	r.earlyResponseMutex.Lock()
 	defer r.earlyResponseMutex.Unlock()
-	if !r.isKeptAlive {
-		r.isKeptAlive = true
-		r.setHeader("Content-Type", "application/xml")
-		r.writer.WriteHeader(http.StatusOK)
+	if r.isKeptAlive {
+		return r.flushPadding("    ")
 	}
-	return r.flushPadding(padding)
+	r.isKeptAlive = true
+	r.setHeader("Content-Type", "application/xml")
+	r.writer.WriteHeader(http.StatusOK)
+	return r.flushPadding(xml.Header)
 }
 
 func (r *request) flushPadding(padding string) error {

@@ -13,7 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
@@ -71,10 +73,14 @@ func TestKnownBugPartialReadBlocksOtherConnections(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, http.StatusPartialContent, status) })
 }
 
-func TestKnownBugMultipartUploadHasNoMD5(t *testing.T) {
-	f := startFixture(t, topology.Timing{}, gateway.Options{})
+func TestKnownBugWriteOnlyMultipartUploadHasNoMD5(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	reader, lab := openClient(t, cluster, time.Minute), cluster.NewLab(clustertest.LabOptions{Name: "sequencer", Grants: clustertest.Bucket + ":write"})
+	writer := clienttest.OpenOnLab(t, lab, coset.Options{Timeout: time.Minute})
+	f := &fixture{T: t, endpoint: gatewaytest.Start(t, writer, gateway.Options{}), bucket: clustertest.Bucket}
 	upload := f.createUpload("key")
 	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.putPart(upload, 1, []byte("ACGT"))))
+	f.endpoint = gatewaytest.Start(t, reader, gateway.Options{})
 	header := f.requireContents("key", []byte("ACGT"), "User-Agent", "rclone/v1.60").Header
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, header.Get("X-Amz-Meta-Md5chksum")) })
 }

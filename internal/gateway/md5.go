@@ -28,7 +28,7 @@ func hasClientMD5(metadata coset.Metadata) bool {
 	return metadata[rcloneMD5Name] != "" || metadata[s3cmdAttributeName] != ""
 }
 
-// markUnverifiedMD5 takes the metadata of a new multipart upload, whose MD5 the gateway cannot compute.
+// markUnverifiedMD5 takes the metadata of a new multipart upload, whose MD5 the gateway may be unable to compute.
 func (r *request) markUnverifiedMD5(metadata coset.Metadata) {
 	for name, isOwn := range map[string]bool{rcloneMD5Name: r.isFromRclone(), s3cmdAttributeName: r.isFromS3cmd()} {
 		if metadata[name] != "" && !isOwn {

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway"
+	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
 func checkObjects(f *fixture) {
@@ -184,13 +186,17 @@ func checkStaleMD5(f *fixture) {
 	f.putObject("single", data, headers...)
 	upload := f.createUpload("parts", headers...)
 	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.putPart(upload, 1, data)))
-	f.putObject("copy", nil, "X-Amz-Copy-Source", f.bucket+"/parts")
+	limited := *f
+	limited.endpoint = gatewaytest.Start(f.T, f.client, gateway.Options{MD5SizeLimit: 1})
+	upload = limited.createUpload("unhashed", headers...)
+	limited.requireStatus(http.StatusOK, "POST", upload, formatCompletion(limited.putPart(upload, 1, data)))
+	limited.putObject("copy", nil, "X-Amz-Copy-Source", f.bucket+"/unhashed")
 	computed := []string{base64.StdEncoding.EncodeToString(digest[:]), fmt.Sprintf("uid:7/md5:%x", digest)}
 	upload = f.createUpload("rclone", "X-Amz-Meta-Md5chksum", computed[0], "User-Agent", "rclone/v1.60")
 	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.putPart(upload, 1, data)))
 	upload = f.createUpload("part-copy", headers...)
 	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.copyPart(upload, 1, "rclone", "0-7")))
-	for key, expected := range map[string][]string{"single": computed, "part-copy": computed, "copy": computed, "parts": {"", "uid:7"}} {
+	for key, expected := range map[string][]string{"single": computed, "part-copy": computed, "copy": computed, "parts": computed, "unhashed": {"", "uid:7"}} {
 		require.Equal(f, expected, []string{
 			f.requireContents(key, data, "User-Agent", "rclone/v1.60").Header.Get("X-Amz-Meta-Md5chksum"),
 			f.requireContents(key, data, "User-Agent", "").Header.Get("X-Amz-Meta-S3cmd-Attrs"),

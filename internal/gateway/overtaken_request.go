@@ -20,6 +20,11 @@ const (
 
 type signerKey struct{ accessKey, host string }
 
+func (r *request) getSigner() signerKey {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return signerKey{r.accessKey, host}
+}
+
 // observeSignatureAge sets r.earliestSendTime if r's signature is older, by more than maxPromptDelay, than the youngest of its
 // client. The caller must call finish at the end of r, so that requests which arrive together do not excuse each other.
 func (g *Gateway) observeSignatureAge(r *request) (finish func()) {
@@ -27,8 +32,7 @@ func (g *Gateway) observeSignatureAge(r *request) (finish func()) {
 	if isPresigned {
 		return func() {}
 	}
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	signer, age := signerKey{r.accessKey, host}, r.startedAt.Sub(signedAt)
+	signer, age := r.getSigner(), r.startedAt.Sub(signedAt)
 	if clockOffset, _ := g.caches.minSignatureAges.get(signer); age-clockOffset > maxPromptDelay {
 		r.earliestSendTime = signedAt.Add(max(0, clockOffset-maxPromptDelay))
 		// A client sends its next request on a connection only after the response.

@@ -28,9 +28,6 @@ func (g *Gateway) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if length := body.GetDeclaredLength(); length >= 0 && length <= g.options.MD5SizeLimit {
-		body.AddAlgorithm(checksum.MD5)
-	}
 	info, err := g.storeObject(r, body, metadata, algorithm, coset.VersionID{})
 	if err != nil {
 		return err
@@ -59,7 +56,8 @@ func (g *Gateway) storeObject(
 		return coset.ObjectInfo{}, err
 	}
 	data.AddAlgorithm(algorithm)
-	if hasClientMD5(metadata) && metadata[contentMD5Name] == "" {
+	isWithinMD5Limit := length >= 0 && length <= g.options.MD5SizeLimit || g.options.MD5SizeLimit >= maxBodySize
+	if (isWithinMD5Limit || hasClientMD5(metadata)) && metadata[contentMD5Name] == "" {
 		data.AddAlgorithm(checksum.MD5)
 	}
 	input, digest := io.Reader(data), g.newContentDigest()

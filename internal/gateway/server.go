@@ -27,6 +27,8 @@ const (
 type (
 	connectionKey struct{}
 	acceptTimeKey struct{}
+	// serverContextKey selects a context that ends with Serve.
+	serverContextKey struct{}
 )
 
 // Serve handles connections from listener, a TCP listener with or without TLS, until ctx ends.
@@ -46,8 +48,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			return context.WithValue(context.WithValue(ctx, acceptTimeKey{}, time.Now()), connectionKey{}, connection)
 		},
-		ConnState:   g.connections.UpdateState,
-		BaseContext: func(net.Listener) context.Context { return requestContext },
+		ConnState: g.connections.UpdateState,
+		BaseContext: func(net.Listener) context.Context {
+			return context.WithValue(requestContext, serverContextKey{}, requestContext)
+		},
 	}
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- server.Serve(probingListener{listener, g.options.Logger}) }()

@@ -51,6 +51,8 @@ func parseUploadChecksum(algorithmName, checksumType string) (uploadChecksum, er
 type uploadSettings struct {
 	checksum   uploadChecksum
 	conditions etagConditions
+	// hasMD5 is set if rclone or s3cmd has sent the MD5 of the object.
+	hasMD5 bool
 }
 
 func (g *Gateway) readUploadSettings(ctx context.Context, upload coset.Upload) (uploadSettings, error) {
@@ -59,6 +61,7 @@ func (g *Gateway) readUploadSettings(ctx context.Context, upload coset.Upload) (
 		if err != nil {
 			return settings, err
 		}
+		settings.hasMD5 = findMD5(metadata) != nil
 		settings.conditions = etagConditions{metadata[uploadIfMatchName], metadata[uploadIfNoneMatchName]}
 		settings.checksum, err = parseUploadChecksum(metadata[checksumAlgorithmName], metadata[checksumTypeName])
 		return settings, err
@@ -136,7 +139,7 @@ func (g *Gateway) createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	g.caches.uploads.add(upload, uploadSettings{settings, conditions})
+	g.caches.uploads.add(upload, uploadSettings{settings, conditions, findMD5(metadata) != nil})
 	r.setEncryptionHint()
 	return r.writeResult("InitiateMultipartUploadResult", formatUploadName(upload))
 }
@@ -174,11 +177,11 @@ func (g *Gateway) storePart(
 	if err != nil {
 		return part, value, err
 	}
-	settings, err := g.readUploadChecksum(r.Context(), upload)
+	settings, err := g.readUploadSettings(r.Context(), upload)
 	if err != nil {
 		return part, value, err
 	}
-	algorithms := []*checksum.Algorithm{sentAlgorithm, cmp.Or(settings.algorithm, checksum.CRC64NVME)}
+	algorithms := []*checksum.Algorithm{sentAlgorithm, cmp.Or(settings.checksum.algorithm, checksum.CRC64NVME)}
 	for _, algorithm := range algorithms {
 		data.AddAlgorithm(algorithm)
 	}
@@ -191,7 +194,11 @@ func (g *Gateway) storePart(
 	}
 	maps.Copy(metadata, getChecksums())
 	g.caches.parts.add(part.ID, metadata)
-	return part, data.GetValue(cmp.Or(sentAlgorithm, settings.algorithm)), nil
+	// A copy usually inherits the MD5 of its source.
+	if !settings.hasMD5 && !r.hasCopySource() && part.Size <= g.options.MD5SizeLimit {
+		g.startHashingParts(r, upload)
+	}
+	return part, data.GetValue(cmp.Or(sentAlgorithm, settings.checksum.algorithm)), nil
 }
 
 func (g *Gateway) abortUpload(r *request) error {
@@ -202,6 +209,7 @@ func (g *Gateway) abortUpload(r *request) error {
 	if err := g.client.AbortUpload(r.Context(), upload); err != nil {
 		return err
 	}
+	g.caches.uploadHashers.removeEntry(upload)
 	r.writeStatus(http.StatusNoContent)
 	return nil
 }

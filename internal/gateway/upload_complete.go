@@ -18,7 +18,7 @@ import (
 
 // completion is the parsed body of CompleteMultipartUpload.
 type completion struct {
-	parts []coset.PartInfo // only Number and ID are set
+	parts []coset.PartInfo // only Number and ID are set before verifyCompletion
 	// checksums holds, by index in parts, the checksums that the client listed.
 	checksums map[int][]checksum.Value
 }
@@ -64,8 +64,9 @@ func parseCompletion(body []byte) (completion, error) {
 	return result, nil
 }
 
-// completeUpload sends its status only after the commit: htslib takes any 200 for success.
-func (g *Gateway) completeUpload(r *request) error {
+// completeUpload sends htslib its status only after the commit, because it takes any 200 for success.
+func (g *Gateway) completeUpload(r *request) (err error) {
+	defer func() { err = r.recordErrorAfterPadding(err) }()
 	upload, err := r.parseUpload()
 	if err != nil {
 		return err
@@ -84,6 +85,10 @@ func (g *Gateway) completeUpload(r *request) error {
 	if err == nil {
 		conditions, err = g.resolveCompletionConditions(r, upload, copied.getReplacedVersion())
 	}
+	metadata := copied.getInheritedMetadata()
+	if r.setEncryptionHint(); err == nil {
+		err = g.addUploadMD5(r, upload, listed.parts, metadata)
+	}
 	// An upload that has ended can no longer commit, so the call below then succeeds only as a repetition.
 	isRepeated := err != nil
 	if code := s3error.GetCode(err); code == s3error.PreconditionFailed || code == s3error.InvalidRequest {
@@ -96,7 +101,7 @@ func (g *Gateway) completeUpload(r *request) error {
 		return err
 	}
 	options := coset.CompleteOptions{
-		Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize, Metadata: copied.getInheritedMetadata(), RecordWriteDuration: true,
+		Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize, Metadata: metadata, RecordWriteDuration: true,
 	}
 	if value.Algorithm != nil {
 		options.Metadata[value.Algorithm.GetHeaderName()] = value.Text
@@ -108,7 +113,6 @@ func (g *Gateway) completeUpload(r *request) error {
 	if isRepeated {
 		value = g.readCompletedChecksum(r.Context(), info)
 	}
-	r.setEncryptionHint()
 	r.setVersionID(info)
 	return r.writeResult("CompleteMultipartUploadResult", struct {
 		Location string
@@ -149,6 +153,7 @@ func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed compl
 	if stored.parts, err = g.findStoredParts(r.Context(), upload, listed.parts); err != nil {
 		return value, copied, err
 	}
+	copy(listed.parts, stored.parts)
 	// htslib does not repeat a refused completion, and may exit with 0.
 	if !r.isFromHtslib() {
 		if err := g.refuseOvertakenRequest(r, r.key); err != nil {

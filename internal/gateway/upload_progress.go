@@ -36,8 +36,12 @@ func (r *progressReader) Read(destination []byte) (int, error) {
 	count, err := r.body.Read(destination)
 	if time.Since(r.responseTime) >= interimResponseInterval {
 		r.responseTime = time.Now()
-		_ = http.NewResponseController(r.writer).SetWriteDeadline(r.responseTime.Add(writeTimeout))
-		r.writer.WriteHeader(http.StatusContinue)
+		sendInterimResponse(r.writer)
 	}
 	return count, err
+}
+
+func sendInterimResponse(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	writer.WriteHeader(http.StatusContinue)
 }
