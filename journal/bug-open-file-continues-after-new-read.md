@@ -6,7 +6,9 @@
 
 **Cause.** A complete read ends when its program opens the key again.
 
-**Why it is open.** The gateway sees the same requests from one process with two pooled connections that reads the file, reopens it, and reads it and then a prefix.
+**Fix.** Where the gateway can [identify Arrow's processes](bug-arrow-reread-refused.md), one no longer ends the read of another. `overwrite.sh` of `make interop` tests that.
+
+**Why the rest is open.** Two files that one process has open send equal requests for equal ranges, and only the older may be refused. For processes that it cannot identify, the gateway sees the same requests from one process with two pooled connections that reads the file, reopens it, and reads it and then a prefix.
 Ending a read only on its own connection would refuse that process until the retention ends, as it [did for Parquet](bug-arrow-reread-refused.md).
 Refusing a range that ends at the earlier size would miss versions of equal size, and refuse readers whose block ends there.
 

@@ -62,9 +62,25 @@ func (r *request) getReadKind(info coset.ObjectInfo, selected selection) readKin
 	}
 }
 
-func (r *request) getDownloadClient() downloadClient {
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return downloadClient{r.accessKey, host, r.getProgram(), r.getConnection()}
+// processConnections stands for all connections of one Arrow process on the gateway's machine. Its Conn is nil.
+type processConnections struct {
+	net.Conn
+	processID int
+}
+
+func (g *Gateway) getDownloadClient(r *request) downloadClient {
+	client, connection := downloadClient{signerKey: r.getSigner(), program: r.getProgram(), connection: r.getConnection()}, r.getProbingConn()
+	if client.program != arrowProgram {
+		return client
+	}
+	if connection.arrowProcessID == nil {
+		connection.arrowProcessID = new(findArrowProcess(client.connection, int(g.lastArrowProcessID.Load())))
+	}
+	if client.processID = *connection.arrowProcessID; client.processID != 0 {
+		client.connection = processConnections{processID: client.processID}
+		g.lastArrowProcessID.Store(int64(client.processID))
+	}
+	return client
 }
 
 func (r *request) getProgram() string {
@@ -74,7 +90,7 @@ func (r *request) getProgram() string {
 
 // guardRead returns errVersionChanged if read may join two versions. Otherwise the caller must call finish with the number of bytes sent.
 func (g *Gateway) guardRead(r *request, read objectRead) (finish func(sentBytes int64), err error) {
-	client, retention := r.getDownloadClient(), g.client.GetRetention()
+	client, retention := g.getDownloadClient(r), g.client.GetRetention()
 	if read.kind == unvalidatedRange {
 		switch g.downloads.findEvidence(client, read, retention) {
 		case readsOtherVersion:
@@ -94,5 +110,5 @@ func (g *Gateway) guardRead(r *request, read objectRead) (finish func(sentBytes 
 // recordClientWrite lets a process read a key that it has opened before and now overwrites. An SDK draws each request's
 // connection from a pool, so a write on any connection that existed during a read is taken to come from the reader.
 func (g *Gateway) recordClientWrite(r *request) {
-	g.downloads.recordOverwrite(r.getDownloadClient(), coset.ObjectInfo{Bucket: r.bucket, Key: r.key}, r.Context().Value(acceptTimeKey{}).(time.Time))
+	g.downloads.recordOverwrite(g.getDownloadClient(r), coset.ObjectInfo{Bucket: r.bucket, Key: r.key}, r.Context().Value(acceptTimeKey{}).(time.Time))
 }

@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"fmt"
 	"net/http"
+	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
@@ -183,4 +185,33 @@ func checkVirtualHosts(f *fixture) {
 	refused := sendRequest("PUT", f.bucket+".unknown.example:9000", "/new-bucket", "")
 	require.Equal(f, http.StatusBadRequest, refused.Status)
 	require.Contains(f, refused.GetElement("Message"), "--domain unknown.example ")
+}
+
+func TestRangeAfterLongPauseIsRefused(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		for _, key := range []string{"ranges", "opened"} {
+			if f.putObject(key, []byte("aaaa")); key == "opened" {
+				f.requireStatus(http.StatusOK, "HEAD", key, nil)
+			}
+			f.requireRange(key, "0-1", "aa")
+			f.putObject(key, []byte("bbbb"))
+		}
+		f.putObject("listed", []byte("aa"))
+		f.requireStatus(http.StatusOK, "GET", "?prefix=listed", nil)
+		f.putObject("listed", []byte("bbbb"))
+		for range 3 {
+			time.Sleep(2 * f.client.GetRetention())
+			f.requireRange("listed", "0-0", "b")
+			f.requireRange("listed", "1-1", "")
+			f.requireRange("ranges", "2-3", "")
+			f.requireRange("opened", "1-3", "")
+		}
+		f.requireRange("opened", "2-3", "bb", "User-Agent", "another tool")
+		f.requireStatus(http.StatusOK, "HEAD", "opened", nil)
+		f.requireRange("opened", "2-3", "bb")
+		f.requireStatus(http.StatusOK, "HEAD", "listed", nil)
+		f.requireRange("listed", "1-1", "b")
+		f.requireRange("ranges", "0-1", "bb")
+		f.requireRange("ranges", "2-3", "bb")
+	})
 }

@@ -22,10 +22,12 @@ const (
 	maxProgramNameLength    = 32
 )
 
-// downloadClient is the sender of a request. accessKey and host identify it. program and connection only tell which of
+// downloadClient is the sender of a request. signerKey and processID identify it. program and connection only tell which of
 // its downloads a request continues or ends.
 type downloadClient struct {
-	accessKey, host string
+	signerKey
+	// processID is the result of findArrowProcess.
+	processID int
 	// program is the first product name in the User-Agent.
 	program    string
 	connection net.Conn
@@ -40,7 +42,7 @@ const (
 	readsOtherVersion
 )
 
-// downloadGuard records which versions each client has opened and read within the retention.
+// downloadGuard records which versions each client has opened and read within the retention, and its paused downloads.
 type downloadGuard struct {
 	seed maphash.Seed
 
@@ -48,32 +50,44 @@ type downloadGuard struct {
 	// downloads is indexed by hashKey. Each list is in the order of creation.
 	downloads     *simplelru.LRU[uint64, []*trackedDownload]
 	downloadCount int
-	// listingTimes is separate from downloads, so that a large listing evicts no download.
-	listingTimes *simplelru.LRU[listedVersion, time.Time]
+	// listings is separate from downloads, so that a large listing evicts no download.
+	listings *simplelru.LRU[listingKey, listedVersion]
 	// evictedActivityTimes holds, by hashKey modulo evictionSlotCount, the last activity of an evicted unfinished download.
 	evictedActivityTimes map[uint64]time.Time
 }
 
-type listedVersion struct {
+type listingKey struct {
 	keyHash uint64
-	version coset.VersionID
 	program string
+}
+
+type listedVersion struct {
+	version  coset.VersionID
+	size     int64
+	listedAt time.Time
+}
+
+// isSizeUsedBy reports whether read takes the listed size for that of a longer version.
+func (l listedVersion) isSizeUsedBy(read objectRead) bool {
+	return l.size < read.info.Size && l.size == read.bytes.offset+read.bytes.length && time.Since(l.listedAt) <= maxPauseDuration
 }
 
 func newDownloadGuard() *downloadGuard {
 	g := &downloadGuard{seed: maphash.MakeSeed(), evictedActivityTimes: map[uint64]time.Time{}}
 	// NewLRU fails only for a size below 1. evictDownloads keeps the first below its size.
 	g.downloads, _ = simplelru.NewLRU[uint64, []*trackedDownload](2*maxTrackedDownloadCount, nil)
-	g.listingTimes, _ = simplelru.NewLRU[listedVersion, time.Time](maxListedVersionCount, nil)
+	g.listings, _ = simplelru.NewLRU[listingKey, listedVersion](maxListedVersionCount, nil)
 	return g
 }
 
 // hashKey identifies a client and an object. A collision can only cause a refusal, because no two keys share a version ID.
 func (g *downloadGuard) hashKey(client downloadClient, read objectRead) uint64 {
 	return maphash.Comparable(g.seed, struct {
-		accessKey, host, bucket, key string
-		selectedVersion              coset.VersionID
-	}{client.accessKey, client.host, read.info.Bucket, read.info.Key, read.selectedVersion})
+		signerKey
+		processID       int
+		bucket, key     string
+		selectedVersion coset.VersionID
+	}{client.signerKey, client.processID, read.info.Bucket, read.info.Key, read.selectedVersion})
 }
 
 // findEvidence takes a range without a validator. After readsOtherVersion the caller must refuse it.
@@ -86,11 +100,14 @@ func (g *downloadGuard) findEvidence(client downloadClient, read objectRead, ret
 		abandonRestartedDownloads(downloads, read)
 	}
 	downloads = g.removeDownloads(keyHash, func(d *trackedDownload) bool { return d.hasEnded(retention) })
-	listedAt, _ := g.listingTimes.Peek(listedVersion{keyHash, read.info.Version, client.program})
-	isOpenedByProgram := time.Since(listedAt) < retention
+	listed, _ := g.listings.Peek(listingKey{keyHash, client.program})
+	isOpenedByProgram := listed.version == read.info.Version && time.Since(listed.listedAt) < retention
 	var isOpenedOnConnection, hasOtherVersion bool
 	var outdatedDownloads []*trackedDownload
 	for _, d := range downloads {
+		if d.isPaused(retention) && (d.version == read.info.Version || d.program != client.program || !d.mayBeResumedBy(read)) {
+			continue
+		}
 		if d.version == read.info.Version {
 			// Another program's opening does not show that this one knows the current size.
 			isOpenedByProgram = isOpenedByProgram || d.program == client.program
@@ -100,7 +117,7 @@ func (g *downloadGuard) findEvidence(client downloadClient, read objectRead, ret
 		}
 	}
 	switch {
-	case len(outdatedDownloads) > 0 || hasOtherVersion && !isOpenedByProgram:
+	case len(outdatedDownloads) > 0 || hasOtherVersion && !isOpenedByProgram || listed.isSizeUsedBy(read):
 		recordRefusal(outdatedDownloads, client.connection, isOpenedByProgram)
 		return readsOtherVersion
 	case (isOpenedByProgram || isOpenedOnConnection) && time.Since(g.evictedActivityTimes[keyHash%evictionSlotCount]) > retention:
@@ -115,6 +132,10 @@ func (g *downloadGuard) startRequest(client downloadClient, read objectRead, ret
 	keyHash := g.hashKey(client, read)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	listing := listingKey{keyHash, client.program}
+	if listed, _ := g.listings.Peek(listing); read.kind == openingRead && listed.version != read.info.Version {
+		g.listings.Remove(listing)
+	}
 	download := g.recordRead(keyHash, client, read, retention)
 	download.requestCount++
 	g.evictDownloads(keyHash)
@@ -132,7 +153,7 @@ func (g *downloadGuard) recordListing(client downloadClient, retention time.Dura
 		read := objectRead{kind: openingRead, info: info}
 		keyHash := g.hashKey(client, read)
 		g.mutex.Lock()
-		g.listingTimes.Add(listedVersion{keyHash, info.Version, program}, time.Now())
+		g.listings.Add(listingKey{keyHash, program}, listedVersion{info.Version, info.Size, time.Now()})
 		if downloads, _ := g.downloads.Peek(keyHash); slices.ContainsFunc(downloads, func(d *trackedDownload) bool { return d.version != info.Version }) {
 			g.recordRead(keyHash, client, read, retention)
 			g.evictDownloads(keyHash)
@@ -159,6 +180,9 @@ func (g *downloadGuard) recordRead(keyHash uint64, client downloadClient, read o
 	downloads := g.removeDownloads(keyHash, func(d *trackedDownload) bool {
 		if read.kind == openingRead && d.program == client.program {
 			d.recordReopening(client.connection, read.info.Size)
+		} else if d.program == client.program && d.version != read.info.Version && d.isPaused(retention) && !d.hasOpeningRead && read.bytes.offset == 0 {
+			// A program that never opens a key starts again with its first byte.
+			d.isAbandoned = true
 		}
 		return d.hasEnded(retention)
 	})

@@ -75,6 +75,7 @@ type Gateway struct {
 
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *budget
+	lastArrowProcessID      atomic.Int64
 	longDownloadCount       atomic.Int64
 }
 

@@ -28,14 +28,14 @@ func startFixture(t *testing.T, timing topology.Timing, options gateway.Options)
 	return newFixture(t, [2]fixture{{endpoint: gatewaytest.Start(t, client, options)}, {endpoint: gatewaytest.Start(t, client, options)}}, "runs")
 }
 
-func TestKnownBugRangeAfterLongPauseJoinsVersions(t *testing.T) {
+func TestKnownBugLongPauseAndOtherGatewayJoinVersions(t *testing.T) {
 	f := startFixture(t, topology.Timing{Retention: 2 * time.Second}, gateway.Options{})
 	f.putObject("key", []byte("aaaa"))
 	f.requireRange("key", "0-1", "aa")
 	f.putObject("key", []byte("bbbb"))
 	status := http.StatusPreconditionFailed
 	for deadline := time.Now().Add(2 * time.Minute); status == http.StatusPreconditionFailed && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		status = f.sendRequest("GET", "key", nil, "Range", "bytes=2-3").Status
+		status = f.other.sendRequest("GET", "key", nil, "Range", "bytes=2-3").Status
 	}
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, http.StatusPartialContent, status) })
 }
@@ -61,6 +61,7 @@ func TestKnownBugOpenFileContinuesAfterNewRead(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, http.StatusPartialContent, status) })
 }
 
+// The gateway cannot identify the process of this client, which has not loaded Arrow.
 func TestKnownBugPartialReadBlocksOtherConnections(t *testing.T) {
 	f := startFixture(t, topology.Timing{}, gateway.Options{})
 	first, second := f.newProcess(), f.newProcess()

@@ -54,7 +54,7 @@ func (g *Gateway) listObjectVersions(r *request) error {
 		result.addPage(page)
 		for _, version := range page.Versions {
 			if version.Latest && !version.DeleteMarker {
-				g.downloads.recordListing(r.getDownloadClient(), g.client.GetRetention(), version.ObjectInfo)
+				g.downloads.recordListing(g.getDownloadClient(r), g.client.GetRetention(), version.ObjectInfo)
 			}
 		}
 	}

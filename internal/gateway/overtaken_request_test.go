@@ -10,11 +10,12 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // runInVirtualTime calls run with a gateway on the cluster's simulated network.
 func runInVirtualTime(t *testing.T, run func(*fixture)) {
-	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+	clustertest.Run(t, clustertest.Options{Timing: topology.Timing{Retention: 10 * time.Second}}, func(t *testing.T, cluster *clustertest.Cluster) {
 		client := openClient(t, cluster, time.Minute)
 		listener, err := cluster.NewLab(clustertest.LabOptions{}).NewEndpoint().Listen(9000)
 		require.NoError(t, err)

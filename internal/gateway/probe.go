@@ -91,6 +91,8 @@ func (l probingListener) completeHandshake(connection net.Conn) error {
 type probingConn struct {
 	net.Conn
 	completeHandshake func() error
+	// arrowProcessID caches the result of findArrowProcess.
+	arrowProcessID *int
 
 	mutex            sync.Mutex
 	sentPrefixLength int

@@ -13,6 +13,8 @@ const (
 	// concurrentDownloadTimeout is how long after its HEAD a download without a range is taken to run beside a new one.
 	concurrentDownloadTimeout = 5 * time.Second
 	maxRangeCountInDownload   = 64
+	// maxPauseDuration is how long an unfinished download is remembered if its program does not open the key again.
+	maxPauseDuration = 24 * time.Hour
 
 	// htslib and Arrow read only some ranges of a file, so only their connections show whether they have finished.
 	htslibProgram = "htslib"
@@ -92,7 +94,17 @@ func (d *trackedDownload) isUnfinished() bool { return d.hasUnvalidatedBytes && 
 
 // hasEnded requires isReopened even after the last byte was sent, because the client may not have received it.
 func (d *trackedDownload) hasEnded(retention time.Duration) bool {
-	return d.requestCount == 0 && (d.isAbandoned || d.isReopened && len(d.missing) == 0 || time.Since(d.activeAt) > retention)
+	return d.requestCount == 0 && (d.isAbandoned || d.isReopened && len(d.missing) == 0 ||
+		d.isPaused(retention) && (d.isReopened || !d.isUnfinished() || time.Since(d.activeAt) > maxPauseDuration))
+}
+
+func (d *trackedDownload) isPaused(retention time.Duration) bool {
+	return d.requestCount == 0 && time.Since(d.activeAt) > retention
+}
+
+// mayBeResumedBy takes a range after a pause. A program that never opens a key could not end d, so only its next bytes count.
+func (d *trackedDownload) mayBeResumedBy(read objectRead) bool {
+	return d.hasOpeningRead || slices.ContainsFunc(d.missing, func(gap byteRange) bool { return gap.offset > 0 && gap.offset == read.bytes.offset })
 }
 
 // isOfOtherProcess reports whether d may belong to another running process than connection does.

@@ -41,3 +41,30 @@ for row_count in (100_000, 120_000, 110_000):
                                   partitioning_flavor="hive", existing_data_behavior="overwrite_or_ignore")
     assert pyarrow.dataset.dataset("overwrite/calls", filesystem=filesystem, partitioning="hive").to_table().sort_by("position").equals(table)
 END
+
+# One Arrow process reads a column again after another client's overwrite, while the open file of a second one gets 412.
+arrow-python - <<'END'
+import os, subprocess, sys
+import pyarrow, pyarrow.fs, pyarrow.parquet
+
+OTHER_PROCESS = """
+import os, pyarrow.fs
+file = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"], region="us-east-1").open_input_file("overwrite/columns/0.parquet")
+print(len(file.read()), flush=True)
+input()
+file.read_at(1000, 0)
+"""
+filesystem = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"], region="us-east-1")
+os.mkdir("columns")
+other = None
+for row_count in (100_000, 120_000, 110_000):
+    for index in range(6):
+        pyarrow.parquet.write_table(pyarrow.table(dict.fromkeys("abc", range(row_count))), f"columns/{index}.parquet")
+    subprocess.run(["coset", "put", "-r", "--min-age", "0", "columns", "overwrite/columns"], check=True)
+    assert pyarrow.parquet.read_table("overwrite/columns", filesystem=filesystem, columns=["a"]).num_rows == 6 * row_count
+    if other is None:
+        other = subprocess.Popen([sys.executable, "-c", OTHER_PROCESS], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        assert other.stdout.readline()
+errors = other.communicate("\n")[1]
+assert "overwritten" in errors, errors
+END
