@@ -14,7 +14,7 @@ import (
 func TestInterruptedCommandEndsAlthoughItsOutputIsBlocked(t *testing.T) {
 	runCases(t, func(t *testing.T) {
 		putText(t, "data", "genomes/key")
-		for _, command := range []string{"get genomes/key -", "ls genomes", "usage"} {
+		for _, command := range []string{"get genomes/key -", "ls genomes", "admin usage"} {
 			outputReader, stdout := io.Pipe()
 			errorReader, stderr := io.Pipe()
 			ctx, cancel := context.WithCancel(WithDialContext(t.Context(), clusterDialContext))
