@@ -134,16 +134,32 @@ func (u *undeletion) restoreKeys(ctx context.Context, path remotePath) error {
 	return nil
 }
 
+// listQueryTimes returns the times at which the key may have held a destroyed version in place of selected, which may be nil.
+func (u *undeletion) listQueryTimes(history []coset.VersionInfo, selected *coset.VersionInfo) (times []time.Time) {
+	if !u.asOf.IsZero() {
+		if u.isRecursive && selected != nil && selected.Latest {
+			return nil // One query at the end covers the keys of a tree that need no change.
+		}
+		return []time.Time{u.asOf}
+	}
+	// selectNewestVersion has checked the delete marker that follows selected.
+	for index, entry := range history {
+		if !entry.DeleteMarker || index+1 < len(history) && !history[index+1].DeleteMarker {
+			break
+		}
+		times = append(times, entry.ModifiedAt.Add(-time.Nanosecond))
+	}
+	return times
+}
+
 // restoreFromHistory returns only the errors that also concern the other keys.
 func (u *undeletion) restoreFromHistory(ctx context.Context, history []coset.VersionInfo) (err error) {
 	latest, path := history[0], remotePath{history[0].Bucket, history[0].Key}
 	version, isDestroyed := selectVersion(history, u.asOf)
-	asOf := u.asOf
-	if asOf.IsZero() && version == nil {
-		asOf = history[len(history)-1].ModifiedAt.Add(-time.Nanosecond) // The time before the first delete.
-	}
-	// One query at the end covers the keys of a tree that need no change.
-	if !isDestroyed && !asOf.IsZero() && (!u.isRecursive || version == nil || !version.Latest) {
+	for _, asOf := range u.listQueryTimes(history, version) {
+		if isDestroyed {
+			break
+		}
 		if isDestroyed, err = u.client.HasDestroyedVersion(ctx, path.bucket, path.key, asOf, false); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 )
 
@@ -86,6 +87,36 @@ func TestUndeleteRestoresTheRightVersionOrRefuses(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		runSuccessfully(t, "bucket", "versioning", "genomes", "--expire-after", "90d")
 		assertExitCode(exitNotFound, "-r", "--as-of", times[0], "genomes/expired")
+	})
+}
+
+func TestUndeleteAfterSeveralDeletes(t *testing.T) {
+	runOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
+		// Each entry of contents is written and then deleted twice.
+		putAndDelete := func(key string, contents ...string) {
+			for _, text := range contents {
+				putText(t, text, "genomes/"+key)
+				if key != "destroyed" {
+					runSuccessfully(t, "bucket", "versioning", "genomes", "off")
+				}
+				for range 2 {
+					time.Sleep(time.Second)
+					_, err := cluster.Session.Catalog.Delete(t.Context(),
+						catalog.DeleteRequest{Bucket: "genomes", Targets: []catalog.DeleteTarget{{Key: key, MarksAbsentKey: true}}})
+					require.NoError(t, err)
+				}
+			}
+			runSuccessfully(t, "bucket", "versioning", "genomes", "on")
+		}
+		runSuccessfully(t, "bucket", "versioning", "genomes", "on")
+		putAndDelete("destroyed", "draft", "final")
+		runSuccessfully(t, "rm", "genomes/destroyed", "--version", listVersions(t, "genomes/destroyed")[2].Version)
+		assertUndeleteExitCode(t, exitNotFound, func() {}, "genomes/destroyed")
+		putAndDelete("suspended", "draft", "final")
+		assertUndeleteExitCode(t, exitNotFound, func() {}, "genomes/suspended")
+		putAndDelete("kept", "final")
+		assertUndeleteExitCode(t, 0, func() {}, "genomes/kept")
+		assert.Equal(t, "final", runSuccessfully(t, "get", "genomes/kept", "-"))
 	})
 }
 

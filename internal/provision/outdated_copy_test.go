@@ -13,6 +13,14 @@ func enrolReader(issuer *provision.Issuer) error {
 	return issuer.EnrolClients([]provision.ClientEntry{{Name: "lab", Grants: identity.Grants{"a": identity.Read, "b": identity.Read}}})
 }
 
+func renewReader(issuer *provision.Issuer) error {
+	record, err := issuer.FindRecord("lab")
+	if err != nil {
+		return err
+	}
+	return issuer.RenewCertificate(record)
+}
+
 func revokeReader(issuer *provision.Issuer) error { return issuer.RevokeCertificates([]string{"lab"}) }
 
 func TestRenewalAndWithdrawalKeepAForgottenRevocation(t *testing.T) {
@@ -50,11 +58,7 @@ func TestRestoredAuthorityRefusesRevokedKeys(t *testing.T) {
 	secondKey := provision.Options{RequestDirectory: t.TempDir()}
 	_, err = provision.CreateRequest(secondKey.RequestDirectory, "lab")
 	require.NoError(t, err)
-	require.NoError(t, f.commitChange(secondKey, func(issuer *provision.Issuer) error {
-		record, err := issuer.FindRecord("lab")
-		require.NoError(t, err)
-		return issuer.RenewCertificate(record)
-	}))
+	require.NoError(t, f.commitChange(secondKey, renewReader))
 	f.requireChange(revokeReader)
 	_, current := f.readConfig()
 	outdated.requireChange(func(issuer *provision.Issuer) error { return issuer.AdoptConfig(current) })

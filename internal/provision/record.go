@@ -64,7 +64,12 @@ func (i *Issuer) FindRecord(name string) (Record, error) {
 		return Record{}, err
 	}
 	peer := identity.Peer{Kind: kind, Name: name}
-	record, err := i.readRecord(filepath.Join(i.directory, getRecordName(peer.GetSubject())))
+	recordName := getRecordName(peer.GetSubject())
+	if adopted, isPending := i.pendingFiles[recordName]; isPending {
+		record, _, err := i.parseRecord(recordName, adopted)
+		return record, err
+	}
+	record, err := i.readRecord(filepath.Join(i.directory, recordName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return Record{}, errcode.New(errcode.NotFound, "this CA has issued no certificate to %s; 'coset cluster certificates' lists the names", peer.GetSubject())
 	}

@@ -27,10 +27,15 @@ func (i *Issuer) retireKey(name string, nextKey ed25519.PublicKey) error {
 	if errors.Is(err, errcode.ErrNotFound) {
 		return nil
 	}
-	if err == nil && !record.publicKey.Equal(nextKey) {
+	i.retireRecordKey(record, nextKey)
+	return err
+}
+
+// retireRecordKey is retireKey for the key of record, which may be zero.
+func (i *Issuer) retireRecordKey(record Record, nextKey ed25519.PublicKey) {
+	if record.publicKey != nil && !record.publicKey.Equal(nextKey) {
 		i.pendingFiles[getRetiredKeyName(record.publicKey)] = []byte(record.GetSubject() + "\n")
 	}
-	return err
 }
 
 // recordRevokedKeys adds all known keys of the subjects that this command revokes to the configuration. Unlike the

@@ -90,10 +90,12 @@ func (i *Issuer) adoptRecord(path string, certificatePEM []byte) error {
 	if err != nil && !errors.Is(err, errcode.ErrNotFound) {
 		return err
 	}
-	if record.Serial > existing.Serial {
-		i.pendingFiles[getRecordName(record.GetSubject())], i.lastSerial = certificatePEM, max(i.lastSerial, record.Serial)
-		return i.retireKey(record.Name, record.publicKey)
+	if record.Serial <= existing.Serial {
+		i.retireRecordKey(record, existing.publicKey)
+		return nil
 	}
+	i.retireRecordKey(existing, record.publicKey)
+	i.pendingFiles[getRecordName(record.GetSubject())], i.lastSerial = certificatePEM, max(i.lastSerial, record.Serial)
 	return nil
 }
 

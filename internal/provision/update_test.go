@@ -80,6 +80,28 @@ func TestRestoredAuthorityCannotUndoARevocation(t *testing.T) {
 	require.NoError(t, server.CheckPeer(restored.loadClient("withdrawn")))
 }
 
+func TestRestoredAuthorityAdoptsTheNewestCertificateInAnyOrder(t *testing.T) {
+	live := newFixture(t)
+	restoredCopies := []fixture{live.copyFixture(), live.copyFixture()}
+	var paths []string
+	var requests []provision.Options
+	for _, change := range []func(*provision.Issuer) error{enrolReader, renewReader} {
+		options := provision.Options{RequestDirectory: t.TempDir()}
+		_, err := provision.CreateRequest(options.RequestDirectory, "lab")
+		require.NoError(t, err)
+		require.NoError(t, live.commitChange(options, change))
+		paths, requests = append(paths, filepath.Join(live.copyFixture().directory, "clients", "lab", "certificate.pem")), append(requests, options)
+	}
+	for index, restored := range restoredCopies {
+		restored.requireChange(func(issuer *provision.Issuer) error {
+			require.NoError(t, issuer.AdoptCertificate(paths[index]))
+			return issuer.AdoptCertificate(paths[1-index])
+		})
+		require.ErrorContains(t, restored.commitChange(requests[0], renewReader), "revoked or replaced")
+		require.NoError(t, restored.commitChange(requests[1], renewReader))
+	}
+}
+
 func TestRestoredAuthorityCannotUndoARotation(t *testing.T) {
 	live := newFixture(t)
 	beforeRotation := live.copyFixture()

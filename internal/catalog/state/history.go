@@ -180,11 +180,16 @@ func (t *transaction) releaseNullVersion(bucket *bucketRecord, key string) {
 
 // addDeleteMarker requires that key has no current version. The caller stores bucket.
 func (t *transaction) addDeleteMarker(bucket *bucketRecord, key string) *catalog.VersionSummary {
+	previous := t.findNewestHistoryEntry(bucket.Name, key)
 	t.releaseNullVersion(bucket, key)
 	// The request's nonce is random, and the sequence tells its markers apart.
 	id := sha256.Sum256(binary.BigEndian.AppendUint64(t.request.Mutation.RequestID.Nonce[:], t.counters.Sequence))
 	marker := &catalog.VersionSummary{
 		ID: catalog.GetTag(id), ModifiedAt: t.getChangeTime(bucket, key), IsDeleteMarker: true, IsVersioned: bucket.Versioning == catalog.VersioningEnabled,
+	}
+	// A marker that replaces another keeps its time. Otherwise the gap would look like a destroyed version.
+	if t.hasFormat4() && previous != nil && previous.Marker != nil && t.findHistoryEntry(bucket.Name, key, previous.Marker.ID) == nil {
+		marker.ModifiedAt = previous.Marker.ModifiedAt
 	}
 	t.addHistoryEntry(bucket, &historyRecord{Key: key, Marker: marker})
 	return marker
