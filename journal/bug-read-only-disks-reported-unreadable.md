@@ -4,6 +4,6 @@
 
 **Cause.** A server with a failed disk serves reads but answers no probe, and the margin counted its shares as certainly lost.
 
-**Fix.** They count as uncertain, so the margin is unknown.
+**Fix.** They count as uncertain, so the margin is unknown. `admin list-unreadable`, which also listed such keys, sets `AcceptsFailedDisk` in its probes. The server then answers with the shares whose key block it can read.
 
-**Cost.** None. `admin list-unreadable` still lists such a key, since it goes by probes. **Test.** `TestFilesOnReadOnlyDisksAreNotCalledUnreadable`.
+**Cost.** One optional field in the probe. A server of an earlier release ignores it, and still counts as silent. **Test.** `TestFilesOnReadOnlyDisksAreNotCalledUnreadable`.

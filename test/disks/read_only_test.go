@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/admin/filecheck"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
@@ -24,5 +25,17 @@ func TestFilesOnReadOnlyDisksAreNotCalledUnreadable(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		clienttest.RequireObjects(t, client, objects)
 		require.NotContains(t, formatFindings(cluster), "are unreadable")
+		listRanks := func() (ranks []int) {
+			for key, err := range filecheck.ListUnreadableKeys(t.Context(), cluster.Session, time.Minute) {
+				require.NoError(t, err)
+				require.False(t, key.IsLost())
+				ranks = append(ranks, key.Rank, key.ClusterRank)
+			}
+			return ranks
+		}
+		require.Empty(t, listRanks())
+		cluster.SetDiskFault(memdisk.Fault{Operations: memdisk.AllOperations, PathContains: sharePath, Err: syscall.EACCES}, "g02s05", "g02s06", "g02s07")
+		cluster.Kill("g02s08")
+		require.Equal(t, []int{53, 53}, listRanks())
 	})
 }

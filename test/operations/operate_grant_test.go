@@ -125,6 +125,7 @@ var operatorMethods = []transport.Method{
 	transport.RepairMethods + 9, transport.RepairMethods + 0x21, // the start of a scrub, and its findings
 	catalog.StatusEndpoint.Method, catalog.IndexEndpoint.Method, catalog.ReferencesEndpoint.Method, catalog.AuditEndpoint.Method,
 	catalog.StartBackupEndpoint.Method, catalog.BackupChunkEndpoint.Method, catalog.CertificateEndpoint.Method, catalog.CertificatesEndpoint.Method,
+	catalog.SupersededEndpoint.Method,
 }
 
 // listOperatorMethods returns the methods that refuse an empty request of a lab, but not that of onCall.

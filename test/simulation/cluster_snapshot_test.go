@@ -27,6 +27,7 @@ type clusterSnapshot struct {
 }
 
 type liveSegment struct {
+	bucket    string
 	dimension int
 	placement *topology.Placement
 }
@@ -72,7 +73,7 @@ func (c *clusterSnapshot) listSegments(s *simulation) error {
 			return err
 		}
 		for _, entry := range page.Entries {
-			c.segments[entry.ID] = liveSegment{entry.Descriptor.Dimension, placement}
+			c.segments[entry.ID] = liveSegment{entry.Descriptor.Bucket, entry.Descriptor.Dimension, placement}
 		}
 	}
 	after, err := s.Session.Catalog.GetStatus(ctx)

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/admin/health"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
-	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -31,6 +31,8 @@ type monitor struct {
 	firstSeenTimes map[segment.ID]time.Time
 	// hasLeft holds the groups that each segment has moved away from.
 	hasLeft map[segmentGroup]bool
+	// reportedShares holds the deletions that checkReportedShare has yet to decide.
+	reportedShares []*reportedShare
 }
 
 type segmentGroup struct {
@@ -87,6 +89,7 @@ func (m *monitor) observe() *clusterSnapshot {
 	if m.previous != nil {
 		m.checkDeletions(m.previous, current)
 	}
+	m.reportedShares = slices.DeleteFunc(m.reportedShares, func(reported *reportedShare) bool { return m.checkReportedShare(reported, current) })
 	m.previous = current
 	return current
 }
@@ -141,8 +144,8 @@ func (m *monitor) checkDeletions(previous, current *clusterSnapshot) {
 
 // confirmDeletion reports the deletion unless the segment died or moved between the listing and the count of shares.
 func (m *monitor) confirmDeletion(server topology.ServerID, id segment.ID, live liveSegment) {
-	if m.hasQuarantinedWrongShare(server, id) {
-		m.recordCoverage("a client reports a share that liars have rebuilt")
+	if reported := m.findReportedShare(server, id); reported != nil {
+		m.reportedShares = append(m.reportedShares, reported)
 		return
 	}
 	later, err := m.takeSnapshot()
@@ -162,12 +165,16 @@ func (m *monitor) isBeingErased(id segment.ID, before, after *clusterSnapshot) b
 	return err == nil && current.segments[id].placement == nil
 }
 
-// hasQuarantinedWrongShare reports whether server has set aside an unverified share of id, which a client has found wrong.
-func (m *monitor) hasQuarantinedWrongShare(server topology.ServerID, id segment.ID) bool {
-	running := m.GetServer(server)
-	return m.hasHadLiars.Load() && running != nil && slices.ContainsFunc(running.Store.ListQuarantined(), func(share store.QuarantinedShare) bool {
-		return share.ID == id && share.Reason == store.Reported && share.WasUnverified
-	})
+// isSuperseded reports whether no version or upload refers to id. It does not use the query behind coset status.
+func (m *monitor) isSuperseded(id segment.ID, bucket string) (bool, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), snapshotTimeout)
+	defer cancel()
+	// The workload stays far below the size of a page.
+	page, err := m.Session.Catalog.ListSegmentReferences(ctx, catalog.ReferencesRequest{Bucket: bucket})
+	if err != nil {
+		return false, err
+	}
+	return !slices.ContainsFunc(page.References, func(reference catalog.SegmentReference) bool { return slices.Contains(reference.Segments, id) }), nil
 }
 
 // hasFailedDisk reports whether every call to a server's disk has failed or blocked for longer than detectionDelay.
@@ -205,6 +212,11 @@ func (m *monitor) checkReport(report *health.Report, before, after *clusterSnaps
 			counts := countByGroup(slices.Compact(holders), isFailed)
 			margin = max(margin, countSurvivableLosses(counts, later.dimension))
 			isComplete = isComplete || sumCounts(counts) == m.config.CountShares()
+		}
+		if claim > margin && report.OmitsSuperseded && !report.Healthy {
+			if isSuperseded, err := m.isSuperseded(id, later.bucket); isSuperseded || err != nil {
+				continue
+			}
 		}
 		if claim > margin || report.Healthy && !isComplete {
 			m.reportViolation(statusAccuracy, "status says healthy=%t and that every file survives %d losses, but segment %s of placement %+v "+

@@ -125,6 +125,7 @@ func (u unreadableSegments) probePage(ctx context.Context, cluster *session.Sess
 	if err := placement.Validate(config); err != nil {
 		return err
 	}
+	request.AcceptsFailedDisk = true
 	result := survey.ProbeServers(ctx, cluster.Transport, config, placement.ListServers(config), request, probeTimeout)
 	var ids []segment.ID
 	var keys []UnreadableKey
@@ -152,7 +153,7 @@ func (u unreadableSegments) probePage(ctx context.Context, cluster *session.Sess
 		if u[key.Bucket] == nil {
 			u[key.Bucket] = map[segment.ID]UnreadableKey{}
 		}
-		key.ClusterRank, key.SilentServerCount = config.Shape.GetRank(holders[position]), silentServerCount
+		key.ClusterRank, key.SilentServerCount = max(key.Rank, config.Shape.GetRank(holders[position])), silentServerCount
 		u[key.Bucket][ids[position]] = key
 	}
 	return nil

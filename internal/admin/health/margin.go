@@ -36,10 +36,13 @@ type margin struct {
 	isUnreadable bool
 	// incompleteCount counts the probed segments that lack a share.
 	incompleteCount int64
+	// omitsSuperseded means that lowerBound does not hold for superseded segments.
+	omitsSuperseded bool
 }
 
 func (m *margin) merge(other margin) {
-	*m = margin{min(m.lowerBound, other.lowerBound), m.isUnreadable || other.isUnreadable, m.incompleteCount + other.incompleteCount}
+	m.lowerBound, m.isUnreadable = min(m.lowerBound, other.lowerBound), m.isUnreadable || other.isUnreadable
+	m.incompleteCount += other.incompleteCount
 }
 
 // placementState is what the servers' answers and the groups' surveys say of one placement.
@@ -91,14 +94,16 @@ func (p *placementState) getHighestDimension() (dimension int) {
 type marginMeter struct {
 	cluster *session.Session
 	config  *topology.Config
+	// isSuperseded holds the segments whose probes do not count.
+	isSuperseded map[catalog.Tag]bool
 	// probeQuota is the number of segments that may still be probed.
 	probeQuota atomic.Int64
 }
 
-// measureMargin returns the margin of the worst segment. Without mayProbe it uses the surveys alone.
-func measureMargin(ctx context.Context, cluster *session.Session, config *topology.Config, placements []placementState,
-	mayProbe bool) margin {
-	meter, recountQuota := marginMeter{cluster: cluster, config: config}, int64(0)
+// measureSegments is one pass of measureMargin. The SegmentCounts of placements must omit the segments of isSuperseded.
+func measureSegments(ctx context.Context, cluster *session.Session, config *topology.Config, placements []placementState,
+	mayProbe bool, isSuperseded map[catalog.Tag]bool) margin {
+	meter, recountQuota := marginMeter{cluster: cluster, config: config, isSuperseded: isSuperseded}, int64(0)
 	if mayProbe {
 		meter.probeQuota.Store(maxProbeLength)
 		recountQuota = maxRecountLength
@@ -171,6 +176,9 @@ func (m *marginMeter) probeEntries(ctx context.Context, state *placementState, e
 	}
 	result, uncertain := margin{lowerBound: math.MaxInt}, state.uncertain.Union(state.live.Subtract(probe.Answered))
 	for position, holders := range probe.Holders {
+		if m.isSuperseded[catalog.GetTag(entries[position].ID)] {
+			continue
+		}
 		dimension := entries[position].Descriptor.Dimension
 		if placements != nil && placements[position] != state.placement.ID {
 			// The segment has died or moved since the listing. A move commits with rank k and more at its destination.

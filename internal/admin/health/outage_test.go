@@ -2,10 +2,10 @@ package health_test
 
 import (
 	"encoding/json"
+	"io"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -13,7 +13,6 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/identity"
 )
 
@@ -48,7 +47,7 @@ func TestExpiredCertificateIsCalledExpired(t *testing.T) {
 	})
 }
 
-func TestKnownBugSupersededVersionCountsAsUnreadable(t *testing.T) {
+func TestSupersededVersionDoesNotCountAsUnreadable(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		client := clienttest.Open(t, cluster, coset.Options{})
@@ -60,6 +59,31 @@ func TestKnownBugSupersededVersionCountsAsUnreadable(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		clienttest.RequireData(t, client, "key", []byte("new"))
 		report := cluster.FetchReport()
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.GreaterOrEqual(t, report.SurvivableLosses, 0) })
+		require.GreaterOrEqual(t, report.SurvivableLosses, 0)
+		require.False(t, report.IsMarginUnknown)
+		require.Equal(t, 14, report.FileSurvivableLosses)
+	})
+}
+
+// Every server is up, so only the probes show the loss.
+func TestLostSharesCountUntilTheirKeyIsDeleted(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		objects := clienttest.PutObjects(t, client, "lost", 2, 100)
+		clienttest.PutData(t, client, "intact", []byte("data"))
+		cluster.WaitUntilHealthy()
+		for key := range objects {
+			version, err := cluster.Session.Catalog.Lookup(t.Context(), clustertest.Bucket, key)
+			require.NoError(t, err)
+			for _, id := range cluster.ResolveTargets("g01", "g02") {
+				cluster.GetServer(id).Store.DropCorrupt(version.Head.Descriptor.ComputeID(), io.ErrUnexpectedEOF)
+			}
+		}
+		for key := range objects {
+			require.Negative(t, cluster.FetchReport().FileSurvivableLosses)
+			require.NoError(t, client.Delete(t.Context(), clustertest.Bucket, key))
+		}
+		require.Equal(t, 18, cluster.FetchReport().FileSurvivableLosses)
 	})
 }

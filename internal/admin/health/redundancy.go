@@ -171,7 +171,7 @@ func (r *Report) addFileMargin(config *topology.Config, placements []placementSt
 		shares.lowerBound = min(shares.lowerBound, 0)
 	}
 	r.DegradedSegmentCount = min(r.SegmentCount, max(r.DegradedSegmentCount, shares.incompleteCount))
-	r.Healthy = r.Healthy && shares.incompleteCount == 0
+	r.Healthy, r.OmitsSuperseded = r.Healthy && shares.incompleteCount == 0, shares.omitsSuperseded
 	if r.IsMarginUnknown = !shares.isUnreadable && (r.IsMarginUnknown || shares.lowerBound < 0); !r.IsMarginUnknown {
 		r.FileSurvivableLosses = min(shares.lowerBound, config.CountShares())
 	}

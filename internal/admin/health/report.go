@@ -60,6 +60,8 @@ type Report struct {
 	// FileSurvivableLosses keeps the rank of the worst segment, and CatalogSurvivableLosses a quorum.
 	FileSurvivableLosses    int `json:"file_survivable_losses"`
 	CatalogSurvivableLosses int `json:"catalog_survivable_losses"`
+	// OmitsSuperseded means that the margins do not cover the superseded versions, because a segment is unreadable.
+	OmitsSuperseded bool `json:"-"`
 	// IsMarginUnknown voids SurvivableLosses and FileSurvivableLosses, which are then 0, and null in JSON.
 	IsMarginUnknown bool          `json:"margin_unknown,omitempty"`
 	Repair          RepairReport  `json:"repair"`

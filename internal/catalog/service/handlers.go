@@ -136,6 +136,11 @@ func (s *Service) registerSegmentQueries() {
 		func(view *state.View, _ *identity.Peer, request *catalog.ReferencesRequest) (*catalog.ReferencesPage, error) {
 			return view.ListSegmentReferences(request), nil
 		})
+	registerQuery(s, catalog.SupersededEndpoint,
+		func(peer *identity.Peer, _ *catalog.Empty) error { return peer.RequireOperator() },
+		func(view *state.View, _ *identity.Peer, _ *catalog.Empty) (*catalog.SupersededSegments, error) {
+			return view.ListSupersededSegments(), nil
+		})
 	registerQuery(s, catalog.DeadLogEndpoint,
 		func(peer *identity.Peer, request *catalog.DeadLogRequest) error {
 			return requireGroupMember(peer, request.Group)

@@ -77,6 +77,8 @@ type ProbeRequest struct {
 	Segments  []segment.ID
 	// Verify makes the server check every fingerprint of each share first. It is for administrators only.
 	Verify bool `cbor:",omitempty"`
+	// AcceptsFailedDisk makes a server whose disk has failed answer too, with the shares that it can still read. It is for operators only.
+	AcceptsFailedDisk bool `cbor:",omitempty"`
 }
 
 // ProbeResponse is what the server holds at the time of the request.

@@ -11,7 +11,7 @@ import (
 )
 
 func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
-	if request.Verify || !peer.IsServer() {
+	if request.Verify || request.AcceptsFailedDisk || !peer.IsServer() {
 		if err := peer.RequireOperator(); err != nil {
 			return nil, err
 		}
@@ -19,7 +19,9 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 	if len(request.Segments) > shareapi.MaxProbeCount {
 		return nil, errcode.New(errcode.Invalid, "a probe names %d segments; the limit is %d", len(request.Segments), shareapi.MaxProbeCount)
 	}
-	if err := s.options.Store.CheckHealth(); err != nil {
+	if err := s.options.Store.CheckHealth(); err != nil && request.AcceptsFailedDisk {
+		return s.probeFailedDisk(ctx, request.Segments)
+	} else if err != nil {
 		return nil, err
 	}
 	isHidden := s.options.ObserveProbe(request.Segments)
@@ -41,6 +43,18 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 		}
 	}
 	return response, nil
+}
+
+// probeFailedDisk returns those of ids whose key block is readable. The response names no disk, so it acknowledges nothing.
+func (s *Service) probeFailedDisk(ctx context.Context, ids []segment.ID) (*shareapi.ProbeResponse, error) {
+	response, keyBlock := &shareapi.ProbeResponse{Stored: make([]byte, (len(ids)+7)/8)}, make([]byte, segment.KeyBlockSize)
+	defer clear(keyBlock)
+	for index, id := range ids {
+		if ctx.Err() == nil && s.options.Store.ReadAt(id, keyBlock, 0) == nil {
+			response.AddShare(index, true)
+		}
+	}
+	return response, ctx.Err()
 }
 
 // verifyShare checks a share's fingerprints, which drops it if it is corrupt. It fails only if it could not tell.

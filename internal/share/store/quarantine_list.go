@@ -46,6 +46,11 @@ func (q *QuarantinedShare) getFileName() string {
 	return fmt.Sprintf(quarantineNameFormat, q.ID[:], q.UploadEpoch, q.Length, q.Reason, q.WasUnverified, q.uptimeSeconds, q.fileNumber)
 }
 
+// GetQuarantinePath returns the path of the file that begins with the bytes of share.
+func (s *Store) GetQuarantinePath(share *QuarantinedShare) string {
+	return s.getFilePath(fileKey{name: share.getFileName()})
+}
+
 func parseQuarantineName(name string) (share QuarantinedShare, isValid bool) {
 	var id []byte
 	isValid = scanName(name, quarantineNameFormat, &id, &share.UploadEpoch, &share.Length, &share.Reason, &share.WasUnverified,
