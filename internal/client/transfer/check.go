@@ -2,12 +2,10 @@ package transfer
 
 import (
 	"context"
-	"time"
 
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 // checkRowCount is the number of rows that CheckShares fetches at a time.
@@ -67,8 +65,7 @@ func (s *openSegment) checkShares(ctx context.Context) (*SegmentCheck, error) {
 	var failed, unconfirmed mrlrc.ShareSet
 	for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
 		spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
-		deadline := wait.GetMonotonicTime() + s.engine.Timeout
-		err := s.tryReadSpans(ctx, servers, spans, true, func() time.Duration { return deadline })
+		err := s.tryReadSpans(ctx, servers, spans, true, newReadProgress(s))
 		spans[0].plaintext.Release()
 		if err != nil {
 			return nil, err

@@ -41,11 +41,7 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 		return err
 	}
 	defer release()
-	startTime := wait.GetMonotonicTime()
-	getDeadline := func() time.Duration {
-		return max(startTime, time.Duration(s.progressTime.Load())) + s.engine.Timeout
-	}
-	isRecovery := false
+	progress, isRecovery := newReadProgress(s), false
 	var backoff wait.Backoff
 	for attempt := 0; ; attempt++ {
 		// A refresh leaves time to try the known servers again if the catalog does not answer.
@@ -55,11 +51,11 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 		}
 		servers, err := s.resolveServers(ctx, attempt > 0, timeout)
 		if err == nil && !isRecovery {
-			err = s.tryReadSpans(ctx, servers, spans, false, getDeadline)
+			err = s.tryReadSpans(ctx, servers, spans, false, progress)
 			isRecovery = errors.Is(err, errcode.ErrCorrupt)
 		}
 		if servers != nil && isRecovery {
-			err = s.tryReadSpans(ctx, servers, spans, true, getDeadline)
+			err = s.tryReadSpans(ctx, servers, spans, true, progress)
 		}
 		switch {
 		case err == nil:
@@ -71,9 +67,9 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 			return err
 		case err == errOtherHolders && attempt < maxSelectionCount: //nolint:errorlint // errors.Is compares only the code.
 			// The search refuses a wrong selection of holders only after about a second, so the timeout applies to each.
-			startTime = wait.GetMonotonicTime()
+			progress.time = wait.GetMonotonicTime()
 			continue
-		case wait.GetMonotonicTime() > getDeadline():
+		case wait.GetMonotonicTime() > progress.getDeadline():
 			return newTimeoutError(s.engine.Timeout, err)
 		}
 		if err := waitBeforeRetry(ctx, &backoff, attempt); err != nil {
@@ -89,11 +85,11 @@ func newTimeoutError(timeout time.Duration, cause error) error {
 // tryReadSpans makes one fetch. With isRecovery it fetches every share and the key blocks, and decodes around wrong ones.
 // If that fails, it turns to the holders outside servers.
 func (s *openSegment) tryReadSpans(
-	ctx context.Context, servers []topology.ServerID, spans []rowSpan, isRecovery bool, getDeadline func() time.Duration,
+	ctx context.Context, servers []topology.ServerID, spans []rowSpan, isRecovery bool, progress *readProgress,
 ) error {
-	return s.fetchSpans(ctx, servers, spans, isRecovery, getDeadline, func(f *fetch, recoveryErr error) (err error) {
+	return s.fetchSpans(ctx, servers, spans, isRecovery, progress, func(f *fetch, recoveryErr error) (err error) {
 		if s.tryMixedHolders(ctx, f, func(holders []topology.ServerID) bool {
-			err = s.fetchSpans(ctx, holders, spans, true, getDeadline, nil)
+			err = s.fetchSpans(ctx, holders, spans, true, progress, nil)
 			return err == nil || err == errOtherHolders //nolint:errorlint // errors.Is compares only the code.
 		}) {
 			// The compared shares are not those of servers.
@@ -106,7 +102,7 @@ func (s *openSegment) tryReadSpans(
 
 // fetchSpans fills spans from servers alone. If no subset of a recovery is authentic, it returns the result of onUnauthentic, unless that is nil.
 func (s *openSegment) fetchSpans(
-	ctx context.Context, servers []topology.ServerID, spans []rowSpan, isRecovery bool, getDeadline func() time.Duration,
+	ctx context.Context, servers []topology.ServerID, spans []rowSpan, isRecovery bool, progress *readProgress,
 	onUnauthentic func(*fetch, error) error,
 ) (err error) {
 	decoder := s.decoder.Load()
@@ -119,7 +115,8 @@ func (s *openSegment) fetchSpans(
 	if !s.record.Descriptor.IsSigned {
 		f.witnesses = newWitnessQuery(s, servers, ranges)
 	}
-	if err := f.run(ctx, !spans[0].isReadAhead, getDeadline); err != nil {
+	if err := f.run(ctx, !spans[0].isReadAhead, progress.getDeadline); err != nil {
+		progress.recordShares(f.received, f.responseTime)
 		return err
 	}
 	s.addFailedShares(f.refused)
