@@ -10,4 +10,4 @@
 
 **Cost.** A firewall that rejects connections looks like an outage. `recover-catalog` still needs more than half of the servers.
 
-**Test.** `TestUnreachableServersAreUnknown` in a browser, `TestRefusedConnectionsAreAnOutage`, `TestExpiredCertificateIsCalledExpired`
+**Test.** `TestUnreachableServersAreUnknown` and `TestPartitionAndOutageShowDifferently` in a browser, `TestRefusedConnectionsAreAnOutage`, `TestExpiredCertificateIsCalledExpired`

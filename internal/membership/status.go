@@ -46,7 +46,8 @@ type Status struct {
 	IsVoting bool `json:"voting,omitempty"`
 	// Member is that member's ID. An old disk brings back an ID that has been replaced. Earlier releases send 0.
 	Member quorum.MemberID `json:"-" cbor:"Member,omitempty"`
-	// HasCatalogLeader reports whether the server is a catalog member that is, or hears from, a leader.
+	// HasCatalogLeader reports whether the server is a catalog voter that is, or hears from, a leader. Other members start
+	// no election, and so never forget a leader.
 	HasCatalogLeader bool `json:"-" cbor:"HasCatalogLeader"`
 	// SlowVoters and UnresponsiveVoters are the view of the catalog's leader, and empty on other servers.
 	SlowVoters         []topology.ServerID `json:"-" cbor:"SlowVoters"`

@@ -48,7 +48,7 @@ func (s *Server) getStatus() *membership.Status {
 		CrossGroupRepairBytes: repair.CrossGroup.SentBytes,
 		IsVoting:              consensus.IsGateOpen,
 		Member:                consensus.Member,
-		HasCatalogLeader:      consensus.IsGateOpen && consensus.Leader != 0,
+		HasCatalogLeader:      consensus.IsGateOpen && consensus.Leader != 0 && consensus.Membership.HasVoter(consensus.Member),
 		Clock:                 time.Now(),
 		Uptime:                time.Since(s.startedAt),
 		Certificate:           *s.Credentials.GetSelf(),

@@ -20,11 +20,16 @@ type page struct {
 	ctx context.Context
 }
 
-func openPage(t *testing.T, url string) page {
+func findBrowser(t *testing.T) (path string) {
 	path, err := exec.LookPath("chromium")
 	if err != nil || testing.Short() {
 		t.Skip("needs chromium")
 	}
+	return path
+}
+
+func openPage(t *testing.T, url string) page {
+	path := findBrowser(t)
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WSURLReadTimeout(waitTimeout),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))

@@ -144,6 +144,8 @@ type ServerReport struct {
 	IsOutageUnconfirmed bool `json:"unreachable_from_here,omitempty"`
 	// IsSlow is the verdict of the group's coordinator.
 	IsSlow bool `json:"slow,omitempty"`
+	// IsNearlyFull is set if the server lacks room for an ordinary file, and the cluster refuses such files for lack of space.
+	IsNearlyFull bool `json:"nearly_full,omitempty"`
 	// IsCatchingUp is set while the server holds fewer shares than its placements have segments.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// ClockSkew is how far the server's clock is, at least, ahead of the caller's, in seconds.

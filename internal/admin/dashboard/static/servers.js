@@ -8,6 +8,7 @@ function getServerState(server, isStale) {
   if (!server.up) return ["down", server.disk_failure ? "disk failed" : "down"];
   if (server.slow) return ["slow", "slow"];
   if (server.full) return ["full", "full"];
+  if (server.nearly_full) return ["full", "nearly full"];
   return server.catching_up ? ["rebuilding", "lacks shares"] : ["up", "up"];
 }
 
