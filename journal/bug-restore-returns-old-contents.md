@@ -14,13 +14,11 @@ that the lost history had completed, so the key was lost when the newer backup t
 **Rejected.** Acceptance only by `release-lost-shares`: the outage would push an administrator to the one step that excludes a newer backup. Suspending the retention
 too: a deleted segment whose shares are gone would stay degraded, and `wait-healthy` would fail until the release.
 
-**Open.** A lost delete in a bucket that is unversioned in the backup, while the shares exist and the bucket has no lost write. If the catalog dies just after the delete, every surviving
-disk equals that of a history without it. So only blocking every bucket after every restore covers it, and an unchanged cluster must be readable.
-`TestKnownBugRestoreRevertsRecentDeleteWithoutAnError` shows it.
+[Lost deletes](bug-restore-reverts-delete.md) and [a restore before format 4](bug-restore-during-upgrade.md) have their own files.
 
 **Cost.** After a restore, reads wait for a full sweep or the administrator. An ambiguous cold start under load blocks the buckets of the interrupted writes.
-One table, one command, one mutation, one RPC and two fields of the map. Before the upgrade has ended, a restore blocks nothing. Nor does the end of the upgrade, which the second
-operator tester (a model) found to block accepted buckets (`TestEndOfUpgradeDoesNotBlockBucketsOfEarlierRestore`).
+One table, one command, one mutation, one RPC and two fields of the map. The second
+operator tester (a model) found that the end of the upgrade blocked accepted buckets again, which is fixed (`TestEndOfUpgradeDoesNotBlockBucketsOfEarlierRestore`).
 
 **Tests.** `TestRestoreBlocksReadsAndPurgesOfBucketWithLostCommits`, `TestBlockedBucketRefusesMutationsThatDependOnLostCommits`, `TestVersionedBucketIsBlockedWithoutLostShares`,
 `TestNothingExpiresBetweenRestoreAndRelease`, `TestRestoreOfBackupFromBeforeFormat4`.

@@ -66,6 +66,8 @@ type call[Request, Value any] struct {
 	// isAmbiguous is set once an attempt has failed in a way that does not exclude its execution.
 	isAmbiguous bool
 	lastErr     error
+	// blockedErr is the last refusal by a blocked bucket. It explains a timeout better than lastErr.
+	blockedErr error
 	// rejecters are the servers with which the TLS handshake failed on a certificate or on the protocol version.
 	rejecters []topology.ServerID
 	// hasReply is set once a server has accepted the certificate.
@@ -132,7 +134,7 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 		case <-ctx.Done():
 		}
 	}
-	return nil, addContextError(ctx, newUnreachableError(c.lastErr))
+	return nil, addContextError(ctx, cmp.Or(c.blockedErr, newUnreachableError(c.lastErr)))
 }
 
 // countMissingAttempts returns the number of attempts to start at once.
@@ -211,7 +213,9 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		if leader := c.client.leader.Load(); leader != nil && *leader == result.server && errcode.GetCode(result.err) != errcode.Overloaded {
 			c.client.leader.CompareAndSwap(leader, nil)
 		}
-		c.lastErr = result.err
+		if c.lastErr = result.err; isBlockedBucketError(result.err) {
+			c.blockedErr = result.err
+		}
 		// One server's certificate may be bad. If as many servers as a quorum reject the handshake, the client's is.
 		isRejected := errcode.GetCode(result.err) == errcode.Permission || errors.Is(result.err, transport.ErrOutdatedServer)
 		if isRejected && !slices.Contains(c.rejecters, result.server) {

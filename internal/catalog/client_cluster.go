@@ -120,10 +120,9 @@ func (c *Client) RecordReads(ctx context.Context, records []AuditRecord) error {
 
 // AcceptLostCommits unblocks the buckets in which a restore or a recovery may have lost commits. It erases nothing.
 func (c *Client) AcceptLostCommits(ctx context.Context) error {
-	// The map brings the newest signed configuration. No bucket is blocked before format 4.
-	_, err := c.RefreshMap(ctx)
-	if err == nil && c.credentials.GetConfig().HasCatalogFormat4() {
-		_, err = c.executeMutation(ctx, &Mutation{AcceptLostCommits: &Empty{}})
+	_, err := c.executeMutation(ctx, &Mutation{AcceptLostCommits: &Empty{}})
+	if errcode.GetCode(err) == errcode.Invalid {
+		return errcode.New(errcode.Unavailable, "a voter runs an earlier release (%v); restart the voters with this one, and repeat the command", err)
 	}
 	return err
 }

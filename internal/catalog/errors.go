@@ -1,6 +1,17 @@
 package catalog
 
-import "github.com/tinmoor/coset/internal/errcode"
+import (
+	"strings"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// UnblockStep is part of each refusal by a blocked bucket. That has no code of its own, which earlier clients would not know.
+const UnblockStep = "an administrator runs 'coset admin accept-lost-commits --confirm'"
+
+func isBlockedBucketError(err error) bool {
+	return errcode.GetCode(err) == errcode.Unavailable && strings.Contains(err.Error(), UnblockStep)
+}
 
 // NewLookupError returns the error for a missing key (errcode.NotFound) or, for any other code, a
 // missing bucket.

@@ -61,8 +61,6 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return validateCertificates(*m.PublishCertificates)
 	case m.ConfirmAuditExport != nil && !config.IsUpgraded():
 		return newInvalidError("the cluster records exports of the audit log only after the last step of its upgrade")
-	case m.AcceptLostCommits != nil && !config.HasCatalogFormat4():
-		return newInvalidError("a restore blocks buckets only after the last step of the cluster's upgrade")
 	case m.RecordReads != nil:
 		return validateAuditRecords(*m.RecordReads)
 	default:

@@ -47,8 +47,11 @@ func newCatalogBinding(shares *store.Store, client *catalog.Client) *catalogBind
 	}
 }
 
+// mayHoldForeignShares is false once the upgrade has ended, because the administrator has then signed that catalog's lineage.
+// A catalog that began in format 4 cannot own the shares of an unbound store.
 func (b *catalogBinding) mayHoldForeignShares() bool {
-	return b.hadUnboundShares || b.catalog.GetRequiredOrigin() == 0
+	origin := b.catalog.GetRequiredOrigin()
+	return origin == 0 || b.hadUnboundShares && !origin.PredatesFormat4()
 }
 
 // runChecks starts once hasMap is closed, and returns when ctx ends.

@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -63,7 +63,9 @@ func TestRestoreBlocksReadsAndPurgesOfBucketWithLostCommits(t *testing.T) {
 		f.restoreBackup(file)
 
 		for _, command := range [][]string{{"get", bucket + "/patient", "-"}, {"ls", bucket}, {"stat", bucket + "/absent"}} {
-			require.Contains(t, f.runCommand(4, append(command, "--timeout", "3s")...), "accept-lost-commits")
+			output := f.runCommand(4, append(command, "--timeout", "3s")...)
+			require.Contains(t, output, "accept-lost-commits")
+			require.NotContains(t, output, "did not answer")
 		}
 		f.runCommand(0, "get", "unchanged/key", "-")
 		require.Equal(t, []string{bucket}, f.FetchReport().BlockedBuckets)
@@ -81,15 +83,28 @@ func TestRestoreBlocksReadsAndPurgesOfBucketWithLostCommits(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestoreRevertsRecentDeleteWithoutAnError(t *testing.T) {
-	runWithFixture(t, 5, topology.Timing{Retention: time.Hour}, func(t *testing.T, f *fixture) {
-		f.putObjects("key")
+func TestRestoreBlocksBucketsWithLostDeletes(t *testing.T) {
+	test := func(t *testing.T, f *fixture) {
+		f.putObjects("key", "deleted-before-the-backup")
+		for _, name := range []string{"purged", "unchanged"} {
+			f.runCommand(0, "bucket", "create", name)
+			f.runCommand(0, "put", "-", name+"/key")
+		}
+		f.writeBackup()
+		f.deleteObject("deleted-before-the-backup")
+		if f.GetConfig().HasCatalogFormat4() {
+			f.runCommand(0, "rm", "unchanged/key")
+		}
 		file := f.writeBackup()
+		f.runCommand(0, "rm", "--purge", "purged/key")
 		f.deleteObject("key")
-		f.restoreBackup(file)
-		_, err := clienttest.ReadData(f.Context(), f.client, "key")
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
-	})
+		f.restoreBackup(file, "g01")
+		f.runCommand(0, "ls", "unchanged")
+		require.Contains(t, f.runCommand(4, "get", "--timeout", "1s", bucket+"/key", "-"), "accept-lost-commits")
+		require.Contains(t, f.runCommand(4, "ls", "--timeout", "1s", "purged"), "accept-lost-commits")
+	}
+	t.Run("format 4", func(t *testing.T) { runWithFixture(t, 5, topology.Timing{Retention: time.Hour}, test) })
+	t.Run("format 3", func(t *testing.T) { runBeforeFormat4(t, topology.Timing{Retention: time.Hour}, test) })
 }
 
 func listSlots(group string, count int) (targets []string) {
@@ -139,5 +154,14 @@ func TestDrainAfterRestoreEndsWithTheRelease(t *testing.T) {
 		require.Contains(t, f.runCommand(4, "admin", "drain", "--timeout", "10s", "g00"), "release-lost-shares")
 		f.runCommand(0, "admin", "release-lost-shares", "--confirm")
 		f.runCommand(0, "admin", "drain", "g00")
+	})
+}
+
+func TestRequestForAnotherOriginIsNotRepeated(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		request := &catalog.DeadLogRequest{Origin: 2}
+		_, err := catalog.DeadLogEndpoint.Call(t.Context(), f.GetServer(topology.ServerID{}).TransportClient, listVoters(t, f.Cluster)[0], request)
+		require.ErrorIs(t, err, errcode.ErrInvalid, "catalog.Client repeats a request after any code that is no refusal")
+		require.ErrorContains(t, err, "the shares belong to the catalog")
 	})
 }

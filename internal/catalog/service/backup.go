@@ -19,7 +19,8 @@ const (
 	// maxBackupSessionCount bounds the database snapshots that backups hold on one voter.
 	maxBackupSessionCount = 4
 	// backupIdleTimeout ends a session whose client has stopped reading.
-	backupIdleTimeout = 30 * time.Second
+	backupIdleTimeout   = 30 * time.Second
+	backupRecordTimeout = 3 * time.Second
 )
 
 // backupSessions holds the backups that this voter is streaming.
@@ -45,10 +46,21 @@ func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, _ 
 		return nil, err
 	}
 	description.Totals = status.Totals
-	if err := s.openBackupSession(description.ID); err != nil {
+	if err := s.recordBackup(ctx, catalog.AuditRecord{Time: description.StartedAt, Caller: peer.Name, Action: catalog.AuditBackup}); err != nil {
 		return nil, err
 	}
-	return description, s.reads.addRecord(catalog.AuditRecord{Time: description.StartedAt, Caller: peer.Name, Action: catalog.AuditBackup})
+	return description, s.openBackupSession(description.ID)
+}
+
+// recordBackup commits record, so that the deletes that the snapshot lacks leave new marks. A catalog that takes no write must
+// still give a backup. That has the sequence of the previous one, whose marks cover more deletes.
+func (s *Service) recordBackup(ctx context.Context, record catalog.AuditRecord) error {
+	commitContext, cancel := context.WithTimeout(ctx, backupRecordTimeout)
+	defer cancel()
+	if s.options.Catalog.RecordReads(commitContext, []catalog.AuditRecord{record}) == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return s.reads.addRecord(record)
 }
 
 func (s *Service) openBackupSession(id uint64) error {

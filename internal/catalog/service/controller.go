@@ -70,6 +70,9 @@ func (c *controller) run(ctx context.Context) error {
 		}
 		initialization.SignedConfig = c.service.options.Credentials.GetSignedConfig()
 	}
+	if err := c.blockRestoredState(ctx); err != nil {
+		return err
+	}
 	result, err := c.service.proposeCommand(ctx, state.NewInitializeCommand(initialization))
 	if err != nil {
 		return err
@@ -157,7 +160,7 @@ func (c *controller) planCommands(summary *state.Summary, status *consensus.Stat
 	}
 	if elapsed := c.now - c.lastTickAt; c.hasBacklog || elapsed >= min(maxTickInterval, summary.Config.Timing.Retention/8) {
 		c.lastTickAt = c.now
-		commands = append(commands, &state.Command{Tick: &elapsed})
+		commands = append(commands, &state.Command{Tick: new(c.service.limitTick(elapsed))})
 	}
 	return commands
 }

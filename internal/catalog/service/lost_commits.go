@@ -21,7 +21,7 @@ const (
 
 // checkNotBlocked is that of view. It reads no record unless a restore awaits its release.
 func (s *Service) checkNotBlocked(view *state.View, bucket string) error {
-	if summary := s.machine.GetSummary(); summary != nil && !summary.Map.HasProtectedShares {
+	if summary := s.machine.GetSummary(); summary != nil && summary.ProtectedEpochEnd == 0 {
 		return nil
 	}
 	return view.CheckNotBlocked(bucket)
@@ -29,7 +29,7 @@ func (s *Service) checkNotBlocked(view *state.View, bucket string) error {
 
 // checkLookupNotBlocked exempts a version that was written after the restore, because no lost commit follows it. version may be nil.
 func (s *Service) checkLookupNotBlocked(view *state.View, bucket string, version *catalog.Version) error {
-	if summary := s.machine.GetSummary(); summary != nil && version != nil && version.Head.Descriptor.UploadEpoch >= summary.Map.RestoreEpoch {
+	if summary := s.machine.GetSummary(); summary != nil && version != nil && version.Head.Descriptor.UploadEpoch >= summary.ProtectedEpochEnd {
 		return nil
 	}
 	return s.checkNotBlocked(view, bucket)
@@ -44,7 +44,7 @@ func (s *Service) runLostCommitSurvey(ctx context.Context) {
 			return
 		}
 		if summary := s.machine.GetSummary(); summary != nil && needsSurvey {
-			if err := s.surveyLostCommits(ctx, summary.Map.RestoreEpoch, answers); err != nil && ctx.Err() == nil {
+			if err := s.surveyLostCommits(ctx, summary, answers); err != nil && ctx.Err() == nil {
 				s.options.Logger.Warn("record the buckets with lost commits", "error", err)
 			}
 		}
@@ -52,8 +52,13 @@ func (s *Service) runLostCommitSurvey(ctx context.Context) {
 }
 
 // surveyLostCommits adds to answers, and proposes them once the other servers cannot hold all shares of a commit.
-func (s *Service) surveyLostCommits(ctx context.Context, restoreEpoch uint64, answers map[topology.ServerID][]string) error {
-	s.fetchProtectedBuckets(ctx, restoreEpoch, answers)
+func (s *Service) surveyLostCommits(ctx context.Context, summary *state.Summary, answers map[topology.ServerID][]string) error {
+	restoreEpoch := summary.ProtectedEpochEnd
+	backupSequence, err := readLocal(s, (*state.View).GetRestoredBackupSequence)
+	if err != nil {
+		return err
+	}
+	s.fetchProtectedBuckets(ctx, &shareapi.ListProtectedBucketsRequest{RestoreEpoch: restoreEpoch, BackupSequence: backupSequence}, answers)
 	if config := s.options.Credentials.GetConfig(); countUnsurveyedIndexes(config, answers) >= slices.Min(config.ListDimensions()) {
 		return nil
 	}
@@ -61,7 +66,10 @@ func (s *Service) surveyLostCommits(ctx context.Context, restoreEpoch uint64, an
 		return catalog.ValidateBucketName(name) != nil
 	})
 	slices.Sort(buckets)
-	for buckets = slices.Compact(buckets); ; buckets = buckets[catalog.MaxListLimit:] {
+	if buckets = slices.Compact(buckets); !summary.HasFormat4 {
+		return s.recordUpgradeSurvey(ctx, buckets)
+	}
+	for ; ; buckets = buckets[catalog.MaxListLimit:] {
 		count := min(len(buckets), catalog.MaxListLimit)
 		survey := &state.LostCommitSurvey{RestoreEpoch: restoreEpoch, Buckets: buckets[:count], IsComplete: count == len(buckets)}
 		if _, err := s.proposeCommand(ctx, &state.Command{RecordLostCommits: survey}); err != nil || survey.IsComplete {
@@ -71,7 +79,7 @@ func (s *Service) surveyLostCommits(ctx context.Context, restoreEpoch uint64, an
 }
 
 // fetchProtectedBuckets asks each server that answers lacks.
-func (s *Service) fetchProtectedBuckets(ctx context.Context, restoreEpoch uint64, answers map[topology.ServerID][]string) {
+func (s *Service) fetchProtectedBuckets(ctx context.Context, request *shareapi.ListProtectedBucketsRequest, answers map[topology.ServerID][]string) {
 	ctx, cancel := context.WithTimeout(ctx, lostCommitCallTimeout)
 	defer cancel()
 	config := s.options.Credentials.GetConfig()
@@ -79,7 +87,7 @@ func (s *Service) fetchProtectedBuckets(ctx context.Context, restoreEpoch uint64
 		_, hasAnswered := answers[server]
 		return hasAnswered
 	})
-	request := &shareapi.ListProtectedBucketsRequest{RestoreEpoch: restoreEpoch, ConfigSerial: config.Serial}
+	request.ConfigSerial = config.Serial
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, server := range servers {
@@ -95,14 +103,22 @@ func (s *Service) fetchProtectedBuckets(ctx context.Context, restoreEpoch uint64
 }
 
 // countUnsurveyedIndexes returns the most servers that answers lacks in any placement, including those of the lost history.
-func countUnsurveyedIndexes(config *topology.Config, answers map[topology.ServerID][]string) (count int) {
+func countUnsurveyedIndexes(config *topology.Config, answers map[topology.ServerID][]string) int {
 	answerCounts := map[topology.GroupID]int{}
 	for server := range answers {
 		answerCounts[server.Group]++
 	}
+	return config.Shape.ZoneCount*config.Shape.GroupSize - sumZoneCounts(config, answerCounts, slices.Min)
+}
+
+// sumZoneCounts adds, for each zone, what selectCount picks among the counts of its groups.
+func sumZoneCounts(config *topology.Config, counts map[topology.GroupID]int, selectCount func([]int) int) (sum int) {
 	for zone := range config.Shape.ZoneCount {
-		group := slices.MinFunc(config.ListZoneGroups(zone), func(a, b topology.GroupID) int { return answerCounts[a] - answerCounts[b] })
-		count += config.Shape.GroupSize - answerCounts[group]
+		var zoneCounts []int
+		for _, group := range config.ListZoneGroups(zone) {
+			zoneCounts = append(zoneCounts, counts[group])
+		}
+		sum += selectCount(zoneCounts)
 	}
-	return count
+	return sum
 }

@@ -82,6 +82,9 @@ func (t *transaction) recordReads(records []catalog.AuditRecord) error {
 		case catalog.AuditRead, catalog.AuditStat, catalog.AuditList, catalog.AuditDenied, catalog.AuditBackup:
 			t.storeAuditRecord(record)
 		}
+		if record.Action == catalog.AuditBackup && t.hasFormat4() {
+			t.counters.BackupSequence = t.counters.AuditSequence
+		}
 	}
 	return nil
 }

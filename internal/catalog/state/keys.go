@@ -33,7 +33,7 @@ const (
 	tableSegment          = 's' // segment ID -> segmentRecord
 	tableUpload           = 'u' // bucket, 0, shifted key, 0, upload ID -> uploadRecord
 	tableCertificate      = 't' // subject -> catalog.PublishedCertificate
-	tableBlockedBucket    = 'B' // bucket, or allBuckets -> true
+	tableBlockedBucket    = 'B' // bucket, or AllBuckets -> true
 	tableDeadLogBounds    = 'D' // group -> deadLogBounds
 	tablePlacementTotals  = 'I' // placement -> catalog.PlacementTotals
 	tableUnconfirmed      = 'L' // placement, sequence -> true

@@ -9,8 +9,8 @@ import (
 
 // A bucket is blocked while a restore may have lost commits in it, and no administrator has accepted that.
 
-// allBuckets is the name in tableBlockedBucket that blocks every bucket until the leader has surveyed the servers.
-const allBuckets = "*"
+// AllBuckets is the name in tableBlockedBucket that blocks every bucket until the leader has surveyed the servers.
+const AllBuckets = "*"
 
 // LostCommitSurvey names the buckets of which servers hold unregistered shares of protected epochs.
 type LostCommitSurvey struct {
@@ -22,15 +22,23 @@ type LostCommitSurvey struct {
 
 // blockReads also blocks each versioned bucket by name, because a lost delete or undelete in it changes no share.
 func (t *transaction) blockReads() {
-	t.storeRecord(makeNameKey(tableBlockedBucket, allBuckets), true)
-	for _, bucket := range scanRecords[bucketRecord](&t.View, makeKey(tableBucket), makePrefixEnd(makeKey(tableBucket))) {
-		if bucket.Versioning != catalog.Unversioned && bucket.ObjectCount+bucket.KeptCount > 0 {
-			t.storeRecord(makeNameKey(tableBlockedBucket, bucket.Name), true)
-		}
+	for _, bucket := range append(t.ListBucketsWithVersions(), AllBuckets) {
+		t.storeRecord(makeNameKey(tableBlockedBucket, bucket), true)
 	}
 }
 
+// ListBucketsWithVersions returns the versioned buckets that are not empty.
+func (v *View) ListBucketsWithVersions() (names []string) {
+	for _, bucket := range scanRecords[bucketRecord](v, makeKey(tableBucket), makePrefixEnd(makeKey(tableBucket))) {
+		if bucket.Versioning != catalog.Unversioned && bucket.ObjectCount+bucket.KeptCount > 0 {
+			names = append(names, bucket.Name)
+		}
+	}
+	return names
+}
+
 func (t *transaction) unblockReads() {
+	t.convertBlockRecords()
 	t.deleteRange(makeKey(tableBlockedBucket), makePrefixEnd(makeKey(tableBlockedBucket)))
 }
 
@@ -39,15 +47,28 @@ func (t *transaction) acceptLostCommits() {
 	t.appendAudit(catalog.AuditAcceptLostCommits, "", "", "")
 }
 
+// GetBackupSequence returns a number that each backup raises before its snapshot.
+func (v *View) GetBackupSequence() uint64 { return v.getCounters().BackupSequence }
+
+// GetRestoredBackupSequence returns GetBackupSequence as of the last restore.
+func (v *View) GetRestoredBackupSequence() uint64 { return v.getCluster().RestoredBackupSequence }
+
 // NeedsLostCommitSurvey reports whether every bucket is still blocked.
-func (v *View) NeedsLostCommitSurvey() bool { return v.isBlockedByName(allBuckets) }
+func (v *View) NeedsLostCommitSurvey() bool { return v.isBlockedByName(AllBuckets) }
 
 func (v *View) isBlockedByName(bucket string) bool {
-	return v.loadRecord(makeNameKey(tableBlockedBucket, bucket), new(bool))
+	return v.loadRecord(makeNameKey(tableBlockedBucket, bucket), new(bool)) || v.isBlocking(v.GetUsage(blockRecordPrefix+bucket))
 }
 
-// listBlockedBuckets returns the first limit names in tableBlockedBucket.
-func (v *View) listBlockedBuckets(limit int) (names []string) {
+// ListBlockedBuckets returns up to limit names, which may include AllBuckets.
+func (v *View) ListBlockedBuckets(limit int) (names []string) {
+	for bucket, isBlocked := range v.scanBlockRecords() {
+		if isBlocked {
+			if names = append(names, bucket); len(names) == limit {
+				return names
+			}
+		}
+	}
 	for key := range scanRecords[bool](v, makeKey(tableBlockedBucket), makePrefixEnd(makeKey(tableBlockedBucket))) {
 		if names = append(names, string(key[1:])); len(names) == limit {
 			break
@@ -64,13 +85,13 @@ func (t *transaction) recordLostCommits(survey *LostCommitSurvey) {
 		t.storeRecord(makeNameKey(tableBlockedBucket, bucket), true)
 	}
 	if survey.IsComplete {
-		t.deleteRecord(makeNameKey(tableBlockedBucket, allBuckets))
+		t.deleteRecord(makeNameKey(tableBlockedBucket, AllBuckets))
 	}
 }
 
 // CheckNotBlocked returns errcode.ErrUnavailable if bucket is blocked.
 func (v *View) CheckNotBlocked(bucket string) error {
-	const nextStep = "an administrator runs 'coset admin accept-lost-commits --confirm'"
+	const nextStep = catalog.UnblockStep
 	switch {
 	case v.isBlockedByName(bucket):
 		return errcode.New(errcode.Unavailable, "a restore or recovery of the catalog may have lost commits in bucket %q; it is blocked until %s", bucket, nextStep)
@@ -82,32 +103,42 @@ func (v *View) CheckNotBlocked(bucket string) error {
 	}
 }
 
-// deferIfBlocked refuses a mutation of a blocked bucket whose outcome a lost commit may change.
 func (t *transaction) deferIfBlocked(mutation *catalog.Mutation) error {
-	if !t.cluster.Map.HasProtectedShares || !t.dependsOnLostCommits(mutation) {
+	if !t.cluster.Map.HasProtectedShares {
 		return nil
 	}
-	err := t.CheckNotBlocked(mutation.DescribeAccess().Bucket)
+	err := t.CheckMutationNotBlocked(mutation)
 	t.result.IsProvisional = err != nil
 	return err
 }
 
-func (t *transaction) dependsOnLostCommits(mutation *catalog.Mutation) bool {
+// CheckMutationNotBlocked is CheckNotBlocked for a mutation whose outcome a lost commit may change, and accepts any other.
+func (v *View) CheckMutationNotBlocked(mutation *catalog.Mutation) error {
+	if err := v.CheckNotBlocked(mutation.DescribeAccess().Bucket); err != nil && v.dependsOnLostCommits(mutation) {
+		return err
+	}
+	return nil
+}
+
+func (v *View) dependsOnLostCommits(mutation *catalog.Mutation) bool {
 	isConditional := func(condition catalog.Condition) bool {
-		bucket, err := t.getBucketRecord(mutation.DescribeAccess().Bucket)
+		bucket, err := v.getBucketRecord(mutation.DescribeAccess().Bucket)
 		return condition != catalog.Condition{} || err == nil && bucket.IsWriteOnce
 	}
 	switch {
 	case mutation.Commit != nil:
 		return isConditional(mutation.Commit.Condition)
 	case mutation.CompleteUpload != nil:
-		return isConditional(mutation.CompleteUpload.Condition) || t.isRestoredUpload(&mutation.CompleteUpload.Upload)
+		return isConditional(mutation.CompleteUpload.Condition) || v.isRestoredUpload(&mutation.CompleteUpload.Upload)
 	case mutation.RegisterPart != nil:
-		return t.isRestoredUpload(makeUploadReference(mutation.RegisterPart.Key, &mutation.RegisterPart.Part.Record))
+		return v.isRestoredUpload(makeUploadReference(mutation.RegisterPart.Key, &mutation.RegisterPart.Part.Record))
 	case mutation.AbortUpload != nil:
-		return t.isRestoredUpload(mutation.AbortUpload)
+		return v.isRestoredUpload(mutation.AbortUpload)
 	case mutation.Delete != nil:
-		return slices.ContainsFunc(mutation.Delete.Targets, func(target catalog.DeleteTarget) bool { return target.IfMatch != nil })
+		return slices.ContainsFunc(mutation.Delete.Targets, func(target catalog.DeleteTarget) bool {
+			// A lost commit may have created a key that the reply would call absent.
+			return target.IfMatch != nil || target.Version == nil && v.findObject(mutation.Delete.Bucket, target.Key) == nil
+		})
 	default:
 		return mutation.Undelete != nil || mutation.DeleteBucket != nil
 	}

@@ -40,6 +40,9 @@ type Summary struct {
 	Config    *topology.Config
 	// WasRestored means that placements may have unconfirmed segments.
 	WasRestored bool
+	HasFormat4  bool
+	// ProtectedEpochEnd is the first upload epoch after a restore whose lost shares are not released, or 0. Every format has it.
+	ProtectedEpochEnd uint64
 }
 
 // Result is the result of a command.
@@ -101,7 +104,10 @@ func (m *Machine) Publish() {
 	if m.OnConfig != nil && (previous == nil || previous.Config != m.config) {
 		m.OnConfig(m.signedConfig)
 	}
-	m.published.Store(&Summary{ClusterID: m.cluster.ClusterID, Map: &m.cluster.Map, Config: m.config, WasRestored: m.cluster.WasRestored})
+	m.published.Store(&Summary{
+		ClusterID: m.cluster.ClusterID, Map: &m.cluster.Map, Config: m.config, WasRestored: m.cluster.WasRestored,
+		HasFormat4: m.cluster.FormatVersion >= 4, ProtectedEpochEnd: m.cluster.getProtectedEpochEnd(),
+	})
 }
 
 // Apply implements consensus.StateMachine. Its result is a *Result.
@@ -150,6 +156,7 @@ func (t *transaction) executeCommand(command *Command) error {
 	case command.InitializeFormat4 != nil:
 		defer t.assignOrigin(t.cluster != nil)
 		defer t.upgradeRestore()
+		t.convertBlockRecords()
 		return t.initializeCluster(command.InitializeFormat4)
 	case t.cluster == nil:
 		return t.deferRequest(errcode.Unavailable, "the catalog is not initialized")

@@ -1,10 +1,16 @@
 package state
 
-import "github.com/tinmoor/coset/internal/topology"
+import (
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
 
-// CheckOrigin is that of the catalog's map.
+// CheckOrigin is that of the catalog's map. Its code is errcode.Invalid, at which a client stops asking other voters.
 func (v *View) CheckOrigin(expected topology.CatalogOrigin) error {
-	return v.getCluster().Map.CheckOrigin(expected)
+	if err := v.getCluster().Map.CheckOrigin(expected); err != nil {
+		return errcode.New(errcode.Invalid, "%v", err)
+	}
+	return nil
 }
 
 // assignOrigin gives a catalog of format 4 its origin, unless it has one.

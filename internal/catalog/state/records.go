@@ -32,6 +32,8 @@ type clusterRecord struct {
 	WasRestored bool `cbor:",omitempty"`
 	// RestoredTo is the leader's wall clock at the last command of the most recently restored backup, or 0.
 	RestoredTo catalog.Timestamp `cbor:",omitempty"`
+	// RestoredBackupSequence is counters.BackupSequence at the last restore.
+	RestoredBackupSequence uint64 `cbor:",omitempty"`
 	// AuditGaps has one element for each restore in format 4, in ascending order.
 	AuditGaps []auditGap `cbor:",omitempty"`
 }
@@ -53,6 +55,8 @@ type counters struct {
 	Totals      catalog.Totals `cbor:"6,keyasint"`
 	// ExportedAuditSequence is the last audit record that an operator has stored elsewhere.
 	ExportedAuditSequence uint64 `cbor:"12,keyasint,omitempty"`
+	// BackupSequence is that of the last audit record of a backup in format 4, or 0.
+	BackupSequence uint64 `cbor:"13,keyasint,omitempty"`
 }
 
 type bucketRecord struct {

@@ -63,6 +63,7 @@ func (t *transaction) finishFormat4Restore() {
 	clusterMap := &t.editCluster().Map
 	clusterMap.RestoreEpoch, clusterMap.HasProtectedShares = clusterMap.UploadEpoch, true
 	clusterMap.CertificateEpoch = t.skipCounter(clusterMap.CertificateEpoch)
+	t.cluster.RestoredBackupSequence = t.counters.BackupSequence
 	t.skipAuditSequence()
 	t.blockReads()
 }
@@ -101,9 +102,16 @@ func (t *transaction) isExpirySuspended(due *task) bool {
 	return t.cluster.Map.HasProtectedShares && (due.Expiry != nil || due.Upload != nil && t.isRestoredUpload(due.Upload))
 }
 
-func (t *transaction) isRestoredUpload(reference *catalog.UploadReference) bool {
-	_, upload, err := t.getUnfinishedUpload(reference)
-	return err == nil && upload.Upload.Metadata.Descriptor.UploadEpoch < t.cluster.Map.RestoreEpoch
+func (v *View) isRestoredUpload(reference *catalog.UploadReference) bool {
+	_, upload, err := v.getUnfinishedUpload(reference)
+	return err == nil && upload.Upload.Metadata.Descriptor.UploadEpoch < v.getCluster().getProtectedEpochEnd()
+}
+
+func (c *clusterRecord) getProtectedEpochEnd() uint64 {
+	if len(c.ProtectedEpochs) == 0 {
+		return 0
+	}
+	return c.ProtectedEpochs[len(c.ProtectedEpochs)-1].End
 }
 
 // releaseLostShares concerns only segments that the catalog does not know. Unconfirmed ones stay protected.

@@ -48,6 +48,9 @@ func (c *Collector) collectDueShares(ctx context.Context) error {
 	var batch collection
 	var retained []*dueShare
 	if err == nil {
+		err = c.identifyDeadShares(ctx, shares)
+	}
+	if err == nil {
 		for _, share := range shares {
 			c.planShare(&batch, share)
 		}
@@ -172,6 +175,7 @@ func (c *Collector) requeueShares(shares, retained, unknown []*dueShare) (abando
 		}
 		// Another catalog does not know a registered segment either. The share is quarantined once its epoch has closed.
 		if entry.writtenAt.IsZero() && c.MayHoldForeignShares != nil && c.MayHoldForeignShares() {
+			c.sweep.awaitsBinding = true
 			continue
 		}
 		if isKept[share.id] = true; !entry.unknownAt.After(c.catalogFailedAt) {

@@ -95,11 +95,15 @@ func (c *Collector) followDeadLog(ctx context.Context) {
 	}
 }
 
-// applyDeadLogPage erases the dead segments of the next page. A moved-away statement may be arbitrarily old, so it only queues its share.
-func (c *Collector) applyDeadLogPage(ctx context.Context) (isTruncated bool, err error) {
+func (c *Collector) fetchDeadLogPage(ctx context.Context, cursor uint64) (*catalog.DeadLogPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	page, err := c.Catalog.ListDeadSegments(ctx, c.Credentials.GetSelf().Server.Group, c.deadLog.cursor)
+	return c.Catalog.ListDeadSegments(ctx, c.Credentials.GetSelf().Server.Group, cursor)
+}
+
+// applyDeadLogPage erases the dead segments of the next page. A moved-away statement may be arbitrarily old, so it only queues its share.
+func (c *Collector) applyDeadLogPage(ctx context.Context) (isTruncated bool, err error) {
+	page, err := c.fetchDeadLogPage(ctx, c.deadLog.cursor)
 	if err != nil {
 		return false, err
 	}

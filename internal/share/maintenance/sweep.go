@@ -50,6 +50,8 @@ type sweep struct {
 	isRequested atomic.Bool
 	// awaitsRelease is the map's HasProtectedShares at the start of the last sweep.
 	awaitsRelease bool
+	// awaitsBinding is set if MayHoldForeignShares has prevented an abandonment.
+	awaitsBinding bool
 	// wasBatchQueued is set until the next classification.
 	wasBatchQueued bool
 	// nextBatch and stop are nil between sweeps.
@@ -60,6 +62,10 @@ type sweep struct {
 // advanceSweep queues the next batch if that is due. The shares of the previous one have been classified by then.
 func (c *Collector) advanceSweep() {
 	s, now, clusterMap := &c.sweep, time.Now(), c.Catalog.GetCachedMap()
+	if s.awaitsBinding && !c.MayHoldForeignShares() {
+		s.awaitsBinding = false
+		s.isRequested.Store(true)
+	}
 	if s.nextBatch == nil && (s.isRequested.Swap(false) || s.awaitsRelease && clusterMap != nil && !clusterMap.HasProtectedShares) {
 		s.dueAt, s.awaitsRelease = now, false
 	}

@@ -22,7 +22,7 @@ const (
 
 	reasonProtected   retentionReason = "commits that a restore of the catalog has lost; " + releaseStep
 	reasonQuarantined retentionReason = "failed uploads or missed deletions in its quarantine; " + releaseStep
-	reasonOpenEpoch   retentionReason = "uncommitted uploads until their upload epoch closes"
+	reasonOpenEpoch   retentionReason = "uncommitted uploads until their upload epoch closes, or an unfinished upgrade of the cluster is ended"
 )
 
 // retainedClass stands for the unregistered shares of one bucket and reason. An empty bucket is one that could not be read.
@@ -47,6 +47,30 @@ func (c *Collector) recordUnregistered(shares []*dueShare) {
 			}
 		})
 	}
+}
+
+// identifyDeadShares corrects the statements on the restored segments that have died since the last read of the dead log. The
+// catalog has no record of them, so they look like lost commits.
+func (c *Collector) identifyDeadShares(ctx context.Context, shares []*dueShare) error {
+	protected := map[segment.ID]*dueShare{}
+	for _, share := range shares {
+		if share.isStored && c.getRetainedClass(share).reason == reasonProtected {
+			protected[share.id] = share
+		}
+	}
+	for cursor, isTruncated := c.deadLog.cursor, len(protected) > 0; isTruncated; {
+		page, err := c.fetchDeadLogPage(ctx, cursor)
+		if err != nil {
+			return err
+		}
+		for _, statement := range page.Statements {
+			if share := protected[statement.ID]; share != nil && statement.State == catalog.ShareDead {
+				share.statement = statement
+			}
+		}
+		cursor, isTruncated = page.NextCursor, page.IsTruncated
+	}
+	return nil
 }
 
 // getRetainedClass returns the zero value for a share that is registered or erased.

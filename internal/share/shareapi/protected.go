@@ -9,4 +9,15 @@ var ListProtectedBuckets = transport.Endpoint[ListProtectedBucketsRequest, []str
 // ListProtectedBucketsRequest is refused if the server has a configuration above ConfigSerial, whose groups the caller may not know.
 type ListProtectedBucketsRequest struct {
 	RestoreEpoch, ConfigSerial uint64
+	// BackupSequence is that of the restored state. The reply includes the buckets of the MarkDelete calls from it on.
+	BackupSequence uint64
+}
+
+// MarkDelete is store.Store.MarkDelete. Only servers may call it.
+var MarkDelete = transport.Endpoint[MarkDeleteRequest, struct{}]{Method: 0x122, Priority: transport.Interactive}
+
+// MarkDeleteRequest names no key.
+type MarkDeleteRequest struct {
+	Bucket         string
+	BackupSequence uint64
 }

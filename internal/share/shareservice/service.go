@@ -74,6 +74,7 @@ func New(options Options) *Service {
 	shareapi.CheckErasure.Handle(options.Server, s.handleCheckErasure)
 	shareapi.CheckWritable.Handle(options.Server, s.handleCheckWritable)
 	shareapi.ListProtectedBuckets.Handle(options.Server, s.handleListProtectedBuckets)
+	shareapi.MarkDelete.Handle(options.Server, s.handleMarkDelete)
 	shareapi.Probe.Handle(options.Server, s.handleProbe)
 	shareapi.ReportCorrupt.Handle(options.Server, s.handleReportCorrupt)
 	return s

@@ -94,6 +94,8 @@ type Store struct {
 	// savedUptime is the time.Duration of the last saveUptime.
 	savedUptime  atomic.Int64
 	restoreMutex wait.Mutex
+	// deleteMarkMutex serializes MarkDelete, which takes no other lock.
+	deleteMarkMutex wait.Mutex
 
 	// maintenanceMutex serializes erasure, quarantine, replacement, compaction and every change of index.
 	maintenanceMutex wait.Mutex
