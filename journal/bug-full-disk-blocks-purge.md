@@ -6,9 +6,8 @@
 quarantine. A compaction that could not create a log marked its source as unclean, although it had written nothing.
 
 **Fix.** Without space a share stays where it is until the next sweep. A compaction that lacks space, quota or a descriptor is only unfinished; a write or
-zeroing that fails still marks its own log.
+zeroing that fails still marks its own log. A damaged log may hold bytes that no entry locates. Without room for its rewrite, everything between its live records is zeroed in place.
 
-**Cost.** None. A log that is damaged on a disk with no room for its rewrite still keeps a purge unconfirmed, since it may hold bytes that no entry locates
-(`TestKnownBugDamagedLogOnFullDiskBlocksPurge`).
+**Cost.** None. If that zeroing fails too, the bytes may exist, and the purge rightly stays unconfirmed.
 
-**Tests.** `TestQuarantineWithoutSpaceBlocksNoPurge`, `TestErasureIsConfirmedAlthoughNoLogCanBeCreated`.
+**Tests.** `TestQuarantineWithoutSpaceBlocksNoPurge`, `TestErasureIsConfirmedAlthoughNoLogCanBeCreated`, `TestDamagedLogOnFullDiskBlocksNoPurge`.

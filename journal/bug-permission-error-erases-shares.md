@@ -10,8 +10,7 @@ file opens again. An absent file loses its entries, but is neither created, chan
 a purge is not confirmed until then. Rejected: renaming unreadable files, which would keep bytes that a purge must erase.
 
 **Cost.** One inaccessible file takes its server down until the operator corrects it. An erasure has one more `stat` per file. No format change.
-A file that is absent across a restart, and returns later, is indexed at the start after that, and a purge misses it until then
-(`TestKnownBugFileAddedToRunningStoreOutlastsPurge`). Finding it takes a comparison of the whole directory with the index for each purge, which was not tried.
+A file that is absent across a restart, and returns later, is indexed at the start after that, and [no purge is confirmed](bug-added-file-outlasts-purge.md) until then.
 
 **Tests.** `access_test.go` and `TestSearchAccessErrors` in the store, and `TestAccessErrorsOnAllServersEraseNothing`.
 `TestUnreadableShareIsDroppedOnlyWhileTheDiskWorks` required the erasure for `EACCES`; `TestOnlyMediaErrorsEraseShares` replaces that case.
@@ -30,6 +29,7 @@ A file that is absent across a restart, and returns later, is indexed at the sta
 | `checkLogLength`, `DropMissing` | The remains of a truncated share | A successful `stat`, or a media error of it. For an absent file, only the entries go. |
 | `findReferencedFiles` | The record of a large share | Its file is not in the directory. The file has a trailer. |
 | `loadLog` | Bytes outside valid records, and torn records | They were read without an error, and fail their checksum or fingerprints |
+| `zeroGaps` | Bytes outside live records | The same scan as for a rewrite of the log |
 | `searchNextLog` | A share file | No log has its record, and its trailer is invalid or gives a media error |
 | `moveRecords`, `removeLog`, `quarantineShares`, `replaceRecord`, `Restore`, `loadLog`, `loadShareFiles` | A redundant copy | The other copy is durable |
 | `finishStaging`, `writeQuarantineFile`, `writeBatch`, `incomplete-*` at start | An unfinished write | It was never acknowledged |

@@ -108,5 +108,5 @@ func (s *Store) adoptLog(returned *logFile) {
 	if s.logs[returned.number] == nil {
 		s.logs[returned.number] = s.newLog(returned.number, returned.salt)
 	}
-	s.logs[returned.number].needsRewrite = true
+	s.logs[returned.number].needsRewrite, s.logs[returned.number].areGapsZeroed = true, false
 }

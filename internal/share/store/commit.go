@@ -100,6 +100,8 @@ func (s *Store) openStagingFile(staging *staging) (err error) {
 	case staging.file != nil:
 	case staging.fileNumber == 0:
 		staging.fileNumber = drawNumber()
+		staging.createdFileNumber = staging.fileNumber
+		s.stagedFileNumbers.Store(staging.fileNumber, nil)
 		staging.file, err = admitFile(s.createFile(s.getFilePath(makeIncompleteKey(staging.fileNumber))))
 	default:
 		// The open would create a removed file again, without its ranges.

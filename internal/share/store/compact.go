@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -65,11 +66,49 @@ func (s *Store) compactLog(log *logFile) error {
 		// A refused reservation or open leaves no bytes to erase. A write or erasure that failed has requested a rewrite itself.
 		s.entryMutex.Lock()
 		log.isCompactionUnfinished = true
+		needsZeroing := log.mayHoldUnlocatedBytes()
 		s.entryMutex.Unlock()
+		if needsZeroing {
+			err = errors.Join(err, s.zeroGaps(log))
+		}
 	default:
 		s.requestRewrite(log)
 	}
 	return err
+}
+
+// zeroGaps erases in place what a rewrite of log would drop, which needs no space. The caller holds maintenanceMutex.
+func (s *Store) zeroGaps(log *logFile) error {
+	live, err := s.listRecords(log)
+	if err != nil {
+		return err
+	}
+	var fileLength int64
+	if info, err := s.statFile(fileKey{log: log}); err == nil {
+		fileLength = info.Size()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var gaps []extent
+	var start int64
+	addGap := func(end int64) {
+		if end = min(end, fileLength); start < end {
+			gaps = append(gaps, extent{start, end})
+		}
+	}
+	for _, record := range live {
+		addGap(int64(record.entry.recordOffset))
+		start = record.entry.getRecordEnd()
+	}
+	addGap(fileLength)
+	// A zeroing that fails or skips a block requests another rewrite, which resets the flag. So does the return of an absent file.
+	s.entryMutex.Lock()
+	log.areGapsZeroed = true
+	s.entryMutex.Unlock()
+	if len(gaps) == 0 {
+		return nil
+	}
+	return s.eraseData(erasedData{ranges: map[*logFile][]extent{log: gaps}})
 }
 
 // moveRecords copies one batch of the first of live, and erases their log from erasedEnd to the last of them.

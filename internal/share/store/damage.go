@@ -98,7 +98,7 @@ func (s *Store) checkLogLength(log *logFile) error {
 		return err
 	}
 	s.entryMutex.Lock()
-	log.length, log.needsRewrite = length, true
+	log.length, log.needsRewrite, log.areGapsZeroed = length, true, false
 	s.entryMutex.Unlock()
 	s.dropRecords(slices.DeleteFunc(records, func(record record) bool {
 		return record.entry.fileNumber != 0 || record.entry.getRecordEnd() <= length

@@ -174,7 +174,7 @@ func (t *entryTable) selectLogs(isSelected func(*logFile) bool) (selected []*log
 func (t *entryTable) requestRewrite(log *logFile, unerased ...extent) {
 	t.entryMutex.Lock()
 	defer t.entryMutex.Unlock()
-	log.needsRewrite = true
+	log.needsRewrite, log.areGapsZeroed = true, false
 	for _, added := range unerased {
 		if added.start < added.end {
 			log.unerased = addExtent(log.unerased, added)

@@ -91,6 +91,17 @@ func (s *Store) CheckErased(ids []segment.ID) error {
 	if err := s.CheckHealth(); err != nil {
 		return err
 	}
+	if err := s.checkKnownSharesErased(ids); err != nil {
+		return err
+	}
+	if err := s.checkNoForeignData(); err != nil {
+		return err
+	}
+	// The search may have found a changed log, which Compact may already have indexed.
+	return s.checkKnownSharesErased(ids)
+}
+
+func (s *Store) checkKnownSharesErased(ids []segment.ID) error {
 	returnedCount := len(s.listReturnedFiles())
 	// An entry is removed before its bytes, and the mutex is held until those are erased.
 	s.maintenanceMutex.Lock()
@@ -112,7 +123,7 @@ func (s *Store) CheckErased(ids []segment.ID) error {
 	if storedCount > 0 {
 		return errcode.New(errcode.Unavailable, "the server still stores %d of the shares", storedCount)
 	}
-	fileCount := len(s.selectLogs(func(log *logFile) bool { return log.needsRewrite })) + len(s.listUnremovedFiles()) + len(s.unidentified.fileNumbers)
+	fileCount := len(s.selectLogs(func(log *logFile) bool { return log.mayHoldUnlocatedBytes() })) + len(s.listUnremovedFiles()) + len(s.unidentified.fileNumbers)
 	if fileCount += returnedCount; fileCount > 0 {
 		return errcode.New(errcode.Unavailable, "the server has yet to rewrite or remove %d files after damage or a failed write", fileCount)
 	}

@@ -42,6 +42,8 @@ type logFile struct {
 	hasUncheckedEntries atomic.Bool
 	// needsRewrite is set by damage and by a failed write or erasure, which may have left bytes that no entry locates.
 	needsRewrite bool
+	// areGapsZeroed means that everything but the live records was erased since the last request of a rewrite.
+	areGapsZeroed bool
 	// isCompactionUnfinished selects the log for Compact, because allocatedBytes is too low once a compaction has erased ranges with holes.
 	isCompactionUnfinished bool
 	// unerased holds the sorted ranges whose zeroing has failed. Their records must not be indexed again.
@@ -49,6 +51,8 @@ type logFile struct {
 	// holeMutex is held for writing while a hole is punched.
 	holeMutex sync.RWMutex
 }
+
+func (l *logFile) mayHoldUnlocatedBytes() bool { return l.needsRewrite && !l.areGapsZeroed }
 
 func getStamp(info fs.FileInfo) int64 { return info.ModTime().UnixNano() }
 

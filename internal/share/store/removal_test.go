@@ -72,6 +72,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		"moveRecords: dropRecords", "findReferencedFiles: dropRecords", "searchNextLog: eraseData", "checkEntries: dropRecords",
 		// An erasure is finished, or one of the two cases above applies.
 		"loadDirectory: Erase", "loadLog: eraseData", "loadShareFiles: eraseData", "Compact: eraseData", "adoptFile: eraseData", "repeatFailedZeroing: eraseData",
+		"zeroGaps: eraseData",
 		// The share was never acknowledged.
 		"finishStaging: removeFile", "writeQuarantineFile: removeFile", "writeBatch: writeZeros",
 		// The name is new, or the range holds no share.

@@ -43,8 +43,10 @@ type staging struct {
 	byteCount int64
 	// fileNumber is 0 without a file. file is nil while that is closed.
 	fileNumber uint64
-	file       vfs.File
-	fileLength int64
+	// createdFileNumber is the key in stagedFileNumbers. Unlike fileNumber, a commit does not reset it.
+	createdFileNumber uint64
+	file              vfs.File
+	fileLength        int64
 	// isRenamed is set once the file has the name of a share file.
 	isRenamed bool
 	// deferred holds deferredSize bytes of extents that are not in file.
@@ -60,6 +62,8 @@ type stagingTable struct {
 	stagings     map[stagingKey]*staging
 	// stagedMemory is the total size of the deferred ranges of stagings, and incompleteBytes that of all their ranges.
 	stagedMemory, incompleteBytes atomic.Int64
+	// stagedFileNumbers has the fileNumber of each staging as a key.
+	stagedFileNumbers sync.Map
 }
 
 // getStaging returns the staging of key, new or not. It may be finished by the time that its mutex is held.
@@ -177,6 +181,7 @@ func (s *Store) finishStaging(key stagingKey, staging *staging) {
 	if err != nil {
 		s.options.Logger.Warn("release an incomplete share", "segment", key.id.String(), "error", err)
 	}
+	s.stagedFileNumbers.Delete(staging.createdFileNumber)
 	s.incompleteBytes.Add(-staging.byteCount)
 	s.stagingMutex.Lock()
 	delete(s.stagings, key)

@@ -98,8 +98,9 @@ type Store struct {
 	deleteMarkMutex wait.Mutex
 
 	// maintenanceMutex serializes erasure, quarantine, replacement, compaction and every change of index.
-	maintenanceMutex wait.Mutex
-	unidentified     unidentifiedFiles
+	maintenanceMutex    wait.Mutex
+	unidentified        unidentifiedFiles
+	nextForeignSearchAt time.Time
 	// index is nil until the first log is sealed.
 	index atomic.Pointer[diskIndex]
 	// indexOpenFailure is why Open, at indexOpenTime, left the index read-only or unused. No log is sealed then.

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/vfsfile"
+)
+
+func TestFileAddedToRunningStoreKeepsPurgeUnconfirmed(t *testing.T) {
+	for _, length := range []int{smallLength, largeLength} {
+		files, share := vfs.NewMem(), newShare(1, length)
+		store, ids := openStore(t, files), []segment.ID{share.id}
+		share.requireWritten(t, store)
+		stored := getEntry(t, store, share.id)
+		require.NoError(t, store.Close())
+		moveShareFiles(t, files, testDirectory, "/moved")
+		store = openStore(t, files)
+		if moveShareFiles(t, files, "/moved", testDirectory); stored.fileNumber != 0 {
+			require.NoError(t, files.Remove(stored.log.path))
+		}
+		require.NoError(t, store.Erase(Erasure{Dead: ids}))
+		require.ErrorContains(t, store.CheckErased(ids), "restart the server")
+		require.NoError(t, store.Close())
+		store = openStore(t, files)
+		require.NoError(t, store.Compact())
+		require.NoError(t, store.CheckErased(ids))
+		require.False(t, bytes.Contains(readAllFiles(t, files), share.data))
+	}
+}
+
+func TestLogOverwrittenByOlderCopyIsErasedAgain(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		files, share, other := vfs.NewMem(), newShare(1, smallLength), newShare(2, smallLength)
+		store, ids := openStore(t, files), []segment.ID{share.id}
+		share.requireWritten(t, store)
+		other.requireWritten(t, store)
+		log := getEntry(t, store, share.id).log
+		if isSealed {
+			store.closeLog(log)
+			require.NoError(t, store.sealLog(log))
+		}
+		olderCopy, err := vfsfile.Read(files, log.path)
+		require.NoError(t, err)
+		require.NoError(t, store.Erase(Erasure{Dead: ids}))
+		require.NoError(t, vfsfile.Replace(files, log.path, olderCopy))
+		require.Error(t, store.CheckErased(ids))
+		require.NoError(t, store.Compact())
+		require.NoError(t, store.CheckErased(ids))
+		require.False(t, bytes.Contains(readAllFiles(t, files), share.data))
+		require.NoError(t, store.Verify(other.id, func(int) error { return nil }))
+	}
+}
+
+func TestDamagedLogOnFullDiskBlocksNoPurge(t *testing.T) {
+	device, share, small := memdisk.New(), newShare(1, largeLength), newShare(2, smallLength)
+	files, remains := device.GetFS(), newShare(3, smallLength).data
+	store := openStore(t, files)
+	share.requireWritten(t, store)
+	small.requireWritten(t, store)
+	log := getEntry(t, store, share.id).log
+	file, err := store.openForWriting(log.path)
+	require.NoError(t, err)
+	_, err = file.WriteAt(bytes.Clone(remains), log.length)
+	require.NoError(t, errors.Join(err, file.Close()))
+	flipBit(t, files, log.path, recordHeaderSize)
+	device.SetFreeBytes(0)
+	require.NoError(t, store.Verify(share.id, func(int) error { return nil }))
+	require.Error(t, store.CheckErased(nil))
+	require.Error(t, store.Compact())
+	require.NoError(t, store.CheckErased(nil))
+	require.False(t, bytes.Contains(readAllFiles(t, files), remains))
+	device.SetFreeBytes(1 << 30)
+	require.NoError(t, store.Compact())
+	require.NoError(t, store.CheckErased(nil))
+	for _, id := range []segment.ID{share.id, small.id} {
+		require.NoError(t, store.Verify(id, func(int) error { return nil }))
+	}
+}
