@@ -47,6 +47,8 @@ type Client struct {
 	hasReply atomic.Bool
 	// hasQueriedResult is set once the client has asked voters to confirm a mutation.
 	hasQueriedResult atomic.Bool
+	// endpointProbeFailedAt is set by probeDestroyedVersionEndpoint.
+	endpointProbeFailedAt atomic.Pointer[time.Time]
 }
 
 // NewClient returns a client that sends its requests through transportClient. It does no I/O.

@@ -29,15 +29,3 @@ func TestKnownBugPausedUnknownWriterCountsAsFinished(t *testing.T) {
 		expectWrongUpload(t, "genomes/run")
 	})
 }
-
-func TestKnownBugRecreatedBucketForgetsPurges(t *testing.T) {
-	runCases(t, func(t *testing.T) {
-		writeTestFile(t, "run/p17", "ACGT", time.Unix(1, 0))
-		runSuccessfully(t, "bucket", "create", "cohort")
-		runSuccessfully(t, "sync", "./run", "cohort/run")
-		runSuccessfully(t, "rm", "--purge", "cohort/run/p17")
-		runSuccessfully(t, "bucket", "delete", "cohort")
-		runSuccessfully(t, "bucket", "create", "cohort")
-		expectWrongUpload(t, "cohort/run")
-	})
-}

@@ -25,6 +25,11 @@ func NewCatalogOrigin(now time.Time, isUpgrade bool) CatalogOrigin {
 // PredatesFormat4 reports whether the catalog has existed without an origin, and so may have backups without one.
 func (o CatalogOrigin) PredatesFormat4() bool { return o == 0 || o%2 == 1 }
 
+// LackedFormat4At reports whether the catalog was upgraded to format 4 after instant, or not yet.
+func (o CatalogOrigin) LackedFormat4At(instant time.Time) bool {
+	return o == 0 || o.PredatesFormat4() && instant.UnixNano() < int64(o/2)
+}
+
 func (o CatalogOrigin) String() string {
 	if o == 0 {
 		return "no origin"

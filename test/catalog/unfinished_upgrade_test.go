@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -77,4 +78,30 @@ func TestRestoreBeforeFormat4BlocksBucketsWithLostCommits(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUndeleteRefusesVersionDestroyedBeforeFormat4(t *testing.T) {
+	runBeforeFormat4(t, topology.Timing{}, func(t *testing.T, f *fixture) {
+		f.runCommand(0, "bucket", "versioning", bucket, "on")
+		putVersion := func() coset.ObjectInfo {
+			time.Sleep(time.Millisecond)
+			info, err := f.client.Put(t.Context(), bucket, "run/key", strings.NewReader("ACGT"), coset.PutOptions{})
+			require.NoError(t, err)
+			time.Sleep(time.Millisecond)
+			return info
+		}
+		kept, destroyed := putVersion(), putVersion()
+		f.runCommand(0, "rm", "--version", fmt.Sprint(destroyed.Version), bucket+"/run/key")
+		putVersion()
+		checkUndeletes := func() {
+			for expectedCode, version := range map[int]coset.ObjectInfo{0: kept, 3: destroyed} {
+				asOf := version.ModifiedAt.Format(time.RFC3339Nano)
+				f.runCommand(expectedCode, "undelete", "--dry-run", "--as-of", asOf, bucket+"/run/key")
+				f.runCommand(expectedCode, "undelete", "--dry-run", "--as-of", asOf, "-r", bucket+"/run")
+			}
+		}
+		checkUndeletes()
+		f.endUpgrade()
+		checkUndeletes()
+	})
 }

@@ -60,6 +60,8 @@ type Service struct {
 	deleteMarks deleteMarkCache
 	// upgradeBlockMutex keeps a survey from blocking a bucket after the acceptance, before format 4.
 	upgradeBlockMutex wait.Mutex
+	auditHistoryMutex wait.Mutex
+	auditHistory      state.AuditHistory
 	// sparseRanges holds the next range to compact.
 	sparseRanges chan *state.KeyRange
 	// controller is set while this server leads an initialized catalog.

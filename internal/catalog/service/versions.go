@@ -2,6 +2,7 @@ package service
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
@@ -19,14 +20,7 @@ func (s *Service) registerVersionQueries() {
 			}
 			return view.ListVersions(request)
 		})
-	registerQuery(s, catalog.DestroyedVersionEndpoint,
-		func(peer *identity.Peer, query *catalog.DestroyedVersionQuery) error {
-			return cmp.Or(query.Validate(), requireReader(peer, query.Bucket))
-		},
-		func(view *state.View, _ *identity.Peer, query *catalog.DestroyedVersionQuery) (*bool, error) {
-			isDestroyed, err := view.HasDestroyedVersion(query)
-			return &isDestroyed, err
-		})
+	registerHandler(s, catalog.DestroyedVersionEndpoint, s.handleDestroyedVersion)
 	registerQuery(s, catalog.PurgedEndpoint,
 		func(peer *identity.Peer, request *catalog.ListPurgedRequest) error {
 			purge := &request.Purge
@@ -42,4 +36,28 @@ func (s *Service) registerVersionQueries() {
 		func(view *state.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.CORSConfiguration, error) {
 			return view.GetCORS(request.Name)
 		})
+}
+
+func (s *Service) handleDestroyedVersion(ctx context.Context, peer *identity.Peer, query *catalog.DestroyedVersionQuery) (*bool, error) {
+	if err := cmp.Or(query.Validate(), requireReader(peer, query.Bucket)); err != nil {
+		return nil, err
+	}
+	// Each step has its own snapshot, and a repeated request continues where this one has timed out.
+	for ctx.Err() == nil {
+		isComplete := true
+		answer, err := readLinearizable(ctx, s, func(view *state.View) (*bool, error) {
+			isDestroyed, err := view.HasDestroyedVersion(query)
+			if err == nil && !isDestroyed && view.NeedsAuditHistory(query) {
+				s.auditHistoryMutex.Lock()
+				defer s.auditHistoryMutex.Unlock()
+				isComplete = s.auditHistory.Advance(view)
+				isDestroyed = isComplete && s.auditHistory.HasDestroyedVersion(query)
+			}
+			return &isDestroyed, err
+		})
+		if err != nil || isComplete {
+			return answer, err
+		}
+	}
+	return nil, errNotServing
 }

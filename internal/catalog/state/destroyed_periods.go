@@ -44,11 +44,22 @@ func listDirectories(key string) []string {
 	return directories
 }
 
+func makeDirectoryPrefix(key string) string {
+	if key == "" || strings.HasSuffix(key, "/") {
+		return key
+	}
+	return key + "/"
+}
+
 // HasDestroyedVersion reports whether what a selected key held at query.Time may have been destroyed.
 func (v *View) HasDestroyedVersion(query *catalog.DestroyedVersionQuery) (bool, error) {
 	bucket, err := v.getBucketRecord(query.Bucket)
 	if err != nil {
 		return false, err
+	}
+	// The audit log does not say which writes destroyed a version.
+	if query.IsRecursive && bucket.Versioning != catalog.VersioningEnabled && v.NeedsAuditHistory(query) {
+		return true, nil
 	}
 	containsTime := func(name string, hashLength int) bool {
 		var periods []period
@@ -57,11 +68,7 @@ func (v *View) HasDestroyedVersion(query *catalog.DestroyedVersionQuery) (bool, 
 			return (destroyed.Start <= query.Time || query.IncludesLaterTimes) && query.Time < destroyed.End
 		})
 	}
-	prefix := query.Key
-	if prefix != "" && !strings.HasSuffix(prefix, "/") {
-		prefix += "/"
-	}
-	directories := listDirectories(prefix)
+	directories := listDirectories(makeDirectoryPrefix(query.Key))
 	return containsTime(query.Key, sha256.Size) ||
 		query.IsRecursive && (query.Time < bucket.DestroyedUntil || containsTime(directories[len(directories)-1], directoryHashLength)), nil
 }

@@ -9,6 +9,7 @@ import (
 )
 
 // A purge marker exists from the purge of a key until its next write. It holds the time, and only a hash of the key.
+// From format 4 on, it outlasts its bucket.
 
 var purgeMarkerKinds = []catalog.Tag{catalog.PurgeMarker, catalog.UnmatchedPurgeMarker}
 
@@ -23,7 +24,7 @@ func makePurgeMarkerKey(bucket, key string, kind catalog.Tag) []byte {
 
 func (v *View) findPurgeMarker(bucket *bucketRecord, key string, kind catalog.Tag) *catalog.VersionSummary {
 	marker := &catalog.VersionSummary{ID: kind, IsDeleteMarker: true}
-	if bucket.PurgedKeyCount == 0 || !v.loadRecord(makePurgeMarkerKey(bucket.Name, key, kind), &marker.ModifiedAt) {
+	if bucket.PurgedKeyCount == 0 && !bucket.isDeleted || !v.loadRecord(makePurgeMarkerKey(bucket.Name, key, kind), &marker.ModifiedAt) {
 		return nil
 	}
 	return marker
@@ -45,11 +46,17 @@ func (t *transaction) markUnmatchedPurge(bucket *bucketRecord, key string) {
 }
 
 func (t *transaction) storePurgeMarker(bucket *bucketRecord, key string, kind catalog.Tag) {
-	if !bucket.isDeleted {
-		t.removePurgeMarker(bucket, key)
-		t.storeRecord(makePurgeMarkerKey(bucket.Name, key, kind), t.counters.Time)
-		bucket.PurgedKeyCount++
+	t.removePurgeMarker(bucket, key)
+	t.storeRecord(makePurgeMarkerKey(bucket.Name, key, kind), t.counters.Time)
+	bucket.PurgedKeyCount++
+}
+
+func (v *View) countPurgeMarkers(bucket string) (count int64) {
+	prefix := makeBucketPrefix(tablePurgeMarker, bucket)
+	for range scanRecords[catalog.Timestamp](v, prefix, makePrefixEnd(prefix)) {
+		count++
 	}
+	return count
 }
 
 func (t *transaction) removePurgeMarker(bucket *bucketRecord, key string) {

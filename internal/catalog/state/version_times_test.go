@@ -3,13 +3,12 @@ package state
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 func newVersionedHarness(t *testing.T) *harness {
@@ -89,14 +88,25 @@ func TestJoinedPeriodsStillCoverEveryDestroyedVersion(t *testing.T) {
 	h.requireNoKeyRecords(tableDestroyedPeriods)
 }
 
-func TestKnownBugPromotionBeforeFormat4IsNotRecorded(t *testing.T) {
-	h := newVersionedHarness(t)
-	h.machine.cluster.FormatVersion = 3
-	h.commitNewVersion("key")
-	destroyed := h.commitNewVersion("key")
-	h.requireCode(errcode.OK, makeVersionDelete("key", destroyed.ID))
-	h.machine.cluster.FormatVersion = FormatVersion
-	isDestroyed, err := h.HasDestroyedVersion(&catalog.DestroyedVersionQuery{Bucket: testBucket, Key: "key", Time: destroyed.ModifiedAt})
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isDestroyed) })
+func TestAuditHistoryHasPromotionsBeforeFormat4(t *testing.T) {
+	h, history := newVersionedHarness(t), new(AuditHistory)
+	h.machine.cluster.FormatVersion, h.machine.cluster.Map.Origin = 3, 0
+	h.requireCode(errcode.OK, catalog.Mutation{SetRepairLimits: &topology.RepairLimits{}}) // This stores the cluster record.
+	isDestroyedAt := func(key string, time catalog.Timestamp) bool {
+		query := &catalog.DestroyedVersionQuery{Bucket: testBucket, Key: key, Time: time}
+		require.True(t, h.NeedsAuditHistory(query))
+		require.True(t, history.Advance(h.View))
+		return history.HasDestroyedVersion(query)
+	}
+	for _, key := range []string{"first", "found by a later search"} {
+		kept, destroyed := h.commitNewVersion(key), h.commitNewVersion(key)
+		require.False(t, isDestroyedAt(key, destroyed.ModifiedAt))
+		h.requireCode(errcode.OK, makeVersionDelete(key, destroyed.ID))
+		promotedAt := h.getCounters().Time
+		require.True(t, isDestroyedAt(key, destroyed.ModifiedAt))
+		require.False(t, isDestroyedAt(key, kept.ModifiedAt) || isDestroyedAt(key, promotedAt))
+		h.requireCode(errcode.OK, makeVersionDelete(key, kept.ID))
+		require.True(t, isDestroyedAt(key, kept.ModifiedAt) && isDestroyedAt(key, promotedAt))
+		require.False(t, isDestroyedAt(key, kept.ModifiedAt-1))
+	}
 }

@@ -266,6 +266,14 @@ func TestVersioningMatchesModel(t *testing.T) {
 		require.Equal(t, m.dumpRecords(), replayed.dumpRecords())
 
 		m.purgeAndConfirm(catalog.PurgeRequest{IsPrefix: true})
+		deleted, err := m.GetBucket(testBucket)
+		require.NoError(t, err)
+		m.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
+		m.requireCode(errcode.OK, catalog.Mutation{CreateBucket: &catalog.CreateBucketRequest{Name: testBucket}})
+		created, err := m.GetBucket(testBucket)
+		require.NoError(t, err)
+		require.Equal(t, deleted.PurgedKeyCount, created.PurgedKeyCount)
+		m.machine.cluster.FormatVersion = 3
 		m.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
 		m.requireNoKeyRecords(tablePurgeMarker)
 	}
