@@ -9,8 +9,9 @@
 **Fix.** The purge of an exact key always leaves a marker. One without a match is of a second kind, which `IfNotPurged` and `GetPurgeRequestTime` see
 and `GetPurgeTime` does not. With one kind, a mistyped line of a list would pass as "already purged" on its second run, also in earlier clients.
 
-**Cost.** It needs catalog format 4. `sync` makes one more catalog read for each new file, and refuses a mistyped key until `put` stores it. Not
-covered: keys that were deleted long before a purge of their prefix, because a marker for the prefix would refuse every new key under it; and a bucket
-that is deleted and created again, because that deletion is the only way to remove the hashes.
+**Cost.** It needs catalog format 4. `sync` makes one more catalog read for each new file, and refuses a mistyped key until `put` stores it. The markers
+outlast the deletion of their bucket, because `sync` uploaded the files into a new one of that name. So only a write of the key removes its hash.
 
-**Tests.** `TestSyncRefusesKeyWhosePurgeFoundNothing`.
+**Open.** The purge of a prefix does not mark a key whose retention had ended. The catalog cannot tell that key from one that never existed, so it could only refuse every new key under the prefix.
+
+**Tests.** `TestSyncRefusesKeyWhosePurgeFoundNothing`, `TestRecreatedBucketRemembersPurges`. `TestKnownBugPurgedPrefixOmitsForgottenKeys` is expected to fail.

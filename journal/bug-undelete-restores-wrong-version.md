@@ -22,8 +22,10 @@ while versioning was suspended. They stay until the bucket is deleted. A purge w
 make the command exit with 3 for a kept version. Each restored key takes one more query. `ls --versions` and `stat` print longer times. After a leader's clock was ahead, the
 keys of a versioned bucket that it wrote keep later times until the clock has caught up.
 
-**Not covered.** The catalog has no record of what was destroyed or promoted before format 4, and the audit log is too short to rebuild one
-(`TestKnownBugPromotionBeforeFormat4IsNotRecorded`). Until the upgrade is ended it also does not order times or check the latest entry.
+**Before format 4.** For such a time, each voter replays the audit log of the keys that have lost a version. It reads the log twice for the first query, which is refused until then,
+and keeps those keys in memory. If the log no longer reaches back to that time, the command exits with 3. Until the upgrade is ended, the catalog does not order times or check the latest entry,
+and with voters of an earlier release the command waits 3 s and trusts the listing.
 
-**Tests.** `TestUndeleteRestoresTheRightVersionOrRefuses`, `TestSelectVersionFollowsTheListingOrder`, `TestVersionTimesIncreaseWhileTheClockGoesBack`,
+**Tests.** `TestUndeleteRefusesVersionDestroyedBeforeFormat4`, `TestAuditHistoryHasPromotionsBeforeFormat4`,
+`TestUndeleteRestoresTheRightVersionOrRefuses`, `TestSelectVersionFollowsTheListingOrder`, `TestVersionTimesIncreaseWhileTheClockGoesBack`,
 `TestAliasKeepsTheTimesOfFormat2Undeletes`, `TestUndeleteOfTheCurrentVersionChecksItsCondition`, `TestJoinedPeriodsStillCoverEveryDestroyedVersion`.

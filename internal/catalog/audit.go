@@ -91,3 +91,6 @@ func (c *Client) ConfirmAuditExport(ctx context.Context, sequence uint64) error 
 	_, err := c.executeMutation(ctx, &Mutation{ConfirmAuditExport: &sequence})
 	return err
 }
+
+// AuditBackupSnapshot is how a voter reports that the backup with the record's Time has its snapshot. The log omits it.
+const AuditBackupSnapshot AuditAction = "backup-snapshot"

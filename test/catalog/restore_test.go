@@ -96,6 +96,12 @@ func TestRestoreBlocksBucketsWithLostDeletes(t *testing.T) {
 			f.runCommand(0, "rm", "unchanged/key")
 		}
 		file := f.writeBackup()
+		if f.GetConfig().HasCatalogFormat4() {
+			time.Sleep(time.Millisecond)
+			f.runCommand(0, "put", "-", "unchanged/temporary")
+			f.runCommand(0, "rm", "--purge", "unchanged/temporary")
+		}
+		f.runCommand(0, "put", "-", "purged/key")
 		f.runCommand(0, "rm", "--purge", "purged/key")
 		f.deleteObject("key")
 		f.restoreBackup(file, "g01")

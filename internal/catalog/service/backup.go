@@ -46,29 +46,38 @@ func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, _ 
 		return nil, err
 	}
 	description.Totals = status.Totals
-	if err := s.recordBackup(ctx, catalog.AuditRecord{Time: description.StartedAt, Caller: peer.Name, Action: catalog.AuditBackup}); err != nil {
+	record := catalog.AuditRecord{Time: description.StartedAt, Caller: peer.Name, Action: catalog.AuditBackup}
+	// The two records make the deletes that the snapshot lacks leave marks. A catalog that takes no write must still give a backup.
+	isRecorded := s.commitBackupRecord(ctx, record)
+	if !isRecorded {
+		if err := s.reads.addRecord(record); err != nil {
+			return nil, err
+		}
+	}
+	stream, err := s.openBackupSession(description.ID)
+	if err != nil {
 		return nil, err
 	}
-	return description, s.openBackupSession(description.ID)
-}
-
-// recordBackup commits record, so that the deletes that the snapshot lacks leave new marks. A catalog that takes no write must
-// still give a backup. That has the sequence of the previous one, whose marks cover more deletes.
-func (s *Service) recordBackup(ctx context.Context, record catalog.AuditRecord) error {
-	commitContext, cancel := context.WithTimeout(ctx, backupRecordTimeout)
-	defer cancel()
-	if s.options.Catalog.RecordReads(commitContext, []catalog.AuditRecord{record}) == nil || ctx.Err() != nil {
-		return ctx.Err()
+	// An empty read waits for the first write, which follows the snapshot.
+	if _, err = stream.Read(nil); err == nil && isRecorded {
+		record.Action = catalog.AuditBackupSnapshot
+		s.commitBackupRecord(ctx, record)
 	}
-	return s.reads.addRecord(record)
+	return description, err
 }
 
-func (s *Service) openBackupSession(id uint64) error {
+func (s *Service) commitBackupRecord(ctx context.Context, record catalog.AuditRecord) (isCommitted bool) {
+	ctx, cancel := context.WithTimeout(ctx, backupRecordTimeout)
+	defer cancel()
+	return s.options.Catalog.RecordReads(ctx, []catalog.AuditRecord{record}) == nil
+}
+
+func (s *Service) openBackupSession(id uint64) (*io.PipeReader, error) {
 	table := &s.backups
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if len(table.sessions) >= maxBackupSessionCount {
-		return errcode.New(errcode.Overloaded, "%s is already streaming %d backups", s.getSelf(), len(table.sessions))
+		return nil, errcode.New(errcode.Overloaded, "%s is already streaming %d backups", s.getSelf(), len(table.sessions))
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	reader, writer := io.Pipe()
@@ -80,7 +89,7 @@ func (s *Service) openBackupSession(id uint64) error {
 		defer table.mutex.Unlock()
 		delete(table.sessions, id)
 	})
-	return nil
+	return reader, nil
 }
 
 func (s *Service) handleBackupChunk(_ context.Context, peer *identity.Peer, id *uint64) (*catalog.BackupChunk, error) {

@@ -14,7 +14,7 @@ import (
 )
 
 // A delete changes no share until its retention ends, so a restore could not detect its loss. The leader therefore acknowledges
-// the first delete in a bucket after each backup only once so many servers have a mark of it that every survey finds one.
+// a bucket's first removal of a backed-up version after each backup only once so many servers have a mark that every survey finds one.
 
 const (
 	deleteMarkTimeout = 2 * time.Second
@@ -37,13 +37,15 @@ type deleteMarkBroadcast struct {
 
 // markDelete follows the commit of mutation, so each backup that lacks it has at most the current sequence.
 func (s *Service) markDelete(mutation *catalog.Mutation, result *state.Result) error {
-	if result.Code != errcode.OK || mutation.Purge == nil && !slices.Contains(result.Deletes, catalog.DeleteSucceeded) {
+	// An overwrite counts, because the delete of its version would leave no mark.
+	removesVersions := mutation.Delete != nil || mutation.Purge != nil || mutation.Commit != nil || mutation.CompleteUpload != nil
+	if !removesVersions || result.Code != errcode.OK || result.KeepsBackedUpVersions {
 		return nil
 	}
 	sequence, err := readLocal(s, (*state.View).GetBackupSequence)
 	if summary := s.machine.GetSummary(); err == nil && summary != nil {
-		if sequence == 0 && !summary.Map.Origin.PredatesFormat4() {
-			return nil // No backup exists.
+		if sequence == 0 && (!summary.Map.Origin.PredatesFormat4() || mutation.Delete == nil && mutation.Purge == nil) {
+			return nil // Either no backup exists, or every delete leaves a mark.
 		}
 		broadcast := s.getDeleteMarkBroadcast(mutation.DescribeAccess().Bucket, sequence)
 		// Servers of an earlier release store no mark.
@@ -51,7 +53,7 @@ func (s *Service) markDelete(mutation *catalog.Mutation, result *state.Result) e
 			return nil
 		}
 	}
-	return errcode.New(errcode.OutcomeUnknown, "too few servers have recorded the bucket's first delete since the last backup of the catalog")
+	return errcode.New(errcode.OutcomeUnknown, "too few servers have recorded the bucket's first delete or overwrite since the last backup of the catalog")
 }
 
 func (s *Service) getDeleteMarkBroadcast(bucket string, backupSequence uint64) *deleteMarkBroadcast {

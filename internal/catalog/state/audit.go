@@ -82,8 +82,8 @@ func (t *transaction) recordReads(records []catalog.AuditRecord) error {
 		case catalog.AuditRead, catalog.AuditStat, catalog.AuditList, catalog.AuditDenied, catalog.AuditBackup:
 			t.storeAuditRecord(record)
 		}
-		if record.Action == catalog.AuditBackup && t.hasFormat4() {
-			t.counters.BackupSequence = t.counters.AuditSequence
+		if t.hasFormat4() {
+			t.trackBackup(&record)
 		}
 	}
 	return nil

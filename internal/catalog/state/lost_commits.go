@@ -47,12 +47,6 @@ func (t *transaction) acceptLostCommits() {
 	t.appendAudit(catalog.AuditAcceptLostCommits, "", "", "")
 }
 
-// GetBackupSequence returns a number that each backup raises before its snapshot.
-func (v *View) GetBackupSequence() uint64 { return v.getCounters().BackupSequence }
-
-// GetRestoredBackupSequence returns GetBackupSequence as of the last restore.
-func (v *View) GetRestoredBackupSequence() uint64 { return v.getCluster().RestoredBackupSequence }
-
 // NeedsLostCommitSurvey reports whether every bucket is still blocked.
 func (v *View) NeedsLostCommitSurvey() bool { return v.isBlockedByName(AllBuckets) }
 

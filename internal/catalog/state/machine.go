@@ -50,6 +50,8 @@ type Result struct {
 	catalog.MutationResult
 	// HasBacklog means that a tick left due work for the next one.
 	HasBacklog bool
+	// KeepsBackedUpVersions means that the request was executed now, and has removed no current version that a backup may have.
+	KeepsBackedUpVersions bool
 }
 
 // GetSummary returns the summary of the applied state, or nil if the catalog is not initialized.
@@ -197,6 +199,7 @@ func (t *transaction) executeOnce() {
 	if t.loadRecord(key, &t.result.MutationResult) {
 		return
 	}
+	t.result.KeepsBackedUpVersions = true
 	if err := t.executeMutation(mutation); err != nil {
 		t.setRefusal(err)
 	}

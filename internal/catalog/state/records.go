@@ -57,6 +57,9 @@ type counters struct {
 	ExportedAuditSequence uint64 `cbor:"12,keyasint,omitempty"`
 	// BackupSequence is that of the last audit record of a backup in format 4, or 0.
 	BackupSequence uint64 `cbor:"13,keyasint,omitempty"`
+	// BackupStartedAt is the Time of that record. No backup has a version from after BackedUpUntil.
+	BackupStartedAt catalog.Timestamp `cbor:"14,keyasint,omitempty"`
+	BackedUpUntil   catalog.Timestamp `cbor:"15,keyasint,omitempty"`
 }
 
 type bucketRecord struct {

@@ -51,6 +51,9 @@ func (t *transaction) checkQuota(added charge, released []charge) error {
 
 // countObject adds (sign +1) or subtracts (sign -1) a current version. The caller stores bucket.
 func (t *transaction) countObject(bucket *bucketRecord, object *objectRecord, sign int64) {
+	if sign < 0 && t.mayBeBackedUp(object) {
+		t.result.KeepsBackedUpVersions = false
+	}
 	bucket.ObjectCount += sign
 	bucket.LogicalBytes += sign * object.Size
 	t.counters.Totals.ObjectCount += sign
