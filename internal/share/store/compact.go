@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -35,6 +36,12 @@ func (s *Store) Compact() error {
 	}) {
 		errs = append(errs, s.compactLog(log))
 	}
+	if slices.ContainsFunc(errs, isLackOfSpace) {
+		// This includes the target of a copy that has failed.
+		for _, log := range s.selectLogs((*logFile).mayHoldUnlocatedBytes) {
+			errs = append(errs, s.zeroGaps(log))
+		}
+	}
 	errs = append(errs, s.searchUnidentifiedFiles())
 	if files := s.listUnremovedFiles(); len(files) > 0 {
 		s.maintenanceMutex.Lock()
@@ -62,23 +69,29 @@ func (s *Store) compactLog(log *logFile) error {
 	switch {
 	case err == nil:
 		return s.removeLog(log)
-	case errors.Is(err, errcode.ErrNoSpace), disk.IsSpaceError(err), disk.IsAccessError(err):
+	case isLackOfSpace(err), disk.IsAccessError(err):
 		// A refused reservation or open leaves no bytes to erase. A write or erasure that failed has requested a rewrite itself.
 		s.entryMutex.Lock()
 		log.isCompactionUnfinished = true
-		needsZeroing := log.mayHoldUnlocatedBytes()
 		s.entryMutex.Unlock()
-		if needsZeroing {
-			err = errors.Join(err, s.zeroGaps(log))
-		}
 	default:
 		s.requestRewrite(log)
 	}
 	return err
 }
 
-// zeroGaps erases in place what a rewrite of log would drop, which needs no space. The caller holds maintenanceMutex.
+func isLackOfSpace(err error) bool {
+	return errors.Is(err, errcode.ErrNoSpace) || disk.IsSpaceError(err)
+}
+
+// zeroGaps erases in place what a rewrite of log would drop, which needs no space.
 func (s *Store) zeroGaps(log *logFile) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if s.findLog(log.number) != log {
+		return nil
+	}
+	s.closeLog(log)
 	live, err := s.listRecords(log)
 	if err != nil {
 		return err
