@@ -73,10 +73,9 @@ func parseKeyList(text string) (purges []*listedPurge, _ error) {
 // purgeList purges exactly the keys in the file listPath, and prints their records in its order.
 func (r *removal) purgeList(ctx context.Context, listPath string, errorOutput io.Writer) error {
 	text, err := textfile.Read(listPath, maxKeyListSize)
-	if errors.Is(err, textfile.ErrTooLarge) {
-		return errcode.New(errcode.Invalid, "key list %w; nothing was purged", err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		// The exit code of a missing file would mean that an earlier run has purged every key.
+		return errcode.New(errcode.Invalid, "key list: %w; nothing was purged", err)
 	}
 	purges, err := parseKeyList(string(text))
 	if err != nil {

@@ -35,6 +35,7 @@ func TestPurgeRemovesExactlyTheListedKeys(t *testing.T) {
 			require.Contains(t, stderr, cause)
 		}
 		runWithInput(t, exitUsage, "", "rm", "--keys-from", "keys.txt")
+		runWithInput(t, exitUsage, "", "rm", "--purge", "--keys-from", "missing.txt")
 		stdout, stderr := purgeList(exitNotFound, list+"genomes/p71", "--dry-run")
 		require.Equal(t, 3, strings.Count(stdout, "would purge"))
 		require.Contains(t, stderr, "line 7: genomes/p71")

@@ -92,11 +92,12 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	// Of the hybrid key exchanges, crypto/tls computes this one fastest.
 	config.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768}
 	config.ClientSessionCache = client.sessionCache
-	// The name is the key of the session cache. A session keeps the certificate that it began with,
-	// so a renewed certificate needs another key.
-	config.ServerName = fmt.Sprintf("%s.%d.%s", server, client.options.Credentials.GetSelf().Serial, config.ServerName)
+	// The name is the key of the session cache. A session keeps both certificates that it began with,
+	// so a renewal of this process's certificate, or the retirement of a CA, needs another key.
+	credentials := client.options.Credentials
+	config.ServerName = fmt.Sprintf("%s.%d.%d.%s", server, credentials.GetSelf().Serial, len(credentials.GetConfig().Authorities), config.ServerName)
 	conn := tls.Client(newSocket(rawConn), config)
-	peer, err := authenticatePeer(ctx, conn, client.options.Credentials)
+	peer, err := authenticatePeer(ctx, conn, credentials)
 	if err == nil && isPreviousProtocol(conn) {
 		err = ErrOutdatedServer
 	}
@@ -150,7 +151,7 @@ func (c *clientConnection) reviseRefusal(refusal error) error {
 	var err error
 	switch {
 	case credentials.GetSelf().Serial != c.ownSerial:
-		err = errcode.New(errcode.Unavailable, "server %s refused a certificate that has since been replaced: %v", c.remote.server, refusal)
+		err = errcode.New(errcode.Unavailable, "server %s %w: %v", c.remote.server, ErrCertificateReplaced, refusal)
 	case renewalErr != nil && credentials.CheckPeer(credentials.GetSelf()) != nil:
 		err = errcode.New(errcode.Unavailable, "%v; server %s: %v", refusal, c.remote.server, renewalErr)
 	default:

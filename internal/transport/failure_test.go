@@ -125,6 +125,25 @@ func TestIdleConnectionIsSilentThenClosedThenResumed(t *testing.T) {
 	require.EqualValues(t, 1, f.server.GetStats().ResumptionCount)
 }
 
+func TestNoSessionOutlastsTheAuthorityOfItsServer(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	applyAuthorities := func(authorities ...[]byte) {
+		signed := f.cluster.UpdateConfig(func(config *topology.Config) { config.Authorities = authorities })
+		require.NoError(t, f.serverCredentials.ApplySignedConfig(signed))
+		require.NoError(t, f.clientCredentials.ApplySignedConfig(signed))
+	}
+	previous := f.cluster.Authority
+	f.cluster.Authority = identitytest.NewAuthority(t, previous)
+	applyAuthorities(f.cluster.Authority.GetCertificate(), previous.GetCertificate())
+	require.NoError(t, f.clientCredentials.ReplaceCertificate(f.cluster.IssueKeyPair(*f.clientCredentials.GetSelf())))
+	client := f.newClient(transport.ClientOptions{IdleTimeout: time.Millisecond})
+	require.NoError(t, callEcho(client))
+	f.waitForConnectionCount(t, 0)
+	require.NoError(t, f.serverCredentials.ReplaceCertificate(f.cluster.IssueKeyPair(*f.serverCredentials.GetSelf())))
+	applyAuthorities(f.cluster.Authority.GetCertificate())
+	require.NoError(t, callEcho(client))
+}
+
 func TestRevokedClientIsRefused(t *testing.T) {
 	f := newFixture(t, transport.ServerOptions{StallTimeout: shortStallTimeout})
 	client := f.newClient(transport.ClientOptions{})

@@ -72,6 +72,9 @@ var ErrNoAnswer = errors.New("no answer")
 // error's code, it is not the server's answer, and the server may have executed the request.
 var ErrInterrupted = errors.New("connection closed during the call")
 
+// ErrCertificateReplaced matches, with errors.Is, the refusal of a certificate that the next connection does not present.
+var ErrCertificateReplaced = errors.New("refused a certificate that has since been replaced")
+
 type interruptedError struct{ error }
 
 func (e interruptedError) Unwrap() error        { return e.error }

@@ -195,7 +195,8 @@ func (b *writeBatch) recordResponse(call *transport.Call) {
 // Sending the same bytes to the same server again reveals nothing, and is cheaper than a repair or another attempt.
 func (b *writeBatch) scheduleResendLocked(index int, err error, now time.Duration) bool {
 	a := b.attempt
-	isTransient := errors.Is(err, errcode.ErrOverloaded) || a.usable.Has(index) && a.isLinkFailureLocked(err, now)
+	isTransient := errors.Is(err, errcode.ErrOverloaded) || errors.Is(err, transport.ErrCertificateReplaced) ||
+		a.usable.Has(index) && a.isLinkFailureLocked(err, now)
 	if !isTransient || !a.state.GetLive().Has(index) || a.callContext.Err() != nil {
 		return false
 	}
