@@ -121,6 +121,10 @@ func (g *Gateway) copyObject(r *request) error {
 	var replacedVersion coset.VersionID
 	if source.isDestination {
 		replacedVersion = source.GetInfo().Version
+		// A move by s3cmd keeps the metadata, so getCopyMetadata has refused it.
+		if !r.isFromS3cmd() {
+			g.recordSelfCopy(r)
+		}
 	}
 	var info coset.ObjectInfo
 	err = r.runWithKeepAlive(func() (err error) {
@@ -129,9 +133,6 @@ func (g *Gateway) copyObject(r *request) error {
 	})
 	if err != nil {
 		return err
-	}
-	if source.isDestination && r.getProgram() == s5cmdProgram {
-		g.caches.selfCopies.add(r.getSelfCopyKey(r.key), struct{}{})
 	}
 	r.setVersionID(info)
 	return r.writeResult("CopyObjectResult", copyResult{

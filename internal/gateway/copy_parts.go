@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
@@ -121,18 +122,24 @@ func parseCopiedParts(partMetadata []coset.Metadata) (copiedParts, error) {
 	return parts, nil
 }
 
+// copiesWholeObjects reports whether r is from a transfer tool. It takes a source's size from a listing, which may be hours old.
+func (r *request) copiesWholeObjects() bool {
+	return r.isFromRclone() || r.isFromS3cmd() || r.getProgram() == awsProgram && !strings.HasPrefix(r.getAWSCommand(), "s3api.")
+}
+
 // checkVersions refuses two versions of one key unless the client named both, and a prefix whose length may be the size of an earlier version.
-func (p copiedParts) checkVersions() error {
+func (p copiedParts) checkVersions(copiesWholeObjects bool) error {
 	unvalidatedVersions := map[string]coset.VersionID{}
 	for _, source := range p.sources {
 		if !source.IsValidated {
 			unvalidatedVersions[string(source.KeyHash)] = source.Version
 		}
 	}
-	if p.isPrefix && !p.isWhole && p.sources[0].IsRecentlyReplaced || slices.ContainsFunc(p.sources, func(source partSource) bool {
-		version, isFound := unvalidatedVersions[string(source.KeyHash)]
-		return isFound && version != source.Version
-	}) {
+	if p.isPrefix && !p.isWhole && (copiesWholeObjects && !p.sources[0].IsValidated || p.sources[0].IsRecentlyReplaced) ||
+		slices.ContainsFunc(p.sources, func(source partSource) bool {
+			version, isFound := unvalidatedVersions[string(source.KeyHash)]
+			return isFound && version != source.Version
+		}) {
 		return errSourceChanged
 	}
 	return nil
@@ -162,7 +169,7 @@ func (p copiedParts) getInheritedMetadata() coset.Metadata {
 func (g *Gateway) verifyCopiedParts(r *request, upload coset.Upload, partMetadata []coset.Metadata) (copiedParts, error) {
 	parts, err := parseCopiedParts(partMetadata)
 	if err == nil {
-		err = parts.checkVersions()
+		err = parts.checkVersions(r.copiesWholeObjects())
 	}
 	if err != nil || !parts.isWhole || !parts.sources[0].IsDestination {
 		return parts, err
@@ -179,5 +186,6 @@ func (g *Gateway) verifyCopiedParts(r *request, upload coset.Upload, partMetadat
 	if visible := selectVisibleMetadata(metadata); len(visible) == 0 || maps.Equal(visible, selectVisibleMetadata(sourceMetadata)) {
 		return parts, s3error.InvalidRequest.Errorf("A multipart copy of an object onto itself must set other metadata.")
 	}
+	g.recordSelfCopy(r)
 	return parts, nil
 }

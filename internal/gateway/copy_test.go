@@ -106,4 +106,26 @@ func checkMoveOntoItselfWithMetadata(f *fixture) {
 	f.requireError("InvalidRequest", "POST", "?delete", []byte("<Delete><Object><Key>key</Key></Object></Delete>"), "User-Agent", userAgent)
 	f.requireContents("key", []byte("ACGT"))
 	f.requireStatus(http.StatusNoContent, "DELETE", "key", nil, "User-Agent", userAgent)
+
+	for userAgent, expected := range map[string]int{
+		"": http.StatusBadRequest, "aws-cli/1.27": http.StatusBadRequest, "aws-cli/2.9 command/s3.mv": http.StatusBadRequest,
+		"aws-cli/2.36 md/command#s3.cp": http.StatusNoContent, "Boto3/1.26": http.StatusNoContent,
+	} {
+		f.putObject("key", []byte("ACGT"))
+		f.requireStatus(http.StatusOK, "HEAD", "key", nil)
+		upload := f.createUpload("key", "Content-Type", "text/vcard")
+		f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-3")), "User-Agent", userAgent)
+		f.requireStatus(expected, "DELETE", "key", nil, "User-Agent", userAgent)
+	}
+}
+
+func checkPrefixCopies(f *fixture) {
+	f.putObject("source", []byte("ACGT"))
+	for userAgent, expected := range map[string]int{
+		"": http.StatusPreconditionFailed, "rclone/v1.60": http.StatusPreconditionFailed, "aws-cli/2.9 command/s3.mv": http.StatusPreconditionFailed,
+		"aws-cli/2.9 command/s3api.complete-multipart-upload": http.StatusOK, "Boto3/1.26": http.StatusOK,
+	} {
+		upload := f.createUpload("copy")
+		f.requireStatus(expected, "POST", upload, formatCompletion(f.copyPart(upload, 1, "source", "0-1")), "User-Agent", userAgent)
+	}
 }

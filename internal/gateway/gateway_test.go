@@ -61,7 +61,7 @@ func TestGateway(t *testing.T) {
 		"anonymous-connections": checkAnonymousConnectionsAreEvicted, "shutdown": checkShutdownDuringDownloads,
 		"last-modified": checkLastModifiedIsStartOfWrite, "dates-after-promotion": checkDateConditionsAfterPromotion,
 		"idle-connections": checkIdleConnectionsFitMemoryLimit, "browser-cache": checkBrowsersDoNotCache,
-		"computed-md5": checkComputedMD5, "self-move": checkMoveOntoItselfWithMetadata,
+		"computed-md5": checkComputedMD5, "prefix-copies": checkPrefixCopies, "self-move": checkMoveOntoItselfWithMetadata,
 		"key-pairs": checkKeyPairs, "client-habits": checkClientHabits,
 		"deletes-while-paging": checkDeletesWhilePaging, "protected-deletes": checkProtectedDeletes, "keys-reload": checkKeysReload,
 		"versioning": checkVersioning, "lifecycle": checkLifecycle, "cors": checkCORS,
