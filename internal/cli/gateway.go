@@ -79,7 +79,7 @@ func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags)
 		defer file.Close()
 		// Rotation scripts usually send this signal, which would end the process.
 		signal.Ignore(syscall.SIGHUP)
-		options.AccessLog = slog.New(slog.NewJSONHandler(file, nil))
+		options.AccessLog, options.AccessLogFile = slog.New(slog.NewJSONHandler(file, nil)), file
 	} else if flags.accessLogFile != "" || options.KeysFile != "" {
 		options.AccessLog = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 	}

@@ -42,6 +42,8 @@ type Options struct {
 	KeysFile string
 	// AccessLog, if not nil, receives one record per request.
 	AccessLog *slog.Logger
+	// AccessLogFile is the file behind AccessLog, which then also records the running requests. If it is nil, Logger does.
+	AccessLogFile *LogFile
 	// MemoryLimit is the budget in bytes of the gateway and its client together.
 	// The client must be opened with GetClientMemoryLimit(MemoryLimit).
 	MemoryLimit int64
@@ -192,6 +194,7 @@ func (g *Gateway) dispatchRequest(r *request) error {
 	if err := cmp.Or(r.authorize(selected), r.validate()); err != nil {
 		return err
 	}
+	g.logStart(r)
 	if err := g.admitRequest(r); err != nil {
 		return err
 	}

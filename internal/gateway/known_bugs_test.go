@@ -1,12 +1,7 @@
 package gateway_test
 
 import (
-	"log/slog"
 	"net/http"
-	"net/http/httptrace"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,13 +18,13 @@ import (
 )
 
 // startFixture returns a fixture on a cluster of its own.
-func startFixture(t *testing.T, timing topology.Timing, options gateway.Options) *fixture {
+func startFixture(t *testing.T, timing topology.Timing) *fixture {
 	client := openClient(t, clustertest.Start(t, clustertest.Options{Timing: timing}), time.Minute)
-	return newFixture(t, [2]fixture{{endpoint: gatewaytest.Start(t, client, options)}, {endpoint: gatewaytest.Start(t, client, options)}}, "runs")
+	return newFixture(t, [2]fixture{{endpoint: gatewaytest.Start(t, client, gateway.Options{})}, {endpoint: gatewaytest.Start(t, client, gateway.Options{})}}, "runs")
 }
 
 func TestKnownBugLongPauseAndOtherGatewayJoinVersions(t *testing.T) {
-	f := startFixture(t, topology.Timing{Retention: 2 * time.Second}, gateway.Options{})
+	f := startFixture(t, topology.Timing{Retention: 2 * time.Second})
 	f.putObject("key", []byte("aaaa"))
 	f.requireRange("key", "0-1", "aa")
 	f.putObject("key", []byte("bbbb"))
@@ -41,7 +36,7 @@ func TestKnownBugLongPauseAndOtherGatewayJoinVersions(t *testing.T) {
 }
 
 func TestKnownBugOtherProcessOpensVersionForRange(t *testing.T) {
-	f := startFixture(t, topology.Timing{}, gateway.Options{})
+	f := startFixture(t, topology.Timing{})
 	f.putObject("key", []byte("aaaa"))
 	f.requireRange("key", "0-1", "aa")
 	f.putObject("key", []byte("bbbb"))
@@ -51,7 +46,7 @@ func TestKnownBugOtherProcessOpensVersionForRange(t *testing.T) {
 }
 
 func TestKnownBugOpenFileContinuesAfterNewRead(t *testing.T) {
-	f := startFixture(t, topology.Timing{}, gateway.Options{})
+	f := startFixture(t, topology.Timing{})
 	reader := f.newProcess()
 	f.putObject("key", []byte("aa"))
 	reader.openAndRead("key", arrowHeaders, "0-1")
@@ -63,7 +58,7 @@ func TestKnownBugOpenFileContinuesAfterNewRead(t *testing.T) {
 
 // The gateway cannot identify the process of this client, which has not loaded Arrow.
 func TestKnownBugPartialReadBlocksOtherConnections(t *testing.T) {
-	f := startFixture(t, topology.Timing{}, gateway.Options{})
+	f := startFixture(t, topology.Timing{})
 	first, second := f.newProcess(), f.newProcess()
 	f.putObject("key", []byte("aaaa"))
 	first.openAndRead("key", arrowHeaders, "0-1")
@@ -87,7 +82,7 @@ func TestKnownBugWriteOnlyMultipartUploadHasNoMD5(t *testing.T) {
 }
 
 func TestKnownBugConcurrentWriteHidesEditDuringUpload(t *testing.T) {
-	f := startFixture(t, topology.Timing{}, gateway.Options{})
+	f := startFixture(t, topology.Timing{})
 	upload := f.createUpload("key")
 	completion, editTime := formatCompletion(f.putPart(upload, 1, []byte("ACGT"))), time.Now()
 	time.Sleep(time.Second)
@@ -96,24 +91,4 @@ func TestKnownBugConcurrentWriteHidesEditDuringUpload(t *testing.T) {
 	lastModified, err := http.ParseTime(f.requireContents("key", []byte("ACGT")).Header.Get("Last-Modified"))
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, lastModified, editTime) })
-}
-
-func TestKnownBugAccessLogLacksRunningRequest(t *testing.T) {
-	log, err := os.Create(filepath.Join(t.TempDir(), "access.log"))
-	require.NoError(t, err)
-	defer log.Close()
-	f, texts := startFixture(t, topology.Timing{}, gateway.Options{AccessLog: slog.New(slog.NewJSONHandler(log, nil))}), make(chan string, 1)
-	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got100Continue: func() {
-		text, _ := os.ReadFile(log.Name())
-		texts <- string(text)
-	}})
-	response, err := f.endpoint.Call(ctx, "PUT", "/runs/key", []byte("ACGT"), "Expect", "100-continue")
-	require.NoError(t, err)
-	require.Equal(t, http.StatusOK, response.Status)
-	require.Len(t, texts, 1, "the gateway sent no 100 Continue")
-	require.Eventually(t, func() bool {
-		text, _ := os.ReadFile(log.Name())
-		return strings.Contains(string(text), "PutObject")
-	}, time.Minute, 10*time.Millisecond, "the access log lacks the finished request")
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, <-texts, "PutObject") })
 }

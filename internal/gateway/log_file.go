@@ -5,12 +5,14 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 )
 
 // LogFile appends to whichever file has its path, so that a rotation needs no signal. It is safe for concurrent use.
 type LogFile struct {
-	path   string
-	logger *slog.Logger
+	path                  string
+	logger                *slog.Logger
+	hasProvisionalFailure atomic.Bool
 
 	mutex     sync.Mutex
 	file      *os.File
@@ -21,7 +23,11 @@ type LogFile struct {
 // OpenLogFile opens or creates the file at path. logger receives the first error of each series of failed writes.
 func OpenLogFile(path string, logger *slog.Logger) (*LogFile, error) {
 	log := &LogFile{path: path, logger: logger}
-	return log, log.reopen()
+	err := log.reopen()
+	if err == nil {
+		log.appendProvisionalRecords()
+	}
+	return log, err
 }
 
 // reopen keeps the previous file if it fails.
