@@ -200,7 +200,13 @@ day. The [manual](../README.md#manual) describes the current product.
 - [Two runs of coset-luks rebind destroyed a volume](bug-concurrent-rebind.md)
 - [Two values from other servers could cause a panic](bug-panics-on-peer-values.md)
 - [Waiting requests took a gateway beyond its memory limit](bug-waiting-requests-memory.md)
-- [What the gateway's fixes leave open](bug-gateway-open-cases.md)
+- [A large object had no MD5](bug-multipart-upload-without-md5.md)
+- [A concurrent write hides an edit from `aws s3 sync`](bug-concurrent-write-hides-edit.md)
+- [A move onto itself with new metadata deleted the object](bug-self-move-with-metadata.md)
+- [A queued move stored a prefix of a newer version](bug-queued-move-truncates.md)
+- [A range joined two versions after a long pause](bug-range-after-long-pause.md)
+- [The access log lacked the requests of a killed gateway](bug-access-log-lacks-running-request.md)
+- [bcftools exits with 0 after a failed transfer](bug-bcftools-ignores-failed-transfer.md)
 - [Without a quorum, status omitted every voter that had ever been replaced](bug-quorum-advice.md)
 - [Write errors undid an erasure](bug-write-errors-undo-erasure.md)
 - [`If-Modified-Since` kept a destroyed version](bug-not-modified-after-promotion.md)
