@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"cmp"
+	"context"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -27,12 +30,46 @@ func (h *Host) CheckLease() error {
 	if err != nil {
 		return err
 	}
-	return n.withLock(func() error {
-		if n.options.Lineage.GetState().Config.IsUpgraded() && time.Until(n.leaseExpiryTime) <= 0 {
-			return errcode.New(errcode.Unavailable, "too few servers have confirmed the catalog of %s within %s", h.options.Self, leaseDuration)
+	return n.withLock(n.checkLeaseLocked)
+}
+
+func (n *node) checkLeaseLocked() error {
+	if n.options.Lineage.GetState().Config.IsUpgraded() && time.Until(n.leaseExpiryTime) <= 0 {
+		return errcode.New(errcode.Unavailable, "too few servers have confirmed the catalog of %s within %s", n.options.Self, leaseDuration)
+	}
+	return nil
+}
+
+// ConfirmReachability returns nil once this leader has heard, since startTime, from every voter or from enough servers
+// for a lease. A recovery needs a voter and a lineage quorum, so none can run behind a partition from before startTime.
+func (h *Host) ConfirmReachability(ctx context.Context, startTime time.Time) error {
+	n, err := h.getNode()
+	if err != nil {
+		return err
+	}
+	if !n.hasLateVoter() {
+		voterContext, cancel := context.WithTimeout(ctx, n.options.TickInterval)
+		defer cancel()
+		if h.WaitForVoters(voterContext, startTime, func(_ quorum.Membership, silent []quorum.MemberID) bool { return len(silent) == 0 }) == nil {
+			return nil
 		}
+	}
+	requestNumber := n.renewalRequestCount.Add(1)
+	n.wakeLeaseRenewal.notify()
+	return n.waitUntil(ctx, func() (bool, error) {
+		return n.confirmedRequestCount >= requestNumber, cmp.Or(n.checkGateLocked(), n.checkLeaseLocked())
+	})
+}
+
+// hasLateVoter reports whether a voter is slow or has missed heartbeats, so that a renewal of the lease is faster than its answer.
+func (n *node) hasLateVoter() (isLate bool) {
+	_ = n.withLock(func() error { // The caller's next step reports a stopped member.
+		isLate = slices.ContainsFunc(n.log.Applied.Membership.Voters, func(voter quorum.MemberID) bool {
+			return voter != n.identity.Member && (n.contacts.getSilence(voter) > 3*n.options.TickInterval || !n.peers.slowSince[voter].IsZero())
+		})
 		return nil
 	})
+	return isLate
 }
 
 // extendLeaseLocked makes the lease last at least duration from startTime, the time before the request that confirmed it.
@@ -46,10 +83,11 @@ func (n *node) extendLeaseLocked(startTime time.Time, duration time.Duration) {
 func (n *node) runLeaseRenewal() error {
 	for hadLease := false; ; {
 		var isDue, hasLease bool
+		requestCount := n.renewalRequestCount.Load()
 		if err := n.waitUntil(n.ctx, func() (bool, error) {
 			remaining := time.Until(n.leaseExpiryTime)
 			hasLease = remaining > 0
-			isDue = remaining < followerRenewalThreshold || n.isLeader && remaining < leaderRenewalThreshold
+			isDue = remaining < followerRenewalThreshold || n.isLeader && remaining < leaderRenewalThreshold || n.confirmedRequestCount < requestCount
 			return n.checkGateLocked() == nil, nil
 		}); err != nil {
 			return err
@@ -58,10 +96,14 @@ func (n *node) runLeaseRenewal() error {
 			n.logger.Warn("too few servers answer to exclude a recovery; the catalog refuses requests until more are reachable",
 				"required_server_count", n.countLeaseServers(n.options.Lineage.GetState().Config))
 		}
-		if hadLease = hasLease; isDue {
-			n.exchangeLineage(n.countLeaseServers)
+		if hadLease = hasLease; isDue && n.exchangeLineage(n.countLeaseServers) {
+			_ = n.withLock(func() error { // The next round reports a stopped member.
+				n.confirmedRequestCount = requestCount
+				n.broadcastChangeLocked()
+				return nil
+			})
 		}
-		if wait.Sleep(n.ctx, n.getElectionTimeout()/2) != nil {
+		if wait.SleepUntilSignal(n.ctx, n.getElectionTimeout()/2, n.wakeLeaseRenewal) != nil {
 			return nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -41,8 +42,10 @@ type node struct {
 	// isNewCatalog is set if the member has just been created from a bootstrap or restore file.
 	isNewCatalog bool
 
-	wakeReadyLoop, wakeMonitor, wakeLineageMonitor signal
-	appendMeter, applyMeter                        latencyMeter
+	wakeReadyLoop, wakeMonitor, wakeLineageMonitor, wakeLeaseRenewal signal
+	appendMeter, applyMeter                                          latencyMeter
+	// renewalRequestCount counts the calls of ConfirmReachability that have asked for a renewal of the lease.
+	renewalRequestCount atomic.Uint64
 	// applyLock serializes changes of the state machine. It is taken before mutex.
 	applyLock wait.Mutex
 	// membershipLock is held while this leader changes the membership.
@@ -75,6 +78,8 @@ type node struct {
 	leaderChangeTime, leaderContactTime time.Time
 	// leaseExpiryTime is zero until the first lease.
 	leaseExpiryTime time.Time
+	// confirmedRequestCount is renewalRequestCount at the start of the last successful renewal.
+	confirmedRequestCount uint64
 	// lastQueued is the last entry that Raft has passed to the appender.
 	lastQueued quorum.LogPosition
 	// sentChunkCounts holds, for each member, the most chunks of one snapshot that it has acknowledged.
@@ -93,7 +98,7 @@ var (
 func newNode(options *Options, directory string) *node {
 	n := &node{
 		lifetime: newLifetime(options.Self), options: options, logger: options.Logger, bootID: rand.Uint64(),
-		wakeReadyLoop: make(signal, 1), wakeMonitor: make(signal, 1), wakeLineageMonitor: make(signal, 1),
+		wakeReadyLoop: make(signal, 1), wakeMonitor: make(signal, 1), wakeLineageMonitor: make(signal, 1), wakeLeaseRenewal: make(signal, 1),
 		appendQueue: messageQueue{wake: make(signal, 1)}, applyQueue: messageQueue{wake: make(signal, 1)},
 		tokens: newVoteTokens(), proposals: newProposalTable(), contacts: newContactTable(), peers: newPeerTable(),
 		conflicts:        conflictTable{indexes: map[string]uint64{}},

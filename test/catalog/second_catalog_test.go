@@ -5,16 +5,16 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
@@ -159,16 +159,32 @@ func TestDeleteAfterARecoveryFromOneGroupWaitsForOtherVoters(t *testing.T) {
 	})
 }
 
-func TestKnownBugConfirmedRecoveryLosesADeleteOfThePartitionedQuorum(t *testing.T) {
+func TestPartitionedQuorumAcknowledgesNoDeleteThatARecoveryLoses(t *testing.T) {
+	for _, voterCount := range []int{6, 7, 9} {
+		t.Run(strconv.Itoa(voterCount), func(t *testing.T) {
+			runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+				lab, leader := cluster.NewLab(clustertest.LabOptions{}), cluster.WaitForLeader().String()
+				followers := slices.DeleteFunc(voters, func(voter string) bool { return voter == leader })
+				cluster.Partition(append(followers[:voterCount-1], leader, lab.Name)...)
+				time.Sleep(10 * time.Millisecond) // Messages from before the partition arrive.
+				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+				defer cancel()
+				_, err := lab.OpenSession().Catalog.Delete(ctx, catalog.DeleteRequest{Bucket: bucket, Targets: []catalog.DeleteTarget{{Key: "key"}}})
+				require.ErrorIs(t, err, errcode.ErrOutcomeUnknown)
+				requireRecovery(t, cluster, true)
+			})
+		})
+	}
+}
+
+func TestDeleteDoesNotWaitForALostGroupPlusTwoVoters(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
-		lab := cluster.NewLab(clustertest.LabOptions{})
-		cluster.Partition(append(voters[:7], lab.Name)...)
-		_, err := lab.OpenSession().Catalog.Delete(t.Context(), catalog.DeleteRequest{Bucket: bucket, Targets: []catalog.DeleteTarget{{Key: "key"}}})
-		require.NoError(t, err)
-		requireRecovery(t, cluster, true)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		leaderGroup := cluster.WaitForLeader().Group.String()
+		others := slices.DeleteFunc(voters, func(voter string) bool { return strings.HasPrefix(voter, leaderGroup) })
+		cluster.CutPower(others[0][:len(leaderGroup)], others[2], others[4])
+		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 		defer cancel()
-		_, err = cluster.Session.Catalog.Lookup(ctx, bucket, "key")
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+		_, err := cluster.Session.Catalog.Delete(ctx, catalog.DeleteRequest{Bucket: bucket, Targets: []catalog.DeleteTarget{{Key: "key"}}})
+		require.NoError(t, err)
 	})
 }

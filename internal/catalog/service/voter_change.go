@@ -193,6 +193,9 @@ func (s *Service) confirmCommit(ctx context.Context, command *state.Command, pro
 			return leader != nil && leader.voters.permitsWrites(silent)
 		})
 	}
+	if err == nil && command.Request.Mutation.RecordReads == nil {
+		err = s.host.ConfirmReachability(ctx, proposalTime)
+	}
 	if err = cmp.Or(err, s.host.CheckLease()); err != nil {
 		return errcode.New(errcode.OutcomeUnknown, "the catalog cannot confirm its commit: %v", err)
 	}
