@@ -81,13 +81,15 @@ func (n *node) extendLeaseLocked(startTime time.Time, duration time.Duration) {
 
 // runLeaseRenewal renews the lease while the gate is open.
 func (n *node) runLeaseRenewal() error {
+	startTime := time.Now()
 	for hadLease := false; ; {
 		var isDue, hasLease bool
 		requestCount := n.renewalRequestCount.Load()
 		if err := n.waitUntil(n.ctx, func() (bool, error) {
 			remaining := time.Until(n.leaseExpiryTime)
 			hasLease = remaining > 0
-			isDue = remaining < followerRenewalThreshold || n.isLeader && remaining < leaderRenewalThreshold || n.confirmedRequestCount < requestCount
+			isLeaderLate := remaining < followerRenewalThreshold && time.Since(startTime) > followerRenewalThreshold
+			isDue = isLeaderLate && n.isFirstFollowerLocked() || n.isLeader && remaining < leaderRenewalThreshold || n.confirmedRequestCount < requestCount
 			return n.checkGateLocked() == nil, nil
 		}); err != nil {
 			return err
@@ -107,6 +109,16 @@ func (n *node) runLeaseRenewal() error {
 			return nil
 		}
 	}
+}
+
+// isFirstFollowerLocked reports whether no serving follower has a lower ID. Only that follower renews the lease for a late
+// leader, and the others copy it. Under overload, the handshakes of every voter with every server would delay all renewals.
+func (n *node) isFirstFollowerLocked() bool {
+	return !slices.ContainsFunc(n.knownMembership.Voters, func(voter quorum.MemberID) bool {
+		peer := n.peers.states[voter]
+		return voter < n.identity.Member && voter != n.leader && peer != nil && time.Since(peer.answerTime) < followerRenewalThreshold &&
+			(peer.report.IsGateOpen || peer.report.Member == 0)
+	})
 }
 
 // countLeaseServers returns the size of a set of servers that intersects every lineage quorum. It is at most a majority
