@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"runtime"
 	"testing"
 	"time"
 
@@ -38,9 +37,7 @@ func (o operator) startLoad(configPath string) (finishLoad func()) {
 	var result *bench.Result
 	go func() {
 		defer close(done)
-		// 25 operations per second keep about 1.4 cores busy. Beyond capacity, an open loop is refused whatever the fleet does.
-		rate := min(25, 2.5*float64(runtime.NumCPU()))
-		result, err = workload.Run(ctx, bench.Load{ReadShare: 0.8, ZipfExponent: 1, Rate: rate})
+		result, err = workload.Run(ctx, bench.Load{ReadShare: 0.8, ZipfExponent: 1, Rate: 25})
 	}()
 	o.Cleanup(func() {
 		cancel()
