@@ -116,7 +116,7 @@ func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
 		}
 		select {
 		case result := <-c.results:
-			if isFinal, err := c.handleResult(result); isFinal {
+			if isFinal, err := c.handleResult(result); isFinal && !c.isVoterAtFault(ctx, err) {
 				c.executors = append(c.executors, result.server)
 				return result.reply, err
 			}
@@ -247,6 +247,19 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		return c.addAnswer(result)
 	}
 	return true, nil
+}
+
+// isVoterAtFault reports whether err is about the certificate of a voter although this client trusts another server. Voters
+// that have lost their disks present their installed certificates, whose CA may be retired.
+func (c *call[Request, Value]) isVoterAtFault(ctx context.Context, err error) bool {
+	if !errors.Is(err, transport.ErrUnknownAuthority) || c.client.credentials.GetSelf().IsServer() {
+		return false
+	}
+	servers := c.client.credentials.GetConfig().ListServers()
+	if c.hasReply || len(c.client.GetLineage().AskServers(ctx, c.client.transport, servers, 1, nil)) > 0 {
+		c.hasReply, c.rejecters = true, nil
+	}
+	return c.hasReply
 }
 
 // addAnswer puts the confirmed value into the reply of result.

@@ -23,6 +23,9 @@ const alertTimeout = 250 * time.Millisecond
 
 var errStalled = fmt.Errorf("%w to pings", ErrNoAnswer)
 
+// ErrUnknownAuthority is wrapped by the error of a dial whose server has a certificate of a CA that the caller does not trust.
+var ErrUnknownAuthority = errors.New("check that the credential files and the address belong to the same cluster")
+
 // connect dials, and then leaves the connection to its read loop.
 func (c *clientConnection) connect() {
 	defer close(c.dialDone)
@@ -124,7 +127,7 @@ func (c *clientConnection) classifyError(err error) error {
 		return errcode.New(errcode.Unavailable, "server %s: %w", c.remote.server, err)
 	}
 	if errors.As(err, new(x509.UnknownAuthorityError)) {
-		return errcode.New(errcode.Permission, "%v; check that the credential files and the address belong to the same cluster", err)
+		return errcode.New(errcode.Permission, "%v; %w", err, ErrUnknownAuthority)
 	}
 	// crypto/tls reports a received alert as a net.OpError, and exports no type for the alert itself.
 	if failure, isNetwork := errors.AsType[*net.OpError](err); isNetwork && failure.Op == "remote error" &&
