@@ -72,3 +72,36 @@ func TestColdStartAfterAGroupPlusTwoVotersHaveLostTheirDisks(t *testing.T) {
 		requireKey(t, cluster, "old")
 	})
 }
+
+func TestPutWaitsAboutFiveSecondsWhenTheLostGroupHeldTheLeader(t *testing.T) {
+	for name, stopServers := range map[string]func(*clustertest.Cluster, ...string){
+		"kill": (*clustertest.Cluster).Kill, "power loss": (*clustertest.Cluster).CutPower,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+				client, leader := clienttest.Open(t, cluster, coset.Options{}), cluster.WaitForLeader()
+				clienttest.PutData(t, client, "other", []byte("data"))
+				stopServers(cluster, leader.Group.String(), ((leader.Group+1)%5).String()+"s05", ((leader.Group+2)%5).String()+"s05")
+				cluster.WaitForLeader() // A split vote can prolong the election.
+				startTime := time.Now()
+				clienttest.PutData(t, client, "key", []byte("new"))
+				assert.Less(t, time.Since(startTime), 5*time.Second)
+			})
+		})
+	}
+}
+
+// Every server that could succeed the lost voter in its own zone is lost too, and the map shows that only after the first plan.
+func TestPutDoesNotWaitForTheJoinOfALostServer(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		clienttest.PutData(t, client, "other", []byte("data"))
+		servers := cluster.GetConfig().ListGroupServers((cluster.WaitForLeader().Group + 1) % 5)
+		cluster.CutPower(servers[14].String())
+		time.Sleep(1500 * time.Millisecond)
+		cluster.CutPower(clustertest.FormatTargets(servers[1:13]...)...)
+		startTime := time.Now()
+		clienttest.PutData(t, client, "key", []byte("new"))
+		assert.Less(t, time.Since(startTime), 5500*time.Millisecond)
+	})
+}

@@ -145,12 +145,23 @@ func (c *controller) findSilentGroups(clusterMap *topology.Map) map[topology.Gro
 		lastContact := catalog.GroupReportInterval
 		if report := c.reports[group.ID]; report != nil {
 			lastContact = report.receivedAt
+		} else if c.isUnreachable(group.ID) {
+			lastContact = -catalog.GroupReportInterval // Its silence began before the election.
 		}
 		if c.now-lastContact > catalog.GroupReportTimeout && countUpServers(&group) > 0 {
 			silent[group.ID] = make([]topology.ServerStatus, len(group.Servers))
 		}
 	}
 	return silent
+}
+
+// isUnreachable reports whether every server of group has failed to answer this server, which calls them all for its lease.
+func (c *controller) isUnreachable(group topology.GroupID) bool {
+	options := &c.service.options
+	return !slices.ContainsFunc(options.Credentials.GetConfig().ListGroupServers(group), func(server topology.ServerID) bool {
+		load := options.Client.GetLoad(server)
+		return !load.IsDown && load.UnresponsiveDuration < catalog.GroupReportInterval
+	})
 }
 
 func (s *Service) handleStatus(ctx context.Context, peer *identity.Peer, _ *catalog.Empty) (*catalog.Status, error) {

@@ -43,6 +43,8 @@ type voterChanger struct {
 	task         sync.WaitGroup
 	// cancelUrgent ends the running change if that is urgent. Only the controller's goroutine uses this and the later fields.
 	cancelUrgent context.CancelFunc
+	// joiningServers are the servers that the latest change adds.
+	joiningServers []topology.ServerID
 	// lastMarginAt is when the catalog would last have survived the loss of a group plus 2 servers.
 	lastMarginAt, plannedAt, steppedAt time.Duration
 	// accumulatedDelays holds, for each voter, the recent time for which it was unresponsive while that margin was lacking.
@@ -59,6 +61,11 @@ func (c *controller) updateVoters(ctx context.Context, summary *state.Summary, s
 		if changer.cancelUrgent != nil && len(status.Membership.Learners) > 0 && len(changer.accumulatedDelays) == 0 {
 			changer.cancelUrgent() // The voters have returned before their successors caught up.
 		}
+	}
+	// The plan may have drawn a server that was lost with the voters, before the map showed it. Its join would have to time out.
+	if changer.cancelUrgent != nil && len(status.Membership.Learners) == 0 && slices.ContainsFunc(changer.joiningServers,
+		func(server topology.ServerID) bool { return !summary.Map.GetServer(server).Up }) {
+		changer.cancelUrgent()
 	}
 	_, isSigned := c.listVoters(status)
 	awaitsSignatures := !isSigned && changer.writePermit.Load() == nil
@@ -103,6 +110,7 @@ func (c *controller) startVoterChange(ctx context.Context, change *voterChange) 
 	if changer.cancelUrgent = nil; change.isUrgent {
 		changer.cancelUrgent = cancel
 	}
+	changer.joiningServers = change.added
 	changer.isRunning.Store(true)
 	changer.task.Go(func() {
 		defer changer.isRunning.Store(false)
