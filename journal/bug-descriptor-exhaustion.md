@@ -10,6 +10,7 @@ a sixteenth. Rejected: a lower connection count, which bounds only one of the us
 
 **Cost.** A server refuses to start below 256 descriptors. One `getrlimit` per accept, dial and open. With the supplied systemd unit no threshold is reached.
 
-**Limits.** A voter still stops if the whole system has no free file (`ENFILE`), or if the limit is lowered below the descriptors in use.
+**Limits.** If the whole system has no free file (`ENFILE`), or the limit is lowered below the descriptors in use, a voter refuses until a file is free. Its server keeps running, and it resumes
+by itself with its database. No reserve prevents that, because any other process can take a file that this one closes.
 
-**Test.** `TestConnectionsLeaveDescriptorsToTheCatalog`.
+**Test.** `TestConnectionsLeaveDescriptorsToTheCatalog`, and `TestVotersResumeAfterTheSystemHadNoFreeFile` for that refusal.

@@ -13,6 +13,10 @@ and the empty disks show which. A voter that deleted its state after its removal
 fails, D is rolled back, and A, B1 and C1 are slow to start. The 6 voters that answer see the same in both, and the second is within the promise. Starting would lose its commit, so the gate refuses while a
 missing voter is silent. Starting those servers with empty disks ends the wait. `TestKnownBugColdStartWaitsForALostGroupPlusTwoVoters` shows it.
 
+A second reading confirmed the argument and its premise, that only voters record commits. The second history cannot be excluded by a larger write quorum: deletes must succeed at once while E, B2 and C2 are down, which leaves exactly those 6.
+The other servers could tell the histories apart only if 46 of them synced every such commit and every vote before it took effect. That is a second quorum beside Raft's, which would stop the catalog with 30 to 45 servers and add
+46 fsyncs to each degraded commit, to avoid a refusal that loses nothing. It was not built.
+
 **Cost.** If a second group is rolled back in addition to that loss, and a commit was on exactly those 6 voters, the catalog now starts without it and without a confirmation. No disk holds that commit.
 
 **Test.** `TestColdStartAfterAGroupPlusTwoVotersHaveLostTheirDisks`, which checks the refusal too.

@@ -178,3 +178,18 @@ func TestVoterOfADistantZoneIsSlowOnlyWithAFault(t *testing.T) {
 		require.Equal(t, []topology.ServerID{voter}, cluster.FetchReport().SlowVoters)
 	})
 }
+
+func TestVotersResumeAfterTheSystemHadNoFreeFile(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		cluster.SetDiskFault(memdisk.Fault{PathContains: "/catalog", Err: syscall.ENFILE}, clustertest.AllServers)
+		time.Sleep(20 * time.Second)
+		_, hasLeader := cluster.FindLeader()
+		require.False(t, hasLeader)
+		cluster.SetDiskFault(memdisk.Fault{}, clustertest.AllServers)
+		requireKey(t, cluster, "old")
+		putKey(t, cluster, "new")
+		for _, voter := range cluster.ResolveTargets(voters...) {
+			require.NoError(t, cluster.GetFailure(voter))
+		}
+	})
+}
