@@ -14,7 +14,7 @@ cluster. Only the administrator can know that a machine is off. Revoking it does
 
 Refusing every recovery with fewer than 46 original machines would close the gap, but would also abandon readable files: one of dimension 40 survives the loss of 33 of 75 servers.
 
-**What changed.** The command's refusal and the runbook advised replacements without this condition, and now state it. The reproduction also showed that survivors never learn the replacements' new
-addresses, so fewer than 30 of them got no lease. Both texts now say to install the configuration on the surviving voters.
+**What changed.** The command's refusal and the runbook advised replacements without this condition, and now state it. The reproduction also showed that survivors [never learned the new
+addresses](bug-replacements-at-new-addresses.md).
 
 **Test.** `TestKnownBugReplacementsOfRunningServersMakeTwoCatalogs`

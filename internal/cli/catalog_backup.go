@@ -97,6 +97,9 @@ The restore returns every key to %s:
 	if !r.isConfirmed {
 		return errcode.New(errcode.Invalid, "nothing was written; to accept that loss, repeat the command with --confirm")
 	}
+	if err := cluster.Catalog.GetLineage().AnnounceAddresses(command.Context(), cluster.Transport); err != nil {
+		return err
+	}
 	return printRestoreSteps(command.OutOrStdout(), arguments[1], restore)
 }
 

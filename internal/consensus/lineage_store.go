@@ -71,6 +71,14 @@ func (h *Host) runLineageStore() {
 
 // handleExchange also asks a server back that knows a higher lineage, so an answer means that this server has learned it.
 func (h *Host) handleExchange(ctx context.Context, peer *identity.Peer, request *lineage.ExchangeRequest) (*lineage.Update, error) {
+	if request.SignedConfig != nil {
+		if err := peer.RequireAdministrator(); err != nil {
+			return nil, err
+		}
+		if err := h.options.Lineage.AcceptAddresses(request.SignedConfig); err != nil {
+			return nil, err
+		}
+	}
 	if link := request.Recovery; link != nil {
 		if err := peer.RequireAdministrator(); err != nil {
 			return nil, err

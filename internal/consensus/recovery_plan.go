@@ -93,7 +93,7 @@ func checkServerCount(config *topology.Config, serverCount int) error {
 	return errcode.New(errcode.Invalid, "nothing was changed: %d of %d servers answer, and %d must, or the others could still run the catalog; "+
 		"start them or repair the network, and start servers that are lost, or their replacements, with empty disks; "+
 		"never replace a server that may still run behind a partition, because that makes two catalogs; "+
-		"if the replacements' addresses are new, first copy ca/cluster.signed over the cluster.signed of this client and of the voters, and restart those",
+		"if the replacements' addresses are new, first copy ca/cluster.signed over this client's cluster.signed",
 		serverCount, config.CountServers(), config.CountLineageQuorum())
 }
 

@@ -31,6 +31,8 @@ type ExchangeRequest struct {
 	Query
 	// Recovery is an administrator's link, which the server stores before it answers.
 	Recovery *Link `cbor:",omitempty"`
+	// SignedConfig is an administrator's configuration, for Tracker.AcceptAddresses.
+	SignedConfig []byte `cbor:",omitempty"`
 }
 
 // ExchangeEndpoint is served by every server.
@@ -74,9 +76,17 @@ func (t *Tracker) ApplyUpdate(update *Update) (err error) {
 // sufficientCount of them. If recovery is not nil, an answer means that the server has stored it.
 func (t *Tracker) AskServers(ctx context.Context, client *transport.Client, servers []topology.ServerID, sufficientCount int,
 	recovery *Link) (answered []topology.ServerID) {
+	request := &ExchangeRequest{Query: t.NewQuery(), Recovery: recovery}
+	if recovery != nil {
+		request.SignedConfig = t.credentials.GetSignedConfig()
+	}
+	return t.sendExchange(ctx, client, servers, sufficientCount, request)
+}
+
+func (t *Tracker) sendExchange(ctx context.Context, client *transport.Client, servers []topology.ServerID, sufficientCount int,
+	request *ExchangeRequest) (answered []topology.ServerID) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	request := &ExchangeRequest{Query: t.NewQuery(), Recovery: recovery}
 	ExchangeEndpoint.CallServers(ctx, client, servers, request, func(server topology.ServerID, update *Update, err error) bool {
 		if err == nil {
 			_ = t.ApplyUpdate(update) // A configuration that is refused leaves the lineage as it is.

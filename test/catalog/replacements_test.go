@@ -4,7 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,13 +19,12 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/config"
-	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// startReplacements starts a second server with an empty disk and a new address for each of servers.
+// startReplacements starts a second server with an empty disk and a new address for each of servers, and gives the administrator their addresses.
 func startReplacements(t *testing.T, cluster *clustertest.Cluster, servers []topology.ServerID) {
 	var hostNames []string
 	cluster.Identity.UpdateConfig(func(config *topology.Config) {
@@ -48,31 +50,53 @@ func startReplacements(t *testing.T, cluster *clustertest.Cluster, servers []top
 		require.NoError(t, err)
 		t.Cleanup(func() { assert.NoError(t, started.Wait(t.Context())) })
 	}
+	cluster.Administrator = cluster.NewLab(clustertest.LabOptions{})
+	cluster.Session = cluster.Administrator.OpenSession()
+}
+
+func TestRecoveryAndRestoreWithReplacementsAtNewAddresses(t *testing.T) {
+	t.Run("recovery", func(t *testing.T) {
+		runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+			cluster.Kill("g00", "g01", "g02", "g03")
+			startReplacements(t, cluster, cluster.ResolveTargets("g00", "g01", "g02", "g03"))
+			requireRecovery(t, cluster, true)
+		})
+	})
+	t.Run("restore", func(t *testing.T) {
+		runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+			f, backupPath := &fixture{T: t, Cluster: cluster}, filepath.Join(t.TempDir(), "backup")
+			f.runCommand(0, "admin", "backup-catalog", backupPath)
+			cluster.Kill("g00", "g01", "g02")
+			cluster.Wipe(voters...)
+			cluster.Launch(voters...)
+			// The new voters are original servers, and fewer than a lineage quorum keep their addresses.
+			newVoters := cluster.ResolveTargets(voters...)
+			startReplacements(t, cluster, slices.DeleteFunc(cluster.ResolveTargets("g00", "g01", "g02"),
+				func(id topology.ServerID) bool { return slices.Contains(newVoters, id) }))
+			f.runCommand(0, "admin", "restore-catalog", "--confirm", "--voters", strings.Join(voters, ","), backupPath, backupPath+".restore")
+			restoreFile, err := os.ReadFile(backupPath + ".restore")
+			require.NoError(t, err)
+			cluster.Kill(voters...)
+			installRestoreFile(t, cluster, newVoters, restoreFile)
+			cluster.Launch(voters...)
+			f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		})
+	})
 }
 
 // One group and 31 replacements are 46 servers, and so are the 60 that are only cut off.
 func TestKnownBugReplacementsOfRunningServersMakeTwoCatalogs(t *testing.T) {
-	var credentials sync.Map
-	options := clustertest.Options{ConfigureServer: func(id topology.ServerID, settings *config.Server, _ *server.Options) {
-		credentials.Store(id, settings.Credentials)
-	}}
-	runWithOldVersion(t, options, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
 		cluster.Partition("g04")
 		time.Sleep(10 * time.Second)
 		lab := cluster.NewLab(clustertest.LabOptions{})
 		cluster.Partition("g00", "g01", "g02", "g03", lab.Name)
 		startReplacements(t, cluster, cluster.ResolveTargets("g00", "g01", "g02s00"))
-		for _, id := range cluster.ResolveTargets("g04") {
-			survivor, _ := credentials.Load(id)
-			require.NoError(t, survivor.(*identity.Credentials).ApplySignedConfig(cluster.Identity.GetSignedConfig()))
-		}
-		administrator := cluster.NewLab(clustertest.LabOptions{}).OpenSession()
-		cluster.Session = administrator
 		output, err := recoverCatalog(t, cluster, true)
 		require.NoError(t, err, output)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		require.NoError(t, administrator.Catalog.CreateBucket(ctx, "other", false))
+		require.NoError(t, cluster.Session.Catalog.CreateBucket(ctx, "other", false))
 		err = lab.OpenSession().Catalog.CreateBucket(ctx, "other", false)
 		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
 	})
