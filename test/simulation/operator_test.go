@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog/recovery"
 	"github.com/tinmoor/coset/internal/repair/scrub"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // operatorDelay is how long the catalog gets to recover unaided before the operator considers recover-catalog.
@@ -21,6 +22,7 @@ func (s *simulation) requireCatalog() {
 			s.recordStep("recover the catalog from %v of %+v", voters.withState, voters.membership)
 			s.recordCoverage("recover-catalog")
 			wasRecovered = true
+			s.startServersForRecovery()
 			options := recovery.Options{IsConfirmed: true, Timeout: time.Minute, Output: io.Discard}
 			return recovery.RecoverCatalog(s.test.Context(), s.Session, options)
 		}
@@ -29,6 +31,19 @@ func (s *simulation) requireCatalog() {
 	if wasRecovered {
 		s.acceptLostCommits()
 	}
+}
+
+// startServersForRecovery starts as few servers as recover-catalog needs to exclude a partition. None of them has catalog state.
+func (s *simulation) startServersForRecovery() {
+	missingCount, candidates := s.config.CountLineageQuorum(), []topology.ServerID(nil)
+	for _, id := range s.config.ListServers() {
+		if s.GetServer(id) != nil {
+			missingCount--
+		} else if !s.destroyed[id] && !s.hasCatalogDatabase(id) {
+			candidates = append(candidates, id)
+		}
+	}
+	s.startServers(candidates[:max(0, min(missingCount, len(candidates)))])
 }
 
 func (s *simulation) acceptLostCommits() {

@@ -17,6 +17,11 @@ import (
 
 func getDataPath(name string) string { return path.Join(clustertest.DataDirectory, name) }
 
+func (s *simulation) hasCatalogDatabase(id topology.ServerID) bool {
+	_, err := s.GetDisk(id).GetFiles().Stat(getDataPath(consensus.DatabaseDirectoryName))
+	return err == nil
+}
+
 // runRestore backs the catalog up, moves groups, restores the backup, and injects a second fault in a random phase of
 // the restore. Every archive key of the backup must stay readable, also after release-lost-shares.
 func (s *simulation) runRestore() { s.restoreBackup(s.installBackup) }
@@ -118,7 +123,7 @@ func (s *simulation) installBackup(file []byte) []topology.ServerID {
 	restoreFile := s.createRestoreFile(file, voters)
 	stopped := voters
 	for _, id := range excludeServers(s.config.ListServers(), voters) {
-		if _, err := s.GetDisk(id).GetFiles().Stat(getDataPath(consensus.DatabaseDirectoryName)); err == nil {
+		if s.hasCatalogDatabase(id) {
 			stopped = append([]topology.ServerID{id}, stopped...)
 		}
 	}
