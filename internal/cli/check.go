@@ -64,7 +64,8 @@ func printCheckReport(output io.Writer, name string, report *filecheck.Report) e
 func explainCheckReport(name string, report *filecheck.Report) error {
 	switch {
 	case report.NeedsRewrite:
-		return fmt.Errorf("%s is readable only with shares outside its placement; run coset rewrite on it before you stop any server", name)
+		return fmt.Errorf("%s needs shares outside its placement, or has wrong ones that cannot be identified; "+
+			"run coset rewrite on it before you stop any server", name)
 	case !report.IsComplete:
 		return errcode.New(errcode.Unavailable, "%s is readable but lacks shares; repair rebuilds them on the servers that are up", name)
 	default:

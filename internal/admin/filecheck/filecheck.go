@@ -23,7 +23,8 @@ type Report struct {
 	Size int64 `json:"size"`
 	// IsComplete means that every segment has all its shares, and all are right.
 	IsComplete bool `json:"complete"`
-	// NeedsRewrite means that the file is readable only with shares that servers outside its placement have kept.
+	// NeedsRewrite means that the file is readable only with shares that servers outside its placement have kept, or has
+	// wrong shares that cannot be identified.
 	NeedsRewrite bool `json:"needs_rewrite,omitempty"`
 	// SurvivableLosses is how many more servers, chosen in the worst way, the file can lose.
 	SurvivableLosses int             `json:"survivable_losses"`
@@ -78,7 +79,7 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 		}
 		report.SurvivableLosses = min(report.SurvivableLosses, config.CountSurvivableLosses(holders, check.Dimension))
 		report.Segments = append(report.Segments, segmentReport)
-		if check.HasFormerHolders {
+		if check.HasFormerHolders || check.IsDisputed {
 			report.NeedsRewrite, report.IsComplete = true, false
 		} else if len(segmentReport.Lacking) == 0 && check.Unconfirmed.IsEmpty() {
 			// The source of a move drops its share on this word, so no job may be able to replace one of these.

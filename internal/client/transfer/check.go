@@ -23,6 +23,8 @@ type SegmentCheck struct {
 	Unconfirmed mrlrc.ShareSet
 	// HasFormerHolders means that some of Servers are outside the placement, whose own shares did not suffice.
 	HasFormerHolders bool
+	// IsDisputed means that some key blocks are wrong, but are not in Failed, because they yield the right key.
+	IsDisputed bool
 }
 
 func (v *Version) listSegments() []*openSegment {
@@ -62,7 +64,7 @@ func (s *openSegment) checkShares(ctx context.Context) (*SegmentCheck, error) {
 	if err != nil {
 		return nil, err
 	}
-	var failed, unconfirmed mrlrc.ShareSet
+	check := &SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers}
 	for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
 		spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
 		err := s.tryReadSpans(ctx, servers, spans, true, newReadProgress(s))
@@ -70,9 +72,11 @@ func (s *openSegment) checkShares(ctx context.Context) (*SegmentCheck, error) {
 		if err != nil {
 			return nil, err
 		}
-		failed, unconfirmed = failed.Union(s.getFailedShares()), unconfirmed.Union(s.code.GetShape().GetAllShares().Subtract(spans[0].confirmed))
+		check.Failed, check.IsDisputed = check.Failed.Union(s.getFailedShares()), check.IsDisputed || spans[0].isDisputed
+		check.Unconfirmed = check.Unconfirmed.Union(s.code.GetShape().GetAllShares().Subtract(spans[0].confirmed))
 	}
-	return &SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers, Failed: failed, Unconfirmed: unconfirmed, HasFormerHolders: s.hasFoundHolders()}, nil
+	check.HasFormerHolders = s.hasFoundHolders()
+	return check, nil
 }
 
 func (s *openSegment) hasFoundHolders() bool {

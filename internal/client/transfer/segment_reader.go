@@ -31,6 +31,8 @@ type rowSpan struct {
 	plaintext   *buffer.Buffer
 	// confirmed is set on the first span of a fetch with isRecovery, and holds the verified shares that it has compared.
 	confirmed mrlrc.ShareSet
+	// isDisputed is set with confirmed if some key blocks are wrong, and the fetch cannot tell which.
+	isDisputed bool
 }
 
 // readSpans fetches, decodes and authenticates spans in one round trip. It retries until the
@@ -141,7 +143,7 @@ func (s *openSegment) fetchSpans(
 	if isRecovery {
 		s.decoder.Store(decoder)
 		s.reportWrongShares(servers, wrong)
-		spans[0].confirmed = f.received.Subtract(f.unverified)
+		spans[0].confirmed, spans[0].isDisputed = f.received.Subtract(f.unverified), !decoder.GetDisputedShares().IsEmpty()
 	}
 	s.decoder.CompareAndSwap(nil, decoder)
 	return nil

@@ -20,6 +20,8 @@ type Decoder struct {
 	// key is replaced when RecoverRows finds that it came from wrong key blocks.
 	key           atomic.Pointer[segmentKey]
 	verifiedRoots rootCache
+	// disputed is the result of GetDisputedShares, or nil.
+	disputed atomic.Pointer[mrlrc.ShareSet]
 }
 
 type segmentKey struct {

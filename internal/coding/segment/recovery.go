@@ -80,8 +80,9 @@ func (r *recovery) recoverRow(row rowBuffers) error {
 	if _, err := r.selectShares(r.code, findPresentShares(row.shares, row.shareOffset+row.blockSize)); err != nil {
 		return err
 	}
+	var search *keySearch
 	if r.keyBlocks != nil && !r.key.Load().isAuthenticated.Load() {
-		r.recoverKey(row, word, valid)
+		search = r.recoverKey(row, word, valid)
 	}
 	// Shares that were wrong in earlier rows are probably wrong again, and an erasure costs half
 	// the redundancy of an error.
@@ -92,27 +93,14 @@ func (r *recovery) recoverRow(row rowBuffers) error {
 	for _, subset := range subsets {
 		for consistent := range r.code.SearchConsistentSets(word, subset) {
 			if r.tryShares(r.key.Load(), row, consistent) {
-				r.wrong = r.wrong.Union(subset.Subtract(consistent))
+				if r.wrong = r.wrong.Union(subset.Subtract(consistent)); search != nil {
+					search.recordWrongKeyBlocks()
+				}
 				return nil
 			}
 		}
 	}
 	return r.newAuthenticationError(row)
-}
-
-// recoverKey searches for shares whose key blocks and row blocks authenticate together, and stores
-// their key. Only a row can authenticate a key, so the search runs on the sum of the two words.
-func (r *recovery) recoverKey(row rowBuffers, rowWord []uint64, validRows mrlrc.ShareSet) {
-	word, valid := r.compressBlocks(r.workspace.sliceShares(r.keyBlocks, 0, KeyBlockSize), keyBlockIndex, r.keyWeights)
-	gf64.MulAdd(word, rowWord, 1)
-	valid = valid.Intersect(validRows)
-	for consistent := range r.code.SearchConsistentSets(word, valid) {
-		if key, err := r.decodeKey(r.keyBlocks, consistent); err == nil && r.tryShares(key, row, consistent) {
-			r.key.Store(key)
-			r.wrong = r.wrong.Union(valid.Subtract(consistent))
-			return
-		}
-	}
 }
 
 func (r *recovery) tryShares(key *segmentKey, row rowBuffers, shares mrlrc.ShareSet) bool {
