@@ -47,6 +47,8 @@ var (
 	configKey   = []byte{'C'} // the signed configuration
 	clusterKey  = []byte{'M'} // clusterRecord
 	countersKey = []byte{'N'} // counters
+
+	recentRetirementsKey = []byte{'Q'} // []recentRetirement
 )
 
 func makeKey(table byte, numbers ...uint64) []byte {

@@ -120,6 +120,7 @@ func (t *transaction) releaseLostShares() {
 	if t.hasFormat4() {
 		// This includes the quarantined shares of failed uploads, for which a purge would otherwise wait.
 		cluster.ReleasedEpochs, cluster.Map.HasProtectedShares = []epochRange{{End: cluster.Map.FirstOpenEpoch}}, false
+		t.exposeDownServers()
 		t.unblockReads()
 	} else if t.config.IsUpgraded() {
 		cluster.ReleasedEpochs = slices.Concat(cluster.ReleasedEpochs, cluster.ProtectedEpochs)

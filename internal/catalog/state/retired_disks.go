@@ -81,6 +81,7 @@ func (t *transaction) retireDisk(server topology.ServerID, id topology.DiskID, r
 	shareIndex, _ := t.config.GetShareIndex(server)
 	t.storeRecord(makeKey(tableDiskRetirement, uint64(id)),
 		&catalog.RetiredDisk{ID: id, Server: &server, ShareIndex: shareIndex, Reason: reason, RetiredAt: t.counters.Time})
+	t.exposeUnindexedShares(server, id)
 	for _, placement := range t.cluster.Map.Placements {
 		if slices.Contains(t.listCopyGroups(placement.ID), server.Group) {
 			t.getPlacementHistory(placement.ID).Disks[id] = t.counters.Sequence

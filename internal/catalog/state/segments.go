@@ -72,7 +72,9 @@ func (t *transaction) registerSegment(written *catalog.WrittenSegment) error {
 		}
 		return errcode.New(errcode.Stale, "%d acknowledgements from current disks do not satisfy the write rule at dimension %d; write again", holders.Count(), dimension)
 	}
-	t.insertSegment(record.Descriptor.ComputeID(), &segmentRecord{Record: *record, ShareLength: t.request.ShareLength}, t.config.CountShares()-holders.Count())
+	registered := &segmentRecord{Record: *record, ShareLength: t.request.ShareLength}
+	t.insertSegment(record.Descriptor.ComputeID(), registered, t.config.CountShares()-holders.Count())
+	t.exposeNewSegment(placement, registered, holders)
 	return nil
 }
 

@@ -1,0 +1,65 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// A disk may have shares that the index does not assign to it: those of unfinished writes, and those of moves that a restore has lost.
+
+// recentRetirement is a disk that left during UploadEpoch. It is kept at least until that epoch closes.
+type recentRetirement struct {
+	_           struct{} `cbor:",toarray"`
+	Disk        topology.DiskID
+	Server      topology.ServerID
+	UploadEpoch uint64
+}
+
+// exposeUnindexedShares is called when the disk id leaves server.
+func (t *transaction) exposeUnindexedShares(server topology.ServerID, id topology.DiskID) {
+	if !t.hasFormat4() {
+		return
+	}
+	t.storeRecord(recentRetirementsKey, append(t.listRetirementsSince(t.cluster.Map.FirstOpenEpoch),
+		recentRetirement{Disk: id, Server: server, UploadEpoch: t.cluster.Map.UploadEpoch}))
+	t.exposeRestoredSegments(id)
+}
+
+func (t *transaction) listRetirementsSince(uploadEpoch uint64) (retirements []recentRetirement) {
+	t.loadRecord(recentRetirementsKey, &retirements)
+	return slices.DeleteFunc(retirements, func(retirement recentRetirement) bool { return retirement.UploadEpoch < uploadEpoch })
+}
+
+// exposeNewSegment counts the disks that may have left placement during the write of record, which holders have acknowledged.
+func (t *transaction) exposeNewSegment(placement *topology.Placement, record *segmentRecord, holders mrlrc.ShareSet) {
+	if !t.hasFormat4() || holders.Count() == t.config.CountShares() {
+		return
+	}
+	for _, retirement := range t.listRetirementsSince(record.Record.Descriptor.UploadEpoch) {
+		if index, _ := t.config.GetShareIndex(retirement.Server); placement.HasGroup(retirement.Server.Group) && !holders.Has(index) &&
+			t.getRetiredDisk(retirement.Disk).DestroyedBy == "" {
+			t.getPlacementHistory(placement.ID).Disks[retirement.Disk] = record.Sequence
+		}
+	}
+}
+
+// exposeRestoredSegments counts the disk id for every present segment, between a restore and releaseLostShares.
+func (t *transaction) exposeRestoredSegments(id topology.DiskID) {
+	if len(t.cluster.ProtectedEpochs) == 0 {
+		return
+	}
+	for _, placement := range t.cluster.Map.Placements {
+		t.getPlacementHistory(placement.ID).Disks[id] = t.counters.Sequence
+	}
+}
+
+// exposeDownServers applies exposeRestoredSegments to the servers that are down. That counts only if their disks leave before they return.
+func (t *transaction) exposeDownServers() {
+	for _, server := range t.config.ListServers() {
+		if status := t.cluster.Map.GetServer(server); !status.Up && status.Disk != 0 {
+			t.exposeRestoredSegments(status.Disk)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func TestDiskRetiredDuringAPutExposesItsFile(t *testing.T) {
+	h := newHarness(t)
+	placement := h.listWritablePlacements()[0]
+	commitWithout := func(key string, head catalog.WrittenSegment) int {
+		head.Acknowledgements[20] = 0
+		h.requireCode(errcode.OK, makeCommit(key, head))
+		return h.ListRetiredDisks().ExposedIndexCount
+	}
+	h.replaceDisk(placement.GetServer(h.config, 20))
+	h.closeOpenEpochs()
+	require.Zero(t, commitWithout("later", h.newSegment(1)))
+	head := h.newSegment(1)
+	h.requireCode(errcode.OK, makeDelete("later"))
+	h.advanceClock(2 * h.config.Timing.Retention)
+	h.replaceDisk(placement.GetServer(h.config, 20))
+	h.replaceDisk(placement.GetServer(h.config, 40))
+	require.Zero(t, h.ListRetiredDisks().ExposedIndexCount)
+	require.Equal(t, 2, commitWithout("overlapping", head))
+}
+
+// The lost history may have moved the file to the other group of zone 0.
+func TestDiskMissingAfterARestoreExposesRestoredFiles(t *testing.T) {
+	m := &diskModel{harness: newHarness(t)}
+	other := swapZones(m.listWritablePlacements()[0], 0)[0]
+	m.commitKey("key", 1)
+	m.restoreState()
+	m.replaceDisk(topology.ServerID{Group: other})
+	require.Equal(t, 1, m.ListRetiredDisks().ExposedIndexCount)
+	lost, returning := topology.ServerID{Group: other, Slot: 1}, topology.ServerID{Group: other, Slot: 2}
+	m.setUp(lost, false)
+	m.setUp(returning, false)
+	m.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
+	m.setUp(returning, true)
+	m.replaceDisk(lost)
+	m.replaceDisk(returning)
+	require.Equal(t, 2, m.ListRetiredDisks().ExposedIndexCount)
+}

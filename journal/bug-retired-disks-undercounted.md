@@ -1,0 +1,13 @@
+# Retired disks with live shares counted as harmless
+
+**Found by** the secrecy tester (a model).
+
+**Symptom.** `admin retired-disks` said "holds no share of an existing file" of disks that held one: after the restore of a backup from before a move to them, and when they were replaced during a put.
+
+**Cause.** A disk counted only for the index entries that its group's placements had when it left.
+
+**Fix.** From a restore until `release-lost-shares`, a disk that leaves counts for every present segment. So does one that is down at the release and never returns. A commit counts the disks that left its placement since its upload epoch began, at the indexes that it lacks.
+
+**Cost.** Both can count too much. Format 4 has one more record, which a commit with fewer than 75 shares reads. A disk that leaves before the upgrade is ended is counted as before.
+
+**Test.** `TestDiskMissingAfterARestoreExposesRestoredFiles`, `TestDiskRetiredDuringAPutExposesItsFile`.
