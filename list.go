@@ -33,6 +33,7 @@ func newObjectInfo(bucket, key string, summary catalog.VersionSummary) ObjectInf
 	return ObjectInfo{
 		Bucket: bucket, Key: key, Version: summary.ID, Size: summary.Size, ModifiedAt: summary.ModifiedAt.ToTime(), PartCount: summary.PartCount,
 		Versioned: summary.IsVersioned, DeleteMarker: summary.IsDeleteMarker, WriteDuration: summary.WriteDuration,
+		HasAmbiguousDate: summary.HasAmbiguousDate,
 	}
 }
 

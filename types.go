@@ -55,6 +55,8 @@ type ObjectInfo struct {
 	// WriteDuration is the time from the start of the write to ModifiedAt, if the writer asked to record it. It is 0 if both are in
 	// the same second, and does not reach back to the second of the replaced version.
 	WriteDuration time.Duration
+	// HasAmbiguousDate is set if another version of the key may have been written in the same second.
+	HasAmbiguousDate bool
 }
 
 // BucketInfo describes a bucket.

@@ -61,8 +61,8 @@ const (
 	LookupForSummary
 )
 
-// WithWriteDuration is a flag of a LookupPurpose that adds WriteDuration to the answer. A client of an earlier release
-// would drop that field, and so compute another digest.
+// WithWriteDuration is a flag of a LookupPurpose that adds WriteDuration and HasAmbiguousDate to the answer. A client of an earlier release
+// would drop those fields, and so compute another digest.
 const WithWriteDuration LookupPurpose = 0x80
 
 // GetKind returns the purpose without its flag.

@@ -57,6 +57,8 @@ type VersionSummary struct {
 	IsDeleteMarker bool `cbor:"9,keyasint,omitempty"`
 	// WriteDuration is the time from the start of the write to ModifiedAt, or 0 if it was not recorded.
 	WriteDuration time.Duration `cbor:"20,keyasint,omitempty"`
+	// HasAmbiguousDate is set if another version of the key may have been written in the same second.
+	HasAmbiguousDate bool `cbor:"21,keyasint,omitempty"`
 }
 
 // Version is an immutable list of segments.

@@ -176,9 +176,10 @@ func (g *Gateway) resolveDeletion(r *request, target deleteTarget, getBucket fun
 	} else if err != nil {
 		return deletion, err
 	}
+	isDateAmbiguous := info.HasAmbiguousDate && !isVersionNamed(info, version, target.ETag)
 	if target.ETag != "" && !matchesETagList(target.ETag, info.Version) ||
 		target.Size != "" && target.Size != strconv.FormatInt(info.Size, 10) ||
-		target.LastModifiedTime != "" && !matchesTime(target.LastModifiedTime, getLastModified(info)) {
+		target.LastModifiedTime != "" && (isDateAmbiguous || !matchesTime(target.LastModifiedTime, getLastModified(info))) {
 		return deletion, errPreconditionFailed
 	}
 	deletion.IfMatch = info.Version

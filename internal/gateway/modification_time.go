@@ -12,14 +12,18 @@ func getLastModified(info coset.ObjectInfo) time.Time {
 	return info.ModifiedAt.Add(-info.WriteDuration).Truncate(time.Second)
 }
 
-// isCommittedSince is false for the version's own Last-Modified.
+// isCommittedSince is false for the version's own Last-Modified, unless another version may have had that date.
 func isCommittedSince(info coset.ObjectInfo, since time.Time) bool {
-	return !since.Equal(getLastModified(info)) && info.ModifiedAt.Truncate(time.Second).After(since)
+	if since.Equal(getLastModified(info)) {
+		return info.HasAmbiguousDate
+	}
+	return info.ModifiedAt.Truncate(time.Second).After(since)
 }
 
 // evaluateLookupConditions is evaluateReadConditions for the result of a lookup of selectedVersion. If that is zero, the key
 // also counts as modified when info became current again by the destruction of a newer version.
 func (g *Gateway) evaluateLookupConditions(r *request, prefix string, info coset.ObjectInfo, selectedVersion coset.VersionID) (status int, err error) {
+	info.HasAmbiguousDate = info.HasAmbiguousDate && !isVersionNamed(info, selectedVersion)
 	status = evaluateConditions(r.Header, prefix, info.Version, func(since time.Time) bool {
 		isModified := isCommittedSince(info, since)
 		if !isModified && err == nil && selectedVersion == (coset.VersionID{}) && !since.Equal(getLastModified(info)) {

@@ -199,8 +199,12 @@ func (t *transaction) addDeleteMarker(bucket *bucketRecord, key string) *catalog
 // It keeps its time, as in S3. destroyed is the entry whose destruction precedes the promotion.
 func (t *transaction) promoteNewestVersion(bucket *bucketRecord, key string, destroyed *historyRecord) {
 	if entry := t.findNewestHistoryEntry(bucket.Name, key); entry != nil && entry.Object != nil && t.findObject(bucket.Name, key) == nil {
-		t.recordDestroyedPeriod(bucket, key, period{Start: cmp.Or(entry.ReplacedAt, destroyed.getStartTime()), End: t.getChangeTime(bucket, key)})
+		replacedAt := cmp.Or(entry.ReplacedAt, destroyed.getStartTime())
+		t.recordDestroyedPeriod(bucket, key, period{Start: replacedAt, End: t.getChangeTime(bucket, key)})
 		t.removeHistoryEntry(bucket, entry)
+		if t.hasFormat4() && replacedAt/dateResolution <= entry.Object.ModifiedAt/dateResolution {
+			entry.Object.HasAmbiguousDate = true
+		}
 		t.storeCurrentObject(bucket, key, entry.Object)
 	}
 }

@@ -17,11 +17,12 @@ type objectRecord struct {
 	RestoredAt []catalog.Timestamp
 	// Aliases holds the sequences of the version's aliases, oldest first. Some may have expired.
 	Aliases []uint64
-	// WriteDuration is that of catalog.VersionSummary.
-	WriteDuration time.Duration
+	// WriteDuration and HasAmbiguousDate are those of catalog.VersionSummary.
+	WriteDuration    time.Duration
+	HasAmbiguousDate bool
 }
 
-// objectFields is the whole stored form of a null version without a WriteDuration, and of every version in format 1.
+// objectFields is the whole stored form of a null version without WriteDuration and HasAmbiguousDate, and of every version in format 1.
 type objectFields struct {
 	_          struct{} `cbor:",toarray"`
 	Head       segment.ID
@@ -35,11 +36,12 @@ type objectFields struct {
 
 // versionedObject is the stored form of every other version.
 type versionedObject struct {
-	Fields        *objectFields       `cbor:"1,keyasint"`
-	RestoredAt    []catalog.Timestamp `cbor:"2,keyasint,omitempty"`
-	Aliases       []uint64            `cbor:"3,keyasint,omitempty"`
-	WriteDuration time.Duration       `cbor:"4,keyasint,omitempty"`
-	IsNull        bool                `cbor:"5,keyasint,omitempty"`
+	Fields           *objectFields       `cbor:"1,keyasint"`
+	RestoredAt       []catalog.Timestamp `cbor:"2,keyasint,omitempty"`
+	Aliases          []uint64            `cbor:"3,keyasint,omitempty"`
+	WriteDuration    time.Duration       `cbor:"4,keyasint,omitempty"`
+	IsNull           bool                `cbor:"5,keyasint,omitempty"`
+	HasAmbiguousDate bool                `cbor:"6,keyasint,omitempty"`
 }
 
 func newObjectRecord(head *catalog.SegmentRecord) *objectRecord {
@@ -50,16 +52,16 @@ func newObjectRecord(head *catalog.SegmentRecord) *objectRecord {
 func (r *objectRecord) getSummary() catalog.VersionSummary {
 	return catalog.VersionSummary{
 		ID: catalog.GetTag(r.Head), Size: r.Size, ModifiedAt: r.ModifiedAt, PartCount: r.PartCount, IsVersioned: r.IsVersioned,
-		WriteDuration: r.WriteDuration,
+		WriteDuration: r.WriteDuration, HasAmbiguousDate: r.HasAmbiguousDate,
 	}
 }
 
 // MarshalCBOR implements cbor.Marshaler.
 func (r *objectRecord) MarshalCBOR() ([]byte, error) {
-	if !r.IsVersioned && r.WriteDuration == 0 {
+	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate {
 		return codec.Marshal(&r.objectFields), nil
 	}
-	return codec.Marshal(versionedObject{&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned}), nil
+	return codec.Marshal(versionedObject{&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate}), nil
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
@@ -71,5 +73,6 @@ func (r *objectRecord) UnmarshalCBOR(data []byte) error {
 	stored := versionedObject{Fields: &r.objectFields}
 	err := codec.Unmarshal(data, &stored)
 	r.RestoredAt, r.Aliases, r.WriteDuration, r.IsVersioned = stored.RestoredAt, stored.Aliases, stored.WriteDuration, !stored.IsNull
+	r.HasAmbiguousDate = stored.HasAmbiguousDate
 	return err
 }

@@ -37,7 +37,10 @@ func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, 
 		}
 	}
 	if request.Purpose&catalog.WithWriteDuration == 0 {
-		version.WriteDuration = 0
+		version.WriteDuration, version.HasAmbiguousDate = 0, false
+		if version.Alias != nil {
+			version.Alias.WriteDuration, version.Alias.HasAmbiguousDate = 0, false
+		}
 	}
 	if request.Purpose.GetKind() != catalog.LookupForSummary {
 		version.Head = v.requireSegment(object.Head).Record
@@ -137,7 +140,7 @@ func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, 
 	}
 	if !isRewrite(condition) {
 		object.ModifiedAt, object.IsVersioned = t.getChangeTime(bucket, key), bucket.Versioning == catalog.VersioningEnabled
-		t.limitWriteDuration(previous, object)
+		t.setWriteDate(bucket, key, previous, object)
 		t.releaseNullVersion(bucket, key)
 		t.storeCurrentObject(bucket, key, object)
 	}
@@ -159,6 +162,9 @@ func (t *transaction) retireObject(bucket *bucketRecord, key string, object *obj
 // destroyObject removes the current version of key without keeping it. The caller stores bucket.
 func (t *transaction) destroyObject(bucket *bucketRecord, key string, object *objectRecord, action catalog.AuditAction) {
 	t.recordDestroyedEntry(bucket, &historyRecord{Key: key, Object: object}, action)
+	if t.hasFormat4() {
+		bucket.MaxDeletedVersionTime = max(bucket.MaxDeletedVersionTime, object.ModifiedAt)
+	}
 	t.retireObject(bucket, key, object)
 	t.deleteRecord(makeObjectKey(bucket.Name, key))
 	t.appendVersionAudit(action, bucket.Name, key, catalog.GetTag(object.Head))

@@ -76,6 +76,8 @@ type bucketRecord struct {
 	RecentPurgesStartedAt  catalog.Timestamp `cbor:"24,keyasint,omitempty"`
 	// DestroyedUntil is the latest time at which a version was current that has expired, or was destroyed without versioning.
 	DestroyedUntil catalog.Timestamp `cbor:"28,keyasint,omitempty"`
+	// MaxDeletedVersionTime is the latest ModifiedAt of a current version that was deleted without being kept. It starts with format 4.
+	MaxDeletedVersionTime catalog.Timestamp `cbor:"29,keyasint,omitempty"`
 }
 
 // charge is the file bytes that one lab has in a version or an upload.

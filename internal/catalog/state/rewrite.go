@@ -58,6 +58,7 @@ func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previou
 		return errcode.New(errcode.Invalid, "the rewrite of key %q has %d bytes; expected %d", key, object.Size, previous.Size)
 	}
 	object.Charges, object.ModifiedAt, object.WriteDuration = previous.Charges, previous.ModifiedAt, previous.WriteDuration
+	object.HasAmbiguousDate = previous.HasAmbiguousDate
 	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases
 	return nil
 }

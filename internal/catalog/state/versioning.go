@@ -160,6 +160,7 @@ func (t *transaction) undeleteVersion(request *catalog.UndeleteRequest) error {
 	object := entry.Object
 	object.IsVersioned = true
 	t.recordUndelete(bucket, entry, object)
+	t.setWriteDate(bucket, request.Key, previous, object)
 	t.storeCurrentObject(bucket, request.Key, object)
 	t.storeBucket(bucket)
 	t.result.Version = new(object.getSummary())

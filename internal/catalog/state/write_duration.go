@@ -6,15 +6,38 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 )
 
-// limitWriteDuration takes a new current version. It keeps the start of its write in a later second than the commit of previous, which
-// may be nil, and drops a duration that would not change an S3 date.
-func (t *transaction) limitWriteDuration(previous, object *objectRecord) {
-	const second = catalog.Timestamp(time.Second)
+// dateResolution is that of an S3 date.
+const dateResolution = catalog.Timestamp(time.Second)
+
+// setWriteDate takes a new current version of key, and previous, which may be nil. It keeps the start of the write in a later second than the
+// key's last change, drops a duration that would not change an S3 date, and sets HasAmbiguousDate.
+func (t *transaction) setWriteDate(bucket *bucketRecord, key string, previous, object *objectRecord) {
 	startedAt := object.ModifiedAt - catalog.Timestamp(max(0, object.WriteDuration))
-	if previous != nil {
-		startedAt = max(startedAt, (previous.ModifiedAt/second+1)*second)
+	if object.WriteDuration, object.HasAmbiguousDate = 0, false; !t.hasFormat4() {
+		return
 	}
-	if object.WriteDuration = 0; t.hasFormat4() && startedAt/second < object.ModifiedAt/second {
+	if changedAt, isFound := t.findLastChangeTime(bucket, key, previous); isFound {
+		startedAt = max(startedAt, (changedAt/dateResolution+1)*dateResolution)
+	}
+	if startedAt/dateResolution < object.ModifiedAt/dateResolution {
 		object.WriteDuration = time.Duration(object.ModifiedAt - startedAt)
 	}
+	// A deleted version leaves no time under its key, so that of any in the bucket counts.
+	reference := &catalog.KeyReference{Bucket: bucket.Name, Key: key}
+	object.HasAmbiguousDate = startedAt > object.ModifiedAt ||
+		bucket.MaxDeletedVersionTime != 0 && bucket.MaxDeletedVersionTime/dateResolution >= startedAt/dateResolution &&
+			(previous == nil || isKept(bucket, previous)) && (t.hasRetiredVersion(reference) || t.isWrittenAfterRecentPurge(reference))
+}
+
+// findLastChangeTime returns the time of previous, or if that is nil, of the delete marker of key.
+func (t *transaction) findLastChangeTime(bucket *bucketRecord, key string, previous *objectRecord) (changedAt catalog.Timestamp, isFound bool) {
+	if previous != nil {
+		return previous.ModifiedAt, true
+	}
+	if bucket.Versioning != catalog.Unversioned {
+		if entry := t.findNewestHistoryEntry(bucket.Name, key); entry != nil {
+			return entry.getStartTime(), true
+		}
+	}
+	return 0, false
 }
