@@ -207,6 +207,9 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A range joined two versions after a long pause](bug-range-after-long-pause.md)
 - [The access log lacked the requests of a killed gateway](bug-access-log-lacks-running-request.md)
 - [bcftools exits with 0 after a failed transfer](bug-bcftools-ignores-failed-transfer.md)
+- [A date condition missed a write in the same second](bug-date-misses-write-in-same-second.md)
+- [A burst of downloads exceeded the gateway's memory limit](bug-download-burst-memory.md)
+- [`--no-overwrite` was refused with only the write grant](bug-write-only-no-overwrite.md)
 - [Without a quorum, status omitted every voter that had ever been replaced](bug-quorum-advice.md)
 - [Write errors undid an erasure](bug-write-errors-undo-erasure.md)
 - [`If-Modified-Since` kept a destroyed version](bug-not-modified-after-promotion.md)

@@ -58,8 +58,10 @@ func (g *Gateway) admitRequest(r *request) error {
 func (r *request) reserveMemory(bufferedSize int64) error {
 	budget := r.reservation.budget
 	size := min(baseRequestSize+bufferedSize, budget.size)
-	if size == r.reservation.size && r.status == 0 {
-		// A download whose prefetch is running keeps its position in the queue.
+	if size <= r.reservation.size && r.status == 0 {
+		// A download whose prefetch is running must not wait again, because nothing would account for those buffers.
+		budget.bytes.Release(r.reservation.size - size)
+		r.reservation.size = size
 		return nil
 	}
 	wasAdmitted := r.reservation.size > 0 || r.status != 0

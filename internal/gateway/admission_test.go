@@ -94,3 +94,15 @@ func TestDownloadsSendFetchedBytesBeforeReleasingReservation(t *testing.T) {
 		require.Less(t, float64(client.GetStatistics().FetchedBytes)/(downloadCount*rangeSize), 1.6, "share bytes per delivered byte")
 	})
 }
+
+func TestSmallerReservationDoesNotWaitAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRequest(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/bucket/key", nil))
+		readBudget := newBudget(baseRequestSize + maxBufferedSize)
+		r.reservation.budget = readBudget
+		require.NoError(t, r.reserveMemory(maxBufferedSize))
+		go func() { _ = readBudget.bytes.Acquire(t.Context(), readBudget.size) }()
+		synctest.Wait()
+		require.NoError(t, r.reserveMemory(maxBufferedSize-firstBlockSize))
+	})
+}

@@ -117,6 +117,9 @@ func (g *Gateway) evaluateWriteHeaders(r *request, headers etagConditions) (writ
 	switch {
 	case errors.Is(err, coset.ErrNotFound) && ifMatch == "":
 		return writeConditions{coset.Conditions{IfNoneMatch: true}, ifNoneMatch != "*"}, nil
+	case errors.Is(err, coset.ErrPermission) && headers == etagConditions{ifNoneMatch: "*"}:
+		// Without the read grant, only the commit can evaluate it.
+		return writeConditions{Conditions: coset.Conditions{IfNoneMatch: true}}, nil
 	case err != nil:
 		return writeConditions{}, err
 	case ifMatch != "" && !matchesETagList(ifMatch, info.Version) || matchesETagList(ifNoneMatch, info.Version):

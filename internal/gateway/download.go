@@ -213,8 +213,9 @@ func (d *download) openReader() (err error) {
 	return err
 }
 
+// reserveMemory counts a cached block too, so that its expiry during a prefetch needs no larger reservation.
 func (d *download) reserveMemory() error {
-	return d.request.reserveMemory(min(d.remaining.length, maxBufferedSize))
+	return d.request.reserveMemory(min(int64(len(d.firstBlock))+d.remaining.length, maxBufferedSize))
 }
 
 // getReadLength returns the length for the reader of the remaining range. htslib abandons ranges that reach the end of

@@ -122,6 +122,8 @@ func checkRepetitionsAfterOverwrite(f *fixture, cluster *clustertest.Cluster) {
 	lab, writeOnly := cluster.NewLab(clustertest.LabOptions{Name: "repeater", Grants: f.bucket + ":write"}), *f
 	writeOnly.client = clienttest.OpenOnLab(f, lab, coset.Options{Timeout: time.Minute})
 	writeOnly.endpoint = gatewaytest.Start(f.T, writeOnly.client, gateway.Options{})
+	writeOnly.putObject("new", nil, "If-None-Match", "*")
+	writeOnly.requireError("PreconditionFailed", "PUT", "new", nil, "If-None-Match", "*")
 	writeOnly.putObject("key", []byte("aaaa"))
 	f.requireStatus(http.StatusNoContent, "DELETE", "key", nil)
 	writeOnly.putObject("key", []byte("bbbb"))
