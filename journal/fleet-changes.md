@@ -65,7 +65,7 @@ All runs were on a 32-core machine with a load average of 200 to 800 from other 
 At 25 operations per second an undisturbed cluster used 1.1 cores and the client 0.25, so two shared cores have no room for
 restarts and repair. The test's rate was therefore changed to 2.5 per core, at most 25. Overload is the likely cause, not a proven
 one. The failures lasted a minute, so it is also open whether retried writes prolong it: a write gives up on a server after
-750 ms of silence, and encodes again.
+750 ms of silence, and encodes again. The test [later passed](bug-overload-costs-quorum.md) at 25 per second on two cores, and has that rate again.
 
 The same test found that a revoked lab got exit code 4, not 5, once any initial voter was down or removed: the client required
 every candidate to reject it. A quorum of rejections now suffices.
