@@ -133,3 +133,22 @@ func TestKnownBugSilentStreamFailsInRollingRestart(t *testing.T) {
 		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
 }
+
+func TestPutOfSlowStreamEndsWithItsContext(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := openClient(t, cluster, coset.Options{})
+		for _, initialSize := range []int{0, 1 << 20} {
+			readers := []io.Reader{bytes.NewReader(generateData(initialSize, 1))}
+			for range 1000 {
+				readers = append(readers, callbackReader(func() { time.Sleep(100 * time.Millisecond) }), bytes.NewReader([]byte("base")))
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			startTime := time.Now()
+			_, err := client.Put(ctx, bucket, "key", io.MultiReader(readers...), coset.PutOptions{})
+			cancel()
+			assert.ErrorIs(t, err, context.DeadlineExceeded)
+			assert.Less(t, time.Since(startTime), 6*time.Second, "initial size %d", initialSize)
+		}
+	})
+}

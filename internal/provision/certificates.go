@@ -1,6 +1,8 @@
 package provision
 
 import (
+	"slices"
+
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -52,6 +54,7 @@ func (i *Issuer) SetGrants(entry ClientEntry) error {
 	if !entry.Grants.Includes(record.Grants) && !record.IsRevoked {
 		// A serial from the clock would exceed, and so undo, a revocation that an outdated copy of the directory lacks.
 		i.setRevocation(record.GetSubject(), record.Serial)
+		addSubjectValues(&i.config.Withdrawals, record.GetSubject(), i.allocateSerial())
 	}
 	record.PreviousGrants, record.Grants = record.Grants, entry.Grants
 	return i.RenewCertificate(record)
@@ -83,6 +86,16 @@ func (i *Issuer) setRevocation(subject string, highestSerial uint64) {
 		next.Revocations = map[string]uint64{}
 	}
 	next.Revocations[subject] = highestSerial
+}
+
+// addSubjectValues keeps the list of subject sorted and without duplicates.
+func addSubjectValues(lists *map[string][]uint64, subject string, values ...uint64) {
+	if *lists == nil {
+		*lists = map[string][]uint64{}
+	}
+	merged := slices.Concat((*lists)[subject], values)
+	slices.Sort(merged)
+	(*lists)[subject] = slices.Compact(merged)
 }
 
 // BeginRotation creates a new CA, which signs from now on. The previous CA stays trusted.

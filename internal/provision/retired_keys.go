@@ -58,28 +58,18 @@ func (i *Issuer) recordRevokedKeys() error {
 			return err
 		}
 		if subject := strings.TrimSpace(string(contents)); slices.Contains(i.revokedSubjects, subject) {
-			i.addRevokedKeys(subject, identity.GetKeyFingerprint(publicKey))
+			addSubjectValues(&i.editConfig().RevokedKeys, subject, identity.GetKeyFingerprint(publicKey))
 		}
 	}
 	for _, subject := range i.revokedSubjects {
 		record, err := i.readRecord(filepath.Join(i.directory, getRecordName(subject)))
 		if err == nil {
-			i.addRevokedKeys(subject, identity.GetKeyFingerprint(record.publicKey))
+			addSubjectValues(&i.editConfig().RevokedKeys, subject, identity.GetKeyFingerprint(record.publicKey))
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
-}
-
-func (i *Issuer) addRevokedKeys(subject string, fingerprints ...uint64) {
-	next := i.editConfig()
-	if next.RevokedKeys == nil {
-		next.RevokedKeys = map[string][]uint64{}
-	}
-	merged := slices.Concat(next.RevokedKeys[subject], fingerprints)
-	slices.Sort(merged)
-	next.RevokedKeys[subject] = slices.Compact(merged)
 }
 
 // refuseRevokedKey returns an error if publicKey, of the signing request for name, has been revoked or replaced.

@@ -29,13 +29,21 @@ func (i *Issuer) AdoptConfig(current *topology.Config) error {
 	previous := i.config
 	adopted := *current
 	adopted.Revocations, adopted.RevokedKeys = maps.Clone(current.Revocations), maps.Clone(current.RevokedKeys)
+	adopted.Withdrawals = maps.Clone(current.Withdrawals)
 	i.config = &adopted
 	i.editConfig().Serial = max(previous.Serial, current.Serial) + 1
 	for subject, serial := range previous.Revocations {
 		i.setRevocation(subject, max(serial, current.Revocations[subject]))
 	}
 	for subject, fingerprints := range previous.RevokedKeys {
-		i.addRevokedKeys(subject, fingerprints...)
+		addSubjectValues(&adopted.RevokedKeys, subject, fingerprints...)
+	}
+	for subject, withdrawals := range previous.Withdrawals {
+		addSubjectValues(&adopted.Withdrawals, subject, withdrawals...)
+		// The certificate of each side has a grant that the other side has withdrawn.
+		if !previous.HasWithdrawalsOf(current, subject) && !current.HasWithdrawalsOf(previous, subject) {
+			i.setRevocation(subject, max(i.allocateSerial(), adopted.Revocations[subject]+1))
+		}
 	}
 	for _, serial := range current.Revocations {
 		i.lastSerial = max(i.lastSerial, serial)
@@ -90,7 +98,8 @@ func (i *Issuer) adoptRecord(path string, certificatePEM []byte) error {
 	if err != nil && !errors.Is(err, errcode.ErrNotFound) {
 		return err
 	}
-	if record.Serial <= existing.Serial {
+	// An outdated directory's renewal can be both newer and revoked.
+	if record.Serial <= existing.Serial && (record.IsRevoked || !existing.IsRevoked) {
 		i.retireRecordKey(record, existing.publicKey)
 		return nil
 	}

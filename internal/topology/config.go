@@ -54,6 +54,8 @@ type Config struct {
 	Revocations map[string]uint64
 	// RevokedKeys maps a revoked subject to the fingerprints of the keys that it had until then; see identity.GetKeyFingerprint.
 	RevokedKeys map[string][]uint64 `cbor:",omitempty"`
+	// Withdrawals maps a subject to a unique number for each withdrawal of a grant. A later revocation hides the serial of an earlier one.
+	Withdrawals map[string][]uint64 `cbor:",omitempty"`
 
 	Timing Timing
 }

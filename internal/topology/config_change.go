@@ -13,10 +13,9 @@ const staleAuthorityAdvice = "it was signed from an outdated copy of ca/; run 'c
 // or the voters of an earlier lineage.
 func (c *Config) CheckSuccessor(next *Config) error {
 	for _, subject := range slices.Sorted(maps.Keys(c.Revocations)) {
-		// An earlier release does not know RevokedKeys, and its voters accept a configuration without them.
-		dropsKey := c.HasCatalogFormat4() &&
-			slices.ContainsFunc(c.RevokedKeys[subject], func(key uint64) bool { return !slices.Contains(next.RevokedKeys[subject], key) })
-		if dropsKey || next.Revocations[subject] < c.Revocations[subject] {
+		// An earlier release knows neither list, and its voters accept a configuration without them.
+		hasLists := containsAll(next.RevokedKeys[subject], c.RevokedKeys[subject]) && next.HasWithdrawalsOf(c, subject)
+		if c.HasCatalogFormat4() && !hasLists || next.Revocations[subject] < c.Revocations[subject] {
 			return errcode.New(errcode.Precondition, "configuration %d drops the revocation of %s that configuration %d has: %s",
 				next.Serial, subject, c.Serial, staleAuthorityAdvice)
 		}
@@ -68,4 +67,13 @@ func (m *Map) CheckConfigChange(current, next *Config, mayRemoveUsedGroups bool)
 // HasAuthority reports whether c trusts the CA with the given DER certificate.
 func (c *Config) HasAuthority(certificate []byte) bool {
 	return slices.ContainsFunc(c.Authorities, func(authority []byte) bool { return slices.Equal(authority, certificate) })
+}
+
+// HasWithdrawalsOf reports whether c has every withdrawal of a grant of subject that other has.
+func (c *Config) HasWithdrawalsOf(other *Config, subject string) bool {
+	return containsAll(c.Withdrawals[subject], other.Withdrawals[subject])
+}
+
+func containsAll(values, required []uint64) bool {
+	return !slices.ContainsFunc(required, func(value uint64) bool { return !slices.Contains(values, value) })
 }

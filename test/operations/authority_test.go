@@ -60,16 +60,20 @@ func TestDeployFailsIfItCannotReadAllFiles(t *testing.T) {
 	require.FileExists(t, markerPath)
 }
 
+func copyAuthority(t *testing.T, clusterDirectory string) (restoreAuthority func()) {
+	authority, backup := filepath.Join(clusterDirectory, "ca"), t.TempDir()
+	require.NoError(t, os.CopyFS(backup, os.DirFS(authority)))
+	return func() {
+		require.NoError(t, os.RemoveAll(authority))
+		require.NoError(t, os.CopyFS(authority, os.DirFS(backup)))
+	}
+}
+
 func TestRestoredAuthorityKeepsLaterGrants(t *testing.T) {
 	o := startCluster(t)
 	o.requireSuccess("cluster enrol --dir DIR widened --grants genomes:write")
 	o.requireSuccess("cluster enrol --dir DIR narrowed --grants genomes:read+write")
-	authority, backup := filepath.Join(o.cluster.GetDirectory(), "ca"), t.TempDir()
-	require.NoError(t, os.CopyFS(backup, os.DirFS(authority)))
-	restoreAuthority := func() {
-		require.NoError(t, os.RemoveAll(authority))
-		require.NoError(t, os.CopyFS(authority, os.DirFS(backup)))
-	}
+	restoreAuthority := copyAuthority(t, o.cluster.GetDirectory())
 	o.requireSuccess("cluster set-grants --dir DIR widened --add genomes:read")
 	o.requireSuccess("cluster set-grants --dir DIR narrowed --remove genomes:write")
 	o.requireSuccess("admin apply-config DIR/ca/cluster.signed")
@@ -86,4 +90,31 @@ func TestRestoredAuthorityKeepsLaterGrants(t *testing.T) {
 	for _, lab := range []string{"widened", "narrowed"} {
 		o.requireSuccess(getLabFlag(lab) + " ls genomes")
 	}
+}
+
+func TestRestoredAuthorityKeepsAWithdrawal(t *testing.T) {
+	o := startCluster(t)
+	labs := []string{"renewed", "narrowed"}
+	for _, lab := range labs {
+		o.requireSuccess("cluster enrol --dir DIR --grants genomes:read,runs:read+write " + lab)
+	}
+	o.requireSuccess("bucket create runs")
+	restoreAuthority := copyAuthority(t, o.cluster.GetDirectory())
+	for _, lab := range labs {
+		o.requireSuccess("cluster set-grants --dir DIR --remove genomes:read " + lab)
+	}
+	o.requireSuccess("admin apply-config DIR/ca/cluster.signed")
+
+	restoreAuthority()
+	o.requireSuccess("cluster renew --dir DIR renewed narrowed")
+	o.requireSuccess("cluster set-grants --dir DIR narrowed --remove runs:write")
+	o.requireFailure("admin publish-certificates DIR/ca/issued", exitFailure, "outdated copy")
+	o.requireFailure("admin apply-config DIR/ca/cluster.signed", exitFailure, "outdated copy")
+	o.requireSuccess("admin fetch-config DIR/current.signed")
+	o.requireSuccess("cluster update-ca --dir DIR DIR/current.signed")
+	o.requireSuccess("cluster renew --dir DIR renewed")
+	o.requireSuccess("admin apply-config DIR/ca/cluster.signed")
+	o.requireSuccess(getLabFlag("renewed") + " ls runs")
+	o.requireFailure(getLabFlag("renewed")+" ls genomes", exitPermission, "genomes")
+	o.requireFailure(getLabFlag("narrowed")+" ls genomes", exitPermission, "revoked")
 }

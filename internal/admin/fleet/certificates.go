@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/textfile"
 )
 
@@ -70,6 +71,25 @@ func (o *Operator) checkGrantChanges(ctx context.Context, certificates []catalog
 	return nil
 }
 
+// checkAuthorityDirectory refuses the issued/ of a CA directory that lacks one of the cluster's revocations. Its certificates may undo that.
+func (o *Operator) checkAuthorityDirectory(ctx context.Context, directory string) error {
+	_, next, err := provision.ReadSignedConfig(filepath.Join(directory, "..", config.SignedConfigFileName))
+	if filepath.Base(directory) != provision.IssuedDirectoryName || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	signed, err := o.FetchSignedConfig(ctx)
+	if err != nil {
+		return err
+	}
+	current, err := identity.ParseSignedConfig(signed)
+	if err != nil {
+		return err
+	}
+	return current.CheckSuccessor(next)
+}
+
 // PublishCertificates stores the valid certificates below directory that the catalog lacks. Their subjects then fetch and install them.
 func (o *Operator) PublishCertificates(ctx context.Context, directory string) error {
 	published, err := o.ListCertificates(ctx)
@@ -96,6 +116,11 @@ func (o *Operator) PublishCertificates(ctx context.Context, directory string) er
 	}
 	if err := o.checkGrantChanges(ctx, slices.Concat(batches...)); err != nil {
 		return err
+	}
+	if count > 0 {
+		if err := o.checkAuthorityDirectory(ctx, directory); err != nil {
+			return err
+		}
 	}
 	o.printLine("Certificates in %s: %d to publish, %d published before, %d revoked, expired or from another CA.",
 		directory, count, len(certificates)-count, invalidCount)

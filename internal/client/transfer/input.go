@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -135,9 +136,12 @@ func (in *input) recordFailure(err error) error {
 
 // readInto reads until destination is full, mustStop returns true or the input ends, and sets isAtEnd in the last case.
 // Unlike io.ReadFull, it does not confuse a reader's own io.ErrUnexpectedEOF with the end.
-func (in *input) readInto(destination []byte, mustStop func() bool) (int, error) {
+func (in *input) readInto(ctx context.Context, destination []byte, mustStop func() bool) (int, error) {
 	length := 0
 	for length < len(destination) && !in.isAtEnd && !mustStop() {
+		if err := ctx.Err(); err != nil {
+			return 0, err
+		}
 		count, err := in.reader.Read(destination[length:])
 		length += count
 		if err == io.EOF {

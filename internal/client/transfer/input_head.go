@@ -24,6 +24,9 @@ func (in *input) bufferHead(ctx context.Context) error {
 	}
 	probe, length := make([]byte, probeSize), 0
 	for length < maxHeadSize {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		destination, isFull := in.head.GetBytes()[length:], length == len(in.head.GetBytes())
 		if isFull {
 			destination = probe[:min(probeSize, maxHeadSize-length)]

@@ -131,7 +131,7 @@ func (p *payloadReader) readBatch(ctx context.Context) (chunks []chunk, err erro
 	rowCount = p.alignRowCount(rowCount)
 	for isFinal := false; rowCount > 0 && !isFinal && err == nil; rowCount -= maxChunkRows {
 		c := chunk{firstRow: p.nextRow}
-		err = p.readChunk(&c, min(rowCount, maxChunkRows)*p.rowSize)
+		err = p.readChunk(ctx, &c, min(rowCount, maxChunkRows)*p.rowSize)
 		p.nextRow += int64(min(rowCount, maxChunkRows))
 		reservedBytes -= int64(len(c.plaintext.GetBytes()))
 		chunks, isFinal = append(chunks, c), c.isFinal
@@ -146,13 +146,13 @@ func (p *payloadReader) readBatch(ctx context.Context) (chunks []chunk, err erro
 }
 
 // readChunk gives c length bytes of the payload, or fewer at its end.
-func (p *payloadReader) readChunk(c *chunk, length int) (err error) {
+func (p *payloadReader) readChunk(ctx context.Context, c *chunk, length int) (err error) {
 	record := &p.attempt.record
 	isTruncated := p.trailer == nil && p.attempt.hasLostWriteRule()
 	if p.trailer == nil && !isTruncated {
 		if c.inputOffset, c.dataLength, err = p.input.skipBytes(length); err == nil && !p.input.canReadAt() {
 			c.plaintext = buffer.GetPlaintext(length)
-			c.dataLength, err = p.input.readInto(c.plaintext.Bytes, p.attempt.hasLostWriteRule)
+			c.dataLength, err = p.input.readInto(ctx, c.plaintext.Bytes, p.attempt.hasLostWriteRule)
 		}
 		if record.DataLength += int64(c.dataLength); record.DataLength > maxDataLength {
 			return errcode.New(errcode.Invalid, "the input exceeds the limit of %d bytes per segment", int64(maxDataLength))
