@@ -48,7 +48,7 @@ func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, _ 
 	description.Totals = status.Totals
 	record := catalog.AuditRecord{Time: description.StartedAt, Caller: peer.Name, Action: catalog.AuditBackup}
 	// The two records make the deletes that the snapshot lacks leave marks. A catalog that takes no write must still give a backup.
-	isRecorded := s.commitBackupRecord(ctx, record)
+	isRecorded := s.commitBackupRecord(record)
 	if !isRecorded {
 		if err := s.reads.addRecord(record); err != nil {
 			return nil, err
@@ -61,13 +61,14 @@ func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, _ 
 	// An empty read waits for the first write, which follows the snapshot.
 	if _, err = stream.Read(nil); err == nil && isRecorded {
 		record.Action = catalog.AuditBackupSnapshot
-		s.commitBackupRecord(ctx, record)
+		s.commitBackupRecord(record)
 	}
 	return description, err
 }
 
-func (s *Service) commitBackupRecord(ctx context.Context, record catalog.AuditRecord) (isCommitted bool) {
-	ctx, cancel := context.WithTimeout(ctx, backupRecordTimeout)
+// commitBackupRecord outlasts the request, which a client cancels once another voter has answered.
+func (s *Service) commitBackupRecord(record catalog.AuditRecord) (isCommitted bool) {
+	ctx, cancel := context.WithTimeout(s.ctx, backupRecordTimeout)
 	defer cancel()
 	return s.options.Catalog.RecordReads(ctx, []catalog.AuditRecord{record}) == nil
 }
