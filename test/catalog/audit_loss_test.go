@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,17 +13,38 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 )
 
-func TestKnownBugCrashLosesNewestReadRecords(t *testing.T) {
+// countReadRecordsAfter looks a key up, calls stopVoters, restarts them, and counts the audit records of that lookup.
+func countReadRecordsAfter(t *testing.T, cluster *clustertest.Cluster, stopVoters func()) int {
+	name := fmt.Sprint("reader-", time.Now().Unix())
+	_, err := cluster.NewLab(clustertest.LabOptions{Name: name}).OpenSession().Catalog.Lookup(t.Context(), clustertest.Bucket, "key")
+	require.NoError(t, err)
+	stopVoters()
+	cluster.Start("all")
+	time.Sleep(10 * time.Second)
+	page, err := cluster.Session.Catalog.ListAuditRecords(t.Context(), catalog.AuditQuery{Caller: name})
+	require.NoError(t, err)
+	return len(page.Records)
+}
+
+func TestKilledVoterKeepsItsReadRecords(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
-		reader := cluster.NewLab(clustertest.LabOptions{Name: "reader"}).OpenSession()
-		_, err := reader.Catalog.Lookup(t.Context(), clustertest.Bucket, "key")
-		require.NoError(t, err)
+		require.NotZero(t, countReadRecordsAfter(t, cluster, func() { cluster.Kill(voters...) }))
+		listReads := func() []catalog.AuditRecord {
+			page, err := cluster.Session.Catalog.ListAuditRecords(t.Context(), catalog.AuditQuery{Action: catalog.AuditRead})
+			require.NoError(t, err)
+			return page.Records
+		}
+		committed := listReads()
 		cluster.Kill(voters...)
 		cluster.Start("all")
-		time.Sleep(10 * time.Second)
-		page, err := cluster.Session.Catalog.ListAuditRecords(t.Context(), catalog.AuditQuery{})
-		require.NoError(t, err)
-		require.NotEmpty(t, page.Records)
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "reader", page.Records[len(page.Records)-1].Caller) })
+		time.Sleep(3 * time.Second)
+		require.Equal(t, committed, listReads())
+	})
+}
+
+func TestKnownBugPowerLossLosesNewestReadRecords(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		count := countReadRecordsAfter(t, cluster, func() { cluster.CutPowerAndDropWrites(voters...) })
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, count) })
 	})
 }

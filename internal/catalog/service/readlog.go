@@ -26,9 +26,18 @@ type readLog struct {
 	mutex   sync.Mutex
 	pending []catalog.AuditRecord
 	wake    chan struct{}
+	spool   readSpool
 }
 
 func (l *readLog) addRecord(record catalog.AuditRecord) error {
+	err := l.queueRecord(record)
+	if err == nil {
+		l.waitForSpool()
+	}
+	return err
+}
+
+func (l *readLog) queueRecord(record catalog.AuditRecord) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.pending) >= maxPendingReadCount {
@@ -48,10 +57,14 @@ func (l *readLog) getBatch() []catalog.AuditRecord {
 func (l *readLog) removeRecords(count int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.pending = l.pending[count:]
+	l.pending, l.spool.writtenCount = l.pending[count:], 0
+	wait.SendSignal(l.spool.wake)
 }
 
 func (s *Service) runReadLog() {
+	stopSpool := make(chan struct{})
+	defer close(stopSpool)
+	s.workers.Go(func() { s.runReadSpool(stopSpool) })
 	for s.ctx.Err() == nil {
 		select {
 		case <-s.reads.wake:

@@ -74,9 +74,9 @@ type Service struct {
 
 // New opens the server's voter, if it has one, and registers the catalog's handlers with options.Server.
 func New(options Options) (*Service, error) {
-	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Logger, options.FS = cmp.Or(options.Logger, slog.Default()), cmp.Or(options.FS, vfs.Default)
 	s := &Service{
-		options: options, reads: readLog{wake: make(chan struct{}, 1)},
+		options: options, reads: readLog{wake: make(chan struct{}, 1), spool: readSpool{wake: make(chan struct{}, 1)}},
 		backups: backupSessions{sessions: map[uint64]*backupSession{}}, sparseRanges: make(chan *state.KeyRange, 1),
 	}
 	s.machine = &state.Machine{OnConfig: s.applyConfig}
@@ -91,6 +91,7 @@ func New(options Options) (*Service, error) {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.loadReadSpool()
 	s.registerHandlers()
 	s.workers.Go(s.watchLeadership)
 	s.workers.Go(s.runReadLog)

@@ -264,6 +264,9 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 	case mutation.SetGroupState != nil:
 		return t.setGroupState(mutation.SetGroupState)
 	case mutation.SetRepairLimits != nil:
+		if err := t.chargePause(*mutation.SetRepairLimits); err != nil {
+			return err
+		}
 		t.setRepairLimits(*mutation.SetRepairLimits)
 	case mutation.PublishCertificates != nil:
 		t.publishCertificates(*mutation.PublishCertificates)

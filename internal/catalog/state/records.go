@@ -60,6 +60,9 @@ type counters struct {
 	// BackupStartedAt is the Time of that record. No backup has a version from after BackedUpUntil.
 	BackupStartedAt catalog.Timestamp `cbor:"14,keyasint,omitempty"`
 	BackedUpUntil   catalog.Timestamp `cbor:"15,keyasint,omitempty"`
+	// IsPausedByOperator and OperatorPauseDuration limit the pauses of repair in format 4.
+	IsPausedByOperator    bool          `cbor:"16,keyasint,omitempty"`
+	OperatorPauseDuration time.Duration `cbor:"17,keyasint,omitempty"`
 }
 
 type bucketRecord struct {

@@ -1,0 +1,40 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func TestOperatorCannotPauseRepairIndefinitely(t *testing.T) {
+	h := newHarness(t)
+	setPaused := func(grantList string, isPaused bool) errcode.Code {
+		grants, err := identity.ParseGrants(grantList)
+		require.NoError(t, err)
+		mutation := &catalog.Mutation{RequestID: catalog.NewRequestID(h.getMap()), SetRepairLimits: &topology.RepairLimits{Paused: isPaused, BytesPerSecond: 7}}
+		command, err := NewRequestCommand(h.config, new(identity.NewClientPeer("operator", grants)), mutation)
+		require.NoError(t, err)
+		return h.applyCommand(command).Code
+	}
+	for _, isPaused := range []bool{true, false, true} {
+		require.Equal(t, errcode.OK, setPaused("operate", isPaused))
+		if isPaused {
+			h.advanceClock(11 * time.Hour)
+		}
+		require.Equal(t, isPaused, h.getMap().Repair.Paused)
+	}
+	h.advanceClock(2 * time.Hour)
+	require.Equal(t, topology.RepairLimits{BytesPerSecond: 7}, h.getMap().Repair)
+	require.Equal(t, errcode.Permission, setPaused("operate", true))
+	h.advanceClock(3 * time.Hour)
+	require.Equal(t, errcode.OK, setPaused("operate", true))
+	require.Equal(t, errcode.OK, setPaused("*:admin", true))
+	h.advanceClock(2 * maxOperatorPauseDuration)
+	require.True(t, h.getMap().Repair.Paused)
+}
