@@ -70,14 +70,18 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 	return storage.DeleteEntries(n.database.DB, truncation)
 }
 
-// applyThroughCheckpoints applies entries, and ends a batch at each checkpoint in order to hash the state there.
+// applyThroughCheckpoints applies entries, and ends a batch at each checkpoint or backup marker in order to read the state there.
 func (n *node) applyThroughCheckpoints(applied storage.Applied, entries []*raftpb.Entry) (_ storage.Applied, results []proposalResult,
 	err error) {
+	endsBatch := func(entry *raftpb.Entry) bool { return isCheckpoint(entry) || n.digests.backups.isAwaited(entry) }
 	for len(entries) > 0 && err == nil {
-		count := cmp.Or(slices.IndexFunc(entries, isCheckpoint)+1, len(entries))
+		count := cmp.Or(slices.IndexFunc(entries, endsBatch)+1, len(entries))
 		var batchResults []proposalResult
 		if applied, batchResults, err = n.applyEntries(applied, entries[:count]); err == nil && isCheckpoint(entries[count-1]) {
 			err = n.startHashing(applied.Position.Index)
+		}
+		if err == nil {
+			n.digests.backups.takeSnapshots(entries[count-1], n.database.DB)
 		}
 		entries, results = entries[count:], append(results, batchResults...)
 	}

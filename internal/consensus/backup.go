@@ -43,19 +43,21 @@ type backupHeader struct {
 // Backup writes a consistent copy of the state that includes every command committed before the call. Any member
 // can serve it while the cluster runs. It ends early if ctx ends.
 func (h *Host) Backup(ctx context.Context, destination io.Writer) error {
-	return h.ReadLinearizable(ctx, func(reader pebble.Reader) error {
-		applied, err := storage.ReadApplied(reader)
-		if err != nil {
-			return err
-		}
-		header := backupHeader{FormatVersion: storage.FormatVersion, Position: applied.Position}
-		return writeBackup(destination, header, func(writeChunk func([]byte) error) error {
-			return storage.ScanChunks(reader, func(chunk []byte) error {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				return writeChunk(chunk)
-			})
+	return h.ReadLinearizable(ctx, func(reader pebble.Reader) error { return writeSnapshotBackup(ctx, reader, destination) })
+}
+
+func writeSnapshotBackup(ctx context.Context, reader pebble.Reader, destination io.Writer) error {
+	applied, err := storage.ReadApplied(reader)
+	if err != nil {
+		return err
+	}
+	header := backupHeader{FormatVersion: storage.FormatVersion, Position: applied.Position}
+	return writeBackup(destination, header, func(writeChunk func([]byte) error) error {
+		return storage.ScanChunks(reader, func(chunk []byte) error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return writeChunk(chunk)
 		})
 	})
 }

@@ -37,6 +37,8 @@ type digestState struct {
 	nextCheckpoint time.Time
 	// isOutvoted is set while the member waits for its turn to be rebuilt.
 	isOutvoted bool
+	// backups are the snapshots that a client compares. It has its own mutex.
+	backups backupWaiters
 }
 
 func isCheckpoint(entry *raftpb.Entry) bool {

@@ -67,6 +67,9 @@ func Write(ctx context.Context, cluster *session.Session, destination io.Writer,
 	if err = json.NewEncoder(compressor).Encode(header); err == nil {
 		_, err = consensus.VerifyBackup(io.TeeReader(reader, compressor))
 	}
+	if err == nil {
+		_, err = io.Copy(io.Discard, reader) // The result of the comparison follows the last byte.
+	}
 	return header, cmp.Or(err, compressor.Close())
 }
 

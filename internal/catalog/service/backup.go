@@ -1,7 +1,9 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -36,7 +38,7 @@ type backupSession struct {
 	cancel context.CancelFunc
 }
 
-func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, _ *catalog.Empty) (*catalog.BackupSession, error) {
+func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, request *catalog.BackupRequest) (*catalog.BackupSession, error) {
 	if err := peer.RequireOperator(); err != nil {
 		return nil, err
 	}
@@ -46,34 +48,65 @@ func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, _ 
 		return nil, err
 	}
 	description.Totals = status.Totals
+	if request.Marker != nil {
+		return description, s.openMarkedSession(description.ID, request.Marker)
+	}
 	record := catalog.AuditRecord{Time: description.StartedAt, Caller: peer.Name, Action: catalog.AuditBackup}
 	// The two records make the deletes that the snapshot lacks leave marks. A catalog that takes no write must still give a backup.
-	isRecorded := s.commitBackupRecord(record)
+	isRecorded := s.commitBackupRecords(record)
 	if !isRecorded {
 		if err := s.reads.addRecord(record); err != nil {
 			return nil, err
 		}
 	}
-	stream, err := s.openBackupSession(description.ID)
+	stream, err := s.openBackupSession(description.ID, s.host.Backup)
 	if err != nil {
 		return nil, err
 	}
 	// An empty read waits for the first write, which follows the snapshot.
 	if _, err = stream.Read(nil); err == nil && isRecorded {
 		record.Action = catalog.AuditBackupSnapshot
-		s.commitBackupRecord(record)
+		s.commitBackupRecords(record)
 	}
 	return description, err
 }
 
-// commitBackupRecord outlasts the request, which a client cancels once another voter has answered.
-func (s *Service) commitBackupRecord(record catalog.AuditRecord) (isCommitted bool) {
-	ctx, cancel := context.WithTimeout(s.ctx, backupRecordTimeout)
-	defer cancel()
-	return s.options.Catalog.RecordReads(ctx, []catalog.AuditRecord{record}) == nil
+// openMarkedSession returns once the session waits for marker.
+func (s *Service) openMarkedSession(id uint64, marker *catalog.Tag) error {
+	results := make(chan error, 2)
+	if _, err := s.openBackupSession(id, func(ctx context.Context, destination io.Writer) error {
+		err := s.host.BackupAtMarker(ctx, hex.AppendEncode(nil, marker[:]), func() { results <- nil }, destination)
+		results <- err
+		return err
+	}); err != nil {
+		return err
+	}
+	return <-results
 }
 
-func (s *Service) openBackupSession(id uint64) (*io.PipeReader, error) {
+func (s *Service) handleMarkBackup(_ context.Context, peer *identity.Peer, request *catalog.BackupRequest) (*catalog.Empty, error) {
+	if err := cmp.Or(peer.RequireOperator(), s.checkServing()); err != nil {
+		return nil, err
+	}
+	if request.Marker == nil {
+		return nil, errcode.New(errcode.Invalid, "the backup request has no marker")
+	}
+	now := getWallTime()
+	if !s.commitBackupRecords(catalog.AuditRecord{Time: now, Caller: peer.Name, Action: catalog.AuditBackup},
+		catalog.AuditRecord{Time: now, Action: catalog.AuditBackupSnapshot, Detail: hex.EncodeToString(request.Marker[:])}) {
+		return nil, errNotServing
+	}
+	return new(catalog.Empty), nil
+}
+
+// commitBackupRecords outlasts the request, which a client cancels once another voter has answered.
+func (s *Service) commitBackupRecords(records ...catalog.AuditRecord) (isCommitted bool) {
+	ctx, cancel := context.WithTimeout(s.ctx, backupRecordTimeout)
+	defer cancel()
+	return s.options.Catalog.RecordReads(ctx, records) == nil
+}
+
+func (s *Service) openBackupSession(id uint64, writeBackup func(context.Context, io.Writer) error) (*io.PipeReader, error) {
 	table := &s.backups
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
@@ -83,7 +116,7 @@ func (s *Service) openBackupSession(id uint64) (*io.PipeReader, error) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	reader, writer := io.Pipe()
 	table.sessions[id] = &backupSession{stream: reader, idleTimer: time.AfterFunc(backupIdleTimeout, cancel), cancel: cancel}
-	go func() { writer.CloseWithError(s.host.Backup(ctx, writer)) }()
+	go func() { writer.CloseWithError(writeBackup(ctx, writer)) }()
 	context.AfterFunc(ctx, func() {
 		reader.Close()
 		table.mutex.Lock()

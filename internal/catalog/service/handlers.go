@@ -22,6 +22,7 @@ func (s *Service) registerHandlers() {
 	registerHandler(s, catalog.ReportGroupEndpoint, s.handleGroupReport)
 	registerHandler(s, catalog.StatusEndpoint, s.handleStatus)
 	registerHandler(s, catalog.StartBackupEndpoint, s.handleStartBackup)
+	registerHandler(s, catalog.MarkBackupEndpoint, s.handleMarkBackup)
 	registerHandler(s, catalog.BackupChunkEndpoint, s.handleBackupChunk)
 	s.registerBucketQueries()
 	s.registerUploadQueries()
