@@ -69,6 +69,8 @@ func TestRestoreBlocksReadsAndPurgesOfBucketWithLostCommits(t *testing.T) {
 		}
 		f.runCommand(0, "get", "unchanged/key", "-")
 		require.Equal(t, []string{bucket}, f.FetchReport().BlockedBuckets)
+		f.WaitUntilHealthy()
+		require.Contains(t, f.runCommand(4, "status", "--check"), "accept-lost-commits")
 		require.Contains(t, f.runCommand(0, "admin", "retired-disks"), "before the catalog was restored")
 		f.putObjects("patient")
 		f.requireContents()
@@ -166,8 +168,25 @@ func TestDrainAfterRestoreEndsWithTheRelease(t *testing.T) {
 func TestRequestForAnotherOriginIsNotRepeated(t *testing.T) {
 	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
 		request := &catalog.DeadLogRequest{Origin: 2}
-		_, err := catalog.DeadLogEndpoint.Call(t.Context(), f.GetServer(topology.ServerID{}).TransportClient, listVoters(t, f.Cluster)[0], request)
+		var err error
+		f.waitUntil("the voter serves", func() bool {
+			var reply *catalog.Reply[catalog.DeadLogPage]
+			reply, err = catalog.DeadLogEndpoint.Call(t.Context(), f.GetServer(topology.ServerID{}).TransportClient, listVoters(t, f.Cluster)[0], request)
+			return err == nil && reply.Value != nil || err != nil && !errcode.IsRetryable(err)
+		})
 		require.ErrorIs(t, err, errcode.ErrInvalid, "catalog.Client repeats a request after any code that is no refusal")
 		require.ErrorContains(t, err, "the shares belong to the catalog")
+	})
+}
+
+func TestNewerBackupBlocksBucketWithDeleteAfterEarlierRestore(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: time.Hour}, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		older, newer := f.writeBackup(), f.writeBackup()
+		f.restoreBackup(older)
+		f.deleteObject("key")
+		f.restoreBackup(newer)
+		f.runCommand(3, "ls", "absent") // This waits for the survey.
+		require.Contains(t, f.runCommand(4, "get", "--timeout", "1s", bucket+"/key", "-"), "accept-lost-commits")
 	})
 }

@@ -105,3 +105,15 @@ func TestUndeleteRefusesVersionDestroyedBeforeFormat4(t *testing.T) {
 		checkUndeletes()
 	})
 }
+
+func TestRecoveryFromOneVoterBeforeFormat4(t *testing.T) {
+	runBeforeFormat4(t, topology.Timing{}, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		f.WaitUntilHealthy()
+		f.Kill(clustertest.FormatTargets(listVoters(t, f.Cluster)[1:]...)...)
+		time.Sleep(3 * time.Second)
+		f.runCommand(0, "admin", "recover-catalog", "--confirm")
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		f.requireContents()
+	})
+}

@@ -49,7 +49,7 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 		if err := report.checkWritable(config, status.Map); err != nil {
 			report.WriteRefusal = err.Error()
 		}
-		report.Healthy = report.Healthy && report.WriteRefusal == "" && !report.IsMarginUnknown
+		report.Healthy = report.Healthy && report.WriteRefusal == "" && !report.IsMarginUnknown && len(report.BlockedBuckets) == 0
 	case report.answerCount > 0:
 		report.CatalogError, report.IsMarginUnknown = catalogErr.Error(), true
 		report.IsCallerCutOff = report.isCallerCutOff()

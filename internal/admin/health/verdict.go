@@ -1,6 +1,11 @@
 package health
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tinmoor/coset/internal/catalog"
+)
 
 // Level is the severity of a Verdict.
 type Level string
@@ -31,6 +36,8 @@ func (r *Report) GetVerdict() Verdict {
 		return Verdict{Critical, FormatCount(r.Scrub.InconsistentSegmentCount, "segment has", "segments have") + " wrong shares"}
 	case r.WriteRefusal != "":
 		return Verdict{Critical, "writes are refused: " + r.WriteRefusal}
+	case len(r.BlockedBuckets) > 0:
+		return Verdict{Critical, fmt.Sprintf("buckets refuse reads until %s: %.200s", catalog.UnblockStep, strings.Join(r.BlockedBuckets, ", "))}
 	case r.IsMarginUnknown:
 		return Verdict{Critical, "the safety margin is unknown: " + r.describeDegradation()}
 	case r.Healthy:

@@ -164,7 +164,7 @@ func (c *controller) isReporting(group topology.GroupID) bool {
 // while one group holds a quorum, as it can after a recovery, because its loss or rollback would undo them.
 func (s *Service) needsVoterMargin(command *state.Command) bool {
 	request := command.Request
-	return request != nil && request.Mutation.ApplyConfig == nil && request.Mutation.RecordReads == nil &&
+	return request != nil && request.Mutation.ApplyConfig == nil && request.Mutation.RecordReads == nil && !request.IsBlockRequest() &&
 		(request.Mutation.GetWrittenSegment() != nil || quorum.HasQuorumInOneGroup(quorum.ListServers(s.host.GetStatus().Membership.Voters)))
 }
 

@@ -55,7 +55,7 @@ type counters struct {
 	Totals      catalog.Totals `cbor:"6,keyasint"`
 	// ExportedAuditSequence is the last audit record that an operator has stored elsewhere.
 	ExportedAuditSequence uint64 `cbor:"12,keyasint,omitempty"`
-	// BackupSequence is that of the last audit record of a backup in format 4, or 0.
+	// BackupSequence is that of the last audit record of a backup or restore in format 4, or 0.
 	BackupSequence uint64 `cbor:"13,keyasint,omitempty"`
 	// BackupStartedAt is the Time of that record. No backup has a version from after BackedUpUntil.
 	BackupStartedAt catalog.Timestamp `cbor:"14,keyasint,omitempty"`

@@ -63,8 +63,12 @@ func (t *transaction) finishFormat4Restore() {
 	clusterMap := &t.editCluster().Map
 	clusterMap.RestoreEpoch, clusterMap.HasProtectedShares = clusterMap.UploadEpoch, true
 	clusterMap.CertificateEpoch = t.skipCounter(clusterMap.CertificateEpoch)
-	t.cluster.RestoredBackupSequence = t.counters.BackupSequence
+	if !t.NeedsLostCommitSurvey() {
+		t.cluster.RestoredBackupSequence = t.counters.BackupSequence
+	}
 	t.skipAuditSequence()
+	// The lost history may have newer backups of every restored version.
+	t.counters.BackupSequence, t.counters.BackedUpUntil = t.counters.AuditSequence, max(t.counters.BackedUpUntil, t.counters.Time)
 	t.blockReads()
 }
 

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"iter"
+	"strings"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/topology"
@@ -22,6 +23,11 @@ func NewBlockCommand(clusterMap *topology.Map, caller, bucket string, isBlocked 
 	}
 	mutation := catalog.Mutation{RequestID: catalog.NewRequestID(clusterMap), SetQuota: quota}
 	return &Command{Request: &Request{Mutation: mutation, Caller: cmp.Or(caller, catalogCaller)}}
+}
+
+// IsBlockRequest reports whether the request has the operation of a NewBlockCommand.
+func (r *Request) IsBlockRequest() bool {
+	return r.Mutation.SetQuota != nil && strings.HasPrefix(r.Mutation.SetQuota.Lab, blockRecordPrefix)
 }
 
 // isBlocking ignores the records that releaseLostShares has left before format 4.
