@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"sync/atomic"
@@ -267,7 +268,10 @@ func (r *Reader) Read(destination []byte) (int, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	data, err := r.peekBytes()
-	if err != nil {
+	if errors.Is(r.err, io.EOF) {
+		// The io.EOF of a destination or a connection must not pass for the end of the range.
+		return 0, errcode.New(errcode.GetCode(r.err), "the read failed at offset %d: %v", r.readOffset, r.err)
+	} else if err != nil {
 		return 0, err
 	}
 	count := copy(destination, data)

@@ -50,7 +50,10 @@ func startWrites(batch *readBatch, destination io.WriterAt, offset int64) *errgr
 		for data := range slices.Chunk(batch.span.plaintext.GetBytes()[batch.offset:batch.end], parallelWriteSize) {
 			dataOffset := offset
 			group.Go(func() error {
-				_, err := destination.WriteAt(data, dataOffset)
+				count, err := destination.WriteAt(data, dataOffset)
+				if err == nil && count < len(data) {
+					return io.ErrShortWrite
+				}
 				return err
 			})
 			offset += int64(len(data))
