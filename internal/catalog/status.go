@@ -23,6 +23,8 @@ type MemberReport struct {
 	// Slow is set while the server or its disk is far slower than the rest of its group.
 	Slow   bool            `cbor:",omitempty"`
 	DiskID topology.DiskID // 0 if unknown
+	// SpareBytes is the result of topology.Config.ComputeSpareBytes, or 0 if unknown.
+	SpareBytes int64 `cbor:",omitempty"`
 }
 
 // PlacementSurvey bounds what the surveyed members of a group lack of one placement: no segment up to Sequence is

@@ -166,6 +166,7 @@ func (m *Monitor) newGroupReport() *catalog.GroupReport {
 	report.DiskServiceTime, _, _ = computeMedians(m.members, -1)
 	for slot, member := range m.members {
 		report.Members[slot] = member.getReport()
+		report.Members[slot].SpareBytes = member.heartbeat.SpareBytes
 		if !member.isKnown {
 			if clusterMap == nil {
 				return nil

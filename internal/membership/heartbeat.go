@@ -15,6 +15,8 @@ type Heartbeat struct {
 	DamageCount uint64 `json:"damage_count" cbor:"3,keyasint,omitempty"`
 	// Full is set while only the reserve of the disk is free.
 	Full bool `json:"full,omitempty" cbor:"4,keyasint,omitempty"`
+	// SpareBytes is the result of topology.Config.ComputeSpareBytes. Earlier releases send 0.
+	SpareBytes int64 `json:"-" cbor:"24,keyasint,omitempty"`
 	// DiskFailure is the cause for which the disk counts as lost, or empty.
 	DiskFailure string `json:"disk_failure,omitempty" cbor:"5,keyasint,omitempty"`
 	// DiskServiceTime and SchedulingDelay are those of disk.Health.

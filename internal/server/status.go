@@ -13,9 +13,10 @@ import (
 // getHeartbeat and getStatus read memory only, so they answer while the disk blocks.
 func (s *Server) getHeartbeat() membership.Heartbeat {
 	monitor := s.Store.GetMonitor()
-	health := monitor.GetHealth()
+	health, space := monitor.GetHealth(), monitor.GetSpace()
 	heartbeat := membership.Heartbeat{
-		DiskID: s.Store.GetDiskID(), BootID: s.bootID, DamageCount: s.Store.GetUsage().DamageCount, Full: monitor.GetSpace().IsFull,
+		DiskID: s.Store.GetDiskID(), BootID: s.bootID, DamageCount: s.Store.GetUsage().DamageCount, Full: space.IsFull,
+		SpareBytes:      s.Credentials.GetConfig().ComputeSpareBytes(space.FreeBytes-space.ReservedBytes, space.TotalBytes),
 		DiskServiceTime: health.ServiceTime, DiskProbeTime: health.ProbeTime, SchedulingDelay: health.SchedulingDelay,
 	}
 	if health.Failure != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tinmoor/coset/internal/admin/health"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/repair/scrub"
@@ -143,7 +144,7 @@ func (o *Operator) describeKeptShares(ctx context.Context, state *clusterState, 
 // The catalog balances by itself: this only watches.
 func (o *Operator) WaitForBalance(ctx context.Context) error {
 	if !o.IsDryRun {
-		if err := o.waitForMoves(ctx, (*clusterState).describeImbalance); err != nil {
+		if err := o.waitForMoves(ctx, (*clusterState).describeImbalanceWithRoom); err != nil {
 			return err
 		}
 	}
@@ -155,7 +156,11 @@ func (o *Operator) WaitForBalance(ctx context.Context) error {
 		load := state.getGroupLoad(group.ID)
 		o.printLine("%s %s: %s", group.ID, group.State, load)
 	}
-	o.printLine("%s", cmp.Or(state.describeImbalance(), "Every zone is balanced."))
+	imbalance := state.describeImbalance(func(topology.GroupID) bool { return false })
+	if imbalance != state.describeImbalanceWithRoom() {
+		imbalance += "; groups with fewer placements lack the disk space for more"
+	}
+	o.printLine("%s", cmp.Or(imbalance, "Every zone is balanced."))
 	return nil
 }
 
@@ -215,7 +220,7 @@ func (s *clusterState) describeDrain(group topology.GroupID) string {
 }
 
 // describeImbalance returns the moves in progress and the zones that need one, or "".
-func (s *clusterState) describeImbalance() string {
+func (s *clusterState) describeImbalance(mayHaveFewer func(topology.GroupID) bool) string {
 	var findings []string
 	for _, placement := range s.Map.Placements {
 		if placement.Successor != 0 {
@@ -224,15 +229,32 @@ func (s *clusterState) describeImbalance() string {
 		}
 	}
 	for zone := range s.config.Shape.ZoneCount {
-		var counts []int
+		var counts, receiverCounts []int
 		for _, group := range s.config.ListZoneGroups(zone) {
 			if status := s.Map.FindGroup(group); status != nil && status.State == topology.GroupActive {
-				counts = append(counts, s.getGroupLoad(group).placementCount)
+				count := s.getGroupLoad(group).placementCount
+				if counts = append(counts, count); !mayHaveFewer(group) {
+					receiverCounts = append(receiverCounts, count)
+				}
 			}
 		}
-		if len(counts) > 0 && (slices.Min(counts) == 0 || slices.Max(counts)-slices.Min(counts) > 1) {
+		if len(receiverCounts) > 0 && (slices.Min(receiverCounts) == 0 || slices.Max(counts)-slices.Min(receiverCounts) > 1) {
 			findings = append(findings, fmt.Sprintf("the groups of zone %d have %v placements", zone, counts))
 		}
 	}
 	return strings.Join(findings, "; ")
 }
+
+// lacksRoom reports whether some placement does not fit on group, so that the catalog may leave it with fewer.
+func (s *clusterState) lacksRoom(group topology.GroupID) bool {
+	var maxDiskBytes int64
+	for _, totals := range s.Placements {
+		maxDiskBytes = max(maxDiskBytes, totals.EstimateDiskBytes())
+	}
+	return slices.ContainsFunc(s.Groups, func(report catalog.GroupStatus) bool {
+		return report.Group == group && report.GetSpareBytes() != 0 && report.GetSpareBytes() < maxDiskBytes
+	})
+}
+
+// describeImbalanceWithRoom is describeImbalance without the deficits of the groups that lack room.
+func (s *clusterState) describeImbalanceWithRoom() string { return s.describeImbalance(s.lacksRoom) }

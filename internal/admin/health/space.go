@@ -7,13 +7,6 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-const (
-	// ordinaryFileBytes is the size of a large genome file.
-	ordinaryFileBytes = 2_000_000_000
-	// A small disk is nearly full only with less than 1/nearlyFullDivisor of its size left for shares.
-	nearlyFullDivisor = 20
-)
-
 var errNearlyFull = errcode.New(errcode.NoSpace, "too many servers are so full that only small files fit; delete objects or add a group")
 
 // checkWritable is clusterMap.CheckWritable that also fails if an ordinary file does not fit. A server counts as full
@@ -22,7 +15,7 @@ func (r *Report) checkWritable(config *topology.Config, clusterMap *topology.Map
 	if err := clusterMap.CheckWritable(config); err != nil {
 		return err
 	}
-	shareBytes, adjusted := ordinaryFileBytes/int64(config.Dimension-config.RandomCount), *clusterMap
+	adjusted := *clusterMap
 	adjusted.Groups = nil
 	for _, group := range clusterMap.Groups {
 		group.Servers = slices.Clone(group.Servers)
@@ -30,8 +23,8 @@ func (r *Report) checkWritable(config *topology.Config, clusterMap *topology.Map
 	}
 	var fullServers []*ServerReport
 	for server := range r.AllServers() {
-		if group := adjusted.FindGroup(server.ID.Group); group != nil && int(server.ID.Slot) < len(group.Servers) && server.TotalBytes > 0 &&
-			server.FreeBytes-server.ReservedBytes < min(shareBytes, server.TotalBytes/nearlyFullDivisor) {
+		if group := adjusted.FindGroup(server.ID.Group); group != nil && int(server.ID.Slot) < len(group.Servers) &&
+			config.ComputeSpareBytes(server.FreeBytes-server.ReservedBytes, server.TotalBytes) < 0 {
 			group.Servers[server.ID.Slot].Full, fullServers = true, append(fullServers, server)
 		}
 	}

@@ -123,6 +123,7 @@ func (c *controller) runStep(ctx context.Context) error {
 		return errLeadershipLost
 	}
 	c.health.updateGroups(summary, c.now)
+	c.updateSpace(summary.Map)
 	expectedChanges := predictEvacuations(summary, c.health, c.now)
 	c.mutex.Lock()
 	c.expectedChanges = expectedChanges

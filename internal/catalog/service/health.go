@@ -18,6 +18,7 @@ type groupHealth struct {
 	lastDownAt time.Duration
 	// lastAcceptingAt is the last time at which the group could store its full rank of a segment.
 	lastAcceptingAt time.Duration
+	groupSpace
 }
 
 // healthTracker holds the health of each group, on the controller's clock.

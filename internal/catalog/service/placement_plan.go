@@ -37,8 +37,11 @@ func planPlacementChange(summary *state.Summary, health healthTracker, now time.
 	if change := p.planEvacuation(p.Config.Timing.GracePeriod); change != nil {
 		return change
 	}
-	if !slices.ContainsFunc(p.writable, func(placement topology.Placement) bool { return !slices.ContainsFunc(placement.Groups, p.lacksSpace) }) {
-		if change := p.selectNewPlacement(); change != nil {
+	for _, isExcluded := range []func(topology.GroupID) bool{p.isNearlyFull, p.lacksSpace} {
+		if slices.ContainsFunc(p.writable, func(placement topology.Placement) bool { return !slices.ContainsFunc(placement.Groups, isExcluded) }) {
+			continue
+		}
+		if change := p.selectNewPlacement(isExcluded); change != nil {
 			return change
 		}
 	}
@@ -74,8 +77,16 @@ func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.Plac
 		for zone, group := range placement.Groups {
 			groupState := p.Map.FindGroup(group).State
 			isLost := groupState == topology.GroupActive && (p.health.isLost(group, p.now, gracePeriod) || p.isFullTarget(placement.ID, group, gracePeriod))
-			if (isLost || groupState == topology.GroupDraining) && len(p.receivers[zone]) > 0 {
-				groups[zone] = topology.SelectGroup(p.writable, slices.Delete(slices.Clone(groups), zone, zone+1), p.receivers[zone])
+			mustLeave := isLost || groupState == topology.GroupDraining
+			if !mustLeave && !p.isOvercommittedTarget(placement.ID, group, gracePeriod) {
+				continue
+			}
+			receivers := slices.DeleteFunc(slices.Clone(p.receivers[zone]), func(other topology.GroupID) bool { return p.health[other].oversized[placement.ID] })
+			if len(receivers) == 0 && mustLeave {
+				receivers = p.receivers[zone]
+			}
+			if len(receivers) > 0 {
+				groups[zone] = topology.SelectGroup(p.writable, slices.Delete(slices.Clone(groups), zone, zone+1), receivers)
 			}
 		}
 		if !slices.Equal(groups, placement.Groups) {
@@ -92,10 +103,23 @@ func (p *placementPlanner) lacksSpace(group topology.GroupID) bool {
 
 // isFullTarget reports whether an unfinished move to destination waits for a group that has lacked space for gracePeriod.
 func (p *placementPlanner) isFullTarget(destination topology.PlacementID, group topology.GroupID, gracePeriod time.Duration) bool {
-	return p.lacksSpace(group) && p.now-p.health[group].lastAcceptingAt > gracePeriod &&
-		slices.ContainsFunc(p.Map.Placements, func(source topology.Placement) bool {
-			return source.Successor == destination && !source.HasGroup(group)
-		})
+	return p.lacksSpace(group) && p.now-p.health[group].lastAcceptingAt > gracePeriod && p.isMoveTarget(destination, group)
+}
+
+// isOvercommittedTarget is isFullTarget for a group that accepts shares, but lacks room for the rest of its moves.
+func (p *placementPlanner) isOvercommittedTarget(destination topology.PlacementID, group topology.GroupID, gracePeriod time.Duration) bool {
+	return p.health[group].isOvercommitted && p.now-p.health[group].lastFittingAt > gracePeriod && p.isMoveTarget(destination, group)
+}
+
+func (p *placementPlanner) isMoveTarget(destination topology.PlacementID, group topology.GroupID) bool {
+	return slices.ContainsFunc(p.Map.Placements, func(source topology.Placement) bool {
+		return source.Successor == destination && !source.HasGroup(group)
+	})
+}
+
+// isNearlyFull is lacksSpace for an ordinary file.
+func (p *placementPlanner) isNearlyFull(group topology.GroupID) bool {
+	return p.lacksSpace(group) || p.health[group].isNearlyFull
 }
 
 // listServingGroups returns the zone's receivers and its active groups that lack space.
@@ -113,17 +137,21 @@ func (p *placementPlanner) planRebalance(zone int) *state.PlacementChange {
 	}
 	groups := slices.DeleteFunc(p.listServingGroups(zone), p.isUnsettled)
 	slices.SortStableFunc(groups, func(a, b topology.GroupID) int { return counts[a] - counts[b] })
-	position := slices.IndexFunc(groups, func(group topology.GroupID) bool { return !p.lacksSpace(group) })
-	if position < 0 {
-		return nil
+	for _, target := range groups {
+		if source := groups[len(groups)-1]; counts[source]-counts[target] >= 2 && !p.isNearlyFull(target) {
+			if change := p.selectMovedPlacement(zone, source, target); change != nil {
+				return change
+			}
+		}
 	}
-	target, source := groups[position], groups[len(groups)-1]
-	if counts[source]-counts[target] < 2 {
-		return nil
-	}
+	return nil
+}
+
+// selectMovedPlacement returns nil if no settled placement of source fits on target.
+func (p *placementPlanner) selectMovedPlacement(zone int, source, target topology.GroupID) *state.PlacementChange {
 	var best *state.PlacementChange
 	for _, placement := range p.writable {
-		if placement.Groups[zone] != source || slices.ContainsFunc(placement.Groups, p.isUnsettled) {
+		if placement.Groups[zone] != source || slices.ContainsFunc(placement.Groups, p.isUnsettled) || p.health[target].oversized[placement.ID] {
 			continue
 		}
 		change := &state.PlacementChange{Replaces: placement.ID, Groups: slices.Clone(placement.Groups)}
@@ -161,14 +189,15 @@ func (p *placementPlanner) planAddition() *state.PlacementChange {
 	if len(p.writable) >= largestZone*min(topology.PlacementsPerGroup, largestZone) {
 		return nil
 	}
-	return p.selectNewPlacement()
+	return p.selectNewPlacement(p.isNearlyFull)
 }
 
-// selectNewPlacement returns a further placement of receivers, or nil. It waits until all receivers have settled, so
+// selectNewPlacement returns a further placement of receivers without isExcluded, or nil. It waits until all receivers have settled, so
 // that existing data is balanced first.
-func (p *placementPlanner) selectNewPlacement() *state.PlacementChange {
+func (p *placementPlanner) selectNewPlacement(isExcluded func(topology.GroupID) bool) *state.PlacementChange {
 	var groups []topology.GroupID
 	for _, receivers := range p.receivers {
+		receivers = slices.DeleteFunc(slices.Clone(receivers), isExcluded)
 		if len(receivers) == 0 || slices.ContainsFunc(receivers, p.isUnsettled) {
 			return nil
 		}

@@ -39,7 +39,7 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 		return nil, errcode.New(errcode.Invalid, "the configuration has no group %s with %d servers", report.Group, len(report.Members))
 	}
 	if leader.acceptReport(peer.Server, report) {
-		if servers := listReportedStatuses(report, group); !slices.Equal(servers, group.Servers) {
+		if servers := listReportedStatuses(leader.markNearlyFullServers(report, summary.Map), group); !slices.Equal(servers, group.Servers) {
 			update := &state.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group.ID: servers}}
 			if _, err := s.proposeCommand(ctx, &state.Command{UpdateServers: update}); err != nil {
 				return nil, errNotServing

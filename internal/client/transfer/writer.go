@@ -58,6 +58,9 @@ func (e *Engine) WriteSegment(ctx context.Context, request WriteRequest) error {
 			a.stopRenewals()
 			return err
 		}
+		if errors.Is(err, errcode.ErrNoSpace) && a.canUseOtherPlacement(retryCount) {
+			err = errcode.New(errcode.Unavailable, "%v", err)
+		}
 		if finalErr := e.findFinalError(ctx, in, deadline, err); finalErr != nil {
 			a.discard()
 			return finalErr
@@ -121,6 +124,16 @@ func (e *Engine) runAttempt(ctx context.Context, in *input, request *WriteReques
 		e.writeGroups.recordLatency(wait.GetMonotonicTime() - startTime)
 	}
 	return a, err
+}
+
+// canUseOtherPlacement reports whether the input can be sent again, to a placement without the servers that have refused a.
+func (a *attempt) canUseOtherPlacement(retryCount int) bool {
+	if a == nil || a.input.hasFailed.Load() || !a.input.canRewind() {
+		return false
+	}
+	clusterMap := a.engine.Catalog.GetCachedMap()
+	other, err := a.engine.findBestTarget(clusterMap)
+	return err == nil && !other.needsAvoidedServers && other.placement != a.placement && retryCount < len(clusterMap.Placements)
 }
 
 func (a *attempt) isPlacementReplaced(clusterMap *topology.Map) bool {

@@ -1,0 +1,105 @@
+package service
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// A server is Full only for some seconds after a refusal, so the functions here go by catalog.MemberReport.SpareBytes.
+
+// collectSpareBytes returns GetSpareBytes of each group's last report.
+func (c *controller) collectSpareBytes() map[topology.GroupID]int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	spareBytes := map[topology.GroupID]int64{}
+	for group, report := range c.reports {
+		spareBytes[group] = report.GetSpareBytes()
+	}
+	return spareBytes
+}
+
+// markNearlyFullServers returns report with Full set for the members that lack room for an ordinary file, if the group
+// cannot store one and another placement can. Clients then avoid the group before it refuses a stream, which cannot be repeated.
+func (c *controller) markNearlyFullServers(report *catalog.GroupReport, clusterMap *topology.Map) *catalog.GroupReport {
+	if report.GetSpareBytes() >= 0 {
+		return report
+	}
+	spareBytes := c.collectSpareBytes()
+	lacksRoom := func(group topology.GroupID) bool {
+		return spareBytes[group] <= 0 || !isAccepting(clusterMap.FindGroup(group))
+	}
+	if !slices.ContainsFunc(clusterMap.Placements, func(placement topology.Placement) bool {
+		return placement.Successor == 0 && !slices.ContainsFunc(placement.Groups, lacksRoom)
+	}) {
+		return report
+	}
+	marked := *report
+	marked.Members = slices.Clone(report.Members)
+	for slot, member := range marked.Members {
+		marked.Members[slot].Full = member.Full || member.SpareBytes < 0
+	}
+	return &marked
+}
+
+// updateSpace keeps the previous estimates if the database cannot be read.
+func (c *controller) updateSpace(clusterMap *topology.Map) {
+	_ = c.service.host.ReadLocal(func(reader pebble.Reader) error {
+		sizes, err := state.Read(reader, func(view *state.View) (*map[topology.PlacementID]int64, error) {
+			sizes := map[topology.PlacementID]int64{}
+			for _, placement := range clusterMap.Placements {
+				sizes[placement.ID] = view.GetPlacementTotals(placement.ID).EstimateDiskBytes()
+			}
+			return &sizes, nil
+		})
+		if err == nil {
+			c.health.updateSpace(clusterMap, *sizes, c.collectSpareBytes(), c.now)
+		}
+		return err
+	})
+}
+
+// groupSpace is what fits on a group's disks. With the zero value, everything does.
+type groupSpace struct {
+	// isNearlyFull means that an ordinary file does not fit.
+	isNearlyFull bool
+	// oversized holds the placements that do not fit, with the segments that move to them, beside the group's unfinished moves.
+	oversized map[topology.PlacementID]bool
+	// isOvercommitted means that those moves have not fitted since lastFittingAt.
+	isOvercommitted bool
+	lastFittingAt   time.Duration
+}
+
+// updateSpace takes the bytes that each placement needs on one server, and GetSpareBytes of each group.
+func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.PlacementID]int64, spareBytes map[topology.GroupID]int64, now time.Duration) {
+	finalSizes, incomingBytes := map[topology.PlacementID]int64{}, map[topology.GroupID]int64{}
+	for _, source := range clusterMap.Placements {
+		destination := cmp.Or(clusterMap.FindPlacement(source.Successor), &source)
+		finalSizes[destination.ID] += sizes[source.ID]
+		for _, group := range destination.Groups {
+			if !source.HasGroup(group) {
+				incomingBytes[group] += sizes[source.ID]
+			}
+		}
+	}
+	for group, health := range h {
+		spare, incoming := spareBytes[group], incomingBytes[group]
+		space := groupSpace{isNearlyFull: spare < 0, oversized: map[topology.PlacementID]bool{}, lastFittingAt: now}
+		for id, size := range finalSizes {
+			if spare != 0 && incoming+size > spare {
+				space.oversized[id] = true
+			}
+		}
+		if spare != 0 && incoming > max(0, spare) {
+			space.isOvercommitted, space.lastFittingAt = true, health.lastFittingAt
+		}
+		health.groupSpace = space
+		h[group] = health
+	}
+}
