@@ -76,9 +76,10 @@ func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.Plac
 		groups := slices.Clone(placement.Groups)
 		for zone, group := range placement.Groups {
 			groupState := p.Map.FindGroup(group).State
-			isLost := groupState == topology.GroupActive && (p.health.isLost(group, p.now, gracePeriod) || p.isFullTarget(placement.ID, group, gracePeriod))
-			mustLeave := isLost || groupState == topology.GroupDraining
-			if !mustLeave && !p.isOvercommittedTarget(placement.ID, group, gracePeriod) {
+			isActive := groupState == topology.GroupActive
+			mustLeave := isActive && p.health.isLost(group, p.now, gracePeriod) || groupState == topology.GroupDraining
+			needsRoom := isActive && (p.isFullTarget(placement.ID, group, gracePeriod) || p.isOvercommittedTarget(placement.ID, group, gracePeriod))
+			if !mustLeave && !needsRoom {
 				continue
 			}
 			receivers := slices.DeleteFunc(slices.Clone(p.receivers[zone]), func(other topology.GroupID) bool { return p.health[other].oversized[placement.ID] })

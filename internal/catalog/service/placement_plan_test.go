@@ -174,3 +174,17 @@ func TestMoveLeavesATargetWithoutSpace(t *testing.T) {
 		require.Empty(t, c.advanceClock(time.Hour))
 	}
 }
+
+func TestMoveDoesNotAlternateBetweenTargetsWithoutRoom(t *testing.T) {
+	c := newPlannedCluster(5, 11)
+	c.Map.FindGroup(0).State = topology.GroupDraining
+	c.Map.Placements[0].Successor, c.Map.LastPlacementID = 2, 2
+	c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: 2, Groups: []topology.GroupID{5, 1, 2, 3, 4}})
+	c.setFullCount(5, 2)
+	planEvacuation := func(spareBytes int64) *state.PlacementChange {
+		c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 400, 2: 600}, map[topology.GroupID]int64{5: -1, 10: spareBytes}, time.Hour)
+		return newPlacementPlanner(&c.Summary, c.health, time.Hour).planEvacuation(c.Config.Timing.GracePeriod)
+	}
+	require.Nil(t, planEvacuation(999))
+	require.Equal(t, &state.PlacementChange{Replaces: 2, Groups: []topology.GroupID{10, 1, 2, 3, 4}}, planEvacuation(1000))
+}
