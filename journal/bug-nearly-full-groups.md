@@ -10,4 +10,4 @@
 
 **Cost.** Two optional fields; a server of an earlier release counts as having room. A zone stays unbalanced if no placement fits, and `admin rebalance` says so. A long stream still fails if its placement fills during the put: its size is unknown at its start, and full servers cannot end the segment from which a retry would read it.
 
-**Test.** `TestRebuildLeavesTargetWithRoomForPartOfAShare`, `TestRebalanceSkipsGroupWithoutRoom`, `TestStreamsAvoidNearlyFullGroupsWhileOthersHaveRoom`, `TestPutOfFileLeavesPlacementWithoutRoom`. `TestKnownBugLongStreamFailsWhenItsPlacementFills` is expected to fail.
+**Test.** `TestRebuildLeavesTargetWithRoomForPartOfAShare`, `TestMoveDoesNotAlternateBetweenTargetsWithoutRoom`, `TestRebalanceSkipsGroupWithoutRoom`, `TestStreamsAvoidNearlyFullGroupsWhileOthersHaveRoom`, `TestPutOfFileLeavesPlacementWithoutRoom`. `TestKnownBugLongStreamFailsWhenItsPlacementFills` is expected to fail.

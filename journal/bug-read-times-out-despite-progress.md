@@ -10,4 +10,4 @@
 
 **Cost.** A read that will fail takes up to one timeout after its last new share.
 
-**Test.** `TestReadContinuesWhileNewSharesArrive`.
+**Test.** `TestReadContinuesWhileNewSharesArrive`. With the fix, 21 rounds of the original case had no failure.

@@ -216,7 +216,7 @@ Five would also have passed after an unrelated error, and now check the error or
 |---|---|
 | The scrub's test without drained groups (7eb97f7) | The old test was wrong. Of 157 runs none exceeded 2 minutes, but the second pass took up to 88 s, since it covers the writes during the first. 11 ended in 9.2 s, below the bound of 10 s, which assumes one coordinator although the limit is per group. 2 showed [a new bug](bug-reporting-coordinator-leaves-role.md). The present test passed 60 of 60 |
 | Dying segments in the simulation (dea6961) | As strict as two snapshots allow. The claim is checked against the union of their holders, and only if a third shows the segment dead |
-| Quarantines in the simulation (602e3e0) | It needed earlier liars, an unverified share and a client's report, but not that the share was wrong. The checker now also compares the quarantined bytes with the codeword of the honest servers' verified shares, as soon as those have rank k |
+| Quarantines in the simulation (602e3e0) | It needed earlier liars, an unverified share and a client's report, but not that the share was wrong. The checker now also compares the quarantined bytes with the codeword of the honest servers' verified shares, as soon as those have rank k. It reported planted quarantines of right shares, and accepted those of wrong ones; 16 seeds of `liars` passed without reaching that case |
 | The store's search (376648d) | The old case was wrong: no history yields its copy |
 | The fleet test's load | The same on 10 or more cores, and so in CI |
 | The dropped mutation (1e2d438) | `TestOneLyingFollowerCannotAcknowledgeAMutation` covers it; the simulation does not |
