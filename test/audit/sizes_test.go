@@ -15,6 +15,7 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -100,15 +101,16 @@ func TestRealSizes(t *testing.T) {
 			b.auditWrites(func(client *coset.Client, isEntropyFailing *atomic.Bool) {
 				require.NoError(b, putContents(b.Context(), client, func() error { return nil }))
 				b.requireContents(client, "large", contents)
-				require.ErrorIs(b, putContents(b.Context(), client, func() error { return iotest.ErrTimeout }), iotest.ErrTimeout)
+				// A leak can also change these errors, and must still be reported.
+				assert.ErrorIs(b, putContents(b.Context(), client, func() error { return iotest.ErrTimeout }), iotest.ErrTimeout)
 				ctx, cancel := context.WithCancel(b.Context())
 				defer cancel()
-				require.ErrorIs(b, putContents(ctx, client, func() error { cancel(); return nil }), context.Canceled)
-				require.ErrorIs(b, putContents(b.Context(), client, func() error { isEntropyFailing.Store(true); return nil }), errEntropyFailure)
+				assert.ErrorIs(b, putContents(ctx, client, func() error { cancel(); return nil }), context.Canceled)
+				assert.ErrorIs(b, putContents(b.Context(), client, func() error { isEntropyFailing.Store(true); return nil }), errEntropyFailure)
 				for _, size := range []int{100, 22_000, 300_000} {
 					b.requireContents(client, "small0", nil)
 					_, err := client.Put(b.Context(), clustertest.Bucket, "failing", bytes.NewReader(contents[:size]), coset.PutOptions{})
-					require.ErrorIs(b, b.recordError(err), errEntropyFailure)
+					assert.ErrorIs(b, b.recordError(err), errEntropyFailure)
 				}
 			})
 		})
