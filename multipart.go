@@ -27,6 +27,8 @@ func (c *Client) canRead(bucket string) bool { return c.engine.Credentials.GetSe
 type partSource struct {
 	upload Upload
 	record catalog.SegmentRecord
+	// isMetadataOnly is that of the PinnedVersion whose part this is.
+	isMetadataOnly bool
 }
 
 func (u Upload) toCatalog() catalog.UploadReference {
@@ -42,7 +44,7 @@ func (u Upload) newBinding(role segment.Role, partNumber int) segment.Binding {
 func newPartInfo(upload Upload, part catalog.Part) PartInfo {
 	return PartInfo{
 		Number: part.Segment.PartNumber, ID: catalog.ComputePartID(part.Segment), Size: part.Segment.DataLength,
-		ModifiedAt: part.ModifiedAt.ToTime(), source: &partSource{upload, part.Segment},
+		ModifiedAt: part.ModifiedAt.ToTime(), source: &partSource{upload: upload, record: part.Segment},
 	}
 }
 
@@ -180,6 +182,9 @@ func (c *Client) HashPart(ctx context.Context, part PartInfo, state hash.Hash) e
 	version, err := c.openPart(part)
 	if err != nil {
 		return err
+	}
+	if part.source.isMetadataOnly {
+		return errcode.New(errcode.Invalid, "part %d is of a version that was opened with MetadataOnly", part.Number)
 	}
 	if bucket := part.source.upload.Bucket; !c.canRead(bucket) {
 		return errcode.New(errcode.Permission, "reading part %d needs the read grant on bucket %q", part.Number, bucket)

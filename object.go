@@ -116,6 +116,8 @@ func (c *Client) pinVersion(
 func (o *Object) ListParts() []PartInfo {
 	upload := Upload{Bucket: o.info.Bucket, Key: o.info.Key, ID: o.record.Head.Upload}
 	return convertSlice(o.version.ListParts(), func(record catalog.SegmentRecord) PartInfo {
-		return newPartInfo(upload, catalog.Part{Segment: record, ModifiedAt: o.record.ModifiedAt})
+		part := newPartInfo(upload, catalog.Part{Segment: record, ModifiedAt: o.record.ModifiedAt})
+		part.source.isMetadataOnly = o.isMetadataOnly
+		return part
 	})
 }

@@ -210,6 +210,8 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A date condition missed a write in the same second](bug-date-misses-write-in-same-second.md)
 - [A burst of downloads exceeded the gateway's memory limit](bug-download-burst-memory.md)
 - [`--no-overwrite` was refused with only the write grant](bug-write-only-no-overwrite.md)
+- [A killed gateway confirmed a write behind a proxy](bug-killed-gateway-confirms-write.md)
+- [`HashPart` read contents without an audit record](bug-hash-part-without-audit-record.md)
 - [Without a quorum, status omitted every voter that had ever been replaced](bug-quorum-advice.md)
 - [Write errors undid an erasure](bug-write-errors-undo-erasure.md)
 - [`If-Modified-Since` kept a destroyed version](bug-not-modified-after-promotion.md)

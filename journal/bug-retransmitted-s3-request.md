@@ -18,6 +18,7 @@
 |---|---|
 | `100 Continue` as the probe | s3cmd takes it for the final status |
 | The handshake or any previous response as a lower bound of the send time | A proxy connects late, or reuses another client's connection. Only a refusal under check 3 counts, so that its repetition passes. |
+| Check 3 for any deletion within the retention | It refused every slow or queued upload of a key that had just been deleted (`TestSlowPutAfterDeleteSucceeds`) |
 | Check 3 after a pause of the body | It would refuse a live slow upload beside a concurrent writer, and a stream cannot be repeated |
 
 **Cost.** Over TLS, one round trip to the client per attempt: the median DELETE of boto3 on loopback went from 6.8 to 8.1 ms. A client that delays its acknowledgement adds that delay. A request's eighth ticket

@@ -39,6 +39,8 @@ type caches struct {
 	minSignatureAges cache[signerKey, time.Duration]
 	// refusalTimes holds the time of each connection's last refusal by refuseOvertakenRequest.
 	refusalTimes cache[net.Conn, time.Time]
+	// deletionTimes holds when the gateway last deleted each key.
+	deletionTimes cache[versionKey, time.Time]
 }
 
 type versionKey struct {
@@ -67,6 +69,7 @@ func newCaches(options Options) *caches {
 
 		minSignatureAges: newCache[signerKey, time.Duration](maxSignatureAgeCount, signatureAgeLifetime),
 		refusalTimes:     newCache[net.Conn, time.Time](maxRefusalTimeCount, refusalTimeLifetime),
+		deletionTimes:    newCache[versionKey, time.Time](maxDeletionTimeCount, signatureAgeLifetime),
 	}
 	if !options.DisableCache {
 		entryCount := int(options.MemoryLimit / 16 / firstBlockSize)

@@ -121,10 +121,7 @@ func (g *Gateway) copyObject(r *request) error {
 	var replacedVersion coset.VersionID
 	if source.isDestination {
 		replacedVersion = source.GetInfo().Version
-		// A move by s3cmd keeps the metadata, so getCopyMetadata has refused it.
-		if !r.isFromS3cmd() {
-			g.recordSelfCopy(r)
-		}
+		g.recordSelfCopy(r)
 	}
 	var info coset.ObjectInfo
 	err = r.runWithKeepAlive(func() (err error) {

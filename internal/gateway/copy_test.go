@@ -100,12 +100,13 @@ func checkMetadataRoundTrip(f *fixture) {
 }
 
 func checkMoveOntoItselfWithMetadata(f *fixture) {
-	const userAgent = "aws-sdk-go/1.44.298"
-	f.putObject("key", []byte("ACGT"))
-	f.putObject("key", nil, "User-Agent", userAgent, "X-Amz-Copy-Source", f.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Run", "7")
-	f.requireError("InvalidRequest", "POST", "?delete", []byte("<Delete><Object><Key>key</Key></Object></Delete>"), "User-Agent", userAgent)
-	f.requireContents("key", []byte("ACGT"))
-	f.requireStatus(http.StatusNoContent, "DELETE", "key", nil, "User-Agent", userAgent)
+	for _, userAgent := range []string{"aws-sdk-go/1.44.298", ""} {
+		f.putObject("key", []byte("ACGT"))
+		f.putObject("key", nil, "User-Agent", userAgent, "X-Amz-Copy-Source", f.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Run", "7")
+		f.requireError("InvalidRequest", "POST", "?delete", []byte("<Delete><Object><Key>key</Key></Object></Delete>"), "User-Agent", userAgent)
+		f.requireContents("key", []byte("ACGT"))
+		f.requireStatus(http.StatusNoContent, "DELETE", "key", nil, "User-Agent", userAgent)
+	}
 
 	for userAgent, expected := range map[string]int{
 		"": http.StatusBadRequest, "aws-cli/1.27": http.StatusBadRequest, "aws-cli/2.9 command/s3.mv": http.StatusBadRequest,

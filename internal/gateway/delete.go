@@ -129,7 +129,9 @@ func (g *Gateway) deleteTargets(r *request, targets []deleteTarget) ([]coset.Del
 			return nil, err
 		}
 		for i, result := range deletionResults {
-			results[targetIndexes[i]] = result
+			if results[targetIndexes[i]] = result; result.Err == nil {
+				g.caches.deletionTimes.add(versionKey{bucket: r.bucket, key: keys[i]}, time.Now())
+			}
 		}
 	}
 	for i, result := range results {

@@ -77,7 +77,7 @@ func (g *Gateway) getDownloadClient(r *request) downloadClient {
 		connection.arrowProcessID = new(findArrowProcess(client.connection, int(g.lastArrowProcessID.Load())))
 	}
 	if client.processID = *connection.arrowProcessID; client.processID != 0 {
-		client.connection = processConnections{processID: client.processID}
+		client.socket, client.connection = client.connection, processConnections{processID: client.processID}
 		g.lastArrowProcessID.Store(int64(client.processID))
 	}
 	return client

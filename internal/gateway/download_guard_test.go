@@ -112,6 +112,11 @@ func checkArrowReopening(f *fixture) {
 	second.requireStatus(http.StatusOK, "GET", "?prefix=listed", nil)
 	first.requireRange("listed", "0-1", "", arrowHeaders...)
 
+	for range 2 {
+		f.other.putObject("small", generateBytes(1, 1000))
+		first.openAndRead("small", arrowHeaders, "0-999", "4-500")
+	}
+
 	// One process inspects, scans and reopens a Parquet file on three connections.
 	const footer, rowGroup = "34464-99999", "4-99000"
 	f.putObject("parquet", generateBytes(1, 100_000))
@@ -196,11 +201,16 @@ func TestRangeAfterLongPauseIsRefused(t *testing.T) {
 			f.requireRange(key, "0-1", "aa")
 			f.putObject(key, []byte("bbbb"))
 		}
+		f.putObject("buffered", []byte("aaaa"))
+		f.requireContents("buffered", []byte("aaaa"), "User-Agent", "Wget/1.21")
+		f.putObject("buffered", []byte("bbbb"))
 		f.putObject("listed", []byte("aa"))
 		f.requireStatus(http.StatusOK, "GET", "?prefix=listed", nil)
 		f.putObject("listed", []byte("bbbb"))
 		for range 3 {
 			time.Sleep(2 * f.client.GetRetention())
+			f.requireRange("buffered", "1-2", "bb", "User-Agent", "curl/7.88")
+			f.requireRange("buffered", "2-", "", "User-Agent", "curl/7.88")
 			f.requireRange("listed", "0-0", "b")
 			f.requireRange("listed", "1-1", "")
 			f.requireRange("ranges", "2-3", "")

@@ -31,6 +31,8 @@ type downloadClient struct {
 	// program is the first product name in the User-Agent.
 	program    string
 	connection net.Conn
+	// socket is the request's own connection if connection is a processConnections, and otherwise nil.
+	socket net.Conn
 }
 
 // versionEvidence is what a downloadGuard knows about the version that a client is reading.
@@ -90,6 +92,17 @@ func (g *downloadGuard) hashKey(client downloadClient, read objectRead) uint64 {
 	}{client.signerKey, client.processID, read.info.Bucket, read.info.Key, read.selectedVersion})
 }
 
+// getSharedListingKey selects the last opening by any Arrow process of client, which may pass the size on to its workers.
+func (g *downloadGuard) getSharedListingKey(client downloadClient, read objectRead) listingKey {
+	return listingKey{g.hashKey(downloadClient{signerKey: client.signerKey}, read), strings.Clone(client.program)}
+}
+
+func (g *downloadGuard) shareOpening(client downloadClient, read objectRead) {
+	if client.processID != 0 && read.kind == openingRead {
+		g.listings.Add(g.getSharedListingKey(client, read), listedVersion{read.info.Version, read.info.Size, time.Now()})
+	}
+}
+
 // findEvidence takes a range without a validator. After readsOtherVersion the caller must refuse it.
 func (g *downloadGuard) findEvidence(client downloadClient, read objectRead, retention time.Duration) versionEvidence {
 	keyHash := g.hashKey(client, read)
@@ -100,12 +113,15 @@ func (g *downloadGuard) findEvidence(client downloadClient, read objectRead, ret
 		abandonRestartedDownloads(downloads, read)
 	}
 	downloads = g.removeDownloads(keyHash, func(d *trackedDownload) bool { return d.hasEnded(retention) })
-	listed, _ := g.listings.Peek(listingKey{keyHash, client.program})
+	listed, isListed := g.listings.Peek(listingKey{keyHash, client.program})
+	if !isListed {
+		listed, _ = g.listings.Peek(g.getSharedListingKey(client, read))
+	}
 	isOpenedByProgram := listed.version == read.info.Version && time.Since(listed.listedAt) < retention
 	var isOpenedOnConnection, hasOtherVersion bool
 	var outdatedDownloads []*trackedDownload
 	for _, d := range downloads {
-		if d.isPaused(retention) && (d.version == read.info.Version || d.program != client.program || !d.mayBeResumedBy(read)) {
+		if d.isPaused(retention) && (d.version == read.info.Version || !mayShareDownload(d.program, client.program) || !d.mayBeResumedBy(read)) {
 			continue
 		}
 		if d.version == read.info.Version {
@@ -136,6 +152,7 @@ func (g *downloadGuard) startRequest(client downloadClient, read objectRead, ret
 	if listed, _ := g.listings.Peek(listing); read.kind == openingRead && listed.version != read.info.Version {
 		g.listings.Remove(listing)
 	}
+	g.shareOpening(client, read)
 	download := g.recordRead(keyHash, client, read, retention)
 	download.requestCount++
 	g.evictDownloads(keyHash)
@@ -153,6 +170,7 @@ func (g *downloadGuard) recordListing(client downloadClient, retention time.Dura
 		read := objectRead{kind: openingRead, info: info}
 		keyHash := g.hashKey(client, read)
 		g.mutex.Lock()
+		g.shareOpening(client, read)
 		g.listings.Add(listingKey{keyHash, program}, listedVersion{info.Version, info.Size, time.Now()})
 		if downloads, _ := g.downloads.Peek(keyHash); slices.ContainsFunc(downloads, func(d *trackedDownload) bool { return d.version != info.Version }) {
 			g.recordRead(keyHash, client, read, retention)
@@ -192,7 +210,7 @@ func (g *downloadGuard) recordRead(keyHash uint64, client downloadClient, read o
 		g.downloads.Add(keyHash, append(downloads, download))
 		g.downloadCount++
 	}
-	download.recordRequest(client.connection, read)
+	download.recordRequest(client, read)
 	return download
 }
 

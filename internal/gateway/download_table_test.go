@@ -64,3 +64,22 @@ func TestRegionQueryEndsWithItsConnection(t *testing.T) {
 	require.NoError(t, connection.Close())
 	require.Equal(t, readsThisVersion, openNewVersion(guard, otherProcess))
 }
+
+func TestArrowWorkerUsesOpeningOfOtherProcess(t *testing.T) {
+	guard, read := newDownloadGuard(), newTestRead(unvalidatedRange, "key", 2, 2)
+	getProcess := func(processID int) downloadClient { return downloadClient{program: arrowProgram, processID: processID} }
+	guard.recordListing(getProcess(1), testRetention, newTestRead(openingRead, "key", 1, 0).info)
+	guard.recordListing(getProcess(2), testRetention, read.info)
+	require.Equal(t, noEvidence, guard.findEvidence(getProcess(1), read, testRetention))
+	require.Equal(t, readsThisVersion, guard.findEvidence(getProcess(3), read, testRetention))
+}
+
+func TestReadOfArrowProcessEndsWithItsSockets(t *testing.T) {
+	guard := newDownloadGuard()
+	client := downloadClient{program: arrowProgram, processID: 1, connection: processConnections{processID: 1}, socket: new(net.TCPConn)}
+	guard.startRequest(client, newTestRead(openingRead, "key", 1, 2), testRetention)(2)
+	guard.startRequest(client, newTestRead(openingRead, "key", 2, 0), testRetention)(0)
+	read := newTestRead(unvalidatedRange, "key", 2, 1)
+	read.bytes.offset = 2
+	require.Equal(t, readsThisVersion, guard.findEvidence(client, read, testRetention))
+}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/tinmoor/coset/internal/httpserver"
 )
 
 // keepAliveInterval is below the shortest default timeout of a common client, Arrow's 3 s.
@@ -83,14 +85,16 @@ func (r *request) sendPadding() error {
 	r.earlyResponseMutex.Lock()
 	defer r.earlyResponseMutex.Unlock()
 	if r.isKeptAlive {
-		return r.flushPadding("    ")
+		return r.flushBodyText("    ")
 	}
 	r.isKeptAlive = true
 	r.setHeader("Content-Type", "application/xml")
 	r.writer.WriteHeader(http.StatusOK)
-	return r.flushPadding(xml.Header)
+	// If the process ends now, a proxy that speaks HTTP/1.0 must not take the close for the end of the body.
+	defer httpserver.SetResetOnClose(r.getConnection(), true)
+	return r.flushBodyText(xml.Header)
 }
 
-func (r *request) flushPadding(padding string) error {
+func (r *request) flushBodyText(padding string) error {
 	return errors.Join(r.writeBody([]byte(padding)), http.NewResponseController(r.writer).Flush())
 }

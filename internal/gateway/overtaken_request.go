@@ -14,6 +14,7 @@ import (
 const (
 	signatureAgeLifetime = time.Hour
 	maxSignatureAgeCount = 4096
+	maxDeletionTimeCount = 4096
 	maxRefusalTimeCount  = 1024
 	refusalTimeLifetime  = idleTimeout
 )
@@ -60,7 +61,8 @@ func (g *Gateway) refuseOvertakenRequest(r *request, keys ...string) error {
 		info, err := g.client.Stat(r.Context(), r.bucket, key)
 		isChanged := info.ModifiedAt.After(r.earliestSendTime)
 		if errors.Is(err, coset.ErrNotFound) {
-			isChanged, err = g.mayBeDeletedSinceSent(r, key)
+			// A signature's time has whole seconds.
+			isChanged, err = g.findDeletionTime(r.bucket, key, err).Truncate(time.Second).After(r.earliestSendTime), nil
 		}
 		// A gateway with only the write grant cannot look a key up.
 		if err != nil && !errors.Is(err, coset.ErrPermission) {
@@ -74,10 +76,11 @@ func (g *Gateway) refuseOvertakenRequest(r *request, keys ...string) error {
 	return nil
 }
 
-// mayBeDeletedSinceSent takes an absent key. A deletion leaves no time, so any within the retention counts, unless r follows a refusal.
-func (g *Gateway) mayBeDeletedSinceSent(r *request, key string) (bool, error) {
-	if _, isRepeated := g.caches.refusalTimes.get(r.getConnection()); isRepeated {
-		return false, nil
+// findDeletionTime takes an absent key and the error of its lookup. Without a delete marker, only a deletion by this gateway has a time.
+func (g *Gateway) findDeletionTime(bucket, key string, lookupErr error) time.Time {
+	if marker, isMarker := coset.GetDeleteMarker(lookupErr); isMarker {
+		return marker.ModifiedAt
 	}
-	return g.client.HasRecentReplacement(r.Context(), coset.ObjectInfo{Bucket: r.bucket, Key: key})
+	deletedAt, _ := g.caches.deletionTimes.get(versionKey{bucket: bucket, key: key})
+	return deletedAt
 }

@@ -74,3 +74,13 @@ func TestSlowClockCausesAtMostOneRefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowPutAfterDeleteSucceeds(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		f.putObject("key", nil)
+		f.requireStatus(http.StatusNoContent, "DELETE", "key", nil)
+		sendPut := f.signRequest("PUT", "key", nil)
+		time.Sleep(5 * time.Second)
+		require.Equal(f, http.StatusOK, sendPut(true))
+	})
+}

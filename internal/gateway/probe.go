@@ -49,7 +49,7 @@ func (r *request) sendProbe() error {
 	connection := r.getProbingConn()
 	switch {
 	case r.isKeptAlive:
-		return r.flushPadding(" ")
+		return r.flushBodyText(" ")
 	case r.ProtoAtLeast(1, 1):
 		return connection.sendPrefixBytes("HTTP/1.1 ")
 	default:

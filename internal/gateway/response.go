@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/httpserver"
 )
 
 const (
@@ -57,7 +58,9 @@ func (r *request) writeXML(status int, rootName string, document any, attributes
 	}
 	if r.isKeptAlive {
 		r.status = status
-		return r.writeBody(body.Bytes()[len(xml.Header):])
+		err := r.flushBodyText(body.String()[len(xml.Header):])
+		httpserver.SetResetOnClose(r.getConnection(), err != nil)
+		return err
 	}
 	r.setHeader("Content-Type", "application/xml")
 	r.setHeader("Content-Length", strconv.Itoa(body.Len()))

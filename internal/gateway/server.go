@@ -81,7 +81,11 @@ func (r *request) getProbingConn() *probingConn {
 	return r.Context().Value(connectionKey{}).(*probingConn)
 }
 
-func (r *request) getConnection() net.Conn { return r.getProbingConn().NetConn() }
+// getConnection returns nil for a request that did not come through Serve.
+func (r *request) getConnection() net.Conn {
+	connection, _ := r.Context().Value(connectionKey{}).(net.Conn)
+	return httpserver.UnwrapTLS(connection)
+}
 
 func isConnectionOpen(connection net.Conn) bool {
 	socket, isSocket := connection.(syscall.Conn)

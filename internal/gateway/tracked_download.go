@@ -25,14 +25,22 @@ func isRandomAccessProgram(program string) bool {
 	return program == htslibProgram || program == arrowProgram
 }
 
+// mayShareDownload reports whether one program may resume the paused download of another.
+func mayShareDownload(first, second string) bool {
+	resumingPrograms := []string{"curl", "Wget", "aria2"}
+	return first == second || slices.Contains(resumingPrograms, first) && slices.Contains(resumingPrograms, second)
+}
+
 // trackedDownload is one program's read of one version. The mutex of its downloadGuard protects it.
 type trackedDownload struct {
 	program string
 	version coset.VersionID
 	size    int64
 	// missing holds the ranges that have been neither sent nor requested by a request in progress.
-	missing      []byteRange
-	connections  []net.Conn
+	missing     []byteRange
+	connections []net.Conn
+	// sockets holds the values of downloadClient.socket.
+	sockets      []net.Conn
 	requestCount int // in progress
 	activeAt     time.Time
 	// hasUnvalidatedBytes is set once bytes were requested without a validator.
@@ -71,10 +79,16 @@ func findContinuedDownload(downloads []*trackedDownload, client downloadClient, 
 	return found
 }
 
-func (d *trackedDownload) recordRequest(connection net.Conn, read objectRead) {
-	if !slices.Contains(d.connections, connection) {
-		d.connections = append(slices.DeleteFunc(d.connections, func(c net.Conn) bool { return !isConnectionOpen(c) }), connection)
+// addConnection also removes the closed connections if added is new.
+func addConnection(connections []net.Conn, added net.Conn) []net.Conn {
+	if slices.Contains(connections, added) {
+		return connections
 	}
+	return append(slices.DeleteFunc(connections, func(c net.Conn) bool { return !isConnectionOpen(c) }), added)
+}
+
+func (d *trackedDownload) recordRequest(client downloadClient, read objectRead) {
+	d.connections, d.sockets = addConnection(d.connections, client.connection), addConnection(d.sockets, client.socket)
 	d.activeAt, d.isRestartPossible = time.Now(), false
 	d.hasUnvalidatedBytes = d.hasUnvalidatedBytes || read.bytes.length > 0 && read.kind != validatedRange
 	// htslib discards most of each response, and requests the same bytes again.
@@ -95,7 +109,8 @@ func (d *trackedDownload) isUnfinished() bool { return d.hasUnvalidatedBytes && 
 // hasEnded requires isReopened even after the last byte was sent, because the client may not have received it.
 func (d *trackedDownload) hasEnded(retention time.Duration) bool {
 	return d.requestCount == 0 && (d.isAbandoned || d.isReopened && len(d.missing) == 0 ||
-		d.isPaused(retention) && (d.isReopened || !d.isUnfinished() || time.Since(d.activeAt) > maxPauseDuration))
+		d.isPaused(retention) && (d.isReopened || !d.hasUnvalidatedBytes || !d.hasOpeningRead && len(d.missing) == 0 ||
+			time.Since(d.activeAt) > maxPauseDuration))
 }
 
 func (d *trackedDownload) isPaused(retention time.Duration) bool {
@@ -104,6 +119,10 @@ func (d *trackedDownload) isPaused(retention time.Duration) bool {
 
 // mayBeResumedBy takes a range after a pause. A program that never opens a key could not end d, so only its next bytes count.
 func (d *trackedDownload) mayBeResumedBy(read objectRead) bool {
+	if len(d.missing) == 0 {
+		// The last bytes may have stayed in the buffers of a socket or a proxy.
+		return read.bytes.offset > 0 && read.bytes.offset <= d.size && read.bytes.offset+read.bytes.length == read.info.Size
+	}
 	return d.hasOpeningRead || slices.ContainsFunc(d.missing, func(gap byteRange) bool { return gap.offset > 0 && gap.offset == read.bytes.offset })
 }
 
@@ -145,7 +164,7 @@ func (d *trackedDownload) recordReopening(connection net.Conn, size int64) {
 	case !d.hasUnvalidatedBytes:
 		// Without earlier bytes, only an outdated size can make the result differ from the new version.
 		d.isAbandoned = size == d.size || !d.isOfOtherProcess(connection) || time.Since(d.activeAt) > concurrentDownloadTimeout
-	case d.program == arrowProgram && !d.isRefused && slices.Contains(d.connections, connection):
+	case d.program == arrowProgram && !d.isRefused && slices.Contains(d.connections, connection) && slices.ContainsFunc(d.sockets, isConnectionOpen):
 		// Arrow also sends a HEAD or a listing while the file stays open. The next range decides; see abandonRestartedDownloads.
 		d.isRestartPossible = true
 	case d.isRefused || isRandomAccessProgram(d.program):

@@ -122,8 +122,17 @@ func (s *Service) auditRequest(peer *identity.Peer, request, value any, err erro
 		s.recordDenial(peer, access)
 	case code == errcode.OK && access.Action == catalog.AuditList:
 		return s.reads.addRecord(newAuditRecord(peer, access, ""))
+	case code == errcode.OK && peer.CanRead(access.Bucket) && hasPartOfOtherLab(value, peer.Name):
+		access.Action = catalog.AuditRead
+		return s.reads.addRecord(newAuditRecord(peer, access, "parts"))
 	}
 	return nil
+}
+
+// hasPartOfOtherLab reports whether the reply value lets lab read a part of an unfinished upload that it has not written.
+func hasPartOfOtherLab(value any, lab string) bool {
+	page, isPartPage := value.(*catalog.ListPartsResponse)
+	return isPartPage && page != nil && slices.ContainsFunc(page.Parts, func(part catalog.Part) bool { return part.Segment.Descriptor.Writer != lab })
 }
 
 func (s *Service) handleDenial(_ context.Context, peer *identity.Peer, access *catalog.Access) (*catalog.Empty, error) {
