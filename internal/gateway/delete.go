@@ -83,6 +83,12 @@ func (g *Gateway) deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
+	// If the gateway is killed from here on, any of the keys may have been deleted.
+	for _, target := range document.Objects {
+		r.deletedKeys = append(r.deletedKeys, target.Key)
+	}
+	g.logStart(r)
+	r.deletedKeys = nil
 	results, err := g.deleteTargets(r, document.Objects)
 	if err != nil {
 		return err

@@ -209,7 +209,7 @@ func TestRangeAfterLongPauseIsRefused(t *testing.T) {
 		f.putObject("listed", []byte("bbbb"))
 		for range 3 {
 			time.Sleep(2 * f.client.GetRetention())
-			f.requireRange("buffered", "1-2", "bb", "User-Agent", "curl/7.88")
+			f.requireRange("buffered", "1-2", "bb", "User-Agent", "Wget/1.21")
 			f.requireRange("buffered", "2-", "", "User-Agent", "curl/7.88")
 			f.requireRange("listed", "0-0", "b")
 			f.requireRange("listed", "1-1", "")

@@ -45,5 +45,11 @@ func checkLogHasRunningRequest(f *fixture) {
 			require.NoError(f, err)
 			require.Equal(f, expected, strings.Count(string(text), "PutObject"), "%s", text)
 		}
+		if isStandardError {
+			process.requireStatus(http.StatusOK, "POST", "?delete", []byte("<Delete><Object><Key>key</Key></Object></Delete>"))
+			text, err := os.ReadFile(filepath.Join(directory, "access.log"))
+			require.NoError(f, err)
+			require.Contains(f, string(text), "deleted_keys=[key]")
+		}
 	}
 }
