@@ -127,7 +127,6 @@ func TestRepairFinishesDespiteLyingCoordinator(t *testing.T) {
 }
 
 func TestRepairFinishesWithoutThreeLiars(t *testing.T) {
-	skipIfShort(t)
 	for name, test := range map[string]func(*fixture){
 		"dealer, helper and processing node": func(f *fixture) {
 			f.liars.RecruitLiars(repairtest.WrongPads, repairtest.WrongBlindedShares, repairtest.WrongSums)
