@@ -78,6 +78,9 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 			segmentReport.Lacking, report.IsComplete = append(segmentReport.Lacking, check.Servers[index]), false
 		}
 		report.SurvivableLosses = min(report.SurvivableLosses, config.CountSurvivableLosses(holders, check.Dimension))
+		if check.IsDisputed {
+			report.SurvivableLosses = min(report.SurvivableLosses, 0)
+		}
 		report.Segments = append(report.Segments, segmentReport)
 		if check.HasFormerHolders || check.IsDisputed {
 			report.NeedsRewrite, report.IsComplete = true, false

@@ -23,7 +23,7 @@ type SegmentCheck struct {
 	Unconfirmed mrlrc.ShareSet
 	// HasFormerHolders means that some of Servers are outside the placement, whose own shares did not suffice.
 	HasFormerHolders bool
-	// IsDisputed means that some key blocks are wrong, but are not in Failed, because they yield the right key.
+	// IsDisputed means that some key blocks are wrong, but are not in Failed, because the check cannot tell which.
 	IsDisputed bool
 }
 

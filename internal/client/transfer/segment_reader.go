@@ -133,9 +133,14 @@ func (s *openSegment) fetchSpans(
 	if isRecovery && onUnauthentic != nil && errors.Is(err, errcode.ErrCorrupt) {
 		return onUnauthentic(f, err)
 	}
-	if err == nil && f.witnesses != nil {
+	var wrongKeys, disputed mrlrc.ShareSet
+	if err == nil && isRecovery {
+		wrongKeys, disputed = decoder.CompareKeyBlocks(f.bodies, f.unverified)
+		wrong = wrong.Union(wrongKeys)
+	}
+	if disagreeing := wrong.Union(disputed); err == nil && f.witnesses != nil {
 		f.witnesses.unverified = f.unverified
-		err = s.verifyUnsigned(ctx, f.witnesses, f.bodies, f.received.Subtract(wrong), wrong)
+		err = s.verifyUnsigned(ctx, f.witnesses, f.bodies, f.received.Subtract(disagreeing), disagreeing)
 	}
 	if err != nil {
 		return err
@@ -143,7 +148,7 @@ func (s *openSegment) fetchSpans(
 	if isRecovery {
 		s.decoder.Store(decoder)
 		s.reportWrongShares(servers, wrong)
-		spans[0].confirmed, spans[0].isDisputed = f.received.Subtract(f.unverified), !decoder.GetDisputedShares().IsEmpty()
+		spans[0].confirmed, spans[0].isDisputed = f.received.Subtract(f.unverified), !disputed.Subtract(wrong).IsEmpty()
 	}
 	s.decoder.CompareAndSwap(nil, decoder)
 	return nil

@@ -20,14 +20,14 @@ type Decoder struct {
 	// key is replaced when RecoverRows finds that it came from wrong key blocks.
 	key           atomic.Pointer[segmentKey]
 	verifiedRoots rootCache
-	// disputed is the result of GetDisputedShares, or nil.
-	disputed atomic.Pointer[mrlrc.ShareSet]
 }
 
 type segmentKey struct {
 	cipher cipher.AEAD
 	// isAuthenticated is set once a chunk has authenticated under the key.
 	isAuthenticated atomic.Bool
+	// selected holds the k shares from which the key was decoded.
+	selected mrlrc.ShareSet
 }
 
 // NewDecoder decodes the segment key from the first KeyBlockSize bytes of each entry of keyBlocks.
@@ -85,7 +85,7 @@ func (d *Decoder) decodeKey(keyBlocks [][]byte, available mrlrc.ShareSet) (*segm
 	key := make([]byte, keySize)
 	stripeDecoder.Decode([][]byte{key}, w.sliceShares(keyBlocks, 0, keySize))
 	aead, err := newCipher(key)
-	return &segmentKey{cipher: aead}, err
+	return &segmentKey{cipher: aead, selected: stripeDecoder.GetSelectedShares()}, err
 }
 
 // DecodeRows decodes and authenticates the rows from firstRow on. plaintext must have exactly the

@@ -11,8 +11,9 @@ import (
 // every share and key block that can be fetched; keyBlocks may be nil once a row has authenticated.
 // If the decoder's key came from wrong key blocks, RecoverRows replaces it.
 //
-// On success, it returns the shares that have a wrong fingerprint or differ from the authenticated
-// decode. It always succeeds if at most (rank-k)/2 of the shares with valid fingerprints are wrong
+// On success, it returns the shares that have a wrong fingerprint or a row that differs from the authenticated
+// decode. CompareKeyBlocks finds the wrong key blocks.
+// It always succeeds if at most (rank-k)/2 of the shares with valid fingerprints are wrong
 // (8 of the default 75), and beyond that makes a bounded search of about a second at most per row.
 // It returns errcode.ErrCorrupt if no subset authenticates.
 func (d *Decoder) RecoverRows(plaintext []byte, shares, keyBlocks [][]byte, firstRow int64) (wrong mrlrc.ShareSet, err error) {
@@ -80,9 +81,8 @@ func (r *recovery) recoverRow(row rowBuffers) error {
 	if _, err := r.selectShares(r.code, findPresentShares(row.shares, row.shareOffset+row.blockSize)); err != nil {
 		return err
 	}
-	var search *keySearch
-	if r.keyBlocks != nil && !r.key.Load().isAuthenticated.Load() {
-		search = r.recoverKey(row, word, valid)
+	if r.keyBlocks != nil && !r.key.Load().isAuthenticated.Load() && r.recoverKey(row, word, valid) {
+		return nil
 	}
 	// Shares that were wrong in earlier rows are probably wrong again, and an erasure costs half
 	// the redundancy of an error.
@@ -93,9 +93,7 @@ func (r *recovery) recoverRow(row rowBuffers) error {
 	for _, subset := range subsets {
 		for consistent := range r.code.SearchConsistentSets(word, subset) {
 			if r.tryShares(r.key.Load(), row, consistent) {
-				if r.wrong = r.wrong.Union(subset.Subtract(consistent)); search != nil {
-					search.recordWrongKeyBlocks()
-				}
+				r.wrong = r.wrong.Union(subset.Subtract(consistent))
 				return nil
 			}
 		}

@@ -30,6 +30,9 @@ func (s *encodedSegment) checkRecovery(t *testing.T, available, expectedWrong mr
 	wrong, err := decoder.RecoverRows(plaintext, sliceFrom(shares, KeyBlockSize), shares, 0)
 	require.NoError(t, err)
 	require.Equal(t, s.payload, plaintext)
+	wrongKeys, disputed := decoder.CompareKeyBlocks(shares, mrlrc.ShareSet{})
+	require.Zero(t, disputed)
+	wrong = wrong.Union(wrongKeys)
 	require.Equal(t, expectedWrong.ListIndexes(), wrong.ListIndexes())
 	// The decoder now holds the right key.
 	require.NoError(t, decoder.DecodeRows(plaintext, sliceFrom(s.selectShares(available.Subtract(wrong)), KeyBlockSize), 0))
@@ -129,23 +132,5 @@ func TestRecoveryFromWholeWrongZonePlusAnyThree(t *testing.T) {
 		s, wrong := encodeSegment(t, 54, 1000, 1), defaultShape.GetZoneShares(zone).Union(mrlrc.NewShareSet(others...))
 		s.forgeShares(t, wrong, KeyBlockSize)
 		s.checkRecovery(t, defaultShape.GetAllShares(), wrong)
-	}
-}
-
-// Without a zone, a word of C(k - 1) has 5 nonzero symbols. Adding it to the key blocks keeps the key.
-func TestKeyBlocksThatKeepTheKeyBlameNoRightShare(t *testing.T) {
-	support, available := mrlrc.NewShareSet(0, 1, 2, 12, 13), defaultShape.GetAllShares().Subtract(defaultShape.GetZoneShares(4))
-	subcode, err := mrlrc.GetCode(defaultShape, 53, 12)
-	require.NoError(t, err)
-	helpers := defaultShape.SelectIndependent(append(available.Subtract(support).ListIndexes(), 0), 53)
-	for _, liars := range []mrlrc.ShareSet{mrlrc.NewShareSet(12, 13), mrlrc.NewShareSet(2, 12, 13), mrlrc.NewShareSet(1, 2)} {
-		s := encodeSegment(t, 54, 1000, 1)
-		coefficients, err := subcode.GetRepairCoefficients(helpers, liars)
-		require.NoError(t, err)
-		for row, index := range liars.ListIndexes() {
-			gf64.Add(s.shares[index][:gf64.SymbolSize], binary.LittleEndian.AppendUint64(nil, coefficients[row][0]))
-			require.NoError(t, WriteFingerprints(s.code, s.descriptor.ComputeID(), index, 0, s.shares[index]))
-		}
-		s.checkRecovery(t, available, mrlrc.ShareSet{})
 	}
 }
