@@ -44,6 +44,8 @@ type WrittenSegment struct {
 	Record SegmentRecord
 	// Acknowledgements holds, by share index, the disk that stored the share durably, or 0.
 	Acknowledgements []topology.DiskID
+	// HasResentShares means that a share may also be on a disk that the acknowledging one has replaced.
+	HasResentShares bool `cbor:",omitempty"`
 }
 
 // VersionSummary describes a version without its segments.

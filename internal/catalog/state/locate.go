@@ -113,6 +113,7 @@ func (t *transaction) updateLocations(update *LocationUpdate) error {
 			return err
 		}
 	}
+	t.exposeBeforeConfirmation(from.ID)
 	for _, merge := range update.Merges {
 		t.startMerge(&from, &merge)
 	}

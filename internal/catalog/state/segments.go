@@ -74,6 +74,9 @@ func (t *transaction) registerSegment(written *catalog.WrittenSegment) error {
 	}
 	registered := &segmentRecord{Record: *record, ShareLength: t.request.ShareLength}
 	t.insertSegment(record.Descriptor.ComputeID(), registered, t.config.CountShares()-holders.Count())
+	if written.HasResentShares {
+		holders = mrlrc.ShareSet{}
+	}
 	t.exposeNewSegment(placement, registered, holders)
 	return nil
 }
@@ -138,6 +141,7 @@ func (t *transaction) moveSegments(request *catalog.MoveRequest) error {
 	holders, _ := t.checkAcknowledgements(to, request.Acknowledgements)
 	survivingRank := t.config.GetSurvivingRank(holders)
 	response := new(catalog.MoveResponse)
+	t.exposeBeforeConfirmation(from.ID)
 	for _, id := range request.Segments {
 		switch record := t.findSegment(id); {
 		case record == nil || record.Record.Placement != from.ID:

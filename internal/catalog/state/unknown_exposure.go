@@ -32,7 +32,7 @@ func (t *transaction) listRetirementsSince(uploadEpoch uint64) (retirements []re
 	return slices.DeleteFunc(retirements, func(retirement recentRetirement) bool { return retirement.UploadEpoch < uploadEpoch })
 }
 
-// exposeNewSegment counts the disks that may have left placement during the write of record, which holders have acknowledged.
+// exposeNewSegment counts the disks that may have left placement during the write of record. The shares of holders reached only current disks.
 func (t *transaction) exposeNewSegment(placement *topology.Placement, record *segmentRecord, holders mrlrc.ShareSet) {
 	if !t.hasFormat4() || holders.Count() == t.config.CountShares() {
 		return
@@ -45,21 +45,42 @@ func (t *transaction) exposeNewSegment(placement *topology.Placement, record *se
 	}
 }
 
-// exposeRestoredSegments counts the disk id for every present segment, between a restore and releaseLostShares.
+// exposeRestoredSegments counts the disk id for every present segment, between a restore and releaseLostShares. Afterwards it
+// counts id for the placements with unconfirmed segments, of which any server may keep a share.
 func (t *transaction) exposeRestoredSegments(id topology.DiskID) {
-	if len(t.cluster.ProtectedEpochs) == 0 {
-		return
-	}
 	for _, placement := range t.cluster.Map.Placements {
-		t.getPlacementHistory(placement.ID).Disks[id] = t.counters.Sequence
+		if len(t.cluster.ProtectedEpochs) > 0 || t.hasUnconfirmedSegments(placement.ID) {
+			t.getPlacementHistory(placement.ID).Disks[id] = t.counters.Sequence
+		}
+	}
+}
+
+func (t *transaction) hasUnconfirmedSegments(placement topology.PlacementID) bool {
+	totals := t.GetPlacementTotals(placement)
+	return totals.HasUnexaminedSegments() || totals.UnconfirmedCount > 0
+}
+
+// exposeBeforeConfirmation precedes a command that may confirm segments of placement. A server that is down keeps its shares of them.
+func (t *transaction) exposeBeforeConfirmation(placement topology.PlacementID) {
+	if t.hasFormat4() && t.hasUnconfirmedSegments(placement) {
+		for _, id := range t.listDownDisks() {
+			t.getPlacementHistory(placement).Disks[id] = t.counters.Sequence
+		}
 	}
 }
 
 // exposeDownServers applies exposeRestoredSegments to the servers that are down. That counts only if their disks leave before they return.
 func (t *transaction) exposeDownServers() {
+	for _, id := range t.listDownDisks() {
+		t.exposeRestoredSegments(id)
+	}
+}
+
+func (t *transaction) listDownDisks() (ids []topology.DiskID) {
 	for _, server := range t.config.ListServers() {
 		if status := t.cluster.Map.GetServer(server); !status.Up && status.Disk != 0 {
-			t.exposeRestoredSegments(status.Disk)
+			ids = append(ids, status.Disk)
 		}
 	}
+	return ids
 }

@@ -38,6 +38,7 @@ func TestDiskMissingAfterARestoreExposesRestoredFiles(t *testing.T) {
 	m.restoreState()
 	m.replaceDisk(topology.ServerID{Group: other})
 	require.Equal(t, 1, m.ListRetiredDisks().ExposedIndexCount)
+	m.updateLocations(m.listWritablePlacements()[0], m.getCounters().Sequence)
 	lost, returning := topology.ServerID{Group: other, Slot: 1}, topology.ServerID{Group: other, Slot: 2}
 	m.setUp(lost, false)
 	m.setUp(returning, false)
@@ -46,4 +47,33 @@ func TestDiskMissingAfterARestoreExposesRestoredFiles(t *testing.T) {
 	m.replaceDisk(lost)
 	m.replaceDisk(returning)
 	require.Equal(t, 2, m.ListRetiredDisks().ExposedIndexCount)
+}
+
+// Until a segment is located, no server erases a share of it.
+func TestDiskMissingAfterTheReleaseExposesUnconfirmedFiles(t *testing.T) {
+	m := &diskModel{harness: newHarness(t)}
+	placement := m.listWritablePlacements()[0]
+	record := m.commitKey("key", 1)
+	m.restoreState()
+	m.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
+	groups, down := swapZones(placement, 0), topology.ServerID{Group: swapZones(placement, 1)[1]}
+	m.replaceDisk(topology.ServerID{Group: groups[0]})
+	m.setUp(down, false)
+	sequence := m.getSegment(record).Sequence
+	m.updateLocations(placement, sequence, SegmentLocation{Sequence: sequence, Groups: groups, IsConfirmed: true})
+	require.Equal(t, 1, m.ListRetiredDisks().ExposedIndexCount)
+	m.replaceDisk(down)
+	m.replaceDisk(topology.ServerID{Group: down.Group, Slot: 1})
+	require.Equal(t, 2, m.ListRetiredDisks().ExposedIndexCount)
+}
+
+func TestDiskRetiredBeforeAResendExposesItsFile(t *testing.T) {
+	h := newHarness(t)
+	h.replaceDisk(h.listWritablePlacements()[0].GetServer(h.config, 20))
+	h.commitKey("later", 1)
+	require.Zero(t, h.ListRetiredDisks().ExposedIndexCount)
+	head := h.newSegment(1)
+	head.HasResentShares = true
+	h.requireCode(errcode.OK, makeCommit("resent", head))
+	require.Equal(t, 1, h.ListRetiredDisks().ExposedIndexCount)
 }

@@ -51,6 +51,7 @@ type attempt struct {
 	failures    failureCounter
 	// Until reconnectDeadline, a failed dial does not drop its server.
 	reconnectDeadline time.Duration
+	hasResentShares   bool
 }
 
 func (e *Engine) newAttempt(target target, request *WriteRequest, in *input, deadline *upload.Deadline) (*attempt, error) {
@@ -148,7 +149,7 @@ func (a *attempt) isReadable() bool {
 func (a *attempt) getWrittenSegment() catalog.WrittenSegment {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return catalog.WrittenSegment{Record: a.record, Acknowledgements: a.state.ListAcknowledgements()}
+	return catalog.WrittenSegment{Record: a.record, Acknowledgements: a.state.ListAcknowledgements(), HasResentShares: a.hasResentShares}
 }
 
 // excludeWait keeps the time since startTime from counting toward the timeout.

@@ -206,6 +206,7 @@ func (b *writeBatch) scheduleResendLocked(index int, err error, now time.Duratio
 	if elapsed := now - b.firstFailureTime; elapsed > a.engine.Timeout || elapsed > drainTimeout && a.state.IsFinished() {
 		return false
 	}
+	a.hasResentShares = a.hasResentShares || !errors.Is(err, errcode.ErrOverloaded)
 	time.AfterFunc(b.backoffs[index].GetNextDelay(maxRetryDelay), func() { b.flight.Send(mrlrc.NewShareSet(index)) })
 	return true
 }
