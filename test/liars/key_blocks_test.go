@@ -17,7 +17,7 @@ import (
 // Two liars add their symbols of a word of C(k - 1) to their key blocks, and rebuild a group without the 3 other holders at which
 // that word is nonzero. All shares but those 3 then form another encoding of the right key.
 func TestRebuildByTwoLiarsGetsNoRightShareDropped(t *testing.T) {
-	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
+	runDefaultCodeFixture(t, func(f *fixture) {
 		placement, group, targets := f.getPlacement(), f.config.ListGroupServers(0), f.config.ListGroupServers(4)
 		holders, honest, liars, shape := placement.ListServers(f.config), group[:3], group[3:5], f.config.Shape
 		remaining := shape.GetAllShares().Subtract(f.config.GetShareIndexes(slices.Concat(honest, targets)))
