@@ -74,7 +74,11 @@ func TestUnrelatedErrorsInKeyBlocksAreNamed(t *testing.T) {
 }
 
 func TestKnownBugManyLiarsGetRightKeyBlocksNamed(t *testing.T) {
-	liars := mrlrc.NewShareSet(1, 2, 12, 13, 60, 61, 62, 63, 64, 65, 66, 67)
-	wrong, _ := keyForgery{changed: liars}.recoverSegment(t)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, wrong.Subtract(liars).ListIndexes()) })
+	four := mrlrc.NewShareSet(1, 2, 12, 13)
+	for _, forgery := range []keyForgery{
+		{changed: four.Union(mrlrc.NewShareSet(60, 61, 62, 63, 64))}, {changed: four, absent: defaultShape.GetZoneShares(4)},
+	} {
+		wrong, _ := forgery.recoverSegment(t)
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, wrong.Subtract(forgery.changed).ListIndexes()) })
+	}
 }
