@@ -36,6 +36,10 @@ func (d *Decoder) CompareKeyBlocks(keyBlocks [][]byte, unverified mrlrc.ShareSet
 		return wrong, disputed
 	}
 	differing, verified := d.code.FindDifferingShares(word, selected, valid), valid.Subtract(unverified)
+	// If a single differing share is right, the right shares of valid have a rank below k even with it.
+	if differing.Count() == 1 {
+		verified = valid
+	}
 	if !differing.Intersect(verified).IsEmpty() && d.code.IsKeyWordAmbiguous(word, selected, verified) {
 		return wrong, differing
 	}
