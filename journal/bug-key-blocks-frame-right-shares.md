@@ -8,7 +8,7 @@
 
 **Fix.** `RecoverRows` names only wrong rows and fingerprints; another authentic row needs 43 wrong shares at k = 54. `CompareKeyBlocks` names a verified share only if the verified shares have rank k + 2 and
 fit no second word with the same key. That search is complete for 8 wrong shares of 75, and for a zone and 3 more. Otherwise `admin check` names no server, shows a margin of 0 and asks for a rewrite.
-Against a single differing share the unverified ones count too, because it can be right only if the right shares that answered have a rank below k.
+Against a single differing share the unverified ones count too, because it can be right only if the right shares that answered have a rank below k. Such a share is dropped: without this rule, `TestSourceOutlastsUnverifiedMove` never gets its one wrong share corrected.
 
 A first fix searched only if the accepted set had a low rank. Two liars beat it by rebuilding the missing group themselves, whose unverified shares raised that rank.
 

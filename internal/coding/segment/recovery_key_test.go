@@ -45,7 +45,7 @@ func TestKeyBlocksThatKeepTheKeyBlameNoRightShare(t *testing.T) {
 		"3 liars without local parities": {changed: three, absent: zone.Union(mrlrc.NewShareSet(15, 30, 45))},
 		"2 liars at rank k + 1":          {changed: two, absent: zone.Union(mrlrc.NewShareSet(1, 2))},
 		"2 liars and an unverified zone": {changed: zone.Union(two), unverified: zone},
-		"2 liars and 17 unverified":      {changed: zone.Union(mrlrc.NewShareSet(1, 2, 12, 13)), unverified: zone.Union(two)},
+		"2 liars and 16 unverified":      {changed: zone.Union(three), unverified: zone.Union(mrlrc.NewShareSet(2))},
 		"3 liars and a verified zone":    {changed: zone.Union(three)},
 	} {
 		t.Run(name, func(t *testing.T) {
