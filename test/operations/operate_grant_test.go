@@ -124,7 +124,7 @@ var operatorMethods = []transport.Method{
 	shareapi.Probe.Method, membership.Inspect.Method, repair.StatisticsEndpoint.Method,
 	transport.RepairMethods + 9, transport.RepairMethods + 0x21, // the start of a scrub, and its findings
 	catalog.StatusEndpoint.Method, catalog.IndexEndpoint.Method, catalog.ReferencesEndpoint.Method, catalog.AuditEndpoint.Method,
-	catalog.StartBackupEndpoint.Method, catalog.BackupChunkEndpoint.Method, catalog.CertificateEndpoint.Method, catalog.CertificatesEndpoint.Method,
+	catalog.StartBackupEndpoint.Method, catalog.MarkBackupEndpoint.Method, catalog.BackupChunkEndpoint.Method, catalog.CertificateEndpoint.Method, catalog.CertificatesEndpoint.Method,
 	catalog.SupersededEndpoint.Method,
 }
 
