@@ -1,13 +1,13 @@
-# Concurrent reads exceed the memory limit (open)
+# Concurrent reads exceeded `MemoryLimit`
 
-**Found by** the library tester (a model).
+**Found by** a tester of the library and the command line (a model).
 
-**Symptom.** 1,000 concurrent reads of a 300 KiB file buffered 436 MiB under a limit of 128 MiB.
+**Symptom.** 1,000 reads of 300 KiB, none of them stalled, held 436 MiB under a limit of 128 MiB.
 
-**Cause.** A read with nothing in flight overdraws the budget by 4 rows, about 0.4 MB, so that stalled callers stop no other transfer. Nothing limits the number of such reads.
+**Cause.** Every read may overdraw the budget by four rows, so that stalled callers cannot block it. Nothing limited the number of such fetches.
 
-**Fix.** Not attempted, for lack of time. A first batch would have to wait for other fetches, but neither for callers nor for an unreachable segment.
+**Fix.** They wait for slots that amount to a quarter of the limit. A slot is free once its fetch has ended, or after 3 s, whatever the caller does.
 
-**Cost.** None.
+**Cost.** While the budget is full, at most 81 such fetches start at once under the default limit.
 
-**Test.** `TestKnownBugConcurrentReadsExceedMemoryLimit`, which is expected to fail.
+**Test.** `TestConcurrentReadsKeepTheMemoryLimit`

@@ -4,18 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 )
 
-func TestKnownBugConcurrentReadsExceedMemoryLimit(t *testing.T) {
+func TestConcurrentReadsKeepTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	const memoryLimit = 16 << 20
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
@@ -27,8 +25,6 @@ func TestKnownBugConcurrentReadsExceedMemoryLimit(t *testing.T) {
 			reads.Go(func() error { _, err := clienttest.ReadData(t.Context(), client, "key"); return err })
 		}
 		require.NoError(t, reads.Wait())
-		knownbug.ExpectFailure(t, func(t assert.TestingT) {
-			assert.LessOrEqual(t, client.GetStatistics().PeakBufferedBytes, int64(memoryLimit*3/2))
-		})
+		require.LessOrEqual(t, client.GetStatistics().PeakBufferedBytes, int64(memoryLimit*3/2))
 	})
 }

@@ -13,6 +13,8 @@ const (
 	admissionSlotCount = 768
 	// admissionLease frees the slot of an operation that waits for its input or for a failed server.
 	admissionLease = 3 * time.Second
+	// maxOverdraftBytes bounds the shares and the plaintext of a read's smallest batch.
+	maxOverdraftBytes = 400 << 10
 )
 
 // Admission bounds the operations of one kind that a client has in progress, and queues the others in order.
@@ -22,8 +24,8 @@ type Admission struct {
 	timeout time.Duration
 }
 
-func newAdmission(timeout time.Duration) Admission {
-	return Admission{slots: make(chan struct{}, admissionSlotCount), timeout: timeout}
+func newAdmission(slotCount int64, timeout time.Duration) Admission {
+	return Admission{slots: make(chan struct{}, slotCount), timeout: timeout}
 }
 
 // Acquire waits for a slot, or returns errcode.ErrOverloaded after the timeout. The caller must call release once.

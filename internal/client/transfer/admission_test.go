@@ -12,7 +12,7 @@ import (
 
 func TestAdmissionQueuesRefusesAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		admission := newAdmission(admissionLease / 3)
+		admission := newAdmission(admissionSlotCount, admissionLease/3)
 		acquire := func() func() {
 			release, err := admission.Acquire(t.Context())
 			require.NoError(t, err)

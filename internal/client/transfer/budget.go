@@ -97,11 +97,11 @@ func (b *budget) planBatch(maxRowCount int, bytesPerRow int64) (rowCount int, al
 }
 
 // reserveRows reserves a batch of at most maxRowCount rows of bytesPerRow for a transfer that holds
-// heldBytes, and returns its row count. It returns 0 if there is no room, unless isIdle is set.
+// heldBytes, and returns its row count. It returns 0 if there is no room.
 func (b *budget) reserveRows(maxRowCount int, bytesPerRow, heldBytes int64, isIdle bool) int {
 	rowCount, allowance := b.planBatch(maxRowCount, bytesPerRow)
 	if isIdle {
-		return b.reserveSomeRows(rowCount, bytesPerRow)
+		return b.tryReserveSomeRows(rowCount, bytesPerRow)
 	}
 	if byteCount := int64(rowCount) * bytesPerRow; heldBytes+byteCount > allowance || !b.tryReserve(byteCount) {
 		return 0
@@ -109,10 +109,19 @@ func (b *budget) reserveRows(maxRowCount int, bytesPerRow, heldBytes int64, isId
 	return rowCount
 }
 
-// reserveSomeRows reserves as many of maxRowCount rows as fit, and at least minBatchRows of them. It returns their number.
+// tryReserveSomeRows reserves as many of maxRowCount rows as fit, and returns their number. It reserves no part below minBatchRows.
+func (b *budget) tryReserveSomeRows(maxRowCount int, bytesPerRow int64) int {
+	rowCount := min(maxRowCount, max(minBatchRows, int((b.limitBytes-b.usedBytes.Load())/bytesPerRow)))
+	if !b.tryReserve(int64(rowCount) * bytesPerRow) {
+		return 0
+	}
+	return rowCount
+}
+
+// reserveSomeRows is tryReserveSomeRows, but overdraws the budget by minBatchRows if necessary.
 func (b *budget) reserveSomeRows(maxRowCount int, bytesPerRow int64) int {
-	rowCount := min(maxRowCount, int((b.limitBytes-b.usedBytes.Load())/bytesPerRow))
-	if rowCount < minBatchRows || !b.tryReserve(int64(rowCount)*bytesPerRow) {
+	rowCount := b.tryReserveSomeRows(maxRowCount, bytesPerRow)
+	if rowCount == 0 {
 		rowCount = min(maxRowCount, minBatchRows)
 		b.reserve(int64(rowCount) * bytesPerRow)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -46,8 +47,10 @@ type readBatch struct {
 	offset, end int
 	// The batch holds shareBytes of the budget until it is decoded, and plaintextBytes until it is consumed.
 	shareBytes, plaintextBytes int64
-	done                       chan struct{}
-	err                        error
+	// isOverdraft means that runBatch has to reserve those bytes, beyond the limit.
+	isOverdraft bool
+	done        chan struct{}
+	err         error
 }
 
 // NewReader starts reading length bytes at offset, which must lie within the version. isEager says that the
@@ -141,15 +144,17 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 		rowCount = min(rowCount, alignRowCount(firstRow, maxRowCount))
 	}
 	shareBytesPerRow := int64(s.code.GetDimension() * segment.BlockSize)
-	if rowCount = int64(r.reserveRows(int(min(rowCount, maxBatchRows)), rowSize+shareBytesPerRow)); rowCount == 0 {
+	reservedRowCount := int64(r.reserveRows(int(min(rowCount, maxBatchRows)), rowSize+shareBytesPerRow))
+	if reservedRowCount == 0 && len(r.batches) > 0 {
 		return nil
 	}
+	rowCount = cmp.Or(reservedRowCount, min(rowCount, minBatchRows))
 	isReadAhead := r.nextOffset-r.startOffset+min(length, rowCount*rowSize) > maxUrgentBytes || r.readOffset > r.startOffset && len(r.batches) > 0
 	return &readBatch{
 		span:   rowSpan{firstRow: firstRow, rowCount: rowCount, isReadAhead: isReadAhead},
 		offset: int(offset - firstRow*rowSize), end: int(min(offset+length-firstRow*rowSize, rowCount*rowSize)),
 		shareBytes: rowCount * shareBytesPerRow, plaintextBytes: rowCount * rowSize,
-		done: make(chan struct{}),
+		isOverdraft: reservedRowCount == 0, done: make(chan struct{}),
 	}
 }
 
@@ -181,7 +186,8 @@ func (r *Reader) startPageLoad() {
 // runBatch fills batch. It also completes load, unless that is nil.
 func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 	defer close(batch.done)
-	v := r.version
+	v, releaseSlot := r.version, r.admitOverdraft(batch)
+	defer releaseSlot()
 	defer r.releaseBytes(batch.shareBytes)
 	defer func() { v.recordFailure(batch.err) }()
 	if load != nil && s == v.head {
@@ -195,9 +201,22 @@ func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 	spans := []rowSpan{batch.span}
 	batch.err = s.readSpans(r.ctx, spans)
 	batch.span = spans[0]
-	if batch.err == nil {
+	// The batch that loads the trailer may be waiting for a slot.
+	if releaseSlot(); batch.err == nil {
 		_, batch.err = v.ReadTrailer(r.ctx)
 	}
+}
+
+// admitOverdraft reserves the bytes of batch, unless it has them. releaseSlot may be called repeatedly.
+func (r *Reader) admitOverdraft(batch *readBatch) (releaseSlot func()) {
+	if engine := r.version.engine; batch.isOverdraft {
+		release, err := engine.overdraftAdmission.Acquire(r.ctx)
+		// After a timeout the batch goes on without a slot, because a slow link must not fail it.
+		if engine.budget.reserve(batch.shareBytes + batch.plaintextBytes); err == nil {
+			return sync.OnceFunc(release)
+		}
+	}
+	return func() {}
 }
 
 // peekBytes waits for the next authenticated bytes. The caller holds the mutex.
