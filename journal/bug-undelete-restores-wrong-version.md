@@ -23,7 +23,8 @@ make the command exit with 3 for a kept version. Each restored key takes one mor
 keys of a versioned bucket that it wrote keep later times until the clock has caught up.
 
 **Before format 4.** For such a time, each voter replays the audit log of the keys that have lost a version. It reads the log twice for the first query, which is refused until then,
-and keeps those keys in memory. If the log no longer reaches back to that time, the command exits with 3. Until the upgrade is ended, the catalog does not order times or check the latest entry,
+and keeps those keys in memory. It then looks for the replayed version in the state, because a write to a suspended bucket leaves no record of what it destroys, as the fourth catalog tester (a model) found.
+If the log no longer reaches back to that time, the command exits with 3. Until the upgrade is ended, the catalog does not order times or check the latest entry,
 and with voters of an earlier release the command waits 3 s and trusts the listing.
 
 **Tests.** `TestUndeleteRefusesVersionDestroyedBeforeFormat4`, `TestAuditHistoryHasPromotionsBeforeFormat4`,

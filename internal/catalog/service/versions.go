@@ -51,7 +51,7 @@ func (s *Service) handleDestroyedVersion(ctx context.Context, peer *identity.Pee
 				s.auditHistoryMutex.Lock()
 				defer s.auditHistoryMutex.Unlock()
 				isComplete = s.auditHistory.Advance(view)
-				isDestroyed = isComplete && s.auditHistory.HasDestroyedVersion(query)
+				isDestroyed = isComplete && s.auditHistory.HasDestroyedVersion(view, query)
 			}
 			return &isDestroyed, err
 		})

@@ -98,13 +98,13 @@ func (v *View) visitVersionChanges(sequence *uint64, visit func(catalog.KeyRefer
 }
 
 // HasDestroyedVersion is that of View, for a complete history.
-func (h *AuditHistory) HasDestroyedVersion(query *catalog.DestroyedVersionQuery) bool {
-	if query.Time < h.trimmedUntil || h.isDestroyedAt(catalog.KeyReference{Bucket: query.Bucket, Key: query.Key}, query.Time) {
+func (h *AuditHistory) HasDestroyedVersion(v *View, query *catalog.DestroyedVersionQuery) bool {
+	if query.Time < h.trimmedUntil || h.isDestroyedAt(v, catalog.KeyReference{Bucket: query.Bucket, Key: query.Key}, query.Time) {
 		return true
 	}
 	if prefix := makeDirectoryPrefix(query.Key); query.IsRecursive {
 		for key := range h.changes {
-			if key.Bucket == query.Bucket && strings.HasPrefix(key.Key, prefix) && h.isDestroyedAt(key, query.Time) {
+			if key.Bucket == query.Bucket && strings.HasPrefix(key.Key, prefix) && h.isDestroyedAt(v, key, query.Time) {
 				return true
 			}
 		}
@@ -112,25 +112,39 @@ func (h *AuditHistory) HasDestroyedVersion(query *catalog.DestroyedVersionQuery)
 	return false
 }
 
-// isDestroyedAt replays the changes of key up to time, and looks for a later destruction of the version that was current.
-func (h *AuditHistory) isDestroyedAt(key catalog.KeyReference, time catalog.Timestamp) bool {
-	var entries []catalog.Tag
+// isDestroyedAt replays the changes of key up to time, and reports whether the version that was current has been destroyed.
+func (h *AuditHistory) isDestroyedAt(v *View, key catalog.KeyReference, time catalog.Timestamp) bool {
+	var entries []versionChange
 	changes := h.changes[key]
 	for ; len(changes) > 0 && changes[0].time <= time; changes = changes[1:] {
-		isChanged := func(id catalog.Tag) bool { return catalog.IsSameVersion(id, changes[0].id) }
+		isChanged := func(entry versionChange) bool { return catalog.IsSameVersion(entry.id, changes[0].id) }
 		switch {
 		case !changes[0].isDestroyed:
-			entries = append(entries, changes[0].id)
+			entries = append(entries, changes[0])
 		case slices.ContainsFunc(entries, isChanged):
 			entries = slices.DeleteFunc(entries, isChanged)
 		default: // It may be any of the delete markers.
-			entries = slices.DeleteFunc(entries, func(id catalog.Tag) bool { return id == catalog.Tag{} })
+			entries = slices.DeleteFunc(entries, func(entry versionChange) bool { return entry.id == catalog.Tag{} })
 		}
 	}
-	return slices.ContainsFunc(changes, func(change versionChange) bool {
-		if len(entries) == 0 {
-			return change.isDestroyed && h.trimmedUntil != 0
+	if len(entries) == 0 {
+		return h.trimmedUntil != 0 && slices.ContainsFunc(changes, func(change versionChange) bool { return change.isDestroyed })
+	}
+	// A write to a suspended bucket destroys a version without a record, so the state decides.
+	current := entries[len(entries)-1]
+	return current.id != catalog.Tag{} && !v.hasVersion(key, current)
+}
+
+// hasVersion also finds a rewritten version, which has kept only the time of change.
+func (v *View) hasVersion(key catalog.KeyReference, change versionChange) bool {
+	isMatch := func(object *objectRecord) bool {
+		return object != nil && (catalog.IsSameVersion(catalog.GetTag(object.Head), change.id) || object.ModifiedAt == change.time)
+	}
+	prefix := makeNamePrefix(tableHistory, key.Bucket, key.Key)
+	for _, entry := range scanRecords[historyRecord](v, prefix, makePrefixEnd(prefix)) {
+		if isMatch(entry.Object) {
+			return true
 		}
-		return change.isDestroyed && catalog.IsSameVersion(change.id, entries[len(entries)-1])
-	})
+	}
+	return isMatch(v.findObject(key.Bucket, key.Key))
 }

@@ -96,7 +96,7 @@ func TestAuditHistoryHasPromotionsBeforeFormat4(t *testing.T) {
 		query := &catalog.DestroyedVersionQuery{Bucket: testBucket, Key: key, Time: time}
 		require.True(t, h.NeedsAuditHistory(query))
 		require.True(t, history.Advance(h.View))
-		return history.HasDestroyedVersion(query)
+		return history.HasDestroyedVersion(h.View, query)
 	}
 	for _, key := range []string{"first", "found by a later search"} {
 		kept, destroyed := h.commitNewVersion(key), h.commitNewVersion(key)
@@ -109,4 +109,10 @@ func TestAuditHistoryHasPromotionsBeforeFormat4(t *testing.T) {
 		require.True(t, isDestroyedAt(key, kept.ModifiedAt) && isDestroyedAt(key, promotedAt))
 		require.False(t, isDestroyedAt(key, kept.ModifiedAt-1))
 	}
+	kept := h.commitNewVersion("suspended")
+	h.configureBucket(catalog.ConfigureBucketRequest{Versioning: new(catalog.VersioningSuspended)})
+	replaced := h.commitNewVersion("suspended")
+	h.requireCode(errcode.OK, makeVersionDelete("suspended", h.commitNewVersion("suspended").ID))
+	require.True(t, isDestroyedAt("suspended", replaced.ModifiedAt))
+	require.False(t, isDestroyedAt("suspended", kept.ModifiedAt))
 }
