@@ -130,7 +130,12 @@ func (m *Monitor) updateUpSlots() (hasChange bool) {
 // sendReports reports the group periodically, and at once after a change.
 func (m *Monitor) sendReports(ctx context.Context) {
 	var estimator timeEstimator
+	failureCount := 0
 	for wait.SleepUntilSignal(ctx, catalog.GroupReportInterval, m.reportSignal) == nil {
+		// Reports that only the leader receives would keep it from requesting the callbacks that replace this coordinator.
+		if failureCount >= maxUnconfirmedReportCount && m.reachesOnlyLocalVoter(ctx) {
+			continue
+		}
 		report := m.newGroupReport()
 		if report == nil {
 			continue
@@ -145,8 +150,10 @@ func (m *Monitor) sendReports(ctx context.Context) {
 		cancel()
 		if err != nil {
 			m.options.Logger.Debug("report the group", "error", err)
+			failureCount++
 			continue
 		}
+		failureCount = 0
 		m.mutex.Lock()
 		m.update = pollRequest{MapVersion: update.MapVersion, DeadLogCursor: update.DeadLogCursor}
 		m.clusterServiceTime, m.unreportedSince = &update.DiskServiceTime, time.Time{}

@@ -51,8 +51,8 @@ type Options struct {
 	Logger      *slog.Logger
 	// GetHeartbeat describes this server. It must not wait for the disk.
 	GetHeartbeat func() Heartbeat
-	// IsLeader reports whether this server leads the catalog.
-	IsLeader func() bool
+	// GetLeaderMap returns the map of this server's own state while it leads the catalog, and otherwise nil.
+	GetLeaderMap func() *topology.Map
 	// GetRepairProgress describes the repair that this server drives as coordinator.
 	GetRepairProgress func() catalog.RepairProgress
 	// SetDeadLogEnd receives the cursor at the end of the group's dead log.

@@ -186,7 +186,7 @@ func (s *Server) startServices() (err error) {
 	s.Monitor = membership.New(membership.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
 		GetHeartbeat:       s.getHeartbeat,
-		IsLeader:           func() bool { return s.CatalogService.GetConsensusStatus().IsLeader },
+		GetLeaderMap:       s.CatalogService.GetLeaderMap,
 		GetRepairProgress:  s.getRepairProgress,
 		SetDeadLogEnd:      s.collector.SetDeadLogEnd,
 		ObserveGroupUpdate: func(update *catalog.GroupUpdate) { s.Scheduler.ObserveGroupUpdate(update) },

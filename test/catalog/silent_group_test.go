@@ -76,3 +76,25 @@ func TestGroupWithOnlyOutdatedAddressesFindsTheCatalog(t *testing.T) {
 		cluster.Start("g04")
 	})
 }
+
+// With 10 groups the leader is the only voter of its group, so no second voter confirms it to the isolated coordinator.
+func TestIsolatedCoordinatorInTheLeadersGroupIsReplaced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts 150 servers")
+	}
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{GroupCount: 10}, func(t *testing.T, cluster *clustertest.Cluster) {
+		group := cluster.WaitForLeader().Group
+		first, second := topology.ServerID{Group: group}, topology.ServerID{Group: group, Slot: 1}
+		for offset := range topology.GroupID(9) {
+			cluster.DropTraffic([]string{first.String()}, []string{((group + 1 + offset) % 10).String()})
+		}
+		time.Sleep(45 * time.Second)
+		for range 10 {
+			require.True(t, cluster.GetServer(second).Monitor.GetView().IsCoordinator)
+			time.Sleep(time.Second)
+		}
+		cluster.Heal()
+		cluster.WaitUntil(time.Minute, "slot 0 coordinates again", func() bool { return cluster.GetServer(first).Monitor.GetView().IsCoordinator })
+	})
+}

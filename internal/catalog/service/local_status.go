@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // GetLocalStatus returns the replicated part of the status on the leader, and the zero value on any other server.
@@ -21,4 +22,12 @@ func (s *Service) GetLocalStatus() (status catalog.Status) {
 		return err
 	})
 	return status
+}
+
+// GetLeaderMap returns the current map on the leader, and nil on any other server.
+func (s *Service) GetLeaderMap() *topology.Map {
+	if s.controller.Load() == nil {
+		return nil
+	}
+	return s.getOwnMap()
 }
