@@ -114,7 +114,8 @@ func checkArrowReopening(f *fixture) {
 
 	for range 2 {
 		f.other.putObject("small", generateBytes(1, 1000))
-		first.openAndRead("small", arrowHeaders, "0-999", "4-500")
+		first.openAndRead("small", arrowHeaders, "0-999")
+		first.openAndRead("small", arrowHeaders, "4-500")
 	}
 
 	// One process inspects, scans and reopens a Parquet file on three connections.

@@ -38,8 +38,8 @@ func recordFullScans(downloads []*trackedDownload) {
 // of its own. A new reader starts with the header or the footer.
 func (d *trackedDownload) isRestartedBy(read objectRead) bool {
 	hasByte := func(offset int64) bool { return !slices.ContainsFunc(d.missing, byteRange{offset, 1}.overlapsRange) }
-	// The footer of a small file is all of it, so its other ranges form a download without an opening.
-	followsWholeFooter := !d.hasOpeningRead && d.size <= arrowFooterSize
+	// The footer of a small file is all of it, so its other ranges form a download that has neither byte.
+	followsWholeFooter := d.size <= arrowFooterSize && read.bytes.length == min(read.info.Size, arrowFooterSize)
 	return read.bytes.length > 0 &&
 		(read.bytes.offset == 0 && hasByte(0) || read.bytes.offset+read.bytes.length == read.info.Size && (followsWholeFooter || hasByte(d.size-1)))
 }

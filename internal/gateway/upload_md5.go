@@ -18,7 +18,7 @@ import (
 
 const (
 	maxBackgroundHashCount = 8
-	uploadHasherCacheSize  = 64
+	uploadHasherCacheSize  = 1024
 	hashedPartPageSize     = 16
 )
 
