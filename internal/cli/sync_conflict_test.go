@@ -92,6 +92,10 @@ func TestSyncLeavesNoPartsOfKeyPurgedDuringTheRun(t *testing.T) {
 		upload := &fileUpload{file: openInputFile(t, "run/p17"), target: remotePath{"genomes", "run/p17"}, progress: new(progress)}
 		require.ErrorContains(t, (&syncCommand{client: client}).syncFile(t.Context(), upload, bucket), "the key was purged")
 		require.Zero(t, client.GetStatistics().SentBytes)
+
+		// This run has also compared the key before the purge.
+		require.ErrorContains(t, (&syncCommand{client: client}).uploadFile(t.Context(), upload), "the key was purged")
+		require.Less(t, client.GetStatistics().SentBytes, resumeSize)
 	})
 }
 

@@ -169,9 +169,9 @@ func (m *monitor) isBeingErased(id segment.ID, before, after *clusterSnapshot) b
 func (m *monitor) isSuperseded(id segment.ID, bucket string) (bool, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), snapshotTimeout)
 	defer cancel()
-	// The workload stays far below the size of a page.
+	// The workload stays far below the size of a page. A truncated page exempts no segment.
 	page, err := m.Session.Catalog.ListSegmentReferences(ctx, catalog.ReferencesRequest{Bucket: bucket})
-	if err != nil {
+	if err != nil || page.NextCursor != nil {
 		return false, err
 	}
 	return !slices.ContainsFunc(page.References, func(reference catalog.SegmentReference) bool { return slices.Contains(reference.Segments, id) }), nil

@@ -55,6 +55,7 @@ func TestSupersededVersionDoesNotCountAsUnreadable(t *testing.T) {
 		cluster.Kill("g01")
 		time.Sleep(15 * time.Second)
 		clienttest.PutData(t, client, "key", []byte("new"))
+		require.Equal(t, 3, cluster.FetchReport().FileSurvivableLosses, "the margin covers a superseded version while it is readable")
 		cluster.Kill("g02s01", "g02s02", "g02s03", "g02s04")
 		time.Sleep(10 * time.Second)
 		clienttest.RequireData(t, client, "key", []byte("new"))

@@ -269,6 +269,7 @@ func TestVersioningMatchesModel(t *testing.T) {
 		deleted, err := m.GetBucket(testBucket)
 		require.NoError(t, err)
 		m.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
+		m.requireNoKeyRecords()
 		m.requireCode(errcode.OK, catalog.Mutation{CreateBucket: &catalog.CreateBucketRequest{Name: testBucket}})
 		created, err := m.GetBucket(testBucket)
 		require.NoError(t, err)
