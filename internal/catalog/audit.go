@@ -28,6 +28,7 @@ const (
 	AuditSetQuota            AuditAction = "set-quota"
 	AuditBackup              AuditAction = "backup"
 	AuditRestore             AuditAction = "restore"
+	AuditRecoverCatalog      AuditAction = "recover-catalog"
 	AuditReleaseLostShares   AuditAction = "release-lost-shares"
 	AuditAcceptLostCommits   AuditAction = "accept-lost-commits"
 	AuditPublishCertificates AuditAction = "publish-certificates"
@@ -53,7 +54,7 @@ var AuditActions = []AuditAction{
 	AuditRead, AuditWrite, AuditRewrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket,
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
-	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits,
+	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits, AuditRecoverCatalog,
 }
 
 // AuditRecord is one entry of the audit log.

@@ -69,6 +69,9 @@ type Options struct {
 	OnFailure func(error)
 	// GetCommandTime, if set, returns the wall-clock time of a command, which a recovery reports.
 	GetCommandTime func(command []byte) time.Time
+	// NewRecoveryCommand, if set, returns the command that a recovery applies after the surviving log. It enters no log: one
+	// member applies it, and the others get the result in a snapshot.
+	NewRecoveryCommand func(caller string, isLossless bool) []byte
 	// TickInterval is the heartbeat interval, 50 ms by default. The election timeout is 10 to 20 intervals,
 	// and up to maxSlowdown times that while messages are late.
 	TickInterval time.Duration

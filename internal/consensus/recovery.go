@@ -122,7 +122,7 @@ func (h *Host) handleRebuild(_ context.Context, peer *identity.Peer, request *re
 		return nil, err
 	}
 	if err = n.close(errClosed); err == nil {
-		n, err = h.openNode(func(n *node) error { return n.rebuildState(request.Applied) })
+		n, err = h.openNode(func(n *node) error { return n.rebuildState(request.Applied, peer.Name) })
 	}
 	if err == nil {
 		n.gate.RequirePosition(request.Applied.Position)
@@ -137,7 +137,7 @@ func (h *Host) handleRebuild(_ context.Context, peer *identity.Peer, request *re
 }
 
 // rebuildState runs before Raft starts. It writes one batch, so a crash leaves the old state or the new one.
-func (n *node) rebuildState(target storage.Applied) error {
+func (n *node) rebuildState(target storage.Applied, caller string) error {
 	if err := n.loadState(); err != nil {
 		return err
 	}
@@ -149,7 +149,10 @@ func (n *node) rebuildState(target storage.Applied) error {
 		}
 		return applyErr == nil
 	})
-	if err = cmp.Or(err, applyErr); err != nil {
+	if err = cmp.Or(err, applyErr); err == nil && n.options.NewRecoveryCommand != nil {
+		_, err = n.options.StateMachine.Apply(batch, target.Position.Index, n.options.NewRecoveryCommand(caller, target.HistoryID == 0))
+	}
+	if err != nil {
 		return err
 	}
 	target.HistoryID = cmp.Or(target.HistoryID, n.log.Applied.HistoryID)

@@ -86,6 +86,7 @@ func New(options Options) (*Service, error) {
 		Server: options.Server, Client: options.Client, FS: options.FS, DataDirectory: options.DataDirectory,
 		Lineage: options.Catalog.GetLineage(), ListDownServers: s.listDownServers, CountActiveServers: s.countActiveServers,
 		StateMachine: s.machine, Logger: options.Logger, OnFailure: options.OnFailure, GetCommandTime: getCommandTime,
+		NewRecoveryCommand: newRecoveryCommand,
 	})
 	if err != nil {
 		return nil, err
@@ -209,6 +210,10 @@ func getCommandTime(encoded []byte) time.Time {
 		return time.Time{}
 	}
 	return command.Time.ToTime()
+}
+
+func newRecoveryCommand(caller string, isLossless bool) []byte {
+	return codec.Marshal(&state.Command{Time: getWallTime(), RecordRecovery: &state.Recovery{Caller: caller, IsLossless: isLossless}})
 }
 
 func getWallTime() catalog.Timestamp { return catalog.Timestamp(time.Now().UnixNano()) }

@@ -27,6 +27,14 @@ type Command struct {
 	// operation, where it would apply the later commands differently.
 	InitializeFormat4 *Initialization   `cbor:"9,keyasint,omitempty"`
 	RecordLostCommits *LostCommitSurvey `cbor:"10,keyasint,omitempty"`
+	// RecordRecovery is in no log, so it is valid in every format; see consensus.Options.NewRecoveryCommand.
+	RecordRecovery *Recovery `cbor:"11,keyasint,omitempty"`
+}
+
+// Recovery describes a rebuild of the catalog from its surviving voters.
+type Recovery struct {
+	Caller     string
+	IsLossless bool
 }
 
 // Request is a mutation that the leader has validated and authorized.

@@ -175,6 +175,8 @@ func (t *transaction) executeCommand(command *Command) error {
 		return t.updateLocations(command.UpdateLocations)
 	case command.RecordLostCommits != nil:
 		t.recordLostCommits(command.RecordLostCommits)
+	case command.RecordRecovery != nil:
+		t.recordRecovery(command.RecordRecovery)
 	default:
 		t.err = errUnknownOperation
 	}
