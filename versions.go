@@ -201,3 +201,18 @@ func (c *Client) HasDestroyedVersion(ctx context.Context, bucket, key string, as
 	query := catalog.DestroyedVersionQuery{Bucket: bucket, Key: key, IsRecursive: isRecursive, Time: catalog.Timestamp(asOf.UnixNano())}
 	return callCatalog(ctx, c, c.engine.Catalog.HasDestroyedVersion, query)
 }
+
+// HasDestroyedVersionBetween is HasDestroyedVersion for one key, at any time from start up to, but not including, end.
+func (c *Client) HasDestroyedVersionBetween(ctx context.Context, bucket, key string, start, end time.Time) (bool, error) {
+	if !start.Before(end) {
+		return false, nil
+	}
+	query := catalog.DestroyedVersionQuery{Bucket: bucket, Key: key, Time: catalog.NewTimestamp(start), EndTime: catalog.NewTimestamp(end)}
+	return callCatalog(ctx, c, c.engine.Catalog.HasDestroyedVersion, query)
+}
+
+// TracksDestroyedVersionsSince reports whether HasDestroyedVersion knows every destruction from start on. Before the end of
+// an upgrade, it misses those by a write or delete in a suspended bucket.
+func (c *Client) TracksDestroyedVersionsSince(ctx context.Context, start time.Time) (bool, error) {
+	return callCatalog(ctx, c, c.engine.Catalog.HadFormat4At, start)
+}

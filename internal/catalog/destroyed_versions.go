@@ -25,6 +25,8 @@ type DestroyedVersionQuery struct {
 	Time        Timestamp
 	// IncludesLaterTimes also selects every time after Time.
 	IncludesLaterTimes bool `cbor:",omitempty"`
+	// EndTime, if set, also selects the times after Time and before EndTime.
+	EndTime Timestamp `cbor:",omitempty"`
 }
 
 // Validate returns errcode.ErrInvalid unless the query is within the limits.
@@ -47,6 +49,12 @@ func (c *Client) HasDestroyedVersion(ctx context.Context, query DestroyedVersion
 	}
 	bucket, err := c.GetBucket(ctx, query.Bucket)
 	return err == nil && bucket.Versioning != VersioningEnabled, err
+}
+
+// HadFormat4At reports whether the catalog had format 4 at instant.
+func (c *Client) HadFormat4At(ctx context.Context, instant time.Time) (bool, error) {
+	clusterMap, err := c.GetMap(ctx)
+	return err == nil && !clusterMap.Origin.LackedFormat4At(instant), err
 }
 
 // probeDestroyedVersionEndpoint is false if the voters answer other queries, but not this one. Those of an earlier release

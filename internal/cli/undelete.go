@@ -66,7 +66,10 @@ func newUndeleteCommand(flags *sharedFlags) *cobra.Command {
 // if there is none. isDestroyed means that the key is known to have had another entry then.
 func selectVersion(history []coset.VersionInfo, asOf time.Time) (selected *coset.VersionInfo, isDestroyed bool) {
 	if asOf.IsZero() {
-		return selectNewestVersion(history)
+		if index := findNewestVersion(history); index >= 0 {
+			return &history[index], false
+		}
+		return nil, false
 	}
 	var selectedAt time.Time
 	for _, version := range history {
@@ -87,16 +90,9 @@ func selectVersion(history []coset.VersionInfo, asOf time.Time) (selected *coset
 	return selected, false
 }
 
-// selectNewestVersion is selectVersion for what a key holds, or held when it was deleted.
-func selectNewestVersion(history []coset.VersionInfo) (selected *coset.VersionInfo, isDestroyed bool) {
-	index := slices.IndexFunc(history, func(version coset.VersionInfo) bool { return !version.DeleteMarker })
-	if index < 0 {
-		return nil, false
-	}
-	if replacedAt := history[index].ReplacedAt; !replacedAt.IsZero() && (index == 0 || replacedAt.Before(history[index-1].ModifiedAt)) {
-		return nil, true
-	}
-	return &history[index], false
+// findNewestVersion returns the index of what a key holds, or held when it was deleted, or -1.
+func findNewestVersion(history []coset.VersionInfo) int {
+	return slices.IndexFunc(history, func(version coset.VersionInfo) bool { return !version.DeleteMarker })
 }
 
 func (u *undeletion) restoreKeys(ctx context.Context, path remotePath) error {
@@ -142,7 +138,7 @@ func (u *undeletion) listQueryTimes(history []coset.VersionInfo, selected *coset
 		}
 		return []time.Time{u.asOf}
 	}
-	// selectNewestVersion has checked the delete marker that follows selected.
+	// hasDestroyedSuccessor checks the delete marker that follows selected.
 	for index, entry := range history {
 		if !entry.DeleteMarker || index+1 < len(history) && !history[index+1].DeleteMarker {
 			break
@@ -152,10 +148,33 @@ func (u *undeletion) listQueryTimes(history []coset.VersionInfo, selected *coset
 	return times
 }
 
+// hasDestroyedSuccessor reports whether a deleted key may have held a destroyed version after its newest kept one.
+func (u *undeletion) hasDestroyedSuccessor(ctx context.Context, history []coset.VersionInfo) (bool, error) {
+	index := findNewestVersion(history)
+	if index <= 0 {
+		return false, nil
+	}
+	version, markedAt := history[index], history[index-1].ModifiedAt
+	start := markedAt
+	if !version.ReplacedAt.IsZero() && version.ReplacedAt.Before(markedAt) {
+		// The entry that replaced version is destroyed. Only the catalog can tell that it was a delete marker.
+		start = version.ReplacedAt
+		if isTracked, err := u.client.TracksDestroyedVersionsSince(ctx, start); !isTracked {
+			return true, err
+		}
+	}
+	return u.client.HasDestroyedVersionBetween(ctx, version.Bucket, version.Key, start, history[0].ModifiedAt)
+}
+
 // restoreFromHistory returns only the errors that also concern the other keys.
 func (u *undeletion) restoreFromHistory(ctx context.Context, history []coset.VersionInfo) (err error) {
 	latest, path := history[0], remotePath{history[0].Bucket, history[0].Key}
 	version, isDestroyed := selectVersion(history, u.asOf)
+	if u.asOf.IsZero() {
+		if isDestroyed, err = u.hasDestroyedSuccessor(ctx, history); err != nil {
+			return err
+		}
+	}
 	for _, asOf := range u.listQueryTimes(history, version) {
 		if isDestroyed {
 			break

@@ -99,17 +99,23 @@ func (v *View) visitVersionChanges(sequence *uint64, visit func(catalog.KeyRefer
 
 // HasDestroyedVersion is that of View, for a complete history.
 func (h *AuditHistory) HasDestroyedVersion(v *View, query *catalog.DestroyedVersionQuery) bool {
-	if query.Time < h.trimmedUntil || h.isDestroyedAt(v, catalog.KeyReference{Bucket: query.Bucket, Key: query.Key}, query.Time) {
+	if query.Time < h.trimmedUntil || h.isDestroyedDuring(v, catalog.KeyReference{Bucket: query.Bucket, Key: query.Key}, query) {
 		return true
 	}
 	if prefix := makeDirectoryPrefix(query.Key); query.IsRecursive {
 		for key := range h.changes {
-			if key.Bucket == query.Bucket && strings.HasPrefix(key.Key, prefix) && h.isDestroyedAt(v, key, query.Time) {
+			if key.Bucket == query.Bucket && strings.HasPrefix(key.Key, prefix) && h.isDestroyedDuring(v, key, query) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (h *AuditHistory) isDestroyedDuring(v *View, key catalog.KeyReference, query *catalog.DestroyedVersionQuery) bool {
+	return h.isDestroyedAt(v, key, query.Time) || slices.ContainsFunc(h.changes[key], func(change versionChange) bool {
+		return change.id != catalog.Tag{} && query.Time < change.time && change.time < query.EndTime && h.isDestroyedAt(v, key, change.time)
+	})
 }
 
 // isDestroyedAt replays the changes of key up to time, and reports whether the version that was current has been destroyed.

@@ -61,11 +61,15 @@ func (v *View) HasDestroyedVersion(query *catalog.DestroyedVersionQuery) (bool, 
 	if query.IsRecursive && bucket.Versioning != catalog.VersioningEnabled && v.NeedsAuditHistory(query) {
 		return true, nil
 	}
+	// An unfinished purge has removed the key's periods and its newest versions.
+	if query.EndTime != 0 && v.findPurgeMarker(bucket, query.Key, catalog.PurgeMarker) != nil {
+		return true, nil
+	}
 	containsTime := func(name string, hashLength int) bool {
 		var periods []period
 		v.loadRecord(makePeriodsKey(bucket.Name, name, hashLength), &periods)
 		return slices.ContainsFunc(periods, func(destroyed period) bool {
-			return (destroyed.Start <= query.Time || query.IncludesLaterTimes) && query.Time < destroyed.End
+			return (destroyed.Start <= query.Time || destroyed.Start < query.EndTime || query.IncludesLaterTimes) && query.Time < destroyed.End
 		})
 	}
 	directories := listDirectories(makeDirectoryPrefix(query.Key))

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// undeleteAfterSteps returns the exit code of an undelete. A step is p for a put, d for an S3 delete, s for the suspension of
+// versioning, or the index of the listed entry to destroy.
+func undeleteAfterSteps(t *testing.T, cluster *clustertest.Cluster, steps string) int {
+	path := "genomes/" + steps
+	runSuccessfully(t, "bucket", "versioning", "genomes", "on")
+	for index, step := range steps {
+		time.Sleep(10 * time.Millisecond)
+		switch step {
+		case 'p':
+			putText(t, fmt.Sprint(index), path)
+		case 'd':
+			_, err := cluster.Session.Catalog.Delete(t.Context(),
+				catalog.DeleteRequest{Bucket: "genomes", Targets: []catalog.DeleteTarget{{Key: steps, MarksAbsentKey: true}}})
+			require.NoError(t, err)
+		case 's':
+			runSuccessfully(t, "bucket", "versioning", "genomes", "off")
+		default:
+			runSuccessfully(t, "rm", path, "--version", listVersions(t, path)[step-'0'].Version)
+		}
+	}
+	return RunCommand(WithDialContext(t.Context(), clusterDialContext), []string{"undelete", path}, nil, io.Discard, t.Output())
+}
+
+func runBeforeCatalogFormat4(t *testing.T, test func(*testing.T, *clustertest.Cluster)) {
+	runOnClusterWith(t, clustertest.Options{ConfigureCluster: func(config *topology.Config) { config.CatalogFormat = 0 }}, test)
+}
+
+func TestUndeleteAfterADestroyedDeleteMarker(t *testing.T) {
+	runOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
+		for _, steps := range []string{"pdd1", "pddd11", "pddd2", "pp0dd1", "pdp0"} {
+			require.Equal(t, exitSuccess, undeleteAfterSteps(t, cluster, steps), steps)
+			assert.Equal(t, "0", runSuccessfully(t, "get", "genomes/"+steps, "-"))
+		}
+	})
+}
+
+func TestDestroyedDeleteMarkerHidesNoDestroyedVersion(t *testing.T) {
+	test := func(t *testing.T, cluster *clustertest.Cluster) {
+		for _, steps := range []string{"ppdd11", "pdpd11", "pdpdd11", "pdpdd111", "pdspd1"} {
+			assert.Equal(t, exitNotFound, undeleteAfterSteps(t, cluster, steps), steps)
+		}
+	}
+	t.Run("format 4", func(t *testing.T) { runOnVirtualCluster(t, test) })
+	t.Run("format 3", func(t *testing.T) { runBeforeCatalogFormat4(t, test) })
+}
+
+func TestKnownBugDestroyedMarkerBlocksUndeleteBeforeFormat4(t *testing.T) {
+	runBeforeCatalogFormat4(t, func(t *testing.T, cluster *clustertest.Cluster) {
+		exitCode := undeleteAfterSteps(t, cluster, "pdd1")
+		require.Contains(t, []int{exitSuccess, exitNotFound}, exitCode)
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, exitSuccess, exitCode) })
+	})
+}
