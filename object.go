@@ -108,7 +108,8 @@ func (c *Client) pinVersion(
 	v.isMetadataOnly = options.MetadataOnly
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.renewal = time.AfterFunc(v.getRenewalInterval(), v.renewRetention)
+	v.renewedAt = time.Now()
+	v.renewal = time.AfterFunc(v.getCheckDelay(), v.checkRetention)
 	return v, nil
 }
 

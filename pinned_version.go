@@ -13,6 +13,9 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
+// retentionCheckInterval is how soon a PinnedVersion follows a shorter retention, which its client may learn of after any reply.
+const retentionCheckInterval = time.Second
+
 // PinnedVersion is one version of a key. It stays readable until it is closed, even if the key is
 // overwritten or deleted, but not if it is purged. A superseded version expires after 24 hours, and can expire if the client does
 // not reach the catalog for over half the cluster's retention; reads then return ErrVersionExpired.
@@ -29,6 +32,8 @@ type PinnedVersion struct {
 	mutex sync.Mutex
 	// renewal is nil once the PinnedVersion is closed.
 	renewal *time.Timer
+	// renewedAt is the time of the lookup or of the last successful renewal. Only the function of renewal changes it.
+	renewedAt time.Time
 	// prefetch is what was fetched beside the lookup, until the first Reader takes it.
 	prefetch *transfer.Reader
 }
@@ -37,13 +42,23 @@ func (v *PinnedVersion) getRenewalInterval() time.Duration {
 	return max(v.client.GetRetention()/3, 100*time.Millisecond)
 }
 
-// renewRetention keeps the shares of a superseded version from being deleted.
-func (v *PinnedVersion) renewRetention() {
-	err := runCatalog(v.ctx, v.client, v.client.engine.Catalog.ExtendRetention, v.record)
-	interval := v.getRenewalInterval()
+// getCheckDelay is not positive if a renewal is due.
+func (v *PinnedVersion) getCheckDelay() time.Duration {
+	return min(v.getRenewalInterval()-time.Since(v.renewedAt), retentionCheckInterval)
+}
+
+// checkRetention renews the retention when that is due, which keeps the shares of a superseded version from being deleted.
+func (v *PinnedVersion) checkRetention() {
+	var err error
+	if v.getCheckDelay() <= 0 {
+		if err = runCatalog(v.ctx, v.client, v.client.engine.Catalog.ExtendRetention, v.record); err == nil {
+			v.renewedAt = time.Now()
+		}
+	}
+	interval := v.getCheckDelay()
 	if err != nil {
 		// At the usual interval, two failures would outlast the retention.
-		interval /= 10
+		interval = v.getRenewalInterval() / 10
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

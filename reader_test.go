@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // closedDestination accepts no byte, and returns err.
@@ -39,5 +41,30 @@ func TestFailedDestinationIsNotTheEndOfTheRange(t *testing.T) {
 				require.NoError(t, reader.Close())
 			}
 		}
+	})
+}
+
+func TestOpenVersionSurvivesAShorterRetention(t *testing.T) {
+	t.Parallel()
+	options := clustertest.Options{Timing: topology.Timing{Retention: 45 * time.Second}}
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		client, idleClient := openClient(t, cluster, coset.Options{}), openClient(t, cluster, coset.Options{})
+		checkOpenVersion := func(reader *coset.Client, duration time.Duration, afterOpen func()) {
+			object, err := reader.OpenObject(t.Context(), bucket, "key")
+			require.NoError(t, err)
+			defer object.Close()
+			afterOpen()
+			putData(t, openClient(t, cluster, coset.Options{}), "key", []byte("newer"))
+			time.Sleep(duration)
+			_, err = object.ReadAt(make([]byte, 1), 0)
+			assert.NoError(t, err, "after %s", duration)
+		}
+		putData(t, idleClient, "key", []byte("older"))
+		checkOpenVersion(client, 50*time.Second, func() {
+			signed := cluster.Identity.UpdateConfig(func(config *topology.Config) { config.Timing.Retention = 4 * time.Second })
+			require.NoError(t, cluster.Session.Catalog.ApplyConfig(t.Context(), signed))
+		})
+		// This client learns of the change only after its lookup.
+		checkOpenVersion(idleClient, 14*time.Second, func() {})
 	})
 }

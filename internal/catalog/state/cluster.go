@@ -83,6 +83,7 @@ func (t *transaction) applyConfig(signed []byte) error {
 	t.replaceRemovedGroups(config)
 	t.auditRevocations(config)
 	t.markRevokedServers(config)
+	t.recordRetentionChange(config.Timing.Retention)
 	t.storeConfig(config, signed)
 	t.appendAudit(catalog.AuditApplyConfig, "", "", fmt.Sprintf("serial=%d", config.Serial))
 	return nil

@@ -34,8 +34,10 @@ type clusterRecord struct {
 	RestoredTo catalog.Timestamp `cbor:",omitempty"`
 	// RestoredBackupSequence is counters.BackupSequence at the last restore.
 	RestoredBackupSequence uint64 `cbor:",omitempty"`
-	// AuditGaps has one element for each restore in format 4, in ascending order.
+	// AuditGaps holds what restores and recoveries in format 4 have skipped, in ascending order.
 	AuditGaps []auditGap `cbor:",omitempty"`
+	// MinRetentionEnd is the catalog time until which readers may rely on a retention that has since been reduced in format 4.
+	MinRetentionEnd time.Duration `cbor:",omitempty"`
 }
 
 // epochRange is the upload epochs from First up to, but not including, End.

@@ -1,15 +1,29 @@
 package state
 
 import (
+	"time"
+
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
+// recordRetentionChange precedes the change to retention. An open reader learns of it only at its next renewal.
+func (t *transaction) recordRetentionChange(retention time.Duration) {
+	if t.hasFormat4() && retention < t.config.Timing.Retention {
+		t.editCluster().MinRetentionEnd = t.getRetentionEnd()
+	}
+}
+
+// getRetentionEnd returns the catalog time at which a retention ends that begins now.
+func (t *transaction) getRetentionEnd() time.Duration {
+	return max(t.counters.Clock+t.config.Timing.Retention, t.cluster.MinRetentionEnd)
+}
+
 // retireSegments schedules the death of a segment of key and of the parts in partList, which may be 0. Until then they stay
 // in the per-placement index, so reads in progress and repair continue. In a purge, they die at the next tick.
 func (t *transaction) retireSegments(bucket, key string, id segment.ID, partList uint64) {
-	dueAt, retirement := t.counters.Clock+t.config.Timing.Retention, &task{Segment: id, PartList: partList, RetiredAt: t.counters.Clock}
+	dueAt, retirement := t.getRetentionEnd(), &task{Segment: id, PartList: partList, RetiredAt: t.counters.Clock}
 	switch {
 	case t.request != nil && t.request.Mutation.Purge != nil:
 		dueAt, retirement.Bucket, retirement.Key = t.counters.Clock, bucket, key
@@ -26,7 +40,7 @@ func (t *transaction) extendRetention(head segment.ID) error {
 	if record == nil {
 		return errcode.New(errcode.NotFound, "version %x was superseded and its retention has ended", catalog.GetTag(head))
 	}
-	record.ExtendedUntil = t.counters.Clock + t.config.Timing.Retention
+	record.ExtendedUntil = t.getRetentionEnd()
 	t.storeRecord(makeSegmentKey(head), record)
 	return nil
 }
