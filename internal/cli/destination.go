@@ -21,6 +21,8 @@ type destination struct {
 	root *os.Root
 	// name is relative to root, and its last element is no symbolic link.
 	name string
+	// requestedName is name before its links were followed.
+	requestedName string
 	// previous is nil if the file does not exist.
 	previous fs.FileInfo
 	// tree is nil unless the file is one of a tree.
@@ -29,7 +31,7 @@ type destination struct {
 
 // inspectDestination follows name to a regular file below root, or to a missing one. Only ENOENT means that a file is missing.
 func inspectDestination(root *os.Root, name string) (_ destination, err error) {
-	d := destination{root: root, name: name}
+	d := destination{root: root, name: name, requestedName: name}
 	if d.previous, err = d.statEntry(); err != nil || d.previous == nil {
 		return d, err
 	}

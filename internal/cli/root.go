@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinmoor/coset/internal/buildinfo"
+	"github.com/tinmoor/coset/internal/fdlimit"
 )
 
 func newRootCommand() *cobra.Command {
@@ -91,13 +92,21 @@ func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	trackStart(root, &hasStarted)
 
 	command, err := root.ExecuteContextC(ctx)
+	printMessage := func(message string) {
+		_ = runUntilInterrupted(ctx, errorOutputTimeout, func() error {
+			_, printErr := fmt.Fprintln(stderr, "coset:", message)
+			return printErr
+		})
+	}
+	// status succeeds although it lists servers as unreachable.
+	if fdlimit.TakeDialFailure() && (err != nil || command.Name() == "status") {
+		printMessage(fmt.Sprintf("this process ran out of file descriptors, so servers may only seem down; RLIMIT_NOFILE is %d, raise it with ulimit -n",
+			fdlimit.GetLimit()))
+	}
 	if err == nil {
 		return exitSuccess
 	}
-	_ = runUntilInterrupted(ctx, errorOutputTimeout, func() error {
-		_, printErr := fmt.Fprintf(stderr, "coset: %v\n", err)
-		return printErr
-	})
+	printMessage(err.Error())
 	if !hasStarted {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -57,7 +59,8 @@ func (s *syncCommand) compareLocalFile(ctx context.Context, pair filePair, targe
 	if pair.file = newInputFile(opened); pair.file == nil {
 		return actionCopy, target.wrapError(errNotRegularFile)
 	}
-	pair.destinationTime, pair.needsEqualTimes = pair.file.info.ModTime(), true
+	pair.destinationTime = pair.file.info.ModTime()
+	pair.needsEqualTimes = isSameTime(pair.sourceTime, pair.destinationTime) || !s.isLinkToOtherKey(ctx, pair.object.GetInfo(), target)
 	pair.isTimeConclusive = pair.isKnownEqual()
 	// The download record of a concurrent run changes the stamp, which must not fail the comparison.
 	stamp := pair.file.changeStamp
@@ -83,4 +86,15 @@ func (s *syncCommand) compareLocalFile(ctx context.Context, pair filePair, targe
 		s.recordComparison(pair, stamp)
 	}
 	return action, err
+}
+
+// isLinkToOtherKey reports whether symbolic links lead from the path of info to that of another key, whose time the file then has.
+func (s *syncCommand) isLinkToOtherKey(ctx context.Context, info coset.ObjectInfo, target destination) bool {
+	name, err := resolveName(target.root, target.name)
+	prefix, hasName := strings.CutSuffix(info.Key, filepath.ToSlash(target.requestedName))
+	if err != nil || !hasName || filepath.ToSlash(name) == filepath.ToSlash(target.requestedName) {
+		return false
+	}
+	_, err = s.client.Stat(ctx, info.Bucket, prefix+filepath.ToSlash(name))
+	return err == nil
 }

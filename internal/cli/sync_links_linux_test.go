@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -21,5 +22,18 @@ func TestComparisonDoesNotChangeTheFileDuringTheRun(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, actionUnchanged, action)
 		require.NoError(t, link.checkUnchanged())
+	})
+}
+
+func TestLinkToAnEqualKeyIsNotDownloadedAgain(t *testing.T) {
+	runCases(t, func(t *testing.T) {
+		writeTestFile(t, "input/target", "equal", time.Unix(1000, 0))
+		writeTestFile(t, "input/link", "equal", time.Unix(2000, 0))
+		runSuccessfully(t, "sync", "./input", "genomes/linked")
+		writeTestFile(t, "output/target", "equal", time.Unix(1000, 0))
+		require.NoError(t, os.Symlink("target", "output/link"))
+		require.Equal(t, "0 copied, 2 unchanged\n", runSuccessfully(t, "sync", "genomes/linked", "./output"))
+		putText(t, "other", "genomes/linked/link")
+		require.Contains(t, runSuccessfully(t, "sync", "--dry-run", "genomes/linked", "./output"), "1 to copy")
 	})
 }

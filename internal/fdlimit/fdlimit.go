@@ -4,6 +4,7 @@
 package fdlimit
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -63,3 +64,15 @@ func CheckSocket(socket syscall.RawConn, class Class) (err error) {
 	_ = socket.Control(func(descriptor uintptr) { err = CheckDescriptor(descriptor, class) }) // A closed socket has no descriptor.
 	return err
 }
+
+var hasFailedDial atomic.Bool
+
+// RecordDialError notes a connection that the limit has prevented. To its caller, that looks like a server that is down.
+func RecordDialError(err error) {
+	if errors.Is(err, syscall.EMFILE) {
+		hasFailedDial.Store(true)
+	}
+}
+
+// TakeDialFailure reports whether the limit has prevented a connection since the previous call.
+func TakeDialFailure() bool { return hasFailedDial.Swap(false) }

@@ -43,7 +43,8 @@ func TestDeployKeepsTheCertificateThatFitsTheKey(t *testing.T) {
 	}
 }
 
-func TestDeployFailsIfItCannotReadAllFiles(t *testing.T) {
+// runFailingInstall returns the output of an installation with mocks, and the path of its bootstrap marker.
+func runFailingInstall(t *testing.T, mocks map[string]string) ([]byte, string) {
 	root := t.TempDir()
 	markerPath := filepath.Join(root, "servers/g00s00/data/catalog-bootstrap")
 	require.NoError(t, os.MkdirAll(filepath.Dir(markerPath), 0o700))
@@ -52,12 +53,22 @@ func TestDeployFailsIfItCannotReadAllFiles(t *testing.T) {
 	scriptPath, err := filepath.Abs("../../deploy/coset-deploy")
 	require.NoError(t, err)
 	script := exec.CommandContext(t.Context(), scriptPath, "install", "g00s00", "host")
-	script.Dir, script.Env = root, installMocks(t, map[string]string{"tar": "exit 2", "ssh": `cat; echo "$5"`})
+	script.Dir, script.Env = root, installMocks(t, mocks)
 	output, err := script.CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "install failed for g00s00")
+	return output, markerPath
+}
+
+func TestDeployFailsIfItCannotReadAllFiles(t *testing.T) {
+	output, markerPath := runFailingInstall(t, map[string]string{"tar": "exit 2", "ssh": `cat; echo "$5"`})
 	require.NotContains(t, string(output), "systemctl")
 	require.FileExists(t, markerPath)
+}
+
+func TestDeployRemovesTheBootstrapMarkerBeforeTheStart(t *testing.T) {
+	_, markerPath := runFailingInstall(t, map[string]string{"ssh": `wc -c; [[ $5 != *systemctl* ]] || exit 255`})
+	require.NoFileExists(t, markerPath)
 }
 
 func copyAuthority(t *testing.T, clusterDirectory string) (restoreAuthority func()) {

@@ -62,6 +62,10 @@ func (r *Report) listServerChecks(now time.Time) []serverCheck {
 			func(s *ServerReport) string {
 				return describeIf(s.DamageCount > 0, s, " (%d)", s.DamageCount)
 			}},
+		{"earlier release after the end of the upgrade", "install this release and restart the server",
+			func(s *ServerReport) string {
+				return describeIf(r.hasCatalogFormat4 && s.CheckRelease(s.ID) != nil, s, "")
+			}},
 		{"old signed configuration", "check that the server reaches the catalog; until then it lacks the newest revocations",
 			func(s *ServerReport) string {
 				return describeIf(s.ConfigSerial < r.ConfigSerial, s, " (serial %d)", s.ConfigSerial)

@@ -27,6 +27,7 @@ func Dial(ctx context.Context, address string) (net.Conn, error) {
 	}}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
+		fdlimit.RecordDialError(err)
 		return nil, err
 	}
 	return Wrap(conn), nil
