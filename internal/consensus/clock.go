@@ -49,6 +49,8 @@ type contact struct {
 	time time.Time
 	// replicationTerm is the term of a message between a leader and a follower, and zero for other messages.
 	replicationTerm uint64
+	// echoedTime is the latest heartbeat timestamp that the member has echoed.
+	echoedTime time.Time
 }
 
 // contactTable records the messages of the other members, and feeds the gaps between them to the election clock.
@@ -59,12 +61,17 @@ type contactTable struct {
 	probeTimes map[quorum.MemberID]time.Time
 	// extraHeartbeatTime is when the leader last sent a heartbeat between two ticks.
 	extraHeartbeatTime time.Time
+	// creationTime is the origin of heartbeat timestamps.
+	creationTime time.Time
 	// watches holds the channels that the next message of a member closes.
 	watches map[quorum.MemberID]chan struct{}
 }
 
 func newContactTable() contactTable {
-	return contactTable{last: map[quorum.MemberID]contact{}, probeTimes: map[quorum.MemberID]time.Time{}, watches: map[quorum.MemberID]chan struct{}{}}
+	return contactTable{
+		creationTime: time.Now(), last: map[quorum.MemberID]contact{}, probeTimes: map[quorum.MemberID]time.Time{},
+		watches: map[quorum.MemberID]chan struct{}{},
+	}
 }
 
 // watchMember returns a channel that the next message of member closes.
@@ -98,6 +105,7 @@ func (t *contactTable) recordMessage(message *raftpb.Message, electionTimeout ti
 			t.observeGap(float64(current.time.Sub(previous.time)) / float64(electionTimeout))
 		}
 	}
+	current.echoedTime = t.last[sender].echoedTime
 	t.last[sender] = current
 	if watch := t.watches[sender]; watch != nil {
 		close(watch)

@@ -3,32 +3,38 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 )
 
-// WaitForVoters returns nil once isSufficient accepts the voters that have sent no Raft message since startTime. It fails
-// unless this member leads. isSufficient must not call the Host.
+// timestampFlag marks the context of a heartbeat as its send time, in nanoseconds since contactTable.creationTime. Raft's own
+// contexts count reads, and never reach this bit. Followers of every release echo the context.
+const timestampFlag = 1 << 63
+
+// WaitForVoters returns nil once isSufficient accepts the voters that have answered no message sent since startTime. The caller's
+// proposal from startTime must have been applied. It fails unless this member leads. isSufficient must not call the Host.
 func (h *Host) WaitForVoters(ctx context.Context, startTime time.Time, isSufficient func(_ quorum.Membership, silent []quorum.MemberID) bool) error {
 	n, err := h.getNode()
+	var appliedIndex uint64
 	for err == nil {
 		var nextMessage <-chan struct{}
+		var heartbeats []*raftpb.Message
 		var isDone bool
 		err = n.withLock(func() error {
-			membership := n.log.Applied.Membership
-			silent := slices.DeleteFunc(membership.ListMembers(), func(member quorum.MemberID) bool {
-				return member == n.identity.Member || !membership.HasVoter(member) || !n.contacts.last[member].time.Before(startTime)
-			})
-			if isDone = isSufficient(membership, silent); isDone {
+			appliedIndex = cmp.Or(appliedIndex, n.log.Applied.Position.Index)
+			silent := n.listSilentVotersLocked(startTime, appliedIndex)
+			if isDone = isSufficient(n.log.Applied.Membership, silent); isDone {
 				return nil
 			}
 			if len(silent) > 0 {
-				n.sendHeartbeatAfterLocked(startTime)
+				heartbeats = n.makeHeartbeatsLocked(startTime)
 				nextMessage = n.contacts.watchMember(slices.MinFunc(silent, func(a, b quorum.MemberID) int {
 					return cmp.Compare(n.contacts.getSilence(a), n.contacts.getSilence(b))
 				}))
@@ -38,6 +44,7 @@ func (h *Host) WaitForVoters(ctx context.Context, startTime time.Time, isSuffici
 		if isDone || err != nil {
 			break
 		}
+		n.sendMessages(heartbeats)
 		select {
 		case <-nextMessage:
 		case <-time.After(n.options.TickInterval):
@@ -48,13 +55,52 @@ func (h *Host) WaitForVoters(ctx context.Context, startTime time.Time, isSuffici
 	return err
 }
 
-// sendHeartbeatAfterLocked sends an additional heartbeat unless it has done so since startTime. A voter whose disk is slow
-// then answers before the next tick.
-func (n *node) sendHeartbeatAfterLocked(startTime time.Time) {
-	if n.isLeader && n.contacts.extraHeartbeatTime.Before(startTime) {
-		n.contacts.extraHeartbeatTime = time.Now()
-		n.queueHeartbeatLocked()
-		n.wakeReadyLoop.notify()
+// listSilentVotersLocked returns the voters that have neither acknowledged the entry at index nor echoed a heartbeat sent since
+// startTime. The arrival time of a message proves nothing, because it may have been in transit when a partition began.
+func (n *node) listSilentVotersLocked(startTime time.Time, index uint64) []quorum.MemberID {
+	membership := n.log.Applied.Membership
+	silent := slices.DeleteFunc(membership.ListMembers(), func(member quorum.MemberID) bool {
+		return member == n.identity.Member || !membership.HasVoter(member) || !n.contacts.last[member].echoedTime.Before(startTime)
+	})
+	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		silent = slices.DeleteFunc(silent, func(member quorum.MemberID) bool { return uint64(member) == id && progress.Match >= index })
+	})
+	return silent
+}
+
+// makeHeartbeatsLocked returns a heartbeat with a timestamp for each other member, unless it has done so since startTime and within
+// the last tick. A voter whose disk is slow answers it before it acknowledges the entry.
+func (n *node) makeHeartbeatsLocked(startTime time.Time) (heartbeats []*raftpb.Message) {
+	if lastTime := n.contacts.extraHeartbeatTime; !n.isLeader || !lastTime.Before(startTime) && time.Since(lastTime) < n.options.TickInterval {
+		return nil
+	}
+	n.contacts.extraHeartbeatTime = time.Now()
+	timestamp := binary.LittleEndian.AppendUint64(nil, timestampFlag|uint64(n.contacts.extraHeartbeatTime.Sub(n.contacts.creationTime)))
+	for _, member := range n.log.Applied.Membership.ListMembers() {
+		if member != n.identity.Member {
+			heartbeats = append(heartbeats, &raftpb.Message{
+				Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(n.identity.Member)), To: new(uint64(member)), Term: new(n.term), Context: timestamp,
+			})
+		}
+	}
+	return heartbeats
+}
+
+// consumeTimestampLocked records the timestamp that message echoes, and removes it, because Raft would count it as a confirmation of reads.
+func (n *node) consumeTimestampLocked(message *raftpb.Message) {
+	if message.GetType() != raftpb.MsgHeartbeatResp || len(message.GetContext()) != 8 {
+		return
+	}
+	timestamp := binary.LittleEndian.Uint64(message.GetContext())
+	if timestamp&timestampFlag == 0 {
+		return
+	}
+	message.Context = nil
+	sender, sendTime := quorum.MemberID(message.GetFrom()), n.contacts.creationTime.Add(time.Duration(timestamp&^timestampFlag))
+	// A response of another term may echo a timestamp from before a restart.
+	if last := n.contacts.last[sender]; n.isLeader && message.GetTerm() == n.term && sendTime.After(last.echoedTime) {
+		last.echoedTime = sendTime
+		n.contacts.last[sender] = last
 	}
 }
 

@@ -126,5 +126,6 @@ func (n *node) checkSenderLocked(peer *identity.Peer, clusterID uint64, message 
 		return errcode.New(errcode.Unavailable, "%s does not know catalog member %s", n.options.Self, sender)
 	}
 	n.contacts.recordMessage(message, n.getElectionTimeout())
+	n.consumeTimestampLocked(message)
 	return nil
 }

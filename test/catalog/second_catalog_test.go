@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
@@ -166,11 +168,40 @@ func TestPartitionedQuorumAcknowledgesNoDeleteThatARecoveryLoses(t *testing.T) {
 				lab, leader := cluster.NewLab(clustertest.LabOptions{}), cluster.WaitForLeader().String()
 				followers := slices.DeleteFunc(voters, func(voter string) bool { return voter == leader })
 				cluster.Partition(append(followers[:voterCount-1], leader, lab.Name)...)
-				time.Sleep(10 * time.Millisecond) // Messages from before the partition arrive.
 				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 				defer cancel()
 				_, err := lab.OpenSession().Catalog.Delete(ctx, catalog.DeleteRequest{Bucket: bucket, Targets: []catalog.DeleteTarget{{Key: "key"}}})
 				require.ErrorIs(t, err, errcode.ErrOutcomeUnknown)
+				requireRecovery(t, cluster, true)
+			})
+		})
+	}
+}
+
+func TestMessagesFromBeforeAPartitionConfirmNoDelete(t *testing.T) {
+	for _, delay := range []time.Duration{0, 5 * time.Millisecond, 10 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+				lab, leaderGroup := cluster.NewLab(clustertest.LabOptions{}), cluster.WaitForLeader().Group
+				client, distantGroup := lab.OpenSession().Catalog, (leaderGroup+1)%5
+				cluster.Network.SetZoneLink(int(leaderGroup), int(distantGroup), memnet.Link{Delay: 15 * time.Millisecond})
+				deleteKey := func(key string) error {
+					ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+					defer cancel()
+					_, err := client.Delete(ctx, catalog.DeleteRequest{Bucket: bucket, Targets: []catalog.DeleteTarget{{Key: key}}})
+					return err
+				}
+				require.NoError(t, deleteKey("other"))
+				var deletes sync.WaitGroup
+				defer deletes.Wait()
+				for index := range 20 { // These keep responses of the distant voters in transit.
+					deletes.Go(func() { _ = deleteKey(strconv.Itoa(index)) })
+					time.Sleep(3 * time.Millisecond)
+				}
+				nearVoters := slices.DeleteFunc(voters, func(voter string) bool { return strings.HasPrefix(voter, distantGroup.String()) })
+				cluster.Partition(append(nearVoters, lab.Name)...)
+				time.Sleep(delay)
+				require.ErrorIs(t, deleteKey("key"), errcode.ErrOutcomeUnknown)
 				requireRecovery(t, cluster, true)
 			})
 		})
