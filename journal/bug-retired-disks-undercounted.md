@@ -11,4 +11,4 @@ A commit counts the disks that left its placement since its upload epoch began, 
 
 **Cost.** Both can count too much. A commit has one more optional field. Format 4 has one more record, which a commit with fewer than 75 shares reads. A disk that leaves before the upgrade is ended is counted as before.
 
-**Test.** `TestDiskMissingAfterARestoreExposesRestoredFiles`, `TestDiskMissingAfterTheReleaseExposesUnconfirmedFiles`, `TestDiskRetiredDuringAPutExposesItsFile`, `TestDiskRetiredBeforeAResendExposesItsFile`.
+**Test.** `TestDiskMissingAfterARestoreExposesRestoredFiles`, `TestDiskMissingAfterTheReleaseExposesUnconfirmedFiles`, `TestDiskRetiredDuringAPutExposesItsFile`, `TestDiskRetiredBeforeAResendExposesItsFile`, `TestCommitReportsSharesResentAfterLinkFailure`.
