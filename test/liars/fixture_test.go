@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -40,7 +41,8 @@ type fixture struct {
 	// ignored holds the servers, other than those of liars, of whose shares nothing is required.
 	ignored []topology.ServerID
 	// outvoted holds the honest servers that get wrong, verified shares because more holders lie than a check tolerates.
-	outvoted []topology.ServerID
+	outvoted      []topology.ServerID
+	findingDelays *findingDelayHandler
 }
 
 // selectCode selects groups of 5 and dimension 14, except in the full form. In both codes four zones have rank k + 2.
@@ -72,14 +74,15 @@ func runFixtureWithFiles(t *testing.T, configureCluster func(*topology.Config), 
 
 func runFixtureWithGroups(t *testing.T, groupCount int, configureCluster func(*topology.Config), hasLargeFile bool, test func(f *fixture)) {
 	t.Parallel()
-	liars := &repairtest.Liars{}
+	liars, findingDelays := &repairtest.Liars{}, &findingDelayHandler{}
 	clustertest.Run(t, clustertest.Options{
 		GroupCount: groupCount, ConfigureCluster: configureCluster, Timing: topology.Timing{GracePeriod: time.Minute, Retention: 20 * time.Second},
 		ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
 			options.Tap = liars.ChangeMessage
+			options.Logger = slog.New(slog.NewMultiHandler(options.Logger.Handler(), findingDelays))
 		},
 	}, func(t *testing.T, cluster *clustertest.Cluster) {
-		f := &fixture{Cluster: cluster, t: t, config: cluster.GetConfig(), liars: liars}
+		f := &fixture{Cluster: cluster, t: t, config: cluster.GetConfig(), liars: liars, findingDelays: findingDelays}
 		f.drainSpareGroups()
 		// Servers would drop the wrong shares that an administrator reports.
 		f.client = clienttest.OpenOnLab(t, cluster.NewLab(clustertest.LabOptions{Grants: clustertest.Bucket + ":read+write"}), coset.Options{})

@@ -94,9 +94,8 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 	engine.Drain()
 	if clusterMap := cluster.Catalog.GetCachedMap(); clusterMap != nil {
 		scrub.ClearFindings(ctx, cluster.Transport, clusterMap, intact)
-		if len(intact) < len(checks) {
-			_ = scrub.RecheckFindings(ctx, cluster.Transport, clusterMap)
-		}
+		// Intact segments need this too: a check that is running can record their findings again.
+		_ = scrub.RecheckFindings(ctx, cluster.Transport, clusterMap)
 	}
 	return report, nil
 }

@@ -54,6 +54,8 @@ type checkRun struct {
 	comparedServers []topology.ServerID
 	// variation selects the helpers and dealers. It stays while jobs succeed, so that connections are reused.
 	variation atomic.Uint64
+	// initialRequestCount is recheckRequestCount at the start of the run.
+	initialRequestCount uint64
 
 	// isComplete means that all of requiredServers answered, and that every share that they store was checked.
 	isComplete, hasFinding bool
@@ -65,7 +67,7 @@ type checkRun struct {
 
 func (c *CodewordChecker) newCheckRun(placement topology.PlacementID, suspects []topology.ServerID) *checkRun {
 	config := c.getConfig()
-	r := &checkRun{CodewordChecker: c, config: config, placement: placement, isComplete: true}
+	r := &checkRun{CodewordChecker: c, config: config, placement: placement, isComplete: true, initialRequestCount: c.recheckRequestCount.Load()}
 	r.groups = repair.ListHolderGroups(config, c.options.Catalog.GetCachedMap(), placement)
 	for _, group := range r.groups[:min(len(r.groups), config.Shape.ZoneCount)] {
 		r.requiredServers = append(r.requiredServers, config.ListGroupServers(group)...)
@@ -241,5 +243,6 @@ func (r *checkRun) reportFinding(ctx context.Context, b *batch) error {
 	r.options.Logger.Error("the shares of a segment do not form a codeword; run coset admin check --reported",
 		"placement", r.placement, "segment", entry.ID.String(), "suspects", finding.Suspects)
 	r.publishUpdate(ctx, &ledgerUpdate{ledgerContents: ledgerContents{Findings: []Finding{finding}}}, groups)
+	r.scheduleRequestedRecheck(entry.ID)
 	return ctx.Err()
 }

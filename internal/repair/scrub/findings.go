@@ -27,7 +27,16 @@ func (c *CodewordChecker) setDueTime(id segment.ID, dueAt time.Time) {
 func (c *CodewordChecker) setFindingsDue() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.recheckRequestCount.Add(1)
 	clear(c.dueTimes)
+}
+
+// scheduleRequestedRecheck makes the finding for id due if an operator requested a recheck during the run, because the run
+// may have read a share that admin check has dropped since. The delay lets passes proceed between frequent requests.
+func (r *checkRun) scheduleRequestedRecheck(id segment.ID) {
+	if r.recheckRequestCount.Load() != r.initialRequestCount {
+		r.setDueTime(id, time.Now().Add(retryDelay))
+	}
 }
 
 // recheckFinding checks one due finding, and reports whether there was one. A server that is no coordinator checks only
@@ -65,6 +74,7 @@ func (c *CodewordChecker) recheckFinding(ctx context.Context, isCoordinator bool
 	case run.checkEntries(ctx, []*catalog.IndexEntry{entry}) != nil:
 	case run.hasFinding:
 		c.setDueTime(finding.Segment, now.Add(c.getDelay(idleDelay)))
+		run.scheduleRequestedRecheck(finding.Segment)
 	case run.isComplete:
 		c.publishUpdate(ctx, update, run.listProbedGroups())
 	}

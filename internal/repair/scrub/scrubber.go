@@ -74,6 +74,8 @@ type CodewordChecker struct {
 	ledger             *ledger
 	replacedShareCount atomic.Int64
 	isMergeRequested   atomic.Bool
+	// recheckRequestCount counts the calls of setFindingsDue.
+	recheckRequestCount atomic.Uint64
 
 	// mutex guards the fields below and those of each placementState.
 	mutex      sync.Mutex
