@@ -46,6 +46,8 @@ type WrittenSegment struct {
 	Acknowledgements []topology.DiskID
 	// HasResentShares means that a share may also be on a disk that the acknowledging one has replaced.
 	HasResentShares bool `cbor:",omitempty"`
+	// StartMapVersion is the Version of a map that the writer had before it sent the first share, or 0.
+	StartMapVersion uint64 `cbor:",omitempty"`
 }
 
 // VersionSummary describes a version without its segments.

@@ -77,7 +77,7 @@ func (t *transaction) registerSegment(written *catalog.WrittenSegment) error {
 	if written.HasResentShares {
 		holders = mrlrc.ShareSet{}
 	}
-	t.exposeNewSegment(placement, registered, holders)
+	t.exposeNewSegment(placement, registered, holders, written.StartMapVersion)
 	return nil
 }
 

@@ -15,6 +15,8 @@ type recentRetirement struct {
 	Disk        topology.DiskID
 	Server      topology.ServerID
 	UploadEpoch uint64
+	// MapVersion is the Version of the first map without Disk.
+	MapVersion uint64
 }
 
 // exposeUnindexedShares is called when the disk id leaves server.
@@ -23,7 +25,7 @@ func (t *transaction) exposeUnindexedShares(server topology.ServerID, id topolog
 		return
 	}
 	t.storeRecord(recentRetirementsKey, append(t.listRetirementsSince(t.cluster.Map.FirstOpenEpoch),
-		recentRetirement{Disk: id, Server: server, UploadEpoch: t.cluster.Map.UploadEpoch}))
+		recentRetirement{Disk: id, Server: server, UploadEpoch: t.cluster.Map.UploadEpoch, MapVersion: t.editCluster().Map.Version}))
 	t.exposeRestoredSegments(id)
 }
 
@@ -33,13 +35,13 @@ func (t *transaction) listRetirementsSince(uploadEpoch uint64) (retirements []re
 }
 
 // exposeNewSegment counts the disks that may have left placement during the write of record. The shares of holders reached only current disks.
-func (t *transaction) exposeNewSegment(placement *topology.Placement, record *segmentRecord, holders mrlrc.ShareSet) {
+func (t *transaction) exposeNewSegment(placement *topology.Placement, record *segmentRecord, holders mrlrc.ShareSet, startMapVersion uint64) {
 	if !t.hasFormat4() || holders.Count() == t.config.CountShares() {
 		return
 	}
 	for _, retirement := range t.listRetirementsSince(record.Record.Descriptor.UploadEpoch) {
 		if index, _ := t.config.GetShareIndex(retirement.Server); placement.HasGroup(retirement.Server.Group) && !holders.Has(index) &&
-			t.getRetiredDisk(retirement.Disk).DestroyedBy == "" {
+			retirement.MapVersion > startMapVersion && t.getRetiredDisk(retirement.Disk).DestroyedBy == "" {
 			t.getPlacementHistory(placement.ID).Disks[retirement.Disk] = record.Sequence
 		}
 	}

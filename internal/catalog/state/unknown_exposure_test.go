@@ -67,6 +67,20 @@ func TestDiskMissingAfterTheReleaseExposesUnconfirmedFiles(t *testing.T) {
 	require.Equal(t, 2, m.ListRetiredDisks().ExposedIndexCount)
 }
 
+func TestDiskRetiredBeforeAPutExposesNothing(t *testing.T) {
+	h := newHarness(t)
+	h.replaceDisk(h.listWritablePlacements()[0].GetServer(h.config, 20))
+	mapVersion := h.getCluster().Map.Version
+	commitWithMap := func(startMapVersion uint64) int {
+		head := h.newSegment(1)
+		head.Acknowledgements[20], head.StartMapVersion = 0, startMapVersion
+		h.requireCode(errcode.OK, makeCommit("key", head))
+		return h.ListRetiredDisks().ExposedIndexCount
+	}
+	require.Zero(t, commitWithMap(mapVersion))
+	require.Equal(t, 1, commitWithMap(mapVersion-1))
+}
+
 func TestDiskRetiredBeforeAResendExposesItsFile(t *testing.T) {
 	h := newHarness(t)
 	h.replaceDisk(h.listWritablePlacements()[0].GetServer(h.config, 20))

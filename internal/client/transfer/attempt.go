@@ -149,7 +149,9 @@ func (a *attempt) isReadable() bool {
 func (a *attempt) getWrittenSegment() catalog.WrittenSegment {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return catalog.WrittenSegment{Record: a.record, Acknowledgements: a.state.ListAcknowledgements(), HasResentShares: a.hasResentShares}
+	return catalog.WrittenSegment{
+		Record: a.record, Acknowledgements: a.state.ListAcknowledgements(), HasResentShares: a.hasResentShares, StartMapVersion: a.clusterMap.Version,
+	}
 }
 
 // excludeWait keeps the time since startTime from counting toward the timeout.
