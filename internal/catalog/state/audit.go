@@ -15,8 +15,10 @@ const (
 	// auditTrimInterval is the number of records between two deletions of the oldest.
 	auditTrimInterval = 1_000_000
 	// maxAuditDisorder is how far the times of audit records may be out of sequence without a query
-	// by time missing any. Reads are recorded late, and the voters' clocks differ.
+	// by time missing any, beyond counters.MaxAuditDelay. The voters' clocks differ.
 	maxAuditDisorder = time.Hour
+	// maxAuditProbeLength is the number of records that one step of a search by time reads.
+	maxAuditProbeLength = 4096
 	// maxAuditPageSize is the bytes of keys and details at which a page ends, so that it fits into a reply.
 	maxAuditPageSize = 2 << 20
 	// catalogCaller is the caller of the actions that the catalog takes by itself. No lab has this name.
@@ -27,7 +29,7 @@ const (
 func (v *View) ListAuditRecords(query *catalog.AuditQuery) *catalog.AuditPage {
 	page := &catalog.AuditPage{NextAfterSequence: query.AfterSequence}
 	if query.AfterSequence == 0 && query.Since != 0 {
-		page.NextAfterSequence = v.findAuditSequenceBefore(query.Since - catalog.Timestamp(maxAuditDisorder))
+		page.NextAfterSequence = v.findAuditSequenceBefore(query.Since - catalog.Timestamp(maxAuditDisorder) - catalog.Timestamp(v.getCounters().MaxAuditDelay))
 	}
 	scannedCount, pageSize := 0, 0
 	for key, record := range scanRecords[catalog.AuditRecord](v, makeNextKey(makeKey(tableAudit, page.NextAfterSequence)), makePrefixEnd(makeKey(tableAudit))) {
@@ -45,12 +47,20 @@ func (v *View) ListAuditRecords(query *catalog.AuditQuery) *catalog.AuditPage {
 	return page
 }
 
-// findAuditSequenceBefore returns, by binary search, the last sequence whose record is older than limit.
+// findAuditSequenceBefore returns, by binary search, 0 or a sequence whose record is older than limit.
 func (v *View) findAuditSequenceBefore(limit catalog.Timestamp) uint64 {
+	origin := v.getCluster().Map.Origin
 	return uint64(sort.Search(int(v.getCounters().AuditSequence), func(index int) bool {
+		skippedCount := 0
 		// index+1 may be trimmed, or in a gap.
 		for _, record := range scanRecords[catalog.AuditRecord](v, makeKey(tableAudit, uint64(index+1)), makePrefixEnd(makeKey(tableAudit))) {
-			return record.Time >= limit
+			// Before format 4, the delay of a reported record has no known bound.
+			if !isReportedAction(record.Action) || !origin.LackedFormat4At(record.Time.ToTime()) || record.Time >= limit {
+				return record.Time >= limit
+			}
+			if skippedCount++; skippedCount == maxAuditProbeLength {
+				break
+			}
 		}
 		return true
 	}))
@@ -78,15 +88,20 @@ func (t *transaction) recordReads(records []catalog.AuditRecord) error {
 		return errcode.New(errcode.Permission, "server %s is not a catalog voter", t.request.Server)
 	}
 	for _, record := range records {
-		switch record.Action {
-		case catalog.AuditRead, catalog.AuditStat, catalog.AuditList, catalog.AuditDenied, catalog.AuditBackup:
+		if isReportedAction(record.Action) {
 			t.storeAuditRecord(record)
 		}
 		if t.hasFormat4() {
 			t.trackBackup(&record)
+			t.counters.MaxAuditDelay = max(t.counters.MaxAuditDelay, time.Duration(t.counters.Time-record.Time))
 		}
 	}
 	return nil
+}
+
+// isReportedAction reports whether a voter sets the time of action's records, before their commit.
+func isReportedAction(action catalog.AuditAction) bool {
+	return slices.Contains([]catalog.AuditAction{catalog.AuditRead, catalog.AuditStat, catalog.AuditList, catalog.AuditDenied, catalog.AuditBackup}, action)
 }
 
 func (t *transaction) storeAuditRecord(record catalog.AuditRecord) {

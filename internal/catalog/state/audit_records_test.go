@@ -1,8 +1,10 @@
 package state
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -10,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -38,4 +41,22 @@ func TestPageOfLargeAuditRecordsFitsIntoAReply(t *testing.T) {
 		listedCount += len(page.Records)
 	}
 	require.Equal(t, recordCount, listedCount)
+}
+
+func TestQueryByTimeFindsRecordsBeforeLateOnes(t *testing.T) {
+	for _, formatVersion := range []int{3, 4} {
+		h := newHarness(t)
+		h.replica = newReplica(t)
+		h.View = &View{reader: h.database}
+		h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 1, SignedConfig: h.identities.GetSignedConfig(), FormatVersion: formatVersion}))
+		const now, dayBefore = catalog.Timestamp(48 * time.Hour), catalog.Timestamp(24 * time.Hour)
+		records := slices.Repeat([]catalog.AuditRecord{{Time: dayBefore, Caller: "lab", Action: catalog.AuditRead}}, 20)
+		records[0].Time = now
+		mutation := &catalog.Mutation{RequestID: catalog.NewRequestID(h.getMap()), RecordReads: &records}
+		command, err := NewRequestCommand(h.config, new(identity.NewServerPeer(h.getMap().Voters[0], 0)), mutation)
+		require.NoError(t, err)
+		command.Time = now
+		require.NoError(t, h.applyBatch(codec.Marshal(command)).GetError())
+		require.Len(t, h.ListAuditRecords(&catalog.AuditQuery{Since: now}).Records, 1, "format %d", formatVersion)
+	}
 }

@@ -65,6 +65,8 @@ type counters struct {
 	// IsPausedByOperator and OperatorPauseDuration limit the pauses of repair in format 4.
 	IsPausedByOperator    bool          `cbor:"16,keyasint,omitempty"`
 	OperatorPauseDuration time.Duration `cbor:"17,keyasint,omitempty"`
+	// MaxAuditDelay is the longest interval between the Time of an audit record and its commit in format 4.
+	MaxAuditDelay time.Duration `cbor:"18,keyasint,omitempty"`
 }
 
 type bucketRecord struct {
