@@ -314,7 +314,7 @@ func isRefusal(err error) bool {
 	case errcode.NotFound, errcode.BucketNotFound, errcode.UploadNotFound, errcode.Permission, errcode.Invalid:
 		return true
 	default:
-		return false
+		return isPermanentBlockError(err)
 	}
 }
 

@@ -9,6 +9,13 @@ import (
 // UnblockStep is part of each refusal by a blocked bucket. That has no code of its own, which earlier clients would not know.
 const UnblockStep = "an administrator runs 'coset admin accept-lost-commits --confirm'"
 
+// LostCommitsCause is part of such a refusal if only UnblockStep can end the block.
+const LostCommitsCause = "a restore or recovery of the catalog may have lost commits"
+
+func isPermanentBlockError(err error) bool {
+	return isBlockedBucketError(err) && strings.Contains(err.Error(), LostCommitsCause)
+}
+
 func isBlockedBucketError(err error) bool {
 	return errcode.GetCode(err) == errcode.Unavailable && strings.Contains(err.Error(), UnblockStep)
 }

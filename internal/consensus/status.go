@@ -28,6 +28,18 @@ func (h *Host) GetStatus() Status {
 	return Status{}
 }
 
+// FollowsLossyRecovery reports whether a recovery has drawn Status.ClusterID. It is true if no member runs, because that is then unknown.
+func (h *Host) FollowsLossyRecovery() bool {
+	isLossy := true
+	if n := h.current.Load(); n != nil {
+		_ = n.withLock(func() error {
+			isLossy = n.log.Applied.HistoryID != 0
+			return nil
+		})
+	}
+	return isLossy
+}
+
 func (n *node) getStatus() (status Status) {
 	_ = n.withLock(func() error {
 		status = Status{

@@ -2,9 +2,11 @@ package catalog_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"path"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -188,5 +191,55 @@ func TestNewerBackupBlocksBucketWithDeleteAfterEarlierRestore(t *testing.T) {
 		f.restoreBackup(newer)
 		f.runCommand(3, "ls", "absent") // This waits for the survey.
 		require.Contains(t, f.runCommand(4, "get", "--timeout", "1s", bucket+"/key", "-"), "accept-lost-commits")
+	})
+}
+
+func TestNewerBackupBlocksBucketWithDeleteOfKeyThatEarlierRestoreLacked(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: time.Second}, func(t *testing.T, f *fixture) {
+		f.runCommand(0, "bucket", "create", "not-rewritten")
+		f.runCommand(0, "bucket", "create", "deleted")
+		buckets := []string{bucket, "not-rewritten", "deleted"}
+		older := f.writeBackup()
+		for _, name := range buckets {
+			f.runCommand(0, "put", "-", name+"/key")
+		}
+		newer := f.writeBackup()
+		f.restoreBackup(older)
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		f.putObjects("key")
+		f.deleteObject("key")
+		require.ErrorIs(t, f.client.Delete(t.Context(), "not-rewritten", "key"), errcode.ErrNotFound)
+		require.NoError(t, f.client.DeleteBucket(t.Context(), "deleted"))
+		time.Sleep(10 * time.Second)
+		f.restoreBackup(newer)
+		f.runCommand(3, "ls", "absent") // This waits for the survey.
+		require.ElementsMatch(t, buckets, f.FetchReport().BlockedBuckets)
+	})
+}
+
+func TestDeleteIsNotAcknowledgedWhileNoDiskHasSpaceForItsMark(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		f.writeBackup()
+		for _, server := range f.GetConfig().ListServers() {
+			f.GetDisk(server).SetFault(memdisk.Fault{Operations: memdisk.Writes, PathContains: "delete-marks", Err: syscall.ENOSPC})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		require.ErrorIs(t, f.client.Delete(ctx, bucket, "key"), errcode.ErrOutcomeUnknown)
+	})
+}
+
+func TestReadOfBlockedBucketFailsBeforeItsTimeout(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		file := f.writeBackup()
+		f.putObjects("key")
+		f.restoreBackup(file)
+		f.runCommand(3, "ls", "absent") // This waits for the survey.
+		for _, command := range [][]string{{"get", bucket + "/key", "-"}, {"ls", bucket}, {"stat", bucket + "/key"}} {
+			start := time.Now()
+			require.Contains(t, f.runCommand(4, append(command, "--timeout", "20s")...), "accept-lost-commits")
+			require.Less(t, time.Since(start), 5*time.Second, command)
+		}
 	})
 }

@@ -69,6 +69,7 @@ func startCluster(t testing.TB, groupCount int, timing func(*topology.Timing)) *
 	for _, id := range config.ListServers() {
 		if !slices.Contains(config.InitialVoters, id) {
 			c.stubs[id] = c.network.StartServer(transport.ServerOptions{Credentials: c.identities.NewServerCredentials(id)})
+			shareapi.MarkDelete.Handle(c.stubs[id], acknowledgeDeleteMark)
 			lineage.ExchangeEndpoint.Handle(c.stubs[id], func(context.Context, *identity.Peer, *lineage.ExchangeRequest) (*lineage.Update, error) {
 				return new(lineage.Update), nil
 			})
@@ -87,6 +88,10 @@ func startCluster(t testing.TB, groupCount int, timing func(*topology.Timing)) *
 		return !slices.ContainsFunc(config.ListServers(), func(server topology.ServerID) bool { return !clusterMap.GetServer(server).Up })
 	})
 	return c
+}
+
+func acknowledgeDeleteMark(context.Context, *identity.Peer, *shareapi.MarkDeleteRequest) (*struct{}, error) {
+	return &struct{}{}, nil
 }
 
 // startServer starts a Service on an empty disk, with one file in its data directory unless fileName is empty.
@@ -116,6 +121,7 @@ func (c *testCluster) startServer(id topology.ServerID, fileName string, content
 		}
 		return response, nil
 	})
+	shareapi.MarkDelete.Handle(server, acknowledgeDeleteMark)
 	listener := c.network.Listen(id)
 	go func() { _ = server.Serve(listener) }()
 	stop := sync.OnceFunc(func() {

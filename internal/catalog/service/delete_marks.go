@@ -15,6 +15,7 @@ import (
 
 // A delete changes no share until its retention ends, so a restore could not detect its loss. The leader therefore acknowledges
 // a bucket's first removal of a backed-up version after each backup only once so many servers have a mark that every survey finds one.
+// Any other delete leaves a mark with sequence 0, which a restore ignores, and a lossy recovery does not.
 
 const (
 	deleteMarkTimeout = 2 * time.Second
@@ -22,11 +23,11 @@ const (
 	deleteMarkGracePeriod = 100 * time.Millisecond
 )
 
-// deleteMarkCache holds the last broadcast for each bucket since the backup with backupSequence.
+// deleteMarkCache holds the last broadcast of each mark since the backup with backupSequence.
 type deleteMarkCache struct {
 	mutex          sync.Mutex
 	backupSequence uint64
-	broadcasts     map[string]*deleteMarkBroadcast
+	broadcasts     map[shareapi.MarkDeleteRequest]*deleteMarkBroadcast
 }
 
 type deleteMarkBroadcast struct {
@@ -37,15 +38,23 @@ type deleteMarkBroadcast struct {
 
 // markDelete follows the commit of mutation, so each backup that lacks it has at most the current sequence.
 func (s *Service) markDelete(mutation *catalog.Mutation, result *state.Result) error {
-	// An overwrite counts, because the delete of its version would leave no mark.
-	removesVersions := mutation.Delete != nil || mutation.Purge != nil || mutation.Commit != nil || mutation.CompleteUpload != nil
-	if !removesVersions || result.Code != errcode.OK || result.KeepsBackedUpVersions {
+	summary, isDelete := s.machine.GetSummary(), mutation.Delete != nil || mutation.Purge != nil
+	// An overwrite counts, because the delete of its version would leave only a mark with sequence 0.
+	changesBackup := (isDelete || mutation.Commit != nil || mutation.CompleteUpload != nil) && !result.KeepsBackedUpVersions
+	// Until a restore is released, a newer backup may have any key, also one that this state lacks.
+	if summary != nil && summary.ProtectedEpochEnd != 0 && (isDelete || mutation.DeleteBucket != nil) {
+		changesBackup = true
+	}
+	if !changesBackup && !isDelete || result.Code != errcode.OK {
 		return nil
 	}
 	sequence, err := readLocal(s, (*state.View).GetBackupSequence)
-	if summary := s.machine.GetSummary(); err == nil && summary != nil {
-		if sequence == 0 && (!summary.Map.Origin.PredatesFormat4() || mutation.Delete == nil && mutation.Purge == nil) {
-			return nil // Either no backup exists, or every delete leaves a mark.
+	if err == nil && summary != nil {
+		if sequence == 0 && !isDelete {
+			return nil // The delete of the new version leaves the same mark.
+		}
+		if !changesBackup {
+			sequence = 0
 		}
 		broadcast := s.getDeleteMarkBroadcast(mutation.DescribeAccess().Bucket, sequence)
 		// Servers of an earlier release store no mark.
@@ -61,26 +70,26 @@ func (s *Service) getDeleteMarkBroadcast(bucket string, backupSequence uint64) *
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if cache.broadcasts == nil || backupSequence > cache.backupSequence {
-		cache.backupSequence, cache.broadcasts = backupSequence, map[string]*deleteMarkBroadcast{}
+		cache.backupSequence, cache.broadcasts = backupSequence, map[shareapi.MarkDeleteRequest]*deleteMarkBroadcast{}
 	}
-	broadcasts, request := cache.broadcasts, &shareapi.MarkDeleteRequest{Bucket: bucket, BackupSequence: cache.backupSequence}
-	if broadcasts[bucket] == nil {
+	broadcasts, request := cache.broadcasts, shareapi.MarkDeleteRequest{Bucket: bucket, BackupSequence: backupSequence}
+	if broadcasts[request] == nil {
 		broadcast := &deleteMarkBroadcast{done: make(chan struct{})}
-		broadcasts[bucket] = broadcast
+		broadcasts[request] = broadcast
 		go func() {
 			ctx, cancel := context.WithTimeout(s.ctx, deleteMarkTimeout)
 			defer cancel()
-			broadcast.isStored = s.broadcastDeleteMark(ctx, request)
+			broadcast.isStored = s.broadcastDeleteMark(ctx, &request)
 			close(broadcast.done)
 			// This lets the remaining calls finish, and limits the rate of repetitions.
 			if <-ctx.Done(); !broadcast.isStored {
 				cache.mutex.Lock()
 				defer cache.mutex.Unlock()
-				delete(broadcasts, bucket)
+				delete(broadcasts, request)
 			}
 		}()
 	}
-	return broadcasts[bucket]
+	return broadcasts[request]
 }
 
 // broadcastDeleteMark reports whether as many servers of some placement have the mark as have shares of a commit.
@@ -105,8 +114,7 @@ func (s *Service) broadcastDeleteMark(ctx context.Context, request *shareapi.Mar
 		case <-gracePeriodEnd:
 			return true
 		case result := <-outcomes:
-			// A full cluster must still delete.
-			if result.err == nil || errcode.GetCode(result.err) == errcode.NoSpace {
+			if result.err == nil {
 				counts[result.group]++
 			}
 		}

@@ -58,6 +58,9 @@ func (s *Service) surveyLostCommits(ctx context.Context, summary *state.Summary,
 	if err != nil {
 		return err
 	}
+	if s.host.FollowsLossyRecovery() {
+		backupSequence = 0
+	}
 	s.fetchProtectedBuckets(ctx, &shareapi.ListProtectedBucketsRequest{RestoreEpoch: restoreEpoch, BackupSequence: backupSequence}, answers)
 	if config := s.options.Credentials.GetConfig(); countUnsurveyedIndexes(config, answers) >= slices.Min(config.ListDimensions()) {
 		return nil

@@ -88,7 +88,7 @@ func (v *View) CheckNotBlocked(bucket string) error {
 	const nextStep = catalog.UnblockStep
 	switch {
 	case v.isBlockedByName(bucket):
-		return errcode.New(errcode.Unavailable, "a restore or recovery of the catalog may have lost commits in bucket %q; it is blocked until %s", bucket, nextStep)
+		return errcode.New(errcode.Unavailable, "%s in bucket %q; it is blocked until %s", catalog.LostCommitsCause, bucket, nextStep)
 	case v.NeedsLostCommitSurvey():
 		return errcode.New(errcode.Unavailable, "after a restore or recovery of the catalog, bucket %q is blocked until enough servers "+
 			"have searched their shares for lost commits, or %s", bucket, nextStep)

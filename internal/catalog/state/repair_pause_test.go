@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
@@ -37,4 +39,24 @@ func TestOperatorCannotPauseRepairIndefinitely(t *testing.T) {
 	require.Equal(t, errcode.OK, setPaused("*:admin", true))
 	h.advanceClock(2 * maxOperatorPauseDuration)
 	require.True(t, h.getMap().Repair.Paused)
+}
+
+// applyOperatorMutation returns the cluster map one year after a mutation by a caller with only the operate grant.
+func applyOperatorMutation(t *testing.T, mutation catalog.Mutation) *topology.Map {
+	h := newHarness(t)
+	grants, err := identity.ParseGrants("operate")
+	require.NoError(t, err)
+	mutation.RequestID = catalog.NewRequestID(h.getMap())
+	command, err := NewRequestCommand(h.config, new(identity.NewClientPeer("operator", grants)), &mutation)
+	require.NoError(t, err)
+	require.NoError(t, h.applyCommand(command).GetError())
+	h.advanceClock(365 * 24 * time.Hour)
+	return h.getMap()
+}
+
+func TestKnownBugOperatorDelaysRepairIndefinitely(t *testing.T) {
+	limited := applyOperatorMutation(t, catalog.Mutation{SetRepairLimits: &topology.RepairLimits{BytesPerSecond: 1}})
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqualValues(t, 1, limited.Repair.BytesPerSecond) })
+	marked := applyOperatorMutation(t, catalog.Mutation{SetGroupState: &catalog.GroupStateRequest{Group: 0, State: topology.GroupMaintenance}})
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, topology.GroupMaintenance, marked.FindGroup(0).State) })
 }

@@ -50,7 +50,14 @@ func (s *Store) MarkDelete(bucket string, backupSequence uint64) error {
 		marks.EvictedEnd = max(marks.EvictedEnd, slices.Min(slices.Collect(maps.Values(marks.Sequences)))+1)
 		maps.DeleteFunc(marks.Sequences, func(_ string, sequence uint64) bool { return sequence < marks.EvictedEnd })
 	}
-	return classifyDiskError(vfsfile.Replace(s.fs, s.getPath(deleteMarksName), codec.Marshal(marks)))
+	writeMarks := func() error {
+		return classifyDiskError(vfsfile.Replace(s.fs, s.getPath(deleteMarksName), codec.Marshal(marks)))
+	}
+	// A full cluster must still delete.
+	if err = writeMarks(); errcode.GetCode(err) == errcode.NoSpace && s.fs.Remove(s.getPath(ballastName)) == nil {
+		err = writeMarks()
+	}
+	return err
 }
 
 // ListMarkedBuckets returns the buckets with a delete after the backup with backupSequence. It fails if it may lack one.

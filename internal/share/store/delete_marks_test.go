@@ -7,7 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 func TestEvictedDeleteMarksFailTheListing(t *testing.T) {
@@ -21,4 +23,15 @@ func TestEvictedDeleteMarksFailTheListing(t *testing.T) {
 	buckets, err := store.ListMarkedBuckets(2)
 	require.NoError(t, err)
 	require.Len(t, buckets, maxDeleteMarkCount-1)
+}
+
+func TestDeleteMarkUsesTheBallastOfAFullDisk(t *testing.T) {
+	device := memdisk.New()
+	store := openStore(t, device.GetFS())
+	require.NoError(t, vfsfile.Replace(store.fs, store.getPath(ballastName), make([]byte, ballastSize)))
+	device.SetFreeBytes(0)
+	require.NoError(t, store.MarkDelete("bucket", 1))
+	buckets, err := store.ListMarkedBuckets(1)
+	require.NoError(t, err)
+	require.Equal(t, []string{"bucket"}, buckets)
 }
