@@ -6,7 +6,7 @@
 
 **Cause.** A retention ended during the survey. The catalog forgets a dead segment, so until the server had read the dead log, its share looked like a lost commit.
 
-**Fix.** A server looks for such shares in the unread part of the dead log. A client reports the refusal of a blocked bucket as it is. It still retries until its timeout, because the survey may unblock the bucket.
+**Fix.** A server looks for such shares in the unread part of the dead log. A client reports the refusal of a blocked bucket as it is.
 
 **Cost.** One more query per batch with protected shares.
 
