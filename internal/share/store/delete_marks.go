@@ -54,7 +54,8 @@ func (s *Store) MarkDelete(bucket string, backupSequence uint64) error {
 		return classifyDiskError(vfsfile.Replace(s.fs, s.getPath(deleteMarksName), codec.Marshal(marks)))
 	}
 	// A full cluster must still delete.
-	if err = writeMarks(); errcode.GetCode(err) == errcode.NoSpace && s.fs.Remove(s.getPath(ballastName)) == nil {
+	if err = writeMarks(); errcode.GetCode(err) == errcode.NoSpace {
+		s.ensureIndexSpace(ballastSize)
 		err = writeMarks()
 	}
 	return err
