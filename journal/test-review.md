@@ -222,3 +222,38 @@ Five would also have passed after an unrelated error, and now check the error or
 | The dropped mutation (1e2d438) | `TestOneLyingFollowerCannotAcknowledgeAMutation` covers it; the simulation does not |
 | An open-ended range within 5/4 | Not restored: 1 of 65 runs exceeds it, by 8 ms. It concerns only speed |
 | Repair within 10.5% of a disk's time | Not restored: it takes 17% (run). It concerns only speed, as do the deleted tests of slow uplinks |
+
+# Sixth review: from fb42fc8 to 9de8c8f
+
+A model that did not write the changes read every removed or altered line of a test, harness, checker or mutation. "Run" means that it
+also undid the fix, or varied the test, in an overlay.
+
+## Weaker, and restored
+
+| Test | Change |
+|---|---|
+| `TestPartitionedQuorumAcknowledgesNoDeleteThatARecoveryLoses` | It slept for 10 ms after the partition. That avoided a remaining case of the bug: messages in transit confirmed a delete, which a recovery lost (run). 709541c fixes that and removes the sleep |
+| `TestVersioningMatchesModel` | It looked for leftover records only after a bucket's deletion in format 3. It does so in format 4 again |
+| The simulation's margin without superseded segments | The exemption is required, but it trusts a flag of the report. `TestSupersededVersionDoesNotCountAsUnreadable` now fails if `status` omits a readable one. A truncated page now exempts nothing. A failed query still skips that segment once |
+
+## As strict, or required by a fix
+
+| Change | Verdict |
+|---|---|
+| The simulation's quarantines | Stricter. A share that is undecided at the end passes, as all did before. No test in CI plants a wrong quarantine |
+| `startServersForRecovery` | Required by the minimum of 46 servers. It starts none if enough run, and none with catalog state |
+| The third edit of `holders-outside-placement` | Required. Seed 3 detects the mutation and passes without it. Each of the three edits alone fails a unit test (run) |
+| `assert` in `TestRealSizes` | As strict. A wrong error still fails the test, and the scan now follows |
+| The fleet test's load | Stricter below 10 cores, and otherwise the same |
+| 17 s of sleep in `TestUncommittedShareBlocksNoPurgeAfterUpgrade` | Required by the abandon timeout. It fails without the fix (run) |
+| The other successors of `TestKnownBug` tests | Each has the same or a stricter assertion. Five of the bugs keep a narrower case, with its own test. The search for added files is [skipped after a slow one](bug-added-file-outlasts-purge.md), which has no test |
+| `checkStaleMD5`, `checkRecovery`, the test of key blocks, the lists of erasing calls and of an operator's methods | Required. The cases remain, and the lists are still exact |
+
+`TestRetiredDisksMatchTheirContents` was unchanged, and failed in 43 of 60 runs. [The product was wrong](bug-retired-disks-undercounted.md).
+
+## Tests that fail without their fixes (run)
+
+`TestRenameDetectsChangeAfterTheLastCheck`, `TestRefusedLeaseMeansUnknownWriter`, `TestStalledDeviceFailsEveryFillUntilItAnswers`, `TestDownloadReplacesEachHardLink`,
+`TestSyncAcceptsOpenFileWithTheContentsOfItsKey`, `TestSpecialFileIsWrittenDirectly`, `TestQuarantineWithoutSpaceBlocksNoPurge`, `TestErasureIsConfirmedAlthoughNoLogCanBeCreated`,
+`TestFileAddedToRunningStoreKeepsPurgeUnconfirmed`, `TestLogOverwrittenByOlderCopyIsErasedAgain` and `TestDamagedLogOnFullDiskBlocksNoPurge`.
+So does `TestSyncLeavesNoPartsOfKeyPurgedDuringTheRun`, but it missed the check after the creation of the upload. It now covers that too.
