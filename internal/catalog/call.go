@@ -335,6 +335,9 @@ func (c *Client) listVoters() []topology.ServerID {
 }
 
 func (c *Client) isSuspect(voter topology.ServerID, load transport.Load) bool {
+	if refusal := c.versionRefusal.Load(); refusal != nil && refusal.voter == voter && time.Since(refusal.time) < refusalLifetime {
+		return true
+	}
 	clusterMap := c.GetCachedMap()
 	return load.IsDown || load.UnresponsiveDuration > suspectTimeout || clusterMap != nil && !clusterMap.GetServer(voter).Up
 }

@@ -49,6 +49,8 @@ type Client struct {
 	hasQueriedResult atomic.Bool
 	// endpointProbeFailedAt is set by probeDestroyedVersionEndpoint.
 	endpointProbeFailedAt atomic.Pointer[time.Time]
+
+	versionRefusal atomic.Pointer[versionRefusal]
 }
 
 // NewClient returns a client that sends its requests through transportClient. It does no I/O.

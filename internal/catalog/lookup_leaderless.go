@@ -21,7 +21,15 @@ const (
 	spareVoterCount = 2
 	// leaderlessTimeout is the time after which a lookup falls back to ReadIndex.
 	leaderlessTimeout = 500 * time.Millisecond
+	// refusalLifetime is how long a versionRefusal makes its voter a suspect.
+	refusalLifetime = time.Second
 )
+
+// versionRefusal records that a voter could not serve the segments of a lookup, as a new one cannot at first.
+type versionRefusal struct {
+	voter topology.ServerID
+	time  time.Time
+}
 
 // leaderlessLookup asks a quorum of voters for the digest of the current version, and one of them for
 // the version itself.
@@ -160,6 +168,9 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 	}
 	l.client.observeMapVersion(reply.MapVersion)
 	if reply.Value == nil {
+		if call.Tag == versionTag {
+			l.client.versionRefusal.Store(&versionRefusal{call.Server, time.Now()})
+		}
 		return false
 	}
 	if reply.Value.Version != nil {
