@@ -18,6 +18,6 @@ var MarkDelete = transport.Endpoint[MarkDeleteRequest, struct{}]{Method: 0x122, 
 
 // MarkDeleteRequest names no key.
 type MarkDeleteRequest struct {
-	Bucket         string
-	BackupSequence uint64
+	Bucket         string `cbor:"1,keyasint"`
+	BackupSequence uint64 `cbor:"2,keyasint"`
 }
