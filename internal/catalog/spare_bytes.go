@@ -17,6 +17,16 @@ func (r *GroupReport) GetSpareBytes() int64 {
 	return 0
 }
 
+// GetMinSpareBytes returns the lowest known SpareBytes, also of the members that are down, or 0 if none is known.
+func (r *GroupReport) GetMinSpareBytes() (minBytes int64) {
+	for _, member := range r.Members {
+		if member.SpareBytes != 0 && (minBytes == 0 || member.SpareBytes < minBytes) {
+			minBytes = member.SpareBytes
+		}
+	}
+	return minBytes
+}
+
 // A share takes up to 1/overheadDivisor of its length, plus shareOverheadBytes, of further space.
 const (
 	overheadDivisor    = 16

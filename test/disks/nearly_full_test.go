@@ -105,6 +105,35 @@ func TestRebalanceSkipsGroupWithoutRoom(t *testing.T) {
 	})
 }
 
+func TestRebalanceSkipsGroupWithOneSmallDisk(t *testing.T) {
+	runSpaceFixture(t, 6, func(f *spaceFixture) {
+		f.drainGroup(5)
+		clienttest.PutObjects(f.t, f.client, "key", 60, 500_000)
+		f.SetFreeBytes(spaceFixtureReserve+300_000, "g05s01")
+		time.Sleep(5 * time.Second)
+		initial := f.fetchMap().Placements
+		f.setGroupState(5, topology.GroupActive)
+		time.Sleep(2 * time.Minute)
+		require.Subset(f.t, f.fetchMap().Placements, initial)
+	})
+}
+
+func TestDrainRefusesPlacementThatFitsOnNoSingleGroup(t *testing.T) {
+	runSpaceFixture(t, 11, func(f *spaceFixture) {
+		f.drainGroup(5)
+		f.drainGroup(10)
+		clienttest.PutObjects(f.t, f.client, "key", 1, 20_000_000)
+		time.Sleep(5 * time.Second)
+		shareBytes := f.GetServer(topology.ServerID{}).Store.GetUsage().ShareBytes
+		f.SetFreeBytes(spaceFixtureReserve+shareBytes*4/5, "g05", "g10")
+		time.Sleep(5 * time.Second)
+		f.setGroupState(5, topology.GroupActive)
+		f.setGroupState(10, topology.GroupActive)
+		operator := &fleet.Operator{Session: f.Session, Timeout: time.Minute, Output: io.Discard, Progress: io.Discard}
+		require.ErrorContains(f.t, operator.BeginDrain(f.t.Context(), 0), "a placement moves whole")
+	})
+}
+
 func TestStreamsAvoidNearlyFullGroupsWhileOthersHaveRoom(t *testing.T) {
 	runSpaceFixture(t, 10, func(f *spaceFixture) {
 		f.SetFreeBytes(spaceFixtureReserve+300_000, "g00", "g01", "g02", "g03", "g04")

@@ -48,10 +48,16 @@ func (o *Operator) BeginDrain(ctx context.Context, group topology.GroupID) error
 // describePossibleDrain returns an error unless the zone has room for the shares of group and of its other draining groups.
 func (s *clusterState) describePossibleDrain(group *topology.Group) (string, error) {
 	load := s.getGroupLoad(group.ID)
-	receivers, freeBytes := s.listReceivers(group)
+	receivers, capacities := s.listReceivers(group)
+	var freeBytes int64
+	for _, capacity := range capacities {
+		freeBytes += capacity
+	}
+	sizes := load.placementSizes
 	for _, other := range s.config.ListZoneGroups(group.Zone) {
 		if other != group.ID && s.getGroupState(other) == topology.GroupDraining {
-			freeBytes = max(0, freeBytes-s.getGroupLoad(other).shareBytes)
+			otherLoad := s.getGroupLoad(other)
+			freeBytes, sizes = max(0, freeBytes-otherLoad.shareBytes), slices.Concat(sizes, otherLoad.placementSizes)
 		}
 	}
 	switch {
@@ -60,13 +66,29 @@ func (s *clusterState) describePossibleDrain(group *topology.Group) (string, err
 	case load.shareBytes > freeBytes:
 		return "", errcode.New(errcode.Precondition, "each server of %s holds %s, and the groups %v have room for %s; add a group first",
 			group.ID, health.FormatBytes(load.shareBytes), receivers, health.FormatBytes(freeBytes))
+	case load.shareBytes > 0 && !canFitPlacements(sizes, capacities):
+		return "", errcode.New(errcode.Precondition, "a placement moves whole, and those of %s (up to %s per server) do not all fit on the groups %v, "+
+			"of which the emptiest has room for %s; add a group first",
+			group.ID, health.FormatBytes(slices.Max(sizes)), receivers, health.FormatBytes(slices.Max(capacities)))
 	}
 	return fmt.Sprintf("Drain %s: %s move to %v.", group.ID, load, receivers), nil
 }
 
-// listReceivers returns the groups that can take the placements of source, and the sum of their fullest servers' free
+// canFitPlacements reports whether each of sizes, in descending order, fits in the largest remainder of capacities, which is not empty.
+func canFitPlacements(sizes, capacities []int64) bool {
+	remainders := slices.Clone(capacities)
+	for _, size := range slices.Backward(slices.Sorted(slices.Values(sizes))) {
+		index := slices.Index(remainders, slices.Max(remainders))
+		if remainders[index] -= size; remainders[index] < 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// listReceivers returns the groups that can take the placements of source, and for each its fullest server's free
 // bytes beyond the reserve.
-func (s *clusterState) listReceivers(source *topology.Group) (receivers []topology.GroupID, freeBytes int64) {
+func (s *clusterState) listReceivers(source *topology.Group) (receivers []topology.GroupID, capacities []int64) {
 	for _, report := range s.Groups {
 		group, status := s.config.FindGroup(report.Group), s.Map.FindGroup(report.Group)
 		if group == nil || status == nil || group.ID == source.ID || group.Zone != source.Zone || status.State != topology.GroupActive {
@@ -80,10 +102,10 @@ func (s *clusterState) listReceivers(source *topology.Group) (receivers []topolo
 			}
 		}
 		if len(free) >= s.config.Shape.GroupSize-1 {
-			receivers, freeBytes = append(receivers, group.ID), freeBytes+slices.Min(free)
+			receivers, capacities = append(receivers, group.ID), append(capacities, slices.Min(free))
 		}
 	}
-	return receivers, freeBytes
+	return receivers, capacities
 }
 
 // WaitForDrain waits until the group is in no placement and has no voter, and its servers have erased their moved shares.
@@ -189,6 +211,7 @@ func (o *Operator) waitForMoves(ctx context.Context, describeRemainder func(*clu
 type groupLoad struct {
 	placementCount           int
 	segmentCount, shareBytes int64
+	placementSizes           []int64
 }
 
 func (l groupLoad) String() string {
@@ -201,6 +224,7 @@ func (s *clusterState) getGroupLoad(group topology.GroupID) groupLoad {
 	for _, placement := range s.Map.Placements {
 		if placement.HasGroup(group) {
 			load.placementCount++
+			load.placementSizes = append(load.placementSizes, s.Placements[placement.ID].ShareBytes)
 			load.segmentCount += s.Placements[placement.ID].SegmentCount
 			load.shareBytes += s.Placements[placement.ID].ShareBytes
 		}
@@ -252,7 +276,7 @@ func (s *clusterState) lacksRoom(group topology.GroupID) bool {
 		maxDiskBytes = max(maxDiskBytes, totals.EstimateDiskBytes())
 	}
 	return slices.ContainsFunc(s.Groups, func(report catalog.GroupStatus) bool {
-		return report.Group == group && report.GetSpareBytes() != 0 && report.GetSpareBytes() < maxDiskBytes
+		return report.Group == group && report.GetMinSpareBytes() != 0 && report.GetMinSpareBytes() < maxDiskBytes
 	})
 }
 

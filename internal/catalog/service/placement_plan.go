@@ -148,11 +148,11 @@ func (p *placementPlanner) planRebalance(zone int) *state.PlacementChange {
 	return nil
 }
 
-// selectMovedPlacement returns nil if no settled placement of source fits on target.
+// selectMovedPlacement returns nil if no settled placement of source fits on every member of target.
 func (p *placementPlanner) selectMovedPlacement(zone int, source, target topology.GroupID) *state.PlacementChange {
 	var best *state.PlacementChange
 	for _, placement := range p.writable {
-		if placement.Groups[zone] != source || slices.ContainsFunc(placement.Groups, p.isUnsettled) || p.health[target].oversized[placement.ID] {
+		if placement.Groups[zone] != source || slices.ContainsFunc(placement.Groups, p.isUnsettled) || p.health[target].oversizedForMember[placement.ID] {
 			continue
 		}
 		change := &state.PlacementChange{Replaces: placement.ID, Groups: slices.Clone(placement.Groups)}

@@ -182,7 +182,7 @@ func TestMoveDoesNotAlternateBetweenTargetsWithoutRoom(t *testing.T) {
 	c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: 2, Groups: []topology.GroupID{5, 1, 2, 3, 4}})
 	c.setFullCount(5, 2)
 	planEvacuation := func(spareBytes int64) *state.PlacementChange {
-		c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 400, 2: 600}, map[topology.GroupID]int64{5: -1, 10: spareBytes}, time.Hour)
+		c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 400, 2: 600}, map[topology.GroupID]int64{5: -1, 10: spareBytes}, nil, time.Hour)
 		return newPlacementPlanner(&c.Summary, c.health, time.Hour).planEvacuation(c.Config.Timing.GracePeriod)
 	}
 	require.Nil(t, planEvacuation(999))

@@ -118,6 +118,9 @@ func (c *controller) acceptReport(reporter topology.ServerID, report *catalog.Gr
 		countUpMembers(&previous.GroupReport) > countUpMembers(report) {
 		return false
 	}
+	if previous != nil {
+		inheritSpareBytes(report, &previous.GroupReport)
+	}
 	report.Repair.StallReason, report.Repair.Bottleneck = truncateText(report.Repair.StallReason), truncateText(report.Repair.Bottleneck)
 	c.reports[report.Group] = &receivedReport{GroupReport: *report, reporter: reporter, receivedAt: c.now}
 	return true

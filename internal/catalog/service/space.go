@@ -14,15 +14,24 @@ import (
 
 // A server is Full only for some seconds after a refusal, so the functions here go by catalog.MemberReport.SpareBytes.
 
-// collectSpareBytes returns GetSpareBytes of each group's last report.
-func (c *controller) collectSpareBytes() map[topology.GroupID]int64 {
+// collectSpareBytes returns getBytes of each group's last report.
+func (c *controller) collectSpareBytes(getBytes func(*catalog.GroupReport) int64) map[topology.GroupID]int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	spareBytes := map[topology.GroupID]int64{}
 	for group, report := range c.reports {
-		spareBytes[group] = report.GetSpareBytes()
+		spareBytes[group] = getBytes(&report.GroupReport)
 	}
 	return spareBytes
+}
+
+// inheritSpareBytes copies SpareBytes from previous for the members that a new coordinator has not heard from, which have no DiskID.
+func inheritSpareBytes(report, previous *catalog.GroupReport) {
+	for slot, member := range report.Members {
+		if member.SpareBytes == 0 && member.DiskID == 0 {
+			report.Members[slot].SpareBytes = previous.Members[slot].SpareBytes
+		}
+	}
 }
 
 // markNearlyFullServers returns report with Full set for the members that lack room for an ordinary file, if the group
@@ -31,7 +40,7 @@ func (c *controller) markNearlyFullServers(report *catalog.GroupReport, clusterM
 	if report.GetSpareBytes() >= 0 {
 		return report
 	}
-	spareBytes := c.collectSpareBytes()
+	spareBytes := c.collectSpareBytes((*catalog.GroupReport).GetSpareBytes)
 	lacksRoom := func(group topology.GroupID) bool {
 		return spareBytes[group] <= 0 || !isAccepting(clusterMap.FindGroup(group))
 	}
@@ -59,7 +68,8 @@ func (c *controller) updateSpace(clusterMap *topology.Map) {
 			return &sizes, nil
 		})
 		if err == nil {
-			c.health.updateSpace(clusterMap, *sizes, c.collectSpareBytes(), c.now)
+			c.health.updateSpace(clusterMap, *sizes, c.collectSpareBytes((*catalog.GroupReport).GetSpareBytes),
+				c.collectSpareBytes((*catalog.GroupReport).GetMinSpareBytes), c.now)
 		}
 		return err
 	})
@@ -70,18 +80,29 @@ type groupSpace struct {
 	// isNearlyFull means that an ordinary file does not fit.
 	isNearlyFull bool
 	// oversized holds the placements that do not fit, with the segments that move to them, beside the group's unfinished moves.
-	oversized map[topology.PlacementID]bool
+	// oversizedForMember holds those that do not fit on its fullest member.
+	oversized, oversizedForMember map[topology.PlacementID]bool
 	// isOvercommitted means that those moves have not fitted since lastFittingAt.
 	isOvercommitted bool
 	lastFittingAt   time.Duration
 }
 
-// updateSpace takes the bytes that each placement needs on one server, and GetSpareBytes of each group.
-func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.PlacementID]int64, spareBytes map[topology.GroupID]int64, now time.Duration) {
+// updateSpace takes the bytes that each placement needs on one server, and GetSpareBytes and GetMinSpareBytes of each group.
+func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.PlacementID]int64,
+	spareBytes, minSpareBytes map[topology.GroupID]int64, now time.Duration,
+) {
 	finalSizes, incomingBytes := map[topology.PlacementID]int64{}, map[topology.GroupID]int64{}
+	type holding struct {
+		group       topology.GroupID
+		destination topology.PlacementID
+	}
+	storedBytes := map[holding]int64{}
 	for _, source := range clusterMap.Placements {
 		destination := cmp.Or(clusterMap.FindPlacement(source.Successor), &source)
 		finalSizes[destination.ID] += sizes[source.ID]
+		for _, group := range source.Groups {
+			storedBytes[holding{group, destination.ID}] += sizes[source.ID]
+		}
 		for _, group := range destination.Groups {
 			if !source.HasGroup(group) {
 				incomingBytes[group] += sizes[source.ID]
@@ -90,11 +111,13 @@ func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.
 	}
 	for group, health := range h {
 		spare, incoming := spareBytes[group], incomingBytes[group]
-		space := groupSpace{isNearlyFull: spare < 0, oversized: map[topology.PlacementID]bool{}, lastFittingAt: now}
+		space := groupSpace{isNearlyFull: spare < 0, lastFittingAt: now}
+		space.oversized, space.oversizedForMember = map[topology.PlacementID]bool{}, map[topology.PlacementID]bool{}
 		for id, size := range finalSizes {
-			if spare != 0 && incoming+size > spare {
-				space.oversized[id] = true
-			}
+			requiredBytes := incoming + size - storedBytes[holding{group, id}]
+			isStored := size > 0 && requiredBytes == 0
+			space.oversized[id] = spare != 0 && requiredBytes > spare && !isStored
+			space.oversizedForMember[id] = minSpareBytes[group] != 0 && requiredBytes > max(0, minSpareBytes[group])
 		}
 		if spare != 0 && incoming > max(0, spare) {
 			space.isOvercommitted, space.lastFittingAt = true, health.lastFittingAt
