@@ -2,6 +2,7 @@ package disks
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/admin/fleet"
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/knownbug"
@@ -131,6 +133,33 @@ func TestDrainRefusesPlacementThatFitsOnNoSingleGroup(t *testing.T) {
 		f.setGroupState(10, topology.GroupActive)
 		operator := &fleet.Operator{Session: f.Session, Timeout: time.Minute, Output: io.Discard, Progress: io.Discard}
 		require.ErrorContains(f.t, operator.BeginDrain(f.t.Context(), 0), "a placement moves whole")
+	})
+}
+
+func TestRepairOntoFullDiskSendsLessThanOneRebuild(t *testing.T) {
+	runSpaceFixture(t, 5, func(f *spaceFixture) {
+		clienttest.PutObjects(f.t, f.client, "key", 16, 2_000_000)
+		voters := f.fetchMap().Voters
+		others := slices.DeleteFunc(f.ResolveTargets("g00"), func(id topology.ServerID) bool { return slices.Contains(voters, id) })
+		target := others[len(others)-1].String()
+		require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{Paused: true}))
+		f.Kill(target)
+		f.Wipe(target)
+		f.Start(target)
+		f.SetFreeBytes(spaceFixtureReserve+50_000, target)
+		require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{}))
+		time.Sleep(20 * time.Second)
+		initialBytes := f.FetchReport().Repair.SentBytes
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorContains(f.t, health.WaitUntilHealthy(ctx, f.Session, 30*time.Second, func(*health.Report) {}), "repair made no progress")
+		require.NoError(f.t, ctx.Err())
+		stalledBytes := f.FetchReport().Repair.SentBytes
+		f.SetFreeBytes(1e9, target)
+		f.WaitUntilHealthy()
+		rebuildBytes := f.FetchReport().Repair.SentBytes - stalledBytes
+		f.t.Logf("%d bytes sent while full, %d for the rebuild", stalledBytes-initialBytes, rebuildBytes)
+		require.Less(f.t, stalledBytes-initialBytes, rebuildBytes)
 	})
 }
 

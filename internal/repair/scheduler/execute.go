@@ -88,6 +88,7 @@ func (s *Scheduler) planBatches(losses []loss, failureCount int) ([]*batch, erro
 		excluded = excluded.Union(losses[position].targets.Intersect(full))
 		losses[position].targets = cmp.Or(targets.Subtract(suspected), targets)
 	}
+	excluded = excluded.Union(limitTrialTargets(losses, s.getTrialTargets(failureCount)))
 	batches, failure := buildBatches(config, losses, failureCount >= globalFailureCount)
 	if failure == nil && !excluded.IsEmpty() {
 		server := topology.ServerID{Group: s.group, Slot: uint8(config.Shape.GetSlot(excluded.ListIndexes()[0]))}
@@ -170,8 +171,9 @@ func (s *Scheduler) runBatch(ctx context.Context, task *task, batch *batch) erro
 func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error {
 	jobs, jobContext := errgroup.WithContext(ctx)
 	s.mutex.Lock()
-	isFirstRound := task.claimed.failureCount == 0
+	failureCount := task.claimed.failureCount
 	s.mutex.Unlock()
+	isFirstRound, isTrial := failureCount == 0, batch.targets.Subtract(s.getTrialTargets(failureCount)).IsEmpty()
 	// A failed round has opened most connections, and its repetitions must not look like progress.
 	if isFirstRound && !batch.others.IsEmpty() && !s.getLimits().Paused {
 		s.openConnections(ctx, task, batch)
@@ -186,7 +188,9 @@ func (s *Scheduler) runJobs(ctx context.Context, task *task, batch *batch) error
 		jobs.Go(func() error {
 			defer s.jobBytes.Release(weight)
 			err := s.runJob(jobContext, task, batch, ranges, job)
-			if err == nil {
+			if err == nil && isTrial {
+				s.recordTrialJob()
+			} else if err == nil {
 				s.recordJob(task, ranges.ByteCount*int64(batch.targets.Count()))
 			}
 			return err

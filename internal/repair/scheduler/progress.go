@@ -20,7 +20,7 @@ type counters struct {
 	rebuiltShares, rebuiltBytes int64
 	bytesPerSecond              float64
 	sampledBytes                int64
-	sampledAt                   time.Time
+	sampledAt, lastJobAt        time.Time
 }
 
 func (c *counters) sampleRate(now time.Time) {
@@ -35,6 +35,7 @@ func (s *Scheduler) recordJob(task *task, rebuiltBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counters.rebuiltBytes += rebuiltBytes
+	s.counters.lastJobAt = time.Now()
 	task.claimed.remainingBytes = max(0, task.claimed.remainingBytes-rebuiltBytes)
 }
 

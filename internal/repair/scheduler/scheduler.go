@@ -87,6 +87,8 @@ type Scheduler struct {
 	totals        map[topology.PlacementID]catalog.PlacementTotals
 	expectedMoves []catalog.ExpectedMove
 	members       []membership.Member
+	// lastFullTimes holds, by slot, when a member was last full.
+	lastFullTimes map[int]time.Time
 	// unsurveyedSlots holds the members that may have lost shares since all surveys were last complete.
 	unsurveyedSlots []int
 	tasks           map[taskKey]*task

@@ -128,6 +128,7 @@ func (s *Scheduler) observeMembers(members []membership.Member, now time.Time) (
 		}
 	}
 	s.members = slices.Clone(members)
+	s.recordFullMembers(now)
 	switch {
 	case !hasDownMember:
 		s.holdEnd = time.Time{}
