@@ -111,6 +111,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A browser read an old version from its cache](bug-browser-cache.md)
 - [A burst of downloads exceeded the gateway's memory limit](bug-download-burst-memory.md)
 - [A change of certificate failed a streamed put](bug-certificate-change-fails-stream.md)
+- [A change of coordinator started a move to a group without room](bug-coordinator-change-forgets-space.md)
 - [A command that was blocked on a pipe ignored SIGTERM](bug-blocked-pipe-ignores-sigterm.md)
 - [A commit counted the acknowledgements of revoked servers](bug-commit-counts-revoked-servers.md)
 - [A concurrent write hides an edit from `aws s3 sync`](bug-concurrent-write-hides-edit.md)
@@ -120,6 +121,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A date condition missed a write in the same second](bug-date-misses-write-in-same-second.md)
 - [A dead group never moved while 2 servers of another group were down](bug-dead-group-never-moves.md)
 - [A destination's `io.EOF` ended a read without an error](bug-destination-eof-ends-read.md)
+- [A destroyed delete marker misled `undelete`](bug-destroyed-marker-blocks-undelete.md)
 - [A download in ranges joined two versions](bug-ranges-join-versions.md)
 - [A drain accepted a full group as its receiver](bug-drain-accepts-full-receiver.md)
 - [A drain waited for a server with a failed disk](bug-drain-waits-for-failed-disk.md)
@@ -134,13 +136,17 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A late mutation destroyed a newer write](bug-late-mutation.md)
 - [A learner with a blocked disk kept a change of voters running for ever](bug-learner-without-progress.md)
 - [A listing let an open Arrow file join two versions](bug-arrow-stat-joins-versions.md)
+- [A low descriptor limit looked like silent servers](bug-descriptor-limit-blames-servers.md)
 - [A maintenance mark left the catalog without its margin](bug-maintenance-mark-voters.md)
 - [A missing key list looked like a finished purge](bug-missing-key-list-exit-code.md)
+- [A move did not return from a full target to its source](bug-move-does-not-return.md)
+- [A move fills one group and stalls beside an empty one](bug-placement-fits-no-single-group.md)
 - [A move onto itself with new metadata deleted the object](bug-self-move-with-metadata.md)
 - [A move to a group that became full never ended](bug-move-to-full-group.md)
 - [A multipart copy lost rclone's MD5](bug-multipart-copy-drops-md5.md)
 - [A multipart copy stored a mix or a prefix of its source](bug-multipart-copy-joins-versions.md)
 - [A mutation that ran was reported as refused](bug-executed-mutation-reported-as-refused.md)
+- [A new voter delayed the lookups that preferred it](bug-new-voter-delays-lookups.md)
 - [A paged listing of versions omitted one](bug-version-listing-omits-version.md)
 - [A permission error erased intact shares](bug-permission-error-erases-shares.md)
 - [A permission or descriptor error could discard a voter's database](bug-discarded-voter-database.md)
@@ -154,6 +160,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A queued move stored a prefix of a newer version](bug-queued-move-truncates.md)
 - [A quorum behind a partition acknowledged deletes that a recovery lost](bug-partitioned-quorum-acknowledges.md)
 - [A range joined two versions after a long pause](bug-range-after-long-pause.md)
+- [A read of a blocked bucket waited for its whole timeout](bug-blocked-read-waits.md)
 - [A read of share format 1 without a witness is delivered](bug-unsigned-read-without-witness.md)
 - [A read refused after a wrong move and another move (one case is open)](bug-read-after-wrong-moves.md)
 - [A recursive purge gave key names to a lab without the read grant](bug-purge-reveals-names.md)
@@ -178,6 +185,8 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A running `sync` stored the parts of a purged file](bug-sync-leaves-parts-of-purged-file.md)
 - [A running group stayed down](bug-silent-group.md)
 - [A scrub during a move was reported as complete](bug-move-fakes-complete-scrub.md)
+- [A scrub finding returned after `admin check`](bug-finding-returns-after-admin-check.md)
+- [A shorter retention ended an open read](bug-shorter-retention-ends-read.md)
 - [A shutdown ended downloads cleanly, and left them out of the access log](bug-gateway-shutdown.md)
 - [A shutdown in sequence moved every voter into one group](bug-sequential-shutdown.md)
 - [A small memory_limit stopped the rebuild of a group](bug-small-memory-limit.md)
@@ -204,9 +213,11 @@ day. The [manual](../README.md#manual) describes the current product.
 - [Clients used up the voters' file descriptors](bug-descriptor-exhaustion.md)
 - [Concurrent reads exceeded `MemoryLimit`](bug-concurrent-reads-exceed-memory-limit.md)
 - [Downloads replaced newer local files](bug-download-destroys-local-data.md)
+- [Every `sync` downloaded a linked file again](bug-sync-downloads-link-again.md)
 - [Frozen servers stopped all uploads and doubled a gateway's memory](bug-frozen-servers-stall-uploads.md)
 - [Gets failed when 32 processes started on a 10 Mbit/s link](bug-read-times-out-despite-progress.md)
 - [Idle connections exceeded the gateway's memory limit](bug-idle-connections-memory.md)
+- [Late audit records made `--since` skip others](bug-late-audit-records.md)
 - [Moves and puts kept returning to nearly full groups](bug-nearly-full-groups.md)
 - [Mutations ignored a condition, or acted on another target](bug-mutation-ignores-limit.md)
 - [No server could restart after the fourth CA rotation](bug-fourth-ca-rotation-blocks-restart.md)
@@ -219,7 +230,9 @@ day. The [manual](../README.md#manual) describes the current product.
 - [Peers without credentials could block certificate renewals](bug-renewal-limit.md)
 - [Peers without credentials could hold all connections of a gateway](bug-gateway-connections.md)
 - [Puts were refused for 8 s after the loss of a group plus 2](bug-put-waits-after-group-loss.md)
+- [Rebalancing took a share from healthy files](bug-rebalance-onto-one-small-disk.md)
 - [Records of large grants blocked the audit log](bug-large-audit-records.md)
+- [Repair onto full disks sent without end](bug-repair-onto-full-disks.md)
 - [Replacements of servers that are only cut off make two catalogs (open)](bug-replacements-of-running-servers.md)
 - [Retired disks with live shares counted as harmless](bug-retired-disks-undercounted.md)
 - [Servers flooded the voters after a restore changed the origin](bug-origin-refusal-is-retried.md)
@@ -249,7 +262,9 @@ day. The [manual](../README.md#manual) describes the current product.
 - [`Put` of a slow stream ignored its context](bug-slow-stream-ignores-context.md)
 - [`aws s3 sync` never uploaded an edit made during an upload](bug-edit-during-upload-missed.md)
 - [`coset-deploy install` ignored files that it could not read](bug-deploy-ignores-unreadable-files.md)
+- [`coset-deploy` could install the bootstrap marker twice](bug-deploy-keeps-bootstrap-marker.md)
 - [`coset-luks attach` erased a volume with a damaged superblock](bug-attach-formats-damaged-volume.md)
+- [`doctor` did not name a server that missed the upgrade](bug-doctor-omits-earlier-release.md)
 - [`get -r` kept the unfinished download of a purged prefix](bug-get-tree-keeps-unfinished-download.md)
 - [`get` to a descriptor link replaced the redirected file](bug-get-to-descriptor-link.md)
 - [`make audit` failed on one mutant for the wrong reason](bug-audit-stops-before-its-scan.md)
@@ -260,6 +275,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [`put -r` and `sync` ran out of file descriptors](bug-tree-exceeds-descriptor-limit.md)
 - [`put` stored a mix of old and new contents](bug-put-stores-mixed-contents.md)
 - [`rclone move --checksum` deleted the only copy of a changed file](bug-put-seals-no-md5.md)
+- [`recover-catalog` left no audit record](bug-recovery-has-no-audit-record.md)
 - [`rm -r` deleted a key that `get -r` omitted](bug-get-tree-omits-prefix-key.md)
 - [`s5cmd mv` onto the same key deleted it](bug-s5cmd-move-onto-itself.md)
 - [`status` said healthy while a restore blocked a bucket](bug-healthy-with-blocked-buckets.md)
