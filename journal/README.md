@@ -192,6 +192,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A small memory_limit stopped the rebuild of a group](bug-small-memory-limit.md)
 - [A stalled entropy device hung every write](bug-stalled-entropy-device.md)
 - [A store was tied to no cluster, catalog or directory](bug-store-without-owner.md)
+- [A test of a lying follower panicked in its setup](bug-lying-follower-test-starts-early.md)
 - [A test of lying servers did not run under the race detector](bug-three-liars-skipped-race.md)
 - [A version marker revealed keys outside the prefixes of a key pair](bug-version-marker-reveals-key.md)
 - [A voter's crash lost its newest read records](bug-crash-loses-read-records.md)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,10 +52,14 @@ func TestOneLyingFollowerCannotDecideALookup(t *testing.T) {
 	status := c.getStatus()
 	followers := slices.DeleteFunc(slices.Clone(status.Map.Voters), func(voter topology.ServerID) bool { return voter == status.Leader })
 	liar := followers[0]
-	reply, err := catalog.StampedLookupEndpoint.Call(c.ctx, c.newTransport(c.identities.NewAdministratorCredentials(), nil), liar,
-		&catalog.StampedLookupRequest{Bucket: testBucket, Key: "key"})
-	require.NoError(t, err)
-	stamp := reply.Value.Stamp
+	// A follower serves only once it has copied the leader's lease.
+	var answer *catalog.StampedLookupResponse
+	for connections := c.newTransport(c.identities.NewAdministratorCredentials(), nil); answer == nil; time.Sleep(10 * time.Millisecond) {
+		reply, err := catalog.StampedLookupEndpoint.Call(c.ctx, connections, liar, &catalog.StampedLookupRequest{Bucket: testBucket, Key: "key"})
+		require.NoError(t, err)
+		answer = reply.Value
+	}
+	stamp := answer.Stamp
 	stamp.AppliedIndex = math.MaxUint64
 
 	requireTrueLookups := func() {
