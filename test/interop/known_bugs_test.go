@@ -54,7 +54,7 @@ func TestKnownBugBcftoolsIgnoresFailedTransfer(t *testing.T) {
 	version, err := runScript("", "bcftools --version-only")
 	require.NoError(t, err)
 	if !strings.HasPrefix(version, "1.16") {
-		t.Skipf("the bug is in bcftools 1.16, and this is %s", version)
+		skipUnlessRequired(t, "the bug is in bcftools 1.16, and this is %s", version)
 	}
 	text := bytes.NewBufferString("##fileformat=VCFv4.2\n##contig=<ID=1>\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n")
 	for position := range uint64(200_000) {

@@ -38,14 +38,19 @@ func linkPrograms(t *testing.T) string {
 	}
 	missing = append(missing, linkTools(t, directory)...)
 	if len(missing) > 0 {
-		report := t.Skipf
-		if os.Getenv("COSET_INTEROP_REQUIRED") != "" {
-			report = t.Fatalf
-		}
-		report("missing programs: %s\nOn Debian or Ubuntu, run .ci/install-programs, which needs micromamba for Arrow. The others are in:\n"+
+		skipUnlessRequired(t, "missing programs: %s\nOn Debian or Ubuntu, run .ci/install-programs, which needs micromamba for Arrow. The others are in:\n"+
 			"  apt-get install samtools bcftools tabix awscli python3-boto3 rclone s3cmd openssl", strings.Join(missing, ", "))
 	}
 	return directory
+}
+
+// skipUnlessRequired fails the test if COSET_INTEROP_REQUIRED is set, and otherwise skips it.
+func skipUnlessRequired(t *testing.T, format string, arguments ...any) {
+	t.Helper()
+	if os.Getenv("COSET_INTEROP_REQUIRED") != "" {
+		t.Fatalf(format, arguments...)
+	}
+	t.Skipf(format, arguments...)
 }
 
 // findProgram prefers the distribution's copy to one on PATH, which may be a version manager's shim that needs its own environment.
