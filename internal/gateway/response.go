@@ -62,6 +62,10 @@ func (r *request) writeXML(status int, rootName string, document any, attributes
 		httpserver.SetResetOnClose(r.getConnection(), err != nil)
 		return err
 	}
+	if status >= http.StatusBadRequest && r.getProgram() == arrowProgram && r.Header.Get("Range") != "" {
+		// Arrow receives the error into the range's uninitialized buffer, and parses that up to the first NUL byte.
+		body.WriteByte(0)
+	}
 	r.setHeader("Content-Type", "application/xml")
 	r.setHeader("Content-Length", strconv.Itoa(body.Len()))
 	r.writeStatus(status)

@@ -68,3 +68,13 @@ for row_count in (100_000, 120_000, 110_000):
 errors = other.communicate("\n")[1]
 assert "overwritten" in errors, errors
 END
+
+# Arrow parses an error together with the rest of its destination buffer, which MALLOC_PERTURB_ fills with nonzero bytes.
+expect_failure overwritten env MALLOC_PERTURB_=165 arrow-python - <<'END'
+import os, subprocess
+import pyarrow.fs
+
+file = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"], region="us-east-1").open_input_file("overwrite/columns/0.parquet")
+subprocess.run(["coset", "put", "columns/1.parquet", "overwrite/columns/0.parquet"], check=True)
+file.read_at(1000, 0)
+END
