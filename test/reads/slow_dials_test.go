@@ -3,9 +3,11 @@ package reads
 import (
 	"context"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -27,9 +29,15 @@ func TestReadContinuesWhileNewSharesArrive(t *testing.T) {
 			for position, id := range cluster.ResolveTargets("g03", "g04")[8:] {
 				delays[cluster.GetConfig().FindGroup(id.Group).Addresses[id.Slot]] = time.Duration(position+1) * dialInterval
 			}
+			var failureTimes sync.Map
 			client, err := coset.Open(t.Context(), lab.ConfigPath, coset.Options{
 				DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+					// A server that is not dialed again promptly may answer only after the read's timeout.
+					if failureTime, hasFailed := failureTimes.LoadAndDelete(address); hasFailed {
+						assert.Less(t, time.Since(failureTime.(time.Time)), 5*time.Second, "interval between dials of %s", address)
+					}
 					if err := wait.Sleep(ctx, delays[address]-time.Since(startTime)); err != nil {
+						failureTimes.Store(address, time.Now())
 						return nil, err
 					}
 					return lab.DialContext(ctx, network, address)

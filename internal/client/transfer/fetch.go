@@ -132,6 +132,10 @@ func (f *fetch) planRequests(deadline time.Duration) (additions mrlrc.ShareSet, 
 		isOverdue && !f.canComplete(f.engine.findUnreachable(f.servers, f.getPending()), isLinkSlow):
 		return additions, false, f.explainShortage()
 	case isOverdue:
+		// On a fast link, repeated requests must not keep the fetch alive beyond deadline.
+		if now > deadline && f.hasHalfOfShares() && f.maxLatency <= frozenTimeout {
+			f.retryable = mrlrc.ShareSet{}
+		}
 		if additions, f.planTime = f.selectHedges(), now; !additions.IsEmpty() {
 			f.engine.hedgeCount.Add(1)
 		}
@@ -151,7 +155,7 @@ func (f *fetch) getOverdueTimeLocked(now time.Duration) time.Duration {
 	if f.flight.IsQueued() || releaseTime != 0 && link.TransitTime == 0 {
 		return now + link.GetLateDelay()
 	}
-	if f.getPending().IsEmpty() {
+	if f.getPending().IsEmpty() || f.needsRetry() {
 		return f.planTime + maxHedgeMargin
 	}
 	delay := getHedgeDelay(f.maxLatency, f.bodyLength, link, releaseTime != 0 || link.IsCongested())

@@ -61,6 +61,12 @@ func (p *fetchPlan) canComplete(unreachable mrlrc.ShareSet, isLinkSlow bool) boo
 	return p.hasRank(remaining)
 }
 
+// needsRetry reports whether the only requests left to make are repetitions of failed ones. They must not wait for the
+// outstanding calls, whose latency may be that of a whole dial.
+func (p *fetchPlan) needsRetry() bool {
+	return p.hedgeCount >= exhaustiveHedgeCount && !p.retryable.IsEmpty() && !p.hasRank(p.received)
+}
+
 // selectRequests returns the shares that make up rank k with those still expected, and marks them as requested.
 func (p *fetchPlan) selectRequests() mrlrc.ShareSet {
 	shape := p.code.GetShape()
