@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +19,10 @@ import (
 
 // stallTimeout is the real time for which a bubble may stay at one virtual second before it is checked for a mutex wait.
 const stallTimeout = 20 * time.Second
+
+// dumpMutex keeps stack dumps stallTimeout apart. A dump stops every bubble of the process for seconds, so one dump
+// for each stalled bubble would keep all of them stalled.
+var dumpMutex sync.Mutex
 
 // Run calls test in a new synctest bubble, with a cluster that accepts writes to Bucket.
 func Run(t *testing.T, options Options, test func(t *testing.T, cluster *Cluster)) {
@@ -60,7 +65,11 @@ func watchVirtualTime(virtualSeconds *atomic.Int64, done <-chan struct{}) {
 		}
 		var waiters map[string]string
 		if seconds := virtualSeconds.Load(); seconds > 0 && seconds == previousSeconds {
+			if !dumpMutex.TryLock() {
+				continue
+			}
 			waiters = listMutexWaiters()
+			time.AfterFunc(stallTimeout, dumpMutex.Unlock)
 		} else {
 			previousSeconds = seconds
 		}
