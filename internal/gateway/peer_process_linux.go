@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"net"
+	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -26,7 +29,7 @@ func findArrowProcess(connection net.Conn, likelyID int) int {
 	process, err := procfs.NewProc(likelyID)
 	if err != nil || !hasSocket(process) {
 		processes, _ := procfs.AllProcs()
-		slices.Reverse(processes) // A client is usually among the newest.
+		sortNewestFirst(processes, readLastProcessID()) // A client is usually among the newest, and Arrow waits only 3 s.
 		index := slices.IndexFunc(processes, hasSocket)
 		if index < 0 {
 			return 0
@@ -38,6 +41,19 @@ func findArrowProcess(connection net.Conn, likelyID int) int {
 		return 0
 	}
 	return process.PID
+}
+
+// readLastProcessID returns the ID that the kernel has assigned last, or 0.
+func readLastProcessID() int {
+	contents, _ := os.ReadFile("/proc/loadavg")
+	line := strings.TrimSpace(string(contents))
+	lastID, _ := strconv.Atoi(line[strings.LastIndexByte(line, ' ')+1:])
+	return lastID
+}
+
+// sortNewestFirst takes the IDs above lastID for older ones, because IDs wrap around at kernel.pid_max.
+func sortNewestFirst(processes procfs.Procs, lastID int) {
+	slices.SortFunc(processes, func(a, b procfs.Proc) int { return cmp.Compare(uint(lastID-a.PID), uint(lastID-b.PID)) })
 }
 
 func isArrowLibrary(mapping *procfs.ProcMap) bool {
