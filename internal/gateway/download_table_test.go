@@ -83,3 +83,15 @@ func TestReadOfArrowProcessEndsWithItsSockets(t *testing.T) {
 	read.bytes.offset = 2
 	require.Equal(t, readsThisVersion, guard.findEvidence(client, read, testRetention))
 }
+
+func TestIdleArrowFileIsRefusedAfterCompleteRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard, reader := newDownloadGuard(), downloadClient{program: arrowProgram, processID: 1}
+		guard.startRequest(reader, newTestRead(openingRead, "key", 1, 0), testRetention)(0)
+		guard.startRequest(reader, newTestRead(unvalidatedRange, "key", 1, 4), testRetention)(4)
+		time.Sleep(testRetention + time.Second)
+		require.Equal(t, readsThisVersion, openNewVersion(guard, downloadClient{program: arrowProgram, processID: 2}))
+		require.Equal(t, readsOtherVersion, guard.findEvidence(reader, newTestRead(unvalidatedRange, "key", 2, 2), testRetention))
+		require.Equal(t, readsThisVersion, openNewVersion(guard, reader))
+	})
+}

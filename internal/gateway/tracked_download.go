@@ -118,7 +118,11 @@ func (d *trackedDownload) isPaused(retention time.Duration) bool {
 }
 
 // mayBeResumedBy takes a range after a pause. A program that never opens a key could not end d, so only its next bytes count.
-func (d *trackedDownload) mayBeResumedBy(read objectRead) bool {
+func (d *trackedDownload) mayBeResumedBy(client downloadClient, read objectRead) bool {
+	if client.processID != 0 && d.hasOpeningRead {
+		// The process has not opened the key again, so its file is still open.
+		return true
+	}
 	if len(d.missing) == 0 {
 		// The last bytes may have stayed in the buffers of a socket or a proxy.
 		return read.bytes.offset > 0 && read.bytes.offset <= d.size && read.bytes.offset+read.bytes.length == read.info.Size

@@ -75,6 +75,7 @@ import os, subprocess
 import pyarrow.fs
 
 file = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"], region="us-east-1").open_input_file("overwrite/columns/0.parquet")
+file.read_at(4, 0)
 subprocess.run(["coset", "put", "columns/1.parquet", "overwrite/columns/0.parquet"], check=True)
 file.read_at(1000, 0)
 END
