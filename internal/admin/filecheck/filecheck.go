@@ -8,15 +8,22 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair/scrub"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/survey"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
-// checkMemoryLimit is the buffer budget of a check.
-const checkMemoryLimit = 64 << 20
+const (
+	// checkMemoryLimit is the buffer budget of a check.
+	checkMemoryLimit = 64 << 20
+	// probeRetryDelay outlasts the transport's backoff, during which a call fails with the error of an earlier dial.
+	probeRetryDelay = time.Second
+)
 
 // Report is the result of CheckFile.
 type Report struct {
@@ -69,10 +76,10 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 	config := cluster.Credentials.GetConfig()
 	report := &Report{Size: version.GetSize(), IsComplete: true, SurvivableLosses: config.CountShares()}
 	var intact []segment.ID
+	isUnreachable := map[topology.ServerID]bool{}
 	for _, check := range checks {
 		// The fetches may have passed over a slow server, so each server also verifies its own share.
-		request := &shareapi.ProbeRequest{Segments: []segment.ID{check.ID}, Verify: true}
-		holders := survey.ProbeServers(ctx, cluster.Transport, config, check.Servers, request, timeout).Holders[0].Subtract(check.Failed)
+		holders := verifyShares(ctx, cluster, &check, timeout, isUnreachable).Subtract(check.Failed)
 		segmentReport := SegmentReport{ID: check.ID.String(), Dimension: check.Dimension, ShareCount: holders.Count(), Lacking: []topology.ServerID{}}
 		for index := range config.Shape.GetAllShares().Subtract(holders).All() {
 			segmentReport.Lacking, report.IsComplete = append(segmentReport.Lacking, check.Servers[index]), false
@@ -98,4 +105,27 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 		_ = scrub.RecheckFindings(ctx, cluster.Transport, clusterMap)
 	}
 	return report, nil
+}
+
+// verifyShares returns the shares of check that their servers have verified. It repeats a failed probe once, unless the map lists
+// the server as down. isUnreachable collects the servers that fail twice, so that each delays only one segment.
+func verifyShares(ctx context.Context, cluster *session.Session, check *transfer.SegmentCheck, timeout time.Duration,
+	isUnreachable map[topology.ServerID]bool) mrlrc.ShareSet {
+	config, request := cluster.Credentials.GetConfig(), &shareapi.ProbeRequest{Segments: []segment.ID{check.ID}, Verify: true}
+	first := survey.ProbeServers(ctx, cluster.Transport, config, check.Servers, request, timeout)
+	clusterMap := cluster.Catalog.GetCachedMap()
+	var failedServers []topology.ServerID
+	for server, err := range first.Failures {
+		if errcode.IsRetryable(err) && !isUnreachable[server] && clusterMap != nil && clusterMap.GetServer(server).Up {
+			failedServers = append(failedServers, server)
+		}
+	}
+	if len(failedServers) == 0 || wait.Sleep(ctx, probeRetryDelay) != nil {
+		return first.Holders[0]
+	}
+	second := survey.ProbeServers(ctx, cluster.Transport, config, failedServers, request, timeout)
+	for server := range second.Failures {
+		isUnreachable[server] = true
+	}
+	return first.Holders[0].Union(second.Holders[0])
 }
