@@ -78,6 +78,7 @@ func (t *transaction) registerSegment(written *catalog.WrittenSegment) error {
 		holders = mrlrc.ShareSet{}
 	}
 	t.exposeNewSegment(placement, registered, holders, written.StartMapVersion)
+	t.exposeAcknowledgedShares(registered, t.listRetiredHolders(placement, written.Acknowledgements))
 	return nil
 }
 
@@ -139,7 +140,7 @@ func (t *transaction) moveSegments(request *catalog.MoveRequest) error {
 		return errcode.New(errcode.Permission, "server %s is not in placement %d", server, to.ID)
 	}
 	holders, _ := t.checkAcknowledgements(to, request.Acknowledgements)
-	survivingRank := t.config.GetSurvivingRank(holders)
+	survivingRank, retiredHolders := t.config.GetSurvivingRank(holders), t.listRetiredHolders(to, request.Acknowledgements)
 	response := new(catalog.MoveResponse)
 	t.exposeBeforeConfirmation(from.ID)
 	for _, id := range request.Segments {
@@ -151,6 +152,7 @@ func (t *transaction) moveSegments(request *catalog.MoveRequest) error {
 			response.Refused = append(response.Refused, id)
 		default:
 			t.switchPlacement(id, record, from, to, t.config.CountShares()-holders.Count())
+			t.exposeAcknowledgedShares(record, retiredHolders)
 			response.MovedCount++
 		}
 	}

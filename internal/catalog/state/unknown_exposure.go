@@ -47,6 +47,29 @@ func (t *transaction) exposeNewSegment(placement *topology.Placement, record *se
 	}
 }
 
+// listRetiredHolders returns the disks in acknowledgements that are retired and not destroyed. Such a disk may have returned to
+// its server, and may leave again before its group reports it.
+func (t *transaction) listRetiredHolders(placement *topology.Placement, acknowledgements []topology.DiskID) (ids []topology.DiskID) {
+	if !t.hasFormat4() {
+		return nil
+	}
+	for index, id := range acknowledgements {
+		if id == 0 || id == t.cluster.Map.GetServer(placement.GetServer(t.config, index)).Disk {
+			continue
+		}
+		if disk := t.getRetiredDisk(id); disk.Server != nil && disk.DestroyedBy == "" {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (t *transaction) exposeAcknowledgedShares(record *segmentRecord, retiredHolders []topology.DiskID) {
+	for _, id := range retiredHolders {
+		t.getPlacementHistory(record.Record.Placement).Disks[id] = record.Sequence
+	}
+}
+
 // exposeRestoredSegments counts the disk id for every present segment, between a restore and releaseLostShares. Afterwards it
 // counts id for the placements with unconfirmed segments, of which any server may keep a share.
 func (t *transaction) exposeRestoredSegments(id topology.DiskID) {

@@ -91,3 +91,33 @@ func TestDiskRetiredBeforeAResendExposesItsFile(t *testing.T) {
 	h.requireCode(errcode.OK, makeCommit("resent", head))
 	require.Equal(t, 1, h.ListRetiredDisks().ExposedIndexCount)
 }
+
+// The retired disk runs again, acknowledges a share, and leaves before its group has reported it.
+func TestRetiredDiskThatAcknowledgesAPutExposesItsFile(t *testing.T) {
+	h := newHarness(t)
+	server := h.listWritablePlacements()[0].GetServer(h.config, 20)
+	retired := h.getMap().GetServer(server).Disk
+	h.replaceDisk(server)
+	commitWithRetiredDisk := func() int {
+		head := h.newSegment(1)
+		head.Acknowledgements[20], head.StartMapVersion = retired, h.getCluster().Map.Version
+		h.requireCode(errcode.OK, makeCommit("key", head))
+		return h.ListRetiredDisks().ExposedIndexCount
+	}
+	require.Equal(t, 1, commitWithRetiredDisk())
+	h.requireCode(errcode.OK, catalog.Mutation{ConfirmDisksDestroyed: &[]topology.DiskID{retired}})
+	require.Zero(t, commitWithRetiredDisk())
+}
+
+func TestRetiredDiskThatAcknowledgesAMoveExposesItsFile(t *testing.T) {
+	h := newHarness(t)
+	server := topology.ServerID{Group: swapZones(h.listWritablePlacements()[0], 0)[0]}
+	retired := h.getMap().GetServer(server).Disk
+	h.replaceDisk(server)
+	record := h.commitKey("key", 1)
+	move := h.makeMove(record.Placement, h.replacePlacement(record.Placement), record.Descriptor.ComputeID())
+	move.Move.Acknowledgements[0] = retired
+	require.Zero(t, h.ListRetiredDisks().ExposedIndexCount)
+	require.Equal(t, 1, h.requireCode(errcode.OK, move).Move.MovedCount)
+	require.Equal(t, 1, h.ListRetiredDisks().ExposedIndexCount)
+}
