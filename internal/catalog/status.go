@@ -25,6 +25,8 @@ type MemberReport struct {
 	DiskID topology.DiskID // 0 if unknown
 	// SpareBytes is the result of topology.Config.ComputeSpareBytes, or 0 if unknown.
 	SpareBytes int64 `cbor:",omitempty"`
+	// SpareReserveBytes is the free space above half of the reserve, or 0 if unknown.
+	SpareReserveBytes int64 `cbor:",omitempty"`
 }
 
 // PlacementSurvey bounds what the surveyed members of a group lack of one placement: no segment up to Sequence is

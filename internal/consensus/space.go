@@ -32,6 +32,21 @@ func measureDisk(options *Options) (limits spaceLimits, freeBytes uint64) {
 	}, usage.AvailBytes
 }
 
+// EstimateMemberBytes returns the disk space that a new member needs: twice this member's tables, because compactions copy
+// them, and twice the size of its reserve for the write-ahead logs.
+func (h *Host) EstimateMemberBytes() (byteCount int64, err error) {
+	n, err := h.getNode()
+	if err != nil {
+		return 0, err
+	}
+	err = n.useDatabase(func() error {
+		limits, _ := measureDisk(n.options)
+		byteCount = 2 * (n.database.Metrics().Total().TablesSize + int64(limits.reserveSize))
+		return nil
+	})
+	return byteCount, err
+}
+
 func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

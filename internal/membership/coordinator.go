@@ -174,6 +174,7 @@ func (m *Monitor) newGroupReport() *catalog.GroupReport {
 	for slot, member := range m.members {
 		report.Members[slot] = member.getReport()
 		report.Members[slot].SpareBytes = member.heartbeat.SpareBytes
+		report.Members[slot].SpareReserveBytes = member.heartbeat.SpareReserveBytes
 		if !member.isKnown {
 			if clusterMap == nil {
 				return nil

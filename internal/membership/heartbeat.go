@@ -17,6 +17,8 @@ type Heartbeat struct {
 	Full bool `json:"full,omitempty" cbor:"4,keyasint,omitempty"`
 	// SpareBytes is the result of topology.Config.ComputeSpareBytes. Earlier releases send 0.
 	SpareBytes int64 `json:"-" cbor:"24,keyasint,omitempty"`
+	// SpareReserveBytes is the free space above the half of the reserve that no share or compaction takes. Earlier releases send 0.
+	SpareReserveBytes int64 `json:"-" cbor:"25,keyasint,omitempty"`
 	// DiskFailure is the cause for which the disk counts as lost, or empty.
 	DiskFailure string `json:"disk_failure,omitempty" cbor:"5,keyasint,omitempty"`
 	// DiskServiceTime and SchedulingDelay are those of disk.Health.

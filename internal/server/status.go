@@ -18,6 +18,7 @@ func (s *Server) getHeartbeat() membership.Heartbeat {
 		DiskID: s.Store.GetDiskID(), BootID: s.bootID, DamageCount: s.Store.GetUsage().DamageCount, Full: space.IsFull,
 		SpareBytes:      s.Credentials.GetConfig().ComputeSpareBytes(space.FreeBytes-space.ReservedBytes, space.TotalBytes),
 		DiskServiceTime: health.ServiceTime, DiskProbeTime: health.ProbeTime, SchedulingDelay: health.SchedulingDelay,
+		SpareReserveBytes: space.FreeBytes - space.ReservedBytes/2,
 	}
 	if health.Failure != nil {
 		heartbeat.DiskFailure = health.Failure.Error()

@@ -52,7 +52,8 @@ type voterChanger struct {
 }
 
 func (c *controller) updateVoters(ctx context.Context, summary *state.Summary, status *consensus.Status) {
-	planner, changer := &voterPlanner{summary: summary, status: status, health: c.health, now: c.now, isReporting: c.isReporting}, &c.voters
+	planner := &voterPlanner{summary: summary, status: status, health: c.health, now: c.now, isReporting: c.isReporting, hasRoom: c.newRoomCheck()}
+	changer := &c.voters
 	survivesGroupLoss := planner.survivesGroupLoss()
 	changer.accumulateDelays(status, c.now, !survivesGroupLoss)
 	if survivesGroupLoss {
@@ -158,6 +159,18 @@ func (c *controller) isReporting(group topology.GroupID) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.reports[group] != nil && c.now-c.reports[group].receivedAt <= maxReportAge
+}
+
+// newRoomCheck returns voterPlanner.hasRoom for one step.
+func (c *controller) newRoomCheck() func(topology.ServerID) bool {
+	estimateBytes := sync.OnceValues(c.service.host.EstimateMemberBytes)
+	return func(server topology.ServerID) bool {
+		memberBytes, err := estimateBytes()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		report := c.reports[server.Group]
+		return err == nil && report != nil && report.Members[server.Slot].SpareReserveBytes >= memberBytes
+	}
 }
 
 // needsVoterMargin reports whether command waits for a change of the voters. A put does. The other mutations of clients do

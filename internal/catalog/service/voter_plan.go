@@ -29,6 +29,8 @@ type voterPlanner struct {
 	now     time.Duration
 	// isReporting tells whether a group's report is recent. The map has a lost group up for some seconds more.
 	isReporting func(topology.GroupID) bool
+	// hasRoom tells whether the catalog fits into the reserve of a full server.
+	hasRoom func(topology.ServerID) bool
 }
 
 // voterChange is a change of the voters.
@@ -115,7 +117,7 @@ func (p *voterPlanner) compareUnresponsiveDurations(a, b topology.ServerID) int 
 // selectVoters returns the next voters. Unless required is nil, exactly those of the present ones stay.
 // Among equals it prefers the leader, then other retained
 // voters, and otherwise draws, so that a server that cannot join is not chosen every time. Where a zone's limit leaves no
-// other choice, it takes servers of groups that are not active, and at last keeps dead voters.
+// other choice, it takes servers of groups that are not active, then full servers, and at last keeps dead voters.
 func (p *voterPlanner) selectVoters(required []topology.ServerID, isRetained func(topology.ServerID) bool,
 	acceptsNewVoters func(topology.GroupID) bool) []topology.ServerID {
 	var retained, draining, dead []topology.ServerID
@@ -133,30 +135,40 @@ func (p *voterPlanner) selectVoters(required []topology.ServerID, isRetained fun
 		}
 	}
 	slices.SortStableFunc(dead, p.compareUnresponsiveDurations)
+	active, fullActive := p.listCandidates(true, acceptsNewVoters)
+	inactive, fullInactive := p.listCandidates(false, acceptsNewVoters)
 	pool := voterPool{
 		config: p.summary.Config, required: required, dead: dead,
-		preferred: append(retained, p.listCandidates(true, acceptsNewVoters)...),
-		fallback:  append(draining, p.listCandidates(false, acceptsNewVoters)...),
+		preferred: append(retained, active...),
+		fallback:  slices.Concat(draining, inactive, fullActive, fullInactive),
 	}
 	return pool.selectVoters()
 }
 
 // listCandidates returns, in random order, the servers that could become voters, from the active groups if isActive and
 // otherwise from the rest. It leaves out each group's lowest live slot, which coordinates the group.
-func (p *voterPlanner) listCandidates(isActive bool, acceptsNewVoters func(topology.GroupID) bool) (candidates []topology.ServerID) {
+func (p *voterPlanner) listCandidates(isActive bool, acceptsNewVoters func(topology.GroupID) bool) (notFull, full []topology.ServerID) {
+	var candidates []topology.ServerID
 	for _, group := range p.summary.Map.Groups {
 		if (group.State == topology.GroupActive) != isActive || !acceptsNewVoters(group.ID) {
 			continue
 		}
 		coordinatorSlot := slices.IndexFunc(group.Servers, func(server topology.ServerStatus) bool { return server.Up })
 		for slot, server := range group.Servers {
-			if server.Up && !server.Full && slot != coordinatorSlot {
+			if server.Up && slot != coordinatorSlot {
 				candidates = append(candidates, topology.ServerID{Group: group.ID, Slot: uint8(slot)})
 			}
 		}
 	}
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	return subtractServers(candidates, p.listVoters())
+	for _, server := range subtractServers(candidates, p.listVoters()) {
+		if !p.summary.Map.GetServer(server).Full {
+			notFull = append(notFull, server)
+		} else if p.hasRoom(server) {
+			full = append(full, server)
+		}
+	}
+	return notFull, full
 }
 
 func subtractServers(servers, excluded []topology.ServerID) []topology.ServerID {

@@ -17,6 +17,8 @@ import (
 type plannedVoters struct {
 	*plannedCluster
 	voters []topology.ServerID
+	// hasRoom means that the catalog fits on the full servers.
+	hasRoom bool
 }
 
 func newPlannedVoters(groupCount int) *plannedVoters {
@@ -52,7 +54,7 @@ func (c *plannedVoters) newPlanner(unresponsiveDuration time.Duration) *voterPla
 			consensus.Progress{Member: member, IsResponsive: c.isUp(voter), UnresponsiveDuration: unresponsiveDuration})
 	}
 	return &voterPlanner{summary: &c.Summary, status: status, health: c.health, now: c.now,
-		isReporting: func(topology.GroupID) bool { return true }}
+		isReporting: func(topology.GroupID) bool { return true }, hasRoom: func(topology.ServerID) bool { return c.hasRoom }}
 }
 
 // applyPlan advances the clock by elapsed and applies a change. Each change must keep a quorum of the voters, and a
@@ -121,6 +123,33 @@ func TestWritesDoNotWaitForAnImpossibleReplacement(t *testing.T) {
 	c.setUp(false, c.voters[0])
 	require.False(t, c.newPlanner(time.Hour).mustDelayWrites(0))
 	require.False(t, c.applyPlan(t, time.Hour))
+}
+
+func TestFullServersBecomeVotersOnlyIfNoOthersCan(t *testing.T) {
+	for _, groupCount := range []int{5, 10} {
+		c := newPlannedVoters(groupCount)
+		c.hasRoom = true
+		setFull := func(servers []topology.ServerID) {
+			for _, server := range servers {
+				c.Map.FindGroup(server.Group).Servers[server.Slot].Full = true
+			}
+		}
+		dead := c.voters[0]
+		setFull(c.Config.ListGroupServers(dead.Group))
+		c.setUp(false, dead)
+		for _, added := range c.newPlanner(time.Hour).planChange().added {
+			require.NotEqual(t, dead.Group, added.Group)
+		}
+		setFull(c.Config.ListServers())
+		for range 2 {
+			if change := c.newPlanner(time.Hour).planChange(); change != nil {
+				c.voters = slices.Concat(subtractServers(c.voters, change.removed), change.added)
+			}
+		}
+		require.Nil(t, c.newPlanner(time.Hour).planChange())
+		require.NotContains(t, c.voters, dead)
+		require.Equal(t, []int{2, 2, 2, 2, 2}, c.countByZone())
+	}
 }
 
 func TestVoterPlanConvergesUnderRandomLosses(t *testing.T) {
