@@ -8,6 +8,6 @@
 
 **Fix.** The client takes the refusal as final if only an administrator can end the block. It still retries during the survey, which may unblock the bucket. A new code was rejected, because earlier clients would not know it.
 
-**Cost.** A read no longer waits for an `accept-lost-commits` that comes within its timeout. A refused mutation still waits.
+**Cost.** A read no longer waits for an `accept-lost-commits` that comes within its timeout. [Mutations](bug-blocked-mutation-waits.md) followed later.
 
 **Test.** `TestReadOfBlockedBucketFailsBeforeItsTimeout`.

@@ -85,7 +85,7 @@ type attemptResult[Value any] struct {
 // isAnswer reports whether the server has executed or refused the request.
 func (r attemptResult[Value]) isAnswer() bool {
 	if r.err != nil {
-		return (isRefusal(r.err) || isPermanentBlockError(r.err)) && !errors.Is(r.err, transport.ErrNotSent)
+		return (isRefusal(r.err) || IsPermanentBlockError(r.err)) && !errors.Is(r.err, transport.ErrNotSent)
 	}
 	return r.reply.Value != nil
 }

@@ -12,7 +12,8 @@ const UnblockStep = "an administrator runs 'coset admin accept-lost-commits --co
 // LostCommitsCause is part of such a refusal if only UnblockStep can end the block.
 const LostCommitsCause = "a restore or recovery of the catalog may have lost commits"
 
-func isPermanentBlockError(err error) bool {
+// IsPermanentBlockError reports whether err is a refusal by a blocked bucket that only UnblockStep can end.
+func IsPermanentBlockError(err error) bool {
 	return isBlockedBucketError(err) && strings.Contains(err.Error(), LostCommitsCause)
 }
 

@@ -108,7 +108,7 @@ func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *Mutation) 
 func sendMutation(ctx context.Context, call *call[Mutation, MutationResult]) (*Reply[MutationResult], error) {
 	var deferral error
 	repetitionCount := 0
-	call.checkReply = func(_ topology.ServerID, reply *Reply[MutationResult]) error {
+	call.checkReply = func(executor topology.ServerID, reply *Reply[MutationResult]) error {
 		ticket := reply.Value.Ticket
 		deferral, reply.Value.Ticket = nil, Ticket{}
 		call.client.storeTicket(ticket)
@@ -118,6 +118,12 @@ func sendMutation(ctx context.Context, call *call[Mutation, MutationResult]) (*R
 		}
 		if reply.Value.IsProvisional && reply.Value.Code == errcode.Unavailable {
 			deferral = reply.Value.GetError()
+		}
+		// Only an administrator can end that block. A follower may not have applied its end yet.
+		if IsPermanentBlockError(deferral) && reply.Leader != nil && *reply.Leader == executor {
+			if leader, err := call.client.confirmLeader(ctx, executor); err == nil && leader == executor {
+				return nil
+			}
 		}
 		return deferral
 	}
@@ -130,7 +136,7 @@ func sendMutation(ctx context.Context, call *call[Mutation, MutationResult]) (*R
 			err = cmp.Or(reply.Value.GetError(), errcode.ErrInternal)
 		}
 		return nil, newUnknownOutcomeError(err)
-	case err != nil:
+	case err != nil || deferral != nil:
 		return nil, cmp.Or(deferral, err)
 	default:
 		return reply, nil

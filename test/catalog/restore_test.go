@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
@@ -241,5 +243,32 @@ func TestReadOfBlockedBucketFailsBeforeItsTimeout(t *testing.T) {
 			require.Contains(t, f.runCommand(4, append(command, "--timeout", "20s")...), "accept-lost-commits")
 			require.Less(t, time.Since(start), 5*time.Second, command)
 		}
+	})
+}
+
+func TestMutationOfBlockedBucketFailsBeforeItsTimeout(t *testing.T) {
+	runBeforeFormat4(t, topology.Timing{}, func(t *testing.T, f *fixture) {
+		file := f.writeBackup()
+		f.runCommand(0, "put", "-", bucket+"/key")
+		f.restoreBackup(file)
+		f.runCommand(3, "ls", "absent") // This waits for the survey.
+		client := clienttest.OpenOnLab(t, f.Administrator, coset.Options{Timeout: 20 * time.Second})
+		putIfAbsent := func() error {
+			_, err := client.Put(t.Context(), bucket, "key", strings.NewReader("ACGT"), coset.PutOptions{Conditions: coset.Conditions{IfNoneMatch: true}})
+			return err
+		}
+		checkRefusals := func() {
+			start := time.Now()
+			for _, err := range []error{putIfAbsent(), client.Delete(t.Context(), bucket, "key"), client.DeleteBucket(t.Context(), bucket)} {
+				require.ErrorIs(t, err, coset.ErrUnavailable)
+				require.ErrorContains(t, err, "accept-lost-commits")
+			}
+			require.Less(t, time.Since(start), 10*time.Second)
+		}
+		checkRefusals()
+		f.endUpgrade()
+		checkRefusals()
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		require.NoError(t, putIfAbsent())
 	})
 }

@@ -86,7 +86,7 @@ func (e *Engine) findFinalError(ctx context.Context, in *input, deadline *upload
 		return cause
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case !errcode.IsRetryable(cause):
+	case !errcode.IsRetryable(cause) || catalog.IsPermanentBlockError(cause):
 		return cause
 	case !deadline.AllowsRetry(wait.GetMonotonicTime()):
 		return newTimeoutError(e.Timeout, fmt.Errorf("nothing was stored: %w", cause))
