@@ -45,6 +45,7 @@ const (
 	AuditPurge               AuditAction = "purge"
 	AuditConfirmErasure      AuditAction = "confirm-erasure"
 	AuditConfirmDestroyed    AuditAction = "confirm-destroyed"
+	AuditRequestScrub        AuditAction = "request-scrub"
 	// AuditAdminister is only the detail of a denial: an action or a query for the cluster's administrators or servers.
 	AuditAdminister AuditAction = "administer"
 )
@@ -54,7 +55,7 @@ var AuditActions = []AuditAction{
 	AuditRead, AuditWrite, AuditRewrite, AuditDelete, AuditCreateUpload, AuditAbortUpload, AuditCreateBucket, AuditDeleteBucket,
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
-	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits, AuditRecoverCatalog,
+	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits, AuditRecoverCatalog, AuditRequestScrub,
 }
 
 // AuditRecord is one entry of the audit log.
@@ -90,6 +91,15 @@ type AuditPage struct {
 // ConfirmAuditExport records that the audit log is stored elsewhere up to sequence. It deletes nothing.
 func (c *Client) ConfirmAuditExport(ctx context.Context, sequence uint64) error {
 	_, err := c.executeMutation(ctx, &Mutation{ConfirmAuditExport: &sequence})
+	return err
+}
+
+// RecordScrubRequest adds the caller's request for a scrub to the audit log. It does nothing before format 4.
+func (c *Client) RecordScrubRequest(ctx context.Context) error {
+	if !c.credentials.GetConfig().HasCatalogFormat4() {
+		return nil
+	}
+	_, err := c.executeMutation(ctx, &Mutation{RecordScrubRequest: &Empty{}})
 	return err
 }
 

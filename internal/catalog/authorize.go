@@ -42,7 +42,7 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 	case m.ConfirmCertificate != nil && m.ConfirmCertificate.Subject == peer.GetSubject():
 		return nil
 	case m.ApplyConfig != nil, m.PublishCertificates != nil, m.SetGroupState != nil, m.SetRepairLimits != nil, m.SetQuota != nil,
-		m.ConfirmDisksDestroyed != nil, m.ConfirmAuditExport != nil:
+		m.ConfirmDisksDestroyed != nil, m.ConfirmAuditExport != nil, m.RecordScrubRequest != nil:
 		return peer.RequireOperator()
 	default:
 		return peer.RequireAdministrator()

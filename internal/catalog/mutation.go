@@ -59,6 +59,8 @@ type Mutation struct {
 	ConfirmDisksDestroyed *[]topology.DiskID `cbor:"50,keyasint,omitempty"`
 	// ConfirmAuditExport states that the audit log is stored elsewhere up to this sequence.
 	ConfirmAuditExport *uint64 `cbor:"60,keyasint,omitempty"`
+	// RecordScrubRequest only adds an audit record. It needs format 4.
+	RecordScrubRequest *Empty `cbor:"61,keyasint,omitempty"`
 
 	PublishCertificates *[]PublishedCertificate `cbor:"30,keyasint,omitempty"`
 	// ConfirmCertificate states that the caller has stored its published certificate.

@@ -20,7 +20,7 @@ type Ticket struct {
 
 // NeedsTicket is false for a mutation that overwrites nothing, or that is conditional on exactly what it replaces.
 func (m *Mutation) NeedsTicket() bool {
-	return m.ExtendRetention == nil && m.Abandon == nil && m.Move == nil && m.RecordReads == nil && m.ConfirmCertificate == nil
+	return m.ExtendRetention == nil && m.Abandon == nil && m.Move == nil && m.RecordReads == nil && m.ConfirmCertificate == nil && m.RecordScrubRequest == nil
 }
 
 // getTicket returns the newest ticket of any reply, or else one that every leader refuses.

@@ -61,6 +61,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return validateCertificates(*m.PublishCertificates)
 	case m.ConfirmAuditExport != nil && !config.IsUpgraded():
 		return newInvalidError("the cluster records exports of the audit log only after the last step of its upgrade")
+	case m.RecordScrubRequest != nil && !config.HasCatalogFormat4():
+		return newInvalidError("the cluster records scrub requests only after the last step of its upgrade")
 	case m.RecordReads != nil:
 		return validateAuditRecords(*m.RecordReads)
 	default:

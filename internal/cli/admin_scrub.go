@@ -22,6 +22,9 @@ func newScrubCommand(flags *sharedFlags) *cobra.Command {
 			defer cancel()
 			clusterMap, err := cluster.Catalog.RefreshMap(ctx)
 			if err == nil {
+				err = cluster.Catalog.RecordScrubRequest(ctx)
+			}
+			if err == nil {
 				err = scrub.StartPasses(ctx, cluster.Transport, clusterMap)
 			}
 			if err == nil {

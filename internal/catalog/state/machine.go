@@ -280,6 +280,8 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 		t.setQuota(mutation.SetQuota)
 	case mutation.ConfirmAuditExport != nil:
 		return t.confirmAuditExport(*mutation.ConfirmAuditExport)
+	case mutation.RecordScrubRequest != nil:
+		t.appendAudit(catalog.AuditRequestScrub, "", "", "")
 	case mutation.RecordReads != nil:
 		return t.recordReads(*mutation.RecordReads)
 	case mutation.ReleaseLostShares != nil:
