@@ -107,8 +107,9 @@ func (c *Client) SetQuota(ctx context.Context, lab string, quotaBytes int64) err
 
 // ListUsage returns the usage of every lab to an administrator, and the caller's own to anyone else.
 func (c *Client) ListUsage(ctx context.Context) ([]Usage, error) {
+	format := newCountedPageFormat(func(usage *Usage) string { return usage.Lab }, (*Usage).listCounts)
 	return collectPages(func(startAfter string) (*Page[Usage], error) {
-		return queryVoter(ctx, c, UsageEndpoint, &UsageRequest{StartAfter: startAfter})
+		return queryVoters(ctx, c, UsageEndpoint, &UsageRequest{StartAfter: startAfter}, format.decidePage)
 	})
 }
 

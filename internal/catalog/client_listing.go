@@ -173,41 +173,19 @@ func (c *Client) ListAuditRecords(ctx context.Context, request AuditQuery) (*Aud
 	}.decidePage)
 }
 
-// ListBuckets returns the buckets that the caller has a grant for, in order of name. Their counts are one voter's.
+// ListBuckets returns the buckets that the caller has a grant for, in order of name.
 func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
-	format := newPageFormat(func(bucket *Bucket) string { return bucket.Name })
-	format.findAgreedEntries = func(candidates []*namedEntries[Bucket]) *namedEntries[Bucket] {
-		return findAgreedPair(candidates, func(a, b *namedEntries[Bucket]) *namedEntries[Bucket] {
-			if a.IsLast != b.IsLast || !slices.EqualFunc(a.Entries, b.Entries, haveEqualSettings) {
-				return nil
-			}
-			return a
-		})
-	}
+	format := newCountedPageFormat(func(bucket *Bucket) string { return bucket.Name }, (*Bucket).listCounts)
 	return collectPages(func(startAfter string) (*Page[Bucket], error) {
 		return queryVoters(ctx, c, BucketsEndpoint, &BucketsRequest{StartAfter: startAfter}, format.decidePage)
 	})
 }
 
-// GetBucket returns a bucket, or errcode.ErrBucketNotFound. Its counts are one voter's.
+// GetBucket returns a bucket, or errcode.ErrBucketNotFound.
 func (c *Client) GetBucket(ctx context.Context, name string) (*Bucket, error) {
 	return queryVoters(ctx, c, BucketEndpoint, &BucketReference{Name: name}, func(buckets []*Bucket) *Bucket {
-		return findAgreedPair(buckets, func(a, b *Bucket) *Bucket {
-			if !haveEqualSettings(*a, *b) {
-				return nil
-			}
-			// A count of 0 lets sync skip its check for purged keys.
-			a.PurgedKeyCount = max(a.PurgedKeyCount, b.PurgedKeyCount)
-			return a
-		})
+		return findAgreedCounts(buckets, (*Bucket).listCounts)
 	})
-}
-
-// haveEqualSettings ignores the counts, which change with every write.
-func haveEqualSettings(a, b Bucket) bool {
-	a.ObjectCount, a.LogicalBytes, a.KeptCount, a.KeptBytes = b.ObjectCount, b.LogicalBytes, b.KeptCount, b.KeptBytes
-	a.PurgedKeyCount = b.PurgedKeyCount
-	return a == b
 }
 
 func newPageFormat[Item any](getName func(*Item) string) pageFormat[Page[Item], string, Item] {

@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -167,4 +168,45 @@ func TestOneLyingFollowerCannotAcknowledgeAMutation(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOneLyingFollowerCannotStateUsageOrBucketCounts(t *testing.T) {
+	t.Parallel()
+	clustertest.RunBubble(t, func(t *testing.T) {
+		c := startCluster(t, 5, nil)
+		c.commitKey("key", 1)
+		bucket, err := c.admin.GetBucket(c.ctx, testBucket)
+		require.NoError(t, err)
+		usages, err := c.admin.ListUsage(c.ctx)
+		require.NoError(t, err)
+		falseBucket, falseUsages := *bucket, slices.Clone(usages)
+		falseBucket.ObjectCount, falseBucket.LogicalBytes, falseUsages[0].ObjectBytes = 0, 1000, 1000
+		mock := c.startFalseFollower()
+		lieCounts := []*atomic.Int64{
+			handleWithValue(mock, catalog.BucketEndpoint, &falseBucket),
+			handleWithValue(mock, catalog.BucketsEndpoint, &catalog.Page[catalog.Bucket]{Items: []catalog.Bucket{falseBucket}}),
+			handleWithValue(mock, catalog.UsageEndpoint, &catalog.Page[catalog.Usage]{Items: falseUsages}),
+		}
+		credentials := c.identities.NewAdministratorCredentials()
+		connections := c.newTransport(credentials, nil)
+		// Each client has its own order of voters.
+		for slices.ContainsFunc(lieCounts, func(count *atomic.Int64) bool { return count.Load() < 10 }) {
+			client := catalog.NewClient(connections, credentials)
+			actualBucket, bucketErr := client.GetBucket(c.ctx, testBucket)
+			actualBuckets, bucketsErr := client.ListBuckets(c.ctx)
+			actualUsages, usagesErr := client.ListUsage(c.ctx)
+			require.NoError(t, errors.Join(bucketErr, bucketsErr, usagesErr))
+			require.Equal(t, []any{bucket, []catalog.Bucket{*bucket}, usages}, []any{actualBucket, actualBuckets, actualUsages})
+		}
+	})
+}
+
+// handleWithValue makes mock answer every request of endpoint with value.
+func handleWithValue[Request, Value any](mock *transport.Server, endpoint transport.Endpoint[Request, catalog.Reply[Value]], value *Value) *atomic.Int64 {
+	requestCount := new(atomic.Int64)
+	endpoint.Handle(mock, func(context.Context, *identity.Peer, *Request) (*catalog.Reply[Value], error) {
+		requestCount.Add(1)
+		return &catalog.Reply[Value]{Value: value}, nil
+	})
+	return requestCount
 }
