@@ -160,5 +160,5 @@ $(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE): bin/tools/coset-%:
 earlier-releases: $(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE)
 
 upgrade: earlier-releases
-	go test ./test/compatibility -count=1 -timeout 20m -run TestUpgrade -released "$(CURDIR)/$(SECOND_RELEASE):$(CURDIR)/$(THIRD_RELEASE)" \
+	go test ./test/compatibility -count=1 -timeout 20m -run 'TestUpgrade|TestKnownBug' -released "$(CURDIR)/$(SECOND_RELEASE):$(CURDIR)/$(THIRD_RELEASE)" \
 		-first-release "$(CURDIR)/$(FIRST_RELEASE)"

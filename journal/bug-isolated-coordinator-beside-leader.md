@@ -9,6 +9,9 @@
 **Fix.** After three failed reports, a coordinator that reaches only its own group's voter stops reporting. The leader's callbacks then replace it, until it reaches a second voter.
 The leader now finds silent groups in its own state, because its cached map depended on that coordinator.
 
-**Cost.** The map shows that group as down for some seconds. With 5 groups, such a coordinator reaches two voters and still keeps its role; by reading, it then cannot run a global repair.
+**Cost.** The map shows that group as down for some seconds. With 5 groups, such a coordinator reaches two voters and still keeps its role.
+
+**Open.** It then runs no global repair (`TestKnownBugIsolatedCoordinatorBesideTwoVotersDelaysRepair`). That breaks no promise: a partition may delay repair, reads stay right, and `doctor` reports the stall.
+Extending the fix was rejected. With 5 groups, the seconds for which the map shows the group as down would lower the dimension of new files.
 
 **Test.** `TestIsolatedCoordinatorInTheLeadersGroupIsReplaced`

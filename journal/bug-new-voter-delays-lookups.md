@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestLookupsAvoidAVoterThatCannotServeYet`
+**Test.** `TestLookupsAvoidAVoterThatCannotServeYet`, which failed in 10 of 10 runs without the fix.

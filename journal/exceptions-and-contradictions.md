@@ -77,12 +77,12 @@ servers, and an observer of 6 servers and 6 links. "Open" means a row of the REA
 | C-3 | "Any connection" includes the S3 link | Never possible: X-20. A link is now one between Coset's processes. |
 | C-6 | Only rank k rebuilds a file | Between 13 servers and rank k that rests on AES, as the threat model says. No code of this rate can do without it. The terms now name the CA's signature as the approval. |
 | C-8 | `ErrUnavailable` changes nothing | Never possible for `Purge`, which must remove the versions before servers can erase them. Corrected. |
-| C-9 | "No single server is believed" | Only the leader has the groups' reports, and one voter states usage and counts. The statement now names reads, writes and deletions. |
+| C-9 | "No single server is believed" | Code: [usage and counts](bug-one-voter-states-counts.md), and X-38. Only the leader has the groups' reports, so it states the status, and the same paragraph always excluded a lying leader. |
 | C-12 | Only a dead zone lowers the dimension | Never possible: X-25. Corrected. |
 | C-14 | `write` destroys nothing in a versioned bucket | S3 defines suspension otherwise, and only `admin` can suspend. The statement now says "while versioning is on". |
 | C-18 | A voter is replaced within a minute | The copy takes time in proportion to the catalog. The statement is now about its start. |
 | C-19 | Abandoned shares go within the retention | Not on a server that is down. The changelog now says "usually". |
-| C-20 | No format changes before step 5 | The statement now gives what `make upgrade` checks: the previous release still runs. |
+| C-20 | No format changes before step 5 | The sentence promised a harmless restart and rollback. Trailers keep that: `make upgrade` now reads files that have them with the previous release. Quarantine files [do not](bug-rollback-keeps-quarantined-shares.md), which is open. |
 | | Only `admin check` replaces a verified share, yet a read reports wrong shares for repair | A read with the admin grant has always had them replaced, and a test requires that. The threat model now names both. |
 | C-5 | Pads and projections cross groups uncombined | No conflict. Contributions to the rebuilt share are combined first. Pads are independent of the file, projections are masked, and `make audit` covers both. |
 | C-10, C-13, C-16, C-17, C-21 to C-26 | A summary omitted a condition, or understated the code | The summaries now agree with the detailed pages and the code. |

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/lineage"
@@ -96,5 +98,27 @@ func TestIsolatedCoordinatorInTheLeadersGroupIsReplaced(t *testing.T) {
 		}
 		cluster.Heal()
 		cluster.WaitUntil(time.Minute, "slot 0 coordinates again", func() bool { return cluster.GetServer(first).Monitor.GetView().IsCoordinator })
+	})
+}
+
+// With 5 groups the leader's group has a second voter, so the reports of its isolated coordinator succeed.
+func TestKnownBugIsolatedCoordinatorBesideTwoVotersDelaysRepair(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		f.WaitUntilHealthy()
+		group := f.WaitForLeader().Group
+		for offset := range topology.GroupID(4) {
+			f.DropTraffic([]string{topology.ServerID{Group: group}.String()}, []string{((group + 1 + offset) % 5).String()})
+		}
+		wiped := clustertest.FormatTargets(topology.ServerID{Group: group, Slot: 3}, topology.ServerID{Group: group, Slot: 4})
+		f.Wipe(wiped...)
+		f.Start(wiped...)
+		hasBothShares := func() bool { return f.countHeldShares(wiped...) == 2 }
+		isRebuilt := clustertest.PollUntil(30*time.Second, hasBothShares)
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isRebuilt) })
+		require.False(t, f.FetchReport().Healthy)
+		f.requireContents()
+		f.Kill(topology.ServerID{Group: group}.String())
+		f.waitUntil("the next coordinator rebuilds both shares", hasBothShares)
 	})
 }

@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/consensus"
@@ -191,5 +193,26 @@ func TestVotersResumeAfterTheSystemHadNoFreeFile(t *testing.T) {
 		for _, voter := range cluster.ResolveTargets(voters...) {
 			require.NoError(t, cluster.GetFailure(voter))
 		}
+	})
+}
+
+func TestKnownBugStatusCountsAVoterWhoseDiskHasJustBlocked(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		f.WaitUntilHealthy()
+		blocked := findFollower(t, f.Cluster)
+		f.SetDiskFault(memdisk.Fault{Operations: memdisk.Syncs, IsBlocked: true}, blocked.String())
+		f.putObjects("key")
+		report := f.FetchReport()
+		killGroupPlusTwoVoters(t, f.Cluster, blocked)
+		client := clienttest.OpenOnLab(t, f.Administrator, coset.Options{Timeout: 12 * time.Second})
+		err := client.CreateBucket(t.Context(), "other", coset.BucketOptions{})
+		knownbug.ExpectFailure(t, func(t assert.TestingT) {
+			assert.True(t, err == nil || len(report.MissingVoters) > 0, "status showed no missing voter, and a mutation failed: %v", err)
+		})
+		f.Kill(blocked.String())
+		output, err := recoverCatalog(t, f.Cluster, false)
+		require.NoError(t, err)
+		require.Contains(t, output, "nothing is lost")
+		f.requireContents()
 	})
 }

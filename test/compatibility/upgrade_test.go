@@ -226,7 +226,8 @@ func checkUpgrade(t *testing.T, releasedPath string) {
 	current.requireSuccess("put - kept/file", "rm kept/file", "undelete kept/file", "put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn")
 	changeCatalog(previous)
 
-	// Until the last step, every server can return to the previous release.
+	// Until the last step, every server can return to the previous release. That must read the share files of this one.
+	current.requireSuccess("rewrite genomes/large")
 	previous.restartGroups("g00", "g01", "g02")
 	changeCatalog(previous)
 	previous.restartGroups("g03", "g04")

@@ -1,0 +1,84 @@
+package catalog_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func TestKnownBugUncommittedShareBlocksPurgeBeforeFormat4(t *testing.T) {
+	runBeforeFormat4(t, topology.Timing{Retention: time.Second}, func(t *testing.T, f *fixture) {
+		f.putObjects("patient")
+		f.writeUnregisteredShare("g01s01")
+		f.Stop("g01s01")
+		f.Start("g01s01")
+		time.Sleep(f.GetConfig().Timing.GetAbandonTimeout() + 5*time.Second)
+		_, err := f.client.Purge(t.Context(), bucket, "patient", coset.PurgeOptions{})
+		if err != nil {
+			require.ErrorContains(t, err, "g01s01")
+		}
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	})
+}
+
+func TestKnownBugShorterRetentionEndsReadBeforeFormat4(t *testing.T) {
+	runBeforeFormat4(t, topology.Timing{Retention: 5 * time.Minute}, func(t *testing.T, f *fixture) {
+		err := f.readAcrossRetentionReduction()
+		if err != nil {
+			require.ErrorContains(t, err, "its retention has ended")
+		}
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	})
+}
+
+// readAcrossRetentionReduction opens a version, reduces the retention, overwrites the key, and reads the version.
+func (f *fixture) readAcrossRetentionReduction() error {
+	f.putObjects("key")
+	object, err := clienttest.Open(f.T, f.Cluster, coset.Options{}).OpenObject(f.Context(), bucket, "key")
+	require.NoError(f, err)
+	defer object.Close()
+	signed := f.Identity.UpdateConfig(func(config *topology.Config) { config.Timing.Retention = 4 * time.Second })
+	require.NoError(f, f.Session.Catalog.ApplyConfig(f.Context(), signed))
+	f.putObjects("key")
+	time.Sleep(15 * time.Second)
+	_, err = object.ReadAt(make([]byte, 1), 0)
+	return err
+}
+
+func TestKnownBugDiskRetiredDuringAPutIsUncountedBeforeFormat4(t *testing.T) {
+	runBeforeFormat4(t, topology.Timing{}, func(t *testing.T, f *fixture) {
+		exposedCount := f.replaceDiskDuringPut()
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 1, exposedCount) })
+	})
+}
+
+// replaceDiskDuringPut retires a disk that has a part of its share, and returns ExposedIndexCount after the commit.
+func (f *fixture) replaceDiskDuringPut() (exposedCount int) {
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	putResult := make(chan error, 1)
+	go func() {
+		_, err := f.client.Put(f.Context(), bucket, "key", reader, coset.PutOptions{})
+		putResult <- err
+	}()
+	_, err := writer.Write(make([]byte, 20_000_000))
+	require.NoError(f, err)
+	f.waitUntil("the disk has a part of its share", func() bool { return f.countHeldShares("g01s01") > 0 })
+	f.Wipe("g01s01")
+	f.Start("g01s01")
+	time.Sleep(2 * time.Second)
+	require.NoError(f, writer.Close())
+	require.NoError(f, <-putResult)
+	retired, err := f.Session.Catalog.ListRetiredDisks(f.Context())
+	require.NoError(f, err)
+	require.Len(f, retired.Disks, 1)
+	return retired.ExposedIndexCount
+}
