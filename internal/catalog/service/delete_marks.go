@@ -38,25 +38,32 @@ type deleteMarkBroadcast struct {
 
 // markDelete follows the commit of mutation, so each backup that lacks it has at most the current sequence.
 func (s *Service) markDelete(mutation *catalog.Mutation, result *state.Result) error {
-	summary, isDelete := s.machine.GetSummary(), mutation.Delete != nil || mutation.Purge != nil
+	summary, isDelete := s.machine.GetSummary(), mutation.Delete != nil || mutation.Purge != nil || mutation.AbortUpload != nil
+	isRemoval, bucket := isDelete || mutation.DeleteBucket != nil, mutation.DescribeAccess().Bucket
 	// An overwrite counts, because the delete of its version would leave only a mark with sequence 0.
-	changesBackup := (isDelete || mutation.Commit != nil || mutation.CompleteUpload != nil) && !result.KeepsBackedUpVersions
+	changesBackup := (isRemoval || mutation.Commit != nil || mutation.CompleteUpload != nil) && !result.KeepsBackedUpVersions
 	// Until a restore is released, a newer backup may have any key, also one that this state lacks.
-	if summary != nil && summary.ProtectedEpochEnd != 0 && (isDelete || mutation.DeleteBucket != nil) {
+	if summary != nil && summary.ProtectedEpochEnd != 0 && isRemoval {
 		changesBackup = true
 	}
-	if !changesBackup && !isDelete || result.Code != errcode.OK {
+	isSuccess := result.Code == errcode.OK
+	isAbsent := result.Code == errcode.UploadNotFound || result.Code == errcode.BucketNotFound
+	changesBackup, isDelete, isRemoval = changesBackup && isSuccess, isDelete && isSuccess, isRemoval && (isSuccess || isAbsent)
+	if !changesBackup && !isRemoval {
 		return nil
 	}
-	sequence, err := readLocal(s, (*state.View).GetBackupSequence)
+	sequence, err := readLocal(s, func(view *state.View) uint64 {
+		if changesBackup {
+			return view.GetBackupSequence()
+		}
+		// mutation may repeat one that has committed with an unknown outcome, and has left no mark.
+		return view.GetChangedBackupSequence(bucket)
+	})
 	if err == nil && summary != nil {
 		if sequence == 0 && !isDelete {
 			return nil // The delete of the new version leaves the same mark.
 		}
-		if !changesBackup {
-			sequence = 0
-		}
-		broadcast := s.getDeleteMarkBroadcast(mutation.DescribeAccess().Bucket, sequence)
+		broadcast := s.getDeleteMarkBroadcast(bucket, sequence)
 		// Servers of an earlier release store no mark.
 		if <-broadcast.done; broadcast.isStored || !summary.HasFormat4 {
 			return nil

@@ -18,19 +18,42 @@ func (v *View) GetRestoredBackupSequence() uint64 { return v.getCluster().Restor
 func (t *transaction) trackBackup(record *catalog.AuditRecord) {
 	switch counters := &t.counters; {
 	case record.Action == catalog.AuditBackup:
-		counters.BackupSequence, counters.BackupStartedAt, counters.BackedUpUntil = counters.AuditSequence, record.Time, counters.Time+maxSnapshotDelay
+		counters.BackupSequence, counters.BackupStartedAt, counters.BackedUpUntil = counters.AuditSequence, record.Time, t.getLatestTime()+maxSnapshotDelay
 	case record.Action != catalog.AuditBackupSnapshot:
 	case record.Time == counters.BackupStartedAt:
-		counters.BackedUpUntil = counters.Time
+		counters.BackedUpUntil = t.getLatestTime()
 	default: // A later backup may still lack its snapshot.
-		counters.BackedUpUntil = max(counters.BackedUpUntil, counters.Time)
+		counters.BackedUpUntil = max(counters.BackedUpUntil, t.getLatestTime())
+	}
+}
+
+func (t *transaction) getLatestTime() catalog.Timestamp {
+	return max(t.counters.Time, t.counters.MaxCreationTime)
+}
+
+// GetChangedBackupSequence returns GetBackupSequence as of the last removal from bucket of something that a backup may have, or 0.
+func (v *View) GetChangedBackupSequence(bucket string) (sequence uint64) {
+	v.loadRecord(makeNameKey(tableBackupChange, bucket), &sequence)
+	return sequence
+}
+
+// trackBackupChange follows the addition (sign +1) or removal (sign -1) of a current version or an upload with the date createdAt.
+func (t *transaction) trackBackupChange(bucket string, createdAt catalog.Timestamp, sign int64) {
+	switch {
+	case sign > 0 && t.hasFormat4():
+		t.counters.MaxCreationTime = max(t.counters.MaxCreationTime, createdAt)
+	case sign < 0 && t.mayBeBackedUp(createdAt):
+		t.result.KeepsBackedUpVersions = false
+		if t.hasFormat4() && t.GetChangedBackupSequence(bucket) < t.counters.BackupSequence {
+			t.storeRecord(makeNameKey(tableBackupChange, bucket), t.counters.BackupSequence)
+		}
 	}
 }
 
 // mayBeBackedUp is true for every version of an upgraded catalog until its first backup in format 4.
-func (t *transaction) mayBeBackedUp(object *objectRecord) bool {
+func (t *transaction) mayBeBackedUp(createdAt catalog.Timestamp) bool {
 	if t.counters.BackupSequence == 0 {
 		return t.cluster.Map.Origin.PredatesFormat4()
 	}
-	return object.ModifiedAt <= t.counters.BackedUpUntil
+	return createdAt <= t.counters.BackedUpUntil
 }

@@ -36,6 +36,7 @@ const (
 	tableBlockedBucket    = 'B' // bucket, or AllBuckets -> true
 	tableDeadLogBounds    = 'D' // group -> deadLogBounds
 	tablePlacementTotals  = 'I' // placement -> catalog.PlacementTotals
+	tableBackupChange     = 'K' // bucket -> counters.BackupSequence at its last removal of a backed-up version or upload
 	tableUnconfirmed      = 'L' // placement, sequence -> true
 	tablePlacementHistory = 'H' // placement -> placementHistory
 	tableDiskRetirement   = 'R' // disk ID -> catalog.RetiredDisk

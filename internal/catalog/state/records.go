@@ -62,6 +62,8 @@ type counters struct {
 	// BackupStartedAt is the Time of that record. No backup has a version from after BackedUpUntil.
 	BackupStartedAt catalog.Timestamp `cbor:"14,keyasint,omitempty"`
 	BackedUpUntil   catalog.Timestamp `cbor:"15,keyasint,omitempty"`
+	// MaxCreationTime is the latest date of a version or upload that was stored in format 4. The log is not in order of time.
+	MaxCreationTime catalog.Timestamp `cbor:"25,keyasint,omitempty"`
 	// IsPausedByOperator and OperatorPauseDuration limit the pauses of repair in format 4.
 	IsPausedByOperator    bool          `cbor:"16,keyasint,omitempty"`
 	OperatorPauseDuration time.Duration `cbor:"17,keyasint,omitempty"`

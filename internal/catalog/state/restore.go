@@ -68,7 +68,7 @@ func (t *transaction) finishFormat4Restore() {
 	}
 	t.skipAuditSequence()
 	// The lost history may have newer backups of every restored version.
-	t.counters.BackupSequence, t.counters.BackedUpUntil = t.counters.AuditSequence, max(t.counters.BackedUpUntil, t.counters.Time)
+	t.counters.BackupSequence, t.counters.BackedUpUntil = t.counters.AuditSequence, max(t.counters.BackedUpUntil, t.getLatestTime())
 	t.blockReads()
 }
 

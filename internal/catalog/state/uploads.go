@@ -133,6 +133,9 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 	if err != nil {
 		return err
 	}
+	if err := t.checkPartsConfirmed(selected); err != nil {
+		return err
+	}
 	previous := t.findReplacedObject(bucket, request.Upload.Key, request.Condition)
 	if err := t.checkReplacement(bucket, request.Upload.Key, previous, object, request.Condition); err != nil {
 		return err
@@ -158,6 +161,20 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 	}
 	upload.Upload.Metadata, upload.Charges = catalog.SegmentRecord{}, nil
 	t.storeRecord(completedKey, upload)
+	return nil
+}
+
+// checkPartsConfirmed defers a completion after a restore, whose lost history may have erased the shares of parts.
+func (t *transaction) checkPartsConfirmed(parts []catalog.PartSummary) error {
+	if !t.hasFormat4() || !t.cluster.WasRestored {
+		return nil
+	}
+	for _, part := range parts {
+		if t.isUnconfirmed(t.requireSegment(part.ID)) {
+			return t.deferRequest(errcode.Unavailable,
+				"since its restore or recovery, the catalog has not found enough shares of part %d; try again later, or upload that part again", part.Number)
+		}
+	}
 	return nil
 }
 

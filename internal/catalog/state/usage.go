@@ -51,9 +51,7 @@ func (t *transaction) checkQuota(added charge, released []charge) error {
 
 // countObject adds (sign +1) or subtracts (sign -1) a current version. The caller stores bucket.
 func (t *transaction) countObject(bucket *bucketRecord, object *objectRecord, sign int64) {
-	if sign < 0 && t.mayBeBackedUp(object) {
-		t.result.KeepsBackedUpVersions = false
-	}
+	t.trackBackupChange(bucket.Name, object.ModifiedAt, sign)
 	bucket.ObjectCount += sign
 	bucket.LogicalBytes += sign * object.Size
 	t.counters.Totals.ObjectCount += sign
@@ -75,6 +73,7 @@ func (t *transaction) chargeObject(object *objectRecord, sign int64) {
 
 // countUpload adds (sign +1) or subtracts (sign -1) an unfinished upload, and stores bucket.
 func (t *transaction) countUpload(bucket *bucketRecord, upload *uploadRecord, sign int64) {
+	t.trackBackupChange(bucket.Name, upload.Upload.CreatedAt, sign)
 	bucket.UploadCount += sign
 	t.storeBucket(bucket)
 	t.counters.Totals.UploadCount += sign
