@@ -37,3 +37,14 @@ func TestCompletionWaitsUntilRestoredPartsAreConfirmed(t *testing.T) {
 	h.updateLocations(placement, sequence, SegmentLocation{Sequence: sequence, IsConfirmed: true})
 	h.requireCode(errcode.OK, completion)
 }
+
+func TestBlockedBucketRefusesDeleteOfAbsentVersion(t *testing.T) {
+	h := newHarness(t)
+	present := catalog.GetTag(h.commitKey("key", 1).Descriptor.ComputeID())
+	h.restoreStateAt(1_000_000)
+	deletion := makeDelete("key")
+	deletion.Delete.Targets[0].Version = &catalog.Tag{1}
+	h.requireCode(errcode.Unavailable, deletion)
+	deletion.Delete.Targets[0].Version = &present
+	h.requireCode(errcode.OK, deletion)
+}

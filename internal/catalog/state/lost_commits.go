@@ -130,8 +130,12 @@ func (v *View) dependsOnLostCommits(mutation *catalog.Mutation) bool {
 		return v.isRestoredUpload(mutation.AbortUpload)
 	case mutation.Delete != nil:
 		return slices.ContainsFunc(mutation.Delete.Targets, func(target catalog.DeleteTarget) bool {
-			// A lost commit may have created a key that the reply would call absent.
-			return target.IfMatch != nil || target.Version == nil && v.findObject(mutation.Delete.Bucket, target.Key) == nil
+			// A lost commit may have created a key or version that the reply would call absent.
+			if target.Version != nil {
+				current, entry := v.findVersion(mutation.Delete.Bucket, target.Key, *target.Version)
+				return target.IfMatch != nil || current == nil && entry == nil
+			}
+			return target.IfMatch != nil || v.findObject(mutation.Delete.Bucket, target.Key) == nil
 		})
 	default:
 		return mutation.Undelete != nil || mutation.DeleteBucket != nil
