@@ -12,5 +12,18 @@
 
 **Test.** `TestSmallerReservationDoesNotWaitAgain`.
 
-**Still open.** The same load now reaches 99 MB, and 120 downloads of 6 MB still reach 92 MB (one run each, on an overloaded machine). In the first, the rest is connections and their stacks, for which only the
-limit on their number accounts. A limit on concurrent handshakes would let peers without credentials lock others out. The second was not profiled.
+**Still open.** One run each, with a limit of 64 MB. The pages of the executable, which the kernel can reclaim, are 37 MB of each peak. The limit leaves a fifth for them, which is too little below 190 MB.
+
+| TLS downloads | Peak resident size | Without the executable |
+|---|---|---|
+| 1 of 200 kB | 52 MB | 15 MB |
+| 1,500 of 200 kB at once, of which 1,044 got 503 | 93 MB | 56 MB |
+| 120 of 6 MB at once | 100 MB | 62 MB |
+| 1,500 of 200 kB, started 8 at a time, whose clients stop reading | 210 MB | 173 MB |
+
+A stalled download releases its reservation, but keeps its stacks, its TLS buffers and the block that it is writing, about 105 kB. Below 1 MiB, only the limit on connections counts it, as 31 kB.
+
+Two fixes were considered, and neither was built. A quarter of the connections would reset those of a burst that now wait or get 503. A 503 for each new download while many are stalled would let
+idle responses block all reads, and htslib never retries. Neither accounts for the executable.
+
+`TestKnownBugTLSDownloadsExceedMemoryLimit` measures the live heap and stacks of 1,500 stalled downloads that share one block: 86 MB.
