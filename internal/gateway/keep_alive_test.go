@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,6 +51,31 @@ func TestFailedCopyIsNoCompleteStatusOKForUnknownClient(t *testing.T) {
 				return coset.ErrQuota
 			}))
 			require.Equal(t, []bool{test.isKeptAlive, test.isReset}, []bool{r.isKeptAlive, r.status != 0}, "%v", test)
+		})
+	}
+}
+
+func TestKeepAliveOfCompletionDependsOnClient(t *testing.T) {
+	for _, test := range []struct {
+		userAgent        string
+		duration         time.Duration
+		expectedStatuses []int
+	}{
+		{"aws-sdk-cpp/1.11", 2 * time.Second, []int{http.StatusOK}},
+		{"rclone/v1.60", 10 * time.Second, nil},
+		{"rclone/v1.60", 50 * time.Second, []int{http.StatusOK}},
+		{"aws-cli/2.9.19", 50 * time.Second, []int{http.StatusContinue}},
+		{"htslib/1.16", time.Hour, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			writer := &statusRecorder{ResponseWriter: httptest.NewRecorder()}
+			r := newRequest(writer, httptest.NewRequest(http.MethodPost, "/bucket/key", nil))
+			r.Header.Set("User-Agent", test.userAgent)
+			require.NoError(t, r.runWithCompletionKeepAlive(func() error {
+				time.Sleep(test.duration)
+				return nil
+			}))
+			require.Equal(t, test.expectedStatuses, slices.Compact(writer.statuses), "%v", test)
 		})
 	}
 }

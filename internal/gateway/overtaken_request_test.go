@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
@@ -16,15 +17,18 @@ import (
 // runInVirtualTime calls run with a gateway on the cluster's simulated network.
 func runInVirtualTime(t *testing.T, run func(*fixture)) {
 	clustertest.Run(t, clustertest.Options{Timing: topology.Timing{Retention: 10 * time.Second}}, func(t *testing.T, cluster *clustertest.Cluster) {
-		client := openClient(t, cluster, time.Minute)
-		listener, err := cluster.NewLab(clustertest.LabOptions{}).NewEndpoint().Listen(9000)
-		require.NoError(t, err)
-		defer serveListener(t, client, listener)()
-		endpoint := gatewaytest.NewEndpoint("http://" + listener.Addr().String())
-		endpoint.HTTPClient.Transport.(*http.Transport).DialContext = cluster.NewLab(clustertest.LabOptions{}).DialContext
-		defer endpoint.HTTPClient.CloseIdleConnections()
-		run(&fixture{T: t, endpoint: endpoint, client: client, bucket: clustertest.Bucket})
+		runWithGateway(t, cluster, openClient(t, cluster, time.Minute), run)
 	})
+}
+
+func runWithGateway(t *testing.T, cluster *clustertest.Cluster, client *coset.Client, run func(*fixture)) {
+	listener, err := cluster.NewLab(clustertest.LabOptions{}).NewEndpoint().Listen(9000)
+	require.NoError(t, err)
+	defer serveListener(t, client, listener)()
+	endpoint := gatewaytest.NewEndpoint("http://" + listener.Addr().String())
+	endpoint.HTTPClient.Transport.(*http.Transport).DialContext = cluster.NewLab(clustertest.LabOptions{}).DialContext
+	defer endpoint.HTTPClient.CloseIdleConnections()
+	run(&fixture{T: t, endpoint: endpoint, client: client, bucket: clustertest.Bucket})
 }
 
 // signRequest returns a function that sends the request, closes its connection if isLast, and returns the status.
