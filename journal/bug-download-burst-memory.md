@@ -21,9 +21,11 @@
 | 120 of 6 MB at once | 100 MB | 62 MB |
 | 1,500 of 200 kB, started 8 at a time, whose clients stop reading | 210 MB | 173 MB |
 
+The fifth client tester (a model) once saw a peak of 105 MB without TLS, with 200 aborted and stalled ranges.
+
 A stalled download releases its reservation, but keeps its stacks, its TLS buffers and the block that it is writing, about 105 kB. Below 1 MiB, only the limit on connections counts it, as 31 kB.
 
 Two fixes were considered, and neither was built. A quarter of the connections would reset those of a burst that now wait or get 503. A 503 for each new download while many are stalled would let
 idle responses block all reads, and htslib never retries. Neither accounts for the executable.
 
-`TestKnownBugTLSDownloadsExceedMemoryLimit` measures the live heap and stacks of 1,500 stalled downloads that share one block: 86 MB.
+`TestKnownBugTLSDownloadsExceedMemoryLimit` measures the live heap and stacks of 2,000 stalled downloads that share one block.

@@ -34,9 +34,9 @@ func measureLiveBytes() int64 {
 // A net.Pipe has no buffer, so each download stays in its first write.
 func TestKnownBugTLSDownloadsExceedMemoryLimit(t *testing.T) {
 	if testing.Short() {
-		t.Skip("makes 1,500 TLS handshakes")
+		t.Skip("makes 2,000 TLS handshakes")
 	}
-	const downloadCount = 1500
+	const downloadCount = 2000
 	certificates := httptest.NewTLSServer(nil)
 	certificates.Close()
 	clientConfig := certificates.Client().Transport.(*http.Transport).TLSClientConfig
@@ -54,10 +54,10 @@ func TestKnownBugTLSDownloadsExceedMemoryLimit(t *testing.T) {
 		server.Go(func() {
 			_ = g.Serve(ctx, tls.NewListener(listener, &tls.Config{Certificates: certificates.TLS.Certificates, SessionTicketsDisabled: true}))
 		})
-		initialBytes := measureLiveBytes()
+		var connections []net.Conn
 		for range downloadCount {
 			connection, accepted := net.Pipe()
-			defer connection.Close()
+			connections = append(connections, connection)
 			listener <- accepted
 			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://localhost/"+clustertest.Bucket+"/key", nil)
 			require.NoError(t, err)
@@ -67,7 +67,12 @@ func TestKnownBugTLSDownloadsExceedMemoryLimit(t *testing.T) {
 			require.NoError(t, err)
 		}
 		time.Sleep(stallTimeout)
-		usedBytes := measureLiveBytes() - initialBytes
+		usedBytes := measureLiveBytes()
+		for _, connection := range connections {
+			require.NoError(t, connection.Close())
+		}
+		time.Sleep(time.Second)
+		usedBytes -= measureLiveBytes()
 		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, usedBytes, int64(MinMemoryLimit)) })
 	})
 }

@@ -34,6 +34,8 @@ type objectRead struct {
 	// selectedVersion is zero unless the request names a version ID.
 	selectedVersion coset.VersionID
 	bytes           byteRange
+	// isSuffix is set for a range of the form bytes=-LENGTH, with which no client resumes a download.
+	isSuffix bool
 }
 
 // isVersionNamed reports whether selectedVersion or one of etags can select no other version than that of info.

@@ -226,3 +226,20 @@ func TestRangeAfterLongPauseIsRefused(t *testing.T) {
 		f.requireRange("ranges", "2-3", "bb")
 	})
 }
+
+func TestRangesAfterListingOrCompleteReadAndLongPause(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		f.putObject("listed", []byte("aaaa"))
+		f.requireStatus(http.StatusOK, "GET", "?prefix=listed", nil, arrowHeaders...)
+		f.requireRange("listed", "0-0", "a", arrowHeaders...)
+		f.putObject("listed", []byte("bbbb"))
+		f.putObject("complete", []byte("aaaa"))
+		f.requireContents("complete", []byte("aaaa"))
+		f.putObject("complete", []byte("bbbb"))
+		time.Sleep(3 * f.client.GetRetention())
+		f.requireRange("listed", "2-2", "", arrowHeaders...)
+		f.requireStatus(http.StatusOK, "GET", "?prefix=listed", nil, arrowHeaders...)
+		f.requireRange("listed", "2-2", "b", arrowHeaders...)
+		f.requireRange("complete", "-2", "bb")
+	})
+}

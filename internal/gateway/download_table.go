@@ -121,7 +121,7 @@ func (g *downloadGuard) findEvidence(client downloadClient, read objectRead, ret
 	var isOpenedOnConnection, hasOtherVersion bool
 	var outdatedDownloads []*trackedDownload
 	for _, d := range downloads {
-		if d.isPaused(retention) && (d.version == read.info.Version || !mayShareDownload(d.program, client.program) || !d.mayBeResumedBy(client, read)) {
+		if d.isPaused(retention) && (d.version == read.info.Version || !mayShareDownload(d.program, client.program) || !d.mayBeResumedBy(client, read, listed)) {
 			continue
 		}
 		if d.version == read.info.Version {

@@ -7,9 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 )
 
 const testRetention = 5 * time.Minute
@@ -94,4 +96,15 @@ func TestIdleArrowFileIsRefusedAfterCompleteRead(t *testing.T) {
 		require.Equal(t, readsOtherVersion, guard.findEvidence(reader, newTestRead(unvalidatedRange, "key", 2, 2), testRetention))
 		require.Equal(t, readsThisVersion, openNewVersion(guard, reader))
 	})
+}
+
+func TestKnownBugArrowIsRefusedHeaderAfterReadWithoutIt(t *testing.T) {
+	guard := newDownloadGuard()
+	client, footer := downloadClient{program: arrowProgram, processID: 1}, newTestRead(unvalidatedRange, "key", 1, 2)
+	footer.bytes.offset = 2
+	guard.startRequest(client, newTestRead(openingRead, "key", 1, 0), testRetention)(0)
+	guard.startRequest(client, footer, testRetention)(2)
+	evidence := openNewVersion(guard, client)
+	require.Equal(t, readsThisVersion, openNewVersion(guard, client))
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, readsThisVersion, evidence) })
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
@@ -50,8 +51,9 @@ func (g *Gateway) getObject(r *request) error {
 	if err := body.start(); err != nil {
 		return err
 	}
+	isSuffix := strings.HasPrefix(r.Header.Get("Range"), "bytes=-")
 	// A range beyond the end of a shorter version gets the guard's error, because a client may take 416 for the end of the file.
-	finishTracking, guardErr := g.guardRead(r, objectRead{r.getReadKind(info, selected), info, r.version, requestedBytes})
+	finishTracking, guardErr := g.guardRead(r, objectRead{r.getReadKind(info, selected), info, r.version, requestedBytes, isSuffix})
 	if guardErr != nil {
 		return guardErr
 	}

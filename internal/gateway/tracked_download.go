@@ -118,16 +118,18 @@ func (d *trackedDownload) isPaused(retention time.Duration) bool {
 }
 
 // mayBeResumedBy takes a range after a pause. A program that never opens a key could not end d, so only its next bytes count.
-func (d *trackedDownload) mayBeResumedBy(client downloadClient, read objectRead) bool {
+func (d *trackedDownload) mayBeResumedBy(client downloadClient, read objectRead, listed listedVersion) bool {
 	if client.processID != 0 && d.hasOpeningRead {
 		// The process has not opened the key again, so its file is still open.
 		return true
 	}
 	if len(d.missing) == 0 {
 		// The last bytes may have stayed in the buffers of a socket or a proxy.
-		return read.bytes.offset > 0 && read.bytes.offset <= d.size && read.bytes.offset+read.bytes.length == read.info.Size
+		return !read.isSuffix && read.bytes.offset > 0 && read.bytes.offset <= d.size && read.bytes.offset+read.bytes.length == read.info.Size
 	}
-	return d.hasOpeningRead || slices.ContainsFunc(d.missing, func(gap byteRange) bool { return gap.offset > 0 && gap.offset == read.bytes.offset })
+	isListingOutdated := !listed.listedAt.IsZero() && listed.version != read.info.Version
+	return d.hasOpeningRead || isListingOutdated ||
+		slices.ContainsFunc(d.missing, func(gap byteRange) bool { return gap.offset > 0 && gap.offset == read.bytes.offset })
 }
 
 // isOfOtherProcess reports whether d may belong to another running process than connection does.
