@@ -228,6 +228,9 @@ func TestRangeAfterLongPauseIsRefused(t *testing.T) {
 }
 
 func TestRangesAfterListingOrCompleteReadAndLongPause(t *testing.T) {
+	if testing.Short() {
+		t.Skip("is slow under the race detector")
+	}
 	runInVirtualTime(t, func(f *fixture) {
 		f.putObject("listed", []byte("aaaa"))
 		f.requireStatus(http.StatusOK, "GET", "?prefix=listed", nil, arrowHeaders...)

@@ -29,6 +29,9 @@ func (c readTimeoutConn) Read(destination []byte) (int, error) {
 }
 
 func TestSlowCompletionExceedsReadTimeoutOfArrow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("is slow under the race detector")
+	}
 	const readTimeout = 3 * time.Second
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		gatewayLab, userLab := cluster.NewLab(clustertest.LabOptions{}), cluster.NewLab(clustertest.LabOptions{})
