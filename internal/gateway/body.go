@@ -29,6 +29,10 @@ type bodyReader struct {
 	controller *http.ResponseController
 }
 
+func (r *request) newBodyReader() bodyReader {
+	return bodyReader{r.reportProgress(r.Body), http.NewResponseController(r.writer)}
+}
+
 func (r bodyReader) Read(p []byte) (int, error) {
 	_ = r.controller.SetReadDeadline(time.Now().Add(bodyTimeout))
 	n, err := r.body.Read(p)
@@ -48,7 +52,7 @@ func (r bodyReader) Read(p []byte) (int, error) {
 // openBody returns a reader that verifies the body's length, signatures and the checksums in
 // checksumHeader, and the checksum algorithm that the client chose, if any.
 func (r *request) openBody(checksumHeader http.Header) (*checksum.Reader, *checksum.Algorithm, error) {
-	payload, err := r.verified.OpenPayload(r.Request, bodyReader{r.reportProgress(r.Body), http.NewResponseController(r.writer)})
+	payload, err := r.verified.OpenPayload(r.Request, r.newBodyReader())
 	if err != nil {
 		return nil, nil, err
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -68,6 +69,8 @@ func (g *Gateway) refuseOvertakenRequest(r *request, keys ...string) error {
 		if err != nil && !errors.Is(err, coset.ErrPermission) {
 			return err
 		} else if isChanged {
+			// An unread body would close the connection, which the retry needs. After a read error, it closes anyway.
+			_, _ = io.CopyN(io.Discard, r.newBodyReader(), maxBodySize)
 			g.caches.refusalTimes.add(r.getConnection(), time.Now())
 			return s3error.ServiceUnavailable.Errorf("The request arrived late or its client's clock is behind, and the key %q may have "+
 				"changed since it was signed. The request had no effect. Send it again.", key)

@@ -32,8 +32,8 @@ func runWithGateway(t *testing.T, cluster *clustertest.Cluster, client *coset.Cl
 }
 
 // signRequest returns a function that sends the request, closes its connection if isLast, and returns the status.
-func (f *fixture) signRequest(method, target string, body []byte) func(isLast bool) int {
-	request, err := f.endpoint.NewRequest(f.Context(), method, "/"+f.bucket+"/"+target, body)
+func (f *fixture) signRequest(method, target string, body []byte, headers ...string) func(isLast bool) int {
+	request, err := f.endpoint.NewRequest(f.Context(), method, "/"+f.bucket+"/"+target, body, headers...)
 	require.NoError(f, err)
 	return func(isLast bool) int {
 		request.Close = isLast
@@ -75,6 +75,25 @@ func TestSlowClockCausesAtMostOneRefusal(t *testing.T) {
 		for index, expected := range []int{http.StatusServiceUnavailable, http.StatusNoContent, http.StatusOK, http.StatusOK} {
 			time.Sleep(time.Until(startTime.Add(time.Duration(10+2*index) * time.Second)))
 			require.Equal(f, expected, senders[index](true), "request %d", index)
+		}
+	})
+}
+
+func TestRefusedPutKeepsConnectionForItsRetry(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		for _, size := range []int{0, 1, 300 << 10} {
+			for _, headers := range [][]string{nil, {"Expect", "100-continue"}} {
+				contents := generateBytes(1, size)
+				sendPut, sendRetry := f.signRequest("PUT", "key", contents, headers...), f.signRequest("PUT", "key", contents, headers...)
+				sendLatePut := f.signRequest("PUT", "key", contents, headers...)
+				time.Sleep(5 * time.Second)
+				f.putObject("key", []byte("newer"))
+				require.Equal(f, http.StatusServiceUnavailable, sendLatePut(true))
+				require.Equal(f, http.StatusServiceUnavailable, sendPut(false), "a refusal on another connection must not count")
+				f.requireContents("key", []byte("newer"))
+				require.Equal(f, http.StatusOK, sendRetry(true), "size %d, headers %v", size, headers)
+				f.requireContents("key", contents)
+			}
 		}
 	})
 }
