@@ -17,7 +17,7 @@ import (
 
 func newPublishCertificatesCommand(flags *sharedFlags) *cobra.Command {
 	return newOperatorCommand(flags, "publish-certificates DIRECTORY",
-		"Publish the certificates below DIRECTORY, such as ca/issued; each lab and server then installs its own", cobra.ExactArgs(1),
+		"Publish the certificates in DIRECTORY, which is ca/issued or a copy of it; each lab and server then installs its own", cobra.ExactArgs(1),
 		func(ctx context.Context, operator *fleet.Operator, arguments []string) error {
 			return operator.PublishCertificates(ctx, arguments[0])
 		})

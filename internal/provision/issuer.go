@@ -33,12 +33,14 @@ import (
 //	local-addresses/SERVER.toml the inventory's listen_address and metrics_address
 //	retired-keys/KEY            each public key that was revoked or replaced
 //	issued/KIND/NAME.pem        each subject's newest certificate
+//	issued/issuer.signed        a copy of cluster.signed, for copies of issued/
 const (
 	// AuthorityDirectoryName is the CA directory inside the output directory of InitCluster.
 	AuthorityDirectoryName = "ca"
-	// IssuedDirectoryName, in the CA directory, holds only public certificates.
+	// IssuedDirectoryName, in the CA directory, holds only public files.
 	IssuedDirectoryName = "issued"
 
+	issuerConfigFileName   = "issuer.signed"
 	serialFileName         = "last-serial"
 	serverSettingsFileName = "server-settings.toml"
 	lockFileName           = "lock"
@@ -139,6 +141,22 @@ func ReadSignedConfig(path string) ([]byte, *topology.Config, error) {
 	return signed, parsed, nil
 }
 
+// ReadIssuerConfig returns the configuration of the CA directory that wrote issuedDirectory, which may be a copy.
+func ReadIssuerConfig(issuedDirectory string) (*topology.Config, error) {
+	_, parsed, err := ReadSignedConfig(filepath.Join(issuedDirectory, issuerConfigFileName))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return parsed, err
+	}
+	// Earlier releases write no issuer.signed. Outside a CA directory, an adjacent cluster.signed may be from another copy of the CA.
+	parent := filepath.Join(issuedDirectory, "..")
+	if _, err := os.Stat(filepath.Join(parent, serialFileName)); err != nil || filepath.Base(issuedDirectory) != IssuedDirectoryName {
+		return nil, errcode.New(errcode.Precondition, "%s lacks %s, which shows the revocations that its CA knew; "+
+			"name a complete copy of ca/issued, and run 'coset cluster renew' first if the original lacks that file", issuedDirectory, issuerConfigFileName)
+	}
+	_, parsed, err = ReadSignedConfig(filepath.Join(parent, config.SignedConfigFileName))
+	return parsed, err
+}
+
 // Close releases the CA directory and discards uncommitted changes.
 func (i *Issuer) Close() error {
 	if i.lock == nil {
@@ -172,10 +190,16 @@ func (i *Issuer) Commit(outputDirectory string) (err error) {
 	if err := writeFiles(i.directory, i.pendingFiles); err != nil {
 		return err
 	}
-	if err := i.writeBundles(outputDirectory); err != nil || !i.isConfigChanged {
+	if err := i.writeBundles(outputDirectory); err != nil {
 		return err
 	}
-	return atomicfile.Write(filepath.Join(i.directory, config.SignedConfigFileName), i.signed, 0o644)
+	if i.isConfigChanged {
+		if err := atomicfile.Write(filepath.Join(i.directory, config.SignedConfigFileName), i.signed, 0o644); err != nil {
+			return err
+		}
+	}
+	// The copy is last, so that it is never newer than the certificates or cluster.signed.
+	return writeFiles(i.directory, map[string][]byte{filepath.Join(IssuedDirectoryName, issuerConfigFileName): i.signed})
 }
 
 // editConfig returns the configuration for modification, and raises its serial once.

@@ -103,6 +103,35 @@ func TestRestoredAuthorityKeepsLaterGrants(t *testing.T) {
 	}
 }
 
+func TestCopiedIssuedDirectoryIsCheckedForWithdrawals(t *testing.T) {
+	o := startCluster(t)
+	directory := o.cluster.GetDirectory()
+	copyIssuedDirectory := func(destination string) {
+		require.NoError(t, os.CopyFS(filepath.Join(directory, destination), os.DirFS(filepath.Join(directory, "ca/issued"))))
+	}
+	o.requireSuccess("cluster enrol --dir DIR --grants genomes:read,runs:read+write lab")
+	restoreAuthority := copyAuthority(t, directory)
+	require.NoError(t, os.Rename(filepath.Join(directory, "clients/lab"), filepath.Join(directory, "clients/delivered")))
+	copyIssuedDirectory("current/issued")
+	o.requireSuccess("admin publish-certificates DIR/current/issued")
+	o.requireSuccess("cluster set-grants --dir DIR --remove genomes:read lab")
+	// The CA directory of an earlier release lacks issuer.signed.
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "ca/issued/issuer.signed")))
+	o.requireSuccess("admin apply-config DIR/ca/cluster.signed")
+
+	restoreAuthority()
+	o.requireSuccess("cluster renew --dir DIR lab")
+	o.requireSuccess("cluster set-grants --dir DIR --remove runs:write lab")
+	copyIssuedDirectory("outdated/issued")
+	copyIssuedDirectory("renamed")
+	o.requireFailure("admin publish-certificates DIR/renamed", exitFailure, "outdated copy")
+	o.requireSuccess("admin fetch-config DIR/outdated/cluster.signed")
+	o.requireFailure("admin publish-certificates DIR/outdated/issued", exitFailure, "outdated copy")
+	require.NoError(t, os.Remove(filepath.Join(directory, "outdated/issued/issuer.signed")))
+	o.requireFailure("admin publish-certificates DIR/outdated/issued", exitFailure, "lacks issuer.signed")
+	o.requireFailure(getLabFlag("delivered")+" ls genomes", exitPermission, "genomes")
+}
+
 func TestRestoredAuthorityKeepsAWithdrawal(t *testing.T) {
 	o := startCluster(t)
 	labs := []string{"renewed", "narrowed"}

@@ -73,10 +73,8 @@ func (o *Operator) checkGrantChanges(ctx context.Context, certificates []catalog
 
 // checkAuthorityDirectory refuses the issued/ of a CA directory that lacks one of the cluster's revocations. Its certificates may undo that.
 func (o *Operator) checkAuthorityDirectory(ctx context.Context, directory string) error {
-	_, next, err := provision.ReadSignedConfig(filepath.Join(directory, "..", config.SignedConfigFileName))
-	if filepath.Base(directory) != provision.IssuedDirectoryName || errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	next, err := provision.ReadIssuerConfig(directory)
+	if err != nil {
 		return err
 	}
 	signed, err := o.FetchSignedConfig(ctx)
