@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -86,7 +85,7 @@ func (g *Gateway) formatPartSource(r *request, source *copySource, read objectRe
 	record := partSource{
 		KeyHash: keyHash[:], Version: read.info.Version, Offset: read.bytes.offset, Length: read.bytes.length, Size: read.info.Size,
 		IsValidated: read.kind == validatedRange, IsDestination: source.isDestination,
-		MD5: base64.StdEncoding.EncodeToString(findMD5(metadata)), Mode: metadata[fileModeName],
+		MD5: metadata[contentMD5Name], Mode: metadata[fileModeName],
 	}
 	if !record.IsValidated && record.Offset == 0 && record.Length < record.Size {
 		if record.IsRecentlyReplaced, err = g.client.HasRecentReplacement(r.Context(), read.info); err != nil {
@@ -120,6 +119,12 @@ func parseCopiedParts(partMetadata []coset.Metadata) (copiedParts, error) {
 	}
 	parts.isWhole = parts.isPrefix && offset == parts.sources[0].Size
 	return parts, nil
+}
+
+// hasSourceMD5 reports whether partMetadata belongs to a part that was copied from an object with a computed MD5.
+func hasSourceMD5(partMetadata coset.Metadata) bool {
+	parts, err := parseCopiedParts([]coset.Metadata{partMetadata})
+	return err == nil && len(parts.sources) > 0 && parts.sources[0].MD5 != ""
 }
 
 // copiesWholeObjects reports whether r is from a transfer tool. It takes a source's size from a listing, which may be hours old.

@@ -195,8 +195,8 @@ func (g *Gateway) storePart(
 	maps.Copy(metadata, getChecksums())
 	g.caches.parts.add(part.ID, metadata)
 	// A copy usually inherits the MD5 of its source.
-	if !settings.hasMD5 && !r.hasCopySource() && part.Size <= g.options.MD5SizeLimit {
-		g.startHashingParts(r, upload)
+	if !hasSourceMD5(metadata) && g.needsMD5(settings, part.Size) {
+		g.startHashingParts(r, upload, settings)
 	}
 	return part, data.GetValue(cmp.Or(sentAlgorithm, settings.checksum.algorithm)), nil
 }

@@ -51,9 +51,14 @@ func (h *uploadHasher) appendPart(ctx context.Context, client *coset.Client, par
 	return err
 }
 
+// needsMD5 reports whether an upload of size bytes is hashed. An uploader's MD5 may be that of other contents, so it is replaced at any size.
+func (g *Gateway) needsMD5(settings uploadSettings, size int64) bool {
+	return settings.hasMD5 || size <= g.options.MD5SizeLimit
+}
+
 // startHashingParts hashes, in the background, the stored parts of upload that follow the hashed ones without a gap.
 // The completion repeats whatever fails.
-func (g *Gateway) startHashingParts(r *request, upload coset.Upload) {
+func (g *Gateway) startHashingParts(r *request, upload coset.Upload, settings uploadSettings) {
 	ctx, hasher := r.Context().Value(serverContextKey{}).(context.Context), g.getUploadHasher(upload)
 	g.backgroundHashes.TryGo(func() error {
 		if !hasher.lock.TryAcquire(1) {
@@ -66,7 +71,7 @@ func (g *Gateway) startHashingParts(r *request, upload coset.Upload) {
 				return err
 			}
 			for _, part := range page.Parts {
-				if part.Number != len(hasher.partIDs)+1 || hasher.size+part.Size > g.options.MD5SizeLimit {
+				if part.Number != len(hasher.partIDs)+1 || !g.needsMD5(settings, hasher.size+part.Size) {
 					return nil
 				} else if err := hasher.appendPart(ctx, g.client, part); err != nil {
 					return err
@@ -76,7 +81,7 @@ func (g *Gateway) startHashingParts(r *request, upload coset.Upload) {
 	})
 }
 
-// addUploadMD5 adds the MD5 of parts to the metadata of a completion, unless the object has one, or the gateway may not read it.
+// addUploadMD5 adds the MD5 of parts to the metadata of a completion, unless the object inherits one, or the gateway may not read it.
 func (g *Gateway) addUploadMD5(r *request, upload coset.Upload, parts []coset.PartInfo, metadata coset.Metadata) error {
 	var size int64
 	var partIDs []coset.PartID
@@ -84,7 +89,7 @@ func (g *Gateway) addUploadMD5(r *request, upload coset.Upload, parts []coset.Pa
 		size, partIDs = size+part.Size, append(partIDs, part.ID)
 	}
 	settings, err := g.readUploadSettings(r.Context(), upload)
-	if err != nil || settings.hasMD5 || metadata[contentMD5Name] != "" || size > g.options.MD5SizeLimit {
+	if err != nil || metadata[contentMD5Name] != "" || !g.needsMD5(settings, size) {
 		return err
 	}
 	hasher := g.getUploadHasher(upload)
