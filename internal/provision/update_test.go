@@ -117,3 +117,24 @@ func TestRestoredAuthorityCannotUndoARotation(t *testing.T) {
 	require.ErrorContains(t, beforeRotation.commitChange(provision.Options{}, adopt), "restore a later copy")
 	require.ErrorIs(t, newFixture(t).commitChange(provision.Options{}, adopt), errcode.ErrConfig)
 }
+
+func TestUpdateKeepsWithdrawalOfEarlierRelease(t *testing.T) {
+	setGrants := func(f fixture, grants identity.Grants) {
+		f.requireChange(func(issuer *provision.Issuer) error {
+			return issuer.SetGrants(provision.ClientEntry{Name: "lab", Grants: grants})
+		})
+	}
+	live := newFixture(t)
+	live.enrolLab("lab")
+	setGrants(live, identity.Grants{"genomes": identity.Read, "runs": identity.Read})
+	restored := live.copyFixture()
+	setGrants(live, identity.Grants{"runs": identity.Read})
+	_, current := live.readConfig()
+	current.Withdrawals = nil // Earlier releases lack this field.
+
+	restored.renewCertificate("lab")
+	setGrants(restored, identity.Grants{"genomes": identity.Read})
+	restored.requireChange(func(issuer *provision.Issuer) error { return issuer.AdoptConfig(current) })
+	_, merged := restored.readConfig()
+	require.True(t, restored.loadClient("lab").IsRevoked(merged))
+}
