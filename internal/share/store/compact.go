@@ -34,12 +34,12 @@ func (s *Store) Compact() error {
 		return liveBytes == 0 && log.length > 0 || log.length == 0 && !log.isActive || log.needsRewrite || log.isCompactionUnfinished ||
 			log.allocatedBytes-liveBytes > max(liveBytes, minCompactionGain)/divisor
 	}) {
-		errs = append(errs, s.compactLog(log))
+		errs = append(errs, s.runOnClosedLog(log, s.compactLog))
 	}
 	if slices.ContainsFunc(errs, isLackOfSpace) {
 		// This includes the target of a copy that has failed.
 		for _, log := range s.selectLogs((*logFile).mayHoldUnlocatedBytes) {
-			errs = append(errs, s.zeroGaps(log))
+			errs = append(errs, s.runOnClosedLog(log, s.zeroGaps))
 		}
 	}
 	errs = append(errs, s.searchUnidentifiedFiles())
@@ -51,14 +51,19 @@ func (s *Store) Compact() error {
 	return errors.Join(errs...)
 }
 
-// compactLog moves the live records of log to the active log and removes it.
-func (s *Store) compactLog(log *logFile) error {
+// runOnClosedLog closes log and calls run under maintenanceMutex, unless log has been removed.
+func (s *Store) runOnClosedLog(log *logFile, run func(*logFile) error) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	if s.findLog(log.number) != log {
 		return nil
 	}
 	s.closeLog(log)
+	return run(log)
+}
+
+// compactLog moves the live records of a closed log to the active log and removes it. The caller holds maintenanceMutex.
+func (s *Store) compactLog(log *logFile) error {
 	live, err := s.listRecords(log)
 	for erasedEnd := int64(0); err == nil && len(live) > 0; {
 		var count int
@@ -84,14 +89,8 @@ func isLackOfSpace(err error) bool {
 	return errors.Is(err, errcode.ErrNoSpace) || disk.IsSpaceError(err)
 }
 
-// zeroGaps erases in place what a rewrite of log would drop, which needs no space.
+// zeroGaps erases in place what a rewrite of a closed log would drop, which needs no space. The caller holds maintenanceMutex.
 func (s *Store) zeroGaps(log *logFile) error {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	if s.findLog(log.number) != log {
-		return nil
-	}
-	s.closeLog(log)
 	live, err := s.listRecords(log)
 	if err != nil {
 		return err
