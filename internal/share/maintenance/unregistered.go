@@ -116,12 +116,15 @@ func (c *Collector) ListProtectedBuckets(id BarrierID) (buckets []string, err er
 }
 
 // CheckPurge is CheckBarrier, and also requires that each share of bucket is registered, or has been written or renewed since the
-// first call with id.
-func (c *Collector) CheckPurge(ctx context.Context, id BarrierID, bucket string) error {
-	requestedAt, err := c.passBarrier(id)
-	if err != nil {
-		return err
+// first call with id, whose time it returns.
+func (c *Collector) CheckPurge(ctx context.Context, id BarrierID, bucket string) (requestedAt time.Time, err error) {
+	if requestedAt, err = c.passBarrier(id); err == nil {
+		err = c.checkSharesRegistered(ctx, bucket, requestedAt)
 	}
+	return requestedAt, err
+}
+
+func (c *Collector) checkSharesRegistered(ctx context.Context, bucket string, requestedAt time.Time) error {
 	// A share that leaves the queue enters retained, so the queue is read first.
 	idle := c.listIdleUploads(bucket, requestedAt)
 	if err := c.checkNoneRetained(bucket); err != nil {

@@ -20,12 +20,13 @@ func (s *Service) handleCheckErasure(ctx context.Context, peer *identity.Peer, r
 	if count := len(request.Segments); count > shareapi.MaxProbeCount {
 		return nil, errcode.New(errcode.Invalid, "the request names %d segments; the limit is %d", count, shareapi.MaxProbeCount)
 	}
-	if err := s.options.CheckPurge(ctx, sha256.Sum256(codec.Marshal(request)), request.Bucket); err != nil {
+	requestedAt, err := s.options.CheckPurge(ctx, sha256.Sum256(codec.Marshal(request)), request.Bucket)
+	if err != nil {
 		return nil, err
 	}
 	// The purge's record names a disk that this one has replaced, so the catalog must know that first.
 	if s.options.GetMap().GetServer(s.options.Credentials.GetSelf().Server).Disk != s.options.Store.GetDiskID() {
 		return nil, errcode.New(errcode.Unavailable, "the catalog has not yet registered the server's disk")
 	}
-	return new(shareapi.CheckErasureResponse), s.options.Store.CheckErased(request.Segments)
+	return new(shareapi.CheckErasureResponse), s.options.Store.CheckErasedSince(request.Segments, requestedAt)
 }

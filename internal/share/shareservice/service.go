@@ -38,7 +38,7 @@ type Options struct {
 	IsTooSlow func() bool
 	// ObserveProbe, CheckPurge and ListProtectedBuckets are those of maintenance.Collector.
 	ObserveProbe         func([]segment.ID) (isHidden map[segment.ID]bool)
-	CheckPurge           func(ctx context.Context, id [32]byte, bucket string) error
+	CheckPurge           func(ctx context.Context, id [32]byte, bucket string) (requestedAt time.Time, err error)
 	ListProtectedBuckets func(id [32]byte) ([]string, error)
 	// ObserveRequest receives the duration of each read and write.
 	ObserveRequest func(isRead bool, duration time.Duration)

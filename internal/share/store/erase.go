@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -86,16 +87,20 @@ func (s *Store) repeatFailedZeroing() error {
 // Delete is Erase for Erasure.Moved. Tests simulate the loss of shares with it.
 func (s *Store) Delete(ids ...segment.ID) error { return s.Erase(Erasure{Moved: ids}) }
 
-// CheckErased returns nil only if the store has no stored, incomplete or quarantined share of ids, and no erasure is unfinished.
-func (s *Store) CheckErased(ids []segment.ID) error {
+// CheckErased is CheckErasedSince for the current time.
+func (s *Store) CheckErased(ids []segment.ID) error { return s.CheckErasedSince(ids, time.Now()) }
+
+// CheckErasedSince returns nil only if the store has no stored, incomplete or quarantined share of ids, no erasure is unfinished,
+// and a search of the directory that began after since has found no data of another program.
+func (s *Store) CheckErasedSince(ids []segment.ID, since time.Time) error {
 	if err := s.CheckHealth(); err != nil {
 		return err
 	}
 	if err := s.checkKnownSharesErased(ids); err != nil {
 		return err
 	}
-	if err := s.checkNoForeignData(); err != nil {
-		return err
+	if err := s.checkNoForeignData(since); err != nil {
+		return classifyDiskError(err)
 	}
 	// The search may have found a changed log, which Compact may already have indexed.
 	return s.checkKnownSharesErased(ids)

@@ -6,65 +6,99 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
-// A search that took longer than slowSearchDuration and found nothing stands for searchPauseFactor times its duration.
-// That bounds the work of repeated purges on a large store.
-const (
-	slowSearchDuration = time.Second
-	searchPauseFactor  = 10
-)
+// maxLockedFileCount bounds the files that a search examines while it holds maintenanceMutex.
+const maxLockedFileCount = 256
 
-// checkNoForeignData fails if another program has added files of shares, or changed a log, since Open. No entry locates those shares.
-func (s *Store) checkNoForeignData() error {
-	s.restoreMutex.Lock()
-	defer s.restoreMutex.Unlock()
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	startTime := time.Now()
-	if startTime.Before(s.nextForeignSearchAt) {
+// foreignSearch is the state of checkNoForeignData. Its mutex is held during a search, and guards addedNames.
+type foreignSearch struct {
+	mutex wait.Mutex
+	// lastStartTime is the start of the last search that succeeded.
+	lastStartTime atomic.Pointer[time.Time]
+	// addedNames includes the added file that the last search found, if any.
+	addedNames []string
+}
+
+// checkNoForeignData fails if another program has added files of shares between Open and since, and requests the rewrite of each log
+// that it has changed. No entry locates those shares.
+//
+// On a large store a search outlasts the client's call, so the repeated calls get its result without another search.
+func (s *Store) checkNoForeignData(since time.Time) error {
+	search := &s.foreignSearch
+	if startTime := search.lastStartTime.Load(); startTime != nil && startTime.After(since) {
 		return nil
 	}
-	if err := errors.Join(s.checkNoAddedFiles(), s.markChangedLogs()); err != nil {
-		return classifyDiskError(err)
+	if !search.mutex.TryLock() {
+		return errcode.New(errcode.Unavailable, "the server is still searching its share directory for added files; repeat the purge with a longer timeout")
 	}
-	if duration := time.Since(startTime); duration > slowSearchDuration {
-		s.nextForeignSearchAt = time.Now().Add(searchPauseFactor * duration)
+	defer search.mutex.Unlock()
+	if err := s.checkNoAddedFiles(search.addedNames); err != nil {
+		return err
+	}
+	startTime := time.Now()
+	names, err := s.fs.List(s.options.Directory)
+	if err != nil {
+		return err
+	}
+	if names, err = s.selectUnknownFiles(names); err != nil {
+		return err
+	}
+	if err := errors.Join(s.checkNoAddedFiles(names), s.markChangedLogs()); err != nil {
+		return err
+	}
+	search.addedNames = nil
+	search.lastStartTime.Store(&startTime)
+	return nil
+}
+
+// checkNoAddedFiles fails if one of candidates exists and is unknown. It leaves that file to Open, because the store may have reused
+// its number. The caller holds the mutex of foreignSearch.
+func (s *Store) checkNoAddedFiles(candidates []string) error {
+	checkNames := func(names []string) error {
+		s.restoreMutex.Lock()
+		defer s.restoreMutex.Unlock()
+		s.maintenanceMutex.Lock()
+		defer s.maintenanceMutex.Unlock()
+		unknown, err := s.selectUnknownFiles(names)
+		for _, name := range unknown {
+			// The store may have removed the file since the listing.
+			if _, err := s.fs.Stat(s.getPath("%s", name)); !errors.Is(err, fs.ErrNotExist) {
+				s.foreignSearch.addedNames = unknown
+				return errcode.New(errcode.Unavailable, "the file %s was added to the share directory while the server ran; restart the server", name)
+			}
+		}
+		return err
+	}
+	for names := range slices.Chunk(candidates, maxLockedFileCount) {
+		if err := checkNames(names); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// checkNoAddedFiles leaves an added file to Open, because the store may have reused its number.
-func (s *Store) checkNoAddedFiles() error {
-	names, err := s.listUnknownFiles()
-	for _, name := range names {
-		// A staging may have removed its file since the listing.
-		if _, err := s.fs.Stat(s.getPath("%s", name)); !errors.Is(err, fs.ErrNotExist) {
-			return errcode.New(errcode.Unavailable, "the file %s was added to the share directory while the server ran; restart the server", name)
-		}
-	}
-	return err
-}
-
-// listUnknownFiles returns the names of the files of shares that the store does not track. The caller holds maintenanceMutex.
-func (s *Store) listUnknownFiles() (unknown []string, err error) {
-	names, err := s.fs.List(s.options.Directory)
-	if err != nil {
-		return nil, err
-	}
-	isKnownLog := map[string]bool{}
+// selectUnknownFiles returns those of names that are files of shares and that the store does not track. Unless the caller holds
+// maintenanceMutex, the result may include files that the store is moving.
+func (s *Store) selectUnknownFiles(names []string) (unknown []string, err error) {
 	s.appendMutex.Lock() // A batch creates a log before it registers it.
-	for _, log := range s.selectLogs(func(*logFile) bool { return true }) {
+	logs := s.selectLogs(func(*logFile) bool { return true })
+	s.appendMutex.Unlock()
+	isKnownLog := map[string]bool{}
+	for _, log := range logs {
 		isKnownLog[s.fs.PathBase(log.path)] = true
 	}
-	s.appendMutex.Unlock()
-	shareFiles := map[uint64]string{}
+	shareFiles := make(map[uint64]string, len(names))
+	var number uint64
 	for _, name := range names {
-		var number uint64
-		isShareFile := scanName(name, shareNameFormat, &number)
+		isShareFile := scanShareName(name, &number)
 		isIncomplete := !isShareFile && scanName(name, incompleteNameFormat, &number)
 		switch _, isStaged := s.stagedFileNumbers.Load(number); {
 		case isStaged:
@@ -79,34 +113,93 @@ func (s *Store) listUnknownFiles() (unknown []string, err error) {
 		}
 	}
 	// A file gets its entry before its staging ends, so the entries are read last.
-	s.entryMutex.RLock()
-	for _, entry := range s.entries {
-		delete(shareFiles, entry.fileNumber)
-	}
-	s.entryMutex.RUnlock()
-	if err := s.visitIndex(fileTable, nil, func(key, _ []byte) (bool, error) {
-		delete(shareFiles, binary.BigEndian.Uint64(key))
-		return len(shareFiles) > 0, nil
-	}); err != nil {
+	if err := s.excludeIndexedFiles(shareFiles); err != nil {
 		return nil, err
 	}
 	return slices.AppendSeq(unknown, maps.Values(shareFiles)), nil
 }
 
-// markChangedLogs has Compact index and rewrite each log that an older copy may have overwritten. The caller holds maintenanceMutex.
-func (s *Store) markChangedLogs() error {
-	for _, log := range s.selectLogs(func(log *logFile) bool { return !log.mayHoldUnlocatedBytes() }) {
-		if !log.isSealed {
-			s.files.evictFile(fileKey{log: log}) // The copy may have another inode.
-		}
-		if isChanged, err := s.isLogChanged(log); err != nil && !s.isDamage(err) {
+// scanShareName is scanName for shareNameFormat, which is too slow for millions of names. It sets number to 0 for another name.
+func scanShareName(name string, number *uint64) bool {
+	prefix, _, _ := strings.Cut(shareNameFormat, "%")
+	digits, hasPrefix := strings.CutPrefix(name, prefix)
+	var err error
+	if *number, err = strconv.ParseUint(digits, 16, 64); hasPrefix && err == nil {
+		return true
+	}
+	*number = 0
+	return scanName(name, shareNameFormat, number)
+}
+
+// excludeIndexedFiles deletes the file numbers that have an entry from shareFiles.
+func (s *Store) excludeIndexedFiles(shareFiles map[uint64]string) error {
+	s.entryMutex.RLock()
+	cachedNumbers := make([]uint64, 0, len(s.entries))
+	for _, entry := range s.entries {
+		cachedNumbers = append(cachedNumbers, entry.fileNumber)
+	}
+	s.entryMutex.RUnlock()
+	for _, number := range cachedNumbers {
+		delete(shareFiles, number)
+	}
+	isFullScan := len(shareFiles) > maxLockedFileCount
+	excludeKey := func(key, _ []byte) (bool, error) {
+		delete(shareFiles, binary.BigEndian.Uint64(key))
+		return isFullScan, nil
+	}
+	if isFullScan {
+		return s.visitIndex(fileTable, nil, excludeKey)
+	}
+	for number := range shareFiles {
+		if err := s.visitIndex(fileTable, appendNumbers(nil, number), excludeKey); err != nil {
 			return err
-		} else if isChanged {
-			s.files.evictFile(fileKey{log: log})
-			s.requestRewrite(log)
 		}
 	}
 	return nil
+}
+
+// markChangedLogs has Compact index and rewrite each log that an older copy may have overwritten.
+func (s *Store) markChangedLogs() error {
+	stamps := map[*logFile]int64{}
+	s.maintenanceMutex.Lock()
+	logs := s.selectLogs(func(*logFile) bool { return true })
+	for _, log := range logs {
+		if log.isSealed {
+			stamps[log] = log.stamp
+		}
+	}
+	s.maintenanceMutex.Unlock()
+	for _, log := range logs {
+		if stamp, isSealed := stamps[log]; isSealed {
+			if info, err := s.fs.Stat(log.path); err == nil && getStamp(info) == stamp {
+				continue
+			}
+		}
+		if err := s.markLogIfChanged(log); err != nil && !s.isDamage(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) markLogIfChanged(log *logFile) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	s.entryMutex.RLock()
+	needsCheck := s.logs[log.number] == log && !log.mayHoldUnlocatedBytes()
+	s.entryMutex.RUnlock()
+	if !needsCheck {
+		return nil
+	}
+	if !log.isSealed {
+		s.files.evictFile(fileKey{log: log}) // The copy may have another inode.
+	}
+	isChanged, err := s.isLogChanged(log)
+	if isChanged {
+		s.files.evictFile(fileKey{log: log})
+		s.requestRewrite(log)
+	}
+	return err
 }
 
 func (s *Store) isLogChanged(log *logFile) (bool, error) {

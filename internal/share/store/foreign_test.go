@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -82,4 +84,78 @@ func TestDamagedLogOnFullDiskBlocksNoPurge(t *testing.T) {
 	for _, id := range []segment.ID{share.id, small.id} {
 		require.NoError(t, store.Verify(id, func(int) error { return nil }))
 	}
+}
+
+const listingDuration = 10 * time.Second
+
+// slowListingFS returns each listing after listingDuration, like the directory of a large store.
+type slowListingFS struct{ vfs.FS }
+
+func (f slowListingFS) List(directory string) ([]string, error) {
+	if directory == testDirectory {
+		defer time.Sleep(listingDuration)
+	}
+	return f.FS.List(directory)
+}
+
+func TestEachPurgeNeedsOneSearchAfterItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		store := openStore(t, slowListingFS{files})
+		checkTwice := func() (first, second error) {
+			requestedAt := time.Now()
+			time.Sleep(time.Second)
+			first, second = store.CheckErasedSince(nil, requestedAt), store.CheckErasedSince(nil, requestedAt)
+			require.Equal(t, time.Second+listingDuration, time.Since(requestedAt))
+			return first, second
+		}
+		require.NoError(t, errors.Join(checkTwice()))
+
+		path := store.getFilePath(fileKey{fileNumber: 1})
+		require.NoError(t, vfsfile.Replace(files, path, []byte("share")))
+		first, second := checkTwice()
+		require.ErrorContains(t, first, "restart the server")
+		require.ErrorContains(t, second, "restart the server")
+
+		require.NoError(t, files.Remove(path))
+		require.NoError(t, errors.Join(checkTwice()))
+	})
+}
+
+func TestSearchForAddedFilesDelaysNoOtherWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := newOptions(slowListingFS{vfs.NewMem()}, testDirectory)
+		options.InlineLength = recordAlignment
+		store, err := Open(options)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, store.Close()) }()
+		var shares []testShare
+		for seed := range 2 * maxLockedFileCount {
+			shares = append(shares, newShare(seed, smallLength))
+			shares[seed].requireRepaired(t, store, Unverified)
+		}
+		sealAllLogs(t, store)
+		// After Open, only the index on disk has the entries.
+		require.NoError(t, store.Close())
+		store, err = Open(options)
+		require.NoError(t, err)
+
+		result, startTime := make(chan error, 1), time.Now()
+		go func() { result <- store.CheckErased(nil) }()
+		synctest.Wait()
+		require.NoError(t, store.Delete(shares[0].id))
+		require.NoError(t, store.Quarantine(Unknown, shares[1].id))
+		shares[2].scramble().requireRepaired(t, store, Replacement)
+		shares[3].requireReadable(t, store)
+		newShare(len(shares), smallLength).requireWritten(t, store)
+		require.Less(t, time.Since(startTime), listingDuration)
+		require.ErrorContains(t, store.CheckErased(nil), "still searching")
+		require.NoError(t, <-result)
+
+		// With fewer than maxLockedFileCount files, the search reads single keys of the index.
+		for _, share := range shares[:len(shares)-10] {
+			require.NoError(t, store.Delete(share.id))
+		}
+		require.NoError(t, store.CheckErased(nil))
+	})
 }

@@ -70,7 +70,7 @@ type Usage struct {
 	DamageCount uint64
 }
 
-// Store is safe for concurrent use. The lock order is restoreMutex, a staging's mutex, lockCommit, maintenanceMutex,
+// Store is safe for concurrent use. The lock order is foreignSearch, restoreMutex, a staging's mutex, lockCommit, maintenanceMutex,
 // appendMutex, entryMutex. Only the locks of type wait.Mutex are held across I/O.
 type Store struct {
 	options Options
@@ -96,11 +96,11 @@ type Store struct {
 	restoreMutex wait.Mutex
 	// deleteMarkMutex serializes MarkDelete, which takes no other lock.
 	deleteMarkMutex wait.Mutex
+	foreignSearch   foreignSearch
 
 	// maintenanceMutex serializes erasure, quarantine, replacement, compaction and every change of index.
-	maintenanceMutex    wait.Mutex
-	unidentified        unidentifiedFiles
-	nextForeignSearchAt time.Time
+	maintenanceMutex wait.Mutex
+	unidentified     unidentifiedFiles
 	// index is nil until the first log is sealed.
 	index atomic.Pointer[diskIndex]
 	// indexOpenFailure is why Open, at indexOpenTime, left the index read-only or unused. No log is sealed then.
