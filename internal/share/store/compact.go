@@ -34,7 +34,7 @@ func (s *Store) Compact() error {
 		return liveBytes == 0 && log.length > 0 || log.length == 0 && !log.isActive || log.needsRewrite || log.isCompactionUnfinished ||
 			log.allocatedBytes-liveBytes > max(liveBytes, minCompactionGain)/divisor
 	}) {
-		errs = append(errs, s.runOnClosedLog(log, s.compactLog))
+		errs = append(errs, s.compactLog(log))
 	}
 	if slices.ContainsFunc(errs, isLackOfSpace) {
 		// This includes the target of a copy that has failed.
@@ -62,8 +62,10 @@ func (s *Store) runOnClosedLog(log *logFile, run func(*logFile) error) error {
 	return run(log)
 }
 
-// compactLog moves the live records of a closed log to the active log and removes it. The caller holds maintenanceMutex.
-func (s *Store) compactLog(log *logFile) error {
+// compactLog moves the live records of log to the active log and removes it.
+func (s *Store) compactLog(log *logFile) error { return s.runOnClosedLog(log, s.compactClosedLog) }
+
+func (s *Store) compactClosedLog(log *logFile) error {
 	live, err := s.listRecords(log)
 	for erasedEnd := int64(0); err == nil && len(live) > 0; {
 		var count int
