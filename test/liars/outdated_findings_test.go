@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/repair/scrub"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 // findingDelayHandler is a log handler that delays a server between a failed check and the storage of its finding.
@@ -81,4 +82,22 @@ func TestCheckThatOverlapsAdminCheckLeavesOnlyTrueFindings(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFindingThatOneServerKeepsEndsWithTheNextMerge(t *testing.T) {
+	skipIfShort(t)
+	runFixtureWithGroups(t, 5, selectCode, false, func(f *fixture) {
+		type ledgerUpdate struct{ Findings []scrub.Finding }
+		updateEndpoint := transport.Endpoint[ledgerUpdate, struct{}]{Method: transport.RepairMethods + 0x20, Priority: transport.Interactive}
+		entry := &f.entries[0]
+		update := &ledgerUpdate{[]scrub.Finding{{Segment: entry.ID, Descriptor: entry.Descriptor, ShareLength: entry.ShareLength}}}
+		// The report reaches a member, or a coordinator, after the update that has cleared it.
+		for _, slot := range []uint8{3, 0} {
+			_, err := updateEndpoint.Call(f.t.Context(), f.Session.Transport, getServer(1, slot), update)
+			require.NoError(f.t, err)
+			require.EqualValues(f.t, 1, f.GetServer(getServer(1, slot)).CodewordChecker.GetFindingCount())
+			time.Sleep(90 * time.Second)
+			require.Zero(f.t, f.FetchReport().Scrub.InconsistentSegmentCount, "slot %d", slot)
+		}
+	})
 }

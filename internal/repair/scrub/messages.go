@@ -129,10 +129,15 @@ func fetchLedgers(ctx context.Context, client *transport.Client, servers []topol
 }
 
 // mergeLedgers gives each of members, which are the group's live servers, what any of them remembers.
+// A finding that one of them lacks becomes due, because the others may have missed the update that cleared it.
 func (c *CodewordChecker) mergeLedgers(ctx context.Context, members []topology.ServerID) {
-	merged := &ledgerContents{}
+	merged, ledgers := &ledgerContents{}, []*ledgerContents{}
 	// The next merge covers a member that does not answer.
 	_ = fetchLedgers(ctx, c.options.Client, append(removeServers(members, []topology.ServerID{c.self}), c.self), func(contents *ledgerContents) {
+		// A full ledger lacks findings after every merge.
+		if len(contents.Findings) < maxFindingCount {
+			ledgers = append(ledgers, contents)
+		}
 		for _, finding := range contents.Findings {
 			merged.addFinding(finding)
 		}
@@ -145,13 +150,15 @@ func (c *CodewordChecker) mergeLedgers(ctx context.Context, members []topology.S
 	merged.Passes = slices.DeleteFunc(merged.Passes, func(fetched pass) bool {
 		return fetched.StepCount < c.ledger.getContents().getPass(fetched.Placement).StepCount
 	})
-	known := c.ledger.getContents()
+	ledgers = append(ledgers, c.ledger.getContents())
 	if len(merged.Findings)+len(merged.Passes) > 0 {
 		c.publishUpdate(ctx, &ledgerUpdate{ledgerContents: *merged}, nil)
 	}
 	for _, finding := range merged.Findings {
-		if _, exists := known.findFinding(finding.Segment); !exists {
-			c.setDueTime(finding.Segment, time.Time{})
+		for _, contents := range ledgers {
+			if _, exists := contents.findFinding(finding.Segment); !exists {
+				c.setDueTime(finding.Segment, time.Time{})
+			}
 		}
 	}
 }

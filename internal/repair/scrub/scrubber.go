@@ -44,6 +44,8 @@ var (
 const (
 	// pollInterval is the time between two searches for due work, which send nothing.
 	pollInterval = 2 * time.Second
+	// mergeInterval is the longest time between two merges of a group's ledgers.
+	mergeInterval = time.Minute
 	// requestTimeout limits a catalog request, a probe and the exchange of ledgers.
 	requestTimeout = 5 * time.Second
 )
@@ -119,7 +121,7 @@ func (c *CodewordChecker) Run(ctx context.Context) {
 			mergedMembers = nil
 		} else if members := c.listLiveServers(c.self.Group); len(members) > 0 {
 			// A member that has missed an update without counting as down would keep a cleared finding, or lack a new one.
-			isMergeDue := c.isMergeRequested.Swap(false) || time.Since(mergedAt) >= c.getDelay(idleDelay)
+			isMergeDue := c.isMergeRequested.Swap(false) || time.Since(mergedAt) >= min(mergeInterval, c.getDelay(idleDelay))
 			if placements = c.listPlacements(); isMergeDue || !slices.Equal(members, mergedMembers) {
 				c.mergeLedgers(ctx, members)
 				mergedMembers, mergedAt = members, time.Now()
