@@ -9,7 +9,6 @@
 **Fix.** It also compares the directory with the index. An unknown file refuses the confirmation and asks for a restart; adopting it was rejected, because the store may have reused a log's number.
 A sealed log with another modification time, or an unsealed one with a record that has no entry, is scanned and rewritten.
 
-**Cost.** Each confirmation lists the directory and scans the unsealed logs, during which erasures wait. A search of over 1 s stands for ten times its duration, so a file that is copied within that time
-counts as one that was copied after the purge.
+**Cost.** Each confirmation lists the directory and scans the unsealed logs. A pause between slow searches [let purges miss files](bug-purge-reuses-earlier-search.md), and was removed.
 
 **Test.** `TestFileAddedToRunningStoreKeepsPurgeUnconfirmed`, `TestLogOverwrittenByOlderCopyIsErasedAgain`.
