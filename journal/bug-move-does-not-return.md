@@ -8,6 +8,6 @@
 
 **Fix.** It counts only the segments that a group lacks.
 
-**Cost.** A source that returns with empty disks is credited with shares that it must first rebuild.
+**Cost.** A source that returns with empty disks is credited with shares that it must first rebuild. [Other groups now go first](bug-planner-misjudges-room.md).
 
 **Test.** `TestMoveReturnsToSourceWithRoomForTheMovedSegments`.

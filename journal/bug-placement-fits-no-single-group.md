@@ -8,8 +8,8 @@
 
 **Fix.** The check assigns each placement, largest first, to the receiver with the most room, and refuses if one does not fit.
 
-**Open.** The rebuild of a lost group still stalls. No fix was attempted: the remaining segments need another successor than those that have moved, which is a change of the catalog's state machine.
+**Later.** From catalog format 4, a move [splits the placement](bug-rebuild-does-not-split-placement.md), also for a lost group.
 
 **Cost.** A new refusal. The check is greedy, so in a tight zone it can differ from the assignment that the catalog makes.
 
-**Test.** `TestDrainRefusesPlacementThatFitsOnNoSingleGroup`. `TestKnownBugRebuildDoesNotSplitAPlacement` is expected to fail.
+**Test.** `TestDrainRefusesPlacementThatFitsOnNoSingleGroup`.

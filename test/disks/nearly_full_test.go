@@ -18,6 +18,8 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/knownbug"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/server"
@@ -34,9 +36,13 @@ type spaceFixture struct {
 const spaceFixtureReserve = 10_000_000
 
 func runSpaceFixture(t *testing.T, groupCount int, test func(f *spaceFixture)) {
+	runConfiguredSpaceFixture(t, groupCount, repairtest.SelectSmallCode, test)
+}
+
+func runConfiguredSpaceFixture(t *testing.T, groupCount int, configureCluster func(*topology.Config), test func(f *spaceFixture)) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{
-		GroupCount: groupCount, ConfigureCluster: repairtest.SelectSmallCode, Timing: topology.Timing{GracePeriod: 30 * time.Second},
+		GroupCount: groupCount, ConfigureCluster: configureCluster, Timing: topology.Timing{GracePeriod: 30 * time.Second},
 		ConfigureServer: func(_ topology.ServerID, settings *config.Server, _ *server.Options) {
 			settings.ReservedSpace = spaceFixtureReserve
 		},
@@ -121,7 +127,11 @@ func TestRebalanceSkipsGroupWithOneSmallDisk(t *testing.T) {
 }
 
 func TestDrainRefusesPlacementThatFitsOnNoSingleGroup(t *testing.T) {
-	runSpaceFixture(t, 11, func(f *spaceFixture) {
+	selectEarlierFormat := func(config *topology.Config) {
+		repairtest.SelectSmallCode(config)
+		config.CatalogFormat = 0
+	}
+	runConfiguredSpaceFixture(t, 11, selectEarlierFormat, func(f *spaceFixture) {
 		f.drainGroup(5)
 		f.drainGroup(10)
 		clienttest.PutObjects(f.t, f.client, "key", 1, 20_000_000)
@@ -134,6 +144,71 @@ func TestDrainRefusesPlacementThatFitsOnNoSingleGroup(t *testing.T) {
 		operator := &fleet.Operator{Session: f.Session, Timeout: time.Minute, Output: io.Discard, Progress: io.Discard}
 		require.ErrorContains(f.t, operator.BeginDrain(f.t.Context(), 0), "a placement moves whole")
 	})
+}
+
+func TestMoveSplitsPlacementBetweenTwoGroups(t *testing.T) {
+	for name, isLost := range map[string]bool{"loss": true, "drain": false} {
+		t.Run(name, func(t *testing.T) {
+			runSpaceFixture(t, 11, func(f *spaceFixture) { f.requireSplitMove(isLost) })
+		})
+	}
+}
+
+// requireSplitMove moves one placement from g00 to g05 and g10, each of which has room for 7/8 of it.
+func (f *spaceFixture) requireSplitMove(isLost bool) {
+	// A voter's database would fill the disk completely.
+	limitSpace := func(availableBytes int64, groups ...string) {
+		voters := f.fetchMap().Voters
+		for _, id := range f.ResolveTargets(groups...) {
+			if disk := f.GetDisk(id); !slices.Contains(voters, id) {
+				disk.SetCapacity(disk.CountFileBytes() + spaceFixtureReserve + availableBytes)
+			}
+		}
+		time.Sleep(15 * time.Second)
+	}
+	spareGroups := []string{"g05", "g06", "g07", "g08", "g09", "g10"}
+	limitSpace(300_000, spareGroups...)
+	objects := clienttest.PutObjects(f.t, clienttest.Open(f.t, f.Cluster, coset.Options{}), "key", 10, 3_000_000)
+	for _, id := range f.ResolveTargets(spareGroups...) {
+		f.GetDisk(id).SetCapacity(memdisk.DefaultCapacity)
+	}
+	f.drainGroup(5)
+	f.drainGroup(10)
+	shareBytes := f.GetServer(topology.ServerID{}).Store.GetUsage().ShareBytes
+
+	require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{Paused: true}))
+	if isLost {
+		f.Kill("g00")
+		f.WaitForLeader()
+	}
+	f.setGroupState(5, topology.GroupActive)
+	f.setGroupState(10, topology.GroupActive)
+	if !isLost {
+		f.setGroupState(0, topology.GroupDraining)
+	}
+	time.Sleep(time.Minute)
+	limitSpace(shareBytes*7/8, "g05", "g10")
+	if !isLost {
+		var output strings.Builder
+		operator := &fleet.Operator{Session: f.Session, Timeout: time.Minute, Output: &output, Progress: io.Discard}
+		require.NoError(f.t, operator.BeginDrain(f.t.Context(), 0))
+		require.Contains(f.t, output.String(), "move to [g05 g10]")
+	}
+	require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{}))
+	f.waitForUse(0, false)
+	if !isLost {
+		f.Kill("g00")
+	}
+	holderCounts := map[segment.ID]int{}
+	for _, holder := range f.ResolveTargets("g05", "g10") {
+		for _, id := range f.GetServer(holder).Store.ListIDs() {
+			holderCounts[id]++
+		}
+	}
+	for _, id := range f.GetServer(topology.ServerID{Group: 1}).Store.ListIDs() {
+		require.GreaterOrEqual(f.t, holderCounts[id], f.GetConfig().Shape.GroupSize-1)
+	}
+	clienttest.RequireObjects(f.t, f.client, objects)
 }
 
 func TestRepairOntoFullDiskSendsLessThanOneRebuild(t *testing.T) {

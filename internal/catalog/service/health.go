@@ -18,6 +18,8 @@ type groupHealth struct {
 	lastDownAt time.Duration
 	// lastAcceptingAt is the last time at which the group could store its full rank of a segment.
 	lastAcceptingAt time.Duration
+	// surveys is that of the group's last report.
+	surveys map[topology.PlacementID]catalog.PlacementSurvey
 	groupSpace
 }
 

@@ -31,10 +31,14 @@ func newPlacementPlanner(summary *state.Summary, health healthTracker, now time.
 }
 
 // planPlacementChange returns the most urgent change, or nil: first a move away from a lost or draining
-// group, then a placement for writes if all have a full group, then a move that balances a zone, then a new placement for a cluster that has grown.
+// group, then another target for the rest of a move, then a placement for writes if all have a full group,
+// then a move that balances a zone, then a new placement for a cluster that has grown.
 func planPlacementChange(summary *state.Summary, health healthTracker, now time.Duration) *state.PlacementChange {
 	p := newPlacementPlanner(summary, health, now)
 	if change := p.planEvacuation(p.Config.Timing.GracePeriod); change != nil {
+		return change
+	}
+	if change := p.planSplit(); change != nil {
 		return change
 	}
 	for _, isExcluded := range []func(topology.GroupID) bool{p.isNearlyFull, p.lacksSpace} {
@@ -83,11 +87,12 @@ func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.Plac
 				continue
 			}
 			receivers := slices.DeleteFunc(slices.Clone(p.receivers[zone]), func(other topology.GroupID) bool { return p.health[other].oversized[placement.ID] })
+			receivers = excludeUnlessAll(receivers, func(other topology.GroupID) bool { return p.health[other].possiblyOversized[placement.ID] })
 			if len(receivers) == 0 && mustLeave {
 				receivers = p.receivers[zone]
 			}
 			if len(receivers) > 0 {
-				groups[zone] = topology.SelectGroup(p.writable, slices.Delete(slices.Clone(groups), zone, zone+1), receivers)
+				groups[zone] = p.selectReceiver(groups, zone, receivers)
 			}
 		}
 		if !slices.Equal(groups, placement.Groups) {
@@ -95,6 +100,51 @@ func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.Plac
 		}
 	}
 	return nil
+}
+
+// excludeUnlessAll returns the groups without isExcluded, or all groups if there is none.
+func excludeUnlessAll(groups []topology.GroupID, isExcluded func(topology.GroupID) bool) []topology.GroupID {
+	if remaining := slices.DeleteFunc(slices.Clone(groups), isExcluded); len(remaining) > 0 {
+		return remaining
+	}
+	return groups
+}
+
+// planSplit gives the rest of a move another target once its own has filled. planEvacuation has found no group with room for
+// the whole placement.
+func (p *placementPlanner) planSplit() *state.PlacementChange {
+	gracePeriod := p.Config.Timing.GracePeriod
+	for _, source := range p.Map.Placements {
+		successor := p.Map.FindPlacement(source.Successor)
+		if successor == nil {
+			continue
+		}
+		for zone, target := range successor.Groups {
+			if source.HasGroup(target) || p.Map.FindGroup(target).State != topology.GroupActive || !p.isNearlyFull(target) ||
+				!p.isOvercommittedTarget(successor.ID, target, gracePeriod) {
+				continue
+			}
+			receivers := slices.DeleteFunc(slices.Clone(p.receivers[zone]), p.isNearlyFull)
+			if len(receivers) == 0 {
+				continue
+			}
+			groups := slices.Clone(successor.Groups)
+			groups[zone] = p.selectReceiver(groups, zone, receivers)
+			// A move that no target has room for must not alternate between them, so it needs progress, or a target that stays full.
+			switch health := p.health[target]; {
+			case health.hasSegments[successor.ID] && p.Config.HasCatalogFormat4():
+				return &state.PlacementChange{Replaces: source.ID, Groups: groups, FormerSuccessor: successor.ID}
+			case !health.hasSegments[successor.ID] && p.now-health.lastSpareAt > gracePeriod:
+				return &state.PlacementChange{Replaces: successor.ID, Groups: groups}
+			}
+		}
+	}
+	return nil
+}
+
+// selectReceiver returns the one of receivers that replaces groups[zone].
+func (p *placementPlanner) selectReceiver(groups []topology.GroupID, zone int, receivers []topology.GroupID) topology.GroupID {
+	return topology.SelectGroup(p.writable, slices.Delete(slices.Clone(groups), zone, zone+1), receivers)
 }
 
 // lacksSpace reports whether a group is intact, but has too many full servers to store a segment.
@@ -202,6 +252,7 @@ func (p *placementPlanner) selectNewPlacement(isExcluded func(topology.GroupID) 
 		if len(receivers) == 0 || slices.ContainsFunc(receivers, p.isUnsettled) {
 			return nil
 		}
+		receivers = excludeUnlessAll(receivers, func(group topology.GroupID) bool { return p.health[group].hasNearlyFullMember })
 		groups = append(groups, topology.SelectGroup(p.writable, groups, receivers))
 	}
 	if slices.ContainsFunc(p.writable, func(placement topology.Placement) bool { return slices.Equal(placement.Groups, groups) }) {

@@ -59,6 +59,14 @@ func (c *controller) markNearlyFullServers(report *catalog.GroupReport, clusterM
 
 // updateSpace keeps the previous estimates if the database cannot be read.
 func (c *controller) updateSpace(clusterMap *topology.Map) {
+	c.mutex.Lock()
+	for group, health := range c.health {
+		if report := c.reports[group]; report != nil {
+			health.surveys = report.Repair.Surveys
+			c.health[group] = health
+		}
+	}
+	c.mutex.Unlock()
 	_ = c.service.host.ReadLocal(func(reader pebble.Reader) error {
 		sizes, err := state.Read(reader, func(view *state.View) (*map[topology.PlacementID]int64, error) {
 			sizes := map[topology.PlacementID]int64{}
@@ -77,11 +85,15 @@ func (c *controller) updateSpace(clusterMap *topology.Map) {
 
 // groupSpace is what fits on a group's disks. With the zero value, everything does.
 type groupSpace struct {
-	// isNearlyFull means that an ordinary file does not fit.
-	isNearlyFull bool
+	// isNearlyFull means that an ordinary file has not fitted since lastSpareAt. hasNearlyFullMember is the same for the fullest member.
+	isNearlyFull, hasNearlyFullMember bool
+	lastSpareAt                       time.Duration
+	// hasSegments holds the placements that are not empty.
+	hasSegments map[topology.PlacementID]bool
 	// oversized holds the placements that do not fit, with the segments that move to them, beside the group's unfinished moves.
 	// oversizedForMember holds those that do not fit on its fullest member.
-	oversized, oversizedForMember map[topology.PlacementID]bool
+	// possiblyOversized holds those that do not fit if the group stores only the placements that its survey has found complete.
+	oversized, oversizedForMember, possiblyOversized map[topology.PlacementID]bool
 	// isOvercommitted means that those moves have not fitted since lastFittingAt.
 	isOvercommitted bool
 	lastFittingAt   time.Duration
@@ -96,12 +108,16 @@ func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.
 		group       topology.GroupID
 		destination topology.PlacementID
 	}
-	storedBytes := map[holding]int64{}
+	storedBytes, unconfirmedBytes, hasSegments := map[holding]int64{}, map[holding]int64{}, map[topology.PlacementID]bool{}
 	for _, source := range clusterMap.Placements {
 		destination := cmp.Or(clusterMap.FindPlacement(source.Successor), &source)
 		finalSizes[destination.ID] += sizes[source.ID]
+		hasSegments[source.ID] = sizes[source.ID] > 0
 		for _, group := range source.Groups {
 			storedBytes[holding{group, destination.ID}] += sizes[source.ID]
+			if survey, exists := h[group].surveys[source.ID]; !exists || survey.MaxMissingCount > 1 {
+				unconfirmedBytes[holding{group, destination.ID}] += sizes[source.ID]
+			}
 		}
 		for _, group := range destination.Groups {
 			if !source.HasGroup(group) {
@@ -111,12 +127,19 @@ func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.
 	}
 	for group, health := range h {
 		spare, incoming := spareBytes[group], incomingBytes[group]
-		space := groupSpace{isNearlyFull: spare < 0, lastFittingAt: now}
+		space := groupSpace{
+			hasNearlyFullMember: minSpareBytes[group] < 0, lastSpareAt: now, lastFittingAt: now,
+			hasSegments: hasSegments, possiblyOversized: map[topology.PlacementID]bool{},
+		}
+		if spare < 0 {
+			space.isNearlyFull, space.lastSpareAt = true, health.lastSpareAt
+		}
 		space.oversized, space.oversizedForMember = map[topology.PlacementID]bool{}, map[topology.PlacementID]bool{}
 		for id, size := range finalSizes {
 			requiredBytes := incoming + size - storedBytes[holding{group, id}]
 			isStored := size > 0 && requiredBytes == 0
 			space.oversized[id] = spare != 0 && requiredBytes > spare && !isStored
+			space.possiblyOversized[id] = spare != 0 && requiredBytes+unconfirmedBytes[holding{group, id}] > max(0, spare)
 			space.oversizedForMember[id] = minSpareBytes[group] != 0 && requiredBytes > max(0, minSpareBytes[group])
 		}
 		if spare != 0 && incoming > max(0, spare) {

@@ -81,6 +81,8 @@ type ServerUpdate struct {
 type PlacementChange struct {
 	Replaces topology.PlacementID
 	Groups   []topology.GroupID
+	// FormerSuccessor is the current successor of Replaces, or 0. It keeps the segments that have moved to it. It needs format 4.
+	FormerSuccessor topology.PlacementID `cbor:",omitempty"`
 }
 
 // NewRequestCommand validates and authorizes a mutation of peer. It does not verify a signed configuration.

@@ -13,7 +13,11 @@ func (t *transaction) changePlacement(change *PlacementChange) error {
 	if err := (&topology.Placement{ID: t.cluster.Map.LastPlacementID + 1, Groups: change.Groups}).Validate(t.config); err != nil {
 		return err
 	}
-	if replaced := t.cluster.Map.FindPlacement(change.Replaces); change.Replaces != 0 && (replaced == nil || replaced.Successor != 0) {
+	replaced := t.cluster.Map.FindPlacement(change.Replaces)
+	switch {
+	case replaced != nil && replaced.Successor != 0 && replaced.Successor == change.FormerSuccessor && t.hasFormat4():
+		t.addFormerTargets(replaced, t.cluster.Map.FindPlacement(replaced.Successor))
+	case change.Replaces != 0 && (replaced == nil || replaced.Successor != 0):
 		return errcode.New(errcode.Stale, "placement %d has already been replaced", change.Replaces)
 	}
 	if added := t.addPlacement(change.Groups); change.Replaces != 0 {
