@@ -91,6 +91,7 @@ func TestFindingThatOneServerKeepsEndsWithTheNextMerge(t *testing.T) {
 		updateEndpoint := transport.Endpoint[ledgerUpdate, struct{}]{Method: transport.RepairMethods + 0x20, Priority: transport.Interactive}
 		entry := &f.entries[0]
 		update := &ledgerUpdate{[]scrub.Finding{{Segment: entry.ID, Descriptor: entry.Descriptor, ShareLength: entry.ShareLength}}}
+		time.Sleep(20 * time.Second) // The scrub of the fixture has requested a merge.
 		// The report reaches a member, or a coordinator, after the update that has cleared it.
 		for _, slot := range []uint8{3, 0} {
 			_, err := updateEndpoint.Call(f.t.Context(), f.Session.Transport, getServer(1, slot), update)

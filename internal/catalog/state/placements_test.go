@@ -1,0 +1,28 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+func TestSplitKeepsTheFormerSuccessorAndRecordsItsGroup(t *testing.T) {
+	h := newHarness(t)
+	source := *h.getMap().FindPlacement(h.commitKey("key", 100).Placement)
+	former := *h.replacePlacement(source.ID)
+	applySplit := func() error {
+		return h.applyCommand(&Command{ChangePlacement: &PlacementChange{Replaces: source.ID, Groups: source.Groups, FormerSuccessor: former.ID}}).GetError()
+	}
+	h.machine.cluster.FormatVersion = 3
+	require.ErrorIs(t, applySplit(), errcode.ErrStale)
+	h.machine.cluster.FormatVersion = FormatVersion
+	require.NoError(t, applySplit())
+	require.ErrorIs(t, applySplit(), errcode.ErrStale)
+	require.Equal(t, former.ID+1, h.getMap().FindPlacement(source.ID).Successor)
+	require.Equal(t, &former, h.getMap().FindPlacement(former.ID))
+	var history placementHistory
+	require.True(t, h.loadRecord(makePlacementHistoryKey(source.ID), &history))
+	require.Equal(t, former.Groups[:1], history.FormerTargets)
+}
