@@ -248,6 +248,7 @@ also undid the fix, or varied the test, in an overlay.
 | 17 s of sleep in `TestUncommittedShareBlocksNoPurgeAfterUpgrade` | Required by the abandon timeout. It fails without the fix (run) |
 | The other successors of `TestKnownBug` tests | Each has the same or a stricter assertion. Five of the bugs keep a narrower case, with its own test. The search for added files is [skipped after a slow one](bug-added-file-outlasts-purge.md), which has no test |
 | `checkStaleMD5`, `checkRecovery`, the test of key blocks, the lists of erasing calls and of an operator's methods | Required. The cases remain, and the lists are still exact |
+| The set-up of the test with a lying follower, the stubs of `MarkDelete`, an added nil argument in the tests of placement plans, a helper of `link_test.go`, and two skips under `-short` | Accepted, by reading |
 
 `TestRetiredDisksMatchTheirContents` was unchanged, and failed in 43 of 60 runs. [The product was wrong](bug-retired-disks-undercounted.md).
 
