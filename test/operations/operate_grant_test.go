@@ -68,7 +68,7 @@ func TestOperateGrantAllowsOnlyListedMutations(t *testing.T) {
 		}
 	}
 	require.ElementsMatch(t, []string{
-		"ApplyConfig", "SetGroupState", "SetRepairLimits", "SetQuota", "PublishCertificates", "ConfirmDisksDestroyed", "ConfirmAuditExport",
+		"ApplyConfig", "SetGroupState", "SetRepairLimits", "SetQuota", "PublishCertificates", "ConfirmDisksDestroyed", "ConfirmAuditExport", "RecordScrubRequest",
 	}, allowed)
 }
 
