@@ -108,6 +108,7 @@ day. The [manual](../README.md#manual) describes the current product.
 ## Bugs
 
 - [A HEAD before an overwrite made the next download fail](bug-head-before-overwrite-refuses-download.md)
+- [A blocked bucket acknowledged the delete of a lost version](bug-delete-of-lost-version.md)
 - [A browser read an old version from its cache](bug-browser-cache.md)
 - [A burst of downloads exceeded the gateway's memory limit](bug-download-burst-memory.md)
 - [A change of certificate failed a streamed put](bug-certificate-change-fails-stream.md)
@@ -117,6 +118,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A concurrent write hides an edit from `aws s3 sync`](bug-concurrent-write-hides-edit.md)
 - [A confirmed recovery in a partition discarded the other side's writes](bug-recovery-in-a-partition.md)
 - [A copy made a private file readable](bug-copy-drops-file-mode.md)
+- [A copy of an outdated CA's issued/ returned a withdrawn grant](bug-copied-issued-directory-returns-grant.md)
 - [A copy onto its own key reverted a write, or let `mv` delete the key](bug-copy-onto-itself.md)
 - [A date condition missed a write in the same second](bug-date-misses-write-in-same-second.md)
 - [A dead group never moved while 2 servers of another group were down](bug-dead-group-never-moves.md)
@@ -129,6 +131,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A file that was copied into a running store outlasted a confirmed purge](bug-added-file-outlasts-purge.md)
 - [A flipped bit in the stored configuration kept a server from starting](bug-damaged-stored-configuration.md)
 - [A full cluster ignored added groups](bug-added-group-unused-when-full.md)
+- [A full cluster replaced no dead voter](bug-full-cluster-keeps-dead-voter.md)
 - [A gateway with many downloads discarded most of what it fetched](bug-downloads-discard-fetches.md)
 - [A healthy coordinator left its role after a callback](bug-reporting-coordinator-leaves-role.md)
 - [A killed gateway confirmed a write behind a proxy](bug-killed-gateway-confirms-write.md)
@@ -145,12 +148,15 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A move to a group that became full never ended](bug-move-to-full-group.md)
 - [A multipart copy lost rclone's MD5](bug-multipart-copy-drops-md5.md)
 - [A multipart copy stored a mix or a prefix of its source](bug-multipart-copy-joins-versions.md)
+- [A multipart upload kept the MD5 of other contents](bug-unverified-multipart-md5.md)
+- [A mutation of a blocked bucket waited for its whole timeout](bug-blocked-mutation-waits.md)
 - [A mutation that ran was reported as refused](bug-executed-mutation-reported-as-refused.md)
 - [A new voter delayed the lookups that preferred it](bug-new-voter-delays-lookups.md)
 - [A paged listing of versions omitted one](bug-version-listing-omits-version.md)
 - [A permission error erased intact shares](bug-permission-error-erases-shares.md)
 - [A permission or descriptor error could discard a voter's database](bug-discarded-voter-database.md)
 - [A power loss that destroyed a group plus 2 needed a confirmed recovery](bug-group-loss-in-power-loss.md)
+- [A purge after a rollback to the second release leaves quarantined shares](bug-rollback-keeps-quarantined-shares.md)
 - [A purge left no `purge` record](bug-purge-without-audit-record.md)
 - [A purge left the shares of a second log with the same number](bug-duplicate-log-number.md)
 - [A purge list skipped keys, and its exit code hid failures](bug-purge-list-skips-keys.md)
@@ -163,20 +169,26 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A read of a blocked bucket waited for its whole timeout](bug-blocked-read-waits.md)
 - [A read of share format 1 without a witness is delivered](bug-unsigned-read-without-witness.md)
 - [A read refused after a wrong move and another move (one case is open)](bug-read-after-wrong-moves.md)
+- [A read timed out although a needed server had been reachable for 5 s](bug-failed-dial-repeated-late.md)
 - [A recursive purge gave key names to a lab without the read grant](bug-purge-reveals-names.md)
 - [A refused configuration spread and stopped the catalog](bug-refused-configuration-spreads.md)
 - [A removed voter made a lost quorum look like a partition](bug-removed-voter-hides-lost-quorum.md)
 - [A repeated access key kept its rights if one entry had an error](bug-repeated-access-key.md)
 - [A repeated delete made `undelete` refuse a kept version](bug-repeated-delete-blocks-undelete.md)
+- [A request for the last bytes got 412 for a day](bug-suffix-range-refused.md)
 - [A restore before the end of the upgrade returned old contents](bug-restore-during-upgrade.md)
 - [A restore blocked an unchanged bucket, and blamed the voters](bug-restore-blocks-unchanged-bucket.md)
 - [A restore never rebuilt a segment that was split between two groups](bug-restore-split-segment.md)
 - [A restore or recovery with replacements at new addresses never served](bug-replacements-at-new-addresses.md)
 - [A restore reused numbers that servers, labs and exports remember](bug-restore-reuses-numbers.md)
 - [A restore reverted a delete without an error](bug-restore-reverts-delete.md)
+- [A restore reverted a repeated delete without an error](bug-repeated-delete-leaves-no-mark.md)
+- [A restore reverted the delete of a file that was written during the backup](bug-put-beside-backup-leaves-no-mark.md)
 - [A restored CA directory could admit a revoked lab again](bug-restored-ca-readmits-revoked-lab.md)
 - [A restored CA directory reverted later changes of grants](bug-updated-ca-forgets-grants.md)
 - [A restored catalog returned old contents, and expired what a newer backup holds](bug-restore-returns-old-contents.md)
+- [A restored upload completed without its shares](bug-restored-upload-completes-without-parts.md)
+- [A retired disk that returned during a put counted as harmless](bug-returned-disk-undercounted.md)
 - [A retransmitted S3 request destroyed a newer write](bug-retransmitted-s3-request.md)
 - [A revoked key was certified again](bug-revoked-key-certified-again.md)
 - [A rolling restart failed a slow stream](bug-rolling-restart-fails-stream.md)
@@ -199,9 +211,11 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A write that resembled an earlier one got 200 and was not stored](bug-false-repetition.md)
 - [A write-only client could not complete its own upload](bug-write-only-upload-evicted.md)
 - [An Arrow data set returned a prefix of a new version](bug-listed-size-truncates-read.md)
+- [An Arrow dataset joined two versions after a pause](bug-listed-read-joins-versions.md)
 - [An `operate` grant could pause repair for ever](bug-operator-pauses-repair.md)
 - [An alias answered with another ID than its listing](bug-alias-differs-from-listing.md)
 - [An expired administrator's key replaced a running catalog](bug-expired-administrator-restores.md)
+- [An idle Arrow file returned bytes of a newer version](bug-idle-arrow-file.md)
 - [An interrupted set-grants never revoked](bug-interrupted-set-grants.md)
 - [An isolated coordinator in the leader's group stopped that group's repair](bug-isolated-coordinator-beside-leader.md)
 - [An open file returns a newer version in its second pass](bug-open-file-continues-after-new-read.md)
@@ -210,6 +224,8 @@ day. The [manual](../README.md#manual) describes the current product.
 - [An upgrade after a recovery and a rollback left no catalog](bug-upgrade-after-recovery-and-rollback.md)
 - [Another user's unfinished download failed every `sync`](bug-other-users-unfinished-download.md)
 - [Arrow could not read a directory again after an overwrite](bug-arrow-reread-refused.md)
+- [Arrow gets one 412 when it reads a file again in another way](bug-arrow-header-refused-once.md)
+- [Arrow lost the message of a refused range](bug-arrow-error-message.md)
 - [CPU overload cost the quorum for 95 s (not reproduced)](bug-overload-costs-quorum.md)
 - [Clients used up the voters' file descriptors](bug-descriptor-exhaustion.md)
 - [Concurrent reads exceeded `MemoryLimit`](bug-concurrent-reads-exceed-memory-limit.md)
@@ -223,6 +239,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [Mutations ignored a condition, or acted on another target](bug-mutation-ignores-limit.md)
 - [No server could restart after the fourth CA rotation](bug-fourth-ca-rotation-blocks-restart.md)
 - [One --allow-shared-hosts turned the host check off for ever](bug-shared-hosts-flag-persists.md)
+- [One follower could state usage and bucket counts](bug-one-voter-states-counts.md)
 - [One full disk blocked every purge](bug-full-disk-blocks-purge.md)
 - [One group on old disks ran a second catalog](bug-second-catalog-from-old-disks.md)
 - [One reset of a client's connections failed a long stream](bug-connection-reset-fails-stream.md)
@@ -243,6 +260,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [The download guard missed bytes that came from the cache](bug-cache-hit-hides-range.md)
 - [The end of a CA rotation denied a valid lab](bug-resumed-session-after-rotation.md)
 - [The restore's commands omitted steps and losses](bug-restore-procedure.md)
+- [The search for an Arrow process exceeded Arrow's timeout](bug-slow-process-lookup.md)
 - [The simulated operator recovered the catalog with too few servers](bug-simulated-operator-recovers-with-too-few.md)
 - [The store claimed shares that it had lost](bug-store-claims-lost-shares.md)
 - [Three tests that were listed as flaky](bug-flaky-tests.md)
@@ -254,6 +272,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [Two values from other servers could cause a panic](bug-panics-on-peer-values.md)
 - [Voters with outdated certificates blocked a recovery and a restore](bug-untrusted-voters-block-recovery.md)
 - [Waiting requests took a gateway beyond its memory limit](bug-waiting-requests-memory.md)
+- [With a slow clock, every retry of a PUT got 503](bug-slow-clock-put-refused-on-every-retry.md)
 - [Without a quorum, status omitted every voter that had ever been replaced](bug-quorum-advice.md)
 - [Write errors undid an erasure](bug-write-errors-undo-erasure.md)
 - [`--no-overwrite` was refused with only the write grant](bug-write-only-no-overwrite.md)
@@ -261,6 +280,8 @@ day. The [manual](../README.md#manual) describes the current product.
 - [`If-Modified-Since` kept a destroyed version](bug-not-modified-after-promotion.md)
 - [`Put` failed for a section that ends past its file](bug-section-reader-past-end.md)
 - [`Put` of a slow stream ignored its context](bug-slow-stream-ignores-context.md)
+- [`admin check` reported a stored share as lacking after one failed probe](bug-check-reports-share-after-one-failed-probe.md)
+- [`admin scrub` left no audit record](bug-scrub-without-audit-record.md)
 - [`aws s3 sync` never uploaded an edit made during an upload](bug-edit-during-upload-missed.md)
 - [`coset-deploy install` ignored files that it could not read](bug-deploy-ignores-unreadable-files.md)
 - [`coset-deploy` could install the bootstrap marker twice](bug-deploy-keeps-bootstrap-marker.md)
@@ -269,6 +290,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [`get -r` kept the unfinished download of a purged prefix](bug-get-tree-keeps-unfinished-download.md)
 - [`get` to a descriptor link replaced the redirected file](bug-get-to-descriptor-link.md)
 - [`make audit` failed on one mutant for the wrong reason](bug-audit-stops-before-its-scan.md)
+- [`make audit` ran into its timeout of 2 hours](bug-stall-watchers-stop-tests.md)
 - [`make simulate` did not detect `holders-outside-placement`](bug-undetected-mutation.md)
 - [`mc mv` deleted its source after a refused copy](bug-failed-copy-looks-successful.md)
 - [`partNumber` read another part than GetObjectAttributes listed](bug-part-numbers.md)
@@ -300,4 +322,5 @@ day. The [manual](../README.md#manual) describes the current product.
 - [status called files unreadable because of a superseded version](bug-superseded-version-unreadable.md)
 - [status was healthy while full disks refused ordinary files](bug-healthy-with-full-disks.md)
 - [sync failed a linked file that nobody changed](bug-sync-fails-on-linked-file.md)
+- [update-ca returned a grant that an earlier release had withdrawn](bug-update-ca-returns-grant-of-earlier-release.md)
 - [wait-healthy passed while servers were down](bug-wait-healthy-ignores-empty-placements.md)
