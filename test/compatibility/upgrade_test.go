@@ -227,11 +227,11 @@ func checkUpgrade(t *testing.T, releasedPath string) {
 	changeCatalog(previous)
 
 	// Until the last step, every server can return to the previous release. That must read the share files of this one.
-	current.requireSuccess("rewrite genomes/large")
+	current.requireSuccessWithInput(files["genomes/large"], "put --timeout 2m - genomes/rolled-back")
 	previous.restartGroups("g00", "g01", "g02")
 	changeCatalog(previous)
 	previous.restartGroups("g03", "g04")
-	previous.requireFiles(map[string][]byte{"runs/medium": files["runs/medium"], "genomes/large": files["genomes/large"]})
+	previous.requireFiles(map[string][]byte{"runs/medium": files["runs/medium"], "genomes/large": files["genomes/large"], "genomes/rolled-back": files["genomes/large"]})
 	previous.requireSuccess("dev stop --dir DIR")
 	current.requireSuccess("dev start --dir DIR", "admin wait-healthy --timeout 5m")
 	endUpgrade(current)
