@@ -16,7 +16,7 @@ For the moved segments nothing changes. Each share index stays in its zone and s
 A split needs a successor with segments, so a move without progress adds no placements. A successor without any is replaced, once its target has stayed nearly full
 for the grace period.
 
-**Cost.** One more placement per split, and a first target that is left full. Until the upgrade is ended, the stall and the greedy check remain.
-The drain's check does not count the moves that a lost group has already begun to its receivers.
+**Cost.** One more placement per split, and a first target that is left full. Until the upgrade is ended, the stall and the greedy check remain, because earlier voters would refuse the command
+that later ones apply (`TestKnownBugRebuildDoesNotSplitAPlacementBeforeFormat4`). The drain's check [now counts](bug-drain-ignores-begun-moves.md) the moves of a lost group.
 
 **Test.** `TestMoveSplitsPlacementBetweenTwoGroups`, `TestRebuildSplitsPlacementThatFitsOnNoSingleGroup`.

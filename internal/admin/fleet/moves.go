@@ -45,7 +45,8 @@ func (o *Operator) BeginDrain(ctx context.Context, group topology.GroupID) error
 	})
 }
 
-// describePossibleDrain returns an error unless the zone has room for the shares of group and of its other draining groups.
+// describePossibleDrain returns an error unless the zone has room for the shares of group, of its other draining groups,
+// and of the unfinished moves from its lost or full groups.
 func (s *clusterState) describePossibleDrain(group *topology.Group) (string, error) {
 	load := s.getGroupLoad(group.ID)
 	receivers, capacities := s.listReceivers(group)
@@ -54,10 +55,12 @@ func (s *clusterState) describePossibleDrain(group *topology.Group) (string, err
 		freeBytes += capacity
 	}
 	sizes := load.placementSizes
-	for _, other := range s.config.ListZoneGroups(group.Zone) {
-		if other != group.ID && s.getGroupState(other) == topology.GroupDraining {
-			otherLoad := s.getGroupLoad(other)
-			freeBytes, sizes = max(0, freeBytes-otherLoad.shareBytes), slices.Concat(sizes, otherLoad.placementSizes)
+	for _, placement := range s.Map.Placements {
+		other, successor := placement.Groups[group.Zone], s.Map.FindPlacement(placement.Successor)
+		isLeaving := successor != nil && !successor.HasGroup(other) && !slices.Contains(receivers, other)
+		if other != group.ID && (isLeaving || s.getGroupState(other) == topology.GroupDraining) {
+			shareBytes := s.Placements[placement.ID].ShareBytes
+			freeBytes, sizes = max(0, freeBytes-shareBytes), append(sizes, shareBytes)
 		}
 	}
 	switch {

@@ -64,6 +64,12 @@ func (h healthTracker) listReceivers(summary *state.Summary) [][]topology.GroupI
 	return receivers
 }
 
+// hasFullRank reports whether the survey of group has found each segment of placement missing on at most one member.
+func (h healthTracker) hasFullRank(group topology.GroupID, placement topology.PlacementID) bool {
+	survey, exists := h[group].surveys[placement]
+	return exists && survey.MaxMissingCount <= 1
+}
+
 // isLost reports whether a group has not been intact for longer than gracePeriod. However short that
 // is, every group first gets the time to report to this leader.
 func (h healthTracker) isLost(group topology.GroupID, now, gracePeriod time.Duration) bool {

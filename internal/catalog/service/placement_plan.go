@@ -88,6 +88,11 @@ func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.Plac
 			}
 			receivers := slices.DeleteFunc(slices.Clone(p.receivers[zone]), func(other topology.GroupID) bool { return p.health[other].oversized[placement.ID] })
 			receivers = excludeUnlessAll(receivers, func(other topology.GroupID) bool { return p.health[other].possiblyOversized[placement.ID] })
+			for _, source := range p.listServingGroups(zone) {
+				if p.health[source].needsNoSpace[placement.ID] && !slices.Contains(receivers, source) {
+					receivers = append(receivers, source)
+				}
+			}
 			if len(receivers) == 0 && mustLeave {
 				receivers = p.receivers[zone]
 			}
@@ -124,11 +129,16 @@ func (p *placementPlanner) planSplit() *state.PlacementChange {
 				!p.isOvercommittedTarget(successor.ID, target, gracePeriod) {
 				continue
 			}
+			groups := slices.Clone(successor.Groups)
 			receivers := slices.DeleteFunc(slices.Clone(p.receivers[zone]), p.isNearlyFull)
 			if len(receivers) == 0 {
+				// The segments that have not moved need no space on a source that still has their shares.
+				groups[zone] = source.Groups[zone]
+				if p.Config.HasCatalogFormat4() && slices.Contains(p.listServingGroups(zone), groups[zone]) && p.health.hasFullRank(groups[zone], source.ID) {
+					return &state.PlacementChange{Replaces: source.ID, Groups: groups, FormerSuccessor: successor.ID}
+				}
 				continue
 			}
-			groups := slices.Clone(successor.Groups)
 			groups[zone] = p.selectReceiver(groups, zone, receivers)
 			// A move that no target has room for must not alternate between them, so it needs progress, or a target that stays full.
 			switch health := p.health[target]; {

@@ -90,6 +90,8 @@ type groupSpace struct {
 	lastSpareAt                       time.Duration
 	// hasSegments holds the placements that are not empty.
 	hasSegments map[topology.PlacementID]bool
+	// needsNoSpace holds the placements of which the group has every share, including those of the segments that move to them.
+	needsNoSpace map[topology.PlacementID]bool
 	// oversized holds the placements that do not fit, with the segments that move to them, beside the group's unfinished moves.
 	// oversizedForMember holds those that do not fit on its fullest member.
 	// possiblyOversized holds those that do not fit if the group stores only the placements that its survey has found complete.
@@ -104,6 +106,9 @@ func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.
 	spareBytes, minSpareBytes map[topology.GroupID]int64, now time.Duration,
 ) {
 	finalSizes, incomingBytes := map[topology.PlacementID]int64{}, map[topology.GroupID]int64{}
+	// A segment that moves in several zones waits for the slowest target, so the others may already store its shares.
+	// possiblyRebuiltBytes is that part of incomingBytes.
+	possiblyRebuiltBytes := map[topology.GroupID]int64{}
 	type holding struct {
 		group       topology.GroupID
 		destination topology.PlacementID
@@ -115,13 +120,15 @@ func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.
 		hasSegments[source.ID] = sizes[source.ID] > 0
 		for _, group := range source.Groups {
 			storedBytes[holding{group, destination.ID}] += sizes[source.ID]
-			if survey, exists := h[group].surveys[source.ID]; !exists || survey.MaxMissingCount > 1 {
+			if !h.hasFullRank(group, source.ID) {
 				unconfirmedBytes[holding{group, destination.ID}] += sizes[source.ID]
 			}
 		}
-		for _, group := range destination.Groups {
-			if !source.HasGroup(group) {
-				incomingBytes[group] += sizes[source.ID]
+		targets := slices.DeleteFunc(slices.Clone(destination.Groups), source.HasGroup)
+		for _, group := range targets {
+			incomingBytes[group] += sizes[source.ID]
+			if len(targets) > 1 {
+				possiblyRebuiltBytes[group] += sizes[source.ID]
 			}
 		}
 	}
@@ -129,7 +136,7 @@ func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.
 		spare, incoming := spareBytes[group], incomingBytes[group]
 		space := groupSpace{
 			hasNearlyFullMember: minSpareBytes[group] < 0, lastSpareAt: now, lastFittingAt: now,
-			hasSegments: hasSegments, possiblyOversized: map[topology.PlacementID]bool{},
+			hasSegments: hasSegments, possiblyOversized: map[topology.PlacementID]bool{}, needsNoSpace: map[topology.PlacementID]bool{},
 		}
 		if spare < 0 {
 			space.isNearlyFull, space.lastSpareAt = true, health.lastSpareAt
@@ -138,11 +145,12 @@ func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.
 		for id, size := range finalSizes {
 			requiredBytes := incoming + size - storedBytes[holding{group, id}]
 			isStored := size > 0 && requiredBytes == 0
+			space.needsNoSpace[id] = size > 0 && storedBytes[holding{group, id}]-unconfirmedBytes[holding{group, id}] == size
 			space.oversized[id] = spare != 0 && requiredBytes > spare && !isStored
 			space.possiblyOversized[id] = spare != 0 && requiredBytes+unconfirmedBytes[holding{group, id}] > max(0, spare)
 			space.oversizedForMember[id] = minSpareBytes[group] != 0 && requiredBytes > max(0, minSpareBytes[group])
 		}
-		if spare != 0 && incoming > max(0, spare) {
+		if spare < 0 && incoming > 0 || spare > 0 && incoming-possiblyRebuiltBytes[group] > spare {
 			space.isOvercommitted, space.lastFittingAt = true, health.lastFittingAt
 		}
 		health.groupSpace = space

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -18,6 +20,70 @@ func (c *plannedCluster) planAfterTargetFills(movedBytes int64, spareBytes map[t
 	c.setFullCount(5, 2)
 	c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 1000 - movedBytes, 2: movedBytes}, spareBytes, spareBytes, time.Hour)
 	return newPlacementPlanner(&c.Summary, c.health, time.Hour).planEvacuation(c.Config.Timing.GracePeriod)
+}
+
+// setSourceMissingCount sets the result of g00's survey of placement 1.
+func (c *plannedCluster) setSourceMissingCount(missingCount int) {
+	source := c.health[0]
+	source.surveys = map[topology.PlacementID]catalog.PlacementSurvey{1: {MaxMissingCount: missingCount}}
+	c.health[0] = source
+}
+
+func TestMoveReturnsToFullSourceThatHasItsShares(t *testing.T) {
+	c, groups := newPlannedCluster(5, 6), []topology.GroupID{0, 1, 2, 3, 4}
+	c.setFullCount(0, 2)
+	planChange := func(movedBytes int64, missingCount int) *state.PlacementChange {
+		c.setSourceMissingCount(missingCount)
+		c.planAfterTargetFills(movedBytes, map[topology.GroupID]int64{0: -1, 5: -1})
+		return planPlacementChange(&c.Summary, c.health, time.Hour)
+	}
+	assert.Equal(t, &state.PlacementChange{Replaces: 2, Groups: groups}, planChange(0, 0))
+	c.Config.CatalogFormat = 0
+	assert.Nil(t, planChange(200, 0), "a split needs catalog format 4")
+	c.Config.CatalogFormat = topology.LatestCatalogFormat
+	assert.Equal(t, &state.PlacementChange{Replaces: 1, Groups: groups, FormerSuccessor: 2}, planChange(200, 0))
+	assert.Nil(t, planChange(0, 2))
+	assert.Nil(t, planChange(200, 2))
+	c.Map.FindGroup(0).State = topology.GroupDraining
+	assert.Nil(t, planChange(0, 0))
+	c.Map.FindGroup(0).State = topology.GroupActive
+	c.setUpCount(0, 13)
+	assert.Nil(t, planChange(0, 0))
+}
+
+func TestMoveInTwoZonesKeepsItsFasterTarget(t *testing.T) {
+	c := newPlannedCluster(5, 11)
+	c.setUpCount(0, 0)
+	c.setUpCount(1, 0)
+	c.Map.Placements = []topology.Placement{{ID: 1, Successor: 2, Groups: []topology.GroupID{0, 1, 2, 3, 4}}, {ID: 2, Groups: []topology.GroupID{5, 6, 2, 3, 4}}}
+	planChange := func(spareBytes int64) *state.PlacementChange {
+		c.now += time.Hour
+		c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 1000}, map[topology.GroupID]int64{5: spareBytes, 10: 1500}, nil, c.now)
+		return newPlacementPlanner(&c.Summary, c.health, c.now).planEvacuation(c.Config.Timing.GracePeriod)
+	}
+	require.Nil(t, planChange(1500))
+	require.Nil(t, planChange(700), "g05 has rebuilt 800 bytes, whose segments wait for g06")
+	require.Equal(t, &state.PlacementChange{Replaces: 2, Groups: []topology.GroupID{10, 6, 2, 3, 4}}, planChange(-1))
+}
+
+func TestKnownBugRebuildDoesNotSplitAPlacementBeforeFormat4(t *testing.T) {
+	c := newPlannedCluster(5, 11)
+	c.Config.CatalogFormat = 0
+	c.setUpCount(0, 0)
+	require.Nil(t, c.planAfterTargetFills(800, map[topology.GroupID]int64{5: -1, 10: 800}))
+	change := newPlacementPlanner(&c.Summary, c.health, time.Hour).planSplit()
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotNil(t, change) })
+}
+
+// The remaining 800 bytes fit on g10, and not on g00.
+func TestKnownBugMoveReturnsToWipedSourceWithoutRoom(t *testing.T) {
+	c := newPlannedCluster(5, 11)
+	c.setSourceMissingCount(15)
+	c.planAfterTargetFills(200, map[topology.GroupID]int64{0: 300, 5: -1, 10: 900})
+	change := planPlacementChange(&c.Summary, c.health, time.Hour)
+	require.NotNil(t, change)
+	require.NotZero(t, change.Replaces)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.EqualValues(t, 10, change.Groups[0]) })
 }
 
 func TestMoveReturnsToSourceWithRoomForTheMovedSegments(t *testing.T) {
@@ -48,9 +114,7 @@ func TestRebuildSplitsPlacementThatFitsOnNoSingleGroup(t *testing.T) {
 func TestMovePrefersGroupWithRoomToWipedSource(t *testing.T) {
 	for missingCount, expected := range map[int]topology.GroupID{0: 0, 15: 10} {
 		c := newPlannedCluster(5, 11)
-		source := c.health[0]
-		source.surveys = map[topology.PlacementID]catalog.PlacementSurvey{1: {MaxMissingCount: missingCount}}
-		c.health[0] = source
+		c.setSourceMissingCount(missingCount)
 		require.Equal(t, expected, c.planAfterTargetFills(200, map[topology.GroupID]int64{0: 300, 5: -1, 10: 1000}).Groups[0])
 	}
 }
