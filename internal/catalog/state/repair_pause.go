@@ -18,6 +18,8 @@ const (
 func (t *transaction) chargePause(limits topology.RepairLimits) error {
 	switch {
 	case !t.hasFormat4():
+	case limits.Paused && t.cluster.Map.Repair.Paused && limits.BytesPerSecond != t.cluster.Map.Repair.BytesPerSecond:
+		// A request that changes BytesPerSecond only repeats Paused.
 	case !limits.Paused || t.request.IsBucketAdministrator:
 		t.counters.IsPausedByOperator = false
 	case t.cluster.Map.Repair.Paused:

@@ -41,6 +41,20 @@ func TestOperatorCannotPauseRepairIndefinitely(t *testing.T) {
 	require.True(t, h.getMap().Repair.Paused)
 }
 
+func TestNewRepairLimitKeepsTheEndOfAPause(t *testing.T) {
+	h := newHarness(t)
+	for rate, grantList := range []string{"operate", "*:admin"} {
+		grants, err := identity.ParseGrants(grantList)
+		require.NoError(t, err)
+		mutation := &catalog.Mutation{RequestID: catalog.NewRequestID(h.getMap()), SetRepairLimits: &topology.RepairLimits{Paused: true, BytesPerSecond: int64(rate)}}
+		command, err := NewRequestCommand(h.config, new(identity.NewClientPeer("caller", grants)), mutation)
+		require.NoError(t, err)
+		require.NoError(t, h.applyCommand(command).GetError())
+	}
+	h.advanceClock(maxOperatorPauseDuration)
+	require.Equal(t, topology.RepairLimits{BytesPerSecond: 1}, h.getMap().Repair)
+}
+
 // applyOperatorMutation returns the cluster map one year after a mutation by a caller with only the operate grant.
 func applyOperatorMutation(t *testing.T, mutation catalog.Mutation) *topology.Map {
 	h := newHarness(t)
