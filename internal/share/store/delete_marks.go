@@ -45,6 +45,9 @@ func (s *Store) MarkDelete(bucket string, backupSequence uint64) error {
 	if err != nil {
 		return err
 	}
+	if sequence, exists := marks.Sequences[bucket]; exists && sequence >= backupSequence && s.areDeleteMarksDurable {
+		return nil
+	}
 	marks.Sequences[bucket] = max(marks.Sequences[bucket], backupSequence)
 	if len(marks.Sequences) > maxDeleteMarkCount {
 		marks.EvictedEnd = max(marks.EvictedEnd, slices.Min(slices.Collect(maps.Values(marks.Sequences)))+1)
@@ -58,6 +61,7 @@ func (s *Store) MarkDelete(bucket string, backupSequence uint64) error {
 		s.ensureIndexSpace(ballastSize)
 		err = writeMarks()
 	}
+	s.areDeleteMarksDurable = err == nil
 	return err
 }
 

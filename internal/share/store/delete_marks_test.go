@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,6 +35,29 @@ func TestDeleteMarkUsesTheBallastOfAFullDisk(t *testing.T) {
 	store = openStore(t, device.GetFS())
 	require.NoError(t, store.MarkDelete("bucket", 1))
 	buckets, err := store.ListMarkedBuckets(1)
+	require.NoError(t, err)
+	require.Equal(t, []string{"bucket"}, buckets)
+}
+
+func TestRepeatedDeleteMarkWritesOnlyUntilDurable(t *testing.T) {
+	device := memdisk.New()
+	store := openStore(t, device.GetFS())
+	failingSyncs := memdisk.Fault{Operations: memdisk.Syncs, PathContains: deleteMarksName, Err: syscall.EIO}
+	require.NoError(t, store.MarkDelete("bucket", 1))
+	device.SetFault(failingSyncs)
+	require.NoError(t, store.MarkDelete("bucket", 1))
+	require.NoError(t, store.MarkDelete("bucket", 0))
+	require.Error(t, store.MarkDelete("other", 0))
+	// After a failed write or a restart, the file's directory entry may be unsynced.
+	require.Error(t, store.MarkDelete("bucket", 1))
+	device.SetFault(memdisk.Fault{})
+	require.NoError(t, store.MarkDelete("bucket", 1))
+	require.NoError(t, store.MarkDelete("bucket", 2))
+	require.NoError(t, store.Close())
+	store = openStore(t, device.GetFS())
+	device.SetFault(failingSyncs)
+	require.Error(t, store.MarkDelete("bucket", 2))
+	buckets, err := store.ListMarkedBuckets(2)
 	require.NoError(t, err)
 	require.Equal(t, []string{"bucket"}, buckets)
 }

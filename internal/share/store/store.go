@@ -96,7 +96,9 @@ type Store struct {
 	restoreMutex wait.Mutex
 	// deleteMarkMutex serializes MarkDelete, which takes no other lock.
 	deleteMarkMutex wait.Mutex
-	foreignSearch   foreignSearch
+	// areDeleteMarksDurable is set if the last write of the marks since Open has succeeded. deleteMarkMutex guards it.
+	areDeleteMarksDurable bool
+	foreignSearch         foreignSearch
 
 	// maintenanceMutex serializes erasure, quarantine, replacement, compaction and every change of index.
 	maintenanceMutex wait.Mutex
