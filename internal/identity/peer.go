@@ -39,6 +39,7 @@ func (k Kind) String() string {
 
 const (
 	claimsScheme        = "coset"
+	keySerialClaim      = "key-serial"
 	minValidSerialClaim = "min-valid-serial"
 	previousGrantsClaim = "previous-grants"
 )
@@ -63,6 +64,8 @@ type Peer struct {
 	NotAfter time.Time
 	// MinValidSerial is one above the subject's highest revoked serial that the issuer knew. It is 0 in a certificate without that claim.
 	MinValidSerial uint64
+	// KeySerial is the serial of the key's first certificate that the issuer knew, or 0 in that certificate. Only the CA reads it.
+	KeySerial uint64
 	// Issuer is the name of the CA that signed the certificate, as GetAuthorityName returns it.
 	Issuer string
 
@@ -145,6 +148,9 @@ func (p *Peer) encodeClaims() *url.URL {
 	if p.MinValidSerial != 0 {
 		query.Set(minValidSerialClaim, strconv.FormatUint(p.MinValidSerial, 10))
 	}
+	if p.KeySerial != 0 {
+		query.Set(keySerialClaim, strconv.FormatUint(p.KeySerial, 10))
+	}
 	return &url.URL{Scheme: claimsScheme, Host: p.Kind.String(), Path: "/" + p.Name, RawQuery: query.Encode()}
 }
 
@@ -180,6 +186,9 @@ func ParseClaims(certificate *x509.Certificate) (*Peer, error) {
 	}
 	if text := claims.Query().Get(minValidSerialClaim); err == nil && text != "" {
 		peer.MinValidSerial, err = strconv.ParseUint(text, 10, 64)
+	}
+	if text := claims.Query().Get(keySerialClaim); err == nil && text != "" {
+		peer.KeySerial, err = strconv.ParseUint(text, 10, 64)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("certificate %q has invalid claims: %w", certificate.Subject.CommonName, err)

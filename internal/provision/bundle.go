@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"io/fs"
 	"maps"
@@ -70,6 +71,9 @@ func (i *Issuer) issueBundle(peer identity.Peer, currentKey ed25519.PublicKey) (
 	lifetime := i.options.Lifetime
 	if lifetime == 0 {
 		lifetime = DefaultLifetime
+	}
+	if peer.KeySerial = cmp.Or(peer.KeySerial, peer.Serial); !publicKey.Equal(currentKey) {
+		peer.KeySerial = 0
 	}
 	peer.Serial, peer.NotAfter = i.allocateSerial(), time.Now().Add(lifetime)
 	peer.MinValidSerial = i.config.Revocations[peer.GetSubject()] + 1

@@ -1,10 +1,13 @@
 package provision_test
 
 import (
+	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/provision"
 )
@@ -66,4 +69,47 @@ func TestRestoredAuthorityRefusesRevokedKeys(t *testing.T) {
 	require.ErrorContains(t, outdated.commitChange(secondKey, enrolReader), "revoked or replaced")
 	outdated.requireChange(enrolReader)
 	require.NoError(t, f.checkPeer(outdated.loadClient("lab")))
+}
+
+func TestOutdatedRenewalDoesNotRestoreAReplacedKey(t *testing.T) {
+	live := newFixture(t)
+	replacedKey, currentKey := provision.Options{RequestDirectory: t.TempDir()}, provision.Options{RequestDirectory: t.TempDir()}
+	for _, options := range []provision.Options{replacedKey, currentKey} {
+		_, err := provision.CreateRequest(options.RequestDirectory, "lab")
+		require.NoError(t, err)
+	}
+	require.NoError(t, live.commitChange(replacedKey, enrolReader))
+	outdated := live.copyFixture()
+	require.NoError(t, live.commitChange(currentKey, renewReader))
+	outdated.requireChange(renewReader)
+	outdated.requireChange(renewReader)
+	// In the second case, the outdated renewal has been published.
+	for _, sources := range [][]fixture{{live}, {live, outdated}} {
+		updated := outdated.copyFixture()
+		updated.requireChange(func(issuer *provision.Issuer) error {
+			for _, source := range sources {
+				require.NoError(t, issuer.AdoptCertificate(filepath.Join(source.directory, "clients", "lab", "certificate.pem")))
+			}
+			return nil
+		})
+		require.ErrorContains(t, updated.commitChange(replacedKey, renewReader), "revoked or replaced")
+		require.NoError(t, updated.commitChange(currentKey, renewReader))
+	}
+}
+
+func TestKnownBugOutdatedWithdrawalCertifiesAWithdrawnGrant(t *testing.T) {
+	keepOnlyBucket := func(bucket string) func(*provision.Issuer) error {
+		return func(issuer *provision.Issuer) error {
+			return issuer.SetGrants(provision.ClientEntry{Name: "lab", Grants: identity.Grants{bucket: identity.Read}})
+		}
+	}
+	live := newFixture(t)
+	live.requireChange(enrolReader)
+	outdated := live.copyFixture()
+	live.requireChange(keepOnlyBucket("a"))
+	outdated.requireChange(renewReader)
+	require.ErrorContains(t, live.checkPeer(outdated.loadClient("lab")), "is revoked")
+	outdated.requireChange(keepOnlyBucket("b"))
+	err := live.checkPeer(outdated.loadClient("lab"))
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
 }

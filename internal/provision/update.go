@@ -100,8 +100,13 @@ func (i *Issuer) adoptRecord(path string, certificatePEM []byte) error {
 	if err != nil && !errors.Is(err, errcode.ErrNotFound) {
 		return err
 	}
+	isSuperseded := record.Serial <= existing.Serial
+	if !record.publicKey.Equal(existing.publicKey) {
+		// An outdated directory can renew a key after its replacement.
+		isSuperseded = cmp.Or(record.KeySerial, record.Serial) <= cmp.Or(existing.KeySerial, existing.Serial)
+	}
 	// An outdated directory's renewal can be both newer and revoked.
-	if record.Serial <= existing.Serial && (record.IsRevoked || !existing.IsRevoked) {
+	if isSuperseded && (record.IsRevoked || !existing.IsRevoked) {
 		i.retireRecordKey(record, existing.publicKey)
 		return nil
 	}
