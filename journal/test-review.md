@@ -259,20 +259,20 @@ also undid the fix, or varied the test, in an overlay.
 `TestFileAddedToRunningStoreKeepsPurgeUnconfirmed`, `TestLogOverwrittenByOlderCopyIsErasedAgain` and `TestDamagedLogOnFullDiskBlocksNoPurge`.
 So does `TestSyncLeavesNoPartsOfKeyPurgedDuringTheRun`, but it missed the check after the creation of the upload. It now covers that too.
 
-# Seventh review: from c61155a to aa1e08d
+# Seventh review: from c61155a to 0317236
 
 A model that did not write the changes read the whole difference of the tests and the product. The verdicts are by reading, unless marked "run".
 
 | Change | Verdict |
 |---|---|
-| `rewrite genomes/large` in `TestUpgrade` | Weaker. It adds a read of new share files by the previous release, but `admin check` then sees no share that the previous release wrote |
+| `rewrite genomes/large` in `TestUpgrade` | Weaker, and restored. `admin check` no longer saw a share that the previous release wrote. ac4bf15 puts a separate file instead |
 | `TestDrainRefusesPlacementThatFitsOnNoSingleGroup` runs before format 4 | Required, because format 4 splits that placement. `TestMoveSplitsPlacementBetweenTwoGroups` covers that |
 | `TestRebuildSplitsPlacementThatFitsOnNoSingleGroup` replaces its known-bug test | Stricter: it compares the planned changes |
 | `RecordScrubRequest` in the list of an operator's mutations | Required. The mutation only adds an audit record, and the list is still exact |
 | The interval between dials in `TestReadContinuesWhileNewSharesArrive` | Stricter |
 | The bcftools test fails on another version in CI, and `make upgrade` runs a known-bug test | Stricter |
 | Stack dumps of stalled bubbles are 20 s apart | As strict. A deadlock may be named later, and still fails |
-| `plannedVoters.hasRoom`, `runWithGateway`, `signRequest`, `getWriteOnlyUploadMD5`, `runConfiguredSpaceFixture` | The existing cases and assertions are unchanged |
+| `plannedVoters.hasRoom`, `runWithGateway`, `signRequest`, `getWriteOnlyUploadMD5`, `runConfiguredSpaceFixture`, `setSourceMissingCount` | The existing cases and assertions are unchanged |
 
 No new test has a check that cannot fail. `TestKnownBugTLSDownloadsExceedMemoryLimit` measures 83 MB against its bound of 64 MB (run once).
 Each change of the catalog's state machine takes effect only in format 4.
