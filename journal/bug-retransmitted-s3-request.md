@@ -17,13 +17,13 @@
 | Rejected | Why |
 |---|---|
 | `100 Continue` as the probe | s3cmd takes it for the final status |
-| The handshake or any previous response as a lower bound of the send time | A proxy connects late, or reuses another client's connection. Only a refusal under check 3 counts, so that its repetition passes. |
+| The handshake or any previous response as a lower bound of the send time | A proxy connects late, or reuses another client's connection. That includes [a refusal under check 3](bug-second-late-attempt-replaces-write.md). |
 | Check 3 for any deletion within the retention | It refused every slow or queued upload of a key that had just been deleted (`TestSlowPutAfterDeleteSucceeds`) |
 | Check 3 after a pause of the body | It would refuse a live slow upload beside a concurrent writer, and a stream cannot be repeated |
 
 **Cost.** Over TLS, one round trip to the client per attempt: the median DELETE of boto3 on loopback went from 6.8 to 8.1 ms. A client that delays its acknowledgement adds that delay. A request's eighth ticket
-gets 503. Check 2 takes 1 s about once a minute for a client with a wrong clock, and each time for a presigned URL that is over 2 s old, except on loopback. Under check 3, a slow clock can get one 503,
-or one per connection if a machine with a better clock shares its address and access key.
+gets 503. Check 2 takes 1 s about once a minute for a client with a wrong clock, and each time for a presigned URL that is over 2 s old, except on loopback. Under check 3, a slow clock
+[can get 503](bug-slow-clock-put-refused-on-every-retry.md).
 
 **Still open.** On other systems than Linux, the gateway does not wait for the acknowledgement. Behind a proxy that stays connected, a request takes effect if check 3 does not apply: a delayed body, a short delay,
 a client whose every request was as late, and the exceptions in [s3.md](../docs/s3.md#late-requests).
@@ -33,4 +33,4 @@ In the second, it gave up before the other write, so its request must not take e
 tell them apart, and HTTP asks for one only by a final status, which fails the first run for a client that does not repeat.
 
 **Tests.** `TestRequestWithLostFINChangesNothing`, `TestRetransmittedRequestWaitsForItsClose`, `TestDelayedRequestOnOpenConnection`, `TestLateRequestIsRefusedOnlyAfterChangeOfItsKey`,
-`TestSlowClockCausesAtMostOneRefusal`, and `tls.sh` of `make interop`. `TestKnownBugProxyDelaysBodyOnOpenConnection` is expected to fail.
+`TestClientWithSlowClockOverwritesItsKey`, and `tls.sh` of `make interop`. `TestKnownBugProxyDelaysBodyOnOpenConnection` is expected to fail.

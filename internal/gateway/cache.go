@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
@@ -37,8 +36,6 @@ type caches struct {
 	corsRules      cache[string, []coset.CORSRule]
 	// minSignatureAges holds an upper bound of the time by which each client's clock is behind.
 	minSignatureAges cache[signerKey, time.Duration]
-	// refusalTimes holds the time of each connection's last refusal by refuseOvertakenRequest.
-	refusalTimes cache[net.Conn, time.Time]
 	// deletionTimes holds when the gateway last deleted each key.
 	deletionTimes cache[versionKey, time.Time]
 }
@@ -68,7 +65,6 @@ func newCaches(options Options) *caches {
 		corsRules:      newCache[string, []coset.CORSRule](corsCacheSize, corsCacheLifetime),
 
 		minSignatureAges: newCache[signerKey, time.Duration](maxSignatureAgeCount, signatureAgeLifetime),
-		refusalTimes:     newCache[net.Conn, time.Time](maxRefusalTimeCount, refusalTimeLifetime),
 		deletionTimes:    newCache[versionKey, time.Time](maxDeletionTimeCount, signatureAgeLifetime),
 	}
 	if !options.DisableCache {

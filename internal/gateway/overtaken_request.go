@@ -16,8 +16,6 @@ const (
 	signatureAgeLifetime = time.Hour
 	maxSignatureAgeCount = 4096
 	maxDeletionTimeCount = 4096
-	maxRefusalTimeCount  = 1024
-	refusalTimeLifetime  = idleTimeout
 )
 
 type signerKey struct{ accessKey, host string }
@@ -37,23 +35,21 @@ func (g *Gateway) observeSignatureAge(r *request) (finish func()) {
 	signer, age := r.getSigner(), r.startedAt.Sub(signedAt)
 	if clockOffset, _ := g.caches.minSignatureAges.get(signer); age-clockOffset > maxPromptDelay {
 		r.earliestSendTime = signedAt.Add(max(0, clockOffset-maxPromptDelay))
-		// A client sends its next request on a connection only after the response.
-		if refusedAt, _ := g.caches.refusalTimes.get(r.getConnection()); refusedAt.After(r.earliestSendTime) {
-			r.earliestSendTime = refusedAt
-		}
 	}
 	return func() {
-		if minAge, isKnown := g.caches.minSignatureAges.get(signer); !isKnown || age <= minAge {
+		if minAge, isKnown := g.caches.minSignatureAges.get(signer); !r.isRefusedAsLate && (!isKnown || age <= minAge) {
 			g.caches.minSignatureAges.add(signer, max(0, age))
 		}
 	}
 }
 
 // refuseOvertakenRequest returns an error if r is late and one of keys may have changed since it was sent.
-func (g *Gateway) refuseOvertakenRequest(r *request, keys ...string) error {
+// A refusal must not let a later request pass: two attempts that a proxy delays equally look like a retry with a slow clock.
+func (g *Gateway) refuseOvertakenRequest(r *request, keys ...string) (refusal error) {
 	if r.earliestSendTime.IsZero() {
 		return nil
 	}
+	defer func() { r.isRefusedAsLate = refusal != nil }()
 	// The lookups must also see a change during this wait.
 	if err := r.abandonment.waitForClose(); err != nil {
 		return err
@@ -69,11 +65,11 @@ func (g *Gateway) refuseOvertakenRequest(r *request, keys ...string) error {
 		if err != nil && !errors.Is(err, coset.ErrPermission) {
 			return err
 		} else if isChanged {
-			// An unread body would close the connection, which the retry needs. After a read error, it closes anyway.
+			// An unread body would reset the connection, and the client could lose the message. After a read error, it closes anyway.
 			_, _ = io.CopyN(io.Discard, r.newBodyReader(), maxBodySize)
-			g.caches.refusalTimes.add(r.getConnection(), time.Now())
 			return s3error.ServiceUnavailable.Errorf("The request arrived late or its client's clock is behind, and the key %q may have "+
-				"changed since it was signed. The request had no effect. Send it again.", key)
+				"changed since it was signed. The request had no effect. Send it again. If that fails too, correct the client's clock: "+
+				"the gateway's time is %s.", key, time.Now().UTC().Format(time.RFC3339))
 		}
 	}
 	return nil

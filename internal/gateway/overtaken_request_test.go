@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -58,40 +60,79 @@ func TestLateRequestIsRefusedOnlyAfterChangeOfItsKey(t *testing.T) {
 		require.Equal(f, http.StatusNoContent, sendDelete(true))
 		require.Equal(f, http.StatusServiceUnavailable, sendPut(true))
 		require.Equal(f, http.StatusServiceUnavailable, sendCompletion(false))
+		require.Equal(f, http.StatusServiceUnavailable, sendRepetition(false))
 		f.requireContents("parts", []byte("newer"))
-		require.Equal(f, http.StatusOK, sendRepetition(true))
+		f.requireStatus(http.StatusOK, "POST", upload, completion)
 	})
 }
 
-func TestSlowClockCausesAtMostOneRefusal(t *testing.T) {
+// sendEquallyLateRequests signs a DELETE of each of keys, 2 s apart, and then writes "key" without the gateway.
+// It sends each request 10 s after its signature, on one connection, and returns the statuses.
+func (f *fixture) sendEquallyLateRequests(keys ...string) (statuses []int) {
+	var senders []func(bool) int
+	startTime := time.Now()
+	for _, key := range keys {
+		senders = append(senders, f.signRequest("DELETE", key, nil))
+		time.Sleep(2 * time.Second)
+	}
+	clienttest.PutData(f.T, f.client, "key", []byte("newer"))
+	for index, send := range senders {
+		time.Sleep(time.Until(startTime.Add(time.Duration(10+2*index) * time.Second)))
+		statuses = append(statuses, send(false))
+	}
+	return statuses
+}
+
+func TestRefusedRequestSetsNoClockOffset(t *testing.T) {
 	runInVirtualTime(t, func(f *fixture) {
-		var senders []func(bool) int
-		startTime := time.Now()
-		for _, method := range []string{"DELETE", "DELETE", "PUT", "PUT"} {
-			senders = append(senders, f.signRequest(method, "key", nil))
-			time.Sleep(2 * time.Second)
-		}
-		clienttest.PutData(f.T, f.client, "key", nil)
-		for index, expected := range []int{http.StatusServiceUnavailable, http.StatusNoContent, http.StatusOK, http.StatusOK} {
-			time.Sleep(time.Until(startTime.Add(time.Duration(10+2*index) * time.Second)))
-			require.Equal(f, expected, senders[index](true), "request %d", index)
-		}
+		require.Equal(f, []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable}, f.sendEquallyLateRequests("key", "key"))
+		f.requireContents("key", []byte("newer"))
 	})
 }
 
-func TestRefusedPutKeepsConnectionForItsRetry(t *testing.T) {
+func TestKnownBugConstantProxyDelayCountsAsClockOffset(t *testing.T) {
 	runInVirtualTime(t, func(f *fixture) {
+		statuses := f.sendEquallyLateRequests("other", "key")
+		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.Equal(t, http.StatusServiceUnavailable, statuses[1]) })
+	})
+}
+
+// putTwiceWithSlowClock returns the status of the second of two PUTs of one key whose signatures are a minute old.
+func (f *fixture) putTwiceWithSlowClock() int {
+	sendFirst, sendSecond := f.signRequest("PUT", "key", nil), f.signRequest("PUT", "key", nil)
+	time.Sleep(time.Minute)
+	require.Equal(f, http.StatusOK, sendFirst(false))
+	return sendSecond(false)
+}
+
+func TestClientWithSlowClockOverwritesItsKey(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) { require.Equal(f, http.StatusOK, f.putTwiceWithSlowClock()) })
+}
+
+func TestKnownBugSlowClockBesideCorrectClockIsRefused(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		f.putObject("other", nil)
+		status := f.putTwiceWithSlowClock()
+		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.Equal(t, http.StatusOK, status) })
+	})
+}
+
+func TestEveryLateAttemptOnOneConnectionIsRefused(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		f.putObject("key", nil)
 		for _, size := range []int{0, 1, 300 << 10} {
 			for _, headers := range [][]string{nil, {"Expect", "100-continue"}} {
 				contents := generateBytes(1, size)
-				sendPut, sendRetry := f.signRequest("PUT", "key", contents, headers...), f.signRequest("PUT", "key", contents, headers...)
-				sendLatePut := f.signRequest("PUT", "key", contents, headers...)
+				senders := []func(bool) int{
+					f.signRequest("PUT", "key", contents, headers...), f.signRequest("PUT", "key", contents, headers...), f.signRequest("DELETE", "key", nil),
+				}
 				time.Sleep(5 * time.Second)
 				f.putObject("key", []byte("newer"))
-				require.Equal(f, http.StatusServiceUnavailable, sendLatePut(true))
-				require.Equal(f, http.StatusServiceUnavailable, sendPut(false), "a refusal on another connection must not count")
+				for index, send := range senders {
+					require.Equal(f, http.StatusServiceUnavailable, send(false), "request %d, size %d, headers %v", index, size, headers)
+				}
 				f.requireContents("key", []byte("newer"))
-				require.Equal(f, http.StatusOK, sendRetry(true), "size %d, headers %v", size, headers)
+				f.requireStatus(http.StatusOK, "PUT", "key", contents, headers...)
 				f.requireContents("key", contents)
 			}
 		}

@@ -38,6 +38,8 @@ type request struct {
 	abandonment *abandonmentCheck
 	// earliestSendTime is a lower bound, by the gateway's clock, of the time at which a late request was sent. It is zero for any other.
 	earliestSendTime time.Time
+	// isRefusedAsLate is set if refuseOvertakenRequest has returned an error.
+	isRefusedAsLate bool
 
 	bucket, key string
 	// version is the parameter versionId, or zero.
