@@ -6,7 +6,7 @@
 
 **Cause.** A read that started with a listing counted as one of a program that [never opens a key](bug-range-after-long-pause.md). Only a range at the start of a gap continued it, and a selection of columns skips bytes.
 
-**Fix.** While the program's last listing of the key names another version, every range continues its unfinished read.
+**Fix.** While Arrow's last listing of the key names another version, every range continues its unfinished read.
 
 **Cost.** That program gets 412 for up to a day, until it lists or opens the key again. The protection ends once the gateway has listed 32,768 other keys.
 

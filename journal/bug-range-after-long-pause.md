@@ -6,7 +6,7 @@
 
 **Cause.** The guard forgot an unfinished read, and a listed size, after the retention.
 
-**Fix.** It keeps both for a day, or until the program opens the key again. A program that sends only ranges, such as a genome browser, never opens it. It is refused only a range that starts where it had stopped, until it requests the first byte.
+**Fix.** It keeps both for a day, or until the program opens [another version](bug-reopened-file-joins-versions.md). A program that sends only ranges, such as a genome browser, never opens it. It is refused only a range that starts where it had stopped, until it requests the first byte.
 A response that was sent in full may have stayed in a proxy, so a range from its middle to the end is refused too. curl, wget and aria2 count as one program for that.
 
 **Cost.** A program that left a read unfinished can get 412 for a day, unless it sends a HEAD. The table's size is unchanged.

@@ -197,7 +197,7 @@ func (g *downloadGuard) recordRead(keyHash uint64, client downloadClient, read o
 	}
 	downloads := g.removeDownloads(keyHash, func(d *trackedDownload) bool {
 		if read.kind == openingRead && d.program == client.program {
-			d.recordReopening(client.connection, read.info.Size)
+			d.recordReopening(client.connection, read.info)
 		} else if d.program == client.program && d.version != read.info.Version && d.isPaused(retention) && !d.hasOpeningRead && read.bytes.offset == 0 {
 			// A program that never opens a key starts again with its first byte.
 			d.isAbandoned = true

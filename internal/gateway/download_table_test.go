@@ -108,3 +108,55 @@ func TestKnownBugArrowIsRefusedHeaderAfterReadWithoutIt(t *testing.T) {
 	require.Equal(t, readsThisVersion, openNewVersion(guard, client))
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, readsThisVersion, evidence) })
 }
+
+// findEvidenceAfterPause records reads, after a listing unless they start with an opening. It returns the evidence for a byte
+// of version 2 at offset after the retention, and requires that a new opening is served.
+func findEvidenceAfterPause(t *testing.T, client downloadClient, offset int64, reads ...objectRead) (evidence versionEvidence) {
+	synctest.Test(t, func(t *testing.T) {
+		guard, next := newDownloadGuard(), newTestRead(unvalidatedRange, "key", 2, 1)
+		next.bytes.offset = offset
+		if reads[0].kind != openingRead {
+			guard.recordListing(client, testRetention, reads[0].info)
+		}
+		for _, read := range reads {
+			guard.startRequest(client, read, testRetention)(read.bytes.length)
+		}
+		time.Sleep(3 * testRetention)
+		evidence = guard.findEvidence(client, next, testRetention)
+		require.Equal(t, readsThisVersion, openNewVersion(guard, client))
+	})
+	return evidence
+}
+
+func TestOldListingDoesNotRefuseNewRange(t *testing.T) {
+	for _, offset := range []int64{0, 2, 3} {
+		evidence := findEvidenceAfterPause(t, downloadClient{program: "aws-cli"}, offset, newTestRead(unvalidatedRange, "key", 1, 1))
+		assert.Equal(t, noEvidence, evidence, "offset %d", offset)
+	}
+}
+
+func TestPausedReadIsRefusedUntilAnotherVersionIsOpened(t *testing.T) {
+	head, half, whole := newTestRead(openingRead, "key", 1, 0), newTestRead(unvalidatedRange, "key", 1, 2), newTestRead(unvalidatedRange, "key", 1, 4)
+	localArrow := downloadClient{program: arrowProgram, processID: 1}
+	for name, test := range map[string]struct {
+		client downloadClient
+		reads  []objectRead
+	}{
+		"second HEAD":                         {downloadClient{program: "Boto3"}, []objectRead{head, half, head}},
+		"Arrow's second HEAD":                 {localArrow, []objectRead{head, half, head}},
+		"Arrow's HEAD after a complete read":  {localArrow, []objectRead{head, whole, head}},
+		"listed file that is only a footer":   {localArrow, []objectRead{whole}},
+		"the same by an unidentified process": {downloadClient{program: arrowProgram}, []objectRead{whole}},
+	} {
+		assert.Equal(t, readsOtherVersion, findEvidenceAfterPause(t, test.client, 2, test.reads...), name)
+	}
+}
+
+func TestKnownBugSecondPassAfterRetentionJoinsVersions(t *testing.T) {
+	for _, program := range []string{"Boto3", arrowProgram} {
+		t.Run(program, func(t *testing.T) {
+			evidence := findEvidenceAfterPause(t, downloadClient{program: program}, 2, newTestRead(openingRead, "key", 1, 0), newTestRead(unvalidatedRange, "key", 1, 4))
+			knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, readsOtherVersion, evidence) })
+		})
+	}
+}

@@ -13,7 +13,7 @@ const (
 	// concurrentDownloadTimeout is how long after its HEAD a download without a range is taken to run beside a new one.
 	concurrentDownloadTimeout = 5 * time.Second
 	maxRangeCountInDownload   = 64
-	// maxPauseDuration is how long an unfinished download is remembered if its program does not open the key again.
+	// maxPauseDuration is how long an unfinished download is remembered if its program opens no other version.
 	maxPauseDuration = 24 * time.Hour
 
 	// htslib and Arrow read only some ranges of a file, so only their connections show whether they have finished.
@@ -51,6 +51,8 @@ type trackedDownload struct {
 	isOverwrittenByReader bool
 	// isReopened is set once the program has opened the key again, and isAbandoned if it had given up this download by then.
 	isReopened, isAbandoned bool
+	// isOtherVersionOpened is set once such an opening was of another version.
+	isOtherVersionOpened bool
 	// isRestartPossible is set once Arrow has opened the key again on one of connections, or after a full scan. The next range clears it.
 	isRestartPossible bool
 	// hasOpeningRead is false if the first request was a range, which may repeat bytes of another download.
@@ -108,9 +110,10 @@ func (d *trackedDownload) isUnfinished() bool { return d.hasUnvalidatedBytes && 
 
 // hasEnded requires isReopened even after the last byte was sent, because the client may not have received it.
 func (d *trackedDownload) hasEnded(retention time.Duration) bool {
+	// Arrow keeps a file's size and footer, and reads any range again.
+	mayResume := d.program == arrowProgram || d.hasUnvalidatedBytes && (d.hasOpeningRead || len(d.missing) > 0)
 	return d.requestCount == 0 && (d.isAbandoned || d.isReopened && len(d.missing) == 0 ||
-		d.isPaused(retention) && (d.isReopened || !d.hasUnvalidatedBytes || !d.hasOpeningRead && len(d.missing) == 0 ||
-			time.Since(d.activeAt) > maxPauseDuration))
+		d.isPaused(retention) && (d.isOtherVersionOpened || !mayResume || time.Since(d.activeAt) > maxPauseDuration))
 }
 
 func (d *trackedDownload) isPaused(retention time.Duration) bool {
@@ -120,16 +123,18 @@ func (d *trackedDownload) isPaused(retention time.Duration) bool {
 // mayBeResumedBy takes a range after a pause. A program that never opens a key could not end d, so only its next bytes count.
 func (d *trackedDownload) mayBeResumedBy(client downloadClient, read objectRead, listed listedVersion) bool {
 	if client.processID != 0 && d.hasOpeningRead {
-		// The process has not opened the key again, so its file is still open.
+		// The process has opened no other version, so its file may still be open.
+		return true
+	}
+	if client.program == arrowProgram && !listed.listedAt.IsZero() && listed.version != read.info.Version {
+		// A dataset opens its files with a listing. Another program's listing may be unrelated to its ranges.
 		return true
 	}
 	if len(d.missing) == 0 {
 		// The last bytes may have stayed in the buffers of a socket or a proxy.
-		return !read.isSuffix && read.bytes.offset > 0 && read.bytes.offset <= d.size && read.bytes.offset+read.bytes.length == read.info.Size
+		return d.hasOpeningRead && !read.isSuffix && read.bytes.offset > 0 && read.bytes.offset <= d.size && read.bytes.offset+read.bytes.length == read.info.Size
 	}
-	isListingOutdated := !listed.listedAt.IsZero() && listed.version != read.info.Version
-	return d.hasOpeningRead || isListingOutdated ||
-		slices.ContainsFunc(d.missing, func(gap byteRange) bool { return gap.offset > 0 && gap.offset == read.bytes.offset })
+	return d.hasOpeningRead || slices.ContainsFunc(d.missing, func(gap byteRange) bool { return gap.offset > 0 && gap.offset == read.bytes.offset })
 }
 
 // isOfOtherProcess reports whether d may belong to another running process than connection does.
@@ -161,15 +166,15 @@ func recordRefusal(downloads []*trackedDownload, connection net.Conn, hasOpenedC
 	}
 }
 
-// recordReopening takes the connection on which the program has opened a version of size bytes.
-func (d *trackedDownload) recordReopening(connection net.Conn, size int64) {
-	d.isReopened = true
+// recordReopening takes the connection on which the program has opened the version of info.
+func (d *trackedDownload) recordReopening(connection net.Conn, info coset.ObjectInfo) {
+	d.isReopened, d.isOtherVersionOpened = true, d.isOtherVersionOpened || info.Version != d.version
 	switch {
 	case d.isOverwrittenByReader && (d.program == arrowProgram || !d.hasUnvalidatedBytes):
 		d.isAbandoned = true
 	case !d.hasUnvalidatedBytes:
 		// Without earlier bytes, only an outdated size can make the result differ from the new version.
-		d.isAbandoned = size == d.size || !d.isOfOtherProcess(connection) || time.Since(d.activeAt) > concurrentDownloadTimeout
+		d.isAbandoned = info.Size == d.size || !d.isOfOtherProcess(connection) || time.Since(d.activeAt) > concurrentDownloadTimeout
 	case d.program == arrowProgram && !d.isRefused && slices.Contains(d.connections, connection) && slices.ContainsFunc(d.sockets, isConnectionOpen):
 		// Arrow also sends a HEAD or a listing while the file stays open. The next range decides; see abandonRestartedDownloads.
 		d.isRestartPossible = true
