@@ -191,8 +191,8 @@ func (f *spaceFixture) requireSplitMove(isLost bool) {
 	if !isLost {
 		var output strings.Builder
 		operator := &fleet.Operator{Session: f.Session, Timeout: time.Minute, Output: &output, Progress: io.Discard}
-		require.NoError(f.t, operator.BeginDrain(f.t.Context(), 0))
-		require.Contains(f.t, output.String(), "move to [g05 g10]")
+		require.NoError(f.t, operator.BeginDrain(f.t.Context(), 0), "a drain that has begun is not refused")
+		require.Contains(f.t, output.String(), "[g05 g10]")
 	}
 	require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{}))
 	f.waitForUse(0, false)

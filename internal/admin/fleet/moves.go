@@ -69,7 +69,7 @@ func (s *clusterState) describePossibleDrain(group *topology.Group) (string, err
 	case load.shareBytes > freeBytes:
 		return "", errcode.New(errcode.Precondition, "each server of %s holds %s, and the groups %v have room for %s; add a group first",
 			group.ID, health.FormatBytes(load.shareBytes), receivers, health.FormatBytes(freeBytes))
-	case load.shareBytes > 0 && !canFitPlacements(sizes, capacities) && !s.canSplitPlacements(sizes, receivers):
+	case load.shareBytes > 0 && !canFitPlacements(sizes, capacities):
 		return "", errcode.New(errcode.Precondition, "a placement moves whole, and those of %s (up to %s per server) do not all fit on the groups %v, "+
 			"of which the emptiest has room for %s; add a group first",
 			group.ID, health.FormatBytes(slices.Max(sizes)), receivers, health.FormatBytes(slices.Max(capacities)))
@@ -87,20 +87,6 @@ func canFitPlacements(sizes, capacities []int64) bool {
 		}
 	}
 	return true
-}
-
-// canSplitPlacements reports whether the catalog can divide sizes among receivers, each of which it fills until it is nearly full.
-func (s *clusterState) canSplitPlacements(sizes []int64, receivers []topology.GroupID) bool {
-	var spareBytes int64
-	for _, report := range s.Groups {
-		if slices.Contains(receivers, report.Group) {
-			spareBytes += max(0, report.GetMinSpareBytes())
-		}
-	}
-	for _, size := range sizes {
-		spareBytes -= catalog.PlacementTotals{ShareBytes: size}.EstimateDiskBytes()
-	}
-	return s.config.HasCatalogFormat4() && spareBytes >= 0
 }
 
 // listReceivers returns the groups that can take the placements of source, and for each its fullest server's free

@@ -144,12 +144,27 @@ func (p *placementPlanner) planSplit() *state.PlacementChange {
 			switch health := p.health[target]; {
 			case health.hasSegments[successor.ID] && p.Config.HasCatalogFormat4():
 				return &state.PlacementChange{Replaces: source.ID, Groups: groups, FormerSuccessor: successor.ID}
-			case !health.hasSegments[successor.ID] && p.now-health.lastSpareAt > gracePeriod:
+			case !health.hasSegments[successor.ID] && p.now-health.lastSpareAt > gracePeriod && p.canCommitMove(&source, groups):
 				return &state.PlacementChange{Replaces: successor.ID, Groups: groups}
 			}
 		}
 	}
 	return nil
+}
+
+// canCommitMove reports whether a segment of source could switch to groups. Otherwise each target only fills with shares
+// that it erases once it is replaced.
+func (p *placementPlanner) canCommitMove(source *topology.Placement, groups []topology.GroupID) bool {
+	hasRoom := func(group topology.GroupID) bool { return !p.isNearlyFull(group) }
+	for zone, group := range groups {
+		if !source.HasGroup(group) && !slices.ContainsFunc(p.receivers[zone], hasRoom) {
+			return false
+		}
+	}
+	destination := &topology.Placement{Groups: groups}
+	holders := p.Map.GetLiveShares(p.Config, destination)
+	return p.Config.SatisfiesWriteRule(holders, p.Config.Dimension) ||
+		p.Config.HasCatalogFormat4() && p.Map.IsRebuiltAt(p.Config, source, destination, holders, p.Config.Dimension)
 }
 
 // selectReceiver returns the one of receivers that replaces groups[zone].

@@ -66,12 +66,41 @@ func TestMoveInTwoZonesKeepsItsFasterTarget(t *testing.T) {
 	require.Equal(t, &state.PlacementChange{Replaces: 2, Groups: []topology.GroupID{10, 6, 2, 3, 4}}, planChange(-1))
 }
 
+// g05 is full of rebuilt shares whose segments cannot move.
+func TestBlockedMoveKeepsItsTarget(t *testing.T) {
+	c := newPlannedCluster(5, 11)
+	c.Map.FindGroup(0).State = topology.GroupDraining
+	planSplit := func(zone1Group topology.GroupID, spareBytes map[topology.GroupID]int64) *state.PlacementChange {
+		c.planAfterTargetFills(0, spareBytes)
+		c.Map.Placements[1].Groups[1] = zone1Group
+		return newPlacementPlanner(&c.Summary, c.health, time.Hour).planSplit()
+	}
+	assert.Nil(t, planSplit(6, map[topology.GroupID]int64{5: -1, 10: 800, 6: -1, 1: -1}), "zone 1 has no room")
+	assert.NotNil(t, planSplit(6, map[topology.GroupID]int64{5: -1, 10: 800, 6: -1}))
+	spareBytes := map[topology.GroupID]int64{5: -1, 10: 800}
+	c.setUpCount(2, 13)
+	assert.Nil(t, planSplit(1, spareBytes), "the successor misses the write rule")
+	c.setUpCount(0, 0)
+	assert.NotNil(t, planSplit(1, spareBytes), "the rebuild of a lost group does not need the write rule")
+}
+
 func TestKnownBugRebuildDoesNotSplitAPlacementBeforeFormat4(t *testing.T) {
 	c := newPlannedCluster(5, 11)
 	c.Config.CatalogFormat = 0
 	c.setUpCount(0, 0)
 	require.Nil(t, c.planAfterTargetFills(800, map[topology.GroupID]int64{5: -1, 10: 800}))
 	change := newPlacementPlanner(&c.Summary, c.health, time.Hour).planSplit()
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotNil(t, change) })
+}
+
+func TestKnownBugMoveOverfillsTheFullestServerOfItsTarget(t *testing.T) {
+	c := newPlannedCluster(5, 11)
+	c.Map.FindGroup(0).State = topology.GroupDraining
+	c.Map.Placements = []topology.Placement{{ID: 1, Successor: 2, Groups: []topology.GroupID{0, 1, 2, 3, 4}}, {ID: 2, Groups: []topology.GroupID{5, 1, 2, 3, 4}}}
+	c.setFullCount(5, 1)
+	c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 200, 2: 800},
+		map[topology.GroupID]int64{5: 800, 10: 800}, map[topology.GroupID]int64{5: -1, 10: 800}, time.Hour)
+	change := planPlacementChange(&c.Summary, c.health, time.Hour)
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotNil(t, change) })
 }
 
