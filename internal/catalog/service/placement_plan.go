@@ -142,9 +142,11 @@ func (p *placementPlanner) planSplit() *state.PlacementChange {
 			groups[zone] = p.selectReceiver(groups, zone, receivers)
 			// A move that no target has room for must not alternate between them, so it needs progress, or a target that stays full.
 			switch health := p.health[target]; {
+			case !p.canCommitMove(&source, groups):
+				continue
 			case health.hasSegments[successor.ID] && p.Config.HasCatalogFormat4():
 				return &state.PlacementChange{Replaces: source.ID, Groups: groups, FormerSuccessor: successor.ID}
-			case !health.hasSegments[successor.ID] && p.now-health.lastSpareAt > gracePeriod && p.canCommitMove(&source, groups):
+			case !health.hasSegments[successor.ID] && p.now-health.lastSpareAt > gracePeriod:
 				return &state.PlacementChange{Replaces: successor.ID, Groups: groups}
 			}
 		}

@@ -80,6 +80,8 @@ func TestBlockedMoveKeepsItsTarget(t *testing.T) {
 	spareBytes := map[topology.GroupID]int64{5: -1, 10: 800}
 	c.setUpCount(2, 13)
 	assert.Nil(t, planSplit(1, spareBytes), "the successor misses the write rule")
+	c.planAfterTargetFills(200, spareBytes)
+	assert.Nil(t, newPlacementPlanner(&c.Summary, c.health, time.Hour).planSplit(), "new writes to the successor are no progress")
 	c.setUpCount(0, 0)
 	assert.NotNil(t, planSplit(1, spareBytes), "the rebuild of a lost group does not need the write rule")
 }
