@@ -25,7 +25,7 @@
 gets 503. Check 2 takes 1 s about once a minute for a client with a wrong clock, and each time for a presigned URL that is over 2 s old, except on loopback. Under check 3, a slow clock
 [can get 503](bug-slow-clock-put-refused-on-every-retry.md).
 
-**Still open.** On other systems than Linux, the gateway does not wait for the acknowledgement. Behind a proxy that stays connected, a request takes effect if check 3 does not apply: a delayed body, a short delay,
+**Still open.** On other systems than Linux, the gateway does not wait for the acknowledgement. `TestKnownBugGatewayWithoutSendQueueLengthCommitsLateWrite` shows that with a simulated connection, which reports no send queue either. Behind a proxy that stays connected, a request takes effect if check 3 does not apply: a delayed body, a short delay,
 a client whose every request was as late, and the exceptions in [s3.md](../docs/s3.md#late-requests).
 
 No gateway can close the case of the proxy. Take two runs in which a request arrives slowly and another write of its key is acknowledged meanwhile. In the first, the client waits, so both writes must succeed.

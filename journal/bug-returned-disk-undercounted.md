@@ -11,6 +11,6 @@ With real processes that showed in 2 of 2 runs, and in none after the fix.
 
 **Cost.** One record is read for each acknowledgement of a disk that is not current.
 
-**Left.** By reading, the catalog cannot count a disk that no group reports and whose acknowledgement comes after the commit, or that it has never registered.
+**Left.** By reading, the catalog cannot count a disk that no group reports and whose acknowledgement comes after the commit, or that it has never registered. `TestKnownBugUnreportedDiskIsUncounted` shows the latter. A commit cannot retire such a disk, because its group usually reports it a moment later.
 
 **Test.** `TestRetiredDiskThatAcknowledgesAPutExposesItsFile`, `TestRetiredDiskThatAcknowledgesAMoveExposesItsFile`

@@ -28,6 +28,8 @@ type surveyResponse struct {
 	Leader quorum.MemberID
 	// LastCommandTime is zero if the end of the log holds no command.
 	LastCommandTime time.Time
+	// LeaseServerCount is the number of servers that the member's lease needs. It is zero from an earlier release.
+	LeaseServerCount int
 }
 
 // recoveryRequest describes the state in which a recovery ends.
@@ -48,7 +50,7 @@ func (h *Host) handleSurvey(_ context.Context, peer *identity.Peer, _ *struct{})
 }
 
 func (n *node) surveyState() (*surveyResponse, error) {
-	response := new(surveyResponse)
+	response := &surveyResponse{LeaseServerCount: n.countLeaseServers(n.options.Lineage.GetState().Config)}
 	return response, n.withLock(func() error {
 		response.probeResponse, response.KnownIndex = n.describeStateLocked(), n.knownMembership.Index
 		response.CatalogID, response.HistoryID = n.getCatalogIDLocked(), n.log.Applied.HistoryID

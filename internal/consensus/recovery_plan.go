@@ -77,24 +77,34 @@ func PlanRecovery(ctx context.Context, client *transport.Client, tracker *lineag
 // CheckRestore returns an error if a voter hears from a leader, or too few servers answer for a restore. client and tracker
 // must have an administrator's certificate.
 func CheckRestore(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) error {
-	answered, _, err := surveyCluster(ctx, client, tracker)
-	return cmp.Or(err, checkServerCount(tracker.GetState().Config, len(answered)))
+	answered, states, err := surveyCluster(ctx, client, tracker)
+	config := tracker.GetState().Config
+	return cmp.Or(err, checkServerCount(config, len(answered), countServersToEndLeases(config, states)))
+}
+
+// countServersToEndLeases returns the size of a lineage quorum that leaves too few servers for a lease, as far as states show.
+// A lease needs fewer servers if groups are draining or have never reported.
+func countServersToEndLeases(config *topology.Config, states []*surveyResponse) int {
+	if len(states) == 0 || selectSource(states).LeaseServerCount == 0 {
+		return config.CountLineageQuorum()
+	}
+	return max(config.CountLineageQuorum(), config.CountServers()-selectSource(states).LeaseServerCount+1)
 }
 
 // CheckServerCount returns an error if too few servers have answered for a recovery, even a confirmed one.
 func (p *RecoveryPlan) CheckServerCount() error {
-	return checkServerCount(p.tracker.GetState().Config, p.ServerCount)
+	return checkServerCount(p.tracker.GetState().Config, p.ServerCount, p.RequiredServerCount)
 }
 
-func checkServerCount(config *topology.Config, serverCount int) error {
-	if serverCount >= config.CountLineageQuorum() {
+func checkServerCount(config *topology.Config, serverCount, requiredCount int) error {
+	if serverCount >= requiredCount {
 		return nil
 	}
 	return errcode.New(errcode.Invalid, "nothing was changed: %d of %d servers answer, and %d must, or the others could still run the catalog; "+
 		"start them or repair the network, and start servers that are lost, or their replacements, with empty disks; "+
 		"never replace a server that may still run behind a partition, because that makes two catalogs; "+
 		"if the replacements' addresses are new, first copy ca/cluster.signed over this client's cluster.signed",
-		serverCount, config.CountServers(), config.CountLineageQuorum())
+		serverCount, config.CountServers(), requiredCount)
 }
 
 // surveyCluster returns the servers that answer and the trusted states. It fails with errcode.ErrUnavailable if a leader exists.
@@ -185,6 +195,9 @@ func (p *RecoveryPlan) selectSurvivors(states []*surveyResponse, known *lineage.
 	p.IsAddingVoters = len(survivors) == 1 && source.IsLeader && source.IsOpen && p.NewerLineage == nil &&
 		known.Current != nil && known.Current.CatalogID == source.CatalogID
 	p.IsLossless = p.NewerLineage == nil && gate.IncludesEveryCommit(membership, answers)
+	if p.GetLeaseDelay() > 0 {
+		p.RequiredServerCount = countServersToEndLeases(known.Config, states)
+	}
 	if p.link, err = p.tracker.SignRecovery(logIndex, p.Survivors); err != nil {
 		return err
 	}

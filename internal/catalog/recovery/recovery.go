@@ -119,7 +119,7 @@ func describePlan(plan *consensus.RecoveryPlan) string {
 	verdict := "A quorum of voters is missing, so later commits may be lost."
 	switch {
 	case plan.ServerCount < plan.RequiredServerCount:
-		verdict = fmt.Sprintf("Only %d servers answer, and a recovery or a cold start needs %d. If the others are only cut off, "+
+		verdict = fmt.Sprintf("Only %d servers answer, and a recovery needs %d. If the others are only cut off, "+
 			"recover on their side and never here: two recoveries make two catalogs.", plan.ServerCount, plan.RequiredServerCount)
 	case plan.IsAddingVoters:
 		verdict = "The survivor is copying the catalog to new voters, which this command must then sign."
