@@ -84,6 +84,7 @@ func (c *controller) run(ctx context.Context) error {
 	defer c.service.controller.Store(nil)
 	locator.Go(func() { c.service.runLocator(ctx) })
 	locator.Go(func() { c.service.runLostCommitSurvey(ctx) })
+	locator.Go(func() { c.service.runDeleteMarks(ctx) })
 	for lastStep := time.Now(); ; {
 		elapsed := time.Since(lastStep)
 		lastStep = lastStep.Add(elapsed)

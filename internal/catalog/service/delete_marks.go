@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // A delete changes no share until its retention ends, so a restore could not detect its loss. The leader therefore acknowledges
@@ -18,7 +19,8 @@ import (
 // Any other delete leaves a mark with sequence 0, which a restore ignores, and a lossy recovery does not.
 
 const (
-	deleteMarkTimeout = 2 * time.Second
+	deleteMarkTimeout      = 2 * time.Second
+	deleteMarkPollInterval = time.Second
 	// deleteMarkGracePeriod is how long a broadcast that has enough marks waits for the other servers.
 	deleteMarkGracePeriod = 100 * time.Millisecond
 )
@@ -70,6 +72,25 @@ func (s *Service) markDelete(mutation *catalog.Mutation, result *state.Result) e
 		}
 	}
 	return errcode.New(errcode.OutcomeUnknown, "too few servers have recorded the bucket's first delete or overwrite since the last backup of the catalog")
+}
+
+// runDeleteMarks sends the marks of the changes since the last backup until ctx ends. A removal with an unknown outcome
+// may have left none, and a client that lists keys does not repeat it. Only the leader runs it.
+func (s *Service) runDeleteMarks(ctx context.Context) {
+	for wait.Sleep(ctx, deleteMarkPollInterval) == nil {
+		var sequence uint64
+		buckets, _ := readLocal(s, func(view *state.View) []string { // The next iteration repeats a failed read.
+			sequence = view.GetBackupSequence()
+			return view.ListChangedBuckets(sequence)
+		})
+		for _, bucket := range buckets {
+			select {
+			case <-s.getDeleteMarkBroadcast(bucket, sequence).done:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
 }
 
 func (s *Service) getDeleteMarkBroadcast(bucket string, backupSequence uint64) *deleteMarkBroadcast {

@@ -37,6 +37,16 @@ func (v *View) GetChangedBackupSequence(bucket string) (sequence uint64) {
 	return sequence
 }
 
+// ListChangedBuckets returns the buckets whose GetChangedBackupSequence is backupSequence.
+func (v *View) ListChangedBuckets(backupSequence uint64) (names []string) {
+	for key, sequence := range scanRecords[uint64](v, makeKey(tableBackupChange), makePrefixEnd(makeKey(tableBackupChange))) {
+		if *sequence == backupSequence {
+			names = append(names, string(key[1:]))
+		}
+	}
+	return names
+}
+
 // trackBackupChange follows the addition (sign +1) or removal (sign -1) of a current version or an upload with the date createdAt.
 func (t *transaction) trackBackupChange(bucket string, createdAt catalog.Timestamp, sign int64) {
 	switch {
