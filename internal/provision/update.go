@@ -40,10 +40,13 @@ func (i *Issuer) AdoptConfig(current *topology.Config) error {
 	}
 	for subject, withdrawals := range previous.Withdrawals {
 		addSubjectValues(&adopted.Withdrawals, subject, withdrawals...)
+	}
+	for subject, serial := range previous.Revocations {
 		// Earlier releases record a withdrawal only as a revocation, so previous cannot show that it knew it.
 		hasUnlistedRevocation := current.Revocations[subject] != 0 && len(current.Withdrawals[subject]) == 0
+		hasUnappliedRevocation := serial > current.Revocations[subject] && len(previous.Withdrawals[subject]) == 0
 		// The certificate of each side has a grant that the other side has withdrawn.
-		if (hasUnlistedRevocation || !previous.HasWithdrawalsOf(current, subject)) && !current.HasWithdrawalsOf(previous, subject) {
+		if (hasUnlistedRevocation || !previous.HasWithdrawalsOf(current, subject)) && (hasUnappliedRevocation || !current.HasWithdrawalsOf(previous, subject)) {
 			i.setRevocation(subject, max(i.allocateSerial(), adopted.Revocations[subject]+1))
 		}
 	}

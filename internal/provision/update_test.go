@@ -138,3 +138,26 @@ func TestUpdateKeepsWithdrawalOfEarlierRelease(t *testing.T) {
 	_, merged := restored.readConfig()
 	require.True(t, restored.loadClient("lab").IsRevoked(merged))
 }
+
+func TestWithdrawalsOnBothSidesBeforeFormat4(t *testing.T) {
+	live := newFixture(t)
+	live.requireChange(enrolReader)
+	restored := live.copyFixture()
+	restored.renewCertificate("lab")
+	for bucket, f := range map[string]fixture{"a": live, "b": restored} {
+		f.requireChange(func(issuer *provision.Issuer) error {
+			return issuer.SetGrants(provision.ClientEntry{Name: "lab", Grants: identity.Grants{bucket: identity.Read}})
+		})
+	}
+	_, current := live.readConfig()
+	_, outdated := restored.readConfig()
+	current.CatalogFormat = 3
+	require.NoError(t, current.CheckSuccessor(outdated))
+	require.ErrorContains(t, current.CheckIssuerConfig(outdated), "outdated copy")
+	restored.requireChange(func(issuer *provision.Issuer) error {
+		current.Withdrawals, issuer.GetConfig().Withdrawals = nil, nil // Earlier releases lack this field.
+		return issuer.AdoptConfig(current)
+	})
+	_, merged := restored.readConfig()
+	require.True(t, restored.loadClient("lab").IsRevoked(merged))
+}

@@ -12,10 +12,17 @@ const staleAuthorityAdvice = "it was signed from an outdated copy of ca/; run 'c
 // CheckSuccessor returns an error if next would restore a trust that c has withdrawn: a revoked certificate, a retired CA
 // or the voters of an earlier lineage.
 func (c *Config) CheckSuccessor(next *Config) error {
+	// An earlier release knows neither RevokedKeys nor Withdrawals, and its voters accept a configuration without them.
+	return c.checkSuccessor(next, c.HasCatalogFormat4())
+}
+
+// CheckIssuerConfig is CheckSuccessor, but compares RevokedKeys and Withdrawals in every catalog format. Voters must not call it.
+func (c *Config) CheckIssuerConfig(next *Config) error { return c.checkSuccessor(next, true) }
+
+func (c *Config) checkSuccessor(next *Config, requiresLists bool) error {
 	for _, subject := range slices.Sorted(maps.Keys(c.Revocations)) {
-		// An earlier release knows neither list, and its voters accept a configuration without them.
 		hasLists := containsAll(next.RevokedKeys[subject], c.RevokedKeys[subject]) && next.HasWithdrawalsOf(c, subject)
-		if c.HasCatalogFormat4() && !hasLists || next.Revocations[subject] < c.Revocations[subject] {
+		if requiresLists && !hasLists || next.Revocations[subject] < c.Revocations[subject] {
 			return errcode.New(errcode.Precondition, "configuration %d drops the revocation of %s that configuration %d has: %s",
 				next.Serial, subject, c.Serial, staleAuthorityAdvice)
 		}
