@@ -109,6 +109,7 @@ day. The [manual](../README.md#manual) describes the current product.
 
 - [A HEAD before an overwrite made the next download fail](bug-head-before-overwrite-refuses-download.md)
 - [A blocked bucket acknowledged the delete of a lost version](bug-delete-of-lost-version.md)
+- [A blocked move alternated between two targets](bug-blocked-move-alternates-targets.md)
 - [A browser read an old version from its cache](bug-browser-cache.md)
 - [A burst of downloads exceeded the gateway's memory limit](bug-download-burst-memory.md)
 - [A change of certificate failed a streamed put](bug-certificate-change-fails-stream.md)
@@ -126,7 +127,9 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A destroyed delete marker misled `undelete`](bug-destroyed-marker-blocks-undelete.md)
 - [A download in ranges joined two versions](bug-ranges-join-versions.md)
 - [A drain accepted a full group as its receiver](bug-drain-accepts-full-receiver.md)
+- [A drain that relied on a split did not end](bug-split-overfills-fullest-disk.md)
 - [A drain waited for a server with a failed disk](bug-drain-waits-for-failed-disk.md)
+- [A drain was accepted with the room that a rebuild needed](bug-drain-ignores-begun-moves.md)
 - [A dry run accepted a configuration that apply-config refused](bug-dry-run-accepts-refused-configuration.md)
 - [A file that was copied into a running store outlasted a confirmed purge](bug-added-file-outlasts-purge.md)
 - [A flipped bit in the stored configuration kept a server from starting](bug-damaged-stored-configuration.md)
@@ -143,7 +146,9 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A maintenance mark left the catalog without its margin](bug-maintenance-mark-voters.md)
 - [A missing key list looked like a finished purge](bug-missing-key-list-exit-code.md)
 - [A move did not return from a full target to its source](bug-move-does-not-return.md)
+- [A move did not return to a full source](bug-move-does-not-return-to-full-source.md)
 - [A move fills one group and stalls beside an empty one](bug-placement-fits-no-single-group.md)
+- [A move in two zones left a target that had room](bug-faster-target-counts-shares-twice.md)
 - [A move onto itself with new metadata deleted the object](bug-self-move-with-metadata.md)
 - [A move to a group that became full never ended](bug-move-to-full-group.md)
 - [A multipart copy lost rclone's MD5](bug-multipart-copy-drops-md5.md)
@@ -160,6 +165,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A purge left no `purge` record](bug-purge-without-audit-record.md)
 - [A purge left the shares of a second log with the same number](bug-duplicate-log-number.md)
 - [A purge list skipped keys, and its exit code hid failures](bug-purge-list-skips-keys.md)
+- [A purge was confirmed by a search that preceded it](bug-purge-reuses-earlier-search.md)
 - [A purge was confirmed while shares without a key remained](bug-purge-ignores-unregistered-shares.md)
 - [A put after the silent loss of a voter did not survive a group plus 2 unaided](bug-put-after-silent-voter-loss.md)
 - [A put that died before the upgrade blocked the purges of its bucket](bug-uncommitted-share-blocks-purges.md)
@@ -170,6 +176,8 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A read of share format 1 without a witness is delivered](bug-unsigned-read-without-witness.md)
 - [A read refused after a wrong move and another move (one case is open)](bug-read-after-wrong-moves.md)
 - [A read timed out although a needed server had been reachable for 5 s](bug-failed-dial-repeated-late.md)
+- [A rebuild stalled although its zone had room in total](bug-rebuild-does-not-split-placement.md)
+- [A recovery that counted inactive groups made two catalogs](bug-recovery-with-inactive-groups.md)
 - [A recursive purge gave key names to a lab without the read grant](bug-purge-reveals-names.md)
 - [A refused configuration spread and stopped the catalog](bug-refused-configuration-spreads.md)
 - [A removed voter made a lost quorum look like a partition](bug-removed-voter-hides-lost-quorum.md)
@@ -182,6 +190,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A restore or recovery with replacements at new addresses never served](bug-replacements-at-new-addresses.md)
 - [A restore reused numbers that servers, labs and exports remember](bug-restore-reuses-numbers.md)
 - [A restore reverted a delete without an error](bug-restore-reverts-delete.md)
+- [A restore reverted a recursive delete that followed an unknown outcome](bug-unacknowledged-delete-leaves-no-mark.md)
 - [A restore reverted a repeated delete without an error](bug-repeated-delete-leaves-no-mark.md)
 - [A restore reverted the delete of a file that was written during the backup](bug-put-beside-backup-leaves-no-mark.md)
 - [A restored CA directory could admit a revoked lab again](bug-restored-ca-readmits-revoked-lab.md)
@@ -198,6 +207,8 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A running group stayed down](bug-silent-group.md)
 - [A scrub during a move was reported as complete](bug-move-fakes-complete-scrub.md)
 - [A scrub finding returned after `admin check`](bug-finding-returns-after-admin-check.md)
+- [A server rewrote a delete mark that it already had](bug-delete-mark-is-rewritten.md)
+- [A server that missed a ledger update kept an ended finding for hours](bug-missed-ledger-update-keeps-finding.md)
 - [A shorter retention ended an open read](bug-shorter-retention-ends-read.md)
 - [A shutdown ended downloads cleanly, and left them out of the access log](bug-gateway-shutdown.md)
 - [A shutdown in sequence moved every voter into one group](bug-sequential-shutdown.md)
@@ -210,22 +221,28 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A voter's crash lost its newest read records](bug-crash-loses-read-records.md)
 - [A write that resembled an earlier one got 200 and was not stored](bug-false-repetition.md)
 - [A write-only client could not complete its own upload](bug-write-only-upload-evicted.md)
+- [After one listing, every new range got 412](bug-old-listing-refuses-range.md)
 - [An Arrow data set returned a prefix of a new version](bug-listed-size-truncates-read.md)
 - [An Arrow dataset joined two versions after a pause](bug-listed-read-joins-versions.md)
 - [An `operate` grant could pause repair for ever](bug-operator-pauses-repair.md)
+- [An administrator's `repair limit` removed the end of an operator's pause](bug-repair-limit-extends-pause.md)
 - [An alias answered with another ID than its listing](bug-alias-differs-from-listing.md)
 - [An expired administrator's key replaced a running catalog](bug-expired-administrator-restores.md)
+- [An idle Arrow file joined two versions after a second HEAD, or if it was small](bug-reopened-file-joins-versions.md)
 - [An idle Arrow file returned bytes of a newer version](bug-idle-arrow-file.md)
 - [An interrupted set-grants never revoked](bug-interrupted-set-grants.md)
 - [An isolated coordinator in the leader's group stopped that group's repair](bug-isolated-coordinator-beside-leader.md)
 - [An open file returns a newer version in its second pass](bug-open-file-continues-after-new-read.md)
+- [An outdated CA directory returned a withdrawn grant during an upgrade](bug-outdated-ca-returns-grant-during-upgrade.md)
 - [An outdated CA directory returned a withdrawn grant](bug-outdated-ca-returns-withdrawn-grant.md)
+- [An outdated CA's own withdrawal certifies a withdrawn grant](bug-outdated-withdrawal-certifies-withdrawn-grant.md)
 - [An unconfirmed purge was reported as complete](bug-unconfirmed-purge-exit-code.md)
 - [An upgrade after a recovery and a rollback left no catalog](bug-upgrade-after-recovery-and-rollback.md)
 - [Another user's unfinished download failed every `sync`](bug-other-users-unfinished-download.md)
 - [Arrow could not read a directory again after an overwrite](bug-arrow-reread-refused.md)
 - [Arrow gets one 412 when it reads a file again in another way](bug-arrow-header-refused-once.md)
 - [Arrow lost the message of a refused range](bug-arrow-error-message.md)
+- [Behind a proxy, a second late attempt replaced a newer write](bug-second-late-attempt-replaces-write.md)
 - [CPU overload cost the quorum for 95 s (not reproduced)](bug-overload-costs-quorum.md)
 - [Clients used up the voters' file descriptors](bug-descriptor-exhaustion.md)
 - [Concurrent reads exceeded `MemoryLimit`](bug-concurrent-reads-exceed-memory-limit.md)
@@ -259,6 +276,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [The dashboard showed unknown servers as down](bug-dashboard-shows-unknown-as-down.md)
 - [The download guard missed bytes that came from the cache](bug-cache-hit-hides-range.md)
 - [The end of a CA rotation denied a valid lab](bug-resumed-session-after-rotation.md)
+- [The planner chose a wiped source, or a group with one full disk](bug-planner-misjudges-room.md)
 - [The restore's commands omitted steps and losses](bug-restore-procedure.md)
 - [The search for an Arrow process exceeded Arrow's timeout](bug-slow-process-lookup.md)
 - [The simulated operator recovered the catalog with too few servers](bug-simulated-operator-recovers-with-too-few.md)
@@ -272,7 +290,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [Two values from other servers could cause a panic](bug-panics-on-peer-values.md)
 - [Voters with outdated certificates blocked a recovery and a restore](bug-untrusted-voters-block-recovery.md)
 - [Waiting requests took a gateway beyond its memory limit](bug-waiting-requests-memory.md)
-- [With a slow clock, every retry of a PUT got 503](bug-slow-clock-put-refused-on-every-retry.md)
+- [With a slow clock, every retry of a PUT gets 503](bug-slow-clock-put-refused-on-every-retry.md)
 - [Without a quorum, status omitted every voter that had ever been replaced](bug-quorum-advice.md)
 - [Write errors undid an erasure](bug-write-errors-undo-erasure.md)
 - [`--no-overwrite` was refused with only the write grant](bug-write-only-no-overwrite.md)
@@ -309,6 +327,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [`sync` uploaded a key whose purge had found nothing](bug-sync-uploads-purged-file.md)
 - [`undelete` restored the version of an earlier delete](bug-undelete-after-several-deletes.md)
 - [`undelete` restored the wrong version, or hid that the right one was gone](bug-undelete-restores-wrong-version.md)
+- [`update-ca` kept a replaced key](bug-update-ca-keeps-replaced-key.md)
 - [`update-ca` preferred a revoked certificate to the published one](bug-update-ca-keeps-revoked-record.md)
 - [`update-ca` replaced a certificate from its arguments by an older one](bug-update-ca-adopts-older-certificate.md)
 - [apply-config reported running servers as silent](bug-apply-config-skips-running-servers.md)

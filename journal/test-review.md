@@ -259,16 +259,18 @@ also undid the fix, or varied the test, in an overlay.
 `TestFileAddedToRunningStoreKeepsPurgeUnconfirmed`, `TestLogOverwrittenByOlderCopyIsErasedAgain` and `TestDamagedLogOnFullDiskBlocksNoPurge`.
 So does `TestSyncLeavesNoPartsOfKeyPurgedDuringTheRun`, but it missed the check after the creation of the upload. It now covers that too.
 
-# Seventh review: from c61155a to 0317236
+# Seventh review: from c61155a to 2f66a74
 
 A model that did not write the changes read the whole difference of the tests and the product. The verdicts are by reading, unless marked "run".
 
 | Change | Verdict |
 |---|---|
 | `rewrite genomes/large` in `TestUpgrade` | Weaker, and restored. `admin check` no longer saw a share that the previous release wrote. ac4bf15 puts a separate file instead |
-| `TestDrainRefusesPlacementThatFitsOnNoSingleGroup` runs before format 4 | Required, because format 4 splits that placement. `TestMoveSplitsPlacementBetweenTwoGroups` covers that |
+| `TestDrainRefusesPlacementThatFitsOnNoSingleGroup` runs before format 4 | Not required since 2f66a74. `TestDrainDoesNotRelyOnASplit` covers format 4 |
 | `TestRebuildSplitsPlacementThatFitsOnNoSingleGroup` replaces its known-bug test | Stricter: it compares the planned changes |
 | `RecordScrubRequest` in the list of an operator's mutations | Required. The mutation only adds an audit record, and the list is still exact |
+| The tests of late S3 attempts in 6c5ce82 | Required, and stricter on safety: they had required a late repetition to replace a newer write. A slow clock's repeated refusal is now a known bug |
+| The output that `requireSplitMove` matches | Looser, and required: the repeated drain may warn |
 | The interval between dials in `TestReadContinuesWhileNewSharesArrive` | Stricter |
 | The bcftools test fails on another version in CI, and `make upgrade` runs a known-bug test | Stricter |
 | Stack dumps of stalled bubbles are 20 s apart | As strict. A deadlock may be named later, and still fails |

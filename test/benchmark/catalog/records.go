@@ -56,6 +56,8 @@ type catalogCounters struct {
 	AuditSequence uint64            `cbor:"4,keyasint"`
 	QueueCursor   []byte            `cbor:"5,keyasint"`
 	Totals        catalog.Totals    `cbor:"6,keyasint"`
+
+	MaxCreationTime catalog.Timestamp `cbor:"25,keyasint,omitempty"`
 }
 
 // bucketCounters is a record of the table b.
@@ -131,6 +133,7 @@ func countObjects(batch *pebble.Batch, last *syntheticObject) error {
 		updateRecord(batch, []byte("N"), func(counters *catalogCounters) {
 			counters.Sequence += uint64(segmentCount)
 			counters.AuditSequence += last.number
+			counters.MaxCreationTime = counters.Time
 			counters.Totals.ObjectCount, counters.Totals.LogicalBytes, lastSequence = objectCount, logicalBytes, counters.Sequence
 		}),
 		updateRecord(batch, []byte("b"+descriptor.Bucket), func(bucket *bucketCounters) {
