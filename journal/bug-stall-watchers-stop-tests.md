@@ -9,4 +9,4 @@ with a dozen clusters of the default code. The watchers then kept each other's b
 
 **Fix.** A process runs for 20 s between two dumps. The check for a stopped clock is unchanged.
 
-**Test.** `make audit`. CI's clusters are too small to show it.
+**Test.** `test/liars -full`, which then passed in 26 minutes on a share of 12 cores. CI's clusters are too small to show it.

@@ -91,6 +91,7 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | 9cc7eef | 6 | 19 seeds passed. Seed 10 missed the 3 minutes a third time, which is open. In the run before, a group's jobs of 2,048 segments took 30 to 58 s each on the saturated machine. |
 | d7ab7e8 | 6 | All 20 seeds, the sweeps and the mutation checks passed: 1,122 faults and 1,610,886 checked operations. A seed took 8 to 18 minutes, and seed 17 took 23. |
 | 3b6945e | 6 | All 20 seeds, the sweeps and the mutation checks passed: 1,122 faults and 1,615,729 checked operations. A seed took 6 to 17 minutes. |
+| 803e833 | 3 seeds at a time on 12 | Interrupted after 100 minutes. Seeds 1, 6, 11, 14, 16, 18 and 20 passed. Seeds 17 and 19, with 150 servers each, failed: for 3 minutes the test could not list or probe the segments within its 10 s. Their catalogs kept committing, and slow leaders handed over again and again. Overload is likely and not confirmed. |
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.
 
