@@ -131,6 +131,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A drain waited for a server with a failed disk](bug-drain-waits-for-failed-disk.md)
 - [A drain was accepted with the room that a rebuild needed](bug-drain-ignores-begun-moves.md)
 - [A dry run accepted a configuration that apply-config refused](bug-dry-run-accepts-refused-configuration.md)
+- [A failed creation of a log blocked every purge until a restart](bug-failed-log-creation-blocks-purge.md)
 - [A file that was copied into a running store outlasted a confirmed purge](bug-added-file-outlasts-purge.md)
 - [A flipped bit in the stored configuration kept a server from starting](bug-damaged-stored-configuration.md)
 - [A full cluster ignored added groups](bug-added-group-unused-when-full.md)
@@ -233,8 +234,8 @@ day. The [manual](../README.md#manual) describes the current product.
 - [An interrupted set-grants never revoked](bug-interrupted-set-grants.md)
 - [An isolated coordinator in the leader's group stopped that group's repair](bug-isolated-coordinator-beside-leader.md)
 - [An open file returns a newer version in its second pass](bug-open-file-continues-after-new-read.md)
-- [An outdated CA directory returned a withdrawn grant during an upgrade](bug-outdated-ca-returns-grant-during-upgrade.md)
 - [An outdated CA directory returned a withdrawn grant](bug-outdated-ca-returns-withdrawn-grant.md)
+- [An outdated CA directory returned a withdrawn grant during an upgrade](bug-outdated-ca-returns-grant-during-upgrade.md)
 - [An outdated CA's own withdrawal certifies a withdrawn grant](bug-outdated-withdrawal-certifies-withdrawn-grant.md)
 - [An unconfirmed purge was reported as complete](bug-unconfirmed-purge-exit-code.md)
 - [An upgrade after a recovery and a rollback left no catalog](bug-upgrade-after-recovery-and-rollback.md)

@@ -157,7 +157,8 @@ func (s *Store) createLog() error {
 	}
 	pinned, err := s.pinFile(log.path)
 	if err := errors.Join(err, s.directory.Sync(), s.pinnedDirectory.checkFile(0)); err != nil {
-		return errors.Join(err, file.Close()) // The next Open finds an empty log, which Compact removes.
+		// checkNoForeignData would attribute an unregistered log to another program.
+		return errors.Join(err, file.Close(), s.removeFile(fileKey{log: log}))
 	}
 	s.entryMutex.Lock()
 	s.logs[log.number], log.isActive = log, true

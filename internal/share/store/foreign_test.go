@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -158,4 +159,20 @@ func TestSearchForAddedFilesDelaysNoOtherWork(t *testing.T) {
 		}
 		require.NoError(t, store.CheckErased(nil))
 	})
+}
+
+func TestFailedWriteLeavesNoFileThatBlocksPurge(t *testing.T) {
+	for _, length := range []int{smallLength, largeLength} {
+		for _, operations := range []memdisk.Operation{memdisk.Syncs, memdisk.Writes} {
+			device := memdisk.New()
+			store := openStore(t, device.GetFS())
+			device.SetFault(memdisk.Fault{Operations: operations, Err: syscall.EIO})
+			_, err := newShare(1, length).write(store)
+			require.Error(t, err)
+			device.SetFault(memdisk.Fault{})
+			newShare(2, length).requireWritten(t, store)
+			require.NoError(t, store.Compact())
+			require.NoError(t, store.CheckErased(nil))
+		}
+	}
 }

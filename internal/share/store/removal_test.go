@@ -76,7 +76,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		// The share was never acknowledged.
 		"finishStaging: removeFile", "writeQuarantineFile: removeFile", "writeBatch: writeZeros",
 		// The name is new, or the range holds no share.
-		"createFile: Create", "openForWriting: OpenReadWrite", "createLog: createFile", "openStagingFile: createFile", "openStagingFile: openForWriting",
+		"createFile: Create", "openForWriting: OpenReadWrite", "createLog: createFile", "createLog: removeFile", "openStagingFile: createFile", "openStagingFile: openForWriting",
 		"completeFile: Rename", "writeQuarantineFile: createFile", "writeQuarantineFile: Rename", "ensureTrailer: openForWriting",
 		"writeAndSync: writeZeros", "clearMark: modifyLog", "clearMark: writeZeros", "renumberLogs: Rename",
 		// The file holds no share.
