@@ -279,6 +279,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [The end of a CA rotation denied a valid lab](bug-resumed-session-after-rotation.md)
 - [The planner chose a wiped source, or a group with one full disk](bug-planner-misjudges-room.md)
 - [The restore's commands omitted steps and losses](bug-restore-procedure.md)
+- [The scrub of a damaged store took over 3 minutes](bug-slow-scrub-of-damaged-store.md)
 - [The search for an Arrow process exceeded Arrow's timeout](bug-slow-process-lookup.md)
 - [The simulated operator recovered the catalog with too few servers](bug-simulated-operator-recovers-with-too-few.md)
 - [The store claimed shares that it had lost](bug-store-claims-lost-shares.md)
