@@ -82,10 +82,6 @@ func (c *campaign) injectColdRollback(targets []string) {
 // injectStaleQuorum leaves six voters running that all lack acknowledged writes: four missed them and two are rolled
 // back. The latter have reached one voter with the writes, so the restart gate must keep the six from serving.
 func (c *campaign) injectStaleQuorum([]string) {
-	c.waitForVoters()
-	// Groups in maintenance get no new voters, so the four are not replaced before the writes.
-	c.setAllGroupStates(topology.GroupMaintenance)
-	defer c.setAllGroupStates(topology.GroupActive)
 	rolledBack := c.selectAmong(c.waitForVoters(), 2)
 	c.copyDisks(rolledBack, false)
 	voters := c.waitForVoters()
@@ -97,22 +93,23 @@ func (c *campaign) injectStaleQuorum([]string) {
 		}
 	}
 	holders := excludeServers(voters, slices.Concat(lagging, rolledBack))
-	c.crashServers(lagging)
+	ctx, key := c.test.Context(), fmt.Sprintf("once/stale-quorum-%d", c.countFaults())
+	reader := &worker{c.workload, workerCount, c.openClient(0, clientTimeout), c.inspector.random}
+	c.inspector.putValue(ctx, key, 1, plainPutKind)
 	c.waitForAcknowledgement()
+	c.crashServers(lagging)
+	// The leader replaces the four after 2 s, even in groups in maintenance. A put waits for that, and a delete does not.
+	c.inspector.deleteObject(ctx, key)
 	c.crashServers(slices.Concat(holders[1:], rolledBack))
 	c.rollBackDisks(rolledBack)
 	c.startServers(rolledBack)
 	time.Sleep(2 * time.Second)
 	c.crashServers(holders[:1])
 	c.startServers(lagging)
-	time.Sleep(5 * time.Second)
-	c.startServers(holders)
-}
-
-func (c *faultCluster) setAllGroupStates(state topology.GroupState) {
-	for _, group := range c.config.Groups {
-		c.waitUntil("the group's state is set", func(ctx context.Context) error { return c.session.Catalog.SetGroupState(ctx, group.ID, state) })
+	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(operationInterval) {
+		_ = reader.readObject(ctx, key, 0, -1) // A refusal is counted.
 	}
+	c.startServers(holders)
 }
 
 // damageFiles flips bits in the files under directory, and truncates some.
