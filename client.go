@@ -23,6 +23,9 @@ const (
 	DefaultMemoryLimit = 128 << 20
 )
 
+// maxTimeout keeps the sum of a monotonic time and Options.Timeout from overflowing.
+const maxTimeout = 10 * 365 * 24 * time.Hour
+
 // Options configures a Client. A zero field selects the configuration file's value, or the default.
 type Options struct {
 	// Zone is where the client runs. Reads prefer the shares in that zone.
@@ -67,9 +70,10 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	if options.Zone != nil {
 		settings.Zone = *options.Zone
 	}
+	timeout := min(cmp.Or(options.Timeout, DefaultTimeout), maxTimeout)
 	source := entropy.New(options.Entropy)
 	if options.Entropy == nil {
-		if source, err = entropy.OpenWithTimeout(settings.EntropyDevice, cmp.Or(options.Timeout, DefaultTimeout)); err != nil {
+		if source, err = entropy.OpenWithTimeout(settings.EntropyDevice, timeout); err != nil {
 			return nil, errcode.New(errcode.Config, "configuration file %s: %w", configPath, err)
 		}
 	}
@@ -83,7 +87,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 		Session:     connections,
 		Entropy:     source,
 		Zone:        settings.Zone,
-		Timeout:     cmp.Or(options.Timeout, DefaultTimeout),
+		Timeout:     timeout,
 		MemoryLimit: cmp.Or(options.MemoryLimit, int64(settings.MemoryLimit), DefaultMemoryLimit),
 	})
 	return &Client{engine: engine, versions: transfer.NewVersionCache(engine), writeOnlyUploads: writeOnlyUploads, sentCompletions: sentCompletions}, nil

@@ -198,7 +198,7 @@ func (c *Client) undeleteVersion(ctx context.Context, request catalog.UndeleteRe
 // HasDestroyedVersion reports whether what key held at asOf may have been destroyed, which a listing does not always show.
 // With isRecursive it also covers every key under key + "/", or the whole bucket if key is empty.
 func (c *Client) HasDestroyedVersion(ctx context.Context, bucket, key string, asOf time.Time, isRecursive bool) (bool, error) {
-	query := catalog.DestroyedVersionQuery{Bucket: bucket, Key: key, IsRecursive: isRecursive, Time: catalog.Timestamp(asOf.UnixNano())}
+	query := catalog.DestroyedVersionQuery{Bucket: bucket, Key: key, IsRecursive: isRecursive, Time: clampTimestamp(asOf)}
 	return callCatalog(ctx, c, c.engine.Catalog.HasDestroyedVersion, query)
 }
 
@@ -207,9 +207,12 @@ func (c *Client) HasDestroyedVersionBetween(ctx context.Context, bucket, key str
 	if !start.Before(end) {
 		return false, nil
 	}
-	query := catalog.DestroyedVersionQuery{Bucket: bucket, Key: key, Time: catalog.NewTimestamp(start), EndTime: catalog.NewTimestamp(end)}
+	query := catalog.DestroyedVersionQuery{Bucket: bucket, Key: key, Time: clampTimestamp(start), EndTime: clampTimestamp(end)}
 	return callCatalog(ctx, c, c.engine.Catalog.HasDestroyedVersion, query)
 }
+
+// clampTimestamp returns the timestamp that is nearest to t. Sub saturates where UnixNano overflows.
+func clampTimestamp(t time.Time) catalog.Timestamp { return catalog.Timestamp(t.Sub(time.Unix(0, 0))) }
 
 // TracksDestroyedVersionsSince reports whether HasDestroyedVersion knows every destruction from start on. Before the end of
 // an upgrade, it misses those by a write or delete in a suspended bucket.

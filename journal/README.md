@@ -170,6 +170,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [A purge was confirmed while shares without a key remained](bug-purge-ignores-unregistered-shares.md)
 - [A put after the silent loss of a voter did not survive a group plus 2 unaided](bug-put-after-silent-voter-loss.md)
 - [A put that died before the upgrade blocked the purges of its bucket](bug-uncommitted-share-blocks-purges.md)
+- [A query with a distant time missed a destroyed version](bug-distant-time-overflows.md)
 - [A queued move stored a prefix of a newer version](bug-queued-move-truncates.md)
 - [A quorum behind a partition acknowledged deletes that a recovery lost](bug-partitioned-quorum-acknowledges.md)
 - [A range joined two versions after a long pause](bug-range-after-long-pause.md)
@@ -277,6 +278,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [The dashboard showed unknown servers as down](bug-dashboard-shows-unknown-as-down.md)
 - [The download guard missed bytes that came from the cache](bug-cache-hit-hides-range.md)
 - [The end of a CA rotation denied a valid lab](bug-resumed-session-after-rotation.md)
+- [The largest timeout failed reads on a healthy cluster](bug-largest-timeout-overflows.md)
 - [The planner chose a wiped source, or a group with one full disk](bug-planner-misjudges-room.md)
 - [The restore's commands omitted steps and losses](bug-restore-procedure.md)
 - [The scrub of a damaged store took over 3 minutes](bug-slow-scrub-of-damaged-store.md)
@@ -311,6 +313,7 @@ day. The [manual](../README.md#manual) describes the current product.
 - [`get` to a descriptor link replaced the redirected file](bug-get-to-descriptor-link.md)
 - [`make audit` failed on one mutant for the wrong reason](bug-audit-stops-before-its-scan.md)
 - [`make audit` ran into its timeout of 2 hours](bug-stall-watchers-stop-tests.md)
+- [`make faults` did not detect `restart-gate`](bug-stale-quorum-fault-replaces-voters.md)
 - [`make simulate` did not detect `holders-outside-placement`](bug-undetected-mutation.md)
 - [`mc mv` deleted its source after a refused copy](bug-failed-copy-looks-successful.md)
 - [`partNumber` read another part than GetObjectAttributes listed](bug-part-numbers.md)
@@ -344,4 +347,5 @@ day. The [manual](../README.md#manual) describes the current product.
 - [status was healthy while full disks refused ordinary files](bug-healthy-with-full-disks.md)
 - [sync failed a linked file that nobody changed](bug-sync-fails-on-linked-file.md)
 - [update-ca returned a grant that an earlier release had withdrawn](bug-update-ca-returns-grant-of-earlier-release.md)
+- [update-ca revoked a server's second replacement](bug-update-ca-revokes-replaced-server.md)
 - [wait-healthy passed while servers were down](bug-wait-healthy-ignores-empty-placements.md)

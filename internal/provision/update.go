@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -42,6 +43,9 @@ func (i *Issuer) AdoptConfig(current *topology.Config) error {
 		addSubjectValues(&adopted.Withdrawals, subject, withdrawals...)
 	}
 	for subject, serial := range previous.Revocations {
+		if strings.HasPrefix(subject, identity.Server.String()+"/") {
+			continue // A server has no grants.
+		}
 		// Earlier releases record a withdrawal only as a revocation, so previous cannot show that it knew it.
 		hasUnlistedRevocation := current.Revocations[subject] != 0 && len(current.Withdrawals[subject]) == 0
 		hasUnappliedRevocation := serial > current.Revocations[subject] && len(previous.Withdrawals[subject]) == 0

@@ -161,3 +161,15 @@ func TestWithdrawalsOnBothSidesBeforeFormat4(t *testing.T) {
 	_, merged := restored.readConfig()
 	require.True(t, restored.loadClient("lab").IsRevoked(merged))
 }
+
+func TestUpdateKeepsSecondReplacementOfServer(t *testing.T) {
+	f := newFixture(t)
+	replaceServer := func(issuer *provision.Issuer) error { return issuer.ReplaceServer(provision.ServerEntry{}) }
+	f.requireChange(replaceServer)
+	_, current := f.readConfig()
+	f.requireChange(replaceServer)
+	f.requireChange(func(issuer *provision.Issuer) error { return issuer.AdoptConfig(current) })
+	_, merged := f.readConfig()
+	_, credentials := f.loadServer("g00s00")
+	require.False(t, credentials.GetSelf().IsRevoked(merged))
+}
