@@ -92,7 +92,8 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | d7ab7e8 | 6 | All 20 seeds, the sweeps and the mutation checks passed: 1,122 faults and 1,610,886 checked operations. A seed took 8 to 18 minutes, and seed 17 took 23. |
 | 3b6945e | 6 | All 20 seeds, the sweeps and the mutation checks passed: 1,122 faults and 1,615,729 checked operations. A seed took 6 to 17 minutes. |
 | 803e833 | 3 seeds at a time on 12 | Interrupted after 100 minutes. Seeds 1, 6, 11, 14, 16, 18 and 20 passed. Seeds 17 and 19, with 150 servers each, failed: for 3 minutes the test could not list or probe the segments within its 10 s. Their catalogs kept committing, and slow leaders handed over again and again. Overload is likely and not confirmed. |
-| 06e4197 | 2 seeds at a time on 32 | Only seeds 17 and 19. Seed 17 passed. Seed 19 failed in its last purge, which 30 of 150 servers did not confirm. The error named a log file as added while the server ran, and that file was gone afterwards. |
+| 06e4197 | 2 seeds at a time on 32 | Only seeds 17 and 19. Seed 17 passed. Seed 19 failed in its last purge, which 30 of 150 servers did not confirm. See [its cause](bug-failed-log-creation-blocks-purge.md). |
+| 690b616 | 4 seeds at a time on 24 | 19 seeds and the sweeps passed. Seed 6 failed on a [slow scrub](bug-slow-scrub-of-damaged-store.md). Three mutations were caught, and [`restart-gate` was not](bug-stale-quorum-fault-replaces-voters.md). |
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.
 
