@@ -2,7 +2,7 @@
 //
 // At fixed times of the wall clock all controllers drain: they cut their load to a fraction for a moment. The delay that remains
 // then is the base. It includes distance, jitter and the queues of everyone who does not drain, and a controller does not yield to it.
-// Between drains, a controller holds the delay at the base plus a target. journal/delay-controller.md compares other designs.
+// Between drains, a controller holds the delay at the base plus a target. journal/decisions/delay-controller.md compares other designs.
 package congestion
 
 import (

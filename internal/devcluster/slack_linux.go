@@ -11,7 +11,7 @@ import (
 const (
 	kernelTimerSlack = 50 * time.Microsecond
 	// serverTimerSlack slows the Go runtime's monitor thread, which otherwise wakes every 70 µs during each
-	// fsync (journal/small-files.md). The systemd unit sets the same value.
+	// fsync (journal/decisions/small-files.md). The systemd unit sets the same value.
 	serverTimerSlack = 500 * time.Microsecond
 )
 

@@ -28,7 +28,7 @@ const (
 
 	// For the first slowStartSize bytes of an open-ended response, writes are small and block once the kernel holds
 	// maxUnsentSize unsent bytes. Otherwise it accepts megabytes of a range that htslib is about to drop,
-	// and the read-ahead grows as if they had been consumed. See journal/gateway.md.
+	// and the read-ahead grows as if they had been consumed. See journal/decisions/gateway.md.
 	slowStartSize = 2 << 20
 	maxUnsentSize = 32 << 10
 

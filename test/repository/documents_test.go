@@ -47,7 +47,7 @@ func listAnchors(document string) (anchors []string) {
 }
 
 func TestLinksResolve(t *testing.T) {
-	for _, name := range listDocuments(t, "*.md", "docs/*.md", "journal/*.md", "*/*/README.md", "*/*/*/README.md") {
+	for _, name := range listDocuments(t, "*.md", "docs/*.md", "journal/*.md", "journal/*/*.md", "journal/bugs/*/*.md", "*/*/README.md", "*/*/*/README.md") {
 		for _, match := range linkPattern.FindAllStringSubmatch(readFile(t, name), -1) {
 			target, anchor := name, match[2]
 			if match[1] != "" {

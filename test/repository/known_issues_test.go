@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadmeCitesExactlyTheTestsOfKnownBugs(t *testing.T) {
+func TestKnownIssuesCiteExactlyTheTestsOfKnownBugs(t *testing.T) {
 	pattern := regexp.MustCompile(`TestKnownBug\w+`)
 	listNames := func(patterns ...string) (names []string) {
 		for _, name := range listDocuments(t, patterns...) {
@@ -16,5 +16,5 @@ func TestReadmeCitesExactlyTheTestsOfKnownBugs(t *testing.T) {
 		}
 		return slices.Compact(slices.Sorted(slices.Values(names)))
 	}
-	require.Equal(t, listNames("*_test.go", "test/*/*_test.go", "internal/*/*_test.go", "internal/*/*/*_test.go", "internal/*/*/*/*_test.go"), listNames("README.md"))
+	require.Equal(t, listNames("*_test.go", "test/*/*_test.go", "test/*/*/*_test.go", "internal/*/*_test.go", "internal/*/*/*_test.go", "internal/*/*/*/*_test.go"), listNames("docs/known-issues.md"))
 }

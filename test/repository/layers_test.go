@@ -19,7 +19,9 @@ import (
 
 const modulePath = "github.com/tinmoor/coset"
 
-var tree = os.DirFS("../..")
+const rootDirectory = "../.."
+
+var tree = os.DirFS(rootDirectory)
 
 func readFile(t *testing.T, name string) string {
 	content, err := fs.ReadFile(tree, name)

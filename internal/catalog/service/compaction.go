@@ -12,7 +12,7 @@ import (
 const compactionDelay = 500 * time.Millisecond
 
 // requestCompaction asks for the compaction of a range in which a read met many deleted records, unless
-// the range is nil or another request is waiting. journal/catalog-scale.md has the measurements.
+// the range is nil or another request is waiting. journal/decisions/catalog-scale.md has the measurements.
 func (s *Service) requestCompaction(sparse *state.KeyRange) {
 	if sparse == nil {
 		return

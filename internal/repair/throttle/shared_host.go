@@ -10,7 +10,7 @@ import (
 
 // A host with several servers, as in a test cluster, limits the CPU time of repair instead of its bytes in flight. A window's grants
 // and probes would there cost more CPU time than the steps. The limit is fixed, because one that follows the idle cores lets the host's
-// bursts delay its own replies to clients; see journal/fair-links.md.
+// bursts delay its own replies to clients; see journal/decisions/fair-links.md.
 
 const (
 	// Repair gets defaultCoreFraction of a shared host's cores, and urgentCoreFactor times as much while an urgent job waits.

@@ -2,7 +2,7 @@
 //
 // An ordinary system call in an idle process wakes the runtime's monitor thread, which then polls for a
 // while. A server that handles one small request at a time spends more on that than on the request
-// (journal/transport.md). A call on a non-blocking socket never sleeps, so it needs no monitor.
+// (journal/decisions/transport.md). A call on a non-blocking socket never sleeps, so it needs no monitor.
 package rawtcp
 
 import (

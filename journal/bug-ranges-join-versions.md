@@ -1,22 +1,0 @@
-# A download in ranges joined two versions
-
-**Found by** the gateway tester (a model).
-
-**How it showed.** `aws s3 sync`, `aws s3 cp`, s5cmd, rclone and samtools exited with 0 and bytes of two versions, after an overwrite between two ranges.
-
-**Cause.** The guard served every range for which it had no state. It had state only after a HEAD with the same User-Agent, until the last byte was
-written to a socket, and until a restart.
-
-**Fix.** The guard fails closed; [docs/s3.md](../docs/s3.md#ranges-without-a-validator) has the rule. Without evidence about the client it asks the catalog
-whether the key had another version within the retention. If the table evicts an unfinished download, the evidence for that client and key is void until that download would have expired.
-
-- Rejected: a flag in the lookup's reply. Earlier clients hash the reply as they decode it, so a new field would break their quorum.
-- Rejected: serving the old version to a client that has read it. A new process of that client would get stale bytes.
-- Rejected: refusing such ranges for ever after an overwrite. Only that covers a pause of any length, because the requests of a paused process equal those of a new one.
-  It would make the key unreadable for samtools and the AWS CLI 2.9.
-
-**Cost.** A client's first range of a key without a HEAD takes one more catalog query, beside its fetch. After an overwrite, a client that never opens the key (`curl -r`, a browser)
-gets 412 for the retention, and a program that had read only a part gets it once. In catalog format 4 a bucket records the time of its recent purges. Until an upgrade has ended,
-a query that fails for 2 s is replaced by the version's age.
-
-**Tests.** `TestGateway/overwrite-during-download` and `/ranges-across-gateways`, `download_table_test.go`, `state/replacement_test.go`, and `TestInterop/healthy/overwrite` for plain use.

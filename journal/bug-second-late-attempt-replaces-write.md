@@ -1,16 +1,0 @@
-# Behind a proxy, a second late attempt replaced a newer write
-
-**Found by** the gateway tester (a model).
-
-**Symptom.** HAProxy with `http-reuse always` queued both attempts of a PUT or DELETE for about 10 s. The client gave up, and a newer PUT was acknowledged. The first attempt got 503, and the second took effect.
-
-**Cause.** After a [refusal](bug-retransmitted-s3-request.md), every request on that connection counted as sent after it. The refused request's delay also became the clock offset of a client that had none, which let the second attempt pass too.
-
-**Fix.** A refused request has no effect on the judgement of another. To exempt only a retry with the same signer, key and age was rejected, because two equally delayed attempts match that.
-
-**Cost.** A client with a slow clock can be [refused on every retry](bug-slow-clock-put-refused-on-every-retry.md).
-
-**Tests.** `TestEveryLateAttemptOnOneConnectionIsRefused` and `TestRefusedRequestSetsNoClockOffset`. They replace two tests which required that the second late request takes effect.
-
-**Still open.** A late request that is not refused, such as one for another key, sets the offset if the gateway knows no lower one (`TestKnownBugConstantProxyDelayCountsAsClockOffset`).
-Without offsets, no client with a slow clock could write a key twice in a row.

@@ -1,0 +1,63 @@
+# Decisions
+
+- [Direct or forwarded aggregation](aggregation-shape.md)
+- [Repair on a link that readers keep busy](busy-links.md)
+- [The catalog's lineage](catalog-lineage.md)
+- [Catalog requests: retries, lookups and moves](catalog-requests.md)
+- [A catalog of 50 million entries](catalog-scale.md)
+- [Certificates without delivery](certificate-renewal.md)
+- [Client reads: trust, hedging and read-ahead](client-reads.md)
+- [One window per client](client-window.md)
+- [Client writes: stragglers, retries and memory](client-writes.md)
+- [Verifying repairs: the codeword check](codeword-check.md)
+- [One confirmed query](confirmed-query.md)
+- [A throttle that yields only to its own delay](delay-controller.md)
+- [Two rules that protect live shares](deletion-and-reports.md)
+- [One deletion queue, and what a purge confirms](deletion-queue.md)
+- [Erasing discarded disks by key rotation](disk-encryption.md)
+- [Failed, slow and full disks](disk-monitor.md)
+- [The entropy source](entropy.md)
+- [Repair on a link with a queue for each host](fair-links.md)
+- [Changing a running fleet](fleet-changes.md)
+- [The S3 gateway](gateway.md)
+- [Certificates, revocation and CA rotation](identity.md)
+- [The share index as a cache](index-as-cache.md)
+- [The matrix kernel](kernel.md)
+- [Key pads in one direction](key-pads.md)
+- [Key relays](key-relays.md)
+- [Large files: the client's side](large-files.md)
+- [The operate grant, and gateway keys that fail closed](least-privilege.md)
+- [Faults in a local cluster](local-cluster.md)
+- [A shorter manual](manual.md)
+- [When the source of a move erases its share](moved-shares.md)
+- [Packed local repair](packed-local-repair.md)
+- [A range in one round trip](read-round-trips.md)
+- [The tail of range reads](read-tail.md)
+- [The CPU time of a rebuild](rebuild-cpu.md)
+- [The shape of a repair job](repair-jobs.md)
+- [Pacing repair](repair-pacing.md)
+- [Planning a repair](repair-planning.md)
+- [Repair as a scavenger](repair-throttle.md)
+- [The cost of a small write, a part and a range](request-costs.md)
+- [The restart gate and leaderless reads](restart-gate.md)
+- [Restoring the catalog](restore.md)
+- [A rolled-back group, earlier acknowledgements and diverged replicas](rolled-back-group.md)
+- [The scrub reports, and a client decides](scrub-findings.md)
+- [The secrecy audit](secrecy-audit.md)
+- [The share format](share-format.md)
+- [31 million shares on a server](share-index.md)
+- [The share store](share-store.md)
+- [A short queue on a lab's link](short-queue.md)
+- [Reads that a past reader cannot forge](signed-rows.md)
+- [The simulation](simulation.md)
+- [Slow voters and full disks](slow-and-full-voters.md)
+- [Small files: what a request costs on the servers](small-files.md)
+- [A margin that is a lower bound](status-margin.md)
+- [What sync may reuse](sync-verification.md)
+- [The transport](transport.md)
+- [One history for every point in time](undelete-aliases.md)
+- [Continuing a listing of versions after a delete](version-listing.md)
+- [Versioning, purge and the audit of denials](versioning.md)
+- [Voters of a dead zone, and recovery without a backup](voter-replacement.md)
+- [Write tokens](write-tokens.md)
+- [Reading past wrong shares](wrong-shares.md)

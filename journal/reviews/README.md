@@ -1,0 +1,19 @@
+# Reviews
+
+- [The baseline](baseline.md)
+- [Measuring again after signed rows](benchmarks.md)
+- [Check of the catalog's lineage](catalog-lineage-check.md)
+- [Figures that left the manual](earlier-figures.md)
+- [The outcome of each documented exception and contradiction](exceptions-and-contradictions.md)
+- [The fault campaign](fault-campaign.md)
+- [The cost of the defences against lying servers](integrity-costs.md)
+- [Check of the comparison of moved shares](move-check.md)
+- [What separate machines showed](multi-site.md)
+- [Thirteenth promise check: the index, the deletion queue, the lineage and the upgrade](promise-check-2.md)
+- [Fourteenth promise check: grouped writes, kept shares, the gateway and full disks](promise-check-3.md)
+- [The independent promise check](promise-check.md)
+- [Check of the proofs](proof-check.md)
+- [Reads during a rebuild on a busy link](reads-during-rebuild.md)
+- [Check of the key relays](relay-check.md)
+- [The gateway against ceph/s3-tests](s3-tests.md)
+- [Review of changed tests](test-review.md)
