@@ -16,8 +16,6 @@ const (
 	InitialCatalogID = 1
 	// MaxVoterCount bounds the voters of a lineage.
 	MaxVoterCount = 32
-	// LatestCatalogFormat is the newest format of the catalog that this release reads.
-	LatestCatalogFormat = 4
 )
 
 // Lineage says which catalog is the cluster's, and who its voters are. It is immutable.

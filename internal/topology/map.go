@@ -32,6 +32,8 @@ type Map struct {
 	// until the release of the lost shares. Both need catalog format 4.
 	RestoreEpoch       uint64 `cbor:",omitempty"`
 	HasProtectedShares bool   `cbor:",omitempty"`
+	// CatalogFormat is 0 before format 5; see HasFormat5.
+	CatalogFormat int `cbor:",omitempty"`
 }
 
 // GroupState is the operator's intent for a group.

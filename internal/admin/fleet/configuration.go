@@ -83,7 +83,7 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 		return err
 	}
 	for _, server := range next.ListServers() {
-		if details := state.servers[server]; details != nil && next.HasCatalogFormat4() && !current.HasCatalogFormat4() {
+		if details := state.servers[server]; details != nil && next.CatalogFormat > current.CatalogFormat {
 			if err := details.CheckRelease(server); err != nil {
 				return err
 			}

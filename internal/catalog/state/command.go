@@ -29,6 +29,8 @@ type Command struct {
 	RecordLostCommits *LostCommitSurvey `cbor:"10,keyasint,omitempty"`
 	// RecordRecovery is in no log, so it is valid in every format; see consensus.Options.NewRecoveryCommand.
 	RecordRecovery *Recovery `cbor:"11,keyasint,omitempty"`
+	// InitializeFormat5 replaces InitializeFormat4 once the upgrade has ended, and likewise stops a voter of the previous release.
+	InitializeFormat5 *Initialization `cbor:"12,keyasint,omitempty"`
 }
 
 // Recovery describes a rebuild of the catalog from its surviving voters.
@@ -63,6 +65,9 @@ type Initialization struct {
 
 // NewInitializeCommand returns the command that carries initialization.
 func NewInitializeCommand(initialization *Initialization) *Command {
+	if initialization.FormatVersion >= 5 {
+		return &Command{InitializeFormat5: initialization}
+	}
 	if initialization.FormatVersion >= 4 {
 		return &Command{InitializeFormat4: initialization}
 	}

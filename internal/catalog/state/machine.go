@@ -160,6 +160,11 @@ func (t *transaction) executeCommand(command *Command) error {
 		defer t.upgradeRestore()
 		t.convertBlockRecords()
 		return t.initializeCluster(command.InitializeFormat4)
+	case command.InitializeFormat5 != nil:
+		defer t.assignOrigin(t.cluster != nil)
+		defer t.upgradeRestore()
+		t.convertBlockRecords()
+		return t.initializeFormat5(command.InitializeFormat5)
 	case t.cluster == nil:
 		return t.deferRequest(errcode.Unavailable, "the catalog is not initialized")
 	case command.Request != nil:

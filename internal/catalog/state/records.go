@@ -10,7 +10,7 @@ import (
 
 // FormatVersion is the version of the keys and records. A catalog of a newer format is refused. Format 2 only adds to
 // format 1: signed descriptors, and the records of unconfirmed segments, kept versions, CORS rules and retired segments.
-// Format 3 adds aliases, the times of replacements and purge markers. Format 4 adds what hasFormat4 guards.
+// Format 3 adds aliases, the times of replacements and purge markers. Formats 4 and 5 add what hasFormat4 and hasFormat5 guard.
 const FormatVersion = topology.LatestCatalogFormat
 
 // clusterRecord is the state that changes rarely.
