@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"context"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -19,12 +18,6 @@ type AbandonRequest struct {
 	Descriptors []segment.Descriptor
 	// Placement, if not 0, is the placement whose groups get the statements in their dead logs.
 	Placement topology.PlacementID
-}
-
-// AbandonSegments sends an AbandonRequest. The caller must be the segments' writer or a server.
-func (c *Client) AbandonSegments(ctx context.Context, request AbandonRequest) error {
-	_, err := c.executeMutation(ctx, &Mutation{Abandon: &request})
-	return err
 }
 
 func (r *AbandonRequest) validate() error {

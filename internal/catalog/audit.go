@@ -1,6 +1,8 @@
 package catalog
 
-import "context"
+import (
+	"github.com/tinmoor/coset/internal/transport"
+)
 
 const (
 	// AuditCapacity is the number of records that the audit log keeps at least.
@@ -88,20 +90,51 @@ type AuditPage struct {
 	NextAfterSequence uint64
 }
 
-// ConfirmAuditExport records that the audit log is stored elsewhere up to sequence. It deletes nothing.
-func (c *Client) ConfirmAuditExport(ctx context.Context, sequence uint64) error {
-	_, err := c.executeMutation(ctx, &Mutation{ConfirmAuditExport: &sequence})
-	return err
-}
-
-// RecordScrubRequest adds the caller's request for a scrub to the audit log. It does nothing before format 4.
-func (c *Client) RecordScrubRequest(ctx context.Context) error {
-	if !c.credentials.GetConfig().HasCatalogFormat4() {
-		return nil
-	}
-	_, err := c.executeMutation(ctx, &Mutation{RecordScrubRequest: &Empty{}})
-	return err
-}
-
 // AuditBackupSnapshot is how a voter reports that the backup with the record's Time has its snapshot. The log omits it.
 const AuditBackupSnapshot AuditAction = "backup-snapshot"
+
+// DenialEndpoint adds a request that the caller has refused by itself, for lack of a grant, to the audit log.
+var DenialEndpoint = newEndpoint[Access, Empty](0x253, transport.Interactive)
+
+// Access is what the audit log records of a denied request.
+type Access struct {
+	Action AuditAction
+	Bucket string
+	Key    string
+}
+
+// DescribeAccess returns what the mutation attempts. Of several keys it names the first.
+func (m *Mutation) DescribeAccess() Access {
+	switch {
+	case m.Commit != nil:
+		return Access{AuditWrite, m.Commit.Head.Record.Descriptor.Bucket, m.Commit.Key}
+	case m.CreateUpload != nil:
+		return Access{AuditCreateUpload, m.CreateUpload.Metadata.Record.Descriptor.Bucket, m.CreateUpload.Key}
+	case m.RegisterPart != nil:
+		return Access{AuditWrite, m.RegisterPart.Part.Record.Descriptor.Bucket, m.RegisterPart.Key}
+	case m.CompleteUpload != nil:
+		return Access{AuditWrite, m.CompleteUpload.Upload.Bucket, m.CompleteUpload.Upload.Key}
+	case m.AbortUpload != nil:
+		return Access{AuditAbortUpload, m.AbortUpload.Bucket, m.AbortUpload.Key}
+	case m.Delete != nil && len(m.Delete.Targets) > 0:
+		return Access{AuditDelete, m.Delete.Bucket, m.Delete.Targets[0].Key}
+	case m.Delete != nil:
+		return Access{Action: AuditDelete, Bucket: m.Delete.Bucket}
+	case m.Undelete != nil:
+		return Access{AuditUndelete, m.Undelete.Bucket, m.Undelete.Key}
+	case m.Purge != nil:
+		return Access{AuditPurge, m.Purge.Bucket, m.Purge.Key}
+	case m.ConfirmErasure != nil:
+		return Access{Action: AuditConfirmErasure, Bucket: m.ConfirmErasure.Bucket}
+	case m.CreateBucket != nil:
+		return Access{Action: AuditCreateBucket, Bucket: m.CreateBucket.Name}
+	case m.DeleteBucket != nil:
+		return Access{Action: AuditDeleteBucket, Bucket: m.DeleteBucket.Name}
+	case m.ConfigureBucket != nil:
+		return Access{Action: AuditConfigureBucket, Bucket: m.ConfigureBucket.Name}
+	case m.ExtendRetention != nil:
+		return Access{Action: AuditRead, Bucket: m.ExtendRetention.Head.Descriptor.Bucket}
+	default:
+		return Access{Action: AuditAdminister}
+	}
+}

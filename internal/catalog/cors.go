@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strings"
 	"unicode"
@@ -65,9 +64,4 @@ func (r *CORSRule) validate() error {
 		return checkRange("MaxAgeSeconds", *r.MaxAgeSeconds, 0, 1<<31-1)
 	}
 	return nil
-}
-
-// GetCORS returns the CORS rules of a bucket. Any grant on it suffices.
-func (c *Client) GetCORS(ctx context.Context, bucket string) (*CORSConfiguration, error) {
-	return queryVoters(ctx, c, CORSEndpoint, &BucketReference{Name: bucket}, findEqualValue)
 }

@@ -14,10 +14,11 @@ const LostCommitsCause = "a restore or recovery of the catalog may have lost com
 
 // IsPermanentBlockError reports whether err is a refusal by a blocked bucket that only UnblockStep can end.
 func IsPermanentBlockError(err error) bool {
-	return isBlockedBucketError(err) && strings.Contains(err.Error(), LostCommitsCause)
+	return IsBlockedBucketError(err) && strings.Contains(err.Error(), LostCommitsCause)
 }
 
-func isBlockedBucketError(err error) bool {
+// IsBlockedBucketError reports whether err is a refusal by a blocked bucket.
+func IsBlockedBucketError(err error) bool {
 	return errcode.GetCode(err) == errcode.Unavailable && strings.Contains(err.Error(), UnblockStep)
 }
 
@@ -28,8 +29,4 @@ func NewLookupError(code errcode.Code, bucket, key string) error {
 		return errcode.New(code, "key %q does not exist in bucket %q", key, bucket)
 	}
 	return errcode.New(errcode.BucketNotFound, "bucket %q does not exist", bucket)
-}
-
-func newLengthError(actual, expected int) error {
-	return errcode.New(errcode.Internal, "the catalog's reply has %d elements; expected %d", actual, expected)
 }

@@ -110,7 +110,8 @@ type StoredResult struct {
 	Result *MutationResult
 }
 
-func (m *Mutation) getResultReference() *ResultReference {
+// GetResultReference returns the name of the stored result of m.
+func (m *Mutation) GetResultReference() *ResultReference {
 	if written := m.GetWrittenSegment(); written != nil {
 		return &ResultReference{Descriptor: &written.Record.Descriptor}
 	}

@@ -1,10 +1,13 @@
 package catalog
 
 import (
+	"crypto/sha256"
 	"time"
 
+	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 // Tag identifies a version or a part, and is its S3 ETag. It is the first half of a segment ID,
@@ -190,3 +193,31 @@ type Bucket struct {
 	// PurgedKeyCount counts the keys that have a PurgeMarker.
 	PurgedKeyCount int64 `cbor:"10,keyasint,omitempty"`
 }
+
+// VersionDigest is the hash of a Version with the segment records that a lookup has selected.
+type VersionDigest = [sha256.Size / 2]byte
+
+// ComputeDigest returns the digest by which voters vouch for the version without sending it.
+func (v *Version) ComputeDigest() VersionDigest {
+	sum := sha256.Sum256(codec.Marshal(v))
+	return VersionDigest(sum[:])
+}
+
+// IsAnsweredBy reports whether version has the requested ID, and that ID is the one of its head segment, which the writer has signed.
+func (r *LookupRequest) IsAnsweredBy(version *Version) bool {
+	switch {
+	case r.Version == nil:
+		return true
+	case *r.Version == NullVersion:
+		return !version.IsVersioned
+	default:
+		hasHead := !version.IsDeleteMarker && r.Purpose.GetKind() != LookupForSummary
+		return IsSameVersion(version.ID, *r.Version) && (!hasHead || IsSameVersion(GetTag(version.Head.Descriptor.ComputeID()), *r.Version))
+	}
+}
+
+// RecentReplacementEndpoint reports whether a key had another version than its current one within the retention.
+var RecentReplacementEndpoint = newEndpoint[KeyReference, bool](0x228, transport.Interactive)
+
+// KeyReference names a key.
+type KeyReference struct{ Bucket, Key string }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
@@ -168,13 +167,4 @@ func hashPagePair(left, right PartHash) PartHash {
 func hashPartTree(root PartHash, partCount int, size int64) PartHash {
 	input := binary.LittleEndian.AppendUint64(append([]byte("coset part tree v1"), root[:]...), uint64(partCount))
 	return sha256.Sum256(binary.LittleEndian.AppendUint64(input, uint64(size)))
-}
-
-// GetPartPages returns pages of a version, or none once the version's retention has ended.
-func (c *Client) GetPartPages(ctx context.Context, request PartPagesRequest) ([]PartPage, error) {
-	pages, err := queryVoter(ctx, c, PartPagesEndpoint, &request)
-	if err != nil {
-		return nil, err
-	}
-	return *pages, nil
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"context"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity"
@@ -75,25 +74,22 @@ func (r *ConfirmErasureRequest) validate() error {
 	return cmp.Or(ValidateBucketName(r.Bucket), checkRange("segment count", len(r.Segments), 0, MaxListLimit))
 }
 
-// Purge runs one step of the removal of every version, delete marker and unfinished upload of the selected keys.
-// Their segments die at the next tick, whatever the retention. A purge of one step is atomic.
-func (c *Client) Purge(ctx context.Context, request PurgeRequest) (*PurgeResponse, error) {
-	result, err := c.executeMutation(ctx, &Mutation{Purge: &request})
-	if err != nil {
-		return nil, err
-	}
-	return cmp.Or(result.Purge, &PurgeResponse{}), nil
+// DestroyedVersionEndpoint tells whether a version that was current at some time has been destroyed.
+var DestroyedVersionEndpoint = newEndpoint[DestroyedVersionQuery, bool](0x258, transport.Interactive)
+
+// DestroyedVersionQuery selects Key and, with IsRecursive, every key under the directory Key, which may be empty.
+type DestroyedVersionQuery struct {
+	Bucket      string
+	Key         string
+	IsRecursive bool
+	Time        Timestamp
+	// IncludesLaterTimes also selects every time after Time.
+	IncludesLaterTimes bool `cbor:",omitempty"`
+	// EndTime, if set, also selects the times after Time and before EndTime.
+	EndTime Timestamp `cbor:",omitempty"`
 }
 
-// ListPurged returns one page of the purged segments of the selected keys that no ConfirmErasure has named.
-// A page ends before a segment that is not dead yet, so it may be empty and not the last. The parts of that
-// segment may be added to earlier pages. The last page waits for the bucket's segments that format 1 retired without their key.
-func (c *Client) ListPurged(ctx context.Context, request ListPurgedRequest) (*PurgedPage, error) {
-	return queryVoters(ctx, c, PurgedEndpoint, &request, findEqualValue)
-}
-
-// ConfirmErasure removes segments from the answers of ListPurged.
-func (c *Client) ConfirmErasure(ctx context.Context, request ConfirmErasureRequest) error {
-	_, err := c.executeMutation(ctx, &Mutation{ConfirmErasure: &request})
-	return err
+// Validate returns errcode.ErrInvalid unless the query is within the limits.
+func (q *DestroyedVersionQuery) Validate() error {
+	return cmp.Or(ValidateBucketName(q.Bucket), checkRange("key length", len(q.Key), 0, MaxKeyLength))
 }

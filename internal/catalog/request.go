@@ -1,148 +1,19 @@
 package catalog
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
+	"encoding/binary"
 
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/transport"
 )
 
-// maxImmediateRepetitionCount is how often a mutation is sent again with a new Ticket before the call's backoff applies.
-const maxImmediateRepetitionCount = 4
+// The body of a request names the caller's lineage, so that a server answers only from that catalog or a later one. It holds the
+// catalog ID and the index in 8 bytes each. It is empty until the first recovery or restore, because no catalog precedes that lineage.
+const requestLineageSize = 16
 
-func fetchValue[Request, Value any](ctx context.Context, call *call[Request, Value]) (*Value, error) {
-	reply, err := call.run(ctx)
-	if err != nil {
-		return nil, err
+// DecodeRequestLineage returns the lineage in the body of a request, without its voters, or nil.
+func DecodeRequestLineage(body []byte) *topology.Lineage {
+	if len(body) != requestLineageSize {
+		return nil
 	}
-	return reply.Value, nil
-}
-
-// queryVoter believes one voter. It is for answers that are authenticated otherwise, or on which no action depends.
-func queryVoter[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request) (*Value, error) {
-	return fetchValue(ctx, newCall(client, endpoint, request, toAnyVoter))
-}
-
-// executeMutation executes mutation at most once and returns its result if that is a success.
-func (c *Client) executeMutation(ctx context.Context, mutation *Mutation) (*MutationResult, error) {
-	if err := mutation.Validate(c.credentials.GetConfig()); err != nil {
-		return nil, err
-	}
-	if err := mutation.Authorize(c.credentials.GetSelf()); err != nil {
-		c.ReportDenial(ctx, mutation.DescribeAccess())
-		return nil, err
-	}
-	needsRequestID := mutation.GetWrittenSegment() == nil
-	for {
-		if needsRequestID {
-			clusterMap, err := c.GetMap(ctx)
-			if err != nil {
-				return nil, err
-			}
-			mutation.RequestID = NewRequestID(clusterMap)
-		}
-		reply, err := c.sendConfirmedMutation(ctx, mutation)
-		if err != nil {
-			return nil, addRequestID(err, mutation)
-		}
-		result := reply.Value
-		if result.Code == errcode.OK {
-			return result, nil
-		}
-		if result.Code != errcode.Stale {
-			return nil, addRequestID(result.GetError(), mutation)
-		}
-		clusterMap, err := c.FetchMapVersion(ctx, reply.MapVersion)
-		if err != nil || !needsRequestID || !result.IsProvisional || clusterMap.UploadEpoch == mutation.RequestID.UploadEpoch {
-			return nil, addRequestID(result.GetError(), mutation)
-		}
-	}
-}
-
-func addRequestID(err error, mutation *Mutation) error {
-	return fmt.Errorf("%w (request ID %s)", err, mutation.FormatRequestID())
-}
-
-// sendConfirmedMutation returns a provisional refusal, or a result that a second voter has in its applied state. It sends the
-// mutation to another server if two voters have none. A server's own mutations are not confirmed, because it acts only on
-// later queries.
-func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *Mutation) (*Reply[MutationResult], error) {
-	call := newCall(c, MutateEndpoint, mutation, toLeader)
-	if err := attachTicket(ctx, call, c.getTicket()); err != nil {
-		return nil, err
-	}
-	for {
-		reply, err := sendMutation(ctx, call)
-		switch {
-		case c.credentials.GetSelf().IsServer() || err == nil && reply.Value.IsProvisional && reply.Value.Code == errcode.Stale:
-			return reply, err
-		case errors.Is(err, errcode.ErrPermission) || errors.Is(err, errcode.ErrInvalid) || err != nil && !isRefusal(err):
-			return nil, err
-		case err != nil: // The other refusals are stored results, so this server has not executed the mutation.
-			c.leader.Store(nil)
-			continue
-		}
-		query := &confirmedQuery[StoredResult]{decide: findEqualValue[StoredResult]}
-		query.answers = []voterAnswer[StoredResult]{{voter: call.executors[len(call.executors)-1], value: &StoredResult{Result: reply.Value}}}
-		// No latency is known yet that would keep the client away from a voter with a slow disk.
-		if !c.hasQueriedResult.Swap(true) {
-			query.spareCount = 1
-		}
-		stored, err := runQuery(ctx, c, ResultEndpoint, mutation.getResultReference(), query)
-		if err != nil {
-			return nil, newUnknownOutcomeError(err)
-		}
-		if stored.Result != nil {
-			reply.Value = stored.Result
-			return reply, nil
-		}
-		call.isAmbiguous = true // The result may have been dropped with its upload epoch.
-	}
-}
-
-// sendMutation returns a reply that is the mutation's one outcome, or an error.
-func sendMutation(ctx context.Context, call *call[Mutation, MutationResult]) (*Reply[MutationResult], error) {
-	var deferral error
-	repetitionCount := 0
-	call.checkReply = func(executor topology.ServerID, reply *Reply[MutationResult]) error {
-		ticket := reply.Value.Ticket
-		deferral, reply.Value.Ticket = nil, Ticket{}
-		call.client.storeTicket(ticket)
-		if ticket.IsReserved && attachTicket(ctx, call, ticket) == nil && repetitionCount < maxImmediateRepetitionCount {
-			repetitionCount++
-			return errRepeatAttempt
-		}
-		if reply.Value.IsProvisional && reply.Value.Code == errcode.Unavailable {
-			deferral = reply.Value.GetError()
-		}
-		// Only an administrator can end that block. A follower may not have applied its end yet.
-		if IsPermanentBlockError(deferral) && reply.Leader != nil && *reply.Leader == executor {
-			if leader, err := call.client.confirmLeader(ctx, executor); err == nil && leader == executor {
-				return nil
-			}
-		}
-		return deferral
-	}
-	reply, err := call.run(ctx)
-	switch {
-	case err == nil && !reply.Value.IsProvisional:
-		return reply, nil
-	case call.isAmbiguous:
-		if err == nil {
-			err = cmp.Or(reply.Value.GetError(), errcode.ErrInternal)
-		}
-		return nil, newUnknownOutcomeError(err)
-	case err != nil || deferral != nil:
-		return nil, cmp.Or(deferral, err)
-	default:
-		return reply, nil
-	}
-}
-
-func newUnknownOutcomeError(cause error) error {
-	return errcode.New(errcode.OutcomeUnknown, "the outcome is unknown, so read the current state before relying on it: %w", cause)
+	return &topology.Lineage{CatalogID: binary.LittleEndian.Uint64(body), Index: binary.LittleEndian.Uint64(body[requestLineageSize/2:])}
 }

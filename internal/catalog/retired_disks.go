@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -72,18 +71,6 @@ func (d *RetiredDisks) GetRestorePoint() time.Time {
 		return time.Time{}
 	}
 	return d.RestoredTo.ToTime()
-}
-
-// ListRetiredDisks returns every disk that has left the cluster.
-func (c *Client) ListRetiredDisks(ctx context.Context) (*RetiredDisks, error) {
-	return queryVoters(ctx, c, RetiredDisksEndpoint, &Empty{}, findEqualValue)
-}
-
-// ConfirmDisksDestroyed records the destruction of up to MaxListLimit retired disks. It fails with errcode.ErrNotFound, and
-// records nothing, if one of them is not retired. The caller must be an operator.
-func (c *Client) ConfirmDisksDestroyed(ctx context.Context, ids []topology.DiskID) error {
-	_, err := c.executeMutation(ctx, &Mutation{ConfirmDisksDestroyed: &ids})
-	return err
 }
 
 // NewNotRetiredError returns the refusal to record the destruction of a disk that has not left the cluster.

@@ -1,6 +1,8 @@
 package catalog
 
-import "github.com/tinmoor/coset/internal/topology"
+import (
+	"github.com/tinmoor/coset/internal/topology"
+)
 
 // ScrubProgress is what a group has found in codeword checks.
 type ScrubProgress struct {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 // IndexEntry is an entry of the per-placement index, which lists every segment whose shares must
@@ -104,4 +105,56 @@ type ShareReference struct {
 	_           struct{} `cbor:",toarray"`
 	ID          segment.ID
 	UploadEpoch uint64
+}
+
+// ListReducedEndpoint lists the keys whose current version has a segment below the full dimension.
+var ListReducedEndpoint = newEndpoint[ListRequest, ListResponse](0x238, transport.Bulk)
+
+// CountReducedSegments returns the number of segments below fullDimension.
+func (t PlacementTotals) CountReducedSegments(fullDimension int) (count int64) {
+	for dimension, segmentCount := range t.SegmentCounts {
+		if dimension < fullDimension {
+			count += segmentCount
+		}
+	}
+	return count
+}
+
+// ReferencesEndpoint tells an operator which keys refer to which segments.
+var ReferencesEndpoint = newEndpoint[ReferencesRequest, ReferencesPage](0x230, transport.Bulk)
+
+// ReferencesRequest selects a page of a bucket's references. Cursor is nil or the NextCursor of the previous page.
+type ReferencesRequest struct {
+	Bucket string
+	Cursor []byte
+}
+
+// SegmentReference lists the segments of a version of a key, or of one of its unfinished uploads.
+type SegmentReference struct {
+	_   struct{} `cbor:",toarray"`
+	Key string
+	// Upload is nil for a version.
+	Upload *UploadID
+	// KeptVersion is nil for the current version and for an upload.
+	KeptVersion *Tag
+	Segments    []segment.ID
+}
+
+// ReferencesPage is the last page if NextCursor is nil.
+type ReferencesPage struct {
+	References []SegmentReference
+	NextCursor []byte
+}
+
+// SupersededEndpoint tells an operator which indexed segments only wait for the end of their retention.
+var SupersededEndpoint = newEndpoint[Empty, SupersededSegments](0x231, transport.Bulk)
+
+// SupersededSegments describes one state of the catalog.
+type SupersededSegments struct {
+	// Tags holds the GetTag of each segment that belongs to no current version, kept version or upload.
+	Tags []Tag
+	// RemainingCounts holds the PlacementTotals.SegmentCounts of each placement, without Tags.
+	RemainingCounts map[topology.PlacementID]map[int]int64
+	// IsTruncated means that Tags may lack some segments.
+	IsTruncated bool
 }

@@ -1,6 +1,8 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+)
 
 // GetSpareBytes returns the SpareBytes that all but one of the members have, or 0 if that is unknown.
 func (r *GroupReport) GetSpareBytes() int64 {

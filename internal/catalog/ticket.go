@@ -1,11 +1,5 @@
 package catalog
 
-import (
-	"context"
-
-	"github.com/tinmoor/coset/internal/wait"
-)
-
 // Ticket shows that the sender of an attempt was still waiting for its mutation when the leader issued Sequence.
 // The leader refuses the attempt if it has proposed a conflicting mutation that first reached it after that. So an
 // attempt that is delayed until its sender has given up cannot follow a mutation that began later.
@@ -21,35 +15,4 @@ type Ticket struct {
 // NeedsTicket is false for a mutation that overwrites nothing, or that is conditional on exactly what it replaces.
 func (m *Mutation) NeedsTicket() bool {
 	return m.ExtendRetention == nil && m.Abandon == nil && m.Move == nil && m.RecordReads == nil && m.ConfirmCertificate == nil && m.RecordScrubRequest == nil
-}
-
-// getTicket returns the newest ticket of any reply, or else one that every leader refuses.
-func (c *Client) getTicket() Ticket {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return Ticket{LeadershipID: c.ticket.LeadershipID, Sequence: max(c.ticket.Sequence, 1)}
-}
-
-// storeTicket keeps ticket for the client's next mutation, which then needs no further round trip.
-func (c *Client) storeTicket(ticket Ticket) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if ticket.Sequence != 0 && (ticket.LeadershipID != c.ticket.LeadershipID || ticket.Sequence > c.ticket.Sequence) {
-		c.ticket = ticket
-	}
-}
-
-// attachTicket puts ticket into the further attempts of call, unless the caller has given up.
-func attachTicket(ctx context.Context, call *call[Mutation, MutationResult], ticket Ticket) error {
-	err := ctx.Err()
-	if call.request.NeedsTicket() {
-		err = wait.PollCancellation(ctx)
-	}
-	if err != nil {
-		return addContextError(ctx, err)
-	}
-	mutation := *call.request // Attempts in flight still read the previous request.
-	mutation.Ticket = ticket
-	call.request = &mutation
-	return nil
 }

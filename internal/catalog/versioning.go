@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -180,15 +179,4 @@ func NewVersionLookupError(code errcode.Code, bucket, key string, id *Tag) error
 		return errcode.New(code, "key %q of bucket %q has no version %x; it may have expired", key, bucket, *id)
 	}
 	return NewLookupError(code, bucket, key)
-}
-
-// ConfigureBucket changes the settings of a bucket. The caller must administer it.
-func (c *Client) ConfigureBucket(ctx context.Context, request ConfigureBucketRequest) error {
-	_, err := c.executeMutation(ctx, &Mutation{ConfigureBucket: &request})
-	return err
-}
-
-// Undelete makes a kept version current, and returns it.
-func (c *Client) Undelete(ctx context.Context, request UndeleteRequest) (*VersionSummary, error) {
-	return c.mutateVersion(ctx, &Mutation{Undelete: &request})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -92,7 +93,7 @@ func newConfirmAuditExportCommand(flags *sharedFlags) *cobra.Command {
 	}
 }
 
-func listAuditRecords(ctx context.Context, client *catalog.Client, query catalog.AuditQuery, pageTimeout time.Duration) iter.Seq2[catalog.AuditRecord, error] {
+func listAuditRecords(ctx context.Context, client *catalogclient.Client, query catalog.AuditQuery, pageTimeout time.Duration) iter.Seq2[catalog.AuditRecord, error] {
 	return func(yield func(catalog.AuditRecord, error) bool) {
 		for page := (&catalog.AuditPage{IsTruncated: true}); page.IsTruncated; query.AfterSequence = page.NextAfterSequence {
 			pageContext, cancel := context.WithTimeout(ctx, pageTimeout)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
@@ -47,7 +48,7 @@ type Options struct {
 	Credentials *identity.Credentials
 	Server      *transport.Server
 	Client      *transport.Client
-	Catalog     *catalog.Client
+	Catalog     *catalogclient.Client
 	Logger      *slog.Logger
 	// GetHeartbeat describes this server. It must not wait for the disk.
 	GetHeartbeat func() Heartbeat

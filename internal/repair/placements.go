@@ -19,7 +19,7 @@ const (
 	placementCacheLength = 2 * topology.PlacementsPerGroup * MaxItemCount
 )
 
-// Catalog is the part of *catalog.Client that says where segments belong. No single voter can forge its answers.
+// Catalog is the part of *catalogclient.Client that says where segments belong. No single voter can forge its answers.
 type Catalog interface {
 	GetSegments(ctx context.Context, ids []segment.ID) ([]topology.PlacementID, error)
 	GetCachedMap() *topology.Map

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
@@ -17,7 +17,7 @@ const bindingCheckInterval = time.Second
 // catalogBinding ties a store to the catalog under which its shares were written. Any other would have them erased.
 type catalogBinding struct {
 	store   *store.Store
-	catalog *catalog.Client
+	catalog *catalogclient.Client
 	// hadUnboundShares means that the store had shares and no catalog at the start.
 	hadUnboundShares bool
 	// ready is closed once the first map has been checked.
@@ -34,7 +34,7 @@ func hasShares(shares *store.Store) bool {
 	return usage.ShareCount+usage.QuarantinedCount > 0
 }
 
-func newCatalogBinding(shares *store.Store, client *catalog.Client) *catalogBinding {
+func newCatalogBinding(shares *store.Store, client *catalogclient.Client) *catalogBinding {
 	origins, isEmpty := shares.ListCatalogOrigins(), !hasShares(shares)
 	// No catalog has the sum of several origins.
 	var required topology.CatalogOrigin

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/catalog/service"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -61,7 +62,7 @@ type Server struct {
 	Store           *store.Store
 	TransportServer *transport.Server
 	TransportClient *transport.Client
-	Catalog         *catalog.Client
+	Catalog         *catalogclient.Client
 	CatalogService  *service.Service
 	Participant     *repair.Participant
 	Scheduler       *scheduler.Scheduler
@@ -157,11 +158,11 @@ func (s *Server) startServices() (err error) {
 	s.TransportClient = transport.NewClient(transport.ClientOptions{
 		Credentials: s.Credentials, Dial: s.options.Dial, Tap: s.options.Tap, BackgroundDSCP: s.config.RepairDSCP,
 	})
-	s.Catalog = catalog.NewClient(s.TransportClient, s.Credentials)
+	s.Catalog = catalogclient.NewClient(s.TransportClient, s.Credentials)
 	s.binding = newCatalogBinding(s.Store, s.Catalog)
 	s.TransportServer = transport.NewServer(transport.ServerOptions{
 		Credentials: s.Credentials, Tap: s.options.Tap, Logger: logger, MaxRequestMemory: int64(s.config.MemoryLimit),
-		FindCertificate: catalog.NewCertificateFinder(s.Catalog).FindCertificate,
+		FindCertificate: catalogclient.NewCertificateFinder(s.Catalog).FindCertificate,
 	})
 	if err := s.renewOutdatedCertificate(); err != nil {
 		return errors.Join(err, listener.Close())

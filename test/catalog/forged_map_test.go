@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/codec"
@@ -71,7 +72,7 @@ func TestForgedMapReachesNoServerOrClient(t *testing.T) {
 		}
 		// Each voter is the first choice of some of these clients.
 		for range 30 {
-			clusterMap, err := catalog.NewClient(cluster.Session.Transport, cluster.Session.Credentials).RefreshMap(t.Context())
+			clusterMap, err := catalogclient.NewClient(cluster.Session.Transport, cluster.Session.Credentials).RefreshMap(t.Context())
 			require.NoError(t, err)
 			require.Less(t, clusterMap.Version, uint64(forgedMapVersion))
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -23,7 +23,7 @@ import (
 
 // partitionWithUnreportedGroups adds two groups, cuts off a lab and serverCount servers that include voterCount voters, and then starts
 // those groups. It returns the lab's client. A lease needs 38 of the 75 servers that have reported, and a lineage quorum is 61 of 105.
-func partitionWithUnreportedGroups(t *testing.T, cluster *clustertest.Cluster, voterCount, serverCount int) *catalog.Client {
+func partitionWithUnreportedGroups(t *testing.T, cluster *clustertest.Cluster, voterCount, serverCount int) *catalogclient.Client {
 	extendedConfig, voters := identitytest.NewConfig(7), listVoters(t, cluster)
 	require.NoError(t, cluster.Session.Catalog.ApplyConfig(t.Context(), cluster.Identity.UpdateConfig(func(config *topology.Config) {
 		config.Groups = slices.Concat(config.Groups, extendedConfig.Groups[5:])

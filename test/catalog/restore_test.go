@@ -179,7 +179,7 @@ func TestRequestForAnotherOriginIsNotRepeated(t *testing.T) {
 			reply, err = catalog.DeadLogEndpoint.Call(t.Context(), f.GetServer(topology.ServerID{}).TransportClient, listVoters(t, f.Cluster)[0], request)
 			return err == nil && reply.Value != nil || err != nil && !errcode.IsRetryable(err)
 		})
-		require.ErrorIs(t, err, errcode.ErrInvalid, "catalog.Client repeats a request after any code that is no refusal")
+		require.ErrorIs(t, err, errcode.ErrInvalid, "catalogclient.Client repeats a request after any code that is no refusal")
 		require.ErrorContains(t, err, "the shares belong to the catalog")
 	})
 }

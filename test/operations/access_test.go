@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/config"
@@ -63,7 +63,7 @@ func TestAccessControl(t *testing.T) {
 		neighbor := transport.NewClient(transport.ClientOptions{Credentials: credentials})
 		defer neighbor.Close()
 		require.ErrorIs(t, readShare(neighbor), errcode.ErrPermission)
-		_, err = catalog.NewClient(neighbor, credentials).Lookup(t.Context(), "private", "sample.vcf")
+		_, err = catalogclient.NewClient(neighbor, credentials).Lookup(t.Context(), "private", "sample.vcf")
 		require.ErrorIs(t, err, errcode.ErrPermission)
 
 		// The revoked lab has an open connection, and a configuration that lacks the revocation.

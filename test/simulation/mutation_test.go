@@ -56,14 +56,14 @@ var mutations = map[string]mutationCase{
 		mutation.NewEdit("consensus/lineage.go", "if !config.IsUpgraded() {", "if true {"),
 	}},
 	"map-of-one-server": {"liars", 5, `has accepted a forged map`, []overlay.Edit{
-		mutation.NewEdit("catalog/client_map.go", "return current.CatalogID", "return 0"),
+		mutation.NewEdit("catalog/catalogclient/map.go", "return current.CatalogID", "return 0"),
 	}},
 	"statement-of-one-voter": {"liars", 5, `has deleted its share`, []overlay.Edit{
-		mutation.NewEdit("catalog/client_cluster.go", "statements, err := queryBatch(ctx, c, ClassifyEndpoint,",
-			`if statements, err := queryVoter(ctx, c, ClassifyEndpoint, request); err == nil && len(*statements) == len(shares) {
+		mutation.NewEdit("catalog/catalogclient/cluster.go", "statements, err := queryBatch(ctx, c, catalog.ClassifyEndpoint,",
+			`if statements, err := queryVoter(ctx, c, catalog.ClassifyEndpoint, request); err == nil && len(*statements) == len(shares) {
 				return *statements, nil
 			}
-			statements, err := queryBatch(ctx, c, ClassifyEndpoint,`),
+			statements, err := queryBatch(ctx, c, catalog.ClassifyEndpoint,`),
 	}},
 	"holders-outside-placement": {"forged-plans", 10, `stores a wrong share`, []overlay.Edit{
 		mutation.NewEdit("repair/assurance.go", "slices.Contains(a.holderGroups[position], group) {", "group == group {"),

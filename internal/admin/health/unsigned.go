@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/client/session"
 )
 
@@ -29,7 +29,7 @@ func CheckUnsignedSegments(ctx context.Context, cluster *session.Session, timeou
 	return notes
 }
 
-func countUnsignedSegments(ctx context.Context, client *catalog.Client, countsByBucket map[string]int) error {
+func countUnsignedSegments(ctx context.Context, client *catalogclient.Client, countsByBucket map[string]int) error {
 	clusterMap, err := client.RefreshMap(ctx)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/identity"
@@ -18,7 +19,7 @@ func TestOneLyingFollowerCannotWriteABackup(t *testing.T) {
 	t.Parallel()
 	clustertest.RunBubble(t, func(t *testing.T) {
 		c := startCluster(t, 5, nil)
-		copyBackup := func(client *catalog.Client) ([]byte, error) {
+		copyBackup := func(client *catalogclient.Client) ([]byte, error) {
 			session, err := client.StartBackup(c.ctx)
 			require.NoError(t, err)
 			var stream bytes.Buffer
@@ -39,7 +40,7 @@ func TestOneLyingFollowerCannotWriteABackup(t *testing.T) {
 		// Each client asks the liar with a probability of 1/5.
 		connections := c.newTransport(c.identities.NewAdministratorCredentials(), nil)
 		for range 300 {
-			stream, err := copyBackup(catalog.NewClient(connections, c.identities.NewAdministratorCredentials()))
+			stream, err := copyBackup(catalogclient.NewClient(connections, c.identities.NewAdministratorCredentials()))
 			if err != nil {
 				require.ErrorContains(t, err, "sent different backups")
 				return

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -53,7 +53,7 @@ func BenchmarkLookupDuringVoterReplacement(b *testing.B) {
 			dead = c.config.InitialVoters[1]
 		}
 		credentials := c.identities.NewAdministratorCredentials()
-		client := catalog.NewClient(c.network.NewClient(transport.ClientOptions{Credentials: credentials,
+		client := catalogclient.NewClient(c.network.NewClient(transport.ClientOptions{Credentials: credentials,
 			Dial: func(ctx context.Context, server topology.ServerID, address string) (net.Conn, error) {
 				if server == dead {
 					<-ctx.Done()

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -95,7 +96,7 @@ func TestLostReplyIsAnUnknownOutcomeAndNoConnectionIsARefusal(t *testing.T) {
 		c := startCluster(t, 5, nil)
 		var isMuted atomic.Bool
 		defer isMuted.Store(false)
-		newMutedClient := func() *catalog.Client {
+		newMutedClient := func() *catalogclient.Client {
 			return c.newClient(c.identities.NewAdministratorCredentials(), func(_ topology.ServerID, conn net.Conn) net.Conn {
 				return mutedConn{conn, isMuted.Load}
 			})

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/catalog/service"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus"
@@ -40,7 +41,7 @@ type testCluster struct {
 	identities *identitytest.Cluster
 	config     *topology.Config
 	network    *transporttest.Network
-	admin      *catalog.Client
+	admin      *catalogclient.Client
 	log        logBuffer
 
 	mutex   wait.Mutex
@@ -110,7 +111,7 @@ func (c *testCluster) startServer(id topology.ServerID, fileName string, content
 	server := transport.NewServer(transport.ServerOptions{Credentials: credentials})
 	client := c.network.NewClient(transport.ClientOptions{Credentials: credentials})
 	started, err := service.New(service.Options{
-		Credentials: credentials, Server: server, Client: client, Catalog: catalog.NewClient(client, credentials),
+		Credentials: credentials, Server: server, Client: client, Catalog: catalogclient.NewClient(client, credentials),
 		FS: fs, DataDirectory: "data", Logger: slog.New(slog.NewTextHandler(&c.log, nil)),
 	})
 	require.NoError(c, err)
@@ -159,7 +160,7 @@ func getDiskID(server topology.ServerID) topology.DiskID {
 	return topology.DiskID(1000*int(server.Group) + int(server.Slot) + 1)
 }
 
-func (c *testCluster) reportGroup(client *catalog.Client, group topology.GroupID) {
+func (c *testCluster) reportGroup(client *catalogclient.Client, group topology.GroupID) {
 	for {
 		report := catalog.GroupReport{Group: group}
 		c.mutex.Lock()
@@ -177,8 +178,8 @@ func (c *testCluster) reportGroup(client *catalog.Client, group topology.GroupID
 }
 
 // newClient returns a client whose connections pass through wrap, if that is set.
-func (c *testCluster) newClient(credentials *identity.Credentials, wrap func(topology.ServerID, net.Conn) net.Conn) *catalog.Client {
-	return catalog.NewClient(c.newTransport(credentials, wrap), credentials)
+func (c *testCluster) newClient(credentials *identity.Credentials, wrap func(topology.ServerID, net.Conn) net.Conn) *catalogclient.Client {
+	return catalogclient.NewClient(c.newTransport(credentials, wrap), credentials)
 }
 
 func (c *testCluster) newTransport(credentials *identity.Credentials, wrap func(topology.ServerID, net.Conn) net.Conn) *transport.Client {
@@ -191,7 +192,7 @@ func (c *testCluster) newTransport(credentials *identity.Credentials, wrap func(
 	}})
 }
 
-func (c *testCluster) newServerClient(server topology.ServerID) *catalog.Client {
+func (c *testCluster) newServerClient(server topology.ServerID) *catalogclient.Client {
 	return c.newClient(c.identities.NewServerCredentials(server), nil)
 }
 
@@ -246,7 +247,7 @@ func (c *testCluster) commitKey(key string, dataLength int64) catalog.SegmentRec
 	return head.Record
 }
 
-func (c *testCluster) requireSize(client *catalog.Client, key string, expected int64) {
+func (c *testCluster) requireSize(client *catalogclient.Client, key string, expected int64) {
 	c.Helper()
 	version, err := client.Lookup(c.ctx, testBucket, key)
 	require.NoError(c, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -72,7 +73,7 @@ func TestOneLyingFollowerCannotDecideALookup(t *testing.T) {
 			// Each client has its own order of voters, so some ask the liar first.
 			connections := c.newTransport(c.identities.NewAdministratorCredentials(), nil)
 			for range 60 {
-				version, err := catalog.NewClient(connections, c.identities.NewAdministratorCredentials()).Lookup(c.ctx, testBucket, "key")
+				version, err := catalogclient.NewClient(connections, c.identities.NewAdministratorCredentials()).Lookup(c.ctx, testBucket, "key")
 				require.NoError(t, err)
 				require.Equal(t, current, version)
 			}
@@ -101,7 +102,7 @@ func TestOneLyingFollowerCannotDeclareSharesDead(t *testing.T) {
 		lieCount.Store(0)
 		// Each client has its own order of voters.
 		for connections := c.newTransport(credentials, nil); lieCount.Load() < 10; {
-			page, err := catalog.NewClient(connections, credentials).ListDeadSegments(c.ctx, 0, 0)
+			page, err := catalogclient.NewClient(connections, credentials).ListDeadSegments(c.ctx, 0, 0)
 			require.NoError(t, err)
 			require.Empty(t, page.Statements)
 			require.Zero(t, page.NextCursor)
@@ -121,7 +122,7 @@ func TestOneLyingFollowerCannotListKeysOutsideThePrefix(t *testing.T) {
 		})
 	credentials := c.identities.NewAdministratorCredentials()
 	for connections := c.newTransport(credentials, nil); lieCount.Load() < 10; {
-		page, err := catalog.NewClient(connections, credentials).List(c.ctx, catalog.ListRequest{Bucket: testBucket, Prefix: "withdrawn/"})
+		page, err := catalogclient.NewClient(connections, credentials).List(c.ctx, catalog.ListRequest{Bucket: testBucket, Prefix: "withdrawn/"})
 		require.NoError(t, err)
 		require.Len(t, page.Objects, 1)
 		require.Equal(t, "withdrawn/key", page.Objects[0].Key)
@@ -161,7 +162,7 @@ func TestOneLyingFollowerCannotAcknowledgeAMutation(t *testing.T) {
 			// Each client has its own order of voters, so some ask the liar first.
 			for connections := c.newTransport(credentials, nil); lieCount.Load() < 2; {
 				size++
-				version, err := catalog.NewClient(connections, credentials).Commit(c.ctx, catalog.CommitRequest{Key: "key", Head: c.newSegment(size)})
+				version, err := catalogclient.NewClient(connections, credentials).Commit(c.ctx, catalog.CommitRequest{Key: "key", Head: c.newSegment(size)})
 				require.NoError(t, err)
 				require.Equal(t, size, version.Size)
 				c.requireSize(c.admin, "key", size)
@@ -191,7 +192,7 @@ func TestOneLyingFollowerCannotStateUsageOrBucketCounts(t *testing.T) {
 		connections := c.newTransport(credentials, nil)
 		// Each client has its own order of voters.
 		for slices.ContainsFunc(lieCounts, func(count *atomic.Int64) bool { return count.Load() < 10 }) {
-			client := catalog.NewClient(connections, credentials)
+			client := catalogclient.NewClient(connections, credentials)
 			actualBucket, bucketErr := client.GetBucket(c.ctx, testBucket)
 			actualBuckets, bucketsErr := client.ListBuckets(c.ctx)
 			actualUsages, usagesErr := client.ListUsage(c.ctx)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/catalog/ordering"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/codec"
@@ -37,7 +38,7 @@ type Options struct {
 	Server      *transport.Server
 	Client      *transport.Client
 	// Catalog is the server's own client. The Service passes its cached map on to other processes.
-	Catalog       *catalog.Client
+	Catalog       *catalogclient.Client
 	FS            vfs.FS
 	DataDirectory string
 	Logger        *slog.Logger

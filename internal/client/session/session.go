@@ -6,7 +6,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/devcluster/netfault"
 	"github.com/tinmoor/coset/internal/identity"
@@ -18,7 +18,7 @@ import (
 type Session struct {
 	Credentials *identity.Credentials
 	Transport   *transport.Client
-	Catalog     *catalog.Client
+	Catalog     *catalogclient.Client
 }
 
 // Open loads the credentials. Connections are made on first use. The caller must call Close.
@@ -32,7 +32,7 @@ func Open(client config.Client) (*Session, error) {
 		return nil, err
 	}
 	connections := transport.NewClient(transport.ClientOptions{Credentials: credentials, Dial: dial})
-	return &Session{Credentials: credentials, Transport: connections, Catalog: catalog.NewClient(connections, credentials)}, nil
+	return &Session{Credentials: credentials, Transport: connections, Catalog: catalogclient.NewClient(connections, credentials)}, nil
 }
 
 func newDial(client config.Client) (transport.DialFunc, error) {

@@ -40,7 +40,7 @@ const (
 	defaultFullSurveyInterval = 24 * time.Hour
 )
 
-// Catalog is the part of *catalog.Client that a Scheduler uses.
+// Catalog is the part of *catalogclient.Client that a Scheduler uses.
 type Catalog interface {
 	GetCachedMap() *topology.Map
 	ListPlacementSegments(ctx context.Context, placement topology.PlacementID, afterSequence uint64, limit int) (*catalog.IndexPage, error)

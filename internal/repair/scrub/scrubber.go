@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/repair"
@@ -55,7 +56,7 @@ type Options struct {
 	Credentials *identity.Credentials
 	Server      *transport.Server
 	Client      *transport.Client
-	Catalog     *catalog.Client
+	Catalog     *catalogclient.Client
 	Store       *store.Store
 	Logger      *slog.Logger
 	// DataDirectory, on FS, holds the ledger.

@@ -25,7 +25,7 @@ const (
 	callTimeout   = 10 * time.Second
 )
 
-// Catalog is the part of catalog.Client that a Collector uses. Two voters agree on each of its statements.
+// Catalog is the part of catalogclient.Client that a Collector uses. Two voters agree on each of its statements.
 type Catalog interface {
 	GetCachedMap() *topology.Map
 	ListDeadSegments(ctx context.Context, group topology.GroupID, cursor uint64) (*catalog.DeadLogPage, error)

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/devcluster"
@@ -113,7 +114,7 @@ func (c *cluster) startReports(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := catalog.NewClient(transport.NewClient(transport.ClientOptions{Credentials: credentials}), credentials)
+	client := catalogclient.NewClient(transport.NewClient(transport.ClientOptions{Credentials: credentials}), credentials)
 	report := catalog.GroupReport{Members: make([]catalog.MemberReport, credentials.GetConfig().Shape.GroupSize)}
 	report.Members[0].Up, report.Members[spareServer.Slot].Up = true, true
 	go func() {

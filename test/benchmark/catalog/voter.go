@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/catalog/service"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/consensus"
@@ -41,7 +41,7 @@ func openVoter(configPath string) (*voter, error) {
 		client:   transport.NewClient(transport.ClientOptions{Credentials: credentials}),
 	}
 	v.service, err = service.New(service.Options{
-		Credentials: credentials, Server: v.server, Client: v.client, Catalog: catalog.NewClient(v.client, credentials), DataDirectory: settings.DataDirectory,
+		Credentials: credentials, Server: v.server, Client: v.client, Catalog: catalogclient.NewClient(v.client, credentials), DataDirectory: settings.DataDirectory,
 		Logger: slog.Default(),
 	})
 	return v, err

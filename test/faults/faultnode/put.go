@@ -12,6 +12,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/entropy"
@@ -43,7 +44,7 @@ func runPut(configPath, bucket, key string, numbers []string) error {
 		}
 	}})
 	engine := transfer.NewEngine(transfer.Options{
-		Session: &session.Session{Credentials: credentials, Transport: connections, Catalog: catalog.NewClient(connections, credentials)},
+		Session: &session.Session{Credentials: credentials, Transport: connections, Catalog: catalogclient.NewClient(connections, credentials)},
 		Entropy: entropy.New(nil), Zone: -1, Timeout: 30 * time.Second, MemoryLimit: 64 << 20,
 	})
 	return engine.WriteSegment(context.Background(), transfer.WriteRequest{

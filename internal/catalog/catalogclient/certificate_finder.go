@@ -1,4 +1,4 @@
-package catalog
+package catalogclient
 
 import (
 	"context"
@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/tinmoor/coset/internal/catalog"
 )
 
 const (
@@ -23,7 +25,7 @@ type CertificateFinder struct {
 
 	// lock guards the fields below. It is held during a query, so waiters honor their contexts.
 	lock      *semaphore.Weighted
-	bySubject map[string]*PublishedCertificate
+	bySubject map[string]*catalog.PublishedCertificate
 	listedAt  time.Time
 }
 
@@ -62,7 +64,7 @@ func (f *CertificateFinder) refreshListLocked(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	bySubject := make(map[string]*PublishedCertificate, len(certificates))
+	bySubject := make(map[string]*catalog.PublishedCertificate, len(certificates))
 	for _, certificate := range certificates {
 		if cached := f.bySubject[certificate.Subject]; cached != nil && cached.Serial == certificate.Serial {
 			certificate.PEM = cached.PEM

@@ -1,4 +1,4 @@
-package catalog
+package catalogclient
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -49,11 +50,11 @@ const (
 // waits for a silent server: after hedgeDelay it tries the next, and takes whichever answers first.
 type call[Request, Value any] struct {
 	client   *Client
-	endpoint transport.Endpoint[Request, Reply[Value]]
+	endpoint transport.Endpoint[Request, catalog.Reply[Value]]
 	request  *Request
 	route    route
 	// checkReply, if set, may reject an executed request. The call then tries again.
-	checkReply func(topology.ServerID, *Reply[Value]) error
+	checkReply func(topology.ServerID, *catalog.Reply[Value]) error
 	// query, if set, collects the answers of several voters, and the call ends when it has decided.
 	query *confirmedQuery[Value]
 	// executors holds the server that answered each earlier run of this call. A further run asks another one.
@@ -78,24 +79,24 @@ type call[Request, Value any] struct {
 
 type attemptResult[Value any] struct {
 	server topology.ServerID
-	reply  *Reply[Value]
+	reply  *catalog.Reply[Value]
 	err    error
 }
 
 // isAnswer reports whether the server has executed or refused the request.
 func (r attemptResult[Value]) isAnswer() bool {
 	if r.err != nil {
-		return (isRefusal(r.err) || IsPermanentBlockError(r.err)) && !errors.Is(r.err, transport.ErrNotSent)
+		return (isRefusal(r.err) || catalog.IsPermanentBlockError(r.err)) && !errors.Is(r.err, transport.ErrNotSent)
 	}
 	return r.reply.Value != nil
 }
 
-func newCall[Request, Value any](client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request, route route) *call[Request, Value] {
+func newCall[Request, Value any](client *Client, endpoint transport.Endpoint[Request, catalog.Reply[Value]], request *Request, route route) *call[Request, Value] {
 	return &call[Request, Value]{client: client, endpoint: endpoint, request: request, route: route, results: make(chan attemptResult[Value])}
 }
 
 // run returns when no attempt is in flight any more, so isAmbiguous is then final.
-func (c *call[Request, Value]) run(ctx context.Context) (*Reply[Value], error) {
+func (c *call[Request, Value]) run(ctx context.Context) (*catalog.Reply[Value], error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.waitForPendingAttempts()
 	defer cancel()
@@ -190,7 +191,7 @@ func (c *call[Request, Value]) startAttempt(ctx context.Context) bool {
 }
 
 // sendRequest connects first, so that an attempt that ends during the dial is known not to have been sent.
-func (c *call[Request, Value]) sendRequest(ctx context.Context, server topology.ServerID, request *Request) (*Reply[Value], error) {
+func (c *call[Request, Value]) sendRequest(ctx context.Context, server topology.ServerID, request *Request) (*catalog.Reply[Value], error) {
 	if err := c.client.transport.Connect(ctx, server, c.endpoint.Priority); err != nil {
 		return nil, fmt.Errorf("%w: %w", transport.ErrNotSent, err)
 	}
@@ -213,7 +214,7 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		if leader := c.client.leader.Load(); leader != nil && *leader == result.server && errcode.GetCode(result.err) != errcode.Overloaded {
 			c.client.leader.CompareAndSwap(leader, nil)
 		}
-		if c.lastErr = result.err; isBlockedBucketError(result.err) {
+		if c.lastErr = result.err; catalog.IsBlockedBucketError(result.err) {
 			c.blockedErr = result.err
 		}
 		// One server's certificate may be bad. If as many servers as a quorum reject the handshake, the client's is.

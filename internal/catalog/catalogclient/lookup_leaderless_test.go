@@ -1,4 +1,4 @@
-package catalog
+package catalogclient
 
 import (
 	"testing"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/transport"
@@ -18,7 +19,7 @@ func TestLookupsAvoidAVoterThatCannotServeYet(t *testing.T) {
 		credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewAdministratorCredentials()
 		client := NewClient(transporttest.NewNetwork(t).NewClient(transport.ClientOptions{Credentials: credentials}), credentials)
 		preferred, lookup := client.listVotersNearestFirst()[0], leaderlessLookup{client: client}
-		refusal := transport.Response{Header: codec.Marshal(new(Reply[StampedLookupResponse]))}
+		refusal := transport.Response{Header: codec.Marshal(new(catalog.Reply[catalog.StampedLookupResponse]))}
 		require.False(t, lookup.recordAnswer(&transport.Call{Server: preferred, Tag: versionTag, Response: refusal}))
 		require.NotEqual(t, preferred, client.listVotersNearestFirst()[0])
 		time.Sleep(refusalLifetime)

@@ -1,4 +1,4 @@
-package catalog_test
+package catalogclient_test
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -30,7 +31,7 @@ const voterDelay = 10 * time.Millisecond
 // startMockVoters returns a client of voters that call answer, one at a time. The first liarCount voters that are asked are the liars.
 func startMockVoters[Request, Value any](t *testing.T, endpoint transport.Endpoint[Request, catalog.Reply[Value]], liarCount int,
 	answer func(request *Request, isLiar bool) (*Value, error),
-) *catalog.Client {
+) *catalogclient.Client {
 	config := identitytest.NewConfig(5)
 	identities, network := identitytest.NewCluster(t, config), transporttest.NewNetwork(t)
 	var mutex sync.Mutex
@@ -52,7 +53,7 @@ func startMockVoters[Request, Value any](t *testing.T, endpoint transport.Endpoi
 		})
 	}
 	credentials := identities.NewAdministratorCredentials()
-	return catalog.NewClient(network.NewClient(transport.ClientOptions{Credentials: credentials}), credentials)
+	return catalogclient.NewClient(network.NewClient(transport.ClientOptions{Credentials: credentials}), credentials)
 }
 
 func TestOneVoterCannotForgeAStatement(t *testing.T) {

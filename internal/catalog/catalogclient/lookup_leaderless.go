@@ -1,10 +1,11 @@
-package catalog
+package catalogclient
 
 import (
 	"context"
 	"errors"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -35,7 +36,7 @@ type versionRefusal struct {
 // the version itself.
 type leaderlessLookup struct {
 	client  *Client
-	request StampedLookupRequest
+	request catalog.StampedLookupRequest
 
 	unasked      []topology.ServerID
 	done         chan *transport.Call
@@ -47,7 +48,7 @@ type leaderlessLookup struct {
 	decision       lookupOutcome
 	agreeingVoters []topology.ServerID
 	// versions holds the versions received so far, current or not.
-	versions []*Version
+	versions []*catalog.Version
 	// isVersionLate means that the voter asked for the segments has failed or is slow.
 	isVersionLate, hasRepeatedVersionRequest bool
 }
@@ -59,7 +60,7 @@ const (
 )
 
 // run returns the linearizable answer, with a version if its code is OK. Without a decision the caller must fall back to ReadIndex.
-func (l *leaderlessLookup) run(ctx context.Context) (_ *Version, _ errcode.Code, isDecided bool) {
+func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errcode.Code, isDecided bool) {
 	ctx, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()
 	l.unasked = l.client.listVotersNearestFirst()
@@ -145,7 +146,7 @@ func (l *leaderlessLookup) askVoters(count, tag int) {
 // sendRequests starts calls that are never cancelled, because a cancellation costs more than the answer.
 func (l *leaderlessLookup) sendRequests(voters []topology.ServerID, tag int) {
 	l.request.IncludesVersion = tag == versionTag
-	message := StampedLookupEndpoint.NewMessage(&l.request, l.client.encodeRequestLineage())
+	message := catalog.StampedLookupEndpoint.NewMessage(&l.request, l.client.encodeRequestLineage())
 	for _, voter := range voters {
 		l.pendingCount++
 		l.client.transport.Go(context.Background(), voter, &transport.Call{Request: message, Tag: tag}, l.done)
@@ -162,7 +163,7 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 		return false
 	}
 	call.Response.Body.Release()
-	reply, err := StampedLookupEndpoint.DecodeResponse(call.Response.Header)
+	reply, err := catalog.StampedLookupEndpoint.DecodeResponse(call.Response.Header)
 	if err != nil {
 		return false
 	}
@@ -185,7 +186,7 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 
 // resolveDecision reports whether the quorum has decided and, if the key exists, its version has arrived. If that is
 // late or is another one, it requests it from both agreeingVoters, of which at least one is honest.
-func (l *leaderlessLookup) resolveDecision() (_ *Version, isResolved bool) {
+func (l *leaderlessLookup) resolveDecision() (_ *catalog.Version, isResolved bool) {
 	if l.agreeingVoters == nil || l.decision.code != errcode.OK {
 		return nil, l.agreeingVoters != nil
 	}

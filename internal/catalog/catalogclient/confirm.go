@@ -1,4 +1,4 @@
-package catalog
+package catalogclient
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -34,14 +35,14 @@ type voterAnswer[Value any] struct {
 
 // queryVoters sends request to two voters at once, and to more while they are silent or disagree. It returns the first
 // result of decide that is not nil, or a refusal that two voters have given.
-func queryVoters[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request,
+func queryVoters[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, catalog.Reply[Value]], request *Request,
 	decide func(values []*Value) *Value,
 ) (*Value, error) {
 	return runQuery(ctx, client, endpoint, request, &confirmedQuery[Value]{decide: decide})
 }
 
 // runQuery does not ask the voters whose answers query already has. The caller has waited for those, so it asks the nearest other first.
-func runQuery[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request,
+func runQuery[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, catalog.Reply[Value]], request *Request,
 	query *confirmedQuery[Value],
 ) (*Value, error) {
 	call := newCall(client, endpoint, request, toAnyVoter)
@@ -125,7 +126,7 @@ func findAgreedPair[Value any](values []*Value, reconcile func(a, b *Value) *Val
 }
 
 // queryBatch is a confirmed query whose response has length elements. On each element, two voters must agree.
-func queryBatch[Request, Element any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[[]Element]], request *Request,
+func queryBatch[Request, Element any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, catalog.Reply[[]Element]], request *Request,
 	length int,
 ) ([]Element, error) {
 	if length == 0 {

@@ -1,4 +1,4 @@
-package catalog_test
+package catalogclient_test
 
 import (
 	"fmt"

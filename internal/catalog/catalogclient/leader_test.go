@@ -1,4 +1,4 @@
-package catalog_test
+package catalogclient_test
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
@@ -32,7 +33,7 @@ func (m *mockLeadership) getHint(voter topology.ServerID) *topology.ServerID {
 }
 
 // startVoters returns the voters, and a function that makes a new client of theirs.
-func (m *mockLeadership) startVoters(t *testing.T) ([]topology.ServerID, func() *catalog.Client) {
+func (m *mockLeadership) startVoters(t *testing.T) ([]topology.ServerID, func() *catalogclient.Client) {
 	config := identitytest.NewConfig(5)
 	identities, network := identitytest.NewCluster(t, config), transporttest.NewNetwork(t)
 	for _, voter := range config.InitialVoters {
@@ -51,10 +52,10 @@ func (m *mockLeadership) startVoters(t *testing.T) ([]topology.ServerID, func() 
 	}
 	credentials := identities.NewAdministratorCredentials()
 	transportClient := network.NewClient(transport.ClientOptions{Credentials: credentials})
-	return config.InitialVoters, func() *catalog.Client { return catalog.NewClient(transportClient, credentials) }
+	return config.InitialVoters, func() *catalogclient.Client { return catalogclient.NewClient(transportClient, credentials) }
 }
 
-func fetchAnsweringLeader(t *testing.T, client *catalog.Client) topology.ServerID {
+func fetchAnsweringLeader(t *testing.T, client *catalogclient.Client) topology.ServerID {
 	status, err := client.GetStatus(t.Context())
 	require.NoError(t, err)
 	return status.Leader

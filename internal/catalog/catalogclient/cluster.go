@@ -1,22 +1,23 @@
-package catalog
+package catalogclient
 
 import (
 	"cmp"
 	"context"
 	"slices"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // MoveSegments switches segments to the successor of their placement. It fails with errcode.ErrStale
 // if request.To is not that successor. The caller must be a server of request.To.
-func (c *Client) MoveSegments(ctx context.Context, request MoveRequest) (*MoveResponse, error) {
-	result, err := c.executeMutation(ctx, &Mutation{Move: &request})
+func (c *Client) MoveSegments(ctx context.Context, request catalog.MoveRequest) (*catalog.MoveResponse, error) {
+	result, err := c.executeMutation(ctx, &catalog.Mutation{Move: &request})
 	if err != nil {
 		return nil, err
 	}
-	return cmp.Or(result.Move, &MoveResponse{}), nil
+	return cmp.Or(result.Move, &catalog.MoveResponse{}), nil
 }
 
 // RequireOrigin makes ListDeadSegments and ClassifyShares fail unless the catalog has origin. 0 accepts any catalog.
@@ -28,18 +29,18 @@ func (c *Client) GetRequiredOrigin() topology.CatalogOrigin {
 }
 
 // ListDeadSegments returns the statements after cursor in the dead log of the caller's group. The log starts at cursor 0.
-func (c *Client) ListDeadSegments(ctx context.Context, group topology.GroupID, cursor uint64) (*DeadLogPage, error) {
-	request := &DeadLogRequest{Group: group, Cursor: cursor, Origin: c.GetRequiredOrigin()}
+func (c *Client) ListDeadSegments(ctx context.Context, group topology.GroupID, cursor uint64) (*catalog.DeadLogPage, error) {
+	request := &catalog.DeadLogRequest{Group: group, Cursor: cursor, Origin: c.GetRequiredOrigin()}
 	if err := c.GetCachedMap().CheckOrigin(request.Origin); err != nil {
 		return nil, err
 	}
-	return queryVoters(ctx, c, DeadLogEndpoint, request, func(pages []*DeadLogPage) *DeadLogPage {
+	return queryVoters(ctx, c, catalog.DeadLogEndpoint, request, func(pages []*catalog.DeadLogPage) *catalog.DeadLogPage {
 		return findAgreedPair(pages, findConfirmedPage)
 	})
 }
 
 // findConfirmedPage returns the shorter page if the other starts with it, and otherwise nil. Only an empty page confirms an empty one.
-func findConfirmedPage(shorter, longer *DeadLogPage) *DeadLogPage {
+func findConfirmedPage(shorter, longer *catalog.DeadLogPage) *catalog.DeadLogPage {
 	if len(shorter.Statements) > len(longer.Statements) {
 		shorter, longer = longer, shorter
 	}
@@ -55,12 +56,12 @@ func findConfirmedPage(shorter, longer *DeadLogPage) *DeadLogPage {
 
 // ClassifyShares returns one statement for each of up to MaxSegmentBatchSize shares in the caller's group.
 // Two voters agree on its state and placement, and it names the share at its position.
-func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, shares []ShareReference) ([]Statement, error) {
-	request := &ClassifyRequest{Group: group, Shares: shares, AcceptsAbsent: true, Origin: c.GetRequiredOrigin()}
+func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, shares []catalog.ShareReference) ([]catalog.Statement, error) {
+	request := &catalog.ClassifyRequest{Group: group, Shares: shares, AcceptsAbsent: true, Origin: c.GetRequiredOrigin()}
 	if err := c.GetCachedMap().CheckOrigin(request.Origin); err != nil {
 		return nil, err
 	}
-	statements, err := queryBatch(ctx, c, ClassifyEndpoint, request, len(shares))
+	statements, err := queryBatch(ctx, c, catalog.ClassifyEndpoint, request, len(shares))
 	for index, statement := range statements {
 		if statement.ID != shares[index].ID {
 			return nil, errcode.New(errcode.Corrupt, "the catalog's statement on segment %s names segment %s", shares[index].ID, statement.ID)
@@ -71,57 +72,57 @@ func (c *Client) ClassifyShares(ctx context.Context, group topology.GroupID, sha
 
 // ReportGroup sends the state of the caller's group to the leader. A group that does not report for
 // GroupReportTimeout is marked down.
-func (c *Client) ReportGroup(ctx context.Context, report GroupReport) (*GroupUpdate, error) {
-	return callLeader(ctx, c, ReportGroupEndpoint, &report)
+func (c *Client) ReportGroup(ctx context.Context, report catalog.GroupReport) (*catalog.GroupUpdate, error) {
+	return callLeader(ctx, c, catalog.ReportGroupEndpoint, &report)
 }
 
 // GetStatus returns the leader's view of the cluster.
-func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return callLeader(ctx, c, StatusEndpoint, &Empty{})
+func (c *Client) GetStatus(ctx context.Context) (*catalog.Status, error) {
+	return callLeader(ctx, c, catalog.StatusEndpoint, &catalog.Empty{})
 }
 
 // ApplyConfig stores a CA-signed configuration with a higher serial, which every server and client
 // then fetches. A group may be removed only once it is in no placement and has no voter.
 func (c *Client) ApplyConfig(ctx context.Context, signed []byte) error {
-	_, err := c.executeMutation(ctx, &Mutation{ApplyConfig: &ApplyConfigRequest{Signed: signed}})
+	_, err := c.executeMutation(ctx, &catalog.Mutation{ApplyConfig: &catalog.ApplyConfigRequest{Signed: signed}})
 	return err
 }
 
 // SetGroupState starts or ends the maintenance or the drain of a group.
 func (c *Client) SetGroupState(ctx context.Context, group topology.GroupID, state topology.GroupState) error {
-	_, err := c.executeMutation(ctx, &Mutation{SetGroupState: &GroupStateRequest{Group: group, State: state}})
+	_, err := c.executeMutation(ctx, &catalog.Mutation{SetGroupState: &catalog.GroupStateRequest{Group: group, State: state}})
 	return err
 }
 
 // SetRepairLimits replaces the repair limits in the map.
 func (c *Client) SetRepairLimits(ctx context.Context, limits topology.RepairLimits) error {
-	_, err := c.executeMutation(ctx, &Mutation{SetRepairLimits: &limits})
+	_, err := c.executeMutation(ctx, &catalog.Mutation{SetRepairLimits: &limits})
 	return err
 }
 
 // SetQuota limits the file bytes of a lab's current versions and unfinished uploads. 0 removes the limit.
 func (c *Client) SetQuota(ctx context.Context, lab string, quotaBytes int64) error {
-	_, err := c.executeMutation(ctx, &Mutation{SetQuota: &QuotaRequest{Lab: lab, QuotaBytes: quotaBytes}})
+	_, err := c.executeMutation(ctx, &catalog.Mutation{SetQuota: &catalog.QuotaRequest{Lab: lab, QuotaBytes: quotaBytes}})
 	return err
 }
 
 // ListUsage returns the usage of every lab to an administrator, and the caller's own to anyone else.
-func (c *Client) ListUsage(ctx context.Context) ([]Usage, error) {
-	format := newCountedPageFormat(func(usage *Usage) string { return usage.Lab }, (*Usage).listCounts)
-	return collectPages(func(startAfter string) (*Page[Usage], error) {
-		return queryVoters(ctx, c, UsageEndpoint, &UsageRequest{StartAfter: startAfter}, format.decidePage)
+func (c *Client) ListUsage(ctx context.Context) ([]catalog.Usage, error) {
+	format := newCountedPageFormat(func(usage *catalog.Usage) string { return usage.Lab }, (*catalog.Usage).ListCounts)
+	return collectPages(func(startAfter string) (*catalog.Page[catalog.Usage], error) {
+		return queryVoters(ctx, c, catalog.UsageEndpoint, &catalog.UsageRequest{StartAfter: startAfter}, format.decidePage)
 	})
 }
 
 // RecordReads adds the reads that a voter has answered to the audit log.
-func (c *Client) RecordReads(ctx context.Context, records []AuditRecord) error {
-	_, err := c.executeMutation(ctx, &Mutation{RecordReads: &records})
+func (c *Client) RecordReads(ctx context.Context, records []catalog.AuditRecord) error {
+	_, err := c.executeMutation(ctx, &catalog.Mutation{RecordReads: &records})
 	return err
 }
 
 // AcceptLostCommits unblocks the buckets in which a restore or a recovery may have lost commits. It erases nothing.
 func (c *Client) AcceptLostCommits(ctx context.Context) error {
-	_, err := c.executeMutation(ctx, &Mutation{AcceptLostCommits: &Empty{}})
+	_, err := c.executeMutation(ctx, &catalog.Mutation{AcceptLostCommits: &catalog.Empty{}})
 	if errcode.GetCode(err) == errcode.Invalid {
 		return errcode.New(errcode.Unavailable, "a voter runs an earlier release (%v); restart the voters with this one, and repeat the command", err)
 	}
@@ -131,6 +132,23 @@ func (c *Client) AcceptLostCommits(ctx context.Context) error {
 // ReleaseLostShares lets servers delete the shares that were written after the backup from which the
 // catalog was restored.
 func (c *Client) ReleaseLostShares(ctx context.Context) error {
-	_, err := c.executeMutation(ctx, &Mutation{ReleaseLostShares: &Empty{}})
+	_, err := c.executeMutation(ctx, &catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
 	return err
+}
+
+// ListRetiredDisks returns every disk that has left the cluster.
+func (c *Client) ListRetiredDisks(ctx context.Context) (*catalog.RetiredDisks, error) {
+	return queryVoters(ctx, c, catalog.RetiredDisksEndpoint, &catalog.Empty{}, findEqualValue)
+}
+
+// ConfirmDisksDestroyed records the destruction of up to MaxListLimit retired disks. It fails with errcode.ErrNotFound, and
+// records nothing, if one of them is not retired. The caller must be an operator.
+func (c *Client) ConfirmDisksDestroyed(ctx context.Context, ids []topology.DiskID) error {
+	_, err := c.executeMutation(ctx, &catalog.Mutation{ConfirmDisksDestroyed: &ids})
+	return err
+}
+
+// ListSupersededSegments asks the leader. The caller needs the operate grant.
+func (c *Client) ListSupersededSegments(ctx context.Context) (*catalog.SupersededSegments, error) {
+	return callLeader(ctx, c, catalog.SupersededEndpoint, &catalog.Empty{})
 }

@@ -1,17 +1,13 @@
-package catalog
+package catalogclient
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+)
 
 // Counts change with every write, so two voters rarely agree on them under load. The median of three answers lies
 // between two honest ones, whatever one voter states.
-
-func (b *Bucket) listCounts() []*int64 {
-	return []*int64{&b.ObjectCount, &b.LogicalBytes, &b.KeptCount, &b.KeptBytes, &b.PurgedKeyCount}
-}
-
-func (u *Usage) listCounts() []*int64 {
-	return []*int64{&u.ObjectCount, &u.ObjectBytes, &u.UploadCount, &u.UploadBytes}
-}
 
 // findAgreedCounts returns a value that occurs twice. Otherwise it returns the median of each count among three
 // values whose other fields are equal, or nil.
@@ -42,7 +38,7 @@ func findAgreedCounts[Value comparable](values []*Value, listCounts func(*Value)
 }
 
 // newCountedPageFormat applies findAgreedCounts to the item of each name.
-func newCountedPageFormat[Item comparable](getName func(*Item) string, listCounts func(*Item) []*int64) pageFormat[Page[Item], string, Item] {
+func newCountedPageFormat[Item comparable](getName func(*Item) string, listCounts func(*Item) []*int64) pageFormat[catalog.Page[Item], string, Item] {
 	format := newPageFormat(getName)
 	format.findAgreedEntries = func(candidates []*namedEntries[Item]) *namedEntries[Item] {
 		if equal := findEqualValue(candidates); equal != nil {

@@ -1,10 +1,11 @@
-package catalog
+package catalogclient
 
 import (
 	"context"
 	"slices"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
@@ -123,20 +124,20 @@ func (c *Client) GetPlacement(ctx context.Context, id topology.PlacementID) (*to
 // fetchMap returns a map of at least minimumVersion that two voters of the current lineage have confirmed.
 func (c *Client) fetchMap(ctx context.Context, minimumVersion uint64) (*topology.Map, error) {
 	for {
-		catalogID, request := c.getCatalogID(), &MapRequest{Query: c.lineage.NewQuery()}
+		catalogID, request := c.getCatalogID(), &catalog.MapRequest{Query: c.lineage.NewQuery()}
 		c.mutex.Lock()
 		if c.mapCatalogID == catalogID {
 			request.KnownVersion = c.getMapVersion()
 		}
 		c.mutex.Unlock()
-		call := newCall(c, MapEndpoint, request, toAnyServer)
+		call := newCall(c, catalog.MapEndpoint, request, toAnyServer)
 		run := c.fetchConfirmedMap
 		if catalogID == 0 {
 			run = c.fetchUnconfirmedMap
 		}
 		// The versions of two catalogs do not compare, so the request is repeated.
 		callContext, cancel := context.WithCancel(ctx)
-		call.checkReply = func(_ topology.ServerID, reply *Reply[MapResponse]) error {
+		call.checkReply = func(_ topology.ServerID, reply *catalog.Reply[catalog.MapResponse]) error {
 			voters := c.getVoters()
 			err := c.lineage.ApplyUpdate(&reply.Value.Update)
 			if c.getCatalogID() != catalogID {
@@ -161,10 +162,10 @@ func (c *Client) fetchMap(ctx context.Context, minimumVersion uint64) (*topology
 	}
 }
 
-func (c *Client) fetchConfirmedMap(ctx context.Context, call *call[MapRequest, MapResponse], catalogID, minimumVersion uint64) error {
-	call.query = &confirmedQuery[MapResponse]{decide: func(responses []*MapResponse) *MapResponse {
-		return findAgreedPair(responses, func(a, b *MapResponse) *MapResponse {
-			if findEqualValue([]*MapResponse{{Map: a.Map}, {Map: b.Map}}) == nil || c.storeMap(a.Map, catalogID, minimumVersion) != nil {
+func (c *Client) fetchConfirmedMap(ctx context.Context, call *call[catalog.MapRequest, catalog.MapResponse], catalogID, minimumVersion uint64) error {
+	call.query = &confirmedQuery[catalog.MapResponse]{decide: func(responses []*catalog.MapResponse) *catalog.MapResponse {
+		return findAgreedPair(responses, func(a, b *catalog.MapResponse) *catalog.MapResponse {
+			if findEqualValue([]*catalog.MapResponse{{Map: a.Map}, {Map: b.Map}}) == nil || c.storeMap(a.Map, catalogID, minimumVersion) != nil {
 				return nil
 			}
 			return a
@@ -179,7 +180,7 @@ func (c *Client) fetchConfirmedMap(ctx context.Context, call *call[MapRequest, M
 
 // fetchUnconfirmedMap serves until the upgrade of a cluster has ended with its first lineage. It believes any server,
 // but only after a second one, which would have brought that lineage, has answered too.
-func (c *Client) fetchUnconfirmedMap(ctx context.Context, call *call[MapRequest, MapResponse], _, minimumVersion uint64) error {
+func (c *Client) fetchUnconfirmedMap(ctx context.Context, call *call[catalog.MapRequest, catalog.MapResponse], _, minimumVersion uint64) error {
 	var newest *topology.Map
 	for {
 		response, err := fetchValue(ctx, call)

@@ -1,4 +1,4 @@
-package catalog
+package catalogclient
 
 import (
 	"math/rand/v2"
@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
@@ -36,7 +37,7 @@ type Client struct {
 	// mutex serializes changes of clusterMap, refresh and ticket.
 	mutex   sync.Mutex
 	refresh *mapRefresh // the background refresh in progress, or nil
-	ticket  Ticket
+	ticket  catalog.Ticket
 	// mapCatalogID names the catalog whose voters confirmed clusterMap. It is 0 if the cluster had no lineage.
 	mapCatalogID uint64
 	// certificateEpoch is the last epoch in which the process looked for its renewal. certificateCheck is closed when the

@@ -1,4 +1,4 @@
-package catalog
+package catalogclient
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -53,7 +54,7 @@ func (p pageContents[Name, Entry]) countItems() int { return len(p.entries) + le
 
 // queryFullPage returns a page that is truncated only at its limit, because programs that expect fewer entries often read
 // one page only. If the voters' disagreement ends a page early, continueRequest sets request to the limit entries after it.
-func queryFullPage[Request, Page any, Name cmp.Ordered, Entry any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Page]],
+func queryFullPage[Request, Page any, Name cmp.Ordered, Entry any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, catalog.Reply[Page]],
 	request *Request, format pageFormat[Page, Name, Entry], continueRequest func(page *Page, limit int),
 ) (*Page, error) {
 	var all pageContents[Name, Entry]

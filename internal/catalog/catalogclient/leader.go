@@ -1,4 +1,4 @@
-package catalog
+package catalogclient
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -21,9 +22,9 @@ type leaderConfirmation struct {
 
 // callLeader returns the answer of a server that another voter names as the leader. A follower could otherwise state the
 // cluster's status, or take a group's reports until the leader marks that group down.
-func callLeader[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, Reply[Value]], request *Request) (*Value, error) {
+func callLeader[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, catalog.Reply[Value]], request *Request) (*Value, error) {
 	call := newCall(client, endpoint, request, toLeader)
-	call.checkReply = func(executor topology.ServerID, _ *Reply[Value]) error {
+	call.checkReply = func(executor topology.ServerID, _ *catalog.Reply[Value]) error {
 		leader, err := client.confirmLeader(ctx, executor)
 		if err == nil && leader != executor {
 			client.leader.Store(&leader)
@@ -41,12 +42,12 @@ func (c *Client) confirmLeader(ctx context.Context, claimant topology.ServerID) 
 	}
 	startTime := time.Now()
 	// Every reply names the leader, and this request costs least.
-	call := newCall(c, MapEndpoint, &MapRequest{KnownVersion: math.MaxUint64, Query: c.lineage.NewQuery()}, toAnyVoter)
+	call := newCall(c, catalog.MapEndpoint, &catalog.MapRequest{KnownVersion: math.MaxUint64, Query: c.lineage.NewQuery()}, toAnyVoter)
 	hints := &confirmedQuery[topology.ServerID]{decide: findEqualValue[topology.ServerID]}
 	hints.answers = []voterAnswer[topology.ServerID]{{voter: claimant, value: &claimant}}
 	var leader *topology.ServerID
 	call.executors, call.candidates = []topology.ServerID{claimant}, c.findNearestVoter([]topology.ServerID{claimant})
-	call.checkReply = func(voter topology.ServerID, reply *Reply[MapResponse]) error {
+	call.checkReply = func(voter topology.ServerID, reply *catalog.Reply[catalog.MapResponse]) error {
 		if reply.Leader != nil {
 			leader, _ = hints.addAnswer(voterAnswer[topology.ServerID]{voter: voter, value: reply.Leader}, c.getVoters())
 		}

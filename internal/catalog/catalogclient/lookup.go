@@ -1,0 +1,60 @@
+package catalogclient
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// lookupOutcome is what voters must agree on.
+type lookupOutcome struct {
+	code   errcode.Code
+	digest catalog.VersionDigest
+}
+
+// Lookup returns the current version of a key, linearizably. It fails with errcode.ErrNotFound or
+// errcode.ErrBucketNotFound. Resolve the segments' placements with GetPlacement.
+//
+// It asks a quorum of voters directly, which takes one round trip and needs no leader. If that decides nothing, it
+// falls back to ReadIndex. Either way two voters must agree, so one lying follower cannot decide the result.
+func (c *Client) Lookup(ctx context.Context, bucket, key string) (*catalog.Version, error) {
+	return c.LookupVersion(ctx, catalog.LookupRequest{Bucket: bucket, Key: key})
+}
+
+// LookupVersion is Lookup for any version and selection of parts. A delete marker gives a DeleteMarkerError.
+// The lookup of a version by its ID always uses ReadIndex, because its expiry is a tick, which has no conflict keys.
+func (c *Client) LookupVersion(ctx context.Context, request catalog.LookupRequest) (*catalog.Version, error) {
+	bucket, key := request.Bucket, request.Key
+	if err := cmp.Or(catalog.ValidateBucketName(bucket), catalog.ValidateKey(key)); err != nil {
+		return nil, err
+	}
+	if c.credentials.GetConfig().HasCatalogFormat4() {
+		request.Purpose |= catalog.WithWriteDuration
+	}
+	version, err := c.findVersion(ctx, &request)
+	switch code := errcode.GetCode(err); {
+	case code == errcode.NotFound || code == errcode.BucketNotFound:
+		return nil, catalog.NewVersionLookupError(code, bucket, key, request.Version)
+	case err == nil && version.IsDeleteMarker:
+		return nil, errcode.New(errcode.NotFound, "%w", &catalog.DeleteMarkerError{Bucket: bucket, Key: key, Marker: version.VersionSummary})
+	default:
+		return version, err
+	}
+}
+
+func (c *Client) findVersion(ctx context.Context, request *catalog.LookupRequest) (*catalog.Version, error) {
+	if request.Version == nil {
+		stamped := catalog.StampedLookupRequest{Bucket: request.Bucket, Key: request.Key, Parts: request.Parts, Purpose: request.Purpose}
+		if version, code, isDecided := (&leaderlessLookup{client: c, request: stamped}).run(ctx); isDecided && code != errcode.OK {
+			return nil, catalog.NewLookupError(code, request.Bucket, request.Key)
+		} else if isDecided {
+			return version, nil
+		}
+	}
+	return queryVoters(ctx, c, catalog.LookupEndpoint, request, func(versions []*catalog.Version) *catalog.Version {
+		return findEqualValue(slices.DeleteFunc(versions, func(version *catalog.Version) bool { return !request.IsAnsweredBy(version) }))
+	})
+}
