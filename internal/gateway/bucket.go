@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
@@ -71,7 +72,7 @@ func (g *Gateway) createBucket(r *request) error {
 	options := coset.BucketOptions{WriteOnce: strings.EqualFold(r.Header.Get(writeOnceHeader), "true")}
 	existing, err := g.client.StatBucket(r.Context(), r.bucket)
 	if errors.Is(err, coset.ErrBucketNotFound) {
-		if err := r.pair.requireAction(adminAction, r.bucket, ""); err != nil {
+		if err := r.pair.RequireAction(auth.Admin, r.bucket, ""); err != nil {
 			return err
 		}
 		existing.WriteOnce = options.WriteOnce
@@ -127,7 +128,7 @@ func (g *Gateway) listBuckets(r *request) error {
 	}{Owner: gatewayOwner, Prefix: r.query.Get("prefix")}
 	lastName := r.query.Get("continuation-token")
 	for _, bucket := range buckets {
-		if bucket.Name <= lastName || !strings.HasPrefix(bucket.Name, result.Prefix) || !r.pair.isAllowed(anyAction, bucket.Name, "") {
+		if bucket.Name <= lastName || !strings.HasPrefix(bucket.Name, result.Prefix) || !r.pair.IsAllowed(auth.Any, bucket.Name, "") {
 			continue
 		}
 		if len(result.Buckets.Bucket) == limit {

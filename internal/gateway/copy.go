@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
@@ -53,7 +54,7 @@ func (g *Gateway) openCopySource(r *request) (*copySource, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.pair.requireAction(readAction, bucket, key); err != nil {
+	if err := r.pair.RequireAction(auth.Read, bucket, key); err != nil {
 		return nil, err
 	}
 	isDestination := bucket == r.bucket && key == r.key

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
@@ -87,7 +88,7 @@ func (g *Gateway) deleteObjects(r *request) error {
 	for _, target := range document.Objects {
 		r.deletedKeys = append(r.deletedKeys, target.Key)
 	}
-	g.logStart(r)
+	g.accessLog.RecordStart(r.Context(), r.getAccessRecord())
 	r.deletedKeys = nil
 	results, err := g.deleteTargets(r, document.Objects)
 	if err != nil {
@@ -151,11 +152,11 @@ func (g *Gateway) deleteTargets(r *request, targets []deleteTarget) ([]coset.Del
 // authorizeDeletion returns the version that target destroys, or zero for a plain delete. The catalog sees only the gateway's
 // certificate, so this applies its rule for the admin grant to the key pair.
 func (r *request) authorizeDeletion(target deleteTarget, getBucket func() (coset.BucketInfo, error)) (coset.VersionID, error) {
-	if err := r.pair.requireAction(deleteAction, r.bucket, target.Key); err != nil {
+	if err := r.pair.RequireAction(auth.Delete, r.bucket, target.Key); err != nil {
 		return coset.VersionID{}, err
 	}
 	version, err := parseVersionID(target.VersionID)
-	adminErr := r.pair.requireAction(adminAction, r.bucket, target.Key)
+	adminErr := r.pair.RequireAction(auth.Admin, r.bucket, target.Key)
 	if err != nil || adminErr == nil {
 		return version, err
 	}

@@ -49,6 +49,14 @@ func convertError(err error) *s3error.Error {
 	return &s3error.Error{Code: s3error.InternalError, Message: err.Error()}
 }
 
+// getErrorName returns the S3 error code of err, or "" for nil.
+func getErrorName(err error) string {
+	if err == nil {
+		return ""
+	}
+	return convertError(err).Code.Name
+}
+
 func (r *request) writeError(err error) {
 	s3Error := convertError(err)
 	_ = r.writeXML(s3Error.Code.Status, "Error", struct {

@@ -21,6 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/accesslog"
+	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 	"github.com/tinmoor/coset/internal/httpserver"
 	"github.com/tinmoor/coset/internal/wait"
@@ -43,7 +45,7 @@ type Options struct {
 	// AccessLog, if not nil, receives one record per request.
 	AccessLog *slog.Logger
 	// AccessLogFile is the file behind AccessLog, which then also records the running requests. If it is nil, Logger does.
-	AccessLogFile *LogFile
+	AccessLogFile *accesslog.File
 	// MemoryLimit is the budget in bytes of the gateway and its client together.
 	// The client must be opened with GetClientMemoryLimit(MemoryLimit).
 	MemoryLimit int64
@@ -68,7 +70,8 @@ type Gateway struct {
 	caches      *caches
 	metrics     *metrics
 	downloads   *downloadGuard
-	keys        *keyring
+	keys        *auth.Keyring
+	accessLog   accesslog.Log
 	connections *httpserver.ConnectionTable
 	digestSeed  maphash.Seed
 
@@ -96,7 +99,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	keys, err := newKeyring(options)
+	keys, err := auth.NewKeyring(options.Credentials, options.KeysFile, options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -109,6 +112,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 		clockOffsets:     clockOffsets,
 
 		keys:        keys,
+		accessLog:   accesslog.Log{Records: options.AccessLog, File: options.AccessLogFile, Starts: options.Logger},
 		connections: httpserver.NewConnectionTable(connectionLimit, cmp.Or(options.DescriptorLimit/2, connectionLimit)),
 		digestSeed:  maphash.MakeSeed(),
 		client:      client,
@@ -123,7 +127,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 
 // Validate returns an error that wraps coset.ErrConfig if New would reject the options.
 func (o Options) Validate() error {
-	if _, err := newKeyring(o); err != nil {
+	if _, err := auth.NewKeyring(o.Credentials, o.KeysFile, o.Logger); err != nil {
 		return err
 	}
 	if o.MemoryLimit != 0 && o.MemoryLimit < MinMemoryLimit {
@@ -143,7 +147,7 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	var err error
 	defer func() {
 		r.reservation.release()
-		g.logAccess(r, err, time.Since(r.startedAt))
+		g.accessLog.RecordEnd(r.Context(), r.getAccessRecord(), getErrorName(err), time.Since(r.startedAt))
 		g.metrics.recordRequest(r, time.Since(r.startedAt))
 	}()
 	// net/http reads the rest of a body that the handler has left, and sets no deadline for that.
@@ -194,7 +198,7 @@ func (g *Gateway) dispatchRequest(r *request) error {
 	if err := cmp.Or(r.authorize(selected), r.validate()); err != nil {
 		return err
 	}
-	g.logStart(r)
+	g.accessLog.RecordStart(r.Context(), r.getAccessRecord())
 	if err := g.admitRequest(r); err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/accesslog"
+	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/signature"
@@ -50,7 +52,7 @@ type request struct {
 	reservation reservation
 	// accessKey is the key that the request claims, and pair its entry. Both are verified once verified is set.
 	accessKey string
-	pair      *keyPair
+	pair      *auth.KeyPair
 	// deletedKeys holds the keys of a DeleteObjects that were deleted.
 	deletedKeys []string
 }
@@ -98,11 +100,11 @@ func (r *request) parseTarget() (err error) {
 }
 
 // authenticate verifies the signature, then moves x-amz-* parameters, which presigners use instead of headers, to the header.
-func (r *request) authenticate(keys *keyring) (err error) {
+func (r *request) authenticate(keys *auth.Keyring) (err error) {
 	r.verified, err = signature.VerifyRequest(r.Request, r.query, func(accessKey string) string {
-		if r.pair = keys.findPair(accessKey); r.pair == nil {
+		if r.pair = keys.FindPair(accessKey); r.pair == nil {
 			// A client may have swapped its two keys.
-			if !keys.isSecretKey(accessKey) {
+			if !keys.IsSecretKey(accessKey) {
 				r.accessKey = accessKey[:min(len(accessKey), maxLoggedAccessKeyLength)]
 			}
 			return ""
@@ -123,6 +125,26 @@ func (r *request) authenticate(keys *keyring) (err error) {
 		}
 	}
 	return nil
+}
+
+// authorize checks the request against the limits of its key pair.
+func (r *request) authorize(selected *route) error {
+	if err := r.pair.RequireUnexpired(time.Now()); err != nil {
+		return err
+	}
+	if selected.resource == serviceResource {
+		return nil
+	}
+	name := r.key
+	if selected.action == auth.List {
+		name = r.query.Get("prefix")
+	}
+	// rclone, s3fs and Arrow test whether a path is a file before they use it as a directory, and stop at a 403.
+	// The answer comes without a lookup, so it reveals nothing.
+	if selected.operation == "HeadObject" && r.pair.IsParentOfPrefix(r.key) && r.pair.IsAllowed(auth.Any, r.bucket, "") {
+		return s3error.NoSuchKey.Errorf("The key is a directory above the prefixes of the access key %s.", r.accessKey)
+	}
+	return r.pair.RequireAction(selected.action, r.bucket, name)
 }
 
 // validate rejects names that cannot exist and headers that must not be ignored.
@@ -175,4 +197,12 @@ func (r *request) parsePartNumber() (int, error) {
 		return 0, s3error.InvalidArgument.Errorf("partNumber must be an integer from 1 to %d.", coset.MaxPartNumber)
 	}
 	return number, nil
+}
+
+func (r *request) getAccessRecord() accesslog.Record {
+	return accesslog.Record{
+		RequestID: r.id, AccessKey: r.accessKey, Address: r.RemoteAddr, Operation: r.operation, Bucket: r.bucket, Key: r.key,
+		Prefix: r.query.Get("prefix"), CopySource: r.Header.Get("X-Amz-Copy-Source"), DeletedKeys: r.deletedKeys,
+		Status: r.status, RequestBytes: r.ContentLength, ResponseBytes: r.sentBytes,
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
@@ -19,8 +20,8 @@ const (
 // route is one S3 operation. A request matches if it has the subresource and no other selector than those that the route lists.
 type route struct {
 	operation string
-	// action is what the key pair needs. With anyAction, the handler checks anything beyond the bucket.
-	action      action
+	// action is what the key pair needs. With auth.Any, the handler checks anything beyond the bucket.
+	action      auth.Action
 	method      string
 	resource    resourceKind
 	subresource string
@@ -41,40 +42,40 @@ func listParameters(names ...string) []string {
 }
 
 var routes = []route{
-	{"GetObject", readAction, http.MethodGet, objectResource, "", readParameters, (*Gateway).getObject},
-	{"HeadObject", readAction, http.MethodHead, objectResource, "", readParameters, (*Gateway).getObject},
-	{"PutObject", writeAction, http.MethodPut, objectResource, "", nil, (*Gateway).putObject},
-	{"DeleteObject", deleteAction, http.MethodDelete, objectResource, "", versionParameters, (*Gateway).deleteObject},
-	{"GetObjectAttributes", readAction, http.MethodGet, objectResource, "attributes", versionParameters, (*Gateway).getObjectAttributes},
-	{"GetObjectTagging", readAction, http.MethodGet, objectResource, "tagging", versionParameters, serveConstant("Tagging", emptyTagging{})},
-	{"GetObjectAcl", readAction, http.MethodGet, objectResource, "acl", versionParameters, serveConstant("AccessControlPolicy", privatePolicy)},
+	{"GetObject", auth.Read, http.MethodGet, objectResource, "", readParameters, (*Gateway).getObject},
+	{"HeadObject", auth.Read, http.MethodHead, objectResource, "", readParameters, (*Gateway).getObject},
+	{"PutObject", auth.Write, http.MethodPut, objectResource, "", nil, (*Gateway).putObject},
+	{"DeleteObject", auth.Delete, http.MethodDelete, objectResource, "", versionParameters, (*Gateway).deleteObject},
+	{"GetObjectAttributes", auth.Read, http.MethodGet, objectResource, "attributes", versionParameters, (*Gateway).getObjectAttributes},
+	{"GetObjectTagging", auth.Read, http.MethodGet, objectResource, "tagging", versionParameters, serveConstant("Tagging", emptyTagging{})},
+	{"GetObjectAcl", auth.Read, http.MethodGet, objectResource, "acl", versionParameters, serveConstant("AccessControlPolicy", privatePolicy)},
 
-	{"CreateMultipartUpload", writeAction, http.MethodPost, objectResource, "uploads", nil, (*Gateway).createUpload},
-	{"UploadPart", writeAction, http.MethodPut, objectResource, "uploadId", []string{"partNumber"}, (*Gateway).uploadPart},
-	{"CompleteMultipartUpload", writeAction, http.MethodPost, objectResource, "uploadId", nil, (*Gateway).completeUpload},
-	{"AbortMultipartUpload", writeAction, http.MethodDelete, objectResource, "uploadId", nil, (*Gateway).abortUpload},
-	{"ListParts", writeAction, http.MethodGet, objectResource, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, (*Gateway).listParts},
-	{"ListMultipartUploads", listAction, http.MethodGet, bucketResource, "uploads", listParameters("max-uploads", "key-marker", "upload-id-marker"), (*Gateway).listUploads},
+	{"CreateMultipartUpload", auth.Write, http.MethodPost, objectResource, "uploads", nil, (*Gateway).createUpload},
+	{"UploadPart", auth.Write, http.MethodPut, objectResource, "uploadId", []string{"partNumber"}, (*Gateway).uploadPart},
+	{"CompleteMultipartUpload", auth.Write, http.MethodPost, objectResource, "uploadId", nil, (*Gateway).completeUpload},
+	{"AbortMultipartUpload", auth.Write, http.MethodDelete, objectResource, "uploadId", nil, (*Gateway).abortUpload},
+	{"ListParts", auth.Write, http.MethodGet, objectResource, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, (*Gateway).listParts},
+	{"ListMultipartUploads", auth.List, http.MethodGet, bucketResource, "uploads", listParameters("max-uploads", "key-marker", "upload-id-marker"), (*Gateway).listUploads},
 
-	{"ListObjects", listAction, http.MethodGet, bucketResource, "", listParameters("max-keys", "marker"), (*Gateway).listObjectsV1},
-	{"ListObjectsV2", listAction, http.MethodGet, bucketResource, "list-type", listParameters("max-keys", "continuation-token", "start-after", "fetch-owner"), (*Gateway).listObjectsV2},
-	{"ListObjectVersions", listAction, http.MethodGet, bucketResource, "versions", listParameters("max-keys", "key-marker", "version-id-marker"), (*Gateway).listObjectVersions},
-	{"DeleteObjects", anyAction, http.MethodPost, bucketResource, "delete", nil, (*Gateway).deleteObjects},
+	{"ListObjects", auth.List, http.MethodGet, bucketResource, "", listParameters("max-keys", "marker"), (*Gateway).listObjectsV1},
+	{"ListObjectsV2", auth.List, http.MethodGet, bucketResource, "list-type", listParameters("max-keys", "continuation-token", "start-after", "fetch-owner"), (*Gateway).listObjectsV2},
+	{"ListObjectVersions", auth.List, http.MethodGet, bucketResource, "versions", listParameters("max-keys", "key-marker", "version-id-marker"), (*Gateway).listObjectVersions},
+	{"DeleteObjects", auth.Any, http.MethodPost, bucketResource, "delete", nil, (*Gateway).deleteObjects},
 
-	{"ListBuckets", anyAction, http.MethodGet, serviceResource, "", []string{"max-buckets", "continuation-token", "prefix", "bucket-region"}, (*Gateway).listBuckets},
-	{"CreateBucket", anyAction, http.MethodPut, bucketResource, "", nil, (*Gateway).createBucket},
-	{"HeadBucket", anyAction, http.MethodHead, bucketResource, "", nil, (*Gateway).headBucket},
-	{"DeleteBucket", adminAction, http.MethodDelete, bucketResource, "", nil, (*Gateway).deleteBucket},
-	{"GetBucketLocation", anyAction, http.MethodGet, bucketResource, "location", nil, serveConstant("LocationConstraint", struct{}{})},
-	{"GetBucketVersioning", anyAction, http.MethodGet, bucketResource, "versioning", nil, (*Gateway).getBucketVersioning},
-	{"PutBucketVersioning", adminAction, http.MethodPut, bucketResource, "versioning", nil, (*Gateway).putBucketVersioning},
-	{"GetBucketLifecycleConfiguration", anyAction, http.MethodGet, bucketResource, "lifecycle", nil, (*Gateway).getBucketLifecycle},
-	{"PutBucketLifecycleConfiguration", adminAction, http.MethodPut, bucketResource, "lifecycle", nil, (*Gateway).putBucketLifecycle},
-	{"DeleteBucketLifecycle", adminAction, http.MethodDelete, bucketResource, "lifecycle", nil, (*Gateway).deleteBucketLifecycle},
-	{"GetBucketCors", anyAction, http.MethodGet, bucketResource, "cors", nil, (*Gateway).getBucketCORS},
-	{"PutBucketCors", adminAction, http.MethodPut, bucketResource, "cors", nil, (*Gateway).putBucketCORS},
-	{"DeleteBucketCors", adminAction, http.MethodDelete, bucketResource, "cors", nil, (*Gateway).deleteBucketCORS},
-	{"GetBucketAcl", anyAction, http.MethodGet, bucketResource, "acl", nil, serveConstant("AccessControlPolicy", privatePolicy)},
+	{"ListBuckets", auth.Any, http.MethodGet, serviceResource, "", []string{"max-buckets", "continuation-token", "prefix", "bucket-region"}, (*Gateway).listBuckets},
+	{"CreateBucket", auth.Any, http.MethodPut, bucketResource, "", nil, (*Gateway).createBucket},
+	{"HeadBucket", auth.Any, http.MethodHead, bucketResource, "", nil, (*Gateway).headBucket},
+	{"DeleteBucket", auth.Admin, http.MethodDelete, bucketResource, "", nil, (*Gateway).deleteBucket},
+	{"GetBucketLocation", auth.Any, http.MethodGet, bucketResource, "location", nil, serveConstant("LocationConstraint", struct{}{})},
+	{"GetBucketVersioning", auth.Any, http.MethodGet, bucketResource, "versioning", nil, (*Gateway).getBucketVersioning},
+	{"PutBucketVersioning", auth.Admin, http.MethodPut, bucketResource, "versioning", nil, (*Gateway).putBucketVersioning},
+	{"GetBucketLifecycleConfiguration", auth.Any, http.MethodGet, bucketResource, "lifecycle", nil, (*Gateway).getBucketLifecycle},
+	{"PutBucketLifecycleConfiguration", auth.Admin, http.MethodPut, bucketResource, "lifecycle", nil, (*Gateway).putBucketLifecycle},
+	{"DeleteBucketLifecycle", auth.Admin, http.MethodDelete, bucketResource, "lifecycle", nil, (*Gateway).deleteBucketLifecycle},
+	{"GetBucketCors", auth.Any, http.MethodGet, bucketResource, "cors", nil, (*Gateway).getBucketCORS},
+	{"PutBucketCors", auth.Admin, http.MethodPut, bucketResource, "cors", nil, (*Gateway).putBucketCORS},
+	{"DeleteBucketCors", auth.Admin, http.MethodDelete, bucketResource, "cors", nil, (*Gateway).deleteBucketCORS},
+	{"GetBucketAcl", auth.Any, http.MethodGet, bucketResource, "acl", nil, serveConstant("AccessControlPolicy", privatePolicy)},
 }
 
 // findRoute returns the route of r. An unknown subresource gives NotImplemented, and is never taken for a plain request.

@@ -12,13 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/gateway"
+	"github.com/tinmoor/coset/internal/gateway/accesslog"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
 // checkLogHasRunningRequest copies the log's directory during a request, which is what a killed gateway leaves.
 func checkLogHasRunningRequest(f *fixture) {
-	openLog := func(directory string) *gateway.LogFile {
-		log, err := gateway.OpenLogFile(filepath.Join(directory, "access.log"), slog.Default())
+	openLog := func(directory string) *accesslog.File {
+		log, err := accesslog.OpenFile(filepath.Join(directory, "access.log"), slog.Default())
 		require.NoError(f, err)
 		f.Cleanup(func() { _ = log.Close() })
 		return log

@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"io"
+	"log/slog"
 	"strings"
 	"text/template"
+
+	"github.com/tinmoor/coset/internal/gateway/accesslog"
 )
 
 // ClientSettings describes a running gateway to its users.
@@ -46,3 +49,8 @@ func (s ClientSettings) WriteScript(writer io.Writer) error {
 }
 
 func quoteShellWord(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'" }
+
+// OpenLogFile opens the file for Options.AccessLogFile.
+func OpenLogFile(path string, logger *slog.Logger) (*accesslog.File, error) {
+	return accesslog.OpenFile(path, logger)
+}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
@@ -74,7 +75,7 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 	var object *coset.Object
 	// Without this check, a key pair could confirm a guess of contents that it may not read.
 	err := coset.ErrPermission
-	if r.pair.isAllowed(readAction, r.bucket, r.key) {
+	if r.pair.IsAllowed(auth.Read, r.bucket, r.key) {
 		object, err = g.client.OpenObject(r.Context(), r.bucket, r.key)
 	}
 	if errors.Is(err, coset.ErrPermission) {

@@ -1,4 +1,4 @@
-package gateway
+package accesslog
 
 import (
 	"errors"
@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 )
 
-// LogFile appends to whichever file has its path, so that a rotation needs no signal. It is safe for concurrent use.
-type LogFile struct {
+// File appends to whichever file has its path, so that a rotation needs no signal. It is safe for concurrent use.
+type File struct {
 	path                  string
 	logger                *slog.Logger
 	hasProvisionalFailure atomic.Bool
@@ -20,9 +20,9 @@ type LogFile struct {
 	isFailing bool
 }
 
-// OpenLogFile opens or creates the file at path. logger receives the first error of each series of failed writes.
-func OpenLogFile(path string, logger *slog.Logger) (*LogFile, error) {
-	log := &LogFile{path: path, logger: logger}
+// OpenFile opens or creates the file at path. logger receives the first error of each series of failed writes.
+func OpenFile(path string, logger *slog.Logger) (*File, error) {
+	log := &File{path: path, logger: logger}
 	err := log.reopen()
 	if err == nil {
 		log.appendProvisionalRecords()
@@ -31,7 +31,7 @@ func OpenLogFile(path string, logger *slog.Logger) (*LogFile, error) {
 }
 
 // reopen keeps the previous file if it fails.
-func (l *LogFile) reopen() error {
+func (l *File) reopen() error {
 	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -43,7 +43,7 @@ func (l *LogFile) reopen() error {
 }
 
 // Write implements io.Writer.
-func (l *LogFile) Write(record []byte) (int, error) {
+func (l *File) Write(record []byte) (int, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var reopenErr error
@@ -60,7 +60,7 @@ func (l *LogFile) Write(record []byte) (int, error) {
 }
 
 // Close closes the file.
-func (l *LogFile) Close() error {
+func (l *File) Close() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.file.Close()

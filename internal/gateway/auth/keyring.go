@@ -1,4 +1,4 @@
-package gateway
+package auth
 
 import (
 	"bytes"
@@ -26,37 +26,38 @@ var (
 )
 
 type keysDocument struct {
-	Pairs []*keyPair `toml:"key"`
+	Pairs []*KeyPair `toml:"key"`
 }
 
-// keyring holds the gateway's key pairs. Unlike a textfile.Reloader it never falls back to earlier contents: a pair
+// Keyring holds the gateway's key pairs. Unlike a textfile.Reloader it never falls back to earlier contents: a pair
 // is valid only while the file has a valid entry for it.
-type keyring struct {
-	// path is empty without a keys file, and owner is nil without Options.Credentials.
+type Keyring struct {
+	// path is empty without a keys file, and owner is nil without a pair that has no limits.
 	path   string
-	owner  *keyPair
+	owner  *KeyPair
 	logger *slog.Logger
 
 	mutex  sync.Mutex
 	readAt time.Time
 	text   []byte
 	// pairs maps the access key of an invalid or repeated entry to nil.
-	pairs map[string]*keyPair
+	pairs map[string]*KeyPair
 	// fileError is the first error of the last read.
 	fileError error
 }
 
-// newKeyring returns the key pairs of options. It refuses a file with any error. Its errors wrap coset.ErrConfig.
-func newKeyring(options Options) (*keyring, error) {
-	ring := &keyring{path: options.KeysFile, logger: options.Logger}
-	if owner := options.Credentials; owner != (signature.Credentials{}) || options.KeysFile == "" {
+// NewKeyring returns owner, which has no limits, and the pairs in the file at path. Either may be empty.
+// It refuses a file with any error. Its errors wrap coset.ErrConfig.
+func NewKeyring(owner signature.Credentials, path string, logger *slog.Logger) (*Keyring, error) {
+	ring := &Keyring{path: path, logger: logger}
+	if owner != (signature.Credentials{}) || path == "" {
 		if err := validateCredentials(owner); err != nil {
 			return nil, fmt.Errorf("%w: %w; set COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, or access_key and secret_key in the [gateway] "+
 				"table of the configuration, or pass --keys", coset.ErrConfig, err)
 		}
-		ring.owner = &keyPair{AccessKey: owner.AccessKey, SecretKey: owner.SecretKey, Buckets: []string{allBuckets}, Actions: allActions}
+		ring.owner = &KeyPair{AccessKey: owner.AccessKey, SecretKey: owner.SecretKey, Buckets: []string{allBuckets}, Actions: allActions}
 	}
-	if options.KeysFile == "" {
+	if path == "" {
 		return ring, nil
 	}
 	if ring.loadFile(); ring.fileError != nil {
@@ -65,8 +66,8 @@ func newKeyring(options Options) (*keyring, error) {
 	return ring, nil
 }
 
-// findPair returns nil for an unknown access key. Its answer is at most textfile.ReloadInterval older than the file.
-func (r *keyring) findPair(accessKey string) *keyPair {
+// FindPair returns nil for an unknown access key. Its answer is at most textfile.ReloadInterval older than the file.
+func (r *Keyring) FindPair(accessKey string) *KeyPair {
 	if r.owner != nil && r.owner.AccessKey == accessKey {
 		return r.owner
 	}
@@ -84,16 +85,16 @@ func (r *keyring) findPair(accessKey string) *keyPair {
 	return r.pairs[accessKey]
 }
 
-// isSecretKey reports whether text is the secret key of a valid pair.
-func (r *keyring) isSecretKey(text string) bool {
+// IsSecretKey reports whether text is the secret key of a valid pair.
+func (r *Keyring) IsSecretKey(text string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.ContainsFunc(append(slices.Collect(maps.Values(r.pairs)), r.owner), func(pair *keyPair) bool {
+	return slices.ContainsFunc(append(slices.Collect(maps.Values(r.pairs)), r.owner), func(pair *KeyPair) bool {
 		return pair != nil && subtle.ConstantTimeCompare([]byte(pair.SecretKey), []byte(text)) == 1
 	})
 }
 
-func (r *keyring) loadFile() {
+func (r *Keyring) loadFile() {
 	r.readAt = time.Now()
 	text, err := textfile.Read(r.path, textfile.MaxSize)
 	if err != nil {
@@ -105,10 +106,10 @@ func (r *keyring) loadFile() {
 }
 
 // parsePairs returns the valid pairs of text, and the first error. Each entry is decoded alone, so that an error voids only its own.
-func (r *keyring) parsePairs(text []byte) (map[string]*keyPair, error) {
+func (r *Keyring) parsePairs(text []byte) (map[string]*KeyPair, error) {
 	// The line numbers of this error are those of the file.
 	firstError := config.DecodeTOML(text, new(keysDocument))
-	pairs, start := map[string]*keyPair{}, 0
+	pairs, start := map[string]*KeyPair{}, 0
 	for _, header := range append(entryHeaderPattern.FindAllIndex(text, -1), []int{len(text)}) {
 		var entry keysDocument
 		if err := config.DecodeTOML(text[start:header[0]], &entry); err != nil {

@@ -1,4 +1,5 @@
-package gateway
+// Package auth holds the key pairs of a gateway, their limits, and the session tokens of its clients.
+package auth
 
 import (
 	"cmp"
@@ -15,33 +16,34 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/signature"
 )
 
-// action is a class of operations that a key pair may be allowed.
-type action string
+// Action is a class of operations that a key pair may be allowed.
+type Action string
 
+// The actions of the keys file.
 const (
-	readAction   action = "read"
-	listAction   action = "list"
-	writeAction  action = "write"
-	deleteAction action = "delete"
-	// adminAction creates, configures and deletes buckets, and together with deleteAction destroys versions and deletes
+	Read   Action = "read"
+	List   Action = "list"
+	Write  Action = "write"
+	Delete Action = "delete"
+	// Admin creates, configures and deletes buckets, and together with Delete destroys versions and deletes
 	// from write-once buckets. It has no effect in a pair with prefixes.
-	adminAction action = "admin"
-	// anyAction is that of the operations which every key pair of a bucket needs, such as GetBucketLocation.
-	anyAction action = ""
+	Admin Action = "admin"
+	// Any is that of the operations which every key pair of a bucket needs, such as GetBucketLocation.
+	Any Action = ""
 
 	allBuckets = "*"
 )
 
-var allActions = []action{readAction, listAction, writeAction, deleteAction, adminAction}
+var allActions = []Action{Read, List, Write, Delete, Admin}
 
-// keyPair is one entry of the keys file. The client certificate's grants bound it too.
-type keyPair struct {
+// KeyPair is one entry of the keys file. The client certificate's grants bound it too.
+type KeyPair struct {
 	AccessKey string   `toml:"access_key"`
 	SecretKey string   `toml:"secret_key"`
 	Buckets   []string `toml:"buckets"`
 	// Prefixes limits the keys. Nil means all.
 	Prefixes []string `toml:"prefixes"`
-	Actions  []action `toml:"actions"`
+	Actions  []Action `toml:"actions"`
 	// ExpiresAt is nil for a pair that never expires.
 	ExpiresAt *expiryTime `toml:"expires_at"`
 }
@@ -62,7 +64,7 @@ func (e *expiryTime) UnmarshalTOML(value any) error {
 	return nil
 }
 
-func (k *keyPair) normalize() error {
+func (k *KeyPair) normalize() error {
 	if err := validateCredentials(signature.Credentials{AccessKey: k.AccessKey, SecretKey: k.SecretKey}); err != nil {
 		return err
 	}
@@ -76,7 +78,7 @@ func (k *keyPair) normalize() error {
 		}
 	}
 	for index, name := range k.Actions {
-		if k.Actions[index] = action(strings.ToLower(string(name))); !slices.Contains(allActions, k.Actions[index]) {
+		if k.Actions[index] = Action(strings.ToLower(string(name))); !slices.Contains(allActions, k.Actions[index]) {
 			return fmt.Errorf("action %q is not one of %v", name, allActions)
 		}
 	}
@@ -99,21 +101,22 @@ func validateCredentials(credentials signature.Credentials) error {
 	return nil
 }
 
-// isAllowed reports whether the key pair may apply required to name: a key, the prefix of a listing, or "" for the whole bucket.
-func (k *keyPair) isAllowed(required action, bucket, name string) bool {
+// IsAllowed reports whether the key pair may apply required to name: a key, the prefix of a listing, or "" for the whole bucket.
+func (k *KeyPair) IsAllowed(required Action, bucket, name string) bool {
 	if !slices.Contains(k.Buckets, bucket) && !slices.Contains(k.Buckets, allBuckets) {
 		return false
 	}
-	isInScope := k.Prefixes == nil || required != adminAction && k.hasPrefixOf(name)
-	return required == anyAction || isInScope && slices.Contains(k.Actions, required)
+	isInScope := k.Prefixes == nil || required != Admin && k.hasPrefixOf(name)
+	return required == Any || isInScope && slices.Contains(k.Actions, required)
 }
 
-func (k *keyPair) hasPrefixOf(name string) bool {
+func (k *KeyPair) hasPrefixOf(name string) bool {
 	return slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
-func (k *keyPair) requireAction(required action, bucket, name string) error {
-	if k.isAllowed(required, bucket, name) {
+// RequireAction returns AccessDenied unless IsAllowed.
+func (k *KeyPair) RequireAction(required Action, bucket, name string) error {
+	if k.IsAllowed(required, bucket, name) {
 		return nil
 	}
 	var scope string
@@ -124,28 +127,16 @@ func (k *keyPair) requireAction(required action, bucket, name string) error {
 		k.AccessKey, cmp.Or(required, "use"), bucket, name, scope)
 }
 
-// isParentOfPrefix reports whether key, with or without a final slash, is outside the pair's prefixes and a directory above one.
-func (k *keyPair) isParentOfPrefix(key string) bool {
+// IsParentOfPrefix reports whether key, with or without a final slash, is outside the pair's prefixes and a directory above one.
+func (k *KeyPair) IsParentOfPrefix(key string) bool {
 	directory := strings.TrimSuffix(key, "/") + "/"
 	return !k.hasPrefixOf(key) && slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasPrefix(prefix, directory) })
 }
 
-// authorize checks the request against the limits of its key pair.
-func (r *request) authorize(selected *route) error {
-	if expiresAt := r.pair.ExpiresAt; expiresAt != nil && !time.Now().Before(expiresAt.Time) {
-		return s3error.AccessDenied.Errorf("The access key %s expired at %s. Ask the gateway's operator.", r.accessKey, expiresAt.Format(time.RFC3339))
+// RequireUnexpired returns AccessDenied once now has reached ExpiresAt.
+func (k *KeyPair) RequireUnexpired(now time.Time) error {
+	if k.ExpiresAt != nil && !now.Before(k.ExpiresAt.Time) {
+		return s3error.AccessDenied.Errorf("The access key %s expired at %s. Ask the gateway's operator.", k.AccessKey, k.ExpiresAt.Format(time.RFC3339))
 	}
-	if selected.resource == serviceResource {
-		return nil
-	}
-	name := r.key
-	if selected.action == listAction {
-		name = r.query.Get("prefix")
-	}
-	// rclone, s3fs and Arrow test whether a path is a file before they use it as a directory, and stop at a 403.
-	// The answer comes without a lookup, so it reveals nothing.
-	if selected.operation == "HeadObject" && r.pair.isParentOfPrefix(r.key) && r.pair.isAllowed(anyAction, r.bucket, "") {
-		return s3error.NoSuchKey.Errorf("The key is a directory above the prefixes of the access key %s.", r.accessKey)
-	}
-	return r.pair.requireAction(selected.action, r.bucket, name)
+	return nil
 }

@@ -1,4 +1,4 @@
-package gateway
+package accesslog
 
 import (
 	"bytes"
@@ -14,12 +14,12 @@ import (
 // which the next gateway appends to the log if this one is killed.
 
 // getRunningDirectory is hidden from the patterns of rotation scripts.
-func (l *LogFile) getRunningDirectory() string {
+func (l *File) getRunningDirectory() string {
 	return filepath.Join(filepath.Dir(l.path), "."+filepath.Base(l.path)+".running")
 }
 
 // saveProvisionalRecord logs only its first failure.
-func (l *LogFile) saveProvisionalRecord(ctx context.Context, requestID string, attributes []slog.Attr) {
+func (l *File) saveProvisionalRecord(ctx context.Context, requestID string, attributes []slog.Attr) {
 	var record bytes.Buffer
 	slog.New(slog.NewJSONHandler(&record, nil)).LogAttrs(ctx, slog.LevelInfo, accessMessage, attributes...)
 	err := errors.Join(os.MkdirAll(l.getRunningDirectory(), 0o700), os.WriteFile(filepath.Join(l.getRunningDirectory(), requestID), record.Bytes(), 0o600))
@@ -28,12 +28,12 @@ func (l *LogFile) saveProvisionalRecord(ctx context.Context, requestID string, a
 	}
 }
 
-func (l *LogFile) removeProvisionalRecord(requestID string) {
+func (l *File) removeProvisionalRecord(requestID string) {
 	_ = os.Remove(filepath.Join(l.getRunningDirectory(), requestID)) // A refused request has none.
 }
 
 // appendProvisionalRecords moves the provisional records to the log. A partial one belongs to a request that did not run.
-func (l *LogFile) appendProvisionalRecords() {
+func (l *File) appendProvisionalRecords() {
 	entries, _ := os.ReadDir(l.getRunningDirectory()) // saveProvisionalRecord reports an unusable directory.
 	for _, entry := range entries {
 		record, err := os.ReadFile(filepath.Join(l.getRunningDirectory(), entry.Name()))

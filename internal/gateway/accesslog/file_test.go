@@ -1,4 +1,4 @@
-package gateway
+package accesslog
 
 import (
 	"io"
@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLogFileFollowsRotation(t *testing.T) {
+func TestFileFollowsRotation(t *testing.T) {
 	var errorLog strings.Builder
 	path := filepath.Join(t.TempDir(), "access.log")
-	log, err := OpenLogFile(path, slog.New(slog.NewTextHandler(&errorLog, nil)))
+	log, err := OpenFile(path, slog.New(slog.NewTextHandler(&errorLog, nil)))
 	require.NoError(t, err)
 	defer log.Close()
 	writeAndRotate := func(suffix string, errs ...error) {
