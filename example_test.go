@@ -12,7 +12,7 @@ import (
 	"github.com/tinmoor/coset"
 )
 
-// The examples need a cluster, so TestHealthyCluster runs them and checks their output.
+// The examples need a cluster, so TestExamples runs them and checks their output.
 
 func checkError(err error) {
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestEndedUploadsDoNotEvictWriteOnlyUpload(t *testing.T) {
+	const bucket = "genomes"
 	lab := clustertest.Start(t, clustertest.Options{}).NewLab(clustertest.LabOptions{Name: "sequencer", Grants: bucket + ":write"})
 	client, ctx := clienttest.OpenOnLab(t, lab, coset.Options{}), t.Context()
 	client.SetWriteOnlyUploadLimit(2)

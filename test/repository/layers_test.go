@@ -96,4 +96,5 @@ func TestPublicPackageLinksNoServerLibrary(t *testing.T) {
 	require.Contains(t, string(dependencies), modulePath+"/internal/client/transfer")
 	require.NotContains(t, string(dependencies), "github.com/cockroachdb/pebble")
 	require.NotContains(t, string(dependencies), "go.etcd.io/raft")
+	require.NotContains(t, string(dependencies), modulePath+"/internal/devcluster")
 }

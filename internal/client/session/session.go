@@ -8,7 +8,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/config"
-	"github.com/tinmoor/coset/internal/devcluster/netfault"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -35,9 +34,13 @@ func Open(client config.Client) (*Session, error) {
 	return &Session{Credentials: credentials, Transport: connections, Catalog: catalogclient.NewClient(connections, credentials)}, nil
 }
 
+// NewDefaultDial returns the dial function of a configuration without DialContext; nil selects the transport's. Package
+// devcluster replaces it during initialization, so only programs that can run a local cluster link its partition table.
+var NewDefaultDial = func(config.Client) (transport.DialFunc, error) { return nil, nil }
+
 func newDial(client config.Client) (transport.DialFunc, error) {
 	if client.DialContext == nil {
-		return netfault.NewDial(client.NetworkFaultFile, netfault.NewClientEndpoint(client.Zone))
+		return NewDefaultDial(client)
 	}
 	return func(ctx context.Context, _ topology.ServerID, address string) (net.Conn, error) {
 		return client.DialContext(ctx, "tcp", address)

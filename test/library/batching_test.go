@@ -1,4 +1,4 @@
-package coset_test
+package library
 
 import (
 	"bytes"

@@ -1,4 +1,4 @@
-package coset_test
+package library
 
 import (
 	"bytes"
@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -21,8 +19,6 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/devcluster"
-	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 )
 
 func TestHealthyCluster(t *testing.T) {
@@ -54,26 +50,6 @@ func TestHealthyCluster(t *testing.T) {
 
 func requireBudgetReleased(t *testing.T, client *coset.Client) {
 	require.Eventually(t, func() bool { return client.GetStatistics().BufferedBytes == 0 }, time.Minute, time.Millisecond)
-}
-
-// TestExamples needs real sockets, because the examples open their own clients.
-func TestExamples(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts 75 processes")
-	}
-	t.Setenv("COSET_CONFIG", devclustertest.StartCluster(t, devcluster.Options{}).GetClientConfigPath())
-	file, err := os.Create(filepath.Join(t.TempDir(), "output"))
-	require.NoError(t, err)
-	defer file.Close()
-	defer func(stdout *os.File) { os.Stdout = stdout }(os.Stdout)
-	os.Stdout = file
-	Example()
-	ExampleClient_OpenObject()
-	ExampleConditions()
-	ExampleClient_CreateUpload()
-	output, err := os.ReadFile(file.Name())
-	require.NoError(t, err)
-	require.Equal(t, ">read1\nGATTACA\nNA12878 TTA\nsecond is refused\n7 bytes in 2 parts\n", string(output))
 }
 
 func testSizes(t *testing.T, client *coset.Client) {
