@@ -1,0 +1,89 @@
+# The client's token pins a download
+
+## Problem
+
+S3 clients read a large file in several requests, and most of them send no validator. If the key is overwritten between two
+requests, the client joins two versions and exits with 0. Release 0.4.0 tracked downloads in the gateway's memory (728 lines) by access key,
+address, User-Agent, connection and process. It was wrong in both directions:
+
+| Case | Result in 0.4.0 |
+|---|---|
+| A pause beyond the retention, then another gateway or a restart | AWS CLI 2.9, s5cmd, Arrow and samtools exit with 0 and mixed bytes |
+| Another process opens the new version; a file stays open; a second pass | Mixed bytes |
+| zarr, Polars, `rclone mount` and s3fs-fuse after an ordinary overwrite | 412, up to 181 s |
+
+No repair of the tracking can work: without state in the request, a resumed reader and a new one send equal requests.
+
+## Channels that return state
+
+| Channel | Result, with eight clients |
+|---|---|
+| Cookie; 307 to a version's URL | No client keeps it |
+| `If-Match` | Only boto3 1.43 and the AWS CLI 1.45 and later send it |
+| Session token | All send it with every request |
+| `credential_process` | Runs once per process, and once per Arrow filesystem. htslib lacks it |
+| 400 with `<Region>` | htslib opens the file again, and signs every request of that open file with the region |
+
+## The rule
+
+The catalog gives each command an increasing **position**. A lookup returns, with the current version, `OtherVersionUntil` (the key has had
+no other version after that position) and `HasPredecessor` (it has ever had another). `internal/gateway/readpin` serves a range, a part by number,
+or a part copy with a range, only if one of these holds. Anything else gets 412.
+
+| | The request | Why two served ranges cannot come from two versions |
+|---|---|---|
+| 1 | names the version: a version ID, one ETag in `If-Match` or `If-Range`, or the signing region `coset-version-ID` | The name is the same in both. |
+| 2 | has a token with the position P, and `OtherVersionUntil` ≤ P | Every lookup that follows the token sees at least the state at P. If the first response came from v1 and the second from v2, then v1 was current after P, so v2 has `OtherVersionUntil` > P. |
+| 3 | is a presigned URL, and 2 holds for the position at the end of its signature's second | As 2. See below for the first lookup. |
+| 4 | has no token, and `HasPredecessor` is false | There was no v1. |
+| 5 | has the token of the session that wrote the version, which has been current ever since | The process itself has changed the key between its two reads, as with a local file. |
+| 6 | is in a bucket with `unpinned` ranges | No promise: each request is a read of its own. |
+
+The first response may also be a HEAD, a listing or a whole GET: the proof needs only that it follows the token. No rule uses the gateway's
+memory, so a restart or another gateway changes nothing.
+
+- **Whole objects** need no pin: a GET without a range, `bytes=0-`, an `If-Range` that does not match, CopyObject and a part copy without a range.
+- **A closed range from 0 is guarded even if it covers the object.** Parallel ranges arrive in any order, so `bytes=0-8388607` of a shorter v2 can follow
+  the later ranges of v1. The same holds for a suffix range and for `partNumber=1`. A request with several ranges gets 501, as before.
+- **412 precedes 416**, because a client may take 416 for the end of the file.
+- **A date is no validator.** Two versions can share a second, and the leaders' clocks are not ordered.
+- **Deletes.** A tombstone carries the position through a delete, a purge and the deletion of the bucket.
+- **Undelete and promotion** count as a change, and end rule 5 (`IsReinstated`): the writer may have read the newer version meanwhile. An undelete of the last version and `coset rewrite` keep the bytes and the position.
+- **Restores.** Positions skip the lost history, and every lookup returns `OtherVersionUntil` ≥ the restore's position. So all earlier tokens and URLs are refused.
+- **Part copies** are refused at the part. Accepting them and checking at the completion that they cover one whole version would be sound for the bytes, but the
+  upload's metadata, with rclone's MD5, comes from the client's earlier HEAD. The completion still refuses unnamed parts of two versions of one key, also in an unpinned bucket.
+
+## Presigned URLs
+
+`X-Amz-Date` has whole seconds. Pinning at its start refuses "overwrite, presign, download" for good. Pinning at its end joins versions if a read and an
+overwrite both fall into that second. So the gateway pins at the end, and delays the URL's first lookup until that moment has passed in the catalog: at most 1.1 s with equal clocks. A URL
+that is over 30 s ahead is refused until then. A URL with a version ID, or in an unpinned bucket, does not wait. The token in a URL counts for rule 2, but not for rule 5: the URL's holder is not the writer.
+
+## Tokens
+
+A token is `coset1.` and a base64url CBOR map: the cluster, the position and a random session ID. It is not signed, because these claims confer
+no right: a client that alters them can only spoil its own download. Readers ignore unknown map keys and further sections after a dot, which is where
+an identity and its MAC will go. A token of another issuer or cluster counts as none. A write seals the session ID in the object's metadata, so the servers never see it.
+
+`coset gateway credentials` is the `credential_process`. It asks the gateway for a token, or the cluster if that gateway is gone. Its `Expiration` is distant, because
+Arrow otherwise fetches a new token between two requests, and joined versions in the prototype.
+
+htslib's settings have the region `coset-version`. The gateway answers it with the 400 that names the current version. With static keys, its User-Agent gets the same answer
+for an overwritten key. That only replaces a refusal, so safety does not depend on the name.
+
+Without a configured key pair, the gateway derives one from the client certificate's private key with HKDF. It is the same after a restart or a renewal and on every gateway of that
+identity, and whoever can compute it already has all of its rights. A random pair would need a file that gateways share. With `--keys`, no pair is derived.
+
+## What remains
+
+| Case | Reason |
+|---|---|
+| A download that a new process resumes (`s3cmd get --continue`), or a file and its index | Each process, or open file, has its own pin. |
+| Static keys, and an overwrite before the upgrade, in a history that a restore has lost, or whose tombstone has expired | The catalog has no record. Counting every such key as overwritten would end static keys. |
+| A presigned URL across gateways whose clocks differ by over 0.1 s, and an overwrite within that difference of its signature | Its only state is a time. |
+
+## Cost
+
+With static keys, the AWS CLI 2.9, s5cmd, rclone's parallel download, Arrow and `curl -r` get 412 for a key that was ever overwritten. A process with a token gets 412 for
+what another one has overwritten since its start, so mounts need an unpinned bucket. Before catalog format 5 the catalog has no positions, and a new gateway refuses every range that does not name its version.
+Rejected: serving the token's old version, which breaks "never older than the latest acknowledged version"; and tokens from the client's clock, as in the prototype, which are unsound when it is ahead.
