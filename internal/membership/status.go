@@ -19,7 +19,7 @@ type Status struct {
 	StoredBytes int64 `json:"stored_bytes"`
 	// UnverifiedCount counts the rebuilt shares that no codeword check has verified yet.
 	UnverifiedCount int64 `json:"unverified_share_count"`
-	// FindingCount counts the segments in the server's copy of the scrub's ledger.
+	// FindingCount counts the segments in the server's copy of the scrub's progress store.
 	FindingCount int64 `json:"-" cbor:"FindingCount,omitempty"`
 	// RegisteredCount is ShareCount without the shares of unfinished and failed writes.
 	RegisteredCount int64 `json:"-" cbor:"RegisteredCount,omitempty"`

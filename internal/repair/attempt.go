@@ -37,8 +37,8 @@ type attempt struct {
 	// layout is nil unless the job is local.
 	layout *laneLayout
 
-	nonce Nonce
-	gate  runGate
+	nonce     Nonce
+	runFilter runFilter
 	// Run sets the fields below, and Check reads them.
 	run   *RunRequest
 	runID RunID
@@ -137,7 +137,7 @@ func (a *attempt) acceptRun(request *RunRequest) error {
 			len(request.Commitments), a.id, expectedCount, a.self)
 	}
 	a.run, a.runID = request, request.ComputeID()
-	return a.gate.setRunID(a.runID)
+	return a.runFilter.setRunID(a.runID)
 }
 
 // runRoles performs the server's roles concurrently, up to the check. The first failure cancels the others.

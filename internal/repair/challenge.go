@@ -94,8 +94,8 @@ func (c challenge) addProjections(sums, symbols []byte) {
 	}
 }
 
-// runGate admits only messages under the run ID of this server's own RunRequest, which they may precede.
-type runGate struct {
+// runFilter admits only messages under the run ID of this server's own RunRequest, which they may precede.
+type runFilter struct {
 	mutex sync.Mutex
 	own   *RunID
 	// early holds the run ID of each sender whose messages came before own was known.
@@ -104,17 +104,17 @@ type runGate struct {
 
 var errOtherRun = errcode.New(errcode.Invalid, "a repair message belongs to a run with other commitments")
 
-func (g *runGate) admitMessage(sender topology.ServerID, run RunID) error {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	expected, isKnown := g.early[sender]
+func (f *runFilter) admitMessage(sender topology.ServerID, run RunID) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	expected, isKnown := f.early[sender]
 	switch {
-	case g.own != nil:
-		expected = *g.own
-	case !isKnown && g.early == nil:
-		g.early, expected = map[topology.ServerID]RunID{sender: run}, run
+	case f.own != nil:
+		expected = *f.own
+	case !isKnown && f.early == nil:
+		f.early, expected = map[topology.ServerID]RunID{sender: run}, run
 	case !isKnown:
-		g.early[sender], expected = run, run
+		f.early[sender], expected = run, run
 	}
 	if run != expected {
 		return errOtherRun
@@ -123,11 +123,11 @@ func (g *runGate) admitMessage(sender topology.ServerID, run RunID) error {
 }
 
 // setRunID fails if an admitted message has another ID. The attempt must then end without using any message.
-func (g *runGate) setRunID(own RunID) error {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.own = &own
-	for sender, run := range g.early {
+func (f *runFilter) setRunID(own RunID) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.own = &own
+	for sender, run := range f.early {
 		if run != own {
 			return &participantError{sender, errOtherRun}
 		}

@@ -103,12 +103,12 @@ func (a *attempt) verifyProjections(ctx context.Context, outcome *Outcome) error
 		outcome.Projections = slices.Concat(outcome.Projections, slices.Concat(messages...))
 		return nil
 	}
-	assurances := a.listAssurances(messages)
+	holderSets := a.listVerifiedHolders(messages)
 	return a.pacer.runStep(ctx, throttle.Disk, a.getJobBytes(), func() error {
 		if a.isTarget {
-			outcome.setStoreFailure(a.storeCheckedRanges(assurances))
+			outcome.setStoreFailure(a.storeCheckedRanges(holderSets))
 		} else {
-			outcome.setStoreFailure(a.markCheckedRanges(assurances))
+			outcome.setStoreFailure(a.markCheckedRanges(holderSets))
 		}
 		return nil
 	})
@@ -138,10 +138,10 @@ func (p *validPlan) isCodeword(indexes []int, messages [][]byte) bool {
 }
 
 // storeCheckedRanges stores a target's ranges, as verified where the holders allow it.
-func (a *attempt) storeCheckedRanges(assurances []assurance) (err error) {
+func (a *attempt) storeCheckedRanges(holderSets []verifiedHolders) (err error) {
 	modes := make([]store.RepairMode, len(a.items))
 	for position := range a.items {
-		if modes[position], err = a.selectRepairMode(&a.items[position], assurances[position]); err != nil {
+		if modes[position], err = a.selectRepairMode(&a.items[position], holderSets[position]); err != nil {
 			return err
 		}
 	}
@@ -149,11 +149,11 @@ func (a *attempt) storeCheckedRanges(assurances []assurance) (err error) {
 }
 
 // markCheckedRanges clears the mark of each of a holder's unverified shares whose ranges have now all been verified.
-func (a *attempt) markCheckedRanges(assurances []assurance) error {
+func (a *attempt) markCheckedRanges(holderSets []verifiedHolders) error {
 	var errs []error
 	for position, info := range a.storedShares {
 		item := &a.items[position]
-		if info.UnverifiedSince.IsZero() || !CanVerify(a.plan.config, assurances[position].placed, a.plan.Dimension) && !a.isAcceptedByAge(position) {
+		if info.UnverifiedSince.IsZero() || !CanVerify(a.plan.config, holderSets[position].placed, a.plan.Dimension) && !a.isAcceptedByAge(position) {
 			continue
 		}
 		if a.participant.coverage.addItem(item, info.Generation) {

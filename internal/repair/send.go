@@ -77,7 +77,7 @@ func (a *attempt) receiveMessage(sender topology.ServerID, delivery *Delivery, b
 	if delivery.Kind >= kindCount || !isParticipant {
 		err = errcode.New(errcode.Invalid, "unexpected repair message of kind %d from %s", delivery.Kind, sender)
 	} else {
-		err = a.gate.admitMessage(sender, delivery.Run)
+		err = a.runFilter.admitMessage(sender, delivery.Run)
 	}
 	if err != nil {
 		eraseBuffer(body)

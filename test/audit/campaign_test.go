@@ -31,7 +31,7 @@ type campaign struct {
 
 	analyses errgroup.Group
 	mutex    sync.Mutex
-	ledgers  []*ledger
+	views    []*adversaryView
 	// transcripts holds all transcripts until keepsTranscripts is cleared.
 	transcripts      []*transcript
 	keepsTranscripts bool
@@ -82,7 +82,7 @@ func (c *campaign) addAdversaries(adversaries ...*adversary) {
 	require.True(c, c.keepsTranscripts)
 	for _, a := range adversaries {
 		l, _ := observeAll(c.config, a, c.transcripts)
-		c.ledgers = append(c.ledgers, l)
+		c.views = append(c.views, l)
 	}
 }
 
@@ -91,7 +91,7 @@ func (c *campaign) addGreedyAdversary(name string, serverCount, trunkCount int) 
 	c.addAdversaries(searchAdversary(c.config, c.forms[payloadSecret], c.transcripts, name, serverCount, trunkCount))
 }
 
-// analyseRecording ends the recorder's interval, once no job runs, and adds it to the ledgers in the background.
+// analyseRecording ends the recorder's interval, once no job runs, and adds it to the views in the background.
 func (c *campaign) analyseRecording() {
 	c.waitUntilIdle()
 	recorded, keepsTranscripts := c.takeRecording(), c.keepsTranscripts
@@ -119,7 +119,7 @@ func (c *campaign) analyseRecording() {
 }
 
 func (c *campaign) addTranscript(t *transcript, isKept bool) {
-	for _, l := range c.ledgers {
+	for _, l := range c.views {
 		observed := l.observeTranscript(c.config, t)
 		c.mutex.Lock()
 		l.addCombinations(observed.combinations)
@@ -166,7 +166,7 @@ func (c *campaign) measureLeakage() map[string]int {
 	table := tabwriter.NewWriter(&report, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nadversary\tsecret\tlearned rank\tleaked dimensions")
 	leakage := map[string]int{}
-	for _, l := range c.ledgers {
+	for _, l := range c.views {
 		learnedRank, leakedRank := c.forms[l.target].measureLeakage(l.combinations)
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d\n", l.name, [...]string{payloadSecret: "payload", keySecret: "key"}[l.target], learnedRank, leakedRank)
 		leakage[l.name] = leakedRank
@@ -183,7 +183,7 @@ func (c *campaign) requireSecrecy() {
 		require.Zero(c, leakedRank, name)
 	}
 	require.Positive(c, c.counts["explained vectors"])
-	for _, l := range c.ledgers {
+	for _, l := range c.views {
 		if len(l.links) == 0 {
 			learnedRank, _ := c.forms[l.target].measureLeakage(l.combinations)
 			require.Equal(c, c.code.GetColumnRank(l.listOwnShares(c.config)), learnedRank, l.name)

@@ -30,7 +30,7 @@ func (c *campaign) runScrub(plan repair.Plan) {
 func TestScrubRevealsNothing(t *testing.T) {
 	c := startFleet(t, identitytest.NewConfig(5), nil).newEncodedCampaign(12)
 	c.addAdversaries(c.listChosenAdversaries()...)
-	for _, l := range c.ledgers[:selectCount(2, len(c.ledgers))] {
+	for _, l := range c.views[:selectCount(2, len(c.views))] {
 		c.runScrub(c.drawScrubPlan(l.adversary))
 	}
 	c.requireSecrecy()

@@ -115,7 +115,7 @@ func measureWriteLeakage(t *testing.T, randomCount int, source entropy.Source) i
 	segments, draws := encodeSegments(t, config, code, source)
 	forms, err := recoverStripeForms(code, segments, draws)
 	require.NoError(t, err)
-	_, leakedRank := forms[payloadSecret].measureLeakage(newLedger(config, &adversary{servers: config.ListGroupServers(2)[3:]}).combinations)
+	_, leakedRank := forms[payloadSecret].measureLeakage(newAdversaryView(config, &adversary{servers: config.ListGroupServers(2)[3:]}).combinations)
 	t.Logf("12 servers: %d leaked dimensions", leakedRank)
 	return leakedRank
 }
@@ -156,7 +156,7 @@ func (c *campaign) runRepairWith13Dealers() []topology.ServerID {
 func TestControlKeyPadAtThreshold12(t *testing.T) {
 	c := startFleet(t, identitytest.NewConfig(5), nil).newEncodedCampaign(12)
 	c.addAdversaries(&adversary{name: "13 dealers", servers: c.runRepairWith13Dealers()})
-	_, leakedRank := c.forms[keySecret].measureLeakage(c.ledgers[0].combinations)
+	_, leakedRank := c.forms[keySecret].measureLeakage(c.views[0].combinations)
 	t.Logf("13 dealers: %d of 1 key dimension leaked", leakedRank)
 	require.Equal(t, 1, leakedRank)
 }
@@ -185,7 +185,7 @@ func TestSharedFingerprintWouldLeakKey(t *testing.T) {
 
 	// The audit shows that the view of 13 dealers determines every data symbol, this fingerprint included.
 	c.addAdversaries(&adversary{name: "13 dealers", servers: c.runRepairWith13Dealers()})
-	learnedRank, _ := c.forms[payloadSecret].measureLeakage(c.ledgers[0].combinations)
+	learnedRank, _ := c.forms[payloadSecret].measureLeakage(c.views[0].combinations)
 	require.Equal(t, code.GetDimension(), learnedRank)
 
 	// Those symbols alone, without any key symbol, give 64 bits of the key.

@@ -108,7 +108,7 @@ func (c *campaign) runAbortedAttempt(plan repair.Plan) {
 // The adversaries take turns as the author of the plans.
 func (c *campaign) runRepairs(count int) {
 	for i := range count {
-		author := c.ledgers[i/len(repairShapes)%len(c.ledgers)].adversary
+		author := c.views[i/len(repairShapes)%len(c.views)].adversary
 		shape := repairShapes[i%len(repairShapes)]
 		if i%3 == 0 {
 			c.runAbortedAttempt(c.drawPlan(shape, author))

@@ -28,7 +28,7 @@ const (
 type laneCampaign struct {
 	*campaign
 	original *writtenSegment
-	// spans holds, for each ledger, the combinations of the 9 lanes' shares that its adversary has learned.
+	// spans holds, for each view, the combinations of the 9 lanes' shares that its adversary has learned.
 	spans   []*gf64.Basis
 	learned [][][]uint64
 }
@@ -98,7 +98,7 @@ func (c *laneCampaign) repairSlot(slot int, order []int) {
 			continue
 		}
 		shareCount := c.config.CountShares()
-		for position, l := range c.ledgers {
+		for position, l := range c.views {
 			for _, combination := range l.observeTranscript(c.config, t).laneCombinations {
 				original := make([]uint64, len(combination))
 				for lane, source := range order {
@@ -123,7 +123,7 @@ func (c *laneCampaign) measureLaneLeakage() map[string]int {
 		joint.forms = append(joint.forms, form)
 	}
 	leakage := map[string]int{}
-	for position, l := range c.ledgers {
+	for position, l := range c.views {
 		learnedRank, leakedRank := joint.measureLeakage(c.learned[position])
 		c.Logf("%s, after %d repairs: learned rank %d, %d leaked dimensions", l.name, c.counts["local jobs"], learnedRank, leakedRank)
 		leakage[l.name] = leakedRank
@@ -167,7 +167,7 @@ func TestLocalRepairAtThreshold6(t *testing.T) {
 	}
 	// A fingerprint depends on all 9 lanes, so the links must show nothing at all of the blocks' last symbols.
 	c.requireSecrecy()
-	for _, l := range c.ledgers {
+	for _, l := range c.views {
 		learnedRank, _ := c.forms[payloadSecret].measureLeakage(l.combinations)
 		require.Equal(t, l.listOwnShares(c.config).Count(), learnedRank, l.name)
 	}
@@ -190,7 +190,7 @@ func TestControlShuffledLanes(t *testing.T) {
 		c.storeLanes(order)
 		c.repairSlot(13, order)
 	}
-	require.Positive(t, c.measureLaneLeakage()[c.ledgers[0].name])
+	require.Positive(t, c.measureLaneLeakage()[c.views[0].name])
 }
 
 func TestControlZeroFilledLanes(t *testing.T) {
@@ -198,7 +198,7 @@ func TestControlZeroFilledLanes(t *testing.T) {
 	c.addLaneAdversaries(c.newStarAdversary())
 	c.storeLanes(fixedOrder[:1])
 	c.repairSlot(13, fixedOrder[:1])
-	require.Equal(t, 1, c.measureLaneLeakage()[c.ledgers[0].name])
+	require.Equal(t, 1, c.measureLaneLeakage()[c.views[0].name])
 }
 
 func TestControlLocalRepairWithoutRandomValues(t *testing.T) {

@@ -90,11 +90,11 @@ var ruleMutants = map[string]mutant{
 	"rule: a member answers once": newRefusalMutant("repair", "TestCoordinatorCannotChooseChallenge",
 		newEdit("internal/repair/participant.go", "\tdefer p.removeAttempt(a)\n", "\tdefer p.awaitCheck(a)\n")),
 	"rule: unverified shares do not count": newRefusalMutant("repair", "TestUnverifiedSharesVerifyNoOthers",
-		disableCondition("repair/assurance.go", "isMarkedUnverified(message, position)")),
+		disableCondition("repair/verified_holders.go", "isMarkedUnverified(message, position)")),
 	"rule: only the placement counts": newRefusalMutant("repair", "TestOnlyEnoughHoldersVerifyShares",
-		newEdit("internal/repair/assurance.go", "slices.Contains(a.holderGroups[position], group)", "group == group")),
+		newEdit("internal/repair/verified_holders.go", "slices.Contains(a.holderGroups[position], group)", "group == group")),
 	"rule: no job replaces a verified share": newRefusalMutant("repair", "TestOnlyUnverifiedShareIsReplaced",
-		disableCondition("repair/assurance.go", "info.UnverifiedSince.IsZero()")),
+		disableCondition("repair/verified_holders.go", "info.UnverifiedSince.IsZero()")),
 }
 
 func init() { maps.Copy(mutants, ruleMutants) }

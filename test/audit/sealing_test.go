@@ -39,7 +39,7 @@ func (b *testbed) auditSealing() {
 		}
 	}
 	const padCount = 8
-	author := c.ledgers[0].adversary
+	author := c.views[0].adversary
 	plan := c.drawPlan(directRepair, author)
 	plan.Dealers = c.orderServers(c.listHolders(c.batch[0]), author)[:c.config.RandomCount+padCount]
 	c.runDataJob(plan)

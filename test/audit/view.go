@@ -135,22 +135,22 @@ func eliminateDraws(forms []linearForm, known map[topology.ServerID]*gf64.Basis,
 	return combinations
 }
 
-// ledger accumulates what one adversary learns about a stripe over any number of transcripts.
-type ledger struct {
+// adversaryView accumulates what one adversary learns about a stripe over any number of transcripts.
+type adversaryView struct {
 	*adversary
 	span         gf64.Basis
 	combinations [][]uint64
 }
 
-func newLedger(config *topology.Config, a *adversary) *ledger {
-	l := &ledger{adversary: a, span: gf64.Basis{PivotWidth: config.CountShares()}}
+func newAdversaryView(config *topology.Config, a *adversary) *adversaryView {
+	l := &adversaryView{adversary: a, span: gf64.Basis{PivotWidth: config.CountShares()}}
 	for index := range a.listOwnShares(config).All() {
 		l.addCombinations([][]uint64{newVariable(clientID, index, config.CountShares())[clientID]})
 	}
 	return l
 }
 
-func (l *ledger) addCombinations(combinations [][]uint64) {
+func (l *adversaryView) addCombinations(combinations [][]uint64) {
 	for _, combination := range combinations {
 		if row := slices.Clone(combination); l.span.Insert(row) {
 			l.combinations = append(l.combinations, row)
@@ -158,9 +158,9 @@ func (l *ledger) addCombinations(combinations [][]uint64) {
 	}
 }
 
-// observeAll returns the ledger of a for transcripts, and its total exposure.
-func observeAll(config *topology.Config, a *adversary, transcripts []*transcript) (l *ledger, exposure int) {
-	l = newLedger(config, a)
+// observeAll returns the view of a for transcripts, and its total exposure.
+func observeAll(config *topology.Config, a *adversary, transcripts []*transcript) (l *adversaryView, exposure int) {
+	l = newAdversaryView(config, a)
 	for _, t := range transcripts {
 		observed := a.observeTranscript(config, t)
 		l.addCombinations(observed.combinations)

@@ -87,10 +87,10 @@ func TestCheckThatOverlapsAdminCheckLeavesOnlyTrueFindings(t *testing.T) {
 func TestFindingThatOneServerKeepsEndsWithTheNextMerge(t *testing.T) {
 	skipIfShort(t)
 	runFixtureWithGroups(t, 5, selectCode, false, func(f *fixture) {
-		type ledgerUpdate struct{ Findings []scrub.Finding }
-		updateEndpoint := transport.Endpoint[ledgerUpdate, struct{}]{Method: transport.RepairMethods + 0x20, Priority: transport.Interactive}
+		type progressUpdate struct{ Findings []scrub.Finding }
+		updateEndpoint := transport.Endpoint[progressUpdate, struct{}]{Method: transport.RepairMethods + 0x20, Priority: transport.Interactive}
 		entry := &f.entries[0]
-		update := &ledgerUpdate{[]scrub.Finding{{Segment: entry.ID, Descriptor: entry.Descriptor, ShareLength: entry.ShareLength}}}
+		update := &progressUpdate{[]scrub.Finding{{Segment: entry.ID, Descriptor: entry.Descriptor, ShareLength: entry.ShareLength}}}
 		time.Sleep(20 * time.Second) // The scrub of the fixture has requested a merge.
 		// The report reaches a member, or a coordinator, after the update that has cleared it.
 		for _, slot := range []uint8{3, 0} {

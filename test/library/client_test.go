@@ -299,10 +299,10 @@ func testBucketsAndListings(t *testing.T, client *coset.Client) {
 
 // testMemoryLimit copies objects through one Client while stalled readers hold its whole budget.
 func testMemoryLimit(t *testing.T, cluster *clustertest.Cluster) {
-	const limit, stalledCount, copyCount, overdraft = 4 << 20, 4, 4, 1 << 20
+	const limit, stalledCount, copyCount, overcommit = 4 << 20, 4, 4, 1 << 20
 	client, data := openClient(t, cluster, coset.Options{MemoryLimit: limit}), generateData(6_000_000, 6)
 	putData(t, client, "source", data)
-	require.LessOrEqual(t, client.GetStatistics().PeakBufferedBytes, int64(limit+overdraft))
+	require.LessOrEqual(t, client.GetStatistics().PeakBufferedBytes, int64(limit+overcommit))
 	for range stalledCount {
 		reader, err := client.Get(t.Context(), bucket, "source")
 		require.NoError(t, err)
@@ -321,7 +321,7 @@ func testMemoryLimit(t *testing.T, cluster *clustertest.Cluster) {
 		})
 	}
 	require.NoError(t, copies.Wait())
-	require.LessOrEqual(t, client.GetStatistics().PeakBufferedBytes, int64(limit+(stalledCount+2*copyCount)*overdraft))
+	require.LessOrEqual(t, client.GetStatistics().PeakBufferedBytes, int64(limit+(stalledCount+2*copyCount)*overcommit))
 	requireObjectData(t, client, "copy0", data)
 }
 

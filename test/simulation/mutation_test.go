@@ -66,8 +66,8 @@ var mutations = map[string]mutationCase{
 			statements, err := queryBatch(ctx, c, catalog.ClassifyEndpoint,`),
 	}},
 	"holders-outside-placement": {"forged-plans", 10, `stores a wrong share`, []overlay.Edit{
-		mutation.NewEdit("repair/assurance.go", "slices.Contains(a.holderGroups[position], group) {", "group == group {"),
-		mutation.NewEdit("repair/assurance.go", "case info.UnverifiedSince.IsZero():",
+		mutation.NewEdit("repair/verified_holders.go", "slices.Contains(a.holderGroups[position], group) {", "group == group {"),
+		mutation.NewEdit("repair/verified_holders.go", "case info.UnverifiedSince.IsZero():",
 			"case info.UnverifiedSince.IsZero() && config.CountSurvivableLosses(holders.claimed, dimension) < 6:"),
 		mutation.NewEdit("share/store/repaired.go", "if len(previous) > 0 && previous[0].entry.unverifiedSince == 0 {", "if false {"),
 	}},
@@ -75,7 +75,7 @@ var mutations = map[string]mutationCase{
 		mutation.NewEdit("admin/health/redundancy.go", "if r.Scrub.InconsistentSegmentCount > 0 {", "if false {"),
 	}},
 	"findings-in-memory": {"wrong-shares", 5, `have wrong shares of segment`, []overlay.Edit{
-		mutation.NewEdit("repair/scrub/ledger.go", "l.readFile(contents); err", "fs.ErrNotExist; err"),
+		mutation.NewEdit("repair/scrub/progress_store.go", "p.readFile(contents); err", "fs.ErrNotExist; err"),
 	}},
 	"ticket-check": {"late-requests", 5, `not linearizable`, []overlay.Edit{
 		mutation.NewEdit("catalog/ordering/table.go", "if a.ticket.Sequence != 0 &&", "if false &&"),

@@ -13,8 +13,8 @@ const (
 	admissionSlotCount = 768
 	// admissionLease frees the slot of an operation that waits for its input or for a failed server.
 	admissionLease = 3 * time.Second
-	// maxOverdraftBytes bounds the shares and the plaintext of a read's smallest batch.
-	maxOverdraftBytes = 400 << 10
+	// maxOvercommitBytes bounds the shares and the plaintext of a read's smallest batch.
+	maxOvercommitBytes = 400 << 10
 )
 
 // Admission bounds the operations of one kind that a client has in progress, and queues the others in order.

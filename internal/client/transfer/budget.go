@@ -29,7 +29,7 @@ const (
 //
 // The methods in this file never block, because their bytes wait for a caller: a read's for its consumer, and a stream's
 // for its producer. Waiting for those would deadlock when a write consumes a read, or when a caller stops. So a transfer
-// that is refused waits for its own batches, and one that has none in flight overdraws the budget by minBatchRows.
+// that is refused waits for its own batches, and one that has none in flight overcommits the budget by minBatchRows.
 // budget_queue.go and budget_full_batch.go have the reservations that wait.
 type budget struct {
 	window        *window.Window
@@ -118,7 +118,7 @@ func (b *budget) tryReserveSomeRows(maxRowCount int, bytesPerRow int64) int {
 	return rowCount
 }
 
-// reserveSomeRows is tryReserveSomeRows, but overdraws the budget by minBatchRows if necessary.
+// reserveSomeRows is tryReserveSomeRows, but overcommits the budget by minBatchRows if necessary.
 func (b *budget) reserveSomeRows(maxRowCount int, bytesPerRow int64) int {
 	rowCount := b.tryReserveSomeRows(maxRowCount, bytesPerRow)
 	if rowCount == 0 {

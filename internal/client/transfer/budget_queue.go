@@ -14,10 +14,10 @@ const (
 	guaranteedDivisor = 4
 	// The heads of streams may use maxHeadEighths/8 of the limit, which leaves room to send them.
 	maxHeadEighths = 5
-	// A head that does not fit overdraws the budget after this long without a grant: the other heads may all be waiting for
+	// A head that does not fit overcommits the budget after this long without a grant: the other heads may all be waiting for
 	// one producer, which waits for this one. The short delay applies if no share is in flight.
-	idleOverdraftDelay = time.Millisecond
-	busyOverdraftDelay = 50 * time.Millisecond
+	idleOvercommitDelay = time.Millisecond
+	busyOvercommitDelay = 50 * time.Millisecond
 )
 
 // reservationKind says what frees a reservation.
@@ -49,10 +49,10 @@ type reservationQueue struct {
 	grantedBytes [reservationKindCount]atomic.Int64
 	waiterCount  atomic.Int64
 
-	mutex          sync.Mutex
-	waiters        [reservationKindCount]list.List
-	headGrantTime  time.Duration
-	overdraftTimer *time.Timer // nil unless armed
+	mutex           sync.Mutex
+	waiters         [reservationKindCount]list.List
+	headGrantTime   time.Duration
+	overcommitTimer *time.Timer // nil unless armed
 }
 
 // request grants r now or later. With isUrgent, r passes the others of its kind. The caller must withdraw r, or
@@ -133,8 +133,8 @@ func (b *budget) grantReservations() {
 			q.wakeLocked(first.Value.(*reservation))
 		}
 	}
-	if q.waiters[headReservation].Len() > 0 && q.overdraftTimer == nil {
-		q.overdraftTimer = time.AfterFunc(idleOverdraftDelay, b.overdrawForHead)
+	if q.waiters[headReservation].Len() > 0 && q.overcommitTimer == nil {
+		q.overcommitTimer = time.AfterFunc(idleOvercommitDelay, b.overcommitForHead)
 	}
 }
 
@@ -145,20 +145,20 @@ func (q *reservationQueue) wakeLocked(r *reservation) {
 	wait.SendSignal(r.signal)
 }
 
-func (b *budget) overdrawForHead() {
-	q, delay := &b.queue, idleOverdraftDelay
+func (b *budget) overcommitForHead() {
+	q, delay := &b.queue, idleOvercommitDelay
 	shareBytes := q.grantedBytes[shareReservation].Load()
 	if shareBytes > 0 {
-		delay = busyOverdraftDelay
+		delay = busyOvercommitDelay
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	first := q.waiters[headReservation].Front()
 	if first == nil {
-		q.overdraftTimer = nil
+		q.overcommitTimer = nil
 		return
 	}
-	q.overdraftTimer.Reset(delay)
+	q.overcommitTimer.Reset(delay)
 	r := first.Value.(*reservation)
 	switch {
 	case wait.GetMonotonicTime()-q.headGrantTime < delay:

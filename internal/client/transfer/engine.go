@@ -65,8 +65,8 @@ type Engine struct {
 	// CatalogAdmission admits the catalog requests that start an operation.
 	CatalogAdmission Admission
 	readAdmission    Admission
-	// overdraftAdmission admits the fetches for which the budget has no room. No slot waits for a caller.
-	overdraftAdmission Admission
+	// overcommitAdmission admits the fetches for which the budget has no room. No slot waits for a caller.
+	overcommitAdmission Admission
 
 	window       *window.Window
 	budget       budget
@@ -94,9 +94,9 @@ type Engine struct {
 func NewEngine(options Options) *Engine {
 	engine := &Engine{
 		Options: options, CatalogAdmission: newAdmission(admissionSlotCount, options.Timeout),
-		readAdmission:      newAdmission(admissionSlotCount, options.Timeout),
-		overdraftAdmission: newAdmission(max(minOverlappingCount, options.MemoryLimit/guaranteedDivisor/maxOverdraftBytes), options.Timeout),
-		idleSignal:         make(chan struct{}, 1), unwritableUntil: map[topology.ServerID]time.Duration{},
+		readAdmission:       newAdmission(admissionSlotCount, options.Timeout),
+		overcommitAdmission: newAdmission(max(minOverlappingCount, options.MemoryLimit/guaranteedDivisor/maxOvercommitBytes), options.Timeout),
+		idleSignal:          make(chan struct{}, 1), unwritableUntil: map[topology.ServerID]time.Duration{},
 	}
 	engine.window = window.New(options.Transport)
 	engine.budget.limitBytes, engine.budget.window = options.MemoryLimit, engine.window

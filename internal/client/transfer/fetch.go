@@ -38,9 +38,9 @@ type fetchState struct {
 	message transport.Message
 	// bodyLength is the sum of the requested ranges.
 	bodyLength int
-	// witnesses, if set, starts together with the first requests.
-	witnesses *witnessQuery
-	cancel    context.CancelFunc
+	// digestSources, if set, starts together with the first requests.
+	digestSources *digestQuery
+	cancel        context.CancelFunc
 
 	// mutex guards the fields below, and bodies.
 	fetchPlan
@@ -93,7 +93,7 @@ func (f *fetch) run(ctx context.Context, isUrgent bool, getDeadline func() time.
 	defer f.finish()
 	fetchCount := f.engine.fetchCount.Add(1)
 	defer f.engine.fetchCount.Add(-1)
-	f.usesSpares = isUrgent && f.witnesses == nil && fetchCount <= maxSpareFetchCount && f.flight.HasRoom(f.code.GetDimension()+spareRank)
+	f.usesSpares = isUrgent && f.digestSources == nil && fetchCount <= maxSpareFetchCount && f.flight.HasRoom(f.code.GetDimension()+spareRank)
 	for {
 		additions, isComplete, err := f.planRequests(getDeadline())
 		if isComplete || err != nil {
@@ -103,8 +103,8 @@ func (f *fetch) run(ctx context.Context, isUrgent bool, getDeadline func() time.
 			f.calls[index] = transport.Call{Request: f.message, Tag: index, OnDone: f.onDone}
 		}
 		f.flight.Send(additions)
-		if f.witnesses != nil && f.witnesses.requested.IsEmpty() {
-			f.witnesses.requestShortfall(f.requested, f.code.GetShape().GetAllShares())
+		if f.digestSources != nil && f.digestSources.requested.IsEmpty() {
+			f.digestSources.requestShortfall(f.requested, f.code.GetShape().GetAllShares())
 		}
 		select {
 		case <-f.signal:
@@ -207,7 +207,7 @@ func (f *fetch) recordShareLocked(call *transport.Call, body []byte, latency tim
 	hadHalfOfShares := f.hasHalfOfShares()
 	f.received.Add(call.Tag)
 	f.bodies[call.Tag], f.responseTime, f.maxLatency = body, wait.GetMonotonicTime(), max(f.maxLatency, latency)
-	if (f.witnesses != nil || f.isExhaustive) && isUnverified(call) {
+	if (f.digestSources != nil || f.isExhaustive) && isUnverified(call) {
 		f.unverified.Add(call.Tag)
 	}
 	if f.hasRank(f.received) || f.getPending().IsEmpty() {

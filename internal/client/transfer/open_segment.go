@@ -43,7 +43,7 @@ type openSegment struct {
 	// failedShares holds the shares that were missing or wrong, the first of them at failureTime.
 	failedShares mrlrc.ShareSet
 	failureTime  time.Duration
-	// unverifiedShares holds the shares of format 1 that were unverified when last read. Each costs a further witness.
+	// unverifiedShares holds the shares of format 1 that were unverified when last read. Each costs a further digest source.
 	unverifiedShares mrlrc.ShareSet
 	// foundHolders maps a share index to its holder outside placement. It is nil until searchHolders has run, at searchTime.
 	foundHolders map[int]topology.ServerID

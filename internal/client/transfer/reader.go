@@ -47,10 +47,10 @@ type readBatch struct {
 	offset, end int
 	// The batch holds shareBytes of the budget until it is decoded, and plaintextBytes until it is consumed.
 	shareBytes, plaintextBytes int64
-	// isOverdraft means that runBatch has to reserve those bytes, beyond the limit.
-	isOverdraft bool
-	done        chan struct{}
-	err         error
+	// isOvercommit means that runBatch has to reserve those bytes, beyond the limit.
+	isOvercommit bool
+	done         chan struct{}
+	err          error
 }
 
 // NewReader starts reading length bytes at offset, which must lie within the version. isEager says that the
@@ -154,7 +154,7 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 		span:   rowSpan{firstRow: firstRow, rowCount: rowCount, isReadAhead: isReadAhead},
 		offset: int(offset - firstRow*rowSize), end: int(min(offset+length-firstRow*rowSize, rowCount*rowSize)),
 		shareBytes: rowCount * shareBytesPerRow, plaintextBytes: rowCount * rowSize,
-		isOverdraft: reservedRowCount == 0, done: make(chan struct{}),
+		isOvercommit: reservedRowCount == 0, done: make(chan struct{}),
 	}
 }
 
@@ -186,7 +186,7 @@ func (r *Reader) startPageLoad() {
 // runBatch fills batch. It also completes load, unless that is nil.
 func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 	defer close(batch.done)
-	v, releaseSlot := r.version, r.admitOverdraft(batch)
+	v, releaseSlot := r.version, r.admitOvercommit(batch)
 	defer releaseSlot()
 	defer r.releaseBytes(batch.shareBytes)
 	defer func() { v.recordFailure(batch.err) }()
@@ -207,10 +207,10 @@ func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 	}
 }
 
-// admitOverdraft reserves the bytes of batch, unless it has them. releaseSlot may be called repeatedly.
-func (r *Reader) admitOverdraft(batch *readBatch) (releaseSlot func()) {
-	if engine := r.version.engine; batch.isOverdraft {
-		release, err := engine.overdraftAdmission.Acquire(r.ctx)
+// admitOvercommit reserves the bytes of batch, unless it has them. releaseSlot may be called repeatedly.
+func (r *Reader) admitOvercommit(batch *readBatch) (releaseSlot func()) {
+	if engine := r.version.engine; batch.isOvercommit {
+		release, err := engine.overcommitAdmission.Acquire(r.ctx)
 		// After a timeout the batch goes on without a slot, because a slow link must not fail it.
 		if engine.budget.reserve(batch.shareBytes + batch.plaintextBytes); err == nil {
 			return sync.OnceFunc(release)

@@ -115,7 +115,7 @@ func (s *openSegment) fetchSpans(
 	f := newFetch(s, servers, ranges, isRecovery)
 	defer f.release()
 	if !s.record.Descriptor.IsSigned {
-		f.witnesses = newWitnessQuery(s, servers, ranges)
+		f.digestSources = newDigestQuery(s, servers, ranges)
 	}
 	if err := f.run(ctx, !spans[0].isReadAhead, progress.getDeadline); err != nil {
 		progress.recordShares(f.received, f.responseTime)
@@ -138,9 +138,9 @@ func (s *openSegment) fetchSpans(
 		wrongKeys, disputed = decoder.CompareKeyBlocks(f.bodies, f.unverified)
 		wrong = wrong.Union(wrongKeys)
 	}
-	if disagreeing := wrong.Union(disputed); err == nil && f.witnesses != nil {
-		f.witnesses.unverified = f.unverified
-		err = s.verifyUnsigned(ctx, f.witnesses, f.bodies, f.received.Subtract(disagreeing), disagreeing)
+	if disagreeing := wrong.Union(disputed); err == nil && f.digestSources != nil {
+		f.digestSources.unverified = f.unverified
+		err = s.verifyUnsigned(ctx, f.digestSources, f.bodies, f.received.Subtract(disagreeing), disagreeing)
 	}
 	if err != nil {
 		return err

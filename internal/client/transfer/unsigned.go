@@ -21,7 +21,7 @@ const holderSearchInterval = time.Minute
 // format 1. disagreeing holds the fetched shares that differ from that decode. It returns errcode.ErrCorrupt if shares
 // or digests contradict each other.
 func (s *openSegment) verifyUnsigned(
-	ctx context.Context, query *witnessQuery, bodies [][]byte, agreeing, disagreeing mrlrc.ShareSet,
+	ctx context.Context, query *digestQuery, bodies [][]byte, agreeing, disagreeing mrlrc.ShareSet,
 ) error {
 	shape := s.code.GetShape()
 	if err := query.collectDigests(ctx, agreeing, shape.GetAllShares().Subtract(disagreeing)); err != nil {
@@ -31,7 +31,7 @@ func (s *openSegment) verifyUnsigned(
 	s.unverifiedShares = s.unverifiedShares.Subtract(agreeing).Subtract(query.answered).Union(query.unverified)
 	s.mutex.Unlock()
 	if !segment.IsCodeword(s.code, bodies, agreeing, query.digests, query.answered) {
-		// Recovery finds wrong shares, but not a witness that lies only in its digests.
+		// Recovery finds wrong shares, but not a digest source that lies only in its digests.
 		for index := range query.answered.All() {
 			s.engine.health.recordSevereFault(query.servers[index], readOperation)
 		}
@@ -94,7 +94,7 @@ func (s *openSegment) searchHolders(ctx context.Context, servers []topology.Serv
 }
 
 // queryOtherGroups starts one query for each group that could hold some of missing and is not among servers.
-func (s *openSegment) queryOtherGroups(servers []topology.ServerID, missing mrlrc.ShareSet) (queries []*witnessQuery) {
+func (s *openSegment) queryOtherGroups(servers []topology.ServerID, missing mrlrc.ShareSet) (queries []*digestQuery) {
 	config := s.engine.Credentials.GetConfig()
 	for _, group := range config.Groups {
 		members, shares := slices.Clone(servers), mrlrc.ShareSet{}
@@ -105,7 +105,7 @@ func (s *openSegment) queryOtherGroups(servers []topology.ServerID, missing mrlr
 			}
 		}
 		if !shares.IsEmpty() {
-			query := newWitnessQuery(s, members, []shareapi.Range{{Length: segment.KeyBlockSize}})
+			query := newDigestQuery(s, members, []shareapi.Range{{Length: segment.KeyBlockSize}})
 			query.requestDigests(shares)
 			queries = append(queries, query)
 		}

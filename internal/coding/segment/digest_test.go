@@ -10,7 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 )
 
-var testWitnesses = mrlrc.NewShareSet(57, 58, 60, 61, 62, 63)
+var testDigestSources = mrlrc.NewShareSet(57, 58, 60, 61, 62, 63)
 
 func (s *encodedSegment) computeDigests() []RangeDigest {
 	digests := make([]RangeDigest, len(s.shares))
@@ -23,33 +23,33 @@ func (s *encodedSegment) computeDigests() []RangeDigest {
 func TestAnyChangedShareBreaksTheCodeword(t *testing.T) {
 	s := encodeBatches(t, 54, 50_000, 1, false, 1)
 	fetched := s.code.GetInformationSet().Union(mrlrc.NewShareSet(14))
-	require.True(t, IsCodeword(s.code, s.shares, fetched, s.computeDigests(), testWitnesses))
-	require.False(t, IsCodeword(s.code, s.shares, fetched.Subtract(mrlrc.NewShareSet(20)), s.computeDigests(), testWitnesses))
-	for index := range fetched.Union(testWitnesses).All() {
+	require.True(t, IsCodeword(s.code, s.shares, fetched, s.computeDigests(), testDigestSources))
+	require.False(t, IsCodeword(s.code, s.shares, fetched.Subtract(mrlrc.NewShareSet(20)), s.computeDigests(), testDigestSources))
+	for index := range fetched.Union(testDigestSources).All() {
 		for _, offset := range []int{0, KeyBlockSize, len(s.shares[index]) - 1} {
 			s.shares[index][offset] ^= 1
-			require.False(t, IsCodeword(s.code, s.shares, fetched, s.computeDigests(), testWitnesses), "share %d, offset %d", index, offset)
+			require.False(t, IsCodeword(s.code, s.shares, fetched, s.computeDigests(), testDigestSources), "share %d, offset %d", index, offset)
 			s.shares[index][offset] ^= 1
 		}
 	}
 }
 
-// BenchmarkCompareWitnesses measures the reader's work for 6 witnesses of 1 MiB: digests, and the alternative of
-// one random projection of all fetched shares per witness.
-func BenchmarkCompareWitnesses(b *testing.B) {
+// BenchmarkCompareDigests measures the reader's work for 6 digest sources of 1 MiB: digests, and the alternative of
+// one random projection of all fetched shares per digest source.
+func BenchmarkCompareDigests(b *testing.B) {
 	s := encodeBatches(b, 54, 1<<20, 1, false, MaxRunRows)
 	b.Run("digests", func(b *testing.B) {
 		digests := s.computeDigests()
 		b.SetBytes(1 << 20)
 		for b.Loop() {
-			require.True(b, IsCodeword(s.code, s.shares, s.code.GetInformationSet(), digests, testWitnesses))
+			require.True(b, IsCodeword(s.code, s.shares, s.code.GetInformationSet(), digests, testDigestSources))
 		}
 	})
 	b.Run("projections", func(b *testing.B) {
 		weights := make([]uint64, len(s.shares[0])/gf64.SymbolSize)
 		b.SetBytes(1 << 20)
 		for b.Loop() {
-			for range testWitnesses.Count() {
+			for range testDigestSources.Count() {
 				for position := range weights {
 					weights[position] = rand.Uint64()
 				}

@@ -35,8 +35,8 @@ func NewDial(path string, self Endpoint) (func(context.Context, topology.ServerI
 		}
 		return &connection{
 			Conn:     inner,
-			outbound: gate{table: table, sender: self, receiver: peer},
-			inbound:  gate{table: table, sender: peer, receiver: self},
+			outbound: directionFilter{table: table, sender: self, receiver: peer},
+			inbound:  directionFilter{table: table, sender: peer, receiver: self},
 		}, nil
 	}, nil
 }
@@ -44,7 +44,7 @@ func NewDial(path string, self Endpoint) (func(context.Context, topology.ServerI
 // connection stalls a net.Conn in the blocked directions. Read is not safe for concurrent use.
 type connection struct {
 	net.Conn
-	outbound, inbound gate
+	outbound, inbound directionFilter
 	// undelivered holds bytes that arrived during a partition, after which Read timed out.
 	undelivered []byte
 }
@@ -111,8 +111,8 @@ func (c *connection) SetWriteDeadline(deadline time.Time) error {
 	return c.Conn.SetWriteDeadline(deadline)
 }
 
-// gate is one direction of a connection.
-type gate struct {
+// directionFilter is one direction of a connection.
+type directionFilter struct {
 	table            *table
 	sender, receiver Endpoint
 	isClosed         atomic.Bool
@@ -124,7 +124,7 @@ type gate struct {
 	interrupt   context.CancelFunc
 }
 
-func (g *gate) setDeadline(deadline time.Time) {
+func (g *directionFilter) setDeadline(deadline time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.deadline = deadline
@@ -134,7 +134,7 @@ func (g *gate) setDeadline(deadline time.Time) {
 	}
 }
 
-func (g *gate) waitUntilOpen() error {
+func (g *directionFilter) waitUntilOpen() error {
 	for g.table.isBlocked(g.sender, g.receiver) {
 		ctx := g.watchDeadline()
 		if g.isClosed.Load() {
@@ -151,7 +151,7 @@ func (g *gate) waitUntilOpen() error {
 }
 
 // watchDeadline returns a context that ends when the deadline passes or changes.
-func (g *gate) watchDeadline() context.Context {
+func (g *directionFilter) watchDeadline() context.Context {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch {

@@ -47,7 +47,7 @@ func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, rang
 	if err := s.jobBytes.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	job, err := s.planJob(task, batch, ranges, 0, s.getEvidence(task, batch))
+	job, err := s.planJob(task, batch, ranges, 0, s.getRetryState(task, batch))
 	if err != nil {
 		s.jobBytes.Release(weight)
 	}

@@ -25,7 +25,7 @@ const (
 // runJob rebuilds ranges, from which it removes the segments that a helper has lost since the probe.
 // job is the first attempt. Every other has a new plan, which avoids the servers that failed before.
 func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *repair.Ranges, job *repair.Job) (err error) {
-	start, failureCount, current := time.Now(), 0, s.getEvidence(task, batch)
+	start, failureCount, current := time.Now(), 0, s.getRetryState(task, batch)
 	for delay := attemptDelay; ranges.ByteCount > 0; delay, job = min(2*delay, maxAttemptDelay), nil {
 		if job == nil {
 			if job, err = s.planJob(task, batch, ranges, failureCount, current); err != nil {
@@ -34,7 +34,7 @@ func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges
 		}
 		if err = s.runAttempt(ctx, job); err == nil || ctx.Err() != nil {
 			if err == nil && failureCount > 0 {
-				s.keepEvidence(task, batch, current)
+				s.keepRetryState(task, batch, current)
 			}
 			return cmp.Or(err, ctx.Err())
 		}
@@ -103,7 +103,7 @@ func (s *Scheduler) removeLostSegments(ctx context.Context, task *task, job *rep
 }
 
 // handleJobFailure records what err says about the participants, and reports whether another plan may succeed without a new probe.
-func (s *Scheduler) handleJobFailure(batch *batch, job *repair.Job, err error, current *evidence) bool {
+func (s *Scheduler) handleJobFailure(batch *batch, job *repair.Job, err error, current *retryState) bool {
 	failure, isFailure := errors.AsType[*repair.JobError](err)
 	hasOtherHelpers := !batch.others.IsEmpty()
 	if !isFailure {

@@ -47,9 +47,9 @@ type batch struct {
 	entries    []*catalog.IndexEntry
 	shareBytes int64
 
-	// The scheduler's mutex guards evidence, and rejecters, the targets that have rejected a job that others accepted.
-	evidence  evidence
-	rejecters []topology.ServerID
+	// The scheduler's mutex guards retryState, and rejecters, the targets that have rejected a job that others accepted.
+	retryState retryState
+	rejecters  []topology.ServerID
 }
 
 // buildBatches groups losses, lowest margin first. The error describes a loss that cannot be repaired now.

@@ -15,7 +15,7 @@ import (
 func (s *Scheduler) openConnections(ctx context.Context, task *task, batch *batch) {
 	ranges := &repair.Ranges{Items: []repair.Item{{Length: segment.KeyBlockSize + divideRoundingUp(batch.getJobBytes(), segment.BlockSize)*segment.BlockSize}}}
 	// The jobs report a lack of dealers.
-	if job, err := s.newJobPlanner(task, batch, s.getEvidence(task, batch)).buildJob(batch, ranges, 0); err == nil {
+	if job, err := s.newJobPlanner(task, batch, s.getRetryState(task, batch)).buildJob(batch, ranges, 0); err == nil {
 		s.connectingCount.Add(1)
 		defer s.connectingCount.Add(-1)
 		s.newCoordinator().OpenConnections(ctx, &job.Plan)

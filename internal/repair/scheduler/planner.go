@@ -35,7 +35,7 @@ type jobPlanner struct {
 	// ordinal is that of the task, and rejecters that of the batch.
 	ordinal   int
 	rejecters []topology.ServerID
-	evidence
+	retryState
 	// failedAt holds the suspects.
 	failedAt    map[topology.ServerID]time.Time
 	isForwarded bool
@@ -43,18 +43,18 @@ type jobPlanner struct {
 	omitsRelays bool
 }
 
-func (s *Scheduler) newJobPlanner(task *task, batch *batch, current evidence) *jobPlanner {
+func (s *Scheduler) newJobPlanner(task *task, batch *batch, current retryState) *jobPlanner {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return &jobPlanner{
 		config: s.options.Credentials.GetConfig(), clusterMap: s.options.Catalog.GetCachedMap(),
-		source: &task.source, destination: &task.destination, ordinal: task.ordinal, rejecters: batch.rejecters, evidence: current,
+		source: &task.source, destination: &task.destination, ordinal: task.ordinal, rejecters: batch.rejecters, retryState: current,
 		failedAt: s.suspects.getFailureTimes(), isForwarded: s.options.IsForwarded, omitsRelays: s.relayBackoff.isActive(),
 	}
 }
 
 // planJob plans the attempt that follows failureCount failed ones.
-func (s *Scheduler) planJob(task *task, batch *batch, ranges *repair.Ranges, failureCount int, current evidence) (*repair.Job, error) {
+func (s *Scheduler) planJob(task *task, batch *batch, ranges *repair.Ranges, failureCount int, current retryState) (*repair.Job, error) {
 	s.mutex.Lock()
 	rotation := task.rotation
 	task.rotation++

@@ -9,9 +9,9 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// evidence is what failed attempts have shown about a batch's participants. Each job starts with a copy of the batch's, and
+// retryState is what failed attempts have shown about a batch's participants. Each job starts with a copy of the batch's, and
 // replaces that only if it succeeds with its own, so a late failure cannot undo a selection that works.
-type evidence struct {
+type retryState struct {
 	// variation changes the helpers and dealers after a mismatch.
 	variation uint64
 	// accusations name the holders that contradicted the others or failed. One is not enough: a lying dealer can frame any.
@@ -20,21 +20,21 @@ type evidence struct {
 	wrongHelpers []topology.ServerID
 }
 
-func (s *Scheduler) getEvidence(task *task, batch *batch) evidence {
+func (s *Scheduler) getRetryState(task *task, batch *batch) retryState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return evidence{task.variation, batch.evidence.accusations, batch.evidence.wrongHelpers}
+	return retryState{task.variation, batch.retryState.accusations, batch.retryState.wrongHelpers}
 }
 
-func (s *Scheduler) keepEvidence(task *task, batch *batch, successful evidence) {
+func (s *Scheduler) keepRetryState(task *task, batch *batch, successful retryState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	task.variation, batch.evidence = successful.variation, successful
+	task.variation, batch.retryState = successful.variation, successful
 }
 
 // handleMismatch records what a failed check of job says, and reports whether the job is done: some targets have accepted
 // the result. The others leave the batch, so that a lying target cannot fail all its jobs. The next round is theirs.
-func (s *Scheduler) handleMismatch(task *task, batch *batch, job *repair.Job, mismatch *repair.MismatchError, current *evidence) bool {
+func (s *Scheduler) handleMismatch(task *task, batch *batch, job *repair.Job, mismatch *repair.MismatchError, current *retryState) bool {
 	s.options.Logger.Warn("a repair job failed its check", "placement", task.source.ID, "error", mismatch)
 	current.variation = rand.Uint64()
 	s.mutex.Lock()

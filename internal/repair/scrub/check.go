@@ -28,7 +28,7 @@ const (
 	maxReplacedBytes = 1 << 20
 )
 
-var errLedgerFull = errors.New("the scrub has reached its limit of findings; run coset admin check --reported")
+var errProgressStoreFull = errors.New("the scrub has reached its limit of findings; run coset admin check --reported")
 
 // batch is a set of segments with one dimension and the same holders.
 type batch struct {
@@ -146,8 +146,8 @@ func (r *checkRun) checkChunk(ctx context.Context, entries []*catalog.IndexEntry
 			}
 		case ctx.Err() != nil || r.isPaused():
 			return cmp.Or(ctx.Err(), err)
-		case isMismatch && !r.ledger.getContents().hasRoom(b.entries[0].ID, true):
-			return errLedgerFull
+		case isMismatch && !r.progressStore.getContents().hasRoom(b.entries[0].ID, true):
+			return errProgressStoreFull
 		case half > 0 && (isMismatch || errors.Is(err, errcode.ErrNotFound) || errors.Is(err, errcode.ErrCorrupt)):
 			if err = r.checkChunk(ctx, b.entries[:half], failures, failureCount); err == nil {
 				err = r.checkChunk(ctx, b.entries[half:], failures, failureCount)
@@ -242,7 +242,7 @@ func (r *checkRun) reportFinding(ctx context.Context, b *batch) error {
 	r.hasFinding = true
 	r.options.Logger.Error("the shares of a segment do not form a codeword; run coset admin check --reported",
 		"placement", r.placement, "segment", entry.ID.String(), "suspects", finding.Suspects)
-	r.publishUpdate(ctx, &ledgerUpdate{ledgerContents: ledgerContents{Findings: []Finding{finding}}}, groups)
+	r.publishUpdate(ctx, &progressUpdate{progressContents: progressContents{Findings: []Finding{finding}}}, groups)
 	r.scheduleRequestedRecheck(entry.ID)
 	return ctx.Err()
 }

@@ -12,8 +12,10 @@ import (
 // missingShareDelay is the time after which a server looks again for its own share of a finding, which repair rebuilds.
 const missingShareDelay = 10 * time.Second
 
-// GetFindingCount returns the number of findings in this server's ledger.
-func (c *CodewordChecker) GetFindingCount() int64 { return int64(len(c.ledger.getContents().Findings)) }
+// GetFindingCount returns the number of findings in this server's progress store.
+func (c *CodewordChecker) GetFindingCount() int64 {
+	return int64(len(c.progressStore.getContents().Findings))
+}
 
 // setDueTime sets when the finding for id is checked again. The zero time means now.
 func (c *CodewordChecker) setDueTime(id segment.ID, dueAt time.Time) {
@@ -42,7 +44,7 @@ func (r *checkRun) scheduleRequestedRecheck(id segment.ID) {
 // recheckFinding checks one due finding, and reports whether there was one. A server that is no coordinator checks only
 // its own.
 func (c *CodewordChecker) recheckFinding(ctx context.Context, isCoordinator bool) bool {
-	findings, now := c.ledger.getContents().Findings, time.Now()
+	findings, now := c.progressStore.getContents().Findings, time.Now()
 	c.mutex.Lock()
 	position := slices.IndexFunc(findings, func(finding Finding) bool {
 		return (isCoordinator || finding.IsOwn) && !now.Before(c.dueTimes[finding.Segment])
@@ -59,7 +61,7 @@ func (c *CodewordChecker) recheckFinding(ctx context.Context, isCoordinator bool
 	if err != nil {
 		return true
 	}
-	run, update := c.newCheckRun(placements[0], finding.Suspects), &ledgerUpdate{Cleared: []segment.ID{finding.Segment}}
+	run, update := c.newCheckRun(placements[0], finding.Suspects), &progressUpdate{Cleared: []segment.ID{finding.Segment}}
 	// Another server could state a false length.
 	entry, isLengthKnown := &catalog.IndexEntry{ID: finding.Segment, Descriptor: finding.Descriptor, ShareLength: finding.ShareLength}, finding.IsOwn
 	if info, isStored := c.options.Store.Stat(finding.Segment); isStored && !isLengthKnown {

@@ -20,22 +20,22 @@ import (
 // startRequest lists the placements whose pass the receiver runs now.
 type startRequest struct{ Placements []topology.PlacementID }
 
-// ledgerUpdate changes the receiver's ledger.
-type ledgerUpdate struct {
-	ledgerContents
+// progressUpdate changes the receiver's progress store.
+type progressUpdate struct {
+	progressContents
 	// Cleared lists the findings whose segments have passed a complete check, or are dead.
 	Cleared []segment.ID `cbor:",omitempty"`
 }
 
 var (
 	// startEndpoint also makes the receiver check its findings and its group's unverified shares at once. It is for operators.
-	startEndpoint  = transport.Endpoint[startRequest, struct{}]{Method: transport.RepairMethods + 9, Priority: transport.Interactive}
-	updateEndpoint = transport.Endpoint[ledgerUpdate, struct{}]{Method: transport.RepairMethods + 0x20, Priority: transport.Interactive}
-	ledgerEndpoint = transport.Endpoint[struct{}, ledgerContents]{Method: transport.RepairMethods + 0x21, Priority: transport.Interactive}
+	startEndpoint    = transport.Endpoint[startRequest, struct{}]{Method: transport.RepairMethods + 9, Priority: transport.Interactive}
+	updateEndpoint   = transport.Endpoint[progressUpdate, struct{}]{Method: transport.RepairMethods + 0x20, Priority: transport.Interactive}
+	progressEndpoint = transport.Endpoint[struct{}, progressContents]{Method: transport.RepairMethods + 0x21, Priority: transport.Interactive}
 )
 
-// sendUpdate ignores failures. A server that misses update gets it from mergeLedgers, or with the next check of the finding.
-func sendUpdate(ctx context.Context, client *transport.Client, servers []topology.ServerID, update *ledgerUpdate) {
+// sendUpdate ignores failures. A server that misses update gets it from mergeProgressStores, or with the next check of the finding.
+func sendUpdate(ctx context.Context, client *transport.Client, servers []topology.ServerID, update *progressUpdate) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	updateEndpoint.CallServers(ctx, client, servers, update, func(topology.ServerID, *struct{}, error) bool { return true })
@@ -95,7 +95,7 @@ func listUpServers(client *transport.Client, clusterMap *topology.Map) []topolog
 // ClearFindings removes any findings for segments whose shares in the placement an administrator has all authenticated.
 func ClearFindings(ctx context.Context, client *transport.Client, clusterMap *topology.Map, segments []segment.ID) {
 	for cleared := range slices.Chunk(segments, maxFindingCount) {
-		sendUpdate(ctx, client, listUpServers(client, clusterMap), &ledgerUpdate{Cleared: cleared})
+		sendUpdate(ctx, client, listUpServers(client, clusterMap), &progressUpdate{Cleared: cleared})
 	}
 }
 
@@ -103,7 +103,7 @@ func ClearFindings(ctx context.Context, client *transport.Client, clusterMap *to
 // can omit a finding, or call its author down. It fails only if none answers. client needs an operator's grant.
 func FetchFindings(ctx context.Context, client *transport.Client) ([]Finding, error) {
 	findings := map[segment.ID]Finding{}
-	err := fetchLedgers(ctx, client, client.GetCredentials().GetConfig().ListServers(), func(contents *ledgerContents) {
+	err := fetchProgressStores(ctx, client, client.GetCredentials().GetConfig().ListServers(), func(contents *progressContents) {
 		for _, finding := range contents.Findings {
 			findings[finding.Segment] = finding
 		}
@@ -111,12 +111,12 @@ func FetchFindings(ctx context.Context, client *transport.Client) ([]Finding, er
 	return slices.Collect(maps.Values(findings)), err
 }
 
-// fetchLedgers calls visit with the ledger of each server that answers, and fails if none does.
-func fetchLedgers(ctx context.Context, client *transport.Client, servers []topology.ServerID, visit func(*ledgerContents)) (failure error) {
+// fetchProgressStores calls visit with the progress store of each server that answers, and fails if none does.
+func fetchProgressStores(ctx context.Context, client *transport.Client, servers []topology.ServerID, visit func(*progressContents)) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	hasAnswer := false
-	ledgerEndpoint.CallServers(ctx, client, servers, &struct{}{}, func(server topology.ServerID, contents *ledgerContents, err error) bool {
+	progressEndpoint.CallServers(ctx, client, servers, &struct{}{}, func(server topology.ServerID, contents *progressContents, err error) bool {
 		if err == nil {
 			hasAnswer, failure, contents.Findings = true, nil, selectValidFindings(contents.Findings)
 			visit(contents)
@@ -128,15 +128,15 @@ func fetchLedgers(ctx context.Context, client *transport.Client, servers []topol
 	return failure
 }
 
-// mergeLedgers gives each of members, which are the group's live servers, what any of them remembers.
+// mergeProgressStores gives each of members, which are the group's live servers, what any of them remembers.
 // A finding that one of them lacks becomes due, because the others may have missed the update that cleared it.
-func (c *CodewordChecker) mergeLedgers(ctx context.Context, members []topology.ServerID) {
-	merged, ledgers := &ledgerContents{}, []*ledgerContents{}
+func (c *CodewordChecker) mergeProgressStores(ctx context.Context, members []topology.ServerID) {
+	merged, copies := &progressContents{}, []*progressContents{}
 	// The next merge covers a member that does not answer.
-	_ = fetchLedgers(ctx, c.options.Client, append(removeServers(members, []topology.ServerID{c.self}), c.self), func(contents *ledgerContents) {
-		// A full ledger lacks findings after every merge.
+	_ = fetchProgressStores(ctx, c.options.Client, append(removeServers(members, []topology.ServerID{c.self}), c.self), func(contents *progressContents) {
+		// A full progress store lacks findings after every merge.
 		if len(contents.Findings) < maxFindingCount {
-			ledgers = append(ledgers, contents)
+			copies = append(copies, contents)
 		}
 		for _, finding := range contents.Findings {
 			merged.addFinding(finding)
@@ -148,14 +148,14 @@ func (c *CodewordChecker) mergeLedgers(ctx context.Context, members []topology.S
 		}
 	})
 	merged.Passes = slices.DeleteFunc(merged.Passes, func(fetched pass) bool {
-		return fetched.StepCount < c.ledger.getContents().getPass(fetched.Placement).StepCount
+		return fetched.StepCount < c.progressStore.getContents().getPass(fetched.Placement).StepCount
 	})
-	ledgers = append(ledgers, c.ledger.getContents())
+	copies = append(copies, c.progressStore.getContents())
 	if len(merged.Findings)+len(merged.Passes) > 0 {
-		c.publishUpdate(ctx, &ledgerUpdate{ledgerContents: *merged}, nil)
+		c.publishUpdate(ctx, &progressUpdate{progressContents: *merged}, nil)
 	}
 	for _, finding := range merged.Findings {
-		for _, contents := range ledgers {
+		for _, contents := range copies {
 			if _, exists := contents.findFinding(finding.Segment); !exists {
 				c.setDueTime(finding.Segment, time.Time{})
 			}
@@ -164,7 +164,7 @@ func (c *CodewordChecker) mergeLedgers(ctx context.Context, members []topology.S
 }
 
 // publishUpdate applies update here, and on the live servers of this group and of otherGroups.
-func (c *CodewordChecker) publishUpdate(ctx context.Context, update *ledgerUpdate, otherGroups []topology.GroupID) {
+func (c *CodewordChecker) publishUpdate(ctx context.Context, update *progressUpdate, otherGroups []topology.GroupID) {
 	c.applyUpdate(c.self, update)
 	groups := slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(otherGroups), c.self.Group))))
 	sendUpdate(ctx, c.options.Client, removeServers(c.listLiveServers(groups...), []topology.ServerID{c.self}), update)
@@ -172,8 +172,8 @@ func (c *CodewordChecker) publishUpdate(ctx context.Context, update *ledgerUpdat
 
 // applyUpdate takes findings from any server, and passes only from this group. So a lying server cannot clear a finding in
 // another group, nor on its author: there, its claim only makes the finding due for a check.
-func (c *CodewordChecker) applyUpdate(sender topology.ServerID, update *ledgerUpdate) {
-	c.ledger.updateContents(func(contents *ledgerContents) {
+func (c *CodewordChecker) applyUpdate(sender topology.ServerID, update *progressUpdate) {
+	c.progressStore.updateContents(func(contents *progressContents) {
 		for _, finding := range update.Findings {
 			if contents.addFinding(finding) {
 				c.setDueTime(finding.Segment, time.Now().Add(c.getDelay(verificationDelay)))
@@ -197,7 +197,7 @@ func (c *CodewordChecker) applyUpdate(sender topology.ServerID, update *ledgerUp
 	})
 }
 
-func (c *CodewordChecker) handleUpdate(_ context.Context, peer *identity.Peer, update *ledgerUpdate) (*struct{}, error) {
+func (c *CodewordChecker) handleUpdate(_ context.Context, peer *identity.Peer, update *progressUpdate) (*struct{}, error) {
 	sender := peer.Server
 	if !peer.IsServer() {
 		if err := peer.RequireAdministrator(); err != nil {
@@ -211,7 +211,7 @@ func (c *CodewordChecker) handleUpdate(_ context.Context, peer *identity.Peer, u
 	}
 	update.Findings = selectValidFindings(update.Findings)
 	for _, id := range update.Cleared {
-		contents := c.ledger.getContents()
+		contents := c.progressStore.getContents()
 		if position, exists := contents.findFinding(id); exists && sender == c.self && contents.Findings[position].IsOfMovedShare {
 			c.options.Store.DropCorrupt(id, fmt.Errorf("it differs from the share of its successor, which %s has authenticated", peer.Name))
 		}
@@ -225,13 +225,13 @@ func (c *CodewordChecker) handleUpdate(_ context.Context, peer *identity.Peer, u
 	return &struct{}{}, nil
 }
 
-func (c *CodewordChecker) handleLedger(_ context.Context, peer *identity.Peer, _ *struct{}) (*ledgerContents, error) {
+func (c *CodewordChecker) handleProgressStore(_ context.Context, peer *identity.Peer, _ *struct{}) (*progressContents, error) {
 	if !peer.IsServer() {
 		if err := peer.RequireOperator(); err != nil {
 			return nil, err
 		}
 	}
-	return c.ledger.getContents(), nil
+	return c.progressStore.getContents(), nil
 }
 
 func (c *CodewordChecker) handleStart(_ context.Context, peer *identity.Peer, request *startRequest) (*struct{}, error) {

@@ -12,7 +12,7 @@ import (
 // It records a finding for each that differs. The evidence is a check of these two servers alone, which this server
 // coordinates and decides. So a third server can fail it, as a dealer, but cannot make it pass.
 func (c *CodewordChecker) CompareShares(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID {
-	contents := c.ledger.getContents()
+	contents := c.progressStore.getContents()
 	var entries []*catalog.IndexEntry
 	for _, id := range ids {
 		position, hasFinding := contents.findFinding(id)

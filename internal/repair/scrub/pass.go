@@ -39,7 +39,7 @@ func (c *CodewordChecker) getPeriod(placement topology.PlacementID, moment time.
 
 // selectPass returns the pass of placement, which has segments left if it has work now.
 func (c *CodewordChecker) selectPass(placement topology.PlacementID) pass {
-	current, now := c.ledger.getContents().getPass(placement), time.Now()
+	current, now := c.progressStore.getContents().getPass(placement), time.Now()
 	period, isResponsible := c.getPeriod(placement, now)
 	lastPeriod, _ := c.getPeriod(placement, current.StartedAt.ToTime())
 	isDue := isResponsible && (current.StartedAt == 0 || period != lastPeriod) && now.Sub(c.startedAt) >= c.getDelay(idleDelay)
@@ -95,7 +95,7 @@ func (c *CodewordChecker) advancePass(ctx context.Context, placement topology.Pl
 			"duration", time.Since(current.StartedAt.ToTime()))
 	}
 	current.StepCount++
-	c.publishUpdate(ctx, &ledgerUpdate{ledgerContents: ledgerContents{Passes: []pass{current}}}, nil)
+	c.publishUpdate(ctx, &progressUpdate{progressContents: progressContents{Passes: []pass{current}}}, nil)
 	return true
 }
 

@@ -45,9 +45,9 @@ var (
 const (
 	// pollInterval is the time between two searches for due work, which send nothing.
 	pollInterval = 2 * time.Second
-	// mergeInterval is the longest time between two merges of a group's ledgers.
+	// mergeInterval is the longest time between two merges of a group's progress stores.
 	mergeInterval = time.Minute
-	// requestTimeout limits a catalog request, a probe and the exchange of ledgers.
+	// requestTimeout limits a catalog request, a probe and the exchange of progress stores.
 	requestTimeout = 5 * time.Second
 )
 
@@ -59,7 +59,7 @@ type Options struct {
 	Catalog     *catalogclient.Client
 	Store       *store.Store
 	Logger      *slog.Logger
-	// DataDirectory, on FS, holds the ledger.
+	// DataDirectory, on FS, holds the progress store.
 	FS            vfs.FS
 	DataDirectory string
 	IsCoordinator func() bool
@@ -68,13 +68,13 @@ type Options struct {
 }
 
 // CodewordChecker runs on every server. On a group's coordinator it does that group's part of the cluster's scrub. On the
-// others it keeps a copy of the ledger.
+// others it keeps a copy of the progress store.
 type CodewordChecker struct {
 	options            Options
 	self               topology.ServerID
 	startedAt          time.Time
 	wakeup             chan struct{}
-	ledger             *ledger
+	progressStore      *progressStore
 	replacedShareCount atomic.Int64
 	isMergeRequested   atomic.Bool
 	// recheckRequestCount counts the calls of setFindingsDue.
@@ -97,17 +97,17 @@ type placementState struct {
 	retryDelay time.Duration
 }
 
-// New loads the ledger and registers the methods with options.Server.
+// New loads the progress store and registers the methods with options.Server.
 func New(options Options) *CodewordChecker {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	c := &CodewordChecker{
 		options: options, self: options.Credentials.GetSelf().Server, startedAt: time.Now(), wakeup: make(chan struct{}, 1),
-		ledger: loadLedger(options.FS, options.DataDirectory, options.Logger), placements: map[topology.PlacementID]*placementState{},
+		progressStore: loadProgressStore(options.FS, options.DataDirectory, options.Logger), placements: map[topology.PlacementID]*placementState{},
 		dueTimes: map[segment.ID]time.Time{},
 	}
 	startEndpoint.Handle(options.Server, c.handleStart)
 	updateEndpoint.Handle(options.Server, c.handleUpdate)
-	ledgerEndpoint.Handle(options.Server, c.handleLedger)
+	progressEndpoint.Handle(options.Server, c.handleProgressStore)
 	return c
 }
 
@@ -124,7 +124,7 @@ func (c *CodewordChecker) Run(ctx context.Context) {
 			// A member that has missed an update without counting as down would keep a cleared finding, or lack a new one.
 			isMergeDue := c.isMergeRequested.Swap(false) || time.Since(mergedAt) >= min(mergeInterval, c.getDelay(idleDelay))
 			if placements = c.listPlacements(); isMergeDue || !slices.Equal(members, mergedMembers) {
-				c.mergeLedgers(ctx, members)
+				c.mergeProgressStores(ctx, members)
 				mergedMembers, mergedAt = members, time.Now()
 			}
 		}
@@ -188,7 +188,7 @@ func (c *CodewordChecker) updateState(placement topology.PlacementID, update fun
 
 // GetProgress returns the results so far, for the group's report to the catalog.
 func (c *CodewordChecker) GetProgress() catalog.ScrubProgress {
-	contents := c.ledger.getContents()
+	contents := c.progressStore.getContents()
 	progress := catalog.ScrubProgress{ReplacedShareCount: c.replacedShareCount.Load(), InconsistentSegmentCount: int64(len(contents.Findings))}
 	for _, finding := range contents.Findings {
 		progress.InconsistentPrefixes = append(progress.InconsistentPrefixes, binary.BigEndian.Uint64(finding.Segment[:]))

@@ -80,16 +80,16 @@ func (s *arbiterSelector) recordFailure(server topology.ServerID) {
 	s.failedAt[server], s.selectedAt = time.Now(), time.Time{}
 }
 
-func (t *Throttle) findGate(peer *identity.Peer, id gateID) (*gate, error) {
-	if t.gates[id] == nil {
-		return nil, errcode.New(errcode.Invalid, "throttle gate %d is neither a zone nor %d", id, machineGate)
+func (t *Throttle) findQueue(peer *identity.Peer, id resourceID) (*resourceQueue, error) {
+	if t.queues[id] == nil {
+		return nil, errcode.New(errcode.Invalid, "throttle resource %d is neither a zone nor %d", id, machineResource)
 	}
-	return t.gates[id], peer.RequireServer()
+	return t.queues[id], peer.RequireServer()
 }
 
 func (t *Throttle) callArbiter(arbiter topology.ServerID, request *acquireRequest) (*grant, error) {
 	if arbiter == t.self.Server {
-		return new(t.gates[request.Gate].acquire(t.ctx, t.getHost(arbiter), request)), nil
+		return new(t.queues[request.Resource].acquire(t.ctx, t.getHost(arbiter), request)), nil
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, acquireTimeout)
 	defer cancel()
@@ -99,7 +99,7 @@ func (t *Throttle) callArbiter(arbiter topology.ServerID, request *acquireReques
 // sendRelease does not wait. A lease whose release is lost expires.
 func (t *Throttle) sendRelease(arbiter topology.ServerID, request *releaseRequest) {
 	if arbiter == t.self.Server {
-		t.gates[request.Gate].release(request)
+		t.queues[request.Resource].release(request)
 	} else {
 		_ = releaseEndpoint.Send(t.options.Client, arbiter, request)
 	}
@@ -107,17 +107,17 @@ func (t *Throttle) sendRelease(arbiter topology.ServerID, request *releaseReques
 
 func (t *Throttle) registerHandlers(server *transport.Server) {
 	acquireEndpoint.Handle(server, func(ctx context.Context, peer *identity.Peer, request *acquireRequest) (*grant, error) {
-		gate, err := t.findGate(peer, request.Gate)
+		queue, err := t.findQueue(peer, request.Resource)
 		if err != nil {
 			return nil, err
 		}
-		return new(gate.acquire(ctx, t.getHost(peer.Server), request)), nil
+		return new(queue.acquire(ctx, t.getHost(peer.Server), request)), nil
 	})
 	server.HandleInline(releaseEndpoint.Method, releaseEndpoint.NewHandler(
 		func(_ context.Context, peer *identity.Peer, request *releaseRequest) (*struct{}, error) {
-			gate, err := t.findGate(peer, request.Gate)
+			queue, err := t.findQueue(peer, request.Resource)
 			if err == nil {
-				gate.release(request)
+				queue.release(request)
 			}
 			return &struct{}{}, err
 		}))

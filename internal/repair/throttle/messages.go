@@ -6,16 +6,16 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// gateID names a resource: the link from the sender's zone to the zone of that number, or machineGate.
-type gateID int
+// resourceID names a resource: the link from the sender's zone to the zone of that number, or machineResource.
+type resourceID int
 
-// machineGate is the cores and the network interface of the sender's machine.
-const machineGate gateID = -1
+// machineResource is the cores and the network interface of the sender's machine.
+const machineResource resourceID = -1
 
 // acquireRequest asks an arbiter for a part of a window.
 type acquireRequest struct {
-	_    struct{} `cbor:",toarray"`
-	Gate gateID
+	_        struct{} `cbor:",toarray"`
+	Resource resourceID
 	// ByteCount is the most that the sender could use.
 	ByteCount int
 	// OrderNanoseconds is the request's position in the queue; see getOrderTime.
@@ -34,9 +34,9 @@ type grant struct {
 
 // releaseRequest ends the lease of a grant.
 type releaseRequest struct {
-	_     struct{} `cbor:",toarray"`
-	Gate  gateID
-	Lease uint64
+	_        struct{} `cbor:",toarray"`
+	Resource resourceID
+	Lease    uint64
 	// IsDelivered means that the lease has lasted until a fragment's acknowledgement.
 	IsDelivered bool
 	// RoundTrip is 0, or the result of a probe that started ProbeAge ago.

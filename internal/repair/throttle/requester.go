@@ -16,7 +16,7 @@ const maxRefusalCount = 15
 // requester queues this server's steps for one resource, and asks the resource's arbiter for grants while any waits.
 type requester struct {
 	throttle *Throttle
-	gate     gateID
+	resource resourceID
 	selector *arbiterSelector
 	// useGrant admits the steps that a grant covers. It is called under the mutex.
 	useGrant func(arbiter topology.ServerID, granted *grant)
@@ -31,8 +31,8 @@ type requester struct {
 	refusalCount int
 }
 
-func (t *Throttle) newRequester(id gateID, selector *arbiterSelector) *requester {
-	r := &requester{throttle: t, gate: id, selector: selector}
+func (t *Throttle) newRequester(id resourceID, selector *arbiterSelector) *requester {
+	r := &requester{throttle: t, resource: id, selector: selector}
 	r.useGrant = r.divideGrant
 	return r
 }
@@ -85,7 +85,7 @@ func (r *requester) requestGrantLocked() {
 		return
 	}
 	request := &acquireRequest{
-		Gate: r.gate, OrderNanoseconds: first.orderTime.UnixNano(), IsUrgent: first.work.Priority.UrgencyLevel > 0, HasClients: r.throttle.hasClients(),
+		Resource: r.resource, OrderNanoseconds: first.orderTime.UnixNano(), IsUrgent: first.work.Priority.UrgencyLevel > 0, HasClients: r.throttle.hasClients(),
 	}
 	for _, step := range r.steps.waiters {
 		if request.ByteCount += step.byteCount; request.ByteCount >= maxFragmentBytes {
@@ -120,7 +120,7 @@ func (r *requester) fetchGrant(orderTime time.Time, request *acquireRequest) {
 
 // divideGrant gives the first step a fragment, and the rest of the grant to following steps that fit in it whole.
 func (r *requester) divideGrant(arbiter topology.ServerID, granted *grant) {
-	lease := &heldLease{throttle: r.throttle, arbiter: arbiter, userCount: 1, release: releaseRequest{Gate: r.gate, Lease: granted.Lease}}
+	lease := &heldLease{throttle: r.throttle, arbiter: arbiter, userCount: 1, release: releaseRequest{Resource: r.resource, Lease: granted.Lease}}
 	defer lease.removeUser(func() {})
 	remainingBytes := granted.ByteCount
 	for isFirst := true; r.steps.getFirst() != nil && (isFirst || r.steps.getFirst().byteCount <= remainingBytes); isFirst = false {

@@ -53,9 +53,9 @@ type Throttle struct {
 	ctx     context.Context
 	options Options
 	self    *identity.Peer
-	// gates holds the windows that this server has as an arbiter, and requesters its own queues.
-	gates                       map[gateID]*gate
-	requesters                  map[gateID]*requester
+	// queues holds the windows that this server has as an arbiter, and requesters its own queues.
+	queues                      map[resourceID]*resourceQueue
+	requesters                  map[resourceID]*requester
 	disk                        *diskPacer
 	networkLimiter, diskLimiter wait.Limiter
 	zoneRoundTrip               zoneRoundTrip
@@ -73,18 +73,18 @@ func New(ctx context.Context, options Options) *Throttle {
 	config := options.Credentials.GetConfig()
 	t := &Throttle{
 		ctx: ctx, options: options, self: options.Credentials.GetSelf(), disk: newDiskPacer(),
-		gates: map[gateID]*gate{}, requesters: map[gateID]*requester{},
+		queues: map[resourceID]*resourceQueue{}, requesters: map[resourceID]*requester{},
 	}
-	t.gates[machineGate] = &gate{policy: newMachinePolicy(t.getMachineTarget)}
-	t.requesters[machineGate] = t.newRequester(machineGate, &arbiterSelector{options: &t.options, isSharing: t.isOnSameHost})
+	t.queues[machineResource] = &resourceQueue{policy: newMachinePolicy(t.getMachineTarget)}
+	t.requesters[machineResource] = t.newRequester(machineResource, &arbiterSelector{options: &t.options, isSharing: t.isOnSameHost})
 	hostServerCount := config.CountHostServers(t.self.Server)
 	if t.isHostShared = hostServerCount > 1; t.isHostShared && options.ReadProcessTime != nil {
-		t.gates[machineGate].policy = &corePolicy{coreCount: getCoreCount(config, hostServerCount, options.CPUShare)}
-		t.cores = newCoreAccount(t.requesters[machineGate])
+		t.queues[machineResource].policy = &corePolicy{coreCount: getCoreCount(config, hostServerCount, options.CPUShare)}
+		t.cores = newCoreAccount(t.requesters[machineResource])
 	}
 	zoneSelector := &arbiterSelector{options: &t.options, isSharing: t.isInSameZone}
-	for id := range gateID(config.Shape.ZoneCount) {
-		t.gates[id] = &gate{policy: newLinkPolicy()}
+	for id := range resourceID(config.Shape.ZoneCount) {
+		t.queues[id] = &resourceQueue{policy: newLinkPolicy()}
 		t.requesters[id] = t.newRequester(id, zoneSelector)
 	}
 	t.registerHandlers(options.Server)
@@ -159,7 +159,7 @@ func (t *Throttle) admitMachine(ctx context.Context, work Work, byteCount int, p
 		return byteCount, ctx.Err()
 	}
 	defer measureWait(&permit.Waits[Host])()
-	part, err := t.requesters[machineGate].acquire(ctx, work, max(minMessageCostBytes, byteCount))
+	part, err := t.requesters[machineResource].acquire(ctx, work, max(minMessageCostBytes, byteCount))
 	if err == nil {
 		permit.Finish = func(err error) {
 			// A probe at the start of a burst would pass before its queue has formed.
@@ -233,7 +233,7 @@ func (t *Throttle) admitLink(ctx context.Context, work Work, byteCount int, perm
 	if group == nil {
 		return leasePart{}, errcode.New(errcode.Unavailable, "the group of %s has been removed", work.Peer)
 	}
-	link := t.requesters[gateID(group.Zone)]
+	link := t.requesters[resourceID(group.Zone)]
 	part, err := link.acquire(ctx, work, byteCount)
 	part.probeIfAsked(func() topology.ServerID { return link.selectRemotePeer(work.Peer) })
 	return part, err

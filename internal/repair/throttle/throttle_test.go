@@ -132,8 +132,8 @@ func TestSharedHostLimitsTheCPUTime(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				var processTime time.Duration
 				throttle := newLoneThrottle(t, Options{ReadProcessTime: func() time.Duration { return processTime }})
-				throttle.isHostShared, throttle.cores = true, newCoreAccount(throttle.requesters[machineGate])
-				throttle.gates[machineGate].policy = &corePolicy{coreCount: coreCount}
+				throttle.isHostShared, throttle.cores = true, newCoreAccount(throttle.requesters[machineResource])
+				throttle.queues[machineResource].policy = &corePolicy{coreCount: coreCount}
 				start := time.Now()
 				for range 30_000 {
 					if !test.isWithoutClients {

@@ -21,7 +21,7 @@ func (s *Store) CheckDirectory() error {
 	}
 	failure, space := s.getIndexFailure(), s.monitor.GetSpace()
 	if failure == nil || s.indexOpenFailure != nil && time.Since(s.indexOpenTime) < indexRetryDelay ||
-		space.TotalBytes > 0 && space.FreeBytes < ballastSize || s.monitor.Probe() != nil || s.CheckHealth() != nil {
+		space.TotalBytes > 0 && space.FreeBytes < reservedFileSize || s.monitor.Probe() != nil || s.CheckHealth() != nil {
 		return nil
 	}
 	return fmt.Errorf("the share index has failed, and a restart recovers it: %w", failure)

@@ -58,7 +58,7 @@ func (s *Store) MarkDelete(bucket string, backupSequence uint64) error {
 	}
 	// A full cluster must still delete.
 	if err = writeMarks(); errcode.GetCode(err) == errcode.NoSpace {
-		s.ensureIndexSpace(ballastSize)
+		s.ensureIndexSpace(reservedFileSize)
 		err = writeMarks()
 	}
 	s.areDeleteMarksDurable = err == nil

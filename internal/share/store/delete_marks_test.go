@@ -26,10 +26,10 @@ func TestEvictedDeleteMarksFailTheListing(t *testing.T) {
 	require.Len(t, buckets, maxDeleteMarkCount-1)
 }
 
-func TestDeleteMarkUsesTheBallastOfAFullDisk(t *testing.T) {
+func TestDeleteMarkUsesTheReservedFileOfAFullDisk(t *testing.T) {
 	device := memdisk.New()
 	store := openStore(t, device.GetFS())
-	require.NoError(t, vfsfile.Replace(store.fs, store.getPath(ballastName), make([]byte, ballastSize)))
+	require.NoError(t, vfsfile.Replace(store.fs, store.getPath(reservedFileName), make([]byte, reservedFileSize)))
 	require.NoError(t, store.Close())
 	device.SetFreeBytes(0)
 	store = openStore(t, device.GetFS())

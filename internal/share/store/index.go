@@ -24,8 +24,8 @@ const (
 	// Beyond these backlogs the index takes no more logs until its flushes and compactions have caught up.
 	maxMemTableCount   = 4
 	maxLevel0Sublevels = 16
-	// ballastSize is the space that the index keeps for the time at which other files have filled the disk.
-	ballastSize = 16 << 20
+	// reservedFileSize is the space that the index keeps for the time at which other files have filled the disk.
+	reservedFileSize = 16 << 20
 )
 
 // diskIndex is the Pebble database of the sealed logs. Its keys are in index_format.go.
@@ -192,22 +192,22 @@ func (i *diskIndex) isBacklogged() bool {
 	return metrics.MemTable.Count > maxMemTableCount || metrics.Levels[0].Sublevels > maxLevel0Sublevels
 }
 
-// ensureIndexSpace gives up the ballast if the disk has no room for byteCount.
+// ensureIndexSpace gives up the reserved file if the disk has no room for byteCount.
 func (s *Store) ensureIndexSpace(byteCount int64) {
 	if reservation, err := s.monitor.Reserve(disk.ForReclamation, byteCount); err == nil {
 		reservation.Release()
 	} else {
-		_ = s.fs.Remove(s.getPath(ballastName)) // Without it, the write may still succeed.
+		_ = s.fs.Remove(s.getPath(reservedFileName)) // Without it, the write may still succeed.
 	}
 }
 
-// restoreBallast creates the ballast if it is absent and there is room. Where Preallocate does nothing, it stays empty.
-func (s *Store) restoreBallast() error {
-	path, space := s.getPath(ballastName), s.monitor.GetSpace()
-	if _, err := s.fs.Stat(path); err == nil || space.FreeBytes < space.ReservedBytes+2*ballastSize {
+// restoreReservedFile creates the reserved file if it is absent and there is room. Where Preallocate does nothing, it stays empty.
+func (s *Store) restoreReservedFile() error {
+	path, space := s.getPath(reservedFileName), s.monitor.GetSpace()
+	if _, err := s.fs.Stat(path); err == nil || space.FreeBytes < space.ReservedBytes+2*reservedFileSize {
 		return nil
 	}
-	reservation, err := s.monitor.Reserve(disk.ForShares, ballastSize)
+	reservation, err := s.monitor.Reserve(disk.ForShares, reservedFileSize)
 	if err != nil {
 		return err
 	}
@@ -216,7 +216,7 @@ func (s *Store) restoreBallast() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Preallocate(0, ballastSize), file.Close())
+	return errors.Join(file.Preallocate(0, reservedFileSize), file.Close())
 }
 
 func appendNumbers(key []byte, numbers ...uint64) []byte {

@@ -41,7 +41,7 @@ const (
 	lockName             = "lock"
 	indexName            = "index"
 	invalidIndexName     = "index-invalid"
-	ballastName          = "ballast"
+	reservedFileName     = "ballast"
 )
 
 func (s *Store) getPath(nameFormat string, arguments ...any) string {

@@ -42,7 +42,7 @@ func (s *Store) sealClosedLogs() error {
 	if s.index.Load() == nil {
 		return nil
 	}
-	return s.restoreBallast()
+	return s.restoreReservedFile()
 }
 
 // listUnsealedLogs returns the logs that sealLog accepts, and the active log or nil.

@@ -60,7 +60,7 @@ type Monitor struct {
 	options Options
 	health  atomic.Pointer[Health]
 	load    loadMeter
-	space   spaceLedger
+	space   spaceAccount
 	// probeMutex serializes the use of the probe file.
 	probeMutex wait.Mutex
 	// inaccessiblePath is the last file whose read failed without a media error. The disk counts as failed until it opens.

@@ -39,8 +39,8 @@ type Space struct {
 	IsFull bool
 }
 
-// spaceLedger subtracts from the last measurement every reservation that it may not include.
-type spaceLedger struct {
+// spaceAccount subtracts from the last measurement every reservation that it may not include.
+type spaceAccount struct {
 	mutex sync.Mutex
 	Space
 	// grantedBytes and releasedBytes sum all reservations so far. measuredBytes is releasedBytes at the start of the last
@@ -53,11 +53,11 @@ type spaceLedger struct {
 	exhaustedAt                    time.Time
 }
 
-func (l *spaceLedger) getAvailableBytes() int64 {
+func (l *spaceAccount) getAvailableBytes() int64 {
 	return l.FreeBytes - (l.grantedBytes - l.measuredBytes)
 }
 
-func (l *spaceLedger) recordExhaustion() {
+func (l *spaceAccount) recordExhaustion() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.IsFull, l.exhaustedAt = true, time.Now()
@@ -108,15 +108,15 @@ func (m *Monitor) logSpace(space Space) {
 
 // Reservation is space that no other writer gets until Release.
 type Reservation struct {
-	ledger    *spaceLedger
+	account   *spaceAccount
 	byteCount int64
 }
 
 // Release must be called once, after the write has ended. The next measurement then includes whatever it used.
 func (r Reservation) Release() {
-	r.ledger.mutex.Lock()
-	defer r.ledger.mutex.Unlock()
-	r.ledger.releasedBytes += r.byteCount
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	r.account.releasedBytes += r.byteCount
 }
 
 // Reserve sets aside the space for a write of byteCount bytes, or returns errcode.ErrNoSpace.
@@ -125,7 +125,7 @@ func (m *Monitor) Reserve(purpose Purpose, byteCount int64) (Reservation, error)
 	if m.space.tryGrant(purpose, reservation.byteCount) {
 		return reservation, nil
 	}
-	// The ledger counts neither deletions nor the unused part of earlier reservations.
+	// The account counts neither deletions nor the unused part of earlier reservations.
 	if m.MeasureSpace(); m.space.tryGrant(purpose, reservation.byteCount) {
 		return reservation, nil
 	}
@@ -142,7 +142,7 @@ func (m *Monitor) Reserve(purpose Purpose, byteCount int64) (Reservation, error)
 		byteCount, space.FreeBytes, space.ReservedBytes)
 }
 
-func (l *spaceLedger) tryGrant(purpose Purpose, byteCount int64) bool {
+func (l *spaceAccount) tryGrant(purpose Purpose, byteCount int64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	minimum := l.ReservedBytes

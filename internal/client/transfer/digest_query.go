@@ -14,16 +14,16 @@ import (
 )
 
 // A segment of format 1 has no signatures, and a past reader can compute its GCM tags. Its reads therefore compare the
-// fetched shares with digests from further holders, the witnesses. docs/integrity.md has the proof.
+// fetched shares with digests from further holders, the digest sources. docs/integrity.md (Witnesses) has the proof.
 const (
 	// toleratedLiarCount is the number of lying servers against which a read is verified.
 	toleratedLiarCount = 6
-	// A witness is unreachable after minWitnessTimeout, plus the time that the shares of its read took.
-	minWitnessTimeout = time.Second
+	// A digest source is unreachable after minDigestTimeout, plus the time that the shares of its read took.
+	minDigestTimeout = time.Second
 )
 
-// witnessQuery collects the digests of the same ranges from holders of one segment. It belongs to one goroutine.
-type witnessQuery struct {
+// digestQuery collects the digests of the same ranges from holders of one segment. It belongs to one goroutine.
+type digestQuery struct {
 	segment   *openSegment
 	servers   []topology.ServerID
 	message   transport.Message
@@ -39,8 +39,8 @@ type witnessQuery struct {
 	overloadErr error
 }
 
-func newWitnessQuery(s *openSegment, servers []topology.ServerID, ranges []shareapi.Range) *witnessQuery {
-	return &witnessQuery{
+func newDigestQuery(s *openSegment, servers []topology.ServerID, ranges []shareapi.Range) *digestQuery {
+	return &digestQuery{
 		segment: s, servers: servers, startTime: wait.GetMonotonicTime(),
 		message: shareapi.ReadDigest.NewMessage(&shareapi.ReadRequest{Segment: s.id, Ranges: ranges}, nil),
 		done:    make(chan *transport.Call, len(servers)), digests: make([]segment.RangeDigest, len(servers)),
@@ -49,13 +49,13 @@ func newWitnessQuery(s *openSegment, servers []topology.ServerID, ranges []share
 
 // countToleratedLiars returns the largest number of shares, at most toleratedLiarCount, without any of which the
 // verified ones of shares keep rank k.
-func (q *witnessQuery) countToleratedLiars(shares mrlrc.ShareSet) int {
+func (q *digestQuery) countToleratedLiars(shares mrlrc.ShareSet) int {
 	config := q.segment.engine.Credentials.GetConfig()
 	return min(toleratedLiarCount, config.CountSurvivableLosses(shares.Subtract(q.unverified), q.segment.code.GetDimension()))
 }
 
 // requestDigests asks those of shares that have not been asked. The calls are never cancelled, because the answers are short.
-func (q *witnessQuery) requestDigests(shares mrlrc.ShareSet) {
+func (q *digestQuery) requestDigests(shares mrlrc.ShareSet) {
 	shares = shares.Subtract(q.requested)
 	q.requested, q.pending = q.requested.Union(shares), q.pending.Union(shares)
 	for index := range shares.All() {
@@ -64,7 +64,7 @@ func (q *witnessQuery) requestDigests(shares mrlrc.ShareSet) {
 }
 
 // requestShortfall asks as many of candidates as verify the read if they answer, together with the shares expected.
-func (q *witnessQuery) requestShortfall(expected, candidates mrlrc.ShareSet) {
+func (q *digestQuery) requestShortfall(expected, candidates mrlrc.ShareSet) {
 	s, shape := q.segment, q.segment.code.GetShape()
 	expected, candidates = expected.Union(q.answered).Union(q.pending).Subtract(q.unverified), candidates.Subtract(q.unverified)
 	if q.countToleratedLiars(expected) == toleratedLiarCount {
@@ -81,16 +81,16 @@ func (q *witnessQuery) requestShortfall(expected, candidates mrlrc.ShareSet) {
 	q.requestDigests(candidates)
 }
 
-// collectDigests returns once the witnesses and the shares fetched verify the read, or every one of candidates has
+// collectDigests returns once the digest sources and the shares fetched verify the read, or every one of candidates has
 // answered, failed or is unreachable. It trusts no other party's statement that a server is down.
-func (q *witnessQuery) collectDigests(ctx context.Context, fetched, candidates mrlrc.ShareSet) error {
+func (q *digestQuery) collectDigests(ctx context.Context, fetched, candidates mrlrc.ShareSet) error {
 	now := wait.GetMonotonicTime()
 	elapsed, deadline := now-q.startTime, now+q.segment.engine.Timeout
 	timer := time.NewTimer(getHedgeDelay(elapsed, 0, q.segment.engine.window.GetEstimate(), false) - elapsed)
 	defer timer.Stop()
 	for q.countToleratedLiars(fetched.Union(q.answered)) < toleratedLiarCount {
 		q.requestShortfall(fetched, candidates)
-		remainingTime := q.getRemainingTime(minWitnessTimeout+elapsed, deadline)
+		remainingTime := q.getRemainingTime(minDigestTimeout+elapsed, deadline)
 		if remainingTime <= 0 && len(q.done) == 0 {
 			if candidates.Subtract(fetched).Subtract(q.requested).IsEmpty() {
 				return q.overloadErr
@@ -111,9 +111,9 @@ func (q *witnessQuery) collectDigests(ctx context.Context, fetched, candidates m
 	return nil
 }
 
-// getRemainingTime returns how long an answer may still come, unless its witness sends other bytes meanwhile. A lying witness
+// getRemainingTime returns how long an answer may still come, unless its digest source sends other bytes meanwhile. A lying digest source
 // that keeps its connection busy is given up at deadline.
-func (q *witnessQuery) getRemainingTime(responseTimeout, deadline time.Duration) (remainingTime time.Duration) {
+func (q *digestQuery) getRemainingTime(responseTimeout, deadline time.Duration) (remainingTime time.Duration) {
 	for index := range q.pending.All() {
 		if load := q.segment.engine.Transport.GetLoad(q.servers[index]); !load.IsDown {
 			remainingTime = max(remainingTime, responseTimeout-load.UnresponsiveDuration)
@@ -127,7 +127,7 @@ func isUnverified(call *transport.Call) bool {
 	return err != nil || response.IsUnverified
 }
 
-func (q *witnessQuery) recordAnswer(call *transport.Call) {
+func (q *digestQuery) recordAnswer(call *transport.Call) {
 	defer call.Response.Body.Release()
 	q.pending.Remove(call.Tag)
 	body := call.Response.Body.GetBytes()

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// ledgerFileName names a file that holds the CRC-32 of the rest, and then a ledgerContents in CBOR.
-	ledgerFileName = "scrub-ledger"
+	// progressFileName names a file that holds the CRC-32 of the rest, and then a progressContents in CBOR.
+	progressFileName = "scrub-ledger"
 	// maxFindingCount limits a server's own findings, and separately those of others, so that false reports displace none.
 	// At the first limit, a pass waits at the next inconsistent segment.
 	maxFindingCount = 1024
@@ -42,7 +42,7 @@ type Finding struct {
 	ShareLength int64
 	// Suspects contradict the other holders, so either may be wrong. The list is empty if no large set of holders agrees.
 	Suspects []topology.ServerID `cbor:",omitempty"`
-	// IsOwn means that a check of this ledger's server has failed, and IsOfMovedShare that it was CompareShares. No other
+	// IsOwn means that a check of this progress store's server has failed, and IsOfMovedShare that it was CompareShares. No other
 	// server can clear such a finding.
 	IsOwn, IsOfMovedShare bool `cbor:",omitempty"`
 }
@@ -60,47 +60,47 @@ func selectValidFindings(findings []Finding) (valid []Finding) {
 	return valid
 }
 
-// ledgerContents is what the scrub must remember. Every server of a group stores a copy, because any may become its coordinator.
+// progressContents is what the scrub must remember. Every server of a group stores a copy, because any may become its coordinator.
 // It is also the form of an update, in which Findings are added and Passes replace those of the same placement.
-type ledgerContents struct {
+type progressContents struct {
 	// Findings is in ascending order of segment, and Passes of placement.
 	Findings []Finding `cbor:",omitempty"`
 	Passes   []pass    `cbor:",omitempty"`
 }
 
-func (l *ledgerContents) findFinding(id segment.ID) (position int, exists bool) {
-	return slices.BinarySearchFunc(l.Findings, id, func(finding Finding, id segment.ID) int { return bytes.Compare(finding.Segment[:], id[:]) })
+func (p *progressContents) findFinding(id segment.ID) (position int, exists bool) {
+	return slices.BinarySearchFunc(p.Findings, id, func(finding Finding, id segment.ID) int { return bytes.Compare(finding.Segment[:], id[:]) })
 }
 
-func (l *ledgerContents) findPass(id topology.PlacementID) (position int, exists bool) {
-	return slices.BinarySearchFunc(l.Passes, id, func(stored pass, id topology.PlacementID) int { return cmp.Compare(stored.Placement, id) })
+func (p *progressContents) findPass(id topology.PlacementID) (position int, exists bool) {
+	return slices.BinarySearchFunc(p.Passes, id, func(stored pass, id topology.PlacementID) int { return cmp.Compare(stored.Placement, id) })
 }
 
 // getPass returns a pass that has not started if there is none.
-func (l *ledgerContents) getPass(placement topology.PlacementID) pass {
-	if position, exists := l.findPass(placement); exists {
-		return l.Passes[position]
+func (p *progressContents) getPass(placement topology.PlacementID) pass {
+	if position, exists := p.findPass(placement); exists {
+		return p.Passes[position]
 	}
 	return pass{Placement: placement}
 }
 
-func (l *ledgerContents) setPass(added pass) {
-	if position, exists := l.findPass(added.Placement); exists {
-		l.Passes[position] = added
+func (p *progressContents) setPass(added pass) {
+	if position, exists := p.findPass(added.Placement); exists {
+		p.Passes[position] = added
 	} else {
-		l.Passes = slices.Insert(l.Passes, position, added)
+		p.Passes = slices.Insert(p.Passes, position, added)
 	}
-	l.Passes = l.Passes[max(0, len(l.Passes)-maxPassCount):]
+	p.Passes = p.Passes[max(0, len(p.Passes)-maxPassCount):]
 }
 
 // hasRoom reports whether addFinding would store a finding for id with the given IsOwn.
-func (l *ledgerContents) hasRoom(id segment.ID, isOwn bool) bool {
-	if position, exists := l.findFinding(id); exists && (l.Findings[position].IsOwn || !isOwn) {
+func (p *progressContents) hasRoom(id segment.ID, isOwn bool) bool {
+	if position, exists := p.findFinding(id); exists && (p.Findings[position].IsOwn || !isOwn) {
 		return true
 	}
 	count := 0
-	for position := range l.Findings {
-		if l.Findings[position].IsOwn == isOwn {
+	for position := range p.Findings {
+		if p.Findings[position].IsOwn == isOwn {
 			count++
 		}
 	}
@@ -109,51 +109,51 @@ func (l *ledgerContents) hasRoom(id segment.ID, isOwn bool) bool {
 
 // addFinding keeps the earlier suspects of the segment, which a later check may have missed. An own finding takes precedence.
 // It reports whether the segment had none.
-func (l *ledgerContents) addFinding(added Finding) (isNew bool) {
-	if !l.hasRoom(added.Segment, added.IsOwn) {
+func (p *progressContents) addFinding(added Finding) (isNew bool) {
+	if !p.hasRoom(added.Segment, added.IsOwn) {
 		return false
 	}
-	position, exists := l.findFinding(added.Segment)
+	position, exists := p.findFinding(added.Segment)
 	if !exists {
-		l.Findings = slices.Insert(l.Findings, position, added)
+		p.Findings = slices.Insert(p.Findings, position, added)
 	}
-	first, second := l.Findings[position], added
+	first, second := p.Findings[position], added
 	if added.IsOwn {
 		first, second = second, first
 	}
 	suspects := slices.Concat(first.Suspects, removeServers(second.Suspects, first.Suspects))
 	first.Suspects, first.IsOfMovedShare = suspects[:min(len(suspects), maxSuspectCount)], first.IsOfMovedShare || second.IsOfMovedShare
-	l.Findings[position] = first
+	p.Findings[position] = first
 	return !exists
 }
 
-// ledger is one server's copy. Readers never wait for the disk.
-type ledger struct {
+// progressStore is one server's copy. Readers never wait for the disk.
+type progressStore struct {
 	fs     vfs.FS
 	path   string
 	logger *slog.Logger
 	// contents is replaced, never modified. writeMutex, which is held while the disk works, orders the changes.
-	contents   atomic.Pointer[ledgerContents]
+	contents   atomic.Pointer[progressContents]
 	writeMutex wait.Mutex
 	// written is the encoding that the file holds.
 	written []byte
 }
 
-// loadLedger returns an empty ledger if the file is damaged. The group's coordinator then sends its own.
-func loadLedger(fileSystem vfs.FS, directory string, logger *slog.Logger) *ledger {
-	l, contents := &ledger{fs: fileSystem, path: fileSystem.PathJoin(directory, ledgerFileName), logger: logger}, &ledgerContents{}
-	if err := l.readFile(contents); err != nil {
-		if contents = (&ledgerContents{}); !errors.Is(err, fs.ErrNotExist) {
+// loadProgressStore returns an empty progress store if the file is damaged. The group's coordinator then sends its own.
+func loadProgressStore(fileSystem vfs.FS, directory string, logger *slog.Logger) *progressStore {
+	p, contents := &progressStore{fs: fileSystem, path: fileSystem.PathJoin(directory, progressFileName), logger: logger}, &progressContents{}
+	if err := p.readFile(contents); err != nil {
+		if contents = (&progressContents{}); !errors.Is(err, fs.ErrNotExist) {
 			logger.Warn("read the scrub's ledger", "error", err)
 		}
 	}
-	l.contents.Store(contents)
-	l.written = codec.Marshal(contents)
-	return l
+	p.contents.Store(contents)
+	p.written = codec.Marshal(contents)
+	return p
 }
 
-func (l *ledger) readFile(contents *ledgerContents) error {
-	data, err := vfsfile.Read(l.fs, l.path)
+func (p *progressStore) readFile(contents *progressContents) error {
+	data, err := vfsfile.Read(p.fs, p.path)
 	if err != nil {
 		return err
 	}
@@ -164,22 +164,22 @@ func (l *ledger) readFile(contents *ledgerContents) error {
 }
 
 // getContents returns a value that the caller must not modify.
-func (l *ledger) getContents() *ledgerContents { return l.contents.Load() }
+func (p *progressStore) getContents() *progressContents { return p.contents.Load() }
 
 // updateContents applies change and makes the result durable. If the disk refuses that, the change holds in memory, and
 // the group's other copies remain.
-func (l *ledger) updateContents(change func(*ledgerContents)) {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	previous := l.getContents()
-	contents := &ledgerContents{Findings: slices.Clone(previous.Findings), Passes: slices.Clone(previous.Passes)}
+func (p *progressStore) updateContents(change func(*progressContents)) {
+	p.writeMutex.Lock()
+	defer p.writeMutex.Unlock()
+	previous := p.getContents()
+	contents := &progressContents{Findings: slices.Clone(previous.Findings), Passes: slices.Clone(previous.Passes)}
 	change(contents)
-	l.contents.Store(contents)
-	if encoded := codec.Marshal(contents); !bytes.Equal(encoded, l.written) {
-		if err := vfsfile.Replace(l.fs, l.path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)); err != nil {
-			l.logger.Warn("write the scrub's ledger", "error", err)
+	p.contents.Store(contents)
+	if encoded := codec.Marshal(contents); !bytes.Equal(encoded, p.written) {
+		if err := vfsfile.Replace(p.fs, p.path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)); err != nil {
+			p.logger.Warn("write the scrub's ledger", "error", err)
 		} else {
-			l.written = encoded
+			p.written = encoded
 		}
 	}
 }

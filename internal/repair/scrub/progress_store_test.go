@@ -14,30 +14,32 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-func openLedger(fs vfs.FS) *ledger { return loadLedger(fs, "/", slog.New(slog.DiscardHandler)) }
+func openProgressStore(fs vfs.FS) *progressStore {
+	return loadProgressStore(fs, "/", slog.New(slog.DiscardHandler))
+}
 
-func TestLedgerSurvivesPowerLossAndIgnoresDamage(t *testing.T) {
+func TestProgressStoreSurvivesPowerLossAndIgnoresDamage(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	written := openLedger(fs)
-	written.updateContents(func(contents *ledgerContents) {
+	written := openProgressStore(fs)
+	written.updateContents(func(contents *progressContents) {
 		contents.addFinding(Finding{Segment: segment.ID{1}, Suspects: []topology.ServerID{{Group: 2, Slot: 3}}})
 		contents.setPass(pass{Placement: 7, Cursor: 100, End: 200})
 	})
 	crashed := fs.CrashClone(vfs.CrashCloneCfg{})
-	require.Equal(t, written.getContents(), openLedger(crashed).getContents())
+	require.Equal(t, written.getContents(), openProgressStore(crashed).getContents())
 
-	data, err := crashed.UnsafeGetFileDataBuffer("/" + ledgerFileName)
+	data, err := crashed.UnsafeGetFileDataBuffer("/" + progressFileName)
 	require.NoError(t, err)
 	for offset := range data {
 		data[offset] ^= 1
-		require.Zero(t, *openLedger(crashed).getContents(), "offset %d", offset)
+		require.Zero(t, *openProgressStore(crashed).getContents(), "offset %d", offset)
 		data[offset] ^= 1
 	}
 }
 
 func newChecker(t *testing.T, self topology.ServerID) *CodewordChecker {
 	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(self)
-	return &CodewordChecker{options: Options{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}, self: self, ledger: openLedger(vfs.NewMem()), dueTimes: map[segment.ID]time.Time{}}
+	return &CodewordChecker{options: Options{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}, self: self, progressStore: openProgressStore(vfs.NewMem()), dueTimes: map[segment.ID]time.Time{}}
 }
 
 func newFinding(number int, suspects ...topology.ServerID) Finding {
@@ -46,13 +48,13 @@ func newFinding(number int, suspects ...topology.ServerID) Finding {
 }
 
 // receiveUpdate passes update to the handler of c, as a request of sender.
-func receiveUpdate(t *testing.T, c *CodewordChecker, sender topology.ServerID, update ledgerUpdate) {
+func receiveUpdate(t *testing.T, c *CodewordChecker, sender topology.ServerID, update progressUpdate) {
 	_, err := c.handleUpdate(t.Context(), &identity.Peer{Kind: identity.Server, Server: sender}, &update)
 	require.NoError(t, err)
 }
 
-func newReport(findings ...Finding) ledgerUpdate {
-	return ledgerUpdate{ledgerContents: ledgerContents{Findings: findings}}
+func newReport(findings ...Finding) progressUpdate {
+	return progressUpdate{progressContents: progressContents{Findings: findings}}
 }
 
 func addOwnFinding(c *CodewordChecker, finding Finding) {
@@ -68,9 +70,9 @@ func TestLiarClearsFindingOnlyOnOtherMembersOfItsGroup(t *testing.T) {
 			addOwnFinding(c, finding)
 		}
 		// It claims a complete pass, and then clears the finding.
-		receiveUpdate(t, c, liar, ledgerUpdate{
-			ledgerContents: ledgerContents{Findings: []Finding{finding}, Passes: []pass{{Placement: 1, CheckedAt: 1}}},
-			Cleared:        []segment.ID{finding.Segment},
+		receiveUpdate(t, c, liar, progressUpdate{
+			progressContents: progressContents{Findings: []Finding{finding}, Passes: []pass{{Placement: 1, CheckedAt: 1}}},
+			Cleared:          []segment.ID{finding.Segment},
 		})
 		require.Equal(t, expectedCount, c.GetFindingCount(), self)
 		require.Equal(t, self.Group == liar.Group, len(c.GetProgress().Passes) > 0, self)
@@ -86,8 +88,8 @@ func TestFalseSuspectsDisplaceNoneOfAnOwnFinding(t *testing.T) {
 	receiveUpdate(t, c, topology.ServerID{Group: 3}, newReport(falseFinding))
 	addOwnFinding(c, newFinding(1, suspect))
 	receiveUpdate(t, c, topology.ServerID{Group: 3}, newReport(falseFinding))
-	require.Len(t, c.ledger.getContents().Findings[0].Suspects, maxSuspectCount)
-	require.Contains(t, c.ledger.getContents().Findings[0].Suspects, suspect)
+	require.Len(t, c.progressStore.getContents().Findings[0].Suspects, maxSuspectCount)
+	require.Contains(t, c.progressStore.getContents().Findings[0].Suspects, suspect)
 }
 
 func TestFalseFindingsDisplaceNoOwnFinding(t *testing.T) {
@@ -104,9 +106,9 @@ func TestFalseFindingsDisplaceNoOwnFinding(t *testing.T) {
 	}
 	require.EqualValues(t, maxFindingCount, c.GetFindingCount())
 	addOwnFinding(c, own)
-	receiveUpdate(t, c, liar, ledgerUpdate{Cleared: cleared[:maxFindingCount]})
+	receiveUpdate(t, c, liar, progressUpdate{Cleared: cleared[:maxFindingCount]})
 	require.EqualValues(t, 1, c.GetFindingCount())
-	require.Equal(t, own.Segment, c.ledger.getContents().Findings[0].Segment)
+	require.Equal(t, own.Segment, c.progressStore.getContents().Findings[0].Segment)
 }
 
 func TestFalseBucketHidesNoFinding(t *testing.T) {
@@ -114,5 +116,5 @@ func TestFalseBucketHidesNoFinding(t *testing.T) {
 	falseFinding.Descriptor.Bucket = "other"
 	receiveUpdate(t, c, topology.ServerID{Group: 3}, newReport(falseFinding))
 	receiveUpdate(t, c, topology.ServerID{Group: 4}, newReport(newFinding(1)))
-	require.Equal(t, []Finding{newFinding(1)}, c.ledger.getContents().Findings)
+	require.Equal(t, []Finding{newFinding(1)}, c.progressStore.getContents().Findings)
 }

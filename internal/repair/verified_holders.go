@@ -20,33 +20,33 @@ func CanVerify(config *topology.Config, verified mrlrc.ShareSet, dimension int) 
 	return config.CountSurvivableLosses(verified, dimension) >= VerifiedLiarCount
 }
 
-// assurance holds, for one item of a passed check, the indexes of the holders that call their shares verified. Unverified
+// verifiedHolders holds, for one item of a passed check, the indexes of the holders that call their shares verified. Unverified
 // shares must not count: the errors of one zone can be chosen to form a codeword with three more zones.
-type assurance struct {
+type verifiedHolders struct {
 	// placed has the holders in the segment's placement or its successor, and claimed has all.
 	placed, claimed mrlrc.ShareSet
 }
 
-// listAssurances returns the assurance of each item. messages holds the holders' messages of KindProjection.
-func (a *attempt) listAssurances(messages [][]byte) []assurance {
-	assurances := make([]assurance, len(a.items))
+// listVerifiedHolders returns the verifiedHolders of each item. messages holds the holders' messages of KindProjection.
+func (a *attempt) listVerifiedHolders(messages [][]byte) []verifiedHolders {
+	holderSets := make([]verifiedHolders, len(a.items))
 	for holderPosition, message := range messages {
 		group, index := a.plan.holders[holderPosition].Group, a.plan.memberIndexes[holderPosition]
-		for position := range assurances {
+		for position := range holderSets {
 			if isMarkedUnverified(message, position) {
 				continue
 			}
-			if assurances[position].claimed.Add(index); slices.Contains(a.holderGroups[position], group) {
-				assurances[position].placed.Add(index)
+			if holderSets[position].claimed.Add(index); slices.Contains(a.holderGroups[position], group) {
+				holderSets[position].placed.Add(index)
 			}
 		}
 	}
-	return assurances
+	return holderSets
 }
 
 // selectRepairMode returns how a target stores its range of item. No job replaces a verified share, because any server can
 // start one, and no check can tell which of two codewords a client wrote.
-func (a *attempt) selectRepairMode(item *Item, holders assurance) (store.RepairMode, error) {
+func (a *attempt) selectRepairMode(item *Item, holders verifiedHolders) (store.RepairMode, error) {
 	config, dimension := a.plan.config, a.plan.Dimension
 	info, isStored := a.participant.options.Store.Stat(item.ID)
 	isReplacement, isVerified := a.plan.IsReplacement && isStored, CanVerify(config, holders.placed, dimension)
