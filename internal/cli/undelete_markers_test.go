@@ -11,8 +11,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
-	"github.com/tinmoor/coset/internal/topology"
 )
 
 // undeleteAfterSteps returns the exit code of an undelete. A step is p for a put, d for an S3 delete, s for the suspension of
@@ -38,10 +36,6 @@ func undeleteAfterSteps(t *testing.T, cluster *clustertest.Cluster, steps string
 	return RunCommand(WithDialContext(t.Context(), clusterDialContext), []string{"undelete", path}, nil, io.Discard, t.Output())
 }
 
-func runBeforeCatalogFormat4(t *testing.T, test func(*testing.T, *clustertest.Cluster)) {
-	runOnClusterWith(t, clustertest.Options{ConfigureCluster: func(config *topology.Config) { config.CatalogFormat = 0 }}, test)
-}
-
 func TestUndeleteAfterADestroyedDeleteMarker(t *testing.T) {
 	runOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
 		for _, steps := range []string{"pdd1", "pddd11", "pddd2", "pp0dd1", "pdp0"} {
@@ -57,14 +51,5 @@ func TestDestroyedDeleteMarkerHidesNoDestroyedVersion(t *testing.T) {
 			assert.Equal(t, exitNotFound, undeleteAfterSteps(t, cluster, steps), steps)
 		}
 	}
-	t.Run("format 4", func(t *testing.T) { runOnVirtualCluster(t, test) })
-	t.Run("format 3", func(t *testing.T) { runBeforeCatalogFormat4(t, test) })
-}
-
-func TestKnownBugDestroyedMarkerBlocksUndeleteBeforeFormat4(t *testing.T) {
-	runBeforeCatalogFormat4(t, func(t *testing.T, cluster *clustertest.Cluster) {
-		exitCode := undeleteAfterSteps(t, cluster, "pdd1")
-		require.Contains(t, []int{exitSuccess, exitNotFound}, exitCode)
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, exitSuccess, exitCode) })
-	})
+	runOnVirtualCluster(t, test)
 }

@@ -23,3 +23,9 @@ func (m *Map) RequireFormat5(feature string) error {
 // HasCatalogFormat5 reports whether the CA has signed the end of the upgrade. The catalog follows once the configuration is applied,
 // so a request to the catalog depends on Map.HasFormat5 instead.
 func (c *Config) HasCatalogFormat5() bool { return c.CatalogFormat >= 5 }
+
+// NewLegacyFormatError returns the refusal of subject, which has a catalog format below PreviousCatalogFormat.
+func NewLegacyFormatError(subject string) error {
+	return errcode.New(errcode.Config, "%s has a format from before the completed upgrade to release 0.4.0; "+
+		"convert it with 'coset migrate' (docs/upgrading.md), or run the release that wrote it", subject)
+}

@@ -296,35 +296,6 @@ func applyLineage(ctx context.Context, cluster *clustertest.Cluster, current *to
 	return cluster.Session.Catalog.ApplyConfig(ctx, cluster.Identity.UpdateConfig(func(config *topology.Config) { config.Lineage = current }))
 }
 
-func TestUpgradeSignsTheFirstLineageAfterTheVotersHaveTurnedOver(t *testing.T) {
-	options := clustertest.Options{ConfigureCluster: func(config *topology.Config) { config.Lineage = nil }}
-	runWithOldVersion(t, options, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
-		outdatedLab := cluster.NewLab(clustertest.LabOptions{})
-		replaceVoters(t, cluster, voters)
-		requireKey(t, cluster, "old")
-		_, err := recovery.FetchLineage(t.Context(), cluster.Session, false)
-		require.ErrorContains(t, err, "10 servers")
-		cluster.Start(voters[1:]...)
-		_, err = recovery.FetchLineage(t.Context(), cluster.Session, false)
-		require.ErrorContains(t, err, "1 server is down or runs an earlier release, such as ["+voters[0]+"]")
-		cluster.Launch(voters[0]) // The session's dial backoff for this server has not ended.
-		_, err = recovery.FetchLineage(t.Context(), cluster.Session, false)
-		require.NoError(t, err)
-		cluster.Start("all")
-		_, err = cluster.GetDisk(topology.ServerID{}).GetFiles().Stat(path.Join(clustertest.DataDirectory, consensus.LineageFileName))
-		require.Error(t, err, "nothing is stored before the upgrade ends")
-
-		require.ErrorContains(t, applyLineage(t.Context(), cluster, topology.NewLineage(topology.InitialCatalogID, 1, cluster.GetConfig().InitialVoters)),
-			"fetch-lineage")
-		current, err := recovery.FetchLineage(t.Context(), cluster.Session, false)
-		require.NoError(t, err)
-		require.NoError(t, applyLineage(t.Context(), cluster, current))
-		replaceVoters(t, cluster, clustertest.FormatTargets(current.Voters...))
-		cluster.Start("all")
-		clienttest.RequireData(t, clienttest.OpenOnLab(t, outdatedLab, coset.Options{}), "key", []byte("old"))
-	})
-}
-
 func TestSignerOfARecoveryIsRevokedOnlyWithANewAnchor(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
 		signer := cluster.NewLab(clustertest.LabOptions{}).OpenSession()

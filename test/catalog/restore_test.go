@@ -99,15 +99,11 @@ func TestRestoreBlocksBucketsWithLostDeletes(t *testing.T) {
 		}
 		f.writeBackup()
 		f.deleteObject("deleted-before-the-backup")
-		if f.GetConfig().HasCatalogFormat4() {
-			f.runCommand(0, "rm", "unchanged/key")
-		}
+		f.runCommand(0, "rm", "unchanged/key")
 		file := f.writeBackup()
-		if f.GetConfig().HasCatalogFormat4() {
-			time.Sleep(time.Millisecond)
-			f.runCommand(0, "put", "-", "unchanged/temporary")
-			f.runCommand(0, "rm", "--purge", "unchanged/temporary")
-		}
+		time.Sleep(time.Millisecond)
+		f.runCommand(0, "put", "-", "unchanged/temporary")
+		f.runCommand(0, "rm", "--purge", "unchanged/temporary")
 		f.runCommand(0, "put", "-", "purged/key")
 		f.runCommand(0, "rm", "--purge", "purged/key")
 		f.deleteObject("key")
@@ -116,8 +112,7 @@ func TestRestoreBlocksBucketsWithLostDeletes(t *testing.T) {
 		require.Contains(t, f.runCommand(4, "get", "--timeout", "1s", bucket+"/key", "-"), "accept-lost-commits")
 		require.Contains(t, f.runCommand(4, "ls", "--timeout", "1s", "purged"), "accept-lost-commits")
 	}
-	t.Run("format 4", func(t *testing.T) { runWithFixture(t, 5, topology.Timing{Retention: time.Hour}, test) })
-	t.Run("format 3", func(t *testing.T) { runBeforeFormat4(t, topology.Timing{Retention: time.Hour}, test) })
+	runWithFixture(t, 5, topology.Timing{Retention: time.Hour}, test)
 }
 
 func listSlots(group string, count int) (targets []string) {
@@ -247,7 +242,7 @@ func TestReadOfBlockedBucketFailsBeforeItsTimeout(t *testing.T) {
 }
 
 func TestMutationOfBlockedBucketFailsBeforeItsTimeout(t *testing.T) {
-	runBeforeFormat4(t, topology.Timing{}, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
 		file := f.writeBackup()
 		f.runCommand(0, "put", "-", bucket+"/key")
 		f.restoreBackup(file)
@@ -265,8 +260,6 @@ func TestMutationOfBlockedBucketFailsBeforeItsTimeout(t *testing.T) {
 			}
 			require.Less(t, time.Since(start), 10*time.Second)
 		}
-		checkRefusals()
-		f.endUpgrade()
 		checkRefusals()
 		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
 		require.NoError(t, putIfAbsent())

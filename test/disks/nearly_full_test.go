@@ -127,11 +127,7 @@ func TestRebalanceSkipsGroupWithOneSmallDisk(t *testing.T) {
 }
 
 func TestDrainRefusesPlacementThatFitsOnNoSingleGroup(t *testing.T) {
-	selectEarlierFormat := func(config *topology.Config) {
-		repairtest.SelectSmallCode(config)
-		config.CatalogFormat = 0
-	}
-	runConfiguredSpaceFixture(t, 11, selectEarlierFormat, func(f *spaceFixture) {
+	runSpaceFixture(t, 11, func(f *spaceFixture) {
 		f.drainGroup(5)
 		f.drainGroup(10)
 		clienttest.PutObjects(f.t, f.client, "key", 1, 20_000_000)

@@ -69,13 +69,10 @@ func restoreCatalog(t *testing.T, cluster *clustertest.Cluster, file []byte) {
 }
 
 func TestEmptyCatalogErasesNoShare(t *testing.T) {
-	for _, otherServers := range []string{"reachable", "stopped", "partitioned", "stopped before format 4"} {
+	for _, otherServers := range []string{"reachable", "stopped", "partitioned"} {
 		t.Run(otherServers, func(t *testing.T) {
 			t.Parallel()
 			options := clustertest.Options{Timing: topology.Timing{Retention: 2 * time.Second, SweepInterval: 10 * time.Second}}
-			if otherServers == "stopped before format 4" {
-				options.ConfigureCluster = func(config *topology.Config) { config.CatalogFormat = 0 }
-			}
 			clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 				objects := clienttest.PutObjects(t, clienttest.Open(t, cluster, coset.Options{}), "key", 2, 5000)
 				cluster.WaitUntilHealthy()
@@ -109,29 +106,6 @@ func TestEmptyCatalogErasesNoShare(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestStoresAcceptBackupFromBeforeFormat4(t *testing.T) {
-	t.Parallel()
-	options := clustertest.Options{
-		Timing: topology.Timing{Retention: 2 * time.Second}, ConfigureCluster: func(config *topology.Config) { config.CatalogFormat = 0 },
-	}
-	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
-		client, id := clienttest.Open(t, cluster, coset.Options{}), cluster.ResolveTargets("g01s07")[0]
-		objects := clienttest.PutObjects(t, client, "key", 2, 5000)
-		file := backUpCatalog(t, cluster)
-		upgraded := cluster.Identity.UpdateConfig(func(config *topology.Config) { config.CatalogFormat = 4 })
-		require.NoError(t, cluster.Session.Catalog.ApplyConfig(t.Context(), upgraded))
-		time.Sleep(10 * time.Second)
-
-		restoreCatalog(t, cluster, file)
-		cluster.WaitUntilHealthy()
-		clienttest.RequireObjects(t, client, objects)
-		for key := range objects {
-			require.NoError(t, client.Delete(t.Context(), clustertest.Bucket, key))
-		}
-		cluster.WaitUntil(time.Minute, "the shares are erased", func() bool { return cluster.GetServer(id).Store.GetUsage().ShareCount == 0 })
-	})
 }
 
 // reinstallVoters starts the initial voters with empty disks and the bootstrap file, and waits for their election.

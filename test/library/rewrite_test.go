@@ -153,21 +153,3 @@ func TestRewriteNeverLowersDimension(t *testing.T) {
 		require.Empty(t, listReducedKeys(t, client))
 	})
 }
-
-func TestRewriteOfKeptVersionNamesAnUnfinishedUpgrade(t *testing.T) {
-	t.Parallel()
-	options := clustertest.Options{ConfigureCluster: func(config *topology.Config) { config.Lineage = nil }}
-	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
-		client := clienttest.Open(t, cluster, coset.Options{})
-		require.NoError(t, client.ConfigureBucket(t.Context(), clustertest.Bucket, coset.BucketSettings{Versioning: new(coset.VersioningEnabled)}))
-		kept, err := client.Put(t.Context(), clustertest.Bucket, "key", newStream([]byte("first")), coset.PutOptions{})
-		require.NoError(t, err)
-		current, err := client.Put(t.Context(), clustertest.Bucket, "key", newStream([]byte("second")), coset.PutOptions{})
-		require.NoError(t, err)
-		_, _, err = client.Rewrite(t.Context(), clustertest.Bucket, "key", coset.RewriteOptions{Version: kept.Version})
-		require.ErrorContains(t, err, "last step of its upgrade")
-		_, isRewritten, err := client.Rewrite(t.Context(), clustertest.Bucket, "key", coset.RewriteOptions{Version: current.Version})
-		require.NoError(t, err)
-		require.True(t, isRewritten)
-	})
-}

@@ -70,9 +70,6 @@ func (c *controller) run(ctx context.Context) error {
 		}
 		initialization.SignedConfig = c.service.options.Credentials.GetSignedConfig()
 	}
-	if err := c.blockRestoredState(ctx); err != nil {
-		return err
-	}
 	result, err := c.service.proposeCommand(ctx, state.NewInitializeCommand(initialization))
 	if err != nil {
 		return err
@@ -162,7 +159,7 @@ func (c *controller) planCommands(summary *state.Summary, status *consensus.Stat
 	}
 	if elapsed := c.now - c.lastTickAt; c.hasBacklog || elapsed >= min(maxTickInterval, summary.Config.Timing.Retention/8) {
 		c.lastTickAt = c.now
-		commands = append(commands, &state.Command{Tick: new(c.service.limitTick(elapsed))})
+		commands = append(commands, &state.Command{Tick: new(elapsed)})
 	}
 	return commands
 }

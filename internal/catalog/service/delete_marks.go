@@ -66,8 +66,7 @@ func (s *Service) markDelete(mutation *catalog.Mutation, result *state.Result) e
 			return nil // The delete of the new version leaves the same mark.
 		}
 		broadcast := s.getDeleteMarkBroadcast(bucket, sequence)
-		// Servers of an earlier release store no mark.
-		if <-broadcast.done; broadcast.isStored || !summary.HasFormat4 {
+		if <-broadcast.done; broadcast.isStored {
 			return nil
 		}
 	}

@@ -54,7 +54,6 @@ func (s *Service) locateEntries(ctx context.Context, placement *topology.Placeme
 		}
 		locations[position].Groups, locations[position].IsConfirmed = selectGroups(config, placement.Groups, entry.Descriptor.Dimension, getShares)
 		merge := selectMerge(summary, placement.Groups, entry.Descriptor.Dimension, getShares)
-		// Only format 4 has a RestoreEpoch.
 		if merge != nil && summary.Map.RestoreEpoch != 0 && !merge.MatchesMove(summary.Map, placement) {
 			merge.Sequence = entry.Sequence
 			merges = append(merges, *merge)

@@ -69,10 +69,7 @@ func (s *Service) surveyLostCommits(ctx context.Context, summary *state.Summary,
 		return catalog.ValidateBucketName(name) != nil
 	})
 	slices.Sort(buckets)
-	if buckets = slices.Compact(buckets); !summary.HasFormat4 {
-		return s.recordUpgradeSurvey(ctx, buckets)
-	}
-	for ; ; buckets = buckets[catalog.MaxListLimit:] {
+	for buckets = slices.Compact(buckets); ; buckets = buckets[catalog.MaxListLimit:] {
 		count := min(len(buckets), catalog.MaxListLimit)
 		survey := &state.LostCommitSurvey{RestoreEpoch: restoreEpoch, Buckets: buckets[:count], IsComplete: count == len(buckets)}
 		if _, err := s.proposeCommand(ctx, &state.Command{RecordLostCommits: survey}); err != nil || survey.IsComplete {

@@ -50,14 +50,6 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
-	if refusal, err := s.checkUpgradeBlocks(mutation); refusal != nil || err != nil {
-		return refusal, err
-	}
-	if mutation.AcceptLostCommits != nil {
-		if err := s.translateAcceptance(ctx, command.Request); err != nil {
-			return nil, err
-		}
-	}
 	// Only a voter's records are stored, so no other server's may hide one.
 	if summary := s.machine.GetSummary(); mutation.RecordReads != nil && s.controller.Load() != nil && summary != nil &&
 		slices.Contains(summary.Map.Voters, peer.Server) {

@@ -134,7 +134,7 @@ func (p *placementPlanner) planSplit() *state.PlacementChange {
 			if len(receivers) == 0 {
 				// The segments that have not moved need no space on a source that still has their shares.
 				groups[zone] = source.Groups[zone]
-				if p.Config.HasCatalogFormat4() && slices.Contains(p.listServingGroups(zone), groups[zone]) && p.health.hasFullRank(groups[zone], source.ID) {
+				if slices.Contains(p.listServingGroups(zone), groups[zone]) && p.health.hasFullRank(groups[zone], source.ID) {
 					return &state.PlacementChange{Replaces: source.ID, Groups: groups, FormerSuccessor: successor.ID}
 				}
 				continue
@@ -144,9 +144,9 @@ func (p *placementPlanner) planSplit() *state.PlacementChange {
 			switch health := p.health[target]; {
 			case !p.canCommitMove(&source, groups):
 				continue
-			case health.hasSegments[successor.ID] && p.Config.HasCatalogFormat4():
+			case health.hasSegments[successor.ID]:
 				return &state.PlacementChange{Replaces: source.ID, Groups: groups, FormerSuccessor: successor.ID}
-			case !health.hasSegments[successor.ID] && p.now-health.lastSpareAt > gracePeriod:
+			case p.now-health.lastSpareAt > gracePeriod:
 				return &state.PlacementChange{Replaces: successor.ID, Groups: groups}
 			}
 		}
@@ -166,7 +166,7 @@ func (p *placementPlanner) canCommitMove(source *topology.Placement, groups []to
 	destination := &topology.Placement{Groups: groups}
 	holders := p.Map.GetLiveShares(p.Config, destination)
 	return p.Config.SatisfiesWriteRule(holders, p.Config.Dimension) ||
-		p.Config.HasCatalogFormat4() && p.Map.IsRebuiltAt(p.Config, source, destination, holders, p.Config.Dimension)
+		p.Map.IsRebuiltAt(p.Config, source, destination, holders, p.Config.Dimension)
 }
 
 // selectReceiver returns the one of receivers that replaces groups[zone].

@@ -50,17 +50,15 @@ type Options struct {
 
 // Service is one server's part of the catalog.
 type Service struct {
-	options     Options
-	host        *consensus.Host
-	machine     *state.Machine
-	reads       readLog
-	denials     denialLimiter
-	duplicates  duplicateFilter
-	backups     backupSessions
-	ordering    ordering.Table
-	deleteMarks deleteMarkCache
-	// upgradeBlockMutex keeps a survey from blocking a bucket after the acceptance, before format 4.
-	upgradeBlockMutex wait.Mutex
+	options           Options
+	host              *consensus.Host
+	machine           *state.Machine
+	reads             readLog
+	denials           denialLimiter
+	duplicates        duplicateFilter
+	backups           backupSessions
+	ordering          ordering.Table
+	deleteMarks       deleteMarkCache
 	auditHistoryMutex wait.Mutex
 	auditHistory      state.AuditHistory
 	// sparseRanges holds the next range to compact.

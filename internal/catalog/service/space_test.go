@@ -38,9 +38,6 @@ func TestMoveReturnsToFullSourceThatHasItsShares(t *testing.T) {
 		return planPlacementChange(&c.Summary, c.health, time.Hour)
 	}
 	assert.Equal(t, &state.PlacementChange{Replaces: 2, Groups: groups}, planChange(0, 0))
-	c.Config.CatalogFormat = 0
-	assert.Nil(t, planChange(200, 0), "a split needs catalog format 4")
-	c.Config.CatalogFormat = topology.LatestCatalogFormat
 	assert.Equal(t, &state.PlacementChange{Replaces: 1, Groups: groups, FormerSuccessor: 2}, planChange(200, 0))
 	assert.Nil(t, planChange(0, 2))
 	assert.Nil(t, planChange(200, 2))
@@ -86,15 +83,6 @@ func TestBlockedMoveKeepsItsTarget(t *testing.T) {
 	assert.NotNil(t, planSplit(1, spareBytes), "the rebuild of a lost group does not need the write rule")
 }
 
-func TestKnownBugRebuildDoesNotSplitAPlacementBeforeFormat4(t *testing.T) {
-	c := newPlannedCluster(5, 11)
-	c.Config.CatalogFormat = 0
-	c.setUpCount(0, 0)
-	require.Nil(t, c.planAfterTargetFills(800, map[topology.GroupID]int64{5: -1, 10: 800}))
-	change := newPlacementPlanner(&c.Summary, c.health, time.Hour).planSplit()
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotNil(t, change) })
-}
-
 func TestKnownBugMoveOverfillsTheFullestServerOfItsTarget(t *testing.T) {
 	c := newPlannedCluster(5, 11)
 	c.Map.FindGroup(0).State = topology.GroupDraining
@@ -127,7 +115,6 @@ func TestMoveReturnsToSourceWithRoomForTheMovedSegments(t *testing.T) {
 
 func TestRebuildSplitsPlacementThatFitsOnNoSingleGroup(t *testing.T) {
 	c, groups := newPlannedCluster(5, 11), []topology.GroupID{10, 1, 2, 3, 4}
-	c.Config.Lineage, c.Config.CatalogFormat = topology.NewLineage(topology.InitialCatalogID, 1, c.Config.InitialVoters), topology.LatestCatalogFormat
 	c.setUpCount(0, 0)
 	require.Equal(t, &state.PlacementChange{Replaces: 2, Groups: groups}, c.planAfterTargetFills(800, map[topology.GroupID]int64{5: -1, 10: 1000}))
 	planSplit := func(movedBytes, targetSpareBytes, otherSpareBytes int64) *state.PlacementChange {
@@ -138,8 +125,6 @@ func TestRebuildSplitsPlacementThatFitsOnNoSingleGroup(t *testing.T) {
 	require.Nil(t, planSplit(800, -1, -1))
 	require.Equal(t, &state.PlacementChange{Replaces: 2, Groups: groups}, planSplit(0, -1, 800))
 	require.Nil(t, planSplit(0, 800, 800), "no group has room for the first share")
-	c.Config.CatalogFormat = 0
-	require.Nil(t, planSplit(800, -1, 800))
 }
 
 func TestMovePrefersGroupWithRoomToWipedSource(t *testing.T) {

@@ -177,7 +177,7 @@ func (c *controller) newRoomCheck() func(topology.ServerID) bool {
 // while one group holds a quorum, as it can after a recovery, because its loss or rollback would undo them.
 func (s *Service) needsVoterMargin(command *state.Command) bool {
 	request := command.Request
-	return request != nil && request.Mutation.ApplyConfig == nil && request.Mutation.RecordReads == nil && !request.IsBlockRequest() &&
+	return request != nil && request.Mutation.ApplyConfig == nil && request.Mutation.RecordReads == nil &&
 		(request.Mutation.GetWrittenSegment() != nil || quorum.HasQuorumInOneGroup(quorum.ListServers(s.host.GetStatus().Membership.Voters)))
 }
 

@@ -18,9 +18,6 @@ type aliasRecord struct {
 	EarlierTimes []catalog.Timestamp `cbor:"3,keyasint,omitempty"`
 }
 
-// hasFullHistory reports whether the format has aliases, the times of replacements, purge markers and rewrites of kept versions.
-func (t *transaction) hasFullHistory() bool { return t.cluster.FormatVersion >= 3 }
-
 // storeAlias makes entry an alias of object. Its ID shares the prefix that clients compare with the version's head segment.
 func (t *transaction) storeAlias(bucket *bucketRecord, entry *historyRecord, object *objectRecord, modifiedAt catalog.Timestamp, earlierTimes []catalog.Timestamp) {
 	alias := &aliasRecord{Summary: object.getSummary(), Target: catalog.GetTag(object.Head), EarlierTimes: earlierTimes}
@@ -36,12 +33,8 @@ func (t *transaction) storeAlias(bucket *bucketRecord, entry *historyRecord, obj
 
 // recordUndelete takes the entry that was removed from the history to make object current.
 func (t *transaction) recordUndelete(bucket *bucketRecord, entry *historyRecord, object *objectRecord) {
-	if !t.hasFullHistory() {
-		object.RestoredAt = append(object.RestoredAt[max(0, len(object.RestoredAt)+1-catalog.MaxRestoreTimeCount):], t.counters.Time)
-		return
-	}
 	var earlierTimes []catalog.Timestamp
-	if count := len(object.RestoredAt); count > 0 && t.hasFormat4() {
+	if count := len(object.RestoredAt); count > 0 {
 		earlierTimes = append([]catalog.Timestamp{object.ModifiedAt}, object.RestoredAt[:count-1]...)
 	}
 	t.storeAlias(bucket, entry, object, entry.getStartTime(), earlierTimes)

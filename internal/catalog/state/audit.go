@@ -91,10 +91,8 @@ func (t *transaction) recordReads(records []catalog.AuditRecord) error {
 		if isReportedAction(record.Action) {
 			t.storeAuditRecord(record)
 		}
-		if t.hasFormat4() {
-			t.trackBackup(&record)
-			t.counters.MaxAuditDelay = max(t.counters.MaxAuditDelay, time.Duration(t.counters.Time-record.Time))
-		}
+		t.trackBackup(&record)
+		t.counters.MaxAuditDelay = max(t.counters.MaxAuditDelay, time.Duration(t.counters.Time-record.Time))
 	}
 	return nil
 }

@@ -46,9 +46,6 @@ func TestPageOfLargeAuditRecordsFitsIntoAReply(t *testing.T) {
 func TestQueryByTimeFindsRecordsBeforeLateOnes(t *testing.T) {
 	for _, formatVersion := range []int{3, 4} {
 		h := newHarness(t)
-		h.replica = newReplica(t)
-		h.View = &View{reader: h.database}
-		h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 1, SignedConfig: h.identities.GetSignedConfig(), FormatVersion: formatVersion}))
 		const now, dayBefore = catalog.Timestamp(48 * time.Hour), catalog.Timestamp(24 * time.Hour)
 		records := slices.Repeat([]catalog.AuditRecord{{Time: dayBefore, Caller: "lab", Action: catalog.AuditRead}}, 20)
 		records[0].Time = now
@@ -57,6 +54,12 @@ func TestQueryByTimeFindsRecordsBeforeLateOnes(t *testing.T) {
 		require.NoError(t, err)
 		command.Time = now
 		require.NoError(t, h.applyBatch(codec.Marshal(command)).GetError())
+		if formatVersion == 3 {
+			counters := h.getCounters()
+			counters.MaxAuditDelay = 0
+			h.setRecord(countersKey, counters)
+			h.convertLegacyState(formatVersion, func(*clusterRecord) {})
+		}
 		require.Len(t, h.ListAuditRecords(&catalog.AuditQuery{Since: now}).Records, 1, "format %d", formatVersion)
 	}
 }

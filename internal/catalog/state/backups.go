@@ -50,11 +50,11 @@ func (v *View) ListChangedBuckets(backupSequence uint64) (names []string) {
 // trackBackupChange follows the addition (sign +1) or removal (sign -1) of a current version or an upload with the date createdAt.
 func (t *transaction) trackBackupChange(bucket string, createdAt catalog.Timestamp, sign int64) {
 	switch {
-	case sign > 0 && t.hasFormat4():
+	case sign > 0:
 		t.counters.MaxCreationTime = max(t.counters.MaxCreationTime, createdAt)
 	case sign < 0 && t.mayBeBackedUp(createdAt):
 		t.result.KeepsBackedUpVersions = false
-		if t.hasFormat4() && t.GetChangedBackupSequence(bucket) < t.counters.BackupSequence {
+		if t.GetChangedBackupSequence(bucket) < t.counters.BackupSequence {
 			t.storeRecord(makeNameKey(tableBackupChange, bucket), t.counters.BackupSequence)
 		}
 	}

@@ -56,9 +56,7 @@ func (t *transaction) createBucket(request *catalog.CreateBucketRequest) error {
 		return errcode.New(errcode.Quota, "the cluster has reached its limit of %d buckets", catalog.MaxBucketCount)
 	}
 	bucket := &bucketRecord{Bucket: catalog.Bucket{Name: request.Name, CreatedAt: t.counters.Time, IsWriteOnce: request.IsWriteOnce}}
-	if t.hasFormat4() {
-		bucket.PurgedKeyCount = t.countPurgeMarkers(bucket.Name)
-	}
+	bucket.PurgedKeyCount = t.countPurgeMarkers(bucket.Name)
 	t.storeBucket(bucket)
 	t.counters.Totals.BucketCount++
 	t.appendAudit(catalog.AuditCreateBucket, request.Name, "", fmt.Sprintf("write_once=%t", request.IsWriteOnce))
@@ -83,12 +81,8 @@ func (t *transaction) deleteBucket(name string) error {
 	}
 	prefix = makeBucketPrefix(tableCompletedUpload, name)
 	t.deleteRange(prefix, makePrefixEnd(prefix))
-	if prefix = makeBucketPrefix(tablePurgeMarker, name); bucket.PurgedKeyCount > 0 && !t.hasFormat4() {
-		t.deleteRange(prefix, makePrefixEnd(prefix))
-	}
-	if prefix = makeBucketPrefix(tableDestroyedPeriods, name); t.hasFormat4() {
-		t.deleteRange(prefix, makePrefixEnd(prefix))
-	}
+	prefix = makeBucketPrefix(tableDestroyedPeriods, name)
+	t.deleteRange(prefix, makePrefixEnd(prefix))
 	t.deleteRecord(makeNameKey(tableBucket, name))
 	t.deleteRecord(makeNameKey(tableCORS, name))
 	t.counters.Totals.BucketCount--

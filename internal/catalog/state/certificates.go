@@ -54,7 +54,7 @@ func parseClaims(certificatePEM []byte) *identity.Peer {
 
 // auditGrantChange records how the grants of next differ from those of previous, the lab's published certificate or nil.
 func (t *transaction) auditGrantChange(previous, next *identity.Peer) {
-	if next == nil || next.IsServer() || !t.config.IsUpgraded() {
+	if next == nil || next.IsServer() {
 		return
 	}
 	earlier := next.PreviousGrants
@@ -70,7 +70,7 @@ func (t *transaction) auditGrantChange(previous, next *identity.Peer) {
 // auditRevocations records the revocations that next adds to the current configuration.
 func (t *transaction) auditRevocations(next *topology.Config) {
 	for _, subject := range slices.Sorted(maps.Keys(next.Revocations)) {
-		if serial := next.Revocations[subject]; serial != t.config.Revocations[subject] && t.config.IsUpgraded() {
+		if serial := next.Revocations[subject]; serial != t.config.Revocations[subject] {
 			t.appendAudit(catalog.AuditRevoke, "", "", fmt.Sprintf("subject=%s highest_serial=%d", subject, serial))
 		}
 	}

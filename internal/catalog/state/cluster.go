@@ -29,42 +29,6 @@ func (t *transaction) editCluster() *clusterRecord {
 	return t.cluster
 }
 
-func (t *transaction) initializeCluster(initialization *Initialization) error {
-	if t.cluster != nil {
-		if t.cluster.ClusterID != initialization.ClusterID {
-			t.finishRestore(initialization)
-		}
-		t.upgradeFormat(initialization.FormatVersion)
-		return nil
-	}
-	config, err := identity.ParseSignedConfig(initialization.SignedConfig)
-	if err != nil {
-		return err
-	}
-	placements := topology.GeneratePlacements(config)
-	t.cluster = &clusterRecord{FormatVersion: max(1, initialization.FormatVersion), ClusterID: initialization.ClusterID, Map: topology.Map{
-		UploadEpoch: 1, FirstOpenEpoch: 1, Placements: placements, LastPlacementID: placements[len(placements)-1].ID, Voters: config.InitialVoters,
-	}}
-	t.storeConfig(config, initialization.SignedConfig)
-	return nil
-}
-
-// hasFormat4 reports whether no voter of an earlier release applies the command.
-func (t *transaction) hasFormat4() bool { return t.cluster.FormatVersion >= 4 }
-
-// upgradeFormat brings the state, which may just have been restored, to formatVersion.
-func (t *transaction) upgradeFormat(formatVersion int) {
-	if t.cluster.FormatVersion < formatVersion {
-		t.editCluster().FormatVersion = formatVersion
-	}
-	if t.cluster.FormatVersion > 1 && t.cluster.ProtectedSequence > 0 {
-		t.editCluster().ProtectedSequence = 0
-		for _, placement := range t.cluster.Map.Placements {
-			t.markUnexamined(placement.ID)
-		}
-	}
-}
-
 // applyConfig stores a configuration whose signer the leader has verified.
 func (t *transaction) applyConfig(signed []byte) error {
 	if slices.Equal(signed, t.signedConfig) {

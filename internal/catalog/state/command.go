@@ -15,21 +15,21 @@ type Command struct {
 	// ConflictKeys names the leaderless lookups whose answer the command may change.
 	ConflictKeys []string `cbor:"1,keyasint,omitempty"`
 	// Time is the leader's wall clock.
-	Time       catalog.Timestamp `cbor:"2,keyasint"`
-	Request    *Request          `cbor:"3,keyasint,omitempty"`
-	Initialize *Initialization   `cbor:"4,keyasint,omitempty"`
+	Time    catalog.Timestamp `cbor:"2,keyasint"`
+	Request *Request          `cbor:"3,keyasint,omitempty"`
+	// InitializeLegacy began each term before format 4. It stops the member, which lacks the rules of the following commands.
+	InitializeLegacy *Initialization `cbor:"4,keyasint,omitempty"`
 	// Tick advances the catalog time and runs a bounded number of due tasks.
 	Tick            *time.Duration   `cbor:"5,keyasint,omitempty"`
 	UpdateServers   *ServerUpdate    `cbor:"6,keyasint,omitempty"`
 	ChangePlacement *PlacementChange `cbor:"7,keyasint,omitempty"`
 	UpdateLocations *LocationUpdate  `cbor:"8,keyasint,omitempty"`
-	// InitializeFormat4 replaces Initialize from format 4 on. A voter of an earlier release stops at this unknown
-	// operation, where it would apply the later commands differently.
+	// InitializeFormat4 begins each term until the upgrade from release 0.4.0 has ended.
 	InitializeFormat4 *Initialization   `cbor:"9,keyasint,omitempty"`
 	RecordLostCommits *LostCommitSurvey `cbor:"10,keyasint,omitempty"`
 	// RecordRecovery is in no log, so it is valid in every format; see consensus.Options.NewRecoveryCommand.
 	RecordRecovery *Recovery `cbor:"11,keyasint,omitempty"`
-	// InitializeFormat5 replaces InitializeFormat4 once the upgrade has ended, and likewise stops a voter of the previous release.
+	// InitializeFormat5 replaces it afterwards. A voter of that release stops at this unknown operation.
 	InitializeFormat5 *Initialization `cbor:"12,keyasint,omitempty"`
 }
 
@@ -58,7 +58,7 @@ type Request struct {
 type Initialization struct {
 	ClusterID    uint64
 	SignedConfig []byte
-	// FormatVersion is the leader's, or 0 for format 1. The log decides when the state is upgraded, so that a replay
+	// FormatVersion is the leader's. The log decides when the state is upgraded, so that a replay
 	// of older entries gives the same records on every release.
 	FormatVersion int `cbor:",omitempty"`
 }
@@ -68,10 +68,7 @@ func NewInitializeCommand(initialization *Initialization) *Command {
 	if initialization.FormatVersion >= 5 {
 		return &Command{InitializeFormat5: initialization}
 	}
-	if initialization.FormatVersion >= 4 {
-		return &Command{InitializeFormat4: initialization}
-	}
-	return &Command{Initialize: initialization}
+	return &Command{InitializeFormat4: initialization}
 }
 
 // ServerUpdate changes the liveness and disks of some groups, and the voters.
@@ -86,7 +83,7 @@ type ServerUpdate struct {
 type PlacementChange struct {
 	Replaces topology.PlacementID
 	Groups   []topology.GroupID
-	// FormerSuccessor is the current successor of Replaces, or 0. It keeps the segments that have moved to it. It needs format 4.
+	// FormerSuccessor is the current successor of Replaces, or 0. It keeps the segments that have moved to it.
 	FormerSuccessor topology.PlacementID `cbor:",omitempty"`
 }
 

@@ -80,7 +80,7 @@ func (v *View) HasDestroyedVersion(query *catalog.DestroyedVersionQuery) (bool, 
 // recordDestroyedEntry precedes the removal of a current version, and ignores a delete marker. The caller stores bucket.
 func (t *transaction) recordDestroyedEntry(bucket *bucketRecord, entry *historyRecord, action catalog.AuditAction) {
 	switch {
-	case !t.hasFormat4() || entry.Marker != nil:
+	case entry.Marker != nil:
 	case bucket.Versioning == catalog.Unversioned:
 		bucket.DestroyedUntil = max(bucket.DestroyedUntil, t.counters.Time)
 	case action == catalog.AuditExpireVersion:
@@ -88,7 +88,7 @@ func (t *transaction) recordDestroyedEntry(bucket *bucketRecord, entry *historyR
 	default:
 		t.recordDestroyedPeriod(bucket, entry.Key, period{Start: entry.getStartTime(), End: t.findEndTime(bucket, entry)})
 	}
-	if t.hasFormat4() && action == catalog.AuditPurge && bucket.Versioning != catalog.Unversioned {
+	if action == catalog.AuditPurge && bucket.Versioning != catalog.Unversioned {
 		t.deleteRecord(makePeriodsKey(bucket.Name, entry.Key, sha256.Size))
 	}
 }
@@ -108,7 +108,7 @@ func (t *transaction) findEndTime(bucket *bucketRecord, entry *historyRecord) ca
 }
 
 func (t *transaction) recordDestroyedPeriod(bucket *bucketRecord, key string, destroyed period) {
-	if !t.hasFormat4() || destroyed.Start >= destroyed.End {
+	if destroyed.Start >= destroyed.End {
 		return
 	}
 	t.addPeriod(makePeriodsKey(bucket.Name, key, sha256.Size), destroyed)

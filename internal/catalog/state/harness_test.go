@@ -84,7 +84,7 @@ func newHarness(t testing.TB) *harness {
 	signed := h.identities.GetSignedConfig()
 	h.View = &View{reader: h.database}
 	t.Cleanup(func() { require.NoError(t, h.err) })
-	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 1, SignedConfig: signed, FormatVersion: FormatVersion}})
+	h.applyCommand(&Command{InitializeFormat5: &Initialization{ClusterID: 1, SignedConfig: signed, FormatVersion: FormatVersion}})
 	for _, server := range config.ListServers() {
 		h.replaceDisk(server)
 	}

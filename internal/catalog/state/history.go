@@ -108,7 +108,7 @@ func (v *View) findLatestEntry(bucket, key string) *historyRecord {
 // addHistoryEntry makes entry the newest of its key. The caller stores bucket.
 func (t *transaction) addHistoryEntry(bucket *bucketRecord, entry *historyRecord) {
 	entry.Sequence, entry.KeptAt = t.allocateSequence(), t.counters.Clock
-	if entry.Object != nil && t.hasFullHistory() {
+	if entry.Object != nil {
 		entry.ReplacedAt = t.getChangeTime(bucket, entry.Key)
 	}
 	t.storeHistoryEntry(bucket, entry)
@@ -188,7 +188,7 @@ func (t *transaction) addDeleteMarker(bucket *bucketRecord, key string) *catalog
 		ID: catalog.GetTag(id), ModifiedAt: t.getChangeTime(bucket, key), IsDeleteMarker: true, IsVersioned: bucket.Versioning == catalog.VersioningEnabled,
 	}
 	// A marker that replaces another keeps its time. Otherwise the gap would look like a destroyed version.
-	if t.hasFormat4() && previous != nil && previous.Marker != nil && t.findHistoryEntry(bucket.Name, key, previous.Marker.ID) == nil {
+	if previous != nil && previous.Marker != nil && t.findHistoryEntry(bucket.Name, key, previous.Marker.ID) == nil {
 		marker.ModifiedAt = previous.Marker.ModifiedAt
 	}
 	t.addHistoryEntry(bucket, &historyRecord{Key: key, Marker: marker})
@@ -202,7 +202,7 @@ func (t *transaction) promoteNewestVersion(bucket *bucketRecord, key string, des
 		replacedAt := cmp.Or(entry.ReplacedAt, destroyed.getStartTime())
 		t.recordDestroyedPeriod(bucket, key, period{Start: replacedAt, End: t.getChangeTime(bucket, key)})
 		t.removeHistoryEntry(bucket, entry)
-		if t.hasFormat4() && replacedAt/dateResolution <= entry.Object.ModifiedAt/dateResolution {
+		if replacedAt/dateResolution <= entry.Object.ModifiedAt/dateResolution {
 			entry.Object.HasAmbiguousDate = true
 		}
 		t.storeCurrentObject(bucket, key, entry.Object)

@@ -21,8 +21,7 @@ type LocationUpdate struct {
 	// ExaminedSequence, unless it is 0, confirms the unexamined segments up to it for which no update has had a location.
 	ExaminedSequence uint64
 	Locations        []SegmentLocation
-	// Merges needs format 4.
-	Merges []SegmentMerge `cbor:",omitempty"`
+	Merges           []SegmentMerge `cbor:",omitempty"`
 }
 
 // SegmentMerge says that only the union of two placements has enough shares of the segment of one index entry.

@@ -15,7 +15,7 @@ import (
 
 // restoreState acts as the first leader of a catalog that starts from the present state.
 func (h *harness) restoreState() {
-	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: FormatVersion}})
+	h.applyCommand(&Command{InitializeFormat5: &Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: FormatVersion}})
 }
 
 func (h *harness) getSegment(record catalog.SegmentRecord) *segmentRecord {
@@ -87,20 +87,6 @@ func TestEmptiedPlacementIsReplacedByTheLocatedOne(t *testing.T) {
 	h.updateLocations(placement, 0, SegmentLocation{Sequence: h.getSegment(record).Sequence, Groups: swapZones(placement, 3), IsConfirmed: true})
 	require.Len(t, h.getMap().Placements, placementCount)
 	require.Equal(t, swapZones(placement, 3), h.getMap().FindPlacement(h.getSegment(record).Record.Placement).Groups)
-}
-
-func TestUpgradeLocatesSegmentsOfEarlierRestore(t *testing.T) {
-	h := newHarness(t)
-	record := h.commitKey("key", 1)
-	h.machine.cluster.FormatVersion = 1
-	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 2}})
-	require.False(t, h.machine.GetSummary().WasRestored, "a replayed entry of format 1 changed the format")
-	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, record).State)
-
-	h.applyCommand(&Command{Initialize: &Initialization{ClusterID: 2, FormatVersion: FormatVersion}})
-	require.Equal(t, FormatVersion, h.getCluster().FormatVersion)
-	require.True(t, h.GetPlacementTotals(record.Placement).HasUnexaminedSegments())
-	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, record).State)
 }
 
 func TestReferencesCoverVersionsAndUploadsAcrossPages(t *testing.T) {

@@ -22,13 +22,13 @@ type LostCommitSurvey struct {
 
 // blockReads also blocks each versioned bucket by name, because a lost delete or undelete in it changes no share.
 func (t *transaction) blockReads() {
-	for _, bucket := range append(t.ListBucketsWithVersions(), AllBuckets) {
+	for _, bucket := range append(t.listBucketsWithVersions(), AllBuckets) {
 		t.storeRecord(makeNameKey(tableBlockedBucket, bucket), true)
 	}
 }
 
-// ListBucketsWithVersions returns the versioned buckets that are not empty.
-func (v *View) ListBucketsWithVersions() (names []string) {
+// listBucketsWithVersions returns the versioned buckets that are not empty.
+func (v *View) listBucketsWithVersions() (names []string) {
 	for _, bucket := range scanRecords[bucketRecord](v, makeKey(tableBucket), makePrefixEnd(makeKey(tableBucket))) {
 		if bucket.Versioning != catalog.Unversioned && bucket.ObjectCount+bucket.KeptCount > 0 {
 			names = append(names, bucket.Name)
@@ -38,7 +38,6 @@ func (v *View) ListBucketsWithVersions() (names []string) {
 }
 
 func (t *transaction) unblockReads() {
-	t.convertBlockRecords()
 	t.deleteRange(makeKey(tableBlockedBucket), makePrefixEnd(makeKey(tableBlockedBucket)))
 }
 
@@ -51,18 +50,11 @@ func (t *transaction) acceptLostCommits() {
 func (v *View) NeedsLostCommitSurvey() bool { return v.isBlockedByName(AllBuckets) }
 
 func (v *View) isBlockedByName(bucket string) bool {
-	return v.loadRecord(makeNameKey(tableBlockedBucket, bucket), new(bool)) || v.isBlocking(v.GetUsage(blockRecordPrefix+bucket))
+	return v.loadRecord(makeNameKey(tableBlockedBucket, bucket), new(bool))
 }
 
 // ListBlockedBuckets returns up to limit names, which may include AllBuckets.
 func (v *View) ListBlockedBuckets(limit int) (names []string) {
-	for bucket, isBlocked := range v.scanBlockRecords() {
-		if isBlocked {
-			if names = append(names, bucket); len(names) == limit {
-				return names
-			}
-		}
-	}
 	for key := range scanRecords[bool](v, makeKey(tableBlockedBucket), makePrefixEnd(makeKey(tableBlockedBucket))) {
 		if names = append(names, string(key[1:])); len(names) == limit {
 			break
@@ -101,13 +93,13 @@ func (t *transaction) deferIfBlocked(mutation *catalog.Mutation) error {
 	if !t.cluster.Map.HasProtectedShares {
 		return nil
 	}
-	err := t.CheckMutationNotBlocked(mutation)
+	err := t.checkMutationNotBlocked(mutation)
 	t.result.IsProvisional = err != nil
 	return err
 }
 
-// CheckMutationNotBlocked is CheckNotBlocked for a mutation whose outcome a lost commit may change, and accepts any other.
-func (v *View) CheckMutationNotBlocked(mutation *catalog.Mutation) error {
+// checkMutationNotBlocked is CheckNotBlocked for a mutation whose outcome a lost commit may change, and accepts any other.
+func (v *View) checkMutationNotBlocked(mutation *catalog.Mutation) error {
 	if err := v.CheckNotBlocked(mutation.DescribeAccess().Bucket); err != nil && v.dependsOnLostCommits(mutation) {
 		return err
 	}

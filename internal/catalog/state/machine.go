@@ -40,8 +40,7 @@ type Summary struct {
 	Config    *topology.Config
 	// WasRestored means that placements may have unconfirmed segments.
 	WasRestored bool
-	HasFormat4  bool
-	// ProtectedEpochEnd is the first upload epoch after a restore whose lost shares are not released, or 0. Every format has it.
+	// ProtectedEpochEnd is the first upload epoch after a restore whose lost shares are not released, or 0.
 	ProtectedEpochEnd uint64
 }
 
@@ -69,6 +68,17 @@ func (m *Machine) WatchState() <-chan struct{} {
 
 // Load implements consensus.StateMachine.
 func (m *Machine) Load(reader pebble.Reader) error {
+	if err := m.loadState(reader); err != nil || m.cluster == nil {
+		return err
+	}
+	if m.cluster.FormatVersion < topology.PreviousCatalogFormat {
+		return topology.NewLegacyFormatError("the catalog")
+	}
+	m.Publish()
+	return nil
+}
+
+func (m *Machine) loadState(reader pebble.Reader) error {
 	m.cluster, m.config, m.signedConfig, m.counters = nil, nil, nil, counters{}
 	m.cachedCounters = counterCache{}
 	m.published.Store(nil)
@@ -90,7 +100,6 @@ func (m *Machine) Load(reader pebble.Reader) error {
 		return fmt.Errorf("load the catalog's configuration: %w", err)
 	}
 	m.cluster, m.config = cluster, config
-	m.Publish()
 	return nil
 }
 
@@ -108,7 +117,7 @@ func (m *Machine) Publish() {
 	}
 	m.published.Store(&Summary{
 		ClusterID: m.cluster.ClusterID, Map: &m.cluster.Map, Config: m.config, WasRestored: m.cluster.WasRestored,
-		HasFormat4: m.cluster.FormatVersion >= 4, ProtectedEpochEnd: m.cluster.getProtectedEpochEnd(),
+		ProtectedEpochEnd: m.cluster.getProtectedEpochEnd(),
 	})
 }
 
@@ -123,14 +132,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	if err := t.executeCommand(&command); err != nil {
 		t.setRefusal(err)
 	}
-	t.storePlacementHistories()
-	m.cachedCounters.flush(t.writeValue)
-	if t.isClusterEdited {
-		t.storeRecord(clusterKey, m.cluster)
-	}
-	if m.cluster != nil {
-		t.storeRecord(countersKey, &m.counters)
-	}
+	t.storeChanges()
 	if t.err != nil {
 		return nil, fmt.Errorf("catalog command %d: %w", index, t.err)
 	}
@@ -149,22 +151,28 @@ type transaction struct {
 	histories       map[topology.PlacementID]*placementHistory
 }
 
+// storeChanges writes the records that the transaction keeps in memory.
+func (t *transaction) storeChanges() {
+	t.storePlacementHistories()
+	t.cachedCounters.flush(t.writeValue)
+	if t.isClusterEdited {
+		t.storeRecord(clusterKey, t.cluster)
+	}
+	if t.cluster != nil {
+		t.storeRecord(countersKey, &t.counters)
+	}
+}
+
 var errUnknownOperation = errors.New("this release does not know the operation; upgrade the server")
 
 func (t *transaction) executeCommand(command *Command) error {
 	switch {
-	case command.Initialize != nil:
-		return t.initializeCluster(command.Initialize)
 	case command.InitializeFormat4 != nil:
-		defer t.assignOrigin(t.cluster != nil)
-		defer t.upgradeRestore()
-		t.convertBlockRecords()
-		return t.initializeCluster(command.InitializeFormat4)
+		return t.initializeCluster(command.InitializeFormat4, false)
 	case command.InitializeFormat5 != nil:
-		defer t.assignOrigin(t.cluster != nil)
-		defer t.upgradeRestore()
-		t.convertBlockRecords()
-		return t.initializeFormat5(command.InitializeFormat5)
+		return t.initializeCluster(command.InitializeFormat5, true)
+	case command.InitializeLegacy != nil:
+		t.err = topology.NewLegacyFormatError("the catalog's log")
 	case t.cluster == nil:
 		return t.deferRequest(errcode.Unavailable, "the catalog is not initialized")
 	case command.Request != nil:

@@ -162,9 +162,7 @@ func (t *transaction) retireObject(bucket *bucketRecord, key string, object *obj
 // destroyObject removes the current version of key without keeping it. The caller stores bucket.
 func (t *transaction) destroyObject(bucket *bucketRecord, key string, object *objectRecord, action catalog.AuditAction) {
 	t.recordDestroyedEntry(bucket, &historyRecord{Key: key, Object: object}, action)
-	if t.hasFormat4() {
-		bucket.MaxDeletedVersionTime = max(bucket.MaxDeletedVersionTime, object.ModifiedAt)
-	}
+	bucket.MaxDeletedVersionTime = max(bucket.MaxDeletedVersionTime, object.ModifiedAt)
 	t.retireObject(bucket, key, object)
 	t.deleteRecord(makeObjectKey(bucket.Name, key))
 	t.appendVersionAudit(action, bucket.Name, key, catalog.GetTag(object.Head))

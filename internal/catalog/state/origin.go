@@ -12,10 +12,3 @@ func (v *View) CheckOrigin(expected topology.CatalogOrigin) error {
 	}
 	return nil
 }
-
-// assignOrigin gives a catalog of format 4 its origin, unless it has one.
-func (t *transaction) assignOrigin(isUpgrade bool) {
-	if t.cluster != nil && t.hasFormat4() && t.cluster.Map.Origin == 0 {
-		t.editCluster().Map.Origin = topology.NewCatalogOrigin(t.counters.Time.ToTime(), isUpgrade)
-	}
-}

@@ -32,9 +32,8 @@ func (t *transaction) getPlacementHistory(placement topology.PlacementID) *place
 	return t.histories[placement]
 }
 
-// storePlacementHistories stores nothing before the upgrade, because the voters of the previous release would not.
 func (t *transaction) storePlacementHistories() {
-	if len(t.histories) == 0 || !t.config.IsUpgraded() {
+	if len(t.histories) == 0 {
 		return
 	}
 	for _, placement := range slices.Sorted(maps.Keys(t.histories)) {
@@ -51,7 +50,7 @@ func (t *transaction) storePlacementHistories() {
 func (t *transaction) addFormerTargets(placement, target *topology.Placement) {
 	history := t.getPlacementHistory(placement.ID)
 	for _, group := range target.Groups {
-		if t.config.IsUpgraded() && !placement.HasGroup(group) && !slices.Contains(history.FormerTargets, group) {
+		if !placement.HasGroup(group) && !slices.Contains(history.FormerTargets, group) {
 			history.FormerTargets = append(history.FormerTargets, group)
 		}
 	}

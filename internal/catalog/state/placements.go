@@ -15,7 +15,7 @@ func (t *transaction) changePlacement(change *PlacementChange) error {
 	}
 	replaced := t.cluster.Map.FindPlacement(change.Replaces)
 	switch {
-	case replaced != nil && replaced.Successor != 0 && replaced.Successor == change.FormerSuccessor && t.hasFormat4():
+	case replaced != nil && replaced.Successor != 0 && replaced.Successor == change.FormerSuccessor:
 		t.addFormerTargets(replaced, t.cluster.Map.FindPlacement(replaced.Successor))
 	case change.Replaces != 0 && (replaced == nil || replaced.Successor != 0):
 		return errcode.New(errcode.Stale, "placement %d has already been replaced", change.Replaces)

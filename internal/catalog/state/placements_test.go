@@ -15,9 +15,6 @@ func TestSplitKeepsTheFormerSuccessorAndRecordsItsGroup(t *testing.T) {
 	applySplit := func() error {
 		return h.applyCommand(&Command{ChangePlacement: &PlacementChange{Replaces: source.ID, Groups: source.Groups, FormerSuccessor: former.ID}}).GetError()
 	}
-	h.machine.cluster.FormatVersion = 3
-	require.ErrorIs(t, applySplit(), errcode.ErrStale)
-	h.machine.cluster.FormatVersion = FormatVersion
 	require.NoError(t, applySplit())
 	require.ErrorIs(t, applySplit(), errcode.ErrStale)
 	require.Equal(t, former.ID+1, h.getMap().FindPlacement(source.ID).Successor)

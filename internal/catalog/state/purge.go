@@ -11,7 +11,7 @@ import (
 )
 
 // purgeTables are the tables that refer to a key, in the order in which a purge visits them.
-var purgeTables = []byte{tableUpload, tableHistory, tableObject, tableRetired, tableCompletedUpload}
+var purgeTables = []byte{tablePurged, tableUpload, tableHistory, tableObject, tableRetired, tableCompletedUpload}
 
 // purgedRecord exists from the purge of a segment until its erasure is confirmed, so that a repeated purge finds it.
 type purgedRecord struct {
@@ -70,7 +70,7 @@ func (v *View) getPurgeableBucket(name string, isAdministrator bool) (*bucketRec
 	switch {
 	case err == nil:
 		return bucket, checkDestruction(bucket, isAdministrator, "a purge")
-	case v.getCluster().FormatVersion < 4 || !v.hasBucketRecords(tablePurged, name) && !v.hasBucketRecords(tableRetired, name):
+	case !v.hasBucketRecords(tablePurged, name) && !v.hasBucketRecords(tableRetired, name):
 		return nil, err
 	case !isAdministrator:
 		return nil, errcode.New(errcode.Permission, "bucket %q was deleted and still has shares; a purge needs its admin grant", name)
@@ -92,9 +92,6 @@ func (t *transaction) purgeKeys(request *catalog.PurgeRequest) error {
 		return err
 	}
 	step, tables := &purgeStep{transaction: t, selection: request, bucket: bucket}, purgeTables
-	if t.config.IsUpgraded() {
-		tables = slices.Concat([]byte{tablePurged}, tables)
-	}
 	if len(request.Cursor) > 0 {
 		tables = tables[max(0, bytes.IndexByte(tables, request.Cursor[0])):]
 	}
@@ -157,16 +154,12 @@ func (s *purgeStep) purgeTable(table byte) {
 
 // auditPurgeWithoutVersion records the purge of an unfinished upload, or of a segment in its retention.
 func (s *purgeStep) auditPurgeWithoutVersion(key, kind string, id catalog.Tag) {
-	if s.hasFormat4() {
-		s.appendAudit(catalog.AuditPurge, s.bucket.Name, key, fmt.Sprintf("%x %s", id, kind))
-	}
+	s.appendAudit(catalog.AuditPurge, s.bucket.Name, key, fmt.Sprintf("%x %s", id, kind))
 }
 
 // requireConfirmation keeps the purge of key unconfirmed although it may have no segment left.
 func (s *purgeStep) requireConfirmation(key string) {
-	if s.config.IsUpgraded() {
-		s.storeRecord(makeRetirementKey(tablePurged, s.bucket.Name, key, segment.ID{}), &purgedRecord{Key: key, IsDead: true})
-	}
+	s.storeRecord(makeRetirementKey(tablePurged, s.bucket.Name, key, segment.ID{}), &purgedRecord{Key: key, IsDead: true})
 }
 
 func purgeRecords[Record any](s *purgeStep, table byte, remove func(key []byte, record *Record)) {

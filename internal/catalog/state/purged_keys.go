@@ -9,7 +9,7 @@ import (
 )
 
 // A purge marker exists from the purge of a key until its next write. It holds the time, and only a hash of the key.
-// From format 4 on, it outlasts its bucket.
+// It outlasts its bucket.
 
 var purgeMarkerKinds = []catalog.Tag{catalog.PurgeMarker, catalog.UnmatchedPurgeMarker}
 
@@ -33,14 +33,14 @@ func (v *View) findPurgeMarker(bucket *bucketRecord, key string, kind catalog.Ta
 // addPurgeMarker, markUnmatchedPurge and removePurgeMarker leave it to the caller to store bucket.
 func (t *transaction) addPurgeMarker(bucket *bucketRecord, key string) {
 	t.recordRecentPurge(bucket)
-	if t.hasFullHistory() && t.findPurgeMarker(bucket, key, catalog.PurgeMarker) == nil {
+	if t.findPurgeMarker(bucket, key, catalog.PurgeMarker) == nil {
 		t.storePurgeMarker(bucket, key, catalog.PurgeMarker)
 	}
 }
 
 // markUnmatchedPurge gives key a marker if its purge has added none.
 func (t *transaction) markUnmatchedPurge(bucket *bucketRecord, key string) {
-	if t.hasFormat4() && t.checkNotPurged(bucket, key) == nil {
+	if t.checkNotPurged(bucket, key) == nil {
 		t.storePurgeMarker(bucket, key, catalog.UnmatchedPurgeMarker)
 	}
 }

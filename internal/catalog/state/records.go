@@ -8,9 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// FormatVersion is the version of the keys and records. A catalog of a newer format is refused. Format 2 only adds to
-// format 1: signed descriptors, and the records of unconfirmed segments, kept versions, CORS rules and retired segments.
-// Format 3 adds aliases, the times of replacements and purge markers. Formats 4 and 5 add what hasFormat4 and hasFormat5 guard.
+// FormatVersion is the version of the keys and records. Each format only adds to the previous one, so records of every format decode.
 const FormatVersion = topology.LatestCatalogFormat
 
 // clusterRecord is the state that changes rarely.
@@ -26,7 +24,7 @@ type clusterRecord struct {
 	ProtectedEpochs []epochRange
 	// ReleasedEpochs were protected until an operator released their unregistered shares.
 	ReleasedEpochs []epochRange `cbor:",omitempty"`
-	// ProtectedSequence is format 1's record of a restore: the index entries up to it are unconfirmed. It is 0 in format 2.
+	// ProtectedSequence is format 1's record of a restore, which the migration converts. It is 0 afterwards.
 	ProtectedSequence uint64
 	// WasRestored means that placements may have unconfirmed segments.
 	WasRestored bool `cbor:",omitempty"`
@@ -34,9 +32,9 @@ type clusterRecord struct {
 	RestoredTo catalog.Timestamp `cbor:",omitempty"`
 	// RestoredBackupSequence is counters.BackupSequence at the last restore.
 	RestoredBackupSequence uint64 `cbor:",omitempty"`
-	// AuditGaps holds what restores and recoveries in format 4 have skipped, in ascending order.
+	// AuditGaps holds what restores and recoveries have skipped, in ascending order.
 	AuditGaps []auditGap `cbor:",omitempty"`
-	// MinRetentionEnd is the catalog time until which readers may rely on a retention that has since been reduced in format 4.
+	// MinRetentionEnd is the catalog time until which readers may rely on a retention that has since been reduced.
 	MinRetentionEnd time.Duration `cbor:",omitempty"`
 }
 
@@ -64,7 +62,7 @@ type counters struct {
 	BackedUpUntil   catalog.Timestamp `cbor:"15,keyasint,omitempty"`
 	// MaxCreationTime is the latest date of a version or upload that was stored in format 4. The log is not in order of time.
 	MaxCreationTime catalog.Timestamp `cbor:"25,keyasint,omitempty"`
-	// IsPausedByOperator and OperatorPauseDuration limit the pauses of repair in format 4.
+	// IsPausedByOperator and OperatorPauseDuration limit the pauses of repair.
 	IsPausedByOperator    bool          `cbor:"16,keyasint,omitempty"`
 	OperatorPauseDuration time.Duration `cbor:"17,keyasint,omitempty"`
 	// MaxAuditDelay is the longest interval between the Time of an audit record and its commit in format 4.

@@ -8,7 +8,7 @@ import (
 
 func (t *transaction) recordRecovery(recovery *Recovery) {
 	// An export may have read the next sequences in the lost history.
-	if !recovery.IsLossless && t.hasFormat4() {
+	if !recovery.IsLossless {
 		t.skipAuditSequence()
 	}
 	t.storeAuditRecord(catalog.AuditRecord{

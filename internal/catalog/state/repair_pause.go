@@ -17,7 +17,6 @@ const (
 // chargePause precedes a change of the repair limits by a request.
 func (t *transaction) chargePause(limits topology.RepairLimits) error {
 	switch {
-	case !t.hasFormat4():
 	case limits.Paused && t.cluster.Map.Repair.Paused && limits.BytesPerSecond != t.cluster.Map.Repair.BytesPerSecond:
 		// A request that changes BytesPerSecond only repeats Paused.
 	case !limits.Paused || t.request.IsBucketAdministrator:

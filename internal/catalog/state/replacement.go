@@ -14,9 +14,6 @@ func (v *View) HasRecentReplacement(key *catalog.KeyReference, retention time.Du
 
 // recordRecentPurge leaves it to the caller to store bucket.
 func (t *transaction) recordRecentPurge(bucket *bucketRecord) {
-	if !t.hasFormat4() {
-		return
-	}
 	if bucket.LastPurgeRetainedUntil <= t.counters.Clock {
 		bucket.RecentPurgesStartedAt = t.counters.Time
 	}

@@ -16,51 +16,18 @@ func (t *transaction) finishRestore(initialization *Initialization) {
 	cluster := t.editCluster()
 	clusterMap := &cluster.Map
 	cluster.ClusterID, cluster.EpochStartedAt = initialization.ClusterID, t.counters.Clock
-	if initialization.FormatVersion > 1 {
-		// The stored counters are still those of the backup's last command.
-		cluster.RestoredTo = t.getCounters().Time
-	}
-	// The backup may be from before the upgrade.
-	if initialization.FormatVersion >= 4 {
-		cluster.FormatVersion = max(cluster.FormatVersion, initialization.FormatVersion)
-	}
+	// The stored counters are still those of the backup's last command.
+	cluster.RestoredTo = t.getCounters().Time
 	clusterMap.Version, clusterMap.UploadEpoch = t.skipCounter(clusterMap.Version), t.skipCounter(clusterMap.UploadEpoch)
 	clusterMap.LastPlacementID = max(clusterMap.LastPlacementID+1<<20, topology.PlacementID(t.getUnixTime(time.Second)))
 	cluster.ProtectedEpochs = append(slices.Clone(cluster.ProtectedEpochs), epochRange{First: clusterMap.FirstOpenEpoch, End: clusterMap.UploadEpoch})
 	t.closeEpochsBelow(clusterMap.UploadEpoch)
-	cluster.ProtectedSequence = t.counters.Sequence
+	hasEntries := t.counters.Sequence > 0
 	t.counters.Sequence = t.skipCounter(t.counters.Sequence)
 	for _, group := range clusterMap.Groups {
-		cursor := t.skipCounter(t.GetDeadLogCursor(group.ID))
-		// The statements are still true, and a server that is down needs them. Voters of the previous release discard them.
-		if !t.config.IsUpgraded() && !t.hasFormat4() {
-			t.trimDeadLog(group.ID, cursor)
-		}
-		t.startDeadLog(group.ID, cursor)
+		// The earlier statements stay: they are still true, and a server that is down needs them.
+		t.startDeadLog(group.ID, t.skipCounter(t.GetDeadLogCursor(group.ID)))
 	}
-	if t.hasFormat4() {
-		t.finishFormat4Restore()
-	}
-	t.appendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.counters.Totals.ObjectCount))
-}
-
-func (t *transaction) getUnixTime(unit time.Duration) uint64 {
-	return uint64(max(t.counters.Time, 0)) / uint64(unit)
-}
-
-// skipCounter returns a value above those that counter has had in any lost history. The wall clock orders the restores, and
-// the fixed gap suffices for a single one under a wrong clock. A counter leads the clock by up to that gap: 4 s in format 4.
-func (t *transaction) skipCounter(counter uint64) uint64 {
-	gap := uint64(1 << 40)
-	if t.hasFormat4() {
-		gap = 1 << 32
-	}
-	return max(counter+gap, t.getUnixTime(time.Nanosecond))
-}
-
-// finishFormat4Restore is the part of finishRestore that earlier formats lack.
-func (t *transaction) finishFormat4Restore() {
-	clusterMap := &t.editCluster().Map
 	clusterMap.RestoreEpoch, clusterMap.HasProtectedShares = clusterMap.UploadEpoch, true
 	clusterMap.CertificateEpoch = t.skipCounter(clusterMap.CertificateEpoch)
 	if !t.NeedsLostCommitSurvey() {
@@ -70,22 +37,27 @@ func (t *transaction) finishFormat4Restore() {
 	// The lost history may have newer backups of every restored version.
 	t.counters.BackupSequence, t.counters.BackedUpUntil = t.counters.AuditSequence, max(t.counters.BackedUpUntil, t.getLatestTime())
 	t.blockReads()
+	t.appendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.counters.Totals.ObjectCount))
+	if hasEntries {
+		t.markAllUnexamined()
+	}
 }
 
-// upgradeRestore brings a restore under an earlier format to format 4. It blocks reads only if the lost history had ended the upgrade
-// and the first leader did not know that. The format is then raised before the configuration is applied, and by apply-config after it.
-func (t *transaction) upgradeRestore() {
-	if t.cluster == nil || !t.cluster.WasRestored && len(t.cluster.ProtectedEpochs) == 0 || t.cluster.Map.RestoreEpoch != 0 {
-		return
+func (t *transaction) markAllUnexamined() {
+	for _, placement := range t.cluster.Map.Placements {
+		t.markUnexamined(placement.ID)
 	}
-	for _, epochs := range slices.Concat(t.cluster.ReleasedEpochs, t.cluster.ProtectedEpochs) {
-		cluster := t.editCluster()
-		cluster.Map.RestoreEpoch, cluster.Map.HasProtectedShares = epochs.End, len(cluster.ProtectedEpochs) > 0
-	}
-	if clusterMap := &t.cluster.Map; clusterMap.HasProtectedShares && clusterMap.RestoreEpoch == clusterMap.UploadEpoch && !t.config.HasCatalogFormat4() {
-		t.finishFormat4Restore()
-	}
-	t.skipAddedDeadLogs()
+}
+
+func (t *transaction) getUnixTime(unit time.Duration) uint64 {
+	return uint64(max(t.counters.Time, 0)) / uint64(unit)
+}
+
+// skipCounter returns a value above those that counter has had in any lost history. The wall clock orders the restores, and
+// the fixed gap suffices for a single one under a wrong clock. A counter leads the clock by up to that gap, 4 s.
+func (t *transaction) skipCounter(counter uint64) uint64 {
+	const gap = 1 << 32
+	return max(counter+gap, t.getUnixTime(time.Nanosecond))
 }
 
 // skipAddedDeadLogs leaves a gap in the dead log of each group that the backup lacked. Its servers may have cursors of the lost history.
@@ -121,14 +93,10 @@ func (c *clusterRecord) getProtectedEpochEnd() uint64 {
 // releaseLostShares concerns only segments that the catalog does not know. Unconfirmed ones stay protected.
 func (t *transaction) releaseLostShares() {
 	cluster := t.editCluster()
-	if t.hasFormat4() {
-		// This includes the quarantined shares of failed uploads, for which a purge would otherwise wait.
-		cluster.ReleasedEpochs, cluster.Map.HasProtectedShares = []epochRange{{End: cluster.Map.FirstOpenEpoch}}, false
-		t.exposeDownServers()
-		t.unblockReads()
-	} else if t.config.IsUpgraded() {
-		cluster.ReleasedEpochs = slices.Concat(cluster.ReleasedEpochs, cluster.ProtectedEpochs)
-	}
-	cluster.ProtectedEpochs, cluster.ProtectedSequence = nil, 0
+	// This includes the quarantined shares of failed uploads, for which a purge would otherwise wait.
+	cluster.ReleasedEpochs, cluster.Map.HasProtectedShares = []epochRange{{End: cluster.Map.FirstOpenEpoch}}, false
+	t.exposeDownServers()
+	t.unblockReads()
+	cluster.ProtectedEpochs = nil
 	t.appendAudit(catalog.AuditReleaseLostShares, "", "", "")
 }

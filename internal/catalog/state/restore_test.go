@@ -137,35 +137,10 @@ func TestLaterRestoreOfOlderBackupHasHigherEpochs(t *testing.T) {
 	require.Greater(t, older.getMap().UploadEpoch, newer.getMap().UploadEpoch)
 }
 
-func TestRestoreOfBackupFromBeforeFormat4(t *testing.T) {
-	for name, leaderFormats := range map[string][]int{"current leader": {4}, "first leader with an earlier configuration": {3, 4}} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarness(t)
-			h.machine.cluster.FormatVersion, h.machine.config.CatalogFormat = 3, 0
-			for _, format := range leaderFormats {
-				require.NoError(t, h.CheckNotBlocked(testBucket))
-				require.Zero(t, h.getMap().RestoreEpoch+h.getMap().CertificateEpoch)
-				h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 2, FormatVersion: format}))
-			}
-			require.ErrorIs(t, h.CheckNotBlocked(testBucket), errcode.ErrUnavailable)
-			require.NotZero(t, h.getMap().CertificateEpoch)
-		})
-	}
-}
-
 func TestReleaseWithoutRestoreLeavesNoGapInDeadLogs(t *testing.T) {
 	h := newHarness(t)
 	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
 	h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 1, FormatVersion: FormatVersion}))
 	require.Zero(t, h.getMap().RestoreEpoch)
 	require.False(t, h.ListDeadSegments(&catalog.DeadLogRequest{}).WasTrimmed)
-}
-
-func TestEndOfUpgradeDoesNotBlockBucketsOfEarlierRestore(t *testing.T) {
-	h := newHarness(t)
-	h.machine.cluster.FormatVersion = 3
-	for _, format := range []int{3, 4} {
-		h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 2, FormatVersion: format}))
-	}
-	require.NoError(t, h.CheckNotBlocked(testBucket))
 }

@@ -10,7 +10,7 @@ import (
 
 // recordRetentionChange precedes the change to retention. An open reader learns of it only at its next renewal.
 func (t *transaction) recordRetentionChange(retention time.Duration) {
-	if t.hasFormat4() && retention < t.config.Timing.Retention {
+	if retention < t.config.Timing.Retention {
 		t.editCluster().MinRetentionEnd = t.getRetentionEnd()
 	}
 }
@@ -28,7 +28,7 @@ func (t *transaction) retireSegments(bucket, key string, id segment.ID, partList
 	case t.request != nil && t.request.Mutation.Purge != nil:
 		dueAt, retirement.Bucket, retirement.Key = t.counters.Clock, bucket, key
 		t.storeRecord(makeRetirementKey(tablePurged, bucket, key, id), &purgedRecord{Key: key})
-	case t.cluster.FormatVersion > 1:
+	default:
 		retirement.Bucket, retirement.Key = bucket, key
 		t.storeRecord(makeRetirementKey(tableRetired, bucket, key, id), &retiredRecord{Key: key, PartList: partList})
 	}
@@ -85,7 +85,7 @@ func (t *transaction) unregisterSegment(id segment.ID, record *segmentRecord, is
 	t.deleteRecord(makeSegmentKey(id))
 	t.removeIndexEntry(record)
 	// A move that a restore has lost may have left shares in any group.
-	if isPurged && t.config.IsUpgraded() || record.Record.Descriptor.UploadEpoch < t.cluster.Map.RestoreEpoch {
+	if isPurged || record.Record.Descriptor.UploadEpoch < t.cluster.Map.RestoreEpoch {
 		t.declarePurged(id)
 	} else {
 		t.declareDead(id, record.Record.Placement)

@@ -16,9 +16,7 @@ import (
 func (v *View) ListRetiredDisks() *catalog.RetiredDisks {
 	cluster := v.getCluster()
 	list, current := new(catalog.RetiredDisks), collectCurrentDisks(&cluster.Map)
-	if cluster.FormatVersion >= 4 {
-		list.RestoredTo = cluster.RestoredTo
-	}
+	list.RestoredTo = cluster.RestoredTo
 	var exposing map[topology.DiskID]bool
 	exposing, list.ExposedIndexCount = v.findExposingDisks(current)
 	for key := range scanRecords[bool](v, makeKey(tableRetiredDisk), makePrefixEnd(makeKey(tableRetiredDisk))) {
@@ -75,9 +73,7 @@ func (v *View) getRetiredDisk(id topology.DiskID) *catalog.RetiredDisk {
 
 // retireDisk is called while server is still in the configuration.
 func (t *transaction) retireDisk(server topology.ServerID, id topology.DiskID, reason string) {
-	if t.storeRecord(makeKey(tableRetiredDisk, uint64(id)), true); !t.config.IsUpgraded() {
-		return
-	}
+	t.storeRecord(makeKey(tableRetiredDisk, uint64(id)), true)
 	shareIndex, _ := t.config.GetShareIndex(server)
 	t.storeRecord(makeKey(tableDiskRetirement, uint64(id)),
 		&catalog.RetiredDisk{ID: id, Server: &server, ShareIndex: shareIndex, Reason: reason, RetiredAt: t.counters.Time})
@@ -93,7 +89,7 @@ func (t *transaction) retireDisk(server topology.ServerID, id topology.DiskID, r
 func (t *transaction) retireRemovedGroups(next *topology.Config) {
 	for _, group := range t.cluster.Map.Groups {
 		for slot, server := range group.Servers {
-			if t.config.IsUpgraded() && next.FindGroup(group.ID) == nil && server.Disk != 0 {
+			if next.FindGroup(group.ID) == nil && server.Disk != 0 {
 				t.retireDisk(topology.ServerID{Group: group.ID, Slot: uint8(slot)}, server.Disk, catalog.DiskGroupRemoved)
 			}
 		}

@@ -213,9 +213,13 @@ func TestEachPurgeTellsEveryGroupUntilItIsConfirmed(t *testing.T) {
 func TestPurgeWaitsForARetentionThatBeganInFormat1(t *testing.T) {
 	h := newHarness(t)
 	old := h.commitKey("key", 1)
-	h.machine.cluster.FormatVersion = 1
 	h.commitKey("key", 2)
-	h.machine.cluster.FormatVersion = FormatVersion
+	// Format 1 has no retiredRecord, and no key in the task.
+	require.NoError(t, h.database.Delete(makeRetirementKey(tableRetired, testBucket, "key", old.Descriptor.ComputeID()), nil))
+	for key, due := range scanRecords[task](h.View, makeKey(tableQueue), makePrefixEnd(makeKey(tableQueue))) {
+		due.Bucket, due.Key = "", ""
+		h.setRecord(key, due)
+	}
 	request := &catalog.ListPurgedRequest{Purge: catalog.PurgeRequest{Bucket: testBucket, Key: "key"}}
 	h.requireCode(errcode.OK, catalog.Mutation{Purge: &request.Purge})
 	h.advanceClock(time.Second)

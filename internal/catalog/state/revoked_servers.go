@@ -15,13 +15,13 @@ func getRevocation(config *topology.Config, server topology.ServerID) uint64 {
 }
 
 func (t *transaction) mayBeRevoked(server topology.ServerID) bool {
-	return t.hasFormat4() && !t.cluster.Map.GetServer(server).Up && getRevocation(t.config, server) != 0
+	return !t.cluster.Map.GetServer(server).Up && getRevocation(t.config, server) != 0
 }
 
 // markRevokedServers marks the servers down whose certificates next revokes.
 func (t *transaction) markRevokedServers(next *topology.Config) {
 	for _, server := range t.config.ListServers() {
-		if t.hasFormat4() && getRevocation(next, server) != getRevocation(t.config, server) {
+		if getRevocation(next, server) != getRevocation(t.config, server) {
 			group := t.editCluster().Map.FindGroup(server.Group)
 			group.Servers = slices.Clone(group.Servers)
 			group.Servers[server.Slot].Up = false

@@ -65,7 +65,7 @@ func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previou
 
 // findReplacedObject returns the kept version that a rewrite names, or else the current version, or nil.
 func (t *transaction) findReplacedObject(bucket *bucketRecord, key string, condition catalog.Condition) *objectRecord {
-	if isRewrite(condition) && t.hasFullHistory() {
+	if isRewrite(condition) {
 		if entry := t.findHistoryEntry(bucket.Name, key, *condition.IfMatch); entry != nil && entry.Object != nil {
 			return entry.Object
 		}

@@ -148,7 +148,7 @@ func (t *transaction) moveSegments(request *catalog.MoveRequest) error {
 		case record == nil || record.Record.Placement != from.ID:
 			response.AbsentCount++
 		case survivingRank < record.Record.Descriptor.Dimension &&
-			(!t.hasFormat4() || !t.cluster.Map.IsRebuiltAt(t.config, from, to, holders, record.Record.Descriptor.Dimension)):
+			!t.cluster.Map.IsRebuiltAt(t.config, from, to, holders, record.Record.Descriptor.Dimension):
 			response.Refused = append(response.Refused, id)
 		default:
 			t.switchPlacement(id, record, from, to, t.config.CountShares()-holders.Count())

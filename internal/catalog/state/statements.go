@@ -57,10 +57,8 @@ func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statem
 			}
 		case slices.Contains(listHoldingGroups(&cluster.Map, record.Record.Placement), request.Group):
 			statement.State = catalog.ShareLive
-		case record.Sequence <= cluster.ProtectedSequence || v.isUnconfirmed(record):
-			if statement.State = catalog.ShareUnknown; cluster.FormatVersion >= 4 {
-				statement.Placement = record.Record.Placement
-			}
+		case v.isUnconfirmed(record):
+			statement.State, statement.Placement = catalog.ShareUnknown, record.Record.Placement
 		default:
 			statement.State, statement.Placement = catalog.ShareMovedAway, record.Record.Placement
 		}

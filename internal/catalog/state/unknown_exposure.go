@@ -21,9 +21,6 @@ type recentRetirement struct {
 
 // exposeUnindexedShares is called when the disk id leaves server.
 func (t *transaction) exposeUnindexedShares(server topology.ServerID, id topology.DiskID) {
-	if !t.hasFormat4() {
-		return
-	}
 	t.storeRecord(recentRetirementsKey, append(t.listRetirementsSince(t.cluster.Map.FirstOpenEpoch),
 		recentRetirement{Disk: id, Server: server, UploadEpoch: t.cluster.Map.UploadEpoch, MapVersion: t.editCluster().Map.Version}))
 	t.exposeRestoredSegments(id)
@@ -36,7 +33,7 @@ func (t *transaction) listRetirementsSince(uploadEpoch uint64) (retirements []re
 
 // exposeNewSegment counts the disks that may have left placement during the write of record. The shares of holders reached only current disks.
 func (t *transaction) exposeNewSegment(placement *topology.Placement, record *segmentRecord, holders mrlrc.ShareSet, startMapVersion uint64) {
-	if !t.hasFormat4() || holders.Count() == t.config.CountShares() {
+	if holders.Count() == t.config.CountShares() {
 		return
 	}
 	for _, retirement := range t.listRetirementsSince(record.Record.Descriptor.UploadEpoch) {
@@ -50,9 +47,6 @@ func (t *transaction) exposeNewSegment(placement *topology.Placement, record *se
 // listRetiredHolders returns the disks in acknowledgements that are retired and not destroyed. Such a disk may have returned to
 // its server, and may leave again before its group reports it.
 func (t *transaction) listRetiredHolders(placement *topology.Placement, acknowledgements []topology.DiskID) (ids []topology.DiskID) {
-	if !t.hasFormat4() {
-		return nil
-	}
 	for index, id := range acknowledgements {
 		if id == 0 || id == t.cluster.Map.GetServer(placement.GetServer(t.config, index)).Disk {
 			continue
@@ -87,7 +81,7 @@ func (t *transaction) hasUnconfirmedSegments(placement topology.PlacementID) boo
 
 // exposeBeforeConfirmation precedes a command that may confirm segments of placement. A server that is down keeps its shares of them.
 func (t *transaction) exposeBeforeConfirmation(placement topology.PlacementID) {
-	if t.hasFormat4() && t.hasUnconfirmedSegments(placement) {
+	if t.hasUnconfirmedSegments(placement) {
 		for _, id := range t.listDownDisks() {
 			t.getPlacementHistory(placement).Disks[id] = t.counters.Sequence
 		}

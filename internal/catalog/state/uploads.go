@@ -156,9 +156,7 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 	t.removeUpload(bucket, upload, 0)
 	t.replaceObject(bucket, request.Upload.Key, previous, object, request.Condition)
 	upload.Upload.Completion = &catalog.Completion{Version: object.getSummary(), PartsHash: partsHash}
-	if t.hasFormat4() {
-		upload.Upload.Completion.PartIDsHash = new(t.hashPartIDs(selected))
-	}
+	upload.Upload.Completion.PartIDsHash = new(t.hashPartIDs(selected))
 	upload.Upload.Metadata, upload.Charges = catalog.SegmentRecord{}, nil
 	t.storeRecord(completedKey, upload)
 	return nil
@@ -166,7 +164,7 @@ func (t *transaction) completeUpload(request *catalog.CompleteUploadRequest) err
 
 // checkPartsConfirmed defers a completion after a restore, whose lost history may have erased the shares of parts.
 func (t *transaction) checkPartsConfirmed(parts []catalog.PartSummary) error {
-	if !t.hasFormat4() || !t.cluster.WasRestored {
+	if !t.cluster.WasRestored {
 		return nil
 	}
 	for _, part := range parts {

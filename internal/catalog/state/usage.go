@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -18,7 +17,7 @@ func (v *View) GetUsage(lab string) *catalog.Usage {
 
 // ListUsage returns a page of the labs that have ever had a quota or a write.
 func (v *View) ListUsage(startAfter string) *catalog.Page[catalog.Usage] {
-	return listNamedRecords[catalog.Usage](v, tableUsage, startAfter, func(lab string) bool { return !strings.HasPrefix(lab, blockRecordPrefix) })
+	return listNamedRecords[catalog.Usage](v, tableUsage, startAfter, func(string) bool { return true })
 }
 
 func (t *transaction) updateUsage(lab string, update func(*catalog.Usage)) {

@@ -11,7 +11,7 @@ import (
 // timedPositionFlag marks the Sequence of a catalog.VersionPosition that encodes a timedPosition.
 const timedPositionFlag = 1 << 63
 
-// timedPosition is where a listing continues within a key, from format 4 on. Between two pages, a promotion or an undelete can
+// timedPosition is where a listing continues within a key. Between two pages, a promotion or an undelete can
 // move an unlisted version ahead of sequence. The times of a key's entries are in order, and so identify those versions.
 type timedPosition struct {
 	// sequence and startTime are those of the first entry that has not been listed.
@@ -92,7 +92,7 @@ func (l *versionListing) findNextPosition() *catalog.VersionPosition {
 		return new(catalog.VersionPosition)
 	}
 	latest := l.findLatestEntry(l.request.Bucket, next.Key)
-	if latest == nil || l.getCluster().FormatVersion < 4 {
+	if latest == nil {
 		return &catalog.VersionPosition{Sequence: next.Sequence, ID: next.getSummary().ID}
 	}
 	return timedPosition{next.Sequence, next.getStartTime(), latest.getStartTime()}.encode()

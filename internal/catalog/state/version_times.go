@@ -14,7 +14,7 @@ func (r *historyRecord) getStartTime() catalog.Timestamp {
 // although the leader reads its clock before it orders a command, and the next leader's clock may be behind.
 func (t *transaction) getChangeTime(bucket *bucketRecord, key string) catalog.Timestamp {
 	changeTime := t.counters.Time
-	if !t.hasFormat4() || bucket.Versioning == catalog.Unversioned {
+	if bucket.Versioning == catalog.Unversioned {
 		return changeTime
 	}
 	for entry := range t.scanEntriesAbove(bucket.Name, key, 0) {

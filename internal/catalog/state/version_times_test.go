@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,12 +47,11 @@ func TestVersionTimesIncreaseWhileTheClockGoesBack(t *testing.T) {
 
 func TestAliasKeepsTheTimesOfFormat2Undeletes(t *testing.T) {
 	h := newVersionedHarness(t)
-	h.machine.cluster.FormatVersion = 2
 	first := h.commitNewVersion("key")
+	object := h.findObject(testBucket, "key")
+	object.RestoredAt = []catalog.Timestamp{first.ModifiedAt + 1}
+	h.setRecord(makeObjectKey(testBucket, "key"), object)
 	h.commitNewVersion("key")
-	h.requireCode(errcode.OK, makeUndelete("key", first.ID))
-	h.commitNewVersion("key")
-	h.machine.cluster.FormatVersion = FormatVersion
 	h.requireCode(errcode.OK, makeUndelete("key", first.ID))
 	versions, _ := h.listAllVersions(catalog.ListRequest{})
 	require.True(t, versions[2].IsAlias)
@@ -90,7 +90,7 @@ func TestJoinedPeriodsStillCoverEveryDestroyedVersion(t *testing.T) {
 
 func TestAuditHistoryHasPromotionsBeforeFormat4(t *testing.T) {
 	h, history := newVersionedHarness(t), new(AuditHistory)
-	h.machine.cluster.FormatVersion, h.machine.cluster.Map.Origin = 3, 0
+	h.machine.cluster.Map.Origin = topology.NewCatalogOrigin(time.Now(), true)
 	h.requireCode(errcode.OK, catalog.Mutation{SetRepairLimits: &topology.RepairLimits{}}) // This stores the cluster record.
 	isDestroyedAt := func(key string, time catalog.Timestamp) bool {
 		query := &catalog.DestroyedVersionQuery{Bucket: testBucket, Key: key, Time: time}

@@ -33,10 +33,10 @@ func (t *transaction) configureBucket(request *catalog.ConfigureBucketRequest) e
 			t.scheduleTask(t.counters.Clock, &task{Expiry: &expiryTask{Bucket: bucket.Name, ID: bucket.ExpiryTask}})
 		}
 	}
-	if request.UploadExpiry != nil && t.config.IsUpgraded() {
+	if request.UploadExpiry != nil {
 		bucket.UploadExpiry, changes = *request.UploadExpiry, append(changes, fmt.Sprint("upload_expiry=", *request.UploadExpiry))
 	}
-	if (request.VersionExpiry != nil || request.UploadExpiry != nil) && t.config.IsUpgraded() {
+	if request.VersionExpiry != nil || request.UploadExpiry != nil {
 		bucket.LifecycleDocument = request.LifecycleDocument
 	}
 	if request.CORS != nil {
@@ -134,12 +134,12 @@ func (t *transaction) undeleteVersion(request *catalog.UndeleteRequest) error {
 			return err
 		}
 	}
-	if request.IfLatest != nil && t.hasFormat4() && !t.isLatestEntry(bucket.Name, request.Key, request.IfLatest) {
+	if request.IfLatest != nil && !t.isLatestEntry(bucket.Name, request.Key, request.IfLatest) {
 		return errcode.New(errcode.Precondition, "the latest entry of key %q is no longer %x", request.Key, request.IfLatest.ID)
 	}
 	current, entry := t.resolveVersion(bucket.Name, request.Key, request.Version)
 	if current != nil {
-		if err := checkUndeleteCondition(bucket, request, current); err != nil && t.hasFormat4() {
+		if err := checkUndeleteCondition(bucket, request, current); err != nil {
 			return err
 		}
 		t.result.Version = new(current.getSummary())

@@ -274,9 +274,6 @@ func TestVersioningMatchesModel(t *testing.T) {
 		created, err := m.GetBucket(testBucket)
 		require.NoError(t, err)
 		require.Equal(t, deleted.PurgedKeyCount, created.PurgedKeyCount)
-		m.machine.cluster.FormatVersion = 3
-		m.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
-		m.requireNoKeyRecords(tablePurgeMarker)
 	}
 }
 
@@ -387,22 +384,6 @@ func TestAliasesOfOneVersionAreBounded(t *testing.T) {
 	}
 	versions, _ := h.listAllVersions(catalog.ListRequest{})
 	require.Len(t, versions, 2+2*catalog.MaxRestoreTimeCount)
-}
-
-// Voters of the previous release apply the same log until the format is raised.
-func TestFormat2StoresNoAliasOrPurgeMarker(t *testing.T) {
-	h := newHarness(t)
-	h.machine.cluster.FormatVersion = 2
-	h.configureBucket(catalog.ConfigureBucketRequest{Versioning: new(catalog.VersioningEnabled)})
-	first := catalog.GetTag(listIDs([]catalog.SegmentRecord{h.commitKey("key", 1), h.commitKey("key", 1)})[0])
-	rewrite := makeCommit("key", h.newSegment(1))
-	rewrite.Commit.Condition = catalog.Condition{IfMatch: &first, IsRewrite: true}
-	h.requireCode(errcode.Precondition, rewrite)
-	h.requireCode(errcode.OK, catalog.Mutation{Undelete: &catalog.UndeleteRequest{Bucket: testBucket, Key: "key", Version: first}})
-	versions, _ := h.listAllVersions(catalog.ListRequest{})
-	require.True(t, len(versions) == 2 && len(versions[0].RestoredAt) == 1 && versions[1].ReplacedAt == 0, "%+v", versions)
-	h.purgeAndConfirm(catalog.PurgeRequest{Key: "key"})
-	h.requireNoKeyRecords(tablePurgeMarker)
 }
 
 func TestBucketShortensTheUploadExpiry(t *testing.T) {

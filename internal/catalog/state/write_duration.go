@@ -13,9 +13,7 @@ const dateResolution = catalog.Timestamp(time.Second)
 // key's last change, drops a duration that would not change an S3 date, and sets HasAmbiguousDate.
 func (t *transaction) setWriteDate(bucket *bucketRecord, key string, previous, object *objectRecord) {
 	startedAt := object.ModifiedAt - catalog.Timestamp(max(0, object.WriteDuration))
-	if object.WriteDuration, object.HasAmbiguousDate = 0, false; !t.hasFormat4() {
-		return
-	}
+	object.WriteDuration, object.HasAmbiguousDate = 0, false
 	if changedAt, isFound := t.findLastChangeTime(bucket, key, previous); isFound {
 		startedAt = max(startedAt, (changedAt/dateResolution+1)*dateResolution)
 	}

@@ -78,7 +78,7 @@ func initializeCatalog(batch *pebble.Batch, config *topology.Config, signedConfi
 	creation := catalog.Mutation{RequestID: catalog.RequestID{UploadEpoch: 1}, CreateBucket: &catalog.CreateBucketRequest{Name: devcluster.Bucket}}
 	machine := new(state.Machine)
 	for _, command := range []state.Command{
-		{Initialize: &state.Initialization{ClusterID: 1, SignedConfig: signedConfig, FormatVersion: state.FormatVersion}},
+		{InitializeFormat5: &state.Initialization{ClusterID: 1, SignedConfig: signedConfig, FormatVersion: state.FormatVersion}},
 		{UpdateServers: update},
 		{Time: now, Request: &state.Request{Caller: "admin", Mutation: creation}},
 	} {

@@ -5,37 +5,30 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-func TestKnownBugUncommittedShareBlocksPurgeBeforeFormat4(t *testing.T) {
-	runBeforeFormat4(t, topology.Timing{Retention: time.Second}, func(t *testing.T, f *fixture) {
+func TestUncommittedShareOfRestartedServerBlocksNoPurge(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: time.Second}, func(t *testing.T, f *fixture) {
 		f.putObjects("patient")
 		f.writeUnregisteredShare("g01s01")
 		f.Stop("g01s01")
 		f.Start("g01s01")
 		time.Sleep(f.GetConfig().Timing.GetAbandonTimeout() + 5*time.Second)
 		_, err := f.client.Purge(t.Context(), bucket, "patient", coset.PurgeOptions{})
-		if err != nil {
-			require.ErrorContains(t, err, "g01s01")
-		}
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		require.NoError(t, err)
+		require.Zero(t, f.countHeldShares(clustertest.AllServers))
 	})
 }
 
-func TestKnownBugShorterRetentionEndsReadBeforeFormat4(t *testing.T) {
-	runBeforeFormat4(t, topology.Timing{Retention: 5 * time.Minute}, func(t *testing.T, f *fixture) {
-		err := f.readAcrossRetentionReduction()
-		if err != nil {
-			require.ErrorContains(t, err, "its retention has ended")
-		}
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+func TestShorterRetentionEndsNoOpenRead(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: 5 * time.Minute}, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.readAcrossRetentionReduction())
 	})
 }
 
@@ -53,10 +46,9 @@ func (f *fixture) readAcrossRetentionReduction() error {
 	return err
 }
 
-func TestKnownBugDiskRetiredDuringAPutIsUncountedBeforeFormat4(t *testing.T) {
-	runBeforeFormat4(t, topology.Timing{}, func(t *testing.T, f *fixture) {
-		exposedCount := f.replaceDiskDuringPut()
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 1, exposedCount) })
+func TestDiskRetiredDuringAPutIsCounted(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		require.Equal(t, 1, f.replaceDiskDuringPut())
 	})
 }
 

@@ -1,0 +1,85 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+func (h *harness) setRecord(key []byte, record any) {
+	require.NoError(h, h.database.Set(key, codec.Marshal(record), pebble.NoSync))
+}
+
+// convertLegacyState stores the cluster record in formatVersion, as edit has changed it, and converts that state.
+func (h *harness) convertLegacyState(formatVersion int, edit func(*clusterRecord)) {
+	cluster := h.getCluster()
+	cluster.FormatVersion, cluster.Map.CatalogFormat, cluster.Map.Origin = formatVersion, 0, 0
+	edit(cluster)
+	h.setRecord(clusterKey, cluster)
+	require.ErrorContains(h, h.machine.Load(h.database), "coset migrate")
+	batch := h.database.NewIndexedBatch()
+	require.NoError(h, ConvertLegacyState(batch, Conversion{}))
+	require.NoError(h, batch.Commit(pebble.NoSync))
+	require.NoError(h, h.machine.Load(h.database))
+	require.True(h, h.getMap().Origin.LackedFormat4At(h.getCounters().Time.ToTime()))
+}
+
+func TestConversionLocatesSegmentsOfFormat1Restore(t *testing.T) {
+	h := newHarness(t)
+	record := h.commitKey("key", 1)
+	h.convertLegacyState(1, func(cluster *clusterRecord) { cluster.ProtectedSequence = h.getCounters().Sequence })
+	require.True(t, h.GetPlacementTotals(record.Placement).HasUnexaminedSegments())
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, record).State)
+}
+
+func TestConversionKeepsTheBlockedBuckets(t *testing.T) {
+	for name, protectedEpochs := range map[string][]epochRange{"protected": {{First: 1, End: 7}}, "released": nil} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.setRecord(makeNameKey(tableUsage, legacyBlockPrefix+testBucket), &catalog.Usage{QuotaBytes: 1})
+			h.setRecord(makeNameKey(tableUsage, legacyBlockPrefix+AllBuckets), &catalog.Usage{})
+			h.convertLegacyState(3, func(cluster *clusterRecord) { cluster.ProtectedEpochs = protectedEpochs })
+			require.Empty(t, h.ListUsage("").Items)
+			require.NoError(t, h.CheckNotBlocked("other"))
+			if protectedEpochs == nil {
+				require.NoError(t, h.CheckNotBlocked(testBucket))
+				return
+			}
+			require.ErrorIs(t, h.CheckNotBlocked(testBucket), errcode.ErrUnavailable)
+			require.True(t, h.getMap().HasProtectedShares && h.getMap().RestoreEpoch == 7)
+		})
+	}
+}
+
+func TestRestoreOfConvertedBackupBlocksBuckets(t *testing.T) {
+	h := newHarness(t)
+	h.convertLegacyState(3, func(*clusterRecord) {})
+	require.NoError(t, h.CheckNotBlocked(testBucket))
+	require.Zero(t, h.getMap().RestoreEpoch+h.getMap().CertificateEpoch)
+	h.restoreStateAt(1)
+	require.ErrorIs(t, h.CheckNotBlocked(testBucket), errcode.ErrUnavailable)
+	require.NotZero(t, h.getMap().CertificateEpoch)
+}
+
+func TestLegacyLogEntryStopsTheMember(t *testing.T) {
+	r := newReplica(t)
+	_, err := r.machine.Apply(r.database.NewIndexedBatch(), 2, codec.Marshal(&Command{InitializeLegacy: &Initialization{FormatVersion: 3}}))
+	require.ErrorContains(t, err, "coset migrate")
+}
+
+// A leader of release 0.4.0 sends this command if it is given a configuration with format 5.
+func TestEarlierLeaderDoesNotEnableFormat5(t *testing.T) {
+	h := newHarness(t)
+	h.replica = newReplica(t)
+	h.View = &View{reader: h.database}
+	h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 1, SignedConfig: h.identities.GetSignedConfig(), FormatVersion: 4}))
+	h.applyCommand(&Command{InitializeFormat4: &Initialization{ClusterID: 1, FormatVersion: 5}})
+	require.False(t, h.getMap().HasFormat5())
+	h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 1, FormatVersion: 5}))
+	require.True(t, h.getMap().HasFormat5())
+}
