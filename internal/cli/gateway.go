@@ -54,7 +54,7 @@ func newGatewayCommand(shared *sharedFlags) *cobra.Command {
 	set.StringVar(&flags.metricsAddress, "metrics-listen", "", "`HOST:PORT` that serves Prometheus metrics at /metrics")
 	set.Var(&flags.memoryLimit, "memory-limit", "memory budget (default: memory_limit of the configuration, or 512MB)")
 	set.Lookup("memory-limit").DefValue = "0"
-	set.Var(&flags.md5SizeLimit, "md5-size-limit", "compute an MD5, for rclone and s3cmd, only of objects up to this size (default: no limit)")
+	set.Var(&flags.md5SizeLimit, "md5-size-limit", "store an MD5 only with objects up to this size; rclone and s3cmd wait for that of a larger one (default: no limit)")
 	set.Lookup("md5-size-limit").DefValue = "0"
 	set.BoolVar(&flags.disableCache, "no-cache", false, "serve no read from a cache in memory")
 	set.BoolVar(&flags.isVerbose, "verbose", false, "also log requests that fail through the client's fault")

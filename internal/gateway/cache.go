@@ -25,6 +25,8 @@ const (
 type caches struct {
 	// firstBlocks serves the repeated reads of a region query: header, index and end marker.
 	firstBlocks cache[blockKey, []byte]
+	// versionHashers serves the versions that have no sealed MD5.
+	versionHashers cache[versionKey, *versionHasher]
 	// uploads and parts let CompleteMultipartUpload verify checksums without reading each part's metadata.
 	uploads       cache[coset.Upload, uploadSettings]
 	parts         cache[coset.PartID, coset.Metadata]
@@ -59,6 +61,7 @@ func newCaches(options Options) *caches {
 		uploads:        newCache[coset.Upload, uploadSettings](uploadCacheSize, uploadCacheLifetime),
 		parts:          newCache[coset.PartID, coset.Metadata](partCacheSize, uploadCacheLifetime),
 		uploadHashers:  newCache[coset.Upload, *uploadHasher](uploadHasherCacheSize, uploadCacheLifetime),
+		versionHashers: newCache[versionKey, *versionHasher](int(options.MemoryLimit/memoryPerVersionHasher), uploadCacheLifetime),
 		selfCopies:     newCache[selfCopyKey, struct{}](selfCopyCacheSize, selfCopyLifetime),
 		recentWrites:   newCache[recentWriteKey, recentWrite](recentWriteCount, recentWriteLifetime),
 		missingBuckets: newCache[string, struct{}](hostCacheSize, time.Second),

@@ -49,8 +49,8 @@ type Options struct {
 	// MemoryLimit is the budget in bytes of the gateway and its client together.
 	// The client must be opened with GetClientMemoryLimit(MemoryLimit).
 	MemoryLimit int64
-	// MD5SizeLimit is the size in bytes up to which an object gets an MD5 that its uploader did not send.
-	// The MD5 lets rclone and s3cmd compare contents, but limits an upload to the speed of MD5, and its parts are read back.
+	// MD5SizeLimit is the size in bytes up to which an object is stored with its MD5. That limits an upload to the speed of MD5,
+	// and its parts are read back. A larger object is read when rclone or s3cmd asks for it.
 	MD5SizeLimit int64
 	// MinPartSize is the least size in bytes of every part of a multipart object but the last.
 	MinPartSize int64

@@ -74,6 +74,9 @@ func (g *Gateway) getObject(r *request) error {
 	if err := g.setRequestedChecksum(r, selected, metadata); err != nil {
 		return err
 	}
+	if metadata, err = body.addMissingMD5(metadata, selected.isPartial); err != nil {
+		return err
+	}
 	r.setMetadataHeaders(metadata)
 	r.writeObjectStatus(info, selected)
 	// If the process ends during the body, the kernel must not end it cleanly.

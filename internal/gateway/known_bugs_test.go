@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
@@ -67,29 +65,6 @@ func TestKnownBugPartialReadBlocksOtherConnections(t *testing.T) {
 	status := second.sendRequest("GET", "key", nil, append([]string{"Range", "bytes=0-1"}, arrowHeaders...)...).Status
 	require.Contains(t, []int{http.StatusPartialContent, http.StatusPreconditionFailed}, status)
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, http.StatusPartialContent, status) })
-}
-
-// getWriteOnlyUploadMD5 returns the MD5 that rclone gets for a multipart upload with headers through a gateway without the read grant.
-func getWriteOnlyUploadMD5(t *testing.T, headers ...string) string {
-	cluster := clustertest.Start(t, clustertest.Options{})
-	reader, lab := openClient(t, cluster, time.Minute), cluster.NewLab(clustertest.LabOptions{Name: "sequencer", Grants: clustertest.Bucket + ":write"})
-	writer := clienttest.OpenOnLab(t, lab, coset.Options{Timeout: time.Minute})
-	f := &fixture{T: t, endpoint: gatewaytest.Start(t, writer, gateway.Options{}), bucket: clustertest.Bucket}
-	upload := f.createUpload("key", headers...)
-	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.putPart(upload, 1, []byte("ACGT"))))
-	f.endpoint = gatewaytest.Start(t, reader, gateway.Options{})
-	return f.requireContents("key", []byte("ACGT"), "User-Agent", "rclone/v1.60").Header.Get("X-Amz-Meta-Md5chksum")
-}
-
-func TestKnownBugWriteOnlyMultipartUploadHasNoMD5(t *testing.T) {
-	actual := getWriteOnlyUploadMD5(t)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, actual) })
-}
-
-func TestKnownBugWriteOnlyMultipartUploadKeepsWrongMD5(t *testing.T) {
-	const wrongMD5 = "AAAAAAAAAAAAAAAAAAAAAA=="
-	actual := getWriteOnlyUploadMD5(t, "User-Agent", "rclone/v1.60", "X-Amz-Meta-Md5chksum", wrongMD5)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, wrongMD5, actual) })
 }
 
 func TestKnownBugConcurrentWriteHidesEditDuringUpload(t *testing.T) {

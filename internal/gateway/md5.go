@@ -4,16 +4,25 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+	"maps"
+	"net/http"
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
-// rclone and s3cmd keep an object's MD5 in its user metadata. Other programs may pass that entry on to other contents.
+// rclone and s3cmd keep an object's MD5 in its user metadata. That entry may belong to other contents, and without it they take
+// a changed file of equal size for stored. So they get only an MD5 that Coset has computed, at the latest when they ask for it.
 
-// unverifiedMD5Name lists the entries with an MD5 that a multipart upload got from another program than their own.
-const unverifiedMD5Name = uploadEntryPrefix + "unverified-md5"
+// memoryPerVersionHasher is the part of the memory limit for which the gateway caches one versionHasher of about 600 bytes.
+const memoryPerVersionHasher = 16 << 10
 
 const s3cmdMD5Prefix = "md5:"
 
@@ -22,19 +31,6 @@ func (r *request) isFromRclone() bool { return strings.HasPrefix(r.UserAgent(), 
 // isFromS3cmd recognizes s3cmd, which is the only common client that sends no User-Agent.
 func (r *request) isFromS3cmd() bool {
 	return r.UserAgent() == "" || strings.HasPrefix(r.UserAgent(), "s3cmd")
-}
-
-func hasClientMD5(metadata coset.Metadata) bool {
-	return metadata[rcloneMD5Name] != "" || metadata[s3cmdAttributeName] != ""
-}
-
-// markUnverifiedMD5 takes the metadata of a new multipart upload, whose MD5 the gateway may be unable to compute.
-func (r *request) markUnverifiedMD5(metadata coset.Metadata) {
-	for name, isOwn := range map[string]bool{rcloneMD5Name: r.isFromRclone(), s3cmdAttributeName: r.isFromS3cmd()} {
-		if metadata[name] != "" && !isOwn {
-			metadata[unverifiedMD5Name] = strings.TrimSpace(metadata[unverifiedMD5Name] + " " + name)
-		}
-	}
 }
 
 // replaceClientMD5 gives rclone and s3cmd the result of findMD5, or none, in the entry of visible where each looks for it
@@ -58,19 +54,64 @@ func (r *request) replaceClientMD5(visible coset.Metadata, digest []byte) {
 	}
 }
 
-// findMD5 returns the MD5 that Coset computed, or else one that rclone or s3cmd stored, or nil.
+// findMD5 returns the MD5 that Coset computed, or nil.
 func findMD5(metadata coset.Metadata) []byte {
-	unverifiedNames := strings.Fields(metadata[unverifiedMD5Name])
-	for _, name := range []string{contentMD5Name, rcloneMD5Name} {
-		if digest, err := base64.StdEncoding.DecodeString(metadata[name]); err == nil && len(digest) == md5.Size && !slices.Contains(unverifiedNames, name) {
-			return digest
-		}
-	}
-	for attribute := range strings.SplitSeq(metadata[s3cmdAttributeName], "/") {
-		digits, ok := strings.CutPrefix(attribute, s3cmdMD5Prefix)
-		if digest, err := hex.DecodeString(digits); ok && err == nil && len(digest) == md5.Size && !slices.Contains(unverifiedNames, s3cmdAttributeName) {
-			return digest
-		}
+	if digest, err := base64.StdEncoding.DecodeString(metadata[contentMD5Name]); err == nil && len(digest) == md5.Size {
+		return digest
 	}
 	return nil
+}
+
+// versionHasher holds the MD5 of the first bytes of a version, so that a repeated request continues where its client gave up.
+type versionHasher struct {
+	// lock protects the other fields.
+	lock   *semaphore.Weighted
+	state  hash.Hash
+	offset int64
+}
+
+// addMissingMD5 returns metadata with an MD5, which it computes for a version that was stored without one, if the client of d may compare it.
+func (d *download) addMissingMD5(metadata coset.Metadata, isPartial bool) (coset.Metadata, error) {
+	r := d.request
+	if !r.isFromRclone() && !r.isFromS3cmd() || findMD5(metadata) != nil || isPartial && r.Method == http.MethodGet {
+		return metadata, nil
+	}
+	// Its read-ahead would hold memory that the hash needs. The download opens another reader later.
+	d.closeReader()
+	hasher, _ := d.gateway.caches.versionHashers.getOrLoad(getVersionKey(d.info), func() (*versionHasher, error) {
+		return &versionHasher{lock: semaphore.NewWeighted(1), state: md5.New()}, nil
+	})
+	if err := hasher.lock.Acquire(r.Context(), 1); err != nil {
+		return nil, err
+	}
+	defer hasher.lock.Release(1)
+	if hasher.offset < d.info.Size {
+		err := hasher.appendRemainder(r, d.gateway.client, d.info)
+		if errors.Is(err, coset.ErrNotFound) {
+			return nil, s3error.SlowDown.Errorf("The object changed while the gateway computed its MD5. Repeat the request.")
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	completed := coset.Metadata{}
+	maps.Copy(completed, metadata)
+	completed[contentMD5Name] = base64.StdEncoding.EncodeToString(hasher.state.Sum(nil))
+	return completed, nil
+}
+
+// appendRemainder makes a lookup of its own, so that the audit log records a read even for a HEAD.
+func (h *versionHasher) appendRemainder(r *request, client *coset.Client, info coset.ObjectInfo) error {
+	version, err := client.PinVersion(r.Context(), info.Bucket, info.Key, coset.PinOptions{LookupOptions: coset.LookupOptions{Version: info.Version}})
+	if err != nil {
+		return err
+	}
+	defer version.Close()
+	reader, err := version.NewRangeReader(r.Context(), h.offset, info.Size-h.offset)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	count, err := io.Copy(h.state, reader)
+	h.offset += count
+	return err
 }

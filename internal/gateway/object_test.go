@@ -196,7 +196,7 @@ func checkStaleMD5(f *fixture) {
 	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.putPart(upload, 1, data)))
 	upload = f.createUpload("part-copy", headers...)
 	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.copyPart(upload, 1, "rclone", "0-7")))
-	for key, expected := range map[string][]string{"single": computed, "part-copy": computed, "copy": computed, "parts": computed, "unhashed": {"", "uid:7"}} {
+	for key, expected := range map[string][]string{"single": computed, "part-copy": computed, "copy": computed, "parts": computed, "unhashed": computed} {
 		require.Equal(f, expected, []string{
 			f.requireContents(key, data, "User-Agent", "rclone/v1.60").Header.Get("X-Amz-Meta-Md5chksum"),
 			f.requireContents(key, data, "User-Agent", "").Header.Get("X-Amz-Meta-S3cmd-Attrs"),

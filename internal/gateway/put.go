@@ -57,7 +57,7 @@ func (g *Gateway) storeObject(
 	}
 	data.AddAlgorithm(algorithm)
 	isWithinMD5Limit := length >= 0 && length <= g.options.MD5SizeLimit || g.options.MD5SizeLimit >= maxBodySize
-	if (isWithinMD5Limit || hasClientMD5(metadata)) && metadata[contentMD5Name] == "" {
+	if isWithinMD5Limit && metadata[contentMD5Name] == "" {
 		data.AddAlgorithm(checksum.MD5)
 	}
 	input, digest := io.Reader(data), g.newContentDigest()

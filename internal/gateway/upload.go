@@ -51,8 +51,6 @@ func parseUploadChecksum(algorithmName, checksumType string) (uploadChecksum, er
 type uploadSettings struct {
 	checksum   uploadChecksum
 	conditions etagConditions
-	// hasMD5 is set if rclone or s3cmd has sent the MD5 of the object.
-	hasMD5 bool
 }
 
 func (g *Gateway) readUploadSettings(ctx context.Context, upload coset.Upload) (uploadSettings, error) {
@@ -61,7 +59,6 @@ func (g *Gateway) readUploadSettings(ctx context.Context, upload coset.Upload) (
 		if err != nil {
 			return settings, err
 		}
-		settings.hasMD5 = findMD5(metadata) != nil
 		settings.conditions = etagConditions{metadata[uploadIfMatchName], metadata[uploadIfNoneMatchName]}
 		settings.checksum, err = parseUploadChecksum(metadata[checksumAlgorithmName], metadata[checksumTypeName])
 		return settings, err
@@ -134,12 +131,11 @@ func (g *Gateway) createUpload(r *request) error {
 		return err
 	}
 	conditions.addToMetadata(metadata)
-	r.markUnverifiedMD5(metadata)
 	upload, err := g.client.CreateUpload(r.Context(), r.bucket, r.key, metadata)
 	if err != nil {
 		return err
 	}
-	g.caches.uploads.add(upload, uploadSettings{settings, conditions, findMD5(metadata) != nil})
+	g.caches.uploads.add(upload, uploadSettings{settings, conditions})
 	r.setEncryptionHint()
 	return r.writeResult("InitiateMultipartUploadResult", formatUploadName(upload))
 }
@@ -195,8 +191,8 @@ func (g *Gateway) storePart(
 	maps.Copy(metadata, getChecksums())
 	g.caches.parts.add(part.ID, metadata)
 	// A copy usually inherits the MD5 of its source.
-	if !hasSourceMD5(metadata) && g.needsMD5(settings, part.Size) {
-		g.startHashingParts(r, upload, settings)
+	if !hasSourceMD5(metadata) && part.Size <= g.options.MD5SizeLimit {
+		g.startHashingParts(r, upload)
 	}
 	return part, data.GetValue(cmp.Or(sentAlgorithm, settings.checksum.algorithm)), nil
 }

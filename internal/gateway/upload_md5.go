@@ -51,14 +51,9 @@ func (h *uploadHasher) appendPart(ctx context.Context, client *coset.Client, par
 	return err
 }
 
-// needsMD5 reports whether an upload of size bytes is hashed. An uploader's MD5 may be that of other contents, so it is replaced at any size.
-func (g *Gateway) needsMD5(settings uploadSettings, size int64) bool {
-	return settings.hasMD5 || size <= g.options.MD5SizeLimit
-}
-
 // startHashingParts hashes, in the background, the stored parts of upload that follow the hashed ones without a gap.
 // The completion repeats whatever fails.
-func (g *Gateway) startHashingParts(r *request, upload coset.Upload, settings uploadSettings) {
+func (g *Gateway) startHashingParts(r *request, upload coset.Upload) {
 	ctx, hasher := r.Context().Value(serverContextKey{}).(context.Context), g.getUploadHasher(upload)
 	g.backgroundHashes.TryGo(func() error {
 		if !hasher.lock.TryAcquire(1) {
@@ -71,7 +66,7 @@ func (g *Gateway) startHashingParts(r *request, upload coset.Upload, settings up
 				return err
 			}
 			for _, part := range page.Parts {
-				if part.Number != len(hasher.partIDs)+1 || !g.needsMD5(settings, hasher.size+part.Size) {
+				if part.Number != len(hasher.partIDs)+1 || hasher.size+part.Size > g.options.MD5SizeLimit {
 					return nil
 				} else if err := hasher.appendPart(ctx, g.client, part); err != nil {
 					return err
@@ -82,15 +77,15 @@ func (g *Gateway) startHashingParts(r *request, upload coset.Upload, settings up
 }
 
 // addUploadMD5 adds the MD5 of parts to the metadata of a completion, unless the object inherits one, or the gateway may not read it.
+// addMissingMD5 serves the latter.
 func (g *Gateway) addUploadMD5(r *request, upload coset.Upload, parts []coset.PartInfo, metadata coset.Metadata) error {
 	var size int64
 	var partIDs []coset.PartID
 	for _, part := range parts {
 		size, partIDs = size+part.Size, append(partIDs, part.ID)
 	}
-	settings, err := g.readUploadSettings(r.Context(), upload)
-	if err != nil || metadata[contentMD5Name] != "" || !g.needsMD5(settings, size) {
-		return err
+	if metadata[contentMD5Name] != "" || size > g.options.MD5SizeLimit {
+		return nil
 	}
 	hasher := g.getUploadHasher(upload)
 	return r.runWithCompletionKeepAlive(func() error {

@@ -14,5 +14,20 @@ A completion that is kept alive with white space lacks the version ID. The libra
 
 **Test.** `TestMultipartUploadHasMD5OfItsListedParts` and `TestGateway/computed-md5`. For the keep-alive, `TestSlowCompletionExceedsReadTimeoutOfArrow` and `TestKeepAliveOfCompletionDependsOnClient`.
 
-**Still open.** `TestKnownBugWriteOnlyMultipartUploadHasNoMD5`. MD5 needs the bytes in order, and parts arrive in any order. A gateway without the `read` grant cannot read them back, has bounded memory,
-and must write no plaintext to disk. Objects that were stored without an MD5 get one only by a copy.
+## Objects that are stored without one
+
+That left parts through a gateway without the `read` grant, the Go package, `--md5-size-limit`, and objects of earlier releases.
+
+| Option | Covers | Cost |
+|---|---|---|
+| Servers let the writer read a share with its write token | Only new write-only uploads | A second way to be authorized for a read, and tokens that outlive their write. Parts cross the link twice |
+| Hash the request bodies, and refuse an upload that is out of order | The same | A repeated part fails a sequencer's whole upload |
+| A placeholder on HEAD only | All | `rclone md5sum` is wrong, and a copy to another remote fails its check |
+| **Hash when rclone or s3cmd asks** | All | One read of the object per gateway process |
+
+The last, which was first rejected for its cost, is the only one that leaves no loss, and it gives a write-only grant no new right. Such a gateway refuses every HEAD, so those programs skip nothing through it.
+The hash's state is cached, so a client that times out continues it. A ranged GET does not wait for it, and the audit log records the read.
+
+**Cost.** `rclone lsl`, `sync` and `mount` send a HEAD for each object unless they get `--use-server-modtime`. Over a bucket without MD5s, they read all of it once.
+
+**Tests.** `TestWriteOnlyMultipartUploadHasRightMD5`, `TestMissingMD5IsComputedOnceAcrossAbandonedRequests`, `TestGateway/stale-md5`.

@@ -13,5 +13,5 @@
 
 **Test.** `TestGateway/claimed-md5`.
 
-**Still open.** `TestKnownBugWriteOnlyMultipartUploadKeepsWrongMD5`. A gateway without the `read` grant [cannot hash parts](multipart-upload-without-md5.md), and earlier releases did not.
-Withholding the uploader's MD5 there was rejected: without one, `rclone move --checksum` deletes every changed file of equal size, also where that MD5 was right.
+**Later.** A gateway without the `read` grant, and earlier releases, still stored only the uploader's MD5. No uploader's MD5 is passed on any more: the gateway
+[computes a missing one on demand](multipart-upload-without-md5.md#objects-that-are-stored-without-one), so `--md5-size-limit` applies to these uploads too.
