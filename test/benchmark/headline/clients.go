@@ -42,13 +42,14 @@ func (t *testbed) openLibraryClient(ctx context.Context, _ int) (bench.Store, er
 func (t *testbed) startGateway(_ context.Context, zone int) (bench.Store, error) {
 	var process *gatewaytest.Process
 	if err := t.enterZone(zone, func() (err error) {
-		process, err = gatewaytest.StartProcess(t.cluster.GetExecutable(), t.cluster.GetClientConfigPath(), io.Discard,
+		process, err = gatewaytest.StartProcess(t.cluster.GetExecutable(), t.getGatewayConfigPath(zone), io.Discard,
 			"--no-cache", "--zone", strconv.Itoa(zone))
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	t.closers = append(t.closers, func() error { process.Kill(); return nil })
+	t.gatewayProcessIDs = append(t.gatewayProcessIDs, process.PID)
 	service := &s3client.Service{
 		Addresses: []string{strings.TrimPrefix(process.URL, "http://")},
 		AccessKey: process.Credentials.AccessKey, SecretKey: process.Credentials.SecretKey,
@@ -60,7 +61,15 @@ func (t *testbed) startGateway(_ context.Context, zone int) (bench.Store, error)
 			return conn, err
 		},
 	}
-	return service.NewStore(1)
+	if !t.disks.isModelled {
+		return service.NewStore(1)
+	}
+	store, err := service.NewStore(partConcurrency)
+	if err != nil {
+		return nil, err
+	}
+	store.PartSize = partSize
+	return s3client.RangedStore{Store: store}, nil
 }
 
 // enterZone calls run in the network namespace of zone, if it has one.

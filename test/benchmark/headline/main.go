@@ -1,6 +1,6 @@
 // Command headline measures what a lab sees while a cluster loses a group plus 2 servers and rebuilds them.
 // For each selected scenario it starts a local cluster of real server processes and prints one JSON line.
-// See docs/benchmarks.md.
+// With -disks, the servers have modelled hard disks, and one last line holds all scenarios. See docs/benchmarks.md.
 package main
 
 import (
@@ -32,6 +32,7 @@ type options struct {
 	usesGateways, readsRanges              bool
 	links                                  linkOptions
 	labs                                   labOptions
+	disks                                  diskOptions
 	timeout                                time.Duration
 	scenarioNames                          []string
 }
@@ -64,15 +65,30 @@ func parseOptions() (*options, error) {
 	flag.DurationVar(&o.labs.duration, "lab-duration", time.Minute, "time for which the writes of each lab case need the whole link")
 	flag.StringVar(&o.labs.casePattern, "lab-cases", "", "regular expression that selects lab cases by name")
 	flag.IntVar(&o.labs.parallelCount, "lab-parallel", len(labCases), "number of lab cases that run at once, each behind its own link")
-	known := strings.Join(append(slices.Sorted(maps.Keys(scenarios)), labScenario), ", ")
+	flag.BoolVar(&o.disks.isModelled, "disks", false, "model hard disks and the delay between zones, and send S3 parts; builds its own -executable")
+	flag.StringVar(&o.disks.revision, "revision", "", "with -disks, the commit whose servers and gateways run (default: the working tree)")
+	flag.Float64Var(&o.disks.parameters.SeeksPerSecond, "disk-seeks", 150, "seeks per second of each disk")
+	diskRate, cacheSize := config.ByteSize(200e6), config.ByteSize(0)
+	flag.Var(&diskRate, "disk-rate", "bytes per second of each disk")
+	flag.Var(&cacheSize, "disk-cache", "each server's page cache (default: a tenth of its shares, and at least 16MiB)")
+	flag.Float64Var(&o.disks.clientLoad, "disk-load", 0.3, "fraction of the disks' time that the clients use, in place of -rate")
+	flag.DurationVar(&o.disks.roundTrip, "round-trip", 20*time.Millisecond, "with -disks, the round trip between zones")
+	flag.IntVar(&o.disks.transferCount, "transfers", 1, "files that the scenario main writes, and then reads, at a time")
+	known := strings.Join(append(slices.Sorted(maps.Keys(scenarios)), labScenario), ", ") + "; with -disks also " + strings.Join(slices.Sorted(maps.Keys(diskJobs)), ", ")
 	names := flag.String("scenarios", "zipf", "comma-separated list of "+known)
 	flag.Parse()
 	o.dataset.MinSize, o.dataset.MaxSize, o.scenarioNames = int64(minSize), int64(maxSize), strings.Split(*names, ",")
 	if o.links.isLimited() {
 		o.usesGateways, o.readsRanges, o.rate = true, true, o.links.getReadRate()
 	}
+	if o.disks.isModelled {
+		o.disks.parameters.BytesPerSecond, o.disks.parameters.CacheBytes = float64(diskRate), int64(cacheSize)
+		if err := o.completeDiskOptions(); err != nil {
+			return nil, err
+		}
+	}
 	for _, name := range o.scenarioNames {
-		if _, isKnown := scenarios[name]; !isKnown && name != labScenario {
+		if _, isKnown := scenarios[name]; !isKnown && name != labScenario && (diskJobs[name] == nil || !o.disks.isModelled) {
 			return nil, fmt.Errorf("scenario %q is not one of %s", name, known)
 		}
 	}
@@ -96,20 +112,32 @@ func runScenarios() error {
 	if options.links.isLimited() && !isInOwnNetwork() {
 		return runInOwnNetwork(ctx)
 	}
-	var failures []error
+	if options.disks.isModelled {
+		return runOnModelledDisks(ctx, options)
+	}
+	return runEachScenario(ctx, options, json.NewEncoder(os.Stdout).Encode)
+}
+
+// runEachScenario logs the error of a scenario, and continues with the next.
+func runEachScenario(ctx context.Context, options *options, writeReport func(any) error) error {
+	var failedNames []string
 	for _, name := range options.scenarioNames {
-		if err := runOnNewCluster(ctx, *options, name); err != nil {
-			failures = append(failures, fmt.Errorf("scenario %s: %w", name, err))
+		if err := runOnNewCluster(ctx, *options, name, writeReport); err != nil {
+			log.Printf("scenario %s: %v", name, err)
+			failedNames = append(failedNames, name)
 		}
 		if ctx.Err() != nil {
 			break
 		}
 	}
-	return errors.Join(failures...)
+	if failedNames != nil {
+		return fmt.Errorf("the scenarios %v have failed", failedNames)
+	}
+	return nil
 }
 
 // runOnNewCluster gives each scenario balanced placements and no connections left from an earlier rebuild.
-func runOnNewCluster(ctx context.Context, options options, name string) (err error) {
+func runOnNewCluster(ctx context.Context, options options, name string, writeReport func(any) error) (err error) {
 	testbed := &testbed{options: &options}
 	defer func() { err = errors.Join(err, testbed.close()) }()
 	if testbed.hasLabs = name == labScenario; testbed.hasLabs {
@@ -118,10 +146,17 @@ func runOnNewCluster(ctx context.Context, options options, name string) (err err
 	if err := testbed.start(ctx); err != nil {
 		return err
 	}
+	if runJob := diskJobs[name]; runJob != nil {
+		job := &diskJob{testbed: testbed, Scenario: name}
+		return errors.Join(runJob(job, ctx), writeReport(job))
+	}
+	if err := testbed.populateCluster(ctx); err != nil {
+		return err
+	}
 	report, err := testbed.runScenario(ctx, name)
 	if err != nil {
 		return err
 	}
 	log.Print(report.formatSummary())
-	return errors.Join(report.failure, json.NewEncoder(os.Stdout).Encode(report))
+	return errors.Join(report.failure, writeReport(report))
 }

@@ -44,7 +44,8 @@ type report struct {
 	// RepairCPUSeconds is the servers' CPU time in the window, less that of an equally long healthy period.
 	RepairCPUSeconds float64 `json:"repair_cpu_seconds"`
 
-	Links *linkReport `json:"links,omitempty"`
+	Links *linkReport        `json:"links,omitempty"`
+	Disks *diskRebuildReport `json:"disks,omitempty"`
 
 	// failure is set if an operation failed or returned wrong bytes.
 	failure error
@@ -96,6 +97,9 @@ func (r *report) formatSummary() string {
 		r.Healthy.CPUSeconds/serverSeconds*float64(time.Second/time.Millisecond), float64(r.Healthy.WrittenBytes)/serverSeconds)
 	if r.Links != nil {
 		summary += r.Links.formatSummary()
+	}
+	if r.Disks != nil {
+		summary += r.formatDiskSummary()
 	}
 	if r.WindowLoad == nil {
 		return summary

@@ -68,6 +68,9 @@ var scenarios = map[string]scenario{
 	"unrepaired":  {losesGroup: true, serverCount: 2, isUnrepaired: true},
 	"idle-group":  {losesGroup: true, isIdle: true},
 	"idle-server": {serverCount: 1, isIdle: true},
+	"server":      {serverCount: 1},
+
+	"idle-group-plus-2": {losesGroup: true, serverCount: 2, isIdle: true},
 }
 
 // trial is one run of a scenario.
@@ -85,8 +88,13 @@ type trial struct {
 
 func (t *testbed) runScenario(ctx context.Context, name string) (*report, error) {
 	trial := &trial{testbed: t, scenario: scenarios[name]}
-	if trial.isIdle && t.network != nil {
+	if trial.isIdle && (t.network != nil || t.disks.isModelled) {
 		t.healthyDuration = 0
+	}
+	if t.disks.isModelled {
+		if err := t.dropCaches(); err != nil {
+			return nil, err
+		}
 	}
 	load, err := trial.selectLoad(ctx)
 	if err != nil {
@@ -139,6 +147,9 @@ func (t *trial) selectLoad(ctx context.Context) (bench.Load, error) {
 	}
 	if t.network != nil {
 		return t.calibrateLinkLoad(ctx, load)
+	}
+	if t.disks.isModelled {
+		return t.calibrateDiskLoad(ctx, load)
 	}
 	if t.saturationShare == 0 {
 		return load, nil
@@ -198,6 +209,9 @@ func (t *trial) measureLoss(ctx context.Context, report *report) error {
 		report.Links = t.computeLinkReport(start, before, after)
 	}
 	report.addRebuild(t)
+	if t.disks.isModelled {
+		report.Disks = t.computeDiskRebuildReport(report)
+	}
 	return nil
 }
 

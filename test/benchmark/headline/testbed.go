@@ -27,13 +27,15 @@ const (
 	closedLoopConcurrency = 256
 )
 
-// testbed is a populated cluster with its clients.
+// testbed is a cluster with its clients.
 type testbed struct {
 	*options
-	cluster  *devcluster.Cluster
-	admin    *session.Session
-	config   *topology.Config
-	workload *bench.Workload
+	cluster           *devcluster.Cluster
+	admin             *session.Session
+	config            *topology.Config
+	workload          *bench.Workload
+	stores            []bench.Store
+	gatewayProcessIDs []int
 	// network is nil on loopback.
 	network *network
 	// hasLabs puts labs behind the links, in place of the zones.
@@ -51,20 +53,24 @@ func (t *testbed) close() error {
 }
 
 func (t *testbed) getConcurrency() int {
+	if t.disks.isModelled {
+		return len(t.stores)
+	}
 	return int(max(1, min(closedLoopConcurrency, closedLoopBytes/(t.dataset.MaxSize+1))))
 }
 
-func (t *testbed) start(ctx context.Context) error {
+func (t *testbed) start(ctx context.Context) (err error) {
 	if err := t.startCluster(ctx); err != nil {
 		return err
 	}
-	stores, err := t.openStores(ctx)
-	if err != nil {
+	if t.stores, err = t.openStores(ctx); err != nil {
 		return err
 	}
-	if t.workload, err = bench.NewWorkload(t.dataset, stores...); err != nil {
-		return err
-	}
+	t.workload, err = bench.NewWorkload(t.dataset, t.stores...)
+	return err
+}
+
+func (t *testbed) populateCluster(ctx context.Context) error {
 	result, err := t.workload.Populate(ctx, t.getConcurrency())
 	if err != nil {
 		return err
@@ -108,7 +114,7 @@ func (t *testbed) startCluster(ctx context.Context) error {
 	if t.hasLabs {
 		clusterOptions.ZoneHosts = slices.Repeat([]string{labServerHost}, zoneCount)
 	}
-	if t.cluster, err = devcluster.Provision(clusterOptions); err != nil {
+	if err := t.provisionCluster(ctx, clusterOptions); err != nil {
 		return err
 	}
 	if !t.hasLabs {
@@ -126,6 +132,17 @@ func (t *testbed) startCluster(ctx context.Context) error {
 	t.config = t.admin.Credentials.GetConfig()
 	log.Printf("started %d servers in %.1f s, in %s", t.config.CountServers(), time.Since(start).Seconds(), directory)
 	return nil
+}
+
+func (t *testbed) provisionCluster(ctx context.Context, options devcluster.Options) (err error) {
+	if !t.disks.isModelled {
+		t.cluster, err = devcluster.Provision(options)
+		return err
+	}
+	if t.cluster, err = t.disks.build.Provision(ctx, options); err != nil {
+		return err
+	}
+	return t.writeModelSettings()
 }
 
 // waitUntilHealthy returns once the servers hold every share of every live segment.

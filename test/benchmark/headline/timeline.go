@@ -19,6 +19,8 @@ type timeline struct {
 	doubledAt time.Duration
 	// lostBytes is what the lost servers stored.
 	lostBytes int64
+	// targetGroups have rebuilt some of groupBytes.
+	targetGroups map[topology.GroupID]bool
 }
 
 type progressPoint struct {
@@ -34,6 +36,7 @@ func (l *timeline) getRebuiltBytes() int64 { return l.points[len(l.points)-1].re
 // followRebuild records the progress until the cluster has full redundancy.
 func (t *trial) followRebuild(ctx context.Context, healthy *catalog.Status) error {
 	line := &t.timeline
+	line.targetGroups = map[topology.GroupID]bool{}
 	reportedBytes := map[topology.GroupID]int64{}
 	for _, group := range healthy.Groups {
 		reportedBytes[group.Group] = group.Repair.RebuiltBytes
@@ -54,8 +57,9 @@ func (t *trial) followRebuild(ctx context.Context, healthy *catalog.Status) erro
 			// A new coordinator counts from 0.
 			addedBytes := max(0, group.Repair.RebuiltBytes-reportedBytes[group.Group])
 			rebuiltBytes += addedBytes
-			if t.config.FindGroup(group.Group).Zone == t.config.FindGroup(t.group).Zone {
+			if addedBytes > 0 && t.config.FindGroup(group.Group).Zone == t.config.FindGroup(t.group).Zone {
 				groupBytes += addedBytes
+				line.targetGroups[group.Group] = true
 			}
 			reportedBytes[group.Group] = group.Repair.RebuiltBytes
 			stallReason = max(stallReason, group.Repair.StallReason)

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -10,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/test/benchmark/instrument"
 )
 
 // serverUsage holds one server process's totals.
@@ -19,6 +21,7 @@ type serverUsage struct {
 	// writtenBytes counts the bytes passed to write system calls, for sockets and files.
 	writtenBytes uint64
 	repair       repair.Statistics
+	model        instrument.Counters
 }
 
 // usage holds the totals of the running servers at one time.
@@ -26,8 +29,9 @@ type usage struct {
 	time    time.Time
 	servers map[topology.ServerID]serverUsage
 	// stealSeconds is the time for which the machine's CPUs have waited for a hypervisor.
-	stealSeconds float64
-	linkBytes    []int64
+	stealSeconds      float64
+	linkBytes         []int64
+	gatewayCPUSeconds float64
 }
 
 func (t *testbed) readUsage(ctx context.Context) usage {
@@ -36,12 +40,25 @@ func (t *testbed) readUsage(ctx context.Context) usage {
 		stat, _ := proc.Stat() // The zero value reports no steal time.
 		current.stealSeconds = stat.CPUTotal.Steal
 	}
-	for _, server := range t.config.ListServers() {
-		// A server that is stopped or paused has no totals.
-		if totals, err := t.readServerUsage(ctx, server); err == nil {
-			current.servers[server] = totals
+	for _, processID := range t.gatewayProcessIDs {
+		if process, err := procfs.NewProc(processID); err == nil {
+			stat, _ := process.Stat() // A gateway that has ended fails the load.
+			current.gatewayCPUSeconds += stat.CPUTime()
 		}
 	}
+	var mutex sync.Mutex
+	var servers sync.WaitGroup
+	for _, server := range t.config.ListServers() {
+		servers.Go(func() {
+			// A server that is stopped or paused has no totals.
+			if totals, err := t.readServerUsage(ctx, server); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				current.servers[server] = totals
+			}
+		})
+	}
+	servers.Wait()
 	return current
 }
 
@@ -66,11 +83,14 @@ func (t *testbed) readServerUsage(ctx context.Context, server topology.ServerID)
 		return totals, err
 	}
 	totals.cpuSeconds, totals.writtenBytes, totals.repair = stat.CPUTime(), counters.WChar, *statistics
-	return totals, nil
+	if t.disks.isModelled {
+		totals.model, err = instrument.FetchCounters(t.getServerConfigPath(server))
+	}
+	return totals, err
 }
 
 func (t *testbed) fetchStatistics(ctx context.Context, server topology.ServerID) (*repair.Statistics, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	return repair.StatisticsEndpoint.Call(ctx, t.admin.Transport, server, &struct{}{})
 }
@@ -95,11 +115,14 @@ type consumption struct {
 	// BusiestHelperRatio is the highest repair traffic, sent plus received, of a helper over the mean of all helpers.
 	BusiestHelperRatio float64 `json:"busiest_helper_ratio,omitzero"`
 	HelperCount        int     `json:"helper_count,omitzero"`
+
+	Disks diskConsumption `json:"disks,omitzero"`
 }
 
 // computeConsumption leaves the servers of excludedGroups out of the helpers' figures.
 func computeConsumption(before, after usage, excludedGroups map[topology.GroupID]bool) consumption {
 	result := consumption{Seconds: after.time.Sub(before.time).Seconds(), StealSeconds: after.stealSeconds - before.stealSeconds}
+	result.Disks = computeDiskConsumption(before, after)
 	var helperBytes, busiestBytes int64
 	for server, last := range after.servers {
 		first := before.findProcessUsage(server, last.processID)

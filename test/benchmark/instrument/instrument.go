@@ -1,0 +1,126 @@
+// Package instrument runs inside a coset binary of package modelbuild. It passes the process's system calls on its data
+// directory to a harddisk.Disk, and delays its connections to other zones.
+//
+// It is compiled into earlier releases too, so it imports no package of the product.
+package instrument
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"net"
+	"net/rpc"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset/test/benchmark/harddisk"
+)
+
+// The paths of a process's Settings and of its control socket are that of its configuration file with these suffixes.
+const settingsSuffix, socketSuffix = ".model", ".socket"
+
+// Settings select the models of one process.
+type Settings struct {
+	// DataDirectory is absolute. It is empty for a process without a disk.
+	DataDirectory string
+	Disk          harddisk.Parameters
+	// RoundTrip is added to the connections that the process opens to RemoteAddresses.
+	RoundTrip       time.Duration
+	RemoteAddresses []string
+}
+
+// Counters are the totals of one process.
+type Counters struct {
+	Disk harddisk.Counters
+	// RemoteBytes counts both directions of the connections to Settings.RemoteAddresses.
+	RemoteBytes int64
+}
+
+// The state of this process. startModels sets the first two before main runs.
+var (
+	settings    Settings
+	disk        *harddisk.Disk
+	remoteBytes atomic.Int64
+)
+
+// WriteSettings sets the models of the processes that will be started with the argument --config configPath.
+func WriteSettings(configPath string, settings Settings) error {
+	content, err := json.Marshal(settings)
+	return errors.Join(err, os.WriteFile(configPath+settingsSuffix, content, 0o644))
+}
+
+// startModels reads the Settings of a process with those arguments, if it has any.
+func startModels(arguments []string) error {
+	position := slices.Index(arguments, "--config") + 1
+	if position == 0 || position == len(arguments) {
+		return nil
+	}
+	content, err := os.ReadFile(arguments[position] + settingsSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := errors.Join(err, json.Unmarshal(content, &settings)); err != nil || settings.DataDirectory == "" {
+		return err
+	}
+	disk = harddisk.NewDisk(settings.Disk)
+	socketPath := arguments[position] + socketSuffix
+	_ = os.Remove(socketPath) // Only a killed process leaves one.
+	listener, err := net.Listen("unix", socketPath)
+	if err != nil {
+		return err
+	}
+	go rpc.Accept(listener)
+	return rpc.Register(Control{})
+}
+
+// Control is the service on a server's control socket.
+type Control struct{}
+
+// GetCounters serves FetchCounters.
+func (Control) GetCounters(_ struct{}, counters *Counters) error {
+	*counters = Counters{disk.GetCounters(), remoteBytes.Load()}
+	return nil
+}
+
+// DropCache serves the function DropCache.
+func (Control) DropCache(struct{}, *struct{}) error {
+	disk.Sync()
+	disk.DropCache()
+	return nil
+}
+
+// FetchCounters returns the totals of the server that runs with configPath.
+func FetchCounters(configPath string) (counters Counters, err error) {
+	err = callServer(configPath, "Control.GetCounters", &counters)
+	return counters, err
+}
+
+// DropCache makes the server that runs with configPath write its dirty pages, and then empties its cache.
+func DropCache(configPath string) error {
+	return callServer(configPath, "Control.DropCache", new(struct{}))
+}
+
+func callServer(configPath, method string, response any) error {
+	client, err := rpc.Dial("unix", configPath+socketSuffix)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return client.Call(method, struct{}{}, response)
+}
+
+// Dial calls dial. For an address in another zone it adds the round trip, to the TCP handshake too.
+func Dial(ctx context.Context, address string, dial func(context.Context, string) (net.Conn, error)) (net.Conn, error) {
+	if !slices.Contains(settings.RemoteAddresses, address) {
+		return dial(ctx, address)
+	}
+	time.Sleep(settings.RoundTrip)
+	socket, err := dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return delayConnection(socket, settings.RoundTrip/2), nil
+}
