@@ -29,6 +29,8 @@ var (
 	ErrConfig = errcode.ErrConfig
 	// ErrPrecondition means that the current version does not meet the Conditions.
 	ErrPrecondition = errcode.ErrPrecondition
+	// ErrLate means that a change under WithChangeLimits was refused. Nothing was changed.
+	ErrLate = errcode.ErrLate
 	// ErrExists means that the bucket already exists.
 	ErrExists = errcode.ErrExists
 	// ErrNotEmpty means that the bucket still has objects.

@@ -19,7 +19,7 @@ func (c *Client) StatVersion(ctx context.Context, bucket, key string, id Version
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	return newObjectInfo(bucket, key, version.GetSelectedSummary()), nil
+	return newLookupInfo(bucket, key, version), nil
 }
 
 func (c *Client) lookUpVersion(ctx context.Context, request catalog.LookupRequest) (*catalog.Version, error) {
@@ -27,6 +27,12 @@ func (c *Client) lookUpVersion(ctx context.Context, request catalog.LookupReques
 		return nil, err
 	}
 	return callCatalog(ctx, c, c.engine.Catalog.LookupVersion, request)
+}
+
+func newLookupInfo(bucket, key string, version *catalog.Version) ObjectInfo {
+	info := newObjectInfo(bucket, key, version.GetSelectedSummary())
+	info.OtherVersionUntil, info.HasPredecessor, info.IsReinstated = version.OtherVersionUntil, version.HasPredecessor, version.IsReinstated
+	return info
 }
 
 func newObjectInfo(bucket, key string, summary catalog.VersionSummary) ObjectInfo {

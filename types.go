@@ -57,6 +57,15 @@ type ObjectInfo struct {
 	WriteDuration time.Duration
 	// HasAmbiguousDate is set if another version of the key may have been written in the same second.
 	HasAmbiguousDate bool
+
+	// Only a lookup of the current version sets the fields below. They are zero for a version that release 0.4.0 or earlier stored.
+
+	// OtherVersionUntil is a position after which the key has had no other version. A restore of the catalog raises it for every key.
+	OtherVersionUntil Position
+	// HasPredecessor is set if the key has had another version. The catalog may forget a deletion after a day and a million others.
+	HasPredecessor bool
+	// IsReinstated is set if another version was current between the write of this one and now.
+	IsReinstated bool
 }
 
 // BucketInfo describes a bucket.

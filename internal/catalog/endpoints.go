@@ -65,8 +65,11 @@ const (
 // would drop those fields, and so compute another digest.
 const WithWriteDuration LookupPurpose = 0x80
 
-// GetKind returns the purpose without its flag.
-func (p LookupPurpose) GetKind() LookupPurpose { return p &^ WithWriteDuration }
+// WithKeyHistory is a flag that likewise adds the KeyHistory. It needs format 5.
+const WithKeyHistory LookupPurpose = 0x40
+
+// GetKind returns the purpose without its flags.
+func (p LookupPurpose) GetKind() LookupPurpose { return p &^ (WithWriteDuration | WithKeyHistory) }
 
 // StampedLookupRequest is one voter's part of a leaderless lookup.
 type StampedLookupRequest struct {
@@ -157,5 +160,6 @@ var (
 	StartBackupEndpoint   = newEndpoint[BackupRequest, BackupSession](0x212, transport.Interactive)
 	MarkBackupEndpoint    = newEndpoint[BackupRequest, Empty](0x215, transport.Interactive)
 	BackupChunkEndpoint   = newEndpoint[uint64, BackupChunk](0x213, transport.Bulk)
+	PositionEndpoint      = newEndpoint[Empty, PositionSample](0x278, transport.Interactive)
 	ResultEndpoint        = newEndpoint[ResultReference, StoredResult](0x214, transport.Interactive)
 )

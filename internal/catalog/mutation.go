@@ -66,6 +66,8 @@ type Mutation struct {
 	// ConfirmCertificate states that the caller has stored its published certificate.
 	ConfirmCertificate *CertificateReference `cbor:"31,keyasint,omitempty"`
 
+	// Limits needs format 5 and AcceptsChangeLimits.
+	Limits ChangeLimits `cbor:"71,keyasint,omitempty"`
 	// Ticket belongs to one attempt, and does not enter the log.
 	Ticket Ticket `cbor:"70,keyasint,omitempty"`
 }

@@ -77,6 +77,7 @@ type Version struct {
 	Pages []PartPage `cbor:"7,keyasint,omitempty"`
 	// Alias is the entry that the lookup's ID has selected, if that is an alias of the version.
 	Alias *VersionSummary `cbor:"30,keyasint,omitempty"`
+	KeyHistory
 }
 
 // GetSelectedSummary describes the entry that the lookup has selected, as a listing does.

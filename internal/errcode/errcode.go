@@ -34,6 +34,7 @@ const (
 	WriteOnce
 	NotLeader
 	VersionExpired
+	Late
 )
 
 // Sentinels for errors.Is. Each matches every error of its code.
@@ -58,6 +59,7 @@ var (
 	ErrInvalidPart    = New(InvalidPart, "invalid part")
 	ErrWriteOnce      = New(WriteOnce, "bucket is write-once")
 	ErrNotLeader      = New(NotLeader, "not the catalog leader")
+	ErrLate           = New(Late, "the request is older than a change that it would undo")
 	// ErrVersionExpired describes errors that also match ErrUnavailable, because opening the key again may succeed.
 	ErrVersionExpired = New(VersionExpired, "the version was overwritten or deleted, and its retention has ended")
 )
@@ -67,7 +69,7 @@ var codeNames = [...]string{
 	Unavailable: "unavailable", Overloaded: "overloaded", Permission: "permission", Invalid: "invalid", Precondition: "precondition",
 	Exists: "exists", NotEmpty: "not_empty", Quota: "quota", NoSpace: "no_space", Corrupt: "corrupt", Stale: "stale",
 	OutcomeUnknown: "outcome_unknown", Config: "config", InvalidPart: "invalid_part", WriteOnce: "write_once", NotLeader: "not_leader",
-	VersionExpired: "version_expired",
+	VersionExpired: "version_expired", Late: "late",
 }
 
 // String returns the name of the category in logs, or its number if this release does not know it.

@@ -34,6 +34,11 @@ func (c *Client) LookupVersion(ctx context.Context, request catalog.LookupReques
 	if c.credentials.GetConfig().HasCatalogFormat4() {
 		request.Purpose |= catalog.WithWriteDuration
 	}
+	flags, err := c.getLookupFlags(ctx)
+	if err != nil {
+		return nil, err
+	}
+	request.Purpose |= flags
 	version, err := c.findVersion(ctx, &request)
 	switch code := errcode.GetCode(err); {
 	case code == errcode.NotFound || code == errcode.BucketNotFound:

@@ -38,6 +38,9 @@ func (c *Client) executeMutation(ctx context.Context, mutation *catalog.Mutation
 		c.ReportDenial(ctx, mutation.DescribeAccess())
 		return nil, err
 	}
+	if err := attachChangeLimits(ctx, mutation); err != nil {
+		return nil, err
+	}
 	needsRequestID := mutation.GetWrittenSegment() == nil
 	for {
 		if needsRequestID {

@@ -15,6 +15,7 @@ func (s *Service) registerHandlers() {
 	registerHandler(s, catalog.MapEndpoint, s.handleMap)
 	registerHandler(s, catalog.MutateEndpoint, s.handleMutation)
 	registerHandler(s, catalog.ResultEndpoint, s.handleResult)
+	registerHandler(s, catalog.PositionEndpoint, s.handlePosition)
 	registerHandler(s, catalog.LookupEndpoint, s.handleLookup)
 	s.registerStampedLookup()
 	s.registerPartPages()

@@ -50,6 +50,10 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
+	// Without a reading of the clock, a change would get the position of the previous term's last command.
+	if s.controller.Load() == nil {
+		return nil, errNotServing
+	}
 	// Only a voter's records are stored, so no other server's may hide one.
 	if summary := s.machine.GetSummary(); mutation.RecordReads != nil && s.controller.Load() != nil && summary != nil &&
 		slices.Contains(summary.Map.Voters, peer.Server) {

@@ -58,6 +58,7 @@ type Service struct {
 	duplicates        duplicateFilter
 	backups           backupSessions
 	ordering          ordering.Table
+	clock             positionClock
 	deleteMarks       deleteMarkCache
 	auditHistoryMutex wait.Mutex
 	auditHistory      state.AuditHistory
@@ -78,7 +79,7 @@ func New(options Options) (*Service, error) {
 		options: options, reads: readLog{wake: make(chan struct{}, 1), spool: readSpool{wake: make(chan struct{}, 1)}},
 		backups: backupSessions{sessions: map[uint64]*backupSession{}}, sparseRanges: make(chan *state.KeyRange, 1),
 	}
-	s.machine = &state.Machine{OnConfig: s.applyConfig}
+	s.machine = &state.Machine{OnConfig: s.applyConfig, OnPosition: s.observePosition}
 	var err error
 	s.host, err = consensus.Open(consensus.Options{
 		Self: s.getSelf(), InitialVoters: options.Credentials.GetConfig().InitialVoters,
@@ -174,7 +175,7 @@ func (s *Service) proposeCommandIf(ctx context.Context, command *state.Command, 
 			return nil, err
 		}
 	}
-	command.Time = getWallTime()
+	command.Time, command.Position = getWallTime(), s.getCommandPosition()
 	proposalTime := time.Now()
 	result, err := s.host.ProposeIf(ctx, codec.Marshal(command), admit)
 	if err == nil {

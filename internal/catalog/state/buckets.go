@@ -56,6 +56,10 @@ func (t *transaction) createBucket(request *catalog.CreateBucketRequest) error {
 		return errcode.New(errcode.Quota, "the cluster has reached its limit of %d buckets", catalog.MaxBucketCount)
 	}
 	bucket := &bucketRecord{Bucket: catalog.Bucket{Name: request.Name, CreatedAt: t.counters.Time, IsWriteOnce: request.IsWriteOnce}}
+	bucket.PredecessorDeletedAt = t.findTombstone(hashName(bucket.Name, bucketTombstoneName)).ChangedAt
+	if err := t.recordBucketChange(bucket.Name, 0, bucketTombstoneName); err != nil {
+		return err
+	}
 	bucket.PurgedKeyCount = t.countPurgeMarkers(bucket.Name)
 	t.storeBucket(bucket)
 	t.counters.Totals.BucketCount++
@@ -74,6 +78,9 @@ func (t *transaction) deleteBucket(name string) error {
 	if bucket.KeptCount > 0 {
 		return errcode.New(errcode.NotEmpty, "bucket %q has %d kept versions and delete markers; coset rm -r --purge --force removes them",
 			name, bucket.KeptCount)
+	}
+	if err := t.recordBucketChange(name, 0, bucketTombstoneName); err != nil {
+		return err
 	}
 	prefix := makeBucketPrefix(tableUpload, name)
 	for _, upload := range scanRecords[uploadRecord](&t.View, prefix, makePrefixEnd(prefix)) {

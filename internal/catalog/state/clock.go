@@ -21,6 +21,7 @@ func (t *transaction) advanceClock(elapsed time.Duration) {
 	}
 	budget := t.runDueTasks(tickBudget)
 	budget = t.advanceMoves(budget)
+	budget = t.expireTombstones(budget)
 	t.result.HasBacklog = budget <= 0
 }
 

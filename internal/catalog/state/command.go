@@ -15,8 +15,10 @@ type Command struct {
 	// ConflictKeys names the leaderless lookups whose answer the command may change.
 	ConflictKeys []string `cbor:"1,keyasint,omitempty"`
 	// Time is the leader's wall clock.
-	Time    catalog.Timestamp `cbor:"2,keyasint"`
-	Request *Request          `cbor:"3,keyasint,omitempty"`
+	Time catalog.Timestamp `cbor:"2,keyasint"`
+	// Position is the leader's reading for catalog.Position, or 0.
+	Position catalog.Position `cbor:"20,keyasint,omitempty"`
+	Request  *Request         `cbor:"3,keyasint,omitempty"`
 	// InitializeLegacy began each term before format 4. It stops the member, which lacks the rules of the following commands.
 	InitializeLegacy *Initialization `cbor:"4,keyasint,omitempty"`
 	// Tick advances the catalog time and runs a bounded number of due tasks.

@@ -16,6 +16,7 @@ func (t *transaction) initializeCluster(initialization *Initialization, isFormat
 	}
 	if isFormat5 && !t.hasFormat5() {
 		t.editCluster().Map.CatalogFormat = 5
+		t.startPositions(true)
 	}
 	if t.cluster.ClusterID != initialization.ClusterID {
 		t.finishRestore(initialization)
@@ -39,6 +40,7 @@ func (t *transaction) createCluster(initialization *Initialization, isFormat5 bo
 	}}
 	if isFormat5 {
 		t.cluster.Map.CatalogFormat = 5
+		t.startPositions(false)
 	}
 	t.storeConfig(config, initialization.SignedConfig)
 	return nil

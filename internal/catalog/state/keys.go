@@ -40,6 +40,9 @@ const (
 	tableUnconfirmed      = 'L' // placement, sequence -> true
 	tablePlacementHistory = 'H' // placement -> placementHistory
 	tableDiskRetirement   = 'R' // disk ID -> catalog.RetiredDisk
+	tableTombstone        = 'T' // hash of bucket and name -> tombstone
+	tableTombstoneQueue   = 'E' // position, hash -> the hash of a tombstone
+	tablePurgeTombstone   = 'P' // bucket, 0, length, hash of bucket and prefix -> purgeTombstone
 	tableRetiredDisk      = 'X' // disk ID -> true
 )
 

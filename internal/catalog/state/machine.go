@@ -20,13 +20,16 @@ import (
 type Machine struct {
 	// OnConfig, if set, receives each signed configuration as it is published. It must not block.
 	OnConfig func(signed []byte)
+	// OnPosition, if set, receives the published position, and whether a command since the last call had a Position. It must not block.
+	OnPosition func(applied catalog.Position, hasClockReading bool)
 
 	// cluster is nil before the first Initialization. A command that changes it replaces it.
-	cluster        *clusterRecord
-	config         *topology.Config
-	signedConfig   []byte
-	counters       counters
-	cachedCounters counterCache
+	cluster         *clusterRecord
+	config          *topology.Config
+	signedConfig    []byte
+	counters        counters
+	cachedCounters  counterCache
+	hasClockReading bool
 
 	published atomic.Pointer[Summary]
 	// nextPublication is closed by the next Publish. It is nil while nobody waits for that.
@@ -99,12 +102,13 @@ func (m *Machine) loadState(reader pebble.Reader) error {
 	if err != nil {
 		return fmt.Errorf("load the catalog's configuration: %w", err)
 	}
-	m.cluster, m.config = cluster, config
+	m.cluster, m.config, m.hasClockReading = cluster, config, true
 	return nil
 }
 
 // Publish implements consensus.StateMachine.
 func (m *Machine) Publish() {
+	m.publishPosition()
 	if signal := m.nextPublication.Swap(nil); signal != nil {
 		close(*signal)
 	}
@@ -129,6 +133,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	}
 	t := &transaction{View: View{reader: batch, cache: &m.cachedCounters}, Machine: m, batch: batch}
 	m.counters.Time = command.Time
+	t.advancePosition(command.Position)
 	if err := t.executeCommand(&command); err != nil {
 		t.setRefusal(err)
 	}

@@ -20,9 +20,12 @@ type objectRecord struct {
 	// WriteDuration and HasAmbiguousDate are those of catalog.VersionSummary.
 	WriteDuration    time.Duration
 	HasAmbiguousDate bool
+	// ChangedAt is the position at which the version last became current, or 0 before format 5.
+	ChangedAt catalog.Position
+	History   catalog.KeyHistory
 }
 
-// objectFields is the whole stored form of a null version without WriteDuration and HasAmbiguousDate, and of every version in format 1.
+// objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
 type objectFields struct {
 	_          struct{} `cbor:",toarray"`
 	Head       segment.ID
@@ -42,6 +45,8 @@ type versionedObject struct {
 	WriteDuration    time.Duration       `cbor:"4,keyasint,omitempty"`
 	IsNull           bool                `cbor:"5,keyasint,omitempty"`
 	HasAmbiguousDate bool                `cbor:"6,keyasint,omitempty"`
+	ChangedAt        catalog.Position    `cbor:"7,keyasint,omitempty"`
+	catalog.KeyHistory
 }
 
 func newObjectRecord(head *catalog.SegmentRecord) *objectRecord {
@@ -58,10 +63,12 @@ func (r *objectRecord) getSummary() catalog.VersionSummary {
 
 // MarshalCBOR implements cbor.Marshaler.
 func (r *objectRecord) MarshalCBOR() ([]byte, error) {
-	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate {
+	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 {
 		return codec.Marshal(&r.objectFields), nil
 	}
-	return codec.Marshal(versionedObject{&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate}), nil
+	return codec.Marshal(versionedObject{
+		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.History,
+	}), nil
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
@@ -73,6 +80,6 @@ func (r *objectRecord) UnmarshalCBOR(data []byte) error {
 	stored := versionedObject{Fields: &r.objectFields}
 	err := codec.Unmarshal(data, &stored)
 	r.RestoredAt, r.Aliases, r.WriteDuration, r.IsVersioned = stored.RestoredAt, stored.Aliases, stored.WriteDuration, !stored.IsNull
-	r.HasAmbiguousDate = stored.HasAmbiguousDate
+	r.HasAmbiguousDate, r.ChangedAt, r.History = stored.HasAmbiguousDate, stored.ChangedAt, stored.KeyHistory
 	return err
 }

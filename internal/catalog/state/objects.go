@@ -42,6 +42,10 @@ func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, 
 			version.Alias.WriteDuration, version.Alias.HasAmbiguousDate = 0, false
 		}
 	}
+	if request.Purpose&catalog.WithKeyHistory != 0 {
+		version.KeyHistory = object.History
+		version.OtherVersionUntil = max(version.OtherVersionUntil, v.getCounters().RestorePosition)
+	}
 	if request.Purpose.GetKind() != catalog.LookupForSummary {
 		version.Head = v.requireSegment(object.Head).Record
 		v.selectVersionParts(version, object, request.Parts)
@@ -142,6 +146,7 @@ func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, 
 		object.ModifiedAt, object.IsVersioned = t.getChangeTime(bucket, key), bucket.Versioning == catalog.VersioningEnabled
 		t.setWriteDate(bucket, key, previous, object)
 		t.releaseNullVersion(bucket, key)
+		t.recordCurrentVersion(bucket.Name, key, previous, object, false)
 		t.storeCurrentObject(bucket, key, object)
 	}
 	t.storeBucket(bucket)
@@ -154,6 +159,11 @@ func (t *transaction) storeCurrentObject(bucket *bucketRecord, key string, objec
 	t.storeRecord(makeObjectKey(bucket.Name, key), object)
 }
 
+func (t *transaction) removeCurrentObject(bucket *bucketRecord, key string, object *objectRecord) {
+	t.deleteRecord(makeObjectKey(bucket.Name, key))
+	t.storeTombstone(bucket.Name, key, object)
+}
+
 func (t *transaction) retireObject(bucket *bucketRecord, key string, object *objectRecord) {
 	t.countObject(bucket, object, -1)
 	t.retireSegments(bucket.Name, key, object.Head, object.PartList)
@@ -164,7 +174,7 @@ func (t *transaction) destroyObject(bucket *bucketRecord, key string, object *ob
 	t.recordDestroyedEntry(bucket, &historyRecord{Key: key, Object: object}, action)
 	bucket.MaxDeletedVersionTime = max(bucket.MaxDeletedVersionTime, object.ModifiedAt)
 	t.retireObject(bucket, key, object)
-	t.deleteRecord(makeObjectKey(bucket.Name, key))
+	t.removeCurrentObject(bucket, key, object)
 	t.appendVersionAudit(action, bucket.Name, key, catalog.GetTag(object.Head))
 }
 
@@ -177,6 +187,9 @@ func (t *transaction) deleteObjects(request *catalog.DeleteRequest) error {
 		if err := checkDestruction(bucket, t.request.IsBucketAdministrator, "a delete"); err != nil {
 			return err
 		}
+	}
+	if err := t.checkTargetsUnchanged(bucket, request.Targets); err != nil {
+		return err
 	}
 	versions := map[int]*catalog.VersionSummary{}
 	for index, target := range request.Targets {
@@ -195,7 +208,11 @@ func (t *transaction) deleteObjects(request *catalog.DeleteRequest) error {
 
 // deleteObject also returns the delete marker that it adds in a versioned bucket.
 func (t *transaction) deleteObject(bucket *bucketRecord, target catalog.DeleteTarget) (catalog.DeleteOutcome, *catalog.VersionSummary) {
-	switch object := t.findObject(bucket.Name, target.Key); {
+	object := t.findObject(bucket.Name, target.Key)
+	if object == nil && target.IfMatch == nil {
+		t.storeTombstone(bucket.Name, target.Key, nil) // An earlier write of the key may still be on its way.
+	}
+	switch {
 	case object == nil && (!target.MarksAbsentKey || target.IfMatch != nil || bucket.Versioning == catalog.Unversioned):
 		return catalog.DeleteKeyNotFound, nil
 	case object == nil:
@@ -204,7 +221,7 @@ func (t *transaction) deleteObject(bucket *bucketRecord, target catalog.DeleteTa
 		return catalog.DeletePreconditionFailed, nil
 	case isKept(bucket, object):
 		t.keepObject(bucket, target.Key, object)
-		t.deleteRecord(makeObjectKey(bucket.Name, target.Key))
+		t.removeCurrentObject(bucket, target.Key, object)
 		t.appendVersionAudit(catalog.AuditDelete, bucket.Name, target.Key, catalog.GetTag(object.Head))
 	default:
 		t.destroyObject(bucket, target.Key, object, catalog.AuditDelete)

@@ -104,6 +104,7 @@ func (t *transaction) purgeKeys(request *catalog.PurgeRequest) error {
 	if !bucket.isDeleted {
 		t.storeBucket(bucket)
 	}
+	t.storePurgeTombstone(request)
 	t.result.Purge = &step.response
 	return nil
 }

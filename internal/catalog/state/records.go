@@ -43,6 +43,7 @@ type epochRange struct{ First, End uint64 }
 
 // counters is the state that almost every command changes.
 type counters struct {
+	changeCounters
 	// Clock is the catalog time: the sum of the leaders' ticks. It stands still while there is no leader.
 	Clock time.Duration `cbor:"1,keyasint"`
 	// Time is the leader's wall clock at the last command.
@@ -85,6 +86,8 @@ type bucketRecord struct {
 	DestroyedUntil catalog.Timestamp `cbor:"28,keyasint,omitempty"`
 	// MaxDeletedVersionTime is the latest ModifiedAt of a current version that was deleted without being kept. It starts with format 4.
 	MaxDeletedVersionTime catalog.Timestamp `cbor:"29,keyasint,omitempty"`
+	// PredecessorDeletedAt is the position at which the last bucket of this name was deleted, or 0.
+	PredecessorDeletedAt catalog.Position `cbor:"40,keyasint,omitempty"`
 }
 
 // charge is the file bytes that one lab has in a version or an upload.

@@ -34,6 +34,7 @@ func (t *transaction) finishRestore(initialization *Initialization) {
 		t.cluster.RestoredBackupSequence = t.counters.BackupSequence
 	}
 	t.skipAuditSequence()
+	t.skipPositions()
 	// The lost history may have newer backups of every restored version.
 	t.counters.BackupSequence, t.counters.BackedUpUntil = t.counters.AuditSequence, max(t.counters.BackedUpUntil, t.getLatestTime())
 	t.blockReads()

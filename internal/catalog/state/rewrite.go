@@ -47,6 +47,9 @@ func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previou
 		err = t.checkNotPurged(bucket, key)
 	}
 	if !isRewrite(condition) {
+		if err == nil {
+			err = t.checkKeyUnchanged(bucket, key, previous)
+		}
 		return err
 	}
 	switch code, denial := errcode.GetCode(err), checkDestruction(bucket, t.request.IsBucketAdministrator, "a rewrite"); {
@@ -58,7 +61,7 @@ func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previou
 		return errcode.New(errcode.Invalid, "the rewrite of key %q has %d bytes; expected %d", key, object.Size, previous.Size)
 	}
 	object.Charges, object.ModifiedAt, object.WriteDuration = previous.Charges, previous.ModifiedAt, previous.WriteDuration
-	object.HasAmbiguousDate = previous.HasAmbiguousDate
+	object.HasAmbiguousDate, object.ChangedAt, object.History = previous.HasAmbiguousDate, previous.ChangedAt, previous.History
 	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases
 	return nil
 }

@@ -23,6 +23,9 @@ func (t *transaction) configureBucket(request *catalog.ConfigureBucketRequest) e
 	if err != nil {
 		return err
 	}
+	if err := t.recordBucketChange(bucket.Name, bucket.PredecessorDeletedAt, listSettingNames(request)...); err != nil {
+		return err
+	}
 	var changes []string
 	if request.Versioning != nil {
 		bucket.Versioning, changes = *request.Versioning, append(changes, fmt.Sprint("versioning=", *request.Versioning))
@@ -161,6 +164,7 @@ func (t *transaction) undeleteVersion(request *catalog.UndeleteRequest) error {
 	object.IsVersioned = true
 	t.recordUndelete(bucket, entry, object)
 	t.setWriteDate(bucket, request.Key, previous, object)
+	t.recordCurrentVersion(bucket.Name, request.Key, previous, object, true)
 	t.storeCurrentObject(bucket, request.Key, object)
 	t.storeBucket(bucket)
 	t.result.Version = new(object.getSummary())
