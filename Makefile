@@ -10,8 +10,8 @@ SHORT_PARALLELISM := $(shell echo $$(( $(CORE_COUNT) / 4 + 2 )))
 # Under the race detector, the bubbles of all packages share three quarters of the cores; see internal/clustertest/bubble.
 RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 # go test starts packages in the order of its arguments, so the slowest come first.
-SLOW_PACKAGES := ./test/audit ./test/simulation ./test/faults ./test/operations ./test/liars ./internal/cli ./test/catalog ./test/compatibility
-SLOW_RACE_PACKAGES := ./test/catalog ./internal/gateway ./test/library ./internal/repair/throttle ./internal/share/store ./internal/cli ./test/reads ./test/liars ./test/disks
+SLOW_PACKAGES := ./test/audit ./test/simulation ./test/faults ./test/operations ./test/liars ./internal/cli/object ./internal/filesync ./test/catalog ./test/compatibility
+SLOW_RACE_PACKAGES := ./test/catalog ./internal/gateway ./test/library ./internal/repair/throttle ./internal/share/store ./internal/cli/object ./internal/filesync ./test/reads ./test/liars ./test/disks
 # The standard library's arithmetic for TLS handshakes is not instrumented. That would take 40% of a cluster's start.
 RACE_FLAGS := -race $(foreach package,mlkem edwards25519/... nistec/...,-gcflags=crypto/internal/fips140/$(package)=-race=false)
 # A cluster in one process needs 8 cores under the race detector. With fewer, it covers the packages that start none.

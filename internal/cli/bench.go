@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -37,7 +38,7 @@ type benchReport struct {
 	adoptsObjects              bool
 }
 
-func newBenchCommand(flags *sharedFlags) *cobra.Command {
+func newBenchCommand(flags *base.Flags) *cobra.Command {
 	var report benchReport
 	var objectSizes, rangeSizes string
 	command := &cobra.Command{
@@ -63,7 +64,7 @@ with the latency of --timeout. The last line of the output is JSON. The objects 
 				report.Load.Duration = 0
 			}
 			report.Dataset.Prefix = cmp.Or(report.Dataset.Prefix, "bench/"+rand.Text()[:8]+"/")
-			report.Dataset.Timeout = flags.timeout
+			report.Dataset.Timeout = flags.Timeout
 			return runBench(command.Context(), flags, &report, command.OutOrStdout())
 		},
 	}
@@ -100,11 +101,11 @@ func parseSizeRange(flagName, text string, minSize, maxSize *int64) error {
 	return nil
 }
 
-func runBench(ctx context.Context, flags *sharedFlags, report *benchReport, output io.Writer) error {
+func runBench(ctx context.Context, flags *base.Flags, report *benchReport, output io.Writer) error {
 	if err := cmp.Or(report.Dataset.Validate(), report.Load.Validate()); err != nil {
 		return err
 	}
-	configPaths := slices.Repeat([]string{flags.configPath}, report.ClientCount)
+	configPaths := slices.Repeat([]string{flags.ConfigPath}, report.ClientCount)
 	if report.configPattern != "" {
 		configPaths, _ = filepath.Glob(report.configPattern) // A malformed pattern matches nothing.
 		if report.ClientCount = len(configPaths); len(configPaths) < 1 || len(configPaths) > maxBenchClientCount {
@@ -114,8 +115,8 @@ func runBench(ctx context.Context, flags *sharedFlags, report *benchReport, outp
 	var stores []bench.Store
 	for _, path := range configPaths {
 		clientFlags := *flags
-		clientFlags.configPath = path
-		client, err := clientFlags.openClient(ctx)
+		clientFlags.ConfigPath = path
+		client, err := clientFlags.OpenClient(ctx)
 		if err != nil {
 			return err
 		}

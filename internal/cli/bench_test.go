@@ -6,10 +6,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/cli/base"
+	"github.com/tinmoor/coset/internal/cli/clitest"
 )
 
+func TestBenchCommand(t *testing.T) { clitest.RunCases(t, testBenchCommand) }
+
 func testBenchCommand(t *testing.T) {
-	output := runSuccessfully(t, "bench", "--objects", "8", "--size", "0-100KB", "--operations", "40", "--clients", "2", "--read-share", "0.5")
+	output := clitest.RunSuccessfully(t, "bench", "--objects", "8", "--size", "0-100KB", "--operations", "40", "--clients", "2", "--read-share", "0.5")
 	lines := strings.Split(strings.TrimSpace(output), "\n")
 	var report benchReport
 	require.NoError(t, json.Unmarshal([]byte(lines[len(lines)-1]), &report))
@@ -18,11 +23,11 @@ func testBenchCommand(t *testing.T) {
 	require.Positive(t, report.Reads.FirstByte.P50)
 
 	dataset := []string{"bench", "--prefix", "ranges/", "--objects", "2", "--size", "50KB", "--range-size", "1KB-10KB", "--operations", "10"}
-	runSuccessfully(t, dataset...)
-	require.NotContains(t, runSuccessfully(t, append(dataset, "--existing")...), "initial writes")
+	clitest.RunSuccessfully(t, dataset...)
+	require.NotContains(t, clitest.RunSuccessfully(t, append(dataset, "--existing")...), "initial writes")
 
 	for _, flag := range []string{"--size=2KB-1KB", "--size=big", "--objects=0", "--clients=0", "--read-share=2", "--rate=-1"} {
-		runWithInput(t, exitUsage, "", "bench", flag)
+		clitest.RunWithInput(t, base.ExitUsage, "", "bench", flag)
 	}
-	runWithInput(t, exitNotFound, "", "bench", "--bucket", "absent")
+	clitest.RunWithInput(t, base.ExitNotFound, "", "bench", "--bucket", "absent")
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -91,8 +92,8 @@ Later, start the stopped servers among the targets. The flags for size, ports, t
 	flags.IntVar(&options.GroupCount, "groups", devcluster.DefaultGroupCount, "number of groups of 15 servers")
 	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first `PORT`; each server takes one")
 	flags.IntVar(&options.MetricsBasePort, "metrics-base-port", 0, "first `PORT` of the servers' metrics endpoints (default none)")
-	registerTimingFlags(command, &options.Timing)
-	registerThresholdFlag(command, &options.LocalRepairThreshold)
+	base.RegisterTimingFlags(command, &options.Timing)
+	base.RegisterThresholdFlag(command, &options.LocalRepairThreshold)
 	return command
 }
 

@@ -9,12 +9,12 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
-	"strconv"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/fdlimit"
@@ -32,7 +32,7 @@ type gatewayFlags struct {
 	disableCache, isVerbose       bool
 }
 
-func newGatewayCommand(shared *sharedFlags) *cobra.Command {
+func newGatewayCommand(shared *base.Flags) *cobra.Command {
 	flags := gatewayFlags{md5SizeLimit: gateway.DefaultMD5SizeLimit}
 	command := &cobra.Command{
 		Use:   "gateway",
@@ -61,9 +61,9 @@ func newGatewayCommand(shared *sharedFlags) *cobra.Command {
 	return command
 }
 
-func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags) error {
+func runGateway(command *cobra.Command, shared *base.Flags, flags gatewayFlags) error {
 	ctx := command.Context()
-	settings, err := shared.loadClientConfig()
+	settings, err := shared.LoadClientConfig()
 	if err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags)
 	if err := options.Validate(); err != nil {
 		return err
 	}
-	if flags.accessLogFile != "" && flags.accessLogFile != standardStream {
+	if flags.accessLogFile != "" && flags.accessLogFile != base.StandardStream {
 		file, err := gateway.OpenLogFile(flags.accessLogFile, options.Logger)
 		if err != nil {
 			return errcode.New(errcode.Config, "--access-log: %w", err)
@@ -94,13 +94,13 @@ func runGateway(command *cobra.Command, shared *sharedFlags, flags gatewayFlags)
 	defer listener.Close()
 	// The remaining fifth covers the executable's pages and the collector's overshoot.
 	debug.SetMemoryLimit(options.MemoryLimit / 5 * 4)
-	client, err := shared.openClientWithOptions(ctx, coset.Options{MemoryLimit: gateway.GetClientMemoryLimit(options.MemoryLimit)})
+	client, err := shared.OpenClientWithOptions(ctx, coset.Options{MemoryLimit: gateway.GetClientMemoryLimit(options.MemoryLimit)})
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	warnBeforeExpiry(command.ErrOrStderr(), client.GetCertificateExpiry())
-	publicAddress := getPublicAddress(flags.listenAddress, listener)
+	base.WarnBeforeExpiry(command.ErrOrStderr(), client.GetCertificateExpiry())
+	publicAddress := base.GetPublicAddress(flags.listenAddress, listener)
 	publicHost, _, _ := net.SplitHostPort(publicAddress)
 	options.Domains = append(flags.domains, publicHost)
 	endpoint, err := gateway.New(client, options)
@@ -136,17 +136,6 @@ func (f gatewayFlags) getOptions(command *cobra.Command, settings config.Client)
 		DisableCache: f.disableCache,
 		Logger:       slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})),
 	}
-}
-
-// getPublicAddress returns the address that S3 clients use: the given host, or this machine's name
-// for a wildcard, with the port that listener has.
-func getPublicAddress(listenAddress string, listener net.Listener) string {
-	host, _, _ := net.SplitHostPort(listenAddress)
-	bound := listener.Addr().(*net.TCPAddr)
-	if bound.IP.IsUnspecified() {
-		host, _ = os.Hostname()
-	}
-	return net.JoinHostPort(host, strconv.Itoa(bound.Port))
 }
 
 // serveGatewayMetrics serves /metrics at address until ctx ends. An empty address disables it.

@@ -1,4 +1,4 @@
-// Package cli implements the coset command line.
+// Package cli implements the coset command line: the root command, and the commands that start servers.
 package cli
 
 import (
@@ -9,11 +9,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinmoor/coset/internal/buildinfo"
+	"github.com/tinmoor/coset/internal/cli/admin"
+	"github.com/tinmoor/coset/internal/cli/base"
+	"github.com/tinmoor/coset/internal/cli/ca"
+	"github.com/tinmoor/coset/internal/cli/object"
 	"github.com/tinmoor/coset/internal/fdlimit"
 )
 
 func newRootCommand() *cobra.Command {
-	flags := new(sharedFlags)
+	flags := new(base.Flags)
 	root := &cobra.Command{
 		Use:           "coset",
 		Short:         "Store files so that they survive machine loss and stay secret from the servers",
@@ -21,63 +25,31 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	flags.registerFlags(root)
+	flags.RegisterFlags(root)
 	root.AddCommand(
-		newPutCommand(flags),
-		newGetCommand(flags),
-		newSyncCommand(flags),
-		newCheckMD5Command(flags),
-		newListCommand(flags),
-		newStatCommand(flags),
-		newRemoveCommand(flags),
-		newRewriteCommand(flags),
-		newUndeleteCommand(flags),
-		newBucketCommand(flags),
-		newAdminCommand(flags),
+		object.NewPutCommand(flags),
+		object.NewGetCommand(flags),
+		object.NewSyncCommand(flags),
+		object.NewCheckMD5Command(flags),
+		object.NewListCommand(flags),
+		object.NewStatCommand(flags),
+		object.NewRemoveCommand(flags),
+		object.NewRewriteCommand(flags),
+		object.NewUndeleteCommand(flags),
+		object.NewBucketCommand(flags),
+		admin.NewCommand(flags),
 		newGatewayCommand(flags),
 		newBenchCommand(flags),
-		newClusterCommand(),
+		ca.NewCommand(),
 		newDevCommand(),
 		newServerCommand(flags),
 		newConvertStoreCommand(),
-		newStatusCommand(flags),
-		newDoctorCommand(flags),
-		newDashboardCommand(flags),
+		admin.NewStatusCommand(flags),
+		admin.NewDoctorCommand(flags),
+		admin.NewDashboardCommand(flags),
 		newVersionCommand(),
 	)
 	return root
-}
-
-func newAdminCommand(flags *sharedFlags) *cobra.Command {
-	admin := &cobra.Command{Use: "admin", Short: "Operate a running cluster, with the operate grant or an administrator's"}
-	admin.AddCommand(
-		newAuditLogCommand(flags),
-		newConfirmAuditExportCommand(flags),
-		newBackupCatalogCommand(flags),
-		newListUnreadableCommand(flags),
-		newQuotaCommand(flags),
-		newAcceptLostCommitsCommand(flags),
-		newReleaseLostSharesCommand(flags),
-		newRestoreCatalogCommand(flags),
-		newRetiredDisksCommand(flags),
-		newUsageCommand(flags),
-		newWaitHealthyCommand(flags),
-		newCheckCommand(flags),
-		newApplyConfigCommand(flags),
-		newFetchConfigCommand(flags),
-		newFetchLineageCommand(flags),
-		newPublishCertificatesCommand(flags),
-		newPublishedCertificatesCommand(flags),
-		newCanStopCommand(flags),
-		newMaintenanceCommand(flags),
-		newDrainCommand(flags),
-		newRebalanceCommand(flags),
-		newRepairCommand(flags),
-		newRestartCommand(flags),
-		newScrubCommand(flags),
-		newRecoverCatalogCommand(flags),
-	)
-	return admin
 }
 
 // RunCommand runs the command line in arguments, without the program name, and returns the exit code.
@@ -93,7 +65,7 @@ func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 
 	command, err := root.ExecuteContextC(ctx)
 	printMessage := func(message string) {
-		_ = runUntilInterrupted(ctx, errorOutputTimeout, func() error {
+		_ = base.RunUntilInterrupted(ctx, base.ErrorOutputTimeout, func() error {
 			_, printErr := fmt.Fprintln(stderr, "coset:", message)
 			return printErr
 		})
@@ -104,14 +76,14 @@ func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 			fdlimit.GetLimit()))
 	}
 	if err == nil {
-		return exitSuccess
+		return base.ExitSuccess
 	}
 	printMessage(err.Error())
 	if !hasStarted {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
-		return exitUsage
+		return base.ExitUsage
 	}
-	return getExitCode(err)
+	return base.GetExitCode(err)
 }
 
 // trackStart sets hasStarted when a command's own code begins, so that all earlier

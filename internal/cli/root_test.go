@@ -2,20 +2,16 @@ package cli
 
 import (
 	"bytes"
-	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/cli/base"
 )
 
 func TestUsageErrorsExitWithCode2(t *testing.T) {
-	t.Setenv(configVariable, "")
+	t.Setenv(base.ConfigVariable, "")
 	for line, expected := range map[string]string{
 		"":                                    "needs a command",
 		"stauts":                              "unknown command",
@@ -31,7 +27,7 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 		"dev start --dir x --base-port 65500": "do not fit",
 	} {
 		var stdout, stderr bytes.Buffer
-		require.Equal(t, exitUsage, RunCommand(t.Context(), strings.Fields(line), nil, &stdout, &stderr), line)
+		require.Equal(t, base.ExitUsage, RunCommand(t.Context(), strings.Fields(line), nil, &stdout, &stderr), line)
 		require.Contains(t, stderr.String(), expected)
 		require.Empty(t, stdout.String())
 	}
@@ -40,23 +36,7 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 func TestHelpAndCompletionSucceed(t *testing.T) {
 	for _, line := range []string{"--help", "help dev", "dev start --help", "version", "--version", "completion bash", "completion zsh", "__complete d"} {
 		var stdout, stderr bytes.Buffer
-		require.Equal(t, exitSuccess, RunCommand(t.Context(), strings.Fields(line), nil, &stdout, &stderr), line)
+		require.Equal(t, base.ExitSuccess, RunCommand(t.Context(), strings.Fields(line), nil, &stdout, &stderr), line)
 		require.NotEmpty(t, stdout.String(), line)
-	}
-}
-
-func TestGetExitCode(t *testing.T) {
-	for err, expected := range map[error]int{
-		errors.New("other"):       exitFailure,
-		errcode.ErrPrecondition:   exitFailure,
-		errcode.ErrBucketNotFound: exitNotFound,
-		fs.ErrNotExist:            exitNotFound,
-		errcode.ErrUnavailable:    exitRefused,
-		errcode.ErrOutcomeUnknown: exitRefused,
-		context.DeadlineExceeded:  exitRefused,
-		errcode.ErrPermission:     exitPermission,
-		errcode.New(errcode.Config, "read: %w", fs.ErrNotExist): exitUsage,
-	} {
-		require.Equal(t, expected, getExitCode(fmt.Errorf("context: %w", err)), err)
 	}
 }

@@ -6,19 +6,20 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/pidfile"
 	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/server"
 )
 
-func newServerCommand(flags *sharedFlags) *cobra.Command {
+func newServerCommand(flags *base.Flags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "server --config FILE",
 		Short: "Run one storage server in the foreground",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			path, err := flags.getConfigPath()
+			path, err := flags.GetConfigPath()
 			if err != nil {
 				return err
 			}

@@ -14,18 +14,18 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/metadata"
 )
 
 // The gateway stores each entry of sealed metadata under the lower-case name of its header.
 const (
-	userMetadataPrefix = "x-amz-meta-"
-	defaultContentType = "binary/octet-stream"
-	contentMD5Name     = "content-md5"
-	rcloneMD5Name      = userMetadataPrefix + "md5chksum"
-	s3cmdAttributeName = userMetadataPrefix + "s3cmd-attrs"
-	// fileAttributePrefix starts the names under which coset put and sync describe the local file. S3 clients do not see them.
-	fileAttributePrefix = "coset-file-"
-	fileModeName        = fileAttributePrefix + "mode"
+	userMetadataPrefix  = "x-amz-meta-"
+	defaultContentType  = "binary/octet-stream"
+	contentMD5Name      = metadata.ContentMD5Name
+	rcloneMD5Name       = userMetadataPrefix + "md5chksum"
+	s3cmdAttributeName  = userMetadataPrefix + "s3cmd-attrs"
+	fileAttributePrefix = metadata.FileAttributePrefix
+	fileModeName        = metadata.ModeName
 	// uploadEntryPrefix starts the names under which CreateMultipartUpload describes its request. S3 clients do not see them.
 	uploadEntryPrefix = "coset-upload-"
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/cli"
+	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -119,7 +120,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 func (f *fixture) runCommand(expectedExitCode int, arguments ...string) string {
 	f.Helper()
 	var output bytes.Buffer
-	ctx := cli.WithDialContext(f.Context(), f.Administrator.DialContext)
+	ctx := base.WithDialContext(f.Context(), f.Administrator.DialContext)
 	exitCode := cli.RunCommand(ctx, append(arguments, "--config", f.Administrator.ConfigPath), strings.NewReader(""), &output, &output)
 	require.Equal(f, expectedExitCode, exitCode, output.String())
 	return output.String()

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/cli"
+	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -58,6 +59,6 @@ func TestRevokedClientIsDeniedAfterItsVotersAreReplaced(t *testing.T) {
 func runAsLab(t *testing.T, lab *clustertest.Lab, line string) (exitCode int, output string) {
 	var text strings.Builder
 	arguments := append(strings.Fields(line), "--timeout", "10s", "--config", lab.ConfigPath)
-	exitCode = cli.RunCommand(cli.WithDialContext(t.Context(), lab.DialContext), arguments, strings.NewReader("text"), &text, &text)
+	exitCode = cli.RunCommand(base.WithDialContext(t.Context(), lab.DialContext), arguments, strings.NewReader("text"), &text, &text)
 	return exitCode, text.String()
 }

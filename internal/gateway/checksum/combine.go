@@ -3,9 +3,9 @@ package checksum
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"strconv"
 
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/metadata"
 )
 
 // Part is the checksum of one part of a multipart object.
@@ -20,13 +20,14 @@ func (a *Algorithm) CombineParts(checksumType string, parts []Part) (Value, erro
 	digestHash := a.newHash()
 	digestSize := digestHash.Size()
 	var crc uint64
+	var digests [][]byte
 	for _, part := range parts {
 		digest, err := base64.StdEncoding.DecodeString(part.Text)
 		if err != nil || len(digest) != digestSize {
 			return Value{}, s3error.InvalidPart.Errorf("A part has no %s checksum.", a.Name)
 		}
 		if checksumType == Composite {
-			digestHash.Write(digest)
+			digests = append(digests, digest)
 			continue
 		}
 		var padded [8]byte
@@ -34,7 +35,7 @@ func (a *Algorithm) CombineParts(checksumType string, parts []Part) (Value, erro
 		crc = a.shiftCRC(crc, digestSize*8, part.Size) ^ binary.BigEndian.Uint64(padded[:])
 	}
 	if checksumType == Composite {
-		return Value{a, encodeDigest(digestHash.Sum(nil)) + "-" + strconv.Itoa(len(parts))}, nil
+		return Value{a, metadata.FormatCompositeChecksum(digestHash, digests)}, nil
 	}
 	return Value{a, encodeDigest(binary.BigEndian.AppendUint64(nil, crc)[8-digestSize:])}, nil
 }

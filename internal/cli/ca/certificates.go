@@ -1,0 +1,174 @@
+package ca
+
+import (
+	"cmp"
+	"fmt"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/provision"
+)
+
+const grantsUsage = "`LIST` such as genomes:read+write,reference:read; BUCKET:admin also creates and deletes it; *:admin operates the cluster"
+
+func newRequestCommand(flags *issuerFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "request NAME",
+		Short: "On the machine of a server or lab: make key.pem and NAME.csr in --dir, and print the request",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request, err := provision.CreateRequest(flags.directory, arguments[0])
+			if err == nil {
+				_, err = command.OutOrStdout().Write(request)
+			}
+			return err
+		},
+	}
+}
+
+func newEnrolCommand(flags *issuerFlags) *cobra.Command {
+	var grants, inventoryPath string
+	command := flags.newChangeCommand("enrol {NAME --grants LIST | --inventory FILE}", "Issue certificates to labs", cobra.MaximumNArgs(1),
+		func(issuer *provision.Issuer, arguments []string) (err error) {
+			entries := make([]provision.ClientEntry, 1)
+			switch {
+			case inventoryPath != "" && len(arguments) == 0 && grants == "":
+				entries, err = provision.ReadClientInventory(inventoryPath)
+			case inventoryPath == "" && len(arguments) == 1:
+				entries[0], err = provision.ParseClientEntry(arguments[0], grants)
+			default:
+				err = errcode.New(errcode.Invalid, "give either NAME with --grants, or --inventory")
+			}
+			if err != nil {
+				return err
+			}
+			return issuer.EnrolClients(entries)
+		})
+	command.Aliases = []string{"enroll"}
+	command.Flags().StringVar(&grants, "grants", "", grantsUsage)
+	command.Flags().StringVar(&inventoryPath, "inventory", "", "CSV `FILE` with the columns name and grants")
+	return flags.registerCertificateFlags(command)
+}
+
+func newSetGrantsCommand(flags *issuerFlags) *cobra.Command {
+	var grants, added, removed string
+	var command *cobra.Command
+	command = flags.newChangeCommand("set-grants NAME {--grants LIST | --add LIST | --remove LIST}",
+		"Replace, add or remove a lab's grants; withdrawing one revokes its earlier certificates", cobra.ExactArgs(1),
+		func(issuer *provision.Issuer, arguments []string) error {
+			record, err := issuer.FindRecord(arguments[0])
+			if err != nil {
+				return err
+			}
+			if !command.Flags().Changed("grants") {
+				if grants, err = changeGrants(record.Grants, added, removed); err != nil {
+					return err
+				}
+			}
+			entry, err := provision.ParseClientEntry(arguments[0], grants)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Grants of %s: %s\n  gains: %s\n  loses: %s\n", entry.Name, entry.Grants,
+				cmp.Or(entry.Grants.Subtract(record.Grants).String(), "nothing"), cmp.Or(record.Grants.Subtract(entry.Grants).String(), "nothing"))
+			return issuer.SetGrants(entry)
+		})
+	command.Flags().StringVar(&grants, "grants", "", grantsUsage)
+	command.Flags().StringVar(&added, "add", "", "`LIST` of grants to add")
+	command.Flags().StringVar(&removed, "remove", "", "`LIST` of grants to remove")
+	command.MarkFlagsOneRequired("grants", "add", "remove")
+	command.MarkFlagsMutuallyExclusive("grants", "add")
+	command.MarkFlagsMutuallyExclusive("grants", "remove")
+	return flags.registerCertificateFlags(command)
+}
+
+func changeGrants(current identity.Grants, addedText, removedText string) (string, error) {
+	added, addedErr := identity.ParseGrants(addedText)
+	removed, removedErr := identity.ParseGrants(removedText)
+	if err := cmp.Or(addedErr, removedErr); err != nil {
+		return "", err
+	}
+	changed, err := current.Change(added, removed)
+	return changed.String(), err
+}
+
+func newRenewCommand(flags *issuerFlags) *cobra.Command {
+	var isAll bool
+	command := flags.newChangeCommand("renew {NAME... | --all}", "Renew certificates of servers and labs, for the same keys unless --requests is given", cobra.ArbitraryArgs,
+		func(issuer *provision.Issuer, names []string) error {
+			if isAll == (len(names) > 0) {
+				return errcode.New(errcode.Invalid, "give either names of servers and labs, or --all")
+			}
+			records, err := issuer.ListRecords(names)
+			if err != nil {
+				return err
+			}
+			for _, record := range records {
+				if isAll && record.IsRevoked {
+					continue
+				}
+				if err := issuer.RenewCertificate(record); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	command.Flags().BoolVar(&isAll, "all", false, "renew every certificate that is not revoked")
+	return flags.registerCertificateFlags(command)
+}
+
+func newRevokeCommand(flags *issuerFlags) *cobra.Command {
+	var isForced bool
+	command := flags.newChangeCommand("revoke NAME...", "Revoke all certificates issued so far to servers or labs", cobra.MinimumNArgs(1),
+		func(issuer *provision.Issuer, names []string) error {
+			if isForced {
+				return issuer.RevokeUnrecorded(names)
+			}
+			return issuer.RevokeCertificates(names)
+		})
+	command.Flags().BoolVar(&isForced, "force", false, "also accept names of which a restored ca/ has no record")
+	return command
+}
+
+func newRotateAuthorityCommand(flags *issuerFlags) *cobra.Command {
+	rotate := &cobra.Command{Use: "rotate-ca", Short: "Replace the CA: begin, renew all certificates, finish"}
+	rotate.AddCommand(
+		flags.newChangeCommand("begin", "Create a new CA and trust both", cobra.NoArgs,
+			func(issuer *provision.Issuer, _ []string) error { return issuer.BeginRotation() }),
+		flags.newChangeCommand("finish", "Stop trusting the previous CA", cobra.NoArgs,
+			func(issuer *provision.Issuer, _ []string) error { return issuer.FinishRotation() }),
+	)
+	return rotate
+}
+
+func newCertificatesCommand(flags *issuerFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "certificates [NAME...]",
+		Short: "List the newest certificate of each server and lab",
+		RunE: func(command *cobra.Command, names []string) error {
+			issuer, err := provision.OpenIssuer(flags.getAuthorityDirectory(), flags.options)
+			if err != nil {
+				return err
+			}
+			defer issuer.Close()
+			records, err := issuer.ListRecords(names)
+			if err != nil {
+				return err
+			}
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "NAME\tKIND\tEXPIRES\tSTATE\tCLAIMS")
+			for _, record := range records {
+				claims := record.Grants.String()
+				if record.Kind == identity.Server {
+					claims = fmt.Sprintf("zone %d", record.Zone)
+				}
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", record.Name, record.Kind, record.NotAfter.Format(time.DateOnly), record.GetState(), claims)
+			}
+			return table.Flush()
+		},
+	}
+}

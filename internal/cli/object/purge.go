@@ -1,0 +1,157 @@
+package object
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/cli/base"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/objectpath"
+	"github.com/tinmoor/coset/internal/share/shareapi"
+)
+
+// purgeDocument is the record of a purge.
+type purgeDocument struct {
+	Time               time.Time         `json:"time"`
+	Bucket             string            `json:"bucket"`
+	Key                string            `json:"key"`
+	IsRecursive        bool              `json:"recursive"`
+	VersionCount       int               `json:"version_count"`
+	DeleteMarkerCount  int               `json:"delete_marker_count"`
+	UploadCount        int               `json:"upload_count"`
+	SegmentCounts      map[string]int    `json:"segment_counts"`
+	ServerCount        int               `json:"server_count"`
+	UnconfirmedServers map[string]string `json:"unconfirmed_servers"`
+	IsConfirmed        bool              `json:"confirmed"`
+	// UnerasedDisks have left the cluster, and are not recorded as destroyed.
+	UnerasedDisks                []unerasedDiskDocument `json:"unerased_disks"`
+	QuarantinedShareCount        int                    `json:"quarantined_share_count"`
+	FailedUploadRetentionSeconds int64                  `json:"failed_upload_retention_seconds"`
+	RestorePoint                 time.Time              `json:"disks_incomplete_since_restore_to,omitzero"`
+}
+
+type unerasedDiskDocument struct {
+	ID        string    `json:"id"`
+	Server    string    `json:"server,omitempty"`
+	RetiredAt time.Time `json:"retired_at,omitzero"`
+}
+
+func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
+	record, err := r.client.Purge(ctx, path.Bucket, path.Key, coset.PurgeOptions{Recursive: r.isRecursive})
+	if err != nil && record.VersionCount+record.DeleteMarkerCount+record.UploadCount+len(record.SegmentCounts) == 0 {
+		return err
+	}
+	retention := r.client.GetFailedUploadRetention()
+	document := purgeDocument{
+		time.Now().UTC(), path.Bucket, path.Key, r.isRecursive, record.VersionCount, record.DeleteMarkerCount, record.UploadCount,
+		record.SegmentCounts, record.ServerCount, record.UnconfirmedServers, err == nil,
+		[]unerasedDiskDocument{}, record.QuarantinedShareCount, int64(retention.Seconds()), record.RestorePoint,
+	}
+	for _, disk := range record.UnerasedDisks {
+		document.UnerasedDisks = append(document.UnerasedDisks, unerasedDiskDocument(disk))
+	}
+	if r.isJSON {
+		return cmp.Or(base.PrintJSON(r.output, document), err)
+	}
+	output := bufio.NewWriter(r.output)
+	fmt.Fprintf(output, "purge of %s at %s\nremoved: %d versions, %d delete markers, %d unfinished uploads\n",
+		path, document.Time.Format(time.RFC3339), record.VersionCount, record.DeleteMarkerCount, record.UploadCount)
+	for _, key := range slices.Sorted(maps.Keys(record.SegmentCounts)) {
+		fmt.Fprintf(output, "segments: %d of %s\n", record.SegmentCounts[key], objectpath.Path{Bucket: path.Bucket, Key: key})
+	}
+	for _, server := range slices.Sorted(maps.Keys(record.UnconfirmedServers)) {
+		fmt.Fprintf(output, "unconfirmed: %s: %s\n", server, objectpath.QuoteKey(record.UnconfirmedServers[server]))
+	}
+	for _, disk := range record.UnerasedDisks {
+		origin := "left before the upgrade"
+		if disk.Server != "" {
+			origin = fmt.Sprintf("of %s left at %s", disk.Server, disk.RetiredAt.Format(time.RFC3339))
+		}
+		fmt.Fprintf(output, "not erased: disk %s %s, and is not recorded as destroyed\n", disk.ID, origin)
+	}
+	fmt.Fprint(output, base.DescribeUnrecordedDisks(record.RestorePoint))
+	fmt.Fprintf(output, "failed uploads: if one that is still running fails, its shares remain for up to %.0f days of a server's uptime\n",
+		math.Ceil(retention.Hours()/24))
+	if record.QuarantinedShareCount > 0 {
+		fmt.Fprintf(output, "not erased: %d quarantined shares that belong to no key; they are of failed uploads, or of versions of any key "+
+			"whose deletion their server missed, and remain for up to %.0f days of uptime\n", record.QuarantinedShareCount, shareapi.QuarantineDuration.Hours()/24)
+	}
+	if err != nil {
+		fmt.Fprintln(output, "erasure: NOT confirmed; repeat the command")
+	} else {
+		fmt.Fprintf(output, "erasure: confirmed by all %d servers\n", record.ServerCount)
+	}
+	return cmp.Or(output.Flush(), err)
+}
+
+// listPurge prints what purgePath would remove or confirm.
+func (r *removal) listPurge(ctx context.Context, path objectpath.Path) error {
+	listErr := r.listRecords(ctx, path)
+	if listErr != nil && !isMissing(listErr) {
+		return listErr
+	}
+	keys, err := r.client.ListUnconfirmedPurges(ctx, path.Bucket, path.Key, coset.PurgeOptions{Recursive: r.isRecursive})
+	switch {
+	case base.GetExitCode(err) == base.ExitPermission && (listErr == nil || r.keyListPath == ""):
+		// The read grant suffices to list candidates. Only the result "already purged" of a list depends on keys.
+		return listErr
+	case err != nil:
+		return err
+	case len(keys) == 0:
+		return listErr
+	}
+	for _, key := range keys {
+		if _, err := fmt.Fprintf(r.output, "would confirm an unconfirmed purge: %s\n", objectpath.Path{Bucket: path.Bucket, Key: key}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isMissing(err error) bool {
+	return errors.Is(err, coset.ErrNotFound) || errors.Is(err, coset.ErrBucketNotFound)
+}
+
+// listRecords prints what purgePath would remove.
+func (r *removal) listRecords(ctx context.Context, path objectpath.Path) error {
+	count := 0
+	for version, err := range listPathVersions(ctx, r.client, path, r.isRecursive) {
+		if err != nil {
+			return err
+		}
+		kind := "version"
+		if count++; version.DeleteMarker {
+			kind = "delete marker"
+		}
+		if _, err := fmt.Fprintf(r.output, "would purge %s %s: %s\n", kind, version.Version, objectpath.Path{Bucket: path.Bucket, Key: version.Key}); err != nil {
+			return err
+		}
+	}
+	options := coset.ListUploadsOptions{Prefix: path.Key}
+	for page := (coset.UploadPage{Truncated: true}); page.Truncated; {
+		var err error
+		if page, err = r.client.ListUploads(ctx, path.Bucket, options); err != nil {
+			return err
+		}
+		for _, upload := range page.Uploads {
+			if options.StartAfterKey, options.StartAfterID = upload.Key, upload.ID; path.ContainsKey(upload.Key, r.isRecursive) {
+				if _, err := fmt.Fprintf(r.output, "would purge upload %s: %s\n", upload.ID, objectpath.Path{Bucket: path.Bucket, Key: upload.Key}); err != nil {
+					return err
+				}
+				count++
+			}
+		}
+	}
+	if count == 0 {
+		return errcode.New(errcode.NotFound, "%s has no version, delete marker or unfinished upload", path)
+	}
+	return nil
+}

@@ -1,0 +1,8 @@
+package filesync_test
+
+import (
+	"github.com/tinmoor/coset/internal/cli"
+	"github.com/tinmoor/coset/internal/cli/clitest"
+)
+
+func init() { clitest.RunCommand = cli.RunCommand }

@@ -1,0 +1,144 @@
+package filesync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/localfs"
+	"github.com/tinmoor/coset/internal/metadata"
+	"github.com/tinmoor/coset/internal/objectpath"
+)
+
+// maxUploadAttempts limits how often sync compares and uploads a file whose key other clients write meanwhile.
+const maxUploadAttempts = 5
+
+// fileUpload is the state of one file during its comparisons and uploads.
+type fileUpload struct {
+	file     *localfs.InputFile
+	target   objectpath.Path
+	progress *Progress
+	// conditions name the version of the last comparison. They also cover a purge between that and the commit.
+	conditions coset.Conditions
+	// conflictCount counts the attempts that another client's write has failed.
+	conflictCount int
+	// isObjectNewer means that the compared version has a later time than the file.
+	isObjectNewer bool
+	// unfinished is the multipart upload of the last attempt, if any.
+	unfinished coset.Upload
+}
+
+func (s *Syncer) UploadTree(ctx context.Context, directory string, target objectpath.Path) error {
+	if info, err := os.Stat(directory); err != nil || !info.IsDir() {
+		return cmp.Or(err, errcode.New(errcode.Invalid, "%q is not a directory; use 'coset put' for one file", directory))
+	}
+	bucket, err := s.Client.StatBucket(ctx, target.Bucket)
+	if err != nil {
+		return err
+	}
+	defer s.writeDeferredRecords()
+	return transferLocalTree(ctx, s.ErrorOutput, directory, target, s.Excluded, func(ctx context.Context, file *localfs.InputFile, target objectpath.Path, progress *Progress) error {
+		return s.syncFile(ctx, &fileUpload{file: file, target: target, progress: progress}, bucket)
+	})
+}
+
+// syncFile replaces only the version that it has compared. After a conflict with another client, it compares again.
+func (s *Syncer) syncFile(ctx context.Context, upload *fileUpload, bucket coset.BucketInfo) error {
+	for ; ; upload.conflictCount++ {
+		previous := upload.conditions
+		action, err := s.compareStoredObject(ctx, upload, bucket)
+		if err == nil && action == actionCopy && upload.conflictCount > 0 && upload.conditions != previous && upload.isObjectNewer {
+			err = errcode.New(errcode.Precondition, "another client stored newer contents during the upload; repeat the command to replace them")
+		}
+		if err == nil && action == actionCopy && !s.IsDryRun {
+			err = s.uploadFile(ctx, upload)
+			if isWriteConflict(err) && upload.conflictCount+1 < maxUploadAttempts {
+				continue
+			} else if err == nil || upload.conflictCount < maxSharedAttempts {
+				// The upload is complete, or the next run continues it.
+				upload.unfinished = coset.Upload{}
+			}
+		}
+		if !localfs.IsInterruption(ctx, err) {
+			// No run will continue these parts, and their key may be purged.
+			err = errors.Join(err, s.abortUpload(ctx, upload))
+		}
+		if err != nil {
+			return err
+		}
+		return s.recordAction(action, "upload", upload.target)
+	}
+}
+
+// isWriteConflict reports whether err results from another client's change of the key, or of the multipart upload.
+func isWriteConflict(err error) bool {
+	return slices.ContainsFunc([]error{coset.ErrPrecondition, coset.ErrNotFound, coset.ErrWriteOnce, coset.ErrInvalidPart, coset.ErrUploadNotFound},
+		func(conflict error) bool { return errors.Is(err, conflict) })
+}
+
+// compareStoredObject selects the action for file, or refuses it.
+func (s *Syncer) compareStoredObject(ctx context.Context, upload *fileUpload, bucket coset.BucketInfo) (syncAction, error) {
+	file := upload.file
+	if s.MinAge.isTooRecent(file.Info.ModTime()) {
+		return actionSkip, nil
+	}
+	object, err := s.Client.PinVersion(ctx, bucket.Name, upload.target.Key, WholeObject)
+	if errors.Is(err, coset.ErrNotFound) {
+		upload.conditions = coset.Conditions{IfNoneMatch: true, IfNotPurged: true}
+		return actionCopy, cmp.Or(s.requireNotPurged(ctx, upload.target), file.RequireNoWriter(s.MinAge.getQuietPeriod()))
+	} else if err != nil {
+		return actionCopy, err
+	}
+	defer object.Close()
+	upload.conditions = coset.Conditions{IfMatch: object.GetInfo().Version, IfNotPurged: true}
+	pair := filePair{file: file, object: object, sourceTime: file.Info.ModTime()}
+	if pair.metadata, err = object.ReadMetadata(ctx); err != nil {
+		return actionCopy, err
+	}
+	var hasSealedTime bool
+	pair.destinationTime, hasSealedTime = getStoredTime(object, pair.metadata)
+	upload.isObjectNewer = pair.isDestinationNewer()
+	pair.needsEqualTimes = hasSealedTime && !bucket.WriteOnce
+	pair.isTimeConclusive = pair.isKnownEqual()
+	action, err := s.selectAction(ctx, pair)
+	if err == nil && action == actionUnchanged && !pair.isTimeConclusive && pair.metadata[metadata.SHA256Name] == "" && file.Info.Size() > 2*localfs.ResumeSize {
+		// This spares the next run the download of a large object.
+		s.deferRecord(pair)
+	}
+	if err == nil && action == actionCopy {
+		if err = file.RequireNoWriter(s.MinAge.getQuietPeriod()); err == nil && bucket.WriteOnce {
+			err = errcode.New(errcode.WriteOnce, "the key has other contents, and bucket %q is write-once; use another key", bucket.Name)
+		}
+	}
+	return action, err
+}
+
+func (s *Syncer) requireNotPurged(ctx context.Context, target objectpath.Path) error {
+	purgedAt, err := s.Client.GetPurgeRequestTime(ctx, target.Bucket, target.Key)
+	if err != nil || purgedAt.IsZero() {
+		return err
+	}
+	return errcode.New(errcode.Precondition, "the key was purged at %s; remove or --exclude the file, or store it again with 'coset put'",
+		purgedAt.Format(time.RFC3339))
+}
+
+func (s *Syncer) uploadFile(ctx context.Context, upload *fileUpload) error {
+	file := upload.file
+	entries := coset.Metadata{
+		metadata.ModificationTimeName: metadata.FormatModificationTime(file.Info.ModTime()), metadata.ModeName: metadata.FormatMode(file.Info.Mode()), metadata.ChangeStampName: file.ChangeStamp,
+	}
+	if file.Info.Size() > 2*localfs.ResumeSize {
+		return s.uploadParts(ctx, upload, entries)
+	}
+	put := &Uploader{Client: s.Client, sealsSHA256: true, Options: coset.PutOptions{Conditions: upload.conditions, Metadata: entries}}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return put.putRegularFile(ctx, file, upload.target, upload.progress)
+}
