@@ -42,7 +42,7 @@ func (c *CodewordChecker) selectPass(placement topology.PlacementID) pass {
 	current, now := c.progressStore.getContents().getPass(placement), time.Now()
 	period, isResponsible := c.getPeriod(placement, now)
 	lastPeriod, _ := c.getPeriod(placement, current.StartedAt.ToTime())
-	isDue := isResponsible && (current.StartedAt == 0 || period != lastPeriod) && now.Sub(c.startedAt) >= c.getDelay(idleDelay)
+	isDue := isResponsible && (current.StartedAt == 0 || period != lastPeriod) && now.Sub(c.startDelay.startedAt) >= c.getDelay(idleDelay)
 	isDestination := c.isMoveDestination(placement)
 	c.updateState(placement, func(state *placementState) {
 		switch {

@@ -19,11 +19,15 @@ type pendingSpan struct {
 // QueueUnverified records that this group holds unverified shares of segments in the index of placement, with sequences from
 // firstSequence to lastSequence.
 func (c *CodewordChecker) QueueUnverified(placement topology.PlacementID, firstSequence, lastSequence uint64) {
-	c.queueSpan(placement, firstSequence, lastSequence, verificationDelay)
+	delay, queuedAt := c.getDelay(verificationDelay), time.Now()
+	if queuedAt.Sub(c.startDelay.processStartedAt) < delay {
+		queuedAt = c.startDelay.startedAt // An earlier process may have queued the same shares.
+	}
+	c.queueSpan(placement, firstSequence, lastSequence, queuedAt.Add(delay))
 }
 
-func (c *CodewordChecker) queueSpan(placement topology.PlacementID, firstSequence, lastSequence uint64, d delay) {
-	added := pendingSpan{firstSequence, lastSequence, time.Now().Add(c.getDelay(d))}
+func (c *CodewordChecker) queueSpan(placement topology.PlacementID, firstSequence, lastSequence uint64, dueAt time.Time) {
+	added := pendingSpan{firstSequence, lastSequence, dueAt}
 	c.updateState(placement, func(state *placementState) {
 		if queued := state.pending; queued != nil {
 			added.firstSequence, added.lastSequence = min(added.firstSequence, queued.firstSequence), max(added.lastSequence, queued.lastSequence)
@@ -52,14 +56,14 @@ func (c *CodewordChecker) checkPendingSpan(ctx context.Context, placement topolo
 		}
 		if err != nil {
 			c.options.Logger.Debug("verify shares", "placement", placement, "error", err)
-			c.QueueUnverified(placement, cursor+1, span.lastSequence)
+			c.queueSpan(placement, cursor+1, span.lastSequence, time.Now().Add(c.getDelay(verificationDelay)))
 		}
 		if err != nil || len(entries) == 0 {
 			break
 		}
 		// Their check can succeed only after servers return or an operator acts.
 		if remaining := c.selectUnverified(ctx, unverified); len(remaining) > 0 {
-			c.queueSpan(placement, remaining[0].Sequence, remaining[len(remaining)-1].Sequence, idleDelay)
+			c.queueSpan(placement, remaining[0].Sequence, remaining[len(remaining)-1].Sequence, time.Now().Add(c.getDelay(idleDelay)))
 		}
 		cursor = entries[len(entries)-1].Sequence
 	}

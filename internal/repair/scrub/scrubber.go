@@ -72,7 +72,7 @@ type Options struct {
 type CodewordChecker struct {
 	options            Options
 	self               topology.ServerID
-	startedAt          time.Time
+	startDelay         startDelay
 	wakeup             chan struct{}
 	progressStore      *progressStore
 	replacedShareCount atomic.Int64
@@ -101,7 +101,7 @@ type placementState struct {
 func New(options Options) *CodewordChecker {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	c := &CodewordChecker{
-		options: options, self: options.Credentials.GetSelf().Server, startedAt: time.Now(), wakeup: make(chan struct{}, 1),
+		options: options, self: options.Credentials.GetSelf().Server, startDelay: loadStartDelay(options.Store), wakeup: make(chan struct{}, 1),
 		progressStore: loadProgressStore(options.FS, options.DataDirectory, options.Logger), placements: map[topology.PlacementID]*placementState{},
 		dueTimes: map[segment.ID]time.Time{},
 	}
@@ -116,6 +116,7 @@ func (c *CodewordChecker) Run(ctx context.Context) {
 	var mergedMembers []topology.ServerID
 	var mergedAt time.Time
 	for ctx.Err() == nil {
+		c.startDelay.resetAfter(c.getDelay(idleDelay), c.options.Store)
 		var placements []topology.Placement
 		isCoordinator := c.options.IsCoordinator()
 		if !isCoordinator {

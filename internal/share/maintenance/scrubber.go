@@ -16,6 +16,9 @@ import (
 const (
 	// maxScrubRate is the highest rate of scrubbing, in bytes per second.
 	maxScrubRate = 100 << 20
+	// minResumeRate is the lowest rate for the first log of an interrupted pass. A small store spends days on one log otherwise, and each
+	// restart would begin it again.
+	minResumeRate = 1 << 20
 	// readOverhead is the number of bytes that each read is charged beyond its length.
 	readOverhead = 4 << 10
 	// minScrubSleep keeps a scrub of small shares from waking for each one.
@@ -39,6 +42,8 @@ type DiskScrubber struct {
 	store       *store.Store
 	logger      *slog.Logger
 	published   atomic.Pointer[scrubState]
+	// isResuming is set until a pass that an earlier process began has finished a log.
+	isResuming bool
 }
 
 // NewDiskScrubber returns a DiskScrubber, which does nothing until Run.
@@ -57,6 +62,7 @@ func (s *DiskScrubber) GetPassStart() time.Time { return s.published.Load().Star
 // Run scrubs until ctx ends. A pass is spread over half the interval, and reads the logs in their order on disk.
 func (s *DiskScrubber) Run(ctx context.Context) {
 	state := store.LoadState[scrubState](s.store, scrubStateName)
+	s.isResuming = !state.StartedAt.IsZero()
 	for {
 		s.published.Store(new(state))
 		interval := s.credentials.GetConfig().Timing.ScrubInterval
@@ -66,6 +72,7 @@ func (s *DiskScrubber) Run(ctx context.Context) {
 				return
 			}
 			state.StartedAt = time.Now()
+			saveState(s.store, s.logger, scrubStateName, state)
 			s.published.Store(new(state))
 		}
 		if err := s.runPass(ctx, &state, interval/2); ctx.Err() != nil {
@@ -86,7 +93,7 @@ func (s *DiskScrubber) runPass(ctx context.Context, state *scrubState, duration 
 			return err
 		}
 		if number == 0 {
-			*state = scrubState{ScrubbedAt: state.StartedAt}
+			*state, s.isResuming = scrubState{ScrubbedAt: state.StartedAt}, false
 			saveState(s.store, s.logger, scrubStateName, state)
 			return nil
 		}
@@ -96,7 +103,7 @@ func (s *DiskScrubber) runPass(ctx context.Context, state *scrubState, duration 
 				return err
 			}
 		}
-		state.LogNumber = number
+		state.LogNumber, s.isResuming = number, false
 		saveState(s.store, s.logger, scrubStateName, state)
 	}
 }
@@ -107,6 +114,9 @@ func (s *DiskScrubber) newPacer(ctx context.Context, duration time.Duration) fun
 	return func(length int) error {
 		usage := s.store.GetUsage()
 		rate := min(maxScrubRate, float64(usage.ShareBytes+(usage.ShareCount+1)*readOverhead)/duration.Seconds())
+		if s.isResuming {
+			rate = max(rate, minResumeRate)
+		}
 		if owed += time.Duration(float64(length+readOverhead) / rate * float64(time.Second)); owed < minScrubSleep {
 			return ctx.Err()
 		}

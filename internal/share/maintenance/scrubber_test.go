@@ -57,3 +57,18 @@ func TestScrubThatCannotReadReportsNoFreshTime(t *testing.T) {
 		require.EqualValues(t, 1, shares.GetUsage().ShareCount, "a failed disk loses no share")
 	})
 }
+
+func TestScrubOfASmallStoreEndsDespiteDailyRestarts(t *testing.T) {
+	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{})
+	synctest.Test(t, func(t *testing.T) {
+		shares, start := openStoreWithShare(t, memdisk.New().GetFS(), "/data/shares"), time.Now()
+		var scrubber *DiskScrubber
+		for range 7 {
+			scrubber = NewDiskScrubber(credentials, shares, slog.New(slog.DiscardHandler))
+			ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
+			scrubber.Run(ctx)
+			cancel()
+		}
+		require.WithinDuration(t, start, scrubber.GetScrubTime(), 0)
+	})
+}
