@@ -8,9 +8,6 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 )
 
-// unsupportedQueryTimeout limits a query that the voters of an earlier release answer with a retryable error.
-const unsupportedQueryTimeout = 2 * time.Second
-
 // GetRetention returns how long the cluster keeps a superseded version for the reads in progress.
 func (c *Client) GetRetention() time.Duration {
 	return c.engine.Credentials.GetConfig().Timing.Retention
@@ -22,17 +19,7 @@ func (c *Client) HasRecentReplacement(ctx context.Context, current ObjectInfo) (
 	if err := validateName(current.Bucket, current.Key); err != nil {
 		return false, err
 	}
-	queryContext, mayLackQuery := ctx, !c.engine.Credentials.GetConfig().HasCatalogFormat4()
-	if mayLackQuery {
-		var cancel context.CancelFunc
-		queryContext, cancel = context.WithTimeout(ctx, unsupportedQueryTimeout)
-		defer cancel()
-	}
-	isReplaced, err := callCatalog(queryContext, c, c.engine.Catalog.HasRecentReplacement, catalog.KeyReference{Bucket: current.Bucket, Key: current.Key})
-	if err != nil && mayLackQuery && ctx.Err() == nil {
-		return time.Since(current.ModifiedAt) < c.GetRetention(), nil
-	}
-	return isReplaced, err
+	return callCatalog(ctx, c, c.engine.Catalog.HasRecentReplacement, catalog.KeyReference{Bucket: current.Bucket, Key: current.Key})
 }
 
 // HasPromotionSince reports whether current became the current version of its key again after since, because a newer version

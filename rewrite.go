@@ -51,7 +51,7 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 		}
 		defer object.Close()
 	}
-	if err = c.checkRewritable(ctx, bucket, key, conditions.IfMatch); err == nil {
+	if err = c.checkRewritable(ctx, bucket, key); err == nil {
 		info, err = c.rewriteObject(ctx, object, conditions)
 	}
 	return info, err == nil, err
@@ -80,19 +80,9 @@ func (c *Client) rewriteObject(ctx context.Context, object *Object, conditions C
 }
 
 // checkRewritable refuses before the transfer what the commit would refuse.
-func (c *Client) checkRewritable(ctx context.Context, bucket, key string, version VersionID) error {
+func (c *Client) checkRewritable(ctx context.Context, bucket, key string) error {
 	if err := c.checkWritable(ctx, bucket, key); err != nil {
 		return err
-	}
-	if !c.engine.Credentials.GetConfig().IsUpgraded() {
-		current, err := c.Stat(ctx, bucket, key)
-		if err != nil && !errors.Is(err, ErrNotFound) {
-			return err
-		}
-		if current.Version != version {
-			return errcode.New(errcode.Precondition, "version %s of key %q is not current, and the cluster rewrites kept versions "+
-				"only after the last step of its upgrade; see docs/upgrading.md", version, key)
-		}
 	}
 	if !c.engine.Credentials.GetSelf().CanAdminister(bucket) {
 		info, err := c.StatBucket(ctx, bucket)

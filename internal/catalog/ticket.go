@@ -6,7 +6,7 @@ package catalog
 type Ticket struct {
 	// LeadershipID is the random ID of the leadership that issued the ticket.
 	LeadershipID uint64 `cbor:"1,keyasint,omitempty"`
-	// Sequence is 0 in a request of an earlier release, which the leader cannot check.
+	// Sequence is never 0 in a request for which NeedsTicket.
 	Sequence uint64 `cbor:"2,keyasint,omitempty"`
 	// IsReserved marks the ticket in a refusal. Conflicting mutations wait briefly for the attempt that returns it.
 	IsReserved bool `cbor:"3,keyasint,omitempty"`

@@ -53,16 +53,10 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return checkRange("repair limit in bytes per second", m.SetRepairLimits.BytesPerSecond, 0, 1<<62)
 	case m.SetQuota != nil:
 		return cmp.Or(identity.ValidateClientName(m.SetQuota.Lab), checkRange("quota in bytes", m.SetQuota.QuotaBytes, 0, 1<<62))
-	case m.ConfirmDisksDestroyed != nil && !config.IsUpgraded():
-		return newInvalidError("the cluster records retired disks only after the last step of its upgrade")
 	case m.ConfirmDisksDestroyed != nil:
 		return checkRange("disk count", len(*m.ConfirmDisksDestroyed), 1, MaxListLimit)
 	case m.PublishCertificates != nil:
 		return validateCertificates(*m.PublishCertificates)
-	case m.ConfirmAuditExport != nil && !config.IsUpgraded():
-		return newInvalidError("the cluster records exports of the audit log only after the last step of its upgrade")
-	case m.RecordScrubRequest != nil && !config.HasCatalogFormat4():
-		return newInvalidError("the cluster records scrub requests only after the last step of its upgrade")
 	case m.RecordReads != nil:
 		return validateAuditRecords(*m.RecordReads)
 	default:

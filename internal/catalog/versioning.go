@@ -152,7 +152,7 @@ type UndeleteRequest struct {
 	Version Tag
 	// Condition applies to the current version.
 	Condition Condition
-	// IfLatest, if set, must be the latest entry of the key. A catalog before format 4 ignores it.
+	// IfLatest, if set, must be the latest entry of the key.
 	IfLatest *EntryReference `cbor:",omitempty"`
 }
 

@@ -43,7 +43,6 @@ func newRootCommand() *cobra.Command {
 		ca.NewCommand(),
 		newDevCommand(),
 		newServerCommand(flags),
-		newConvertStoreCommand(),
 		admin.NewStatusCommand(flags),
 		admin.NewDoctorCommand(flags),
 		admin.NewDashboardCommand(flags),

@@ -30,7 +30,7 @@ type Status struct {
 	TotalBytes      int64  `json:"total_bytes"`
 	Version         string `json:"version,omitempty"`
 	ConfigSerial    uint64 `json:"config_serial"`
-	// MaxCatalogFormat is the newest format of the catalog that the server reads. Earlier releases send none.
+	// MaxCatalogFormat is the newest format of the catalog that the server reads.
 	MaxCatalogFormat int `json:"max_catalog_format"`
 	// ReservedBytes is the part of FreeBytes that no share may take.
 	ReservedBytes int64 `json:"-" cbor:"ReservedBytes,omitempty"`
@@ -101,3 +101,6 @@ func InspectServers(ctx context.Context, client *transport.Client, servers []top
 	tasks.Wait()
 	return inspections
 }
+
+// HasLatestRelease reports whether the server reads the latest format of the catalog.
+func (s *Status) HasLatestRelease() bool { return s.MaxCatalogFormat >= topology.LatestCatalogFormat }

@@ -11,11 +11,9 @@ import (
 type LineageFile struct {
 	ClusterID string `json:"cluster_id"`
 	topology.Lineage
-	// CatalogFormat is the format that the servers read. It is 0 in the files of earlier releases.
-	CatalogFormat int `json:"catalog_format"`
 }
 
-// SetLineage makes the lineage of file the one from which verification starts, and raises the catalog format to that of file.
+// SetLineage makes the lineage of file the one from which verification starts.
 func (i *Issuer) SetLineage(file *LineageFile) error {
 	if file.ClusterID != i.config.ClusterID {
 		return errcode.New(errcode.Config, "the lineage is of cluster %q, and this CA is that of cluster %q", file.ClusterID, i.config.ClusterID)
@@ -26,11 +24,18 @@ func (i *Issuer) SetLineage(file *LineageFile) error {
 	if file.Index < i.config.Lineage.GetIndex() {
 		return errcode.New(errcode.Precondition, "the configuration already has a later lineage (%s); fetch it again", i.config.Lineage)
 	}
-	if file.CatalogFormat > topology.LatestCatalogFormat {
-		return errcode.New(errcode.Config, "the lineage has catalog format %d, and this release signs up to format %d", file.CatalogFormat, topology.LatestCatalogFormat)
+	i.editConfig().Lineage = &file.Lineage
+	return nil
+}
+
+// EndUpgrade raises the catalog format, so that no server of release 0.4.0 can run once the configuration is applied.
+func (i *Issuer) EndUpgrade() error {
+	if i.config.CatalogFormat < topology.PreviousCatalogFormat {
+		return topology.NewLegacyFormatError("the configuration of this CA")
 	}
-	config := i.editConfig()
-	config.Lineage, config.CatalogFormat = &file.Lineage, max(config.CatalogFormat, file.CatalogFormat)
+	if !i.config.HasCatalogFormat5() {
+		i.editConfig().CatalogFormat = topology.LatestCatalogFormat
+	}
 	return nil
 }
 

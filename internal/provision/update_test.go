@@ -153,7 +153,6 @@ func TestWithdrawalsOnBothSidesBeforeFormat4(t *testing.T) {
 	_, outdated := restored.readConfig()
 	current.CatalogFormat = 3
 	require.NoError(t, current.CheckSuccessor(outdated))
-	require.ErrorContains(t, current.CheckIssuerConfig(outdated), "outdated copy")
 	restored.requireChange(func(issuer *provision.Issuer) error {
 		current.Withdrawals, issuer.GetConfig().Withdrawals = nil, nil // Earlier releases lack this field.
 		return issuer.AdoptConfig(current)

@@ -20,9 +20,9 @@ func GetRelay(config *topology.Config, index int) topology.ServerID {
 }
 
 // AddRelays gives the plan of a new job the relays that satisfy isAvailable. It sorts the helpers by share index, so that the
-// relays of all plans deal in the same direction. Servers of the second release know no relays, so it waits for the upgrade's end.
+// relays of all plans deal in the same direction.
 func (p *Plan) AddRelays(config *topology.Config, isAvailable func(topology.ServerID) bool) {
-	if p.KeyBytes == 0 || p.IsLocal() || !config.IsUpgraded() {
+	if p.KeyBytes == 0 || p.IsLocal() {
 		return
 	}
 	for _, member := range p.ListMembers() {

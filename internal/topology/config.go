@@ -45,7 +45,7 @@ type Config struct {
 	// Lineage is the newest one that the CA has been given. The verification of later ones starts at it. It is nil in the
 	// configurations of earlier releases.
 	Lineage *Lineage `cbor:",omitempty"`
-	// CatalogFormat is the format of the catalog that every server reads. It is 0 below format 4; see GetCatalogFormat.
+	// CatalogFormat is the format of the catalog that every server reads. It is 0 below format 4.
 	CatalogFormat int `cbor:",omitempty"`
 
 	// Authorities holds the DER certificates of the trusted CAs: two during a rotation, otherwise one.

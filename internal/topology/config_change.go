@@ -12,14 +12,8 @@ const staleAuthorityAdvice = "it was signed from an outdated copy of ca/; run 'c
 // CheckSuccessor returns an error if next would restore a trust that c has withdrawn: a revoked certificate, a retired CA
 // or the voters of an earlier lineage.
 func (c *Config) CheckSuccessor(next *Config) error {
-	// An earlier release knows neither RevokedKeys nor Withdrawals, and its voters accept a configuration without them.
-	return c.checkSuccessor(next, c.HasCatalogFormat4())
-}
-
-// CheckIssuerConfig is CheckSuccessor, but compares RevokedKeys and Withdrawals in every catalog format. Voters must not call it.
-func (c *Config) CheckIssuerConfig(next *Config) error { return c.checkSuccessor(next, true) }
-
-func (c *Config) checkSuccessor(next *Config, requiresLists bool) error {
+	// A backup or a client may still have a configuration from before format 4, whose successors could drop these lists.
+	requiresLists := c.CatalogFormat >= PreviousCatalogFormat
 	for _, subject := range slices.Sorted(maps.Keys(c.Revocations)) {
 		hasLists := containsAll(next.RevokedKeys[subject], c.RevokedKeys[subject]) && next.HasWithdrawalsOf(c, subject)
 		if requiresLists && !hasLists || next.Revocations[subject] < c.Revocations[subject] {
@@ -31,7 +25,7 @@ func (c *Config) checkSuccessor(next *Config, requiresLists bool) error {
 		return errcode.New(errcode.Precondition, "configuration %d has an older catalog lineage than configuration %d: it was signed by an earlier release, or %s",
 			next.Serial, c.Serial, staleAuthorityAdvice)
 	}
-	if next.GetCatalogFormat() < c.GetCatalogFormat() {
+	if next.CatalogFormat < c.CatalogFormat {
 		return errcode.New(errcode.Precondition, "configuration %d has an older catalog format than configuration %d: it was signed by an earlier release, or %s",
 			next.Serial, c.Serial, staleAuthorityAdvice)
 	}

@@ -82,17 +82,6 @@ func (l *Lineage) String() string {
 // stored format may change.
 func (c *Config) IsUpgraded() bool { return c.Lineage != nil }
 
-// GetCatalogFormat returns the newest format of the catalog that every server reads.
-func (c *Config) GetCatalogFormat() int {
-	if !c.IsUpgraded() {
-		return 2
-	}
-	return max(3, c.CatalogFormat)
-}
-
-// HasCatalogFormat4 reports whether the upgrade to this release has ended. Until then servers of the third release may run.
-func (c *Config) HasCatalogFormat4() bool { return c.GetCatalogFormat() >= 4 }
-
 // CountLineageQuorum returns the number of servers that must store a recovery, and answer in a cold start. Two such sets
 // share more servers than one group has.
 func (c *Config) CountLineageQuorum() int { return (c.CountServers()+c.Shape.GroupSize)/2 + 1 }

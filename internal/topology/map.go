@@ -29,7 +29,7 @@ type Map struct {
 	// Origin identifies the catalog to the share stores.
 	Origin CatalogOrigin `cbor:",omitempty"`
 	// RestoreEpoch is the first upload epoch after the last restore or lossy recovery, or 0. HasProtectedShares is set from then
-	// until the release of the lost shares. Both need catalog format 4.
+	// until the release of the lost shares.
 	RestoreEpoch       uint64 `cbor:",omitempty"`
 	HasProtectedShares bool   `cbor:",omitempty"`
 	// CatalogFormat is 0 before format 5; see HasFormat5.

@@ -101,8 +101,8 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	config.ServerName = fmt.Sprintf("%s.%d.%d.%s", server, credentials.GetSelf().Serial, len(credentials.GetConfig().Authorities), config.ServerName)
 	conn := tls.Client(newSocket(rawConn), config)
 	peer, err := authenticatePeer(ctx, conn, credentials)
-	if err == nil && isPreviousProtocol(conn) {
-		err = ErrOutdatedServer
+	if err == nil && isPreviousServer(conn, credentials, peer) && hasUpgradeEnded(credentials) {
+		err = errOutdatedServer
 	}
 	if err != nil {
 		_ = rawConn.Close()
@@ -123,7 +123,7 @@ func (c *clientConnection) classifyError(err error) error {
 	if errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ETIMEDOUT) {
 		err = fmt.Errorf("%w: %s", ErrNoAnswer, err.Error())
 	}
-	if errors.Is(err, ErrOutdatedServer) || errors.Is(err, ErrNoAnswer) || errors.Is(err, syscall.ECONNREFUSED) {
+	if errors.Is(err, ErrNoAnswer) || errors.Is(err, syscall.ECONNREFUSED) {
 		return errcode.New(errcode.Unavailable, "server %s: %w", c.remote.server, err)
 	}
 	if errors.As(err, new(x509.UnknownAuthorityError)) {

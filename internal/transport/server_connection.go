@@ -45,8 +45,8 @@ type serverConnection struct {
 	mutex    sync.Mutex
 	requests map[uint64]*Request // by call ID, while their handlers run
 
-	// isOutdated is set by the handshake if the peer speaks only the previous protocol. Every request is then refused.
-	isOutdated bool
+	// isPreviousServer is set by the handshake. Every request of such a peer is refused once the upgrade has ended.
+	isPreviousServer bool
 
 	// The read loop owns these fields; see finishDispatch.
 	hasInlineReplies bool
@@ -104,9 +104,7 @@ func (c *serverConnection) serve() {
 	if conn.ConnectionState().DidResume {
 		c.server.resumptionCount.Add(1)
 	}
-	if c.isOutdated = isPreviousProtocol(conn); c.isOutdated {
-		c.server.options.Logger.Warn("refusing the requests of a peer", "peer", peer.Name, "error", errOutdatedCaller)
-	}
+	c.isPreviousServer = isPreviousServer(conn, c.server.options.Credentials, peer)
 	c.receiver.plaintext, c.receiver.handler, c.receiver.expectedSize = conn, c, &c.socket.expectedSize
 	c.socket.beforeRead = c.finishDispatch
 	c.peer.Store(peer)
@@ -192,8 +190,8 @@ func (c *serverConnection) admitMessage(frame *frameHeader) (bool, error) {
 		return false, fmt.Errorf("%w: client sent a frame of kind %d", errProtocol, frame.kind)
 	}
 	c.lastUseTime.Store(int64(wait.GetMonotonicTime()))
-	err := errOutdatedCaller
-	if !c.isOutdated {
+	var err error = errOutdatedServer
+	if !c.isPreviousServer || !hasUpgradeEnded(c.server.options.Credentials) {
 		err = c.reserveMemory(getRequestSize(frame), frame.priority)
 	}
 	if err == nil || frame.kind == kindOneWay {

@@ -2,29 +2,27 @@ package transport
 
 import (
 	"crypto/tls"
-	"errors"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
 )
 
+// The ALPN identifiers. Both have the same frames and messages, and so only tell the releases apart.
 const (
-	// protocolName is the ALPN identifier. It changes with every incompatible change of the frames or messages.
-	protocolName = "coset/2"
-	// previousProtocolName is negotiated only to report the mismatch, which a TLS alert cannot explain.
-	// Its frames have the same layout, and no request is executed under it.
-	previousProtocolName = "coset/1"
-
-	upgradeAdvice = `follow "From the first release" in docs/upgrading.md`
+	protocolName = "coset/3"
+	// previousProtocolName is that of release 0.4.0.
+	previousProtocolName = "coset/2"
 )
 
-// ErrOutdatedServer is the cause of a failed connection to a server of the previous release.
-var ErrOutdatedServer = errors.New("the server speaks protocol " + previousProtocolName + " and this program " + protocolName +
-	", so the server needs an upgrade: " + upgradeAdvice)
+// errOutdatedServer has a code that release 0.4.0 does not retry, so it logs the text at once.
+var errOutdatedServer = errcode.New(errcode.Invalid, "the cluster's upgrade has ended, so a server of release 0.4.0 cannot join it; upgrade that server")
 
-// errOutdatedCaller has a code that the previous release does not retry, so it prints the text at once.
-var errOutdatedCaller = errcode.New(errcode.Invalid, "the caller speaks protocol %s and the server %s, so the caller needs an upgrade: %s",
-	previousProtocolName, protocolName, upgradeAdvice)
+// isPreviousServer reports whether conn joins two servers, of which peer runs release 0.4.0.
+func isPreviousServer(conn *tls.Conn, credentials *identity.Credentials, peer *identity.Peer) bool {
+	return peer.IsServer() && credentials.GetSelf().IsServer() && conn.ConnectionState().NegotiatedProtocol == previousProtocolName
+}
 
-func isPreviousProtocol(conn *tls.Conn) bool {
-	return conn.ConnectionState().NegotiatedProtocol == previousProtocolName
+func hasUpgradeEnded(credentials *identity.Credentials) bool {
+	config, _ := credentials.GetAppliedConfig()
+	return config.HasCatalogFormat5()
 }

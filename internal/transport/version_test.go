@@ -9,34 +9,55 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-const upgradeStep = `"From the first release" in docs/upgrading.md`
+const upgradeStep = "a server of release 0.4.0 cannot join it; upgrade that server"
 
-func TestCallerOfPreviousProtocolIsToldToUpgrade(t *testing.T) {
-	f := newFixture(t, transport.ServerOptions{})
+var previousProtocols = []string{"coset/2", "coset/1"}
+
+// callAsPreviousRelease sends an empty echo request, and returns the code and the text of the reply.
+func (f *fixture) callAsPreviousRelease(t *testing.T, credentials *identity.Credentials) (errcode.Code, string) {
 	rawConn, err := f.Dial(t.Context(), serverID, "")
 	require.NoError(t, err)
 	defer rawConn.Close()
-	config := f.clientCredentials.NewClientTLSConfig(serverID)
-	config.NextProtos = []string{"coset/1"}
+	config := credentials.NewClientTLSConfig(serverID)
+	config.NextProtos = previousProtocols
 	conn := tls.Client(rawConn, config)
-
 	frame := [20]byte{0: 1, 3: byte(echoMethod >> 8), 4: 7}
 	_, err = conn.Write(frame[:])
 	require.NoError(t, err)
 	_, err = io.ReadFull(conn, frame[:])
 	require.NoError(t, err)
-	require.Equal(t, []byte{4, 0, byte(errcode.Invalid), 0, 7}, frame[:5], "an error frame for call 7")
+	require.EqualValues(t, 7, frame[4], "the call's number")
 	text := make([]byte, binary.LittleEndian.Uint32(frame[12:]))
 	_, err = io.ReadFull(conn, text)
 	require.NoError(t, err)
-	require.Contains(t, string(text), upgradeStep)
-	require.Zero(t, f.server.GetTraffic(echoMethod, transport.ClientLink).ReceivedMessages)
+	if frame[0] != 4 { // The kind of an error frame.
+		return errcode.OK, ""
+	}
+	return errcode.Code(frame[2]), string(text)
 }
 
-func TestServerOfPreviousProtocolGetsNoRequest(t *testing.T) {
+func TestOnlyServersOfThePreviousReleaseAreRefusedAfterTheUpgrade(t *testing.T) {
+	f := newFixture(t, transport.ServerOptions{})
+	code, _ := f.callAsPreviousRelease(t, f.clientCredentials)
+	require.Equal(t, errcode.OK, code)
+	code, text := f.callAsPreviousRelease(t, f.cluster.NewServerCredentials(topology.ServerID{}))
+	require.Equal(t, errcode.Invalid, code)
+	require.Contains(t, text, upgradeStep)
+
+	f.cluster.UpdateConfig(func(config *topology.Config) { config.CatalogFormat = topology.PreviousCatalogFormat })
+	f.server.Close()
+	f.serverCredentials = f.cluster.NewServerCredentials(serverID)
+	f.startServer(transport.ServerOptions{})
+	code, _ = f.callAsPreviousRelease(t, f.cluster.NewServerCredentials(topology.ServerID{}))
+	require.Equal(t, errcode.OK, code)
+}
+
+func TestServerOfThePreviousReleaseGetsNoRequestAfterTheUpgrade(t *testing.T) {
 	f := newFixture(t, transport.ServerOptions{})
 	listener, received := f.Listen(serverID), make(chan []byte, 1)
 	go func() {
@@ -44,13 +65,12 @@ func TestServerOfPreviousProtocolGetsNoRequest(t *testing.T) {
 		if rawConn, err := listener.Accept(); err == nil {
 			defer rawConn.Close()
 			config := f.serverCredentials.NewServerTLSConfig()
-			config.NextProtos = []string{"coset/1"}
+			config.NextProtos = previousProtocols
 			data, _ := io.ReadAll(tls.Server(rawConn, config))
 			received <- data
 		}
 	}()
-	err := callEcho(f.newClient(transport.ClientOptions{}))
-	require.ErrorIs(t, err, transport.ErrOutdatedServer)
+	err := callEcho(f.newClient(transport.ClientOptions{Credentials: f.cluster.NewServerCredentials(topology.ServerID{})}))
 	require.ErrorIs(t, err, transport.ErrNotSent)
 	require.ErrorContains(t, err, upgradeStep)
 	require.Empty(t, <-received)

@@ -304,7 +304,7 @@ func TestSignerOfARecoveryIsRevokedOnlyWithANewAnchor(t *testing.T) {
 		cluster.Start("all")
 		time.Sleep(10 * time.Second)
 		require.ErrorContains(t, cluster.Session.Catalog.ApplyConfig(t.Context(), cluster.Identity.RevokePeer(signer.Credentials.GetSelf())), "fetch-lineage")
-		current, err := recovery.FetchLineage(t.Context(), cluster.Session, false)
+		current, err := recovery.FetchLineage(t.Context(), cluster.Session)
 		require.NoError(t, err)
 		require.NoError(t, applyLineage(t.Context(), cluster, current))
 		requireKey(t, cluster, "old")

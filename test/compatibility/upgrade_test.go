@@ -22,7 +22,6 @@ import (
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/provision"
-	"github.com/tinmoor/coset/internal/topology"
 )
 
 var releasedPaths = flag.String("released", "", "the binaries of earlier releases, as a path list, from which TestUpgrade starts; see make upgrade")
@@ -161,10 +160,7 @@ func requireEarlyEndIsRefused(current release) {
 	issuer, err := provision.OpenIssuer(directory, provision.Options{})
 	require.NoError(current, err)
 	defer issuer.Close()
-	require.NoError(current, issuer.SetLineage(&provision.LineageFile{
-		ClusterID: issuer.GetConfig().ClusterID, CatalogFormat: topology.LatestCatalogFormat,
-		Lineage: *topology.NewLineage(topology.InitialCatalogID, 1, issuer.GetConfig().InitialVoters),
-	}))
+	require.NoError(current, issuer.EndUpgrade())
 	require.NoError(current, issuer.Commit(directory))
 	require.NoError(current, os.Rename(filepath.Join(directory, "cluster.signed"), filepath.Join(current.directory, "early.signed")))
 	current.requireFailure("admin apply-config --force --timeout 2m DIR/early.signed", "runs an earlier release")

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -13,12 +12,11 @@ import (
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/config"
 )
 
-// Clients and gateways of earlier releases send mutations without a Ticket.
-func TestKnownBugLateMutationWithoutTicketDeletesNewerWrite(t *testing.T) {
+// Clients and gateways before release 0.4.0 send mutations without a Ticket.
+func TestLateMutationWithoutTicketDeletesNoNewerWrite(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		lab, writer := cluster.NewLab(clustertest.LabOptions{}), openClient(t, cluster, coset.Options{})
@@ -41,15 +39,13 @@ func TestKnownBugLateMutationWithoutTicketDeletesNewerWrite(t *testing.T) {
 			})
 			return err
 		}
-		require.NoError(t, sendDelete()) // Connects to the leader.
+		require.ErrorContains(t, sendDelete(), "replace this client or gateway") // Connects to the leader.
 		address, _ := cluster.GetConfig().GetAddress(leader)
 		dialer.SetOutage(address)
 		require.Error(t, sendDelete())
 		putData(t, writer, "key", []byte("acknowledged"))
 		require.Positive(t, dialer.DeliverBytes())
-		if _, err = clienttest.ReadData(t.Context(), writer, "key"); err != nil {
-			require.ErrorIs(t, err, coset.ErrNotFound)
-		}
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		_, err = clienttest.ReadData(t.Context(), writer, "key")
+		require.NoError(t, err)
 	})
 }

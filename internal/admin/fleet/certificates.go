@@ -85,7 +85,7 @@ func (o *Operator) checkAuthorityDirectory(ctx context.Context, directory string
 	if err != nil {
 		return err
 	}
-	return current.CheckIssuerConfig(next)
+	return current.CheckSuccessor(next)
 }
 
 // PublishCertificates stores the valid certificates below directory that the catalog lacks. Their subjects then fetch and install them.

@@ -55,7 +55,10 @@ func (o *Operator) ApplyConfig(ctx context.Context, signed []byte, isForced bool
 	if err := o.Session.Credentials.ApplySignedConfig(signed); err != nil {
 		return err
 	}
-	return o.waitForConfig(ctx, state, next)
+	if err := o.waitForConfig(ctx, state, next); err != nil {
+		return err
+	}
+	return o.waitForFormat(ctx, next)
 }
 
 func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *topology.Config, isForced bool) error {
@@ -82,11 +85,9 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 	if err := o.checkLineage(ctx, state.Map.Voters, next); err != nil {
 		return err
 	}
-	for _, server := range next.ListServers() {
-		if details := state.servers[server]; details != nil && next.CatalogFormat > current.CatalogFormat {
-			if err := details.CheckRelease(server); err != nil {
-				return err
-			}
+	if next.CatalogFormat > current.CatalogFormat {
+		if err := o.checkReleases(ctx, state, current, isForced); err != nil {
+			return err
 		}
 	}
 	if isForced {
@@ -241,8 +242,8 @@ func listConfigChanges(current, next *topology.Config) []string {
 	if current.GetLocalRepairThreshold() != next.GetLocalRepairThreshold() {
 		add("set the local repair threshold to %d", next.GetLocalRepairThreshold())
 	}
-	if next.GetCatalogFormat() > current.GetCatalogFormat() {
-		add("end the upgrade, after which no server can return to the previous release")
+	if next.CatalogFormat > current.CatalogFormat {
+		add("end the upgrade, after which no server can return to release 0.4.0")
 	}
 	if next.Lineage.GetIndex() != current.Lineage.GetIndex() {
 		add("set the catalog's lineage to %v", next.Lineage)

@@ -64,7 +64,7 @@ func (r *Report) listServerChecks(now time.Time) []serverCheck {
 			}},
 		{"earlier release after the end of the upgrade", "install this release and restart the server",
 			func(s *ServerReport) string {
-				return describeIf(r.hasCatalogFormat4 && s.CheckRelease(s.ID) != nil, s, "")
+				return describeIf(r.hasCatalogFormat5 && !s.HasLatestRelease(), s, "")
 			}},
 		{"old signed configuration", "check that the server reaches the catalog; until then it lacks the newest revocations",
 			func(s *ServerReport) string {

@@ -72,7 +72,7 @@ type Report struct {
 	answerCount int
 	// lineageQuorumSize is the number of servers that a cold start needs.
 	lineageQuorumSize int
-	hasCatalogFormat4 bool
+	hasCatalogFormat5 bool
 }
 
 // MarshalJSON writes an unknown margin as null.

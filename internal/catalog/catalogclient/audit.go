@@ -13,11 +13,8 @@ func (c *Client) ConfirmAuditExport(ctx context.Context, sequence uint64) error 
 	return err
 }
 
-// RecordScrubRequest adds the caller's request for a scrub to the audit log. It does nothing before format 4.
+// RecordScrubRequest adds the caller's request for a scrub to the audit log.
 func (c *Client) RecordScrubRequest(ctx context.Context) error {
-	if !c.credentials.GetConfig().HasCatalogFormat4() {
-		return nil
-	}
 	_, err := c.executeMutation(ctx, &catalog.Mutation{RecordScrubRequest: &catalog.Empty{}})
 	return err
 }

@@ -17,19 +17,12 @@ import (
 // BackupSession is a session that StartBackup has opened.
 type BackupSession struct {
 	catalog.BackupSession
-	// digestSource is the session of a second voter with the same marker. It is nil before format 4.
+	// digestSource is the session of a second voter with the same marker.
 	digestSource *catalog.BackupSession
 }
 
-// StartBackup opens a backup session on two voters, or on one before format 4. The caller must be an operator.
+// StartBackup opens a backup session on two voters. The caller must be an operator.
 func (c *Client) StartBackup(ctx context.Context) (*BackupSession, error) {
-	if !c.credentials.GetConfig().HasCatalogFormat4() {
-		session, err := queryVoter(ctx, c, catalog.StartBackupEndpoint, &catalog.BackupRequest{})
-		if err != nil {
-			return nil, err
-		}
-		return &BackupSession{BackupSession: *session}, nil
-	}
 	request := &catalog.BackupRequest{Marker: new(catalog.Tag)}
 	_, _ = rand.Read(request.Marker[:]) // Read never returns an error.
 	call := newCall(c, catalog.StartBackupEndpoint, request, toAnyVoter)
@@ -51,9 +44,6 @@ func (c *Client) StartBackup(ctx context.Context) (*BackupSession, error) {
 // CopyBackup writes the stream of a session to destination, and compares it with the second voter's. It fails if a voter fails or
 // takes longer than chunkTimeout for one chunk; a session cannot be resumed.
 func (c *Client) CopyBackup(ctx context.Context, session *BackupSession, destination io.Writer, chunkTimeout time.Duration) error {
-	if session.digestSource == nil {
-		return c.copyBackupStream(ctx, &session.BackupSession, destination, chunkTimeout)
-	}
 	digest, secondDigest := sha256.New(), sha256.New()
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.Go(func() error {

@@ -218,7 +218,7 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 			c.blockedErr = result.err
 		}
 		// One server's certificate may be bad. If as many servers as a quorum reject the handshake, the client's is.
-		isRejected := errcode.GetCode(result.err) == errcode.Permission || errors.Is(result.err, transport.ErrOutdatedServer)
+		isRejected := errcode.GetCode(result.err) == errcode.Permission
 		if isRejected && !slices.Contains(c.rejecters, result.server) {
 			c.rejecters = append(c.rejecters, result.server)
 		}

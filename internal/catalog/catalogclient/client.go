@@ -48,8 +48,6 @@ type Client struct {
 	hasReply atomic.Bool
 	// hasQueriedResult is set once the client has asked voters to confirm a mutation.
 	hasQueriedResult atomic.Bool
-	// endpointProbeFailedAt is set by probeDestroyedVersionEndpoint.
-	endpointProbeFailedAt atomic.Pointer[time.Time]
 
 	versionRefusal atomic.Pointer[versionRefusal]
 }

@@ -123,9 +123,6 @@ func (c *Client) RecordReads(ctx context.Context, records []catalog.AuditRecord)
 // AcceptLostCommits unblocks the buckets in which a restore or a recovery may have lost commits. It erases nothing.
 func (c *Client) AcceptLostCommits(ctx context.Context) error {
 	_, err := c.executeMutation(ctx, &catalog.Mutation{AcceptLostCommits: &catalog.Empty{}})
-	if errcode.GetCode(err) == errcode.Invalid {
-		return errcode.New(errcode.Unavailable, "a voter runs an earlier release (%v); restart the voters with this one, and repeat the command", err)
-	}
 	return err
 }
 

@@ -31,9 +31,7 @@ func (c *Client) LookupVersion(ctx context.Context, request catalog.LookupReques
 	if err := cmp.Or(catalog.ValidateBucketName(bucket), catalog.ValidateKey(key)); err != nil {
 		return nil, err
 	}
-	if c.credentials.GetConfig().HasCatalogFormat4() {
-		request.Purpose |= catalog.WithWriteDuration
-	}
+	request.Purpose |= catalog.WithWriteDuration
 	flags, err := c.getLookupFlags(ctx)
 	if err != nil {
 		return nil, err

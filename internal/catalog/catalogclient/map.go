@@ -8,7 +8,6 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -131,10 +130,6 @@ func (c *Client) fetchMap(ctx context.Context, minimumVersion uint64) (*topology
 		}
 		c.mutex.Unlock()
 		call := newCall(c, catalog.MapEndpoint, request, toAnyServer)
-		run := c.fetchConfirmedMap
-		if catalogID == 0 {
-			run = c.fetchUnconfirmedMap
-		}
 		// The versions of two catalogs do not compare, so the request is repeated.
 		callContext, cancel := context.WithCancel(ctx)
 		call.checkReply = func(_ topology.ServerID, reply *catalog.Reply[catalog.MapResponse]) error {
@@ -146,12 +141,12 @@ func (c *Client) fetchMap(ctx context.Context, minimumVersion uint64) (*topology
 			} else if !slices.Equal(voters, c.getVoters()) {
 				call.candidates = c.listCandidates(toAnyServer)
 			}
-			if err == nil && reply.Value.IsCached && catalogID != 0 {
+			if err == nil && reply.Value.IsCached {
 				err = errcode.New(errcode.Unavailable, "fewer than %d voters of the catalog serve its map", agreeingVoterCount)
 			}
 			return err
 		}
-		err := run(callContext, call, catalogID, minimumVersion)
+		err := c.fetchConfirmedMap(callContext, call, catalogID, minimumVersion)
 		cancel()
 		if c.getCatalogID() == catalogID || ctx.Err() != nil && err != nil {
 			if err != nil {
@@ -163,9 +158,13 @@ func (c *Client) fetchMap(ctx context.Context, minimumVersion uint64) (*topology
 }
 
 func (c *Client) fetchConfirmedMap(ctx context.Context, call *call[catalog.MapRequest, catalog.MapResponse], catalogID, minimumVersion uint64) error {
+	isLegacy := false
 	call.query = &confirmedQuery[catalog.MapResponse]{decide: func(responses []*catalog.MapResponse) *catalog.MapResponse {
 		return findAgreedPair(responses, func(a, b *catalog.MapResponse) *catalog.MapResponse {
-			if findEqualValue([]*catalog.MapResponse{{Map: a.Map}, {Map: b.Map}}) == nil || c.storeMap(a.Map, catalogID, minimumVersion) != nil {
+			if findEqualValue([]*catalog.MapResponse{{Map: a.Map}, {Map: b.Map}}) == nil {
+				return nil
+			}
+			if isLegacy = a.Map != nil && a.Map.Origin == 0; !isLegacy && c.storeMap(a.Map, catalogID, minimumVersion) != nil {
 				return nil
 			}
 			return a
@@ -175,34 +174,13 @@ func (c *Client) fetchConfirmedMap(ctx context.Context, call *call[catalog.MapRe
 		call.query.spareCount = firstMapSpareCount
 	}
 	_, err := call.run(ctx)
+	if isLegacy {
+		return topology.NewLegacyFormatError("the cluster")
+	}
 	return err
 }
 
-// fetchUnconfirmedMap serves until the upgrade of a cluster has ended with its first lineage. It believes any server,
-// but only after a second one, which would have brought that lineage, has answered too.
-func (c *Client) fetchUnconfirmedMap(ctx context.Context, call *call[catalog.MapRequest, catalog.MapResponse], _, minimumVersion uint64) error {
-	var newest *topology.Map
-	for {
-		response, err := fetchValue(ctx, call)
-		if err != nil {
-			return err
-		}
-		if response.Map != nil && (newest == nil || response.Map.Version > newest.Version) {
-			newest = response.Map
-		}
-		if len(call.executors) >= agreeingVoterCount {
-			if c.storeMap(newest, 0, minimumVersion) == nil {
-				return nil
-			}
-			if len(call.executors) > len(c.getVoters()) {
-				call.executors = nil
-				_ = wait.Sleep(ctx, maxRetryDelay)
-			}
-		}
-	}
-}
-
-// getCatalogID returns 0 if there is no lineage.
+// getCatalogID returns 0 while the client has only a configuration from before the migration of its cluster.
 func (c *Client) getCatalogID() uint64 {
 	if current := c.lineage.GetState().Current; current != nil {
 		return current.CatalogID

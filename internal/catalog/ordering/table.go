@@ -101,8 +101,8 @@ func (a *Attempt) Admit(leadershipID uint64) bool {
 	if a.ticket.IsReserved {
 		position = a.ticket.Sequence
 	}
-	if a.ticket.Sequence != 0 && (a.ticket.LeadershipID != leadershipID || a.ticket.Sequence >= t.sequence ||
-		a.ticket.Sequence < t.marks.getConflictingPosition(a.accesses) || t.findPredecessorLocked(a.accesses, position) != nil) {
+	if a.ticket.LeadershipID != leadershipID || a.ticket.Sequence >= t.sequence ||
+		a.ticket.Sequence < t.marks.getConflictingPosition(a.accesses) || t.findPredecessorLocked(a.accesses, position) != nil {
 		a.reserveNextTicketLocked()
 		return false
 	}

@@ -93,11 +93,6 @@ func TestTable(t *testing.T) {
 			time.Sleep(time.Minute)
 			l.requireAdmission(newDelete("a"), reserved)
 		},
-		"an earlier release is admitted and protected": func(l *testLeader) {
-			ticket := l.executeMutation(newDelete("a"))
-			l.requireAdmission(newDelete("a"), catalog.Ticket{})
-			l.requireRefusal(newDelete("a"), ticket)
-		},
 		"a dropped mark still refuses": func(l *testLeader) {
 			ticket := l.executeMutation(newDelete("a"))
 			current, keys := l.executeMutation(newDelete("a")), make([]string, catalog.MaxDeleteCount)

@@ -105,9 +105,9 @@ func (c *controller) run(ctx context.Context) error {
 func (c *controller) getFormatVersion() int {
 	credentials := c.service.options.Credentials
 	if applied, signed := credentials.GetAppliedConfig(); signed != nil {
-		return applied.GetCatalogFormat()
+		return applied.CatalogFormat
 	}
-	return credentials.GetConfig().GetCatalogFormat()
+	return credentials.GetConfig().CatalogFormat
 }
 
 func (c *controller) newInitialization() *state.Initialization {

@@ -48,10 +48,10 @@ func NewDoctorCommand(flags *base.Flags) *cobra.Command {
 			} else {
 				printFindings(command.OutOrStdout(), findings)
 				_, notes := report.CheckEncryption()
-				if !cluster.Credentials.GetConfig().HasCatalogFormat4() {
+				if !cluster.Credentials.GetConfig().HasCatalogFormat5() {
 					notes = append(notes, health.Finding{
 						Problem: "the upgrade has not ended, so the protections that need the new catalog format are off",
-						Action:  "finish the steps of docs/upgrading.md",
+						Action:  "once every server runs this release, run 'coset cluster end-upgrade' (docs/upgrading.md)",
 					})
 				}
 				if report.CatalogError == "" {

@@ -13,24 +13,20 @@ import (
 	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/provision"
-	"github.com/tinmoor/coset/internal/topology"
 )
 
 func newFetchLineageCommand(flags *base.Flags) *cobra.Command {
-	var isForced bool
-	command := &cobra.Command{
-		Use:   "fetch-lineage [--force] FILE",
+	return &cobra.Command{
+		Use:   "fetch-lineage FILE",
 		Short: "Save the catalog's identity and voters, for 'coset cluster set-lineage'",
-		Long: "Save the catalog's identity and voters, for 'coset cluster set-lineage'. The first lineage after an upgrade\n" +
-			"ends that upgrade, so the command then refuses unless every server answers and runs this release.",
-		Args: cobra.ExactArgs(1),
+		Args:  cobra.ExactArgs(1),
 		RunE: base.RunWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
-			current, err := recovery.FetchLineage(command.Context(), cluster, isForced)
+			current, err := recovery.FetchLineage(command.Context(), cluster)
 			if err != nil {
 				return err
 			}
 			contents, err := json.Marshal(provision.LineageFile{
-				ClusterID: cluster.Credentials.GetConfig().ClusterID, Lineage: *current, CatalogFormat: topology.LatestCatalogFormat,
+				ClusterID: cluster.Credentials.GetConfig().ClusterID, Lineage: *current,
 			})
 			if err != nil {
 				return err
@@ -42,8 +38,6 @@ func newFetchLineageCommand(flags *base.Flags) *cobra.Command {
 			return err
 		}),
 	}
-	command.Flags().BoolVar(&isForced, "force", false, "accept servers that are down; upgrade them before they start again")
-	return command
 }
 
 func newFetchConfigCommand(flags *base.Flags) *cobra.Command {

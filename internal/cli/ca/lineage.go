@@ -26,6 +26,11 @@ func newSetLineageCommand(flags *issuerFlags) *cobra.Command {
 		})
 }
 
+func newEndUpgradeCommand(flags *issuerFlags) *cobra.Command {
+	return flags.newChangeCommand("end-upgrade", "Sign the end of the upgrade from release 0.4.0; once it is applied, no server can return to that release",
+		cobra.NoArgs, func(issuer *provision.Issuer, _ []string) error { return issuer.EndUpgrade() })
+}
+
 func newSetMinDimensionCommand(flags *issuerFlags) *cobra.Command {
 	return flags.newChangeCommand("set-min-dimension K", "Refuse writes below dimension K: 39 (the default), 40, or 54 for none while a zone is down",
 		cobra.ExactArgs(1), func(issuer *provision.Issuer, arguments []string) error {

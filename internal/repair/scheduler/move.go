@@ -36,7 +36,7 @@ func (s *Scheduler) moveSegments(ctx context.Context, task *task, losses []loss,
 	for position, entry := range entries {
 		holders, dimension := result.Holders[position], entry.Descriptor.Dimension
 		if config.SatisfiesWriteRule(holders, dimension) ||
-			config.HasCatalogFormat4() && s.options.Catalog.GetCachedMap().IsRebuiltAt(config, &task.source, &task.destination, holders, dimension) {
+			s.options.Catalog.GetCachedMap().IsRebuiltAt(config, &task.source, &task.destination, holders, dimension) {
 			segmentsByHolders[holders] = append(segmentsByHolders[holders], entry.ID)
 		} else {
 			failure = fmt.Errorf("placement %d holds %d shares of segment %s, too few for the write rule", task.destination.ID, holders.Count(), entry.ID)

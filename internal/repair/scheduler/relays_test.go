@@ -21,25 +21,21 @@ import (
 func TestRebuildSurvivesFaultyRelays(t *testing.T) {
 	relay := getServer(6, 1)
 	for name, test := range map[string]struct {
-		stoppedServers                       []topology.ServerID
-		isGroupDown, isLying, isMixedVersion bool
+		stoppedServers       []topology.ServerID
+		isGroupDown, isLying bool
 		// expectsRelays applies to the last job.
 		expectsRelays bool
 	}{
-		"no fault":                  {expectsRelays: true},
-		"one stops unreported":      {stoppedServers: []topology.ServerID{relay}, expectsRelays: true},
-		"many stop unreported":      {stoppedServers: []topology.ServerID{relay, getServer(6, 3), getServer(7, 1), getServer(7, 3), getServer(8, 1)}},
-		"its group is down":         {stoppedServers: []topology.ServerID{relay, getServer(6, 3)}, isGroupDown: true, expectsRelays: true},
-		"one sends wrong key pads":  {isLying: true},
-		"the upgrade has not ended": {isMixedVersion: true},
+		"no fault":                 {expectsRelays: true},
+		"one stops unreported":     {stoppedServers: []topology.ServerID{relay}, expectsRelays: true},
+		"many stop unreported":     {stoppedServers: []topology.ServerID{relay, getServer(6, 3), getServer(7, 1), getServer(7, 3), getServer(8, 1)}},
+		"its group is down":        {stoppedServers: []topology.ServerID{relay, getServer(6, 3)}, isGroupDown: true, expectsRelays: true},
+		"one sends wrong key pads": {isLying: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				config := repairtest.NewSmallConfig(10)
 				require.Equal(t, relay, repair.GetRelay(config, config.Shape.GetIndex(1, 1)))
-				if test.isMixedVersion {
-					config.Lineage = nil
-				}
 				var hasRelays, hasLied atomic.Bool
 				f := newFixtureWithConfig(t, config, repairtest.Options{Tap: func(event transport.TapEvent) {
 					switch {

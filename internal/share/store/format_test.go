@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -42,9 +41,9 @@ func copyUnconvertedFixture(t *testing.T, version int) string {
 
 func copyFixture(t *testing.T, version int) string {
 	directory := copyUnconvertedFixture(t, version)
-	isConverted, err := ConvertFormat(vfs.Default, directory)
-	require.NoError(t, err)
-	require.Equal(t, version < FormatVersion, isConverted)
+	require.NoError(t, ConvertFormat(vfs.Default, directory))
+	summaries, _ := filepath.Glob(filepath.Join(directory, summaryPrefix+"*"))
+	require.Empty(t, summaries)
 	return directory
 }
 
@@ -86,16 +85,10 @@ func TestEveryReleasedFormatOpens(t *testing.T) {
 
 func TestOpenLeavesTheFirstReleasesDirectoryUnchanged(t *testing.T) {
 	directory := copyUnconvertedFixture(t, oldestFormatVersion)
-	lock, err := lockDirectory(vfs.Default, directory)
-	require.NoError(t, err)
-	_, err = ConvertFormat(vfs.Default, directory)
-	require.ErrorContains(t, err, "is another server using it")
-	require.NoError(t, lock.Close())
-
 	expected := takeSnapshot(t, vfs.Default, directory)
-	_, err = Open(newOptions(vfs.Default, directory))
+	_, err := Open(newOptions(vfs.Default, directory))
 	require.ErrorIs(t, err, errcode.ErrConfig)
-	require.ErrorContains(t, err, "coset convert-store")
+	require.ErrorContains(t, err, "coset migrate")
 	actual := takeSnapshot(t, vfs.Default, directory)
 	delete(expected, lockName)
 	delete(actual, lockName)
@@ -113,7 +106,7 @@ func TestShareFilesOfEarlierReleasesOutlastTheirRecordsOnceVerified(t *testing.T
 			require.NoError(t, store.Compact())
 			return store
 		}
-		store := reopenWithout(indexName, "summary-*")
+		store := reopenWithout(indexName)
 		requireFixtureShares(t, store)
 		for _, id := range store.ListIDs() {
 			require.NoError(t, store.Verify(id, func(int) error { return nil }))
@@ -180,37 +173,6 @@ func writeFixture(t *testing.T, directory string, finish func(*Store)) {
 	require.NoError(t, store.Delete(listFixtureShares()[deletedFixtureSeed].id))
 	finish(store)
 	require.NoError(t, store.Close())
-}
-
-func TestUpgradeUsesOnlyAValidSummary(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		damage    func(t *testing.T, logPath, summaryPath string)
-		lostSeeds []int
-	}{
-		"intact":            {damage: func(*testing.T, string, string) {}},
-		"flipped bit":       {damage: func(t *testing.T, _, path string) { flipBit(t, vfs.Default, path, summaryOffsetSize+1) }},
-		"truncated summary": {damage: func(t *testing.T, _, path string) { require.NoError(t, os.Truncate(path, 100)) }},
-		"empty summary":     {damage: func(t *testing.T, _, path string) { require.NoError(t, os.Truncate(path, 0)) }},
-		"truncated log":     {func(t *testing.T, path, _ string) { require.NoError(t, os.Truncate(path, fixtureInlineLength*5/2)) }, []int{2, 3}},
-		"removed log":       {func(t *testing.T, path, _ string) { require.NoError(t, os.Remove(path)) }, []int{0, 2, 3}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			directory, readCount := copyFixture(t, 2), 0
-			logPath, summaryPath := findFile(t, directory, "log-0000000001-*"), findFile(t, directory, "summary-*")
-			testCase.damage(t, logPath, summaryPath)
-			store, err := Open(newOptions(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == errorfs.OpFileReadAt && operation.Path == logPath {
-					readCount++
-				}
-				return nil
-			})), directory))
-			require.NoError(t, err)
-			defer store.Close()
-			require.Equal(t, name == "intact" || name == "removed log", readCount == 0)
-			require.NoFileExists(t, summaryPath)
-			requireFixtureShares(t, store, testCase.lostSeeds...)
-		})
-	}
 }
 
 func TestOpenRecoversFromDamageToSealedLogsAndTheirIndex(t *testing.T) {

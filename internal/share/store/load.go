@@ -54,9 +54,9 @@ func (s *Store) loadLogs(listing *directoryListing, outdated []record) error {
 		if s.lastLogNumber = max(s.lastLogNumber, log.number); s.logs[log.number] != nil {
 			continue
 		}
-		isRecent, hasSummary := len(listing.logs)-position <= maxUnsealedLogCount, listing.summaryPaths[log.number] != ""
-		loader := logLoader{Store: s, log: log, fileNumbers: listing.fileNumbers, verifiesShares: isStale[log.number] || isRecent && !hasSummary}
-		if err := loader.loadLog(hasSummary); err != nil {
+		isRecent := len(listing.logs)-position <= maxUnsealedLogCount
+		loader := logLoader{Store: s, log: log, fileNumbers: listing.fileNumbers, verifiesShares: isStale[log.number] || isRecent}
+		if err := loader.loadLog(); err != nil {
 			return fmt.Errorf("load %s: %w", log.path, err)
 		}
 		for _, id := range log.ids {
@@ -67,9 +67,6 @@ func (s *Store) loadLogs(listing *directoryListing, outdated []record) error {
 		if len(s.entries) > maxCachedEntryCount || s.index.Load() != nil && !isRecent {
 			s.sealLoadedLogs()
 		}
-	}
-	for _, path := range listing.summaryPaths {
-		_ = s.fs.Remove(path) // Only a summary without a log is left.
 	}
 	if err := s.loadShareFiles(listing, outdated); err != nil {
 		return err
@@ -126,13 +123,13 @@ type logLoader struct {
 }
 
 // loadLog indexes the records of the log, and erases everything else in it. If a part is unreadable, it leaves that to Compact.
-func (l *logLoader) loadLog(hasSummary bool) error {
+func (l *logLoader) loadLog() error {
 	log := l.log
 	l.logs[log.number] = log
 	if info, err := l.fs.Stat(log.path); err == nil {
 		log.length, log.allocatedBytes = info.Size(), min(info.Size(), getAllocatedSize(info))
 	}
-	result, err := l.visitRecords(log, hasSummary, l.loadRecord)
+	result, err := l.scanLog(log, l.loadRecord)
 	if err != nil {
 		return err
 	}

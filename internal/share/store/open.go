@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 // FormatVersion is the version of the data directory's layout, records and shares.
@@ -32,7 +30,6 @@ const (
 	clusterNameFormat = "cluster-%s"
 	catalogNameFormat = "origin-%016x"
 	logNameFormat     = "log-%010d-%08x"
-	summaryNameFormat = "summary-%010d-%08x"
 	shareNameFormat   = "share-%016x"
 	// incompleteNameFormat is the name of a share file or a quarantined file until all its bytes are durable.
 	incompleteNameFormat = "incomplete-%016x"
@@ -71,7 +68,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	var err error
-	if s.lock, err = lockDirectory(options.FS, options.Directory); err != nil {
+	if s.lock, err = LockDirectory(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
 	s.monitor = disk.NewMonitor(disk.Options{
@@ -114,14 +111,13 @@ type directoryListing struct {
 	fileNumbers              []uint64
 	incompleteFiles          []fileKey
 	quarantined              []QuarantinedShare
-	summaryPaths             map[uint64]string
 	hasIndex, isIndexInvalid bool
 }
 
 func (s *Store) listDirectory() (*directoryListing, error) {
 	names, err := s.fs.List(s.options.Directory)
 	slices.Sort(names)
-	listing := &directoryListing{summaryPaths: map[uint64]string{}}
+	listing := new(directoryListing)
 	for _, name := range names {
 		var number uint64
 		var salt uint32
@@ -133,8 +129,6 @@ func (s *Store) listDirectory() (*directoryListing, error) {
 			listing.logs = append(listing.logs, s.newLog(number, salt))
 		case scanName(name, incompleteNameFormat, &number):
 			listing.incompleteFiles = append(listing.incompleteFiles, fileKey{name: name})
-		case scanName(name, summaryNameFormat, &number, &salt):
-			listing.summaryPaths[number] = s.getPath("%s", name)
 		case scanName(name, markerNameFormat, &listing.formatVersion, &s.diskID):
 			listing.markerName = name
 		case scanName(name, serverNameFormat, &owner):
@@ -198,8 +192,8 @@ func (s *Store) checkFormat(listing *directoryListing) error {
 		s.diskID = topology.DiskID(drawNumber())
 		return s.createMarker(s.getMarkerPath())
 	case version == oldestFormatVersion:
-		return errcode.New(errcode.Config, "%s has format version %d of the first release, and is unchanged; install that release again, "+
-			"or stop all servers and run 'coset convert-store' with this server's configuration file, which cannot be undone", s.options.Directory, version)
+		return errcode.New(errcode.Config, "%s has format version %d of release 0.1.0, and is unchanged; "+
+			"convert it with 'coset migrate' (docs/upgrading.md), or run that release", s.options.Directory, version)
 	case version != FormatVersion:
 		return errcode.New(errcode.Config, "%s has format version %d, and this release reads %d to %d; install the release that wrote it",
 			s.options.Directory, version, oldestFormatVersion, FormatVersion)
@@ -208,29 +202,8 @@ func (s *Store) checkFormat(listing *directoryListing) error {
 	}
 }
 
-// ConvertFormat lets Open accept a directory of format 2, and reports whether it had that format. The logs of that format are
-// valid unsealed logs, so only the marker changes. The first release then refuses the directory, whose new records it would erase.
-func ConvertFormat(fs vfs.FS, directory string) (isConverted bool, err error) {
-	names, err := fs.List(directory)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return false, err
-	}
-	var version, diskID uint64
-	index := slices.IndexFunc(names, func(name string) bool { return scanName(name, markerNameFormat, &version, &diskID) })
-	if index < 0 || version != oldestFormatVersion {
-		return false, nil
-	}
-	lock, err := lockDirectory(fs, directory)
-	if err != nil {
-		return false, err
-	}
-	if err = fs.Rename(fs.PathJoin(directory, names[index]), fs.PathJoin(directory, fmt.Sprintf(markerNameFormat, FormatVersion, diskID))); err == nil {
-		err = vfsfile.SyncDirectory(fs, directory)
-	}
-	return err == nil, errors.Join(err, lock.Close())
-}
-
-func lockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
+// LockDirectory keeps a server of any release from opening directory, and fails if one has.
+func LockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
 	lock, err := fs.Lock(fs.PathJoin(directory, lockName))
 	if err != nil {
 		return nil, fmt.Errorf("lock %s (is another server using it?): %w", directory, err)

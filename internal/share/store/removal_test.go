@@ -81,7 +81,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		"writeAndSync: writeZeros", "clearMark: modifyLog", "clearMark: writeZeros", "renumberLogs: Rename",
 		// The file holds no share.
 		"createMarker: createFile", "ConvertFormat: Rename", "loadShares: discardIndex", "discardIndex: Remove", "discardIndex: RemoveAll",
-		"restoreReservedFile: createFile", "ensureIndexSpace: Remove", "loadLogs: Remove", "visitRecords: Remove", "SaveState: Remove",
+		"restoreReservedFile: createFile", "ensureIndexSpace: Remove", "ConvertFormat: Remove", "SaveState: Remove",
 		"SaveState: openForWriting", "writeSlots: Create", "writeSlots: OpenReadWrite", "clearIDs: Remove", "BindCatalog: RemoveAll",
 	}, calls)
 }

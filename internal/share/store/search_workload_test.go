@@ -60,7 +60,7 @@ func newSearchOptions(files vfs.FS) Options {
 
 // openSearchStore first converts the directory, as an operator would.
 func openSearchStore(files vfs.FS) (*Store, error) {
-	_, _ = ConvertFormat(files, testDirectory) // Open refuses a directory that is not converted.
+	_ = ConvertFormat(files, testDirectory) // Open refuses a directory that is not converted.
 	return Open(newSearchOptions(files))
 }
 
