@@ -59,9 +59,11 @@ func (a *attempt) checkStoredShare(item *Item) (store.Info, error) {
 // It reads on after a failure, so that one attempt finds all corrupt shares.
 func (a *attempt) readShares() error {
 	var firstErr error
+	reader := a.participant.options.Store.NewBatchReader()
+	defer reader.DropDamaged()
 	a.storedShares = make([]store.Info, len(a.items))
 	for position, parts := range a.splitRanges(a.ranges.Bytes) {
-		firstErr = cmp.Or(firstErr, a.readShare(position, parts))
+		firstErr = cmp.Or(firstErr, a.readShare(reader, position, parts))
 	}
 	return firstErr
 }
@@ -69,23 +71,23 @@ func (a *attempt) readShares() error {
 // maxReadCount limits the reads of a share whose generation changes meanwhile, as it does in a compaction.
 const maxReadCount = 3
 
-func (a *attempt) readShare(position int, parts itemRange) error {
+func (a *attempt) readShare(reader *store.BatchReader, position int, parts itemRange) error {
 	for range maxReadCount {
-		if hasChanged, err := a.tryReadShare(position, parts); err != nil || !hasChanged {
+		if hasChanged, err := a.tryReadShare(reader, position, parts); err != nil || !hasChanged {
 			return err
 		}
 	}
 	return errcode.New(errcode.NotFound, "the share of segment %s changed while it was read", a.items[position].ID)
 }
 
-func (a *attempt) tryReadShare(position int, parts itemRange) (hasChanged bool, err error) {
+func (a *attempt) tryReadShare(reader *store.BatchReader, position int, parts itemRange) (hasChanged bool, err error) {
 	item, shares := &a.items[position], a.participant.options.Store
 	before, err := a.checkStoredShare(item)
 	if err == nil && len(parts.key) > 0 {
-		err = shares.ReadAt(item.ID, parts.key, 0)
+		err = reader.ReadAt(item.ID, parts.key, 0)
 	}
 	if err == nil && len(parts.data) > 0 {
-		err = shares.ReadAt(item.ID, parts.data, item.Offset+int64(len(parts.key)))
+		err = reader.ReadAt(item.ID, parts.data, item.Offset+int64(len(parts.key)))
 	}
 	// The mark that this holder reports, and the one that it may clear, must belong to the bytes that it has read.
 	after, _ := shares.Stat(item.ID)

@@ -86,7 +86,9 @@ func (s *DiskScrubber) Run(ctx context.Context) {
 
 // runPass continues the pass of state until it is complete, or until a share can be neither verified nor dropped.
 func (s *DiskScrubber) runPass(ctx context.Context, state *scrubState, duration time.Duration) error {
-	waitForRate := s.newPacer(ctx, duration)
+	reader := s.store.NewBatchReader()
+	defer reader.DropDamaged()
+	waitForRate := s.newPacer(ctx, duration, reader.DropDamaged)
 	for {
 		number, ids, err := s.store.ListNextLog(state.LogNumber)
 		if err := cmp.Or(s.store.CheckHealth(), err); err != nil {
@@ -98,29 +100,35 @@ func (s *DiskScrubber) runPass(ctx context.Context, state *scrubState, duration 
 			return nil
 		}
 		for _, id := range ids {
-			err := s.store.Verify(id, waitForRate)
+			err := reader.Verify(id, waitForRate)
 			if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corrupt {
 				return err
 			}
 		}
+		reader.DropDamaged()
 		state.LogNumber, s.isResuming = number, false
 		saveState(s.store, s.logger, scrubStateName, state)
 	}
 }
 
-// newPacer returns a function that spreads reads of the store's current size over duration.
-func (s *DiskScrubber) newPacer(ctx context.Context, duration time.Duration) func(length int) error {
+// newPacer returns a function that spreads reads of the store's largest size over duration. It starts each pause with onPause.
+func (s *DiskScrubber) newPacer(ctx context.Context, duration time.Duration, onPause func()) func(length int) error {
 	var owed time.Duration
+	var passRate float64
 	return func(length int) error {
 		usage := s.store.GetUsage()
-		rate := min(maxScrubRate, float64(usage.ShareBytes+(usage.ShareCount+1)*readOverhead)/duration.Seconds())
+		// A rate that fell with each dropped share would prolong the pass of a damaged store.
+		passRate = max(passRate, float64(usage.ShareBytes+(usage.ShareCount+1)*readOverhead)/duration.Seconds())
+		rate := min(maxScrubRate, passRate)
 		if s.isResuming {
 			rate = max(rate, minResumeRate)
 		}
 		if owed += time.Duration(float64(length+readOverhead) / rate * float64(time.Second)); owed < minScrubSleep {
 			return ctx.Err()
 		}
-		defer func() { owed = 0 }()
-		return wait.Sleep(ctx, owed)
+		end := time.Now().Add(owed)
+		owed = 0
+		onPause()
+		return wait.Sleep(ctx, time.Until(end))
 	}
 }

@@ -11,9 +11,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
@@ -70,5 +73,31 @@ func TestScrubOfASmallStoreEndsDespiteDailyRestarts(t *testing.T) {
 			cancel()
 		}
 		require.WithinDuration(t, start, scrubber.GetScrubTime(), 0)
+	})
+}
+
+func TestScrubOfManyDamagedSharesNeedsFewSyncs(t *testing.T) {
+	const shareCount, passDuration, syncDelay = 300, 4 * time.Second, 500 * time.Millisecond
+	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{})
+	synctest.Test(t, func(t *testing.T) {
+		device, logger := memdisk.New(), slog.New(slog.DiscardHandler)
+		var verifyErr error
+		shares, err := store.Open(store.Options{FS: device.GetFS(), Directory: "/data/shares", Logger: logger,
+			VerifyBlocks: func(segment.ID, int, int64, []byte) error { return verifyErr }})
+		require.NoError(t, err)
+		defer shares.Close()
+		for index := range uint64(shareCount) {
+			written := descriptor
+			written.UploadEpoch = 1 + index
+			_, err = shares.Write(written, store.FromClient, 0, make([]byte, segment.KeyBlockSize), segment.KeyBlockSize)
+			require.NoError(t, err)
+		}
+		verifyErr = errcode.ErrCorrupt
+		device.SetFault(memdisk.Fault{Operations: memdisk.Syncs, Delay: syncDelay})
+		start := time.Now()
+		time.AfterFunc(time.Second, func() { assert.Positive(t, shares.GetUsage().DamageCount, "a drop must not wait for the end of the log") })
+		require.NoError(t, NewDiskScrubber(credentials, shares, logger).runPass(t.Context(), new(scrubState), passDuration))
+		require.Equal(t, store.Usage{DamageCount: shareCount}, shares.GetUsage())
+		require.Less(t, time.Since(start), passDuration+30*syncDelay)
 	})
 }

@@ -31,13 +31,13 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 			return nil, err
 		}
 	}
+	if request.Verify {
+		if err := s.verifyShares(ctx, request.Segments...); err != nil {
+			return nil, err
+		}
+	}
 	response := &shareapi.ProbeResponse{Disk: s.options.Store.GetDiskID(), Stored: make([]byte, (len(request.Segments)+7)/8)}
 	for index, id := range request.Segments {
-		if request.Verify {
-			if err := s.verifyShare(ctx, id); err != nil {
-				return nil, err
-			}
-		}
 		if info, isStored := s.options.Store.Stat(id); isStored && !isHidden[id] {
 			response.AddShare(index, !info.UnverifiedSince.IsZero())
 		}
@@ -57,13 +57,17 @@ func (s *Service) probeFailedDisk(ctx context.Context, ids []segment.ID) (*share
 	return response, ctx.Err()
 }
 
-// verifyShare checks a share's fingerprints, which drops it if it is corrupt. It fails only if it could not tell.
-func (s *Service) verifyShare(ctx context.Context, id segment.ID) error {
-	err := s.options.Store.Verify(id, func(int) error { return ctx.Err() })
-	if code := errcode.GetCode(err); code == errcode.NotFound || code == errcode.Corrupt {
-		return nil
+// verifyShares checks the fingerprints of shares, and drops the corrupt ones. It fails only if it could not tell.
+func (s *Service) verifyShares(ctx context.Context, ids ...segment.ID) error {
+	reader := s.options.Store.NewBatchReader()
+	defer reader.DropDamaged()
+	for _, id := range ids {
+		err := reader.Verify(id, func(int) error { return ctx.Err() })
+		if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corrupt {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // handleReportCorrupt drops a share with valid fingerprints only if the bucket's administrator reports it. Otherwise a
@@ -82,5 +86,5 @@ func (s *Service) handleReportCorrupt(ctx context.Context, peer *identity.Peer, 
 		return &struct{}{}, nil
 	}
 	s.options.Logger.Warn("a client reported a wrong share", "segment", request.Segment.String(), "client", peer.Name)
-	return &struct{}{}, s.verifyShare(ctx, request.Segment)
+	return &struct{}{}, s.verifyShares(ctx, request.Segment)
 }

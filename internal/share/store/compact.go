@@ -129,7 +129,8 @@ func (s *Store) zeroGaps(log *logFile) error {
 // That returns the borrowed space at once.
 func (s *Store) moveRecords(live []record, erasedEnd int64) (count int, err error) {
 	var copies batch
-	var moved []record
+	var moved, damaged []record
+	var cause error
 	for ; count < len(live) && copies.length < s.getCompactionBatchSize(); count++ {
 		source := &live[count]
 		inlineShare := make([]byte, source.entry.getInlineLength())
@@ -138,13 +139,14 @@ func (s *Store) moveRecords(live []record, erasedEnd int64) (count int, err erro
 				if !s.isDamage(err) {
 					return 0, err
 				}
-				s.dropRecords([]record{*source}, err)
+				damaged, cause = append(damaged, *source), err
 				continue
 			}
 		}
 		copies.add(inlineRecord{*source, []shareRange{{0, buffer.Wrap(inlineShare)}}})
 		moved = append(moved, *source)
 	}
+	s.dropRecords(damaged, cause)
 	if len(moved) == 0 {
 		return count, nil
 	}

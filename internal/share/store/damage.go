@@ -33,7 +33,8 @@ func (s *Store) DropMissing(ids []segment.ID) error {
 	if err := s.CheckHealth(); err != nil {
 		return err
 	}
-	isChecked := map[*logFile]bool{}
+	isChecked, reader := map[*logFile]bool{}, s.NewBatchReader()
+	defer reader.DropDamaged()
 	for _, id := range ids {
 		entry, found, err := s.findEntry(id)
 		if found && !isChecked[entry.log] {
@@ -41,7 +42,7 @@ func (s *Store) DropMissing(ids []segment.ID) error {
 		}
 		if found && err == nil && entry.fileNumber != 0 {
 			if err = s.checkShareFile(&entry); err != nil && s.isDamage(err) {
-				s.dropEntry(id, entry, err)
+				reader.addDamage(id, entry, err)
 				continue
 			}
 		}
@@ -149,18 +150,6 @@ func (s *Store) readIfIntact(share *record, destination []byte) (isIntact bool, 
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// dropEntry erases a damaged share if its entry is still the expected one, and reports whether it was.
-func (s *Store) dropEntry(id segment.ID, expected entry, cause error) bool {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	if !s.isCurrent(id, &expected) {
-		return false
-	}
-	s.absent.observeError(expected.getFileKey(), cause) // The file may have returned, and been adopted, since.
-	s.dropRecords([]record{{id, expected}}, cause)
-	return true
 }
 
 // dropRecords erases the remains of shares whose own bytes are missing, unreadable or fail their fingerprints, and counts

@@ -31,7 +31,18 @@ func (s *Store) ReadAt(id segment.ID, destination []byte, offset int64) error {
 // It returns errcode.ErrNotFound without the share and errcode.ErrInvalid for a range that is not whole blocks of it.
 // A short, unreadable or corrupt share is dropped, so that it is repaired, and gives errcode.ErrCorrupt.
 func (s *Store) ReadRanges(id segment.ID, ranges ...ReadRange) error {
-	for {
+	reader := s.NewBatchReader()
+	defer reader.DropDamaged()
+	return reader.readRanges(id, ranges)
+}
+
+// ReadAt is Store.ReadAt with a deferred drop.
+func (r *BatchReader) ReadAt(id segment.ID, destination []byte, offset int64) error {
+	return r.readRanges(id, []ReadRange{{offset, destination}})
+}
+
+func (r *BatchReader) readRanges(id segment.ID, ranges []ReadRange) error {
+	for s := r.store; ; {
 		entry, err := s.requireEntry(id)
 		if err != nil {
 			return err
@@ -45,11 +56,9 @@ func (s *Store) ReadRanges(id segment.ID, ranges ...ReadRange) error {
 		if err == nil {
 			return nil
 		}
-		if !s.isCurrent(id, &entry) {
-			continue // A compaction or a deletion overlapped the read.
-		}
-		if err := s.dropIfDamaged(id, entry, err); err != nil {
-			return err
+		// Otherwise a compaction or a deletion overlapped the read.
+		if s.isCurrent(id, &entry) {
+			return r.classifyFailure(id, entry, err)
 		}
 	}
 }
@@ -60,22 +69,6 @@ func (s *Store) requireEntry(id segment.ID) (entry, error) {
 		err = errcode.New(errcode.NotFound, "no share of segment %s", id)
 	}
 	return entry, err
-}
-
-// dropIfDamaged handles a failed read of entry. It returns nil only if the share has changed since.
-func (s *Store) dropIfDamaged(id segment.ID, entry entry, cause error) error {
-	if !s.isDamage(cause) {
-		return classifyDiskError(cause)
-	}
-	isDropped := false
-	if !errors.Is(cause, errcode.ErrCorrupt) && s.checkLogLength(entry.log) == nil {
-		_, isStored := s.Stat(id)
-		isDropped = !isStored
-	}
-	if isDropped || s.dropEntry(id, entry, cause) {
-		return errcode.New(errcode.Corrupt, "share of segment %s is corrupt: %v", id, cause)
-	}
-	return nil
 }
 
 // isDamage reports whether a failed read means that its bytes are lost, while the rest of the disk works.
@@ -173,38 +166,4 @@ func visitChunks(shareLength int64, visit func(chunk []byte, offset int64) error
 		}
 	}
 	return nil
-}
-
-// Verify reads a whole share as ReadAt does, and then its record header. If that is corrupt, a small share is dropped, and
-// the record of a large one is written again. So is a missing or corrupt trailer. It calls waitForRate with the length of each read first.
-func (s *Store) Verify(id segment.ID, waitForRate func(length int) error) error {
-	entry, err := s.requireEntry(id)
-	if err != nil {
-		return err
-	}
-	if err := visitChunks(entry.shareLength, func(chunk []byte, offset int64) error {
-		if err := waitForRate(len(chunk)); err != nil {
-			return err
-		}
-		return s.ReadAt(id, chunk, offset)
-	}); err != nil {
-		return err
-	}
-	if entry.fileNumber != 0 {
-		s.restoreTrailer(id, entry)
-	}
-	header := make([]byte, entry.getHeaderLength())
-	if err = s.readFile(fileKey{log: entry.log}, header, int64(entry.recordOffset)); err == nil {
-		if _, isValid := decodeRecord(header, entry.log.salt); !isValid {
-			err = errcode.New(errcode.Corrupt, "the record header is invalid")
-		}
-	}
-	if err == nil || !s.isCurrent(id, &entry) {
-		return nil
-	}
-	if entry.fileNumber != 0 && s.isDamage(err) {
-		s.requestRewrite(entry.log)
-		return nil
-	}
-	return s.dropIfDamaged(id, entry, err)
 }

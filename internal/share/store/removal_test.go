@@ -56,7 +56,7 @@ func splitName(node ast.Node) (receiver, name string) {
 func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 	destructiveNames := []string{
 		"Remove", "RemoveAll", "Rename", "Truncate", "Ftruncate", "Unlink", "Fallocate", "Create", "ReuseForWrite", "OpenReadWrite", "OpenFile", "WriteFile",
-		"createFile", "openForWriting", "modifyLog", "writeZeros", "punchHole", "zeroRanges", "removeFile", "eraseData", "dropRecords", "dropEntry",
+		"createFile", "openForWriting", "modifyLog", "writeZeros", "punchHole", "zeroRanges", "removeFile", "eraseData", "dropRecords", "addDamage",
 		"Erase", "discardIndex",
 	}
 	calls := listCalls(t, ".", func(path string) bool { return !strings.Contains(path, "/") && path != "failstop.go" },
@@ -68,7 +68,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		// Another durable copy exists.
 		"moveRecords: eraseData", "removeLog: eraseData", "quarantineShares: eraseData", "replaceRecord: eraseData", "Restore: Erase",
 		// The share's own bytes are missing, unreadable or fail their fingerprints.
-		"dropRecords: eraseData", "dropEntry: dropRecords", "dropIfDamaged: dropEntry", "DropMissing: dropEntry", "checkLogLength: dropRecords",
+		"dropRecords: eraseData", "DropDamaged: dropRecords", "classifyFailure: addDamage", "DropMissing: addDamage", "checkLogLength: dropRecords",
 		"moveRecords: dropRecords", "findReferencedFiles: dropRecords", "searchNextLog: eraseData", "checkEntries: dropRecords",
 		// An erasure is finished, or one of the two cases above applies.
 		"loadDirectory: Erase", "loadLog: eraseData", "loadShareFiles: eraseData", "Compact: eraseData", "adoptFile: eraseData", "repeatFailedZeroing: eraseData",
