@@ -9,7 +9,7 @@ import (
 
 // DeleteResult is the result of one Deletion.
 type DeleteResult struct {
-	// Err is nil, ErrNotFound, ErrPrecondition, ErrPermission or, for a malformed key, ErrInvalid.
+	// Err is nil, ErrNotFound, ErrPrecondition, ErrPermission or, for a malformed key and for Deletion.MayEndMove, ErrInvalid.
 	Err error
 	// Info is the delete marker that was added, or what Deletion.Version selected. Otherwise it is zero.
 	Info ObjectInfo
@@ -46,7 +46,7 @@ func (c *Client) DeleteVersions(ctx context.Context, bucket string, deletions []
 			c.versions.Remove(bucket, deletion.Key)
 			request.Targets = append(request.Targets, catalog.DeleteTarget{
 				Key: deletion.Key, IfMatch: toOptionalTag(deletion.IfMatch),
-				Version: toVersionSelector(deletion.Version), MarksAbsentKey: deletion.MarkAbsentKey,
+				Version: toVersionSelector(deletion.Version), MarksAbsentKey: deletion.MarkAbsentKey, MayEndMove: deletion.MayEndMove,
 			})
 		}
 		return DeleteResult{Err: err}
@@ -72,6 +72,9 @@ func newDeleteResult(bucket string, deletion Deletion, outcome catalog.DeleteRes
 		result.Err = catalog.NewVersionLookupError(errcode.NotFound, bucket, deletion.Key, toVersionSelector(deletion.Version))
 	case catalog.DeletePreconditionFailed:
 		result.Err = errcode.New(errcode.Precondition, "the current version of key %q is not %s", deletion.Key, deletion.IfMatch)
+	case catalog.DeleteWouldEndMove:
+		result.Err = errcode.New(errcode.Invalid,
+			"key %q was just copied onto itself, so this delete may end a move and remove the only copy; to delete the key, repeat the command", deletion.Key)
 	case catalog.DeleteDenied:
 		result.Err = errcode.New(errcode.Permission, "bucket %q is versioned; the deletion of a version needs its admin grant", bucket)
 	}

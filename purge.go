@@ -22,6 +22,10 @@ import (
 // purgePollInterval is the time between two listings while purged segments are not dead yet.
 const purgePollInterval = 250 * time.Millisecond
 
+// minPurgeDuration is the least time from a purge's last removal to its return. An S3 signature has whole seconds, so a gateway
+// refuses each write that was signed in the second of that removal.
+const minPurgeDuration = 1100 * time.Millisecond
+
 // PurgeOptions configures Purge.
 type PurgeOptions struct {
 	// Recursive also purges every key under key + "/", or every key of the bucket if key is empty. It needs the read grant.
@@ -63,6 +67,7 @@ type purge struct {
 	failures map[topology.ServerID]error
 	// isConfirmationCurrent means that the servers were asked after the last segment of the selected keys had died.
 	isConfirmationCurrent bool
+	lastRemovalAt         time.Time
 }
 
 // Purge removes every version, delete marker and unfinished upload of key, ends their retention even for open readers, and
@@ -86,6 +91,9 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 		}
 	}
 	if err := p.finishRecord(ctx, bucket); err != nil {
+		return p.record, err
+	}
+	if err := wait.Sleep(ctx, time.Until(p.lastRemovalAt.Add(minPurgeDuration))); err != nil {
 		return p.record, err
 	}
 	record := &p.record
@@ -158,6 +166,7 @@ func (p *purge) removeRecords(ctx context.Context, request catalog.PurgeRequest)
 		if err != nil {
 			return err
 		}
+		p.lastRemovalAt = time.Now()
 		p.record.VersionCount += response.VersionCount
 		p.record.DeleteMarkerCount += response.DeleteMarkerCount
 		p.record.UploadCount += response.UploadCount

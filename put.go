@@ -40,7 +40,10 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 }
 
 func (c Conditions) toCatalog() catalog.Condition {
-	return catalog.Condition{IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch, IfNotPurged: c.IfNotPurged, IsRewrite: c.rewriteDimension > 0}
+	return catalog.Condition{
+		IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch, IfNotPurged: c.IfNotPurged, IsRewrite: c.rewriteDimension > 0,
+		MayStartMove: c.MayStartMove,
+	}
 }
 
 func toOptionalTag[ID VersionID | UploadID](id ID) *catalog.Tag {

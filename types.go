@@ -103,6 +103,8 @@ type Conditions struct {
 	IfNoneMatch bool
 	// IfNotPurged requires that the key was never purged, or has been written since.
 	IfNotPurged bool
+	// MayStartMove marks a copy of the key onto itself whose sender may delete its source next; see Deletion.MayEndMove.
+	MayStartMove bool
 
 	// rewriteDimension is set by Rewrite, to the lowest dimension that the write may use.
 	rewriteDimension int
@@ -178,6 +180,8 @@ type Deletion struct {
 	Version VersionID
 	// MarkAbsentKey adds a delete marker in a versioned bucket even if the key does not exist, as S3 does.
 	MarkAbsentKey bool
+	// MayEndMove gives ErrInvalid, once, for a version that was written with Conditions.MayStartMove within the last hour.
+	MayEndMove bool
 }
 
 // Upload identifies a multipart upload. Any client with the read and write grants can continue it; see CreateUpload.

@@ -100,6 +100,8 @@ type Condition struct {
 	IfNotPurged bool `cbor:",omitempty"`
 	// IsRewrite states that the new version has the contents of the version IfMatch, which may be a kept one.
 	IsRewrite bool `cbor:",omitempty"`
+	// MayStartMove states that the new version is a copy of its own key, by a program that may delete its source next. It needs format 5.
+	MayStartMove bool `cbor:",omitempty"`
 }
 
 // CommitRequest registers Head and makes it the current version of Key in its descriptor's bucket.
@@ -119,6 +121,8 @@ type DeleteTarget struct {
 	Version *Tag `cbor:",omitempty"`
 	// MarksAbsentKey adds a delete marker in a versioned bucket even if the key has no current version, as S3 does.
 	MarksAbsentKey bool `cbor:",omitempty"`
+	// MayEndMove gives DeleteWouldEndMove for the first such delete of a version that was recently written with Condition.MayStartMove.
+	MayEndMove bool `cbor:",omitempty"`
 }
 
 // DeleteRequest deletes up to MaxDeleteCount keys of one bucket.
@@ -137,6 +141,8 @@ const (
 	DeletePreconditionFailed
 	// DeleteDenied means that the destruction of a version needs the bucket's admin grant.
 	DeleteDenied
+	// DeleteWouldEndMove is the refusal of DeleteTarget.MayEndMove.
+	DeleteWouldEndMove
 )
 
 // DeleteResult is the outcome for one DeleteTarget, and the delete marker that it added or the version that it named.

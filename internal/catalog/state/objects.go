@@ -145,6 +145,7 @@ func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, 
 	if !isRewrite(condition) {
 		object.ModifiedAt, object.IsVersioned = t.getChangeTime(bucket, key), bucket.Versioning == catalog.VersioningEnabled
 		t.setWriteDate(bucket, key, previous, object)
+		object.MayStartMove = condition.MayStartMove && t.hasFormat5()
 		t.releaseNullVersion(bucket, key)
 		t.recordCurrentVersion(bucket.Name, key, previous, object, false)
 		t.storeCurrentObject(bucket, key, object)
@@ -219,6 +220,8 @@ func (t *transaction) deleteObject(bucket *bucketRecord, target catalog.DeleteTa
 		t.appendAudit(catalog.AuditDelete, bucket.Name, target.Key, "")
 	case target.IfMatch != nil && *target.IfMatch != catalog.GetTag(object.Head):
 		return catalog.DeletePreconditionFailed, nil
+	case target.MayEndMove && t.interruptSelfMove(bucket, target.Key, object):
+		return catalog.DeleteWouldEndMove, nil
 	case isKept(bucket, object):
 		t.keepObject(bucket, target.Key, object)
 		t.removeCurrentObject(bucket, target.Key, object)

@@ -105,6 +105,8 @@ func (t *transaction) deleteVersion(bucket *bucketRecord, target catalog.DeleteT
 	switch {
 	case target.IfMatch != nil && *target.IfMatch != summary.ID:
 		return catalog.DeletePreconditionFailed, nil
+	case target.MayEndMove && t.interruptSelfMove(bucket, target.Key, current):
+		return catalog.DeleteWouldEndMove, nil
 	case current != nil:
 		t.destroyObject(bucket, target.Key, current, catalog.AuditDeleteVersion)
 	default:
