@@ -37,6 +37,12 @@ type PlacementSurvey struct {
 	MaxMissingCount int
 }
 
+// Rebuild is what a group's deadline is measured from. It is zero while the group rebuilds nothing.
+type Rebuild struct {
+	StartedAt  Timestamp `cbor:"1,keyasint,omitempty"`
+	TotalBytes int64     `cbor:"2,keyasint,omitempty"`
+}
+
 // RepairProgress is the state of one group's repair.
 type RepairProgress struct {
 	// IsSurveyComplete means that the counts below cover all placements of the group.
@@ -54,6 +60,8 @@ type RepairProgress struct {
 	Bottleneck string `cbor:",omitempty"`
 	// IsLate means that the rebuild will miss its deadline at its mean rate so far.
 	IsLate bool `cbor:",omitempty"`
+	// Rebuild is nil until a new coordinator has received GroupUpdate.Rebuild.
+	Rebuild *Rebuild `cbor:",omitempty"`
 	// IsConnecting means that the participants of a rebuild are opening their connections, before its first job.
 	IsConnecting bool `cbor:",omitempty"`
 	// Generations holds, by slot, the generation of each member that Surveys covers, and 0 for the others.
@@ -88,6 +96,8 @@ type GroupUpdate struct {
 	DeadLogCursor uint64
 	// Placements holds the totals of the group's placements and of those that move to them.
 	Placements map[topology.PlacementID]PlacementTotals
+	// Rebuild is the last that a coordinator of the group has reported.
+	Rebuild Rebuild `cbor:",omitempty"`
 	// ExpectedMoves lists the moves to the group that start soon, unless a lost group returns first.
 	ExpectedMoves []ExpectedMove `cbor:",omitempty"`
 }

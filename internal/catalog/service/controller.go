@@ -30,8 +30,8 @@ const (
 
 var errLeadershipLost = errors.New("the leadership has ended")
 
-// controller makes the leader's own decisions during one term. It starts without history, so every
-// timeout counts from the start of the term at the earliest.
+// controller makes the leader's own decisions during one term. It continues the previous leader's state.GroupTimers, and
+// every other timeout counts from the start of the term at the earliest.
 type controller struct {
 	service *Service
 	initial consensus.Status
@@ -40,6 +40,8 @@ type controller struct {
 	// now is the time since the start of the term. Only run writes it.
 	now     time.Duration
 	reports map[topology.GroupID]*receivedReport
+	// rebuilds holds the last that each group has reported, to this leader or an earlier one.
+	rebuilds map[topology.GroupID]catalog.Rebuild
 	// expectedChanges is replaced, never modified.
 	expectedChanges []*state.PlacementChange
 
@@ -48,11 +50,12 @@ type controller struct {
 	offeredConfigSerial uint64
 	formatVersion       int
 	health              healthTracker
+	storedTimers        map[topology.GroupID]state.GroupTimers
 	voters              voterChanger
 }
 
 func newController(service *Service, status consensus.Status) *controller {
-	return &controller{service: service, initial: status, reports: map[topology.GroupID]*receivedReport{}, health: healthTracker{}}
+	return &controller{service: service, initial: status, reports: map[topology.GroupID]*receivedReport{}}
 }
 
 // run returns when the term or ctx ends.
@@ -75,6 +78,9 @@ func (c *controller) run(ctx context.Context) error {
 		return err
 	}
 	if err := result.GetError(); err != nil {
+		return err
+	}
+	if err := c.loadTimers(); err != nil {
 		return err
 	}
 	c.service.controller.Store(c)
@@ -138,6 +144,9 @@ func (c *controller) runStep(ctx context.Context) error {
 		if command.Tick != nil {
 			c.hasBacklog = result.HasBacklog
 		}
+		if command.GroupTimers != nil {
+			c.storedTimers = command.GroupTimers
+		}
 	}
 	return nil
 }
@@ -159,7 +168,7 @@ func (c *controller) planCommands(summary *state.Summary, status *consensus.Stat
 	}
 	if elapsed := c.now - c.lastTickAt; c.hasBacklog || elapsed >= min(maxTickInterval, summary.Config.Timing.Retention/8) {
 		c.lastTickAt = c.now
-		commands = append(commands, &state.Command{Tick: new(elapsed)})
+		commands = append(commands, &state.Command{Tick: new(elapsed), GroupTimers: c.planTimerUpdate(summary)})
 	}
 	return commands
 }

@@ -9,13 +9,15 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
+// firstReportDelay is the time after the start of a term by which every live group has reported.
+const firstReportDelay = catalog.GroupReportInterval + catalog.GroupReportTimeout
+
 // groupHealth says since when a group has been intact or not. A group is intact if it can contribute
 // its full rank, that is, if at most one of its servers is down.
 type groupHealth struct {
 	isIntact bool
-	since    time.Duration
-	// lastDownAt is the last time at which none of the group's servers was up.
-	lastDownAt time.Duration
+	// since advances while the grace period is suspended, and updatedAt is the last call of updateGroups.
+	since, updatedAt time.Duration
 	// lastAcceptingAt is the last time at which the group could store its full rank of a segment.
 	lastAcceptingAt time.Duration
 	// surveys is that of the group's last report.
@@ -29,27 +31,25 @@ type healthTracker map[topology.GroupID]groupHealth
 func (h healthTracker) updateGroups(summary *state.Summary, now time.Duration) {
 	for _, group := range summary.Map.Groups {
 		health, isKnown := h[group.ID]
-		upCount := countUpServers(&group)
-		// The grace period of a group in maintenance starts when the maintenance ends.
-		if isIntact := upCount >= summary.Config.Shape.GroupSize-1; !isKnown || health.isIntact != isIntact || group.State == topology.GroupMaintenance {
-			health.isIntact, health.since = isIntact, now
-		}
-		if upCount == 0 {
-			health.lastDownAt = now
+		isIntact := countUpServers(&group) >= summary.Config.Shape.GroupSize-1
+		if !isKnown || health.isIntact != isIntact || isIntact && group.State == topology.GroupMaintenance {
+			health.isIntact, health.since, health.updatedAt = isIntact, now, now
 		}
 		if isAccepting(&group) {
 			health.lastAcceptingAt = now
 		}
 		h[group.ID] = health
 	}
-	// The grace period runs only while a move is possible. When a whole zone returns, its first group
+	// The grace period is suspended in maintenance, and while no move is possible. When a whole zone returns, its first group
 	// would otherwise be given the placements of those that are a moment behind.
 	receivers := h.listReceivers(summary)
 	for _, group := range summary.Config.Groups {
-		if health := h[group.ID]; !health.isIntact && len(receivers[group.Zone]) == 0 {
-			health.since = now
-			h[group.ID] = health
+		health := h[group.ID]
+		if !health.isIntact && (len(receivers[group.Zone]) == 0 || summary.Map.FindGroup(group.ID).State == topology.GroupMaintenance) {
+			health.since += now - health.updatedAt
 		}
+		health.updatedAt = now
+		h[group.ID] = health
 	}
 }
 
@@ -73,12 +73,13 @@ func (h healthTracker) hasFullRank(group topology.GroupID, placement topology.Pl
 // isLost reports whether a group has not been intact for longer than gracePeriod. However short that
 // is, every group first gets the time to report to this leader.
 func (h healthTracker) isLost(group topology.GroupID, now, gracePeriod time.Duration) bool {
-	return !h[group].isIntact && now-h[group].since > gracePeriod && now > catalog.GroupReportInterval+catalog.GroupReportTimeout
+	return !h[group].isIntact && now-h[group].since > gracePeriod && now > firstReportDelay
 }
 
-// isSettled reports whether a group has been intact for longer than the settling time.
+// isSettled reports whether a group has been intact for longer than the settling time, and has had the time to report its space.
 func (h healthTracker) isSettled(group topology.GroupID, now time.Duration, timing *topology.Timing) bool {
-	return h[group].isIntact && now-h[group].since > getSettlingTime(timing)
+	settlingTime := getSettlingTime(timing)
+	return h[group].isIntact && now-h[group].since > settlingTime && now > min(settlingTime, firstReportDelay)
 }
 
 // getSettlingTime returns how long a voter must be silent before it is replaced, and how long a group

@@ -188,3 +188,47 @@ func TestMoveDoesNotAlternateBetweenTargetsWithoutRoom(t *testing.T) {
 	require.Nil(t, planEvacuation(999))
 	require.Equal(t, &state.PlacementChange{Replaces: 2, Groups: []topology.GroupID{10, 1, 2, 3, 4}}, planEvacuation(1000))
 }
+
+func TestShortMaintenanceDoesNotRestartTheGracePeriod(t *testing.T) {
+	c := newPlannedCluster(10, 10)
+	c.setUpCount(0, 0)
+	require.Empty(t, c.advanceClock(c.Config.Timing.GracePeriod))
+	c.Map.FindGroup(0).State = topology.GroupMaintenance
+	require.Empty(t, c.advanceClock(time.Second))
+	c.Map.FindGroup(0).State = topology.GroupActive
+	require.NotEmpty(t, c.advanceClock(time.Second))
+}
+
+// electLeader replaces the planner's memory with what the catalog stores.
+func (c *plannedCluster) electLeader() {
+	c.health, c.now = newHealthTracker(c.health.listTimers(&c.Summary, c.now)), 0
+	c.health.updateGroups(&c.Summary, c.now)
+}
+
+func TestSettlingTimeSurvivesElections(t *testing.T) {
+	c := newPlannedCluster(5, 10)
+	require.Empty(t, c.advanceClock(40*time.Second))
+	c.electLeader()
+	require.NotEmpty(t, c.advanceClock(40*time.Second))
+	c.electLeader()
+	require.False(t, c.health.isSettled(5, time.Second, &c.Config.Timing), "the groups have not reported their space yet")
+}
+
+func TestTimeWithoutRoomSurvivesAnElection(t *testing.T) {
+	c := newPlannedCluster(5, 11)
+	c.Map.Placements[0].Successor, c.Map.LastPlacementID = 2, 2
+	c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: 2, Groups: []topology.GroupID{5, 1, 2, 3, 4}})
+	c.Map.FindGroup(0).State = topology.GroupDraining
+	gracePeriod := c.Config.Timing.GracePeriod
+	planEvacuation := func(elapsed time.Duration, spareBytes map[topology.GroupID]int64) *state.PlacementChange {
+		c.now += elapsed
+		c.health.updateGroups(&c.Summary, c.now)
+		c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 1000}, spareBytes, nil, c.now)
+		return newPlacementPlanner(&c.Summary, c.health, c.now).planEvacuation(gracePeriod)
+	}
+	reported := map[topology.GroupID]int64{5: 500, 10: 1500}
+	require.Nil(t, planEvacuation(gracePeriod*2/3, reported))
+	c.electLeader()
+	require.Nil(t, planEvacuation(time.Second, nil))
+	require.NotNil(t, planEvacuation(gracePeriod*2/3, reported))
+}

@@ -47,11 +47,11 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 		}
 	}
 	leader.mutex.Lock()
-	expectedChanges, serviceTime := leader.expectedChanges, leader.computeMedianServiceTime()
+	expectedChanges, serviceTime, rebuild := leader.expectedChanges, leader.computeMedianServiceTime(), leader.rebuilds[report.Group]
 	leader.mutex.Unlock()
 	update, err := s.makeGroupUpdate(report.Group, expectedChanges)
 	if err == nil {
-		update.DiskServiceTime = serviceTime
+		update.DiskServiceTime, update.Rebuild = serviceTime, rebuild
 	}
 	return update, err
 }
@@ -120,6 +120,9 @@ func (c *controller) acceptReport(reporter topology.ServerID, report *catalog.Gr
 	}
 	if previous != nil {
 		inheritSpareBytes(report, &previous.GroupReport)
+	}
+	if rebuild := report.Repair.Rebuild; rebuild != nil {
+		c.rebuilds[report.Group] = *rebuild
 	}
 	report.Repair.StallReason, report.Repair.Bottleneck = truncateText(report.Repair.StallReason), truncateText(report.Repair.Bottleneck)
 	c.reports[report.Group] = &receivedReport{GroupReport: *report, reporter: reporter, receivedAt: c.now}

@@ -153,6 +153,10 @@ func (h healthTracker) updateSpace(clusterMap *topology.Map, sizes map[topology.
 		if spare < 0 && incoming > 0 || spare > 0 && incoming-possiblyRebuiltBytes[group] > spare {
 			space.isOvercommitted, space.lastFittingAt = true, health.lastFittingAt
 		}
+		if spare == 0 && now <= firstReportDelay {
+			// The group has not reported to this leader yet.
+			space.lastSpareAt, space.lastFittingAt = health.lastSpareAt, health.lastFittingAt
+		}
 		health.groupSpace = space
 		h[group] = health
 	}

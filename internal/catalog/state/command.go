@@ -22,10 +22,12 @@ type Command struct {
 	// InitializeLegacy began each term before format 4. It stops the member, which lacks the rules of the following commands.
 	InitializeLegacy *Initialization `cbor:"4,keyasint,omitempty"`
 	// Tick advances the catalog time and runs a bounded number of due tasks.
-	Tick            *time.Duration   `cbor:"5,keyasint,omitempty"`
-	UpdateServers   *ServerUpdate    `cbor:"6,keyasint,omitempty"`
-	ChangePlacement *PlacementChange `cbor:"7,keyasint,omitempty"`
-	UpdateLocations *LocationUpdate  `cbor:"8,keyasint,omitempty"`
+	Tick *time.Duration `cbor:"5,keyasint,omitempty"`
+	// GroupTimers may accompany Tick in format 5.
+	GroupTimers     map[topology.GroupID]GroupTimers `cbor:"30,keyasint,omitempty"`
+	UpdateServers   *ServerUpdate                    `cbor:"6,keyasint,omitempty"`
+	ChangePlacement *PlacementChange                 `cbor:"7,keyasint,omitempty"`
+	UpdateLocations *LocationUpdate                  `cbor:"8,keyasint,omitempty"`
 	// InitializeFormat4 begins each term until the upgrade from release 0.4.0 has ended.
 	InitializeFormat4 *Initialization   `cbor:"9,keyasint,omitempty"`
 	RecordLostCommits *LostCommitSurvey `cbor:"10,keyasint,omitempty"`

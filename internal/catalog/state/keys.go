@@ -53,6 +53,7 @@ var (
 	countersKey = []byte{'N'} // counters
 
 	recentRetirementsKey = []byte{'Q'} // []recentRetirement
+	groupTimersKey       = []byte{'G'} // map[topology.GroupID]GroupTimers
 )
 
 func makeKey(table byte, numbers ...uint64) []byte {

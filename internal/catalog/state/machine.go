@@ -184,6 +184,7 @@ func (t *transaction) executeCommand(command *Command) error {
 		t.request = command.Request
 		t.executeOnce()
 	case command.Tick != nil:
+		t.storeGroupTimers(command.GroupTimers)
 		t.advanceClock(*command.Tick)
 	case command.UpdateServers != nil:
 		t.updateServers(command.UpdateServers)

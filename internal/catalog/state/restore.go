@@ -35,6 +35,9 @@ func (t *transaction) finishRestore(initialization *Initialization) {
 	}
 	t.skipAuditSequence()
 	t.skipPositions()
+	if t.hasFormat5() {
+		t.deleteRecord(groupTimersKey)
+	}
 	// The lost history may have newer backups of every restored version.
 	t.counters.BackupSequence, t.counters.BackedUpUntil = t.counters.AuditSequence, max(t.counters.BackedUpUntil, t.getLatestTime())
 	t.blockReads()

@@ -1,6 +1,10 @@
 package scheduler
 
-import "time"
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+)
 
 const (
 	// DefaultDeadline is the default of Options.Deadline.
@@ -18,10 +22,33 @@ type deadlineTracker struct {
 	startTime  time.Time
 	totalBytes int64
 	isLate     bool
+	// isResumed is set once this coordinator has its predecessor's start.
+	isResumed bool
+	// isSurveyIncomplete means that more bytes may remain than observeProgress gets.
+	isSurveyIncomplete bool
+}
+
+// resumeRebuild continues the rebuild of the previous coordinator. Only its first call has an effect.
+func (t *deadlineTracker) resumeRebuild(rebuild catalog.Rebuild) {
+	if !t.isResumed {
+		*t = deadlineTracker{startTime: min(rebuild.StartedAt, catalog.NewTimestamp(time.Now())).ToTime(), totalBytes: rebuild.TotalBytes, isResumed: true}
+	}
+}
+
+// getRebuild returns catalog.RepairProgress.Rebuild.
+func (t *deadlineTracker) getRebuild() *catalog.Rebuild {
+	switch {
+	case !t.isResumed:
+		return nil
+	case t.totalBytes == 0:
+		return new(catalog.Rebuild)
+	default:
+		return &catalog.Rebuild{StartedAt: catalog.NewTimestamp(t.startTime), TotalBytes: t.totalBytes}
+	}
 }
 
 func (t *deadlineTracker) observeProgress(now time.Time, remainingBytes int64, margin int, fullDeadline time.Duration) {
-	if t.totalBytes <= remainingBytes/completionDivisor || remainingBytes <= t.totalBytes/completionDivisor {
+	if t.totalBytes <= remainingBytes/completionDivisor || !t.isSurveyIncomplete && remainingBytes <= t.totalBytes/completionDivisor {
 		t.startTime, t.totalBytes = now, 0
 	}
 	t.totalBytes = max(t.totalBytes, remainingBytes)

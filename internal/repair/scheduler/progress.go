@@ -95,7 +95,9 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 			progress.UnsurveyedSlots = slices.Clone(s.unsurveyedSlots)
 		}
 	}
+	s.deadline.isSurveyIncomplete = !progress.IsSurveyComplete
 	s.deadline.observeProgress(time.Now(), progress.RemainingBytes, margin, s.options.Deadline)
+	progress.Rebuild = s.deadline.getRebuild()
 	if progress.DegradedSegmentCount == 0 {
 		progress.StallReason = ""
 		return progress

@@ -120,6 +120,7 @@ func New(options Options) *Scheduler {
 func (s *Scheduler) ObserveGroupUpdate(update *catalog.GroupUpdate) {
 	s.mutex.Lock()
 	s.totals, s.expectedMoves = update.Placements, update.ExpectedMoves
+	s.deadline.resumeRebuild(update.Rebuild)
 	s.mutex.Unlock()
 	wait.SendSignal(s.updates)
 }
@@ -145,7 +146,7 @@ func (s *Scheduler) coordinateGroup(ctx context.Context) {
 		workers.Wait()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.tasks, s.members = nil, nil
+		s.tasks, s.members, s.deadline = nil, nil, deadlineTracker{}
 	}()
 	anticipated := map[topology.PlacementID]context.CancelFunc{}
 	for view := s.options.GetGroupView(); view.IsCoordinator; view = s.options.GetGroupView() {
