@@ -19,7 +19,7 @@ func (c *Client) StatVersion(ctx context.Context, bucket, key string, id Version
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	return newLookupInfo(bucket, key, version), nil
+	return newObjectInfo(bucket, key, version.GetSelectedSummary()), nil
 }
 
 func (c *Client) lookUpVersion(ctx context.Context, request catalog.LookupRequest) (*catalog.Version, error) {
@@ -29,17 +29,12 @@ func (c *Client) lookUpVersion(ctx context.Context, request catalog.LookupReques
 	return callCatalog(ctx, c, c.engine.Catalog.LookupVersion, request)
 }
 
-func newLookupInfo(bucket, key string, version *catalog.Version) ObjectInfo {
-	info := newObjectInfo(bucket, key, version.GetSelectedSummary())
-	info.OtherVersionUntil, info.HasPredecessor, info.IsReinstated = version.OtherVersionUntil, version.HasPredecessor, version.IsReinstated
-	return info
-}
-
 func newObjectInfo(bucket, key string, summary catalog.VersionSummary) ObjectInfo {
 	return ObjectInfo{
 		Bucket: bucket, Key: key, Version: summary.ID, Size: summary.Size, ModifiedAt: summary.ModifiedAt.ToTime(), PartCount: summary.PartCount,
 		Versioned: summary.IsVersioned, DeleteMarker: summary.IsDeleteMarker, WriteDuration: summary.WriteDuration,
-		HasAmbiguousDate: summary.HasAmbiguousDate,
+		HasAmbiguousDate: summary.HasAmbiguousDate, OtherVersionUntil: summary.OtherVersionUntil, HasPredecessor: summary.HasPredecessor,
+		IsReinstated: summary.IsReinstated,
 	}
 }
 

@@ -104,7 +104,7 @@ func (c *Client) pinVersion(
 	if err != nil {
 		return nil, err
 	}
-	v := &PinnedVersion{client: c, ctx: ctx, info: newLookupInfo(bucket, key, record), record: record, version: version}
+	v := &PinnedVersion{client: c, ctx: ctx, info: newObjectInfo(bucket, key, record.GetSelectedSummary()), record: record, version: version}
 	v.isMetadataOnly = options.MetadataOnly
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

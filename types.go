@@ -58,9 +58,9 @@ type ObjectInfo struct {
 	// HasAmbiguousDate is set if another version of the key may have been written in the same second.
 	HasAmbiguousDate bool
 
-	// Only a lookup of the current version sets the fields below. They are zero for a version that release 0.4.0 or earlier stored.
+	// The fields below date from when the version last became current. They are zero for a version that release 0.4.0 or earlier stored.
 
-	// OtherVersionUntil is a position after which the key has had no other version. A restore of the catalog raises it for every key.
+	// OtherVersionUntil is a position after which the key has had no other version. In a lookup, it is at least that of the catalog's last restore.
 	OtherVersionUntil Position
 	// HasPredecessor is set if the key has had another version. The catalog may forget a deletion after a day and a million others.
 	HasPredecessor bool

@@ -66,6 +66,7 @@ type VersionSummary struct {
 	WriteDuration time.Duration `cbor:"20,keyasint,omitempty"`
 	// HasAmbiguousDate is set if another version of the key may have been written in the same second.
 	HasAmbiguousDate bool `cbor:"21,keyasint,omitempty"`
+	KeyHistory
 }
 
 // Version is an immutable list of segments.
@@ -77,7 +78,6 @@ type Version struct {
 	Pages []PartPage `cbor:"7,keyasint,omitempty"`
 	// Alias is the entry that the lookup's ID has selected, if that is an alias of the version.
 	Alias *VersionSummary `cbor:"30,keyasint,omitempty"`
-	KeyHistory
 }
 
 // GetSelectedSummary describes the entry that the lookup has selected, as a listing does.

@@ -60,7 +60,7 @@ func newObjectRecord(head *catalog.SegmentRecord) *objectRecord {
 func (r *objectRecord) getSummary() catalog.VersionSummary {
 	return catalog.VersionSummary{
 		ID: catalog.GetTag(r.Head), Size: r.Size, ModifiedAt: r.ModifiedAt, PartCount: r.PartCount, IsVersioned: r.IsVersioned,
-		WriteDuration: r.WriteDuration, HasAmbiguousDate: r.HasAmbiguousDate,
+		WriteDuration: r.WriteDuration, HasAmbiguousDate: r.HasAmbiguousDate, KeyHistory: r.History,
 	}
 }
 

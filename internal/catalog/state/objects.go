@@ -43,8 +43,9 @@ func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, 
 		}
 	}
 	if request.Purpose&catalog.WithKeyHistory != 0 {
-		version.KeyHistory = object.History
 		version.OtherVersionUntil = max(version.OtherVersionUntil, v.getCounters().RestorePosition)
+	} else if version.KeyHistory = (catalog.KeyHistory{}); version.Alias != nil {
+		version.Alias.KeyHistory = catalog.KeyHistory{}
 	}
 	if request.Purpose.GetKind() != catalog.LookupForSummary {
 		version.Head = v.requireSegment(object.Head).Record
