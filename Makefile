@@ -131,6 +131,14 @@ bench-links: build
 	done
 	$(HEADLINE) -groups 5 -files 4 -min-size 1GB -max-size 2GB -link-rate 1000
 
+.PHONY: bench-disks
+bench: bench-disks
+
+# Servers on modelled hard disks, with their files in /dev/shm; needs Linux. FLAGS overrides any flag; see docs/benchmarks.md.
+bench-disks:
+	@$(HEADLINE) -disks -dir /dev/shm -groups 5 -files 16 -min-size 50MB -max-size 450MB \
+		-scenarios main,idle-server,server,idle-group-plus-2,zipf $(FLAGS)
+
 .PHONY: bench-lab
 bench: bench-lab
 

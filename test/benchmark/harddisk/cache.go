@@ -18,30 +18,38 @@ type page struct {
 	id pageID
 	// readyAt is the end of the read that fills the page.
 	readyAt                time.Time
+	usedAt                 time.Time
 	isReferenced, isActive bool
 }
 
 // cache has the two lists of Linux: a page becomes active at its second use, so that a scan evicts no page in frequent use.
 type cache struct {
 	capacity         int
+	lifetime         time.Duration
 	elements         map[pageID]*list.Element
 	active, inactive list.List
 }
 
-func newCache(byteCount int64) *cache {
-	return &cache{capacity: int(byteCount / pageSize), elements: map[pageID]*list.Element{}}
+func newCache(parameters Parameters) *cache {
+	return &cache{capacity: int(parameters.CacheBytes / pageSize), lifetime: parameters.PageLifetime, elements: map[pageID]*list.Element{}}
 }
 
 func (c *cache) findPage(id pageID) *page {
-	if element := c.elements[id]; element != nil {
-		return element.Value.(*page)
+	element := c.elements[id]
+	if element == nil {
+		return nil
 	}
-	return nil
+	found := element.Value.(*page)
+	if id.file != nil && time.Since(found.usedAt) > c.lifetime {
+		c.removePage(id)
+		return nil
+	}
+	return found
 }
 
 func (c *cache) addPage(id pageID, readyAt time.Time) {
 	c.removePage(id)
-	c.elements[id] = c.inactive.PushFront(&page{id: id, readyAt: readyAt})
+	c.elements[id] = c.inactive.PushFront(&page{id: id, readyAt: readyAt, usedAt: selectLater(readyAt, time.Now())})
 	if len(c.elements) > c.capacity {
 		c.removePage(c.inactive.Back().Value.(*page).id)
 	}
@@ -58,8 +66,11 @@ func (c *cache) removePage(id pageID) {
 
 // recordUse does nothing if the page is absent.
 func (c *cache) recordUse(id pageID) {
-	switch used := c.findPage(id); {
-	case used == nil:
+	used := c.findPage(id)
+	if used == nil {
+		return
+	}
+	switch used.usedAt = selectLater(used.usedAt, time.Now()); {
 	case used.isActive:
 		c.active.MoveToFront(c.elements[id])
 	case !used.isReferenced:

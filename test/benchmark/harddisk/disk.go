@@ -41,7 +41,7 @@ type inode struct {
 
 // NewDisk returns an idle disk with an empty cache.
 func NewDisk(parameters Parameters) *Disk {
-	return &Disk{queue: queue{Parameters: parameters}, cache: newCache(parameters.CacheBytes), inodes: map[uint64]*inode{}}
+	return &Disk{queue: queue{Parameters: parameters}, cache: newCache(parameters), inodes: map[uint64]*inode{}}
 }
 
 // runAndWait calls submit under the mutex, and sleeps until the time that it returns.
@@ -67,7 +67,7 @@ func (d *Disk) GetCounters() Counters {
 func (d *Disk) DropCache() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.cache = newCache(d.queue.CacheBytes)
+	d.cache = newCache(d.queue.Parameters)
 }
 
 // LookUpPath costs a seek unless path is cached. A path that isNew is cached without one.

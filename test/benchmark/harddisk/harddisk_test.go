@@ -20,7 +20,7 @@ const (
 func runWithDisk(t *testing.T, name string, run func(t *testing.T, disk *Disk, file *File)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			disk := NewDisk(Parameters{SeeksPerSecond: 100, BytesPerSecond: pageSize / pageTime.Seconds(), CacheBytes: cachePages * pageSize})
+			disk := NewDisk(Parameters{SeeksPerSecond: 100, BytesPerSecond: pageSize / pageTime.Seconds(), CacheBytes: cachePages * pageSize, PageLifetime: time.Second})
 			run(t, disk, disk.OpenFile(1, fileSize, false))
 		})
 	})
@@ -102,6 +102,15 @@ func TestCache(t *testing.T) {
 		requireDuration(t, 0, newRead(file, 10, 1))
 		requireDuration(t, seekTime+pageTime, newRead(file, 20, 1))
 		file.Evict(0, 0)
+		requireDuration(t, seekTime+pageTime, newRead(file, 10, 1))
+	})
+	runWithDisk(t, "each use renews a page's lifetime", func(t *testing.T, _ *Disk, file *File) {
+		newRead(file, 10, 1)()
+		for range 2 {
+			time.Sleep(time.Second)
+			requireDuration(t, 0, newRead(file, 10, 1))
+		}
+		time.Sleep(time.Second + 1)
 		requireDuration(t, seekTime+pageTime, newRead(file, 10, 1))
 	})
 	runWithDisk(t, "the first lookup of a stored path costs a seek", func(t *testing.T, disk *Disk, _ *File) {

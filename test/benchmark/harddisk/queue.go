@@ -15,14 +15,16 @@ type Parameters struct {
 	BytesPerSecond float64 `json:"bytes_per_second"`
 	// CacheBytes limits the clean pages of the page cache.
 	CacheBytes int64 `json:"cache_bytes"`
+	// PageLifetime evicts a file's page that is unused for so long. Otherwise a small dataset would become ever more cached.
+	PageLifetime time.Duration `json:"page_lifetime_ns"`
 }
 
 // Validate returns an error unless every parameter is positive.
 func (p Parameters) Validate() error {
-	if p.SeeksPerSecond > 0 && p.BytesPerSecond > 0 && p.CacheBytes > 0 {
+	if p.SeeksPerSecond > 0 && p.BytesPerSecond > 0 && p.CacheBytes > 0 && p.PageLifetime > 0 {
 		return nil
 	}
-	return errors.New("the disk's seek rate, transfer rate and cache size must be positive")
+	return errors.New("the disk's seek rate, transfer rate, cache size and page lifetime must be positive")
 }
 
 // Counters are a disk's totals.

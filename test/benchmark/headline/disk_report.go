@@ -109,7 +109,12 @@ type diskRebuildReport struct {
 	// MegabytesPerSecond counts from the start of the rebuild to its last progress, and the steady rate from its first.
 	MegabytesPerSecond       float64 `json:"megabytes_per_second_per_target"`
 	SteadyMegabytesPerSecond float64 `json:"steady_megabytes_per_second_per_target"`
-	// The rest includes the rebuilds of all lost servers, less the work of an equally long healthy period.
+	// Cost is nil beside clients, whose own cost varies by more than that of the rebuild.
+	Cost *rebuildCost `json:"cost,omitempty"`
+}
+
+// rebuildCost includes the rebuilds of all lost servers, less the work of an equally long healthy period.
+type rebuildCost struct {
 	BytesPerByte          float64 `json:"bytes_per_rebuilt_byte"`
 	CrossZoneBytesPerByte float64 `json:"cross_zone_bytes_per_rebuilt_byte"`
 	DiskReadBytesPerByte  float64 `json:"disk_read_bytes_per_rebuilt_byte"`
@@ -136,27 +141,39 @@ func (t *trial) computeDiskRebuildReport(r *report) *diskRebuildReport {
 	getRate := func(byteCount int64, start time.Duration) float64 {
 		return float64(byteCount) / 1e6 / max(statusInterval, last.time-start).Seconds() / float64(targetCount)
 	}
+	result := &diskRebuildReport{
+		TargetCount:              targetCount,
+		MegabytesPerSecond:       getRate(getBytes(last), line.start),
+		SteadyMegabytesPerSecond: getRate(getBytes(last)-getBytes(first), first.time),
+	}
+	if t.isIdle {
+		result.Cost = r.computeRebuildCost()
+	}
+	return result
+}
+
+func (r *report) computeRebuildCost() *rebuildCost {
 	rebuiltBytes, healthy, window := float64(max(1, r.RebuiltBytes)), r.Healthy.Disks, r.Window.Disks
 	getPerByte := func(healthyCount, windowCount int64) float64 {
 		return (float64(windowCount) - float64(healthyCount)*r.Window.Seconds/r.Healthy.Seconds) / rebuiltBytes
 	}
-	return &diskRebuildReport{
-		TargetCount:              targetCount,
-		MegabytesPerSecond:       getRate(getBytes(last), line.start),
-		SteadyMegabytesPerSecond: getRate(getBytes(last)-getBytes(first), first.time),
-		BytesPerByte:             getPerByte(r.Healthy.RepairBytes, r.Window.RepairBytes),
-		CrossZoneBytesPerByte:    getPerByte(healthy.CrossZoneBytes, window.CrossZoneBytes),
-		DiskReadBytesPerByte:     getPerByte(healthy.ReadBytes, window.ReadBytes),
-		SeeksPerGigabyte:         getPerByte(healthy.SeekCount, window.SeekCount) * 1e9,
-		FlushesPerGigabyte:       getPerByte(healthy.FlushCount, window.FlushCount) * 1e9,
-		CPUPerGigabyte:           r.RepairCPUSeconds / rebuiltBytes * 1e9,
+	return &rebuildCost{
+		BytesPerByte:          getPerByte(r.Healthy.RepairBytes, r.Window.RepairBytes),
+		CrossZoneBytesPerByte: getPerByte(healthy.CrossZoneBytes, window.CrossZoneBytes),
+		DiskReadBytesPerByte:  getPerByte(healthy.ReadBytes, window.ReadBytes),
+		SeeksPerGigabyte:      getPerByte(healthy.SeekCount, window.SeekCount) * 1e9,
+		FlushesPerGigabyte:    getPerByte(healthy.FlushCount, window.FlushCount) * 1e9,
+		CPUPerGigabyte:        r.RepairCPUSeconds / rebuiltBytes * 1e9,
 	}
 }
 
 func (r *report) formatDiskSummary() string {
-	return fmt.Sprintf("\n  disks: %.1f MB/s for each of %d targets (%.1f after the first progress); %.0f%% -> %.0f%% busy, at most %.0f%%\n"+
-		"  per rebuilt byte %.1f bytes across zones and %.1f read from disks; per rebuilt GB %.0f seeks and %.0f flushes",
+	summary := fmt.Sprintf("\n  disks: %.1f MB/s for each of %d targets (%.1f after the first progress); %.0f%% -> %.0f%% busy, at most %.0f%%",
 		r.Disks.MegabytesPerSecond, r.Disks.TargetCount, r.Disks.SteadyMegabytesPerSecond,
-		100*r.Healthy.Disks.Utilization, 100*r.Window.Disks.Utilization, 100*r.Window.Disks.MaxUtilization,
-		r.Disks.CrossZoneBytesPerByte, r.Disks.DiskReadBytesPerByte, r.Disks.SeeksPerGigabyte, r.Disks.FlushesPerGigabyte)
+		100*r.Healthy.Disks.Utilization, 100*r.Window.Disks.Utilization, 100*r.Window.Disks.MaxUtilization)
+	if cost := r.Disks.Cost; cost != nil {
+		summary += fmt.Sprintf("\n  per rebuilt byte %.1f bytes across zones and %.1f read from disks; per rebuilt GB %.0f seeks and %.0f flushes",
+			cost.CrossZoneBytesPerByte, cost.DiskReadBytesPerByte, cost.SeeksPerGigabyte, cost.FlushesPerGigabyte)
+	}
+	return summary
 }

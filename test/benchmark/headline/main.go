@@ -71,6 +71,7 @@ func parseOptions() (*options, error) {
 	diskRate, cacheSize := config.ByteSize(200e6), config.ByteSize(0)
 	flag.Var(&diskRate, "disk-rate", "bytes per second of each disk")
 	flag.Var(&cacheSize, "disk-cache", "each server's page cache (default: a tenth of its shares, and at least 16MiB)")
+	flag.DurationVar(&o.disks.parameters.PageLifetime, "disk-page-lifetime", 10*time.Second, "time after which an unused page leaves the cache")
 	flag.Float64Var(&o.disks.clientLoad, "disk-load", 0.3, "fraction of the disks' time that the clients use, in place of -rate")
 	flag.DurationVar(&o.disks.roundTrip, "round-trip", 20*time.Millisecond, "with -disks, the round trip between zones")
 	flag.IntVar(&o.disks.transferCount, "transfers", 1, "files that the scenario main writes, and then reads, at a time")

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,7 +25,8 @@ func TestModelSeesEveryFileOperation(t *testing.T) {
 	configPath := filepath.Join(directory, "c")
 	require.NoError(t, buildPackages(t.Context(), directory, "", "./test/benchmark/modelbuild/testdata/calls"))
 	require.NoError(t, instrument.WriteSettings(configPath, instrument.Settings{
-		DataDirectory: filepath.Join(directory, "data"), Disk: harddisk.Parameters{SeeksPerSecond: 20, BytesPerSecond: 200e6, CacheBytes: 1 << 20},
+		DataDirectory: filepath.Join(directory, "data"),
+		Disk:          harddisk.Parameters{SeeksPerSecond: 10, BytesPerSecond: 200e6, CacheBytes: 1 << 20, PageLifetime: time.Hour},
 	}))
 	output, err := runCommand(t.Context(), "", filepath.Join(directory, "calls"), "--config", configPath)
 	require.NoError(t, err)
