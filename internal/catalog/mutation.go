@@ -62,6 +62,9 @@ type Mutation struct {
 	// RecordScrubRequest only adds an audit record. It needs format 4.
 	RecordScrubRequest *Empty `cbor:"61,keyasint,omitempty"`
 
+	// RepairSetting may accompany SetRepairLimits. Before format 5 it has no effect.
+	RepairSetting RepairSetting `cbor:"62,keyasint,omitempty"`
+
 	PublishCertificates *[]PublishedCertificate `cbor:"30,keyasint,omitempty"`
 	// ConfirmCertificate states that the caller has stored its published certificate.
 	ConfirmCertificate *CertificateReference `cbor:"31,keyasint,omitempty"`
@@ -146,6 +149,16 @@ type GroupStateRequest struct {
 	Group topology.GroupID
 	State topology.GroupState
 }
+
+// RepairSetting selects the field of topology.RepairLimits that a mutation changes.
+type RepairSetting uint8
+
+// The repair settings.
+const (
+	AllRepairSettings RepairSetting = iota
+	RepairPause
+	RepairRate
+)
 
 // QuotaRequest sets a lab's quota, in file bytes. 0 removes it.
 type QuotaRequest struct {

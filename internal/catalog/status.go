@@ -139,9 +139,17 @@ type Status struct {
 	// ExposedIndexCount is that of RetiredDisks.
 	ExposedIndexCount int `cbor:",omitempty"`
 	// BlockedBuckets names up to MaxListLimit buckets that refuse reads until AcceptLostCommits. "*" stands for all.
-	BlockedBuckets []string `cbor:",omitempty"`
+	BlockedBuckets []string  `cbor:",omitempty"`
+	DelayEnds      DelayEnds `cbor:",omitempty"`
 	// Groups has the groups that reported to this leader, in ascending order.
 	Groups []GroupStatus
+}
+
+// DelayEnds holds the time until each temporary delay of repair ends. A permanent or absent one has 0.
+type DelayEnds struct {
+	Pause       time.Duration                      `cbor:",omitempty"`
+	Limit       time.Duration                      `cbor:",omitempty"`
+	Maintenance map[topology.GroupID]time.Duration `cbor:",omitempty"`
 }
 
 // Usage is the quota and the consumption of one lab, in file bytes.

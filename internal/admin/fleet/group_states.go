@@ -48,6 +48,9 @@ func (o *Operator) markGroups(ctx context.Context, servers []topology.ServerID, 
 		return errors.Join(err, buffered.setGroupStates(context.WithoutCancel(ctx), marked, to, topology.GroupActive))
 	}
 	o.printLine("%s\n%s", verdict, strings.TrimSpace(output.String()))
+	for members := range slices.Chunk(servers, after.config.Shape.GroupSize) {
+		o.printDelayEnd("maintenance of "+members[0].Group.String(), after.DelayEnds.Maintenance[members[0].Group])
+	}
 	return nil
 }
 

@@ -132,7 +132,7 @@ func (r *Report) addGroup(config *topology.Config, group *GroupReport) {
 // explainMissingMove says why a group that is down still has its placements.
 func (r *Report) explainMissingMove(config *topology.Config, down *GroupReport) string {
 	canReceive := func(other GroupReport) bool {
-		return other.Zone == down.Zone && other.State == topology.GroupActive.String() && other.ServersUp >= len(other.Servers)-1
+		return other.Zone == down.Zone && other.State != topology.GroupMaintenance.String() && other.ServersUp >= len(other.Servers)-1
 	}
 	switch {
 	case down.State == topology.GroupMaintenance.String():

@@ -96,7 +96,12 @@ func (c *Client) SetGroupState(ctx context.Context, group topology.GroupID, stat
 
 // SetRepairLimits replaces the repair limits in the map.
 func (c *Client) SetRepairLimits(ctx context.Context, limits topology.RepairLimits) error {
-	_, err := c.executeMutation(ctx, &catalog.Mutation{SetRepairLimits: &limits})
+	return c.SetRepairSetting(ctx, catalog.AllRepairSettings, limits)
+}
+
+// SetRepairSetting changes one field of the repair limits. The other must be current, because it applies too before format 5.
+func (c *Client) SetRepairSetting(ctx context.Context, setting catalog.RepairSetting, limits topology.RepairLimits) error {
+	_, err := c.executeMutation(ctx, &catalog.Mutation{SetRepairLimits: &limits, RepairSetting: setting})
 	return err
 }
 

@@ -42,10 +42,11 @@ func (h healthTracker) updateGroups(summary *state.Summary, now time.Duration) {
 	}
 	// The grace period is suspended in maintenance, and while no move is possible. When a whole zone returns, its first group
 	// would otherwise be given the placements of those that are a moment behind.
-	receivers := h.listReceivers(summary)
+	receivers, drainingReceivers := h.listReceivers(summary, topology.GroupActive), h.listReceivers(summary, topology.GroupDraining)
 	for _, group := range summary.Config.Groups {
 		health := h[group.ID]
-		if !health.isIntact && (len(receivers[group.Zone]) == 0 || summary.Map.FindGroup(group.ID).State == topology.GroupMaintenance) {
+		canMove := len(receivers[group.Zone])+len(drainingReceivers[group.Zone]) > 0
+		if !health.isIntact && (!canMove || summary.Map.FindGroup(group.ID).State == topology.GroupMaintenance) {
 			health.since += now - health.updatedAt
 		}
 		health.updatedAt = now
@@ -53,11 +54,11 @@ func (h healthTracker) updateGroups(summary *state.Summary, now time.Duration) {
 	}
 }
 
-// listReceivers returns, by zone, the groups that can take a placement.
-func (h healthTracker) listReceivers(summary *state.Summary) [][]topology.GroupID {
+// listReceivers returns, by zone, the groups in groupState that can take a placement.
+func (h healthTracker) listReceivers(summary *state.Summary, groupState topology.GroupState) [][]topology.GroupID {
 	receivers := make([][]topology.GroupID, summary.Config.Shape.ZoneCount)
 	for _, group := range summary.Config.Groups {
-		if status := summary.Map.FindGroup(group.ID); status.State == topology.GroupActive && h[group.ID].isIntact && isAccepting(status) {
+		if status := summary.Map.FindGroup(group.ID); status.State == groupState && h[group.ID].isIntact && isAccepting(status) {
 			receivers[group.Zone] = append(receivers[group.Zone], group.ID)
 		}
 	}

@@ -25,7 +25,7 @@ type placementPlanner struct {
 
 func newPlacementPlanner(summary *state.Summary, health healthTracker, now time.Duration) *placementPlanner {
 	return &placementPlanner{
-		Summary: summary, health: health, now: now, receivers: health.listReceivers(summary),
+		Summary: summary, health: health, now: now, receivers: health.listReceivers(summary, topology.GroupActive),
 		writable: slices.DeleteFunc(slices.Clone(summary.Map.Placements), func(placement topology.Placement) bool { return placement.Successor != 0 }),
 	}
 }
@@ -95,6 +95,10 @@ func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.Plac
 			}
 			if len(receivers) == 0 && mustLeave {
 				receivers = p.receivers[zone]
+			}
+			// Without an active receiver no drain can end either.
+			if len(receivers) == 0 && mustLeave && isActive {
+				receivers = p.health.listReceivers(p.Summary, topology.GroupDraining)[zone]
 			}
 			if len(receivers) > 0 {
 				groups[zone] = p.selectReceiver(groups, zone, receivers)

@@ -232,3 +232,11 @@ func TestTimeWithoutRoomSurvivesAnElection(t *testing.T) {
 	require.Nil(t, planEvacuation(time.Second, nil))
 	require.NotNil(t, planEvacuation(gracePeriod*2/3, reported))
 }
+
+func TestLostGroupMovesToADrainingGroupIfItsZoneHasNoOther(t *testing.T) {
+	c := newPlannedCluster(5, 6)
+	c.setUpCount(0, 0)
+	c.Map.FindGroup(5).State = topology.GroupDraining
+	require.Equal(t, []*state.PlacementChange{{Replaces: 1, Groups: []topology.GroupID{5, 1, 2, 3, 4}}}, c.advanceClock(time.Hour))
+	require.Empty(t, c.advanceClock(time.Hour))
+}

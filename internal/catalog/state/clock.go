@@ -15,7 +15,7 @@ const (
 
 func (t *transaction) advanceClock(elapsed time.Duration) {
 	t.counters.Clock += max(elapsed, 0)
-	t.advancePause(max(elapsed, 0))
+	t.advanceDelays(max(elapsed, 0))
 	if t.counters.Clock-t.cluster.EpochStartedAt > t.config.Timing.UploadWindow/epochsPerWindow {
 		t.startEpoch()
 	}

@@ -109,9 +109,16 @@ func (t *transaction) setGroupState(request *catalog.GroupStateRequest) error {
 	if request.State == topology.GroupDraining && !slices.ContainsFunc(t.config.ListZoneGroups(group.Zone), canReceive) {
 		return errcode.New(errcode.Precondition, "group %s cannot be drained, because zone %d has no other group to take its placements; add one first", group.ID, group.Zone)
 	}
-	t.editCluster().Map.FindGroup(group.ID).State = request.State
-	t.appendAudit(catalog.AuditSetGroupState, "", "", fmt.Sprintf("group=%s state=%s", group.ID, request.State))
+	if err := t.chargeMaintenance(request); err != nil {
+		return err
+	}
+	t.storeGroupState(group.ID, request.State)
 	return nil
+}
+
+func (t *transaction) storeGroupState(group topology.GroupID, state topology.GroupState) {
+	t.editCluster().Map.FindGroup(group).State = state
+	t.appendAudit(catalog.AuditSetGroupState, "", "", fmt.Sprintf("group=%s state=%s", group, state))
 }
 
 func (t *transaction) setRepairLimits(limits topology.RepairLimits) {

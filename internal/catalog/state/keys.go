@@ -54,6 +54,7 @@ var (
 
 	recentRetirementsKey = []byte{'Q'} // []recentRetirement
 	groupTimersKey       = []byte{'G'} // map[topology.GroupID]GroupTimers
+	delayBudgetsKey      = []byte{'O'} // delayBudgets
 )
 
 func makeKey(table byte, numbers ...uint64) []byte {

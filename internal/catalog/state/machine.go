@@ -285,10 +285,7 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 	case mutation.SetGroupState != nil:
 		return t.setGroupState(mutation.SetGroupState)
 	case mutation.SetRepairLimits != nil:
-		if err := t.chargePause(*mutation.SetRepairLimits); err != nil {
-			return err
-		}
-		t.setRepairLimits(*mutation.SetRepairLimits)
+		return t.changeRepairLimits(*mutation.SetRepairLimits, mutation.RepairSetting)
 	case mutation.PublishCertificates != nil:
 		t.publishCertificates(*mutation.PublishCertificates)
 	case mutation.ConfirmCertificate != nil:

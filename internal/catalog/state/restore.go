@@ -35,13 +35,14 @@ func (t *transaction) finishRestore(initialization *Initialization) {
 	}
 	t.skipAuditSequence()
 	t.skipPositions()
-	if t.hasFormat5() {
-		t.deleteRecord(groupTimersKey)
-	}
 	// The lost history may have newer backups of every restored version.
 	t.counters.BackupSequence, t.counters.BackedUpUntil = t.counters.AuditSequence, max(t.counters.BackedUpUntil, t.getLatestTime())
 	t.blockReads()
 	t.appendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.counters.Totals.ObjectCount))
+	if t.hasFormat5() {
+		t.deleteRecord(groupTimersKey)
+		t.limitRestoredDelays()
+	}
 	if hasEntries {
 		t.markAllUnexamined()
 	}

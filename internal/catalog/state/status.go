@@ -16,6 +16,7 @@ func (v *View) GetStatus() *catalog.Status {
 	}
 	counters := v.getCounters()
 	status.UnexportedAuditCount = int64(cluster.countAuditRecords(counters.ExportedAuditSequence, counters.AuditSequence))
+	status.DelayEnds = v.getDelayEnds()
 	status.BlockedBuckets = v.ListBlockedBuckets(catalog.MaxListLimit)
 	_, status.ExposedIndexCount = v.findExposingDisks(collectCurrentDisks(status.Map))
 	return status

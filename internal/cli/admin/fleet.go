@@ -121,21 +121,23 @@ func newRebalanceCommand(flags *base.Flags) *cobra.Command {
 
 func newRepairCommand(flags *base.Flags) *cobra.Command {
 	repair := &cobra.Command{Use: "repair", Short: "Limit, pause or resume repair and moves"}
-	addAction := func(use, short string, change func(*topology.RepairLimits)) {
+	repair.AddCommand(newOperatorCommand(flags, "show", "Print the limits", cobra.NoArgs, func(ctx context.Context, operator *fleet.Operator, _ []string) error {
+		return operator.ShowRepairLimits(ctx)
+	}))
+	addAction := func(use, short string, isPaused bool) {
 		repair.AddCommand(newOperatorCommand(flags, use, short, cobra.NoArgs, func(ctx context.Context, operator *fleet.Operator, _ []string) error {
-			return operator.UpdateRepairLimits(ctx, change)
+			return operator.SetRepairPaused(ctx, isPaused)
 		}))
 	}
-	addAction("show", "Print the limits", func(*topology.RepairLimits) {})
-	addAction("pause", "Start no more repair jobs", func(limits *topology.RepairLimits) { limits.Paused = true })
-	addAction("resume", "End a pause", func(limits *topology.RepairLimits) { limits.Paused = false })
+	addAction("pause", "Start no more repair jobs", true)
+	addAction("resume", "End a pause", false)
 	repair.AddCommand(newOperatorCommand(flags, "limit RATE", "Limit the bytes that each group rebuilds per second, such as 100MB; 0 removes the limit", cobra.ExactArgs(1),
 		func(ctx context.Context, operator *fleet.Operator, arguments []string) error {
 			var rate config.ByteSize
 			if err := rate.Set(strings.TrimSuffix(arguments[0], "/s")); err != nil {
 				return errcode.New(errcode.Invalid, "RATE: %w", err)
 			}
-			return operator.UpdateRepairLimits(ctx, func(limits *topology.RepairLimits) { limits.BytesPerSecond = int64(rate) })
+			return operator.SetRepairRate(ctx, int64(rate))
 		}))
 	return repair
 }
