@@ -53,7 +53,7 @@ func newBucketInfo(bucket catalog.Bucket) BucketInfo {
 		ObjectCount: bucket.ObjectCount, Size: bucket.LogicalBytes,
 		Versioning: Versioning(bucket.Versioning), VersionExpiry: bucket.VersionExpiry, KeptCount: bucket.KeptCount, KeptSize: bucket.KeptBytes,
 		UploadExpiry: bucket.UploadExpiry, LifecycleDocument: bucket.LifecycleDocument,
-		PurgedKeyCount: bucket.PurgedKeyCount,
+		PurgedKeyCount: bucket.PurgedKeyCount, HasUnpinnedRanges: bucket.HasUnpinnedRanges,
 	}
 }
 

@@ -20,6 +20,8 @@ type BucketSettings struct {
 	LifecycleDocument string
 	// CORS replaces the rules that gateways apply to requests from web pages: at most 100, of 64 KiB together.
 	CORS *[]CORSRule
+	// HasUnpinnedRanges makes gateways serve every range, also one that may continue a read of another version.
+	HasUnpinnedRanges *bool
 }
 
 // CORSRule is one rule of S3's PutBucketCors. An origin or an allowed header may contain one *.
@@ -36,7 +38,7 @@ type CORSRule struct {
 func (c *Client) ConfigureBucket(ctx context.Context, name string, settings BucketSettings) error {
 	request := catalog.ConfigureBucketRequest{
 		Name: name, Versioning: (*catalog.Versioning)(settings.Versioning), VersionExpiry: settings.VersionExpiry,
-		UploadExpiry: settings.UploadExpiry, LifecycleDocument: settings.LifecycleDocument,
+		UploadExpiry: settings.UploadExpiry, LifecycleDocument: settings.LifecycleDocument, HasUnpinnedRanges: settings.HasUnpinnedRanges,
 	}
 	if settings.CORS != nil {
 		rules := convertSlice(*settings.CORS, func(rule CORSRule) catalog.CORSRule { return catalog.CORSRule(rule) })

@@ -30,6 +30,17 @@ func (c *Client) GetPosition(ctx context.Context, instant time.Time) (Position, 
 	}, instant)
 }
 
+// GetClusterID returns the ID of the cluster to which the client's positions belong.
+func (c *Client) GetClusterID() string { return c.engine.Credentials.GetConfig().ClusterID }
+
+// RequireKeyHistory returns nil if every later lookup reports the history of its key in ObjectInfo, and ErrPrecondition before catalog format 5.
+func (c *Client) RequireKeyHistory(ctx context.Context) error {
+	if c.engine.Catalog.GetCachedMap().HasFormat5() {
+		return nil
+	}
+	return runCatalog(ctx, c, c.engine.Catalog.RequireFormat5, "a range that does not name its version")
+}
+
 // WithChangeLimits returns a context for the execution of another program's request, which may have been delayed. Under it, a put,
 // completion or delete fails with ErrLate if its key has changed since unchangedSince, or has been purged since unpurgedSince.
 // So does the creation, deletion or configuration of a bucket after another. The caller must cancel ctx at the end of the request.

@@ -13,15 +13,6 @@ func (c *Client) GetRetention() time.Duration {
 	return c.engine.Credentials.GetConfig().Timing.Retention
 }
 
-// HasRecentReplacement reports whether another version of the key of current may have been current, or pinned, within the
-// retention. A server whose own clients read a key in several requests needs that to keep them from joining two versions.
-func (c *Client) HasRecentReplacement(ctx context.Context, current ObjectInfo) (bool, error) {
-	if err := validateName(current.Bucket, current.Key); err != nil {
-		return false, err
-	}
-	return callCatalog(ctx, c, c.engine.Catalog.HasRecentReplacement, catalog.KeyReference{Bucket: current.Bucket, Key: current.Key})
-}
-
 // HasPromotionSince reports whether current became the current version of its key again after since, because a newer version
 // or delete marker was destroyed. That leaves its ModifiedAt unchanged.
 func (c *Client) HasPromotionSince(ctx context.Context, current ObjectInfo, since time.Time) (bool, error) {

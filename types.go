@@ -64,8 +64,8 @@ type ObjectInfo struct {
 	OtherVersionUntil Position
 	// HasPredecessor is set if the key has had another version. The catalog may forget a deletion after a day and a million others.
 	HasPredecessor bool
-	// IsReinstated is set if another version was current between the write of this one and now.
-	IsReinstated bool
+	// WriterSession is that of the write's Conditions, or 0 if another version may have been current since then.
+	WriterSession uint64
 }
 
 // BucketInfo describes a bucket.
@@ -86,6 +86,8 @@ type BucketInfo struct {
 	LifecycleDocument string
 	// PurgedKeyCount counts the keys that were purged and have not been written since.
 	PurgedKeyCount int64
+	// HasUnpinnedRanges is that of BucketSettings.
+	HasUnpinnedRanges bool
 }
 
 // BucketOptions configures a new bucket.
@@ -105,6 +107,10 @@ type Conditions struct {
 	IfNotPurged bool
 	// MayStartMove marks a copy of the key onto itself whose sender may delete its source next; see Deletion.MayEndMove.
 	MayStartMove bool
+	// KeepsContents states that the write has the same bytes as the version IfMatch, which then does not count as another version in ObjectInfo.
+	KeepsContents bool
+	// WriterSession is a random number that identifies the writing process in ObjectInfo, or 0. The catalog sees it.
+	WriterSession uint64
 
 	// rewriteDimension is set by Rewrite, to the lowest dimension that the write may use.
 	rewriteDimension int

@@ -102,6 +102,10 @@ type Condition struct {
 	IsRewrite bool `cbor:",omitempty"`
 	// MayStartMove states that the new version is a copy of its own key, by a program that may delete its source next. It needs format 5.
 	MayStartMove bool `cbor:",omitempty"`
+	// KeepsContents states that the new version has the bytes of the version IfMatch, so that it inherits the KeyHistory. It needs format 5.
+	KeepsContents bool `cbor:",omitempty"`
+	// WriterSession is stored in the KeyHistory. It needs format 5.
+	WriterSession uint64 `cbor:",omitempty"`
 }
 
 // CommitRequest registers Head and makes it the current version of Key in its descriptor's bucket.
@@ -199,6 +203,8 @@ type Bucket struct {
 	LifecycleDocument string `cbor:"13,keyasint,omitempty"`
 	// PurgedKeyCount counts the keys that have a PurgeMarker.
 	PurgedKeyCount int64 `cbor:"10,keyasint,omitempty"`
+	// HasUnpinnedRanges tells gateways to serve each S3 request as a read of its own. It needs format 5.
+	HasUnpinnedRanges bool `cbor:"15,keyasint,omitempty"`
 }
 
 // VersionDigest is the hash of a Version with the segment records that a lookup has selected.
@@ -224,6 +230,7 @@ func (r *LookupRequest) IsAnsweredBy(version *Version) bool {
 }
 
 // RecentReplacementEndpoint reports whether a key had another version than its current one within the retention.
+// Only gateways of release 0.4.0 use it, during the upgrade.
 var RecentReplacementEndpoint = newEndpoint[KeyReference, bool](0x228, transport.Interactive)
 
 // KeyReference names a key.

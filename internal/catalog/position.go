@@ -19,12 +19,12 @@ type PositionSample struct {
 
 // KeyHistory relates a current version to the earlier versions of its key. It is zero for a version from before format 5.
 type KeyHistory struct {
-	// OtherVersionUntil is a position after which the key has had no other version. A rewrite is no other version.
+	// OtherVersionUntil is a position after which the key has had no other version. A rewrite or a write with KeepsContents is no other version.
 	OtherVersionUntil Position `cbor:"31,keyasint,omitempty"`
 	// HasPredecessor is set if the key has had another version, unless the tombstone of that version had expired.
 	HasPredecessor bool `cbor:"32,keyasint,omitempty"`
-	// IsReinstated is set if another version was current between the write of this one and now.
-	IsReinstated bool `cbor:"33,keyasint,omitempty"`
+	// WriterSession is that of the write's Condition, or 0 if another version may have been current since then.
+	WriterSession uint64 `cbor:"33,keyasint,omitempty"`
 }
 
 // ChangeLimits makes a mutation fail with errcode.ErrLate if what it changes has changed since its request was sent. The zero value always holds.

@@ -65,7 +65,8 @@ type ConfigureBucketRequest struct {
 	// LifecycleDocument replaces the bucket's if either expiry is set.
 	LifecycleDocument string `cbor:",omitempty"`
 	// CORS replaces the bucket's rules.
-	CORS *CORSConfiguration `cbor:",omitempty"`
+	CORS              *CORSConfiguration `cbor:",omitempty"`
+	HasUnpinnedRanges *bool              `cbor:",omitempty"`
 }
 
 func (r *ConfigureBucketRequest) validate() error {

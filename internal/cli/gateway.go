@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"os/signal"
 	"runtime/debug"
 	"syscall"
@@ -19,6 +18,8 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/fdlimit"
 	"github.com/tinmoor/coset/internal/gateway"
+	"github.com/tinmoor/coset/internal/gateway/accesslog"
+	"github.com/tinmoor/coset/internal/gateway/clientsettings"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 	"github.com/tinmoor/coset/internal/httpserver"
 )
@@ -27,6 +28,7 @@ type gatewayFlags struct {
 	listenAddress, metricsAddress string
 	certificateFile, keyFile      string
 	keysFile, accessLogFile       string
+	envFile                       string
 	domains                       []string
 	memoryLimit, md5SizeLimit     config.ByteSize
 	disableCache, isVerbose       bool
@@ -40,11 +42,14 @@ func newGatewayCommand(shared *base.Flags) *cobra.Command {
 		Long: "Serve the S3 protocol in the foreground, and print the settings for each client.\n\n" +
 			"The gateway sees plaintext: run it on a lab's machine, never on a storage server. S3 clients sign\n" +
 			"with COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, or with access_key and secret_key from the\n" +
-			"[gateway] table of the configuration, or with a key pair of the --keys file.",
+			"[gateway] table of the configuration, or with a key pair of the --keys file. Without any of these,\n" +
+			"the gateway derives a pair from the client's private key, and the settings supply it.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runGateway(command, shared, flags) },
 	}
+	command.AddCommand(newGatewaySettingsCommand(shared), newGatewayCredentialsCommand())
 	set := command.Flags()
+	set.StringVar(&flags.envFile, "env-file", "", "`FILE` for a shell script with the client settings; the directory FILE.d gets the key pair")
 	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:9000", "`HOST:PORT` of the S3 endpoint; any but a loopback address needs TLS")
 	set.StringVar(&flags.keysFile, "keys", "", "TOML `FILE` with key pairs and their limits; it is reloaded when it changes")
 	set.StringVar(&flags.accessLogFile, "access-log", "", "`FILE` to which one JSON line per request is appended; - is standard error, the default with a keys file")
@@ -68,11 +73,16 @@ func runGateway(command *cobra.Command, shared *base.Flags, flags gatewayFlags) 
 		return err
 	}
 	options := flags.getOptions(command, settings)
+	if options.Credentials == (signature.Credentials{}) && options.KeysFile == "" {
+		if options.Credentials, err = deriveKeyPair(settings); err != nil {
+			return err
+		}
+	}
 	if err := options.Validate(); err != nil {
 		return err
 	}
 	if flags.accessLogFile != "" && flags.accessLogFile != base.StandardStream {
-		file, err := gateway.OpenLogFile(flags.accessLogFile, options.Logger)
+		file, err := accesslog.OpenFile(flags.accessLogFile, options.Logger)
 		if err != nil {
 			return errcode.New(errcode.Config, "--access-log: %w", err)
 		}
@@ -83,7 +93,8 @@ func runGateway(command *cobra.Command, shared *base.Flags, flags gatewayFlags) 
 	} else if flags.accessLogFile != "" || options.KeysFile != "" {
 		options.AccessLog = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 	}
-	tlsConfig, err := httpserver.LoadTLSConfig(cmp.Or(flags.certificateFile, settings.Gateway.TLSCertificateFile), cmp.Or(flags.keyFile, settings.Gateway.TLSKeyFile))
+	certificateFile := cmp.Or(flags.certificateFile, settings.Gateway.TLSCertificateFile)
+	tlsConfig, err := httpserver.LoadTLSConfig(certificateFile, cmp.Or(flags.keyFile, settings.Gateway.TLSKeyFile))
 	if err != nil {
 		return err
 	}
@@ -110,10 +121,15 @@ func runGateway(command *cobra.Command, shared *base.Flags, flags gatewayFlags) 
 	if err := serveGatewayMetrics(ctx, endpoint, flags.metricsAddress); err != nil {
 		return err
 	}
-	clientSettings := gateway.ClientSettings{
-		Address: publicAddress, UsesTLS: tlsConfig != nil, AccessKey: options.Credentials.AccessKey,
+	configPath, _ := shared.GetConfigPath() // LoadClientConfig has found it.
+	source := clientsettings.Source{
+		Endpoint: "http://" + publicAddress, AccessKey: options.Credentials.AccessKey, SecretKey: options.Credentials.SecretKey,
+		ConfigFile: getAbsolutePath(configPath),
 	}
-	if err := clientSettings.WriteScript(command.OutOrStdout()); err != nil {
+	if tlsConfig != nil {
+		source.Endpoint, source.CertificateFile = "https://"+publicAddress, getAbsolutePath(certificateFile)
+	}
+	if err := announceGateway(command.OutOrStdout(), source, flags.envFile, listener.Addr().(*net.TCPAddr).IP.IsLoopback()); err != nil {
 		return err
 	}
 	return endpoint.Serve(ctx, listener)
@@ -126,15 +142,12 @@ func (f gatewayFlags) getOptions(command *cobra.Command, settings config.Client)
 	}
 	return gateway.Options{
 		DescriptorLimit: int(fdlimit.GetLimit()),
-		Credentials: signature.Credentials{
-			AccessKey: cmp.Or(os.Getenv("COSET_S3_ACCESS_KEY"), settings.Gateway.AccessKey),
-			SecretKey: cmp.Or(os.Getenv("COSET_S3_SECRET_KEY"), settings.Gateway.SecretKey),
-		},
-		KeysFile:     cmp.Or(f.keysFile, settings.Gateway.KeysFile),
-		MemoryLimit:  int64(cmp.Or(f.memoryLimit, settings.MemoryLimit, gateway.DefaultMemoryLimit)),
-		MD5SizeLimit: int64(cmp.Or(f.md5SizeLimit, -1)), // in Options, 0 selects the default
-		DisableCache: f.disableCache,
-		Logger:       slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})),
+		Credentials:     getConfiguredKeyPair(settings),
+		KeysFile:        cmp.Or(f.keysFile, settings.Gateway.KeysFile),
+		MemoryLimit:     int64(cmp.Or(f.memoryLimit, settings.MemoryLimit, gateway.DefaultMemoryLimit)),
+		MD5SizeLimit:    int64(cmp.Or(f.md5SizeLimit, -1)), // in Options, 0 selects the default
+		DisableCache:    f.disableCache,
+		Logger:          slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})),
 	}
 }
 

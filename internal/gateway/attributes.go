@@ -54,7 +54,6 @@ func (g *Gateway) getObjectAttributes(r *request) error {
 			return s3error.InvalidArgument.Errorf("x-amz-object-attributes must list ETag, Checksum, ObjectParts, StorageClass or ObjectSize.")
 		}
 	}
-	g.downloads.startRequest(g.getDownloadClient(r), objectRead{kind: openingRead, info: info, selectedVersion: r.version}, g.client.GetRetention())(0)
 	r.setVersionID(info)
 	r.setHeader("Last-Modified", getLastModified(info).UTC().Format(http.TimeFormat))
 	return r.writeResult("GetObjectAttributesResponse", result)

@@ -136,3 +136,13 @@ func (c writeConditions) convertError(err error) error {
 	}
 	return err
 }
+
+// isVersionNamed reports whether selectedVersion or one of etags can select no other version than that of info.
+func isVersionNamed(info coset.ObjectInfo, selectedVersion coset.VersionID, etags ...string) bool {
+	for _, etag := range etags {
+		if parseETag[coset.VersionID](etag) == info.Version {
+			return true
+		}
+	}
+	return selectedVersion != coset.VersionID{} && selectedVersion != coset.NullVersion
+}

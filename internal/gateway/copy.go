@@ -28,8 +28,8 @@ type copyResult struct {
 // copySource is the pinned source of a copy.
 type copySource struct {
 	*coset.Object
-	// selectedVersion is zero unless the request names a version ID.
-	selectedVersion coset.VersionID
+	// isNamed is set if the request names the version by its ID or ETag.
+	isNamed bool
 	// isDestination is set if the request selects whichever version is current in the key that it writes.
 	isDestination bool
 }
@@ -49,7 +49,7 @@ func parseCopySource(text string) (bucket, key string, version coset.VersionID, 
 }
 
 // openCopySource pins the source of a copy and evaluates its conditions. The caller closes the result.
-func (g *Gateway) openCopySource(r *request) (*copySource, error) {
+func (g *Gateway) openCopySource(r *request, isPartial bool) (*copySource, error) {
 	bucket, key, version, err := parseCopySource(r.Header.Get("X-Amz-Copy-Source"))
 	if err != nil {
 		return nil, err
@@ -62,6 +62,10 @@ func (g *Gateway) openCopySource(r *request) (*copySource, error) {
 		if isDestination, err = g.selectsCurrentVersion(r, version); err != nil {
 			return nil, err
 		}
+	}
+	read, err := g.startRead(r, bucket, isPartial, version, r.Header.Get("X-Amz-Copy-Source-If-Match"))
+	if err != nil {
+		return nil, err
 	}
 	r.setEncryptionHint()
 	source, err := g.client.OpenVersion(r.Context(), bucket, key, coset.LookupOptions{Version: version})
@@ -77,7 +81,13 @@ func (g *Gateway) openCopySource(r *request) (*copySource, error) {
 		_ = source.Close()
 		return nil, cmp.Or(err, errPreconditionFailed)
 	}
-	return &copySource{source, version, isDestination}, nil
+	if isPartial {
+		if err := read.CheckRange(r.Context(), source.GetInfo()); err != nil {
+			_ = source.Close()
+			return nil, err
+		}
+	}
+	return &copySource{source, read.NamesVersion(source.GetInfo().Version), isDestination}, nil
 }
 
 // selectsCurrentVersion reports whether version, in the request's key, would also select the result of the next write.
@@ -94,7 +104,7 @@ func (g *Gateway) selectsCurrentVersion(r *request, version coset.VersionID) (bo
 }
 
 func (g *Gateway) copyObject(r *request) error {
-	source, err := g.openCopySource(r)
+	source, err := g.openCopySource(r, false)
 	if err != nil {
 		return err
 	}

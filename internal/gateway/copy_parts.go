@@ -1,11 +1,11 @@
 package gateway
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
@@ -25,48 +25,36 @@ type partSource struct {
 	// Offset and Length locate the part in the Size bytes of the source.
 	Offset, Length, Size int64
 	// IsValidated is set if the request named the version by its ID or ETag.
-	IsValidated bool
-	// IsRecentlyReplaced is set only in an unvalidated part at Offset 0.
-	IsRecentlyReplaced bool
-	IsDestination      bool
+	IsValidated   bool
+	IsDestination bool
 	// MD5 and Mode are those in the source's metadata.
 	MD5, Mode string
 }
 
 func (g *Gateway) copyPart(r *request) error {
-	source, err := g.openCopySource(r)
+	rangeText := r.Header.Get("X-Amz-Copy-Source-Range")
+	source, err := g.openCopySource(r, rangeText != "")
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	rangeText := r.Header.Get("X-Amz-Copy-Source-Range")
-	read := objectRead{kind: unvalidatedRange, info: source.GetInfo(), selectedVersion: source.selectedVersion}
-	if read.bytes, err = parseCopyRange(rangeText, read.info.Size); err != nil {
-		return err
-	}
-	if isVersionNamed(read.info, read.selectedVersion, r.Header.Get("X-Amz-Copy-Source-If-Match")) {
-		read.kind = validatedRange
-	} else if rangeText == "" {
-		read.kind = openingRead
-	}
-	finishTracking, err := g.guardRead(r, read)
+	bytes, err := parseCopyRange(rangeText, source.GetInfo().Size)
 	if err != nil {
 		return err
 	}
-	var part coset.PartInfo
-	defer func() { finishTracking(part.Size) }()
-	reader, err := source.NewRangeReader(r.Context(), read.bytes.offset, read.bytes.length)
+	reader, err := source.NewRangeReader(r.Context(), bytes.offset, bytes.length)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	metadata, err := g.formatPartSource(r, source, read)
+	metadata, err := formatPartSource(r.Context(), source, bytes)
 	if err != nil {
 		return err
 	}
+	var part coset.PartInfo
 	var value checksum.Value
 	err = r.runWithKeepAlive(func() (err error) {
-		part, value, err = g.storePart(r, checksum.NewReader(reader, read.bytes.length), nil, metadata)
+		part, value, err = g.storePart(r, checksum.NewReader(reader, bytes.length), nil, metadata)
 		return err
 	})
 	if err != nil {
@@ -75,22 +63,18 @@ func (g *Gateway) copyPart(r *request) error {
 	return r.writeResult("CopyPartResult", copyResult{formatETag(part.ID), formatTime(part.ModifiedAt), formatPartChecksum(value)})
 }
 
-// formatPartSource returns the metadata of the part that read copies from source.
-func (g *Gateway) formatPartSource(r *request, source *copySource, read objectRead) (coset.Metadata, error) {
-	metadata, err := source.ReadMetadata(r.Context())
+// formatPartSource returns the metadata of the part that copies bytes from source.
+func formatPartSource(ctx context.Context, source *copySource, bytes byteRange) (coset.Metadata, error) {
+	metadata, err := source.ReadMetadata(ctx)
 	if err != nil {
 		return nil, err
 	}
-	keyHash := sha256.Sum256([]byte(read.info.Bucket + "/" + read.info.Key))
+	info := source.GetInfo()
+	keyHash := sha256.Sum256([]byte(info.Bucket + "/" + info.Key))
 	record := partSource{
-		KeyHash: keyHash[:], Version: read.info.Version, Offset: read.bytes.offset, Length: read.bytes.length, Size: read.info.Size,
-		IsValidated: read.kind == validatedRange, IsDestination: source.isDestination,
+		KeyHash: keyHash[:], Version: info.Version, Offset: bytes.offset, Length: bytes.length, Size: info.Size,
+		IsValidated: source.isNamed, IsDestination: source.isDestination,
 		MD5: metadata[contentMD5Name], Mode: metadata[fileModeName],
-	}
-	if !record.IsValidated && record.Offset == 0 && record.Length < record.Size {
-		if record.IsRecentlyReplaced, err = g.client.HasRecentReplacement(r.Context(), read.info); err != nil {
-			return nil, err
-		}
 	}
 	text, err := json.Marshal(record)
 	return coset.Metadata{partSourceName: string(text)}, err
@@ -99,25 +83,25 @@ func (g *Gateway) formatPartSource(r *request, source *copySource, read objectRe
 // copiedParts holds the sources of the copied parts of a completion, in order.
 type copiedParts struct {
 	sources []partSource
-	// isPrefix is set if the object is exactly a prefix of one version, and isWhole if it is all of it.
-	isPrefix, isWhole bool
+	// isWhole is set if the object is exactly one version.
+	isWhole bool
 }
 
 func parseCopiedParts(partMetadata []coset.Metadata) (copiedParts, error) {
-	parts, offset := copiedParts{isPrefix: true}, int64(0)
+	parts, offset, isPrefix := copiedParts{}, int64(0), true
 	for _, metadata := range partMetadata {
 		var source partSource
 		if metadata[partSourceName] == "" {
-			parts.isPrefix = false
+			isPrefix = false
 			continue
 		} else if err := json.Unmarshal([]byte(metadata[partSourceName]), &source); err != nil {
 			return parts, s3error.InvalidPart.Errorf("The entry %s in the metadata of a part is malformed.", partSourceName)
 		}
 		parts.sources = append(parts.sources, source)
-		parts.isPrefix = parts.isPrefix && source.Offset == offset && source.Version == parts.sources[0].Version
+		isPrefix = isPrefix && source.Offset == offset && source.Version == parts.sources[0].Version
 		offset += source.Length
 	}
-	parts.isWhole = parts.isPrefix && offset == parts.sources[0].Size
+	parts.isWhole = isPrefix && offset == parts.sources[0].Size
 	return parts, nil
 }
 
@@ -127,24 +111,18 @@ func hasSourceMD5(partMetadata coset.Metadata) bool {
 	return err == nil && len(parts.sources) > 0 && parts.sources[0].MD5 != ""
 }
 
-// copiesWholeObjects reports whether r is from a transfer tool. It takes a source's size from a listing, which may be hours old.
-func (r *request) copiesWholeObjects() bool {
-	return r.isFromRclone() || r.isFromS3cmd() || r.getProgram() == awsProgram && !strings.HasPrefix(r.getAWSCommand(), "s3api.")
-}
-
-// checkVersions refuses two versions of one key unless the client named both, and a prefix whose length may be the size of an earlier version.
-func (p copiedParts) checkVersions(copiesWholeObjects bool) error {
+// checkVersions refuses two versions of one key unless the client named both.
+func (p copiedParts) checkVersions() error {
 	unvalidatedVersions := map[string]coset.VersionID{}
 	for _, source := range p.sources {
 		if !source.IsValidated {
 			unvalidatedVersions[string(source.KeyHash)] = source.Version
 		}
 	}
-	if p.isPrefix && !p.isWhole && (copiesWholeObjects && !p.sources[0].IsValidated || p.sources[0].IsRecentlyReplaced) ||
-		slices.ContainsFunc(p.sources, func(source partSource) bool {
-			version, isFound := unvalidatedVersions[string(source.KeyHash)]
-			return isFound && version != source.Version
-		}) {
+	if slices.ContainsFunc(p.sources, func(source partSource) bool {
+		version, isFound := unvalidatedVersions[string(source.KeyHash)]
+		return isFound && version != source.Version
+	}) {
 		return errSourceChanged
 	}
 	return nil
@@ -154,6 +132,14 @@ func (p copiedParts) checkVersions(copiesWholeObjects bool) error {
 func (p copiedParts) getReplacedVersion() coset.VersionID {
 	if index := slices.IndexFunc(p.sources, func(source partSource) bool { return source.IsDestination }); index >= 0 {
 		return p.sources[index].Version
+	}
+	return coset.VersionID{}
+}
+
+// getWholeVersion returns the version whose exact bytes the parts hold, or zero.
+func (p copiedParts) getWholeVersion() coset.VersionID {
+	if p.isWhole {
+		return p.sources[0].Version
 	}
 	return coset.VersionID{}
 }
@@ -174,7 +160,7 @@ func (p copiedParts) getInheritedMetadata() coset.Metadata {
 func (g *Gateway) verifyCopiedParts(r *request, upload coset.Upload, partMetadata []coset.Metadata) (copiedParts, error) {
 	parts, err := parseCopiedParts(partMetadata)
 	if err == nil {
-		err = parts.checkVersions(r.copiesWholeObjects())
+		err = parts.checkVersions()
 	}
 	if err != nil || !parts.isWhole || !parts.sources[0].IsDestination {
 		return parts, err

@@ -38,13 +38,11 @@ func checkOverwriteDuringCopy(f *fixture) {
 		copier.requireError("PreconditionFailed", "PUT", upload+"&partNumber=2", nil,
 			"X-Amz-Copy-Source", f.bucket+"/source", "X-Amz-Copy-Source-Range", "bytes=1000-1999")
 	}
-	// After another process's HEAD, only the completion can tell.
-	f.other.requireStatus(http.StatusOK, "HEAD", "source", nil)
-	second, third := f.other.copyPart(upload, 2, "source", "1000-1999"), f.other.copyPart(upload, 3, "source", "2000-2999")
+	// Only the completion can tell that another session continues the upload.
+	session := f.newSession()
+	second, third := session.copyPart(upload, 2, "source", "1000-1999"), session.other.copyPart(upload, 3, "source", "2000-2999")
 	f.requireError("PreconditionFailed", "POST", upload, formatCompletion(first, second, third))
-	first = f.other.copyPart(upload, 1, "source", "0-999")
-	f.requireError("PreconditionFailed", "POST", upload, formatCompletion(first, second))
-	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(first, second, third))
+	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(session.copyPart(upload, 1, "source", "0-999"), second, third))
 	f.requireContents("copy", contents)
 }
 
@@ -115,18 +113,24 @@ func checkMoveOntoItselfWithMetadata(f *fixture) {
 		f.putObject("key", []byte("ACGT"))
 		f.requireStatus(http.StatusOK, "HEAD", "key", nil)
 		upload := f.createUpload("key", "Content-Type", "text/vcard")
-		f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-3")), "User-Agent", userAgent)
+		f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.newSession().copyPart(upload, 1, "key", "0-3")), "User-Agent", userAgent)
 		f.requireStatus(expected, "DELETE", "key", nil, "User-Agent", userAgent)
 	}
 }
 
+// A client that has seen a shorter version copies only a prefix of the current one.
 func checkPrefixCopies(f *fixture) {
-	f.putObject("source", []byte("ACGT"))
-	for userAgent, expected := range map[string]int{
-		"": http.StatusPreconditionFailed, "rclone/v1.60": http.StatusPreconditionFailed, "aws-cli/2.9 command/s3.mv": http.StatusPreconditionFailed,
-		"aws-cli/2.9 command/s3api.complete-multipart-upload": http.StatusOK, "Boto3/1.26": http.StatusOK,
-	} {
-		upload := f.createUpload("copy")
-		f.requireStatus(expected, "POST", upload, formatCompletion(f.copyPart(upload, 1, "source", "0-1")), "User-Agent", userAgent)
+	f.putObject("source", []byte("AC"))
+	stale := f.newSession()
+	etag := f.putObject("source", []byte("ACGT"))
+	upload := f.createUpload("copy")
+	for _, client := range []*fixture{f, stale} {
+		for _, byteRange := range []string{"bytes=0-1", "bytes=4-7"} {
+			f.requireOverwriteError(client.sendRequest("PUT", upload+"&partNumber=1", nil, "X-Amz-Copy-Source", f.bucket+"/source", "X-Amz-Copy-Source-Range", byteRange))
+		}
 	}
+	f.putObject(upload+"&partNumber=1", nil, "X-Amz-Copy-Source", f.bucket+"/source")
+	f.putObject(upload+"&partNumber=1", nil, "X-Amz-Copy-Source", f.bucket+"/source", "X-Amz-Copy-Source-Range", "bytes=0-1", "X-Amz-Copy-Source-If-Match", etag)
+	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.newSession().copyPart(upload, 1, "source", "0-1")))
+	f.requireContents("copy", []byte("AC"))
 }

@@ -11,6 +11,12 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
+const (
+	htslibProgram        = "htslib"
+	arrowProgram         = "aws-sdk-cpp"
+	maxProgramNameLength = 32
+)
+
 // errorCodes maps the client's errors to S3's. The first match counts.
 var errorCodes = []struct {
 	cause error
@@ -62,10 +68,11 @@ func (r *request) writeError(err error) {
 	_ = r.writeXML(s3Error.Code.Status, "Error", struct {
 		Code       string
 		Message    string
+		Region     string `xml:",omitempty"`
 		BucketName string `xml:",omitempty"`
 		Key        string `xml:",omitempty"`
 		RequestID  string `xml:"RequestId"`
-	}{s3Error.Code.Name, s3Error.Message, r.bucket, r.key, r.id})
+	}{s3Error.Code.Name, s3Error.Message, s3Error.Region, r.bucket, r.key, r.id})
 }
 
 // logFailure logs no header and no query: they hold checksums, metadata and signatures.
@@ -76,6 +83,12 @@ func (g *Gateway) logFailure(r *request, err error) {
 	}
 	g.options.Logger.Log(r.Context(), level, "request failed",
 		"operation", r.operation, "bucket", r.bucket, "key", r.key, "request_id", r.id, "error", err)
+}
+
+// getProgram returns the product name in the User-Agent. It selects only the format of a reply.
+func (r *request) getProgram() string {
+	program, _, _ := strings.Cut(r.UserAgent(), "/")
+	return program[:min(len(program), maxProgramNameLength)]
 }
 
 func (r *request) isFromHtslib() bool { return strings.HasPrefix(r.UserAgent(), htslibProgram+"/") }

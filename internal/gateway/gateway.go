@@ -23,6 +23,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/accesslog"
 	"github.com/tinmoor/coset/internal/gateway/auth"
+	"github.com/tinmoor/coset/internal/gateway/readpin"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 	"github.com/tinmoor/coset/internal/httpserver"
 	"github.com/tinmoor/coset/internal/wait"
@@ -69,7 +70,7 @@ type Gateway struct {
 	options     Options
 	caches      *caches
 	metrics     *metrics
-	downloads   *downloadGuard
+	readChecker *readpin.Checker
 	keys        *auth.Keyring
 	accessLog   accesslog.Log
 	connections *httpserver.ConnectionTable
@@ -80,7 +81,6 @@ type Gateway struct {
 
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *budget
-	lastArrowProcessID      atomic.Int64
 	longDownloadCount       atomic.Int64
 }
 
@@ -119,7 +119,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 		options:     options,
 		caches:      newCaches(options),
 		metrics:     newMetrics(client),
-		downloads:   newDownloadGuard(),
+		readChecker: readpin.NewChecker(client),
 		readBudget:  newBudget(options.MemoryLimit / 6),
 		writeBudget: newBudget(options.MemoryLimit / 6),
 	}, nil
@@ -154,8 +154,7 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	if r.ContentLength != 0 {
 		_ = http.NewResponseController(writer).SetReadDeadline(r.startedAt.Add(bodyTimeout))
 	}
-	// The download guard takes a closed connection of htslib or Arrow for the end of its process.
-	if int64(g.connections.GetCount()) > g.options.MemoryLimit/memoryPerIdleConnection && !isRandomAccessProgram(r.getProgram()) {
+	if int64(g.connections.GetCount()) > g.options.MemoryLimit/memoryPerIdleConnection {
 		r.setHeader("Connection", "close")
 	}
 	err = g.dispatchRequest(r)
@@ -195,7 +194,7 @@ func (g *Gateway) dispatchRequest(r *request) error {
 		return err
 	}
 	r.operation = selected.getOperation(r)
-	if err := cmp.Or(r.authorize(selected), r.validate()); err != nil {
+	if err := cmp.Or(r.authorize(selected), r.validate(), g.parseSession(r)); err != nil {
 		return err
 	}
 	g.accessLog.RecordStart(r.Context(), r.getAccessRecord())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/readpin"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/httpserver"
 )
@@ -20,6 +21,16 @@ type selection struct {
 
 // getObject serves GetObject and HeadObject. The whole response comes from the version that pinObject returns.
 func (g *Gateway) getObject(r *request) error {
+	if err := g.offerVersionRegion(r); err != nil {
+		return err
+	}
+	var read *readpin.Read
+	if r.Method == http.MethodGet {
+		var err error
+		if read, err = g.startRead(r, r.bucket, r.asksForRange(), r.version, r.Header.Get("If-Match"), r.Header.Get("If-Range")); err != nil {
+			return err
+		}
+	}
 	object, parts, err := g.pinObject(r)
 	if err != nil {
 		return r.convertLookupError(err)
@@ -44,20 +55,16 @@ func (g *Gateway) getObject(r *request) error {
 	if r.Method == http.MethodGet {
 		body.remaining = selected.byteRange
 	}
-	// A cache hit in body.start advances body.remaining.
-	requestedBytes := body.remaining
-	// The first block, the metadata and the guard's query take the same round trip. That precedes
-	// the status, so that a refused read gets an error status.
+	// The first block and the metadata take the same round trip. That precedes the status, so that a refused read gets an error status.
 	if err := body.start(); err != nil {
 		return err
 	}
-	isSuffix := strings.HasPrefix(r.Header.Get("Range"), "bytes=-")
-	// A range beyond the end of a shorter version gets the guard's error, because a client may take 416 for the end of the file.
-	finishTracking, guardErr := g.guardRead(r, objectRead{r.getReadKind(info, selected), info, r.version, requestedBytes, isSuffix})
-	if guardErr != nil {
-		return guardErr
+	// A malformed request gets its own error.
+	if code := s3error.GetCode(err); read != nil && (err == nil || code == s3error.InvalidRange || code == s3error.InvalidPart) {
+		if err := r.checkPin(read, info); err != nil {
+			return err
+		}
 	}
-	defer func() { finishTracking(r.sentBytes) }()
 	if err != nil {
 		if s3error.GetCode(err) == s3error.InvalidRange {
 			r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
@@ -86,6 +93,27 @@ func (g *Gateway) getObject(r *request) error {
 	}
 	httpserver.SetResetOnClose(r.getConnection(), http.NewResponseController(r.writer).Flush() != nil)
 	return nil
+}
+
+// asksForRange reports whether the request may select less than a whole object, whatever its size.
+func (r *request) asksForRange() bool {
+	rangeText := r.Header.Get("Range")
+	return rangeText != "" && !strings.EqualFold(rangeText, "bytes=0-") || r.query.Has("partNumber")
+}
+
+// checkPin follows the lookup of a GET. It also refuses a range beyond the end of a shorter version, because a client
+// may take 416 for the end of the file.
+func (r *request) checkPin(read *readpin.Read, info coset.ObjectInfo) error {
+	if r.asksForRange() && (r.query.Has("partNumber") || r.keepsRange(info)) {
+		return read.CheckRange(r.Context(), info)
+	}
+	return read.CheckWhole(r.Context(), info)
+}
+
+// keepsRange applies If-Range. A date is not a strong validator, so only the ETag keeps the range.
+func (r *request) keepsRange(info coset.ObjectInfo) bool {
+	ifRange := r.Header.Get("If-Range")
+	return ifRange == "" || parseETag[coset.VersionID](ifRange) == info.Version
 }
 
 // pinObject returns the requested version, and its parts if the request names one.
@@ -128,8 +156,7 @@ func (r *request) selectBytes(info coset.ObjectInfo, parts []coset.PartInfo) (se
 		}
 		return r.selectPart(info, parts)
 	}
-	// A date in If-Range is not a strong validator, so only the ETag keeps the range.
-	if ifRange := r.Header.Get("If-Range"); rangeText == "" || ifRange != "" && parseETag[coset.VersionID](ifRange) != info.Version {
+	if rangeText == "" || !r.keepsRange(info) {
 		return selection{byteRange: byteRange{0, info.Size}}, nil
 	}
 	selected, err := parseRange(rangeText, info.Size)

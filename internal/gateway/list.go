@@ -95,7 +95,6 @@ func (g *Gateway) listPage(r *request, startAfter string, entryOwner *owner) (ob
 	for _, prefix := range page.Prefixes {
 		result.addPrefix(prefix)
 	}
-	g.downloads.recordListing(g.getDownloadClient(r), g.client.GetRetention(), page.Objects...)
 	result.entries = make([]objectEntry, len(page.Objects))
 	for i, info := range page.Objects {
 		result.entries[i] = result.newObjectEntry(info, entryOwner)

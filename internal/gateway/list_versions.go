@@ -52,11 +52,6 @@ func (g *Gateway) listObjectVersions(r *request) error {
 	result := versionListing{objectListing: empty, KeyMarker: empty.encodeKey(keyMarker), VersionIDMarker: versionMarker}
 	if result.MaxKeys > 0 {
 		result.addPage(page)
-		for _, version := range page.Versions {
-			if version.Latest && !version.DeleteMarker {
-				g.downloads.recordListing(g.getDownloadClient(r), g.client.GetRetention(), version.ObjectInfo)
-			}
-		}
 	}
 	return r.writeResult("ListVersionsResult", result)
 }

@@ -91,8 +91,6 @@ func (l probingListener) completeHandshake(connection net.Conn) error {
 type probingConn struct {
 	net.Conn
 	completeHandshake func() error
-	// arrowProcessID caches the result of findArrowProcess.
-	arrowProcessID *int
 
 	mutex            sync.Mutex
 	sentPrefixLength int

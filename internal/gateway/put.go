@@ -16,7 +16,6 @@ func (g *Gateway) putObject(r *request) error {
 	if err := g.refuseOvertakenRequest(r, r.key); err != nil {
 		return err
 	}
-	g.recordClientWrite(r)
 	if r.hasCopySource() {
 		return g.copyObject(r)
 	}
@@ -55,6 +54,7 @@ func (g *Gateway) storeObject(
 	if err != nil {
 		return coset.ObjectInfo{}, err
 	}
+	r.addKeyHistory(&conditions.Conditions, replacedVersion)
 	data.AddAlgorithm(algorithm)
 	isWithinMD5Limit := length >= 0 && length <= g.options.MD5SizeLimit || g.options.MD5SizeLimit >= maxBodySize
 	if isWithinMD5Limit && metadata[contentMD5Name] == "" {

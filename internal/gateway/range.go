@@ -18,26 +18,6 @@ func (b byteRange) formatContentRange(size int64) string {
 	return fmt.Sprintf("bytes %d-%d/%d", b.offset, b.offset+b.length-1, size)
 }
 
-func (b byteRange) overlapsRange(other byteRange) bool {
-	return max(b.offset, other.offset) < min(b.offset+b.length, other.offset+other.length)
-}
-
-// subtractRange returns the non-empty parts of ranges that lie outside removed.
-func subtractRange(ranges []byteRange, removed byteRange) (remainder []byteRange) {
-	if removed.length == 0 {
-		return ranges
-	}
-	for _, b := range ranges {
-		if length := min(b.length, removed.offset-b.offset); length > 0 {
-			remainder = append(remainder, byteRange{b.offset, length})
-		}
-		if offset := max(b.offset, removed.offset+removed.length); offset < b.offset+b.length {
-			remainder = append(remainder, byteRange{offset, b.offset + b.length - offset})
-		}
-	}
-	return remainder
-}
-
 // splitRange returns the positions of "bytes=FIRST-LAST", with -1 for an omitted one.
 func splitRange(text string) (first, last int64, ok bool) {
 	positions, hasUnit := strings.CutPrefix(strings.ToLower(text), "bytes=")

@@ -53,6 +53,8 @@ type request struct {
 	// accessKey is the key that the request claims, and pair its entry. Both are verified once verified is set.
 	accessKey string
 	pair      *auth.KeyPair
+	// session is zero without a token.
+	session auth.Session
 	// deletedKeys holds the keys of a DeleteObjects that were deleted.
 	deletedKeys []string
 }
@@ -156,7 +158,7 @@ func (r *request) validate() (err error) {
 	if r.operation == "CreateBucket" && s3utils.CheckValidBucketNameStrict(r.bucket) != nil {
 		return s3error.InvalidBucketName.Errorf("A bucket name has 3 to 63 lower-case letters, digits, dots and hyphens, in the form of a DNS name.")
 	}
-	if r.operation != "ListBuckets" && coset.ValidateBucketName(r.bucket) != nil {
+	if r.operation != "ListBuckets" && r.operation != "GetSessionToken" && coset.ValidateBucketName(r.bucket) != nil {
 		return coset.ErrBucketNotFound
 	}
 	if r.version, err = parseVersionID(r.query.Get("versionId")); err != nil {

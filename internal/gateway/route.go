@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tinmoor/coset/internal/gateway/auth"
+	"github.com/tinmoor/coset/internal/gateway/clientsettings"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
@@ -62,6 +63,7 @@ var routes = []route{
 	{"ListObjectVersions", auth.List, http.MethodGet, bucketResource, "versions", listParameters("max-keys", "key-marker", "version-id-marker"), (*Gateway).listObjectVersions},
 	{"DeleteObjects", auth.Any, http.MethodPost, bucketResource, "delete", nil, (*Gateway).deleteObjects},
 
+	{"GetSessionToken", auth.Any, http.MethodGet, serviceResource, clientsettings.TokenSubresource, nil, (*Gateway).getSessionToken},
 	{"ListBuckets", auth.Any, http.MethodGet, serviceResource, "", []string{"max-buckets", "continuation-token", "prefix", "bucket-region"}, (*Gateway).listBuckets},
 	{"CreateBucket", auth.Any, http.MethodPut, bucketResource, "", nil, (*Gateway).createBucket},
 	{"HeadBucket", auth.Any, http.MethodHead, bucketResource, "", nil, (*Gateway).headBucket},

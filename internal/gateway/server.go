@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"syscall"
 	"time"
 
 	"github.com/tinmoor/coset/internal/httpserver"
@@ -26,7 +25,6 @@ const (
 
 type (
 	connectionKey struct{}
-	acceptTimeKey struct{}
 	// serverContextKey selects a context that ends with Serve.
 	serverContextKey struct{}
 )
@@ -46,7 +44,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(context.WithValue(ctx, acceptTimeKey{}, time.Now()), connectionKey{}, connection)
+			return context.WithValue(ctx, connectionKey{}, connection)
 		},
 		ConnState: g.connections.UpdateState,
 		BaseContext: func(net.Listener) context.Context {
@@ -85,13 +83,4 @@ func (r *request) getProbingConn() *probingConn {
 func (r *request) getConnection() net.Conn {
 	connection, _ := r.Context().Value(connectionKey{}).(net.Conn)
 	return httpserver.UnwrapTLS(connection)
-}
-
-func isConnectionOpen(connection net.Conn) bool {
-	socket, isSocket := connection.(syscall.Conn)
-	if !isSocket {
-		return true
-	}
-	rawConnection, err := socket.SyscallConn()
-	return err == nil && rawConnection.Control(func(uintptr) {}) == nil
 }

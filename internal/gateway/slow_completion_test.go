@@ -48,7 +48,7 @@ func TestSlowCompletionExceedsReadTimeoutOfArrow(t *testing.T) {
 				body, startTime := formatCompletion(f.putPart(upload, 2, contents)), time.Now()
 				gatewayLab.SetLink(memnet.Link{BitsPerSecond: 2e6})
 				defer gatewayLab.SetLink(memnet.Link{})
-				response, err := endpoint.Call(t.Context(), "POST", "/"+f.bucket+"/"+upload, body, append(headers, arrowHeaders...)...)
+				response, err := endpoint.Call(t.Context(), "POST", "/"+f.bucket+"/"+upload, body, append(headers, "User-Agent", "aws-sdk-cpp/1.11")...)
 				require.Greater(t, time.Since(startTime), readTimeout, "error: %v", err)
 				return response, err
 			}

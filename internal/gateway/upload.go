@@ -106,7 +106,6 @@ func formatUploadName(upload coset.Upload) uploadName {
 }
 
 func (g *Gateway) createUpload(r *request) error {
-	g.recordClientWrite(r)
 	metadata, err := parseMetadata(r.Header)
 	if err != nil {
 		return err

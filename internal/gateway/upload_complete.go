@@ -106,6 +106,7 @@ func (g *Gateway) completeUpload(r *request) (err error) {
 	if value.Algorithm != nil {
 		options.Metadata[value.Algorithm.GetHeaderName()] = value.Text
 	}
+	r.addKeyHistory(&options.Conditions, copied.getWholeVersion())
 	info, err := g.client.CompleteUpload(r.Context(), upload, listed.parts, options)
 	if err != nil {
 		return conditions.convertError(err)

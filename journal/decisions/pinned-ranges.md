@@ -48,7 +48,9 @@ memory, so a restart or another gateway changes nothing.
 - **412 precedes 416**, because a client may take 416 for the end of the file.
 - **A date is no validator.** Two versions can share a second, and the leaders' clocks are not ordered.
 - **Deletes.** A tombstone carries the position through a delete, a purge and the deletion of the bucket.
-- **Undelete and promotion** count as a change, and end rule 5 (`IsReinstated`): the writer may have read the newer version meanwhile. An undelete of the last version and `coset rewrite` keep the bytes and the position.
+- **Undelete and promotion** count as a change, and end rule 5: the writer may have read the newer version meanwhile. An undelete of the last version and `coset rewrite` keep the bytes and the position.
+- **A copy of a key onto itself** inherits its source's history, because the bytes are the same and its commit is conditional on that source. So `chmod` or a new modification time
+  ends no read. Nor does it count as the copier's own write: that would admit a stale reader to another client's bytes.
 - **Restores.** Positions skip the lost history, and every lookup returns `OtherVersionUntil` ≥ the restore's position. So all earlier tokens and URLs are refused.
 - **Part copies** are refused at the part. Accepting them and checking at the completion that they cover one whole version would be sound for the bytes, but the
   upload's metadata, with rclone's MD5, comes from the client's earlier HEAD. The completion still refuses unnamed parts of two versions of one key, also in an unpinned bucket.
@@ -56,14 +58,16 @@ memory, so a restart or another gateway changes nothing.
 ## Presigned URLs
 
 `X-Amz-Date` has whole seconds. Pinning at its start refuses "overwrite, presign, download" for good. Pinning at its end joins versions if a read and an
-overwrite both fall into that second. So the gateway pins at the end, and delays the URL's first lookup until that moment has passed in the catalog: at most 1.1 s with equal clocks. A URL
+overwrite both fall into that second. So the gateway pins at the end, and delays the URL's first lookup until the catalog has applied a command from 0.35 s after that moment: 0.35 to 2.4 s with equal clocks, depending on its next tick. Waiting only for the gateway's clock
+would miss an overwrite that has its position but is not committed yet. A URL
 that is over 30 s ahead is refused until then. A URL with a version ID, or in an unpinned bucket, does not wait. The token in a URL counts for rule 2, but not for rule 5: the URL's holder is not the writer.
 
 ## Tokens
 
 A token is `coset1.` and a base64url CBOR map: the cluster, the position and a random session ID. It is not signed, because these claims confer
 no right: a client that alters them can only spoil its own download. Readers ignore unknown map keys and further sections after a dot, which is where
-an identity and its MAC will go. A token of another issuer or cluster counts as none. A write seals the session ID in the object's metadata, so the servers never see it.
+an identity and its MAC will go. A token of another issuer or cluster counts as none. The catalog stores the session ID with the version (`WriterSession`). Sealed metadata was the first choice, but a program that
+reads, edits and stores an object with its metadata would pass the ID on to other bytes.
 
 `coset gateway credentials` is the `credential_process`. It asks the gateway for a token, or the cluster if that gateway is gone. Its `Expiration` is distant, because
 Arrow otherwise fetches a new token between two requests, and joined versions in the prototype.

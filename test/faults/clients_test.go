@@ -181,7 +181,7 @@ func (c s3Client) readObject(ctx context.Context, key string, offset, length int
 		headers = []string{"Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}
 	}
 	response, err := c.call(ctx, http.MethodGet, "/"+key, nil, headers...)
-	// A range of a recently overwritten key needs a validator.
+	// A range of an overwritten key needs a validator.
 	for length >= 0 && response.Status == http.StatusPreconditionFailed {
 		if response, err = c.call(ctx, http.MethodHead, "/"+key, nil); err != nil {
 			return coset.ObjectInfo{}, nil, err

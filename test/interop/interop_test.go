@@ -7,13 +7,19 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+	"github.com/tinmoor/coset/internal/gateway/signature"
+	"github.com/tinmoor/coset/internal/topology"
 )
+
+// retention is short, so that a download can pause for longer.
+const retention = 10 * time.Second
 
 // suite is a cluster with the programs and files that the scripts use.
 type suite struct {
@@ -27,14 +33,14 @@ func TestInterop(t *testing.T) {
 		t.Skip("starts a cluster of 75 processes")
 	}
 	s := &suite{programDirectory: linkPrograms(t), fixtureDirectory: t.TempDir()}
-	s.cluster = devclustertest.StartCluster(t, devcluster.Options{})
+	s.cluster = devclustertest.StartCluster(t, devcluster.Options{Timing: topology.Timing{Retention: retention}})
 	writeFixtures(t, s.fixtureDirectory)
 	gateway := s.startGateway(t)
 	s.runScript(t, gateway, readScript(t, "prepare"))
 
 	t.Run("healthy", func(t *testing.T) {
 		scripts := map[string]string{}
-		for _, name := range []string{"regions", "htslib", "awscli", "boto3", "rclone", "s3cmd", "arrow", "javascript", "overwrite"} {
+		for _, name := range []string{"regions", "htslib", "awscli", "boto3", "rclone", "s3cmd", "arrow", "javascript", "overwrite", "settings"} {
 			scripts[name] = readScript(t, name)
 		}
 		for name, script := range scripts {
@@ -43,6 +49,10 @@ func TestInterop(t *testing.T) {
 				s.runScript(t, gateway, script)
 			})
 		}
+		t.Run("overwrite during downloads", func(t *testing.T) {
+			t.Parallel()
+			s.checkOverwriteDuringDownloads(t)
+		})
 		t.Run("tls", func(t *testing.T) {
 			t.Parallel()
 			secure := s.startGateway(t,
@@ -59,6 +69,13 @@ func TestInterop(t *testing.T) {
 
 func (s *suite) startGateway(t *testing.T, arguments ...string) *gatewaytest.Process {
 	process, err := gatewaytest.StartProcess(s.cluster.GetExecutable(), s.cluster.GetClientConfigPath(), t.Output(), arguments...)
+	require.NoError(t, err)
+	t.Cleanup(process.Kill)
+	return process
+}
+
+func (s *suite) startGatewayWithoutKeys(t *testing.T, arguments ...string) *gatewaytest.Process {
+	process, err := gatewaytest.StartProcessWithKeys(signature.Credentials{}, s.cluster.GetExecutable(), s.cluster.GetClientConfigPath(), t.Output(), arguments...)
 	require.NoError(t, err)
 	t.Cleanup(process.Kill)
 	return process
@@ -83,8 +100,13 @@ func readDocumentedCommands(t *testing.T, path string) string {
 	return script + readScript(t, "labs-check")
 }
 
-// runScript runs script in an empty directory. Its environment names no endpoint but the gateway's.
 func (s *suite) runScript(t *testing.T, gateway *gatewaytest.Process, script string) {
+	output, err := s.newScriptCommand(t, gateway, script).CombinedOutput()
+	require.NoError(t, err, "%s", output[max(0, len(output)-4000):])
+}
+
+// newScriptCommand prepares script in an empty directory. Its environment names no endpoint but the gateway's.
+func (s *suite) newScriptCommand(t *testing.T, gateway *gatewaytest.Process, script string) *exec.Cmd {
 	testdata, err := filepath.Abs("testdata")
 	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", gateway.Settings+readScript(t, "common")+"set -x\n"+script)
@@ -100,6 +122,5 @@ func (s *suite) runScript(t *testing.T, gateway *gatewaytest.Process, script str
 		"FIXTURES=" + s.fixtureDirectory,
 		"TESTDATA=" + testdata,
 	}
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output[max(0, len(output)-4000):])
+	return command
 }

@@ -19,6 +19,7 @@ var programs = map[string][]string{
 	"aws":      {"--version"},
 	"rclone":   {"version"},
 	"s3cmd":    {"--version"},
+	"s5cmd":    {"version"},
 	"openssl":  {"version"},
 	"python3":  {"-c", "import boto3; print('boto3', boto3.__version__)"},
 }
@@ -38,7 +39,7 @@ func linkPrograms(t *testing.T) string {
 	}
 	missing = append(missing, linkTools(t, directory)...)
 	if len(missing) > 0 {
-		skipUnlessRequired(t, "missing programs: %s\nOn Debian or Ubuntu, run .ci/install-programs, which needs micromamba for Arrow. The others are in:\n"+
+		skipUnlessRequired(t, "missing programs: %s\nOn Debian or Ubuntu, run .ci/install-programs, which needs micromamba for Arrow and s5cmd. The others are in:\n"+
 			"  apt-get install samtools bcftools tabix awscli python3-boto3 rclone s3cmd openssl", strings.Join(missing, ", "))
 	}
 	return directory
@@ -55,7 +56,7 @@ func skipUnlessRequired(t *testing.T, format string, arguments ...any) {
 
 // findProgram prefers the distribution's copy to one on PATH, which may be a version manager's shim that needs its own environment.
 func findProgram(name string, arguments []string) (path, version string) {
-	directories := append(filepath.SplitList(os.Getenv("COSET_INTEROP_PATH")), "/usr/bin")
+	directories := append(filepath.SplitList(os.Getenv("COSET_INTEROP_PATH")), "/usr/bin", getToolPath("s5cmd/bin"))
 	for _, directory := range append(directories, filepath.SplitList(os.Getenv("PATH"))...) {
 		path = filepath.Join(directory, name)
 		if output, err := exec.Command(path, arguments...).Output(); err == nil {
@@ -66,10 +67,15 @@ func findProgram(name string, arguments []string) (path, version string) {
 	return "", ""
 }
 
+// getToolPath returns the absolute path of name in bin/tools.
+func getToolPath(name string) string {
+	path, _ := filepath.Abs(filepath.Join("../../bin/tools", name)) // Without a working directory, the tool counts as missing.
+	return path
+}
+
 // linkTools adds wrappers for the clients that .ci/install-programs puts into bin/tools, and returns those that are missing.
 func linkTools(t *testing.T, directory string) (missing []string) {
-	tools, err := filepath.Abs("../../bin/tools")
-	require.NoError(t, err)
+	tools := getToolPath("")
 	node, _ := exec.LookPath("node")
 	for name, tool := range map[string]struct{ description, command, check string }{
 		"arrow-python": {"pyarrow", "exec '" + tools + "/arrow/bin/python'", "import pyarrow; print(pyarrow.__version__)"},

@@ -122,14 +122,13 @@ func (c *Client) GetPartPages(ctx context.Context, request catalog.PartPagesRequ
 	return *pages, nil
 }
 
-// HasRecentReplacement queries RecentReplacementEndpoint. Voters that lack it answer with errcode.ErrUnavailable.
-func (c *Client) HasRecentReplacement(ctx context.Context, key catalog.KeyReference) (bool, error) {
-	isReplaced, err := queryVoters(ctx, c, catalog.RecentReplacementEndpoint, &key, findEqualValue[bool])
-	return err == nil && *isReplaced, err
-}
-
 // ConfigureBucket changes the settings of a bucket. The caller must administer it.
 func (c *Client) ConfigureBucket(ctx context.Context, request catalog.ConfigureBucketRequest) error {
+	if request.HasUnpinnedRanges != nil {
+		if err := c.RequireFormat5(ctx, "a bucket's setting for ranges"); err != nil {
+			return err
+		}
+	}
 	_, err := c.executeMutation(ctx, &catalog.Mutation{ConfigureBucket: &request})
 	return err
 }

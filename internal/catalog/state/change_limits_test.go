@@ -200,7 +200,7 @@ func TestKeyHistory(t *testing.T) {
 	require.Equal(t, expected, h.getKeyHistory("key"))
 
 	h.requireCode(errcode.OK, makeVersionDelete("key", second))
-	require.Equal(t, catalog.KeyHistory{OtherVersionUntil: h.getPosition(), HasPredecessor: true, IsReinstated: true}, h.getKeyHistory("key"))
+	require.Equal(t, catalog.KeyHistory{OtherVersionUntil: h.getPosition(), HasPredecessor: true}, h.getKeyHistory("key"))
 
 	h.requireCode(errcode.OK, makePurge("key", false))
 	expected.OtherVersionUntil = h.getPosition()

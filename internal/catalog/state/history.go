@@ -205,7 +205,7 @@ func (t *transaction) promoteNewestVersion(bucket *bucketRecord, key string, des
 		if replacedAt/dateResolution <= entry.Object.ModifiedAt/dateResolution {
 			entry.Object.HasAmbiguousDate = true
 		}
-		t.recordCurrentVersion(bucket.Name, key, nil, entry.Object, true)
+		t.recordCurrentVersion(bucket.Name, key, nil, entry.Object)
 		t.storeCurrentObject(bucket, key, entry.Object)
 	}
 }

@@ -43,7 +43,7 @@ func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, 
 		}
 	}
 	if request.Purpose&catalog.WithKeyHistory != 0 {
-		version.OtherVersionUntil = max(version.OtherVersionUntil, v.getCounters().RestorePosition)
+		version.KeyHistory = v.getKeyHistory(object)
 	} else if version.KeyHistory = (catalog.KeyHistory{}); version.Alias != nil {
 		version.Alias.KeyHistory = catalog.KeyHistory{}
 	}
@@ -148,7 +148,7 @@ func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, 
 		t.setWriteDate(bucket, key, previous, object)
 		object.MayStartMove = condition.MayStartMove && t.hasFormat5()
 		t.releaseNullVersion(bucket, key)
-		t.recordCurrentVersion(bucket.Name, key, previous, object, false)
+		t.recordWrittenVersion(bucket.Name, key, previous, object, condition)
 		t.storeCurrentObject(bucket, key, object)
 	}
 	t.storeBucket(bucket)

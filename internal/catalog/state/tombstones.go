@@ -77,22 +77,43 @@ func (t *transaction) storeTombstone(bucket, name string, removed *objectRecord)
 }
 
 // recordCurrentVersion sets the history of object, which becomes the current version of key in place of previous, which may be nil.
-// isKeptVersion means that object has been current before.
-func (t *transaction) recordCurrentVersion(bucket, key string, previous, object *objectRecord, isKeptVersion bool) {
+func (t *transaction) recordCurrentVersion(bucket, key string, previous, object *objectRecord) {
 	if !t.hasFormat5() {
 		return
 	}
 	object.ChangedAt = t.counters.Position
 	if previous != nil {
-		object.History = catalog.KeyHistory{OtherVersionUntil: t.counters.Position, HasPredecessor: true, IsReinstated: isKeptVersion}
+		object.History = catalog.KeyHistory{OtherVersionUntil: t.counters.Position, HasPredecessor: true}
 		return
 	}
 	switch found := t.takeTombstone(hashName(bucket, key)); {
 	case found.LastVersion == nil:
 		object.History.OtherVersionUntil = max(object.History.OtherVersionUntil, t.counters.ExpiredUntil)
 	case *found.LastVersion != catalog.GetTag(object.Head):
-		object.History = catalog.KeyHistory{OtherVersionUntil: found.LastVersionUntil, HasPredecessor: true, IsReinstated: isKeptVersion}
+		object.History = catalog.KeyHistory{OtherVersionUntil: found.LastVersionUntil, HasPredecessor: true}
 	}
+}
+
+// recordWrittenVersion is recordCurrentVersion for a new version whose condition has held.
+func (t *transaction) recordWrittenVersion(bucket, key string, previous, object *objectRecord, condition catalog.Condition) {
+	if !t.hasFormat5() {
+		return
+	}
+	t.recordCurrentVersion(bucket, key, previous, object)
+	object.History.WriterSession = condition.WriterSession
+	if condition.KeepsContents && condition.IfMatch != nil && previous.Size == object.Size {
+		object.History = t.getKeyHistory(previous)
+	}
+}
+
+// getKeyHistory adds that a lost history may have had other versions.
+func (v *View) getKeyHistory(object *objectRecord) catalog.KeyHistory {
+	history, restorePosition := object.History, v.getCounters().RestorePosition
+	history.OtherVersionUntil = max(history.OtherVersionUntil, restorePosition)
+	if object.ChangedAt < restorePosition {
+		history.WriterSession = 0
+	}
+	return history
 }
 
 // expireTombstones drops the oldest tombstones, and returns what is left of budget.

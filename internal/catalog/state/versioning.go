@@ -46,6 +46,9 @@ func (t *transaction) configureBucket(request *catalog.ConfigureBucketRequest) e
 		t.storeRecord(makeNameKey(tableCORS, bucket.Name), request.CORS)
 		changes = append(changes, fmt.Sprint("cors_rule_count=", len(request.CORS.Rules)))
 	}
+	if request.HasUnpinnedRanges != nil && t.hasFormat5() {
+		bucket.HasUnpinnedRanges, changes = *request.HasUnpinnedRanges, append(changes, fmt.Sprint("unpinned_ranges=", *request.HasUnpinnedRanges))
+	}
 	t.storeBucket(bucket)
 	t.appendAudit(catalog.AuditConfigureBucket, bucket.Name, "", strings.Join(changes, " "))
 	return nil
@@ -166,7 +169,7 @@ func (t *transaction) undeleteVersion(request *catalog.UndeleteRequest) error {
 	object.IsVersioned = true
 	t.recordUndelete(bucket, entry, object)
 	t.setWriteDate(bucket, request.Key, previous, object)
-	t.recordCurrentVersion(bucket.Name, request.Key, previous, object, true)
+	t.recordCurrentVersion(bucket.Name, request.Key, previous, object)
 	t.storeCurrentObject(bucket, request.Key, object)
 	t.storeBucket(bucket)
 	t.result.Version = new(object.getSummary())

@@ -65,7 +65,7 @@ func (e *expiryTime) UnmarshalTOML(value any) error {
 }
 
 func (k *KeyPair) normalize() error {
-	if err := validateCredentials(signature.Credentials{AccessKey: k.AccessKey, SecretKey: k.SecretKey}); err != nil {
+	if err := ValidateCredentials(signature.Credentials{AccessKey: k.AccessKey, SecretKey: k.SecretKey}); err != nil {
 		return err
 	}
 	if len(k.Buckets) == 0 || len(k.Actions) == 0 {
@@ -91,7 +91,8 @@ func (k *KeyPair) normalize() error {
 	return nil
 }
 
-func validateCredentials(credentials signature.Credentials) error {
+// ValidateCredentials returns an error if clients cannot sign with credentials.
+func ValidateCredentials(credentials signature.Credentials) error {
 	switch {
 	case credentials.AccessKey == "" || credentials.SecretKey == "":
 		return errors.New("both an access key and a secret key are required")

@@ -51,9 +51,9 @@ type Keyring struct {
 func NewKeyring(owner signature.Credentials, path string, logger *slog.Logger) (*Keyring, error) {
 	ring := &Keyring{path: path, logger: logger}
 	if owner != (signature.Credentials{}) || path == "" {
-		if err := validateCredentials(owner); err != nil {
-			return nil, fmt.Errorf("%w: %w; set COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, or access_key and secret_key in the [gateway] "+
-				"table of the configuration, or pass --keys", coset.ErrConfig, err)
+		if err := ValidateCredentials(owner); err != nil {
+			return nil, fmt.Errorf("%w: %w; set both or neither of COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, or of access_key and secret_key "+
+				"in the [gateway] table of the configuration", coset.ErrConfig, err)
 		}
 		ring.owner = &KeyPair{AccessKey: owner.AccessKey, SecretKey: owner.SecretKey, Buckets: []string{allBuckets}, Actions: allActions}
 	}

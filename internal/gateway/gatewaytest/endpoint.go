@@ -3,6 +3,7 @@ package gatewaytest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/xml"
 	"io"
@@ -26,7 +27,9 @@ var Credentials = signature.Credentials{AccessKey: "test-access-key", SecretKey:
 type Endpoint struct {
 	URL         string // scheme://HOST:PORT
 	Credentials signature.Credentials
-	HTTPClient  *http.Client
+	// SessionToken may be empty. So may Region, which is then us-east-1.
+	SessionToken, Region string
+	HTTPClient           *http.Client
 	// Metrics serves the metrics of a gateway that Start made.
 	Metrics http.Handler
 }
@@ -69,7 +72,7 @@ func (e *Endpoint) NewRequest(ctx context.Context, method, target string, body [
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
-	return signer.SignV4(*request, e.Credentials.AccessKey, e.Credentials.SecretKey, "", "us-east-1"), nil
+	return signer.SignV4(*request, e.Credentials.AccessKey, e.Credentials.SecretKey, e.SessionToken, cmp.Or(e.Region, "us-east-1")), nil
 }
 
 // Response is a complete HTTP response.

@@ -29,6 +29,7 @@ var (
 	InvalidPart                       = Code{"InvalidPart", http.StatusBadRequest}
 	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
 	InvalidRequest                    = Code{"InvalidRequest", http.StatusBadRequest}
+	InvalidToken                      = Code{"InvalidToken", http.StatusBadRequest}
 	InvalidURI                        = Code{"InvalidURI", http.StatusBadRequest}
 	KeyTooLong                        = Code{"KeyTooLongError", http.StatusBadRequest}
 	MalformedTrailer                  = Code{"MalformedTrailerError", http.StatusBadRequest}
@@ -67,6 +68,8 @@ var (
 type Error struct {
 	Code    Code
 	Message string
+	// Region, if not empty, is the region with which the client must sign the request again.
+	Region string
 }
 
 func (e *Error) Error() string { return e.Code.Name + ": " + e.Message }

@@ -127,3 +127,14 @@ func hashText(text string) string {
 	digest := sha256.Sum256([]byte(text))
 	return hex.EncodeToString(digest[:])
 }
+
+// GetRegion returns the signing region.
+func (v *Verified) GetRegion() string { return v.region }
+
+// GetPresignTime returns the date of a presigned URL, or the zero time for a signature in the header.
+func (v *Verified) GetPresignTime() time.Time {
+	if !v.isPresigned {
+		return time.Time{}
+	}
+	return v.signedAt
+}

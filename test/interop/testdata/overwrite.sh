@@ -8,7 +8,9 @@ for round in 1 2; do
 	run_aws s3 cp --quiet s3://overwrite/copy copied
 	rclone --retries 1 copy file coset:overwrite/rclone
 	rclone --retries 1 copy --multi-thread-cutoff 5M coset:overwrite/rclone rclone-$round
-	for path in synced-$round/file copied rclone-$round/file; do
+	s5cmd cp file s3://overwrite/s5cmd
+	s5cmd cp --part-size 5 s3://overwrite/s5cmd s5cmd-$round
+	for path in synced-$round/file copied rclone-$round/file s5cmd-$round; do
 		cmp file $path
 	done
 
@@ -42,7 +44,7 @@ for row_count in (100_000, 120_000, 110_000):
     assert pyarrow.dataset.dataset("overwrite/calls", filesystem=filesystem, partitioning="hive").to_table().sort_by("position").equals(table)
 END
 
-# One Arrow process reads a column again after another client's overwrite, while the open file of a second one gets 412.
+# One Arrow process reads a column again with a new filesystem after another client's overwrite, while the open file of a second one gets 412.
 arrow-python - <<'END'
 import os, subprocess, sys
 import pyarrow, pyarrow.fs, pyarrow.parquet
@@ -54,13 +56,13 @@ print(len(file.read()), flush=True)
 input()
 file.read_at(1000, 0)
 """
-filesystem = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"], region="us-east-1")
 os.mkdir("columns")
 other = None
 for row_count in (100_000, 120_000, 110_000):
     for index in range(6):
         pyarrow.parquet.write_table(pyarrow.table(dict.fromkeys("abc", range(row_count))), f"columns/{index}.parquet")
     subprocess.run(["coset", "put", "-r", "--min-age", "0", "columns", "overwrite/columns"], check=True)
+    filesystem = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"], region="us-east-1")
     assert pyarrow.parquet.read_table("overwrite/columns", filesystem=filesystem, columns=["a"]).num_rows == 6 * row_count
     if other is None:
         other = subprocess.Popen([sys.executable, "-c", OTHER_PROCESS], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/auth"
+	"github.com/tinmoor/coset/internal/gateway/clientsettings"
+	"github.com/tinmoor/coset/internal/gateway/readpin"
+)
+
+func (g *Gateway) getSessionToken(r *request) error {
+	token, err := auth.IssueToken(r.Context(), g.client)
+	if err != nil {
+		return err
+	}
+	r.setHeader("Cache-Control", "no-store")
+	return r.writeResult("SessionTokenResult", clientsettings.TokenResult{SessionToken: token})
+}
+
+// parseSession sets the session of an authenticated request. A token of another cluster counts as none.
+func (g *Gateway) parseSession(r *request) error {
+	session, err := auth.ParseToken(r.Header.Get(auth.TokenHeader))
+	if session.ID != 0 && session.ClusterID == g.client.GetClusterID() {
+		r.session = session
+	}
+	return err
+}
+
+// addKeyHistory lets the request's session read ranges of the version that it commits under conditions. The holder of a presigned
+// URL is not the process whose token the URL has. copiedVersion is the version whose exact bytes the request writes, or zero.
+func (r *request) addKeyHistory(conditions *coset.Conditions, copiedVersion coset.VersionID) {
+	if r.verified.GetPresignTime().IsZero() {
+		conditions.WriterSession = r.session.ID
+	}
+	conditions.KeepsContents = copiedVersion != coset.VersionID{} && copiedVersion == conditions.IfMatch
+}
+
+// startRead precedes the lookup of a read in bucket. selectedVersion and etags are the request's version ID and validators.
+func (g *Gateway) startRead(r *request, bucket string, mayBePartial bool, selectedVersion coset.VersionID, etags ...string) (*readpin.Read, error) {
+	pin := readpin.Pin{
+		HasVersionID:     selectedVersion != coset.VersionID{} && selectedVersion != coset.NullVersion,
+		HasNullVersionID: selectedVersion == coset.NullVersion,
+		Region:           r.verified.GetRegion(), Session: r.session, PresignedAt: r.verified.GetPresignTime(),
+	}
+	for _, etag := range etags {
+		pin.Validators = append(pin.Validators, parseETag[coset.VersionID](etag))
+	}
+	return g.readChecker.StartRead(r.Context(), bucket, pin, mayBePartial)
+}
+
+// offerVersionRegion returns the error that names the current version as a signing region, if the request's region asks for it.
+// So does htslib's first request with static keys, if its further ranges would be refused.
+func (g *Gateway) offerVersionRegion(r *request) error {
+	region, rangeText := r.verified.GetRegion(), r.Header.Get("Range")
+	isOpening := r.isFromHtslib() && !strings.HasPrefix(region, readpin.VersionRegion) && (rangeText == "" || strings.HasPrefix(rangeText, "bytes=0-"))
+	if r.Method != http.MethodGet || r.query.Has("versionId") || !r.verified.GetPresignTime().IsZero() || region != readpin.VersionRegion && !isOpening {
+		return nil
+	}
+	info, err := g.client.Stat(r.Context(), r.bucket, r.key)
+	if err != nil || isOpening && !info.HasPredecessor {
+		return r.convertLookupError(err)
+	}
+	return readpin.NewRegionError(info.Version)
+}
