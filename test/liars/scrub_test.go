@@ -72,7 +72,7 @@ func TestScrubFindsWrongSharesUnaided(t *testing.T) {
 func TestScrubReportsWrongZone(t *testing.T) {
 	runDefaultCodeFixture(t, func(f *fixture) {
 		for _, holder := range f.config.ListGroupServers(2) {
-			repairtest.PlantWrongShare(f.t, f.GetServer(holder).Store, f.entries[0].ID, 0)
+			repairtest.PlantWrongShare(f.t, f.GetServer(holder).Store, f.entries[0].ID, segment.KeyBlockSize)
 		}
 		startedAt := time.Now()
 		f.startScrub()
@@ -90,7 +90,7 @@ func TestScrubNamesEightWrongShares(t *testing.T) {
 		var liars []topology.ServerID
 		for slot := range uint8(8) {
 			liars = append(liars, getServer(topology.GroupID(slot%2), slot))
-			repairtest.PlantWrongShare(f.t, f.GetServer(liars[slot]).Store, f.entries[2].ID, 0)
+			repairtest.PlantWrongShare(f.t, f.GetServer(liars[slot]).Store, f.entries[2].ID, segment.KeyBlockSize)
 		}
 		f.startScrub()
 		f.waitForFindings(1)

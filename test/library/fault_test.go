@@ -219,7 +219,7 @@ func TestWrongSharesAreRecoveredAndReported(t *testing.T) {
 		// The offsets lie in the key block, the first row, a later batch and the last row.
 		offsets := []int{3, 100, 20_000, 31_000}
 		if testing.Short() {
-			offsets = offsets[:1]
+			offsets = offsets[:2]
 		}
 		for _, offset := range offsets {
 			client, key := openClient(t, cluster, coset.Options{}), fmt.Sprint("key", offset)
@@ -230,7 +230,11 @@ func TestWrongSharesAreRecoveredAndReported(t *testing.T) {
 			code, err := cluster.Session.Credentials.GetConfig().GetCode(descriptor.Dimension)
 			require.NoError(t, err)
 			originals := map[*store.Store][]byte{}
-			for _, server := range cluster.ResolveTargets("g00s00", "g01s05", "g02s07") {
+			liars := cluster.ResolveTargets("g00s00", "g01s05", "g02s07")
+			if offset < segment.KeyBlockSize {
+				liars = liars[:1] // Several differing key blocks may be the right ones.
+			}
+			for _, server := range liars {
 				shares := cluster.GetServer(server).Store
 				info, _ := shares.Stat(id)
 				share := make([]byte, info.Length)

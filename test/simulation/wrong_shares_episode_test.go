@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/admin/filecheck"
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/clustertest"
@@ -23,7 +24,7 @@ type wrongShareCheck struct {
 }
 
 // runWrongShares gives a file wrong shares with valid fingerprints. Once the scrub has found them, status must count them as lost,
-// whichever servers restart, until coset admin check has replaced them.
+// whichever servers restart, until coset admin check has replaced them, or the rewrite for which it asks.
 func (s *simulation) runWrongShares() {
 	key := fmt.Sprint("scrubbed/", s.workload.lastValue.Add(1))
 	c := &wrongShareCheck{simulation: s, tracked: drawElement(s.random, s.putTrackedObject(key)), plantTime: time.Now()}
@@ -33,8 +34,13 @@ func (s *simulation) runWrongShares() {
 	}
 	s.recordStep("plant wrong shares of segment %s on %v", c.tracked.id, wrong)
 	s.markReplaceable(c.tracked.id)
+	// The check names any wrong rows, but only a single wrong key block.
+	offset, mayNeedRewrite := int64(0), len(wrong) > 1
+	if len(wrong)%2 == 0 {
+		offset, mayNeedRewrite = segment.KeyBlockSize, false
+	}
 	for _, id := range wrong {
-		repairtest.PlantWrongShare(s.test, s.GetServer(id).Store, c.tracked.id, 0)
+		repairtest.PlantWrongShare(s.test, s.GetServer(id).Store, c.tracked.id, offset)
 	}
 	if s.drawChance(30) {
 		// A pass that runs without some of the wrong shares must not count as complete.
@@ -63,7 +69,10 @@ func (s *simulation) runWrongShares() {
 
 	s.recordStep("check %s", key)
 	s.requireWithin(recoveryTimeout, func() error {
-		_, err := filecheck.CheckFile(s.test.Context(), s.Session, clustertest.Bucket, key, clientTimeout)
+		report, err := filecheck.CheckFile(s.test.Context(), s.Session, clustertest.Bucket, key, clientTimeout)
+		if err == nil && report.NeedsRewrite && mayNeedRewrite {
+			_, _, err = s.workload.clients[0].Rewrite(s.test.Context(), clustertest.Bucket, key, coset.RewriteOptions{})
+		}
 		if remaining := c.listWrongPlacedHolders(); err == nil && len(remaining) > 0 {
 			return fmt.Errorf("%v still have wrong shares", remaining)
 		}
@@ -75,8 +84,9 @@ func (s *simulation) runWrongShares() {
 func (c *wrongShareCheck) listWrongPlacedHolders() []topology.ServerID {
 	wrong := c.listWrongHolders(c.tracked)
 	if snapshot, err := c.takeSnapshot(); err == nil {
-		placement := snapshot.segments[c.tracked.id].placement
-		wrong = slices.DeleteFunc(wrong, func(id topology.ServerID) bool { return !placement.HasGroup(id.Group) })
+		if record, exists := snapshot.segments[c.tracked.id]; exists {
+			wrong = slices.DeleteFunc(wrong, func(id topology.ServerID) bool { return !record.placement.HasGroup(id.Group) })
+		}
 	}
 	return wrong
 }

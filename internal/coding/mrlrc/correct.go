@@ -29,3 +29,15 @@ func (c *Code) extendWord(word []uint64, basis ShareSet) []uint64 {
 	}
 	return extended
 }
+
+// FindDifferingShares returns the shares of available at which word differs from the word of C(k) that it equals on consistent.
+// consistent has rank k or more.
+func (c *Code) FindDifferingShares(word []uint64, consistent, available ShareSet) (differing ShareSet) {
+	codeword := c.extendWord(word, c.shape.SelectIndependent(consistent.ListIndexes(), c.dimension))
+	for index := range available.All() {
+		if codeword[index] != word[index] {
+			differing.Add(index)
+		}
+	}
+	return differing
+}

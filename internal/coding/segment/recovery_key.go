@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"slices"
+
 	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 )
@@ -26,7 +28,7 @@ func (r *recovery) recoverKey(row rowBuffers, rowWord []uint64, validRows mrlrc.
 
 // CompareKeyBlocks returns the shares whose key blocks contradict those from which RecoverRows has taken the key. They are either all
 // wrong or all disputed. A disputed share may be right, and others wrong instead: a row authenticates the key, but not the random
-// symbols of its encoding. The shares of unverified are no evidence against the others, because liars may have chosen their contents.
+// symbols of its encoding. The shares of unverified count as wrong without proof, because repair may replace them anyway.
 func (d *Decoder) CompareKeyBlocks(keyBlocks [][]byte, unverified mrlrc.ShareSet) (wrong, disputed mrlrc.ShareSet) {
 	r, selected := newRecovery(d, keyBlocks), d.key.Load().selected
 	defer r.workspace.release()
@@ -35,13 +37,12 @@ func (d *Decoder) CompareKeyBlocks(keyBlocks [][]byte, unverified mrlrc.ShareSet
 		// The key is that of NewDecoder, and RecoverRows has named one of its shares.
 		return wrong, disputed
 	}
-	differing, verified := d.code.FindDifferingShares(word, selected, valid), valid.Subtract(unverified)
-	// If a single differing share is right, the right shares of valid have a rank below k even with it.
-	if differing.Count() == 1 {
-		verified = valid
+	differing := d.code.FindDifferingShares(word, selected, valid)
+	// If a differing share is right, the right shares that agree with selected have rank k-2 at most. So if it is the only one, and
+	// no share is absent, all right shares together have a rank below k, and its loss costs no file.
+	isAlone := differing.Count() == 1 && !slices.ContainsFunc(keyBlocks, func(block []byte) bool { return block == nil })
+	if isAlone || differing.Subtract(unverified).IsEmpty() {
+		return differing, disputed
 	}
-	if !differing.Intersect(verified).IsEmpty() && d.code.IsKeyWordAmbiguous(word, selected, verified) {
-		return wrong, differing
-	}
-	return differing, disputed
+	return wrong, differing
 }

@@ -4,10 +4,8 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 )
@@ -56,29 +54,45 @@ func TestKeyBlocksThatKeepTheKeyBlameNoRightShare(t *testing.T) {
 	}
 }
 
-func TestEightKeyBlocksThatKeepTheKeyAreNamed(t *testing.T) {
+func TestEightKeyBlocksThatKeepTheKeyAreDetected(t *testing.T) {
 	liars := mrlrc.NewShareSet(1, 2, 12, 13, 60, 61, 62, 63)
 	wrong, disputed := keyForgery{changed: liars}.recoverSegment(t)
 	require.Equal(t, liars, wrong.Union(disputed))
 }
 
-func TestUnrelatedErrorsInKeyBlocksAreNamed(t *testing.T) {
-	all, zone := defaultShape.GetAllShares(), defaultShape.GetZoneShares(4)
-	for wrong, available := range map[mrlrc.ShareSet]mrlrc.ShareSet{
-		mrlrc.NewShareSet(12): all.Subtract(zone), mrlrc.NewShareSet(12, 13): all.Subtract(zone), zone.Union(mrlrc.NewShareSet(2, 12, 13)): all,
+// A reader cannot tell forged key blocks from right ones beside which enough liars store another encoding of the key.
+func TestWrongKeyBlocksAreNamedOnlyIfThatCostsNoFile(t *testing.T) {
+	all, zone, one := defaultShape.GetAllShares(), defaultShape.GetZoneShares(4), mrlrc.NewShareSet(12)
+	for name, example := range map[string]struct {
+		forged, absent, unverified mrlrc.ShareSet
+		isNamed                    bool
+	}{
+		"1 of all":           {forged: one, isNamed: true},
+		"an unverified zone": {forged: zone, unverified: zone, isNamed: true},
+		"1 beside an absent": {forged: one, absent: mrlrc.NewShareSet(70)},
+		"1 without a zone":   {forged: one, absent: zone},
+		"2 without a zone":   {forged: mrlrc.NewShareSet(12, 13), absent: zone},
+		"a zone and 3":       {forged: zone.Union(mrlrc.NewShareSet(2, 12, 13))},
 	} {
-		s := encodeSegment(t, 54, 1000, 1)
-		s.forgeShares(t, wrong, 0)
-		s.checkRecovery(t, available, wrong)
+		t.Run(name, func(t *testing.T) {
+			s := encodeSegment(t, 54, 1000, 1)
+			s.forgeShares(t, example.forged, 0)
+			wrong, disputed := s.recoverShares(t, all.Subtract(example.absent), example.unverified)
+			require.Equal(t, example.forged, wrong.Union(disputed))
+			require.Equal(t, example.isNamed, disputed.IsEmpty())
+			require.Equal(t, example.isNamed, !wrong.IsEmpty())
+		})
 	}
 }
 
-func TestKnownBugManyLiarsGetRightKeyBlocksNamed(t *testing.T) {
+func TestManyLiarsGetNoRightKeyBlockNamed(t *testing.T) {
 	four := mrlrc.NewShareSet(1, 2, 12, 13)
+	zone := defaultShape.GetZoneShares(4)
 	for _, forgery := range []keyForgery{
-		{changed: four.Union(mrlrc.NewShareSet(60, 61, 62, 63, 64))}, {changed: four, absent: defaultShape.GetZoneShares(4)},
+		{changed: four.Union(mrlrc.NewShareSet(60, 61, 62, 63, 64))}, {changed: four, absent: zone},
+		{changed: four.Union(zone).Subtract(mrlrc.NewShareSet(74)), absent: mrlrc.NewShareSet(74)},
 	} {
 		wrong, _ := forgery.recoverSegment(t)
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, wrong.Subtract(forgery.changed).ListIndexes()) })
+		require.Empty(t, wrong.Subtract(forgery.changed).ListIndexes())
 	}
 }

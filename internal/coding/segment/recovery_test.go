@@ -23,19 +23,26 @@ func (s *encodedSegment) forgeShares(t testing.TB, indexes mrlrc.ShareSet, offse
 	}
 }
 
-func (s *encodedSegment) checkRecovery(t *testing.T, available, expectedWrong mrlrc.ShareSet) {
+// recoverShares requires a right decode of the shares of available, and returns those that it names or disputes.
+func (s *encodedSegment) recoverShares(t *testing.T, available, unverified mrlrc.ShareSet) (wrong, disputed mrlrc.ShareSet) {
 	t.Helper()
 	shares, plaintext := s.selectShares(available), make([]byte, len(s.payload))
 	decoder := s.newDecoder(t, shares)
 	wrong, err := decoder.RecoverRows(plaintext, sliceFrom(shares, KeyBlockSize), shares, 0)
 	require.NoError(t, err)
 	require.Equal(t, s.payload, plaintext)
-	wrongKeys, disputed := decoder.CompareKeyBlocks(shares, mrlrc.ShareSet{})
-	require.Zero(t, disputed)
+	wrongKeys, disputed := decoder.CompareKeyBlocks(shares, unverified)
 	wrong = wrong.Union(wrongKeys)
-	require.Equal(t, expectedWrong.ListIndexes(), wrong.ListIndexes())
 	// The decoder now holds the right key.
 	require.NoError(t, decoder.DecodeRows(plaintext, sliceFrom(s.selectShares(available.Subtract(wrong)), KeyBlockSize), 0))
+	return wrong, disputed.Subtract(wrong)
+}
+
+func (s *encodedSegment) checkRecovery(t *testing.T, available, expectedWrong, expectedDisputed mrlrc.ShareSet) {
+	t.Helper()
+	wrong, disputed := s.recoverShares(t, available, mrlrc.ShareSet{})
+	require.Equal(t, expectedWrong.ListIndexes(), wrong.ListIndexes())
+	require.Equal(t, expectedDisputed.ListIndexes(), disputed.ListIndexes())
 }
 
 func TestRecoveryNamesWrongShares(t *testing.T) {
@@ -45,7 +52,11 @@ func TestRecoveryNamesWrongShares(t *testing.T) {
 			s := encodeSegment(t, 54, 50_000, 1)
 			wrong := mrlrc.NewShareSet(random.Perm(75)[:wrongCount]...)
 			s.forgeShares(t, wrong, offset)
-			s.checkRecovery(t, defaultShape.GetAllShares(), wrong)
+			var disputed mrlrc.ShareSet
+			if offset < KeyBlockSize && wrongCount > 1 {
+				wrong, disputed = disputed, wrong
+			}
+			s.checkRecovery(t, defaultShape.GetAllShares(), wrong, disputed)
 		}
 	}
 }
@@ -57,7 +68,7 @@ func TestRecoveryFromErrorsThatCancelInLocalParities(t *testing.T) {
 		require.NoError(t, WriteFingerprints(s.code, s.descriptor.ComputeID(), index, 0, s.shares[index]))
 	}
 	require.ErrorIs(t, s.newDecoder(t, s.shares).DecodeRows(make([]byte, 1000), sliceFrom(s.shares, KeyBlockSize), 0), errcode.ErrCorrupt)
-	s.checkRecovery(t, defaultShape.GetAllShares(), wrong)
+	s.checkRecovery(t, defaultShape.GetAllShares(), wrong, mrlrc.ShareSet{})
 }
 
 func TestRecoveryFromWholeWrongZonePlusTwo(t *testing.T) {
@@ -69,13 +80,13 @@ func TestRecoveryFromWholeWrongZonePlusTwo(t *testing.T) {
 	s.forgeShares(t, wrong, 0)
 	s.forgeShares(t, mrlrc.NewShareSet(3), 0)
 	s.shares[70][0] ^= 1
-	s.checkRecovery(t, defaultShape.GetAllShares(), wrong.Union(mrlrc.NewShareSet(3, 70)))
+	s.checkRecovery(t, defaultShape.GetAllShares(), wrong.Union(mrlrc.NewShareSet(70)), mrlrc.NewShareSet(3))
 }
 
 func TestRecoveryWithZoneUnavailable(t *testing.T) {
 	s, wrong := encodeSegment(t, 54, 1000, 1), mrlrc.NewShareSet(16, 20, 40)
 	s.forgeShares(t, wrong, KeyBlockSize)
-	s.checkRecovery(t, defaultShape.GetAllShares().Subtract(defaultShape.GetZoneShares(0)), wrong)
+	s.checkRecovery(t, defaultShape.GetAllShares().Subtract(defaultShape.GetZoneShares(0)), wrong, mrlrc.ShareSet{})
 }
 
 func TestInvalidFingerprintsCostOnlyErasures(t *testing.T) {
@@ -84,7 +95,7 @@ func TestInvalidFingerprintsCostOnlyErasures(t *testing.T) {
 	for index := range wrong.All() {
 		s.shares[index][KeyBlockSize+index%16] ^= 1
 	}
-	s.checkRecovery(t, defaultShape.GetAllShares(), wrong)
+	s.checkRecovery(t, defaultShape.GetAllShares(), wrong, mrlrc.ShareSet{})
 }
 
 func TestRecoveryRefusesWithoutEnoughRightShares(t *testing.T) {
@@ -124,13 +135,13 @@ func TestRecoveryFromWrongRebuild(t *testing.T) {
 		}
 		require.NoError(t, WriteFingerprints(s.code, s.descriptor.ComputeID(), index, 0, s.shares[index]))
 	}
-	s.checkRecovery(t, defaultShape.GetAllShares(), wrong)
+	s.checkRecovery(t, defaultShape.GetAllShares(), wrong, mrlrc.ShareSet{})
 }
 
 func TestRecoveryFromWholeWrongZonePlusAnyThree(t *testing.T) {
 	for zone, others := range [][]int{{15, 16, 17}, {0, 14, 74}, {3, 20, 50}, {60, 61, 29}, {1, 2, 14}} {
 		s, wrong := encodeSegment(t, 54, 1000, 1), defaultShape.GetZoneShares(zone).Union(mrlrc.NewShareSet(others...))
 		s.forgeShares(t, wrong, KeyBlockSize)
-		s.checkRecovery(t, defaultShape.GetAllShares(), wrong)
+		s.checkRecovery(t, defaultShape.GetAllShares(), wrong, mrlrc.ShareSet{})
 	}
 }
