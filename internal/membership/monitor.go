@@ -50,6 +50,7 @@ type Options struct {
 	Client      *transport.Client
 	Catalog     *catalogclient.Client
 	Logger      *slog.Logger
+	DiskID      topology.DiskID
 	// GetHeartbeat describes this server. It must not wait for the disk.
 	GetHeartbeat func() Heartbeat
 	// GetLeaderMap returns the map of this server's own state while it leads the catalog, and otherwise nil.

@@ -37,6 +37,8 @@ type Options struct {
 	Logger      *slog.Logger
 	// Catalog tells a verifier the placements of its shares.
 	Catalog Catalog
+	// WaitForDiskRegistration, if set, is that of membership.Monitor. A target calls it before each job.
+	WaitForDiskRegistration func(context.Context) error
 	// Throttle paces the work. Nil means no limit.
 	Throttle Throttle
 	// MemoryLimit limits the buffers of all jobs, in bytes. Further jobs get errcode.ErrOverloaded.
@@ -73,11 +75,14 @@ func NewParticipant(options Options) *Participant {
 	return p
 }
 
-func (p *Participant) handlePrepare(_ context.Context, peer *identity.Peer, job *Job) (*Preparation, error) {
+func (p *Participant) handlePrepare(ctx context.Context, peer *identity.Peer, job *Job) (*Preparation, error) {
 	if err := peer.RequireServer(); err != nil {
 		return nil, err
 	}
 	a, err := newAttempt(p, peer.Server, job)
+	if err == nil && a.isTarget && p.options.WaitForDiskRegistration != nil {
+		err = p.options.WaitForDiskRegistration(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -186,6 +186,7 @@ func (s *Server) startServices() (err error) {
 	s.scrubber = maintenance.NewDiskScrubber(s.Credentials, s.Store, logger)
 	s.Monitor = membership.New(membership.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
+		DiskID:             s.Store.GetDiskID(),
 		GetHeartbeat:       s.getHeartbeat,
 		GetLeaderMap:       s.CatalogService.GetLeaderMap,
 		GetRepairProgress:  s.getRepairProgress,
@@ -202,12 +203,14 @@ func (s *Server) startServices() (err error) {
 	s.Participant = repair.NewParticipant(repair.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store, Catalog: s.Catalog,
 		Entropy: s.options.Entropy, Logger: logger, Throttle: s.throttle, MemoryLimit: int(s.config.MemoryLimit),
+		WaitForDiskRegistration: s.Monitor.WaitForDiskRegistration,
 	})
 	s.shares = shareservice.New(shareservice.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Store: s.Store, Logger: logger,
 		Ready: s.binding.ready, GetMap: s.Catalog.GetCachedMap, IsFull: isFull,
 		IsTooSlow:    func() bool { return new(s.getHeartbeat()).HasUnusableLatency() },
 		ObserveProbe: s.collector.ObserveProbe, CheckPurge: s.collector.CheckPurge, ObserveRequest: s.throttle.ObserveClientRequest,
+		IsDiskRegistered: s.Monitor.IsDiskRegistered, WaitForDiskRegistration: s.Monitor.WaitForDiskRegistration,
 		ListProtectedBuckets: s.collector.ListProtectedBuckets,
 	})
 	s.CodewordChecker = scrub.New(scrub.Options{

@@ -25,8 +25,8 @@ func (s *Service) handleCheckErasure(ctx context.Context, peer *identity.Peer, r
 		return nil, err
 	}
 	// The purge's record names a disk that this one has replaced, so the catalog must know that first.
-	if s.options.GetMap().GetServer(s.options.Credentials.GetSelf().Server).Disk != s.options.Store.GetDiskID() {
-		return nil, errcode.New(errcode.Unavailable, "the catalog has not yet registered the server's disk")
+	if err := s.options.WaitForDiskRegistration(ctx); err != nil {
+		return nil, err
 	}
 	return new(shareapi.CheckErasureResponse), s.options.Store.CheckErasedSince(request.Segments, requestedAt)
 }

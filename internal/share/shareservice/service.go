@@ -32,6 +32,9 @@ type Options struct {
 	Ready <-chan struct{}
 	// GetMap returns the cached map, which is not nil once Ready is closed.
 	GetMap func() *topology.Map
+	// IsDiskRegistered and WaitForDiskRegistration are those of membership.Monitor.
+	IsDiskRegistered        func() bool
+	WaitForDiskRegistration func(context.Context) error
 	// IsFull reports whether the remaining space is reserved for repair and deletion.
 	IsFull func() bool
 	// IsTooSlow, if set, reports whether a write would time out on the disk.

@@ -43,6 +43,9 @@ func (s *Service) newWriteHandlers() transport.Handlers {
 			if err := s.waitUntilReady(ctx); err != nil {
 				return transport.Response{}, err
 			}
+			if err := s.options.WaitForDiskRegistration(ctx); err != nil {
+				return transport.Response{}, err
+			}
 			return serveWrite(request, store.WaitAsNeeded)
 		},
 	}
@@ -55,7 +58,7 @@ func (s *Service) serveWrites(requests []*transport.Request, results []transport
 	writes, positions := make([]store.RangeWrite, 0, len(requests)), make([]int, 0, len(requests))
 	for position, request := range requests {
 		results[position].Err = transport.ErrWouldBlock
-		if !s.isReady() {
+		if mode != store.WaitAsNeeded && (!s.isReady() || !s.options.IsDiskRegistered()) {
 			continue
 		}
 		if write, err := s.admitWrite(request, mode); err == nil {

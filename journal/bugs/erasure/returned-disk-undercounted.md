@@ -11,6 +11,7 @@ With real processes that showed in 2 of 2 runs, and in none after the fix.
 
 **Cost.** One record is read for each acknowledgement of a disk that is not current.
 
-**Left.** By reading, the catalog cannot count a disk that no group reports and whose acknowledgement comes after the commit, or that it has never registered. `TestKnownBugUnreportedDiskIsUncounted` shows the latter. A commit cannot retire such a disk, because its group usually reports it a moment later.
+**A disk that no group had reported** stayed uncounted: a new one that left again, or a retired one whose acknowledgement came after the commit. A commit cannot retire such a disk, because its group usually reports it a moment later.
+So a server now takes no share, from a client or from repair, until the map has its disk. A request waits up to 5 s for that. No write is slower, because the commit never counted such an acknowledgement.
 
-**Test.** `TestRetiredDiskThatAcknowledgesAPutExposesItsFile`, `TestRetiredDiskThatAcknowledgesAMoveExposesItsFile`
+**Tests.** `TestRetiredDiskThatAcknowledgesAPutExposesItsFile`, `TestRetiredDiskThatAcknowledgesAMoveExposesItsFile`, `TestDiskTakesNoShareBeforeItIsRegistered`
