@@ -155,18 +155,18 @@ bench-lab: build
 audit:
 	go test ./test/audit ./test/liars -count=1 -timeout 2h -v -full
 
-.PHONY: earlier-releases upgrade
+.PHONY: previous-release earlier-releases upgrade
 
-# Upgrades a running cluster of each earlier release, which it builds from the repository's history.
-FIRST_RELEASE := bin/tools/coset-0d2f5db
-SECOND_RELEASE := bin/tools/coset-dafce1d
-THIRD_RELEASE := bin/tools/coset-dea6961
-$(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE): bin/tools/coset-%:
+# bin/tools/coset-COMMIT is built from the repository's history.
+PREVIOUS_RELEASE := bin/tools/coset-790e806
+EARLIER_RELEASES := bin/tools/coset-0d2f5db bin/tools/coset-dafce1d bin/tools/coset-dea6961 $(PREVIOUS_RELEASE)
+$(EARLIER_RELEASES): bin/tools/coset-%:
 	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
 		go -C "$$source" build -buildvcs=false -o "$(CURDIR)/$@" ./cmd/coset
 
-earlier-releases: $(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE)
+previous-release: $(PREVIOUS_RELEASE)
+earlier-releases: $(EARLIER_RELEASES)
 
-upgrade: earlier-releases
-	go test ./test/compatibility -count=1 -timeout 20m -run 'TestUpgrade|TestKnownBug' -released "$(CURDIR)/$(SECOND_RELEASE):$(CURDIR)/$(THIRD_RELEASE)" \
-		-first-release "$(CURDIR)/$(FIRST_RELEASE)"
+# Upgrades a running cluster of the previous release.
+upgrade: previous-release
+	go test ./test/compatibility -count=1 -timeout 20m -run TestUpgrade -previous "$(CURDIR)/$(PREVIOUS_RELEASE)"

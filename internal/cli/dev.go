@@ -59,6 +59,8 @@ Groups and slots count from 0, and group g is in zone g mod 5.`,
 		})
 	addAction("heal", "End the partition", cobra.NoArgs,
 		func(_ *cobra.Command, cluster *devcluster.Cluster, _ []string) error { return cluster.Heal() })
+	addAction("migrate", "Run the steps of 'coset migrate' on a stopped cluster of an earlier release", cobra.NoArgs,
+		func(_ *cobra.Command, cluster *devcluster.Cluster, _ []string) error { return cluster.Migrate() })
 	addAction("list [TARGET...]", "Print each server's address and process state (default all)", cobra.ArbitraryArgs, printDevServers)
 	return dev
 }

@@ -43,6 +43,7 @@ func newRootCommand() *cobra.Command {
 		ca.NewCommand(),
 		newDevCommand(),
 		newServerCommand(flags),
+		newMigrateCommand(),
 		admin.NewStatusCommand(flags),
 		admin.NewDoctorCommand(flags),
 		admin.NewDashboardCommand(flags),

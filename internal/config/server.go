@@ -15,6 +15,9 @@ import (
 // voter, that permits it to bootstrap the catalog once.
 const BootstrapFileName = "catalog-bootstrap"
 
+// ShareDirectoryName is the share store's directory within the data directory.
+const ShareDirectoryName = "shares"
+
 // Server is the configuration file of `coset server`.
 type Server struct {
 	Common

@@ -39,6 +39,18 @@ func (i *Issuer) EndUpgrade() error {
 	return nil
 }
 
+// SignMigration returns the configuration that Commit will write, with the latest catalog format, and with anchor unless that is nil.
+func (i *Issuer) SignMigration(anchor *topology.Lineage) ([]byte, error) {
+	if anchor != nil {
+		config := i.editConfig()
+		config.Lineage, config.CatalogFormat = anchor, topology.LatestCatalogFormat
+	}
+	if err := i.EndUpgrade(); err != nil || !i.isConfigChanged {
+		return i.signed, err
+	}
+	return i.authority.SignConfig(i.config)
+}
+
 // SetMinDimension sets the lowest dimension of new segments.
 func (i *Issuer) SetMinDimension(dimension int) error {
 	if dimensions := i.config.ListDimensions(); !slices.Contains(dimensions, dimension) {

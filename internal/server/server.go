@@ -16,6 +16,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
+	"github.com/tinmoor/coset/internal/catalog/migrate"
 	"github.com/tinmoor/coset/internal/catalog/service"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -36,9 +37,6 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
-
-// ShareDirectoryName is the share store's directory within the data directory.
-const ShareDirectoryName = "shares"
 
 // Options replace a server's environment. The zero value is that of production, without a log.
 type Options struct {
@@ -109,6 +107,9 @@ func (s *Server) openEnvironment() (err error) {
 	self, options := s.Credentials.GetSelf().Server, &s.options
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("server", self)
 	options.FS = cmp.Or(options.FS, vfs.Default)
+	if err := migrate.CheckDataDirectory(options.FS, s.config.DataDirectory, s.Credentials.GetConfig()); err != nil {
+		return err
+	}
 	if options.Entropy == nil {
 		if options.Entropy, err = entropy.Open(s.config.EntropyDevice); err != nil {
 			return err
@@ -129,7 +130,7 @@ func (s *Server) openStore() (err error) {
 		Server:        self.Server,
 		ClusterID:     s.Credentials.GetConfig().ClusterID,
 		FS:            s.options.FS,
-		Directory:     s.options.FS.PathJoin(s.config.DataDirectory, ShareDirectoryName),
+		Directory:     s.options.FS.PathJoin(s.config.DataDirectory, config.ShareDirectoryName),
 		Logger:        s.options.Logger,
 		InlineLength:  s.options.InlineLength,
 		ReservedSpace: int64(s.config.ReservedSpace),

@@ -10,12 +10,19 @@ import (
 
 // Replace writes the file at path atomically and durably. The caller serializes the writes of one path.
 func Replace(files vfs.FS, path string, data []byte) error {
+	return ReplaceFrom(files, path, func(destination io.Writer) error {
+		_, err := destination.Write(data)
+		return err
+	})
+}
+
+// ReplaceFrom is Replace with the bytes that write produces. If write fails, the file at path is unchanged.
+func ReplaceFrom(files vfs.FS, path string, write func(io.Writer) error) error {
 	file, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := files.Rename(path+".new", path); err != nil {

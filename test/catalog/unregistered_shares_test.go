@@ -14,7 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
@@ -34,7 +34,7 @@ func (f *fixture) readShareSamples() map[topology.ServerID][][]byte {
 
 // countSamplesOnDisks counts the occurrences of samples in the files of their servers' stores.
 func (f *fixture) countSamplesOnDisks(samples map[topology.ServerID][][]byte) (count int) {
-	directory := path.Join(clustertest.DataDirectory, server.ShareDirectoryName)
+	directory := path.Join(clustertest.DataDirectory, config.ShareDirectoryName)
 	for holder, ownSamples := range samples {
 		files := f.GetDisk(holder).GetFiles()
 		names, err := files.List(directory)

@@ -1,7 +1,7 @@
-// Package compatibility checks that clusters stored by earlier releases still open.
+// Package compatibility checks that the data of earlier releases opens, and the rolling upgrade from the previous one.
 //
-// Each file in testdata is a stopped local cluster, with a CA that serves no other purpose. A fixture never changes.
-// A release that changes a format adds one: go test ./test/compatibility -run TestCreateFixture -create testdata/NAME.zip
+// Each RELEASE.zip in testdata is a stopped local cluster, with a CA that serves no other purpose, and RELEASE.backup is a backup
+// of its catalog. A fixture never changes. Each release adds one: go test ./test/compatibility -run TestCreateFixture -create testdata/RELEASE.zip
 package compatibility
 
 import (
@@ -13,8 +13,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +27,7 @@ import (
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 	"github.com/tinmoor/coset/internal/provision"
@@ -41,13 +44,18 @@ const (
 	degradedKey = "written without zone 1"
 	deletedKey  = "deleted"
 	// unsignedFixture has store format 2 and share format 1.
-	unsignedFixture = "format-2.zip"
-	partSize        = 3000
+	unsignedFixture = "0.1.0"
+	// unendedFixture is that of 0.3.0 after 0.4.0 has run on it. It also has what checkDestroyedVersion reads.
+	unendedFixture            = "0.4.0-unended"
+	previousFixture           = "0.4.0"
+	maxConcurrentClusterCount = 3
+	partSize                  = 3000
 )
 
 var (
-	// fixturesWithoutLineage also lack what createHistory stores.
-	fixturesWithoutLineage = []string{unsignedFixture, "format-3.zip", "second-release.zip"}
+	// fixturesWithoutHistory lack what createHistory stores.
+	fixturesWithoutHistory = []string{unsignedFixture, "0.2.0-early", "0.2.0"}
+	restoredVoters         = strings.Fields("g00s03 g00s04 g01s03 g01s04 g02s03 g02s04 g03s03 g03s04 g04s03 g04s04")
 
 	metadata = coset.Metadata{"sample": "NA12878"}
 	contents = map[string]bench.Content{
@@ -71,30 +79,90 @@ func TestFixturesOpen(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.zip")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
+	slots := make(chan struct{}, maxConcurrentClusterCount)
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			cluster := startFixture(t, path)
-			client, hasPages := openClient(t, cluster), filepath.Base(path) != unsignedFixture
-			checkContents(t, client, hasPages)
-			current := release{t, cluster.GetExecutable(), cluster.GetDirectory()}
-			hasHistory := !slices.Contains(fixturesWithoutLineage, filepath.Base(path))
-			if hasHistory {
-				checkHistory(current)
-			}
-			endUpgrade(current)
-			if hasHistory {
-				checkHistory(current)
-			}
-			// Repair must accept the old shares as helpers.
-			require.NoError(t, cluster.Kill(t.Context(), "g02"))
-			require.NoError(t, cluster.Wipe("g02"))
-			require.NoError(t, cluster.Start(t.Context()))
-			devclustertest.RequireSuccess(t, cluster, "admin", "wait-healthy", "--timeout", "2m")
-			requireCleanScrub(t, cluster)
-			require.NoError(t, cluster.Kill(t.Context(), "g00"))
-			checkContents(t, client, hasPages)
+		name := strings.TrimSuffix(filepath.Base(path), ".zip")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			slots <- struct{}{}
+			t.Cleanup(func() { <-slots })
+			checkFixture(t, name)
 		})
 	}
+}
+
+func checkFixture(t *testing.T, name string) {
+	cluster := prepareFixture(t, name)
+	current := release{t, cluster.GetExecutable(), cluster.GetDirectory()}
+	if name != previousFixture {
+		before := hashFiles(t, cluster.GetDataDirectory(topology.ServerID{Group: 3, Slot: 14}))
+		current.requireFailure("server --config DIR/servers/g03s14/server.toml", "coset migrate")
+		require.Equal(t, before, hashFiles(t, cluster.GetDataDirectory(topology.ServerID{Group: 3, Slot: 14})))
+	}
+	migrateWithCrashes(current)
+	require.NoError(t, cluster.Start(t.Context()))
+	client, hasPages := openClient(t, cluster), name != unsignedFixture
+	checkContents(t, client, hasPages)
+	current.requireFailure("dev migrate --dir DIR", "is another server using it")
+	require.False(t, hasUpgradeNote(current))
+	require.NotContains(t, current.requireSuccess("status"), "blocked")
+	if !slices.Contains(fixturesWithoutHistory, name) {
+		checkHistory(current, name != previousFixture)
+	}
+	if name == unendedFixture {
+		checkDestroyedVersion(current)
+	}
+	// Repair must accept the old shares as helpers. The wiped servers start from their installed configuration, which is the old one.
+	require.NoError(t, cluster.Kill(t.Context(), "g02"))
+	require.NoError(t, cluster.Wipe("g02"))
+	require.NoError(t, cluster.Start(t.Context()))
+	devclustertest.RequireSuccess(t, cluster, "admin", "wait-healthy", "--timeout", "2m")
+	requireCleanScrub(t, cluster)
+	if _, err := os.Stat("testdata/" + name + ".backup"); err == nil {
+		restoreBackup(current, cluster, name)
+		client = openClient(t, cluster)
+	}
+	require.NoError(t, cluster.Kill(t.Context(), "g00"))
+	checkContents(t, client, hasPages)
+}
+
+// migrateWithCrashes kills the migration after increasing delays, until one run finishes.
+func migrateWithCrashes(current release) {
+	for delay := 20 * time.Millisecond; ; delay += delay / 2 {
+		ctx, cancel := context.WithTimeout(current.Context(), delay)
+		output, err := exec.CommandContext(ctx, current.executable, "dev", "migrate", "--dir", current.directory).CombinedOutput()
+		isKilled := ctx.Err() != nil
+		if cancel(); !isKilled {
+			require.NoError(current, err, "%s", output)
+			return
+		}
+	}
+}
+
+// restoreBackup replaces the catalog of the migrated cluster by the stored backup of the fixture.
+func restoreBackup(current release, cluster *devcluster.Cluster, name string) {
+	var status struct {
+		Voters []string `json:"catalog_voters"`
+	}
+	require.NoError(current, json.Unmarshal([]byte(current.requireSuccess("status --json")), &status))
+	path := "testdata/" + name + ".backup"
+	if name != previousFixture {
+		current.requireFailure("admin restore-catalog "+path+" DIR/restore", "coset migrate")
+		current.requireSuccess("migrate backup " + path + " DIR/backup")
+		path = "DIR/backup"
+	}
+	require.NoError(current, cluster.Kill(current.Context(), status.Voters...))
+	current.requireSuccess("admin restore-catalog --confirm --voters " + strings.Join(restoredVoters, ",") + " " + path + " DIR/restore")
+	require.NoError(current, cluster.Kill(current.Context(), restoredVoters...))
+	restoreFile, err := os.ReadFile(filepath.Join(current.directory, "restore"))
+	require.NoError(current, err)
+	for _, server := range slices.Concat(status.Voters, restoredVoters) {
+		require.NoError(current, os.RemoveAll(filepath.Join(current.directory, "servers", server, "data", consensus.DatabaseDirectoryName)))
+	}
+	for _, server := range restoredVoters {
+		require.NoError(current, os.WriteFile(filepath.Join(current.directory, "servers", server, "data", consensus.RestoreFileName), restoreFile, 0o600))
+	}
+	current.requireSuccess("dev start --dir DIR", "admin accept-lost-commits --confirm --timeout 2m", "admin wait-healthy --timeout 2m")
 }
 
 // requireCleanScrub requires a complete pass that leaves no finding and no unverified share.
@@ -111,13 +179,18 @@ func requireCleanScrub(t *testing.T, cluster *devcluster.Cluster) {
 	require.Zero(t, report.Scrub.InconsistentSegmentCount)
 }
 
-// startFixture gives the stored servers free ports and current certificates, and leaves their data as it is.
-func startFixture(t *testing.T, path string) *devcluster.Cluster {
-	archive, err := zip.OpenReader(path)
+func extractFixture(t *testing.T, name string) (directory string) {
+	archive, err := zip.OpenReader("testdata/" + name + ".zip")
 	require.NoError(t, err)
 	defer archive.Close()
-	directory := t.TempDir()
+	directory = t.TempDir()
 	require.NoError(t, os.CopyFS(directory, archive))
+	return directory
+}
+
+// prepareFixture gives the stored servers free ports and current certificates, and leaves their data as it is.
+func prepareFixture(t *testing.T, name string) *devcluster.Cluster {
+	directory := extractFixture(t, name)
 	cluster, err := devcluster.Open(directory, devclustertest.BuildExecutable(t))
 	require.NoError(t, err)
 
@@ -138,8 +211,6 @@ func startFixture(t *testing.T, path string) *devcluster.Cluster {
 	require.NoError(t, issuer.RenewCertificate(administrator))
 	require.NoError(t, issuer.Commit(directory))
 	t.Cleanup(func() { require.NoError(t, cluster.Kill(context.Background(), devcluster.AllServers)) })
-	release{t, cluster.GetExecutable(), directory}.convertStores()
-	require.NoError(t, cluster.Start(t.Context()))
 	return cluster
 }
 
@@ -197,6 +268,7 @@ func TestCreateFixture(t *testing.T) {
 	require.NoError(t, cluster.Stop(ctx, "z1"))
 	putFile(degradedKey, contents[degradedKey])
 	checkContents(t, client, true)
+	devclustertest.RequireSuccess(t, cluster, "admin", "backup-catalog", strings.TrimSuffix(*createPath, ".zip")+".backup")
 	require.NoError(t, cluster.Stop(ctx))
 
 	logs, err := filepath.Glob(filepath.Join(cluster.GetDirectory(), "servers", "*", "*.log"))

@@ -33,7 +33,7 @@ func waitForScrubTime(current release) {
 	}
 }
 
-func checkHistory(current release) {
+func checkHistory(current release, isConverted bool) {
 	client, err := coset.Open(current.Context(), current.getConfigPath(), coset.Options{Timeout: 2 * time.Minute})
 	require.NoError(current, err)
 	defer client.Close()
@@ -53,5 +53,16 @@ func checkHistory(current release) {
 	current.requireSuccess("admin fetch-lineage --timeout 2m DIR/lineage.json")
 	encoded, err := os.ReadFile(filepath.Join(current.directory, "lineage.json"))
 	require.NoError(current, errors.Join(err, json.Unmarshal(encoded, &lineage)))
-	require.EqualValues(current, 1, topology.CountRecoveries(lineage.Index))
+	// A conversion starts a new catalog, and so may each one that has crashed.
+	require.Equal(current, isConverted, topology.CountRecoveries(lineage.Index) > 1)
+	require.NotZero(current, topology.CountRecoveries(lineage.Index))
+}
+
+// checkDestroyedVersion reads two times from before format 4: one of a version that is kept, and one of a destroyed version.
+func checkDestroyedVersion(current release) {
+	times := strings.Fields(current.requireSuccess("get destroyed/times -"))
+	for _, target := range []string{"destroyed/run/key", "-r destroyed/run"} {
+		current.requireSuccess("undelete --dry-run --as-of " + times[0] + " " + target)
+		current.requireFailure("undelete --dry-run --as-of "+times[1]+" "+target, "destroyed")
+	}
 }

@@ -19,12 +19,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
-	"github.com/tinmoor/coset/internal/provision"
 )
 
-var releasedPaths = flag.String("released", "", "the binaries of earlier releases, as a path list, from which TestUpgrade starts; see make upgrade")
+var previousPath = flag.String("previous", "", "the binary of the previous release, from which the TestUpgrade tests start; see make upgrade")
 
 // release runs one binary on the cluster in directory. In a command line, DIR stands for that directory.
 type release struct {
@@ -136,50 +136,62 @@ func (r release) requireEqualReplicas() {
 	require.Empty(r, paths)
 }
 
-func (r release) convertStores() string {
-	paths, err := filepath.Glob(filepath.Join(r.directory, "servers", "*", "server.toml"))
-	require.NoError(r, err)
-	return r.requireSuccess("convert-store " + strings.Join(paths, " "))
+func hasUpgradeNote(current release) bool {
+	stdout, _, _ := current.runCommand(nil, "doctor") // Other findings decide the exit code.
+	return strings.Contains(stdout, "the upgrade has not ended")
 }
 
-func endUpgrade(current release) {
-	hasNote := func() bool {
-		stdout, _, _ := current.runCommand(nil, "doctor") // Other findings decide the exit code.
-		return strings.Contains(stdout, "the upgrade has not ended")
-	}
-	require.True(current, hasNote())
-	require.Contains(current, current.requireSuccess("admin fetch-lineage --timeout 2m DIR/lineage.json", "cluster set-lineage --dir DIR DIR/lineage.json",
-		"admin apply-config --timeout 2m DIR/ca/cluster.signed"), "end the upgrade")
-	require.False(current, hasNote())
-}
-
-// requireEarlyEndIsRefused signs the end of the upgrade with a copy of the CA, as after fetch-lineage --force.
-func requireEarlyEndIsRefused(current release) {
+// requireEarlyEndIsRefused signs the end of the upgrade with a copy of the CA.
+func requireEarlyEndIsRefused(current release, flags, message string) {
 	directory := current.TempDir()
-	require.NoError(current, os.CopyFS(directory, os.DirFS(filepath.Join(current.directory, "ca"))))
-	issuer, err := provision.OpenIssuer(directory, provision.Options{})
-	require.NoError(current, err)
-	defer issuer.Close()
-	require.NoError(current, issuer.EndUpgrade())
-	require.NoError(current, issuer.Commit(directory))
-	require.NoError(current, os.Rename(filepath.Join(directory, "cluster.signed"), filepath.Join(current.directory, "early.signed")))
-	current.requireFailure("admin apply-config --force --timeout 2m DIR/early.signed", "runs an earlier release")
+	require.NoError(current, os.CopyFS(filepath.Join(directory, "ca"), os.DirFS(filepath.Join(current.directory, "ca"))))
+	current.requireSuccess("cluster end-upgrade --dir " + directory)
+	current.requireFailure("admin apply-config "+flags+" "+directory+"/ca/cluster.signed", message)
+}
+
+// changeCatalog makes the voters apply commands of every kind that a client can cause.
+func changeCatalog(client release) {
+	client.requireSuccess("put - kept/file", "put - kept/file", "rm kept/file", "undelete kept/file", "rewrite kept/file", "admin quota lab 3TB",
+		"put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn", "bucket create temporary", "put - temporary/a", "put - temporary/a", "rm temporary/a",
+		"put - temporary/b/c", "rm -r --purge --force --timeout 5m temporary/b", "bucket delete temporary",
+		"admin repair pause", "admin repair resume", "admin backup-catalog DIR/backup")
+}
+
+// waitForComparison returns after the voters have compared their states, which they do every 10 s.
+func (r release) waitForComparison() {
+	time.Sleep(25 * time.Second)
+	r.requireEqualReplicas()
+}
+
+func (r release) getLeader() string {
+	var status struct {
+		Leader string `json:"catalog_leader"`
+	}
+	stdout, _, _ := r.runCommand(nil, "status --json") // A degraded status has an exit code.
+	require.NoError(r, json.Unmarshal([]byte(stdout), &status))
+	return status.Leader
+}
+
+// changeCatalogUnderBothLeaders runs changeCatalog with both releases' clients, once under a leader of each release.
+// The groups below firstPreviousGroup run current.
+func changeCatalogUnderBothLeaders(previous, current release, firstPreviousGroup string) {
+	for _, needsCurrentLeader := range []bool{false, true} {
+		for leader := current.getLeader(); leader < firstPreviousGroup != needsCurrentLeader; leader = current.getLeader() {
+			map[bool]release{true: current, false: previous}[leader < firstPreviousGroup].restartGroups(leader)
+		}
+		changeCatalog(previous)
+		changeCatalog(current)
+	}
+	current.waitForComparison()
 }
 
 // TestUpgrade follows the steps of docs/upgrading.md, from a cluster that the previous release wrote and that is being written to.
 func TestUpgrade(t *testing.T) {
-	if *releasedPaths == "" {
-		t.Skip("needs -released")
+	if *previousPath == "" {
+		t.Skip("needs -previous")
 	}
 	t.Parallel()
-	for _, releasedPath := range filepath.SplitList(*releasedPaths) {
-		t.Run(filepath.Base(releasedPath), func(t *testing.T) { checkUpgrade(t, releasedPath) })
-	}
-}
-
-func checkUpgrade(t *testing.T, releasedPath string) {
-	t.Parallel()
-	previous, current := release{t, releasedPath, t.TempDir()}, release{t, devclustertest.BuildExecutable(t), ""}
+	previous, current := release{t, *previousPath, t.TempDir()}, release{t, devclustertest.BuildExecutable(t), ""}
 	current.directory = previous.directory
 	t.Cleanup(func() { current.requireSuccess("dev kill --dir DIR all") })
 	previous.requireSuccess(fmt.Sprint("dev start --dir DIR --base-port ", devclustertest.ReservePorts(t, 75)), "bucket create --write-once runs",
@@ -207,32 +219,41 @@ func checkUpgrade(t *testing.T, releasedPath string) {
 	previous.requireSuccess("bucket create kept", "bucket versioning kept on", "admin wait-healthy --timeout 5m", "admin backup-catalog DIR/backup")
 	stopLoad := previous.startLoad(20)
 
-	// Voters of both releases apply commands of every kind, and compare their states at least every 10 s.
-	changeCatalog := func(client release) {
-		client.requireSuccess("put - kept/file", "put - kept/file", "rm kept/file", "undelete kept/file", "rewrite kept/file", "admin quota lab 3TB",
-			"put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn")
-		time.Sleep(25 * time.Second)
-		client.requireEqualReplicas()
+	requireGatewayWorks := func(contents string) {
+		send("PUT", "/genomes/through-the-gateway", []byte(contents))
+		require.Equal(t, contents, string(send("GET", "/genomes/through-the-gateway", nil).Body))
 	}
+
 	current.restartGroups("g00", "g01")
-	current.requireFailure("admin fetch-lineage DIR/lineage.json", "45 servers")
-	requireEarlyEndIsRefused(current)
-	changeCatalog(previous)
+	requireEarlyEndIsRefused(current, "--force", "release 0.4.0 runs on")
+	requireGatewayWorks("during the upgrade")
+	changeCatalogUnderBothLeaders(previous, current, "g02")
 	current.restartGroups("g02", "g03", "g04")
-	current.requireSuccess("put - kept/file", "rm kept/file", "undelete kept/file", "put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn")
-	changeCatalog(previous)
+	changeCatalog(current)
 
 	// Until the last step, every server can return to the previous release. That must read the share files of this one.
 	current.requireSuccessWithInput(files["genomes/large"], "put --timeout 2m - genomes/rolled-back")
-	previous.restartGroups("g00", "g01", "g02")
+	previous.restartGroups("g04", "g03", "g02")
 	changeCatalog(previous)
-	previous.restartGroups("g03", "g04")
+	previous.waitForComparison()
+	previous.restartGroups("g01", "g00")
 	previous.requireFiles(map[string][]byte{"runs/medium": files["runs/medium"], "genomes/large": files["genomes/large"], "genomes/rolled-back": files["genomes/large"]})
+	requireGatewayWorks("after the rollback")
+
+	// One server stays down, and so misses the end of the upgrade.
+	const lateServer = "g03s05"
 	previous.requireSuccess("dev stop --dir DIR")
-	current.requireSuccess("dev start --dir DIR", "admin wait-healthy --timeout 5m")
-	endUpgrade(current)
-	current.requireSuccess("rewrite kept/file")
+	current.requireSuccess("dev start --dir DIR", "admin wait-healthy --timeout 5m", "dev stop --dir DIR "+lateServer)
+	require.True(t, hasUpgradeNote(current))
+	requireEarlyEndIsRefused(current, "--timeout 2s", "without an answer from "+lateServer)
+	require.Contains(t, current.requireSuccess("cluster end-upgrade --dir DIR", "admin apply-config --force --timeout 2m DIR/ca/cluster.signed"), "end the upgrade")
+	require.False(t, hasUpgradeNote(current))
+	previous.requireSuccess("dev start --dir DIR " + lateServer)
+	changeCatalog(current)
 	changeCatalog(previous)
+	current.requireFailure("admin wait-healthy --timeout 5s", "")
+	current.restartGroups(lateServer)
+	requireGatewayWorks("after the upgrade")
 	previous.requireSuccess("get --config DIR/clients/lab/client.toml genomes/small -")
 	completeUpload("genomes/unfinished")
 	current.requireFiles(files)
@@ -255,10 +276,34 @@ func checkUpgrade(t *testing.T, releasedPath string) {
 	current.requireFiles(files)
 	current.requireEqualReplicas()
 
-	var status struct {
-		Leader string `json:"catalog_leader"`
+	leader := current.getLeader()
+	current.requireSuccess("dev stop --dir DIR " + leader)
+	previous.requireFailure("server --config DIR/servers/"+leader+"/server.toml", "the catalog has format version 5")
+}
+
+// TestUpgradeMigratesKilledCluster migrates a catalog of format 3 that was being written to when all servers were killed.
+func TestUpgradeMigratesKilledCluster(t *testing.T) {
+	if *previousPath == "" {
+		t.Skip("needs -previous")
 	}
-	require.NoError(t, json.Unmarshal([]byte(current.requireSuccess("status --json")), &status))
-	current.requireSuccess("dev stop --dir DIR " + status.Leader)
-	previous.requireFailure("server --config DIR/servers/"+status.Leader+"/server.toml", "the catalog has format version 4")
+	t.Parallel()
+	cluster := prepareFixture(t, unendedFixture)
+	previous, current := release{t, *previousPath, cluster.GetDirectory()}, release{t, cluster.GetExecutable(), cluster.GetDirectory()}
+	previous.requireSuccess("dev start --dir DIR", "admin apply-config --force --timeout 2m DIR/ca/cluster.signed", "admin wait-healthy --timeout 5m")
+	current.requireFailure("put - genomes/refused", "coset migrate")
+	stopLoad := previous.startLoad(0)
+	time.Sleep(2 * time.Second)
+	files := stopLoad()
+	files["genomes/last"] = []byte("acknowledged")
+	previous.requireSuccessWithInput(files["genomes/last"], "put - genomes/last")
+	require.NoError(t, cluster.Kill(t.Context(), devcluster.AllServers))
+	if _, stderr, err := current.runCommand(nil, "dev migrate --dir DIR"); err != nil {
+		t.Log(stderr)
+		require.Contains(t, stderr, "may be an acknowledged change")
+		previous.requireSuccess("dev start --dir DIR", "admin wait-healthy --timeout 5m", "dev stop --dir DIR")
+		current.requireSuccess("dev migrate --dir DIR")
+	}
+	current.requireSuccess("dev start --dir DIR")
+	current.requireFiles(files)
+	previous.requireFiles(files)
 }

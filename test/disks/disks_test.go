@@ -20,7 +20,7 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-const sharePath = "/" + server.ShareDirectoryName
+const sharePath = "/" + config.ShareDirectoryName
 
 func formatFindings(cluster *clustertest.Cluster) string {
 	return fmt.Sprint(health.Diagnose(cluster.FetchReport(), cluster.Session.Credentials, time.Now()))

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/membership"
-	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -157,7 +157,7 @@ func (c *campaign) injectDamageWhileStopped(targets []string) {
 	servers := c.resolveTargets(targets)
 	c.crashServers(servers)
 	for _, id := range servers {
-		c.damageFiles(filepath.Join(c.GetDataDirectory(id), server.ShareDirectoryName))
+		c.damageFiles(filepath.Join(c.GetDataDirectory(id), config.ShareDirectoryName))
 		c.damageFiles(filepath.Join(c.GetDataDirectory(id), "catalog"))
 	}
 	c.startServers(servers)
@@ -167,7 +167,7 @@ func (c *campaign) injectDamageWhileStopped(targets []string) {
 func (c *campaign) injectDamageWhileRunning(targets []string) {
 	servers := c.resolveTargets(targets)
 	for _, id := range servers {
-		c.damageFiles(filepath.Join(c.GetDataDirectory(id), server.ShareDirectoryName))
+		c.damageFiles(filepath.Join(c.GetDataDirectory(id), config.ShareDirectoryName))
 	}
 	c.waitForScrub(servers)
 }

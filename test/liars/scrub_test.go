@@ -11,9 +11,9 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/repair/scrub"
-	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -171,7 +171,7 @@ func TestPassWithoutFailingServerIsNotComplete(t *testing.T) {
 // flipBit corrupts the share of the entry at position in the files of holder.
 func (f *fixture) flipBit(holder topology.ServerID, position int) {
 	index, _ := f.config.GetShareIndex(holder)
-	files, directory := f.GetDisk(holder).GetFiles(), path.Join(clustertest.DataDirectory, server.ShareDirectoryName)
+	files, directory := f.GetDisk(holder).GetFiles(), path.Join(clustertest.DataDirectory, config.ShareDirectoryName)
 	names, err := files.List(directory)
 	require.NoError(f.t, err)
 	for _, name := range names {

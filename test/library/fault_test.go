@@ -16,7 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -63,7 +63,7 @@ func TestServerStopsWhenItsDirectoryIsEmptied(t *testing.T) {
 		putData(t, openClient(t, cluster, coset.Options{}), "file", generateData(5000, 1))
 		cluster.WaitUntilHealthy()
 		id := cluster.ResolveTargets("g02s03")[0]
-		require.NoError(t, cluster.GetDisk(id).GetFiles().RemoveAll(filepath.Join(clustertest.DataDirectory, server.ShareDirectoryName)))
+		require.NoError(t, cluster.GetDisk(id).GetFiles().RemoveAll(filepath.Join(clustertest.DataDirectory, config.ShareDirectoryName)))
 
 		cluster.WaitUntil(time.Minute, "the server exits", func() bool { return cluster.GetFailure(id) != nil })
 		require.ErrorContains(t, cluster.GetFailure(id), "was emptied")

@@ -14,7 +14,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -94,7 +94,7 @@ func (s *simulation) checkUnerasedDisks(record coset.PurgeRecord, disks map[topo
 // checkErased reports a disk, of a running server or not, that has the first bytes of a share of segments.
 func (s *simulation) checkErased(segments []*trackedSegment) {
 	for _, id := range s.config.ListServers() {
-		contents := readFiles(s.GetDisk(id).GetFiles(), getDataPath(server.ShareDirectoryName))
+		contents := readFiles(s.GetDisk(id).GetFiles(), getDataPath(config.ShareDirectoryName))
 		for _, tracked := range segments {
 			if bytes.Contains(contents, tracked.shares[s.getShareIndex(id)][:sampleLength]) {
 				s.reportViolation(statusAccuracy, "a purge is confirmed, but the disk of %s has a share of segment %s", id, tracked.id)

@@ -38,6 +38,8 @@ type Header struct {
 	LogicalBytes int64     `json:"logical_bytes"`
 	// SignedConfig is the cluster's configuration at StartedAt. Older backups have none.
 	SignedConfig []byte `json:"signed_config,omitempty"`
+	// IsMigrated marks the output of Migrate, whose state has a later format than SignedConfig.
+	IsMigrated bool `json:"migrated,omitempty"`
 }
 
 // Write streams a backup of a running catalog to destination, and verifies its checksum on the way.
@@ -91,7 +93,7 @@ func WriteRestoreFile(ctx context.Context, cluster *session.Session, destination
 	}
 	defer decompressor.Close()
 	contents, restore := bufio.NewReaderSize(decompressor, maxHeaderSize), &Restore{Voters: voters}
-	if err := readHeader(contents, &restore.Header, cluster.Credentials.GetConfig().ClusterID); err != nil {
+	if err := cmp.Or(readHeader(contents, &restore.Header), restore.checkRestorable(cluster.Credentials.GetConfig().ClusterID)); err != nil {
 		return nil, err
 	}
 	// The administrator's copy may be older or newer, and the backup's may be absent or from before a change of the CA.
@@ -118,16 +120,13 @@ func WriteRestoreFile(ctx context.Context, cluster *session.Session, destination
 	return restore, nil
 }
 
-func readHeader(contents *bufio.Reader, header *Header, clusterID string) error {
+func readHeader(contents *bufio.Reader, header *Header) error {
 	line, err := contents.ReadSlice('\n')
 	if err = cmp.Or(err, json.Unmarshal(line, header)); err != nil {
 		return errcode.New(errcode.Invalid, "the file is not an intact catalog backup: %v", err)
 	}
 	if header.FormatVersion != formatVersion {
 		return errcode.New(errcode.Invalid, "the backup has format version %d, and this release reads version %d", header.FormatVersion, formatVersion)
-	}
-	if header.ClusterID != clusterID {
-		return errcode.New(errcode.Invalid, "the backup is of cluster %q, but the configuration is for cluster %q", header.ClusterID, clusterID)
 	}
 	return nil
 }

@@ -122,7 +122,6 @@ func printRestoreSteps(output io.Writer, path string, restore *backup.Restore) e
   2. Copy the file into the data directory of each new voter, under the name %q: %v
   3. Start the servers. The catalog finds the shares that have moved since the backup.
   4. Run 'coset admin accept-lost-commits --confirm'. Until then, buckets that may have changed since the backup refuse reads.
-     Voters that run an earlier release return the OLD contents instead.
   5. Run 'coset admin list-unreadable', and write again or delete the keys that it lists as lost.
   6. Run 'coset admin publish-certificates ca/issued', so that labs and servers can fetch the certificates issued since the backup.
   7. Repeat the writes, deletes, bucket settings, quotas and maintenance marks that came after the backup.

@@ -40,3 +40,12 @@ func ConvertFormat(files vfs.FS, directory string) error {
 	}
 	return vfsfile.SyncDirectory(files, directory)
 }
+
+// HasCatalogOrigin reports whether directory, which need not exist, has been used under a catalog of format 4 or later.
+func HasCatalogOrigin(files vfs.FS, directory string) (bool, error) {
+	names, err := files.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return scanName(name, catalogNameFormat, new(uint64)) }), err
+}
