@@ -157,11 +157,12 @@ func TestMigrationRefusesAChangeThatNoVoterHasApplied(t *testing.T) {
 func TestMigrationNeedsEveryServerAndAQuorumOfVoters(t *testing.T) {
 	c := newStoppedCluster(t, "0.2.0")
 	c.exportAllServers()
-	for _, voter := range []string{"g00s13", "g00s14", "g01s13", "g01s14", "g02s13"} {
+	// The fixture has 12 voters.
+	for _, voter := range []string{"g00s08", "g00s13", "g00s14", "g02s05", "g02s13", "g02s14"} {
 		require.NoError(t, os.Remove(filepath.Join(c.options.ExportDirectory, voter+".export")))
 	}
-	c.requireRefusedConversion("lacks the exports of 5 servers")
-	c.options.LostTargets = []string{"g00", "z1", "g02s13"}
+	c.requireRefusedConversion("lacks the exports of 6 servers")
+	c.options.LostTargets = []string{"g00", "z2"}
 	c.requireRefusedConversion("an acknowledged change may be missing")
 	c.exportServers("g02s13")
 	c.requireConversion()
