@@ -14,4 +14,4 @@ Conversely, it restored an older version if the deleted one was destroyed togeth
 **Open.** A gap that began before catalog format 4 still counts as a destroyed version. The audit log has no record of a version that a delete destroyed in a suspended
 bucket, nor the IDs of new markers, and voters of the third release do not answer the query. To trust that answer would restore a wrong version.
 
-**Tests.** `TestUndeleteAfterADestroyedDeleteMarker`, `TestDestroyedDeleteMarkerHidesNoDestroyedVersion`, `TestKnownBugDestroyedMarkerBlocksUndeleteBeforeFormat4`
+**Tests.** `TestUndeleteAfterADestroyedDeleteMarker`, `TestDestroyedDeleteMarkerHidesNoDestroyedVersion`

@@ -8,4 +8,4 @@
 
 **Open.** Its code cannot change. Erasing such shares until the upgrade has ended was rejected: the quarantine is what keeps a wrong inference from destroying files. The rollback now has a step that deletes them.
 
-**Test.** `TestKnownBugPurgeAfterRollbackLeavesQuarantinedShare`, in `make upgrade`
+**Closed.** A cluster now [rolls back only to 0.4.0](../../decisions/one-predecessor.md), which erases quarantined shares.

@@ -11,4 +11,4 @@ Until the upgrade is ended the purge still waits, and names that step: no store 
 
 **Cost.** None.
 
-**Test.** `TestUncommittedShareBlocksNoPurgeAfterUpgrade`. `TestKnownBugUncommittedShareBlocksPurgeBeforeFormat4` shows the wait, which needs a restart of the share's server after the put.
+**Test.** `TestUncommittedShareOfRestartedServerBlocksNoPurge`. The wait needed an unended upgrade to 0.4.0; [this release has no such mode](../../decisions/one-predecessor.md).

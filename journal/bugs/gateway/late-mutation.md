@@ -25,7 +25,7 @@ proposals. A live sender repeats the attempt with the refusal's ticket, which re
 a refusal delays conflicting mutations by 1 s (4 s after a second refusal); for a bucket's settings or the purge of a prefix, those are all of the bucket's. The leader
 keeps up to 400,000 marks in memory. Requests and replies have one new optional field; nothing stored changes.
 
-**Not covered.** A client of the third release sends no ticket and is accepted as before (`TestKnownBugLateMutationWithoutTicketDeletesNewerWrite`). For an S3 request that reaches the gateway late, see
+**Not covered.** A client of the third release sends no ticket, and is now refused (`TestLateMutationWithoutTicketDeletesNoNewerWrite`). For an S3 request that reaches the gateway late, see
 [bug-retransmitted-s3-request.md](retransmitted-s3-request.md). The poll for macOS and Windows is compiled, but was not run.
 
 **Tests.** `TestLateMutationDoesNotFollowALaterOne` (15 pairs of mutations, each of which fails without the check), `TestAbandonedRequestChangesNothing`,

@@ -16,7 +16,6 @@ For the moved segments nothing changes. Each share index stays in its zone and s
 A split needs a successor with segments, so a move without progress adds no placements. A successor without any is replaced, once its target has stayed nearly full
 for the grace period, and [only if the move could commit](blocked-move-alternates-targets.md).
 
-**Cost.** One more placement per split, and a first target that is left full. Until the upgrade is ended, the stall remains, because earlier voters would refuse the command
-that later ones apply (`TestKnownBugRebuildDoesNotSplitAPlacementBeforeFormat4`). The drain's check [now counts](drain-ignores-begun-moves.md) the moves of a lost group.
+**Cost.** One more placement per split, and a first target that is left full. The stall remained during an unended upgrade to 0.4.0; [this release has no such mode](../../decisions/one-predecessor.md). The drain's check [now counts](drain-ignores-begun-moves.md) the moves of a lost group.
 
 **Test.** `TestMoveSplitsPlacementBetweenTwoGroups`, `TestRebuildSplitsPlacementThatFitsOnNoSingleGroup`.
