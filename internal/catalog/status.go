@@ -131,9 +131,11 @@ type Status struct {
 	Leader topology.ServerID
 	// Membership is the one that the leader has applied. Map.Voters follows it with a later entry.
 	Membership quorum.Membership
-	Map        *topology.Map
-	Totals     Totals
-	Placements map[topology.PlacementID]PlacementTotals
+	// UnconfirmedVoters did not store an entry that the leader proposed for this status.
+	UnconfirmedVoters []quorum.MemberID `cbor:",omitempty"`
+	Map               *topology.Map
+	Totals            Totals
+	Placements        map[topology.PlacementID]PlacementTotals
 	// UnexportedAuditCount counts the audit records after the last confirmed export, including any that are dropped already.
 	UnexportedAuditCount int64 `cbor:",omitempty"`
 	// ExposedIndexCount is that of RetiredDisks.

@@ -186,6 +186,16 @@ func (m *Monitor) newGroupReport() *catalog.GroupReport {
 	return report
 }
 
+// GetGroupReport returns the current report of the group, without RepairTimeLeft, or nil unless this server is its coordinator.
+func (m *Monitor) GetGroupReport() *catalog.GroupReport {
+	report := m.newGroupReport()
+	if report == nil || !m.GetView().IsCoordinator {
+		return nil
+	}
+	report.Repair = m.options.GetRepairProgress()
+	return report
+}
+
 // GetView returns what this server knows of its group. A new coordinator says that it is one only after its first poll
 // of every member has ended.
 func (m *Monitor) GetView() View {

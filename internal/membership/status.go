@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/latency"
@@ -52,6 +53,8 @@ type Status struct {
 	// SlowVoters and UnresponsiveVoters are the view of the catalog's leader, and empty on other servers.
 	SlowVoters         []topology.ServerID `json:"-" cbor:"SlowVoters"`
 	UnresponsiveVoters []topology.ServerID `json:"-" cbor:"UnresponsiveVoters"`
+	// GroupReport is what the server, as its group's coordinator, would send to the catalog's leader now.
+	GroupReport *catalog.GroupReport `json:"-" cbor:"GroupReport,omitempty"`
 
 	// Clock is the server's wall clock at the time of its answer.
 	Clock  time.Time     `json:"-" cbor:"Clock"`

@@ -67,7 +67,9 @@ func (s *Server) handleInspect(_ context.Context, peer *identity.Peer, _ *struct
 	if err := peer.RequireOperator(); err != nil {
 		return nil, err
 	}
-	return s.getStatus(), nil
+	status := s.getStatus()
+	status.GroupReport = s.Monitor.GetGroupReport()
+	return status, nil
 }
 
 // monitorDisk stops the server if its directory was emptied or replaced. The restarted server has a new disk ID, so its

@@ -15,7 +15,6 @@ import (
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/consensus"
@@ -196,7 +195,7 @@ func TestVotersResumeAfterTheSystemHadNoFreeFile(t *testing.T) {
 	})
 }
 
-func TestKnownBugStatusCountsAVoterWhoseDiskHasJustBlocked(t *testing.T) {
+func TestStatusOmitsAVoterWhoseDiskHasJustBlocked(t *testing.T) {
 	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
 		f.WaitUntilHealthy()
 		blocked := findFollower(t, f.Cluster)
@@ -206,13 +205,29 @@ func TestKnownBugStatusCountsAVoterWhoseDiskHasJustBlocked(t *testing.T) {
 		killGroupPlusTwoVoters(t, f.Cluster, blocked)
 		client := clienttest.OpenOnLab(t, f.Administrator, coset.Options{Timeout: 12 * time.Second})
 		err := client.CreateBucket(t.Context(), "other", coset.BucketOptions{})
-		knownbug.ExpectFailure(t, func(t assert.TestingT) {
-			assert.True(t, err == nil || len(report.MissingVoters) > 0, "status showed no missing voter, and a mutation failed: %v", err)
-		})
+		assert.True(t, err == nil || len(report.MissingVoters) > 0, "status showed no missing voter, and a mutation failed: %v", err)
+		assert.Equal(t, []topology.ServerID{blocked}, report.MissingVoters)
 		f.Kill(blocked.String())
 		output, err := recoverCatalog(t, f.Cluster, false)
 		require.NoError(t, err)
 		require.Contains(t, output, "nothing is lost")
 		f.requireContents()
+	})
+}
+
+func TestStatusStaysHealthyWhileANewLeaderLacksReports(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		clienttest.PutObjects(t, clienttest.Open(t, cluster, coset.Options{}), "key", 2, 5000)
+		cluster.WaitUntilHealthy()
+		leader := cluster.WaitForLeader()
+		cluster.SetDiskFault(memdisk.Fault{Operations: memdisk.Syncs, PathContains: consensus.DatabaseDirectoryName, Delay: 200 * time.Millisecond}, leader.String())
+		for deadline := time.Now().Add(20 * time.Second); cluster.WaitForLeader() == leader; time.Sleep(10 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline))
+		}
+		cluster.SetDiskFault(memdisk.Fault{}, leader.String())
+		for range 5 {
+			require.Equal(t, health.Verdict{Level: health.Healthy}, cluster.FetchReport().GetVerdict())
+		}
 	})
 }

@@ -44,7 +44,7 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 		report.addScrubStatus(status)
 		report.BlockedBuckets, report.HasProtectedShares = status.BlockedBuckets, status.Map.HasProtectedShares
 		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))
-		report.addVoters(config, status.Membership)
+		report.addVoters(config, status.Membership, status.UnconfirmedVoters...)
 		report.markUnconfirmedOutages(func(id topology.ServerID) bool { return status.Map.GetServer(id).Up })
 		if err := report.checkWritable(config, status.Map); err != nil {
 			report.WriteRefusal = err.Error()

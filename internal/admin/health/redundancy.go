@@ -44,11 +44,22 @@ func (g *GroupReport) attachReport(id topology.GroupID, status *catalog.Status) 
 	if groupStatus := status.Map.FindGroup(id); groupStatus != nil {
 		g.State = groupStatus.State.String()
 	}
-	index := slices.IndexFunc(status.Groups, func(report catalog.GroupStatus) bool { return report.Group == id })
-	if index < 0 || status.Groups[index].Age > catalog.GroupReportTimeout || len(status.Groups[index].Members) != len(g.Servers) {
+	// A new leader has no report yet. The coordinator's own counts until the leader marks it down.
+	var reports []*catalog.GroupReport
+	if index := slices.IndexFunc(status.Groups, func(report catalog.GroupStatus) bool { return report.Group == id }); index >= 0 &&
+		status.Groups[index].Age <= catalog.GroupReportTimeout {
+		reports = append(reports, &status.Groups[index].GroupReport)
+	}
+	for _, server := range g.Servers {
+		if status.Map.GetServer(server.ID).Up {
+			reports = append(reports, server.GroupReport)
+		}
+	}
+	index := slices.IndexFunc(reports, func(report *catalog.GroupReport) bool { return report != nil && len(report.Members) == len(g.Servers) })
+	if index < 0 {
 		return
 	}
-	g.lastReport = status.Groups[index].GroupReport
+	g.lastReport = *reports[index]
 	for slot, member := range g.lastReport.Members {
 		g.Servers[slot].IsSlow, g.Servers[slot].isExcluded = member.Slow, member.Slow && !member.Up
 	}

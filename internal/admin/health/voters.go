@@ -9,12 +9,13 @@ import (
 )
 
 // addVoters counts the catalog in the report's margin and health. It runs after the shares have been counted.
-func (r *Report) addVoters(config *topology.Config, membership quorum.Membership) {
+func (r *Report) addVoters(config *topology.Config, membership quorum.Membership, unconfirmed ...quorum.MemberID) {
 	r.Voters = slices.SortedFunc(slices.Values(quorum.ListServers(membership.Voters)), topology.ServerID.Compare)
 	var unresponsive []topology.ServerID
 	if leader := r.FindServer(*r.Leader); leader != nil {
 		r.SlowVoters, unresponsive = leader.SlowVoters, leader.UnresponsiveVoters
 	}
+	unresponsive = slices.Concat(unresponsive, quorum.ListServers(unconfirmed))
 	isLiveIn := func(members []quorum.MemberID) func(topology.ServerID) bool {
 		return func(voter topology.ServerID) bool {
 			server := r.FindServer(voter)
@@ -39,7 +40,7 @@ func (r *Report) listVoterFindings(config *topology.Config) (findings []Finding)
 	if liveCount := len(r.Voters) - len(r.MissingVoters); liveCount < expectedCount {
 		findings = append(findings, Finding{
 			fmt.Sprintf("%d of %d catalog voters are up; missing: %v", liveCount, expectedCount, r.MissingVoters),
-			"the catalog replaces them by itself from live servers that have free space",
+			"check the disk of each that is running; the catalog replaces dead voters by itself from live servers that have free space",
 		})
 	} else if !quorum.SurvivesGroupLoss(r.Voters, quorum.AssumeLive) {
 		findings = append(findings, Finding{

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
@@ -17,6 +18,9 @@ import (
 
 // maxReportTextLength bounds the strings of a report, which the leader keeps in memory.
 const maxReportTextLength = 1024
+
+// voterProbeTimeout is the time within which a voter must store an entry to count in a status.
+const voterProbeTimeout = time.Second
 
 // receivedReport is the last accepted report of a group.
 type receivedReport struct {
@@ -178,13 +182,21 @@ func (s *Service) handleStatus(ctx context.Context, peer *identity.Peer, _ *cata
 	if leader == nil {
 		return nil, errNotServing
 	}
+	unconfirmed, err := s.host.ListUnconfirmedVoters(ctx, encodeEmptyCommand(), voterProbeTimeout)
+	if err != nil {
+		return nil, errNotServing
+	}
 	status, err := readLinearizable(ctx, s, func(view *state.View) (*catalog.Status, error) { return view.GetStatus(), nil })
 	if err != nil {
 		return nil, err
 	}
 	status.Leader, status.Groups = s.getSelf(), leader.listGroupStatuses(status.Map)
-	status.Membership = s.host.GetStatus().Membership
+	status.Membership, status.UnconfirmedVoters = s.host.GetStatus().Membership, unconfirmed
 	return status, nil
+}
+
+func encodeEmptyCommand() []byte {
+	return codec.Marshal(&state.Command{Time: getWallTime(), UpdateServers: new(state.ServerUpdate)})
 }
 
 func (c *controller) listGroupStatuses(clusterMap *topology.Map) []catalog.GroupStatus {
