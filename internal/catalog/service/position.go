@@ -24,7 +24,8 @@ func (c *positionClock) readPosition() catalog.Position {
 // observePosition is state.Machine.OnPosition.
 func (s *Service) observePosition(applied catalog.Position, hasClockReading bool) {
 	offset := int64(applied.Add(-wait.GetMonotonicTime()))
-	if isFollowing := hasClockReading && s.controller.Load() == nil; isFollowing || offset > s.clock.offset.Load() {
+	isFirst, isFollowing := s.clock.applied.Load() == 0, hasClockReading && s.controller.Load() == nil
+	if isFirst || isFollowing || offset > s.clock.offset.Load() {
 		s.clock.offset.Store(offset)
 	}
 	s.clock.applied.Store(int64(applied))
