@@ -20,6 +20,7 @@ import (
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/accesslog"
 	"github.com/tinmoor/coset/internal/gateway/clientsettings"
+	"github.com/tinmoor/coset/internal/gateway/laterequest"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 	"github.com/tinmoor/coset/internal/httpserver"
 )
@@ -103,6 +104,9 @@ func runGateway(command *cobra.Command, shared *base.Flags, flags gatewayFlags) 
 		return err
 	}
 	defer listener.Close()
+	if err := laterequest.CheckListenAddress(listener.Addr()); err != nil {
+		return err
+	}
 	// The remaining fifth covers the executable's pages and the collector's overshoot.
 	debug.SetMemoryLimit(options.MemoryLimit / 5 * 4)
 	client, err := shared.OpenClientWithOptions(ctx, coset.Options{MemoryLimit: gateway.GetClientMemoryLimit(options.MemoryLimit)})

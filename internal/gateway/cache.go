@@ -31,15 +31,10 @@ type caches struct {
 	uploads       cache[coset.Upload, uploadSettings]
 	parts         cache[coset.PartID, coset.Metadata]
 	uploadHashers cache[coset.Upload, *uploadHasher]
-	selfCopies    cache[selfCopyKey, struct{}]
 	recentWrites  cache[recentWriteKey, recentWrite]
 	// missingBuckets holds the leading labels of host names that named no bucket.
 	missingBuckets cache[string, struct{}]
 	corsRules      cache[string, []coset.CORSRule]
-	// minSignatureAges holds an upper bound of the time by which each client's clock is behind.
-	minSignatureAges cache[signerKey, time.Duration]
-	// deletionTimes holds when the gateway last deleted each key.
-	deletionTimes cache[versionKey, time.Time]
 }
 
 type versionKey struct {
@@ -62,13 +57,9 @@ func newCaches(options Options) *caches {
 		parts:          newCache[coset.PartID, coset.Metadata](partCacheSize, uploadCacheLifetime),
 		uploadHashers:  newCache[coset.Upload, *uploadHasher](uploadHasherCacheSize, uploadCacheLifetime),
 		versionHashers: newCache[versionKey, *versionHasher](int(options.MemoryLimit/memoryPerVersionHasher), uploadCacheLifetime),
-		selfCopies:     newCache[selfCopyKey, struct{}](selfCopyCacheSize, selfCopyLifetime),
 		recentWrites:   newCache[recentWriteKey, recentWrite](recentWriteCount, recentWriteLifetime),
 		missingBuckets: newCache[string, struct{}](hostCacheSize, time.Second),
 		corsRules:      newCache[string, []coset.CORSRule](corsCacheSize, corsCacheLifetime),
-
-		minSignatureAges: newCache[signerKey, time.Duration](maxSignatureAgeCount, signatureAgeLifetime),
-		deletionTimes:    newCache[versionKey, time.Time](maxDeletionTimeCount, signatureAgeLifetime),
 	}
 	if !options.DisableCache {
 		entryCount := int(options.MemoryLimit / 16 / firstBlockSize)

@@ -132,7 +132,6 @@ func (g *Gateway) copyObject(r *request) error {
 	var replacedVersion coset.VersionID
 	if source.isDestination {
 		replacedVersion = source.GetInfo().Version
-		g.recordSelfCopy(r)
 	}
 	var info coset.ObjectInfo
 	err = r.runWithKeepAlive(func() (err error) {
@@ -156,9 +155,10 @@ func (r *request) getCopyMetadata(source coset.ObjectInfo, sourceMetadata coset.
 		if metadata, err = parseMetadata(r.Header); err != nil {
 			return nil, err
 		}
-		// s5cmd sends every move in this form, with the User-Agent of its SDK, and then deletes the source.
-		if isOntoItself && len(metadata) == 0 && r.getProgram() == s5cmdProgram {
-			return nil, s3error.InvalidRequest.Errorf("A copy of an object onto itself must set metadata, because it may be part of a move.")
+		if isOntoItself {
+			if err := r.checkMoveKeepsMetadata(metadata, sourceMetadata); err != nil {
+				return nil, err
+			}
 		}
 	case "COPY", "":
 		if isOntoItself {

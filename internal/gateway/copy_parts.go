@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"maps"
 	"slices"
 
 	"github.com/tinmoor/coset"
@@ -162,7 +161,7 @@ func (g *Gateway) verifyCopiedParts(r *request, upload coset.Upload, partMetadat
 	if err == nil {
 		err = parts.checkVersions()
 	}
-	if err != nil || !parts.isWhole || !parts.sources[0].IsDestination {
+	if err != nil || !parts.isWhole || !parts.sources[0].IsDestination || !r.mayBeMoving() {
 		return parts, err
 	}
 	metadata, err := g.client.ReadUploadMetadata(r.Context(), upload)
@@ -173,10 +172,5 @@ func (g *Gateway) verifyCopiedParts(r *request, upload coset.Upload, partMetadat
 	if err != nil {
 		return parts, err
 	}
-	// A client that moves a key onto itself sends the source's metadata, or none.
-	if visible := selectVisibleMetadata(metadata); len(visible) == 0 || maps.Equal(visible, selectVisibleMetadata(sourceMetadata)) {
-		return parts, s3error.InvalidRequest.Errorf("A multipart copy of an object onto itself must set other metadata.")
-	}
-	g.recordSelfCopy(r)
-	return parts, nil
+	return parts, r.checkMoveKeepsMetadata(metadata, sourceMetadata)
 }

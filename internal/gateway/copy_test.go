@@ -48,10 +48,8 @@ func checkOverwriteDuringCopy(f *fixture) {
 
 func checkCopiesOntoSource(f *fixture) {
 	f.putObject("key", []byte("aaaa"), "X-Amz-Meta-State", "new")
-	for _, headers := range [][]string{nil, {"X-Amz-Meta-State", "new", "Content-Type", "binary/octet-stream"}} {
-		upload := f.createUpload("key", headers...)
-		f.requireError("InvalidRequest", "POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-3")))
-	}
+	upload := f.createUpload("key", "Content-Type", "binary/octet-stream")
+	f.requireError("InvalidRequest", "POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-3")), "User-Agent", "aws-cli/1.27")
 	f.requireError("InvalidRequest", "PUT", "key", nil,
 		"X-Amz-Copy-Source", f.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE", "User-Agent", "aws-sdk-go/1.44.298")
 	early, late := f.createUpload("key", "X-Amz-Meta-State", "checked"), f.createUpload("key", "X-Amz-Meta-State", "late")
@@ -101,20 +99,27 @@ func checkMoveOntoItselfWithMetadata(f *fixture) {
 	for _, userAgent := range []string{"aws-sdk-go/1.44.298", ""} {
 		f.putObject("key", []byte("ACGT"))
 		f.putObject("key", nil, "User-Agent", userAgent, "X-Amz-Copy-Source", f.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Run", "7")
-		f.requireError("InvalidRequest", "POST", "?delete", []byte("<Delete><Object><Key>key</Key></Object></Delete>"), "User-Agent", userAgent)
+		f.other.requireError("InvalidRequest", "POST", "?delete", []byte("<Delete><Object><Key>key</Key></Object></Delete>"), "User-Agent", userAgent)
 		f.requireContents("key", []byte("ACGT"))
 		f.requireStatus(http.StatusNoContent, "DELETE", "key", nil, "User-Agent", userAgent)
+
+		// This copy changes nothing.
+		f.putObject("key", []byte("ACGT"))
+		f.putObject("key", nil, "User-Agent", userAgent, "X-Amz-Copy-Source", f.bucket+"/key?versionId=null", "X-Amz-Metadata-Directive", "REPLACE")
+		f.other.requireError("InvalidRequest", "DELETE", "key?versionId=null", nil, "User-Agent", userAgent)
+		f.requireContents("key", []byte("ACGT"))
 	}
 
 	for userAgent, expected := range map[string]int{
 		"": http.StatusBadRequest, "aws-cli/1.27": http.StatusBadRequest, "aws-cli/2.9 command/s3.mv": http.StatusBadRequest,
 		"aws-cli/2.36 md/command#s3.cp": http.StatusNoContent, "Boto3/1.26": http.StatusNoContent,
 	} {
-		f.putObject("key", []byte("ACGT"))
-		f.requireStatus(http.StatusOK, "HEAD", "key", nil)
-		upload := f.createUpload("key", "Content-Type", "text/vcard")
-		f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.newSession().copyPart(upload, 1, "key", "0-3")), "User-Agent", userAgent)
-		f.requireStatus(expected, "DELETE", "key", nil, "User-Agent", userAgent)
+		for _, contentType := range []string{"text/plain", "text/vcard"} {
+			f.putObject("key", []byte("ACGT"), "Content-Type", "text/plain")
+			upload := f.createUpload("key", "Content-Type", contentType)
+			f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.newSession().copyPart(upload, 1, "key", "0-3")), "User-Agent", userAgent)
+			f.other.requireStatus(expected, "DELETE", "key", nil, "User-Agent", userAgent)
+		}
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
@@ -72,7 +71,7 @@ func survivesDelayedRequest(t *testing.T, cluster *clustertest.Cluster, delayed 
 	return string(contents) == "acknowledged"
 }
 
-func TestRetransmittedRequestWaitsForItsClose(t *testing.T) {
+func TestRetransmittedRequestChangesNothing(t *testing.T) {
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		for _, delayed := range []delayedRequest{
 			{method: http.MethodDelete}, {method: http.MethodPut, body: "abandoned"}, {method: http.MethodPut, body: "abandoned", isHeaderPrompt: true},
@@ -91,9 +90,9 @@ func TestDelayedRequestOnOpenConnection(t *testing.T) {
 	})
 }
 
-func TestKnownBugProxyDelaysBodyOnOpenConnection(t *testing.T) {
+func TestDelayedBodyOnOpenConnection(t *testing.T) {
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		isIntact := survivesDelayedRequest(t, cluster, delayedRequest{method: http.MethodPut, body: "abandoned", isHeaderPrompt: true, closeDelay: 3 * time.Second})
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isIntact) })
+		assert.True(t, isIntact)
 	})
 }

@@ -120,30 +120,26 @@ func (g *Gateway) deleteTargets(r *request, targets []deleteTarget) ([]coset.Del
 	getBucket := sync.OnceValues(func() (coset.BucketInfo, error) { return g.client.StatBucket(r.Context(), r.bucket) })
 	var deletions []coset.Deletion
 	var targetIndexes []int
-	var keys []string
 	for i, target := range targets {
 		var deletion coset.Deletion
 		if deletion, results[i].Err = g.resolveDeletion(r, target, getBucket); results[i].Err == nil {
-			deletions, targetIndexes, keys = append(deletions, deletion), append(targetIndexes, i), append(keys, target.Key)
+			deletions, targetIndexes = append(deletions, deletion), append(targetIndexes, i)
 		}
 	}
 	if len(deletions) > 0 {
-		if err := g.refuseOvertakenRequest(r, keys...); err != nil {
-			return nil, err
-		}
 		deletionResults, err := g.client.DeleteVersions(r.Context(), r.bucket, deletions)
 		if err != nil {
 			return nil, err
 		}
 		for i, result := range deletionResults {
-			if results[targetIndexes[i]] = result; result.Err == nil {
-				g.caches.deletionTimes.add(versionKey{bucket: r.bucket, key: keys[i]}, time.Now())
-			}
+			results[targetIndexes[i]] = result
 		}
 	}
 	for i, result := range results {
 		if errors.Is(result.Err, coset.ErrNotFound) {
 			results[i].Err = nil
+		} else if errors.Is(result.Err, coset.ErrInvalid) {
+			results[i].Err = s3error.InvalidRequest.Errorf("%v", result.Err)
 		}
 	}
 	return results, nil
@@ -172,10 +168,7 @@ func (r *request) authorizeDeletion(target deleteTarget, getBucket func() (coset
 // resolveDeletion evaluates the conditions of target and returns a deletion of the version for which they hold.
 func (g *Gateway) resolveDeletion(r *request, target deleteTarget, getBucket func() (coset.BucketInfo, error)) (coset.Deletion, error) {
 	version, err := r.authorizeDeletion(target, getBucket)
-	if err == nil {
-		err = g.refuseSelfMove(r, target.Key)
-	}
-	deletion := coset.Deletion{Key: target.Key, Version: version, MarkAbsentKey: target.ETag == ""}
+	deletion := coset.Deletion{Key: target.Key, Version: version, MarkAbsentKey: target.ETag == "", MayEndMove: r.mayBeMoving()}
 	if err != nil || (target.ETag == "" || target.ETag == "*") && target.Size == "" && target.LastModifiedTime == "" {
 		return deletion, err
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/laterequest"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
@@ -46,6 +47,9 @@ var errorCodes = []struct {
 func convertError(err error) *s3error.Error {
 	if s3Error, ok := errors.AsType[*s3error.Error](err); ok {
 		return s3Error
+	}
+	if errors.Is(err, coset.ErrLate) {
+		return laterequest.NewRefusal(err)
 	}
 	for _, entry := range errorCodes {
 		if errors.Is(err, entry.cause) {

@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset"
@@ -76,7 +75,6 @@ type Gateway struct {
 	connections *httpserver.ConnectionTable
 	digestSeed  maphash.Seed
 
-	clockOffsets     *clockOffsetTable
 	backgroundHashes *errgroup.Group
 
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
@@ -103,13 +101,11 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	clockOffsets, _ := lru.New[clockOffset, time.Duration](maxClockOffsetCount) // Fails only for a size below 1.
 	connectionLimit := int(min(maxConnectionCount, options.MemoryLimit/memoryPerConnection))
 	backgroundHashes := new(errgroup.Group)
 	backgroundHashes.SetLimit(maxBackgroundHashCount)
 	return &Gateway{
 		backgroundHashes: backgroundHashes,
-		clockOffsets:     clockOffsets,
 
 		keys:        keys,
 		accessLog:   accesslog.Log{Records: options.AccessLog, File: options.AccessLogFile, Starts: options.Logger},
@@ -138,12 +134,10 @@ func (o Options) Validate() error {
 
 func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Request) {
 	// The library polls before it sends a mutation, so a request that its client has abandoned changes nothing.
-	check := &abandonmentCheck{ctx: httpRequest.Context(), clockOffsets: g.clockOffsets}
-	ctx, cancel := wait.WithCancellationPoll(httpRequest.Context(), check.isAbandoned)
+	r := newRequest(writer, httpRequest)
+	ctx, cancel := wait.WithCancellationPoll(httpRequest.Context(), r.isAbandoned)
 	defer cancel()
-	r := newRequest(writer, httpRequest.WithContext(ctx))
-	r.abandonment, check.request = check, r
-	r.Body = pauseDetectingReader{r.Body, check}
+	r.Request = httpRequest.WithContext(ctx)
 	var err error
 	defer func() {
 		r.reservation.release()
@@ -184,8 +178,6 @@ func (g *Gateway) dispatchRequest(r *request) error {
 		return err
 	}
 	g.connections.MarkAuthenticated(r.getConnection())
-	r.abandonment.observeSignature(r.verified)
-	defer g.observeSignatureAge(r)()
 	if err := g.resolveHost(r); err != nil {
 		return err
 	}
@@ -198,6 +190,9 @@ func (g *Gateway) dispatchRequest(r *request) error {
 		return err
 	}
 	g.accessLog.RecordStart(r.Context(), r.getAccessRecord())
+	if err := g.limitChanges(r); err != nil {
+		return err
+	}
 	if err := g.admitRequest(r); err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/gateway/laterequest"
 )
 
 // The end of a process closes its sockets as Close does.
@@ -19,7 +21,7 @@ func TestCloseAfterPaddingResetsConnection(t *testing.T) {
 	client, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer client.Close()
-	accepted, err := probingListener{Listener: listener}.Accept()
+	accepted, err := laterequest.NewListener(listener, nil).Accept()
 	require.NoError(t, err)
 	ctx := context.WithValue(t.Context(), connectionKey{}, accepted)
 	require.NoError(t, newRequest(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPut, "/bucket/key", nil)).sendPadding())

@@ -13,9 +13,6 @@ import (
 const earlyCheckSize = 1 << 20
 
 func (g *Gateway) putObject(r *request) error {
-	if err := g.refuseOvertakenRequest(r, r.key); err != nil {
-		return err
-	}
 	if r.hasCopySource() {
 		return g.copyObject(r)
 	}
@@ -47,6 +44,7 @@ func (g *Gateway) storeObject(
 ) (coset.ObjectInfo, error) {
 	length := data.GetDeclaredLength()
 	conditions, err := g.resolveWriteConditions(r, replacedVersion)
+	conditions.MayStartMove = replacedVersion != coset.VersionID{} && r.mayBeMoving()
 	mayBeWriteOnce, existing := true, (*coset.ObjectInfo)(nil)
 	if err == nil && (length < 0 || length >= earlyCheckSize) {
 		mayBeWriteOnce, existing, err = g.findTakenKey(r)
@@ -76,7 +74,8 @@ func (g *Gateway) storeObject(
 	default:
 		err = coset.ErrWriteOnce
 	}
-	if errors.Is(err, coset.ErrWriteOnce) && !conditions.IfNoneMatch {
+	// A repetition commits nothing, so it would leave no mark of a move.
+	if errors.Is(err, coset.ErrWriteOnce) && !conditions.IfNoneMatch && !conditions.MayStartMove {
 		if _, err := io.Copy(io.Discard, input); err != nil {
 			return info, err
 		}

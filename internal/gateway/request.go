@@ -34,14 +34,8 @@ type request struct {
 	isKeptAlive bool
 	sentBytes   int64
 	startedAt   time.Time
-	// earlyResponseMutex orders the writes of runWithKeepAlive and probeClient.
+	// earlyResponseMutex orders the writes of runWithKeepAlive and isAbandoned.
 	earlyResponseMutex sync.Mutex
-
-	abandonment *abandonmentCheck
-	// earliestSendTime is a lower bound, by the gateway's clock, of the time at which a late request was sent. It is zero for any other.
-	earliestSendTime time.Time
-	// isRefusedAsLate is set if refuseOvertakenRequest has returned an error.
-	isRefusedAsLate bool
 
 	bucket, key string
 	// version is the parameter versionId, or zero.

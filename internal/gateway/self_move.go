@@ -3,60 +3,34 @@ package gateway
 import (
 	"regexp"
 	"slices"
-	"time"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
-// A tool moves a key onto itself with a copy and a delete. With new metadata, that copy equals a valid update of the metadata.
+// A tool moves a key onto itself with a copy and a delete. Those equal an update of the metadata and a deliberate delete, as a mount
+// sends them, so only the User-Agent tells them apart. The catalog marks such a tool's copy, and refuses its next delete at any gateway.
 
-const (
-	// s5cmdProgram is the AWS SDK for Go 1, whose User-Agent s5cmd sends.
-	s5cmdProgram      = "aws-sdk-go"
-	awsProgram        = "aws-cli"
-	selfCopyLifetime  = 10 * time.Minute // covers the retries of the delete
-	selfCopyCacheSize = 4096
-)
+const awsProgram = "aws-cli"
+
+// movingPrograms have a move command that does not compare source and destination. s5cmd sends the name of the AWS SDK for Go 1.
+var movingPrograms = []string{"aws-sdk-go"}
 
 var awsCommandPattern = regexp.MustCompile(`command[/#](\S+)`)
 
-type selfCopyKey struct {
-	signer               signerKey
-	program, bucket, key string
-}
-
-func (r *request) getSelfCopyKey(key string) selfCopyKey {
-	return selfCopyKey{r.getSigner(), r.getProgram(), r.bucket, key}
-}
-
-// mayBeMoving reports whether r may belong to the move command of a tool that does not compare source and destination.
+// mayBeMoving reports whether r may belong to a move of a key onto itself. Some versions of the AWS CLI name their command.
 func (r *request) mayBeMoving() bool {
 	if r.getProgram() == awsProgram {
-		return slices.Contains([]string{"", "s3.mv"}, r.getAWSCommand())
+		match := awsCommandPattern.FindStringSubmatch(r.UserAgent())
+		return match == nil || match[1] == "s3.mv"
 	}
-	return r.getProgram() == s5cmdProgram || r.isFromS3cmd()
+	return slices.Contains(movingPrograms, r.getProgram()) || r.isFromS3cmd()
 }
 
-// getAWSCommand returns the command in the AWS CLI's User-Agent, or "" for a version that sends none.
-func (r *request) getAWSCommand() string {
-	if match := awsCommandPattern.FindStringSubmatch(r.UserAgent()); match != nil {
-		return match[1]
+// checkMoveKeepsMetadata refuses a copy of a key onto itself that may belong to a move, if it would remove all metadata.
+func (r *request) checkMoveKeepsMetadata(metadata, sourceMetadata coset.Metadata) error {
+	if r.mayBeMoving() && len(selectVisibleMetadata(metadata)) == 0 && len(selectVisibleMetadata(sourceMetadata)) > 0 {
+		return s3error.InvalidRequest.Errorf("This copy of an object onto itself may be part of a move, and would remove all its metadata. Set some metadata.")
 	}
-	return ""
-}
-
-// recordSelfCopy precedes the commit of a copy of the request's key onto itself.
-func (g *Gateway) recordSelfCopy(r *request) {
-	if r.mayBeMoving() {
-		g.caches.selfCopies.add(r.getSelfCopyKey(r.key), struct{}{})
-	}
-}
-
-// refuseSelfMove returns an error for a move's first delete of key after it has copied key onto itself.
-func (g *Gateway) refuseSelfMove(r *request, key string) error {
-	if _, isCopied := g.caches.selfCopies.get(r.getSelfCopyKey(key)); !isCopied || !r.mayBeMoving() {
-		return nil
-	}
-	g.caches.selfCopies.removeEntry(r.getSelfCopyKey(key))
-	return s3error.InvalidRequest.Errorf("The key was just copied onto itself, so this delete may end a move and remove the only copy. To delete the key, send the request again.")
+	return nil
 }

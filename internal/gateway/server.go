@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tinmoor/coset/internal/gateway/laterequest"
 	"github.com/tinmoor/coset/internal/httpserver"
 )
 
@@ -52,7 +53,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		},
 	}
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.Serve(probingListener{listener, g.options.Logger}) }()
+	go func() { serveErrors <- server.Serve(laterequest.NewListener(listener, g.options.Logger)) }()
 	select {
 	case err := <-serveErrors:
 		return err
@@ -73,10 +74,6 @@ func (r *request) resetConnection() {
 	r.status = 0
 	httpserver.CloseWithReset(r.getConnection())
 	panic(http.ErrAbortHandler)
-}
-
-func (r *request) getProbingConn() *probingConn {
-	return r.Context().Value(connectionKey{}).(*probingConn)
 }
 
 // getConnection returns nil for a request that did not come through Serve.

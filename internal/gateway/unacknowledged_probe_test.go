@@ -12,13 +12,12 @@ import (
 
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
-// hasUnacknowledgedBytes is false for a simulated connection, as it is for every socket on other systems than Linux.
+// A simulated connection has no send queue length, like a socket on another system than Linux.
 // TestRequestWithLostFINChangesNothing covers a Linux socket.
-func TestKnownBugGatewayWithoutSendQueueLengthCommitsLateWrite(t *testing.T) {
+func TestRemoteRequestWithoutSendQueueLengthChangesNothing(t *testing.T) {
 	certificates := httptest.NewTLSServer(nil)
 	certificates.Close()
 	clientConfig := certificates.Client().Transport.(*http.Transport).TLSClientConfig
@@ -45,6 +44,6 @@ func TestKnownBugGatewayWithoutSendQueueLengthCommitsLateWrite(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		contents, err := clienttest.ReadData(ctx, client, "key")
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "acknowledged", string(contents)) })
+		assert.Equal(t, "acknowledged", string(contents))
 	})
 }

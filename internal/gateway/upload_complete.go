@@ -100,6 +100,7 @@ func (g *Gateway) completeUpload(r *request) (err error) {
 	if isRepeated && !errors.Is(err, coset.ErrUploadNotFound) {
 		return err
 	}
+	conditions.MayStartMove = copied.getReplacedVersion() != coset.VersionID{} && r.mayBeMoving()
 	options := coset.CompleteOptions{
 		Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize, Metadata: metadata, RecordWriteDuration: true,
 	}
@@ -155,12 +156,6 @@ func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed compl
 		return value, copied, err
 	}
 	copy(listed.parts, stored.parts)
-	// htslib does not repeat a refused completion, and may exit with 0.
-	if !r.isFromHtslib() {
-		if err := g.refuseOvertakenRequest(r, r.key); err != nil {
-			return value, copied, err
-		}
-	}
 	stored.metadata, stored.metadataErr = g.readPartMetadata(r.Context(), stored.parts)
 	if stored.metadataErr != nil && !errors.Is(stored.metadataErr, coset.ErrPermission) {
 		return value, copied, stored.metadataErr

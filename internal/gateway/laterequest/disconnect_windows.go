@@ -1,4 +1,4 @@
-package gateway
+package laterequest
 
 import (
 	"encoding/binary"

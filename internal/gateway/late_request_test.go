@@ -5,13 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
+	"github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -33,10 +32,21 @@ func runWithGateway(t *testing.T, cluster *clustertest.Cluster, client *coset.Cl
 	run(&fixture{T: t, endpoint: endpoint, client: client, bucket: clustertest.Bucket})
 }
 
+// presignPut is signRequest for an empty PUT to a presigned URL.
+func (f *fixture) presignPut(key string) func(isLast bool) int {
+	request, err := http.NewRequestWithContext(f.Context(), "PUT", f.endpoint.URL+"/"+f.bucket+"/"+key, nil)
+	require.NoError(f, err)
+	return f.newSender(signer.PreSignV4(*request, gatewaytest.Credentials.AccessKey, gatewaytest.Credentials.SecretKey, "", "us-east-1", 3600))
+}
+
 // signRequest returns a function that sends the request, closes its connection if isLast, and returns the status.
 func (f *fixture) signRequest(method, target string, body []byte, headers ...string) func(isLast bool) int {
 	request, err := f.endpoint.NewRequest(f.Context(), method, "/"+f.bucket+"/"+target, body, headers...)
 	require.NoError(f, err)
+	return f.newSender(request)
+}
+
+func (f *fixture) newSender(request *http.Request) func(isLast bool) int {
 	return func(isLast bool) int {
 		request.Close = isLast
 		response, err := f.endpoint.Send(request)
@@ -83,37 +93,95 @@ func (f *fixture) sendEquallyLateRequests(keys ...string) (statuses []int) {
 	return statuses
 }
 
-func TestRefusedRequestSetsNoClockOffset(t *testing.T) {
+func TestEquallyLateAttemptsAreRefused(t *testing.T) {
 	runInVirtualTime(t, func(f *fixture) {
 		require.Equal(f, []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable}, f.sendEquallyLateRequests("key", "key"))
 		f.requireContents("key", []byte("newer"))
 	})
 }
 
-func TestKnownBugConstantProxyDelayCountsAsClockOffset(t *testing.T) {
+func TestConstantProxyDelayIsNoClockOffset(t *testing.T) {
 	runInVirtualTime(t, func(f *fixture) {
-		statuses := f.sendEquallyLateRequests("other", "key")
-		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.Equal(t, http.StatusServiceUnavailable, statuses[1]) })
+		require.Equal(f, []int{http.StatusNoContent, http.StatusServiceUnavailable}, f.sendEquallyLateRequests("other", "key"))
 	})
 }
 
-// putTwiceWithSlowClock returns the status of the second of two PUTs of one key whose signatures are a minute old.
-func (f *fixture) putTwiceWithSlowClock() int {
-	sendFirst, sendSecond := f.signRequest("PUT", "key", nil), f.signRequest("PUT", "key", nil)
-	time.Sleep(time.Minute)
-	require.Equal(f, http.StatusOK, sendFirst(false))
-	return sendSecond(false)
-}
-
-func TestClientWithSlowClockOverwritesItsKey(t *testing.T) {
-	runInVirtualTime(t, func(f *fixture) { require.Equal(f, http.StatusOK, f.putTwiceWithSlowClock()) })
-}
-
-func TestKnownBugSlowClockBesideCorrectClockIsRefused(t *testing.T) {
+func TestSlowClockDelaysOnlyTheNextChangeOfAKey(t *testing.T) {
 	runInVirtualTime(t, func(f *fixture) {
-		f.putObject("other", nil)
-		status := f.putTwiceWithSlowClock()
-		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.Equal(t, http.StatusOK, status) })
+		const clockLag = time.Minute
+		first, second, other := f.signRequest("PUT", "key", nil), f.signRequest("PUT", "key", nil), f.signRequest("PUT", "other", nil)
+		time.Sleep(clockLag)
+		require.Equal(f, []int{http.StatusOK, http.StatusServiceUnavailable, http.StatusOK}, []int{first(false), second(false), other(false)})
+		third := f.signRequest("PUT", "key", nil)
+		time.Sleep(clockLag)
+		require.Equal(f, http.StatusOK, third(false))
+	})
+}
+
+func TestLatePutDoesNotUndoAPurge(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		for _, delay := range []time.Duration{0, 5 * time.Second} {
+			f.putObject("p1/stored", nil)
+			f.putObject("p2", nil)
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+			var senders []func(bool) int
+			for _, key := range []string{"p1/stored", "p1/new", "p2"} {
+				senders = append(senders, f.signRequest("PUT", key, nil), f.presignPut(key))
+			}
+			sendUnrelated := f.presignPut("p10")
+			time.Sleep(delay)
+			for _, key := range []string{"p1", "p2"} {
+				_, err := f.client.Purge(f.Context(), f.bucket, key, coset.PurgeOptions{Recursive: key == "p1"})
+				require.NoError(f, err)
+			}
+			f.putObject("p2", []byte("newer"))
+			time.Sleep(delay)
+			for index, send := range senders {
+				require.Equal(f, http.StatusServiceUnavailable, send(false), "request %d, delay %s", index, delay)
+			}
+			f.requireStatus(http.StatusNotFound, "GET", "p1/stored", nil)
+			f.requireContents("p2", []byte("newer"))
+			require.Equal(f, []int{http.StatusOK, http.StatusOK}, []int{sendUnrelated(false), sendUnrelated(false)})
+		}
+	})
+}
+
+func TestWriteOnlyGatewayRefusesLateRequestsAcrossLeaderChanges(t *testing.T) {
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client, lab := openClient(t, cluster, time.Minute), cluster.NewLab(clustertest.LabOptions{Name: "sequencer", Grants: clustertest.Bucket + ":write"})
+		runWithGateway(t, cluster, clienttest.OpenOnLab(t, lab, coset.Options{Timeout: time.Minute}), func(f *fixture) {
+			f.putObject("deleted", nil)
+			sendPut, sendDelete := f.signRequest("PUT", "deleted", nil), f.signRequest("DELETE", "overwritten", nil)
+			time.Sleep(1100 * time.Millisecond)
+			require.NoError(t, client.Delete(t.Context(), f.bucket, "deleted"))
+			clienttest.PutData(t, client, "overwritten", []byte("newer"))
+			for range 3 {
+				// The second write waits for the election, which must not make it look older than the first.
+				f.putObject("key", nil)
+				leader := cluster.WaitForLeader().String()
+				cluster.Kill(leader)
+				f.putObject("key", nil)
+				cluster.Start(leader)
+				require.Equal(t, []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable}, []int{sendPut(false), sendDelete(false)})
+			}
+			clienttest.RequireData(t, client, "overwritten", []byte("newer"))
+		})
+	})
+}
+
+func TestGatewayWritesOnlyAfterTheUpgradeHasEnded(t *testing.T) {
+	clustertest.Run(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
+		runWithGateway(t, cluster, openClient(t, cluster, time.Minute), func(f *fixture) {
+			require.Contains(t, f.requireStatus(http.StatusServiceUnavailable, "PUT", "key", nil).GetElement("Message"), "end-upgrade")
+			sendPut := f.signRequest("PUT", "key", nil)
+			time.Sleep(2 * time.Second)
+			cluster.EndUpgrade()
+			require.Equal(t, http.StatusServiceUnavailable, sendPut(false), "the catalog has no record of a change before the upgrade")
+			f.putObject("key", nil)
+			position, err := f.client.GetPosition(t.Context(), time.Time{})
+			require.NoError(t, err)
+			require.WithinDuration(t, time.Now(), time.Unix(0, int64(position)), time.Minute, "a restore relies on this origin of the positions")
+		})
 	})
 }
 

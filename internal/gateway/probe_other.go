@@ -1,8 +1,0 @@
-//go:build !linux
-
-package gateway
-
-import "net"
-
-// hasUnacknowledgedBytes is implemented only for Linux.
-func hasUnacknowledgedBytes(net.Conn) bool { return false }
