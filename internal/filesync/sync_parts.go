@@ -68,7 +68,10 @@ func (s *Syncer) uploadParts(ctx context.Context, state *fileUpload, entries cos
 	}
 	err = cmp.Or(group.Wait(), err)
 	for index := 0; index < len(inputs) && needsSecondRead && err == nil; index++ {
-		err = inputs[index].CopyPass(ctx, io.Discard)
+		// PutPart leaves the offset at the end of the part.
+		if _, err = inputs[index].Seek(0, io.SeekStart); err == nil {
+			err = inputs[index].CopyPass(ctx, io.Discard)
+		}
 	}
 	if err := cmp.Or(err, file.CheckUnchanged(), file.RequireNoWriter(0)); err != nil {
 		return err
