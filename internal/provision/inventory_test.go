@@ -44,6 +44,10 @@ func TestInventoryVariantsAreEquivalent(t *testing.T) {
 	for _, variant := range []string{
 		"\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
 		utf16,
+		strings.ReplaceAll(clean, ",", ";"),
+		strings.ReplaceAll(clean, ",", "\t"),
+		"sep=;\nServers, first delivery;;\n;;\n" + strings.ReplaceAll(clean, ",", ";"),
+		"\"address\"\track\tzone\tgroup\tslot\n\"host.example:7400\"\t\t1\t6\t7\n",
 		strings.ToUpper(clean),
 		"\n,,,\n" + strings.ReplaceAll(clean, "\n", "\n \n,,,\n"),
 		"Slot , Rack, Group, Zone, Address,\ns07, \"r1, left\", G06, z1, host.example:7400 ,",
@@ -56,19 +60,19 @@ func TestInvalidInventoryNamesTheCause(t *testing.T) {
 	valid := formatInventory(0, 5)
 	replace := func(old, replacement string) string { return strings.Replace(valid, old, replacement, 1) }
 	for expected, inventory := range map[string]string{
-		"has no rows":                        "address,zone,group,slot\n",
-		"separated by commas":                strings.ReplaceAll(valid, ",", ";"),
-		`"zone" appears twice`:               replace("slot", "slot,Zone"),
-		`line 3: address "host-0-1.example"`: replace("host-0-1.example:7400", "host-0-1.example"),
-		`line 2: zone is "east"`:             replace(",0,0,0", ",east,0,0"),
-		"has no column; quote":               replace(",0,0,0", ",0,0,0,9"),
-		"lacks slot 14 of group g04":         replace("host-4-14.example:7400,4,4,14\n", ""),
-		"server g00s00 twice":                replace(",0,0,1\n", ",0,0,0\n"),
-		"slots are 0 to 14":                  replace(",0,0,0\n", ",0,0,15\n"),
-		"group g00 in zones 0 and 1":         replace(",0,0,1\n", ",1,0,1\n"),
-		"both have the address":              replace("host-0-1.", "HOST-0-0."),
-		"zone 4 has no group":                formatInventory(0, 4),
-		"zones are 0 to 4":                   strings.ReplaceAll(valid, ":7400,0,", ":7400,5,"),
+		"has no rows": "address,zone,group,slot\n",
+		"separated by commas, semicolons or tabs": strings.ReplaceAll(valid, ",", " "),
+		`"zone" appears twice`:                    replace("slot", "slot,Zone"),
+		`line 3: address "host-0-1.example"`:      replace("host-0-1.example:7400", "host-0-1.example"),
+		`line 2: zone is "east"`:                  replace(",0,0,0", ",east,0,0"),
+		"has no column; quote":                    replace(",0,0,0", ",0,0,0,9"),
+		"lacks slot 14 of group g04":              replace("host-4-14.example:7400,4,4,14\n", ""),
+		"server g00s00 twice":                     replace(",0,0,1\n", ",0,0,0\n"),
+		"slots are 0 to 14":                       replace(",0,0,0\n", ",0,0,15\n"),
+		"group g00 in zones 0 and 1":              replace(",0,0,1\n", ",1,0,1\n"),
+		"both have the address":                   replace("host-0-1.", "HOST-0-0."),
+		"zone 4 has no group":                     formatInventory(0, 4),
+		"zones are 0 to 4":                        strings.ReplaceAll(valid, ":7400,0,", ":7400,5,"),
 	} {
 		entries, err := provision.ReadServerInventory(writeFile(t, inventory))
 		if err == nil {
@@ -100,4 +104,15 @@ func TestOptionalAddressesAreValidated(t *testing.T) {
 		_, err := provision.ReadServerInventory(writeFile(t, header+inventory))
 		require.ErrorContains(t, err, message)
 	}
+}
+
+func TestGrantListsSurviveEverySeparator(t *testing.T) {
+	expected := []provision.ClientEntry{{Name: "lab", Grants: identity.Grants{"a": identity.Read, "b": identity.Read}}}
+	for _, inventory := range []string{"name,grants\nlab,a:read;b:read\n", "name;grants\nlab;a:read,b:read\n", "name\tgrants\nlab\ta:read, b:read\n"} {
+		actual, err := provision.ReadClientInventory(writeFile(t, inventory))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, inventory)
+	}
+	_, err := provision.ReadClientInventory(writeFile(t, "name;grants\nlab;a:read;b:read\n"))
+	require.ErrorContains(t, err, "quote a value that contains ';'")
 }
