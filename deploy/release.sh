@@ -7,10 +7,14 @@ nfpm_module=github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.43.0
 platforms="linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64"
 
 # A commit without a release tag gets a version that grows with the history.
+release=$(sed -n 's/^const Release = "\(.*\)"$/\1/p' internal/buildinfo/buildinfo.go)
 if [ -z "${VERSION:-}" ]; then
 	VERSION=$(git describe --tags --match 'v[0-9]*' 2>/dev/null ||
-		echo "0.0.$(git rev-list --count HEAD)+g$(git rev-parse --short HEAD)")
+		echo "$release+$(git rev-list --count HEAD).g$(git rev-parse --short HEAD)")
 fi
+commit=$(git rev-parse --short=12 HEAD 2>/dev/null || true)
+[ -z "$commit" ] || git diff --quiet HEAD || commit=$commit-modified
+buildinfo=github.com/tinmoor/coset/internal/buildinfo
 export VERSION="${VERSION#v}" CGO_ENABLED=0
 
 work_directory=$(mktemp -d)
@@ -30,7 +34,7 @@ for platform in $platforms; do
 	stage=$work_directory/$name
 	mkdir "$stage"
 	GOOS=$system GOARCH=$architecture go build -trimpath -o "$stage/" \
-		-ldflags "-s -w -X github.com/tinmoor/coset/internal/buildinfo.version=$VERSION" ./cmd/coset
+		-ldflags "-s -w -X $buildinfo.version=$VERSION -X $buildinfo.commit=$commit" ./cmd/coset
 	cp -R CHANGELOG.md docs deploy "$work_directory/completions" "$stage/"
 	tar -C "$work_directory" -czf "dist/$name.tar.gz" "$name"
 	if [ "$system" = linux ]; then

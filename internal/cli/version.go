@@ -12,10 +12,11 @@ import (
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
-		Short: "Print the release and platform of this binary",
+		Short: "Print the release, commit and platform of this binary",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(command.OutOrStdout(), "coset %s %s/%s %s\n", buildinfo.GetVersion(), runtime.GOOS, runtime.GOARCH, runtime.Version())
+			_, err := fmt.Fprintf(command.OutOrStdout(), "coset %s commit %s %s/%s %s\n",
+			buildinfo.GetRelease(), buildinfo.GetCommit(), runtime.GOOS, runtime.GOARCH, runtime.Version())
 			return err
 		},
 	}
