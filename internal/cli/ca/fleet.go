@@ -52,13 +52,20 @@ func newClusterInitCommand(flags *issuerFlags) *cobra.Command {
 
 func newAddGroupsCommand(flags *issuerFlags) *cobra.Command {
 	var inventoryPath string
-	command := flags.newChangeCommand("add-group --inventory FILE", "Add the groups of an inventory and make their servers' files", cobra.NoArgs,
+	var command *cobra.Command
+	command = flags.newChangeCommand("add-group --inventory FILE", "Add the groups of an inventory and make their servers' files; 20 groups give the trunk guarantee",
+		cobra.NoArgs,
 		func(issuer *provision.Issuer, _ []string) error {
 			entries, err := provision.ReadServerInventory(inventoryPath)
 			if err != nil {
 				return err
 			}
-			return issuer.AddGroups(entries)
+			hadGuarantee := issuer.GetConfig().TrunkGuarantee
+			if err = issuer.AddGroups(entries); err == nil && !hadGuarantee && issuer.GetConfig().TrunkGuarantee {
+				fmt.Fprintf(command.OutOrStdout(), "With this configuration the cluster gets the trunk guarantee, and cannot shrink below %d groups.\n",
+					topology.TrunkGuaranteeGroupCount)
+			}
+			return err
 		})
 	command.Flags().StringVar(&inventoryPath, "inventory", "", serverInventoryUsage)
 	base.RequireFlags(command, "inventory")
