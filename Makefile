@@ -21,7 +21,8 @@ RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),$(SLOW_RACE_P
 .PHONY: build demo test test-all test-arm64 race lint check-generated bench
 
 build:
-	go build -trimpath -o bin/coset ./cmd/coset
+	go build -trimpath -o bin/coset -ldflags "-X github.com/tinmoor/coset/internal/buildinfo.commit=$$( \
+		git describe --always --exclude '*' --abbrev=12 --dirty=-modified 2>/dev/null)" ./cmd/coset
 
 demo: build
 	go run -trimpath ./test/demo -coset bin/coset

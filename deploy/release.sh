@@ -6,14 +6,13 @@ set -eu
 nfpm_module=github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.43.0
 platforms="linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64"
 
-# A commit without a release tag gets a version that grows with the history.
+# A commit without a release tag gets a version that grows with the history, and that Debian orders before the tag.
 release=$(sed -n 's/^const Release = "\(.*\)"$/\1/p' internal/buildinfo/buildinfo.go)
 if [ -z "${VERSION:-}" ]; then
 	VERSION=$(git describe --tags --match 'v[0-9]*' 2>/dev/null ||
-		echo "$release+$(git rev-list --count HEAD).g$(git rev-parse --short HEAD)")
+		echo "$release~$(git rev-list --count HEAD).g$(git rev-parse --short HEAD)")
 fi
-commit=$(git rev-parse --short=12 HEAD 2>/dev/null || true)
-[ -z "$commit" ] || git diff --quiet HEAD || commit=$commit-modified
+commit=$(git describe --always --exclude '*' --abbrev=12 --dirty=-modified 2>/dev/null || true)
 buildinfo=github.com/tinmoor/coset/internal/buildinfo
 export VERSION="${VERSION#v}" CGO_ENABLED=0
 

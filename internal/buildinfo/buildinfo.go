@@ -18,7 +18,7 @@ const (
 	unknownCommit = "unknown"
 )
 
-// version and commit are set by the linker in `make release`.
+// version and commit are set by the linker in `make release`, and commit also in `make build`.
 var version, commit string
 
 // GetVersion returns the release and, if it is known, the commit, such as "0.5.0+790e806a1b2c".
@@ -31,7 +31,7 @@ func GetVersion() string {
 
 // GetRelease returns the version that the binary was packaged as, or Release.
 func GetRelease() string {
-	release, _, _ := strings.Cut(cmp.Or(version, Release), "+")
+	release, _, _ := strings.Cut(cmp.Or(version, Release), "~")
 	return release
 }
 
