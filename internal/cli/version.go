@@ -16,7 +16,7 @@ func newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			_, err := fmt.Fprintf(command.OutOrStdout(), "coset %s commit %s %s/%s %s\n",
-			buildinfo.GetRelease(), buildinfo.GetCommit(), runtime.GOOS, runtime.GOARCH, runtime.Version())
+				buildinfo.GetRelease(), buildinfo.GetCommit(), runtime.GOOS, runtime.GOARCH, runtime.Version())
 			return err
 		},
 	}

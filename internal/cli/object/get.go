@@ -87,7 +87,7 @@ func (g *getCommand) getObject(command *cobra.Command, source objectpath.Path, d
 	}
 	// The file is inspected before the lookup, so that no later change of it is lost. An error of the lookup takes precedence.
 	output, outputErr := selectOutputFile(source, destination)
-	defer output.Close()
+	defer output.Close() //nolint:staticcheck // Close accepts the result of a failed inspection.
 	options := coset.PinOptions{Offset: g.byteRange.offset, Length: math.MaxInt64}
 	options.Version = coset.VersionID(g.version)
 	if g.byteRange.isSet && g.byteRange.length >= 0 {
