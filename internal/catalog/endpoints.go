@@ -127,7 +127,7 @@ type DeadLogRequest struct {
 type ClassifyRequest struct {
 	Group  topology.GroupID
 	Shares []ShareReference
-	// AcceptsAbsent is false in a request of the previous release, which gets ShareDead for ShareAbsent.
+	// AcceptsAbsent is always set. Without it, a voter of release 0.4.0 answers ShareDead for ShareAbsent.
 	AcceptsAbsent bool `cbor:",omitempty"`
 	// Origin, unless it is 0, is the only catalog that may answer.
 	Origin topology.CatalogOrigin `cbor:",omitempty"`

@@ -149,12 +149,13 @@ func requireEarlyEndIsRefused(current release, flags, message string) {
 	current.requireFailure("admin apply-config "+flags+" "+directory+"/ca/cluster.signed", message)
 }
 
-// changeCatalog makes the voters apply commands of every kind that a client can cause.
+// changeCatalog makes the voters apply commands of every kind that a client can cause, and answer its queries.
 func changeCatalog(client release) {
 	client.requireSuccess("put - kept/file", "put - kept/file", "rm kept/file", "undelete kept/file", "rewrite kept/file", "admin quota lab 3TB",
 		"put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn", "bucket create temporary", "put - temporary/a", "put - temporary/a", "rm temporary/a",
 		"put - temporary/b/c", "rm -r --purge --force --timeout 5m temporary/b", "bucket delete temporary",
-		"admin repair pause", "admin repair resume", "admin backup-catalog DIR/backup")
+		"admin repair pause", "admin repair resume", "admin backup-catalog DIR/backup",
+		"ls kept", "ls --versions kept", "stat kept/file", "get kept/file -", "bucket list", "admin usage", "admin audit-log", "admin retired-disks")
 }
 
 // waitForComparison returns after the voters have compared their states, which they do every 10 s.
@@ -222,6 +223,8 @@ func TestUpgrade(t *testing.T) {
 	requireGatewayWorks := func(contents string) {
 		send("PUT", "/genomes/through-the-gateway", []byte(contents))
 		require.Equal(t, contents, string(send("GET", "/genomes/through-the-gateway", nil).Body))
+		require.Contains(t, string(send("GET", "/genomes?list-type=2", nil).Body), "through-the-gateway")
+		require.Contains(t, string(send("GET", "/kept?versions", nil).Body), "<ListVersionsResult")
 	}
 
 	current.restartGroups("g00", "g01")

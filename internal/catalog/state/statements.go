@@ -52,9 +52,7 @@ func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statem
 		statement.ID = share.ID
 		switch record := v.findSegment(share.ID); {
 		case record == nil:
-			if statement.State = v.classifyUnregistered(cluster, share); statement.State == catalog.ShareAbsent && !request.AcceptsAbsent {
-				statement.State = catalog.ShareDead
-			}
+			statement.State = v.classifyUnregistered(cluster, share)
 		case slices.Contains(listHoldingGroups(&cluster.Map, record.Record.Placement), request.Group):
 			statement.State = catalog.ShareLive
 		case v.isUnconfirmed(record):

@@ -1,0 +1,43 @@
+package state
+
+import (
+	"crypto/sha256"
+	"os"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/codec"
+)
+
+// recordedLog is the log of a test of this package under format 4, with the fields of format 5 in its requests.
+type recordedLog struct {
+	Name     string
+	Commands [][]byte
+	// Digest is what release 0.4.0 returns from replayLog.
+	Digest []byte
+}
+
+// replayLog returns a digest of every result and of the final records.
+func replayLog(t *testing.T, commands [][]byte) []byte {
+	r, digest := newReplica(t), sha256.New()
+	for _, command := range commands {
+		digest.Write(codec.Marshal(&r.applyBatch(command).MutationResult))
+	}
+	return digest.Sum(codec.Marshal(sha256.Sum256(codec.Marshal(r.dumpRecords()))))
+}
+
+// Voters of both releases apply one log until the upgrade has ended.
+func TestFormat4LogsGiveTheStateOfThePreviousRelease(t *testing.T) {
+	compressed, err := os.ReadFile("testdata/format4-logs.zst")
+	require.NoError(t, err)
+	encoded, err := zstd.DecodeTo(nil, compressed)
+	require.NoError(t, err)
+	var logs []recordedLog
+	require.NoError(t, codec.Unmarshal(encoded, &logs))
+	require.NotEmpty(t, logs)
+	for _, log := range logs {
+		require.Equal(t, log.Digest, replayLog(t, log.Commands), log.Name)
+	}
+}
