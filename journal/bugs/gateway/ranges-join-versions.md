@@ -7,7 +7,7 @@
 **Cause.** The guard served every range for which it had no state. It had state only after a HEAD with the same User-Agent, until the last byte was
 written to a socket, and until a restart.
 
-**Fix.** The guard fails closed; [docs/s3.md](../../../docs/s3.md#ranges-without-a-validator) has the rule. Without evidence about the client it asks the catalog
+**First fix, in 0.4.0.** The guard failed closed. Without evidence about the client it asks the catalog
 whether the key had another version within the retention. If the table evicts an unfinished download, the evidence for that client and key is void until that download would have expired.
 
 - Rejected: a flag in the lookup's reply. Earlier clients hash the reply as they decode it, so a new field would break their quorum.
@@ -19,4 +19,9 @@ whether the key had another version within the retention. If the table evicts an
 gets 412 for the retention, and a program that had read only a part gets it once. In catalog format 4 a bucket records the time of its recent purges. Until an upgrade has ended,
 a query that fails for 2 s is replaced by the version's age.
 
-**Tests.** `TestGateway/overwrite-during-download` and `/ranges-across-gateways`, `download_table_test.go`, `state/replacement_test.go`, and `TestInterop/healthy/overwrite` for plain use.
+**What it left.** Versions still joined after a pause beyond the retention and a change of gateway, after another process's HEAD, in a file that stayed open, and in a second pass.
+After a stale `stat`, s3fs-fuse copied only a prefix of a grown file, and so truncated it.
+
+**Second fix.** [The client's token pins the download](../../decisions/pinned-ranges.md), and the guard is gone. That is the option rejected last above, made usable by tokens.
+
+**Tests.** `internal/gateway/ranges_test.go`, `TestGateway/prefix-copies`, and `TestInterop/healthy/overwrite_during_downloads`, whose unpinned bucket is the negative control.

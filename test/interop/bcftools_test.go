@@ -14,10 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/httpserver"
 )
 
@@ -37,7 +35,8 @@ func (f failureReply) sendReply(writer http.ResponseWriter) {
 }
 
 // A scripted server gives bcftools each kind of reply with which a gateway could report a failed read or upload.
-func TestKnownBugBcftoolsIgnoresFailedTransfer(t *testing.T) {
+// That none has an effect is the reason for the limit in docs/s3.md.
+func TestNoReplyFailsBcftools116(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs external programs")
 	}
@@ -104,7 +103,7 @@ func TestKnownBugBcftoolsIgnoresFailedTransfer(t *testing.T) {
 					reportedCount++
 				}
 			}
-			knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Positive(t, reportedCount, "bcftools exited with 0 after every reply") })
+			require.Zero(t, reportedCount, "a reply makes bcftools fail, so the gateway should send it")
 		})
 	}
 }
