@@ -72,7 +72,11 @@ func announceGateway(output io.Writer, source clientsettings.Source, envFile str
 	}
 	script := formatScript(`eval "$(` + strings.Join(words, " ") + ` || echo false)"`)
 	if envFile != "" && source.AccessKey == "" {
-		if err := atomicfile.Write(envFile, []byte(script), 0o600); err != nil {
+		err := clientsettings.RequireReplaceable(envFile)
+		if err == nil {
+			err = atomicfile.Write(envFile, []byte(script), 0o600)
+		}
+		if err != nil {
 			return errcode.New(errcode.Config, "--env-file: %w", err)
 		}
 	} else if envFile != "" {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/gateway/readpin"
@@ -316,5 +317,47 @@ func TestPresignedURLIsPinnedByItsTime(t *testing.T) {
 				require.Equal(f, "bbbb", string(getRange("0-").Body))
 			}
 		}
+	})
+}
+
+func TestPresignedURLFromClockThatIsAhead(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		checker := readpin.NewChecker(f.client)
+		startRead := func(pin readpin.Pin, clockOffset time.Duration) (time.Duration, error) {
+			startedAt := time.Now()
+			pin.PresignedAt = startedAt.Add(clockOffset)
+			_, err := checker.StartRead(f.Context(), f.bucket, pin, false)
+			return time.Since(startedAt), err
+		}
+		delay, err := startRead(readpin.Pin{}, 5*time.Second)
+		require.NoError(f, err)
+		require.Greater(f, delay, 6*time.Second)
+		_, err = startRead(readpin.Pin{}, time.Minute)
+		require.ErrorContains(f, err, "Correct the signer's clock")
+
+		delay, err = startRead(readpin.Pin{HasVersionID: true}, time.Minute)
+		require.NoError(f, err)
+		require.Zero(f, delay)
+		require.NoError(f, f.client.ConfigureBucket(f.Context(), f.bucket, coset.BucketSettings{HasUnpinnedRanges: new(true)}))
+		_, err = startRead(readpin.Pin{}, time.Minute)
+		require.NoError(f, err)
+	})
+}
+
+func TestRangesDuringUpgrade(t *testing.T) {
+	clustertest.Run(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
+		runWithGateway(t, cluster, openClient(t, cluster, time.Minute), func(f *fixture) {
+			require.NoError(f, putWithLibrary(f, "key", "aaaa"))
+			session := f.newSession()
+			etag := session.requireContents("key", []byte("aaaa")).Header.Get("ETag")
+			session.requireRange("key", "0-1", "aa", "If-Match", etag)
+			require.Contains(f, session.requireError("PreconditionFailed", "GET", "key", nil, "Range", "bytes=0-1").GetElement("Message"), "upgrade")
+			require.ErrorIs(f, f.client.ConfigureBucket(f.Context(), f.bucket, coset.BucketSettings{HasUnpinnedRanges: new(true)}), coset.ErrPrecondition)
+
+			cluster.EndUpgrade()
+			session.requireRange("key", "0-1", "aa")
+			require.NoError(f, putWithLibrary(f, "key", "bbbb"))
+			session.requireRange("key", "2-3", refused)
+		})
 	})
 }

@@ -208,3 +208,20 @@ func TestKeyHistory(t *testing.T) {
 	h.commitKey("key", 1)
 	require.Equal(t, expected, h.getKeyHistory("key"))
 }
+
+func TestRestoreEndsTheWritersClaim(t *testing.T) {
+	h := newHarness(t)
+	commit := func(condition catalog.Condition) *catalog.Tag {
+		mutation := makeCommit("key", h.newSegment(1))
+		mutation.Commit.Condition = condition
+		return &h.requireCode(errcode.OK, mutation).Version.ID
+	}
+	version := commit(catalog.Condition{IfMatch: commit(catalog.Condition{WriterSession: 7}), KeepsContents: true, WriterSession: 8})
+	require.Equal(t, catalog.KeyHistory{WriterSession: 7}, h.getKeyHistory("key"))
+	h.restoreStateAt(catalog.Timestamp(time.Hour))
+	h.requireCode(errcode.OK, catalog.Mutation{AcceptLostCommits: new(catalog.Empty)})
+	restored := h.getKeyHistory("key")
+	require.Zero(t, restored.WriterSession)
+	commit(catalog.Condition{IfMatch: version, KeepsContents: true})
+	require.Equal(t, restored, h.getKeyHistory("key"))
+}

@@ -3,8 +3,10 @@ package clientsettings
 
 import (
 	"bytes"
+	"cmp"
 	"embed"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -53,6 +55,9 @@ type templateData struct {
 func (s Settings) WriteFiles(path string) error {
 	scheme, address, _ := strings.Cut(s.Source.Endpoint, "://")
 	data := templateData{Settings: s, Directory: path + ".d", Address: address, UsesTLS: scheme == "https"}
+	if err := RequireReplaceable(path); err != nil {
+		return err
+	}
 	if err := createPrivateDirectory(data.Directory); err != nil {
 		return err
 	}
@@ -64,10 +69,21 @@ func (s Settings) WriteFiles(path string) error {
 	return data.writeFile(path, "settings.sh")
 }
 
+// RequireReplaceable returns an error if path names anything but a regular file, because a write would replace it.
+func RequireReplaceable(path string) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; name a new file", path)
+	}
+	return nil
+}
+
 // createPrivateDirectory also restricts a directory that exists.
 func createPrivateDirectory(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
+	}
+	if info, err := os.Lstat(path); err != nil || !info.IsDir() {
+		return cmp.Or(err, fmt.Errorf("%s is a symbolic link; remove it", path))
 	}
 	return os.Chmod(path, 0o700) //nolint:gosec // A directory needs the execute bit.
 }

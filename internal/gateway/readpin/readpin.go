@@ -5,6 +5,7 @@ package readpin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -49,7 +50,7 @@ func NewChecker(catalog Catalog) *Checker { return &Checker{catalog: catalog} }
 type Read struct {
 	checker *Checker
 	pin     Pin
-	// historyErr is the result of RequireKeyHistory before the lookup.
+	// historyErr is set if the catalog recorded no key history before the lookup.
 	historyErr error
 }
 
@@ -60,7 +61,12 @@ func (c *Checker) StartRead(ctx context.Context, bucket string, pin Pin, mayBePa
 	if pin.HasVersionID || !mayBePartial && !isPresigned {
 		return read, nil
 	}
-	if read.historyErr = c.catalog.RequireKeyHistory(ctx); read.historyErr == nil && isPresigned {
+	switch err := c.catalog.RequireKeyHistory(ctx); {
+	case errors.Is(err, coset.ErrPrecondition):
+		read.historyErr = err
+	case err != nil:
+		return nil, err
+	case isPresigned:
 		return read, c.waitForPinTime(ctx, bucket, pin.PresignedAt)
 	}
 	return read, nil
