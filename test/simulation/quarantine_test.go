@@ -7,7 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -28,7 +28,7 @@ func (m *monitor) findReportedShare(server topology.ServerID, id segment.ID) *re
 		if share.ID != id {
 			continue
 		}
-		if share.Reason != store.Reported || !share.WasUnverified {
+		if share.Reason != quarantine.Reported || !share.WasUnverified {
 			return nil
 		}
 		// The file is read directly, because the disk may have a fault.

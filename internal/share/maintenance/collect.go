@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 // maxRetainedDelay is the longest time between two classifications of a share that waits for its successor.
@@ -20,7 +21,7 @@ type dueShare struct {
 	isStored    bool
 	descriptor  segment.Descriptor // if isStored
 	uploadEpoch uint64
-	quarantined []store.QuarantinedShare
+	quarantined []quarantine.Share
 	statement   catalog.Statement
 }
 
@@ -29,7 +30,7 @@ type collection struct {
 	erasure store.Erasure
 	// absent holds the stored shares whose death is only inferred.
 	absent         []segment.ID
-	restored       []store.QuarantinedShare
+	restored       []quarantine.Share
 	moved, unknown []*dueShare
 }
 

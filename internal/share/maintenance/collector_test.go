@@ -21,6 +21,7 @@ import (
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -332,7 +333,7 @@ func TestQuarantinedShareReturnsIfItsSegmentIsLive(t *testing.T) {
 		f.applyScript(script{state: catalog.ShareLive}, f.getSweepInterval()+time.Minute)
 		f.requireState(stored)
 
-		require.NoError(t, f.Store.Quarantine(store.Unknown, shareID))
+		require.NoError(t, f.Store.Quarantine(quarantine.Unknown, shareID))
 		f.ObserveProbe([]segment.ID{shareID})
 		time.Sleep(2 * time.Second)
 		f.requireState(stored)

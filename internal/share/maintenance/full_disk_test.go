@@ -8,14 +8,14 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
-	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 func TestQuarantineWithoutSpaceBlocksNoPurge(t *testing.T) {
 	for _, state := range []catalog.ShareState{catalog.ShareLive, catalog.ShareAbsent} {
 		runFixture(t, func(f *fixture) {
 			if state == catalog.ShareLive {
-				require.NoError(f, f.Store.Quarantine(store.Unknown, shareID))
+				require.NoError(f, f.Store.Quarantine(quarantine.Unknown, shareID))
 			}
 			f.device.SetFreeBytes(0)
 			f.Store.GetMonitor().MeasureSpace()

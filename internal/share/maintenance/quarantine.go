@@ -8,7 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/shareapi"
-	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 const (
@@ -45,8 +45,8 @@ func (c *Collector) listQuarantinedIDs(minAge time.Duration) (ids []segment.ID) 
 }
 
 // findQuarantinedCopies returns the copies of each of shares, the oldest first.
-func (c *Collector) findQuarantinedCopies(shares []queuedShare) map[segment.ID][]store.QuarantinedShare {
-	copies := map[segment.ID][]store.QuarantinedShare{}
+func (c *Collector) findQuarantinedCopies(shares []queuedShare) map[segment.ID][]quarantine.Share {
+	copies := map[segment.ID][]quarantine.Share{}
 	for _, share := range shares {
 		if c.Store.IsQuarantined(share.id) {
 			copies[share.id] = nil
@@ -78,7 +78,7 @@ func (c *Collector) planRestoration(batch *collection, share *dueShare) {
 		return
 	}
 	info, isStored := c.Store.Stat(share.id)
-	index := slices.IndexFunc(share.quarantined, func(quarantined store.QuarantinedShare) bool { return quarantined.Reason == store.Unknown })
+	index := slices.IndexFunc(share.quarantined, func(quarantined quarantine.Share) bool { return quarantined.Reason == quarantine.Unknown })
 	switch newest := share.quarantined[len(share.quarantined)-1]; {
 	case isStored && info.UnverifiedSince.IsZero():
 		c.planRelease(batch, share)
@@ -94,7 +94,7 @@ func (c *Collector) quarantineShares(ids []segment.ID) error {
 		return nil
 	}
 	c.Logger.Warn("quarantining shares of segments that the catalog does not know", "share_count", len(ids), "first_segment", ids[0].String())
-	if err := c.Store.Quarantine(store.Unknown, ids...); errcode.GetCode(err) != errcode.NoSpace {
+	if err := c.Store.Quarantine(quarantine.Unknown, ids...); errcode.GetCode(err) != errcode.NoSpace {
 		return err
 	}
 	// A full disk must not fail the batch, for which every purge waits.
@@ -106,7 +106,7 @@ func (c *Collector) quarantineShares(ids []segment.ID) error {
 	return nil
 }
 
-func (c *Collector) restoreShares(copies []store.QuarantinedShare) error {
+func (c *Collector) restoreShares(copies []quarantine.Share) error {
 	var errs []error
 	for _, quarantined := range copies {
 		switch err := c.Store.Restore(quarantined); errcode.GetCode(err) {

@@ -95,7 +95,9 @@ func TestScrubOfManyDamagedSharesNeedsFewSyncs(t *testing.T) {
 		verifyErr = errcode.ErrCorrupt
 		device.SetFault(memdisk.Fault{Operations: memdisk.Syncs, Delay: syncDelay})
 		start := time.Now()
-		time.AfterFunc(time.Second, func() { assert.Positive(t, shares.GetUsage().DamageCount, "a drop must not wait for the end of the log") })
+		time.AfterFunc(time.Second, func() {
+			assert.Positive(t, shares.GetUsage().DamageCount, "a drop must not wait for the end of the log")
+		})
 		require.NoError(t, NewDiskScrubber(credentials, shares, logger).runPass(t.Context(), new(scrubState), passDuration))
 		require.Equal(t, store.Usage{DamageCount: shareCount}, shares.GetUsage())
 		require.Less(t, time.Since(start), passDuration+30*syncDelay)

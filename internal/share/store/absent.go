@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 // minReturnedFileAge is the time for which a file that has returned must be unmodified. A younger one may be a copy in progress.
@@ -80,7 +82,7 @@ func (s *Store) adoptFile(key fileKey) error {
 	}
 	s.files.evictFile(key)
 	isKept := true
-	switch share, isQuarantined := parseQuarantineName(key.name); {
+	switch share, isQuarantined := quarantine.ParseName(key.name); {
 	case key.log != nil:
 		s.adoptLog(key.log)
 	case key.fileNumber != 0:
@@ -92,8 +94,8 @@ func (s *Store) adoptFile(key fileKey) error {
 		}
 	case !isQuarantined || s.IsDead(share.ID):
 		isKept = false
-	case !s.quarantine.hasShare(share.ID, share.fileNumber):
-		s.quarantine.addShare(share)
+	case !s.quarantined.HasShare(share.ID, share.FileNumber):
+		s.quarantined.AddShare(share)
 	}
 	if isKept {
 		return nil

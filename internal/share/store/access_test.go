@@ -15,6 +15,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 // runAllChecks runs everything that may take a share for damaged, and ignores the errors.
@@ -36,7 +37,7 @@ func writeEachKindOfFile(t *testing.T, store *Store) []testShare {
 	for _, share := range shares {
 		share.requireWritten(t, store)
 	}
-	require.NoError(t, store.Quarantine(Unknown, shares[2].id))
+	require.NoError(t, store.Quarantine(quarantine.Unknown, shares[2].id))
 	return shares
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/extent"
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
@@ -20,7 +21,7 @@ func setUnreadableBlock(files vfs.FS, path string, blockNumber int64) {
 	damaged := files.(*snapshotFS)
 	damaged.mutex.Lock()
 	defer damaged.mutex.Unlock()
-	damaged.unreadable[path] = extent{blockNumber * diskBlockSize, (blockNumber + 1) * diskBlockSize}
+	damaged.unreadable[path] = extent.New(blockNumber*extent.BlockSize, (blockNumber+1)*extent.BlockSize)
 }
 
 func TestUnreadableBlockCostsItsRecordsAndNotTheDisk(t *testing.T) {
@@ -47,7 +48,7 @@ func TestUnreadableBlockCostsItsRecordsAndNotTheDisk(t *testing.T) {
 			require.NoError(t, store.Compact())
 		}
 		usage := store.GetUsage()
-		require.InDelta(t, diskBlockSize/recordLength+1, usage.DamageCount, 1)
+		require.InDelta(t, extent.BlockSize/recordLength+1, usage.DamageCount, 1)
 		require.EqualValues(t, shareCount-usage.DamageCount, usage.ShareCount)
 		require.NoError(t, store.CheckErased(nil), "the log must be rewritten")
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/staging"
 )
 
 // writebackInterval is the number of bytes after which writeback of a share file starts, so that its fsync is short.
@@ -36,7 +37,7 @@ func (s *Store) joinGroup(group *commitGroup, id segment.ID, write *RangeWrite) 
 		return true
 	}
 	added := newShareRecord(id, write.Descriptor, write.ShareLength, 0, write.IsUnverified)
-	group.records = append(group.records, inlineRecord{added, []shareRange{{0, buffer.Wrap(write.Data)}}})
+	group.records = append(group.records, inlineRecord{added, []staging.Range{{Data: buffer.Wrap(write.Data)}}})
 	group.writes, group.unlocks = append(group.writes, write), append(group.unlocks, unlock)
 	return true
 }
@@ -68,64 +69,63 @@ func newShareRecord(id segment.ID, descriptor *segment.Descriptor, shareLength i
 }
 
 // writeToFile writes ranges, which include the deferred ones, to the staging's file. It creates or opens that if necessary.
-func (s *Store) writeToFile(staging *staging, ranges []shareRange) error {
-	defer s.releaseDeferred(staging)
+func (s *Store) writeToFile(staged *staging.Share, ranges []staging.Range) error {
+	defer staged.ReleaseDeferred()
 	var byteCount int64
 	for _, part := range ranges {
-		byteCount += int64(len(part.data.Bytes))
+		byteCount += int64(len(part.Data.Bytes))
 	}
 	// A file system may allocate a gap. Only a short one counts, or one far offset would make the disk full.
-	growth := min(staging.getEnd()-staging.fileLength, byteCount+maxInlineLength)
-	staging.fileLength = staging.getEnd()
+	growth := min(staged.GetEnd()-staged.File.Length, byteCount+maxInlineLength)
+	staged.File.Length = staged.GetEnd()
 	reservation, err := s.monitor.Reserve(disk.ForShares, max(byteCount, growth))
 	if err != nil {
 		return err
 	}
 	defer reservation.Release()
-	if err := s.openStagingFile(staging); err != nil {
+	if err := s.openStagingFile(staged); err != nil {
 		return err
 	}
-	if err := writeRanges(staging.file, 0, ranges); err != nil {
+	if err := writeRanges(staged.File.Handle, 0, ranges); err != nil {
 		return err
 	}
-	if end := staging.extents[0].end; end-staging.writebackOffset >= writebackInterval && !staging.isComplete() {
-		staging.writebackOffset = end
-		_, err = staging.file.SyncTo(end)
+	if end := staged.GetFirstRangeEnd(); end-staged.File.WritebackOffset >= writebackInterval && !staged.IsComplete() {
+		staged.File.WritebackOffset = end
+		_, err = staged.File.Handle.SyncTo(end)
 	}
 	return err
 }
 
-func (s *Store) openStagingFile(staging *staging) (err error) {
+func (s *Store) openStagingFile(staged *staging.Share) (err error) {
 	switch {
-	case staging.file != nil:
-	case staging.fileNumber == 0:
-		staging.fileNumber = drawNumber()
-		staging.createdFileNumber = staging.fileNumber
-		s.stagedFileNumbers.Store(staging.fileNumber, nil)
-		staging.file, err = admitFile(s.createFile(s.getFilePath(makeIncompleteKey(staging.fileNumber))))
+	case staged.File.Handle != nil:
+	case staged.File.Number == 0:
+		staged.SetFileNumber(drawNumber())
+		staged.File.Handle, err = admitFile(s.createFile(s.getFilePath(makeIncompleteKey(staged.File.Number))))
 	default:
 		// The open would create a removed file again, without its ranges.
-		path := s.getFilePath(makeIncompleteKey(staging.fileNumber))
+		path := s.getFilePath(makeIncompleteKey(staged.File.Number))
 		if _, err = s.fs.Stat(path); err == nil {
-			staging.file, err = admitFile(s.openForWriting(path))
+			staged.File.Handle, err = admitFile(s.openForWriting(path))
 		}
 	}
 	return err
 }
 
 // commitStaging makes a complete share durable: its file and the file's name first, then its record.
-func (s *Store) commitStaging(key stagingKey, descriptor *segment.Descriptor, staging *staging, inlineRanges []shareRange) error {
-	added := inlineRecord{newShareRecord(key.id, descriptor, staging.shareLength, staging.fileNumber, staging.isUnverified), inlineRanges}
-	if staging.file != nil {
-		if err := s.completeFile(staging, &added.entry); err != nil {
+func (s *Store) commitStaging(staged *staging.Share, inlineRanges []staging.Range) error {
+	key := staged.Key
+	added := inlineRecord{newShareRecord(key.ID, staged.GetDescriptor(), staged.Length, staged.File.Number, staged.IsUnverified), inlineRanges}
+	if staged.File.Handle != nil {
+		if err := s.completeFile(staged, &added.entry); err != nil {
 			return err
 		}
 	}
 	// A client's write and a repair can complete the same share at once; only one of them may append a record.
-	defer s.lockCommit(key.id)()
-	isStored, err := s.checkCommit(key.id)
+	defer s.lockCommit(key.ID)()
+	isStored, err := s.checkCommit(key.ID)
 	switch {
-	case err != nil || isStored && !key.origin.isReplacing():
+	case err != nil || isStored && !Origin(key.Origin).isReplacing():
 		return err
 	case isStored:
 		err = s.replaceRecord(added)
@@ -133,23 +133,23 @@ func (s *Store) commitStaging(key stagingKey, descriptor *segment.Descriptor, st
 		err = s.commitRecords(added)
 	}
 	if err == nil {
-		staging.fileNumber = 0
+		staged.File.Number = 0
 	}
 	return err
 }
 
 // completeFile makes the file of a staging durable under the name of a share file.
-func (s *Store) completeFile(staging *staging, share *entry) error {
-	if err := writeTrailer(staging.file, *share, staging.fileNumber); err != nil {
+func (s *Store) completeFile(staged *staging.Share, share *entry) error {
+	if err := writeTrailer(staged.File.Handle, *share, staged.File.Number); err != nil {
 		return err
 	}
-	if err := staging.file.SyncData(); err != nil {
+	if err := staged.File.Handle.SyncData(); err != nil {
 		return err
 	}
-	if err := s.fs.Rename(s.getFilePath(makeIncompleteKey(staging.fileNumber)), s.getFilePath(share.getFileKey())); err != nil {
+	if err := s.fs.Rename(s.getFilePath(makeIncompleteKey(staged.File.Number)), s.getFilePath(share.getFileKey())); err != nil {
 		return err
 	}
-	staging.isRenamed = true
+	staged.File.IsRenamed = true
 	return s.directory.Sync()
 }
 

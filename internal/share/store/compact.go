@@ -10,6 +10,8 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/staging"
 )
 
 const (
@@ -103,11 +105,11 @@ func (s *Store) zeroGaps(log *logFile) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var gaps []extent
+	var gaps []extent.Extent
 	var start int64
 	addGap := func(end int64) {
 		if end = min(end, fileLength); start < end {
-			gaps = append(gaps, extent{start, end})
+			gaps = append(gaps, extent.New(start, end))
 		}
 	}
 	for _, record := range live {
@@ -122,7 +124,7 @@ func (s *Store) zeroGaps(log *logFile) error {
 	if len(gaps) == 0 {
 		return nil
 	}
-	return s.eraseData(erasedData{ranges: map[*logFile][]extent{log: gaps}})
+	return s.eraseData(erasedData{ranges: map[*logFile][]extent.Extent{log: gaps}})
 }
 
 // moveRecords copies one batch of the first of live, and erases their log from erasedEnd to the last of them.
@@ -143,7 +145,7 @@ func (s *Store) moveRecords(live []record, erasedEnd int64) (count int, err erro
 				continue
 			}
 		}
-		copies.add(inlineRecord{*source, []shareRange{{0, buffer.Wrap(inlineShare)}}})
+		copies.add(inlineRecord{*source, []staging.Range{{Data: buffer.Wrap(inlineShare)}}})
 		moved = append(moved, *source)
 	}
 	s.dropRecords(damaged, cause)
@@ -157,7 +159,7 @@ func (s *Store) moveRecords(live []record, erasedEnd int64) (count int, err erro
 		return 0, err
 	}
 	last := &live[count-1].entry
-	return count, s.eraseData(erasedData{records: moved, ranges: map[*logFile][]extent{last.log: {{erasedEnd, last.getRecordEnd()}}}})
+	return count, s.eraseData(erasedData{records: moved, ranges: map[*logFile][]extent.Extent{last.log: {extent.New(erasedEnd, last.getRecordEnd())}}})
 }
 
 // getCompactionBatchSize shrinks the batches on a disk that other files have almost filled.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/staging"
 )
 
 // tryDefer defers the rows from firstRow to endRow, and checks that the store takes the buffer only if it succeeds.
@@ -41,13 +42,13 @@ func TestDeferredRangesAreDurableWithTheirShare(t *testing.T) {
 		require.False(t, share.tryDefer(t, store, 0, 20), "a range that may complete the share")
 		require.True(t, share.writeRange(t, store, 0, segment.GetRowOffset(20), -1))
 		require.False(t, share.tryDefer(t, store, 0, 20), "stored share")
-		require.Zero(t, store.stagedMemory.Load())
+		require.Zero(t, store.stagings.GetMemory())
 		share.requireReadable(t, openStore(t, fs.CrashClone(vfs.CrashCloneCfg{})))
 	}
 }
 
 func TestDeferredRangesAreVerifiedAndBounded(t *testing.T) {
-	const rowCount = maxDeferredSize / segment.BlockSize
+	const rowCount = staging.MaxDeferredSize / segment.BlockSize
 	store := openStore(t, vfs.NewMem())
 	share := newShare(1, int(segment.GetRowOffset(3*rowCount)))
 	corrupt := share
@@ -60,9 +61,9 @@ func TestDeferredRangesAreVerifiedAndBounded(t *testing.T) {
 	require.False(t, share.writeRange(t, store, segment.GetRowOffset(rowCount), segment.GetRowOffset(2*rowCount), -1))
 	require.True(t, share.tryDefer(t, store, 2*rowCount, 3*rowCount), "after a write")
 	store.Abort(share.id, FromClient)
-	require.Zero(t, store.stagedMemory.Load())
+	require.Zero(t, store.stagings.GetMemory())
 
-	for seed := range maxStagedMemory / maxDeferredSize {
+	for seed := range staging.MaxMemory / staging.MaxDeferredSize {
 		require.True(t, newShare(seed, int(segment.GetRowOffset(rowCount))).tryDefer(t, store, 0, rowCount))
 	}
 	require.False(t, newShare(1000, largeLength).tryDefer(t, store, 0, 100), "beyond the limit of the store")

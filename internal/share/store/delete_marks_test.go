@@ -10,12 +10,13 @@ import (
 
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/deletemark"
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
 func TestEvictedDeleteMarksFailTheListing(t *testing.T) {
 	store := openStore(t, vfs.NewMem())
-	for sequence := range uint64(maxDeleteMarkCount + 1) {
+	for sequence := range uint64(deletemark.MaxCount + 1) {
 		require.NoError(t, store.MarkDelete(fmt.Sprint(sequence), sequence))
 	}
 	require.NoError(t, store.MarkDelete("2", 1))
@@ -23,7 +24,7 @@ func TestEvictedDeleteMarksFailTheListing(t *testing.T) {
 	require.ErrorIs(t, err, errcode.ErrUnavailable)
 	buckets, err := store.ListMarkedBuckets(2)
 	require.NoError(t, err)
-	require.Len(t, buckets, maxDeleteMarkCount-1)
+	require.Len(t, buckets, deletemark.MaxCount-1)
 }
 
 func TestDeleteMarkUsesTheReservedFileOfAFullDisk(t *testing.T) {

@@ -46,19 +46,6 @@ func (e *entry) getInfo() Info {
 	return info
 }
 
-// recordCounts sums live records. The index stores it for each sealed log.
-type recordCounts struct {
-	_                                                    struct{} `cbor:",toarray"`
-	ShareCount, ShareBytes, RecordBytes, UnverifiedCount int64
-}
-
-func (c *recordCounts) add(other recordCounts) {
-	c.ShareCount += other.ShareCount
-	c.ShareBytes += other.ShareBytes
-	c.RecordBytes += other.RecordBytes
-	c.UnverifiedCount += other.UnverifiedCount
-}
-
 // Stat returns the description of a durable share, and whether there is one. Unless IsCached, it may wait for the disk.
 // A share whose entry cannot be read counts as absent.
 func (s *Store) Stat(id segment.ID) (Info, bool) {
@@ -82,11 +69,11 @@ func (s *Store) findEntry(id segment.ID) (entry, bool, error) {
 		_, isRetired := s.retired[id]
 		version := s.indexVersion
 		s.entryMutex.RUnlock()
-		index := s.index.Load()
-		if found || isRetired || index == nil {
+		database := s.index.Load()
+		if found || isRetired || database == nil {
 			return current, found, nil
 		}
-		current, found, err := s.readIndexEntry(index, id)
+		current, found, err := s.readIndexEntry(database, id)
 		if err != nil || s.acceptLookup(id, current, version) {
 			return current, found && err == nil, err
 		}

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/index"
 )
 
 const (
@@ -25,19 +27,19 @@ type entryTable struct {
 	retired      map[segment.ID]struct{}
 	indexVersion uint64
 	logs         map[uint64]*logFile
-	totals       recordCounts
+	totals       index.Counts
 	// newIDs holds the shares stored since the last TakeNewIDs.
 	newIDs []segment.ID
 }
 
 // countEntry adds entry to the counts, or with a sign of -1 subtracts it. The caller holds entryMutex.
 func (t *entryTable) countEntry(entry *entry, sign int64) {
-	counts := recordCounts{ShareCount: sign, ShareBytes: sign * entry.shareLength, RecordBytes: sign * int64(entry.recordLength)}
+	counts := index.Counts{ShareCount: sign, ShareBytes: sign * entry.shareLength, RecordBytes: sign * int64(entry.recordLength)}
 	if entry.unverifiedSince != 0 {
 		counts.UnverifiedCount = sign
 	}
-	t.totals.add(counts)
-	entry.log.counts.add(counts)
+	t.totals.Add(counts)
+	entry.log.counts.Add(counts)
 }
 
 // addRecord indexes a record in memory. The caller holds entryMutex, and must retire an earlier record of the share.
@@ -171,13 +173,13 @@ func (t *entryTable) selectLogs(isSelected func(*logFile) bool) (selected []*log
 	return selected
 }
 
-func (t *entryTable) requestRewrite(log *logFile, unerased ...extent) {
+func (t *entryTable) requestRewrite(log *logFile, unerased ...extent.Extent) {
 	t.entryMutex.Lock()
 	defer t.entryMutex.Unlock()
 	log.needsRewrite, log.areGapsZeroed = true, false
 	for _, added := range unerased {
-		if added.start < added.end {
-			log.unerased = addExtent(log.unerased, added)
+		if added.Start < added.End {
+			log.unerased = extent.Add(log.unerased, added)
 		}
 	}
 }
@@ -188,7 +190,7 @@ func (t *entryTable) forgetLog(log *logFile) {
 	defer t.entryMutex.Unlock()
 	delete(t.logs, log.number)
 	counts := log.counts
-	t.totals.add(recordCounts{
+	t.totals.Add(index.Counts{
 		ShareCount: -counts.ShareCount, ShareBytes: -counts.ShareBytes, RecordBytes: -counts.RecordBytes, UnverifiedCount: -counts.UnverifiedCount,
 	})
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 // minHoleLength is the length from which an erased range's blocks are freed, not overwritten.
@@ -32,14 +34,14 @@ type Erasure struct {
 	// Moved segments lose the same, but can be written again.
 	Moved []segment.ID
 	// Released holds results of ListQuarantined. Other copies of their segments stay.
-	Released []QuarantinedShare
+	Released []quarantine.Share
 }
 
 // Erase durably erases shares. It is the only function that destroys the last copy of an intact share.
 // After an error, CheckErased fails until Compact has finished the work.
 func (s *Store) Erase(erasure Erasure) error {
-	s.tombstones.addIDs(erasure.Dead)
-	isTombstoneSaved := s.tombstones.saveIDs() == nil
+	s.tombstones.AddIDs(erasure.Dead)
+	isTombstoneSaved := s.tombstones.SaveIDs() == nil
 	ids := slices.Concat(erasure.Dead, erasure.Moved)
 	for _, id := range ids {
 		s.lockCommit(id)() // This waits for a commit that began before the tombstone.
@@ -54,14 +56,14 @@ func (s *Store) Erase(erasure Erasure) error {
 		return err
 	}
 	erased := listShareData(records)
-	for _, share := range s.quarantine.removeShares(ids, erasure.Released) {
-		erased.files = append(erased.files, fileKey{name: share.getFileName()})
+	for _, share := range s.quarantined.RemoveShares(ids, erasure.Released) {
+		erased.files = append(erased.files, fileKey{name: share.GetFileName()})
 	}
 	if err := errors.Join(s.repeatFailedZeroing(), s.eraseData(erased)); err != nil || isTombstoneSaved {
 		return err
 	}
 	// The erasure may have made room. On a disk that is still full, the tombstones stay in memory until Checkpoint saves them.
-	if err := s.tombstones.saveIDs(); !disk.IsSpaceError(err) {
+	if err := s.tombstones.SaveIDs(); !disk.IsSpaceError(err) {
 		return err
 	}
 	return nil
@@ -70,7 +72,7 @@ func (s *Store) Erase(erasure Erasure) error {
 // repeatFailedZeroing keeps a repeated Erase, which finds no entry, from succeeding while a restart would index the share again.
 // A lack of space is no error, because only later erasures end it. The caller holds maintenanceMutex.
 func (s *Store) repeatFailedZeroing() error {
-	ranges := map[*logFile][]extent{}
+	ranges := map[*logFile][]extent.Extent{}
 	s.entryMutex.RLock()
 	for _, log := range s.logs {
 		if len(log.unerased) > 0 {
@@ -115,7 +117,7 @@ func (s *Store) checkKnownSharesErased(ids []segment.ID) error {
 	for _, id := range ids {
 		isIncomplete := false
 		for origin := range originCount {
-			isIncomplete = isIncomplete || s.findStaging(stagingKey{id, origin}) != nil
+			isIncomplete = isIncomplete || s.stagings.FindShare(makeStagingKey(id, origin)) != nil
 		}
 		_, isComplete, err := s.findEntry(id)
 		if err != nil {
@@ -140,15 +142,15 @@ type erasedData struct {
 	// records are live, and lie within ranges.
 	records []record
 	// ranges holds sorted, disjoint ranges by log.
-	ranges map[*logFile][]extent
+	ranges map[*logFile][]extent.Extent
 	files  []fileKey
 }
 
 // listRecordData returns records and their ranges, without their files.
 func listRecordData(records []record) erasedData {
-	erased := erasedData{records: records, ranges: map[*logFile][]extent{}}
+	erased := erasedData{records: records, ranges: map[*logFile][]extent.Extent{}}
 	for _, record := range records {
-		erased.ranges[record.entry.log] = addExtent(erased.ranges[record.entry.log], record.entry.getRecordExtent())
+		erased.ranges[record.entry.log] = extent.Add(erased.ranges[record.entry.log], record.entry.getRecordExtent())
 	}
 	return erased
 }
@@ -189,7 +191,7 @@ func (s *Store) eraseData(erased erasedData) error {
 				batch.deleteRecord(&deleted)
 			}
 			batch.setLog(log)
-			batch.deleteStamp(log)
+			batch.DeleteStamp(log.number)
 		}))
 		// The bytes go even if the index has failed: erasure is what frees a full disk.
 		var zeroings errgroup.Group
@@ -251,19 +253,19 @@ func (s *Store) listUnremovedFiles() []fileKey {
 }
 
 // zeroRanges durably makes ranges of log read as zeros. What it cannot zero, it leaves to a rewrite of the log.
-func (s *Store) zeroRanges(log *logFile, ranges []extent) error {
+func (s *Store) zeroRanges(log *logFile, ranges []extent.Extent) error {
 	var freedBytes int64
 	isFull := s.monitor.GetSpace().IsFull
 	err := s.modifyLog(log, func(file vfs.File, fileLength int64) error {
 		for _, requested := range ranges {
-			requested.end = min(requested.end, fileLength)
+			requested.End = min(requested.End, fileLength)
 			erased := s.excludeUnreadableEdges(file, requested, fileLength)
 			if erased != requested {
 				s.requestRewrite(log, requested)
 			}
 			// A disk without a free block cannot compact, so there every block counts.
-			if (erased.end-erased.start >= minHoleLength || isFull && erased.getWholeBlockBytes() > 0) && log.punchHole(file, erased) {
-				freedBytes += erased.getWholeBlockBytes()
+			if (erased.End-erased.Start >= minHoleLength || isFull && erased.GetWholeBlockBytes() > 0) && log.punchHole(file, erased) {
+				freedBytes += erased.GetWholeBlockBytes()
 			} else if err := writeZeros(file, erased); err != nil {
 				return err
 			}
@@ -284,16 +286,32 @@ func (s *Store) zeroRanges(log *logFile, ranges []extent) error {
 
 // excludeUnreadableEdges shortens a range by its partial blocks that cannot be read. The kernel reads a block to change a
 // part of it, and the resulting write error would count as a failure of the whole disk.
-func (s *Store) excludeUnreadableEdges(file vfs.File, erased extent, fileLength int64) extent {
+func (s *Store) excludeUnreadableEdges(file vfs.File, erased extent.Extent, fileLength int64) extent.Extent {
 	isUnreadable := func(offset int64) bool {
 		err := readFull(file, make([]byte, 1), min(offset, fileLength-1))
 		return err != nil && s.isDamage(err)
 	}
-	if erased.start < erased.end && erased.start%diskBlockSize != 0 && isUnreadable(erased.start) {
-		erased.start = alignToBlock(erased.start) + diskBlockSize
+	if erased.Start < erased.End && erased.Start%extent.BlockSize != 0 && isUnreadable(erased.Start) {
+		erased.Start = extent.AlignToBlock(erased.Start) + extent.BlockSize
 	}
-	if erased.start < erased.end && erased.end%diskBlockSize != 0 && isUnreadable(erased.end) {
-		erased.end = alignToBlock(erased.end)
+	if erased.Start < erased.End && erased.End%extent.BlockSize != 0 && isUnreadable(erased.End) {
+		erased.End = extent.AlignToBlock(erased.End)
 	}
 	return erased
+}
+
+// ErrDead is the cause of the errcode.ErrStale that refuses a write of a segment with a tombstone.
+var ErrDead = errors.New("the segment is deleted")
+
+// IsDead reports whether id has a tombstone. The store keeps the newest 262,144.
+func (s *Store) IsDead(id segment.ID) bool { return s.tombstones.HasID(id) }
+
+// ClearTombstones durably removes all tombstones. A restored or recovered catalog may list a dead segment as live again.
+func (s *Store) ClearTombstones() error { return s.tombstones.ClearIDs() }
+
+func (s *Store) checkNotDead(id segment.ID) error {
+	if s.IsDead(id) {
+		return errcode.New(errcode.Stale, "write a share of segment %s: %w", id, ErrDead)
+	}
+	return nil
 }

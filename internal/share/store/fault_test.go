@@ -126,7 +126,7 @@ func TestPausedRepairKeepsItsRangesInMemory(t *testing.T) {
 		for _, isInMemory := range []bool{true, false} {
 			time.Sleep(timeouts.RepairIdle / 2)
 			store.ExpireIncomplete(timeouts)
-			require.Equal(t, isInMemory, store.stagedMemory.Load() > 0)
+			require.Equal(t, isInMemory, store.stagings.GetMemory() > 0)
 		}
 	})
 }
@@ -139,12 +139,12 @@ func TestIdleUploadHoldsOnlyCountedDiskSpace(t *testing.T) {
 		renewed, silent := newShare(1, mediumLength), newShare(2, 2*maxInlineLength+segment.KeyBlockSize)
 		require.False(t, renewed.writeRange(t, store, 0, split, -1))
 		require.False(t, silent.writeRange(t, store, 0, segment.GetRowOffset(3000), -1))
-		require.Positive(t, store.stagedMemory.Load())
+		require.Positive(t, store.stagings.GetMemory())
 		require.Positive(t, fs.openCount.Load())
 
 		time.Sleep(timeouts.Client / 2)
 		store.ExpireIncomplete(timeouts)
-		require.Zero(t, store.stagedMemory.Load())
+		require.Zero(t, store.stagings.GetMemory())
 		require.Zero(t, fs.openCount.Load())
 		require.Equal(t, Usage{IncompleteCount: 2, IncompleteBytes: split + segment.GetRowOffset(3000)}, store.GetUsage())
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"maps"
@@ -11,7 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -100,14 +101,14 @@ func (s *Store) selectUnknownFiles(names []string) (unknown []string, err error)
 	for _, name := range names {
 		isShareFile := scanShareName(name, &number)
 		isIncomplete := !isShareFile && scanName(name, incompleteNameFormat, &number)
-		switch _, isStaged := s.stagedFileNumbers.Load(number); {
+		switch isStaged := s.stagings.HasFile(number); {
 		case isStaged:
 		case isShareFile:
 			shareFiles[number] = name
 		case isIncomplete, !isKnownLog[name] && scanName(name, logNameFormat, &number, new(uint32)):
 			unknown = append(unknown, name)
 		default:
-			if share, isQuarantined := parseQuarantineName(name); isQuarantined && !s.quarantine.hasShare(share.ID, share.fileNumber) {
+			if share, isQuarantined := quarantine.ParseName(name); isQuarantined && !s.quarantined.HasShare(share.ID, share.FileNumber) {
 				unknown = append(unknown, name)
 			}
 		}
@@ -143,15 +144,15 @@ func (s *Store) excludeIndexedFiles(shareFiles map[uint64]string) error {
 		delete(shareFiles, number)
 	}
 	isFullScan := len(shareFiles) > maxLockedFileCount
-	excludeKey := func(key, _ []byte) (bool, error) {
-		delete(shareFiles, binary.BigEndian.Uint64(key))
-		return isFullScan, nil
+	excludeFile := func(fileNumber uint64, _ segment.ID) bool {
+		delete(shareFiles, fileNumber)
+		return isFullScan
 	}
 	if isFullScan {
-		return s.visitIndex(fileTable, nil, excludeKey)
+		return s.index.Load().VisitFiles(0, excludeFile)
 	}
 	for number := range shareFiles {
-		if err := s.visitIndex(fileTable, appendNumbers(nil, number), excludeKey); err != nil {
+		if err := s.index.Load().VisitFiles(number, excludeFile); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
@@ -145,7 +146,7 @@ func TestSearchForAddedFilesDelaysNoOtherWork(t *testing.T) {
 		go func() { result <- store.CheckErased(nil) }()
 		synctest.Wait()
 		require.NoError(t, store.Delete(shares[0].id))
-		require.NoError(t, store.Quarantine(Unknown, shares[1].id))
+		require.NoError(t, store.Quarantine(quarantine.Unknown, shares[1].id))
 		shares[2].scramble().requireRepaired(t, store, Replacement)
 		shares[3].requireReadable(t, store)
 		newShare(len(shares), smallLength).requireWritten(t, store)

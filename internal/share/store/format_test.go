@@ -14,6 +14,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 var writesFixture = flag.Bool("write-fixture", false, "write testdata/formatN and its extended form for the current format, unless they exist")
@@ -125,7 +126,7 @@ func TestOptionalFilesOfTheCurrentFormatOpen(t *testing.T) {
 	shares, fixtureDirectory := listFixtureShares(), fmt.Sprintf("testdata/format%d-extended", FormatVersion)
 	writeFixture(t, fixtureDirectory, func(store *Store) {
 		require.NoError(t, store.Erase(Erasure{Dead: []segment.ID{shares[deadSeed].id}}))
-		require.NoError(t, store.Quarantine(Unknown, shares[smallSeed].id, shares[largeSeed].id))
+		require.NoError(t, store.Quarantine(quarantine.Unknown, shares[smallSeed].id, shares[largeSeed].id))
 	})
 	for _, testCase := range []struct {
 		removedPatterns []string

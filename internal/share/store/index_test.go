@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
@@ -137,7 +138,7 @@ func TestCorruptIndexTableIsRebuilt(t *testing.T) {
 	require.NoError(t, err)
 	writeTinyShares(t, store, 0, 1000)
 	sealAllLogs(t, store)
-	require.NoError(t, store.index.Load().database.Flush())
+	<-store.index.Load().StartFlush()
 	require.NoError(t, store.Close())
 	path := findFile(t, filepath.Join(options.Directory, indexName), "*.sst")
 	info, err := os.Stat(path)
@@ -194,6 +195,17 @@ func TestScrubListingFindsACorruptHeaderInASealedLog(t *testing.T) {
 	require.Equal(t, []segment.ID{newShare(0, tinyLength).id, damaged.id, newShare(2, tinyLength).id}, ids)
 }
 
+// removeStamps deletes the commit numbers and stamps, which the index of an earlier release lacks. The caller then closes store.
+func removeStamps(t *testing.T, store *Store) {
+	require.NoError(t, store.closeIndex())
+	database, err := pebble.Open(store.getPath(indexName), &pebble.Options{FS: store.fs})
+	require.NoError(t, err)
+	for _, table := range []byte{'c', 'm'} {
+		require.NoError(t, database.DeleteRange([]byte{table}, []byte{table + 1}, nil))
+	}
+	require.NoError(t, database.Close())
+}
+
 func TestIndexWithoutStampsIsAdoptedWithoutAScanOfAllLogs(t *testing.T) {
 	const logCount = 2 * maxGroupLogCount
 	fs := vfs.NewMem()
@@ -202,9 +214,7 @@ func TestIndexWithoutStampsIsAdoptedWithoutAScanOfAllLogs(t *testing.T) {
 		writeTinyShares(t, store, seed, seed+1)
 		sealAllLogs(t, store)
 	}
-	for _, table := range []byte{commitTable, stampTable} {
-		require.NoError(t, store.index.Load().database.DeleteRange([]byte{table}, []byte{table + 1}, nil))
-	}
+	removeStamps(t, store)
 	for _, expectedScanCount := range []int{maxGroupLogCount, 0} {
 		require.NoError(t, store.Close())
 		store = openStore(t, fs)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/extent"
 )
 
 // Listing describes a share to a sweep.
@@ -33,12 +34,11 @@ func (s *Store) VisitShares(visit func(Listing) bool) error {
 			return nil
 		}
 		page = page[:0]
-		err := s.visitIndex(shareTable, start, func(key, value []byte) (bool, error) {
-			decoded, err := s.decodeEntry(value)
-			if decoded.log != nil && !s.isRetired(segment.ID(key)) {
-				page = append(page, Listing{ID: segment.ID(key), UploadEpoch: decoded.uploadEpoch})
+		err := s.visitIndexedEntries(start, func(id segment.ID, decoded entry) bool {
+			if decoded.log != nil && !s.isRetired(id) {
+				page = append(page, Listing{ID: id, UploadEpoch: decoded.uploadEpoch})
 			}
-			return len(page) < pageLength, err
+			return len(page) < pageLength
 		})
 		if err != nil {
 			return err
@@ -121,7 +121,7 @@ func (s *Store) scanIndexedLogs(logs ...*logFile) (listed, unlisted []record, er
 			current, found, err := s.findEntry(scanned.id)
 			if found && current.getPosition() == scanned.entry.getPosition() {
 				listed = append(listed, record{scanned.id, current})
-			} else if !containsOffset(unerased, int64(scanned.entry.recordOffset)) {
+			} else if !extent.ContainsOffset(unerased, int64(scanned.entry.recordOffset)) {
 				unlisted = append(unlisted, scanned)
 			}
 			return err
@@ -133,12 +133,11 @@ func (s *Store) scanIndexedLogs(logs ...*logFile) (listed, unlisted []record, er
 		}
 	}
 	if len(isIncomplete) > 0 {
-		err = s.visitIndex(shareTable, nil, func(key, value []byte) (bool, error) {
-			decoded, err := s.decodeEntry(value)
-			if isIncomplete[decoded.log] && !s.isRetired(segment.ID(key)) {
-				listed = append(listed, record{segment.ID(key), decoded})
+		err = s.visitIndexedEntries(nil, func(id segment.ID, decoded entry) bool {
+			if isIncomplete[decoded.log] && !s.isRetired(id) {
+				listed = append(listed, record{id, decoded})
 			}
-			return true, err
+			return true
 		})
 	}
 	return listed, unlisted, err

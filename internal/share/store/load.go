@@ -8,6 +8,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/index"
 )
 
 // backlogPollInterval is the time between two checks of an index that is being rebuilt faster than it compacts.
@@ -18,8 +20,8 @@ const backlogPollInterval = 50 * time.Millisecond
 func (s *Store) loadShares(listing *directoryListing) error {
 	if listing.hasIndex && !listing.isIndexInvalid {
 		outdated, err := s.loadIndex()
-		if err == nil && !s.index.Load().isInvalid.Load() {
-			if err = s.loadLogs(listing, outdated); !s.index.Load().isInvalid.Load() {
+		if err == nil && !s.index.Load().IsInvalid() {
+			if err = s.loadLogs(listing, outdated); !s.index.Load().IsInvalid() {
 				return err
 			}
 		}
@@ -40,7 +42,7 @@ func (s *Store) loadShares(listing *directoryListing) error {
 }
 
 func (s *Store) resetEntries() {
-	s.entries, s.retired, s.logs, s.totals = map[segment.ID]entry{}, map[segment.ID]struct{}{}, map[uint64]*logFile{}, recordCounts{}
+	s.entries, s.retired, s.logs, s.totals = map[segment.ID]entry{}, map[segment.ID]struct{}{}, map[uint64]*logFile{}, index.Counts{}
 	s.unidentified = unidentifiedFiles{fileNumbers: map[uint64]struct{}{}}
 }
 
@@ -97,7 +99,7 @@ func (s *Store) sealLoadedLogs() {
 	const maxPollCount = 1200
 	closed, _ := s.listUnsealedLogs()
 	for _, log := range closed {
-		for count := 0; count < maxPollCount && s.index.Load() != nil && s.index.Load().isBacklogged(); count++ {
+		for count := 0; count < maxPollCount && s.index.Load() != nil && s.index.Load().IsBacklogged(); count++ {
 			time.Sleep(backlogPollInterval)
 		}
 		if err := s.sealLog(log); err != nil {
@@ -116,7 +118,7 @@ type logLoader struct {
 	// verifiesShares is set for a log that may hold a torn write or a torn erasure. Scrubbing verifies the shares of the others.
 	verifiesShares bool
 
-	rejected      []extent
+	rejected      []extent.Extent
 	rejectedFiles []fileKey
 	superseded    []record
 	share         []byte
@@ -127,7 +129,7 @@ func (l *logLoader) loadLog() error {
 	log := l.log
 	l.logs[log.number] = log
 	if info, err := l.fs.Stat(log.path); err == nil {
-		log.length, log.allocatedBytes = info.Size(), min(info.Size(), getAllocatedSize(info))
+		log.length, log.allocatedBytes = info.Size(), min(info.Size(), disk.GetAllocatedSize(info))
 	}
 	result, err := l.scanLog(log, l.loadRecord)
 	if err != nil {
@@ -143,7 +145,7 @@ func (l *logLoader) loadLog() error {
 	// Even without a range, this syncs the log, which covers the last writes of a process that was killed.
 	ranges := erased.ranges[log]
 	for _, unused := range append(result.garbage, l.rejected...) {
-		ranges = addExtent(ranges, unused)
+		ranges = extent.Add(ranges, unused)
 	}
 	erased.ranges[log] = ranges
 	if err := l.eraseData(erased); err != nil {

@@ -2,18 +2,16 @@ package store
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	pebblerecord "github.com/cockroachdb/pebble/v2/record"
 
-	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/index"
 )
 
 // maxStaleRecordCount bounds the memory for the entries of stale logs. Beyond it the whole index is rebuilt.
@@ -22,23 +20,23 @@ const maxStaleRecordCount = 1 << 20
 // loadIndex opens the index and takes from it the logs whose files it still describes. It returns the entries that it had
 // for the other logs, which the caller must scan.
 func (s *Store) loadIndex() (outdated []record, err error) {
-	if err := s.checkManifest(); err != nil {
+	if err := index.CheckManifest(s.fs, s.getPath(indexName)); err != nil {
 		return nil, err
 	}
-	index, err := s.openIndex()
+	database, err := s.openIndex()
 	if disk.IsSpaceError(err) {
 		s.indexOpenFailure, s.indexOpenTime = err, time.Now()
-		if index, err = s.openDatabase(true); err == nil {
-			index.fs.recordFailure(s.indexOpenFailure)
+		if database, err = s.openDatabase(true); err == nil {
+			database.RecordFailure(s.indexOpenFailure)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(s.loadCommitNumber(index), s.loadSealedLogs()); err != nil {
+	if err := errors.Join(database.LoadCommitNumber(), s.loadSealedLogs()); err != nil {
 		return nil, err
 	}
-	hasStamps := index.commitNumber > 0
+	hasStamps := database.HasCommitNumbers()
 	if !hasStamps {
 		if err := s.checkEntryCounts(); err != nil {
 			return nil, err
@@ -48,74 +46,24 @@ func (s *Store) loadIndex() (outdated []record, err error) {
 	if err != nil || hasStamps && len(stale) == 0 {
 		return nil, err
 	}
-	return s.unsealLogs(index, stale, hasStamps)
-}
-
-// checkManifest fails if the index has tables, and its MANIFEST lacks the second record, which holds the last sequence
-// number. Pebble would use sequence numbers again, and later panic in a goroutine of its own.
-func (s *Store) checkManifest() error {
-	names, err := s.fs.List(s.getPath(indexName))
-	if err != nil || !slices.ContainsFunc(names, isTableName) {
-		return err
-	}
-	description, err := pebble.Peek(s.getPath(indexName), s.fs)
-	if err != nil || !description.Exists {
-		return cmp.Or(err, errors.New("the index has tables but no MANIFEST"))
-	}
-	file, err := s.fs.Open(description.ManifestFilename)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	records := pebblerecord.NewReader(file, 0)
-	for range 2 {
-		contents, err := records.Next()
-		if err == nil {
-			_, err = io.Copy(io.Discard, contents)
-		}
-		if err != nil {
-			return fmt.Errorf("read %s: %w", description.ManifestFilename, err)
-		}
-	}
-	return nil
-}
-
-// loadCommitNumber fails if the index has lost commits other than its last ones. Pebble opens such a database without an
-// error after damage to its MANIFEST.
-func (s *Store) loadCommitNumber(index *diskIndex) error {
-	var numbers []uint64
-	if err := s.visitIndex(commitTable, nil, func(key, _ []byte) (bool, error) {
-		numbers = append(numbers, binary.BigEndian.Uint64(key))
-		return true, nil
-	}); err != nil || len(numbers) == 0 {
-		return err
-	}
-	if len(numbers) != 2 || numbers[0] != 0 {
-		return fmt.Errorf("the commit numbers %d show a gap", numbers)
-	}
-	index.commitNumber = numbers[1]
-	return nil
+	return s.unsealLogs(stale, hasStamps)
 }
 
 func (s *Store) loadSealedLogs() error {
-	return s.visitIndex(logTable, nil, func(key, value []byte) (bool, error) {
-		var stored sealedLog
-		err := codec.Unmarshal(value, &stored)
-		log := s.newLog(binary.BigEndian.Uint64(key), stored.Salt)
+	return s.index.Load().VisitLogs(func(number uint64, stored *index.Log) {
+		log := s.newLog(number, stored.Salt)
 		log.isSealed, log.length, log.counts = true, stored.Length, stored.Counts
 		s.logs[log.number], s.lastLogNumber = log, max(s.lastLogNumber, log.number)
-		s.totals.add(log.counts)
-		return true, err
+		s.totals.Add(log.counts)
 	})
 }
 
-// checkEntryCounts takes the role of loadCommitNumber for an index without commit numbers. It reads every entry.
+// checkEntryCounts takes the role of LoadCommitNumber for an index without commit numbers. It reads every entry.
 func (s *Store) checkEntryCounts() error {
 	counts := map[*logFile]int64{}
-	if err := s.visitIndex(shareTable, nil, func(_, value []byte) (bool, error) {
-		decoded, err := s.decodeEntry(value)
+	if err := s.visitIndexedEntries(nil, func(_ segment.ID, decoded entry) bool {
 		counts[decoded.log]++
-		return true, err
+		return true
 	}); err != nil {
 		return err
 	}
@@ -128,20 +76,13 @@ func (s *Store) checkEntryCounts() error {
 
 // findStaleLogs returns the sealed logs whose files have changed since the index described them.
 func (s *Store) findStaleLogs(hasStamps bool) ([]*logFile, error) {
-	stamps, isBeingErased := map[uint64]int64{}, map[uint64]bool{}
-	err := errors.Join(s.visitIndex(stampTable, nil, func(key, value []byte) (bool, error) {
-		stamps[binary.BigEndian.Uint64(key)] = int64(binary.BigEndian.Uint64(value))
-		return true, nil
-	}), s.visitIndex(erasureTable, nil, func(key, _ []byte) (bool, error) {
-		isBeingErased[binary.BigEndian.Uint64(key)] = true
-		return true, nil
-	}))
+	stamps, isBeingErased, err := s.index.Load().ReadLogStates()
 	var stale []*logFile
 	for number, log := range s.logs {
 		log.hasUncheckedEntries.Store(!hasStamps)
 		info, err := s.fs.Stat(log.path)
 		if err == nil {
-			log.stamp, log.allocatedBytes = getStamp(info), getAllocatedSize(info)
+			log.stamp, log.allocatedBytes = getStamp(info), disk.GetAllocatedSize(info)
 		}
 		if err != nil || info.Size() < log.length || hasStamps && stamps[number] != log.stamp || isBeingErased[number] {
 			stale = append(stale, log)
@@ -159,7 +100,7 @@ func (s *Store) findStaleLogs(hasStamps bool) ([]*logFile, error) {
 }
 
 // unsealLogs removes stale logs from the index and returns their entries. It changes no log and no share file.
-func (s *Store) unsealLogs(index *diskIndex, stale []*logFile, hasStamps bool) ([]record, error) {
+func (s *Store) unsealLogs(stale []*logFile, hasStamps bool) ([]record, error) {
 	var recordCount int64
 	for _, log := range stale {
 		recordCount += log.counts.ShareCount
@@ -183,7 +124,7 @@ func (s *Store) unsealLogs(index *diskIndex, stale []*logFile, hasStamps bool) (
 		for _, log := range stale {
 			batch.deleteLog(log)
 		}
-		if batch.deleteTable(erasureTable); !hasStamps {
+		if batch.DeleteErasures(); !hasStamps {
 			for _, log := range s.logs {
 				batch.setStamp(log)
 			}
@@ -192,7 +133,7 @@ func (s *Store) unsealLogs(index *diskIndex, stale []*logFile, hasStamps bool) (
 		s.options.Logger.Warn("update the share index", "error", err)
 	} else if !hasStamps {
 		// The first commit number must not outlast the older tables in the write-ahead log.
-		_, _ = index.database.AsyncFlush()
+		s.index.Load().StartFlush()
 	}
 	return outdated, nil
 }

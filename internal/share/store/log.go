@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -10,6 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/index"
 )
 
 const (
@@ -31,7 +35,7 @@ type logFile struct {
 	length int64
 	// allocatedBytes is the space that the first length bytes take, which excludes holes.
 	allocatedBytes int64
-	counts         recordCounts
+	counts         index.Counts
 	// ids holds, until the log is sealed, the ID of every record that has been indexed, including those erased since.
 	ids []segment.ID
 	// isActive is set while the log takes batches, and isSealed once the index on disk has its records.
@@ -47,12 +51,19 @@ type logFile struct {
 	// isCompactionUnfinished selects the log for Compact, because allocatedBytes is too low once a compaction has erased ranges with holes.
 	isCompactionUnfinished bool
 	// unerased holds the sorted ranges whose zeroing has failed. Their records must not be indexed again.
-	unerased []extent
+	unerased []extent.Extent
 	// holeMutex is held for writing while a hole is punched.
 	holeMutex sync.RWMutex
 }
 
 func (l *logFile) mayHoldUnlocatedBytes() bool { return l.needsRewrite && !l.areGapsZeroed }
+
+// punchHole is disk.PunchHole for the log's file.
+func (l *logFile) punchHole(file vfs.File, hole extent.Extent) bool {
+	l.holeMutex.Lock()
+	defer l.holeMutex.Unlock()
+	return disk.PunchHole(file.Fd(), hole.Start, hole.End-hole.Start)
+}
 
 func getStamp(info fs.FileInfo) int64 { return info.ModTime().UnixNano() }
 
@@ -87,11 +98,106 @@ func (s *Store) modifyLog(log *logFile, change func(file vfs.File, fileLength in
 }
 
 // writeZeros overwrites a range with zeros. It does not sync.
-func writeZeros(file io.WriterAt, zeroed extent) error {
-	for offset := zeroed.start; offset < zeroed.end; offset += int64(len(zeros)) {
-		if _, err := file.WriteAt(zeros[:min(int64(len(zeros)), zeroed.end-offset)], offset); err != nil {
+func writeZeros(file io.WriterAt, zeroed extent.Extent) error {
+	for offset := zeroed.Start; offset < zeroed.End; offset += int64(len(zeros)) {
+		if _, err := file.WriteAt(zeros[:min(int64(len(zeros)), zeroed.End-offset)], offset); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+const (
+	// scanWindowSize is the size of one read of a scan.
+	scanWindowSize = 64 << 10
+	// maxUnreadableBlockCount ends the scan of a log, because a disk takes seconds for each failed read.
+	maxUnreadableBlockCount = 256
+)
+
+// scanResult describes the parts of a log that hold no valid record.
+type scanResult struct {
+	// garbage holds the ranges that are not all zeros: the remains of torn writes, torn erasures and corrupt headers.
+	garbage []extent.Extent
+	// damage is the error of an unreadable block, or nil.
+	damage error
+}
+
+// logScanner reads a log with zeros in place of its unreadable blocks.
+type logScanner struct {
+	scanResult
+	store      *Store
+	log        *logFile
+	unreadable map[int64]bool
+}
+
+// scanLog calls visit for each valid and readable record header of a closed log.
+func (s *Store) scanLog(log *logFile, visit func(record) error) (scanResult, error) {
+	info, err := s.statFile(fileKey{log: log})
+	if err != nil {
+		if s.isDamage(err) {
+			return scanResult{damage: err}, nil
+		}
+		return scanResult{}, err
+	}
+	scanner := logScanner{store: s, log: log, unreadable: map[int64]bool{}}
+	err = scanner.visitRecords(info.Size(), visit)
+	return scanner.scanResult, err
+}
+
+func (l *logScanner) visitRecords(size int64, visit func(record) error) error {
+	storage := make([]byte, scanWindowSize)
+	// window holds the log's bytes from offset on.
+	var window []byte
+	isInGarbage := false
+	for offset := int64(0); offset+recordAlignment <= size && len(l.unreadable) < maxUnreadableBlockCount; {
+		if int64(len(window)) < min(maxHeaderLength, size-offset) {
+			window = storage[:min(scanWindowSize, size-offset)]
+			if err := l.readWindow(window, offset); err != nil {
+				return err
+			}
+		}
+		length := int64(recordAlignment)
+		if binary.LittleEndian.Uint64(window) != 0 {
+			decoded, isValid := decodeRecord(window, l.log.salt)
+			switch {
+			case isValid && offset+int64(decoded.entry.recordLength) <= size:
+				decoded.entry.log, decoded.entry.recordOffset = l.log, uint32(offset)
+				if err := visit(decoded); err != nil {
+					return err
+				}
+				length, isInGarbage = int64(decoded.entry.recordLength), false
+			case isInGarbage:
+				l.garbage[len(l.garbage)-1].End = offset + length
+			default:
+				l.garbage, isInGarbage = append(l.garbage, extent.New(offset, offset+length)), true
+			}
+		}
+		offset += length
+		window = window[min(length, int64(len(window))):]
+	}
+	return nil
+}
+
+// readWindow reads block by block if window cannot be read whole.
+func (l *logScanner) readWindow(window []byte, offset int64) error {
+	key := fileKey{log: l.log}
+	err := l.store.readFile(key, window, offset)
+	if err == nil || !l.store.isDamage(err) {
+		return err
+	}
+	for len(window) > 0 {
+		block := extent.AlignToBlock(offset)
+		part := window[:min(int64(len(window)), block+extent.BlockSize-offset)]
+		if l.unreadable[block] {
+			clear(part)
+		} else if err := l.store.readFile(key, part, offset); err != nil {
+			if !l.store.isDamage(err) {
+				return err
+			}
+			l.unreadable[block], l.damage = true, err
+			clear(part)
+		}
+		window, offset = window[len(part):], offset+int64(len(part))
 	}
 	return nil
 }

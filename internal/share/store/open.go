@@ -13,7 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/deletemark"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
+	"github.com/tinmoor/coset/internal/share/store/staging"
+	"github.com/tinmoor/coset/internal/share/store/tombstone"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -34,6 +38,7 @@ const (
 	// incompleteNameFormat is the name of a share file or a quarantined file until all its bytes are durable.
 	incompleteNameFormat = "incomplete-%016x"
 	tombstonesName       = "tombstones"
+	deleteMarksName      = "delete-marks"
 	stateNameFormat      = "state-%s"
 	lockName             = "lock"
 	indexName            = "index"
@@ -60,9 +65,10 @@ func Open(options Options) (*Store, error) {
 		options:        options,
 		files:          fileCache{files: map[fileKey]*openFile{}},
 		unremovedFiles: map[fileKey]struct{}{},
-		quarantine:     newQuarantineList(nil, 0),
-		stagingTable:   stagingTable{stagings: map[stagingKey]*staging{}},
+		quarantined:    quarantine.NewList(nil, 0),
 	}
+	// A write either sees the tombstone of an Erase, or that finds its incomplete share.
+	s.stagings = staging.NewTable(s.checkNotDead)
 	s.resetEntries()
 	if err := createDirectory(options.FS, options.Directory); err != nil {
 		return nil, err
@@ -75,6 +81,9 @@ func Open(options Options) (*Store, error) {
 		FS: options.FS, Directory: options.Directory, ReservedSpace: options.ReservedSpace, Logger: options.Logger,
 	})
 	s.fs = s.monitor.GetFS()
+	s.deleteMarks = &deletemark.File{
+		FS: s.fs, Path: s.getPath(deleteMarksName), IsDamage: s.isDamage, FreeSpace: func() { s.ensureIndexSpace(reservedFileSize) },
+	}
 	if s.directory, err = s.fs.OpenDir(options.Directory); err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
@@ -110,7 +119,7 @@ type directoryListing struct {
 	logs                     []*logFile
 	fileNumbers              []uint64
 	incompleteFiles          []fileKey
-	quarantined              []QuarantinedShare
+	quarantined              []quarantine.Share
 	hasIndex, isIndexInvalid bool
 }
 
@@ -142,7 +151,7 @@ func (s *Store) listDirectory() (*directoryListing, error) {
 		case name == invalidIndexName:
 			listing.isIndexInvalid = true
 		default:
-			if share, isValid := parseQuarantineName(name); isValid {
+			if share, isValid := quarantine.ParseName(name); isValid {
 				listing.quarantined = append(listing.quarantined, share)
 			}
 		}
@@ -173,14 +182,14 @@ func (s *Store) loadDirectory() error {
 	if err := s.directory.Sync(); err != nil {
 		return err
 	}
-	if s.tombstones = loadTombstones(s.fs, s.getPath(tombstonesName), s.directory); disk.IsAccessError(s.tombstones.loadError) {
-		return s.tombstones.loadError
+	if s.tombstones, err = tombstone.Load(s.fs, s.getPath(tombstonesName), s.directory); disk.IsAccessError(err) {
+		return err
 	}
 	if err := s.loadShares(listing); err != nil {
 		return err
 	}
-	s.quarantine = newQuarantineList(listing.quarantined, LoadState[time.Duration](s, uptimeStateName))
-	dead := slices.DeleteFunc(listing.quarantined, func(share QuarantinedShare) bool { return !s.IsDead(share.ID) })
+	s.quarantined = quarantine.NewList(listing.quarantined, LoadState[time.Duration](s, uptimeStateName))
+	dead := slices.DeleteFunc(listing.quarantined, func(share quarantine.Share) bool { return !s.IsDead(share.ID) })
 	_ = s.Erase(Erasure{Released: dead}) // Compact repeats a failed removal.
 	return nil
 }
@@ -226,4 +235,23 @@ func (s *Store) createMarker(path string) error {
 func scanName(name, nameFormat string, fields ...any) bool {
 	_, err := fmt.Sscanf(name, nameFormat, fields...)
 	return err == nil
+}
+
+// renumberLogs gives a new number to each log that has its predecessor's, as after the files of two disks were copied into one
+// directory. A record does not depend on its log's number, and the index treats a renamed log as removed.
+func (s *Store) renumberLogs(listing *directoryListing) error {
+	var unique, renamed []*logFile
+	for index, log := range listing.logs {
+		if index == 0 || listing.logs[index-1].number != log.number {
+			unique = append(unique, log)
+			continue
+		}
+		next := s.newLog(listing.logs[len(listing.logs)-1].number+uint64(len(renamed))+1, log.salt)
+		if err := s.fs.Rename(log.path, next.path); err != nil {
+			return err
+		}
+		renamed = append(renamed, next)
+	}
+	listing.logs = slices.Concat(unique, renamed)
+	return nil
 }

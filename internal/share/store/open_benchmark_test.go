@@ -71,7 +71,7 @@ func fillStore(b *testing.B, store *Store) {
 		writeTinyShares(b, store, first, min(first+batchSize, *populationSize))
 		store.TakeNewIDs()
 		require.NoError(b, store.Checkpoint())
-		for index := store.index.Load(); index != nil && index.isBacklogged(); {
+		for database := store.index.Load(); database != nil && database.IsBacklogged(); {
 			time.Sleep(backlogPollInterval)
 		}
 	}

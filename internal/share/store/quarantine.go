@@ -7,6 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 const (
@@ -18,19 +19,19 @@ const (
 
 // Quarantine durably moves the stored shares of ids to files of their own, where they are neither served nor claimed.
 // An absent share is no error. A share that cannot be moved stays stored, and a crash may leave one in both states.
-func (s *Store) Quarantine(reason QuarantineReason, ids ...segment.ID) error {
+func (s *Store) Quarantine(reason quarantine.Reason, ids ...segment.ID) error {
 	_, err := s.quarantineShares(reason, ids)
 	return err
 }
 
 // DropCorrupt quarantines a share that is reported to be wrong and counts it as damage, which starts its repair.
 func (s *Store) DropCorrupt(id segment.ID, cause error) {
-	count, err := s.quarantineShares(Reported, []segment.ID{id})
+	count, err := s.quarantineShares(quarantine.Reported, []segment.ID{id})
 	s.damageCount.Add(uint64(count))
 	s.options.Logger.Warn("quarantine a wrong share", "segment", id.String(), "cause", cause, "error", err)
 }
 
-func (s *Store) quarantineShares(reason QuarantineReason, ids []segment.ID) (count int, err error) {
+func (s *Store) quarantineShares(reason quarantine.Reason, ids []segment.ID) (count int, err error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	records, err := s.findRecords(ids)
@@ -42,7 +43,7 @@ func (s *Store) quarantineShares(reason QuarantineReason, ids []segment.ID) (cou
 }
 
 // copyToQuarantine returns how many of the first records may now be erased. The caller holds maintenanceMutex.
-func (s *Store) copyToQuarantine(reason QuarantineReason, records []record) (count int, err error) {
+func (s *Store) copyToQuarantine(reason quarantine.Reason, records []record) (count int, err error) {
 	for ; count < len(records); count++ {
 		if err = s.createQuarantineFile(reason, &records[count]); err != nil {
 			break
@@ -57,14 +58,14 @@ func (s *Store) copyToQuarantine(reason QuarantineReason, records []record) (cou
 }
 
 // createQuarantineFile creates nothing for a share that is damaged.
-func (s *Store) createQuarantineFile(reason QuarantineReason, source *record) error {
-	if count, _ := s.quarantine.getCounts(); count >= maxQuarantinedCount {
+func (s *Store) createQuarantineFile(reason quarantine.Reason, source *record) error {
+	if count, _ := s.quarantined.GetCounts(); count >= maxQuarantinedCount {
 		return errcode.New(errcode.NoSpace, "the server holds %d quarantined shares, which is the limit", count)
 	}
 	entry := &source.entry
-	share := QuarantinedShare{
-		ID: source.id, UploadEpoch: entry.uploadEpoch, Length: entry.shareLength, Reason: reason, fileNumber: entry.fileNumber,
-		WasUnverified: entry.unverifiedSince != 0, uptimeSeconds: int64((s.quarantine.getUptime() + time.Second - 1) / time.Second),
+	share := quarantine.Share{
+		ID: source.id, UploadEpoch: entry.uploadEpoch, Length: entry.shareLength, Reason: reason, FileNumber: entry.fileNumber,
+		WasUnverified: entry.unverifiedSince != 0, UptimeSeconds: int64((s.quarantined.GetUptime() + time.Second - 1) / time.Second),
 	}
 	data := make([]byte, entry.getInlineLength())
 	if isIntact, err := s.readIfIntact(source, data); !isIntact {
@@ -73,35 +74,35 @@ func (s *Store) createQuarantineFile(reason QuarantineReason, source *record) er
 	var err error
 	switch {
 	case entry.fileNumber == 0:
-		share.fileNumber = drawNumber()
+		share.FileNumber = drawNumber()
 		err = s.writeQuarantineFile(&share, entry, data)
-	case s.quarantine.hasShare(share.ID, share.fileNumber):
+	case s.quarantined.HasShare(share.ID, share.FileNumber):
 		return nil
 	default:
 		if err = s.ensureTrailer(entry); err == nil {
-			err = s.fs.Link(s.getFilePath(entry.getFileKey()), s.getFilePath(fileKey{name: share.getFileName()}))
+			err = s.fs.Link(s.getFilePath(entry.getFileKey()), s.getFilePath(fileKey{name: share.GetFileName()}))
 		}
 	}
 	if err == nil {
-		s.quarantine.addShare(share)
+		s.quarantined.AddShare(share)
 	}
 	return err
 }
 
-func (s *Store) writeQuarantineFile(share *QuarantinedShare, source *entry, data []byte) error {
+func (s *Store) writeQuarantineFile(share *quarantine.Share, source *entry, data []byte) error {
 	reservation, err := s.monitor.Reserve(disk.ForReclamation, share.Length)
 	if err != nil {
 		return err
 	}
 	defer reservation.Release()
-	incomplete := makeIncompleteKey(share.fileNumber)
+	incomplete := makeIncompleteKey(share.FileNumber)
 	file, err := s.createFile(s.getFilePath(incomplete))
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteAt(data, 0)
-	if err = errors.Join(err, writeTrailer(file, *source, share.fileNumber), file.SyncData(), file.Close()); err == nil {
-		err = s.fs.Rename(s.getFilePath(incomplete), s.getFilePath(fileKey{name: share.getFileName()}))
+	if err = errors.Join(err, writeTrailer(file, *source, share.FileNumber), file.SyncData(), file.Close()); err == nil {
+		err = s.fs.Rename(s.getFilePath(incomplete), s.getFilePath(fileKey{name: share.GetFileName()}))
 	}
 	if err != nil {
 		return errors.Join(err, s.removeFile(incomplete))
@@ -110,14 +111,19 @@ func (s *Store) writeQuarantineFile(share *QuarantinedShare, source *entry, data
 }
 
 // ListQuarantined returns the quarantined shares, oldest first. It does not wait for the disk.
-func (s *Store) ListQuarantined() []QuarantinedShare { return s.quarantine.listShares() }
+func (s *Store) ListQuarantined() []quarantine.Share { return s.quarantined.ListShares() }
 
 // IsQuarantined reports whether id has a quarantined share. It may have a stored one too.
-func (s *Store) IsQuarantined(id segment.ID) bool { return s.quarantine.hasShare(id, 0) }
+func (s *Store) IsQuarantined(id segment.ID) bool { return s.quarantined.HasShare(id, 0) }
+
+// GetQuarantinePath returns the path of the file that begins with the bytes of share.
+func (s *Store) GetQuarantinePath(share *quarantine.Share) string {
+	return s.getFilePath(fileKey{name: share.GetFileName()})
+}
 
 // ReadQuarantinedBucket returns the bucket of a result of ListQuarantined, or "" if its file cannot be read.
-func (s *Store) ReadQuarantinedBucket(share *QuarantinedShare) string {
-	trailer, err := s.readTrailer(fileKey{name: share.getFileName()}, share.fileNumber)
+func (s *Store) ReadQuarantinedBucket(share *quarantine.Share) string {
+	trailer, err := s.readTrailer(fileKey{name: share.GetFileName()}, share.FileNumber)
 	if err != nil {
 		return ""
 	}
@@ -127,10 +133,10 @@ func (s *Store) ReadQuarantinedBucket(share *QuarantinedShare) string {
 // Restore stores a result of ListQuarantined again. Unless its reason is Unknown, it is then unverified.
 // It returns errcode.ErrExists if a verified share of the segment is stored, and quarantines an unverified one as Replaced.
 // A damaged copy is erased and gives errcode.ErrCorrupt.
-func (s *Store) Restore(share QuarantinedShare) error {
+func (s *Store) Restore(share quarantine.Share) error {
 	s.restoreMutex.Lock()
 	defer s.restoreMutex.Unlock()
-	if !s.quarantine.hasShare(share.ID, share.fileNumber) {
+	if !s.quarantined.HasShare(share.ID, share.FileNumber) {
 		return errcode.New(errcode.NotFound, "the share of segment %s is not quarantined", share.ID)
 	}
 	if info, isStored := s.Stat(share.ID); isStored && info.UnverifiedSince.IsZero() {
@@ -144,20 +150,20 @@ func (s *Store) Restore(share QuarantinedShare) error {
 	if err != nil {
 		err = errcode.New(errcode.Corrupt, "the quarantined share of segment %s is corrupt: %v", share.ID, err)
 	}
-	return errors.Join(err, s.Erase(Erasure{Released: []QuarantinedShare{share}}))
+	return errors.Join(err, s.Erase(Erasure{Released: []quarantine.Share{share}}))
 }
 
 func newVerifiedShareError(id segment.ID) error {
 	return errcode.New(errcode.Exists, "a verified share of segment %s is stored", id)
 }
 
-func (s *Store) copyFromQuarantine(share *QuarantinedShare) error {
-	key := fileKey{name: share.getFileName()}
-	trailer, err := s.readTrailer(key, share.fileNumber)
+func (s *Store) copyFromQuarantine(share *quarantine.Share) error {
+	key := fileKey{name: share.GetFileName()}
+	trailer, err := s.readTrailer(key, share.FileNumber)
 	if err != nil {
 		return err
 	}
-	descriptor, isUnverified := trailer.entry.getDescriptor(), share.WasUnverified || share.Reason != Unknown
+	descriptor, isUnverified := trailer.entry.getDescriptor(), share.WasUnverified || share.Reason != quarantine.Unknown
 	isStored := false
 	err = visitChunks(share.Length, func(chunk []byte, offset int64) (err error) {
 		if err = s.readFile(key, chunk, offset); err == nil {
@@ -175,8 +181,8 @@ func (s *Store) copyFromQuarantine(share *QuarantinedShare) error {
 
 // saveUptime saves the clock of the quarantine if the last save is at least minInterval old.
 func (s *Store) saveUptime(minInterval time.Duration) error {
-	uptime := s.quarantine.getUptime()
-	if count, _ := s.quarantine.getCounts(); count == 0 || uptime-time.Duration(s.savedUptime.Load()) < minInterval {
+	uptime := s.quarantined.GetUptime()
+	if count, _ := s.quarantined.GetCounts(); count == 0 || uptime-time.Duration(s.savedUptime.Load()) < minInterval {
 		return nil
 	}
 	s.savedUptime.Store(int64(uptime))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 func TestQuarantinedShareIsHiddenUntilItIsRestored(t *testing.T) {
@@ -21,7 +22,7 @@ func TestQuarantinedShareIsHiddenUntilItIsRestored(t *testing.T) {
 			store := openStore(t, fs)
 			share.requireWritten(t, store)
 			time.Sleep(time.Hour)
-			require.NoError(t, store.Quarantine(Unknown, share.id, newShare(2, smallLength).id))
+			require.NoError(t, store.Quarantine(quarantine.Unknown, share.id, newShare(2, smallLength).id))
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})
 			for range 2 {
 				time.Sleep(24 * time.Hour) // Downtime does not count.
@@ -36,7 +37,10 @@ func TestQuarantinedShareIsHiddenUntilItIsRestored(t *testing.T) {
 			require.Equal(t, Usage{QuarantinedCount: 1, QuarantinedBytes: int64(length)}, store.GetUsage())
 			require.ErrorIs(t, store.CheckErased([]segment.ID{share.id}), errcode.ErrUnavailable)
 			quarantined := store.ListQuarantined()[0]
-			require.EqualExportedValues(t, QuarantinedShare{ID: share.id, UploadEpoch: 1, Length: int64(length), Age: 2 * time.Hour}, quarantined)
+			require.Equal(t, quarantine.Share{
+				ID: share.id, UploadEpoch: 1, Length: int64(length), Age: 2 * time.Hour,
+				UptimeSeconds: quarantined.UptimeSeconds, FileNumber: quarantined.FileNumber,
+			}, quarantined)
 
 			require.NoError(t, store.Restore(quarantined))
 			require.ErrorIs(t, store.Restore(quarantined), errcode.ErrNotFound)
@@ -57,7 +61,7 @@ func TestRestoreQuarantinesAnUnverifiedShare(t *testing.T) {
 	reported.requireReadable(t, store)
 	require.EqualValues(t, 1, store.GetUsage().UnverifiedCount)
 	require.Len(t, store.ListQuarantined(), 1)
-	require.Equal(t, Replaced, store.ListQuarantined()[0].Reason)
+	require.Equal(t, quarantine.Replaced, store.ListQuarantined()[0].Reason)
 }
 
 func TestDamagedQuarantinedShareIsNotRestored(t *testing.T) {
@@ -65,9 +69,9 @@ func TestDamagedQuarantinedShareIsNotRestored(t *testing.T) {
 		fs, share := vfs.NewMem(), newShare(1, smallLength)
 		store := openStore(t, fs)
 		share.requireWritten(t, store)
-		require.NoError(t, store.Quarantine(Unknown, share.id))
+		require.NoError(t, store.Quarantine(quarantine.Unknown, share.id))
 		quarantined := store.ListQuarantined()[0]
-		flipBit(t, fs, store.getPath("%s", quarantined.getFileName()), offset)
+		flipBit(t, fs, store.getPath("%s", quarantined.GetFileName()), offset)
 		require.ErrorIs(t, store.Restore(quarantined), errcode.ErrCorrupt)
 		require.NoError(t, store.CheckErased([]segment.ID{share.id}))
 	}
@@ -78,7 +82,7 @@ func TestErasureOfASegmentIncludesItsQuarantinedShares(t *testing.T) {
 	store, second := openStore(t, fs), newShare(1, smallLength).scramble()
 	first.requireRepaired(t, store, Unverified)
 	second.requireRepaired(t, store, Replacement)
-	require.NoError(t, store.Quarantine(Unknown, first.id))
+	require.NoError(t, store.Quarantine(quarantine.Unknown, first.id))
 	require.Len(t, store.ListQuarantined(), 2)
 	require.NoError(t, store.Erase(Erasure{Dead: []segment.ID{first.id}}))
 	require.NoError(t, store.CheckErased([]segment.ID{first.id}))

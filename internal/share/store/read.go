@@ -8,6 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/disk"
 )
 
 // maxReadGap is the distance up to which two ranges are read together. A hard disk reads that much in half a seek.
@@ -141,7 +142,7 @@ func (s *Store) readNearRanges(file *openFile, shareOffset int64, ranges []ReadR
 	}
 	covering := buffer.Get(int(ranges[len(ranges)-1].getEnd() - start))
 	defer covering.Release()
-	isCached := readCached(file.Fd(), covering.Bytes, shareOffset+start)
+	isCached := disk.ReadCached(file.Fd(), covering.Bytes, shareOffset+start)
 	if s.recordCacheResult(isCached); !isCached {
 		if err := readFull(file, covering.Bytes, shareOffset+start); err != nil {
 			return err
@@ -166,4 +167,51 @@ func visitChunks(shareLength int64, visit func(chunk []byte, offset int64) error
 		}
 	}
 	return nil
+}
+
+// maxRequiredCacheHitCount is the Store.requiredCacheHitCount after a miss.
+const maxRequiredCacheHitCount = 4
+
+// TryReadRanges is ReadRanges for ranges that are in the page cache, of a file that was read recently. It never waits for
+// the disk. It returns false in every other case, errors included, which ReadRanges then handles.
+func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
+	// A miss makes the kernel read that range alone, ahead of the one read that covers them all.
+	isCombinable := countNearRanges(ranges) > 1
+	entry, found := s.findCachedEntry(id)
+	if !found || isCombinable && s.requiredCacheHitCount.Load() > 0 {
+		return false
+	}
+	// A miss starts readahead, which waits for the lock of the file that punching a hole holds across disk reads.
+	if entry.fileNumber == 0 {
+		if !entry.log.holeMutex.TryRLock() {
+			return false
+		}
+		defer entry.log.holeMutex.RUnlock()
+	}
+	file, _ := s.files.findFile(entry.getFileKey())
+	if file == nil {
+		return false
+	}
+	defer s.files.releaseFile(file)
+	for _, part := range ranges {
+		if len(part.Destination) == 0 || checkRange(part.Offset, int64(len(part.Destination)), entry.shareLength) != nil ||
+			!disk.ReadCached(file.Fd(), part.Destination, entry.getShareOffset()+part.Offset) ||
+			s.options.VerifyBlocks(id, entry.owner.Value().Dimension, part.Offset, part.Destination) != nil {
+			if isCombinable {
+				s.recordCacheResult(false)
+			}
+			return false
+		}
+	}
+	// A deletion may have erased the bytes during the read.
+	current, _ := s.findCachedEntry(id)
+	return current == entry
+}
+
+func (s *Store) recordCacheResult(isHit bool) {
+	if !isHit {
+		s.requiredCacheHitCount.Store(maxRequiredCacheHitCount)
+	} else if count := s.requiredCacheHitCount.Load(); count > 0 {
+		s.requiredCacheHitCount.CompareAndSwap(count, count-1)
+	}
 }

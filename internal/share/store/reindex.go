@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"slices"
@@ -97,12 +96,12 @@ func (s *Store) findReferencedFiles(fileNumbers []uint64) ([]bool, error) {
 		return exists
 	}
 	var ids []segment.ID
-	if err := s.visitIndex(fileTable, nil, func(key, value []byte) (bool, error) {
-		if fileNumber := binary.BigEndian.Uint64(key); !markReferenced(fileNumber) {
+	if err := s.index.Load().VisitFiles(0, func(fileNumber uint64, id segment.ID) bool {
+		if !markReferenced(fileNumber) {
 			s.absent.addFile(fileKey{fileNumber: fileNumber})
-			ids = append(ids, segment.ID(value))
+			ids = append(ids, id)
 		}
-		return true, nil
+		return true
 	}); err != nil {
 		return nil, err
 	}
@@ -140,7 +139,7 @@ func (s *Store) reindexRecord(found *record) (bool, error) {
 	return true, s.updateSealedLogs(pebble.Sync, []*logFile{log}, func(batch indexBatch, _ *logFile) {
 		batch.setRecord(found)
 		batch.setLog(log)
-		batch.deleteStamp(log)
+		batch.DeleteStamp(log.number)
 	})
 }
 

@@ -56,15 +56,18 @@ func splitName(node ast.Node) (receiver, name string) {
 func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 	destructiveNames := []string{
 		"Remove", "RemoveAll", "Rename", "Truncate", "Ftruncate", "Unlink", "Fallocate", "Create", "ReuseForWrite", "OpenReadWrite", "OpenFile", "WriteFile",
-		"createFile", "openForWriting", "modifyLog", "writeZeros", "punchHole", "zeroRanges", "removeFile", "eraseData", "dropRecords", "addDamage",
+		"createFile", "openForWriting", "modifyLog", "writeZeros", "punchHole", "PunchHole", "zeroRanges", "removeFile", "eraseData", "dropRecords", "addDamage",
 		"Erase", "discardIndex",
 	}
-	calls := listCalls(t, ".", func(path string) bool { return !strings.Contains(path, "/") && path != "failstop.go" },
+	// The index and the disk's monitor have no share in their files.
+	calls := listCalls(t, ".", func(path string) bool {
+		return !strings.HasPrefix(path, "index/") && (!strings.HasPrefix(path, "disk/") || strings.HasPrefix(path, "disk/file_"))
+	},
 		func(_, name string) bool { return slices.Contains(destructiveNames, name) })
 	require.ElementsMatch(t, []string{
 		// The one function, and the one path to the disk.
 		"Erase: eraseData", "Delete: Erase", "eraseData: removeFile", "eraseData: zeroRanges", "removeFile: Remove",
-		"zeroRanges: modifyLog", "zeroRanges: punchHole", "zeroRanges: writeZeros", "punchHole: Fallocate", "modifyLog: openForWriting",
+		"zeroRanges: modifyLog", "zeroRanges: punchHole", "zeroRanges: writeZeros", "punchHole: PunchHole", "PunchHole: Fallocate", "modifyLog: openForWriting",
 		// Another durable copy exists.
 		"moveRecords: eraseData", "removeLog: eraseData", "quarantineShares: eraseData", "replaceRecord: eraseData", "Restore: Erase",
 		// The share's own bytes are missing, unreadable or fail their fingerprints.
@@ -82,7 +85,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		// The file holds no share.
 		"createMarker: createFile", "ConvertFormat: Rename", "loadShares: discardIndex", "discardIndex: Remove", "discardIndex: RemoveAll",
 		"restoreReservedFile: createFile", "ensureIndexSpace: Remove", "ConvertFormat: Remove", "SaveState: Remove",
-		"SaveState: openForWriting", "writeSlots: Create", "writeSlots: OpenReadWrite", "clearIDs: Remove", "BindCatalog: RemoveAll",
+		"SaveState: openForWriting", "writeSlots: Create", "writeSlots: OpenReadWrite", "ClearIDs: Remove", "BindCatalog: RemoveAll",
 	}, calls)
 }
 

@@ -5,6 +5,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 // RepairMode says what is known of a rebuilt range.
@@ -46,7 +48,7 @@ func (s *Store) replaceRecord(added inlineRecord) error {
 	if len(previous) > 0 && previous[0].entry.unverifiedSince == 0 {
 		return newVerifiedShareError(added.id)
 	}
-	if _, err := s.copyToQuarantine(Replaced, previous); err != nil {
+	if _, err := s.copyToQuarantine(quarantine.Replaced, previous); err != nil {
 		return err
 	}
 	if err := s.commitRecords(added); err != nil {
@@ -84,8 +86,8 @@ func (s *Store) MarkVerified(id segment.ID, generation uint64) error {
 
 // clearMark zeroes the mark in the record of marked, or leaves that to a rewrite if it is unreadable.
 func (s *Store) clearMark(marked *entry) error {
-	mark := extent{marked.getInlineOffset() - markSize, marked.getInlineOffset()}
-	if err := s.readFile(fileKey{log: marked.log}, make([]byte, markSize), mark.start); err != nil && s.isDamage(err) {
+	mark := extent.New(marked.getInlineOffset()-markSize, marked.getInlineOffset())
+	if err := s.readFile(fileKey{log: marked.log}, make([]byte, markSize), mark.Start); err != nil && s.isDamage(err) {
 		s.requestRewrite(marked.log)
 		return nil
 	}

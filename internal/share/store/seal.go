@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/share/store/index"
 )
 
 // The closed logs are sealed once they reach one of these limits, which bound the scan at Open and the entries in memory.
@@ -18,7 +20,7 @@ const (
 // that were not read since the last call. The caller calls it every few seconds.
 func (s *Store) Checkpoint() error {
 	s.files.closeIdleFiles()
-	return errors.Join(s.tombstones.saveIDs(), s.saveUptime(uptimeSaveInterval), s.sealClosedLogs(), s.syncIndex())
+	return errors.Join(s.tombstones.SaveIDs(), s.saveUptime(uptimeSaveInterval), s.sealClosedLogs(), s.syncIndex())
 }
 
 func (s *Store) sealClosedLogs() error {
@@ -31,7 +33,7 @@ func (s *Store) sealClosedLogs() error {
 	}
 	if s.isSealDue(closed) && s.getIndexFailure() == nil {
 		for _, log := range closed {
-			if index := s.index.Load(); index != nil && index.isBacklogged() {
+			if database := s.index.Load(); database != nil && database.IsBacklogged() {
 				break
 			}
 			if err := s.sealLog(log); err != nil {
@@ -61,9 +63,9 @@ func (l *logFile) isSealable() bool { return !l.isActive && !l.isSealed && !l.ne
 func (s *Store) isSealDue(closed []*logFile) bool {
 	s.entryMutex.RLock()
 	defer s.entryMutex.RUnlock()
-	var total recordCounts
+	var total index.Counts
 	for _, log := range closed {
-		total.add(log.counts)
+		total.Add(log.counts)
 	}
 	return len(closed) >= maxUnsealedLogCount || total.ShareCount >= maxUnsealedRecordCount || total.RecordBytes >= maxUnsealedBytes
 }

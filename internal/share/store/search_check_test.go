@@ -32,7 +32,7 @@ type restartCheck struct {
 func (c *restartCheck) isRangeIntact(name string, start, end int) bool {
 	file := c.damaged[name]
 	return len(file.contents) >= end && bytes.Equal(file.contents[start:end], c.undamaged[name].contents[start:end]) &&
-		(int64(end) <= file.unreadable.start || int64(start) >= file.unreadable.end)
+		(int64(end) <= file.unreadable.Start || int64(start) >= file.unreadable.End)
 }
 
 // hasIntactRecord reports whether a record of share is intact, up to the end of inlineData.

@@ -16,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/share/store/extent"
 )
 
 var (
@@ -127,7 +129,7 @@ func listDamages(file fileSnapshot, random *rand.Rand) map[string]*fileSnapshot 
 		flipped, unreadable := file, file
 		flipped.contents = bytes.Clone(file.contents)
 		flipped.contents[offset] ^= 1 << random.IntN(8)
-		unreadable.unreadable = extent{alignToBlock(int64(offset)), alignToBlock(int64(offset)) + diskBlockSize}
+		unreadable.unreadable = extent.New(extent.AlignToBlock(int64(offset)), extent.AlignToBlock(int64(offset))+extent.BlockSize)
 		damages["flip a bit"], damages["unreadable block"] = &flipped, &unreadable
 		damages["truncate"] = &fileSnapshot{contents: file.contents[:offset], modificationTime: time.Now()}
 	}

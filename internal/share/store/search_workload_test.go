@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
 // shareState is what the store has promised about a segment.
@@ -126,8 +127,8 @@ func (w *searchWorkload) compactLogs() {
 }
 
 func (w *searchWorkload) flushIndex() {
-	if index := w.store.index.Load(); index != nil && index.fs.getFailure() == nil {
-		flushed, _ := index.database.AsyncFlush()
+	if database := w.store.index.Load(); database != nil && database.GetFailure() == nil {
+		flushed := database.StartFlush()
 		select {
 		case <-flushed:
 		case <-time.After(100 * time.Millisecond): // A flush that fails is repeated without end.
@@ -168,7 +169,7 @@ func listWorkloadSteps() []workloadStep {
 		write(Verified, 5, 6),
 		{"quarantine", func(w *searchWorkload) {
 			w.writeShares(Replacement, newSearchShare(13).scramble(), newSearchShare(14).scramble())
-			w.changeState(listSearchShares(7, 8, 15, 16), stateKept, stateKept, func(ids []segment.ID) error { return w.store.Quarantine(Unknown, ids...) })
+			w.changeState(listSearchShares(7, 8, 15, 16), stateKept, stateKept, func(ids []segment.ID) error { return w.store.Quarantine(quarantine.Unknown, ids...) })
 			for _, share := range w.store.ListQuarantined() {
 				if share.ID == newSearchShare(7).id || share.ID == newSearchShare(8).id {
 					_ = w.store.Restore(share)

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/share/store/extent"
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
@@ -24,7 +25,7 @@ type fileSnapshot struct {
 	contents         []byte
 	modificationTime time.Time
 	// unreadable is a block that cannot be read, or empty.
-	unreadable extent
+	unreadable extent.Extent
 }
 
 // snapshot holds the files of a data directory by their relative paths.
@@ -64,7 +65,7 @@ func getFileKind(name string) string {
 // createDisk returns a disk with the files of the snapshot, and the file system through which a store must use it.
 func (s snapshot) createDisk(test testing.TB) (*memdisk.Disk, vfs.FS) {
 	device := memdisk.New()
-	files := &snapshotFS{FS: device.GetFS(), originalTimes: map[string][2]time.Time{}, unreadable: map[string]extent{}}
+	files := &snapshotFS{FS: device.GetFS(), originalTimes: map[string][2]time.Time{}, unreadable: map[string]extent.Extent{}}
 	require.NoError(test, device.CreateDirectory(testDirectory))
 	for name, saved := range s {
 		name = path.Join(testDirectory, name)
@@ -88,7 +89,7 @@ type snapshotFS struct {
 	// originalTimes maps the time at which each file was restored to its time in the snapshot.
 	originalTimes map[string][2]time.Time
 	mutex         sync.Mutex
-	unreadable    map[string]extent
+	unreadable    map[string]extent.Extent
 }
 
 type snapshotFile struct {
@@ -115,8 +116,8 @@ func (s *snapshotFS) checkAccess(name string, offset int64, length int, isWrite 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch block, end := s.unreadable[name], offset+int64(length); {
-	case offset >= block.end || end <= block.start:
-	case isWrite && offset <= block.start && end >= block.end:
+	case offset >= block.End || end <= block.Start:
+	case isWrite && offset <= block.Start && end >= block.End:
 		delete(s.unreadable, name)
 	default:
 		return &fs.PathError{Op: "access", Path: name, Err: syscall.EIO}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/extent"
 )
 
 func TestLaterWriteDoesNotHideTruncation(t *testing.T) {
@@ -33,13 +34,11 @@ func TestProbeFindsErasedShareThatIndexWithoutStampsClaims(t *testing.T) {
 			writeTinyShares(t, store, 2*number, 2*number+2)
 			sealAllLogs(t, store)
 			if located := getEntry(t, store, erased.id); number == 0 {
-				require.NoError(t, store.zeroRanges(located.log, []extent{located.getRecordExtent()}))
+				require.NoError(t, store.zeroRanges(located.log, []extent.Extent{located.getRecordExtent()}))
 			}
 			time.Sleep(time.Second) // Open scans the logs that changed last.
 		}
-		for _, table := range []byte{commitTable, stampTable} {
-			require.NoError(t, store.index.Load().database.DeleteRange([]byte{table}, []byte{table + 1}, nil))
-		}
+		removeStamps(t, store)
 		require.NoError(t, store.Close())
 
 		store = openStore(t, files)

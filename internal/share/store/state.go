@@ -49,3 +49,14 @@ func LoadState[Value any](s *Store, name string) Value {
 	}
 	return value
 }
+
+// MarkDelete is that of deletemark.File.
+func (s *Store) MarkDelete(bucket string, backupSequence uint64) error {
+	return classifyDiskError(s.deleteMarks.MarkDelete(bucket, backupSequence))
+}
+
+// ListMarkedBuckets is that of deletemark.File.
+func (s *Store) ListMarkedBuckets(backupSequence uint64) ([]string, error) {
+	buckets, err := s.deleteMarks.ListMarkedBuckets(backupSequence)
+	return buckets, classifyDiskError(err)
+}

@@ -7,6 +7,8 @@
 // The records of the newest logs are indexed in memory, and Open scans those logs. Older logs are sealed: an index on
 // disk locates their records. That index is only a cache. Open scans each log that has changed since the index described
 // it, and nothing is erased because the index lacks it.
+//
+// The subpackages own the state that has locks of its own.
 package store
 
 import (
@@ -21,7 +23,12 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/deletemark"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/index"
+	"github.com/tinmoor/coset/internal/share/store/quarantine"
+	"github.com/tinmoor/coset/internal/share/store/staging"
+	"github.com/tinmoor/coset/internal/share/store/tombstone"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -89,22 +96,19 @@ type Store struct {
 	pinnedDirectory, pinnedLock pinnedFile
 	catalogOrigins              []topology.CatalogOrigin
 
-	tombstones *tombstoneSet
-	quarantine *quarantineList
+	tombstones  *tombstone.Set
+	quarantined *quarantine.List
 	// savedUptime is the time.Duration of the last saveUptime.
-	savedUptime  atomic.Int64
-	restoreMutex wait.Mutex
-	// deleteMarkMutex serializes MarkDelete, which takes no other lock.
-	deleteMarkMutex wait.Mutex
-	// areDeleteMarksDurable is set if the last write of the marks since Open has succeeded. deleteMarkMutex guards it.
-	areDeleteMarksDurable bool
-	foreignSearch         foreignSearch
+	savedUptime   atomic.Int64
+	restoreMutex  wait.Mutex
+	deleteMarks   *deletemark.File
+	foreignSearch foreignSearch
 
 	// maintenanceMutex serializes erasure, quarantine, replacement, compaction and every change of index.
 	maintenanceMutex wait.Mutex
 	unidentified     unidentifiedFiles
 	// index is nil until the first log is sealed.
-	index atomic.Pointer[diskIndex]
+	index atomic.Pointer[index.Index]
 	// indexOpenFailure is why Open, at indexOpenTime, left the index read-only or unused. No log is sealed then.
 	indexOpenFailure error
 	indexOpenTime    time.Time
@@ -123,7 +127,7 @@ type Store struct {
 	// unremovedFiles holds the files whose removal has failed. entryMutex guards it.
 	unremovedFiles map[fileKey]struct{}
 
-	stagingTable
+	stagings *staging.Table
 	commitLocks
 }
 
@@ -144,11 +148,9 @@ func (s *Store) CheckHealth() error {
 
 // GetUsage returns the current counts. It does not wait for the disk.
 func (s *Store) GetUsage() Usage {
-	usage := Usage{IncompleteBytes: s.incompleteBytes.Load(), DamageCount: s.damageCount.Load()}
-	usage.QuarantinedCount, usage.QuarantinedBytes = s.quarantine.getCounts()
-	s.stagingMutex.Lock()
-	usage.IncompleteCount = int64(len(s.stagings))
-	s.stagingMutex.Unlock()
+	usage := Usage{DamageCount: s.damageCount.Load()}
+	usage.QuarantinedCount, usage.QuarantinedBytes = s.quarantined.GetCounts()
+	usage.IncompleteCount, usage.IncompleteBytes = s.stagings.GetCounts()
 	s.entryMutex.RLock()
 	defer s.entryMutex.RUnlock()
 	usage.ShareCount, usage.ShareBytes, usage.UnverifiedCount = s.totals.ShareCount, s.totals.ShareBytes, s.totals.UnverifiedCount
@@ -157,8 +159,8 @@ func (s *Store) GetUsage() Usage {
 
 // Close discards incomplete shares and releases the directory. No other call may be in progress.
 func (s *Store) Close() error {
-	for key := range s.listStagings() {
-		s.Abort(key.id, key.origin)
+	for _, staged := range s.stagings.ListShares() {
+		s.Abort(staged.Key.ID, Origin(staged.Key.Origin))
 	}
 	_ = s.saveUptime(0) // A failure only prolongs the quarantine.
 	s.appendMutex.Lock()

@@ -29,8 +29,8 @@ func TestRangesInAnyOrderCompleteAShare(t *testing.T) {
 			require.Equal(t, step.isStored, isStored)
 		}
 		share.requireReadable(t, store)
-		require.Empty(t, store.stagings)
-		require.Zero(t, store.stagedMemory.Load())
+		require.Empty(t, store.stagings.ListShares())
+		require.Zero(t, store.stagings.GetMemory())
 	}
 }
 

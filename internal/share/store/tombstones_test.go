@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/tombstone"
 )
 
 func TestOnlyADeadSegmentCannotBeWrittenAgain(t *testing.T) {
@@ -50,21 +52,18 @@ func TestNoConcurrentWriteOutlastsAnErasure(t *testing.T) {
 }
 
 func TestOnlyTheNewestTombstonesAreKept(t *testing.T) {
-	const batchLength = maxTombstoneCount/2 + 10
+	const batchLength, slotSize = tombstone.MaxCount/2 + 10, 44
 	fs, ids := vfs.NewMem(), make([]segment.ID, 2*batchLength)
 	for index := range ids {
 		binary.LittleEndian.PutUint64(ids[index][:], uint64(index+1))
 	}
 	for _, batch := range [][]segment.ID{ids[:batchLength], ids[batchLength:]} {
 		store := openStore(t, fs)
-		store.tombstones.addIDs(batch)
+		store.tombstones.AddIDs(batch)
 		require.NoError(t, store.Checkpoint())
 		require.NoError(t, store.Close())
 	}
 	store := openStore(t, fs)
-	require.Len(t, store.tombstones.ids, maxTombstoneCount)
-	require.False(t, store.IsDead(ids[19]))
-	require.True(t, store.IsDead(ids[20]))
-	require.True(t, store.IsDead(ids[len(ids)-1]))
-	require.Len(t, readAllFiles(t, fs), maxTombstoneCount*tombstoneSize)
+	require.Equal(t, ids[:20], slices.DeleteFunc(slices.Clone(ids), store.IsDead))
+	require.Len(t, readAllFiles(t, fs), tombstone.MaxCount*slotSize)
 }

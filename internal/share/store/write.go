@@ -6,6 +6,8 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/staging"
 )
 
 // Origin separates the ranges that a client writes from those that repair rebuilds.
@@ -20,6 +22,10 @@ const (
 	fromQuarantine
 	originCount
 )
+
+func makeStagingKey(id segment.ID, origin Origin) staging.Key {
+	return staging.Key{ID: id, Origin: uint8(origin)}
+}
 
 // isReplacing reports whether a share from o supersedes a stored one.
 func (o Origin) isReplacing() bool { return o == FromReplacement || o == fromQuarantine }
@@ -60,6 +66,16 @@ func (w *RangeWrite) setResult(isStored bool, err error) {
 	w.IsExecuted, w.IsStored, w.Err = true, isStored && err == nil, err
 }
 
+// takeRange returns the range in a buffer that the caller owns.
+func (w *RangeWrite) takeRange() staging.Range {
+	if w.TakeData != nil && len(w.Data) > 0 {
+		return staging.Range{Offset: w.Offset, Data: w.TakeData()}
+	}
+	copied := buffer.Get(len(w.Data))
+	copy(copied.Bytes, w.Data)
+	return staging.Range{Offset: w.Offset, Data: copied}
+}
+
 // WriteRanges verifies and stores those of writes that mode allows. Every share enters the store here. Ranges may come in
 // any order and may repeat. A stored share changes only through a replacement.
 func (s *Store) WriteRanges(writes []RangeWrite, mode WaitMode) {
@@ -74,8 +90,8 @@ func (s *Store) WriteRanges(writes []RangeWrite, mode WaitMode) {
 		if mode == WaitForOneCommit && !isWhole || mode == WaitNever && (write.ShareLength >= 0 || len(write.Data) == 0) {
 			continue
 		}
-		key := stagingKey{write.Descriptor.ComputeID(), write.Origin}
-		if !s.admitWrite(key, write, mode) || isWhole && s.joinGroup(&group, key.id, write) || mode == WaitForOneCommit {
+		key := makeStagingKey(write.Descriptor.ComputeID(), write.Origin)
+		if !s.admitWrite(key, write, mode) || isWhole && s.joinGroup(&group, key.ID, write) || mode == WaitForOneCommit {
 			continue
 		}
 		s.commitGroup(&group) // A staging may wait for one of the group's commit locks.
@@ -96,25 +112,25 @@ func (s *Store) writeRange(write RangeWrite) (isStored bool, err error) {
 }
 
 // admitWrite reports whether the range of write is valid and needed. Otherwise it sets the result.
-func (s *Store) admitWrite(key stagingKey, write *RangeWrite, mode WaitMode) bool {
-	err := cmp.Or(s.CheckHealth(), s.checkNotDead(key.id))
-	_, isStored := s.findCachedEntry(key.id)
+func (s *Store) admitWrite(key staging.Key, write *RangeWrite, mode WaitMode) bool {
+	err := cmp.Or(s.CheckHealth(), s.checkNotDead(key.ID))
+	_, isStored := s.findCachedEntry(key.ID)
 	if err == nil && !isStored && mode == WaitAsNeeded {
-		_, isStored, err = s.findEntry(key.id)
+		_, isStored, err = s.findEntry(key.ID)
 	}
-	isStored = isStored && !key.origin.isReplacing()
+	isStored = isStored && !write.Origin.isReplacing()
 	switch isRenewal := len(write.Data) == 0 && write.ShareLength < 0; {
 	case err != nil:
 	case isStored && isRenewal:
-		s.markNew(key.id)
+		s.markNew(key.ID)
 	case isStored:
 		if mode == WaitAsNeeded {
-			s.Abort(key.id, key.origin)
+			s.Abort(key.ID, write.Origin)
 		}
 	case isRenewal:
-		err = s.renewStaging(key)
+		err = s.stagings.RenewShare(key)
 	default:
-		if err = s.checkWrite(key.id, write); err == nil {
+		if err = s.checkWrite(key.ID, write); err == nil {
 			return true
 		}
 	}
@@ -137,43 +153,40 @@ func (s *Store) checkWrite(id segment.ID, write *RangeWrite) error {
 }
 
 // stageWrite adds an admitted range to its staging. With WaitNever it does so only if the range stays in memory.
-func (s *Store) stageWrite(key stagingKey, write *RangeWrite, mode WaitMode) {
-	staging, err := s.lockStaging(key, mode)
-	if staging == nil {
+func (s *Store) stageWrite(key staging.Key, write *RangeWrite, mode WaitMode) {
+	staged, err := s.stagings.LockShare(key, mode != WaitNever)
+	if staged == nil {
 		write.IsExecuted, write.Err = err != nil, err
 		return
 	}
-	defer staging.mutex.Unlock()
-	if mode == WaitNever && (staging.shareLength >= 0 || !s.canDefer(staging, len(write.Data))) {
+	defer staged.Unlock()
+	if mode == WaitNever && (staged.Length >= 0 || !staged.CanDefer(len(write.Data))) {
 		return
 	}
-	if err := s.addRange(staging, write.Offset, int64(len(write.Data)), write.ShareLength); err != nil {
+	if err := staged.AddRange(write.Descriptor, extent.New(write.Offset, write.Offset+int64(len(write.Data))), write.ShareLength); err != nil {
 		write.setResult(false, err)
 		return
 	}
-	if staging.descriptor.Load() == nil {
-		staging.descriptor.Store(new(*write.Descriptor))
-	}
-	staging.isUnverified = staging.isUnverified || write.IsUnverified
-	err = s.stageRange(key, staging, write, mode)
-	if write.setResult(staging.isComplete(), classifyDiskError(err)); err != nil || write.IsStored {
-		s.finishStaging(key, staging)
+	staged.IsUnverified = staged.IsUnverified || write.IsUnverified
+	err = s.stageRange(staged, write, mode)
+	if write.setResult(staged.IsComplete(), classifyDiskError(err)); err != nil || write.IsStored {
+		s.finishStaging(staged)
 	}
 }
 
 // stageRange keeps the latest range of a staging, and commits the share if that is complete.
-func (s *Store) stageRange(key stagingKey, staging *staging, write *RangeWrite, mode WaitMode) error {
-	isInline := staging.fileNumber == 0 && max(staging.shareLength, staging.getEnd()) <= s.options.InlineLength
-	if mode == WaitNever || isInline && !staging.isComplete() && s.canDefer(staging, len(write.Data)) {
-		s.deferRange(staging, write)
+func (s *Store) stageRange(staged *staging.Share, write *RangeWrite, mode WaitMode) error {
+	isInline := staged.File.Number == 0 && max(staged.Length, staged.GetEnd()) <= s.options.InlineLength
+	if mode == WaitNever || isInline && !staged.IsComplete() && staged.CanDefer(len(write.Data)) {
+		staged.DeferRange(write.takeRange())
 		return nil
 	}
-	ranges := append(staging.deferred, shareRange{write.Offset, buffer.Wrap(write.Data)})
-	if isInline && staging.isComplete() {
-		return s.commitStaging(key, write.Descriptor, staging, ranges)
+	ranges := append(staged.ListDeferred(), staging.Range{Offset: write.Offset, Data: buffer.Wrap(write.Data)})
+	if isInline && staged.IsComplete() {
+		return s.commitStaging(staged, ranges)
 	}
-	if err := s.writeToFile(staging, ranges); err != nil || !staging.isComplete() {
+	if err := s.writeToFile(staged, ranges); err != nil || !staged.IsComplete() {
 		return err
 	}
-	return s.commitStaging(key, write.Descriptor, staging, nil)
+	return s.commitStaging(staged, nil)
 }

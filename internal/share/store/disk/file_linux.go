@@ -1,0 +1,43 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// ReadCached fills destination, which is not empty, if it is in the page cache. RWF_NOWAIT can still block on the file
+// system's locks and metadata, so this must not be a raw system call, which would stall the garbage collector.
+func ReadCached(descriptor uintptr, destination []byte, offset int64) bool {
+	if descriptor == vfs.InvalidFd {
+		return false
+	}
+	size, err := unix.Preadv2(int(descriptor), [][]byte{destination}, offset, unix.RWF_NOWAIT)
+	if errors.Is(err, unix.EOPNOTSUPP) && isInMemory(descriptor) {
+		size, err = unix.Pread(int(descriptor), destination, offset)
+	}
+	return err == nil && size == len(destination)
+}
+
+// isInMemory reports whether a file is on tmpfs. Only such files have seals.
+func isInMemory(descriptor uintptr) bool {
+	_, err := unix.FcntlInt(descriptor, unix.F_GET_SEALS, 0)
+	return err == nil
+}
+
+// PunchHole frees a range of a file, which then reads as zeros, and reports whether the file system did so.
+func PunchHole(descriptor uintptr, offset, length int64) bool {
+	return descriptor != vfs.InvalidFd && unix.Fallocate(int(descriptor), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length) == nil
+}
+
+// GetAllocatedSize returns the space that a file takes, which excludes its holes.
+func GetAllocatedSize(info fs.FileInfo) int64 {
+	status, isOnDisk := info.Sys().(*syscall.Stat_t)
+	if !isOnDisk {
+		return info.Size()
+	}
+	return status.Blocks * unix.S_BLKSIZE
+}
