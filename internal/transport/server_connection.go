@@ -190,7 +190,7 @@ func (c *serverConnection) admitMessage(frame *frameHeader) (bool, error) {
 		return false, fmt.Errorf("%w: client sent a frame of kind %d", errProtocol, frame.kind)
 	}
 	c.lastUseTime.Store(int64(wait.GetMonotonicTime()))
-	var err error = errOutdatedServer
+	err := errOutdatedServer
 	if !c.isPreviousServer || !hasUpgradeEnded(c.server.options.Credentials) {
 		err = c.reserveMemory(getRequestSize(frame), frame.priority)
 	}

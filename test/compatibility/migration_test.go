@@ -29,6 +29,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/provision"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // hashFiles returns the hash of each file below directory, by its relative path.
@@ -263,4 +264,13 @@ func (c *stoppedCluster) checkInstallCrashes(server string, isLegacy bool) {
 		require.NoError(c, c.installMigration(vfs.Default, server), step)
 		require.Equal(c, expected, hashFiles(c.T, data), step)
 	}
+}
+
+func TestServerNeedsNoMigrationWithoutLegacyData(t *testing.T) {
+	c, legacyConfig := newStoppedCluster(t, previousFixture), new(topology.Config)
+	require.NoError(t, migrate.CheckDataDirectory(vfs.Default, c.getPath("g00s00", "data"), legacyConfig), "only the stored configuration is lost")
+	directory := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, migrate.CheckDataDirectory(vfs.Default, directory, legacyConfig))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, config.ShareDirectoryName), 0o700))
+	require.NoError(t, migrate.CheckDataDirectory(vfs.Default, directory, legacyConfig), "the server has stopped before it fetched a configuration")
 }

@@ -100,7 +100,7 @@ func convertState(source io.Reader, outputPath string, conversion state.Conversi
 	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory) //nolint:errcheck // The next run removes it.
+	defer os.RemoveAll(directory)
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return err

@@ -38,8 +38,8 @@ func (d dataDirectory) hasFile(name string) (bool, error) {
 	return err == nil, err
 }
 
-// CheckDataDirectory precedes a server's first write to directory, and refuses one that needs the migration. A server with
-// an empty directory may still have an installed configuration from before it, and fetches the current one.
+// CheckDataDirectory precedes a server's first write to directory, and refuses one that needs the migration. A server that
+// has lost its disk, or only its stored configuration, may start with an installed one from before it, and fetches the current one.
 func CheckDataDirectory(files vfs.FS, directory string, current *topology.Config) error {
 	if current.CatalogFormat >= topology.PreviousCatalogFormat {
 		return nil
@@ -47,7 +47,8 @@ func CheckDataDirectory(files vfs.FS, directory string, current *topology.Config
 	data := dataDirectory{files, directory}
 	hasStore, storeErr := data.hasFile(config.ShareDirectoryName)
 	hasMarker, markerErr := data.hasFile(newDirectoryMarkerName)
-	if err := errors.Join(storeErr, markerErr); err != nil || hasMarker {
+	isBound, originErr := store.HasCatalogOrigin(files, data.getPath(config.ShareDirectoryName))
+	if err := errors.Join(storeErr, markerErr, originErr); err != nil || hasMarker || isBound {
 		return err
 	}
 	if hasStore {
