@@ -56,8 +56,8 @@ type Options struct {
 	Lineage *lineage.Tracker
 	// ListDownServers, if set, returns the servers that do not report to this catalog.
 	ListDownServers func() []topology.ServerID
-	// CountActiveServers, if set, returns the number of servers that have ever started and whose groups are not draining.
-	CountActiveServers func() int
+	// GetArbiters, if set, returns the newest arbiter record of the server's state or map, or nil.
+	GetArbiters func() *topology.Arbiters
 	// FS defaults to vfs.Default.
 	FS            vfs.FS
 	DataDirectory string
@@ -81,6 +81,10 @@ type Options struct {
 
 	// allowsUnsafeVoterChanges skips quorum.IsSafeVoterChange, for tests that have too few spare servers to pass it.
 	allowsUnsafeVoterChanges bool
+	// skipsCensus passes every census, for tests that run too few servers for one.
+	skipsCensus bool
+	// getLeaseTime defaults to bootclock.Now.
+	getLeaseTime func() time.Time
 }
 
 // Status is a member's view of the Raft cluster. On a server that is no member, it is the zero value.

@@ -36,7 +36,6 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 	var restoredIndex uint64
 	if err := n.withLock(func() error {
 		applied, restoredIndex = n.log.Applied, n.restoredIndex
-		applied.CatalogID = n.getRecoveredCatalogIDLocked()
 		return nil
 	}); err != nil {
 		return err

@@ -138,8 +138,7 @@ func (n *node) acceptsRestore(header *backupHeader) bool {
 		return false
 	}
 	next := n.options.Lineage.GetState().AddChains(header.Chain)
-	return !next.HasConflict() && (next.Current == nil && header.Chain == nil ||
-		next.Current.GetIndex() == header.Position.Index && next.Current.CatalogID == header.ClusterID)
+	return !next.HasConflict() && next.Current.Index == header.Position.Index && next.Current.CatalogID == header.ClusterID
 }
 
 func writeBackup(destination io.Writer, header backupHeader, forEachChunk func(func([]byte) error) error) error {

@@ -122,15 +122,14 @@ func newCluster(test testing.TB, directory string) *testCluster {
 // newClusterOfGroups puts the server with index i into group i mod groupCount.
 func newClusterOfGroups(test testing.TB, directory string, groupCount int) *testCluster {
 	config := identitytest.NewConfig(groupCount)
-	config.Lineage = nil // Few of its servers run, which a cold start would not accept. The first recovery starts a lineage.
-	c := &testCluster{test: test, identities: identitytest.NewCluster(test, config)}
+	c := &testCluster{test: test}
 	if directory == "" {
 		c.memoryNetwork = newMemoryNetwork(test)
 		c.network = c.memoryNetwork
 	} else {
 		c.network = transporttest.NewNetwork(test)
 	}
-	c.options = Options{StateMachine: keyValueMachine{}, TickInterval: testTickInterval, allowsUnsafeVoterChanges: true}
+	c.options = Options{StateMachine: keyValueMachine{}, TickInterval: testTickInterval, allowsUnsafeVoterChanges: true, skipsCensus: true}
 	for index := range voterCount + 4 {
 		server := &testServer{id: topology.ServerID{Group: topology.GroupID(index % groupCount), Slot: uint8(index / groupCount)}}
 		c.servers = append(c.servers, server)
@@ -145,6 +144,8 @@ func newClusterOfGroups(test testing.TB, directory string, groupCount int) *test
 			c.writeFile(index, BootstrapFileName, nil)
 		}
 	}
+	config.InitialVoters = c.options.InitialVoters
+	c.identities = identitytest.NewCluster(test, config)
 	test.Cleanup(func() { c.crash(listIndexes(0, len(c.servers)-1)...) })
 	return c
 }

@@ -74,7 +74,7 @@ func (h *Host) openStoredNode() (*node, error) {
 	if initialize != nil {
 		// The files must be gone before the member votes, or the loss of its database would bootstrap it again.
 		fs := h.options.FS
-		if err = h.storeLineage(); err == nil {
+		if err = h.lineageStore.Flush(); err == nil {
 			err = errors.Join(fs.RemoveAll(h.getPath(BootstrapFileName)), fs.RemoveAll(h.getPath(RestoreFileName)),
 				vfsfile.SyncDirectory(fs, h.options.DataDirectory))
 		}
@@ -88,7 +88,7 @@ func (h *Host) openStoredNode() (*node, error) {
 // openNode opens or creates the database, calls initialize unless it is nil, and loads the state. It returns
 // errcode.ErrCorrupt if the files are damaged.
 func (h *Host) openNode(initialize func(*node) error) (*node, error) {
-	n := newNode(&h.options, h.getPath(DatabaseDirectoryName))
+	n := newNode(&h.options, h.lineageStore, h.getPath(DatabaseDirectoryName))
 	adjustReserve(&h.options)
 	err := <-startGuarded(func() error {
 		if err := n.database.open(); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -50,7 +51,8 @@ func (n *node) isLineageAheadOf(answers gateAnswers) bool {
 // disk, so unless the answers are conclusive, it waits two election timeouts for the remaining voters.
 func (n *node) passGate() error {
 	answers := gateAnswers{}
-	var coveredTime, lineageQuorumTime time.Time
+	var coveredTime, arbiterQuorumTime time.Time
+	var tally lineage.Tally
 	warningTime := time.Now().Add(gateWarningFactor * n.getElectionTimeout())
 	for {
 		if err := n.probeMembers(answers, true); err != nil {
@@ -64,11 +66,16 @@ func (n *node) passGate() error {
 		// In a cold start, only the other servers can tell that this catalog is still the cluster's.
 		lastIndex := answers.findLastIndex()
 		if isFirstStart := n.isNewCatalog && lastIndex == 1; hasAnswers && !isFirstStart && !gate.HasOpenQuorum(membership, answers.list()) {
-			if hasAnswers = n.hasHeardFromLineageQuorum(); hasAnswers && lineageQuorumTime.IsZero() {
-				lineageQuorumTime = time.Now()
-			}
 			// The log of a restored catalog ends at a multiple of the step until its first election.
-			awaitsLeaseExpiry := lastIndex%topology.RecoveryIndexStep == 0 && time.Since(lineageQuorumTime) < leaseExpiryDelay
+			isRestored, threshold := lastIndex%topology.RecoveryIndexStep == 0, lineage.CountQuorum
+			if isRestored {
+				threshold = lineage.CountLeaseEndingQuorum
+			}
+			tally = n.takeCensus(threshold)
+			if hasAnswers = tally.IsSufficient(); hasAnswers && arbiterQuorumTime.IsZero() {
+				arbiterQuorumTime = time.Now()
+			}
+			awaitsLeaseExpiry := isRestored && time.Since(arbiterQuorumTime) < leaseExpiryDelay
 			if !hasAnswers || awaitsLeaseExpiry || n.isLineageAheadOf(answers) {
 				hasAnswers, pause = false, n.getElectionTimeout()
 			}
@@ -86,7 +93,7 @@ func (n *node) passGate() error {
 		}
 		if time.Now().After(warningTime) {
 			n.logger.Warn("too few voters or servers answer to exclude a rolled-back group; start the others, or run coset admin recover-catalog",
-				"voter_count", len(answers), "required_server_count", n.options.Lineage.GetState().Config.CountLineageQuorum())
+				"voter_count", len(answers), "server_count", tally.AnswerCount, "required_server_count", tally.RequiredCount)
 			warningTime = time.Now().Add(10 * gateWarningFactor * n.getElectionTimeout())
 		}
 		if err := wait.Sleep(n.ctx, pause); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tinmoor/coset/internal/bootclock"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/lineage"
@@ -33,9 +34,7 @@ type Host struct {
 	// terminalError is set once the Host is closed or its disk has failed.
 	terminalError error
 
-	// lineageLock guards storedLineage and its file.
-	lineageLock   wait.Mutex
-	storedLineage *lineage.State
+	lineageStore *lineage.Store
 }
 
 // Open registers the Host's handlers with options.Server and starts the member that the data directory holds or
@@ -49,9 +48,17 @@ func Open(options Options) (*Host, error) {
 	options.TickInterval = cmp.Or(options.TickInterval, 50*time.Millisecond)
 	limits, _ := measureDisk(&options)
 	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, limits.retainedEntryCount)
+	if options.getLeaseTime == nil {
+		options.getLeaseTime = bootclock.Now
+	}
 	h := &Host{options: options}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	if err := h.loadLineage(); err != nil {
+	var err error
+	h.lineageStore, err = lineage.OpenStore(h.ctx, lineage.StoreOptions{
+		Tracker: options.Lineage, Client: options.Client, FS: options.FS, DataDirectory: options.DataDirectory, Logger: options.Logger,
+		GetArbiters: options.GetArbiters,
+	})
+	if err != nil {
 		h.cancel()
 		return nil, fmt.Errorf("read the catalog's lineage: %w", err)
 	}
@@ -72,8 +79,8 @@ func Open(options Options) (*Host, error) {
 	joinEndpoint.Handle(options.Server, h.handleJoin)
 	snapshotEndpoint.Handle(options.Server, h.handleSnapshot)
 	signEndpoint.Handle(options.Server, h.handleSign)
-	lineage.ExchangeEndpoint.Handle(options.Server, h.handleExchange)
-	go h.runLineageStore()
+	lineage.ExchangeEndpoint.Handle(options.Server, h.lineageStore.HandleExchange)
+	go h.lineageStore.RunFlusher()
 	return h, nil
 }
 
@@ -85,7 +92,7 @@ func (h *Host) Close() error {
 	h.cancel()
 	closeAll := func() error {
 		err := h.closeMember()
-		_ = h.storeLineage() // It waits for a write in progress, and starts none.
+		_ = h.lineageStore.Flush() // It waits for a write in progress, and starts none.
 		return err
 	}
 	select {

@@ -97,7 +97,7 @@ func (n *node) yieldToInvitationLocked(peer *identity.Peer, request *joinRequest
 	if !n.hasStateLocked() && n.restoredIndex == 0 || n.isRolledBackLocked() && isMember && request.ClusterID == n.identity.ClusterID {
 		return errRemoved
 	}
-	if n.options.Lineage.GetState().Current != nil && n.isReplacedLocked() {
+	if n.isReplacedLocked() {
 		return errFenced
 	}
 	n.inviters = quorum.ListServers(request.Membership.Voters)

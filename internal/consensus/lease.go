@@ -8,12 +8,13 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
 // A recovery or restore cannot tell a dead quorum from one that is paused or behind a partition, so that quorum must stop by
-// itself. A member holds its lease for leaseDuration from the start of a lineage exchange whose answers would have
+// itself. A member holds its lease for leaseDuration from the start of a census whose answers would have
 // revealed a stored recovery.
 const (
 	leaseDuration = 10 * time.Second
@@ -34,14 +35,19 @@ func (h *Host) CheckLease() error {
 }
 
 func (n *node) checkLeaseLocked() error {
-	if n.options.Lineage.GetState().Config.IsUpgraded() && time.Until(n.leaseExpiryTime) <= 0 {
+	if !n.options.skipsCensus && n.getLeaseDurationLocked() == 0 {
 		return errcode.New(errcode.Unavailable, "too few servers have confirmed the catalog of %s within %s", n.options.Self, leaseDuration)
 	}
 	return nil
 }
 
+// getLeaseDurationLocked returns what remains of the lease.
+func (n *node) getLeaseDurationLocked() time.Duration {
+	return max(0, n.leaseExpiryTime.Sub(n.options.getLeaseTime()))
+}
+
 // ConfirmReachability returns nil once this leader has heard, since startTime, from every voter or from enough servers
-// for a lease. A recovery needs a voter and a lineage quorum, so none can run behind a partition from before startTime.
+// for a lease. A recovery needs a voter and an arbiter quorum, so none can run behind a partition from before startTime.
 func (h *Host) ConfirmReachability(ctx context.Context, startTime time.Time) error {
 	n, err := h.getNode()
 	if err != nil {
@@ -53,6 +59,15 @@ func (h *Host) ConfirmReachability(ctx context.Context, startTime time.Time) err
 		if h.WaitForVoters(voterContext, startTime, func(_ quorum.Membership, silent []quorum.MemberID) bool { return len(silent) == 0 }) == nil {
 			return nil
 		}
+	}
+	return h.RenewLease(ctx)
+}
+
+// RenewLease returns nil once a census that began after the call has renewed the lease. Concurrent calls share one.
+func (h *Host) RenewLease(ctx context.Context) error {
+	n, err := h.getNode()
+	if err != nil {
+		return err
 	}
 	requestNumber := n.renewalRequestCount.Add(1)
 	n.wakeLeaseRenewal.notify()
@@ -72,7 +87,7 @@ func (n *node) hasLateVoter() (isLate bool) {
 	return isLate
 }
 
-// extendLeaseLocked makes the lease last at least duration from startTime, the time before the request that confirmed it.
+// extendLeaseLocked makes the lease last at least duration from startTime, the lease time before the request that confirmed it.
 func (n *node) extendLeaseLocked(startTime time.Time, duration time.Duration) {
 	if expiryTime := startTime.Add(min(duration, leaseDuration)); expiryTime.After(n.leaseExpiryTime) {
 		n.leaseExpiryTime = expiryTime
@@ -82,11 +97,12 @@ func (n *node) extendLeaseLocked(startTime time.Time, duration time.Duration) {
 // runLeaseRenewal renews the lease while the gate is open.
 func (n *node) runLeaseRenewal() error {
 	startTime := time.Now()
+	var tally lineage.Tally
 	for hadLease := false; ; {
 		var isDue, hasLease bool
 		requestCount := n.renewalRequestCount.Load()
 		if err := n.waitUntil(n.ctx, func() (bool, error) {
-			remaining := time.Until(n.leaseExpiryTime)
+			remaining := n.getLeaseDurationLocked()
 			hasLease = remaining > 0
 			isLeaderLate := remaining < followerRenewalThreshold && time.Since(startTime) > followerRenewalThreshold
 			isDue = isLeaderLate && n.isFirstFollowerLocked() || n.isLeader && remaining < leaderRenewalThreshold || n.confirmedRequestCount < requestCount
@@ -96,9 +112,12 @@ func (n *node) runLeaseRenewal() error {
 		}
 		if hadLease && !hasLease {
 			n.logger.Warn("too few servers answer to exclude a recovery; the catalog refuses requests until more are reachable",
-				"required_server_count", n.countLeaseServers(n.options.Lineage.GetState().Config))
+				"server_count", tally.AnswerCount, "required_server_count", tally.RequiredCount)
 		}
-		if hadLease = hasLease; isDue && n.exchangeLineage(n.countLeaseServers) {
+		if hadLease = hasLease; isDue {
+			tally = n.takeCensus(lineage.CountLeaseSet)
+		}
+		if isDue && tally.IsSufficient() {
 			_ = n.withLock(func() error { // The next round reports a stopped member.
 				n.confirmedRequestCount = requestCount
 				n.broadcastChangeLocked()
@@ -121,12 +140,43 @@ func (n *node) isFirstFollowerLocked() bool {
 	})
 }
 
-// countLeaseServers returns the size of a set of servers that intersects every lineage quorum. It is at most a majority
-// of the active servers, so that groups that have never started, or are drained and stopped, cannot stop the catalog.
-func (n *node) countLeaseServers(config *topology.Config) int {
-	count := config.CountServers() - config.CountLineageQuorum() + 1
-	if n.options.CountActiveServers != nil {
-		count = min(count, quorum.GetSize(n.options.CountActiveServers()))
+// takeCensus exchanges lineages with all servers until threshold is reached, which extends the lease.
+func (n *node) takeCensus(threshold lineage.Threshold) (tally lineage.Tally) {
+	startTime := n.options.getLeaseTime()
+	if !n.options.skipsCensus {
+		tally = n.options.Lineage.TakeCensus(n.ctx, n.options.Client, lineage.CensusOptions{
+			Arbiters: n.lineageStore.GetArbiters(), IsComplete: func(census *lineage.Census) bool { return census.Count(threshold).IsSufficient() },
+		}).Count(threshold)
 	}
-	return count
+	if tally.IsSufficient() {
+		_ = n.withLock(func() error { // A member that has stopped serves nothing.
+			n.extendLeaseLocked(startTime, leaseDuration)
+			return nil
+		})
+	}
+	return tally
+}
+
+// PlanArbiterChange returns the successor of the arbiter record of clusterMap, which this leader must then commit on the condition
+// that the record is still current. It returns nil if no change is due, or the servers are not ready for it.
+func (h *Host) PlanArbiterChange(ctx context.Context, clusterMap *topology.Map) *topology.Arbiters {
+	n, err := h.getNode()
+	if err != nil || !clusterMap.HasFormat5() {
+		return nil
+	}
+	var target []topology.GroupID
+	if clusterMap.Arbiters != nil {
+		target = clusterMap.SelectArbiterGroups()
+	}
+	if !lineage.IsArbiterChangeDue(clusterMap.Arbiters, target, topology.CountRecoveries(n.getStatus().AppliedIndex)) {
+		return nil
+	}
+	census := h.options.Lineage.TakeCensus(ctx, h.options.Client, lineage.CensusOptions{
+		Arbiters: clusterMap.Arbiters, IsComplete: func(census *lineage.Census) bool { return census.PlanArbiterChange(target) != nil },
+	})
+	// The gate is closed if an answer has shown a later catalog.
+	if n.withLock(n.checkGateLocked) != nil {
+		return nil
+	}
+	return census.PlanArbiterChange(target)
 }

@@ -30,34 +30,18 @@ func (n *node) getAppliedLineageLocked() *topology.Lineage {
 }
 
 func (n *node) getCatalogIDLocked() uint64 {
-	return cmp.Or(n.getRecoveredCatalogIDLocked(), n.identity.ClusterID)
-}
-
-// getRecoveredCatalogIDLocked returns the ID that the last recovery drew, or zero. The second release drops that ID from
-// the database. While a rollback to it is possible, the lineage supplies the ID if it has the member's recovery count and
-// shares two voters with it.
-func (n *node) getRecoveredCatalogIDLocked() uint64 {
-	applied, state := &n.log.Applied, n.options.Lineage.GetState()
-	if applied.CatalogID != 0 || state.Config.IsUpgraded() || state.Current == nil || applied.Position.Term < recoveryTermStep ||
-		topology.CountRecoveries(state.Current.Index) != topology.CountRecoveries(applied.Membership.Index) {
-		return applied.CatalogID
-	}
-	voters := quorum.ListServers(applied.Membership.Voters)
-	if shared := slices.DeleteFunc(voters, func(voter topology.ServerID) bool { return !state.Current.HasVoter(voter) }); len(shared) < 2 {
-		return 0
-	}
-	return state.Current.CatalogID
+	return cmp.Or(n.log.Applied.CatalogID, n.identity.ClusterID)
 }
 
 // isReplacedLocked reports whether the member's state belongs to another catalog than the cluster's.
 func (n *node) isReplacedLocked() bool {
 	state := n.options.Lineage.GetState()
 	return topology.CountRecoveries(n.knownMembership.Index) > topology.CountRecoveries(n.log.Applied.Membership.Index) ||
-		state.HasConflict() || state.Current != nil && (state.Current.CatalogID != n.getCatalogIDLocked() || n.isSupersededByLocked(state.Current))
+		state.HasConflict() || state.Current.CatalogID != n.getCatalogIDLocked() || n.isSupersededByLocked(state.Current)
 }
 
 // isSupersededByLocked reports whether other is of a catalog that replaces or conflicts with the member's. A recovery by
-// the second release keeps the catalog ID.
+// release 0.2.0 kept the catalog ID.
 func (n *node) isSupersededByLocked(other *topology.Lineage) bool {
 	otherCount, ownCount := topology.CountRecoveries(other.Index), topology.CountRecoveries(n.log.Applied.Membership.Index)
 	return otherCount > ownCount || otherCount == ownCount && other.CatalogID != n.getCatalogIDLocked()
@@ -86,7 +70,7 @@ func (n *node) isAwaitingRecoveryLocked() bool {
 // recovery may have to be repeated with this member's state.
 func (n *node) checkNotFencedLocked() error {
 	state := n.options.Lineage.GetState()
-	if current := state.Current; current != nil && n.hasStateLocked() && n.isSupersededByLocked(current) && !state.HasConflict() &&
+	if current := state.Current; n.hasStateLocked() && n.isSupersededByLocked(current) && !state.HasConflict() &&
 		!current.IsRecovery() && !current.HasVoter(n.options.Self) {
 		return errFenced
 	}
@@ -113,7 +97,7 @@ func (n *node) runLineageMonitor() error {
 			servers = append(servers, n.options.ListDownServers()...)
 		}
 		if server := servers[rand.IntN(len(servers))]; server != n.options.Self {
-			go n.options.Lineage.AskServers(n.ctx, n.options.Client, []topology.ServerID{server}, 1, nil)
+			go n.options.Lineage.AskServers(n.ctx, n.options.Client, []topology.ServerID{server}, 1)
 		}
 		_ = n.extendLineage(n.ctx) // The next round tries again.
 	}
@@ -127,7 +111,7 @@ func (n *node) extendLineage(ctx context.Context) error {
 		return err
 	}
 	current := n.options.Lineage.GetState().Current
-	if current == nil || current.Index >= applied.Index || slices.Equal(current.Voters, applied.Voters) {
+	if current.Index >= applied.Index || slices.Equal(current.Voters, applied.Voters) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*n.getElectionTimeout())
@@ -163,7 +147,7 @@ func (h *Host) handleSign(ctx context.Context, peer *identity.Peer, index *uint6
 	if err = cmp.Or(peer.RequireServer(), err); err != nil {
 		return nil, err
 	}
-	if current := h.options.Lineage.GetState().Current; current == nil || !current.HasVoter(h.options.Self) {
+	if !h.options.Lineage.GetState().Current.HasVoter(h.options.Self) {
 		return nil, errcode.New(errcode.Unavailable, "%s is not a voter of the catalog's lineage", h.options.Self)
 	}
 	if err := n.waitUntil(ctx, func() (bool, error) { return n.log.Applied.Membership.Index >= *index, nil }); err != nil {
@@ -174,26 +158,6 @@ func (h *Host) handleSign(ctx context.Context, peer *identity.Peer, index *uint6
 		return nil, err
 	}
 	return &signResponse{Lineage: *applied, Signature: h.options.Lineage.SignLineage(applied)}, nil
-}
-
-// hasHeardFromLineageQuorum asks all servers for their lineages. It reports whether the answers include a server that
-// has stored the last recovery, even if one group's disks have been rolled back.
-func (n *node) hasHeardFromLineageQuorum() bool {
-	return n.exchangeLineage((*topology.Config).CountLineageQuorum)
-}
-
-// exchangeLineage exchanges lineages with all servers. Once countRequired of them have answered, it extends the lease and
-// returns true.
-func (n *node) exchangeLineage(countRequired func(*topology.Config) int) bool {
-	config, startTime := n.options.Lineage.GetState().Config, time.Now()
-	extendLease := func() bool {
-		return n.withLock(func() error { n.extendLeaseLocked(startTime, leaseDuration); return nil }) == nil
-	}
-	if !config.IsUpgraded() {
-		return extendLease() // Servers of the second release do not answer.
-	}
-	answered := n.options.Lineage.AskServers(n.ctx, n.options.Client, config.ListServers(), countRequired(config), nil)
-	return len(answered) >= countRequired(n.options.Lineage.GetState().Config) && extendLease()
 }
 
 // CheckConfig returns an error if a process that starts from config could not find this catalog.
@@ -212,9 +176,6 @@ func (h *Host) CheckConfig(config *topology.Config) error {
 // CheckAnchor returns an error if the chains of state do not lead from the anchor of config to the catalog of applied.
 func CheckAnchor(state *lineage.State, applied *topology.Lineage, config *topology.Config) error {
 	next := state.ApplyConfig(config).Current
-	if next == nil && state.Current == nil {
-		return nil
-	}
 	if next != nil && next.CatalogID == applied.CatalogID && next.Index <= applied.Index && !next.ConflictsWith(applied) &&
 		quorum.CountSurvivableLosses(next.Voters, applied.HasVoter) >= 0 {
 		return nil

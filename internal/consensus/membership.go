@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -85,7 +86,7 @@ func (n *node) changeVoters(ctx context.Context, removed, added []topology.Serve
 	n.logger.Info("catalog voters changed", "removed", removed, "added", learners)
 	// runLineageMonitor tries again after an error. A cold start must hear of the new voters, even from servers without a map.
 	if n.extendLineage(ctx) == nil && !slices.Equal(removed, added) {
-		go n.hasHeardFromLineageQuorum()
+		go n.takeCensus(lineage.CountQuorum)
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -46,7 +47,7 @@ func TestReplacedVotersDropTheirState(t *testing.T) {
 		for _, index := range []int{dead, leader} {
 			c.waitUntil("the database is deleted", func() bool {
 				names, err := c.servers[index].disk.List(testDataDirectory)
-				return err == nil && len(names) == 0
+				return err == nil && !slices.ContainsFunc(names, func(name string) bool { return name != lineage.FileName })
 			})
 		}
 		c.requireLocalValue(11, "large2", largeValue)
@@ -163,6 +164,8 @@ func TestInvitationDoesNotEraseAVoter(t *testing.T) {
 		before := c.getStatus(0)
 		forged := quorum.Membership{Index: 1 << 40, Voters: []quorum.MemberID{quorum.NewMemberID(liar.id, 7)}}
 		_, err := joinEndpoint.Call(context.Background(), liar.client, c.servers[0].id, &joinRequest{before.ClusterID, forged})
+		require.ErrorContains(t, err, "not confirmed as a voter")
+		_, err = joinEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, &joinRequest{before.ClusterID, forged})
 		require.ErrorContains(t, err, "still holds the state")
 		c.write("key", "value")
 		c.waitUntilHealthy()

@@ -51,7 +51,7 @@ func TestGateFiltersMessages(t *testing.T) {
 		return &raftpb.Message{Type: messageType.Enum(), Term: new(uint64(5)), LogTerm: &logTerm, Index: &index, Commit: &commit}
 	}
 	// The log ends with entry 10 of term 3, and the leader of term 5 has overwritten that entry.
-	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(), Lineage: newCluster(t, "").newAdministratorTracker()}, "")
+	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(), Lineage: newCluster(t, "").newAdministratorTracker()}, nil, "")
 	n.log = &storage.Log{Last: quorum.LogPosition{Term: 3, Index: 10}}
 	n.term = 5
 	require.False(t, n.admitMessageLocked(newMessage(raftpb.MsgHeartbeat, 0, 0, 0)), "the gate is still probing")
@@ -79,7 +79,7 @@ func TestDelayedHeartbeatResponsesCauseOneProbe(t *testing.T) {
 	require.NoError(t, storage.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		Index: new(uint64(1)), Term: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: []uint64{leader, replicating, probed}},
 	}}))
-	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(), TickInterval: time.Hour}, "")
+	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(), TickInterval: time.Hour}, nil, "")
 	var err error
 	n.raw, err = raft.NewRawNode(&raft.Config{
 		ID: leader, ElectionTick: electionTickCount, HeartbeatTick: 1, Storage: storage, MaxInflightMsgs: 1, Logger: newRaftLogger(n.logger),

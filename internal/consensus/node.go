@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -32,11 +33,12 @@ const electionTickCount = 10
 // No goroutine waits for the disk or the network while it holds mutex, except to read old log entries.
 type node struct {
 	*lifetime
-	options  *Options
-	logger   *slog.Logger
-	identity storage.Identity
-	database *database
-	receiver snapshotReceiver
+	options      *Options
+	logger       *slog.Logger
+	identity     storage.Identity
+	database     *database
+	receiver     snapshotReceiver
+	lineageStore *lineage.Store
 	// bootID tells this run of the member from earlier ones.
 	bootID uint64
 	// isNewCatalog is set if the member has just been created from a bootstrap or restore file.
@@ -44,7 +46,7 @@ type node struct {
 
 	wakeReadyLoop, wakeMonitor, wakeLineageMonitor, wakeLeaseRenewal signal
 	appendMeter, applyMeter                                          latencyMeter
-	// renewalRequestCount counts the calls of ConfirmReachability that have asked for a renewal of the lease.
+	// renewalRequestCount counts the calls of RenewLease.
 	renewalRequestCount atomic.Uint64
 	// applyLock serializes changes of the state machine. It is taken before mutex.
 	applyLock wait.Mutex
@@ -76,7 +78,7 @@ type node struct {
 	term     uint64
 	// leaderChangeTime and leaderContactTime start at the creation of the node.
 	leaderChangeTime, leaderContactTime time.Time
-	// leaseExpiryTime is zero until the first lease.
+	// leaseExpiryTime is on the clock of Options.getLeaseTime, and zero until the first lease.
 	leaseExpiryTime time.Time
 	// confirmedRequestCount is renewalRequestCount at the start of the last successful renewal.
 	confirmedRequestCount uint64
@@ -95,9 +97,9 @@ var (
 	errRemoved = errors.New("the member has been removed from the cluster")
 )
 
-func newNode(options *Options, directory string) *node {
+func newNode(options *Options, lineageStore *lineage.Store, directory string) *node {
 	n := &node{
-		lifetime: newLifetime(options.Self), options: options, logger: options.Logger, bootID: rand.Uint64(),
+		lifetime: newLifetime(options.Self), options: options, lineageStore: lineageStore, logger: options.Logger, bootID: rand.Uint64(),
 		wakeReadyLoop: make(signal, 1), wakeMonitor: make(signal, 1), wakeLineageMonitor: make(signal, 1), wakeLeaseRenewal: make(signal, 1),
 		appendQueue: messageQueue{wake: make(signal, 1)}, applyQueue: messageQueue{wake: make(signal, 1)},
 		tokens: newVoteTokens(), proposals: newProposalTable(), contacts: newContactTable(), peers: newPeerTable(),

@@ -37,7 +37,7 @@ func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (
 		report.VoteToken, report.Digest = n.tokens.own, n.digests.own
 		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.peers.listSlowPeers()
 		if report.IsGateOpen {
-			report.LeaseDuration = max(0, time.Until(n.leaseExpiryTime))
+			report.LeaseDuration = n.getLeaseDurationLocked()
 		}
 		return nil
 	})
@@ -79,7 +79,7 @@ func (n *node) startPollsLocked() {
 func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
 	ctx, cancel := context.WithTimeout(n.ctx, maxSlowdown*n.getElectionTimeout())
 	defer cancel()
-	startTime := time.Now()
+	startTime, leaseStartTime := time.Now(), n.options.getLeaseTime()
 	report, err := pollEndpoint.Call(ctx, n.options.Client, voter.GetServer(), &struct{}{})
 	roundTrip := time.Since(startTime)
 	return n.withLock(func() error {
@@ -89,7 +89,7 @@ func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
 			return nil
 		}
 		n.tokens.peers[voter] = report.VoteToken
-		n.extendLeaseLocked(startTime, report.LeaseDuration)
+		n.extendLeaseLocked(leaseStartTime, report.LeaseDuration)
 		n.peers.recordReport(peer, report, roundTrip, n.knownMembership.Voters)
 		n.handOverIfSlowLocked()
 		return nil

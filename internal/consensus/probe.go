@@ -115,8 +115,8 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 	servers = slices.DeleteFunc(servers, func(server topology.ServerID) bool { return server == n.options.Self })
 	removalReporters := map[topology.ServerID]bool{}
 	n.probeServers(servers, request, func(server topology.ServerID, answer *probeResponse) bool {
-		// Only the lineage tells a voter that has lost its disk from one that has deleted its state after its removal.
-		if answer.Member == 0 && n.options.Lineage.GetState().Config.IsUpgraded() {
+		// The lineage tells a voter that has lost its disk from one that has deleted its state after its removal.
+		if answer.Member == 0 {
 			answers.addEmptyServer(known, server)
 		}
 		if answer.ClusterID != n.identity.ClusterID || answer.Member.GetServer() != server ||

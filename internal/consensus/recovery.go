@@ -28,8 +28,6 @@ type surveyResponse struct {
 	Leader quorum.MemberID
 	// LastCommandTime is zero if the end of the log holds no command.
 	LastCommandTime time.Time
-	// LeaseServerCount is the number of servers that the member's lease needs. It is zero from an earlier release.
-	LeaseServerCount int
 }
 
 // recoveryRequest describes the state in which a recovery ends.
@@ -50,7 +48,7 @@ func (h *Host) handleSurvey(_ context.Context, peer *identity.Peer, _ *struct{})
 }
 
 func (n *node) surveyState() (*surveyResponse, error) {
-	response := &surveyResponse{LeaseServerCount: n.countLeaseServers(n.options.Lineage.GetState().Config)}
+	response := new(surveyResponse)
 	return response, n.withLock(func() error {
 		response.probeResponse, response.KnownIndex = n.describeStateLocked(), n.knownMembership.Index
 		response.CatalogID, response.HistoryID = n.getCatalogIDLocked(), n.log.Applied.HistoryID
@@ -85,7 +83,7 @@ func (h *Host) getSurvivor(peer *identity.Peer, request *recoveryRequest) (*node
 		membership.Index < n.getKnownMembership().Index {
 		return nil, errcode.New(errcode.Stale, "the catalog member on %s has changed since the survey; run the command again", h.options.Self)
 	}
-	if state := h.options.Lineage.GetState(); state.Current != nil && state.Current.CatalogID != request.Applied.CatalogID {
+	if h.options.Lineage.GetState().Current.CatalogID != request.Applied.CatalogID {
 		return nil, errcode.New(errcode.Stale, "%s has not stored the lineage of this recovery; run the command again, with this release", h.options.Self)
 	}
 	return n, nil

@@ -39,9 +39,9 @@ type RecoveryPlan struct {
 	IsAddingVoters bool
 	// NewerLineage is set if the servers know a lineage whose commits the survivors may lack.
 	NewerLineage *topology.Lineage
-	// ServerCount is the number of servers that answered. Half of the voters can be lossless on both sides of a partition,
-	// but only one side has RequiredServerCount.
-	ServerCount, RequiredServerCount int
+	// Census has the servers that answered. Half of the voters can be lossless on both sides of a partition, but only one
+	// side has a quorum of the arbiters.
+	Census *lineage.Census
 	// LastIndex and LastCommandTime describe the end of the most up-to-date log. The time is zero if it is unknown.
 	LastIndex       uint64
 	LastCommandTime time.Time
@@ -55,7 +55,7 @@ type RecoveryPlan struct {
 // PlanRecovery asks all servers for their state and changes nothing. client and tracker must have an administrator's
 // certificate. It fails with errcode.ErrUnavailable if a leader exists.
 func PlanRecovery(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) (*RecoveryPlan, error) {
-	answered, states, err := surveyCluster(ctx, client, tracker)
+	census, states, err := surveyCluster(ctx, client, tracker)
 	if err != nil {
 		return nil, err
 	}
@@ -69,53 +69,37 @@ func PlanRecovery(ctx context.Context, client *transport.Client, tracker *lineag
 				first.Member.GetServer(), state.Member.GetServer())
 		}
 	}
-	known := tracker.GetState()
-	plan := &RecoveryPlan{client: client, tracker: tracker, ServerCount: len(answered), RequiredServerCount: known.Config.CountLineageQuorum()}
-	return plan, plan.selectSurvivors(states, known)
+	plan := &RecoveryPlan{client: client, tracker: tracker, Census: census}
+	return plan, plan.selectSurvivors(states, tracker.GetState())
 }
 
 // CheckRestore returns an error if a voter hears from a leader, or too few servers answer for a restore. client and tracker
 // must have an administrator's certificate.
 func CheckRestore(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) error {
-	answered, states, err := surveyCluster(ctx, client, tracker)
-	config := tracker.GetState().Config
-	return cmp.Or(err, checkServerCount(config, len(answered), countServersToEndLeases(config, states)))
-}
-
-// countServersToEndLeases returns the size of a lineage quorum that leaves too few servers for a lease, as far as states show.
-// A lease needs fewer servers if groups are draining or have never reported.
-func countServersToEndLeases(config *topology.Config, states []*surveyResponse) int {
-	if len(states) == 0 || selectSource(states).LeaseServerCount == 0 {
-		return config.CountLineageQuorum()
+	census, _, err := surveyCluster(ctx, client, tracker)
+	if err != nil {
+		return err
 	}
-	return max(config.CountLineageQuorum(), config.CountServers()-selectSource(states).LeaseServerCount+1)
+	return census.CheckAnswerCount(lineage.CountLeaseEndingQuorum)
 }
 
-// CheckServerCount returns an error if too few servers have answered for a recovery, even a confirmed one.
-func (p *RecoveryPlan) CheckServerCount() error {
-	return checkServerCount(p.tracker.GetState().Config, p.ServerCount, p.RequiredServerCount)
-}
-
-func checkServerCount(config *topology.Config, serverCount, requiredCount int) error {
-	if serverCount >= requiredCount {
-		return nil
+// GetThreshold returns the number of servers that the recovery needs, even a confirmed one.
+func (p *RecoveryPlan) GetThreshold() lineage.Threshold {
+	if p.GetLeaseDelay() > 0 {
+		return lineage.CountLeaseEndingQuorum
 	}
-	return errcode.New(errcode.Invalid, "nothing was changed: %d of %d servers answer, and %d must, or the others could still run the catalog; "+
-		"start them or repair the network, and start servers that are lost, or their replacements, with empty disks; "+
-		"never replace a server that may still run behind a partition, because that makes two catalogs; "+
-		"if the replacements' addresses are new, first copy ca/cluster.signed over this client's cluster.signed",
-		serverCount, config.CountServers(), requiredCount)
+	return lineage.CountQuorum
 }
 
 // surveyCluster returns the servers that answer and the trusted states. It fails with errcode.ErrUnavailable if a leader exists.
-func surveyCluster(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) (answered []topology.ServerID,
+func surveyCluster(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) (census *lineage.Census,
 	states []*surveyResponse, err error) {
 	var exchange sync.WaitGroup
 	config := tracker.GetState().Config
-	exchange.Go(func() { answered = tracker.AskAllServers(ctx, client) })
+	exchange.Go(func() { census = tracker.TakeAdministratorCensus(ctx, client) })
 	states = surveyServers(ctx, client, config.ListServers())
 	exchange.Wait()
-	if len(answered) == 0 {
+	if len(census.Answered)+len(census.Replacements) == 0 {
 		return nil, nil, errcode.New(errcode.Unavailable, "no server answers; check that the servers run and can be reached from here, "+
 			"and that this certificate is neither revoked nor expired")
 	}
@@ -125,7 +109,7 @@ func surveyCluster(ctx context.Context, client *transport.Client, tracker *linea
 	}
 	states = selectTrustedStates(states, known)
 	// A catalog without two voters of its lineage runs, but nobody can follow it.
-	isFollowed := known.Current == nil || 1 < len(slices.DeleteFunc(slices.Clone(states),
+	isFollowed := 1 < len(slices.DeleteFunc(slices.Clone(states),
 		func(state *surveyResponse) bool { return !known.Current.HasVoter(state.Member.GetServer()) }))
 	for _, state := range states {
 		// A follower does not learn that its leader has stepped down, so it counts only for a leader that does not answer.
@@ -135,7 +119,11 @@ func surveyCluster(ctx context.Context, client *transport.Client, tracker *linea
 				cmp.Or(state.Leader, state.Member).GetServer(), state.Member.GetServer())
 		}
 	}
-	return answered, states, nil
+	// The other survivors could not reach an unapplied replacement, even one that has its predecessor's disk.
+	isReplacement := func(state *surveyResponse) bool {
+		return slices.Contains(census.Replacements, state.Member.GetServer())
+	}
+	return census, slices.DeleteFunc(states, isReplacement), nil
 }
 
 // surveyServers returns the states of the servers that run a member.
@@ -155,7 +143,7 @@ func surveyServers(ctx context.Context, client *transport.Client, servers []topo
 // voters has one, it returns all.
 func selectTrustedStates(states []*surveyResponse, known *lineage.State) []*surveyResponse {
 	isVoter := func(state *surveyResponse) bool { return known.Current.HasVoter(state.Member.GetServer()) }
-	if known.Current == nil || known.HasConflict() || !slices.ContainsFunc(states, isVoter) {
+	if known.HasConflict() || !slices.ContainsFunc(states, isVoter) {
 		return states
 	}
 	return slices.DeleteFunc(slices.Clone(states), func(state *surveyResponse) bool {
@@ -184,7 +172,7 @@ func (p *RecoveryPlan) selectSurvivors(states []*surveyResponse, known *lineage.
 		return !membership.HasVoter(member) || slices.Contains(survivors, member)
 	})
 	p.Survivors, p.Missing = quorum.ListServers(survivors), quorum.ListServers(missing)
-	p.HasQuorum = membership.HasQuorum(survivors) && (known.Current == nil || known.Current.CatalogID == source.CatalogID)
+	p.HasQuorum = membership.HasQuorum(survivors) && known.Current.CatalogID == source.CatalogID
 	p.FollowsLossyRecovery = known.Current.IsRecovery() && source.HistoryID == source.CatalogID
 	p.LastIndex, p.LastCommandTime = source.Last.Index, source.LastCommandTime
 	// A later lineage is harmless if all its voters survive, as after an interrupted recovery: none of them has its state.
@@ -193,11 +181,8 @@ func (p *RecoveryPlan) selectSurvivors(states []*surveyResponse, known *lineage.
 		p.NewerLineage = current
 	}
 	p.IsAddingVoters = len(survivors) == 1 && source.IsLeader && source.IsOpen && p.NewerLineage == nil &&
-		known.Current != nil && known.Current.CatalogID == source.CatalogID
+		known.Current.CatalogID == source.CatalogID
 	p.IsLossless = p.NewerLineage == nil && gate.IncludesEveryCommit(membership, answers)
-	if p.GetLeaseDelay() > 0 {
-		p.RequiredServerCount = countServersToEndLeases(known.Config, states)
-	}
 	if p.link, err = p.tracker.SignRecovery(logIndex, p.Survivors); err != nil {
 		return err
 	}
@@ -227,15 +212,15 @@ func (p *RecoveryPlan) GetLeaseDelay() time.Duration {
 	return leaseExpiryDelay
 }
 
-// Execute has the new lineage stored by the survivors and by at least minServerCount servers, which stops the old
+// Execute has the new lineage stored by the survivors and by threshold of the arbiters, which stops the old
 // catalog for good. If the missing voters may be a quorum, it waits for their leases. It then makes the survivors the only
 // voters. After an error it is safe to plan again.
-func (p *RecoveryPlan) Execute(ctx context.Context, minServerCount int) error {
-	servers := p.tracker.GetState().Config.ListServers()
-	holders := p.tracker.AskServers(ctx, p.client, servers, len(servers), &p.link)
-	if len(holders) < minServerCount || slices.ContainsFunc(p.Survivors, func(survivor topology.ServerID) bool { return !slices.Contains(holders, survivor) }) {
+func (p *RecoveryPlan) Execute(ctx context.Context, threshold lineage.Threshold) error {
+	holders := p.tracker.TakeCensus(ctx, p.client, lineage.CensusOptions{Applied: p.Census.Applied, Recovery: &p.link})
+	lacksRecovery := func(survivor topology.ServerID) bool { return !slices.Contains(holders.Answered, survivor) }
+	if tally := holders.Count(threshold); !tally.IsSufficient() || slices.ContainsFunc(p.Survivors, lacksRecovery) {
 		return errcode.New(errcode.Unavailable, "%d servers have stored the recovery, which needs %d and every survivor; run the command again",
-			len(holders), minServerCount)
+			tally.AnswerCount, tally.RequiredCount)
 	}
 	if err := wait.Sleep(ctx, p.GetLeaseDelay()); err != nil {
 		return errcode.New(errcode.Unavailable, "wait for the leases of the missing voters; run the command again: %w", err)

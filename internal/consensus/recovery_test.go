@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -27,13 +28,17 @@ func (c *testCluster) planRecovery() (*RecoveryPlan, error) {
 	return PlanRecovery(context.Background(), client, c.newAdministratorTracker())
 }
 
+func newThreshold(serverCount int) lineage.Threshold {
+	return func(int, int, bool) int { return serverCount }
+}
+
 // recoverCluster executes a recovery after the old leader has stepped down.
 func (c *testCluster) recoverCluster() *RecoveryPlan {
 	// A partition leaves gaps between heartbeats, which slow the leader's election timer.
 	time.Sleep(2 * maxSlowdown * electionTickCount * testTickInterval)
 	plan, err := c.planRecovery()
 	require.NoError(c.test, err)
-	require.NoError(c.test, plan.Execute(context.Background(), 0))
+	require.NoError(c.test, plan.Execute(context.Background(), newThreshold(0)))
 	return plan
 }
 
@@ -134,7 +139,7 @@ func TestInterruptedRecoveryCanBeRepeated(t *testing.T) {
 		plan, err := c.planRecovery()
 		require.NoError(t, err)
 		c.crash(4)
-		require.Error(t, plan.Execute(context.Background(), 0))
+		require.Error(t, plan.Execute(context.Background(), newThreshold(0)))
 		c.start(4)
 		c.recoverCluster()
 		c.write("key", "value")
@@ -176,7 +181,7 @@ func TestInterruptedLosslessRecoveryStaysLossless(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		plan, err := c.planRecovery()
 		require.NoError(t, err)
-		require.ErrorContains(t, plan.Execute(t.Context(), len(c.servers)), "9 servers have stored the recovery")
+		require.ErrorContains(t, plan.Execute(t.Context(), newThreshold(len(c.servers))), "9 servers have stored the recovery")
 		_, err = fenceEndpoint.Call(t.Context(), plan.client, c.servers[0].id, &plan.request)
 		require.NoError(t, err)
 		require.True(t, c.recoverCluster().IsLossless)
@@ -193,30 +198,6 @@ func TestRepeatedRecoveryReportsTheLossOfThePreviousOne(t *testing.T) {
 	})
 }
 
-// The second release rewrites the applied record without its CatalogID.
-func TestRecoveredCatalogServesAfterARollbackHasDroppedItsID(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		c, survivors := startCluster(t), listIndexes(0, 4)
-		c.crash(5, 6, 7, 8, 9)
-		catalogID := c.recoverCluster().link.Lineage.CatalogID
-		c.write("key", "old")
-		time.Sleep(time.Second)
-		c.crash(survivors...)
-		for _, index := range survivors {
-			stored := c.openDatabase(index)
-			applied, err := storage.ReadApplied(stored.DB)
-			require.NoError(t, err)
-			applied.CatalogID = 0
-			require.NoError(t, storage.CommitApplied(stored.NewIndexedBatch(), applied, 0))
-			require.NoError(t, stored.Close())
-		}
-		c.start(survivors...)
-		c.write("key", "new")
-		applied, err := storage.ReadApplied(c.getHost(c.waitForLeader()).current.Load().database.DB)
-		require.NoError(t, err)
-		require.Equal(t, catalogID, applied.CatalogID)
-	})
-}
 
 func TestLaterRecoveryWithTheSameCatalogIDSupersedesAMember(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {

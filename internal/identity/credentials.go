@@ -120,6 +120,9 @@ func (c *Credentials) ApplySignedConfig(signed []byte) error {
 	currentSerial := c.GetConfig().Serial
 	if applied, _ := c.GetAppliedConfig(); applied.Serial < next.config.Serial && next.config.Serial <= currentSerial {
 		c.applied.Store(next)
+		if c.source != nil && c.source.files.StoredConfig != c.source.files.SignedConfig && c.keyPair.Load().self.IsServer() {
+			_ = c.source.storeConfig(signed) // After an error, a restarted server learns it from the others.
+		}
 	}
 	if next.config.Serial < currentSerial {
 		return errcode.New(errcode.Stale, "configuration serial %d is lower than the current serial %d", next.config.Serial, currentSerial)

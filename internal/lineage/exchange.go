@@ -31,12 +31,24 @@ type ExchangeRequest struct {
 	Query
 	// Recovery is an administrator's link, which the server stores before it answers.
 	Recovery *Link `cbor:",omitempty"`
-	// SignedConfig is an administrator's configuration, for Tracker.AcceptAddresses.
+	// SignedConfig is an administrator's configuration, from Tracker.ApplyReplacements.
 	SignedConfig []byte `cbor:",omitempty"`
+	// KnownArbiterIndex is the index of the asker's arbiter record. Only a census sets it, and release 0.4.0 takes none.
+	KnownArbiterIndex *uint64 `cbor:",omitempty"`
+}
+
+// ExchangeResponse is a server's Update, and what a census needs to count the server.
+type ExchangeResponse struct {
+	Update
+	// ArbiterIndex is that of the server's durable record. Arbiters is the record, if it is newer than the asker's.
+	ArbiterIndex uint64             `cbor:",omitempty"`
+	Arbiters     *topology.Arbiters `cbor:",omitempty"`
+	// RevokedSerial is the server's own entry in the revocations of its newest configuration. A replacement raises it.
+	RevokedSerial uint64 `cbor:",omitempty"`
 }
 
 // ExchangeEndpoint is served by every server.
-var ExchangeEndpoint = transport.Endpoint[ExchangeRequest, Update]{Method: 0x308, Priority: transport.Interactive}
+var ExchangeEndpoint = transport.Endpoint[ExchangeRequest, ExchangeResponse]{Method: 0x308, Priority: transport.Interactive}
 
 // NewQuery describes the tracker's state.
 func (t *Tracker) NewQuery() Query {
@@ -73,35 +85,34 @@ func (t *Tracker) ApplyUpdate(update *Update) (err error) {
 }
 
 // AskServers applies the updates of servers, and returns those that have answered. It waits for no more than
-// sufficientCount of them. If recovery is not nil, an answer means that the server has stored it.
-func (t *Tracker) AskServers(ctx context.Context, client *transport.Client, servers []topology.ServerID, sufficientCount int,
-	recovery *Link) (answered []topology.ServerID) {
-	request := &ExchangeRequest{Query: t.NewQuery(), Recovery: recovery}
-	if recovery != nil {
-		request.SignedConfig = t.credentials.GetSignedConfig()
-	}
-	return t.sendExchange(ctx, client, servers, sufficientCount, request)
-}
-
-func (t *Tracker) sendExchange(ctx context.Context, client *transport.Client, servers []topology.ServerID, sufficientCount int,
-	request *ExchangeRequest) (answered []topology.ServerID) {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
-	ExchangeEndpoint.CallServers(ctx, client, servers, request, func(server topology.ServerID, update *Update, err error) bool {
-		if err == nil {
-			_ = t.ApplyUpdate(update) // A configuration that is refused leaves the lineage as it is.
-			answered = append(answered, server)
-		}
+// sufficientCount of them.
+func (t *Tracker) AskServers(ctx context.Context, client *transport.Client, servers []topology.ServerID, sufficientCount int) (answered []topology.ServerID) {
+	t.sendExchange(ctx, client, servers, &ExchangeRequest{Query: t.NewQuery()}, func(server topology.ServerID, _ *ExchangeResponse) bool {
+		answered = append(answered, server)
 		return len(answered) < sufficientCount
 	})
 	return answered
+}
+
+// sendExchange applies the update of each answer and passes the answer to visit, until visit returns false.
+func (t *Tracker) sendExchange(ctx context.Context, client *transport.Client, servers []topology.ServerID, request *ExchangeRequest,
+	visit func(topology.ServerID, *ExchangeResponse) bool) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	ExchangeEndpoint.CallServers(ctx, client, servers, request, func(server topology.ServerID, response *ExchangeResponse, err error) bool {
+		if err != nil {
+			return true
+		}
+		_ = t.ApplyUpdate(&response.Update) // A configuration that is refused leaves the lineage as it is.
+		return visit(server, response)
+	})
 }
 
 // AskAllServers is AskServers for all servers of the newest configuration that any of them has.
 func (t *Tracker) AskAllServers(ctx context.Context, client *transport.Client) []topology.ServerID {
 	for {
 		config := t.credentials.GetConfig()
-		if answered := t.AskServers(ctx, client, config.ListServers(), config.CountServers(), nil); t.credentials.GetConfig() == config {
+		if answered := t.AskServers(ctx, client, config.ListServers(), config.CountServers()); t.credentials.GetConfig() == config {
 			return answered
 		}
 	}
@@ -109,14 +120,14 @@ func (t *Tracker) AskAllServers(ctx context.Context, client *transport.Client) [
 
 // ConfirmVoter returns nil if server is a voter of the current lineage, and another of its voters knows no later one.
 func (t *Tracker) ConfirmVoter(ctx context.Context, client *transport.Client, server topology.ServerID) error {
-	t.AskServers(ctx, client, []topology.ServerID{server}, 1, nil)
+	t.AskServers(ctx, client, []topology.ServerID{server}, 1)
 	for {
 		current := t.GetState().Current
 		if current == nil {
 			return nil
 		}
 		others := slices.DeleteFunc(slices.Clone(current.Voters), func(voter topology.ServerID) bool { return voter == server })
-		isConfirmed := len(others) == 0 || len(t.AskServers(ctx, client, others, 1, nil)) > 0
+		isConfirmed := len(others) == 0 || len(t.AskServers(ctx, client, others, 1)) > 0
 		switch {
 		case t.GetState().Current != current:
 		case isConfirmed && current.HasVoter(server):

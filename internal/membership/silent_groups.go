@@ -94,7 +94,7 @@ func (m *Monitor) handleCallback(ctx context.Context, peer *identity.Peer, reque
 
 // callLeader reports whether leader has answered, which ends this server's isolation if a second voter does too.
 func (m *Monitor) callLeader(ctx context.Context, leader topology.ServerID) bool {
-	hasAnswered := len(m.options.Catalog.GetLineage().AskServers(ctx, m.options.Client, []topology.ServerID{leader}, 1, nil)) > 0
+	hasAnswered := len(m.options.Catalog.GetLineage().AskServers(ctx, m.options.Client, []topology.ServerID{leader}, 1)) > 0
 	if hasAnswered && m.unreachableLeader.Load() != nil && !m.reachesOnlyLocalVoter(ctx) {
 		m.unreachableLeader.Store(nil)
 	}
@@ -109,7 +109,7 @@ func (m *Monitor) reachesOnlyLocalVoter(ctx context.Context) bool {
 	if current == nil || len(current.Voters) < 2 || len(slices.DeleteFunc(slices.Clone(current.Voters), isLocal)) != len(current.Voters)-1 {
 		return false
 	}
-	answered := tracker.AskServers(ctx, m.options.Client, current.Voters, 2, nil)
+	answered := tracker.AskServers(ctx, m.options.Client, current.Voters, 2)
 	return len(answered) == 1 && isLocal(answered[0])
 }
 

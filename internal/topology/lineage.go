@@ -82,6 +82,7 @@ func (l *Lineage) String() string {
 // stored format may change.
 func (c *Config) IsUpgraded() bool { return c.Lineage != nil }
 
-// CountLineageQuorum returns the number of servers that must store a recovery, and answer in a cold start. Two such sets
-// share more servers than one group has.
-func (c *Config) CountLineageQuorum() int { return (c.CountServers()+c.Shape.GroupSize)/2 + 1 }
+// CountLineageQuorum returns the size of a quorum if every group is an arbiter, as in a new cluster.
+func (c *Config) CountLineageQuorum() int {
+	return CountArbiterQuorum(len(c.Groups), c.Shape.GroupSize)
+}

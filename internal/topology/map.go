@@ -34,6 +34,8 @@ type Map struct {
 	HasProtectedShares bool   `cbor:",omitempty"`
 	// CatalogFormat is 0 before format 5; see HasFormat5.
 	CatalogFormat int `cbor:",omitempty"`
+	// Arbiters is nil before format 5.
+	Arbiters *Arbiters `cbor:",omitempty"`
 }
 
 // GroupState is the operator's intent for a group.

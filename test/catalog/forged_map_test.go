@@ -43,8 +43,8 @@ func startMapForger(t *testing.T, cluster *clustertest.Cluster, id topology.Serv
 	catalog.MapEndpoint.Handle(server, func(context.Context, *identity.Peer, *catalog.MapRequest) (*catalog.Reply[catalog.MapResponse], error) {
 		return &catalog.Reply[catalog.MapResponse]{Value: &catalog.MapResponse{Map: forged, Update: update}, Leader: &id, MapVersion: forgedMapVersion}, nil
 	})
-	lineage.ExchangeEndpoint.Handle(server, func(context.Context, *identity.Peer, *lineage.ExchangeRequest) (*lineage.Update, error) {
-		return &update, nil
+	lineage.ExchangeEndpoint.Handle(server, func(context.Context, *identity.Peer, *lineage.ExchangeRequest) (*lineage.ExchangeResponse, error) {
+		return &lineage.ExchangeResponse{Update: update}, nil
 	})
 	listener, err := endpoint.Listen(7000)
 	require.NoError(t, err)

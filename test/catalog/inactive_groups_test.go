@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"os"
@@ -10,46 +11,55 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// partitionWithUnreportedGroups adds two groups, cuts off a lab and serverCount servers that include voterCount voters, and then starts
-// those groups. It returns the lab's client. A lease needs 38 of the 75 servers that have reported, and a lineage quorum is 61 of 105.
-func partitionWithUnreportedGroups(t *testing.T, cluster *clustertest.Cluster, voterCount, serverCount int) *catalogclient.Client {
-	extendedConfig, voters := identitytest.NewConfig(7), listVoters(t, cluster)
+// addGroups applies a configuration with groupCount groups, and returns the new servers. It starts none.
+func addGroups(t *testing.T, cluster *clustertest.Cluster, groupCount int) []topology.ServerID {
+	extendedConfig := identitytest.NewConfig(groupCount)
+	added := extendedConfig.ListServers()[75:]
+	for _, id := range added {
+		extendedConfig.FindGroup(id.Group).Addresses[id.Slot] = "new-" + id.String() + ":7000"
+	}
 	require.NoError(t, cluster.Session.Catalog.ApplyConfig(t.Context(), cluster.Identity.UpdateConfig(func(config *topology.Config) {
 		config.Groups = slices.Concat(config.Groups, extendedConfig.Groups[5:])
 	})))
 	time.Sleep(3 * time.Second) // The servers store the configuration.
+	return added
+}
+
+// partitionWithUnreportedGroups adds two groups, cuts off a lab and serverCount servers that include voterCount voters, and then starts
+// those groups. It returns the lab's client.
+func partitionWithUnreportedGroups(t *testing.T, cluster *clustertest.Cluster, voterCount, serverCount int) *catalogclient.Client {
+	voters, added := listVoters(t, cluster), addGroups(t, cluster, 7)
 	lab := cluster.NewLab(clustertest.LabOptions{})
 	client := lab.OpenSession().Catalog
 	nonVoters := slices.DeleteFunc(cluster.ResolveTargets("all"), func(server topology.ServerID) bool { return slices.Contains(voters, server) })
 	slices.SortStableFunc(nonVoters, func(a, b topology.ServerID) int { return cmp.Compare(a.Slot, b.Slot) })
 	cluster.Partition(append(clustertest.FormatTargets(slices.Concat(voters[:voterCount], nonVoters[:serverCount-voterCount])...), lab.Name)...)
-	startReplacements(t, cluster, extendedConfig.ListServers()[75:])
+	startAtConfiguredAddresses(t, cluster, added)
 	return client
 }
 
 func TestRecoveryRefusesWhileMissingServersCanHoldALease(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
-		oldCatalog := partitionWithUnreportedGroups(t, cluster, 6, 38)
+		oldCatalog := partitionWithUnreportedGroups(t, cluster, 6, 30)
 		_, err := recoverCatalog(t, cluster, true)
-		require.ErrorContains(t, err, "67 of 105 servers answer, and 68 must")
+		require.ErrorContains(t, err, "45 of 75 servers answer, and 46 must")
 		require.NoError(t, oldCatalog.CreateBucket(t.Context(), "other", false))
 	})
 }
 
 func TestRecoveryWithUnreportedGroupsFollowsTheEndOfTheLease(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
-		oldCatalog := partitionWithUnreportedGroups(t, cluster, 6, 37)
+		oldCatalog := partitionWithUnreportedGroups(t, cluster, 6, 29)
 		output, err := recoverCatalog(t, cluster, true)
 		require.NoError(t, err, output)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -59,8 +69,8 @@ func TestRecoveryWithUnreportedGroupsFollowsTheEndOfTheLease(t *testing.T) {
 	})
 }
 
-// No voter is reachable that could report the number of servers that a lease needs.
-func TestKnownBugRestoreWithUnreportedGroupsMakesTwoCatalogs(t *testing.T) {
+// The restore file is written before the partition, so that the restored voters' own census must refuse too.
+func TestRestoreWithUnreportedGroupsMakesNoSecondCatalog(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
 		f, backupPath := &fixture{T: t, Cluster: cluster}, filepath.Join(t.TempDir(), "backup")
 		f.runCommand(0, "admin", "backup-catalog", backupPath)
@@ -69,19 +79,52 @@ func TestKnownBugRestoreWithUnreportedGroupsMakesTwoCatalogs(t *testing.T) {
 			newVoters[index].Slot -= 2
 		}
 		targets := clustertest.FormatTargets(newVoters...)
-		oldCatalog := partitionWithUnreportedGroups(t, cluster, 10, 38)
-		f.runCommand(0, "admin", "restore-catalog", "--confirm", "--voters", strings.Join(targets, ","), backupPath, backupPath+".restore")
-		restoreFile, err := os.ReadFile(backupPath + ".restore")
+		backupFile, err := os.ReadFile(backupPath)
 		require.NoError(t, err)
+		var restoreFile bytes.Buffer
+		_, err = backup.WriteRestoreFile(t.Context(), cluster.Session, &restoreFile, bytes.NewReader(backupFile), newVoters)
+		require.NoError(t, err)
+		oldCatalog := partitionWithUnreportedGroups(t, cluster, 10, 38)
+		output := f.runCommand(2, "admin", "restore-catalog", "--confirm", "--voters", strings.Join(targets, ","), backupPath, backupPath+".restore")
+		require.Contains(t, output, "37 of 75 servers answer, and 46 must")
 		cluster.Kill(targets...)
-		installRestoreFile(t, cluster, newVoters, restoreFile)
+		installRestoreFile(t, cluster, newVoters, restoreFile.Bytes())
 		cluster.Launch(targets...)
-		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		requireOneCatalog(t, cluster, oldCatalog)
+	})
+}
 
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		require.NoError(t, cluster.Session.Catalog.CreateBucket(ctx, "other", false))
-		err = oldCatalog.CreateBucket(ctx, "other", false)
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+// Voters of release 0.4.0 would hold their lease with 38 servers.
+func TestRecoveryDuringAnUpgradeNeedsAllBut29Servers(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		partitionWithUnreportedGroups(t, cluster, 6, 38)
+		_, err := recoverCatalog(t, cluster, true)
+		require.ErrorContains(t, err, "67 of 105 servers answer, and 76 must")
+	})
+}
+
+func TestUninstalledGroupsBlockNeitherAColdStartNorARecovery(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		addGroups(t, cluster, 15)
+		cluster.Kill("all")
+		cluster.Launch("all")
+		requireKey(t, cluster, "old")
+		cluster.Wipe(voters[:7]...)
+		requireRecovery(t, cluster, true)
+	})
+}
+
+func TestArbitersFollowInstalledAndDrainedGroups(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		waitForArbiters := func(expected ...topology.GroupID) {
+			cluster.WaitUntil(time.Minute, "the arbiters change", func() bool {
+				clusterMap, err := cluster.Session.Catalog.RefreshMap(t.Context())
+				return err == nil && clusterMap.Arbiters.OutgoingGroups == nil && slices.Equal(clusterMap.Arbiters.Groups, expected)
+			})
+		}
+		startAtConfiguredAddresses(t, cluster, addGroups(t, cluster, 7)[:15+2])
+		waitForArbiters(0, 1, 2, 3, 4, 5)
+		require.NoError(t, cluster.Session.Catalog.SetGroupState(t.Context(), 0, topology.GroupDraining))
+		waitForArbiters(1, 2, 3, 4, 5)
 	})
 }

@@ -53,7 +53,7 @@ var mutations = map[string]mutationCase{
 		mutation.NewEdit("catalog/state/statements.go", "|| v.isUnconfirmed(record)", ""),
 	}},
 	"cold-start-without-lineage": {"recovery-return", 5, `violation of safety`, []overlay.Edit{
-		mutation.NewEdit("consensus/lineage.go", "if !config.IsUpgraded() {", "if true {"),
+		mutation.NewEdit("consensus/lease.go", "if !n.options.skipsCensus {", "if false {"),
 	}},
 	"map-of-one-server": {"liars", 5, `has accepted a forged map`, []overlay.Edit{
 		mutation.NewEdit("catalog/catalogclient/map.go", "return current.CatalogID", "return 0"),

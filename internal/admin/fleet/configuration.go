@@ -118,7 +118,7 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 // checkLineage makes the check with which the leader refuses a configuration that cannot verify the voters.
 func (o *Operator) checkLineage(ctx context.Context, voters []topology.ServerID, next *topology.Config) error {
 	tracker := o.Session.Catalog.GetLineage()
-	tracker.AskServers(ctx, o.Session.Transport, voters, len(voters), nil)
+	tracker.AskServers(ctx, o.Session.Transport, voters, len(voters))
 	if state := tracker.GetState(); state.Current != nil {
 		return consensus.CheckAnchor(state, state.Current, next)
 	}

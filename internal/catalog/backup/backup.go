@@ -81,6 +81,8 @@ type Restore struct {
 	// Voters are the servers that must start from the file. LiveVoterCount of them answered.
 	Voters         []topology.ServerID
 	LiveVoterCount int
+	// ReplacedVoters are replacements that the servers have not applied, so the other voters could not reach them.
+	ReplacedVoters []topology.ServerID
 }
 
 // WriteRestoreFile verifies a backup of cluster, and writes the file from which voters start a new catalog. If voters
@@ -99,15 +101,18 @@ func WriteRestoreFile(ctx context.Context, cluster *session.Session, destination
 	// The administrator's copy may be older or newer, and the backup's may be absent or from before a change of the CA.
 	_ = cluster.Credentials.ApplySignedConfig(restore.SignedConfig)
 	// This also brings the newest configuration and lineage.
-	live := cluster.Catalog.GetLineage().AskAllServers(ctx, cluster.Transport)
+	census := cluster.Catalog.GetLineage().TakeAdministratorCensus(ctx, cluster.Transport)
+	live, replaced := census.Answered, slices.Concat(census.Applied.ListReplacedServers(cluster.Credentials.GetConfig()), census.Replacements)
 	if len(voters) == 0 {
-		restore.Voters = selectVoters(cluster.Credentials.GetConfig(), live)
-	} else if err := checkVoters(cluster.Credentials.GetConfig(), voters); err != nil {
+		restore.Voters = selectVoters(census.Applied, live)
+	} else if err := checkVoters(census.Applied, voters); err != nil {
 		return nil, err
 	}
 	for _, voter := range restore.Voters {
 		if slices.Contains(live, voter) {
 			restore.LiveVoterCount++
+		} else if slices.Contains(replaced, voter) {
+			restore.ReplacedVoters = append(restore.ReplacedVoters, voter)
 		}
 	}
 	if err := consensus.WriteRestoreFile(destination, contents, restore.Voters, cluster.Catalog.GetLineage()); err != nil {

@@ -257,7 +257,7 @@ func (c *call[Request, Value]) isVoterAtFault(ctx context.Context, err error) bo
 		return false
 	}
 	servers := c.client.credentials.GetConfig().ListServers()
-	if c.hasReply || len(c.client.GetLineage().AskServers(ctx, c.client.transport, servers, 1, nil)) > 0 {
+	if c.hasReply || len(c.client.GetLineage().AskServers(ctx, c.client.transport, servers, 1)) > 0 {
 		c.hasReply, c.rejecters = true, nil
 	}
 	return c.hasReply

@@ -63,7 +63,7 @@ func (s *stoppedServer) writeExport(destination io.Writer) error {
 // readLineage treats a damaged file as a server does: the other servers have the same lineage.
 func (s *stoppedServer) readLineage() *topology.Lineage {
 	var chains []lineage.Chain
-	if contents, err := vfsfile.Read(s.files, s.getPath(consensus.LineageFileName)); err != nil || codec.Unmarshal(contents, &chains) != nil {
+	if contents, err := vfsfile.Read(s.files, s.getPath(lineage.FileName)); err != nil || codec.Unmarshal(contents, &chains) != nil {
 		chains = nil
 	}
 	var highest *topology.Lineage

@@ -8,6 +8,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/consensus"
@@ -26,6 +28,8 @@ const (
 type Options struct {
 	// IsConfirmed accepts that commits may be lost.
 	IsConfirmed bool
+	// Fenced names the servers whose previous machines are off; see applyReplacements.
+	Fenced []string
 	// Timeout bounds the recovery itself, and the wait for the new leader.
 	Timeout time.Duration
 	// Output receives the findings.
@@ -38,7 +42,8 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 	if err := cluster.Credentials.GetSelf().RequireAdministrator(); err != nil {
 		return err
 	}
-	if status, err := FindRunningCatalog(ctx, cluster); err != nil {
+	status, err := applyReplacements(ctx, cluster, options.Fenced, options.Output)
+	if err != nil {
 		return err
 	} else if status != nil {
 		_, err := fmt.Fprintf(options.Output, "The catalog is running, with the leader %s. Nothing needs to be recovered.\n", status.Leader)
@@ -52,7 +57,7 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 		fmt.Fprintf(options.Output, "The servers know a later or a competing catalog (%s), whose commits the survivors may lack.\n", plan.NewerLineage)
 	}
 	fmt.Fprint(options.Output, describePlan(plan))
-	if err := plan.CheckServerCount(); err != nil {
+	if err := plan.Census.CheckAnswerCount(plan.GetThreshold()); err != nil {
 		return err
 	}
 	if (!plan.IsLossless || plan.HasQuorum) && !options.IsConfirmed {
@@ -62,7 +67,7 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout+plan.GetLeaseDelay())
 	defer cancel()
 	if !plan.IsAddingVoters {
-		if err := plan.Execute(ctx, plan.RequiredServerCount); err != nil {
+		if err := plan.Execute(ctx, plan.GetThreshold()); err != nil {
 			return err
 		}
 	}
@@ -71,7 +76,7 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 			return fmt.Errorf("the catalog is rebuilt on %s, and serves only once it has a second voter; repeat the command: %w", plan.Survivors[0], err)
 		}
 	}
-	status, err := cluster.Catalog.GetStatus(ctx)
+	status, err = cluster.Catalog.GetStatus(ctx)
 	if err != nil {
 		return fmt.Errorf("the catalog is rebuilt, and the survivors are still copying it; follow that with coset status: %w", err)
 	}
@@ -89,7 +94,7 @@ func signAddedVoters(ctx context.Context, cluster *session.Session) error {
 	for {
 		plan, err := consensus.PlanRecovery(ctx, cluster.Transport, cluster.Catalog.GetLineage())
 		if err == nil && len(plan.Survivors) > 1 {
-			return plan.Execute(ctx, plan.RequiredServerCount)
+			return plan.Execute(ctx, plan.GetThreshold())
 		}
 		if sleepErr := wait.Sleep(ctx, voterPollInterval); sleepErr != nil {
 			return errcode.New(errcode.Unavailable, "wait for the new voters: %w", cmp.Or(err, sleepErr))
@@ -97,8 +102,39 @@ func signAddedVoters(ctx context.Context, cluster *session.Session) error {
 	}
 }
 
-// FindRunningCatalog returns the status of the catalog, or nil if it does not answer within the time of some elections.
-func FindRunningCatalog(ctx context.Context, cluster *session.Session) (*catalog.Status, error) {
+// PrepareRestore applies the replacements of fenced, as applyReplacements does. It returns an error if the catalog runs, or could still run
+// on the servers that do not answer.
+func PrepareRestore(ctx context.Context, cluster *session.Session, fenced []string, output io.Writer) error {
+	if status, err := applyReplacements(ctx, cluster, fenced, output); err != nil {
+		return err
+	} else if status != nil {
+		return errcode.New(errcode.Precondition, "the catalog is running, with the leader %s; a restore is only for the loss of its voters", status.Leader)
+	}
+	return consensus.CheckRestore(ctx, cluster.Transport, cluster.Catalog.GetLineage())
+}
+
+// applyReplacements applies the client's configuration on the servers, unless the catalog runs or fenced is empty. fenced holds targets
+// such as g03s07, g03 or z1, whose previous machines are off. It returns the status of a catalog that runs before or after that, or nil.
+func applyReplacements(ctx context.Context, cluster *session.Session, fenced []string, output io.Writer) (*catalog.Status, error) {
+	status, err := findRunningCatalog(ctx, cluster)
+	if status != nil || err != nil || len(fenced) == 0 {
+		return status, err
+	}
+	servers, _, err := cluster.Credentials.GetConfig().ResolveTargets(fenced)
+	if err != nil {
+		return nil, fmt.Errorf("--fenced: %w", err)
+	}
+	replacedCount, err := cluster.Catalog.GetLineage().ApplyReplacements(ctx, cluster.Transport, servers)
+	if err != nil || replacedCount == 0 {
+		return nil, err
+	}
+	fmt.Fprintf(output, "The servers have applied configuration %d, which replaces %s.\n", cluster.Credentials.GetConfig().Serial,
+		english.Plural(replacedCount, "server", ""))
+	return findRunningCatalog(ctx, cluster)
+}
+
+// findRunningCatalog returns the status of the catalog, or nil if it does not answer within the time of some elections.
+func findRunningCatalog(ctx context.Context, cluster *session.Session) (*catalog.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
 	status, err := cluster.Catalog.GetStatus(ctx)
@@ -117,10 +153,10 @@ func describePlan(plan *consensus.RecoveryPlan) string {
 		lastCommit += " of " + plan.LastCommandTime.UTC().Format(time.RFC3339)
 	}
 	verdict := "A quorum of voters is missing, so later commits may be lost."
-	switch {
-	case plan.ServerCount < plan.RequiredServerCount:
+	switch tally := plan.Census.Count(plan.GetThreshold()); {
+	case !tally.IsSufficient():
 		verdict = fmt.Sprintf("Only %d servers answer, and a recovery needs %d. If the others are only cut off, "+
-			"recover on their side and never here: two recoveries make two catalogs.", plan.ServerCount, plan.RequiredServerCount)
+			"recover on their side and never here: two recoveries make two catalogs.", tally.AnswerCount, tally.RequiredCount)
 	case plan.IsAddingVoters:
 		verdict = "The survivor is copying the catalog to new voters, which this command must then sign."
 	case plan.IsLossless && plan.FollowsLossyRecovery:

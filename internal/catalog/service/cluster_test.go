@@ -71,8 +71,8 @@ func startCluster(t testing.TB, groupCount int, timing func(*topology.Timing)) *
 		if !slices.Contains(config.InitialVoters, id) {
 			c.stubs[id] = c.network.StartServer(transport.ServerOptions{Credentials: c.identities.NewServerCredentials(id)})
 			shareapi.MarkDelete.Handle(c.stubs[id], acknowledgeDeleteMark)
-			lineage.ExchangeEndpoint.Handle(c.stubs[id], func(context.Context, *identity.Peer, *lineage.ExchangeRequest) (*lineage.Update, error) {
-				return new(lineage.Update), nil
+			lineage.ExchangeEndpoint.Handle(c.stubs[id], func(context.Context, *identity.Peer, *lineage.ExchangeRequest) (*lineage.ExchangeResponse, error) {
+				return new(lineage.ExchangeResponse), nil
 			})
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	// backlogDelay is the pause between two ticks while due tasks remain. It leaves the state machine
 	// to client commands for part of the time.
 	backlogDelay = 2 * time.Millisecond
+	// arbiterCheckInterval is the pause between two steps of a change of the arbiters.
+	arbiterCheckInterval = time.Second
 )
 
 var errLeadershipLost = errors.New("the leadership has ended")
@@ -88,6 +90,7 @@ func (c *controller) run(ctx context.Context) error {
 	locator.Go(func() { c.service.runLocator(ctx) })
 	locator.Go(func() { c.service.runLostCommitSurvey(ctx) })
 	locator.Go(func() { c.service.runDeleteMarks(ctx) })
+	locator.Go(func() { c.service.runArbiterChanges(ctx) })
 	for lastStep := time.Now(); ; {
 		elapsed := time.Since(lastStep)
 		lastStep = lastStep.Add(elapsed)

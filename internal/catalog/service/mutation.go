@@ -67,6 +67,10 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 		if err := s.host.CheckConfig(config); err != nil {
 			return nil, err
 		}
+		// A leader that has just been cut off could otherwise admit replacements for the servers on the other side.
+		if len(current.ListReplacedServers(config)) > 0 && s.host.RenewLease(ctx) != nil {
+			return nil, errNotServing
+		}
 	}
 	var refused []segment.ID
 	if move := command.Request.Mutation.Move; move != nil {

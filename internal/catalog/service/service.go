@@ -84,7 +84,7 @@ func New(options Options) (*Service, error) {
 	s.host, err = consensus.Open(consensus.Options{
 		Self: s.getSelf(), InitialVoters: options.Credentials.GetConfig().InitialVoters,
 		Server: options.Server, Client: options.Client, FS: options.FS, DataDirectory: options.DataDirectory,
-		Lineage: options.Catalog.GetLineage(), ListDownServers: s.listDownServers, CountActiveServers: s.countActiveServers,
+		Lineage: options.Catalog.GetLineage(), ListDownServers: s.listDownServers, GetArbiters: s.getArbiters,
 		StateMachine: s.machine, Logger: options.Logger, OnFailure: options.OnFailure, GetCommandTime: getCommandTime,
 		NewRecoveryCommand: newRecoveryCommand,
 	})
@@ -141,20 +141,15 @@ func (s *Service) listDownServers() []topology.ServerID {
 	return slices.DeleteFunc(summary.Config.ListServers(), func(server topology.ServerID) bool { return summary.Map.GetServer(server).Up })
 }
 
-// countActiveServers returns the number of servers that have ever reported and whose groups are not draining.
-func (s *Service) countActiveServers() (count int) {
-	summary := s.machine.GetSummary()
-	if summary == nil {
-		return s.options.Credentials.GetConfig().CountServers()
+// getArbiters returns the newer of the records in this server's own state and in its cached map, or nil.
+func (s *Service) getArbiters() (arbiters *topology.Arbiters) {
+	if summary := s.machine.GetSummary(); summary != nil {
+		arbiters = summary.Map.Arbiters
 	}
-	for _, group := range summary.Map.Groups {
-		for _, server := range group.Servers {
-			if server.Disk != 0 && group.State != topology.GroupDraining {
-				count++
-			}
-		}
+	if cached := s.options.Catalog.GetCachedMap(); cached != nil {
+		arbiters = topology.SelectNewerArbiters(arbiters, cached.Arbiters)
 	}
-	return count
+	return arbiters
 }
 
 // isInitialized reports whether the state belongs to the current consensus cluster. A restored state

@@ -222,3 +222,22 @@ func (s *Service) confirmCommit(ctx context.Context, command *state.Command, pro
 	}
 	return nil
 }
+
+// runArbiterChanges makes the installed groups that are not draining the catalog's arbiters, until ctx ends.
+func (s *Service) runArbiterChanges(ctx context.Context) {
+	for wait.Sleep(ctx, arbiterCheckInterval) == nil {
+		summary := s.machine.GetSummary()
+		if summary == nil {
+			continue
+		}
+		next := s.host.PlanArbiterChange(ctx, summary.Map)
+		if next == nil {
+			continue
+		}
+		change := &state.ArbiterChange{PreviousIndex: summary.Map.Arbiters.GetIndex(), Next: *next}
+		// After an error, the next round plans again.
+		if result, err := s.proposeCommand(ctx, &state.Command{ChangeArbiters: change}); err == nil && result.GetError() == nil {
+			s.options.Logger.Info("catalog arbiters changed", "groups", next.Groups, "outgoing_groups", next.OutgoingGroups)
+		}
+	}
+}

@@ -64,6 +64,21 @@ func (t *transaction) storeConfig(config *topology.Config, signed []byte) {
 	t.storeRecord(configKey, signed)
 }
 
+func (t *transaction) changeArbiters(change *ArbiterChange) error {
+	if currentIndex := t.cluster.Map.Arbiters.GetIndex(); currentIndex != change.PreviousIndex {
+		return errcode.New(errcode.Stale, "the arbiter record has index %d, not %d", currentIndex, change.PreviousIndex)
+	}
+	next := change.Next
+	next.Index = t.logIndex
+	t.editCluster().Map.Arbiters = &next
+	return nil
+}
+
+// addFirstArbiters makes all groups the arbiters, as they are without a record. Groups that are added later then do not count at once.
+func (t *transaction) addFirstArbiters() {
+	t.editCluster().Map.Arbiters = &topology.Arbiters{Index: topology.FirstArbiterIndex, Groups: t.config.ListGroupIDs()}
+}
+
 func (t *transaction) updateServers(update *ServerUpdate) {
 	if update.Voters != nil && !slices.Equal(update.Voters, t.cluster.Map.Voters) {
 		t.editCluster().Map.Voters = update.Voters

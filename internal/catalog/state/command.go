@@ -35,6 +35,8 @@ type Command struct {
 	RecordRecovery *Recovery `cbor:"11,keyasint,omitempty"`
 	// InitializeFormat5 replaces it afterwards. A voter of that release stops at this unknown operation.
 	InitializeFormat5 *Initialization `cbor:"12,keyasint,omitempty"`
+	// ChangeArbiters needs format 5.
+	ChangeArbiters *ArbiterChange `cbor:"13,keyasint,omitempty"`
 }
 
 // Recovery describes a rebuild of the catalog from its surviving voters.
@@ -81,6 +83,12 @@ type ServerUpdate struct {
 	Groups map[topology.GroupID][]topology.ServerStatus
 	// Voters is nil if they are unchanged.
 	Voters []topology.ServerID
+}
+
+// ArbiterChange replaces the arbiter record, unless its index is no longer PreviousIndex. Next gets the command's log index.
+type ArbiterChange struct {
+	PreviousIndex uint64
+	Next          topology.Arbiters
 }
 
 // PlacementChange adds a placement with Groups. Unless Replaces is 0, it is that placement's successor.

@@ -17,6 +17,10 @@ func (t *transaction) initializeCluster(initialization *Initialization, isFormat
 	if isFormat5 && !t.hasFormat5() {
 		t.editCluster().Map.CatalogFormat = 5
 		t.startPositions(true)
+		// After a restore the servers may have a record, which the leader then copies.
+		if t.cluster.ClusterID == initialization.ClusterID {
+			t.addFirstArbiters()
+		}
 	}
 	if t.cluster.ClusterID != initialization.ClusterID {
 		t.finishRestore(initialization)
@@ -43,5 +47,8 @@ func (t *transaction) createCluster(initialization *Initialization, isFormat5 bo
 		t.startPositions(false)
 	}
 	t.storeConfig(config, initialization.SignedConfig)
+	if isFormat5 {
+		t.addFirstArbiters()
+	}
 	return nil
 }

@@ -131,7 +131,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 	if err := codec.Unmarshal(encoded, &command); err != nil {
 		return nil, fmt.Errorf("catalog command %d: %w", index, err)
 	}
-	t := &transaction{View: View{reader: batch, cache: &m.cachedCounters}, Machine: m, batch: batch}
+	t := &transaction{View: View{reader: batch, cache: &m.cachedCounters}, Machine: m, batch: batch, logIndex: index}
 	m.counters.Time = command.Time
 	t.advancePosition(command.Position)
 	if err := t.executeCommand(&command); err != nil {
@@ -150,6 +150,7 @@ type transaction struct {
 	View
 	*Machine
 	batch           *pebble.Batch
+	logIndex        uint64
 	request         *Request // nil for the leader's own commands
 	result          Result
 	isClusterEdited bool
@@ -190,6 +191,8 @@ func (t *transaction) executeCommand(command *Command) error {
 		t.updateServers(command.UpdateServers)
 	case command.ChangePlacement != nil:
 		return t.changePlacement(command.ChangePlacement)
+	case command.ChangeArbiters != nil:
+		return t.changeArbiters(command.ChangeArbiters)
 	case command.UpdateLocations != nil:
 		return t.updateLocations(command.UpdateLocations)
 	case command.RecordLostCommits != nil:

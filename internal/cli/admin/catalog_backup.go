@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"os"
@@ -13,15 +12,13 @@ import (
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/atomicfile"
 	"github.com/tinmoor/coset/internal/catalog/backup"
+	"github.com/tinmoor/coset/internal/catalog/recovery"
 	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
-
-// catalogProbeTimeout is how long restore-catalog waits for a catalog that should be gone.
-const catalogProbeTimeout = 5 * time.Second
 
 func newBackupCatalogCommand(flags *base.Flags) *cobra.Command {
 	return &cobra.Command{
@@ -48,14 +45,14 @@ func describeBackup(header *backup.Header) string {
 }
 
 type restoreCommand struct {
-	voterNames  []string
-	isConfirmed bool
+	voterNames, fenced []string
+	isConfirmed        bool
 }
 
 func newRestoreCatalogCommand(flags *base.Flags) *cobra.Command {
 	restore := new(restoreCommand)
 	command := &cobra.Command{
-		Use:   "restore-catalog [--confirm] [--voters SERVER,...] BACKUP OUTPUT",
+		Use:   "restore-catalog [--confirm] [--fenced SERVERS] [--voters SERVER,...] BACKUP OUTPUT",
 		Short: "Prepare a new catalog from a backup, after the loss of the voters",
 		Long: "Verify BACKUP and state the time to which it returns. With --confirm, also write OUTPUT, from which each\n" +
 			"new voter starts. The command refuses while the cluster's catalog answers.",
@@ -63,6 +60,7 @@ func newRestoreCatalogCommand(flags *base.Flags) *cobra.Command {
 		RunE: base.RunWithSession(flags, restore.run),
 	}
 	command.Flags().BoolVar(&restore.isConfirmed, "confirm", false, "accept the loss of the commits after the backup")
+	registerFencedFlag(command, &restore.fenced)
 	command.Flags().StringSliceVar(&restore.voterNames, "voters", nil, "the new voters, 2 per zone (default: servers that answer)")
 	return command
 }
@@ -80,11 +78,15 @@ func (r *restoreCommand) run(command *cobra.Command, cluster *session.Session, a
 	var restore *backup.Restore
 	convert := func(destination io.Writer) (err error) {
 		restore, err = backup.WriteRestoreFile(command.Context(), cluster, destination, source, voters)
+		if err == nil && r.isConfirmed && len(restore.ReplacedVoters) > 0 {
+			return errcode.New(errcode.Invalid, "the voters %v are replacements that the servers have not applied; name them with --fenced, or select other voters",
+				restore.ReplacedVoters)
+		}
 		return err
 	}
 	if !r.isConfirmed {
 		err = convert(io.Discard)
-	} else if err = requireCatalogLoss(command.Context(), cluster); err == nil {
+	} else if err = recovery.PrepareRestore(command.Context(), cluster, r.fenced, command.OutOrStdout()); err == nil {
 		err = atomicfile.WriteFrom(arguments[1], 0o600, convert)
 	}
 	if err != nil {
@@ -97,9 +99,6 @@ The restore returns every key to %s:
 `, describeBackup(&restore.Header), restore.StartedAt.Format(time.RFC3339))
 	if !r.isConfirmed {
 		return errcode.New(errcode.Invalid, "nothing was written; to accept that loss, repeat the command with --confirm")
-	}
-	if err := cluster.Catalog.GetLineage().AnnounceAddresses(command.Context(), cluster.Transport); err != nil {
-		return err
 	}
 	return printRestoreSteps(command.OutOrStdout(), arguments[1], restore)
 }
@@ -139,20 +138,6 @@ func (r *restoreCommand) parseVoters() ([]topology.ServerID, error) {
 		}
 	}
 	return voters, nil
-}
-
-// requireCatalogLoss guards against a second catalog beside a working one.
-func requireCatalogLoss(ctx context.Context, cluster *session.Session) error {
-	probeContext, cancel := context.WithTimeout(ctx, catalogProbeTimeout)
-	defer cancel()
-	switch status, err := cluster.Catalog.GetStatus(probeContext); {
-	case err == nil:
-		return errcode.New(errcode.Precondition, "the catalog is running, with the leader %s; a restore is only for the loss of its voters", status.Leader)
-	case errcode.IsRetryable(err):
-		return consensus.CheckRestore(ctx, cluster.Transport, cluster.Catalog.GetLineage())
-	default:
-		return err
-	}
 }
 
 func newReleaseLostSharesCommand(flags *base.Flags) *cobra.Command {

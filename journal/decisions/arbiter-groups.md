@@ -1,4 +1,4 @@
-# At most one catalog: witness groups and applied machines
+# At most one catalog: arbiter groups and applied machines
 
 ## The problem
 
@@ -21,15 +21,15 @@ because each party counted something else. Four tests and one script showed it.
 | The oldest group of each zone | No state, but in 66 groups the loss of 2 particular ones would block a cold start. |
 | A lease of 30 servers at any size, and a recovery by all but 29 | At 990 servers, a recovery after the loss of a zone would rest on an administrator's statement about 198 machines. Kept only where no record exists. |
 | An administrator activates groups in a second configuration | A step that is forgotten leaves a large cluster on its first five groups. |
-| **A replicated set of witness groups that changes by joint quorums** | Chosen. It needs no command, and one function counts for every party. |
+| **A replicated set of arbiter groups that changes by joint quorums** | Chosen. It needs no command, and one function counts for every party. |
 
 ## The design
 
 **Sizes.** For a set S of groups with n servers, a *quorum* is q(S) = ⌊(n + 15) / 2⌋ + 1 of them, and a *lease set* is n − q(S) + 1: 46 and 30 of 75.
 A quorum intersects every lease set of S. Two quorums share more than one group.
 
-**The record.** `Map.Witnesses` holds a log index, a set of groups, and during a change the outgoing set too. Log indexes grow across recoveries, so they order all records.
-Each server stores the newest record of a map that two voters have confirmed, in `catalog-witnesses`. The first record has index 1 and all groups of the configuration.
+**The record.** `Map.Arbiters` holds a log index, a set of groups, and during a change the outgoing set too. Log indexes grow across recoveries, so they order all records.
+Each server stores the newest record of a map that two voters have confirmed, in `catalog-arbiters`. The first record has index 1 and all groups of the configuration.
 
 **The census** (`lineage.Census`) is the one way to count. The asker exchanges lineages with all servers. Each first learns or stores the asker's lineage,
 then reads its stored record, and then its own lineage. The census *passes under a record r* if every set of r has enough answers that
@@ -90,17 +90,18 @@ So the old catalog's last lease began before t, and ends by t + 10 s. K serves f
 Two recoveries with one count meet at a server, which stores only the first. Two restores, whose voters start later, learn of each other in their cold starts, and stop.
 A lossless recovery does not wait, because its survivors leave the old voters no quorum. Mutations do not rely on the clock: each waits for every voter, or for a census that began after its proposal.
 
-`TestWitnessProtocolKeepsOneCatalog` in `internal/lineage` runs the real `Census` in a seeded model, with interleaved single messages, partitions, recoveries and changes of the
-groups. It also checks that each rule is necessary: the model finds two catalogs without it.
+`TestArbiterProtocolKeepsOneCatalog` in `internal/lineage` runs the real `Census` in a seeded model, with interleaved answers, partitions, restores from any record, and changes of the
+groups: 1,000 seeds, with about 6,300 changes and 2,000 recoveries. It asks whether any voter of a replaced catalog could get a lease from the servers that know no later one.
+With one of five rules removed, it finds two catalogs at seeds 1, 5, 10, 203 and 871. A first version drew the leases at random, and needed 65,792 seeds for the rarest.
 
 ## Without a record: the upgrade from 0.4.0
 
 At catalog format 4 no record exists, because 0.4.0 voters apply the same log. All groups of the configuration then count. A 0.4.0 voter's lease may need only a majority of its active servers,
 and no server can tell the command that number. So without a record, a restore and a recovery that waits for leases need **all but 29 servers**. That intersects every lease of any
 5 groups or more, and every 0.4.0 lease with at least 58 active servers. With 5 groups it is the same 46. The same rule holds if every answering server has an empty disk.
-The first record has the same set as the leases of new voters before it, so the step to format 5 needs no joint record.
+The first record has the same set as the leases of new voters before it, so the step to format 5 needs no joint record. The proof starts once that record is stable.
 
-Until the upgrade ends, the limits of 0.4.0 remain: uninstalled groups count for a cold start, and 0.4.0 voters count unapplied replacements. At format 5, servers refuse
+Until the upgrade ends, the limits of 0.4.0 remain: uninstalled groups count for a cold start (and for the lease of new voters), and 0.4.0 voters count unapplied replacements. At format 5, servers refuse
 the recovery of a 0.4.0 command, which counts by the old rule.
 
 ## Limits
@@ -108,5 +109,5 @@ the recovery of a 0.4.0 command, which counts by the old rule.
 - **An applied replacement is believed.** No protocol can check that a machine is off ([the argument](../bugs/catalog/replacements-of-running-servers.md)). Its predecessor is revoked on every server that has the configuration.
   So a wrong `apply-config` matters only if a quorum of the original machines never receives that configuration. The leader therefore renews its lease just before it proposes one. A wrong `--fenced` can make two catalogs.
 - A hypervisor that stops every clock of a quorum is undetectable. Restart such voters.
-- The witnesses change only while a quorum of both sets answers. Until then a drained group still counts.
+- The arbiters change only while a quorum of both sets answers. Until then a drained group still counts.
 - One lying server can only withhold its own answer. Two can report a false record of at least 5 groups, which matters only together with a partition and a confirmed recovery.

@@ -1,0 +1,105 @@
+package topology
+
+import "slices"
+
+const (
+	// MinArbiterGroupCount is the size of the smallest set of arbiter groups.
+	MinArbiterGroupCount = 5
+	// FirstArbiterIndex is the index of the first record of a cluster.
+	FirstArbiterIndex = 1
+)
+
+// Arbiters names the groups whose servers count for the catalog's lease, for a cold start, and for a recovery or restore.
+// It is immutable. journal/decisions/arbiter-groups.md has the protocol and its proof.
+type Arbiters struct {
+	// Index is the log index of the record. Log indexes grow across recoveries, so it orders all records.
+	Index uint64
+	// Groups is sorted.
+	Groups []GroupID
+	// OutgoingGroups is the previous set during a change. Both sets then count, each by itself.
+	OutgoingGroups []GroupID `cbor:",omitempty"`
+}
+
+// GetIndex returns Index, or 0 for nil.
+func (w *Arbiters) GetIndex() uint64 {
+	if w == nil {
+		return 0
+	}
+	return w.Index
+}
+
+// ListSets returns Groups, and OutgoingGroups during a change.
+func (w *Arbiters) ListSets() [][]GroupID {
+	if w.OutgoingGroups == nil {
+		return [][]GroupID{w.Groups}
+	}
+	return [][]GroupID{w.Groups, w.OutgoingGroups}
+}
+
+// IsEqual reports whether both records are the same.
+func (w *Arbiters) IsEqual(other *Arbiters) bool {
+	return w.Index == other.Index && slices.Equal(w.Groups, other.Groups) && slices.Equal(w.OutgoingGroups, other.OutgoingGroups)
+}
+
+// IsValid reports whether each set has MinArbiterGroupCount to MaxGroupCount distinct groups in ascending order.
+func (w *Arbiters) IsValid() bool {
+	return !slices.ContainsFunc(w.ListSets(), func(groups []GroupID) bool {
+		return len(groups) < MinArbiterGroupCount || len(groups) > MaxGroupCount || !slices.IsSorted(groups) ||
+			len(slices.Compact(slices.Clone(groups))) < len(groups)
+	})
+}
+
+// SelectNewerArbiters returns the record with the higher index. Either may be nil.
+func SelectNewerArbiters(a, b *Arbiters) *Arbiters {
+	if b.GetIndex() > a.GetIndex() {
+		return b
+	}
+	return a
+}
+
+// SelectArbiterGroups returns the groups that are installed and not draining, or those of m.Arbiters if they are too few.
+// A group enters once all but ExtraLossCount of its servers have reported a disk. m.Arbiters must not be nil.
+func (m *Map) SelectArbiterGroups() (groups []GroupID) {
+	for _, group := range m.Groups {
+		installedCount := 0
+		for _, server := range group.Servers {
+			if server.Disk != 0 {
+				installedCount++
+			}
+		}
+		isInstalled := installedCount >= len(group.Servers)-ExtraLossCount || installedCount > 0 && slices.Contains(m.Arbiters.Groups, group.ID)
+		if isInstalled && group.State != GroupDraining {
+			groups = append(groups, group.ID)
+		}
+	}
+	if len(groups) < MinArbiterGroupCount {
+		return m.Arbiters.Groups
+	}
+	return groups
+}
+
+// ListGroupIDs returns the ID of every group in ascending order.
+func (c *Config) ListGroupIDs() []GroupID {
+	ids := make([]GroupID, len(c.Groups))
+	for index, group := range c.Groups {
+		ids[index] = group.ID
+	}
+	return ids
+}
+
+// CountArbiterQuorum returns the size of a quorum of the servers of groupCount groups. Two quorums share more servers than one group has.
+func CountArbiterQuorum(groupCount, groupSize int) int { return (groupCount+1)*groupSize/2 + 1 }
+
+// GetRevokedSerial returns the highest revoked certificate serial of server, or 0.
+func (c *Config) GetRevokedSerial(server ServerID) uint64 {
+	return c.Revocations["server/"+server.String()]
+}
+
+// ListReplacedServers returns the servers of c to which next gives another address, or whose certificate it revokes.
+func (c *Config) ListReplacedServers(next *Config) []ServerID {
+	return slices.DeleteFunc(c.ListServers(), func(server ServerID) bool {
+		address, _ := c.GetAddress(server)
+		nextAddress, exists := next.GetAddress(server)
+		return !exists || nextAddress == address && next.GetRevokedSerial(server) == c.GetRevokedSerial(server)
+	})
+}
