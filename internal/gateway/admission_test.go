@@ -4,8 +4,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,36 +15,10 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
-	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/admission"
+	"github.com/tinmoor/coset/internal/gateway/byterange"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 )
-
-func TestMemoryOfWaitingRequestsIsBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const requestCount, metadataSize = 1000, 16000
-		g := &Gateway{writeBudget: newBudget(10_000_000)}
-		require.True(t, g.writeBudget.bytes.TryAcquire(g.writeBudget.size))
-		var refusedCount, admittedCount atomic.Int64
-		for range requestCount {
-			r := newRequest(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/bucket/key", nil))
-			r.Header.Set("X-Amz-Meta-Note", strings.Repeat("a", metadataSize))
-			go func() {
-				defer r.reservation.release()
-				if err := g.admitRequest(r); err == nil {
-					admittedCount.Add(1)
-				} else if s3error.GetCode(err) == s3error.SlowDown {
-					refusedCount.Add(1)
-				}
-			}()
-		}
-		synctest.Wait()
-		waiterCount := requestCount - refusedCount.Load()
-		g.writeBudget.bytes.Release(g.writeBudget.size)
-		synctest.Wait()
-		require.InDelta(t, g.writeBudget.size/(24<<10+metadataSize), waiterCount, 2)
-		require.Equal(t, waiterCount, admittedCount.Load())
-	})
-}
 
 func TestConnectionLimitFollowsMemoryLimit(t *testing.T) {
 	for memoryLimit, expectedCount := range map[int64]int{MinMemoryLimit: 2048, DefaultMemoryLimit: 16384, 2 * DefaultMemoryLimit: 16384} {
@@ -72,17 +44,17 @@ func TestDownloadsSendFetchedBytesBeforeReleasingReservation(t *testing.T) {
 		version, err := client.PinVersion(t.Context(), clustertest.Bucket, "key", coset.PinOptions{})
 		require.NoError(t, err)
 		defer version.Close()
-		readBudget := newBudget(2 * (baseRequestSize + maxBufferedSize))
+		readBudget := admission.NewBudget(2 * (admission.BaseRequestSize + admission.MaxBufferedSize))
 		var downloads errgroup.Group
 		var responses []*httptest.ResponseRecorder
 		for range downloadCount {
 			response := httptest.NewRecorder()
 			responses = append(responses, response)
 			r := newRequest(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/bucket/key", nil))
-			r.status, r.reservation.budget = http.StatusPartialContent, readBudget
+			r.status, r.reservation.Budget = http.StatusPartialContent, readBudget
 			downloads.Go(func() error {
-				d := &download{request: r, object: version, remaining: byteRange{0, rangeSize}}
-				defer r.reservation.release()
+				d := &download{request: r, object: version, remaining: byterange.Range{Length: rangeSize}}
+				defer r.reservation.Release()
 				defer d.close()
 				return d.copyBytes(rangeSize, make([]byte, largeBlockSize))
 			})
@@ -98,11 +70,13 @@ func TestDownloadsSendFetchedBytesBeforeReleasingReservation(t *testing.T) {
 func TestSmallerReservationDoesNotWaitAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRequest(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/bucket/key", nil))
-		readBudget := newBudget(baseRequestSize + maxBufferedSize)
-		r.reservation.budget = readBudget
-		require.NoError(t, r.reserveMemory(maxBufferedSize))
-		go func() { _ = readBudget.bytes.Acquire(t.Context(), readBudget.size) }()
+		readBudget := admission.NewBudget(admission.BaseRequestSize + admission.MaxBufferedSize)
+		r.reservation.Budget = readBudget
+		require.NoError(t, r.reserveMemory(admission.MaxBufferedSize))
+		go func() {
+			_ = (&admission.Reservation{Budget: readBudget}).Resize(r.Request, admission.MaxBufferedSize, true)
+		}()
 		synctest.Wait()
-		require.NoError(t, r.reserveMemory(maxBufferedSize-firstBlockSize))
+		require.NoError(t, r.reserveMemory(admission.MaxBufferedSize-firstBlockSize))
 	})
 }

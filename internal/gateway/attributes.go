@@ -7,14 +7,17 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
+	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
 type objectAttributes struct {
-	ETag         string                           `xml:",omitempty"`
-	Checksum     *struct{ Elements []xmlElement } `xml:",omitempty"`
-	ObjectParts  *objectParts                     `xml:",omitempty"`
-	StorageClass string                           `xml:",omitempty"`
-	ObjectSize   *int64                           `xml:",omitempty"`
+	ETag         string                              `xml:",omitempty"`
+	Checksum     *struct{ Elements []s3xml.Element } `xml:",omitempty"`
+	ObjectParts  *objectParts                        `xml:",omitempty"`
+	StorageClass string                              `xml:",omitempty"`
+	ObjectSize   *int64                              `xml:",omitempty"`
 }
 
 type objectParts struct {
@@ -32,15 +35,15 @@ func (g *Gateway) getObjectAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
-	info, value := object.GetInfo(), findChecksum(metadata)
+	info, value := object.GetInfo(), s3metadata.FindChecksum(metadata)
 	var result objectAttributes
 	for name := range strings.SplitSeq(strings.Join(r.Header.Values("X-Amz-Object-Attributes"), ","), ",") {
 		switch strings.TrimSpace(name) {
 		case "ETag":
-			result.ETag = strings.Trim(formatETag(info.Version), `"`)
+			result.ETag = strings.Trim(s3id.FormatETag(info.Version), `"`)
 		case "Checksum":
 			if value.Algorithm != nil {
-				result.Checksum = &struct{ Elements []xmlElement }{formatObjectChecksum(value)}
+				result.Checksum = &struct{ Elements []s3xml.Element }{s3metadata.FormatObjectChecksum(value)}
 			}
 		case "ObjectParts":
 			if result.ObjectParts, err = g.describeObjectParts(r, object.ListParts(), value.Algorithm); err != nil {

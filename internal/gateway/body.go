@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"bytes"
-	"encoding/xml"
 	"errors"
 	"io"
 	"net/http"
@@ -11,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
 const (
@@ -98,13 +97,11 @@ func (r *request) readDocument(checksumHeader http.Header) ([]byte, error) {
 	return nil, s3error.MaxMessageLengthExceeded.Errorf("The XML body is larger than %d bytes.", maxXMLSize)
 }
 
-// parseXML decodes document, which must be exactly one well-formed element, into target.
-func parseXML(document []byte, target any) error {
-	// The decoder's own messages quote the input, which may hold checksums.
-	malformed := s3error.MalformedXML.Errorf("The XML body is not well-formed, or does not match the schema of the operation.")
-	decoder := xml.NewDecoder(bytes.NewReader(document))
-	if decoder.Decode(target) != nil || len(bytes.TrimSpace(document[decoder.InputOffset():])) > 0 {
-		return malformed
+// readXML parses the request's body into document.
+func (r *request) readXML(document any) error {
+	body, err := r.readDocument(r.Header)
+	if err != nil {
+		return err
 	}
-	return checkXMLElements(document)
+	return s3xml.Parse(body, document)
 }

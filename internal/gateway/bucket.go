@@ -10,6 +10,8 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
 const (
@@ -24,7 +26,7 @@ type owner struct {
 	DisplayName string
 }
 
-var gatewayOwner = &owner{ID: "coset", DisplayName: "coset"}
+var gatewayOwner = &owner{ID: s3id.OwnerID, DisplayName: "coset"}
 
 type emptyTagging struct{ TagSet struct{} }
 
@@ -65,7 +67,7 @@ func (g *Gateway) createBucket(r *request) error {
 		XMLName xml.Name `xml:"CreateBucketConfiguration"`
 	}
 	if len(body) > 0 {
-		if err := parseXML(body, &configuration); err != nil {
+		if err := s3xml.Parse(body, &configuration); err != nil {
 			return err
 		}
 	}

@@ -15,10 +15,12 @@ const (
 	uploadCacheLifetime = 7 * 24 * time.Hour
 	// recentWriteLifetime covers a client's retries.
 	recentWriteLifetime = 10 * time.Minute
-	uploadCacheSize     = 4096
-	hostCacheSize       = 64
-	recentWriteCount    = 1024
-	partCacheSize       = 2 * coset.MaxPartNumber
+	// corsCacheLifetime is the time for which a gateway may apply rules that were replaced through another.
+	corsCacheLifetime = 2 * time.Second
+	corsCacheSize     = 128
+	uploadCacheSize   = 4096
+	recentWriteCount  = 1024
+	partCacheSize     = 2 * coset.MaxPartNumber
 )
 
 // caches holds data in memory. What reads use is immutable and under random IDs, so it cannot become stale.
@@ -32,9 +34,7 @@ type caches struct {
 	parts         cache[coset.PartID, coset.Metadata]
 	uploadHashers cache[coset.Upload, *uploadHasher]
 	recentWrites  cache[recentWriteKey, recentWrite]
-	// missingBuckets holds the leading labels of host names that named no bucket.
-	missingBuckets cache[string, struct{}]
-	corsRules      cache[string, []coset.CORSRule]
+	corsRules     cache[string, []coset.CORSRule]
 }
 
 type versionKey struct {
@@ -58,7 +58,6 @@ func newCaches(options Options) *caches {
 		uploadHashers:  newCache[coset.Upload, *uploadHasher](uploadHasherCacheSize, uploadCacheLifetime),
 		versionHashers: newCache[versionKey, *versionHasher](int(options.MemoryLimit/memoryPerVersionHasher), uploadCacheLifetime),
 		recentWrites:   newCache[recentWriteKey, recentWrite](recentWriteCount, recentWriteLifetime),
-		missingBuckets: newCache[string, struct{}](hostCacheSize, time.Second),
 		corsRules:      newCache[string, []coset.CORSRule](corsCacheSize, corsCacheLifetime),
 	}
 	if !options.DisableCache {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 )
 
 var errPreconditionFailed = s3error.PreconditionFailed.Errorf("A precondition of the request does not hold.")
@@ -16,7 +18,7 @@ var errPreconditionFailed = s3error.PreconditionFailed.Errorf("A precondition of
 func matchesETagList(list string, version coset.VersionID) bool {
 	for element := range strings.SplitSeq(list, ",") {
 		element = strings.TrimSpace(element)
-		if element == "*" || parseETag[coset.VersionID](strings.TrimPrefix(element, "W/")) == version {
+		if element == "*" || s3id.ParseETag[coset.VersionID](strings.TrimPrefix(element, "W/")) == version {
 			return true
 		}
 	}
@@ -49,8 +51,8 @@ func evaluateConditions(header http.Header, prefix string, version coset.Version
 
 // CreateMultipartUpload seals its etagConditions in the upload's metadata under these names.
 const (
-	uploadIfMatchName     = uploadEntryPrefix + "if-match"
-	uploadIfNoneMatchName = uploadEntryPrefix + "if-none-match"
+	uploadIfMatchName     = s3metadata.UploadEntryPrefix + "if-match"
+	uploadIfNoneMatchName = s3metadata.UploadEntryPrefix + "if-none-match"
 )
 
 // etagConditions holds the values of If-Match and If-None-Match.
@@ -125,7 +127,7 @@ func (g *Gateway) evaluateWriteHeaders(r *request, headers etagConditions) (writ
 	case ifMatch != "" && !matchesETagList(ifMatch, info.Version) || matchesETagList(ifNoneMatch, info.Version):
 		return writeConditions{}, errPreconditionFailed
 	default:
-		return writeConditions{coset.Conditions{IfMatch: info.Version}, parseETag[coset.VersionID](ifMatch) != info.Version}, nil
+		return writeConditions{coset.Conditions{IfMatch: info.Version}, s3id.ParseETag[coset.VersionID](ifMatch) != info.Version}, nil
 	}
 }
 
@@ -140,9 +142,37 @@ func (c writeConditions) convertError(err error) error {
 // isVersionNamed reports whether selectedVersion or one of etags can select no other version than that of info.
 func isVersionNamed(info coset.ObjectInfo, selectedVersion coset.VersionID, etags ...string) bool {
 	for _, etag := range etags {
-		if parseETag[coset.VersionID](etag) == info.Version {
+		if s3id.ParseETag[coset.VersionID](etag) == info.Version {
 			return true
 		}
 	}
 	return selectedVersion != coset.VersionID{} && selectedVersion != coset.NullVersion
+}
+
+// getLastModified dates a version at the start of its write, as S3 does. The AWS CLI's sync takes a file that is older as
+// stored, so a later time would hide an edit during the upload.
+func getLastModified(info coset.ObjectInfo) time.Time {
+	return info.ModifiedAt.Add(-info.WriteDuration).Truncate(time.Second)
+}
+
+// isCommittedSince is false for the version's own Last-Modified, unless another version may have had that date.
+func isCommittedSince(info coset.ObjectInfo, since time.Time) bool {
+	if since.Equal(getLastModified(info)) {
+		return info.HasAmbiguousDate
+	}
+	return info.ModifiedAt.Truncate(time.Second).After(since)
+}
+
+// evaluateLookupConditions is evaluateReadConditions for the result of a lookup of selectedVersion. If that is zero, the key
+// also counts as modified when info became current again by the destruction of a newer version.
+func (g *Gateway) evaluateLookupConditions(r *request, prefix string, info coset.ObjectInfo, selectedVersion coset.VersionID) (status int, err error) {
+	info.HasAmbiguousDate = info.HasAmbiguousDate && !isVersionNamed(info, selectedVersion)
+	status = evaluateConditions(r.Header, prefix, info.Version, func(since time.Time) bool {
+		isModified := isCommittedSince(info, since)
+		if !isModified && err == nil && selectedVersion == (coset.VersionID{}) && !since.Equal(getLastModified(info)) {
+			isModified, err = g.client.HasPromotionSince(r.Context(), info, since)
+		}
+		return isModified
+	})
+	return status, err
 }

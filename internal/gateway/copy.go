@@ -13,16 +13,17 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
+	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
 // A copy is decoded and encoded again by the gateway: shares are bound to their key, and no server may decode them.
 
-const versionIDQuery = "?versionId="
-
 type copyResult struct {
 	ETag         string
 	LastModified string
-	Checksum     []xmlElement
+	Checksum     []s3xml.Element
 }
 
 // copySource is the pinned source of a copy.
@@ -38,13 +39,13 @@ func (r *request) hasCopySource() bool { return len(r.Header["X-Amz-Copy-Source"
 
 // parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which BUCKET/KEY is percent-encoded and + is a space.
 func parseCopySource(text string) (bucket, key string, version coset.VersionID, err error) {
-	encodedPath, versionID, _ := strings.Cut(text, versionIDQuery)
+	encodedPath, versionID, _ := strings.Cut(text, s3id.VersionIDQuery)
 	path, err := url.QueryUnescape(encodedPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" || !utf8.ValidString(path) {
 		return "", "", version, s3error.InvalidArgument.Errorf("x-amz-copy-source must have the form BUCKET/KEY, in percent-encoded UTF-8.")
 	}
-	version, err = parseVersionID(versionID)
+	version, err = s3id.ParseVersionID(versionID)
 	return bucket, key, version, err
 }
 
@@ -75,7 +76,7 @@ func (g *Gateway) openCopySource(r *request, isPartial bool) (*copySource, error
 		return nil, err
 	}
 	if source.GetInfo().Versioned {
-		r.setHeader("x-amz-copy-source-version-id", formatVersionID(source.GetInfo()))
+		r.setHeader("x-amz-copy-source-version-id", s3id.FormatVersionID(source.GetInfo()))
 	}
 	if status, err := g.evaluateLookupConditions(r, "X-Amz-Copy-Source-", source.GetInfo(), version); err != nil || status != http.StatusOK {
 		_ = source.Close()
@@ -122,7 +123,7 @@ func (g *Gateway) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	algorithm := findChecksum(sourceMetadata).Algorithm
+	algorithm := s3metadata.FindChecksum(sourceMetadata).Algorithm
 	if name := r.Header.Get("X-Amz-Checksum-Algorithm"); name != "" {
 		if algorithm, err = checksum.ParseAlgorithm(name); err != nil {
 			return err
@@ -143,16 +144,16 @@ func (g *Gateway) copyObject(r *request) error {
 	}
 	r.setVersionID(info)
 	return r.writeResult("CopyObjectResult", copyResult{
-		formatETag(info.Version), formatTime(getLastModified(info)), formatObjectChecksum(data.GetValue(algorithm)),
+		s3id.FormatETag(info.Version), formatTime(getLastModified(info)), s3metadata.FormatObjectChecksum(data.GetValue(algorithm)),
 	})
 }
 
 // getCopyMetadata applies x-amz-metadata-directive. A copy always keeps the MD5 and the file's mode, which S3 clients cannot send.
 func (r *request) getCopyMetadata(source coset.ObjectInfo, sourceMetadata coset.Metadata) (metadata coset.Metadata, err error) {
-	isOntoItself := source.Bucket == r.bucket && source.Key == r.key && !strings.Contains(r.Header.Get("X-Amz-Copy-Source"), versionIDQuery)
+	isOntoItself := source.Bucket == r.bucket && source.Key == r.key && !strings.Contains(r.Header.Get("X-Amz-Copy-Source"), s3id.VersionIDQuery)
 	switch r.Header.Get("X-Amz-Metadata-Directive") {
 	case "REPLACE":
-		if metadata, err = parseMetadata(r.Header); err != nil {
+		if metadata, err = s3metadata.Parse(r.Header); err != nil {
 			return nil, err
 		}
 		if isOntoItself {
@@ -166,12 +167,12 @@ func (r *request) getCopyMetadata(source coset.ObjectInfo, sourceMetadata coset.
 		}
 		metadata = maps.Clone(sourceMetadata)
 		maps.DeleteFunc(metadata, func(name, _ string) bool {
-			return isChecksumName(name) || strings.HasPrefix(name, uploadEntryPrefix)
+			return s3metadata.IsChecksumName(name) || strings.HasPrefix(name, s3metadata.UploadEntryPrefix)
 		})
 	default:
 		return nil, s3error.InvalidArgument.Errorf("x-amz-metadata-directive must be COPY or REPLACE.")
 	}
-	for _, name := range []string{contentMD5Name, fileModeName} {
+	for _, name := range []string{s3metadata.ContentMD5Name, s3metadata.FileModeName} {
 		if value := sourceMetadata[name]; value != "" {
 			metadata[name] = value
 		}

@@ -7,8 +7,11 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/byterange"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 )
 
 // partSourceName is the entry of a copied part's metadata that holds its partSource as JSON.
@@ -37,11 +40,11 @@ func (g *Gateway) copyPart(r *request) error {
 		return err
 	}
 	defer source.Close()
-	bytes, err := parseCopyRange(rangeText, source.GetInfo().Size)
+	bytes, err := byterange.ParseCopyRange(rangeText, source.GetInfo().Size)
 	if err != nil {
 		return err
 	}
-	reader, err := source.NewRangeReader(r.Context(), bytes.offset, bytes.length)
+	reader, err := source.NewRangeReader(r.Context(), bytes.Offset, bytes.Length)
 	if err != nil {
 		return err
 	}
@@ -53,17 +56,17 @@ func (g *Gateway) copyPart(r *request) error {
 	var part coset.PartInfo
 	var value checksum.Value
 	err = r.runWithKeepAlive(func() (err error) {
-		part, value, err = g.storePart(r, checksum.NewReader(reader, bytes.length), nil, metadata)
+		part, value, err = g.storePart(r, checksum.NewReader(reader, bytes.Length), nil, metadata)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return r.writeResult("CopyPartResult", copyResult{formatETag(part.ID), formatTime(part.ModifiedAt), formatPartChecksum(value)})
+	return r.writeResult("CopyPartResult", copyResult{s3id.FormatETag(part.ID), formatTime(part.ModifiedAt), s3metadata.FormatPartChecksum(value)})
 }
 
 // formatPartSource returns the metadata of the part that copies bytes from source.
-func formatPartSource(ctx context.Context, source *copySource, bytes byteRange) (coset.Metadata, error) {
+func formatPartSource(ctx context.Context, source *copySource, bytes byterange.Range) (coset.Metadata, error) {
 	metadata, err := source.ReadMetadata(ctx)
 	if err != nil {
 		return nil, err
@@ -71,9 +74,9 @@ func formatPartSource(ctx context.Context, source *copySource, bytes byteRange) 
 	info := source.GetInfo()
 	keyHash := sha256.Sum256([]byte(info.Bucket + "/" + info.Key))
 	record := partSource{
-		KeyHash: keyHash[:], Version: info.Version, Offset: bytes.offset, Length: bytes.length, Size: info.Size,
+		KeyHash: keyHash[:], Version: info.Version, Offset: bytes.Offset, Length: bytes.Length, Size: info.Size,
 		IsValidated: source.isNamed, IsDestination: source.isDestination,
-		MD5: metadata[contentMD5Name], Mode: metadata[fileModeName],
+		MD5: metadata[s3metadata.ContentMD5Name], Mode: metadata[s3metadata.FileModeName],
 	}
 	text, err := json.Marshal(record)
 	return coset.Metadata{partSourceName: string(text)}, err
@@ -147,10 +150,10 @@ func (p copiedParts) getWholeVersion() coset.VersionID {
 func (p copiedParts) getInheritedMetadata() coset.Metadata {
 	metadata := coset.Metadata{}
 	if index := slices.IndexFunc(p.sources, func(source partSource) bool { return source.Mode != "" }); index >= 0 {
-		metadata[fileModeName] = p.sources[index].Mode
+		metadata[s3metadata.FileModeName] = p.sources[index].Mode
 	}
 	if p.isWhole && p.sources[0].MD5 != "" {
-		metadata[contentMD5Name] = p.sources[0].MD5
+		metadata[s3metadata.ContentMD5Name] = p.sources[0].MD5
 	}
 	return metadata
 }

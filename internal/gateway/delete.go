@@ -11,6 +11,8 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
 const maxDeleteCount = 1000
@@ -31,7 +33,7 @@ type deleteDocument struct {
 }
 
 type deleteOutcome struct {
-	Key                   xmlText
+	Key                   s3xml.Text
 	VersionID             string `xml:"VersionId,omitempty"`
 	DeleteMarker          bool   `xml:",omitempty"`
 	DeleteMarkerVersionID string `xml:"DeleteMarkerVersionId,omitempty"`
@@ -61,7 +63,7 @@ func (g *Gateway) deleteObject(r *request) error {
 }
 
 func parseDeleteDocument(body []byte) (document deleteDocument, err error) {
-	if err := parseXML(body, &document); err != nil {
+	if err := s3xml.Parse(body, &document); err != nil {
 		return document, err
 	}
 	if len(document.Objects) == 0 || len(document.Objects) > maxDeleteCount {
@@ -96,9 +98,9 @@ func (g *Gateway) deleteObjects(r *request) error {
 	}
 	var response struct{ Deleted, Error []deleteOutcome }
 	for i, target := range document.Objects {
-		outcome := deleteOutcome{Key: xmlText(target.Key), VersionID: target.VersionID}
+		outcome := deleteOutcome{Key: s3xml.Text(target.Key), VersionID: target.VersionID}
 		if info := results[i].Info; info.DeleteMarker {
-			outcome.DeleteMarker, outcome.DeleteMarkerVersionID = true, formatVersionID(info)
+			outcome.DeleteMarker, outcome.DeleteMarkerVersionID = true, s3id.FormatVersionID(info)
 		}
 		if results[i].Err != nil {
 			s3Error := convertError(results[i].Err)
@@ -151,7 +153,7 @@ func (r *request) authorizeDeletion(target deleteTarget, getBucket func() (coset
 	if err := r.pair.RequireAction(auth.Delete, r.bucket, target.Key); err != nil {
 		return coset.VersionID{}, err
 	}
-	version, err := parseVersionID(target.VersionID)
+	version, err := s3id.ParseVersionID(target.VersionID)
 	adminErr := r.pair.RequireAction(auth.Admin, r.bucket, target.Key)
 	if err != nil || adminErr == nil {
 		return version, err

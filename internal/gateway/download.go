@@ -7,6 +7,8 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/gateway/admission"
+	"github.com/tinmoor/coset/internal/gateway/byterange"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
@@ -51,30 +53,30 @@ type download struct {
 	request    *request
 	object     *coset.PinnedVersion
 	info       coset.ObjectInfo
-	remaining  byteRange     // not yet read from the cluster or the cache
-	reader     *coset.Reader // at remaining.offset; nil while suspended
-	openedAt   time.Time     // of reader
-	drainTime  time.Duration // spent in writes after the time slice of reader
+	remaining  byterange.Range // not yet read from the cluster or the cache
+	reader     *coset.Reader   // at remaining.Offset; nil while suspended
+	openedAt   time.Time       // of reader
+	drainTime  time.Duration   // spent in writes after the time slice of reader
 	firstBlock []byte
 	rank       int64 // number of long downloads, with this one, at its start; 0 for a short download
 }
 
 func (d *download) getFirstBlockKey() blockKey {
-	return blockKey{getVersionKey(d.info), d.remaining.offset, min(d.remaining.length, firstBlockSize)}
+	return blockKey{getVersionKey(d.info), d.remaining.Offset, min(d.remaining.Length, firstBlockSize)}
 }
 
 // start begins to fetch what is not cached of the range. It does not wait for data.
 func (d *download) start() error {
-	if d.remaining.length == 0 {
+	if d.remaining.Length == 0 {
 		return nil
 	}
-	if d.remaining.length >= longDownloadSize {
+	if d.remaining.Length >= longDownloadSize {
 		d.rank = d.gateway.longDownloadCount.Add(1)
 		if limit := d.gateway.options.MemoryLimit / memoryPerLongDownload; d.rank > limit {
 			return s3error.SlowDown.Errorf("The gateway already serves %d long downloads. Send fewer at once, or raise its memory limit.", limit)
 		}
 	}
-	if d.takeCachedBlock(); d.remaining.length == 0 {
+	if d.takeCachedBlock(); d.remaining.Length == 0 {
 		return nil
 	}
 	return d.openReader()
@@ -106,7 +108,7 @@ func (d *download) readFirstBlock() error {
 
 // writeBlocks sends the first block and the rest of the range.
 func (d *download) writeBlocks() error {
-	if err := d.writeBlock(d.firstBlock); err != nil || d.remaining.length == 0 {
+	if err := d.writeBlock(d.firstBlock); err != nil || d.remaining.Length == 0 {
 		return err
 	}
 	d.firstBlock = nil
@@ -123,7 +125,7 @@ func (d *download) writeBlocks() error {
 		}
 		d.limitUnsentBytes(0)
 	}
-	return d.copyBytes(d.remaining.length, storage.Bytes)
+	return d.copyBytes(d.remaining.Length, storage.Bytes)
 }
 
 func (d *download) limitUnsentBytes(limit int) {
@@ -134,8 +136,8 @@ func (d *download) limitUnsentBytes(limit int) {
 
 // copyBytes sends the next byteCount bytes, or fewer if the range ends, through storage.
 func (d *download) copyBytes(byteCount int64, storage []byte) error {
-	for endOffset := d.remaining.offset + min(byteCount, d.remaining.length); d.remaining.offset < endOffset; {
-		block := storage[:min(int64(len(storage)), endOffset-d.remaining.offset)]
+	for endOffset := d.remaining.Offset + min(byteCount, d.remaining.Length); d.remaining.Offset < endOffset; {
+		block := storage[:min(int64(len(storage)), endOffset-d.remaining.Offset)]
 		drainBytes := d.enforceTimeSlice()
 		if drainBytes > 0 {
 			block = block[:min(int64(len(block)), drainBytes)]
@@ -162,7 +164,7 @@ func (d *download) copyBytes(byteCount int64, storage []byte) error {
 // enforceTimeSlice returns the fetched bytes that a download whose time slice has ended may still send. If there are
 // none, it closes the reader. During the time slice it returns 0.
 func (d *download) enforceTimeSlice() (drainBytes int64) {
-	if d.reader == nil || d.request.reservation.budget.waiterBytes.Load() == 0 || time.Since(d.openedAt) <= timeSlice {
+	if d.reader == nil || !d.request.reservation.Budget.HasWaiters() || time.Since(d.openedAt) <= timeSlice {
 		return 0
 	}
 	if drainBytes = d.reader.PauseReadAhead(); drainBytes > 0 && d.drainTime < drainTimeout {
@@ -181,8 +183,8 @@ func (d *download) readBlock(block []byte) error {
 }
 
 func (d *download) consumeBytes(byteCount int) {
-	d.remaining.offset += int64(byteCount)
-	d.remaining.length -= int64(byteCount)
+	d.remaining.Offset += int64(byteCount)
+	d.remaining.Length -= int64(byteCount)
 }
 
 // writeBlock suspends the download if the write blocks for stallTimeout. The timer's goroutine may
@@ -194,7 +196,7 @@ func (d *download) writeBlock(block []byte) error {
 	suspended := make(chan struct{})
 	timer := time.AfterFunc(stallTimeout, func() {
 		d.closeReader()
-		d.request.reservation.release()
+		d.request.reservation.Release()
 		close(suspended)
 	})
 	err := d.request.writeBody(block)
@@ -209,22 +211,22 @@ func (d *download) openReader() (err error) {
 		return err
 	}
 	d.openedAt, d.drainTime = time.Now(), 0
-	d.reader, err = d.object.NewRangeReader(d.request.Context(), d.remaining.offset, d.getReadLength())
+	d.reader, err = d.object.NewRangeReader(d.request.Context(), d.remaining.Offset, d.getReadLength())
 	return err
 }
 
 // reserveMemory counts a cached block too, so that its expiry during a prefetch needs no larger reservation.
 func (d *download) reserveMemory() error {
-	return d.request.reserveMemory(min(int64(len(d.firstBlock))+d.remaining.length, maxBufferedSize))
+	return d.request.reserveMemory(min(int64(len(d.firstBlock))+d.remaining.Length, admission.MaxBufferedSize))
 }
 
 // getReadLength returns the length for the reader of the remaining range. htslib abandons ranges that reach the end of
 // the object, and a negative length keeps their read-ahead small.
 func (d *download) getReadLength() int64 {
-	if d.remaining.length > largeBlockSize && d.remaining.offset+d.remaining.length == d.info.Size {
+	if d.remaining.Length > largeBlockSize && d.remaining.Offset+d.remaining.Length == d.info.Size {
 		return -1
 	}
-	return d.remaining.length
+	return d.remaining.Length
 }
 
 func (d *download) close() {

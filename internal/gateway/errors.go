@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/tinmoor/coset"
@@ -105,10 +106,30 @@ func (g *Gateway) recordRefusedUpload(r *request, err error) (mustReset bool) {
 		return false
 	}
 	if err != nil {
-		g.metrics.refusedUploads.Inc()
+		g.metrics.RecordRefusedUpload()
 		g.options.Logger.Error("refused an upload request of htslib: the program may exit 0 with nothing stored",
 			"operation", r.operation, "bucket", r.bucket, "key", r.key, "request_id", r.id, "error", err)
 	}
 	// htslib aborts an upload only after a failure.
 	return r.operation == "AbortMultipartUpload" || r.operation == "CompleteMultipartUpload" && err != nil
+}
+
+// convertLookupError sets the headers for a lookup of the request's key and version that ended with err, and returns the error to report.
+func (r *request) convertLookupError(err error) error {
+	if !errors.Is(err, coset.ErrNotFound) {
+		return err
+	}
+	marker, isMarker := coset.GetDeleteMarker(err)
+	if r.setHeader(deleteMarkerHeader, strconv.FormatBool(isMarker)); isMarker {
+		r.setVersionID(marker)
+	}
+	switch {
+	case r.version == coset.VersionID{}:
+		return err
+	case isMarker:
+		r.setHeader("Last-Modified", marker.ModifiedAt.Format(http.TimeFormat))
+		return s3error.MethodNotAllowed.Errorf("The version is a delete marker.")
+	default:
+		return s3error.NoSuchVersion.Errorf("%v", err)
+	}
 }

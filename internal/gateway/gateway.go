@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +22,12 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/accesslog"
+	"github.com/tinmoor/coset/internal/gateway/admission"
 	"github.com/tinmoor/coset/internal/gateway/auth"
+	"github.com/tinmoor/coset/internal/gateway/metrics"
 	"github.com/tinmoor/coset/internal/gateway/readpin"
 	"github.com/tinmoor/coset/internal/gateway/signature"
+	"github.com/tinmoor/coset/internal/gateway/virtualhost"
 	"github.com/tinmoor/coset/internal/httpserver"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -68,7 +72,8 @@ type Gateway struct {
 	client      *coset.Client
 	options     Options
 	caches      *caches
-	metrics     *metrics
+	metrics     *metrics.Metrics
+	hosts       *virtualhost.Resolver
 	readChecker *readpin.Checker
 	keys        *auth.Keyring
 	accessLog   accesslog.Log
@@ -78,7 +83,7 @@ type Gateway struct {
 	backgroundHashes *errgroup.Group
 
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
-	readBudget, writeBudget *budget
+	readBudget, writeBudget *admission.Budget
 	longDownloadCount       atomic.Int64
 }
 
@@ -114,10 +119,11 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 		client:      client,
 		options:     options,
 		caches:      newCaches(options),
-		metrics:     newMetrics(client),
+		metrics:     metrics.New(client),
+		hosts:       virtualhost.NewResolver(client, options.Domains),
 		readChecker: readpin.NewChecker(client),
-		readBudget:  newBudget(options.MemoryLimit / 6),
-		writeBudget: newBudget(options.MemoryLimit / 6),
+		readBudget:  admission.NewBudget(options.MemoryLimit / 6),
+		writeBudget: admission.NewBudget(options.MemoryLimit / 6),
 	}, nil
 }
 
@@ -140,9 +146,9 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	r.Request = httpRequest.WithContext(ctx)
 	var err error
 	defer func() {
-		r.reservation.release()
+		r.reservation.Release()
 		g.accessLog.RecordEnd(r.Context(), r.getAccessRecord(), getErrorName(err), time.Since(r.startedAt))
-		g.metrics.recordRequest(r, time.Since(r.startedAt))
+		g.metrics.RecordRequest(r.operation, r.status, time.Since(r.startedAt))
 	}()
 	// net/http reads the rest of a body that the handler has left, and sets no deadline for that.
 	if r.ContentLength != 0 {
@@ -168,18 +174,17 @@ func (g *Gateway) dispatchRequest(r *request) error {
 	if err := r.parseTarget(); err != nil {
 		return err
 	}
-	if r.Method == http.MethodOptions {
-		return g.answerPreflight(r)
-	}
-	if _, err := g.applyCORS(r, r.Method, nil); err != nil {
+	if err := g.applyCORS(r); err != nil || r.Method == http.MethodOptions {
 		return err
 	}
 	if err := r.authenticate(g.keys); err != nil {
 		return err
 	}
 	g.connections.MarkAuthenticated(r.getConnection())
-	if err := g.resolveHost(r); err != nil {
+	if bucket, err := g.hosts.FindBucket(r.Context(), r.Host); err != nil {
 		return err
+	} else if bucket != "" {
+		r.bucket, r.key = bucket, strings.TrimPrefix(r.URL.Path, "/")
 	}
 	selected, err := findRoute(r)
 	if err != nil {
@@ -197,4 +202,22 @@ func (g *Gateway) dispatchRequest(r *request) error {
 		return err
 	}
 	return selected.handle(g, r)
+}
+
+// NewMetricsHandler returns a handler that serves the gateway's metrics in Prometheus format.
+func (g *Gateway) NewMetricsHandler() http.Handler {
+	return g.metrics.NewHandler()
+}
+
+// admitRequest reserves memory for r. A download resizes its reservation once it knows its length.
+func (g *Gateway) admitRequest(r *request) error {
+	r.reservation.Budget = g.writeBudget
+	transferSize := r.ContentLength
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		r.reservation.Budget = g.readBudget
+	}
+	if transferSize < 0 || r.key == "" || r.hasCopySource() {
+		transferSize = admission.MaxBufferedSize
+	}
+	return r.reserveMemory(min(transferSize, admission.MaxBufferedSize))
 }

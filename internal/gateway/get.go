@@ -2,19 +2,24 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/tinmoor/coset"
-	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/byterange"
 	"github.com/tinmoor/coset/internal/gateway/readpin"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 	"github.com/tinmoor/coset/internal/httpserver"
 )
 
 // selection is what a GetObject or HeadObject request asks for.
 type selection struct {
-	byteRange
+	byterange.Range
 	isPartial bool
 	part      *coset.PartInfo // set if the request names a part of a multipart object
 }
@@ -53,7 +58,7 @@ func (g *Gateway) getObject(r *request) error {
 	body := &download{gateway: g, request: r, object: object, info: info}
 	defer body.close()
 	if r.Method == http.MethodGet {
-		body.remaining = selected.byteRange
+		body.remaining = selected.Range
 	}
 	// The first block and the metadata take the same round trip. That precedes the status, so that a refused read gets an error status.
 	if err := body.start(); err != nil {
@@ -113,7 +118,7 @@ func (r *request) checkPin(read *readpin.Read, info coset.ObjectInfo) error {
 // keepsRange applies If-Range. A date is not a strong validator, so only the ETag keeps the range.
 func (r *request) keepsRange(info coset.ObjectInfo) bool {
 	ifRange := r.Header.Get("If-Range")
-	return ifRange == "" || parseETag[coset.VersionID](ifRange) == info.Version
+	return ifRange == "" || s3id.ParseETag[coset.VersionID](ifRange) == info.Version
 }
 
 // pinObject returns the requested version, and its parts if the request names one.
@@ -127,7 +132,7 @@ func (g *Gateway) pinObject(r *request) (*coset.PinnedVersion, []coset.PartInfo,
 		return object.PinnedVersion, object.ListParts(), nil
 	}
 	if r.Method == http.MethodGet {
-		options.Offset, options.Length = estimateRange(r.Header.Get("Range"))
+		options.Offset, options.Length = byterange.Estimate(r.Header.Get("Range"))
 		options.SelectPrefetch = func(lastSeen coset.ObjectInfo) (offset, length int64) { return g.selectPrefetch(r, lastSeen) }
 	}
 	version, err := g.client.PinVersion(r.Context(), r.bucket, r.key, options)
@@ -141,11 +146,11 @@ func (g *Gateway) selectPrefetch(r *request, lastSeen coset.ObjectInfo) (offset,
 	if err != nil || status == http.StatusPreconditionFailed || status == http.StatusNotModified {
 		return 0, 0
 	}
-	d := download{gateway: g, request: r, info: lastSeen, remaining: selected.byteRange}
-	if d.takeCachedBlock(); d.remaining.length == 0 || d.reserveMemory() != nil {
+	d := download{gateway: g, request: r, info: lastSeen, remaining: selected.Range}
+	if d.takeCachedBlock(); d.remaining.Length == 0 || d.reserveMemory() != nil {
 		return 0, 0
 	}
-	return d.remaining.offset, d.getReadLength()
+	return d.remaining.Offset, d.getReadLength()
 }
 
 func (r *request) selectBytes(info coset.ObjectInfo, parts []coset.PartInfo) (selection, error) {
@@ -157,10 +162,10 @@ func (r *request) selectBytes(info coset.ObjectInfo, parts []coset.PartInfo) (se
 		return r.selectPart(info, parts)
 	}
 	if rangeText == "" || !r.keepsRange(info) {
-		return selection{byteRange: byteRange{0, info.Size}}, nil
+		return selection{Range: byterange.Range{Length: info.Size}}, nil
 	}
-	selected, err := parseRange(rangeText, info.Size)
-	return selection{byteRange: selected, isPartial: true}, err
+	selected, err := byterange.Parse(rangeText, info.Size)
+	return selection{Range: selected, isPartial: true}, err
 }
 
 // selectPart selects a part by its position. An object that was not assembled from parts is its own first part.
@@ -172,21 +177,21 @@ func (r *request) selectPart(info coset.ObjectInfo, parts []coset.PartInfo) (sel
 	if number > max(1, len(parts)) {
 		return selection{}, s3error.InvalidPart.Errorf("The object has no part %d.", number)
 	}
-	selected := selection{byteRange: byteRange{0, info.Size}}
+	selected := selection{Range: byterange.Range{Length: info.Size}}
 	if len(parts) > 0 {
 		for _, part := range parts[:number-1] {
-			selected.offset += part.Size
+			selected.Offset += part.Size
 		}
 		selected.part = &parts[number-1]
-		selected.length = selected.part.Size
+		selected.Length = selected.part.Size
 	}
-	selected.isPartial = selected.length > 0
+	selected.isPartial = selected.Length > 0
 	return selected, nil
 }
 
 // setRequestedChecksum returns the stored checksum if the client asked for it and it covers exactly the selected bytes.
 func (g *Gateway) setRequestedChecksum(r *request, selected selection, metadata coset.Metadata) error {
-	value := findChecksum(metadata)
+	value := s3metadata.FindChecksum(metadata)
 	if value.Algorithm == nil || r.Header.Get("X-Amz-Checksum-Mode") != "ENABLED" || r.Header.Get("Range") != "" {
 		return nil
 	}
@@ -196,24 +201,16 @@ func (g *Gateway) setRequestedChecksum(r *request, selected selection, metadata 
 		if err != nil {
 			return err
 		}
-		value = getStoredChecksum(partMetadata[0], value.Algorithm)
+		value = s3metadata.GetChecksum(partMetadata[0], value.Algorithm)
 	}
 	r.setChecksumHeader(value)
 	r.setHeader("x-amz-checksum-type", checksumType)
 	return nil
 }
 
-// getStoredChecksum returns the checksum of algorithm in metadata, or the zero Value.
-func getStoredChecksum(metadata coset.Metadata, algorithm *checksum.Algorithm) checksum.Value {
-	if algorithm == nil || metadata[algorithm.GetHeaderName()] == "" {
-		return checksum.Value{}
-	}
-	return checksum.Value{Algorithm: algorithm, Text: metadata[algorithm.GetHeaderName()]}
-}
-
 func (r *request) setVersionHeaders(info coset.ObjectInfo) {
 	r.setVersionID(info)
-	r.setHeader("ETag", formatETag(info.Version))
+	r.setHeader("ETag", s3id.FormatETag(info.Version))
 	r.setHeader("Last-Modified", getLastModified(info).UTC().Format(http.TimeFormat))
 }
 
@@ -225,14 +222,42 @@ func (r *request) writeObjectStatus(info coset.ObjectInfo, selected selection) {
 	}
 	r.setEncryptionHint()
 	r.setHeader("Accept-Ranges", "bytes")
-	r.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
+	r.setHeader("Content-Length", strconv.FormatInt(selected.Length, 10))
 	if selected.part != nil {
 		r.setHeader("x-amz-mp-parts-count", strconv.Itoa(info.PartCount))
 	}
 	status := http.StatusOK
 	if selected.isPartial {
-		r.setHeader("Content-Range", selected.formatContentRange(info.Size))
+		r.setHeader("Content-Range", selected.FormatContentRange(info.Size))
 		status = http.StatusPartialContent
 	}
 	r.writeStatus(status)
+}
+
+// setMetadataHeaders returns the content headers and user metadata of an object to the client.
+func (r *request) setMetadataHeaders(metadata coset.Metadata) {
+	r.setHeader("Content-Type", s3metadata.DefaultContentType)
+	// A browser would serve ranges of an old version from its cache. S3 tools would store this header with a copy.
+	if strings.HasPrefix(r.UserAgent(), "Mozilla/") || r.Header.Get("X-Amz-Signature") != "" {
+		r.setHeader("Cache-Control", "no-store")
+	}
+	missingCount := 0
+	visible := s3metadata.SelectVisible(metadata)
+	r.replaceClientMD5(visible, findMD5(metadata))
+	for name, value := range visible {
+		switch {
+		case slices.Contains(s3metadata.ContentHeaderNames, name):
+			r.setHeader(http.CanonicalHeaderKey(name), value)
+		case httpguts.ValidHeaderFieldName(name):
+			r.setHeader(name, s3metadata.EncodeValue(value))
+		default:
+			missingCount++
+			r.setHeader("x-amz-missing-meta", strconv.Itoa(missingCount))
+		}
+	}
+	for _, name := range s3metadata.ContentHeaderNames {
+		if value := r.query.Get("response-" + name); value != "" {
+			r.setHeader(http.CanonicalHeaderKey(name), value)
+		}
+	}
 }

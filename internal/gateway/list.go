@@ -2,23 +2,27 @@ package gateway
 
 import (
 	"encoding/base64"
+	"encoding/xml"
+	"strings"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
 // listing holds the elements that the responses of all listings share.
 type listing struct {
-	Prefix         xmlText
-	Delimiter      xmlText `xml:",omitempty"`
-	EncodingType   string  `xml:",omitempty"`
+	Prefix         s3xml.Text
+	Delimiter      s3xml.Text `xml:",omitempty"`
+	EncodingType   string     `xml:",omitempty"`
 	IsTruncated    bool
 	CommonPrefixes []commonPrefix
 }
 
-type commonPrefix struct{ Prefix xmlText }
+type commonPrefix struct{ Prefix s3xml.Text }
 
 // objectListing is a page of objects, before an operation has named its entries and markers.
 type objectListing struct {
@@ -30,7 +34,7 @@ type objectListing struct {
 }
 
 type objectEntry struct {
-	Key          xmlText
+	Key          s3xml.Text
 	LastModified string
 	ETag         string `xml:",omitempty"`
 	Size         *int64
@@ -48,11 +52,11 @@ func (r *request) parseListing() (listing, error) {
 }
 
 // encodeKey applies the requested encoding to a key or a part of one.
-func (l *listing) encodeKey(key string) xmlText {
+func (l *listing) encodeKey(key string) s3xml.Text {
 	if l.EncodingType == "" {
-		return xmlText(key)
+		return s3xml.Text(key)
 	}
-	return xmlText(s3utils.EncodePath(key))
+	return s3xml.Text(s3utils.EncodePath(key))
 }
 
 func (l *listing) addPrefix(prefix string) {
@@ -74,7 +78,7 @@ func (r *request) parseObjectListing(startAfter string) (result objectListing, o
 func (l *listing) newObjectEntry(info coset.ObjectInfo, entryOwner *owner) objectEntry {
 	entry := objectEntry{Key: l.encodeKey(info.Key), LastModified: formatTime(getLastModified(info)), Owner: entryOwner}
 	if !info.DeleteMarker {
-		entry.ETag, entry.Size, entry.StorageClass = formatETag(info.Version), &info.Size, storageClass
+		entry.ETag, entry.Size, entry.StorageClass = s3id.FormatETag(info.Version), &info.Size, storageClass
 	}
 	return entry
 }
@@ -109,11 +113,11 @@ func (g *Gateway) listObjectsV1(r *request) error {
 		return err
 	}
 	// botocore asks for URL encoding and decodes every field of this operation except Prefix.
-	page.Prefix = xmlText(r.query.Get("prefix"))
+	page.Prefix = s3xml.Text(r.query.Get("prefix"))
 	return r.writeResult("ListBucketResult", struct {
 		objectListing
-		Marker     xmlText
-		NextMarker xmlText `xml:",omitempty"`
+		Marker     s3xml.Text
+		NextMarker s3xml.Text `xml:",omitempty"`
 		Contents   []objectEntry
 	}{page, page.encodeKey(marker), page.encodeKey(page.nextStartAfter), page.entries})
 }
@@ -144,7 +148,7 @@ func (g *Gateway) listObjectsV2(r *request) error {
 	return r.writeResult("ListBucketResult", struct {
 		objectListing
 		KeyCount              int
-		StartAfter            xmlText `xml:",omitempty"`
+		StartAfter            s3xml.Text `xml:",omitempty"`
 		ContinuationToken     *string
 		NextContinuationToken string `xml:",omitempty"`
 		Contents              []objectEntry
@@ -152,4 +156,71 @@ func (g *Gateway) listObjectsV2(r *request) error {
 		page, len(page.entries) + len(page.CommonPrefixes), page.encodeKey(r.query.Get("start-after")),
 		token, base64.RawURLEncoding.EncodeToString([]byte(page.nextStartAfter)), page.entries,
 	})
+}
+
+// positionSeparator joins the last version ID of a page and the position after it in NextVersionIdMarker. The ID alone
+// would not locate a version that the client deletes before it requests the next page.
+const positionSeparator = "."
+
+// versionEntry is a Version or a DeleteMarker. One list holds both, which keeps their order.
+type versionEntry struct {
+	XMLName xml.Name
+	objectEntry
+	VersionID string `xml:"VersionId"`
+	IsLatest  bool
+}
+
+type versionListing struct {
+	objectListing
+	KeyMarker           s3xml.Text
+	VersionIDMarker     string     `xml:"VersionIdMarker"`
+	NextKeyMarker       s3xml.Text `xml:",omitempty"`
+	NextVersionIDMarker string     `xml:"NextVersionIdMarker,omitempty"`
+	Entries             []versionEntry
+}
+
+func (g *Gateway) listObjectVersions(r *request) error {
+	keyMarker, versionMarker := r.query.Get("key-marker"), r.query.Get("version-id-marker")
+	empty, options, err := r.parseObjectListing(keyMarker)
+	if err != nil {
+		return err
+	}
+	versionID, position, _ := strings.Cut(versionMarker, positionSeparator)
+	afterVersion, err := s3id.ParseVersionID(versionID)
+	if err != nil || versionMarker != "" && keyMarker == "" {
+		return s3error.InvalidArgument.Errorf("version-id-marker must be a version ID of the key in key-marker.")
+	}
+	// The result for a marker outside the prefix would tell whether a key exists that the key pair may not list.
+	if !strings.HasPrefix(keyMarker, options.Prefix) {
+		afterVersion, position = coset.VersionID{}, ""
+	}
+	selection := coset.ListVersionsOptions{ListOptions: options, StartAfterVersion: afterVersion, Position: position}
+	page, err := g.client.ListVersions(r.Context(), r.bucket, selection)
+	if err != nil {
+		return err
+	}
+	result := versionListing{objectListing: empty, KeyMarker: empty.encodeKey(keyMarker), VersionIDMarker: versionMarker}
+	if result.MaxKeys > 0 {
+		result.addPage(page)
+	}
+	return r.writeResult("ListVersionsResult", result)
+}
+
+func (l *versionListing) addPage(page coset.VersionPage) {
+	l.IsTruncated, l.NextKeyMarker = page.Truncated, l.encodeKey(page.NextStartAfter)
+	for _, prefix := range page.Prefixes {
+		l.addPrefix(prefix)
+	}
+	for _, version := range page.Versions {
+		entry := versionEntry{
+			XMLName: xml.Name{Local: "Version"}, objectEntry: l.newObjectEntry(version.ObjectInfo, gatewayOwner),
+			VersionID: s3id.FormatVersionID(version.ObjectInfo), IsLatest: version.Latest,
+		}
+		if version.DeleteMarker {
+			entry.XMLName.Local = "DeleteMarker"
+		}
+		if l.Entries = append(l.Entries, entry); version.Version == page.NextStartAfterVersion {
+			l.NextVersionIDMarker = entry.VersionID + positionSeparator + page.NextPosition
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 )
 
 // rclone and s3cmd keep an object's MD5 in its user metadata. That entry may belong to other contents, and without it they take
@@ -38,25 +39,25 @@ func (r *request) isFromS3cmd() bool {
 func (r *request) replaceClientMD5(visible coset.Metadata, digest []byte) {
 	switch {
 	case r.isFromRclone():
-		if delete(visible, rcloneMD5Name); digest != nil {
-			visible[rcloneMD5Name] = base64.StdEncoding.EncodeToString(digest)
+		if delete(visible, s3metadata.RcloneMD5Name); digest != nil {
+			visible[s3metadata.RcloneMD5Name] = base64.StdEncoding.EncodeToString(digest)
 		}
 	case r.isFromS3cmd():
-		attributes := slices.DeleteFunc(strings.Split(visible[s3cmdAttributeName], "/"), func(attribute string) bool {
+		attributes := slices.DeleteFunc(strings.Split(visible[s3metadata.S3cmdAttributeName], "/"), func(attribute string) bool {
 			return attribute == "" || strings.HasPrefix(attribute, s3cmdMD5Prefix) && attribute != s3cmdMD5Prefix+hex.EncodeToString(digest)
 		})
 		if attribute := s3cmdMD5Prefix + hex.EncodeToString(digest); digest != nil && !slices.Contains(attributes, attribute) {
 			attributes = append(attributes, attribute)
 		}
-		if delete(visible, s3cmdAttributeName); len(attributes) > 0 {
-			visible[s3cmdAttributeName] = strings.Join(attributes, "/")
+		if delete(visible, s3metadata.S3cmdAttributeName); len(attributes) > 0 {
+			visible[s3metadata.S3cmdAttributeName] = strings.Join(attributes, "/")
 		}
 	}
 }
 
 // findMD5 returns the MD5 that Coset computed, or nil.
 func findMD5(metadata coset.Metadata) []byte {
-	if digest, err := base64.StdEncoding.DecodeString(metadata[contentMD5Name]); err == nil && len(digest) == md5.Size {
+	if digest, err := base64.StdEncoding.DecodeString(metadata[s3metadata.ContentMD5Name]); err == nil && len(digest) == md5.Size {
 		return digest
 	}
 	return nil
@@ -95,7 +96,7 @@ func (d *download) addMissingMD5(metadata coset.Metadata, isPartial bool) (coset
 	}
 	completed := coset.Metadata{}
 	maps.Copy(completed, metadata)
-	completed[contentMD5Name] = base64.StdEncoding.EncodeToString(hasher.state.Sum(nil))
+	completed[s3metadata.ContentMD5Name] = base64.StdEncoding.EncodeToString(hasher.state.Sum(nil))
 	return completed, nil
 }
 

@@ -13,41 +13,13 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
-
-func TestParseRange(t *testing.T) {
-	for text, expected := range map[string]byteRange{
-		"bytes=0-0": {0, 1}, "bytes=5-99": {5, 5}, "bytes=9-": {9, 1}, "bytes=-3": {7, 3}, "bytes=-99": {0, 10},
-		"Bytes=2-3": {2, 2}, "bytes=1-99999999999999999999": {1, 9},
-	} {
-		actual, err := parseRange(text, 10)
-		require.NoError(t, err, text)
-		require.Equal(t, expected, actual, text)
-	}
-	for _, text := range []string{"bytes=10-", "bytes=5-2", "bytes=-0", "bytes=-", "bytes=5", "0-5", "bytes=a-b", "bytes=+1-2", "bytes=1--2", "bytes=1a1-"} {
-		_, err := parseRange(text, 10)
-		require.Equal(t, s3error.InvalidRange, s3error.GetCode(err), text)
-	}
-}
-
-func FuzzRange(f *testing.F) {
-	f.Add("bytes=5-99", uint32(10))
-	f.Add("bytes=-5", uint32(0))
-	f.Fuzz(func(t *testing.T, text string, size uint32) {
-		for _, parse := range []func(string, int64) (byteRange, error){parseRange, parseCopyRange} {
-			selected, err := parse(text, int64(size))
-			if err != nil {
-				require.NotZero(t, s3error.GetCode(err))
-			} else if text != "" {
-				require.True(t, selected.offset >= 0 && selected.length > 0 && selected.length <= int64(size)-selected.offset)
-			}
-		}
-	})
-}
 
 func TestReadConditions(t *testing.T) {
 	info := coset.ObjectInfo{Version: coset.VersionID{1}, ModifiedAt: time.Unix(1000, 500)}
-	current, other := formatETag(info.Version), formatETag(coset.VersionID{2})
+	current, other := s3id.FormatETag(info.Version), s3id.FormatETag(coset.VersionID{2})
 	same, earlier := time.Unix(1000, 0).UTC().Format(http.TimeFormat), time.Unix(999, 0).UTC().Format(http.TimeFormat)
 	for _, test := range []struct {
 		header   http.Header
@@ -103,7 +75,7 @@ func FuzzKeyEncodings(f *testing.F) {
 		require.Equal(t, []string{"bucket", key}, []string{bucket, parsedKey})
 
 		// A parser either rejects a character that XML 1.0 lacks or gets the same key, never another one.
-		document, err := xml.Marshal(xmlText(key))
+		document, err := xml.Marshal(s3xml.Text(key))
 		require.NoError(t, err)
 		var decoded string
 		if err := xml.Unmarshal(document, &decoded); err != nil {

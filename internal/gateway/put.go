@@ -7,6 +7,8 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 )
 
 // earlyCheckSize is the body size in bytes from which a lookup of the bucket is cheap next to the upload that it may save.
@@ -16,7 +18,7 @@ func (g *Gateway) putObject(r *request) error {
 	if r.hasCopySource() {
 		return g.copyObject(r)
 	}
-	metadata, err := parseMetadata(r.Header)
+	metadata, err := s3metadata.Parse(r.Header)
 	if err != nil {
 		return err
 	}
@@ -30,7 +32,7 @@ func (g *Gateway) putObject(r *request) error {
 	}
 	r.setEncryptionHint()
 	r.setVersionID(info)
-	r.setHeader("ETag", formatETag(info.Version))
+	r.setHeader("ETag", s3id.FormatETag(info.Version))
 	r.setChecksumHeader(body.GetValue(algorithm))
 	r.writeStatus(http.StatusOK)
 	return nil
@@ -55,7 +57,7 @@ func (g *Gateway) storeObject(
 	r.addKeyHistory(&conditions.Conditions, replacedVersion)
 	data.AddAlgorithm(algorithm)
 	isWithinMD5Limit := length >= 0 && length <= g.options.MD5SizeLimit || g.options.MD5SizeLimit >= maxBodySize
-	if isWithinMD5Limit && metadata[contentMD5Name] == "" {
+	if isWithinMD5Limit && metadata[s3metadata.ContentMD5Name] == "" {
 		data.AddAlgorithm(checksum.MD5)
 	}
 	input, digest := io.Reader(data), g.newContentDigest()
@@ -89,9 +91,9 @@ func (g *Gateway) storeObject(
 
 // collectObjectChecksums returns the checksum of algorithm, and the MD5 if data has computed it.
 func collectObjectChecksums(data *checksum.Reader, algorithm *checksum.Algorithm) coset.Metadata {
-	checksums := collectChecksums(data, algorithm)
+	checksums := s3metadata.CollectChecksums(data, algorithm)
 	if value := data.GetValue(checksum.MD5); value.Algorithm != nil {
-		checksums[contentMD5Name] = value.Text
+		checksums[s3metadata.ContentMD5Name] = value.Text
 	}
 	return checksums
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -15,9 +16,12 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/accesslog"
+	"github.com/tinmoor/coset/internal/gateway/admission"
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/mutationlimit"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 )
 
@@ -43,7 +47,7 @@ type request struct {
 	query       url.Values
 	operation   string
 	verified    *signature.Verified
-	reservation reservation
+	reservation admission.Reservation
 	// accessKey is the key that the request claims, and pair its entry. Both are verified once verified is set.
 	accessKey string
 	pair      *auth.KeyPair
@@ -155,7 +159,7 @@ func (r *request) validate() (err error) {
 	if r.operation != "ListBuckets" && r.operation != "GetSessionToken" && coset.ValidateBucketName(r.bucket) != nil {
 		return coset.ErrBucketNotFound
 	}
-	if r.version, err = parseVersionID(r.query.Get("versionId")); err != nil {
+	if r.version, err = s3id.ParseVersionID(r.query.Get("versionId")); err != nil {
 		return err
 	}
 	if r.query.Has("versionId") && r.version == (coset.VersionID{}) {
@@ -171,7 +175,7 @@ func (r *request) validate() (err error) {
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return nil
 	}
-	return r.validateMutation()
+	return mutationlimit.Request{Request: r.Request, Operation: r.operation, Query: r.query, SelectorNames: selectorNames}.Validate()
 }
 
 // parseCount parses the value text of the parameter name as a non-negative integer and caps it at limit. The default is limit.
@@ -201,4 +205,13 @@ func (r *request) getAccessRecord() accesslog.Record {
 		Prefix: r.query.Get("prefix"), CopySource: r.Header.Get("X-Amz-Copy-Source"), DeletedKeys: r.deletedKeys,
 		Status: r.status, RequestBytes: r.ContentLength, ResponseBytes: r.sentBytes,
 	}
+}
+
+// reserveMemory replaces the reservation by one for a request that buffers bufferedSize bytes.
+func (r *request) reserveMemory(bufferedSize int64) error {
+	err := r.reservation.Resize(r.Request, bufferedSize, r.status != 0)
+	if errors.Is(err, admission.ErrQueueFull) {
+		r.setHeader("Connection", "close")
+	}
+	return err
 }

@@ -7,18 +7,20 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/checksum"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
 	"github.com/tinmoor/coset/internal/httpserver"
 )
 
 const (
-	xmlNamespace  = "http://s3.amazonaws.com/doc/2006-03-01/"
-	nullVersionID = "null"
-	storageClass  = "STANDARD"
-	region        = "us-east-1"
+	xmlNamespace       = "http://s3.amazonaws.com/doc/2006-03-01/"
+	versionIDHeader    = "x-amz-version-id"
+	deleteMarkerHeader = "x-amz-delete-marker"
+	storageClass       = "STANDARD"
+	region             = "us-east-1"
 
 	// writeTimeout is how long a client may leave a response unread. It is long because htslib
 	// keeps a response open while its own output is blocked, and never retries.
@@ -72,47 +74,21 @@ func (r *request) writeXML(status int, rootName string, document any, attributes
 	return r.writeBody(body.Bytes())
 }
 
-// formatETag returns the quoted ETag of a random ID. The suffix tells clients that it is not an MD5.
-func formatETag(id fmt.Stringer) string { return `"` + id.String() + `-1"` }
-
-// parseETag is the inverse of formatETag. The quotes are optional. It returns the zero ID for any other text.
-func parseETag[ID coset.VersionID | coset.PartID](text string) ID {
-	digits, ok := strings.CutSuffix(strings.Trim(strings.TrimSpace(text), `"`), "-1")
-	id, err := coset.ParseID[ID](digits)
-	if !ok || err != nil {
-		return ID{}
-	}
-	return id
-}
-
 // setEncryptionHint tells SDKs not to compare the ETag with an MD5. No key management service is involved.
 func (r *request) setEncryptionHint() { r.setHeader("x-amz-server-side-encryption", "aws:kms") }
 
 // formatTime returns the XML form of a time. It has whole seconds, like Last-Modified.
 func formatTime(value time.Time) string { return value.UTC().Format("2006-01-02T15:04:05") + ".000Z" }
 
-// xmlText is user text in a response. encoding/xml would replace the characters that XML 1.0 lacks,
-// and so name another key; like S3, xmlText sends them as character references.
-type xmlText string
-
-func (text xmlText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
-	var escaped strings.Builder
-	escaped.Grow(len(text))
-	for _, character := range text {
-		switch {
-		case character == '&':
-			escaped.WriteString("&amp;")
-		case character == '<':
-			escaped.WriteString("&lt;")
-		case character == '>':
-			escaped.WriteString("&gt;")
-		case character < ' ' || character == 0xFFFE || character == 0xFFFF:
-			fmt.Fprintf(&escaped, "&#x%X;", character)
-		default:
-			escaped.WriteRune(character)
-		}
+// setVersionID omits the null version's ID unless the request has named it, as S3 does in a bucket without versioning.
+func (r *request) setVersionID(info coset.ObjectInfo) {
+	if info.Versioned || info.DeleteMarker || r.version == coset.NullVersion {
+		r.setHeader(versionIDHeader, s3id.FormatVersionID(info))
 	}
-	return encoder.EncodeElement(struct {
-		Content string `xml:",innerxml"`
-	}{escaped.String()}, start)
+}
+
+func (r *request) setChecksumHeader(value checksum.Value) {
+	if value.Algorithm != nil {
+		r.setHeader(value.Algorithm.GetHeaderName(), value.Text)
+	}
 }

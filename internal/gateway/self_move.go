@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 )
 
 // A tool moves a key onto itself with a copy and a delete. Those equal an update of the metadata and a deliberate delete, as a mount
@@ -29,7 +30,7 @@ func (r *request) mayBeMoving() bool {
 
 // checkMoveKeepsMetadata refuses a copy of a key onto itself that may belong to a move, if it would remove all metadata.
 func (r *request) checkMoveKeepsMetadata(metadata, sourceMetadata coset.Metadata) error {
-	if r.mayBeMoving() && len(selectVisibleMetadata(metadata)) == 0 && len(selectVisibleMetadata(sourceMetadata)) > 0 {
+	if r.mayBeMoving() && len(s3metadata.SelectVisible(metadata)) == 0 && len(s3metadata.SelectVisible(sourceMetadata)) > 0 {
 		return s3error.InvalidRequest.Errorf("This copy of an object onto itself may be part of a move, and would remove all its metadata. Set some metadata.")
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/clientsettings"
 	"github.com/tinmoor/coset/internal/gateway/readpin"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
 )
 
 func (g *Gateway) getSessionToken(r *request) error {
@@ -45,7 +46,7 @@ func (g *Gateway) startRead(r *request, bucket string, mayBePartial bool, select
 		Region:           r.verified.GetRegion(), Session: r.session, PresignedAt: r.verified.GetPresignTime(),
 	}
 	for _, etag := range etags {
-		pin.Validators = append(pin.Validators, parseETag[coset.VersionID](etag))
+		pin.Validators = append(pin.Validators, s3id.ParseETag[coset.VersionID](etag))
 	}
 	return g.readChecker.StartRead(r.Context(), bucket, pin, mayBePartial)
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
+	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
 const (
@@ -97,16 +100,16 @@ func (r *request) parseUpload() (coset.Upload, error) {
 // uploadName holds the elements that identify an upload in a response.
 type uploadName struct {
 	Bucket   string
-	Key      xmlText
+	Key      s3xml.Text
 	UploadID string `xml:"UploadId"`
 }
 
 func formatUploadName(upload coset.Upload) uploadName {
-	return uploadName{upload.Bucket, xmlText(upload.Key), upload.ID.String()}
+	return uploadName{upload.Bucket, s3xml.Text(upload.Key), upload.ID.String()}
 }
 
 func (g *Gateway) createUpload(r *request) error {
-	metadata, err := parseMetadata(r.Header)
+	metadata, err := s3metadata.Parse(r.Header)
 	if err != nil {
 		return err
 	}
@@ -152,7 +155,7 @@ func (g *Gateway) uploadPart(r *request) error {
 		return err
 	}
 	r.setEncryptionHint()
-	r.setHeader("ETag", formatETag(part.ID))
+	r.setHeader("ETag", s3id.FormatETag(part.ID))
 	r.setChecksumHeader(value)
 	r.writeStatus(http.StatusOK)
 	return nil
@@ -180,7 +183,7 @@ func (g *Gateway) storePart(
 	for _, algorithm := range algorithms {
 		data.AddAlgorithm(algorithm)
 	}
-	getChecksums := func() coset.Metadata { return collectChecksums(data, algorithms...) }
+	getChecksums := func() coset.Metadata { return s3metadata.CollectChecksums(data, algorithms...) }
 	part, err = g.client.PutPart(r.Context(), upload, number, data, coset.PartOptions{
 		Metadata: metadata, GetTrailingMetadata: getChecksums, SizeHint: max(0, data.GetDeclaredLength()),
 	})

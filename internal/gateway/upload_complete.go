@@ -14,6 +14,9 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
+	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
 // completion is the parsed body of CompleteMultipartUpload.
@@ -29,10 +32,10 @@ func parseCompletion(body []byte) (completion, error) {
 		Parts   []struct {
 			PartNumber int
 			ETag       string
-			Others     []xmlElement `xml:",any"`
+			Others     []s3xml.Element `xml:",any"`
 		} `xml:"Part"`
 	}
-	if err := parseXML(body, &document); err != nil {
+	if err := s3xml.Parse(body, &document); err != nil {
 		return completion{}, err
 	}
 	if len(document.Parts) == 0 || len(document.Parts) > coset.MaxPartNumber {
@@ -47,10 +50,10 @@ func parseCompletion(body []byte) (completion, error) {
 		if part.PartNumber < 1 || part.PartNumber > coset.MaxPartNumber {
 			return completion{}, s3error.InvalidPart.Errorf("PartNumber must be from 1 to %d.", coset.MaxPartNumber)
 		}
-		result.parts = append(result.parts, coset.PartInfo{Number: part.PartNumber, ID: parseETag[coset.PartID](part.ETag)})
+		result.parts = append(result.parts, coset.PartInfo{Number: part.PartNumber, ID: s3id.ParseETag[coset.PartID](part.ETag)})
 		for _, element := range part.Others {
 			// Clients may echo a part as ListParts returns it. Its ETag already fixes its size and time.
-			if name, ok := strings.CutPrefix(element.XMLName.Local, checksumElementPrefix); !ok && name != "Size" && name != "LastModified" {
+			if name, ok := strings.CutPrefix(element.XMLName.Local, s3metadata.ChecksumElementPrefix); !ok && name != "Size" && name != "LastModified" {
 				return completion{}, s3error.MalformedXML.Errorf("The element %.80s is unknown in Part.", name)
 			} else if ok && element.Text != "" {
 				algorithm, err := checksum.ParseAlgorithm(name)
@@ -119,16 +122,16 @@ func (g *Gateway) completeUpload(r *request) (err error) {
 	return r.writeResult("CompleteMultipartUploadResult", struct {
 		Location string
 		Bucket   string
-		Key      xmlText
+		Key      s3xml.Text
 		ETag     string
-		Checksum []xmlElement
-	}{s3utils.EncodePath("/" + r.bucket + "/" + r.key), r.bucket, xmlText(r.key), formatETag(info.Version), formatObjectChecksum(value)})
+		Checksum []s3xml.Element
+	}{s3utils.EncodePath("/" + r.bucket + "/" + r.key), r.bucket, s3xml.Text(r.key), s3id.FormatETag(info.Version), s3metadata.FormatObjectChecksum(value)})
 }
 
 // readCompletedChecksum returns the checksum of a completed upload, or the zero Value if its version can no longer be read.
 func (g *Gateway) readCompletedChecksum(ctx context.Context, info coset.ObjectInfo) checksum.Value {
 	metadata, _ := g.readVersionMetadata(ctx, info)
-	return findChecksum(metadata)
+	return s3metadata.FindChecksum(metadata)
 }
 
 // readVersionMetadata reads the current version if info.Version is zero.
@@ -218,11 +221,11 @@ func verifyListedParts(listed completion, stored storedParts, algorithm *checksu
 	var size int64
 	for i, part := range parts {
 		for _, sent := range listed.checksums[i] {
-			if getStoredChecksum(metadata[i], sent.Algorithm) != sent {
+			if s3metadata.GetChecksum(metadata[i], sent.Algorithm) != sent {
 				return nil, 0, s3error.InvalidPart.Errorf("Part %d was not uploaded with the listed %s checksum.", part.Number, sent.Algorithm.Name)
 			}
 		}
-		checksums[i] = checksum.Part{Text: getStoredChecksum(metadata[i], algorithm).Text, Size: part.Size}
+		checksums[i] = checksum.Part{Text: s3metadata.GetChecksum(metadata[i], algorithm).Text, Size: part.Size}
 		size += part.Size
 	}
 	return checksums, size, nil

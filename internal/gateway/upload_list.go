@@ -7,6 +7,9 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
+	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
 // partPage is a page of parts in the responses of ListParts and GetObjectAttributes.
@@ -23,7 +26,7 @@ type partEntry struct {
 	LastModified string
 	ETag         string
 	Size         int64
-	Checksum     []xmlElement
+	Checksum     []s3xml.Element
 }
 
 func parsePartPage(markerText, limitText string) (page partPage, err error) {
@@ -47,7 +50,7 @@ func (g *Gateway) fillPartPage(ctx context.Context, page *partPage, parts []cose
 	for i, part := range parts {
 		page.NextPartNumberMarker = part.Number
 		page.Part = append(page.Part, partEntry{
-			part.Number, formatTime(part.ModifiedAt), formatETag(part.ID), part.Size, formatPartChecksum(getStoredChecksum(metadata[i], algorithm)),
+			part.Number, formatTime(part.ModifiedAt), s3id.FormatETag(part.ID), part.Size, s3metadata.FormatPartChecksum(s3metadata.GetChecksum(metadata[i], algorithm)),
 		})
 	}
 	return nil
@@ -94,15 +97,15 @@ type uploadListing struct {
 	Bucket     string
 	MaxUploads int
 	listing
-	KeyMarker          xmlText
+	KeyMarker          s3xml.Text
 	UploadIDMarker     string `xml:"UploadIdMarker"`
-	NextKeyMarker      xmlText
+	NextKeyMarker      s3xml.Text
 	NextUploadIDMarker string `xml:"NextUploadIdMarker"`
 	Upload             []uploadEntry
 }
 
 type uploadEntry struct {
-	Key              xmlText
+	Key              s3xml.Text
 	UploadID         string `xml:"UploadId"`
 	Initiator, Owner *owner
 	StorageClass     string

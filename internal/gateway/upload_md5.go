@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 )
 
 // The MD5s of parts cannot be combined, and parts arrive in any order at any gateway. So the gateway reads them back in order:
@@ -84,7 +85,7 @@ func (g *Gateway) addUploadMD5(r *request, upload coset.Upload, parts []coset.Pa
 	for _, part := range parts {
 		size, partIDs = size+part.Size, append(partIDs, part.ID)
 	}
-	if metadata[contentMD5Name] != "" || size > g.options.MD5SizeLimit {
+	if metadata[s3metadata.ContentMD5Name] != "" || size > g.options.MD5SizeLimit {
 		return nil
 	}
 	hasher := g.getUploadHasher(upload)
@@ -103,7 +104,7 @@ func (g *Gateway) addUploadMD5(r *request, upload coset.Upload, parts []coset.Pa
 				return err
 			}
 		}
-		metadata[contentMD5Name] = base64.StdEncoding.EncodeToString(hasher.state.Sum(nil))
+		metadata[s3metadata.ContentMD5Name] = base64.StdEncoding.EncodeToString(hasher.state.Sum(nil))
 		return nil
 	})
 }

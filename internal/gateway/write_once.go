@@ -11,13 +11,14 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 )
 
 // A write-once bucket refuses to overwrite a key. But clients repeat a PUT whose response was lost, and Arrow
 // repeats directory markers. So a write of what the key already holds succeeds, and changes nothing.
 
 // rcloneTimeName is the metadata that rclone rewrites after a file was touched. A write-once object keeps its first value.
-const rcloneTimeName = userMetadataPrefix + "mtime"
+const rcloneTimeName = s3metadata.UserPrefix + "mtime"
 
 var errWriteOnce = s3error.AccessDenied.Errorf("The key exists with other contents or metadata, and the bucket is write-once. Use another key.")
 
@@ -132,7 +133,7 @@ func isSameMetadata(stored, written coset.Metadata) bool {
 	normalize := func(metadata coset.Metadata) coset.Metadata {
 		metadata = maps.Clone(metadata)
 		maps.DeleteFunc(metadata, func(name, value string) bool {
-			return isHiddenName(name) || name == rcloneMD5Name || name == rcloneTimeName || name == "content-type" && value == defaultContentType
+			return s3metadata.IsHiddenName(name) || name == s3metadata.RcloneMD5Name || name == rcloneTimeName || name == "content-type" && value == s3metadata.DefaultContentType
 		})
 		return metadata
 	}

@@ -16,8 +16,8 @@ var independentMutants = map[string]mutant{
 	"a refused request logs its MD5": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/gateway.go",
 		`r.getAccessRecord(), getErrorName(err),`,
 		`r.getAccessRecord(), getErrorName(err)+map[bool]string{true: " " + r.Header.Get("Content-MD5")}[err != nil],`)),
-	"the request counter has the content type": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/metrics.go",
-		"m.requests.WithLabelValues(r.operation,", `m.requests.WithLabelValues(r.operation + " " + r.Header.Get("Content-Type"),`)),
+	"the request counter has the content type": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/gateway.go",
+		"RecordRequest(r.operation,", `RecordRequest(r.operation + " " + r.Header.Get("Content-Type"),`)),
 	"a fingerprint error quotes the computed value": newMutant("TestFailureTexts", `depend on the shares`, newEdit("internal/coding/segment/fingerprint.go",
 		"in the block at offset %d\",\n\t\t\t\tshareIndex, id, shareOffset)",
 		"in the block at offset %d; expected %x\",\n"+

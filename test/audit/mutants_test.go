@@ -61,8 +61,10 @@ var mutants = map[string]mutant{
 		`r.setHeader("ETag"`, `g.options.Logger.Debug("stored", "md5", body.GetValue(checksum.MD5).Text)`+"\n"+`r.setHeader("ETag"`)),
 	"the access log has a checksum": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/request.go",
 		`Prefix: r.query`, `Prefix: r.Header.Get("X-Amz-Checksum-Crc32") + r.query`)),
-	"a gateway metric has the content type": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/metrics.go",
-		"m.durations.WithLabelValues(r.operation)", `m.durations.WithLabelValues(r.operation + " " + r.Header.Get("Content-Type"))`)),
+	"a gateway metric has the content type": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, slices.Concat(
+		newEdit("internal/gateway/metrics/metrics.go", "m.requests.WithLabelValues(operation,", `m.requests.WithLabelValues(strings.Fields(operation)[0],`),
+		newEdit("internal/gateway/metrics/metrics.go", `"strconv"`, `"strconv"; "strings"`),
+		newEdit("internal/gateway/gateway.go", "RecordRequest(r.operation,", `RecordRequest(r.operation + " " + r.Header.Get("Content-Type"),`))),
 	"an error names the segment key": newMutant("TestRealSizes", `a secret symbol in`, newEdit("internal/coding/segment/encoder.go",
 		`block %d: %w", blockIndex, err)`, `block %d under %x: %w", blockIndex, e.key, err)`)),
 	"a server ignores entropy_device": newMutant("TestEntropyDevice", `is not greater than or equal`, newEdit("internal/server/server.go",

@@ -1,12 +1,15 @@
-package gateway
+// Package mutationlimit refuses the headers and parameters that would limit a mutation or change its target, but would be ignored.
+package mutationlimit
 
 import (
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
 )
 
 // limitingHeaderPrefixes start the names of the headers that limit a mutation or change what it acts on.
@@ -33,7 +36,7 @@ var (
 		"X-Amz-If-Match-Size":                   {operations: []string{"DeleteObject"}},
 		"X-Amz-If-Match-Last-Modified-Time":     {operations: []string{"DeleteObject"}},
 		"X-Amz-Mp-Object-Size":                  {operations: []string{"CompleteMultipartUpload"}},
-		"X-Amz-Copy-Source":                     {copyOperations, func(value string) bool { return !strings.HasSuffix(value, versionIDQuery) }},
+		"X-Amz-Copy-Source":                     {copyOperations, func(value string) bool { return !strings.HasSuffix(value, s3id.VersionIDQuery) }},
 		"X-Amz-Copy-Source-Range":               {operations: []string{"UploadPartCopy"}},
 		"X-Amz-Copy-Source-If-Match":            {operations: copyOperations},
 		"X-Amz-Copy-Source-If-None-Match":       {operations: copyOperations},
@@ -50,7 +53,7 @@ func isHTTPDate(value string) bool {
 	return err == nil
 }
 
-func isGatewayOwner(value string) bool { return value == gatewayOwner.ID }
+func isGatewayOwner(value string) bool { return value == s3id.OwnerID }
 
 func isBoolean(value string) bool {
 	return strings.EqualFold(value, "true") || strings.EqualFold(value, "false")
@@ -60,33 +63,44 @@ func isLimitingHeader(name string) bool {
 	return slices.ContainsFunc(limitingHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
-// validateMutation refuses whatever limits a mutation or changes its target, unless the operation will apply it.
-func (r *request) validateMutation() error {
+// Request is a request other than GET or HEAD.
+type Request struct {
+	*http.Request
+	Operation string
+	Query     url.Values
+	// SelectorNames are the parameters that select an operation or a version.
+	SelectorNames []string
+}
+
+func (r Request) hasCopySource() bool { return len(r.Header["X-Amz-Copy-Source"]) > 0 }
+
+// Validate refuses whatever limits a mutation or changes its target, unless the operation will apply it.
+func (r Request) Validate() error {
 	for name, values := range r.Header {
 		switch rule, isKnown := headerRules[name]; {
 		case !isLimitingHeader(name):
-		case !isKnown || rule.operations != nil && !slices.Contains(rule.operations, r.operation):
-			return s3error.NotImplemented.Errorf("The gateway does not apply the header %.80s to %s.", strings.ToLower(name), r.operation)
+		case !isKnown || rule.operations != nil && !slices.Contains(rule.operations, r.Operation):
+			return s3error.NotImplemented.Errorf("The gateway does not apply the header %.80s to %s.", strings.ToLower(name), r.Operation)
 		case len(values) != 1 || strings.TrimSpace(values[0]) == "" || rule.isValid != nil && !rule.isValid(values[0]):
 			return s3error.InvalidArgument.Errorf("The header %s is empty, repeated or invalid.", strings.ToLower(name))
 		}
 	}
-	for name, values := range r.query {
-		isMisspelled := slices.ContainsFunc(selectorNames, func(selector string) bool {
+	for name, values := range r.Query {
+		isMisspelled := slices.ContainsFunc(r.SelectorNames, func(selector string) bool {
 			return name != selector && strings.EqualFold(strings.NewReplacer("-", "", "_", "").Replace(name), selector)
 		})
-		if isMisspelled || isLimitingHeader(http.CanonicalHeaderKey(name)) || len(values) > 1 && slices.Contains(selectorNames, name) {
+		if isMisspelled || isLimitingHeader(http.CanonicalHeaderKey(name)) || len(values) > 1 && slices.Contains(r.SelectorNames, name) {
 			return s3error.InvalidArgument.Errorf("The parameter %.80s is repeated, misspelled or the name of a header.", name)
 		}
 	}
-	if r.hasCopySource() || r.operation == "CreateMultipartUpload" {
+	if r.hasCopySource() || r.Operation == "CreateMultipartUpload" {
 		return r.validateAbsentContents()
 	}
 	return nil
 }
 
 // validateAbsentContents refuses contents, and their checksums, in a request whose operation takes none.
-func (r *request) validateAbsentContents() error {
+func (r Request) validateAbsentContents() error {
 	values, err := checksum.ParseHeaders(r.Header)
 	if err != nil {
 		return err
@@ -98,7 +112,7 @@ func (r *request) validateAbsentContents() error {
 	if r.hasCopySource() && hasBody || slices.ContainsFunc(values, func(value checksum.Value) bool {
 		return !checksum.IsOfEmptyBody(value.Algorithm.GetHeaderName(), value.Text)
 	}) {
-		return s3error.InvalidRequest.Errorf("%s takes neither contents nor their checksum.", r.operation)
+		return s3error.InvalidRequest.Errorf("%s takes neither contents nor their checksum.", r.Operation)
 	}
 	return nil
 }

@@ -1,4 +1,5 @@
-package gateway
+// Package metrics exports a gateway's Prometheus metrics.
+package metrics
 
 import (
 	"net/http"
@@ -13,14 +14,16 @@ import (
 	"github.com/tinmoor/coset"
 )
 
-type metrics struct {
+// Metrics holds the metrics of one gateway.
+type Metrics struct {
 	registry       *prometheus.Registry
 	requests       *prometheus.CounterVec
 	durations      *prometheus.HistogramVec
 	refusedUploads prometheus.Counter
 }
 
-func newMetrics(client *coset.Client) *metrics {
+// New registers the metrics of a gateway that serves client.
+func New(client *coset.Client) *Metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	factory := promauto.With(registry)
@@ -33,7 +36,7 @@ func newMetrics(client *coset.Client) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "coset_gateway_buffered_bytes", Help: "Memory that running transfers hold.",
 	}, func() float64 { return float64(client.GetStatistics().BufferedBytes) })
-	return &metrics{
+	return &Metrics{
 		registry: registry,
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "coset_gateway_requests_total", Help: "Finished requests. The status is 0 if the connection ended first.",
@@ -48,12 +51,16 @@ func newMetrics(client *coset.Client) *metrics {
 	}
 }
 
-func (m *metrics) recordRequest(r *request, duration time.Duration) {
-	m.requests.WithLabelValues(r.operation, strconv.Itoa(r.status)).Inc()
-	m.durations.WithLabelValues(r.operation).Observe(duration.Seconds())
+// RecordRequest counts a finished request.
+func (m *Metrics) RecordRequest(operation string, status int, duration time.Duration) {
+	m.requests.WithLabelValues(operation, strconv.Itoa(status)).Inc()
+	m.durations.WithLabelValues(operation).Observe(duration.Seconds())
 }
 
-// NewMetricsHandler returns a handler that serves the gateway's metrics in Prometheus format.
-func (g *Gateway) NewMetricsHandler() http.Handler {
-	return promhttp.HandlerFor(g.metrics.registry, promhttp.HandlerOpts{})
+// RecordRefusedUpload counts a failed upload request of htslib.
+func (m *Metrics) RecordRefusedUpload() { m.refusedUploads.Inc() }
+
+// NewHandler returns a handler that serves the metrics.
+func (m *Metrics) NewHandler() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
 }

@@ -1,4 +1,5 @@
-package gateway
+// Package byterange parses the ranges of GetObject and UploadPartCopy.
+package byterange
 
 import (
 	"fmt"
@@ -9,13 +10,14 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
-// byteRange is a range of an object's bytes.
-type byteRange struct {
-	offset, length int64
+// Range is a range of an object's bytes.
+type Range struct {
+	Offset, Length int64
 }
 
-func (b byteRange) formatContentRange(size int64) string {
-	return fmt.Sprintf("bytes %d-%d/%d", b.offset, b.offset+b.length-1, size)
+// FormatContentRange returns the value of Content-Range for an object of size bytes.
+func (b Range) FormatContentRange(size int64) string {
+	return fmt.Sprintf("bytes %d-%d/%d", b.Offset, b.Offset+b.Length-1, size)
 }
 
 // splitRange returns the positions of "bytes=FIRST-LAST", with -1 for an omitted one.
@@ -43,29 +45,29 @@ func parsePosition(text string) (position int64, ok bool) {
 	return position, true
 }
 
-// parseRange resolves the value of a Range header for an object of size bytes. The result is not empty.
-func parseRange(text string, size int64) (byteRange, error) {
+// Parse resolves the value of a Range header for an object of size bytes. The result is not empty.
+func Parse(text string, size int64) (Range, error) {
 	if strings.Contains(text, ",") {
-		return byteRange{}, s3error.NotImplemented.Errorf("A request may ask for only one range.")
+		return Range{}, s3error.NotImplemented.Errorf("A request may ask for only one range.")
 	}
 	first, last, ok := splitRange(text)
 	if !ok {
-		return byteRange{}, s3error.InvalidRange.Errorf("The range must have the form bytes=FIRST-LAST, bytes=FIRST- or bytes=-LENGTH.")
+		return Range{}, s3error.InvalidRange.Errorf("The range must have the form bytes=FIRST-LAST, bytes=FIRST- or bytes=-LENGTH.")
 	}
 	if first < 0 {
 		first, last = max(0, size-last), -1
 	}
 	if first >= size {
-		return byteRange{}, s3error.InvalidRange.Errorf("The range contains no byte of the object, which has %d.", size)
+		return Range{}, s3error.InvalidRange.Errorf("The range contains no byte of the object, which has %d.", size)
 	}
 	if last < 0 || last >= size {
 		last = size - 1
 	}
-	return byteRange{first, last - first + 1}, nil
+	return Range{first, last - first + 1}, nil
 }
 
-// estimateRange returns the value of a Range header in the form of coset.PinOptions, before the size is known.
-func estimateRange(text string) (offset, length int64) {
+// Estimate returns the value of a Range header in the form of coset.PinOptions, before the size is known.
+func Estimate(text string) (offset, length int64) {
 	switch first, last, ok := splitRange(text); {
 	case !ok:
 		return 0, -1
@@ -78,17 +80,17 @@ func estimateRange(text string) (offset, length int64) {
 	}
 }
 
-// parseCopyRange resolves x-amz-copy-source-range, which must lie inside the source. An empty text selects all of it.
-func parseCopyRange(text string, size int64) (byteRange, error) {
+// ParseCopyRange resolves x-amz-copy-source-range, which must lie inside the source. An empty text selects all of it.
+func ParseCopyRange(text string, size int64) (Range, error) {
 	if text == "" {
-		return byteRange{0, size}, nil
+		return Range{0, size}, nil
 	}
 	first, last, ok := splitRange(text)
 	if !ok || first < 0 || last < 0 {
-		return byteRange{}, s3error.InvalidArgument.Errorf("x-amz-copy-source-range must have the form bytes=FIRST-LAST.")
+		return Range{}, s3error.InvalidArgument.Errorf("x-amz-copy-source-range must have the form bytes=FIRST-LAST.")
 	}
 	if last >= size {
-		return byteRange{}, s3error.InvalidRange.Errorf("The range ends after the source, which has %d bytes.", size)
+		return Range{}, s3error.InvalidRange.Errorf("The range ends after the source, which has %d bytes.", size)
 	}
-	return byteRange{first, last - first + 1}, nil
+	return Range{first, last - first + 1}, nil
 }
