@@ -154,7 +154,7 @@ func TestWrites(t *testing.T) {
 		file.Write(0, pageSize)
 		time.Sleep(dirtyExpiry - 1)
 		require.Zero(t, disk.GetCounters())
-		time.Sleep(2)
+		time.Sleep(2 * time.Nanosecond)
 		require.Equal(t, int64(pageSize), disk.GetCounters().WrittenBytes)
 	})
 	runWithDisk(t, "a writer with too many dirty pages waits", func(t *testing.T, _ *Disk, file *File) {

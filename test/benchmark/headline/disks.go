@@ -103,7 +103,7 @@ func (t *testbed) writeModelSettings() error {
 		for _, server := range config.ListServers() {
 			if config.FindGroup(server.Group).Zone == zone {
 				localServers = append(localServers, server)
-			} else {
+			} else if t.disks.roundTrip > 0 {
 				address, _ := config.GetAddress(server)
 				settings.RemoteAddresses = append(settings.RemoteAddresses, address)
 			}

@@ -73,7 +73,7 @@ func parseOptions() (*options, error) {
 	flag.Var(&cacheSize, "disk-cache", "each server's page cache (default: a tenth of its shares, and at least 16MiB)")
 	flag.DurationVar(&o.disks.parameters.PageLifetime, "disk-page-lifetime", 10*time.Second, "time after which an unused page leaves the cache")
 	flag.Float64Var(&o.disks.clientLoad, "disk-load", 0.3, "fraction of the disks' time that the clients use, in place of -rate")
-	flag.DurationVar(&o.disks.roundTrip, "round-trip", 20*time.Millisecond, "with -disks, the round trip between zones")
+	flag.DurationVar(&o.disks.roundTrip, "round-trip", 20*time.Millisecond, "with -disks, the round trip between zones; 0 removes the relay that adds it and counts its bytes")
 	flag.IntVar(&o.disks.transferCount, "transfers", 1, "files that the scenario main writes, and then reads, at a time")
 	known := strings.Join(append(slices.Sorted(maps.Keys(scenarios)), labScenario), ", ") + "; with -disks also " + strings.Join(slices.Sorted(maps.Keys(diskJobs)), ", ")
 	names := flag.String("scenarios", "zipf", "comma-separated list of "+known)

@@ -33,7 +33,7 @@ var unmodelledCalls = map[uintptr][]int{
 }
 
 func init() {
-	if err := startModels(os.Args); err != nil {
+	if err := StartModels(os.Args); err != nil {
 		panic(err)
 	}
 	if disk == nil {

@@ -39,7 +39,7 @@ type Counters struct {
 	RemoteBytes int64
 }
 
-// The state of this process. startModels sets the first two before main runs.
+// The state of this process. StartModels sets the first two before main runs.
 var (
 	settings    Settings
 	disk        *harddisk.Disk
@@ -52,8 +52,8 @@ func WriteSettings(configPath string, settings Settings) error {
 	return errors.Join(err, os.WriteFile(configPath+settingsSuffix, content, 0o644))
 }
 
-// startModels reads the Settings of a process with those arguments, if it has any.
-func startModels(arguments []string) error {
+// StartModels applies the Settings of a process with those arguments, if it has any. A build of package modelbuild calls it.
+func StartModels(arguments []string) error {
 	position := slices.Index(arguments, "--config") + 1
 	if position == 0 || position == len(arguments) {
 		return nil
