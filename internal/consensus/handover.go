@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"time"
+
+	"go.etcd.io/raft/v3"
 )
 
 // The pause between two handovers doubles from minHandoverPause to maxHandoverPause, and starts again after twice that
@@ -14,17 +16,35 @@ const (
 // campaignTransfer is the context with which Raft marks the vote requests of a handover.
 const campaignTransfer = "CampaignTransfer"
 
-// handoverHistory spaces the handovers that this member has seen.
+// handoverHistory spaces the handovers that this member has seen, or has learned of from another voter.
 type handoverHistory struct {
 	lastTime time.Time
 	pause    time.Duration
 }
 
 func (h *handoverHistory) recordHandover() {
-	if time.Since(h.lastTime) > 2*maxHandoverPause {
+	// A voter may learn of a handover from a report before it gets the vote request.
+	if age := time.Since(h.lastTime); age < minHandoverPause/2 {
+		return
+	} else if age > 2*maxHandoverPause {
 		h.pause = 0
 	}
 	h.lastTime, h.pause = time.Now(), min(max(2*h.pause, minHandoverPause), maxHandoverPause)
+}
+
+// handoverReport passes a handoverHistory on. Otherwise each voter that joins or restarts would begin without a pause.
+type handoverReport struct{ Age, Pause time.Duration }
+
+func (h *handoverHistory) getReport() handoverReport {
+	return handoverReport{time.Since(h.lastTime), h.pause}
+}
+
+// mergeReport adopts a longer pause, unless that has been reset since. A report of the same pause changes nothing, so the delays
+// of polls do not add up.
+func (h *handoverHistory) mergeReport(report handoverReport) {
+	if report.Pause > h.pause && report.Pause <= maxHandoverPause && report.Age >= 0 && report.Age < 2*maxHandoverPause {
+		h.lastTime, h.pause = time.Now().Add(-report.Age), report.Pause
+	}
 }
 
 // handOverIfSlowLocked makes a slow leader transfer the leadership.
@@ -34,7 +54,9 @@ func (n *node) handOverIfSlowLocked() {
 		pause = 2 * maxHandoverPause // A handover restarts the learners' snapshots, which may be what slows the leader.
 	}
 	isDue := time.Since(n.handovers.lastTime) > pause || n.getDiskDelay() > n.getElectionTimeout()
-	if !n.isLeader || n.peers.slowSince[n.identity.Member].IsZero() || !isDue || n.raw.BasicStatus().LeadTransferee != 0 {
+	// n.isLeader lags behind Raft, which as a follower would pass the transfer on to the new leader.
+	status := n.raw.BasicStatus()
+	if status.RaftState != raft.StateLeader || n.peers.slowSince[n.identity.Member].IsZero() || !isDue || status.LeadTransferee != 0 {
 		return
 	}
 	successor := n.peers.selectSuccessor(n.listProgressLocked(), n.log.Applied.Membership.Voters)

@@ -90,3 +90,27 @@ func TestHandoversBackOffIfEveryLeaderIsSlow(t *testing.T) {
 		require.InDelta(t, 4, c.getStatus(c.waitForLeader()).Term-firstTerm, 2, "pauses of 2, 4, 8 and 16 s fill the 30 s")
 	})
 }
+
+func TestRestartsDoNotEndTheBackoffOfHandovers(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		countElections := func(duration time.Duration) uint64 {
+			firstTerm := c.getStatus(c.waitForLeader()).Term
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+				leader := c.waitForLeader()
+				c.setLinkDelay(30*time.Millisecond, leader)
+				time.Sleep(100 * time.Millisecond)
+				c.setLinkDelay(0, leader)
+			}
+			return c.getStatus(c.waitForLeader()).Term - firstTerm
+		}
+		countElections(35 * time.Second)
+		for _, follower := range c.listFollowers() {
+			c.crash(follower)
+			c.start(follower)
+			c.waitUntilHealthy()
+			time.Sleep(time.Second)
+		}
+		require.LessOrEqual(t, countElections(40*time.Second), uint64(1), "the pause has reached 32 s")
+	})
+}

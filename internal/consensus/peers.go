@@ -20,6 +20,7 @@ type peerReport struct {
 	IsGateOpen bool
 	DiskDelay  time.Duration
 	SlowPeers  []quorum.MemberID
+	Handovers  handoverReport
 	// LeaseDuration is what remains of the lease. It is zero unless IsGateOpen.
 	LeaseDuration time.Duration
 }
@@ -35,6 +36,7 @@ func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (
 	report := &peerReport{ClusterID: n.identity.ClusterID, Member: n.identity.Member, DiskDelay: n.getDiskDelay()}
 	return report, n.withLock(func() error {
 		report.VoteToken, report.Digest = n.tokens.own, n.digests.own
+		report.Handovers = n.handovers.getReport()
 		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.peers.listSlowPeers()
 		if report.IsGateOpen {
 			report.LeaseDuration = n.getLeaseDurationLocked()
@@ -91,6 +93,7 @@ func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
 		n.tokens.peers[voter] = report.VoteToken
 		n.extendLeaseLocked(leaseStartTime, report.LeaseDuration)
 		n.peers.recordReport(peer, report, roundTrip, n.knownMembership.Voters)
+		n.handovers.mergeReport(report.Handovers)
 		n.handOverIfSlowLocked()
 		return nil
 	})

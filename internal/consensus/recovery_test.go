@@ -198,7 +198,6 @@ func TestRepeatedRecoveryReportsTheLossOfThePreviousOne(t *testing.T) {
 	})
 }
 
-
 func TestLaterRecoveryWithTheSameCatalogIDSupersedesAMember(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := newCluster(t, "")

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// hedgeDelay is how long a call waits for an attempt before it also tries another server.
+	// hedgeDelay is the least time that a call waits for an attempt before it also tries another server.
 	hedgeDelay = 150 * time.Millisecond
 	// attemptTimeout ends an attempt, so that its server can be tried again.
 	attemptTimeout = 10 * time.Second
@@ -113,7 +113,7 @@ func (c *call[Request, Value]) run(ctx context.Context) (*catalog.Reply[Value], 
 		if isRoundOver {
 			timer.Reset(backoff.GetNextDelay(maxRetryDelay))
 		} else {
-			timer.Reset(hedgeDelay)
+			timer.Reset(c.getHedgeDelay())
 		}
 		select {
 		case result := <-c.results:
@@ -184,7 +184,11 @@ func (c *call[Request, Value]) startAttempt(ctx context.Context) bool {
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
+		startTime := time.Now()
 		reply, err := c.sendRequest(ctx, server, request)
+		if err == nil && reply.Value != nil {
+			c.client.latencies.addSample(c.endpoint.Method, time.Since(startTime))
+		}
 		c.results <- attemptResult[Value]{server, reply, err}
 	}()
 	return true
@@ -345,6 +349,9 @@ func (c *Client) isSuspect(voter topology.ServerID, load transport.Load) bool {
 
 func (c *Client) listCandidates(route route) []topology.ServerID {
 	candidates := c.listVoters()
+	if route != toLeader {
+		candidates = c.moveLeaderToEnd(candidates)
+	}
 	if route == toAnyServer {
 		// One of them changes each second, so that an outage does not connect every server to every other.
 		for index := range uint64(fallbackServerCount) {

@@ -50,6 +50,7 @@ type Client struct {
 	hasQueriedResult atomic.Bool
 
 	versionRefusal atomic.Pointer[versionRefusal]
+	latencies      latencyTable
 }
 
 // NewClient returns a client that sends its requests through transportClient. It does no I/O.
