@@ -178,7 +178,10 @@ func testResumedUpload(t *testing.T) {
 
 // runSyncCases is RunCases with parts of 100,000 bytes.
 func runSyncCases(t *testing.T, cases ...func(*testing.T)) {
-	defer func(size int64) { localfs.ResumeSize = size }(localfs.ResumeSize)
-	localfs.ResumeSize = 100_000
-	clitest.RunCases(t, cases...)
+	setSize := func(t *testing.T) {
+		previousSize := localfs.ResumeSize
+		t.Cleanup(func() { localfs.ResumeSize = previousSize })
+		localfs.ResumeSize = 100_000
+	}
+	clitest.RunCases(t, append([]func(*testing.T){setSize}, cases...)...)
 }

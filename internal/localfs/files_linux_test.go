@@ -162,9 +162,9 @@ func TestUnwritableTemporaryFileDoesNotFailADownload(t *testing.T) {
 
 // tmpfs and network file systems always need the second read, like a file whose writers are unknown.
 func TestSyncStoresUnchangedLargeFileThatNeedsASecondRead(t *testing.T) {
-	defer func(size int64) { ResumeSize, getWriterState = size, detectWriter }(ResumeSize)
-	ResumeSize, getWriterState = 100_000, func(*os.File) writerState { return writerUnknown }
 	clitest.RunCases(t, func(t *testing.T) {
+		defer func(size int64) { ResumeSize, getWriterState = size, detectWriter }(ResumeSize)
+		ResumeSize, getWriterState = 100_000, func(*os.File) writerState { return writerUnknown }
 		contents := strings.Repeat("0123456", 50_000)
 		clitest.WriteFile(t, "run/large", contents, time.Unix(1, 0))
 		clitest.RunSuccessfully(t, "sync", "./run", "genomes/run")

@@ -38,9 +38,11 @@ func startPartialFile(t *testing.T, version coset.VersionID, data string) *parti
 }
 
 func TestSyncContinuesOnlyIntactPartialFiles(t *testing.T) {
-	defer func(size int64) { ResumeSize = size }(ResumeSize)
-	ResumeSize = 100_000
-	clitest.RunCases(t, checkPartialFiles)
+	clitest.RunCases(t, func(t *testing.T) {
+		defer func(size int64) { ResumeSize = size }(ResumeSize)
+		ResumeSize = 100_000
+		checkPartialFiles(t)
+	})
 }
 
 func checkPartialFiles(t *testing.T) {
