@@ -32,7 +32,7 @@ The kernel has no netem. The dialing process holds each direction of a connectio
 It lacks an elevator, priority for reads, I/O priorities, fragmentation, and the lookup of a path that does not exist. A dataset of a few GB also has an index that fits any cache.
 
 **A wrong guess:** that a small cache is a cold one. Range reads need half a minute to fill 16 MiB, and the key blocks of a small dataset then stay in it. The healthy period was
-colder than the rebuild, which showed a p99 ratio of 0.90 and a negative number of bytes read for repair. A page now also leaves after 10 s without use.
+colder than the rebuild, which showed a p99 ratio of 0.90 and a negative number of bytes read for repair. A page now also leaves after 10 s without use, and the next run showed a ratio of 1.97.
 
 ## Comparison with real devices
 
@@ -42,7 +42,7 @@ Its times are therefore too long; its counts are less affected.
 | | Real devices | Model |
 |---|---|---|
 | A server, without clients | 8 MB/s | 11.4 |
-| A server, beside clients | 5 MB/s | 3.5 |
+| A server, beside clients | 5 MB/s | 3.5; 3.6 with the limit |
 | A group, per target | 6.4 MB/s | 4.6 |
 | Write seeks per server and GB | 209 | 270, 289 |
 | Write flushes per server and GB | 208 | 126, 137 |
@@ -59,3 +59,6 @@ The explanations below are inferred, not tested one by one.
 - **Write seeks.** The model also charges two per sync, but made more syncs. The real run had no delay between zones, so more parts arrived together. The disk probe adds
   a sync every 2 s, which is 7 to 8 per GB at the 62 to 71 MB/s of these runs.
 - **Read seeks.** The probe adds 8 to 10. The model also counts a request after a short gap, although it charges little time for it.
+
+**Unexplained:** on that host, a gateway with several transfers sometimes became about 10 times slower for 30 s or more, while the disks were under 25% busy. It logged nothing, and its
+goroutines waited for few fetches. Scheduling delays may shrink the client's window, which reacts to delay. The delay relay has not been ruled out.
