@@ -104,7 +104,8 @@ func (b *testbed) runGateway(client *coset.Client, contents []byte) {
 		require.True(b, bytes.Equal(contents, sendRequest(http.StatusOK, "GET", key, nil, "X-Amz-Checksum-Mode", "ENABLED").Body), key)
 		sendRequest(http.StatusOK, "HEAD", key, nil)
 	}
-	sendRequest(http.StatusPartialContent, "GET", "object", nil, "Range", "bytes=100-199")
+	etag = sendRequest(http.StatusOK, "HEAD", "object", nil).Header.Get("ETag")
+	sendRequest(http.StatusPartialContent, "GET", "object", nil, "Range", "bytes=100-199", "If-Match", etag)
 	sendRequest(http.StatusOK, "GET", "?list-type=2&prefix=o", nil)
 
 	scrape := httptest.NewRecorder()

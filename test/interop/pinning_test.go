@@ -75,7 +75,8 @@ var downloadScripts = map[string]string{
 	"boto3": `python3 -c 'import boto3, os
 boto3.client("s3", endpoint_url=os.environ["AWS_ENDPOINT_URL"]).download_file(os.environ["BUCKET"], os.environ["KEY"], "output")'`,
 	"s5cmd":  `s5cmd cp --part-size 5 "s3://$BUCKET/$KEY" output`,
-	"rclone": `rclone --retries 1 --low-level-retries 1 copyto --multi-thread-cutoff 5M --multi-thread-streams 4 --s3-chunk-size 5M --ignore-checksum "coset:$BUCKET/$KEY" output`,
+	"rclone": `export RCLONE_MULTI_THREAD_CHUNK_SIZE=5M # Version 1.60 lacks the flag.
+rclone --retries 1 --low-level-retries 1 copyto --multi-thread-cutoff 5M --multi-thread-streams 4 --ignore-checksum "coset:$BUCKET/$KEY" output`,
 	"arrow": `arrow-python -c 'import os, pyarrow.fs
 filesystem = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"], request_timeout=120)
 file = filesystem.open_input_file(os.environ["BUCKET"] + "/" + os.environ["KEY"])
