@@ -3,7 +3,6 @@ package consensus
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -12,11 +11,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 )
-
-// timestampFlag marks the context of a heartbeat as its send time, in nanoseconds since contactTable.creationTime. Raft's own
-// contexts count reads, and never reach this bit. Followers of every release echo the context.
-const timestampFlag = 1 << 63
 
 // WaitForVoters returns nil once isSufficient accepts the voters that have answered no message sent since startTime. The caller's
 // proposal from startTime must have been applied. It fails unless this member leads. isSufficient must not call the Host.
@@ -75,36 +71,25 @@ func (n *node) makeHeartbeatsLocked(startTime time.Time) (heartbeats []*raftpb.M
 		return nil
 	}
 	n.contacts.extraHeartbeatTime = time.Now()
-	timestamp := binary.LittleEndian.AppendUint64(nil, timestampFlag|uint64(n.contacts.extraHeartbeatTime.Sub(n.contacts.creationTime)))
+	timestamp := n.contacts.extraHeartbeatTime.Sub(n.contacts.creationTime)
 	for _, member := range n.log.Applied.Membership.ListMembers() {
 		if member != n.identity.Member {
-			heartbeats = append(heartbeats, &raftpb.Message{
-				Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(n.identity.Member)), To: new(uint64(member)), Term: new(n.term), Context: timestamp,
-			})
+			heartbeats = append(heartbeats, raftadapter.NewTimedHeartbeat(uint64(n.identity.Member), uint64(member), n.term, timestamp))
 		}
 	}
 	return heartbeats
 }
 
-// consumeTimestampLocked records the timestamp that message echoes, and removes it, because Raft would count it as a confirmation of reads.
+// consumeTimestampLocked removes and records the timestamp that message echoes.
 func (n *node) consumeTimestampLocked(message *raftpb.Message) {
-	if message.GetType() != raftpb.MsgHeartbeatResp || len(message.GetContext()) != 8 {
+	timestamp, isFound := raftadapter.TakeTimestamp(message)
+	if !isFound {
 		return
 	}
-	timestamp := binary.LittleEndian.Uint64(message.GetContext())
-	if timestamp&timestampFlag == 0 {
-		return
-	}
-	message.Context = nil
-	sender, sendTime := quorum.MemberID(message.GetFrom()), n.contacts.creationTime.Add(time.Duration(timestamp&^timestampFlag))
+	sender, sendTime := quorum.MemberID(message.GetFrom()), n.contacts.creationTime.Add(timestamp)
 	// A response of another term may echo a timestamp from before a restart.
 	if last := n.contacts.last[sender]; n.isLeader && message.GetTerm() == n.term && sendTime.After(last.echoedTime) {
 		last.echoedTime = sendTime
 		n.contacts.last[sender] = last
 	}
-}
-
-func (n *node) queueHeartbeatLocked() {
-	// RawNode accepts a local message only from one of its local threads.
-	_ = n.raw.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 }

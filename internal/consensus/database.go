@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/consensus/storage"
+	"github.com/tinmoor/coset/internal/pebblefs"
 	"github.com/tinmoor/coset/internal/vfsfile"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -26,14 +28,15 @@ type database struct {
 	*pebble.DB
 	directory string
 	// fs reports no failure to the member, unlike options.FS.
-	fs      vfs.FS
-	options *pebble.Options
+	fs       vfs.FS
+	options  *pebble.Options
+	pebbleFS *pebblefs.FS
 }
 
 // newDatabase does not open the database. It calls onFailure with each error that must stop the member.
 func newDatabase(options *Options, directory string, onFailure func(error)) *database {
-	d := &database{directory: directory, fs: options.FS}
-	d.options = storage.NewPebbleOptions(storage.WrapFS(options.FS, onFailure), options.Logger, onFailure)
+	d := &database{directory: directory, fs: options.FS, pebbleFS: storage.WrapFS(options.FS, onFailure)}
+	d.options = storage.NewPebbleOptions(d.pebbleFS, options.Logger, onFailure)
 	limits, _ := measureDisk(options)
 	d.options.MemTableSize = limits.memTableSize
 	return d
@@ -54,7 +57,8 @@ func (d *database) open() (err error) {
 		return err
 	}
 	d.DB, err = pebble.Open(d.directory, d.options)
-	return storage.ClassifyDamage(err)
+	d.pebbleFS.MarkOpen()
+	return cmp.Or(d.pebbleFS.GetFailure(), storage.ClassifyDamage(err))
 }
 
 // closeDatabase turns the panic with which Close reports a leaked table reference into an error. Close has released the

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
@@ -117,9 +118,7 @@ func (n *node) observeAnswersLocked(answers gateAnswers) {
 
 // adoptTermLocked makes the member a follower in term, unless its own term is at least as high.
 func (n *node) adoptTermLocked(term uint64) {
-	if term > n.raw.BasicStatus().GetTerm() {
-		// RawNode accepts a response without a member only from one of its local threads.
-		_ = n.raw.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+	if raftadapter.AdoptTerm(n.raw, term) {
 		n.wakeReadyLoop.notify()
 	}
 }
@@ -193,7 +192,7 @@ func (n *node) admitMessageLocked(message *raftpb.Message) bool {
 	}
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if string(message.GetContext()) == campaignTransfer {
+		if raftadapter.IsHandoverVote(message) {
 			n.handovers.recordHandover()
 		}
 		last := quorum.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}

@@ -2,20 +2,18 @@ package consensus
 
 import (
 	"context"
-	"encoding/binary"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// methodRaft carries one Raft message. The header is the cluster ID (8 bytes, big-endian) and the raftpb.Message.
+// methodRaft carries one Raft message. The header is the output of raftadapter.EncodeMessage.
 const methodRaft transport.Method = 0x300
 
 var (
@@ -29,49 +27,10 @@ var (
 	snapshotEndpoint = transport.Endpoint[snapshotRequest, struct{}]{Method: 0x303, Priority: transport.Bulk}
 )
 
-// peerMessageTypes are the types that members send to each other through methodRaft.
-var peerMessageTypes = []raftpb.MessageType{
-	raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
-	raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp,
-	raftpb.MsgReadIndex, raftpb.MsgReadIndexResp, raftpb.MsgTimeoutNow,
-}
-
-func encodeMessage(clusterID uint64, message *raftpb.Message) []byte {
-	header := binary.BigEndian.AppendUint64(make([]byte, 0, 8+proto.Size(message)), clusterID)
-	header, err := proto.MarshalOptions{}.MarshalAppend(header, message)
-	if err != nil {
-		panic(err)
-	}
-	return header
-}
-
-// decodeMessage refuses what the Raft library would answer with a panic regardless of its state.
-func decodeMessage(header []byte) (clusterID uint64, message *raftpb.Message, err error) {
-	message = new(raftpb.Message)
-	if len(header) < 8 || proto.Unmarshal(header[8:], message) != nil {
-		return 0, nil, errcode.New(errcode.Invalid, "Raft message of %d bytes is malformed", len(header))
-	}
-	isValid := slices.Contains(peerMessageTypes, message.GetType()) && message.GetFrom() != message.GetTo()
-	switch message.GetType() {
-	case raftpb.MsgReadIndex:
-		isValid = isValid && len(message.GetEntries()) == 1 && message.GetTerm() == 0
-	case raftpb.MsgHeartbeatResp:
-		isValid = isValid && (len(message.GetContext()) == 0 || len(message.GetContext()) == 8)
-	case raftpb.MsgApp:
-		for offset, entry := range message.GetEntries() {
-			isValid = isValid && entry.GetIndex() == message.GetIndex()+1+uint64(offset)
-		}
-	}
-	if !isValid || message.GetTerm() == 0 && message.GetType() != raftpb.MsgReadIndex {
-		return 0, nil, errcode.New(errcode.Invalid, "Raft message of type %s is not valid between members", message.GetType())
-	}
-	return binary.BigEndian.Uint64(header), message, nil
-}
-
 // sendMessages never blocks. Raft tolerates the loss of any message.
 func (n *node) sendMessages(messages []*raftpb.Message) {
 	for _, message := range messages {
-		request := transport.Message{Method: methodRaft, Priority: transport.Interactive, Header: encodeMessage(n.identity.ClusterID, message)}
+		request := transport.Message{Method: methodRaft, Priority: transport.Interactive, Header: raftadapter.EncodeMessage(n.identity.ClusterID, message)}
 		err := n.options.Client.Send(quorum.MemberID(message.GetTo()).GetServer(), request)
 		if err != nil && message.GetType() == raftpb.MsgApp {
 			_ = n.withLock(func() error { n.raw.ReportUnreachable(message.GetTo()); return nil })
@@ -84,7 +43,7 @@ func (h *Host) handleRaftMessage(_ context.Context, request *transport.Request) 
 	if err != nil {
 		return transport.Response{}, nil // The leader notices the silence and probes this server.
 	}
-	clusterID, message, err := decodeMessage(request.Header)
+	clusterID, message, err := raftadapter.DecodeMessage(request.Header)
 	if err != nil {
 		return transport.Response{}, err
 	}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/transport"
@@ -28,7 +29,7 @@ func TestMessagesNeedTheCertificateOfAMember(t *testing.T) {
 			message := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(sender)), To: new(uint64(target.Member)),
 				Term: new(uint64(forgedTerm))}
 			_, err := client.Call(context.Background(), c.servers[0].id,
-				transport.Message{Method: methodRaft, Header: encodeMessage(clusterID, message)})
+				transport.Message{Method: methodRaft, Header: raftadapter.EncodeMessage(clusterID, message)})
 			require.NoError(t, err)
 		}
 		sendHeartbeat(outsider.client, target.ClusterID, other)
@@ -82,7 +83,7 @@ func TestDelayedHeartbeatResponsesCauseOneProbe(t *testing.T) {
 	n := newNode(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(), TickInterval: time.Hour}, nil, "")
 	var err error
 	n.raw, err = raft.NewRawNode(&raft.Config{
-		ID: leader, ElectionTick: electionTickCount, HeartbeatTick: 1, Storage: storage, MaxInflightMsgs: 1, Logger: newRaftLogger(n.logger),
+		ID: leader, ElectionTick: electionTickCount, HeartbeatTick: 1, Storage: storage, MaxInflightMsgs: 1, Logger: raftadapter.NewLogger(n.logger),
 	})
 	require.NoError(t, err)
 	newResponse := func(messageType raftpb.MessageType, sender uint64) *raftpb.Message {
@@ -101,16 +102,6 @@ func TestDelayedHeartbeatResponsesCauseOneProbe(t *testing.T) {
 	require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgAppResp, probed)))
 	n.contacts.probeTimes[probed] = time.Now().Add(-time.Hour)
 	require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgHeartbeatResp, probed)), "a lost probe must be sent again")
-}
-
-func FuzzDecodeMessage(f *testing.F) {
-	f.Add(encodeMessage(1, &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(uint64(1)), Term: new(uint64(1)),
-		Entries: []*raftpb.Entry{{Index: new(uint64(1))}}}))
-	f.Fuzz(func(t *testing.T, header []byte) {
-		if _, message, err := decodeMessage(header); err == nil {
-			require.Contains(t, peerMessageTypes, message.GetType())
-		}
-	})
 }
 
 func FuzzReadBackup(f *testing.F) {

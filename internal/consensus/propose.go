@@ -3,8 +3,7 @@ package consensus
 import (
 	"context"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -52,8 +51,7 @@ func (n *node) flushProposalsLocked() {
 	if len(n.proposals.queued) == 0 || len(n.appendQueue.messages) > 0 {
 		return
 	}
-	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(n.identity.Member)), Entries: n.proposals.queued}
-	if n.raw.Step(message) != nil {
+	if raftadapter.ProposeBatch(n.raw, uint64(n.identity.Member), n.proposals.queued) != nil {
 		n.proposals.refuseQueued(n.newNotLeaderError())
 	}
 	n.proposals.queued = nil

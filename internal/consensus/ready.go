@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"log/slog"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 )
 
@@ -30,7 +30,7 @@ func (n *node) startRaftLocked() (err error) {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    newRaftLogger(n.logger),
+		Logger:                    raftadapter.NewLogger(n.logger),
 	})
 	if err != nil {
 		return err
@@ -42,10 +42,6 @@ func (n *node) startRaftLocked() (err error) {
 		n.spawnLocked(task)
 	}
 	return nil
-}
-
-func newRaftLogger(logger *slog.Logger) raft.Logger {
-	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
 }
 
 func (n *node) runReadyLoop() error {
@@ -83,7 +79,7 @@ func (n *node) tickLocked() {
 	if n.contacts.advance() {
 		n.raw.Tick()
 	} else if n.isLeader {
-		n.queueHeartbeatLocked()
+		raftadapter.QueueHeartbeats(n.raw)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 )
 
@@ -31,9 +32,9 @@ func (n *node) admitLeaderMessageLocked(message *raftpb.Message) bool {
 		n.rollback.term = message.GetTerm()
 	}
 	if message.GetType() == raftpb.MsgHeartbeat && n.log.Last.Term != message.GetTerm() {
-		// Raft commits up to a heartbeat's index without comparing logs. A rolled-back log can hold other entries
-		// there, unless it ends with an entry of this leader. MsgApp carries the commit index too, and compares.
-		message.Commit = nil
+		// A rolled-back log can hold other entries at the committed indexes, unless it ends with an entry of this leader.
+		// MsgApp carries the commit index too, and Raft compares the logs for it.
+		raftadapter.DropCommitIndex(message)
 	}
 	return message.GetTerm() > n.rollback.term
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -31,22 +32,22 @@ func (t *voteTokens) recordRestart(server topology.ServerID, bootID uint64) {
 	}
 }
 
-// addToken stores a token in the field RejectHint, which Raft does not use in these messages.
+// addToken stores a token in the messages that need one.
 func (t *voteTokens) addToken(message *raftpb.Message) *raftpb.Message {
 	switch message.GetType() {
 	case raftpb.MsgPreVoteResp:
-		message.RejectHint = new(t.own)
+		raftadapter.SetVoteToken(message, t.own)
 	case raftpb.MsgVote:
-		message.RejectHint = new(t.peers[quorum.MemberID(message.GetTo())])
+		raftadapter.SetVoteToken(message, t.peers[quorum.MemberID(message.GetTo())])
 	}
 	return message
 }
 
 func (t *voteTokens) recordPreVoteResponse(message *raftpb.Message) {
-	t.peers[quorum.MemberID(message.GetFrom())] = message.GetRejectHint()
+	t.peers[quorum.MemberID(message.GetFrom())] = raftadapter.GetVoteToken(message)
 }
 
 // admitsRequest reports whether a request is for a pre-vote, or has the current token.
 func (t *voteTokens) admitsRequest(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgPreVote || message.GetRejectHint() == t.own
+	return message.GetType() == raftpb.MsgPreVote || raftadapter.GetVoteToken(message) == t.own
 }

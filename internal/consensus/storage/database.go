@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/fdlimit"
+	"github.com/tinmoor/coset/internal/pebblefs"
 )
 
 // The block cache and the memtables are allocated as they fill, so a small state uses little memory.
@@ -21,6 +22,22 @@ const (
 	MaxMemTableSize = 16 << 20
 	blockCacheSize  = 384 << 20
 )
+
+// WrapFS returns the file system for a member's database on fs. onFailure receives each disk error, and must stop the member before it returns.
+func WrapFS(fs vfs.FS, onFailure func(error)) *pebblefs.FS {
+	// Pebble and the state machine do not always pass an errno on, so a refused permission or descriptor could be taken for damage.
+	// An unreadable sector is damage to one file, and no failure of the disk.
+	checkRead := func(name string, err error) error {
+		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+			err = errcode.New(errcode.Corrupt, "file %s is unreadable: %w", name, err)
+		}
+		if IsDiskError(err) {
+			onFailure(err)
+		}
+		return err
+	}
+	return pebblefs.New(fs, pebblefs.Options{OnFailure: onFailure, CheckRead: checkRead})
+}
 
 // NewPebbleOptions returns the options of a member's database. onFailure receives disk errors and corruption that
 // Pebble detects in the background.
@@ -37,6 +54,7 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pe
 		Logger:                      pebbleLogger{logger, onFailure},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
+				logger.Warn("maintain the catalog database", "error", err)
 				if IsDiskError(err) {
 					onFailure(err)
 				}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/fdlimit"
+	"github.com/tinmoor/coset/internal/pebblefs"
 )
 
 const (
@@ -42,7 +43,7 @@ type Options struct {
 type Index struct {
 	options  Options
 	database *pebble.DB
-	fs       *failStopFS
+	fs       *pebblefs.FS
 	// commitNumber is that of the last commit.
 	commitNumber      uint64
 	hasUnsyncedCommit atomic.Bool
@@ -51,7 +52,10 @@ type Index struct {
 
 // Open opens or creates an index.
 func Open(options Options) (*Index, error) {
-	index := &Index{options: options, fs: &failStopFS{FS: options.FS}}
+	index := &Index{options: options}
+	index.fs = pebblefs.New(options.FS, pebblefs.Options{
+		RetriesTables: true, OnFailure: func(err error) { index.RecordFailure(fmt.Errorf("write the share index: %w", err)) },
+	})
 	pebbleOptions := &pebble.Options{
 		FS: index.fs, ReadOnly: options.IsReadOnly, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{options.Logger},
 		CacheSize: cacheSize, MemTableSize: MemTableSize, L0CompactionThreshold: 8, LBaseMaxBytes: 256 << 20,
@@ -70,10 +74,10 @@ func Open(options Options) (*Index, error) {
 	}
 	var err error
 	if index.database, err = pebble.Open(options.Directory, pebbleOptions); err != nil {
-		return nil, errors.Join(index.fs.getFailure(), err)
+		return nil, errors.Join(index.fs.GetFailure(), err)
 	}
-	if index.fs.isOpen.Store(true); index.fs.getFailure() != nil {
-		return nil, errors.Join(index.fs.getFailure(), index.database.Close())
+	if index.fs.MarkOpen(); index.fs.GetFailure() != nil {
+		return nil, errors.Join(index.fs.GetFailure(), index.database.Close())
 	}
 	return index, nil
 }
@@ -82,10 +86,10 @@ func Open(options Options) (*Index, error) {
 func (i *Index) Close() error { return i.database.Close() }
 
 // GetFailure returns why the index takes no more commits, or nil.
-func (i *Index) GetFailure() error { return i.fs.getFailure() }
+func (i *Index) GetFailure() error { return i.fs.GetFailure() }
 
 // RecordFailure makes the index refuse all further commits.
-func (i *Index) RecordFailure(cause error) { i.fs.recordFailure(cause) }
+func (i *Index) RecordFailure(cause error) { i.fs.Detach(cause) }
 
 // IsInvalid reports whether a read has found damage.
 func (i *Index) IsInvalid() bool { return i.isInvalid.Load() }
@@ -134,5 +138,5 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Warn("share index error", "error", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf is left with Pebble's violated invariants, because failStopFS hides the write errors that would lead here.
+// Fatalf is left with Pebble's violated invariants, because package pebblefs hides the write errors that would lead here.
 func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

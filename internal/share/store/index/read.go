@@ -15,13 +15,14 @@ import (
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/pebblefs"
 )
 
 // CheckManifest fails if the index has tables, and its MANIFEST lacks the second record, which holds the last sequence
 // number. Pebble would use sequence numbers again, and later panic in a goroutine of its own.
 func CheckManifest(files vfs.FS, directory string) error {
 	names, err := files.List(directory)
-	if err != nil || !slices.ContainsFunc(names, isTableName) {
+	if err != nil || !slices.ContainsFunc(names, pebblefs.IsTableName) {
 		return err
 	}
 	description, err := pebble.Peek(directory, files)

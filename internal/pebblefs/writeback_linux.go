@@ -1,4 +1,4 @@
-package storage
+package pebblefs
 
 import "golang.org/x/sys/unix"
 

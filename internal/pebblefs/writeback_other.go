@@ -1,6 +1,6 @@
 //go:build !linux
 
-package storage
+package pebblefs
 
 // startWriteback leaves the writeback to the next fsync.
 func startWriteback(uintptr, int64) {}
