@@ -1,12 +1,16 @@
 package catalog_test
 
 import (
+	"context"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -35,4 +39,24 @@ func TestRecoveryBlocksBucketWithLostDeleteOfVersionInNoBackup(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoreOfAnOlderBackupBlocksBucketWithUnacknowledgedDelete(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: time.Hour}, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		olderBackup := f.writeBackup()
+
+		f.SetDiskFault(memdisk.Fault{Operations: memdisk.Writes, PathContains: "delete-marks", Err: syscall.ENOSPC}, clustertest.AllServers)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, f.client.Delete(ctx, bucket, "key"), coset.ErrOutcomeUnknown)
+		f.writeBackup()
+		time.Sleep(5 * time.Second)
+		f.SetDiskFault(memdisk.Fault{}, clustertest.AllServers)
+		time.Sleep(5 * time.Second)
+
+		f.restoreBackup(olderBackup)
+		f.runCommand(3, "ls", "absent") // This waits for the survey.
+		require.Contains(t, f.runCommand(4, "get", bucket+"/key", "-"), "accept-lost-commits")
+	})
 }

@@ -1,7 +1,9 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +23,8 @@ import (
 const (
 	deleteMarkTimeout      = 2 * time.Second
 	deleteMarkPollInterval = time.Second
+	// maxResentMarkCount bounds one iteration of runDeleteMarks, so that a new leader's old marks do not delay a new one.
+	maxResentMarkCount = 32
 	// deleteMarkGracePeriod is how long a broadcast that has enough marks waits for the other servers.
 	deleteMarkGracePeriod = 100 * time.Millisecond
 )
@@ -73,20 +77,24 @@ func (s *Service) markDelete(mutation *catalog.Mutation, result *state.Result) e
 	return errcode.New(errcode.OutcomeUnknown, "too few servers have recorded the bucket's first delete or overwrite since the last backup of the catalog")
 }
 
-// runDeleteMarks sends the marks of the changes since the last backup until ctx ends. A removal with an unknown outcome
-// may have left none, and a client that lists keys does not repeat it. Only the leader runs it.
+// runDeleteMarks sends the mark of each bucket's last change once, until ctx ends. A removal with an unknown outcome may have left
+// none, and a client that lists keys does not repeat it. A later backup does not end that, because an older one may be restored.
+// Only the leader runs it.
 func (s *Service) runDeleteMarks(ctx context.Context) {
+	storedSequences := map[string]uint64{}
 	for wait.Sleep(ctx, deleteMarkPollInterval) == nil {
-		var sequence uint64
-		buckets, _ := readLocal(s, func(view *state.View) []string { // The next iteration repeats a failed read.
-			sequence = view.GetBackupSequence()
-			return view.ListChangedBuckets(sequence)
-		})
-		for _, bucket := range buckets {
+		sequences, _ := readLocal(s, (*state.View).ListChangedBuckets) // The next iteration repeats a failed read.
+		maps.DeleteFunc(sequences, func(bucket string, sequence uint64) bool { return storedSequences[bucket] == sequence })
+		newestFirst := slices.SortedFunc(maps.Keys(sequences), func(a, b string) int { return cmp.Or(cmp.Compare(sequences[b], sequences[a]), cmp.Compare(a, b)) })
+		for _, bucket := range newestFirst[:min(len(newestFirst), maxResentMarkCount)] {
+			broadcast := s.getDeleteMarkBroadcast(bucket, sequences[bucket])
 			select {
-			case <-s.getDeleteMarkBroadcast(bucket, sequence).done:
+			case <-broadcast.done:
 			case <-ctx.Done():
 				return
+			}
+			if broadcast.isStored {
+				storedSequences[bucket] = sequences[bucket]
 			}
 		}
 	}

@@ -37,14 +37,13 @@ func (v *View) GetChangedBackupSequence(bucket string) (sequence uint64) {
 	return sequence
 }
 
-// ListChangedBuckets returns the buckets whose GetChangedBackupSequence is backupSequence.
-func (v *View) ListChangedBuckets(backupSequence uint64) (names []string) {
+// ListChangedBuckets returns the GetChangedBackupSequence of each bucket that has one.
+func (v *View) ListChangedBuckets() map[string]uint64 {
+	sequences := map[string]uint64{}
 	for key, sequence := range scanRecords[uint64](v, makeKey(tableBackupChange), makePrefixEnd(makeKey(tableBackupChange))) {
-		if *sequence == backupSequence {
-			names = append(names, string(key[1:]))
-		}
+		sequences[string(key[1:])] = *sequence
 	}
-	return names
+	return sequences
 }
 
 // trackBackupChange follows the addition (sign +1) or removal (sign -1) of a current version or an upload with the date createdAt.

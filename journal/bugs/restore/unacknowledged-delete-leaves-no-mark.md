@@ -8,6 +8,9 @@
 
 **Fix.** Every second, the leader sends the missing marks of the buckets that have changed since the last backup.
 
-**Cost.** One scan of table `K` per second. A removal that no client requested can now block a bucket too. The mark is still missing if the catalog is lost, or another backup starts, before it is stored.
+**Cost.** One scan of table `K` per second. A removal that no client requested can now block a bucket too. The mark is still missing if the catalog is lost before it is stored.
 
-**Test.** `TestRestoreBlocksBucketWithUnacknowledgedDelete`
+**A second case.** The first fix sent only the marks of the newest backup. If another backup started before the mark was stored, a restore of the older one returned the deleted file
+from an unblocked bucket. A reading suggested that, and the second test confirmed it. Each leader now sends the mark of every bucket's last change once, the newest first.
+
+**Tests.** `TestRestoreBlocksBucketWithUnacknowledgedDelete` and `TestRestoreOfAnOlderBackupBlocksBucketWithUnacknowledgedDelete`
