@@ -165,6 +165,7 @@ func TestInvitationDoesNotEraseAVoter(t *testing.T) {
 		forged := quorum.Membership{Index: 1 << 40, Voters: []quorum.MemberID{quorum.NewMemberID(liar.id, 7)}}
 		_, err := joinEndpoint.Call(context.Background(), liar.client, c.servers[0].id, &joinRequest{before.ClusterID, forged})
 		require.ErrorContains(t, err, "not confirmed as a voter")
+		forged.Voters[0] = quorum.NewMemberID(c.servers[1].id, 7)
 		_, err = joinEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, &joinRequest{before.ClusterID, forged})
 		require.ErrorContains(t, err, "still holds the state")
 		c.write("key", "value")
