@@ -246,20 +246,3 @@ func (p *RecoveryPlan) Execute(ctx context.Context, threshold lineage.Threshold)
 	}
 	return nil
 }
-
-// FetchFirstLineage returns the lineage of a running catalog that has none yet, if a quorum of voters report the same one.
-// client must have an administrator's certificate.
-func FetchFirstLineage(ctx context.Context, client *transport.Client, voters []topology.ServerID) (*topology.Lineage, error) {
-	var reports []*topology.Lineage
-	for _, state := range surveyServers(ctx, client, voters) {
-		report := topology.NewLineage(state.CatalogID, state.Membership.Index, quorum.ListServers(state.Membership.Voters))
-		if !state.IsOpen || state.Membership.IsJoint() || report.Validate() != nil {
-			continue
-		}
-		reports = append(reports, report)
-		if others := slices.DeleteFunc(slices.Clone(reports), report.IsEqual); len(reports)-len(others) >= quorum.GetSize(len(voters)) {
-			return report, nil
-		}
-	}
-	return nil, errcode.New(errcode.Unavailable, "no quorum of the voters %v report the same membership; they may be changing, so try again", voters)
-}

@@ -17,7 +17,7 @@ import (
 // State is what a process has verified under one configuration. It is immutable.
 type State struct {
 	Config *topology.Config
-	// Current is the highest lineage. It is nil until the upgrade of a cluster from an earlier release has ended.
+	// Current is the highest lineage. It is nil while the process has only a configuration from before the migration of its cluster.
 	Current *topology.Lineage
 	// chain leads from the anchor to Current, and conflictingChain to a lineage that conflicts with it.
 	chain, conflictingChain Chain

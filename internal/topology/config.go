@@ -43,7 +43,7 @@ type Config struct {
 	// InitialVoters are the members that bootstrap the catalog.
 	InitialVoters []ServerID
 	// Lineage is the newest one that the CA has been given. The verification of later ones starts at it. It is nil in the
-	// configurations of earlier releases.
+	// configurations of releases before 0.3.0.
 	Lineage *Lineage `cbor:",omitempty"`
 	// CatalogFormat is the format of the catalog that every server reads. It is 0 below format 4.
 	CatalogFormat int `cbor:",omitempty"`

@@ -78,10 +78,6 @@ func (l *Lineage) String() string {
 	return fmt.Sprintf("recovery %d, entry %d, voters %v", CountRecoveries(l.Index), l.Index%RecoveryIndexStep, l.Voters)
 }
 
-// IsUpgraded reports whether the configuration has a lineage. Until then servers of the second release may run, and no
-// stored format may change.
-func (c *Config) IsUpgraded() bool { return c.Lineage != nil }
-
 // CountLineageQuorum returns the size of a quorum if every group is an arbiter, as in a new cluster.
 func (c *Config) CountLineageQuorum() int {
 	return CountArbiterQuorum(len(c.Groups), c.Shape.GroupSize)

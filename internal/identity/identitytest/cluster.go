@@ -49,7 +49,7 @@ func NewCluster(test testing.TB, config *topology.Config) *Cluster {
 	authority := NewAuthority(test, nil)
 	config.ClusterID = rand.Text()
 	config.Authorities = [][]byte{authority.GetCertificate()}
-	if config.IsUpgraded() {
+	if config.Lineage != nil {
 		config.Lineage = topology.NewLineage(topology.InitialCatalogID, 1, config.InitialVoters) // The test may have changed them.
 	}
 	signed, err := authority.SignConfig(config)
