@@ -155,7 +155,7 @@ func changeCatalog(client release) {
 		"put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn", "bucket create temporary", "put - temporary/a", "put - temporary/a", "rm temporary/a",
 		"put - temporary/b/c", "rm -r --purge --force --timeout 5m temporary/b", "bucket delete temporary",
 		"admin repair pause", "admin repair resume", "admin backup-catalog DIR/backup",
-		"ls kept", "ls --versions kept", "stat kept/file", "get kept/file -", "bucket list", "admin usage", "admin audit-log", "admin retired-disks")
+		"ls kept", "ls --versions kept", "stat kept/file", "get kept/file -", "ls", "admin usage", "admin audit-log", "admin retired-disks")
 }
 
 // waitForComparison returns after the voters have compared their states, which they do every 10 s.
