@@ -76,7 +76,7 @@ type StampedLookupRequest struct {
 	_      struct{} `cbor:",toarray"`
 	Bucket string
 	Key    string
-	// IncludesVersion asks for the version's segments, and so records a read in the audit log.
+	// IncludesVersion asks for the version's segments. The voter then commits the read's audit record, of which the others keep copies.
 	IncludesVersion bool
 	Parts           PartSelection
 	Purpose         LookupPurpose

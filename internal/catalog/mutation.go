@@ -45,6 +45,8 @@ type Mutation struct {
 	SetQuota        *QuotaRequest          `cbor:"15,keyasint,omitempty"`
 	// RecordReads adds the lookups, listings and denials of a voter to the audit log.
 	RecordReads *[]AuditRecord `cbor:"16,keyasint,omitempty"`
+	// CallIDs may accompany RecordReads, by index. It changes nothing that the catalog stores.
+	CallIDs []CallID `cbor:"63,keyasint,omitempty"`
 	// ReleaseLostShares ends the protection of the shares that a restore left unregistered.
 	ReleaseLostShares *Empty          `cbor:"17,keyasint,omitempty"`
 	Abandon           *AbandonRequest `cbor:"18,keyasint,omitempty"`

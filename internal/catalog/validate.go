@@ -58,7 +58,7 @@ func (m *Mutation) Validate(config *topology.Config) error {
 	case m.PublishCertificates != nil:
 		return validateCertificates(*m.PublishCertificates)
 	case m.RecordReads != nil:
-		return validateAuditRecords(*m.RecordReads)
+		return cmp.Or(validateAuditRecords(*m.RecordReads), checkRange("count of call IDs", len(m.CallIDs), 0, len(*m.RecordReads)))
 	default:
 		return nil
 	}

@@ -201,7 +201,7 @@ func (c *call[Request, Value]) sendRequest(ctx context.Context, server topology.
 	}
 	var body []byte
 	if c.route != toAnyServer { // A request for the map has the whole lineage, and gets a newer one from any server.
-		body = c.client.encodeRequestLineage()
+		body = c.client.encodeRequestBody(ctx)
 	}
 	return c.endpoint.CallWithBody(ctx, c.client.transport, server, request, body)
 }

@@ -121,7 +121,12 @@ func (c *Client) ListUsage(ctx context.Context) ([]catalog.Usage, error) {
 
 // RecordReads adds the reads that a voter has answered to the audit log.
 func (c *Client) RecordReads(ctx context.Context, records []catalog.AuditRecord) error {
-	_, err := c.executeMutation(ctx, &catalog.Mutation{RecordReads: &records})
+	return c.RecordCalls(ctx, records, nil)
+}
+
+// RecordCalls is RecordReads with the catalog.CallID of each record.
+func (c *Client) RecordCalls(ctx context.Context, records []catalog.AuditRecord, ids []catalog.CallID) error {
+	_, err := c.executeMutation(ctx, &catalog.Mutation{RecordReads: &records, CallIDs: ids})
 	return err
 }
 

@@ -53,7 +53,7 @@ func runQuery[Request, Value any](ctx context.Context, client *Client, endpoint 
 	if len(call.executors) > 0 {
 		call.candidates = client.findNearestVoter(call.executors)
 	}
-	return fetchValue(ctx, call)
+	return fetchValue(client.startQuery(ctx), call)
 }
 
 // findNearestVoter returns the responsive voter with the lowest measured latency that is not in excluded, or none.

@@ -57,6 +57,7 @@ func (p pageContents[Name, Entry]) countItems() int { return len(p.entries) + le
 func queryFullPage[Request, Page any, Name cmp.Ordered, Entry any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, catalog.Reply[Page]],
 	request *Request, format pageFormat[Page, Name, Entry], continueRequest func(page *Page, limit int),
 ) (*Page, error) {
+	ctx = client.startQuery(ctx)
 	var all pageContents[Name, Entry]
 	for {
 		page, err := queryVoters(ctx, client, endpoint, request, format.decidePage)

@@ -37,7 +37,7 @@ func (c *Client) LookupVersion(ctx context.Context, request catalog.LookupReques
 		return nil, err
 	}
 	request.Purpose |= flags
-	version, err := c.findVersion(ctx, &request)
+	version, err := c.findVersion(c.startQuery(ctx), &request)
 	switch code := errcode.GetCode(err); {
 	case code == errcode.NotFound || code == errcode.BucketNotFound:
 		return nil, catalog.NewVersionLookupError(code, bucket, key, request.Version)

@@ -38,6 +38,7 @@ type leaderlessLookup struct {
 	client  *Client
 	request catalog.StampedLookupRequest
 
+	body         []byte
 	unasked      []topology.ServerID
 	done         chan *transport.Call
 	pendingCount int
@@ -63,7 +64,7 @@ const (
 func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errcode.Code, isDecided bool) {
 	ctx, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()
-	l.unasked = l.client.listVotersNearestFirst()
+	l.body, l.unasked = l.client.encodeRequestBody(ctx), l.client.listVotersNearestFirst()
 	l.done = make(chan *transport.Call, len(l.unasked)+3)
 	quorumSize := len(l.unasked)/2 + 1
 	initialCount := min(quorumSize+spareVoterCount, len(l.unasked))
@@ -146,7 +147,7 @@ func (l *leaderlessLookup) askVoters(count, tag int) {
 // sendRequests starts calls that are never cancelled, because a cancellation costs more than the answer.
 func (l *leaderlessLookup) sendRequests(voters []topology.ServerID, tag int) {
 	l.request.IncludesVersion = tag == versionTag
-	message := catalog.StampedLookupEndpoint.NewMessage(&l.request, l.client.encodeRequestLineage())
+	message := catalog.StampedLookupEndpoint.NewMessage(&l.request, l.body)
 	for _, voter := range voters {
 		l.pendingCount++
 		l.client.transport.Go(context.Background(), voter, &transport.Call{Request: message, Tag: tag}, l.done)

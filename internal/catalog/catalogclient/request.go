@@ -3,6 +3,7 @@ package catalogclient
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -150,6 +151,25 @@ func sendMutation(ctx context.Context, call *call[catalog.Mutation, catalog.Muta
 
 func newUnknownOutcomeError(cause error) error {
 	return errcode.New(errcode.OutcomeUnknown, "the outcome is unknown, so read the current state before relying on it: %w", cause)
+}
+
+// startQuery gives the requests under ctx a catalog.CallID, unless they have one. The queries of servers are not audited.
+func (c *Client) startQuery(ctx context.Context) context.Context {
+	id := catalog.GetCallID(ctx)
+	if id != (catalog.CallID{}) || c.credentials.GetSelf().IsServer() {
+		return ctx
+	}
+	_, _ = rand.Read(id[:]) // Read never returns an error.
+	return catalog.WithCallID(ctx, id)
+}
+
+// encodeRequestBody omits the catalog.CallID where a voter of release 0.4.0 would ignore the lineage because of it.
+func (c *Client) encodeRequestBody(ctx context.Context) []byte {
+	body, id := c.encodeRequestLineage(), catalog.GetCallID(ctx)
+	if id == (catalog.CallID{}) || body != nil && !c.credentials.GetConfig().HasCatalogFormat5() {
+		return body
+	}
+	return append(body, id[:]...)
 }
 
 func (c *Client) encodeRequestLineage() []byte {

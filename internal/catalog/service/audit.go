@@ -9,7 +9,6 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -37,42 +36,6 @@ func (l *denialLimiter) countDenial(caller string) int {
 	}
 	l.counts[caller]++
 	return l.counts[caller]
-}
-
-// duplicateWindow is the least time for which the leader remembers a record that a second voter may report too.
-const duplicateWindow = 2 * time.Second
-
-// duplicateFilter keeps one of the two records that a confirmed listing, or its denial, leaves on the voters.
-type duplicateFilter struct {
-	mutex       sync.Mutex
-	windowStart time.Duration
-	// unpaired holds the voters that have reported each record, without its time, in this window and in the previous one.
-	unpaired [2]map[catalog.AuditRecord][]topology.ServerID
-}
-
-// removeDuplicates returns records without those that pair with an earlier one of another voter.
-func (f *duplicateFilter) removeDuplicates(voter topology.ServerID, records []catalog.AuditRecord) []catalog.AuditRecord {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if now := wait.GetMonotonicTime(); f.unpaired[0] == nil || now-f.windowStart >= duplicateWindow {
-		if f.unpaired[1] = f.unpaired[0]; now-f.windowStart >= 2*duplicateWindow {
-			f.unpaired[1] = nil
-		}
-		f.windowStart, f.unpaired[0] = now, map[catalog.AuditRecord][]topology.ServerID{}
-	}
-	return slices.DeleteFunc(slices.Clone(records), func(record catalog.AuditRecord) bool {
-		if record.Time = 0; record.Action != catalog.AuditList && record.Action != catalog.AuditDenied {
-			return false
-		}
-		for _, unpaired := range f.unpaired {
-			if voters := unpaired[record]; len(voters) > 0 && voters[0] != voter {
-				unpaired[record] = voters[1:]
-				return true
-			}
-		}
-		f.unpaired[0][record] = append(f.unpaired[0][record], voter)
-		return false
-	})
 }
 
 // describeAccess returns what the request of any endpoint attempts.
@@ -107,7 +70,7 @@ func describeAccess(request any) catalog.Access {
 }
 
 // auditRequest records a request that was denied, or a listing that succeeded. It fails if that listing cannot be recorded.
-func (s *Service) auditRequest(peer *identity.Peer, request, value any, err error) error {
+func (s *Service) auditRequest(ctx context.Context, peer *identity.Peer, request, value any, err error) error {
 	access, code := describeAccess(request), errcode.GetCode(err)
 	if result, isMutation := value.(*catalog.MutationResult); isMutation && err == nil {
 		code = result.Code
@@ -119,12 +82,12 @@ func (s *Service) auditRequest(peer *identity.Peer, request, value any, err erro
 	}
 	switch {
 	case code == errcode.Permission || code == errcode.WriteOnce:
-		s.recordDenial(peer, access)
+		s.recordDenial(ctx, peer, access)
 	case code == errcode.OK && access.Action == catalog.AuditList:
-		return s.reads.addRecord(newAuditRecord(peer, access, ""))
+		return s.addReadRecord(ctx, newAuditRecord(peer, access, ""), false)
 	case code == errcode.OK && peer.CanRead(access.Bucket) && hasPartOfOtherLab(value, peer.Name):
 		access.Action = catalog.AuditRead
-		return s.reads.addRecord(newAuditRecord(peer, access, "parts"))
+		return s.addReadRecord(ctx, newAuditRecord(peer, access, "parts"), false)
 	}
 	return nil
 }
@@ -135,18 +98,18 @@ func hasPartOfOtherLab(value any, lab string) bool {
 	return isPartPage && page != nil && slices.ContainsFunc(page.Parts, func(part catalog.Part) bool { return part.Segment.Descriptor.Writer != lab })
 }
 
-func (s *Service) handleDenial(_ context.Context, peer *identity.Peer, access *catalog.Access) (*catalog.Empty, error) {
+func (s *Service) handleDenial(ctx context.Context, peer *identity.Peer, access *catalog.Access) (*catalog.Empty, error) {
 	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
 	if !slices.Contains(catalog.AuditActions, access.Action) {
 		access.Action = catalog.AuditAdminister
 	}
-	s.recordDenial(peer, *access)
+	s.recordDenial(ctx, peer, *access)
 	return new(catalog.Empty), nil
 }
 
-func (s *Service) recordDenial(peer *identity.Peer, access catalog.Access) {
+func (s *Service) recordDenial(ctx context.Context, peer *identity.Peer, access catalog.Access) {
 	if peer.IsServer() {
 		return // Its role depends on the map, so a denial is a normal result of a change of voters or placements.
 	}
@@ -157,7 +120,7 @@ func (s *Service) recordDenial(peer *identity.Peer, access catalog.Access) {
 		detail += " limit_reached"
 	}
 	access.Action = catalog.AuditDenied
-	_ = s.reads.addRecord(newAuditRecord(peer, access, detail)) // The request fails in any case.
+	_ = s.addReadRecord(ctx, newAuditRecord(peer, access, detail), false) // The request fails in any case.
 }
 
 // newAuditRecord cuts the names, because the leader refuses a batch with a longer one.

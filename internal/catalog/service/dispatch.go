@@ -19,7 +19,7 @@ func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
 	auditedHandler := func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
 		value, err := handler(ctx, peer, request)
-		if auditErr := s.auditRequest(peer, request, value, err); auditErr != nil {
+		if auditErr := s.auditRequest(ctx, peer, request, value, err); auditErr != nil {
 			return nil, auditErr
 		}
 		return value, err
@@ -46,10 +46,11 @@ func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 		return reply, nil
 	})
 	return func(ctx context.Context, request *transport.Request) (transport.Response, error) {
-		if s.host.IsSupersededBy(catalog.DecodeRequestLineage(request.Body)) {
+		lineage, id := catalog.SplitRequestBody(request.Body)
+		if s.host.IsSupersededBy(catalog.DecodeRequestLineage(lineage)) {
 			return transport.Response{Header: codec.Marshal(new(catalog.Reply[Value]))}, nil
 		}
-		return serve(ctx, request)
+		return serve(catalog.WithCallID(ctx, id), request)
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,7 +11,6 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/transport"
 )
 
 func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request *catalog.LookupRequest) (*catalog.Version, error) {
@@ -27,7 +24,7 @@ func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request
 	if err != nil {
 		return nil, err
 	}
-	return version, s.recordLookup(peer, request, version)
+	return version, s.recordLookup(ctx, peer, request, version, false)
 }
 
 func (s *Service) registerPartPages() {
@@ -47,35 +44,8 @@ func (s *Service) registerRecentReplacement() {
 		})
 }
 
-// After a lookup on a read loop has taken slowLookupTime, probably for the disk, the next
-// offloadedLookupCount lookups get goroutines, so that their disk reads overlap.
-const (
-	slowLookupTime       = 300 * time.Microsecond
-	offloadedLookupCount = 16
-)
-
-// registerStampedLookup serves lookups on the read loop while they are fast, which saves thread wake-ups.
 func (s *Service) registerStampedLookup() {
-	handler := newReplyHandler(s, catalog.StampedLookupEndpoint, s.handleStampedLookup)
-	// With this context, a lookup fails instead of waiting for an unapplied write.
-	expired, cancel := context.WithCancel(context.Background())
-	cancel()
-	var offloadCount atomic.Int64
-	inline := func(_ context.Context, request *transport.Request) (transport.Response, error) {
-		if offloadCount.Add(-1) >= 0 {
-			return transport.Response{}, transport.ErrWouldBlock
-		}
-		start := time.Now()
-		response, err := handler(expired, request)
-		if time.Since(start) > slowLookupTime {
-			offloadCount.Store(offloadedLookupCount)
-		}
-		if err != nil {
-			err = transport.ErrWouldBlock
-		}
-		return response, err
-	}
-	s.options.Server.Register(catalog.StampedLookupEndpoint.Method, transport.Handlers{Inline: inline, Blocking: handler})
+	s.options.Server.Handle(catalog.StampedLookupEndpoint.Method, newReplyHandler(s, catalog.StampedLookupEndpoint, s.handleStampedLookup))
 }
 
 func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
@@ -90,7 +60,7 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 	var response *catalog.StampedLookupResponse
 	stamp, err := s.host.ReadStamped(ctx, state.ListLookupConflictKeys(request.Bucket, request.Key), func(reader pebble.Reader) (err error) {
 		response, err = state.Read(reader, func(view *state.View) (*catalog.StampedLookupResponse, error) {
-			return s.answerStampedLookup(view, lookup, request.IncludesVersion)
+			return s.answerStampedLookup(view, lookup)
 		})
 		return err
 	})
@@ -99,13 +69,16 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 	}
 	response.Stamp = stamp
 	if response.Version != nil {
-		err = s.recordLookup(peer, lookup, response.Version)
+		err = s.recordLookup(ctx, peer, lookup, response.Version, !request.IncludesVersion)
+	}
+	if !request.IncludesVersion {
+		response.Version = nil
 	}
 	return response, err
 }
 
 // answerStampedLookup puts "not found" into the response, because that answer needs a quorum too.
-func (s *Service) answerStampedLookup(view *state.View, request *catalog.LookupRequest, includesVersion bool) (*catalog.StampedLookupResponse, error) {
+func (s *Service) answerStampedLookup(view *state.View, request *catalog.LookupRequest) (*catalog.StampedLookupResponse, error) {
 	version, err := view.LookupVersion(request)
 	if err := s.checkLookupNotBlocked(view, request.Bucket, version); err != nil {
 		return nil, err
@@ -113,15 +86,11 @@ func (s *Service) answerStampedLookup(view *state.View, request *catalog.LookupR
 	if err != nil {
 		return &catalog.StampedLookupResponse{Code: errcode.GetCode(err)}, nil
 	}
-	response := &catalog.StampedLookupResponse{Digest: version.ComputeDigest()}
-	if includesVersion {
-		response.Version = version
-	}
-	return response, nil
+	return &catalog.StampedLookupResponse{Digest: version.ComputeDigest(), Version: version}, nil
 }
 
 // recordLookup audits the disclosure of a version. Without its segments no share can be requested.
-func (s *Service) recordLookup(peer *identity.Peer, request *catalog.LookupRequest, version *catalog.Version) error {
+func (s *Service) recordLookup(ctx context.Context, peer *identity.Peer, request *catalog.LookupRequest, version *catalog.Version, isCopy bool) error {
 	if version.IsDeleteMarker {
 		return nil
 	}
@@ -129,5 +98,5 @@ func (s *Service) recordLookup(peer *identity.Peer, request *catalog.LookupReque
 	if request.Purpose.GetKind() == catalog.LookupForMetadata {
 		detail += " metadata"
 	}
-	return s.reads.addRecord(newAuditRecord(peer, describeAccess(request), detail))
+	return s.addReadRecord(ctx, newAuditRecord(peer, describeAccess(request), detail), isCopy)
 }

@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -57,11 +56,6 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if s.controller.Load() == nil {
 		return nil, errNotServing
 	}
-	// Only a voter's records are stored, so no other server's may hide one.
-	if summary := s.machine.GetSummary(); mutation.RecordReads != nil && s.controller.Load() != nil && summary != nil &&
-		slices.Contains(summary.Map.Voters, peer.Server) {
-		command.Request.Mutation.RecordReads = new(s.duplicates.removeDuplicates(peer.Server, *mutation.RecordReads))
-	}
 	// The state machine refuses the others, with a more exact cause.
 	if current := s.options.Credentials.GetConfig(); config != nil && config.Serial > current.Serial && current.CheckSuccessor(config) == nil {
 		if err := s.host.CheckConfig(config); err != nil {
@@ -78,7 +72,11 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 			return nil, err
 		}
 	}
-	result, err := s.proposeRequest(ctx, command)
+	propose := s.proposeRequest
+	if mutation.RecordReads != nil {
+		propose = s.proposeNewReads
+	}
+	result, err := propose(ctx, command)
 	if err == nil {
 		err = s.markDelete(mutation, result)
 	}

@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/catalog/ordering"
+	"github.com/tinmoor/coset/internal/catalog/readlog"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/consensus"
@@ -50,12 +52,13 @@ type Options struct {
 
 // Service is one server's part of the catalog.
 type Service struct {
-	options           Options
-	host              *consensus.Host
-	machine           *state.Machine
-	reads             readLog
-	denials           denialLimiter
-	duplicates        duplicateFilter
+	options Options
+	host    *consensus.Host
+	machine *state.Machine
+	reads   *readlog.Log
+	denials denialLimiter
+	// readCommits admits one Mutation.RecordReads at a time.
+	readCommits       *semaphore.Weighted
 	backups           backupSessions
 	ordering          ordering.Table
 	clock             positionClock
@@ -76,10 +79,11 @@ type Service struct {
 func New(options Options) (*Service, error) {
 	options.Logger, options.FS = cmp.Or(options.Logger, slog.Default()), cmp.Or(options.FS, vfs.Default)
 	s := &Service{
-		options: options, reads: readLog{wake: make(chan struct{}, 1), spool: readSpool{wake: make(chan struct{}, 1)}},
+		options: options, readCommits: semaphore.NewWeighted(1),
 		backups: backupSessions{sessions: map[uint64]*backupSession{}}, sparseRanges: make(chan *state.KeyRange, 1),
 	}
-	s.machine = &state.Machine{OnConfig: s.applyConfig, OnPosition: s.observePosition}
+	s.reads = s.openReadLog()
+	s.machine = &state.Machine{OnRead: s.reads.ObserveCommit, OnConfig: s.applyConfig, OnPosition: s.observePosition}
 	var err error
 	s.host, err = consensus.Open(consensus.Options{
 		Self: s.getSelf(), InitialVoters: options.Credentials.GetConfig().InitialVoters,
@@ -92,10 +96,9 @@ func New(options Options) (*Service, error) {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.loadReadSpool()
 	s.registerHandlers()
 	s.workers.Go(s.watchLeadership)
-	s.workers.Go(s.runReadLog)
+	s.workers.Go(func() { s.reads.Run(s.ctx) })
 	go s.runCompactions() // Closing the host ends a compaction and waits for it.
 	return s, nil
 }

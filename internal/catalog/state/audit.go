@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// maxAuditDisorder is how far the times of audit records may be out of sequence without a query
 	// by time missing any, beyond counters.MaxAuditDelay. The voters' clocks differ.
 	maxAuditDisorder = time.Hour
+	// maxFormerVoterSkew is how far the records of a former voter may be dated after its replacement.
+	maxFormerVoterSkew = catalog.Timestamp(5 * time.Minute)
 	// maxAuditProbeLength is the number of records that one step of a search by time reads.
 	maxAuditProbeLength = 4096
 	// maxAuditPageSize is the bytes of keys and details at which a page ends, so that it fits into a reply.
@@ -82,14 +85,36 @@ func (t *transaction) appendAudit(action catalog.AuditAction, bucket, key, detai
 	t.storeAuditRecord(catalog.AuditRecord{Time: t.counters.Time, Caller: caller, Action: action, Bucket: bucket, Key: key, Detail: detail})
 }
 
-// recordReads stores the reads and denials that a voter reports. It accepts no other action from a server.
-func (t *transaction) recordReads(records []catalog.AuditRecord) error {
-	if !slices.Contains(t.cluster.Map.Voters, *t.request.Server) {
+func makeFormerVoterKey(server topology.ServerID) []byte {
+	return makeKey(tableFormerVoter, uint64(server.Group), uint64(server.Slot))
+}
+
+// recordFormerVoters precedes a change of the voters.
+func (t *transaction) recordFormerVoters(newVoters []topology.ServerID) {
+	for _, voter := range t.cluster.Map.Voters {
+		if t.hasFormat5() && !slices.Contains(newVoters, voter) {
+			t.storeRecord(makeFormerVoterKey(voter), t.counters.Time)
+		}
+	}
+}
+
+// recordReads stores the reads and denials that a voter reports, or a former voter from before its replacement. It accepts no other
+// action from a server.
+func (t *transaction) recordReads(records []catalog.AuditRecord, ids []catalog.CallID) error {
+	var replacedAt catalog.Timestamp
+	isVoter := slices.Contains(t.cluster.Map.Voters, *t.request.Server)
+	if !isVoter && !t.loadRecord(makeFormerVoterKey(*t.request.Server), &replacedAt) {
 		return errcode.New(errcode.Permission, "server %s is not a catalog voter", t.request.Server)
 	}
-	for _, record := range records {
+	for index, record := range records {
+		if !isVoter && record.Time > replacedAt+maxFormerVoterSkew {
+			continue
+		}
 		if isReportedAction(record.Action) {
 			t.storeAuditRecord(record)
+			if t.OnRead != nil && index < len(ids) {
+				t.OnRead(&record, ids[index])
+			}
 		}
 		t.trackBackup(&record)
 		t.counters.MaxAuditDelay = max(t.counters.MaxAuditDelay, time.Duration(t.counters.Time-record.Time))

@@ -81,6 +81,7 @@ func (t *transaction) addFirstArbiters() {
 
 func (t *transaction) updateServers(update *ServerUpdate) {
 	if update.Voters != nil && !slices.Equal(update.Voters, t.cluster.Map.Voters) {
+		t.recordFormerVoters(update.Voters)
 		t.editCluster().Map.Voters = update.Voters
 	}
 	for index, group := range t.cluster.Map.Groups {

@@ -43,6 +43,7 @@ const (
 	tableTombstone        = 'T' // hash of bucket and name -> tombstone
 	tableTombstoneQueue   = 'E' // position, hash -> the hash of a tombstone
 	tablePurgeTombstone   = 'P' // bucket, 0, length, hash of bucket and prefix -> purgeTombstone
+	tableFormerVoter      = 'F' // group, slot -> the catalog.Timestamp at which the server last stopped being a voter
 	tableRetiredDisk      = 'X' // disk ID -> true
 )
 

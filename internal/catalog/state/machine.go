@@ -20,6 +20,8 @@ import (
 type Machine struct {
 	// OnConfig, if set, receives each signed configuration as it is published. It must not block.
 	OnConfig func(signed []byte)
+	// OnRead, if set, receives each record of Mutation.RecordReads that is stored with a CallID. It must not block.
+	OnRead func(*catalog.AuditRecord, catalog.CallID)
 	// OnPosition, if set, receives the published position, and whether a command since the last call had a Position. It must not block.
 	OnPosition func(applied catalog.Position, hasClockReading bool)
 
@@ -302,7 +304,7 @@ func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
 	case mutation.RecordScrubRequest != nil:
 		t.appendAudit(catalog.AuditRequestScrub, "", "", "")
 	case mutation.RecordReads != nil:
-		return t.recordReads(*mutation.RecordReads)
+		return t.recordReads(*mutation.RecordReads, mutation.CallIDs)
 	case mutation.ReleaseLostShares != nil:
 		t.releaseLostShares()
 	case mutation.AcceptLostCommits != nil:

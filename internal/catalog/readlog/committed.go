@@ -1,0 +1,60 @@
+package readlog
+
+import (
+	"crypto/sha256"
+	"hash/maphash"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+)
+
+// matchWindow is the least time for which a commit is remembered, and the most by which the times of two matching records differ.
+const matchWindow = 30 * time.Second
+
+// matchKey identifies a request. It is zero without a CallID. It covers the record's names, so that neither a client that repeats an
+// ID nor a voter that commits a false record can hide the read of another key.
+type matchKey [sha256.Size / 2]byte
+
+func newMatchKey(record *catalog.AuditRecord, id catalog.CallID) matchKey {
+	if id == (catalog.CallID{}) {
+		return matchKey{}
+	}
+	text := append(make([]byte, 0, 256), id[:]...)
+	for _, field := range []string{record.Caller, string(record.Action), record.Bucket, record.Key} {
+		text = append(append(text, field...), 0)
+	}
+	digest := sha256.Sum256(text)
+	return matchKey(digest[:])
+}
+
+type committedRecord struct {
+	time       catalog.Timestamp
+	detailHash uint64
+}
+
+var detailSeed = maphash.MakeSeed()
+
+// committedSet holds the records that were committed in the current matchWindow and in the previous one.
+type committedSet struct {
+	windowStart       time.Time
+	current, previous map[matchKey]committedRecord
+}
+
+func (s *committedSet) addRecord(key matchKey, record *catalog.AuditRecord) {
+	if now := time.Now(); now.Sub(s.windowStart) >= matchWindow {
+		s.windowStart, s.current, s.previous = now, map[matchKey]committedRecord{}, s.current
+	}
+	if key != (matchKey{}) {
+		s.current[key] = committedRecord{record.Time, maphash.String(detailSeed, record.Detail)}
+	}
+}
+
+// covers reports whether a committed record makes entry redundant.
+func (s *committedSet) covers(key matchKey, entry *Entry) bool {
+	committed, exists := s.current[key]
+	if !exists {
+		committed, exists = s.previous[key]
+	}
+	return exists && committed.time.ToTime().Sub(entry.Record.Time.ToTime()).Abs() <= matchWindow &&
+		(entry.IsCopy || committed.detailHash == maphash.String(detailSeed, entry.Record.Detail))
+}
