@@ -8,9 +8,6 @@
 
 **Fix.** It writes them to `data/audit-spool` before it answers, and commits them at its next start.
 
-**Open.** The file is not synced, and only its voter reads it. So a power loss, a lost disk or the voter's replacement still loses those records. An fsync would make every read wait for a disk
-that a rebuild keeps busy, and would not cover the other two. Only a commit before the answer would, and that ends the promised reads during an election.
+**Later.** The file was not synced, and only its voter read it, so a power loss, a lost disk or the voter's replacement still lost records. Now [the whole quorum syncs them](../../decisions/read-records.md).
 
-**Cost.** One unsynced write per lookup or listing, for which a stalled disk delays the answer by at most 20 ms. A crash can repeat a record. Earlier releases ignore the file.
-
-**Test.** `TestKilledVoterKeepsItsReadRecords`. `TestKnownBugPowerLossLosesNewestReadRecords` is expected to fail.
+**Test.** `test/catalog/audit_loss_test.go` and `TestPowerLossAtAnyTimeKeepsEveryUncommittedEntry`.

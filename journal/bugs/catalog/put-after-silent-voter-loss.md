@@ -14,8 +14,8 @@ Waiting for the next tick instead made `TestNoVoterDelaysPutsForLong` fail in 2 
 **What remains.** As documented, puts stop waiting after 15 s if a lossless recovery stays possible, after 5 failed replacements, and if no server has room for a voter.
 They are durable, and `recover-catalog` loses nothing. Waiting longer would break the promised bound on a put's delay. `TestKnownBugPutAfterFailedVoterReplacementsNeedsARecovery` shows it.
 A voter whose disk blocks also counts as live for 8 s, because a shorter limit would stop puts whenever a hard disk retries a sector.
-That breaks the promise that the catalog works unaided after a loss "while `status` shows no missing voter": a group plus 2 in those seconds stops mutations until the disk returns or a lossless recovery runs.
-No data is lost. A shorter limit for `status` alone would only narrow the window, because a blocked fsync looks like a slow one at first. `TestKnownBugStatusCountsAVoterWhoseDiskHasJustBlocked` shows it.
+`status` once counted it too, and so broke the promise that the catalog works unaided after a loss "while `status` shows no missing voter".
+The leader now proposes an empty entry for each status, which counts only the voters that store it within 1 s: `TestStatusOmitsAVoterWhoseDiskHasJustBlocked`.
 
 No rule avoids the limit. With one voter dead and no successor, 9 servers hold the catalog, and a group plus 2 leaves 5 of them. To continue unaided, 5 must be a quorum. Two sets of 5 among 9 can share a single voter, so
 one lying follower could decide a lookup, and one group's old disks could hide a commit from a quorum. That rules out removing the dead voter without a successor. What is left is to acknowledge the put, or to refuse all puts

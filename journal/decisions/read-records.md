@@ -1,0 +1,32 @@
+# Durable audit records without a leader
+
+**Problem.** One voter held a read's record in an unsynced file for 250 ms. A power loss, a lost disk or that voter's replacement lost it. When 4 of 10 voters were killed after
+24 lookups, the log had 15. A replaced voter that returned was refused, and dropped its records. Either explains the 2 of 357 reads that once lacked a record under faults; that run was not repeated.
+
+| Option | Verdict |
+|---|---|
+| Commit before the answer | A further round trip, and no reads during an election |
+| Sync on the one voter | Covers only the power loss |
+| Every answering voter syncs and commits, and the leader removes duplicates | The leader receives 8 times the records |
+| **Every answering voter syncs. One commits, and the others drop their copies when they apply that commit** | Chosen. The Raft log grows by 13 bytes per record. A copy is committed only after 2 s without a match |
+| Overlap the sync with the fetch of the shares | Would hide the cost, but needs a second reply from each voter. Not built |
+
+A lookup's quorum leaves 6 synced copies, as a commit does. Records match by the client's call ID, the caller, the key and a time within 30 s, so a lying voter or client cannot hide another read.
+The same ID replaces the leader's pairing of equal listings. A query by ReadIndex (a listing, or a lookup by version ID or after a fallback) has 2 copies, and a lookup by a client of 0.4.0 has one.
+
+The spool has two files that take turns. Rewriting one file in place, as before, would have let a torn write destroy synced records. All records that arrive during one sync share the next.
+
+## Cost
+
+Lookup p50 and p99 in ms, in virtual time: 10 voters, 40 clients, a round trip of 21 ms, Poisson arrivals, one run. Before the change, every cell was 21 and at most 29.
+
+| Time of a sync | 20 lookups/s | 2,660 lookups/s |
+|---|---|---|
+| 1 ms | 22; 23 | 23; 24 |
+| 10 ms | 31; 41 | 42; 51 |
+| 30 ms | 52; 81 | 74; 90 |
+
+So a lookup pays one sync, and two at the peak, where each voter syncs without a pause. The model has no competing reads, which lengthen a hard disk's syncs.
+The lookup no longer runs on the connection's read loop. On a shared machine with a load average above 240, real processes served 2,660 lookups/s without a failure, before and after; the noise hid any difference.
+
+A voter whose disk blocks answers once the record is committed. One whose write fails answers from memory, because a cluster with full disks must serve reads.
