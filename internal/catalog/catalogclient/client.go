@@ -51,6 +51,8 @@ type Client struct {
 
 	versionRefusal atomic.Pointer[versionRefusal]
 	latencies      latencyTable
+	// disputedMethods has, as keys, the methods whose last query needed a third answer.
+	disputedMethods sync.Map
 }
 
 // NewClient returns a client that sends its requests through transportClient. It does no I/O.

@@ -38,7 +38,18 @@ type voterAnswer[Value any] struct {
 func queryVoters[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, catalog.Reply[Value]], request *Request,
 	decide func(values []*Value) *Value,
 ) (*Value, error) {
-	return runQuery(ctx, client, endpoint, request, &confirmedQuery[Value]{decide: decide})
+	query := &confirmedQuery[Value]{decide: decide}
+	// While the state changes between any two answers, waiting for them before asking a third voter doubles each query's latency.
+	if _, wasDisputed := client.disputedMethods.Load(endpoint.Method); wasDisputed {
+		query.spareCount = 1
+	}
+	value, err := runQuery(ctx, client, endpoint, request, query)
+	if len(query.answers) > agreeingVoterCount {
+		client.disputedMethods.Store(endpoint.Method, nil)
+	} else if query.spareCount > 0 {
+		client.disputedMethods.Delete(endpoint.Method)
+	}
+	return value, err
 }
 
 // runQuery does not ask the voters whose answers query already has. The caller has waited for those, so it asks the nearest other first.

@@ -26,6 +26,8 @@ type delayedVoters struct {
 	mutex    sync.Mutex
 	getDelay func(topology.ServerID) time.Duration
 	leader   *topology.ServerID
+	// isChanging gives each answer another last sequence.
+	isChanging bool
 	// asked holds the voter of each request of the current listing.
 	asked []topology.ServerID
 }
@@ -39,8 +41,12 @@ func startDelayedVoters(t *testing.T) *delayedVoters {
 			v.mutex.Lock()
 			v.asked = append(v.asked, voter)
 			delay, leader := v.getDelay(voter), v.leader
+			page := new(catalog.IndexPage)
+			if v.isChanging {
+				page.Totals.LastSequence = uint64(len(v.asked))
+			}
 			v.mutex.Unlock()
-			return &catalog.Reply[catalog.IndexPage]{Value: new(catalog.IndexPage), Leader: leader}, wait.Sleep(ctx, delay)
+			return &catalog.Reply[catalog.IndexPage]{Value: page, Leader: leader}, wait.Sleep(ctx, delay)
 		})
 	}
 	credentials := identities.NewAdministratorCredentials()
@@ -89,5 +95,23 @@ func TestQueriesAvoidTheLeader(t *testing.T) {
 		voters.runListing(t, &preferred[0], getDelay)
 		asked, _ := voters.runListing(t, &preferred[0], getDelay)
 		require.NotContains(t, asked, preferred[0])
+	})
+}
+
+func TestListingOfAChangingPlacementTakesOneRound(t *testing.T) {
+	clustertest.RunBubble(t, func(t *testing.T) {
+		voters, getDelay := startDelayedVoters(t), func(topology.ServerID) time.Duration { return 100 * time.Millisecond }
+		voters.isChanging = true
+		voters.runListing(t, nil, getDelay)
+		asked, duration := voters.runListing(t, nil, getDelay)
+		require.Len(t, asked, 3)
+		require.Less(t, duration, 150*time.Millisecond)
+
+		voters.mutex.Lock()
+		voters.isChanging = false
+		voters.mutex.Unlock()
+		voters.runListing(t, nil, getDelay)
+		asked, _ = voters.runListing(t, nil, getDelay)
+		require.Len(t, asked, 2)
 	})
 }

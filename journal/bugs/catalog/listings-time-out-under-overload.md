@@ -11,6 +11,7 @@ The leader's two threads were always runnable, and 32% of its CPU time went to t
 |---|---|---|
 | A query asked one more voter every 150 ms. One that took 1 s everywhere ran on 8 voters instead of 2, which made the next one slower | The hedge waits twice the lowest of the method's last 3 latencies, from 150 ms to 2 s | `TestQueryThatIsSlowOnEveryVoterRunsOnTwo` |
 | The leader got its part of those queries, and every one of them waits for it | Queries ask it last | `TestQueriesAvoidTheLeader` |
+| Two answers for a placement that is being written differ, and the third voter was asked only then. Each listing took two rounds | After such a query, the next asks three at once | `TestListingOfAChangingPlacementTakesOneRound` |
 | Each voter kept the pause between handovers in memory. Those that restarted or joined had none, so the overload passed from one to the next | The voters' polls carry the pause | `TestRestartsDoNotEndTheBackoffOfHandovers` |
 
 **Result.** One run each, beside other work that varied, so the figures show only a direction.
