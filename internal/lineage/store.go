@@ -201,8 +201,9 @@ func (s *Store) fetchLineage(ctx context.Context, server topology.ServerID, quer
 		return nil
 	}
 	tracker.AskServers(ctx, s.options.Client, []topology.ServerID{server}, 1)
-	// A later configuration may have voided that lineage, and the answer passes it on.
-	if state := tracker.GetState(); query.KnownLineage.GetIndex() > state.Current.GetIndex() && query.KnownConfigSerial >= state.Config.Serial {
+	// A conflict or a later configuration may have voided that lineage, and the answer passes either on.
+	state := tracker.GetState()
+	if query.KnownLineage.GetIndex() > state.Current.GetIndex() && !state.HasConflict() && query.KnownConfigSerial >= state.Config.Serial {
 		return errcode.New(errcode.Unavailable, "%s cannot fetch or verify the lineage of %s (%s)", tracker.credentials.GetSelf().Server, server, query.KnownLineage)
 	}
 	return nil
