@@ -34,7 +34,7 @@ func runWithGateway(t *testing.T, cluster *clustertest.Cluster, client *coset.Cl
 
 // presignPut is signRequest for an empty PUT to a presigned URL.
 func (f *fixture) presignPut(key string) func(isLast bool) int {
-	request, err := http.NewRequestWithContext(f.Context(), "PUT", f.endpoint.URL+"/"+f.bucket+"/"+key, nil)
+	request, err := http.NewRequestWithContext(f.Context(), http.MethodPut, f.endpoint.URL+"/"+f.bucket+"/"+key, nil)
 	require.NoError(f, err)
 	return f.newSender(signer.PreSignV4(*request, gatewaytest.Credentials.AccessKey, gatewaytest.Credentials.SecretKey, "", "us-east-1", 3600))
 }

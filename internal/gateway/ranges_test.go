@@ -286,7 +286,7 @@ func TestRangeIsRefusedAfterAnyPause(t *testing.T) {
 
 // presignURL returns a function that requests a range with a URL that is signed now.
 func (f *fixture) presignURL(key string) func(byteRange string) gatewaytest.Response {
-	unsigned, err := http.NewRequestWithContext(f.Context(), "GET", f.endpoint.URL+"/"+f.bucket+"/"+key, nil)
+	unsigned, err := http.NewRequestWithContext(f.Context(), http.MethodGet, f.endpoint.URL+"/"+f.bucket+"/"+key, nil)
 	require.NoError(f, err)
 	keys := f.endpoint.Credentials
 	signed := signer.PreSignV4(*unsigned, keys.AccessKey, keys.SecretKey, f.endpoint.SessionToken, "us-east-1", 3600)

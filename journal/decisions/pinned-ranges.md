@@ -78,6 +78,21 @@ for an overwritten key. That only replaces a refusal, so safety does not depend 
 Without a configured key pair, the gateway derives one from the client certificate's private key with HKDF. It is the same after a restart or a renewal and on every gateway of that
 identity, and whoever can compute it already has all of its rights. A random pair would need a file that gateways share. With `--keys`, no pair is derived.
 
+The AWS CLI 2.9 and boto3 1.26 ignore `AWS_ENDPOINT_URL`, and would contact Amazon. A shell function would not reach subprocesses or boto3, so the settings replace botocore's
+endpoint rules through `AWS_DATA_PATH`. Arrow 25 reads the variable only for URIs; `AWS_ENDPOINT_URL_S3` did not help a bare `S3FileSystem()` either.
+
+## Results
+
+A relay holds each client after its first bytes. The key is overwritten, the gateway is killed, another one starts on another port, and the retention ends.
+
+| Client | Pinned bucket | A new process, with the dead gateway's settings | Unpinned bucket |
+|---|---|---|---|
+| s5cmd 2.3, Arrow 25, samtools 1.16 and 1.23.1 | 412, exit code 1 | Right bytes | Two versions, exit code 0 |
+| AWS CLI 2.9 and 2.36, boto3 1.26 and 1.43, rclone 1.60 and 1.73 | 412, the command fails | Right bytes | Not run |
+
+With a token, zarr, Polars, `rclone mount` and s3fs-fuse read their own overwrites. On an idle local cluster, `coset gateway credentials` takes 10 to 30 ms. The first request of
+a new presigned URL took 1.0, 1.3 and 1.4 s, and the second 2 to 7 ms.
+
 ## What remains
 
 | Case | Reason |

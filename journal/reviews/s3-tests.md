@@ -17,3 +17,16 @@ bucket. With a private one, the 7 that send only preflight requests under Versio
 
 To repeat the run, give the suite the gateway's key pair for every user and an empty `api_name`, set
 `BOTO_DISABLE_CRT=true` if `awscrt` is installed, and start from a cluster without buckets.
+
+## Release 0.5.0
+
+The same commit of the suite, with boto3 1.43 and static keys. The selection, by markers and names, had 272 tests. **244 pass**, and 247 with the gateway of 0.4.0 on the same cluster.
+The rule for ranges fails none. The 60 tests of versioning and CORS were not repeated.
+
+| The other 28 | Tests | Reason |
+|---|---|---|
+| 15 | As above | |
+| 3, only in 0.5.0 | `atomic_dual_write_{1,4,8}mb` | During every attempt of a PUT, the test writes the key again. Each attempt is therefore [late](../decisions/late-writes.md), and gets 503. |
+| 1, also in 0.4.0 | `multipart_resend_first_finishes_last` | Its completion lists part 1 twice. |
+| 8 that the first selection had left out | `100_continue`, `bucket_create_special_key_names`, `object_copy_not_owned_{bucket,object_bucket}`, `object_delete_key_bucket_gone`, `object_raw_authenticated{,_bucket_gone,_object_gone}` | ACLs, a second user or an unsigned request |
+| 1 | `list_buckets_paginated` | The cluster already had a bucket. |

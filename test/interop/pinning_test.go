@@ -74,7 +74,7 @@ var downloadScripts = map[string]string{
 	"awscli": `run_aws s3 cp --quiet "s3://$BUCKET/$KEY" output`,
 	"boto3": `python3 -c 'import boto3, os
 boto3.client("s3", endpoint_url=os.environ["AWS_ENDPOINT_URL"]).download_file(os.environ["BUCKET"], os.environ["KEY"], "output")'`,
-	"s5cmd":  `s5cmd cp --part-size 5 "s3://$BUCKET/$KEY" output`,
+	"s5cmd": `s5cmd cp --part-size 5 "s3://$BUCKET/$KEY" output`,
 	"rclone": `export RCLONE_MULTI_THREAD_CHUNK_SIZE=5M # Version 1.60 lacks the flag.
 rclone --retries 1 --low-level-retries 1 copyto --multi-thread-cutoff 5M --multi-thread-streams 4 --ignore-checksum "coset:$BUCKET/$KEY" output`,
 	"arrow": `arrow-python -c 'import os, pyarrow.fs
