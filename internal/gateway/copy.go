@@ -33,6 +33,8 @@ type copySource struct {
 	isNamed bool
 	// isDestination is set if the request selects whichever version is current in the key that it writes.
 	isDestination bool
+	// rangeRefusal is the 412 for an unpinned range of the destination. A completion with all of its ranges is exempt from it.
+	rangeRefusal error
 }
 
 func (r *request) hasCopySource() bool { return len(r.Header["X-Amz-Copy-Source"]) > 0 }
@@ -82,13 +84,15 @@ func (g *Gateway) openCopySource(r *request, isPartial bool) (*copySource, error
 		_ = source.Close()
 		return nil, cmp.Or(err, errPreconditionFailed)
 	}
+	var rangeErr error
 	if isPartial {
-		if err := read.CheckRange(r.Context(), source.GetInfo()); err != nil {
-			_ = source.Close()
-			return nil, err
-		}
+		rangeErr = read.CheckRange(r.Context(), source.GetInfo())
 	}
-	return &copySource{source, read.NamesVersion(source.GetInfo().Version), isDestination}, nil
+	if rangeErr != nil && (!isDestination || s3error.GetCode(rangeErr) != s3error.PreconditionFailed) {
+		_ = source.Close()
+		return nil, rangeErr
+	}
+	return &copySource{source, read.NamesVersion(source.GetInfo().Version), isDestination, rangeErr}, nil
 }
 
 // selectsCurrentVersion reports whether version, in the request's key, would also select the result of the next write.

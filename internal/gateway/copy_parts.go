@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -29,6 +30,8 @@ type partSource struct {
 	// IsValidated is set if the request named the version by its ID or ETag.
 	IsValidated   bool
 	IsDestination bool
+	// RangeRefusal is the message of copySource.rangeRefusal.
+	RangeRefusal string `json:",omitempty"`
 	// MD5 and Mode are those in the source's metadata.
 	MD5, Mode string
 }
@@ -42,7 +45,7 @@ func (g *Gateway) copyPart(r *request) error {
 	defer source.Close()
 	bytes, err := byterange.ParseCopyRange(rangeText, source.GetInfo().Size)
 	if err != nil {
-		return err
+		return cmp.Or(source.rangeRefusal, err)
 	}
 	reader, err := source.NewRangeReader(r.Context(), bytes.Offset, bytes.Length)
 	if err != nil {
@@ -77,6 +80,9 @@ func formatPartSource(ctx context.Context, source *copySource, bytes byterange.R
 		KeyHash: keyHash[:], Version: info.Version, Offset: bytes.Offset, Length: bytes.Length, Size: info.Size,
 		IsValidated: source.isNamed, IsDestination: source.isDestination,
 		MD5: metadata[s3metadata.ContentMD5Name], Mode: metadata[s3metadata.FileModeName],
+	}
+	if source.rangeRefusal != nil {
+		record.RangeRefusal = convertError(source.rangeRefusal).Message
 	}
 	text, err := json.Marshal(record)
 	return coset.Metadata{partSourceName: string(text)}, err
@@ -130,6 +136,16 @@ func (p copiedParts) checkVersions() error {
 	return nil
 }
 
+// findRangeRefusal returns the deferred 412 of a part, unless the parts are exactly one version of their own key. That equals a
+// CopyObject onto itself, which needs no pin.
+func (p copiedParts) findRangeRefusal() error {
+	index := slices.IndexFunc(p.sources, func(source partSource) bool { return source.RangeRefusal != "" })
+	if index < 0 || p.isWhole {
+		return nil
+	}
+	return s3error.PreconditionFailed.Errorf("%s", p.sources[index].RangeRefusal)
+}
+
 // getReplacedVersion returns the version of the upload's own key that a part was copied from, or zero.
 func (p copiedParts) getReplacedVersion() coset.VersionID {
 	if index := slices.IndexFunc(p.sources, func(source partSource) bool { return source.IsDestination }); index >= 0 {
@@ -162,7 +178,7 @@ func (p copiedParts) getInheritedMetadata() coset.Metadata {
 func (g *Gateway) verifyCopiedParts(r *request, upload coset.Upload, partMetadata []coset.Metadata) (copiedParts, error) {
 	parts, err := parseCopiedParts(partMetadata)
 	if err == nil {
-		err = parts.checkVersions()
+		err = cmp.Or(parts.findRangeRefusal(), parts.checkVersions())
 	}
 	if err != nil || !parts.isWhole || !parts.sources[0].IsDestination || !r.mayBeMoving() {
 		return parts, err

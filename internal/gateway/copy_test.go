@@ -124,6 +124,15 @@ func checkMoveOntoItselfWithMetadata(f *fixture) {
 }
 
 // A client that has seen a shorter version copies only a prefix of the current one.
+func checkMoveOntoItselfInWriteOnceBucket(f *fixture) {
+	archive := *f
+	archive.bucket += "-archive"
+	archive.requireStatus(http.StatusOK, "PUT", "", nil, "X-Amz-Coset-Write-Once", "true")
+	archive.putObject("key", []byte("ACGT"))
+	archive.requireError("AccessDenied", "PUT", "key", nil,
+		"User-Agent", "aws-sdk-go/1.44.298", "X-Amz-Copy-Source", archive.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE")
+}
+
 func checkPrefixCopies(f *fixture) {
 	f.putObject("source", []byte("AC"))
 	stale := f.newSession()
@@ -138,4 +147,23 @@ func checkPrefixCopies(f *fixture) {
 	f.putObject(upload+"&partNumber=1", nil, "X-Amz-Copy-Source", f.bucket+"/source", "X-Amz-Copy-Source-Range", "bytes=0-1", "X-Amz-Copy-Source-If-Match", etag)
 	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.newSession().copyPart(upload, 1, "source", "0-1")))
 	f.requireContents("copy", []byte("AC"))
+}
+
+// A mount changes the metadata of a file that it has overwritten, and takes the size from its cache.
+func checkUnpinnedPartCopiesOntoSource(f *fixture) {
+	f.putObject("key", []byte("AC"))
+	f.putObject("key", []byte("ACGT"))
+	upload := f.createUpload("key")
+	f.requireOverwriteError(f.sendRequest("PUT", upload+"&partNumber=1", nil, "X-Amz-Copy-Source", f.bucket+"/key", "X-Amz-Copy-Source-Range", "bytes=0-7"))
+	f.requireOverwriteError(f.other.sendRequest("POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-1"))))
+	f.requireError("NoSuchUpload", "GET", upload, nil)
+
+	upload = f.createUpload("key")
+	f.requireOverwriteError(f.sendRequest("POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-3"), f.putPart(upload, 2, []byte("N")))))
+
+	contents := generateBytes(1, 1500)
+	f.putObject("key", contents)
+	upload = f.createUpload("key", "X-Amz-Meta-Mode", "33152")
+	f.other.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-999"), f.other.copyPart(upload, 2, "key", "1000-1499")))
+	require.Equal(f, "33152", f.requireContents("key", contents).Header.Get("X-Amz-Meta-Mode"))
 }

@@ -62,6 +62,7 @@ func TestGateway(t *testing.T) {
 		"last-modified": checkLastModifiedIsStartOfWrite, "dates-after-promotion": checkDateConditionsAfterPromotion,
 		"idle-connections": checkIdleConnectionsFitMemoryLimit, "browser-cache": checkBrowsersDoNotCache,
 		"computed-md5": checkComputedMD5, "prefix-copies": checkPrefixCopies, "self-move": checkMoveOntoItselfWithMetadata,
+		"unpinned-self-copy": checkUnpinnedPartCopiesOntoSource, "write-once-move": checkMoveOntoItselfInWriteOnceBucket,
 		"claimed-md5":         checkClaimedMD5,
 		"running-request-log": checkLogHasRunningRequest,
 		"key-pairs":           checkKeyPairs, "client-habits": checkClientHabits,

@@ -101,6 +101,10 @@ func (g *Gateway) completeUpload(r *request) (err error) {
 		}
 	}
 	if isRepeated && !errors.Is(err, coset.ErrUploadNotFound) {
+		// Clients abort an upload after a refused part, but not after a refused completion.
+		if copied.findRangeRefusal() != nil {
+			_ = g.client.AbortUpload(r.Context(), upload) // Otherwise it expires.
+		}
 		return err
 	}
 	conditions.MayStartMove = copied.getReplacedVersion() != coset.VersionID{} && r.mayBeMoving()
