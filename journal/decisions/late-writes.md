@@ -57,6 +57,23 @@ mark them as overwritten, or no new key could be read with static keys.
 
 Creating an upload, a part and an abort are not checked. None replaces anything readable: a completion names each part by its ETag, and a purge removes the key's uploads.
 
+## Cost
+
+One more request to the leader for each mutation, answered from memory. It overlaps a PUT's upload, and precedes a delete.
+
+Of simultaneous writes of one key, all but the first get 503. With boto3, two gateways and 75 servers, five rounds of simultaneous 1 kB PUTs gave:
+
+| Writers | Retried once | Retried more | Failed with the default 5 attempts | Failed with 3 attempts |
+|---|---|---|---|---|
+| 2 | 5 of 10 | 0 | 0 | 0 |
+| 8 | 30 of 40 | 3 | 0 | 0 |
+| 32 | 103 of 160 | 35 | 0 | 5 of 160 |
+
+None of 1,000 sequential puts and deletes of one key was refused.
+
+**A mistake.** The leader's clock first kept the origin of its monotonic clock, 100 years, because that exceeded the first position. The jump at a restore would then not have been ordered
+by the wall clock. The test of a request from before the end of the upgrade showed it.
+
 ## Options
 
 | Option | Verdict |

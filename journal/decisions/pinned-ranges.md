@@ -54,6 +54,8 @@ memory, so a restart or another gateway changes nothing.
 - **Restores.** Positions skip the lost history, and every lookup returns `OtherVersionUntil` ≥ the restore's position. So all earlier tokens and URLs are refused.
 - **Part copies** are refused at the part. Accepting them and checking at the completion that they cover one whole version would be sound for the bytes, but the
   upload's metadata, with rclone's MD5, comes from the client's earlier HEAD. The completion still refuses unnamed parts of two versions of one key, also in an unpinned bucket.
+- **A part copy of the upload's own key** is the exception: s3fs-fuse sends one after it has created and filled a file. Its 412 is sealed in the part. The completion raises it and aborts the upload, unless the parts
+  are exactly one version. That equals a CopyObject with new metadata: it commits only over that version, and keeps its MD5.
 
 ## Presigned URLs
 

@@ -8,6 +8,6 @@
 
 **Why no date is right.** The edited file must be uploaded, so `Last-Modified` must be before e. A machine that downloaded the replaced version has a file with the time c. Its sync must not upload that
 over the newer version, so `Last-Modified` must be at least c, which is after e. Both machines send the same listing request. Coset keeps the second property, because its failure destroys an acknowledged write,
-while a skipped edit stays on its disk. Refusing the upload would break the promise that concurrent writers both succeed.
+while a skipped edit stays on its disk. A single PUT is now [refused as late](../../decisions/late-writes.md). Overlapping multipart uploads must both succeed, so this is a limit in the manual.
 
-**Test.** `TestKnownBugConcurrentWriteHidesEditDuringUpload`.
+**Test.** `TestUploadThatOverlapsAWriteIsDatedAfterIt` asserts the property that is kept.

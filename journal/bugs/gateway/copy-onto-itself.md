@@ -8,6 +8,9 @@
 
 **Fix.** Such a copy, also in parts, commits only if its source is still current. A completion that copies the whole key with the same metadata, or none, is refused.
 
-**Cost.** 409 after a concurrent write. A multipart copy can no longer remove all metadata in place.
+**Cost.** 409 after a concurrent write.
+
+**Later.** That refusal made samtools fail on s3fs-fuse, which copies a file onto itself when it is closed a second time. The [mark of a move](self-move-with-metadata.md) now covers a copy
+that changes nothing. Only a tool that may be moving is still refused, and only if it would remove all metadata.
 
 **Tests.** `TestGateway/copies-onto-source`.

@@ -25,12 +25,12 @@
 gets 503. Check 2 takes 1 s about once a minute for a client with a wrong clock, and each time for a presigned URL that is over 2 s old, except on loopback. Under check 3, a slow clock
 [can get 503](slow-clock-put-refused-on-every-retry.md).
 
-**Still open.** On other systems than Linux, the gateway does not wait for the acknowledgement. `TestKnownBugGatewayWithoutSendQueueLengthCommitsLateWrite` shows that with a simulated connection, which reports no send queue either. Behind a proxy that stays connected, a request takes effect if check 3 does not apply: a delayed body, a short delay,
-a client whose every request was as late, and the exceptions in [s3.md](../../../docs/s3.md#ranges-and-late-writes).
+**Later.** Checks 2 and 3 missed a delayed body, a short or constant delay, and much else. Release 0.5.0 replaces them with [the check in the catalog](../../decisions/late-writes.md), and accepts the cost of the last rejected row.
+Without the length of the send queue, as on other systems than Linux, a gateway now serves only loopback.
 
 No gateway can close the case of the proxy. Take two runs in which a request arrives slowly and another write of its key is acknowledged meanwhile. In the first, the client waits, so both writes must succeed.
 In the second, it gave up before the other write, so its request must not take effect. A proxy that stays connected sends the same packets at the same times in both. Only a new request from the client could
 tell them apart, and HTTP asks for one only by a final status, which fails the first run for a client that does not repeat.
 
-**Tests.** `TestRequestWithLostFINChangesNothing`, `TestRetransmittedRequestWaitsForItsClose`, `TestDelayedRequestOnOpenConnection`, `TestLateRequestIsRefusedOnlyAfterChangeOfItsKey`,
-`TestClientWithSlowClockOverwritesItsKey`, and `tls.sh` of `make interop`. `TestKnownBugProxyDelaysBodyOnOpenConnection` is expected to fail.
+**Tests.** `TestRequestWithLostFINChangesNothing`, `TestRetransmittedRequestChangesNothing`, `TestDelayedRequestOnOpenConnection`, `TestDelayedBodyOnOpenConnection`,
+`TestRemoteRequestWithoutSendQueueLengthChangesNothing`, `TestLateRequestIsRefusedOnlyAfterChangeOfItsKey`, and `tls.sh` of `make interop`.

@@ -10,7 +10,6 @@
 
 **Cost.** A client with a slow clock can be [refused on every retry](slow-clock-put-refused-on-every-retry.md).
 
-**Tests.** `TestEveryLateAttemptOnOneConnectionIsRefused` and `TestRefusedRequestSetsNoClockOffset`. They replace two tests which required that the second late request takes effect.
+**Tests.** `TestEveryLateAttemptOnOneConnectionIsRefused` and `TestEquallyLateAttemptsAreRefused`. They replace two tests which required that the second late request takes effect.
 
-**Still open.** A late request that is not refused, such as one for another key, sets the offset if the gateway knows no lower one (`TestKnownBugConstantProxyDelayCountsAsClockOffset`).
-Without offsets, no client with a slow clock could write a key twice in a row.
+**Later.** A late request that was not refused, such as one for another key, still set the offset. So the offsets are gone, in favor of [the check in the catalog](../../decisions/late-writes.md) (`TestConstantProxyDelayIsNoClockOffset`).

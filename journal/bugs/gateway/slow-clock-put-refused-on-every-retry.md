@@ -6,7 +6,7 @@
 
 **Cause.** Each attempt looks 60 s late, and the key has changed within that time.
 
-**Why it is open.** The gateway accepted the retry on the connection of the refusal for a while. That [lost a newer write](second-late-attempt-replaces-write.md) behind a proxy, and was undone:
+**Why it is now the specification.** The gateway accepted the retry on the connection of the refusal for a while. That [lost a newer write](second-late-attempt-replaces-write.md) behind a proxy, and was undone:
 two abandoned attempts that a proxy delays equally look the same. The refusals end when the slow clock reaches the time of the key's last change, and their message names the clock.
 
-**Test.** `TestKnownBugSlowClockBesideCorrectClockIsRefused`.
+**Test.** `TestSlowClockDelaysOnlyTheNextChangeOfAKey`. With [the check in the catalog](../../decisions/late-writes.md), it applies to every slow clock.
