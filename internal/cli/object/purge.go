@@ -92,7 +92,7 @@ func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 	return cmp.Or(output.Flush(), err)
 }
 
-// listPurge prints what purgePath would remove or confirm.
+// listPurge prints what purgePath would remove or confirm. With only the read grant, it prints the former, and fails as purgePath would.
 func (r *removal) listPurge(ctx context.Context, path objectpath.Path) error {
 	listErr := r.listRecords(ctx, path)
 	if listErr != nil && !isMissing(listErr) {
@@ -100,9 +100,6 @@ func (r *removal) listPurge(ctx context.Context, path objectpath.Path) error {
 	}
 	keys, err := r.client.ListUnconfirmedPurges(ctx, path.Bucket, path.Key, coset.PurgeOptions{Recursive: r.isRecursive})
 	switch {
-	case base.GetExitCode(err) == base.ExitPermission && (listErr == nil || r.keyListPath == ""):
-		// The read grant suffices to list candidates. Only the result "already purged" of a list depends on keys.
-		return listErr
 	case err != nil:
 		return err
 	case len(keys) == 0:
