@@ -68,6 +68,27 @@ func (g Grants) Change(added, removed Grants) (Grants, error) {
 	return changed, nil
 }
 
+// Union returns the permissions that g or other lists.
+func (g Grants) Union(other Grants) Grants {
+	union := Grants{}
+	maps.Copy(union, g)
+	for bucket, permissions := range other {
+		union[bucket] |= permissions
+	}
+	return union
+}
+
+// Restrict returns the permissions of g that other allows.
+func (g Grants) Restrict(other Grants) Grants {
+	allowed, difference := Grants{}, g.Subtract(other)
+	for bucket, permissions := range g {
+		if remaining := permissions &^ difference[bucket]; remaining != 0 {
+			allowed[bucket] = remaining
+		}
+	}
+	return allowed
+}
+
 // Subtract returns the permissions of g that other does not allow.
 func (g Grants) Subtract(other Grants) Grants {
 	difference := Grants{}

@@ -6,14 +6,9 @@ package identity
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/binary"
-	"fmt"
-	"net/url"
 	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
@@ -38,10 +33,10 @@ func (k Kind) String() string {
 }
 
 const (
-	claimsScheme        = "coset"
-	keySerialClaim      = "key-serial"
-	minValidSerialClaim = "min-valid-serial"
-	previousGrantsClaim = "previous-grants"
+	// DefaultLifetime is the validity of a new certificate.
+	DefaultLifetime = 365 * 24 * time.Hour
+	// maxListedWithdrawalCount bounds the size of a certificate.
+	maxListedWithdrawalCount = 64
 )
 
 var clientNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
@@ -57,6 +52,12 @@ type Peer struct {
 	Zone   int
 	// Grants is set for clients only.
 	Grants Grants
+	// TimedGrants apply in addition, each until its end.
+	TimedGrants []TimedGrant
+	// IsTemporary means that the client's access is meant to end at NotAfter. Only the CA reads it.
+	IsTemporary bool
+	// Withdrawals are the subject's newest entries of topology.Config.Withdrawals that the issuer knew, in ascending order.
+	Withdrawals []uint64
 	// PreviousGrants are those before the last change, or nil without one. They allow nothing, and exist for the audit log.
 	PreviousGrants Grants
 	// Serial increases with every certificate that the CA issues.
@@ -69,6 +70,8 @@ type Peer struct {
 	// Issuer is the name of the CA that signed the certificate, as GetAuthorityName returns it.
 	Issuer string
 
+	// listsWithdrawals is false for a server, and for a certificate from before release 0.5.0.
+	listsWithdrawals bool
 	// keyFingerprint is that of the certificate's public key.
 	keyFingerprint uint64
 	// authorityKeys are the public keys of the CAs in the verified chains.
@@ -89,28 +92,35 @@ func NewClientPeer(name string, grants Grants) Peer {
 func (p *Peer) IsServer() bool { return p.Kind == Server }
 
 // CanRead reports whether the peer may read and list the bucket.
-func (p *Peer) CanRead(bucket string) bool { return p.Grants.hasPermission(bucket, Read) }
+func (p *Peer) CanRead(bucket string) bool { return p.hasPermission(bucket, Read) }
 
 // CanWrite reports whether the peer may write and delete objects in the bucket.
-func (p *Peer) CanWrite(bucket string) bool { return p.Grants.hasPermission(bucket, Write) }
+func (p *Peer) CanWrite(bucket string) bool { return p.hasPermission(bucket, Write) }
 
 // CanAdminister reports whether the peer may create and delete the bucket.
-func (p *Peer) CanAdminister(bucket string) bool { return p.Grants.hasPermission(bucket, Admin) }
+func (p *Peer) CanAdminister(bucket string) bool { return p.hasPermission(bucket, Admin) }
 
 // CanOperate reports whether the peer may monitor and maintain the cluster. That gives no access to a file.
-func (p *Peer) CanOperate() bool { return p.Grants.hasPermission(AllBuckets, Operate) }
+func (p *Peer) CanOperate() bool { return p.hasPermission(AllBuckets, Operate) }
 
 // IsAdministrator reports whether the peer has the admin grant on all buckets, which includes every other grant.
-func (p *Peer) IsAdministrator() bool { return p.CanAdminister(AllBuckets) }
+func (p *Peer) IsAdministrator() bool { return p.Grants.hasPermission(AllBuckets, Admin) }
 
 // GetSubject returns the key of the peer in the configuration's revocations:
 // "server/g03s07" or "client/NAME".
 func (p *Peer) GetSubject() string { return p.Kind.String() + "/" + p.Name }
 
 // IsRevoked reports whether config revokes the peer's certificate. That includes a later certificate
-// from an outdated copy of the CA directory, which did not know the revocation.
+// from an outdated copy of the CA directory, which did not know a revocation or a withdrawal.
 func (p *Peer) IsRevoked(config *topology.Config) bool {
-	return p.IsSerialRevoked(config) || slices.Contains(config.RevokedKeys[p.GetSubject()], p.keyFingerprint)
+	return p.IsSerialRevoked(config) || slices.Contains(config.RevokedKeys[p.GetSubject()], p.keyFingerprint) ||
+		slices.ContainsFunc(config.Withdrawals[p.GetSubject()], p.lacksWithdrawal)
+}
+
+// lacksWithdrawal reports whether the certificate shows that its issuer did not know withdrawal. A full list says nothing of older ones.
+func (p *Peer) lacksWithdrawal(withdrawal uint64) bool {
+	index, isListed := slices.BinarySearch(p.Withdrawals, withdrawal)
+	return p.listsWithdrawals && !isListed && (index > 0 || len(p.Withdrawals) < maxListedWithdrawalCount)
 }
 
 // IsSerialRevoked is the part of IsRevoked that earlier releases apply too.
@@ -131,67 +141,4 @@ func ValidateClientName(name string) error {
 		return errcode.New(errcode.Invalid, "client name %q is invalid: use 1 to 64 lowercase letters, digits, '.', '_' or '-', starting with a letter or digit", name)
 	}
 	return nil
-}
-
-// encodeClaims returns the subject alternative name that carries the claims:
-//
-//	coset://server/g03s07?zone=3
-//	coset://client/NAME?grants=BUCKET:read+write,BUCKET:admin
-func (p *Peer) encodeClaims() *url.URL {
-	query := url.Values{"grants": {p.Grants.String()}}
-	if p.IsServer() {
-		query = url.Values{"zone": {strconv.Itoa(p.Zone)}}
-	}
-	if p.PreviousGrants != nil {
-		query.Set(previousGrantsClaim, p.PreviousGrants.String())
-	}
-	if p.MinValidSerial != 0 {
-		query.Set(minValidSerialClaim, strconv.FormatUint(p.MinValidSerial, 10))
-	}
-	if p.KeySerial != 0 {
-		query.Set(keySerialClaim, strconv.FormatUint(p.KeySerial, 10))
-	}
-	return &url.URL{Scheme: claimsScheme, Host: p.Kind.String(), Path: "/" + p.Name, RawQuery: query.Encode()}
-}
-
-// ParseClaims returns the claims of a certificate. It does not verify the certificate.
-func ParseClaims(certificate *x509.Certificate) (*Peer, error) {
-	if len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != claimsScheme || !certificate.SerialNumber.IsUint64() {
-		return nil, fmt.Errorf("certificate %q is not a Coset server or client certificate", certificate.Subject.CommonName)
-	}
-	claims := certificate.URIs[0]
-	peer := &Peer{
-		Name:     strings.TrimPrefix(claims.Path, "/"),
-		Serial:   certificate.SerialNumber.Uint64(),
-		NotAfter: certificate.NotAfter,
-		Issuer:   certificate.Issuer.CommonName,
-	}
-	publicKey, _ := certificate.PublicKey.(ed25519.PublicKey)
-	peer.keyFingerprint = GetKeyFingerprint(publicKey)
-	var err error
-	switch claims.Host {
-	case Server.String():
-		peer.Kind = Server
-		if peer.Server, err = topology.ParseServerID(peer.Name); err == nil {
-			peer.Zone, err = strconv.Atoi(claims.Query().Get("zone"))
-		}
-	case Client.String():
-		peer.Kind = Client
-		peer.Grants, err = ParseGrants(claims.Query().Get("grants"))
-	default:
-		err = fmt.Errorf("unknown kind %q", claims.Host)
-	}
-	if err == nil && claims.Query().Has(previousGrantsClaim) {
-		peer.PreviousGrants, err = ParseGrants(claims.Query().Get(previousGrantsClaim))
-	}
-	if text := claims.Query().Get(minValidSerialClaim); err == nil && text != "" {
-		peer.MinValidSerial, err = strconv.ParseUint(text, 10, 64)
-	}
-	if text := claims.Query().Get(keySerialClaim); err == nil && text != "" {
-		peer.KeySerial, err = strconv.ParseUint(text, 10, 64)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("certificate %q has invalid claims: %w", certificate.Subject.CommonName, err)
-	}
-	return peer, nil
 }

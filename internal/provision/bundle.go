@@ -44,7 +44,7 @@ func GetBundleDirectory(outputDirectory string, kind identity.Kind, name string)
 }
 
 // issueBundle adds a certificate for peer to the pending changes and returns the
-// bundle's files. The key is that of the signing request, else currentKey, else new.
+// bundle's files. The key is that of the signing request, else currentKey, else new. A zero NotAfter selects the lifetime.
 func (i *Issuer) issueBundle(peer identity.Peer, currentKey ed25519.PublicKey) (map[string][]byte, error) {
 	files := map[string][]byte{}
 	publicKey := currentKey
@@ -68,14 +68,13 @@ func (i *Issuer) issueBundle(peer identity.Peer, currentKey ed25519.PublicKey) (
 	if err := i.retireKey(peer.Name, publicKey); err != nil {
 		return nil, err
 	}
-	lifetime := i.options.Lifetime
-	if lifetime == 0 {
-		lifetime = DefaultLifetime
+	if peer.NotAfter.IsZero() {
+		peer.NotAfter = time.Now().Add(cmp.Or(i.options.Lifetime, identity.DefaultLifetime))
 	}
 	if peer.KeySerial = cmp.Or(peer.KeySerial, peer.Serial); !publicKey.Equal(currentKey) {
 		peer.KeySerial = 0
 	}
-	peer.Serial, peer.NotAfter = i.allocateSerial(), time.Now().Add(lifetime)
+	peer.Serial, peer.Withdrawals = i.allocateSerial(), i.config.Withdrawals[peer.GetSubject()]
 	peer.MinValidSerial = i.config.Revocations[peer.GetSubject()] + 1
 	if files[config.CertificateFileName], err = i.authority.IssueCertificate(peer, publicKey); err != nil {
 		return nil, err

@@ -11,8 +11,12 @@ const clientSettings = `# The credential files are beside this file.
 # zone = 0    # The zone in which this client runs.
 `
 
-// EnrolClients issues the first certificate of each lab, or a new one after a revocation.
+// EnrolClients issues the first certificate of each lab, or a new one after a revocation. With a Lifetime, the labs are temporary.
 func (i *Issuer) EnrolClients(entries []ClientEntry) error {
+	return i.enrolClients(entries, i.options.Lifetime != 0 && !i.options.MakesPermanent)
+}
+
+func (i *Issuer) enrolClients(entries []ClientEntry, isTemporary bool) error {
 	isListed := map[string]bool{}
 	for _, entry := range entries {
 		if isListed[entry.Name] {
@@ -22,42 +26,15 @@ func (i *Issuer) EnrolClients(entries []ClientEntry) error {
 		if record, err := i.FindRecord(entry.Name); err == nil && !record.IsRevoked {
 			return errcode.New(errcode.Exists, "client %s is already enrolled; use 'coset cluster renew' or 'coset cluster set-grants', or revoke it first", entry.Name)
 		}
-		files, err := i.issueBundle(identity.NewClientPeer(entry.Name, entry.Grants), nil)
+		peer := identity.NewClientPeer(entry.Name, entry.Grants)
+		peer.IsTemporary = isTemporary
+		files, err := i.issueBundle(peer, nil)
 		if err != nil {
 			return err
 		}
 		files[ClientConfigFileName] = []byte(clientSettings)
 	}
 	return nil
-}
-
-// RenewCertificate issues a new certificate with the same claims. The previous one stays valid until it expires.
-func (i *Issuer) RenewCertificate(record Record) error {
-	if record.IsRevoked {
-		return errcode.New(errcode.Precondition, "%s is revoked; use 'coset cluster enrol' for a client or 'coset cluster replace-server' for a server", record.GetSubject())
-	}
-	// A command that was interrupted after it wrote the record has not signed the revocation that the record implies.
-	if record.MinValidSerial > i.config.Revocations[record.GetSubject()]+1 {
-		i.setRevocation(record.GetSubject(), record.MinValidSerial-1)
-	}
-	_, err := i.issueBundle(record.Peer, record.publicKey)
-	return err
-}
-
-// SetGrants issues a certificate with other grants for a lab's key. If that withdraws
-// a permission, it also revokes the lab's earlier certificates.
-func (i *Issuer) SetGrants(entry ClientEntry) error {
-	record, err := i.FindRecord(entry.Name)
-	if err != nil {
-		return err
-	}
-	if !entry.Grants.Includes(record.Grants) && !record.IsRevoked {
-		// A serial from the clock would exceed, and so undo, a revocation that an outdated copy of the directory lacks.
-		i.setRevocation(record.GetSubject(), record.Serial)
-		addSubjectValues(&i.config.Withdrawals, record.GetSubject(), i.allocateSerial())
-	}
-	record.PreviousGrants, record.Grants = record.Grants, entry.Grants
-	return i.RenewCertificate(record)
 }
 
 // RevokeCertificates revokes every certificate issued so far to the given server IDs and lab names.

@@ -73,7 +73,7 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 		}
 	}
 	administrator := ClientEntry{Name: AdministratorName, Grants: identity.Grants{identity.AllBuckets: identity.Admin}}
-	return issuer, issuer.EnrolClients([]ClientEntry{administrator})
+	return issuer, issuer.enrolClients([]ClientEntry{administrator}, false)
 }
 
 // SetTiming replaces the configuration's durations with the non-zero ones of timing.

@@ -46,16 +46,15 @@ const (
 	lockFileName           = "lock"
 )
 
-// DefaultLifetime is the validity of a new certificate.
-const DefaultLifetime = 365 * 24 * time.Hour
-
 // Options apply to the certificates that an Issuer makes.
 type Options struct {
 	// RequestDirectory holds the signing request NAME.csr of each subject. If it
 	// is empty, a new subject gets a generated key, and a renewal keeps its key.
 	RequestDirectory string
-	// Lifetime defaults to DefaultLifetime.
+	// Lifetime is the validity of a certificate, with the default identity.DefaultLifetime. For ChangeGrants, it is that of the new grants.
 	Lifetime time.Duration
+	// MakesPermanent enrols or renews labs as ones whose access has no planned end.
+	MakesPermanent bool
 	// AllowSharedHosts accepts several share indexes on one host, for test clusters.
 	AllowSharedHosts bool
 }

@@ -4,10 +4,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/provision"
 )
@@ -97,7 +95,7 @@ func TestOutdatedRenewalDoesNotRestoreAReplacedKey(t *testing.T) {
 	}
 }
 
-func TestKnownBugOutdatedWithdrawalCertifiesAWithdrawnGrant(t *testing.T) {
+func TestOutdatedWithdrawalCertifiesNoWithdrawnGrant(t *testing.T) {
 	keepOnlyBucket := func(bucket string) func(*provision.Issuer) error {
 		return func(issuer *provision.Issuer) error {
 			return issuer.SetGrants(provision.ClientEntry{Name: "lab", Grants: identity.Grants{bucket: identity.Read}})
@@ -110,6 +108,6 @@ func TestKnownBugOutdatedWithdrawalCertifiesAWithdrawnGrant(t *testing.T) {
 	outdated.requireChange(renewReader)
 	require.ErrorContains(t, live.checkPeer(outdated.loadClient("lab")), "is revoked")
 	outdated.requireChange(keepOnlyBucket("b"))
-	err := live.checkPeer(outdated.loadClient("lab"))
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+	require.ErrorContains(t, live.checkPeer(outdated.loadClient("lab")), "is revoked")
+	require.NoError(t, live.checkPeer(live.loadClient("lab")))
 }

@@ -18,6 +18,7 @@ import (
 
 const (
 	recordExtension = ".pem"
+	stateExpired    = "expired"
 	statePreviousCA = "previous-ca"
 )
 
@@ -37,7 +38,7 @@ func (r *Record) GetState() string {
 	case r.IsRevoked:
 		return "revoked"
 	case time.Now().After(r.NotAfter):
-		return "expired"
+		return stateExpired
 	case !r.IsFromCurrentCA:
 		return statePreviousCA
 	}

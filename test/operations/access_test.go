@@ -104,7 +104,7 @@ func TestAccessControl(t *testing.T) {
 		o := operator{T: t, cluster: o.cluster}
 		o.requireSuccess("cluster enrol --dir DIR visitor --grants private:read --lifetime 1ms")
 		o.requireFailure(get+getLabFlag("visitor"), exitPermission, "expired")
-		o.requireSuccess("cluster renew --dir DIR visitor")
+		o.requireSuccess("cluster renew --dir DIR visitor --lifetime 90d")
 		o.requireSuccess(get + getLabFlag("visitor"))
 	})
 

@@ -43,7 +43,10 @@ func TestCertificatesNeedNoDelivery(t *testing.T) {
 	require.Contains(t, devclustertest.RunCommand(o, o.cluster, "doctor").Stdout, "lab certificate expires within 30 days: expiring (")
 	stopLabs := o.startLabs(*runningLabCount)
 
-	o.requireSuccess("cluster renew --all" + undelivered)
+	require.Contains(t, o.requireSuccess("cluster renew --all"+undelivered), "Not extended: expired")
+	o.requireSuccess("admin publish-certificates DIR/ca/issued")
+	o.requireFailure("ls "+getLabFlag("expired"), exitPermission, "expired")
+	o.requireSuccess("cluster renew --permanent expired expiring" + undelivered)
 	o.requireSuccess("admin publish-certificates DIR/ca/issued")
 	o.waitUntilInstalled()
 	for _, name := range []string{"expired", "expiring"} {
@@ -64,6 +67,14 @@ func TestCertificatesNeedNoDelivery(t *testing.T) {
 	o.requireSuccess("cluster set-grants sharing --add genomes:write" + undelivered)
 	o.requireSuccess("admin publish-certificates DIR/ca/issued")
 	o.requireSuccess("put DIR/labs.csv genomes/shared " + getLabFlag("sharing"))
+	o.requireSuccess("cluster set-grants sharing --add genomes:read --lifetime 1h" + undelivered)
+	o.requireSuccess("admin publish-certificates DIR/ca/issued")
+	o.requireSuccess("get genomes/shared - " + getLabFlag("sharing"))
+	o.requireSuccess("cluster set-grants sharing --add genomes:read --lifetime 1ms" + undelivered)
+	o.applyConfig()
+	o.requireFailure("get genomes/shared - "+getLabFlag("sharing"), exitPermission, "grant")
+	o.requireSuccess("ls own " + getLabFlag("sharing"))
+	require.Contains(t, o.requireSuccess("admin audit-log --action set-grants"), "lab=sharing timed_grants=[genomes:read until ")
 
 	o.requireSuccess("cluster rotate-ca begin --dir DIR")
 	o.applyConfig()

@@ -63,9 +63,9 @@ func (o *Operator) checkGrantChanges(ctx context.Context, certificates []catalog
 	for index, certificate := range certificates {
 		previous, previousErr := o.Session.Credentials.VerifyCertificate([]byte(texts[index]))
 		next, nextErr := o.Session.Credentials.VerifyCertificate(certificate.PEM)
-		if previousErr == nil && nextErr == nil && !next.Grants.Includes(previous.Grants) && next.MinValidSerial <= previous.MinValidSerial {
+		if previousErr == nil && nextErr == nil && len(previous.SubtractGrants(next)) > 0 && next.MinValidSerial <= previous.MinValidSerial {
 			return errcode.New(errcode.Precondition, "the new certificate of %s lacks the grants %q of its published one, which the CA does not know; "+
-				"run 'coset cluster set-grants' for it with all the published grants, and then withdraw any", next.GetSubject(), previous.Grants.Subtract(next.Grants))
+				"run 'coset cluster set-grants' for it with all the published grants, and then withdraw any", next.GetSubject(), previous.SubtractGrants(next))
 		}
 	}
 	return nil

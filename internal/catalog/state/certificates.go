@@ -65,6 +65,10 @@ func (t *transaction) auditGrantChange(previous, next *identity.Peer) {
 		t.appendAudit(catalog.AuditSetGrants, "", "", fmt.Sprintf("lab=%s added=%s removed=%s grants=%s",
 			next.Name, next.Grants.Subtract(earlier), earlier.Subtract(next.Grants), next.Grants))
 	}
+	if t.hasFormat5() && (len(next.TimedGrants) > 0 || previous != nil && len(previous.TimedGrants) > 0) &&
+		(previous == nil || fmt.Sprint(previous.TimedGrants) != fmt.Sprint(next.TimedGrants)) {
+		t.appendAudit(catalog.AuditSetGrants, "", "", fmt.Sprintf("lab=%s timed_grants=%v", next.Name, next.TimedGrants))
+	}
 }
 
 // auditRevocations records the revocations that next adds to the current configuration.

@@ -3,6 +3,7 @@ package ca
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"text/tabwriter"
 	"time"
 
@@ -51,7 +52,9 @@ func newEnrolCommand(flags *issuerFlags) *cobra.Command {
 	command.Aliases = []string{"enroll"}
 	command.Flags().StringVar(&grants, "grants", "", grantsUsage)
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "CSV `FILE` with the columns name and grants")
-	return flags.registerCertificateFlags(command)
+	command.Flags().BoolVar(&flags.options.MakesPermanent, "permanent", false, "with --lifetime: limit only the certificate, which renewals extend")
+	flags.registerCertificateFlags(command).Flags().Lookup("lifetime").Usage = "end the access after this long; 'renew --all' does not extend it"
+	return command
 }
 
 func newSetGrantsCommand(flags *issuerFlags) *cobra.Command {
@@ -64,18 +67,25 @@ func newSetGrantsCommand(flags *issuerFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if !command.Flags().Changed("grants") {
-				if grants, err = changeGrants(record.Grants, added, removed); err != nil {
-					return err
-				}
+			addedGrants, err := identity.ParseGrants(added)
+			if err == nil && !command.Flags().Changed("grants") {
+				grants, err = changeGrants(record.GetGrantsAt(time.Now()), addedGrants, removed)
+			}
+			if err != nil {
+				return err
 			}
 			entry, err := provision.ParseClientEntry(arguments[0], grants)
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Grants of %s: %s\n  gains: %s\n  loses: %s\n", entry.Name, entry.Grants,
-				cmp.Or(entry.Grants.Subtract(record.Grants).String(), "nothing"), cmp.Or(record.Grants.Subtract(entry.Grants).String(), "nothing"))
-			return issuer.SetGrants(entry)
+			next, err := issuer.ChangeGrants(entry, addedGrants)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Grants of %s: %s\n  gains: %s\n  loses: %s\n  certificate expiry, unchanged: %s\n", entry.Name, next.FormatGrants(),
+				cmp.Or(next.SubtractGrants(&record.Peer).String(), "nothing"), cmp.Or(record.SubtractGrants(next).String(), "nothing"),
+				next.NotAfter.UTC().Format(time.RFC3339))
+			return nil
 		})
 	command.Flags().StringVar(&grants, "grants", "", grantsUsage)
 	command.Flags().StringVar(&added, "add", "", "`LIST` of grants to add")
@@ -83,13 +93,13 @@ func newSetGrantsCommand(flags *issuerFlags) *cobra.Command {
 	command.MarkFlagsOneRequired("grants", "add", "remove")
 	command.MarkFlagsMutuallyExclusive("grants", "add")
 	command.MarkFlagsMutuallyExclusive("grants", "remove")
-	return flags.registerCertificateFlags(command)
+	flags.registerCertificateFlags(command).Flags().Lookup("lifetime").Usage = "end the added grants after this long; the lab keeps its others"
+	return command
 }
 
-func changeGrants(current identity.Grants, addedText, removedText string) (string, error) {
-	added, addedErr := identity.ParseGrants(addedText)
-	removed, removedErr := identity.ParseGrants(removedText)
-	if err := cmp.Or(addedErr, removedErr); err != nil {
+func changeGrants(current identity.Grants, added identity.Grants, removedText string) (string, error) {
+	removed, err := identity.ParseGrants(removedText)
+	if err != nil {
 		return "", err
 	}
 	changed, err := current.Change(added, removed)
@@ -98,27 +108,41 @@ func changeGrants(current identity.Grants, addedText, removedText string) (strin
 
 func newRenewCommand(flags *issuerFlags) *cobra.Command {
 	var isAll bool
-	command := flags.newChangeCommand("renew {NAME... | --all}", "Renew certificates of servers and labs, for the same keys unless --requests is given", cobra.ArbitraryArgs,
-		func(issuer *provision.Issuer, names []string) error {
-			if isAll == (len(names) > 0) {
-				return errcode.New(errcode.Invalid, "give either names of servers and labs, or --all")
+	var command *cobra.Command
+	command = flags.newChangeCommand("renew {NAME... | --all}", "Renew certificates of servers and labs, for the same keys unless --requests is given", cobra.ArbitraryArgs,
+		func(issuer *provision.Issuer, names []string) (err error) {
+			var unextended []provision.Record
+			switch {
+			case isAll == (len(names) > 0):
+				err = errcode.New(errcode.Invalid, "give either names of servers and labs, or --all")
+			case isAll:
+				unextended, err = issuer.RenewAll()
+			default:
+				unextended, err = issuer.RenewNamed(names)
 			}
-			records, err := issuer.ListRecords(names)
-			if err != nil {
-				return err
+			if err == nil {
+				printUnextendedLabs(command.OutOrStdout(), unextended)
 			}
-			for _, record := range records {
-				if isAll && record.IsRevoked {
-					continue
-				}
-				if err := issuer.RenewCertificate(record); err != nil {
-					return err
-				}
-			}
-			return nil
+			return err
 		})
-	command.Flags().BoolVar(&isAll, "all", false, "renew every certificate that is not revoked")
-	return flags.registerCertificateFlags(command)
+	command.Flags().BoolVar(&isAll, "all", false, "renew every server and lab, but extend no lab that is revoked, expired or temporary")
+	command.Flags().BoolVar(&flags.options.MakesPermanent, "permanent", false, "the named labs are no longer temporary, and later renewals extend them")
+	command.MarkFlagsMutuallyExclusive("all", "permanent")
+	flags.registerCertificateFlags(command).Flags().Lookup("lifetime").Usage += "; also extends the temporary labs that are named"
+	return command
+}
+
+func printUnextendedLabs(output io.Writer, records []provision.Record) {
+	for _, record := range records {
+		reason := "has temporary access until"
+		if time.Now().After(record.NotAfter) {
+			reason = "expired at"
+		}
+		fmt.Fprintf(output, "Not extended: %s %s %s\n", record.Name, reason, record.NotAfter.UTC().Format(time.RFC3339))
+	}
+	if len(records) > 0 {
+		fmt.Fprintln(output, "To extend one: coset cluster renew NAME {--lifetime DURATION | --permanent}")
+	}
 }
 
 func newRevokeCommand(flags *issuerFlags) *cobra.Command {
@@ -162,7 +186,10 @@ func newCertificatesCommand(flags *issuerFlags) *cobra.Command {
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "NAME\tKIND\tEXPIRES\tSTATE\tCLAIMS")
 			for _, record := range records {
-				claims := record.Grants.String()
+				claims := record.FormatGrants()
+				if record.IsTemporary {
+					claims += " (temporary)"
+				}
 				if record.Kind == identity.Server {
 					claims = fmt.Sprintf("zone %d", record.Zone)
 				}

@@ -31,7 +31,7 @@ DIRECTORY/ca holds the CA and its private key: keep it off every server.
 New files for servers and labs go to DIRECTORY/servers/NAME and DIRECTORY/clients/NAME.
 A changed configuration takes effect with 'coset admin apply-config'.`,
 	}
-	flags := &issuerFlags{options: provision.Options{Lifetime: provision.DefaultLifetime}}
+	flags := new(issuerFlags)
 	cluster.PersistentFlags().StringVar(&flags.directory, "dir", ".", "`DIRECTORY` that holds ca/")
 	cluster.AddCommand(
 		newClusterInitCommand(flags),
@@ -70,7 +70,8 @@ func (f *issuerFlags) registerCertificateFlags(command *cobra.Command) *cobra.Co
 	flags := command.Flags()
 	flags.StringVar(&f.options.RequestDirectory, "requests", "", "`DIRECTORY` with the signing request NAME.csr of each subject")
 	flags.StringVar(&f.outputDirectory, "out", "", "`DIRECTORY` for servers/ and clients/ (default --dir)")
-	flags.Var((*base.PositiveDuration)(&f.options.Lifetime), "lifetime", "validity of the certificates")
+	flags.Var((*base.PositiveDuration)(&f.options.Lifetime), "lifetime", "validity of the certificates (default 365d)")
+	flags.Lookup("lifetime").DefValue = "0" // The help text omits a zero default.
 	return command
 }
 
