@@ -42,7 +42,8 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 func (c Conditions) toCatalog() catalog.Condition {
 	return catalog.Condition{
 		IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch, IfNotPurged: c.IfNotPurged, IsRewrite: c.rewriteDimension > 0,
-		MayStartMove: c.MayStartMove, KeepsContents: c.KeepsContents, WriterSession: c.WriterSession,
+		IgnoresPurgesUntil: max(0, clampTimestamp(c.IgnoresPurgesUntil)),
+		MayStartMove:       c.MayStartMove, KeepsContents: c.KeepsContents, WriterSession: c.WriterSession,
 	}
 }
 

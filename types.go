@@ -103,8 +103,10 @@ type Conditions struct {
 	IfMatch VersionID
 	// IfNoneMatch requires that the key does not exist.
 	IfNoneMatch bool
-	// IfNotPurged requires that the key was never purged, or has been written since.
+	// IfNotPurged requires that neither the key nor a prefix of it was purged, or that the key has been written since.
 	IfNotPurged bool
+	// IgnoresPurgesUntil, unless zero, exempts the purges up to that time from IfNotPurged. It has no effect before catalog format 5.
+	IgnoresPurgesUntil time.Time
 	// MayStartMove marks a copy of the key onto itself whose sender may delete its source next; see Deletion.MayEndMove.
 	MayStartMove bool
 	// KeepsContents states that the write has the same bytes as the version IfMatch, which then does not count as another version in ObjectInfo.

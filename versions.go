@@ -87,13 +87,13 @@ func (c *Client) GetPurgeTime(ctx context.Context, bucket, key string) (time.Tim
 	return c.getMarkerTime(ctx, bucket, key, catalog.PurgeMarker)
 }
 
-// GetPurgeRequestTime is GetPurgeTime that also counts a purge of exactly this key that found nothing to remove.
+// GetPurgeRequestTime is GetPurgeTime for the last purge of key or of one of its prefixes, even if that found nothing to remove.
 // Conditions.IfNotPurged fails unless it is zero.
 func (c *Client) GetPurgeRequestTime(ctx context.Context, bucket, key string) (time.Time, error) {
-	if purgedAt, err := c.GetPurgeTime(ctx, bucket, key); err != nil || !purgedAt.IsZero() {
+	if purgedAt, err := c.getMarkerTime(ctx, bucket, key, catalog.UnmatchedPurgeMarker); err != nil || !purgedAt.IsZero() {
 		return purgedAt, err
 	}
-	return c.getMarkerTime(ctx, bucket, key, catalog.UnmatchedPurgeMarker)
+	return c.GetPurgeTime(ctx, bucket, key)
 }
 
 func (c *Client) getMarkerTime(ctx context.Context, bucket, key string, kind catalog.Tag) (time.Time, error) {

@@ -96,8 +96,10 @@ func (v *Version) GetSelectedSummary() VersionSummary {
 type Condition struct {
 	IfMatch     *Tag `cbor:",omitempty"` // the current version must have this ID
 	IfNoneMatch bool `cbor:",omitempty"` // the key must not exist
-	// IfNotPurged requires that the key has been written since its last purge.
+	// IfNotPurged requires that the key has been written since its last purge, and from format 5 on, since that of any of its prefixes.
 	IfNotPurged bool `cbor:",omitempty"`
+	// IgnoresPurgesUntil exempts the purges up to that time from IfNotPurged. It needs format 5.
+	IgnoresPurgesUntil Timestamp `cbor:",omitempty"`
 	// IsRewrite states that the new version has the contents of the version IfMatch, which may be a kept one.
 	IsRewrite bool `cbor:",omitempty"`
 	// MayStartMove states that the new version is a copy of its own key, by a program that may delete its source next. It needs format 5.

@@ -51,6 +51,7 @@ var NullVersion = Tag{}
 var PurgeMarker = Tag{15: 2}
 
 // UnmatchedPurgeMarker is PurgeMarker for a key whose purge found nothing: it was deleted long before, or never existed.
+// From format 5 on, it also has the time of the last purge of the key or of a prefix, if the key has had no version since.
 var UnmatchedPurgeMarker = Tag{15: 3}
 
 // VersionsEndpoint lists versions and delete markers.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/objectpath"
@@ -16,6 +17,8 @@ type Syncer struct {
 	Excluded                                excludePatterns
 	MinAge                                  MinAge
 	Client                                  *coset.Client
+	// IgnoresPurgesUntil is that of coset.Conditions.
+	IgnoresPurgesUntil time.Time
 	// Output gets a line for each copied file, and ErrorOutput one for each failure.
 	Output, ErrorOutput io.Writer
 

@@ -1,15 +1,17 @@
 package filesync
 
 import (
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/cli/clitest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
+	"github.com/tinmoor/coset/internal/clustertest"
 )
 
 func TestRecreatedBucketRemembersPurges(t *testing.T) {
@@ -28,13 +30,62 @@ func TestRecreatedBucketRemembersPurges(t *testing.T) {
 	})
 }
 
-func TestKnownBugPurgedPrefixOmitsForgottenKeys(t *testing.T) {
+func TestPurgedPrefixCoversForgottenKeys(t *testing.T) {
 	runSyncCases(t, func(t *testing.T) {
 		// After its retention, a deleted key leaves the same records as one that never existed.
 		clitest.WriteFile(t, "run/p17/reads", "ACGT", time.Unix(1, 0))
 		clitest.RunWithInput(t, base.ExitNotFound, "", "rm", "-r", "--purge", "genomes/run/p17")
+		clitest.RunWithInput(t, base.ExitFailure, "", "sync", "./run", "genomes/run")
+		require.Empty(t, clitest.RunSuccessfully(t, "ls", "genomes/run"))
+	})
+}
+
+func TestSyncRefusesEachKeyOfAPurgedPrefixUntilItIsWritten(t *testing.T) {
+	runSyncCases(t, func(t *testing.T) {
+		requireUploads := func(exitCode int, expected string, flags ...string) (stderr string) {
+			t.Helper()
+			stdout, stderr := clitest.RunWithInput(t, exitCode, "", append([]string{"sync", "./run", "genomes/run"}, flags...)...)
+			require.ElementsMatch(t, strings.Fields(expected), regexp.MustCompile(`p17\S*`).FindAllString(stdout, -1))
+			return stderr
+		}
+		clitest.WriteFile(t, "run/p17/stored", "ACGT", time.Unix(1, 0))
+		requireUploads(base.ExitSuccess, "p17/stored")
+		clitest.RunSuccessfully(t, "rm", "-r", "--purge", "genomes/run/p17")
+		clitest.WriteFile(t, "run/p17/new", "ACGT", time.Unix(1, 0))
+		clitest.WriteFile(t, "run/p17/lane/large", largeContents, time.Unix(1, 0))
+		clitest.WriteFile(t, "run/p170/new", "ACGT", time.Unix(1, 0))
+		clitest.PutText(t, "a late result", "genomes/run/p17/report")
+		client := clitest.OpenClient(t)
+		// The delete of an absent key is no write of it.
+		require.ErrorIs(t, client.Delete(t.Context(), "genomes", "run/p17/new"), coset.ErrNotFound)
+		requireUploads(base.ExitFailure, "p170/new")
+		requireNoUploads(t)
+		_, err := client.Put(t.Context(), "genomes", "run/p17/new", strings.NewReader(""), coset.PutOptions{Conditions: coset.Conditions{IfNotPurged: true}})
+		require.ErrorIs(t, err, coset.ErrPrecondition)
+
+		clitest.PutText(t, "other", "genomes/run/p17/new")
+		requireUploads(base.ExitFailure, "p17/new")
+		clitest.RunSuccessfully(t, "rm", "genomes/run/p17/new")
+		flag := regexp.MustCompile(`--ignore-purges-until \S+`).FindString(requireUploads(base.ExitFailure, "p17/new"))
+		time.Sleep(2 * time.Second)
+		clitest.RunWithInput(t, base.ExitNotFound, "", "rm", "--purge", "genomes/run/p17/stored")
+		requireUploads(base.ExitFailure, "p17/lane/large", strings.Fields(flag)...)
+		clitest.RunSuccessfully(t, "rm", "-r", "--purge", "genomes/run/p17")
+		requireUploads(base.ExitFailure, "", strings.Fields(flag)...)
+	})
+}
+
+func TestPrefixPurgeBeforeFormat5CoversOnlyKnownKeys(t *testing.T) {
+	clitest.RunOnClusterWith(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
+		t.Chdir(t.TempDir())
+		clitest.WriteFile(t, "run/p17/stored", "ACGT", time.Unix(1, 0))
 		clitest.RunSuccessfully(t, "sync", "./run", "genomes/run")
-		listing := clitest.RunSuccessfully(t, "ls", "genomes/run")
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, listing) })
+		clitest.RunSuccessfully(t, "rm", "-r", "--purge", "genomes/run/p17")
+		clitest.WriteFile(t, "run/p17/new", "ACGT", time.Unix(1, 0))
+		stdout, _ := clitest.RunWithInput(t, base.ExitFailure, "", "sync", "--ignore-purges-until", "2100-01-01", "./run", "genomes/run")
+		require.Equal(t, "upload genomes/run/p17/new\n", stdout)
+		cluster.EndUpgrade()
+		clitest.RunWithInput(t, base.ExitFailure, "", "sync", "./run", "genomes/run")
+		clitest.RunSuccessfully(t, "sync", "--ignore-purges-until", "2100-01-01", "./run", "genomes/run")
 	})
 }

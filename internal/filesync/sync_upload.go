@@ -90,13 +90,13 @@ func (s *Syncer) compareStoredObject(ctx context.Context, upload *fileUpload, bu
 	}
 	object, err := s.Client.PinVersion(ctx, bucket.Name, upload.target.Key, WholeObject)
 	if errors.Is(err, coset.ErrNotFound) {
-		upload.conditions = coset.Conditions{IfNoneMatch: true, IfNotPurged: true}
+		upload.conditions = coset.Conditions{IfNoneMatch: true, IfNotPurged: true, IgnoresPurgesUntil: s.IgnoresPurgesUntil}
 		return actionCopy, cmp.Or(s.requireNotPurged(ctx, upload.target), file.RequireNoWriter(s.MinAge.getQuietPeriod()))
 	} else if err != nil {
 		return actionCopy, err
 	}
 	defer object.Close()
-	upload.conditions = coset.Conditions{IfMatch: object.GetInfo().Version, IfNotPurged: true}
+	upload.conditions = coset.Conditions{IfMatch: object.GetInfo().Version, IfNotPurged: true, IgnoresPurgesUntil: s.IgnoresPurgesUntil}
 	pair := filePair{file: file, object: object, sourceTime: file.Info.ModTime()}
 	if pair.metadata, err = object.ReadMetadata(ctx); err != nil {
 		return actionCopy, err
@@ -121,11 +121,11 @@ func (s *Syncer) compareStoredObject(ctx context.Context, upload *fileUpload, bu
 
 func (s *Syncer) requireNotPurged(ctx context.Context, target objectpath.Path) error {
 	purgedAt, err := s.Client.GetPurgeRequestTime(ctx, target.Bucket, target.Key)
-	if err != nil || purgedAt.IsZero() {
+	if err != nil || !purgedAt.After(s.IgnoresPurgesUntil) {
 		return err
 	}
-	return errcode.New(errcode.Precondition, "the key was purged at %s; remove or --exclude the file, or store it again with 'coset put'",
-		purgedAt.Format(time.RFC3339))
+	return errcode.New(errcode.Precondition, "the key was purged at %s, by name or with its prefix; remove or --exclude the file, "+
+		"store it with 'coset put', or pass --ignore-purges-until %s", purgedAt.Format(time.RFC3339), purgedAt.Add(time.Second).Format(time.RFC3339))
 }
 
 func (s *Syncer) uploadFile(ctx context.Context, upload *fileUpload) error {

@@ -63,7 +63,7 @@ func (v *View) lookUpDeleteMarker(request *catalog.LookupRequest, entry *history
 	if request.Version == nil && bucket.KeptCount > 0 {
 		entry = v.findNewestHistoryEntry(request.Bucket, request.Key)
 	} else if request.Version != nil && slices.Contains(purgeMarkerKinds, *request.Version) {
-		entry = &historyRecord{Marker: v.findPurgeMarker(bucket, request.Key, *request.Version)}
+		entry = &historyRecord{Marker: v.findPurgeRequest(bucket, request.Key, *request.Version)}
 	}
 	if entry == nil || entry.Marker == nil {
 		return nil, catalog.NewVersionLookupError(errcode.NotFound, request.Bucket, request.Key, request.Version)

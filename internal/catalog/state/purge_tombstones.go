@@ -38,10 +38,15 @@ func (t *transaction) storePurgeTombstone(request *catalog.PurgeRequest) {
 	t.counters.LastPurgePosition = t.counters.Position
 }
 
-// findLastPurge returns the last purge of key or of one of its prefixes, or the zero value. It reads one record for each length
+// findLastPurge returns the last purge of key or of one of its prefixes, or the zero value.
+func (v *View) findLastPurge(bucket, key string) purgeTombstone {
+	return v.findLastPrefixPurge(bucket, key+keyTerminator)
+}
+
+// findLastPrefixPurge returns the last purge of a prefix of name, or the zero value. It reads one record for each length
 // that a purged key or prefix of the bucket has.
-func (v *View) findLastPurge(bucket, key string) (last purgeTombstone) {
-	name, firstKey := key+keyTerminator, makePurgeLengthKey(bucket, 0)
+func (v *View) findLastPrefixPurge(bucket, name string) (last purgeTombstone) {
+	firstKey := makePurgeLengthKey(bucket, 0)
 	v.useIterator(firstKey, makePurgeLengthKey(bucket, len(name)+1), func(iterator *pebble.Iterator) {
 		for length := 0; length <= len(name) && iterator.SeekGE(makePurgeLengthKey(bucket, length)); length++ {
 			length = int(getLastNumber(iterator.Key()[:len(firstKey)]))

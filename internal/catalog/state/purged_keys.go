@@ -2,6 +2,7 @@ package state
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -38,9 +39,9 @@ func (t *transaction) addPurgeMarker(bucket *bucketRecord, key string) {
 	}
 }
 
-// markUnmatchedPurge gives key a marker if its purge has added none.
+// markUnmatchedPurge gives key a marker if it has none.
 func (t *transaction) markUnmatchedPurge(bucket *bucketRecord, key string) {
-	if t.checkNotPurged(bucket, key) == nil {
+	if !slices.ContainsFunc(purgeMarkerKinds, func(kind catalog.Tag) bool { return t.findPurgeMarker(bucket, key, kind) != nil }) {
 		t.storePurgeMarker(bucket, key, catalog.UnmatchedPurgeMarker)
 	}
 }
@@ -68,9 +69,29 @@ func (t *transaction) removePurgeMarker(bucket *bucketRecord, key string) {
 	}
 }
 
-func (v *View) checkNotPurged(bucket *bucketRecord, key string) error {
+// findPurgeRequest is findPurgeMarker that also gives an unmatched marker to a key that has had no version since the purge of one of
+// its prefixes. The catalog cannot tell a key that it has forgotten, or that was never stored, from a new one.
+func (v *View) findPurgeRequest(bucket *bucketRecord, key string, kind catalog.Tag) *catalog.VersionSummary {
+	marker := v.findPurgeMarker(bucket, key, kind)
+	if kind != catalog.UnmatchedPurgeMarker {
+		return marker
+	}
+	// Before format 5, no purge has a tombstone. A marker has the time of the key's first purge, and its tombstone that of the last.
+	findPurge := v.findLastPrefixPurge
+	if marker != nil || v.findPurgeMarker(bucket, key, catalog.PurgeMarker) != nil {
+		findPurge = v.findLastPurge
+	}
+	purge := findPurge(bucket.Name, key)
+	if purge.Position == 0 || v.findObject(bucket.Name, key) != nil || v.findTombstone(hashName(bucket.Name, key)).LastVersionUntil > purge.Position {
+		return marker
+	}
+	return &catalog.VersionSummary{ID: kind, IsDeleteMarker: true, ModifiedAt: purge.Time}
+}
+
+// checkNotPurged applies condition.IfNotPurged.
+func (t *transaction) checkNotPurged(bucket *bucketRecord, key string, condition catalog.Condition) error {
 	for _, kind := range purgeMarkerKinds {
-		if marker := v.findPurgeMarker(bucket, key, kind); marker != nil {
+		if marker := t.findPurgeRequest(bucket, key, kind); marker != nil && (!t.hasFormat5() || marker.ModifiedAt > condition.IgnoresPurgesUntil) {
 			return errcode.New(errcode.Precondition, "key %q was purged at %s", key, marker.ModifiedAt.ToTime().Format(time.RFC3339))
 		}
 	}

@@ -44,7 +44,7 @@ func (v *View) ListReducedObjects(request *catalog.ListRequest, fullDimension in
 func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previous, object *objectRecord, condition catalog.Condition) error {
 	err := checkCondition(bucket, key, previous, condition)
 	if err == nil && condition.IfNotPurged {
-		err = t.checkNotPurged(bucket, key)
+		err = t.checkNotPurged(bucket, key, condition)
 	}
 	if !isRewrite(condition) {
 		if err == nil {

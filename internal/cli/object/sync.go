@@ -23,7 +23,7 @@ func NewSyncCommand(flags *base.Flags) *cobra.Command {
 		Short: "Copy the new and changed files between a directory and BUCKET/PREFIX, in either direction",
 		Long: "Copy each file that has changed, with its modification time and mode, and continue an interrupted large file.\n" +
 			"No file or key is deleted. A path that starts with / or . is always the directory. A file that is open for writing,\n" +
-			"or whose key was purged, is named and not stored, and the exit code is 1.",
+			"or whose key or prefix was purged, is named and not stored, and the exit code is 1.",
 		Args: cobra.ExactArgs(2),
 		RunE: flags.RunWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			s.Client, s.Output, s.ErrorOutput = client, command.OutOrStdout(), command.ErrOrStderr()
@@ -36,6 +36,7 @@ func NewSyncCommand(flags *base.Flags) *cobra.Command {
 	set.BoolVarP(&s.SkipsNewer, "update", "u", false, "skip the files that are newer at the destination")
 	set.Var(&s.Excluded, "exclude", "ignore the files that match `PATTERN`, in the syntax of rclone; may be repeated")
 	set.Var((*minAgeFlag)(&s.MinAge), "min-age", "skip the files that were modified within `DURATION`, such as 15m or 2d, or after a date")
+	set.Var((*base.PastTime)(&s.IgnoresPurgesUntil), "ignore-purges-until", "also upload the files whose key or prefix was last purged before `TIME`, to reuse a prefix")
 	return command
 }
 

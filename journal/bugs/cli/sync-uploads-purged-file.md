@@ -12,6 +12,16 @@ and `GetPurgeTime` does not. With one kind, a mistyped line of a list would pass
 **Cost.** It needs catalog format 4. `sync` makes one more catalog read for each new file, and refuses a mistyped key until `put` stores it. The markers
 outlast the deletion of their bucket, because `sync` uploaded the files into a new one of that name. So only a write of the key removes its hash.
 
-**Open.** The purge of a prefix does not mark a key whose retention had ended. The catalog cannot tell that key from one that never existed, so it could only refuse every new key under the prefix.
+**Prefixes.** The purge of a prefix marked only the keys that the catalog knew, so `sync` uploaded the patient's forgotten and never stored files. From catalog format 5 on,
+the prefix's tombstone refuses every key under it that has had no version since. The lookup of the second kind of marker reports that, so a `sync` of release 0.4.0 refuses too.
 
-**Tests.** `TestSyncRefusesKeyWhosePurgeFoundNothing`, `TestRecreatedBucketRemembersPurges`. `TestKnownBugPurgedPrefixOmitsForgottenKeys` is expected to fail.
+| What lifts the refusal | |
+|---|---|
+| Any put under the prefix | Rejected: one late result of a pipeline would let `sync` upload all of the patient's files |
+| Any change of the key | Rejected: the delete of an absent key also leaves a tombstone. Only its `LastVersionUntil` counts. |
+| A flag that ignores all purges | Rejected: in a scheduled job it would also ignore the next withdrawal |
+| A version of that key, or `--ignore-purges-until TIME` | Chosen. Without the flag, a purge of a whole bucket would end `sync` there for good. |
+
+A key that was written and deleted after the purge is refused again once its tombstone has expired. That is the safe side.
+
+**Tests.** `TestSyncRefusesKeyWhosePurgeFoundNothing`, `TestRecreatedBucketRemembersPurges`. `TestPurgedPrefixCoversForgottenKeys`, `TestSyncRefusesEachKeyOfAPurgedPrefixUntilItIsWritten`, `TestPrefixPurgeBeforeFormat5CoversOnlyKnownKeys`.
