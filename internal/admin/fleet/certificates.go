@@ -72,7 +72,7 @@ func (o *Operator) checkGrantChanges(ctx context.Context, certificates []catalog
 }
 
 // checkAuthorityDirectory refuses the issued/ of a CA directory that lacks one of the cluster's revocations. Its certificates may undo that.
-func (o *Operator) checkAuthorityDirectory(ctx context.Context, directory string) error {
+func (o *Operator) checkAuthorityDirectory(ctx context.Context, directory string, newCertificateCount int) error {
 	next, err := provision.ReadIssuerConfig(directory)
 	if err != nil {
 		return err
@@ -84,6 +84,9 @@ func (o *Operator) checkAuthorityDirectory(ctx context.Context, directory string
 	current, err := identity.ParseSignedConfig(signed)
 	if err != nil {
 		return err
+	}
+	if next.ClusterID != current.ClusterID && newCertificateCount == 0 {
+		return nil // The CA of another cluster is not outdated.
 	}
 	return current.CheckSuccessor(next)
 }
@@ -115,8 +118,9 @@ func (o *Operator) PublishCertificates(ctx context.Context, directory string) er
 	if err := o.checkGrantChanges(ctx, slices.Concat(batches...)); err != nil {
 		return err
 	}
-	if count > 0 {
-		if err := o.checkAuthorityDirectory(ctx, directory); err != nil {
+	// All new certificates of an outdated copy may count as revoked.
+	if count > 0 || invalidCount > 0 {
+		if err := o.checkAuthorityDirectory(ctx, directory, count); err != nil {
 			return err
 		}
 	}
