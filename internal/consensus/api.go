@@ -24,7 +24,7 @@ const MaxCommandSize = 7 << 20
 const (
 	// BootstrapFileName is an empty file that provisioning writes for each initial voter.
 	BootstrapFileName = "catalog-bootstrap"
-	// RestoreFileName holds the output of WriteRestoreFile.
+	// RestoreFileName holds the output of backupfile.WriteRestoreFile.
 	RestoreFileName = "catalog-restore"
 )
 
@@ -73,7 +73,7 @@ type Options struct {
 	// member applies it, and the others get the result in a snapshot.
 	NewRecoveryCommand func(caller string, isLossless bool) []byte
 	// TickInterval is the heartbeat interval, 50 ms by default. The election timeout is 10 to 20 intervals,
-	// and up to maxSlowdown times that while messages are late.
+	// and up to timing.MaxSlowdown times that while messages are late.
 	TickInterval time.Duration
 	// RetainedEntryCount is the number of applied entries that the log keeps for followers, by default 100,000,
 	// or fewer on a disk below 6 GiB.

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tinmoor/coset/internal/consensus/pending"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 )
 
@@ -47,7 +48,7 @@ func updateHardState(state storage.HardState, message *raftpb.Message) storage.H
 func (n *node) appendMessages(messages []*raftpb.Message) error {
 	hardState := n.log.HardState
 	var runs [][]*raftpb.Entry
-	var conflicts []entryConflicts
+	var conflicts []pending.EntryConflicts
 	for _, message := range messages {
 		hardState = updateHardState(hardState, message)
 		if entries := message.GetEntries(); len(entries) > 0 {
@@ -58,7 +59,7 @@ func (n *node) appendMessages(messages []*raftpb.Message) error {
 		}
 	}
 	if len(runs) > 0 || hardState.Term != n.log.HardState.Term || hardState.Vote != n.log.HardState.Vote {
-		finishMeasurement := n.appendMeter.startOperation()
+		finishMeasurement := n.appendMeter.StartOperation()
 		err := n.log.WriteEntries(runs, hardState)
 		finishMeasurement()
 		if err != nil {
@@ -75,7 +76,7 @@ func (n *node) appendMessages(messages []*raftpb.Message) error {
 			n.log.RecordAppend(message.GetEntries())
 		}
 		// Leaderless reads rely on an entry being registered before this member acknowledges it.
-		n.conflicts.addEntries(conflicts...)
+		n.conflicts.AddEntries(conflicts...)
 		n.updateGateLocked()
 		outgoing = n.deliverResponsesLocked(messages)
 		return nil

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tinmoor/coset/internal/consensus/pending"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 )
@@ -56,8 +57,8 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 			n.wakeLineageMonitor.notify()
 		}
 		n.log.Applied = applied
-		n.conflicts.removeThrough(applied.Position.Index)
-		n.proposals.completeProposals(results)
+		n.conflicts.RemoveThrough(applied.Position.Index)
+		n.proposals.CompleteProposals(results)
 		n.deliverResponsesLocked(messages)
 		n.broadcastChangeLocked()
 		truncation = n.planTruncationLocked()
@@ -70,12 +71,12 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 }
 
 // applyThroughCheckpoints applies entries, and ends a batch at each checkpoint or backup marker in order to read the state there.
-func (n *node) applyThroughCheckpoints(applied storage.Applied, entries []*raftpb.Entry) (_ storage.Applied, results []proposalResult,
+func (n *node) applyThroughCheckpoints(applied storage.Applied, entries []*raftpb.Entry) (_ storage.Applied, results []pending.Result,
 	err error) {
 	endsBatch := func(entry *raftpb.Entry) bool { return isCheckpoint(entry) || n.digests.backups.isAwaited(entry) }
 	for len(entries) > 0 && err == nil {
 		count := cmp.Or(slices.IndexFunc(entries, endsBatch)+1, len(entries))
-		var batchResults []proposalResult
+		var batchResults []pending.Result
 		if applied, batchResults, err = n.applyEntries(applied, entries[:count]); err == nil && isCheckpoint(entries[count-1]) {
 			err = n.startHashing(applied.Position.Index)
 		}
@@ -88,22 +89,22 @@ func (n *node) applyThroughCheckpoints(applied storage.Applied, entries []*raftp
 }
 
 // applyEntries applies entries in one batch. After an error it returns previous.
-func (n *node) applyEntries(previous storage.Applied, entries []*raftpb.Entry) (storage.Applied, []proposalResult, error) {
-	defer n.applyMeter.startOperation()()
+func (n *node) applyEntries(previous storage.Applied, entries []*raftpb.Entry) (storage.Applied, []pending.Result, error) {
+	defer n.applyMeter.StartOperation()()
 	batch := n.database.NewIndexedBatch()
 	applied := previous
-	var results []proposalResult
+	var results []pending.Result
 	for _, entry := range entries {
 		if entry.GetIndex() != applied.Position.Index+1 {
 			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", entry.GetIndex(), applied.Position.Index))
 		}
 		applied.Position = storage.GetEntryPosition(entry)
-		if id, command, ok := decodeProposal(entry); ok {
+		if id, command, ok := pending.DecodeProposal(entry); ok {
 			value, err := n.options.StateMachine.Apply(batch, entry.GetIndex(), command)
 			if err != nil {
 				return previous, nil, n.classifyApplyError(entry.GetIndex(), fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
 			}
-			results = append(results, proposalResult{id, value})
+			results = append(results, pending.Result{ID: id, Value: value})
 		} else if entry.GetType() == raftpb.EntryConfChangeV2 {
 			if err := n.applyMembershipChange(entry, &applied); err != nil {
 				return previous, nil, err
@@ -138,7 +139,7 @@ func (n *node) planTruncationLocked() quorum.LogPosition {
 	if n.restoredIndex > appliedIndex {
 		return quorum.LogPosition{}
 	}
-	index := n.retention.planTruncation(n.log.Truncated.Index, appliedIndex, n.getProgressLocked)
+	index := n.retention.PlanTruncation(n.log.Truncated.Index, appliedIndex, n.getProgressLocked)
 	if index == 0 {
 		return quorum.LogPosition{}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/consensus/backupfile"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/lineage"
@@ -28,7 +29,7 @@ func TestExpiredAdministratorCannotReplaceTheCatalog(t *testing.T) {
 		peer := identity.NewClientPeer("former", identity.Grants{identity.AllBuckets: identity.Admin})
 		peer.NotAfter = time.Now().Add(5 * time.Second)
 		signer, voters := lineage.NewTracker(c.identities.NewCredentials(peer)), []topology.ServerID{c.servers[10].id, c.servers[11].id}
-		require.NoError(t, WriteRestoreFile(&restoreFile, bytes.NewReader(backup.Bytes()), voters, signer))
+		require.NoError(t, backupfile.WriteRestoreFile(&restoreFile, bytes.NewReader(backup.Bytes()), voters, signer))
 		time.Sleep(6 * time.Second)
 
 		c.crash(10, 11)
@@ -38,6 +39,6 @@ func TestExpiredAdministratorCannotReplaceTheCatalog(t *testing.T) {
 			require.Zero(t, c.getStatus(index).Member, "server %d has accepted the restore file", index)
 		}
 		c.requireValue("key", "new")
-		require.ErrorIs(t, WriteRestoreFile(io.Discard, &backup, voters, signer), errcode.ErrPermission)
+		require.ErrorIs(t, backupfile.WriteRestoreFile(io.Discard, &backup, voters, signer), errcode.ErrPermission)
 	})
 }

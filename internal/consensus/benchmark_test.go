@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/consensus/backupfile"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/topology"
@@ -106,7 +107,7 @@ func BenchmarkReplaceMember(b *testing.B) {
 	c := newCluster(b, b.TempDir())
 	c.options.TickInterval = 0
 	path := filepath.Join(b.TempDir(), "restore")
-	writeLargeRestoreFile(b, path, backupHeader{FormatVersion: storage.FormatVersion, Position: quorum.LogPosition{Term: 1, Index: 1}, ClusterID: 2,
+	writeLargeRestoreFile(b, path, backupfile.Header{FormatVersion: storage.FormatVersion, Position: quorum.LogPosition{Term: 1, Index: 1}, ClusterID: 2,
 		Voters: c.options.InitialVoters[:oldVoterCount]})
 	var group sync.WaitGroup
 	for index := range oldVoterCount {
@@ -146,10 +147,10 @@ func BenchmarkReplaceMember(b *testing.B) {
 
 func makeLargeStateKey(index int) []byte { return fmt.Appendf(nil, "genomes/sample-%012d.cram", index) }
 
-func writeLargeRestoreFile(b *testing.B, path string, header backupHeader) {
+func writeLargeRestoreFile(b *testing.B, path string, header backupfile.Header) {
 	file, err := os.Create(path)
 	require.NoError(b, err)
-	require.NoError(b, writeBackup(file, header, func(writeChunk func([]byte) error) error {
+	require.NoError(b, backupfile.Write(file, header, func(writeChunk func([]byte) error) error {
 		var chunk []byte
 		value := make([]byte, 100)
 		for index := range *entryCountFlag {

@@ -12,17 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 )
 
-// openDatabase opens the database of a stopped server.
-func (c *testCluster) openDatabase(index int) *database {
-	return openTestDatabase(c.test, c.servers[index].disk)
-}
-
-func openTestDatabase(t testing.TB, disk vfs.FS) *database {
-	options := &Options{FS: disk, DataDirectory: testDataDirectory, Logger: slog.New(slog.DiscardHandler)}
-	opened := newDatabase(options, disk.PathJoin(testDataDirectory, DatabaseDirectoryName), func(error) {})
-	require.NoError(t, opened.open())
+func openTestDatabase(t testing.TB, disk vfs.FS) *storage.Database {
+	opened := storage.NewDatabase(disk, disk.PathJoin(testDataDirectory, DatabaseDirectoryName), storage.MaxMemTableSize, slog.New(slog.DiscardHandler), func(error) {})
+	require.NoError(t, opened.Open())
 	return opened
 }
 
@@ -37,7 +32,7 @@ func TestLeakedTableReferenceIsAnErrorOfClose(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, iterator.First())
 	leakedIterators = append(leakedIterators, iterator)
-	require.ErrorContains(t, opened.closeDatabase(), "close the catalog database")
+	require.ErrorContains(t, opened.CloseDatabase(), "close the catalog database")
 }
 
 // Each round refuses a later Open or Stat of a voter's start.

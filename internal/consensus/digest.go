@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -19,7 +20,7 @@ const (
 	// checkpointData is an entry at which every member hashes its state. It is too short to be a proposal.
 	checkpointData = "h"
 	// The time between two checkpoints is checkpointCostFactor times what the last hash took, but at least
-	// minCheckpointFactor election timeouts and at most scrubInterval.
+	// minCheckpointFactor election timeouts and at most storage.ScrubInterval.
 	checkpointCostFactor = 100
 	minCheckpointFactor  = 20
 )
@@ -73,11 +74,11 @@ func (n *node) hashState(snapshot *pebble.Snapshot, index uint64) error {
 	startTime, hash := time.Now(), sha256.New()
 	if err := storage.ScanChunks(snapshot, func(chunk []byte) error {
 		hash.Write(chunk)
-		return wait.Sleep(n.ctx, time.Duration(len(chunk))*time.Second/scrubBytesPerSecond)
+		return wait.Sleep(n.ctx, time.Duration(len(chunk))*time.Second/storage.ScrubBytesPerSecond)
 	}); err != nil {
 		return storage.ClassifyDamage(err)
 	}
-	interval := min(max(checkpointCostFactor*time.Since(startTime), minCheckpointFactor*n.getElectionTimeout()), scrubInterval)
+	interval := min(max(checkpointCostFactor*time.Since(startTime), minCheckpointFactor*n.getElectionTimeout()), storage.ScrubInterval)
 	return n.withLock(func() error {
 		n.digests.own = stateDigest{Index: index, Sum: [sha256.Size]byte(hash.Sum(nil))}
 		n.digests.isHashing, n.digests.nextCheckpoint = false, time.Now().Add(interval)
@@ -115,7 +116,7 @@ func (n *node) classifyApplyError(index uint64, err error) error {
 	for attempt := 0; attempt < 4 && !storage.IsDiskError(err) && wait.Sleep(n.ctx, n.getElectionTimeout()) == nil; attempt++ {
 		membership := n.getKnownMembership()
 		var appliers []quorum.MemberID
-		n.probeServers(quorum.ListServers(membership.Voters), new(probeRequest), func(server topology.ServerID, answer *probeResponse) bool {
+		n.probeServers(quorum.ListServers(membership.Voters), new(probeRequest), func(server topology.ServerID, answer *gate.MemberState) bool {
 			if answer.ClusterID == n.identity.ClusterID && answer.Member.GetServer() == server && answer.Applied.Index >= index {
 				appliers = append(appliers, answer.Member)
 			}

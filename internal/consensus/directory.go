@@ -25,8 +25,6 @@ const (
 	// fencedDirectoryName keeps the database of a voter that a recovery left out. It may hold commits that were lost.
 	fencedDirectoryName  = "catalog-fenced"
 	removedDirectoryName = "catalog-removed"
-	// stagingDirectoryName, inside the database directory, holds a snapshot during its transfer.
-	stagingDirectoryName = "staging"
 )
 
 func (h *Host) getPath(name string) string {
@@ -90,8 +88,8 @@ func (h *Host) openStoredNode() (*node, error) {
 func (h *Host) openNode(initialize func(*node) error) (*node, error) {
 	n := newNode(&h.options, h.lineageStore, h.getPath(DatabaseDirectoryName))
 	adjustReserve(&h.options)
-	err := <-startGuarded(func() error {
-		if err := n.database.open(); err != nil {
+	err := <-storage.StartGuarded(func() error {
+		if err := n.database.Open(); err != nil {
 			return err
 		}
 		if initialize != nil {
@@ -125,7 +123,7 @@ func (n *node) loadState() (err error) {
 		return storage.ClassifyDamage(err)
 	}
 	err = n.log.ScanEntries(n.log.Applied.Position.Index+1, n.log.Last.Index+1, func(entry *raftpb.Entry) bool {
-		n.conflicts.addEntries(n.findConflicts(entry))
+		n.conflicts.AddEntries(n.findConflicts(entry))
 		return true
 	})
 	if err != nil {
@@ -163,7 +161,7 @@ func (n *node) createState(clusterID uint64, voters []topology.ServerID, positio
 	if !state.Applied.Membership.HasMember(state.Identity.Member) {
 		return errcode.New(errcode.Config, "%s has a bootstrap or restore file, but the voters are %v; remove the file", n.options.Self, voters)
 	}
-	builder, err := n.database.newTableBuilder()
+	builder, err := n.database.NewTableBuilder()
 	if err != nil {
 		return err
 	}

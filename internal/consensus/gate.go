@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/raftadapter"
+	"github.com/tinmoor/coset/internal/consensus/recoveryplan"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
@@ -76,7 +77,7 @@ func (n *node) passGate() error {
 			if hasAnswers = tally.IsSufficient(); hasAnswers && arbiterQuorumTime.IsZero() {
 				arbiterQuorumTime = time.Now()
 			}
-			awaitsLeaseExpiry := isRestored && time.Since(arbiterQuorumTime) < leaseExpiryDelay
+			awaitsLeaseExpiry := isRestored && time.Since(arbiterQuorumTime) < recoveryplan.LeaseExpiryDelay
 			if !hasAnswers || awaitsLeaseExpiry || n.isLineageAheadOf(answers) {
 				hasAnswers, pause = false, n.getElectionTimeout()
 			}
@@ -160,12 +161,12 @@ func (n *node) getGateAnswerLocked() gate.Answer {
 func (n *node) recordRestart(ctx context.Context, restart *restartNotice) error {
 	var requiredIndex uint64
 	err := n.withLock(func() error {
-		n.tokens.recordRestart(restart.Member.GetServer(), restart.BootID)
+		n.tokens.RecordRestart(restart.Member.GetServer(), restart.BootID)
 		if n.countsLostAcknowledgementLocked(restart) {
 			n.adoptTermLocked(n.raw.BasicStatus().GetTerm() + 1)
 		}
 		n.adoptTermLocked(restart.FenceTerm)
-		requiredIndex = min(n.conflicts.membershipIndex, n.raw.BasicStatus().GetCommit())
+		requiredIndex = min(n.conflicts.MembershipIndex, n.raw.BasicStatus().GetCommit())
 		return nil
 	})
 	if err != nil {
@@ -198,12 +199,12 @@ func (n *node) admitMessageLocked(message *raftpb.Message) bool {
 		last := quorum.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}
 		// The answer to a pre-vote for a term that has begun brings the sender to the current term.
 		isOutdated := message.GetType() == raftpb.MsgPreVote && message.GetTerm() <= n.term
-		return isOutdated || n.tokens.admitsRequest(message) && n.gate.AdmitsCandidate(message.GetTerm(), last)
+		return isOutdated || n.tokens.AdmitsRequest(message) && n.gate.AdmitsCandidate(message.GetTerm(), last)
 	case raftpb.MsgTimeoutNow:
 		n.handovers.recordHandover()
 		return n.checkGateLocked() == nil
 	case raftpb.MsgPreVoteResp:
-		n.tokens.recordPreVoteResponse(message)
+		n.tokens.RecordPreVoteResponse(message)
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
 		return n.admitLeaderMessageLocked(message)
 	}

@@ -13,9 +13,6 @@ const (
 	maxHandoverPause = 5 * time.Minute
 )
 
-// campaignTransfer is the context with which Raft marks the vote requests of a handover.
-const campaignTransfer = "CampaignTransfer"
-
 // handoverHistory spaces the handovers that this member has seen, or has learned of from another voter.
 type handoverHistory struct {
 	lastTime time.Time

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/bootclock"
+	"github.com/tinmoor/coset/internal/consensus/lineagestore"
+	"github.com/tinmoor/coset/internal/consensus/recoveryplan"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/lineage"
@@ -34,7 +36,7 @@ type Host struct {
 	// terminalError is set once the Host is closed or its disk has failed.
 	terminalError error
 
-	lineageStore *lineage.Store
+	lineageStore *lineagestore.Store
 }
 
 // Open registers the Host's handlers with options.Server and starts the member that the data directory holds or
@@ -54,8 +56,8 @@ func Open(options Options) (*Host, error) {
 	h := &Host{options: options}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	var err error
-	h.lineageStore, err = lineage.OpenStore(h.ctx, lineage.StoreOptions{
-		Tracker: options.Lineage, Client: options.Client, FS: options.FS, DataDirectory: options.DataDirectory, Logger: options.Logger,
+	h.lineageStore, err = lineagestore.Open(h.ctx, lineagestore.Options{
+		Self: options.Self, Tracker: options.Lineage, Client: options.Client, FS: options.FS, DataDirectory: options.DataDirectory, Logger: options.Logger,
 		GetArbiters: options.GetArbiters,
 	})
 	if err != nil {
@@ -73,9 +75,9 @@ func Open(options Options) (*Host, error) {
 	options.Server.HandleInline(methodRaft, h.handleRaftMessage)
 	probeEndpoint.Handle(options.Server, h.handleProbe)
 	pollEndpoint.Handle(options.Server, h.handlePoll)
-	surveyEndpoint.Handle(options.Server, h.handleSurvey)
-	fenceEndpoint.Handle(options.Server, h.handleFence)
-	rebuildEndpoint.Handle(options.Server, h.handleRebuild)
+	recoveryplan.SurveyEndpoint.Handle(options.Server, h.handleSurvey)
+	recoveryplan.FenceEndpoint.Handle(options.Server, h.handleFence)
+	recoveryplan.RebuildEndpoint.Handle(options.Server, h.handleRebuild)
 	joinEndpoint.Handle(options.Server, h.handleJoin)
 	snapshotEndpoint.Handle(options.Server, h.handleSnapshot)
 	signEndpoint.Handle(options.Server, h.handleSign)
@@ -96,7 +98,7 @@ func (h *Host) Close() error {
 		return err
 	}
 	select {
-	case err := <-startGuarded(closeAll):
+	case err := <-storage.StartGuarded(closeAll):
 		return err
 	case <-time.After(shutdownTimeout):
 		return fmt.Errorf("the catalog database did not close within %s; check the disk", shutdownTimeout)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/recoveryplan"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
@@ -14,15 +15,12 @@ import (
 )
 
 // A recovery or restore cannot tell a dead quorum from one that is paused or behind a partition, so that quorum must stop by
-// itself. A member holds its lease for leaseDuration from the start of a census whose answers would have
+// itself. A member holds its lease for recoveryplan.LeaseDuration from the start of a census whose answers would have
 // revealed a stored recovery.
 const (
-	leaseDuration = 10 * time.Second
-	// leaseExpiryDelay is how long a new catalog waits after its lineage is stored. It allows for clock rates that differ by 10%.
-	leaseExpiryDelay = leaseDuration + leaseDuration/10
 	// The remaining durations below which a member renews its lease. Followers normally copy the leader's in their polls.
-	leaderRenewalThreshold   = leaseDuration * 4 / 5
-	followerRenewalThreshold = leaseDuration / 2
+	leaderRenewalThreshold   = recoveryplan.LeaseDuration * 4 / 5
+	followerRenewalThreshold = recoveryplan.LeaseDuration / 2
 )
 
 // CheckLease returns an error if another catalog may have replaced that of this server's member without its knowledge.
@@ -36,7 +34,7 @@ func (h *Host) CheckLease() error {
 
 func (n *node) checkLeaseLocked() error {
 	if !n.options.skipsCensus && n.getLeaseDurationLocked() == 0 {
-		return errcode.New(errcode.Unavailable, "too few servers have confirmed the catalog of %s within %s", n.options.Self, leaseDuration)
+		return errcode.New(errcode.Unavailable, "too few servers have confirmed the catalog of %s within %s", n.options.Self, recoveryplan.LeaseDuration)
 	}
 	return nil
 }
@@ -80,7 +78,7 @@ func (h *Host) RenewLease(ctx context.Context) error {
 func (n *node) hasLateVoter() (isLate bool) {
 	_ = n.withLock(func() error { // The caller's next step reports a stopped member.
 		isLate = slices.ContainsFunc(n.log.Applied.Membership.Voters, func(voter quorum.MemberID) bool {
-			return voter != n.identity.Member && (n.contacts.getSilence(voter) > 3*n.options.TickInterval || !n.peers.slowSince[voter].IsZero())
+			return voter != n.identity.Member && (n.contacts.GetSilence(voter) > 3*n.options.TickInterval || !n.peers.slowSince[voter].IsZero())
 		})
 		return nil
 	})
@@ -89,7 +87,7 @@ func (n *node) hasLateVoter() (isLate bool) {
 
 // extendLeaseLocked makes the lease last at least duration from startTime, the lease time before the request that confirmed it.
 func (n *node) extendLeaseLocked(startTime time.Time, duration time.Duration) {
-	if expiryTime := startTime.Add(min(duration, leaseDuration)); expiryTime.After(n.leaseExpiryTime) {
+	if expiryTime := startTime.Add(min(duration, recoveryplan.LeaseDuration)); expiryTime.After(n.leaseExpiryTime) {
 		n.leaseExpiryTime = expiryTime
 	}
 }
@@ -150,7 +148,7 @@ func (n *node) takeCensus(threshold lineage.Threshold) (tally lineage.Tally) {
 	}
 	if tally.IsSufficient() {
 		_ = n.withLock(func() error { // A member that has stopped serves nothing.
-			n.extendLeaseLocked(startTime, leaseDuration)
+			n.extendLeaseLocked(startTime, recoveryplan.LeaseDuration)
 			return nil
 		})
 	}

@@ -51,7 +51,7 @@ func (l *lifetime) spawnLocked(task func() error) bool {
 		return false
 	}
 	l.users.Go(func() {
-		if err := <-startGuarded(task); storage.IsDiskError(err) {
+		if err := <-storage.StartGuarded(task); storage.IsDiskError(err) {
 			l.fail(err)
 		} else if err != nil {
 			l.stop(err)
@@ -138,7 +138,7 @@ func (l *lifetime) shutDown(cause error, release func() error) error {
 	l.mutex.Lock() // No user of the database is added after this section.
 	l.stop(cause)
 	l.mutex.Unlock()
-	result := startGuarded(func() error {
+	result := storage.StartGuarded(func() error {
 		l.users.Wait()
 		return release()
 	})

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/lineage"
@@ -160,7 +161,7 @@ func (n *node) changeMembership(ctx context.Context, isDone func(quorum.Membersh
 	defer cancel()
 	err := n.withLock(func() error {
 		// A learner that an unapplied entry removes or promotes must not be changed again.
-		if n.conflicts.membershipIndex > n.log.Applied.Position.Index {
+		if n.conflicts.MembershipIndex > n.log.Applied.Position.Index {
 			return errcode.New(errcode.Unavailable, "an earlier change of the catalog membership is not applied yet")
 		}
 		if n.raw.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes}) != nil {
@@ -202,7 +203,7 @@ func (n *node) waitForLearner(ctx context.Context, learner quorum.MemberID) erro
 			if stall := time.Since(progressTime); stall > snapshotTimeoutFactor*n.getElectionTimeout() {
 				return errcode.New(errcode.Unavailable, "catalog learner %s has made no progress for %s", learner, stall.Round(time.Second))
 			}
-			if silence := min(n.contacts.getSilence(learner), time.Since(startTime)); silence > joinTimeoutFactor*n.getElectionTimeout() {
+			if silence := min(n.contacts.GetSilence(learner), time.Since(startTime)); silence > joinTimeoutFactor*n.getElectionTimeout() {
 				return errcode.New(errcode.Unavailable, "catalog learner %s has been silent for %s", learner, silence.Round(time.Second))
 			}
 			return nil
@@ -228,7 +229,7 @@ func (n *node) repairMembership() {
 		}
 	}
 	var lostServers []topology.ServerID
-	n.probeServers(silentServers, new(probeRequest), func(server topology.ServerID, answer *probeResponse) bool {
+	n.probeServers(silentServers, new(probeRequest), func(server topology.ServerID, answer *gate.MemberState) bool {
 		if answer.IsRolledBack || !slices.Contains(status.Membership.Voters, answer.Member) {
 			lostServers = append(lostServers, server)
 		}

@@ -14,10 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest/knownbug"
+	"github.com/tinmoor/coset/internal/consensus/backupfile"
+	"github.com/tinmoor/coset/internal/consensus/lineagestore"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -47,7 +48,7 @@ func TestReplacedVotersDropTheirState(t *testing.T) {
 		for _, index := range []int{dead, leader} {
 			c.waitUntil("the database is deleted", func() bool {
 				names, err := c.servers[index].disk.List(testDataDirectory)
-				return err == nil && !slices.ContainsFunc(names, func(name string) bool { return name != lineage.FileName })
+				return err == nil && !slices.ContainsFunc(names, func(name string) bool { return name != lineagestore.FileName })
 			})
 		}
 		c.requireLocalValue(11, "large2", largeValue)
@@ -93,7 +94,7 @@ func (c *testCluster) blockSnapshots(index int) (unblock func()) {
 	unblocked := make(chan struct{})
 	c.crash(index)
 	require.NoError(c.test, c.openHost(index, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, stagingDirectoryName) {
+		if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, storage.StagingDirectoryName) {
 			<-unblocked
 		}
 		return nil
@@ -190,7 +191,7 @@ func TestRestoreAfterTheLossOfEveryVoter(t *testing.T) {
 		for _, index := range newVoters {
 			voters = append(voters, c.servers[index].id)
 		}
-		require.NoError(t, WriteRestoreFile(&restoreFile, bytes.NewReader(backup.Bytes()), voters, c.newAdministratorTracker()))
+		require.NoError(t, backupfile.WriteRestoreFile(&restoreFile, bytes.NewReader(backup.Bytes()), voters, c.newAdministratorTracker()))
 
 		c.writeFile(4, RestoreFileName, restoreFile.Bytes())
 		require.ErrorIs(t, c.openHost(4, errorfs.Any()), errcode.ErrConfig, "an existing database must not be overwritten")
@@ -209,7 +210,7 @@ func TestRestoreAfterTheLossOfEveryVoter(t *testing.T) {
 		for offset := range backup.Len() {
 			damaged := slices.Clone(backup.Bytes())
 			damaged[offset] ^= 1
-			_, err := VerifyBackup(bytes.NewReader(damaged))
+			_, err := backupfile.Verify(bytes.NewReader(damaged))
 			require.ErrorIs(t, err, errcode.ErrInvalid, "bit flip at offset %d", offset)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -17,12 +18,9 @@ import (
 const methodRaft transport.Method = 0x300
 
 var (
-	probeEndpoint    = transport.Endpoint[probeRequest, probeResponse]{Method: 0x301, Priority: transport.Interactive}
+	probeEndpoint    = transport.Endpoint[probeRequest, gate.MemberState]{Method: 0x301, Priority: transport.Interactive}
 	joinEndpoint     = transport.Endpoint[joinRequest, joinResponse]{Method: 0x302, Priority: transport.Interactive}
 	pollEndpoint     = transport.Endpoint[struct{}, peerReport]{Method: 0x304, Priority: transport.Interactive}
-	surveyEndpoint   = transport.Endpoint[struct{}, surveyResponse]{Method: 0x305, Priority: transport.Interactive}
-	fenceEndpoint    = transport.Endpoint[recoveryRequest, surveyResponse]{Method: 0x306, Priority: transport.Interactive}
-	rebuildEndpoint  = transport.Endpoint[recoveryRequest, struct{}]{Method: 0x307, Priority: transport.Interactive}
 	signEndpoint     = transport.Endpoint[uint64, signResponse]{Method: 0x309, Priority: transport.Interactive}
 	snapshotEndpoint = transport.Endpoint[snapshotRequest, struct{}]{Method: 0x303, Priority: transport.Bulk}
 )
@@ -64,7 +62,7 @@ func (n *node) repeatsProbeLocked(message *raftpb.Message) bool {
 		return false
 	}
 	sender := quorum.MemberID(message.GetFrom())
-	if n.contacts.admitsProbe(sender, n.options.TickInterval/2) {
+	if n.contacts.AdmitsProbe(sender, n.options.TickInterval/2) {
 		return false
 	}
 	progress, isMember := n.getProgressLocked(sender)
@@ -84,7 +82,7 @@ func (n *node) checkSenderLocked(peer *identity.Peer, clusterID uint64, message 
 		// If the sender has joined since, runMonitor learns that from the known members.
 		return errcode.New(errcode.Unavailable, "%s does not know catalog member %s", n.options.Self, sender)
 	}
-	n.contacts.recordMessage(message, n.getElectionTimeout())
+	n.contacts.RecordMessage(message, n.getElectionTimeout())
 	n.consumeTimestampLocked(message)
 	return nil
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/consensus/storage"
+	"github.com/tinmoor/coset/internal/consensus/timing"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -59,7 +59,7 @@ func TestGateFiltersMessages(t *testing.T) {
 	n.gate.RequirePosition(quorum.LogPosition{Term: 4, Index: 12})
 	vote := newMessage(raftpb.MsgVote, 4, 12, 0)
 	require.False(t, n.admitMessageLocked(vote), "the candidate lacks the vote token")
-	vote.RejectHint = new(n.tokens.own)
+	vote.RejectHint = new(n.tokens.Own)
 	require.True(t, n.admitMessageLocked(vote))
 	vote.Index = new(uint64(11))
 	require.False(t, n.admitMessageLocked(vote))
@@ -100,26 +100,6 @@ func TestDelayedHeartbeatResponsesCauseOneProbe(t *testing.T) {
 		require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgHeartbeatResp, replicating)), "reads wait for these responses")
 	}
 	require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgAppResp, probed)))
-	n.contacts.probeTimes[probed] = time.Now().Add(-time.Hour)
+	n.contacts = timing.NewContacts()
 	require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgHeartbeatResp, probed)), "a lost probe must be sent again")
-}
-
-func FuzzReadBackup(f *testing.F) {
-	var seed bytes.Buffer
-	chunk := storage.AppendRecord(nil, []byte("key"), []byte("value"))
-	require.NoError(f, writeBackup(&seed, backupHeader{FormatVersion: storage.FormatVersion},
-		func(write func([]byte) error) error { return write(chunk) }))
-	f.Add(seed.Bytes())
-	f.Fuzz(func(t *testing.T, backup []byte) {
-		builder, err := newDatabase(&Options{Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem()}, "catalog", func(error) {}).newTableBuilder()
-		require.NoError(t, err)
-		defer builder.Discard()
-		reader, _, err := openBackup(bytes.NewReader(backup))
-		if err == nil {
-			err = reader.readChunks(builder.AddChunk)
-		}
-		if err != nil {
-			require.ErrorIs(t, err, errcode.ErrInvalid)
-		}
-	})
 }

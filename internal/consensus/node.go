@@ -10,9 +10,11 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
+	"github.com/tinmoor/coset/internal/consensus/lineagestore"
+	"github.com/tinmoor/coset/internal/consensus/pending"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
-	"github.com/tinmoor/coset/internal/lineage"
+	"github.com/tinmoor/coset/internal/consensus/timing"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -36,16 +38,16 @@ type node struct {
 	options      *Options
 	logger       *slog.Logger
 	identity     storage.Identity
-	database     *database
-	receiver     snapshotReceiver
-	lineageStore *lineage.Store
+	database     *storage.Database
+	receiver     storage.SnapshotReceiver
+	lineageStore *lineagestore.Store
 	// bootID tells this run of the member from earlier ones.
 	bootID uint64
 	// isNewCatalog is set if the member has just been created from a bootstrap or restore file.
 	isNewCatalog bool
 
 	wakeReadyLoop, wakeMonitor, wakeLineageMonitor, wakeLeaseRenewal signal
-	appendMeter, applyMeter                                          latencyMeter
+	appendMeter, applyMeter                                          timing.LatencyMeter
 	// renewalRequestCount counts the calls of RenewLease.
 	renewalRequestCount atomic.Uint64
 	// applyLock serializes changes of the state machine. It is taken before mutex.
@@ -59,13 +61,13 @@ type node struct {
 	appendQueue, applyQueue messageQueue
 	gate                    gate.Gate
 	rollback                rollbackDetector
-	tokens                  voteTokens
-	proposals               proposalTable
-	reads                   readTable
-	conflicts               conflictTable
-	retention               logRetention
+	tokens                  gate.VoteTokens
+	proposals               pending.Proposals
+	reads                   pending.Reads
+	conflicts               pending.Conflicts
+	retention               storage.LogRetention
 	digests                 digestState
-	contacts                contactTable
+	contacts                timing.Contacts
 	peers                   peerTable
 	handovers               handoverHistory
 
@@ -87,7 +89,7 @@ type node struct {
 	// sentChunkCounts holds, for each member, the most chunks of one snapshot that it has acknowledged.
 	sentChunkCounts map[quorum.MemberID]uint64
 	// staged is the received snapshot that the appender is about to install.
-	staged *incomingSnapshot
+	staged *storage.IncomingSnapshot
 	// restoredIndex is the index of the last snapshot that Raft accepted.
 	restoredIndex uint64
 }
@@ -97,26 +99,27 @@ var (
 	errRemoved = errors.New("the member has been removed from the cluster")
 )
 
-func newNode(options *Options, lineageStore *lineage.Store, directory string) *node {
+func newNode(options *Options, lineageStore *lineagestore.Store, directory string) *node {
 	n := &node{
 		lifetime: newLifetime(options.Self), options: options, lineageStore: lineageStore, logger: options.Logger, bootID: rand.Uint64(),
 		wakeReadyLoop: make(signal, 1), wakeMonitor: make(signal, 1), wakeLineageMonitor: make(signal, 1), wakeLeaseRenewal: make(signal, 1),
 		appendQueue: messageQueue{wake: make(signal, 1)}, applyQueue: messageQueue{wake: make(signal, 1)},
-		tokens: newVoteTokens(), proposals: newProposalTable(), contacts: newContactTable(), peers: newPeerTable(),
-		conflicts:        conflictTable{indexes: map[string]uint64{}},
-		retention:        logRetention{retainedCount: options.RetainedEntryCount, snapshotIndexes: map[quorum.MemberID]uint64{}},
+		tokens: gate.NewVoteTokens(), proposals: pending.NewProposals(), contacts: timing.NewContacts(), peers: newPeerTable(),
+		conflicts:        pending.NewConflicts(),
+		retention:        storage.LogRetention{RetainedCount: options.RetainedEntryCount, SnapshotIndexes: map[quorum.MemberID]uint64{}},
 		leaderChangeTime: time.Now(), leaderContactTime: time.Now(), sentChunkCounts: map[quorum.MemberID]uint64{},
 	}
-	n.database = newDatabase(options, directory, n.fail)
-	n.receiver = snapshotReceiver{member: n.lifetime, database: n.database}
-	n.reads = newReadTable(options.Self, func(requestContext []byte) { n.raw.ReadIndex(requestContext) }, n.wakeReadyLoop)
+	limits, _ := measureDisk(options)
+	n.database = storage.NewDatabase(options.FS, directory, limits.memTableSize, options.Logger, n.fail)
+	n.receiver = storage.SnapshotReceiver{Database: n.database}
+	n.reads = pending.NewReads(options.Self, func(requestContext []byte) { n.raw.ReadIndex(requestContext) }, n.wakeReadyLoop)
 	return n
 }
 
 func (n *node) close(cause error) error {
 	return n.shutDown(cause, func() error {
-		n.receiver.discardTransfer()
-		return n.database.closeDatabase()
+		n.receiver.DiscardTransfer()
+		return n.database.CloseDatabase()
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/timing"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -17,7 +18,7 @@ type peerState struct {
 	answerTime time.Time
 	// delay is the round trip of the last poll plus the disk delay that it reported.
 	delay    time.Duration
-	slowness slownessDetector
+	slowness timing.SlownessDetector
 }
 
 // peerTable holds the other voters' reports, and judges from them which voters are slow.
@@ -34,7 +35,7 @@ func newPeerTable() peerTable {
 // recordReport takes the answer of peer to a poll.
 func (t *peerTable) recordReport(peer *peerState, report *peerReport, roundTrip time.Duration, voters []quorum.MemberID) {
 	peer.report, peer.answerTime, peer.delay = *report, time.Now(), roundTrip+report.DiskDelay
-	peer.slowness.addSample(peer.delay, t.listDelays())
+	peer.slowness.AddSample(peer.delay, t.listDelays())
 	t.updateSlowVoters(voters)
 }
 
@@ -50,7 +51,7 @@ func (t *peerTable) listDelays() (delays []time.Duration) {
 // listSlowPeers returns this member's own judgment.
 func (t *peerTable) listSlowPeers() (slow []quorum.MemberID) {
 	for member, peer := range t.states {
-		if peer.slowness.isSlow {
+		if peer.slowness.IsSlow {
 			slow = append(slow, member)
 		}
 	}
@@ -100,7 +101,7 @@ func (t *peerTable) isOnlyDistant(voter, self quorum.MemberID, config *topology.
 			distance = min(distance, other.delay-other.report.DiskDelay)
 		}
 	}
-	return !isExcessiveDelay(peer.delay-distance, t.listDelays())
+	return !timing.IsExcessiveDelay(peer.delay-distance, t.listDelays())
 }
 
 // selectSuccessor returns the fastest of the most up-to-date voters that serve and are not slow, or 0.

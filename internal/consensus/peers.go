@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/timing"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -35,7 +36,7 @@ func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (
 	}
 	report := &peerReport{ClusterID: n.identity.ClusterID, Member: n.identity.Member, DiskDelay: n.getDiskDelay()}
 	return report, n.withLock(func() error {
-		report.VoteToken, report.Digest = n.tokens.own, n.digests.own
+		report.VoteToken, report.Digest = n.tokens.Own, n.digests.own
 		report.Handovers = n.handovers.getReport()
 		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.peers.listSlowPeers()
 		if report.IsGateOpen {
@@ -79,7 +80,7 @@ func (n *node) startPollsLocked() {
 }
 
 func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
-	ctx, cancel := context.WithTimeout(n.ctx, maxSlowdown*n.getElectionTimeout())
+	ctx, cancel := context.WithTimeout(n.ctx, timing.MaxSlowdown*n.getElectionTimeout())
 	defer cancel()
 	startTime, leaseStartTime := time.Now(), n.options.getLeaseTime()
 	report, err := pollEndpoint.Call(ctx, n.options.Client, voter.GetServer(), &struct{}{})
@@ -90,11 +91,15 @@ func (n *node) pollPeer(voter quorum.MemberID, peer *peerState) error {
 			*peer = peerState{answerTime: peer.answerTime}
 			return nil
 		}
-		n.tokens.peers[voter] = report.VoteToken
+		n.tokens.Peers[voter] = report.VoteToken
 		n.extendLeaseLocked(leaseStartTime, report.LeaseDuration)
 		n.peers.recordReport(peer, report, roundTrip, n.knownMembership.Voters)
 		n.handovers.mergeReport(report.Handovers)
 		n.handOverIfSlowLocked()
 		return nil
 	})
+}
+
+func (n *node) getDiskDelay() time.Duration {
+	return max(n.appendMeter.GetDelay(), n.applyMeter.GetDelay())
 }

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
@@ -27,24 +26,13 @@ type restartNotice struct {
 	FenceTerm uint64
 }
 
-// probeResponse describes a server's Raft state. It is the zero value if the server has none.
-type probeResponse struct {
-	gate.Answer
-	ClusterID    uint64
-	IsRolledBack bool
-	// IsRestartRecorded is false if the server does not know the member of the request's restartNotice.
-	IsRestartRecorded bool
-	// Membership is the applied membership.
-	Membership quorum.Membership
-}
-
-func (h *Host) handleProbe(ctx context.Context, peer *identity.Peer, request *probeRequest) (*probeResponse, error) {
+func (h *Host) handleProbe(ctx context.Context, peer *identity.Peer, request *probeRequest) (*gate.MemberState, error) {
 	if err := peer.RequireServer(); err != nil {
 		return nil, err
 	}
 	n := h.current.Load()
 	if n == nil {
-		return new(probeResponse), h.checkNotSuspended()
+		return new(gate.MemberState), h.checkNotSuspended()
 	}
 	restart := request.Restart
 	recordsRestart := restart != nil && n.isMember(peer, restart.ClusterID, restart.Member)
@@ -53,7 +41,7 @@ func (h *Host) handleProbe(ctx context.Context, peer *identity.Peer, request *pr
 			return nil, err
 		}
 	}
-	response := new(probeResponse)
+	response := new(gate.MemberState)
 	return response, n.withLock(func() error {
 		*response = n.describeStateLocked()
 		response.IsRestartRecorded = recordsRestart
@@ -61,11 +49,11 @@ func (h *Host) handleProbe(ctx context.Context, peer *identity.Peer, request *pr
 	})
 }
 
-func (n *node) describeStateLocked() probeResponse {
+func (n *node) describeStateLocked() gate.MemberState {
 	if !n.hasStateLocked() {
-		return probeResponse{}
+		return gate.MemberState{}
 	}
-	return probeResponse{
+	return gate.MemberState{
 		Answer: n.getGateAnswerLocked(), ClusterID: n.identity.ClusterID, IsRolledBack: n.isRolledBackLocked(),
 		Membership: n.log.Applied.Membership,
 	}
@@ -80,10 +68,10 @@ func (n *node) isMember(peer *identity.Peer, clusterID uint64, member quorum.Mem
 func (n *node) hasStateLocked() bool { return n.log.Applied.Position.Index > 0 }
 
 // probeServers passes the answers that arrive within two election timeouts to visit, until it returns false.
-func (n *node) probeServers(servers []topology.ServerID, request *probeRequest, visit func(topology.ServerID, *probeResponse) bool) {
+func (n *node) probeServers(servers []topology.ServerID, request *probeRequest, visit func(topology.ServerID, *gate.MemberState) bool) {
 	ctx, cancel := context.WithTimeout(n.ctx, 2*n.getElectionTimeout())
 	defer cancel()
-	probeEndpoint.CallServers(ctx, n.options.Client, servers, request, func(server topology.ServerID, answer *probeResponse, err error) bool {
+	probeEndpoint.CallServers(ctx, n.options.Client, servers, request, func(server topology.ServerID, answer *gate.MemberState, err error) bool {
 		return err != nil || visit(server, answer)
 	})
 }
@@ -114,7 +102,7 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 	}
 	servers = slices.DeleteFunc(servers, func(server topology.ServerID) bool { return server == n.options.Self })
 	removalReporters := map[topology.ServerID]bool{}
-	n.probeServers(servers, request, func(server topology.ServerID, answer *probeResponse) bool {
+	n.probeServers(servers, request, func(server topology.ServerID, answer *gate.MemberState) bool {
 		// The lineage tells a voter that has lost its disk from one that has deleted its state after its removal.
 		if answer.Member == 0 {
 			answers.addEmptyServer(known, server)
@@ -165,17 +153,11 @@ func (n *node) learnMembershipLocked(membership quorum.Membership) {
 		return
 	}
 	n.knownMembership = membership
-	forgetOtherMembers(n.contacts.last, membership)
-	forgetOtherMembers(n.contacts.probeTimes, membership)
-	forgetOtherMembers(n.contacts.watches, membership)
-	forgetOtherMembers(n.sentChunkCounts, membership)
-	forgetOtherMembers(n.tokens.peers, membership)
-	forgetOtherMembers(n.peers.states, membership)
-	forgetOtherMembers(n.peers.slowSince, membership)
-}
-
-func forgetOtherMembers[Value any](values map[quorum.MemberID]Value, membership quorum.Membership) {
-	maps.DeleteFunc(values, func(member quorum.MemberID, _ Value) bool { return !membership.HasMember(member) })
+	n.contacts.ForgetOtherMembers(membership)
+	quorum.ForgetOtherMembers(n.sentChunkCounts, membership)
+	quorum.ForgetOtherMembers(n.tokens.Peers, membership)
+	quorum.ForgetOtherMembers(n.peers.states, membership)
+	quorum.ForgetOtherMembers(n.peers.slowSince, membership)
 }
 
 func (n *node) getKnownMembership() quorum.Membership {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 
+	"github.com/tinmoor/coset/internal/consensus/pending"
 	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -23,11 +24,11 @@ func (h *Host) ProposeIf(ctx context.Context, command []byte, admit func(leaders
 	if err != nil {
 		return nil, err
 	}
-	data := append(make([]byte, proposalIDSize, proposalIDSize+len(command)), command...)
-	var pending *proposal
+	data := append(make([]byte, pending.ProposalIDSize, pending.ProposalIDSize+len(command)), command...)
+	var proposal *pending.Proposal
 	err = n.withLock(func() (err error) {
 		if err = n.checkLeaderLocked(); err == nil {
-			pending, err = n.proposals.addProposal(data, admit)
+			proposal, err = n.proposals.AddProposal(data, admit)
 		}
 		return err
 	})
@@ -35,10 +36,10 @@ func (h *Host) ProposeIf(ctx context.Context, command []byte, admit func(leaders
 		return nil, err
 	}
 	n.wakeReadyLoop.notify()
-	if err := n.waitForChannel(ctx, pending.done); err != nil {
+	if err := n.waitForChannel(ctx, proposal.Done); err != nil {
 		return nil, errcode.New(errcode.OutcomeUnknown, "the outcome of the catalog command is unknown: %w", err)
 	}
-	return pending.result, pending.err
+	return proposal.Result, proposal.Err
 }
 
 func (n *node) newNotLeaderError() error {
@@ -48,11 +49,11 @@ func (n *node) newNotLeaderError() error {
 // flushProposalsLocked hands the queued entries to Raft as one batch, which takes one message per follower. While
 // earlier entries still wait for the appender, the batch keeps growing instead.
 func (n *node) flushProposalsLocked() {
-	if len(n.proposals.queued) == 0 || len(n.appendQueue.messages) > 0 {
+	if len(n.proposals.Queued) == 0 || len(n.appendQueue.messages) > 0 {
 		return
 	}
-	if raftadapter.ProposeBatch(n.raw, uint64(n.identity.Member), n.proposals.queued) != nil {
-		n.proposals.refuseQueued(n.newNotLeaderError())
+	if raftadapter.ProposeBatch(n.raw, uint64(n.identity.Member), n.proposals.Queued) != nil {
+		n.proposals.RefuseQueued(n.newNotLeaderError())
 	}
-	n.proposals.queued = nil
+	n.proposals.Queued = nil
 }

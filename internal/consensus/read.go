@@ -2,8 +2,14 @@ package consensus
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/tinmoor/coset/internal/consensus/pending"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/storage"
+	"github.com/tinmoor/coset/internal/errcode"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // ReadLinearizable calls read on a state that includes every command committed before the call. Any member that has
@@ -36,7 +42,7 @@ func (h *Host) CompactRange(start, end []byte) error {
 		return err
 	}
 	return n.useDatabase(func() error {
-		return <-startGuarded(func() error { return n.database.Compact(n.ctx, start, end, false) })
+		return <-storage.StartGuarded(func() error { return n.database.Compact(n.ctx, start, end, false) })
 	})
 }
 
@@ -53,22 +59,63 @@ func (n *node) readSnapshot(read func(pebble.Reader) error) error {
 }
 
 func (n *node) waitForReadIndex(ctx context.Context) error {
-	var batch *readBatch
+	var batch *pending.ReadBatch
 	err := n.withLock(func() error {
 		if err := n.checkGateLocked(); err != nil {
 			return err
 		}
-		batch = n.reads.joinBatch()
+		batch = n.reads.JoinBatch()
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if err := n.waitForChannel(ctx, batch.done); err != nil {
+	if err := n.waitForChannel(ctx, batch.Done); err != nil {
 		return err
 	}
-	if batch.err != nil {
-		return batch.err
+	if batch.Err != nil {
+		return batch.Err
 	}
-	return n.waitUntil(ctx, func() (bool, error) { return n.log.Applied.Position.Index >= batch.index, nil })
+	return n.waitUntil(ctx, func() (bool, error) { return n.log.Applied.Position.Index >= batch.Index, nil })
+}
+
+// ReadStamped serves this voter's part of a leaderless read; quorum.ReadQuorum combines the parts. It first waits, for at
+// most half an election timeout, until every entry in the local log that has one of conflictKeys or changes the
+// membership is applied. It sends no message and needs no leader. The reader is as in ReadLinearizable.
+func (h *Host) ReadStamped(ctx context.Context, conflictKeys []string, read func(pebble.Reader) error) (quorum.Stamp, error) {
+	n, err := h.getNode()
+	if err != nil {
+		return quorum.Stamp{}, err
+	}
+	var requiredIndex uint64
+	var applied storage.Applied
+	err = n.withLock(func() error {
+		requiredIndex, applied = n.conflicts.GetLastIndex(conflictKeys), n.log.Applied
+		return n.checkGateLocked()
+	})
+	if err == nil && applied.Position.Index < requiredIndex {
+		ctx, cancel := context.WithTimeout(ctx, n.getElectionTimeout()/2)
+		defer cancel()
+		err = n.waitUntil(ctx, func() (bool, error) {
+			applied = n.log.Applied
+			return applied.Position.Index >= requiredIndex, nil
+		})
+	}
+	if err != nil {
+		return quorum.Stamp{}, err
+	}
+	if applied.Membership.IsJoint() || !slices.Contains(applied.Membership.Voters, n.identity.Member) {
+		return quorum.Stamp{}, errcode.New(errcode.Unavailable, "%s is not a voter of a stable catalog membership", n.options.Self)
+	}
+	// The snapshot is taken later than applied was read, so it is at least as new as the stamp says.
+	stamp := quorum.Stamp{Member: n.identity.Member, AppliedIndex: applied.Position.Index, Voters: applied.Membership.Voters}
+	return stamp, n.readSnapshot(read)
+}
+
+func (n *node) findConflicts(entry *raftpb.Entry) pending.EntryConflicts {
+	conflicts := pending.EntryConflicts{Index: entry.GetIndex(), ChangesMembership: entry.GetType() != raftpb.EntryNormal}
+	if _, command, ok := pending.DecodeProposal(entry); ok {
+		conflicts.Keys = n.options.StateMachine.GetConflictKeys(command)
+	}
+	return conflicts
 }

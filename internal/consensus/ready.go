@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
+	"github.com/tinmoor/coset/internal/consensus/pending"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/consensus/storage"
@@ -23,7 +24,7 @@ func (n *node) startRaftLocked() (err error) {
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             512 << 10,
 		MaxCommittedSizePerReady:  4 << 20,
-		MaxUncommittedEntriesSize: maxProposalBytes,
+		MaxUncommittedEntriesSize: pending.MaxProposalBytes,
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          4 << 20,
 		CheckQuorum:               true,
@@ -37,7 +38,7 @@ func (n *node) startRaftLocked() (err error) {
 	}
 	n.term = n.log.HardState.Term
 	tasks := []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runReserveMonitor, n.runLineageMonitor,
-		n.runLeaseRenewal, func() error { return n.database.runScrubber(n.ctx) }}
+		n.runLeaseRenewal, func() error { return n.database.RunScrubber(n.ctx) }}
 	for _, task := range tasks {
 		n.spawnLocked(task)
 	}
@@ -60,10 +61,10 @@ func (n *node) runReadyLoop() error {
 		err := n.withLock(func() error {
 			if isTick && n.gate.GetPhase() != gate.Probing {
 				n.tickLocked()
-				n.reads.advanceTick()
+				n.reads.AdvanceTick()
 			}
 			n.flushProposalsLocked()
-			n.reads.flushBatch()
+			n.reads.FlushBatch()
 			outgoing = n.processReadyLocked()
 			return nil
 		})
@@ -76,7 +77,7 @@ func (n *node) runReadyLoop() error {
 
 // tickLocked keeps the heartbeats at their full rate while the election timers run slowly.
 func (n *node) tickLocked() {
-	if n.contacts.advance() {
+	if n.contacts.Advance() {
 		n.raw.Tick()
 	} else if n.isLeader {
 		raftadapter.QueueHeartbeats(n.raw)
@@ -98,7 +99,7 @@ func (n *node) processReadyLocked() (outgoing []*raftpb.Message) {
 	if len(ready.Entries) > 0 {
 		n.lastQueued = storage.GetEntryPosition(ready.Entries[len(ready.Entries)-1])
 	}
-	n.reads.completeBatches(ready.ReadStates)
+	n.reads.CompleteBatches(ready.ReadStates)
 	for _, message := range ready.Messages {
 		switch {
 		case message.GetTo() == raft.LocalAppendThread:
@@ -110,7 +111,7 @@ func (n *node) processReadyLocked() (outgoing []*raftpb.Message) {
 		case message.GetType() == raftpb.MsgPreVote && n.gate.GetPhase() != gate.Open:
 			// Without pre-votes, a member behind the restart gate never becomes a candidate.
 		default:
-			outgoing = append(outgoing, n.tokens.addToken(message))
+			outgoing = append(outgoing, n.tokens.AddToken(message))
 		}
 	}
 	return outgoing
@@ -124,9 +125,9 @@ func (n *node) updateLeaderLocked() {
 	n.leader, n.term = quorum.MemberID(status.Lead), status.GetTerm()
 	n.isLeader = status.RaftState == raft.StateLeader
 	n.leaderChangeTime = time.Now()
-	n.proposals.abandonProposals(n.options.Self, n.newNotLeaderError())
-	clear(n.retention.snapshotIndexes)
-	n.reads.repeatRequests()
+	n.proposals.AbandonProposals(n.options.Self, n.newNotLeaderError())
+	clear(n.retention.SnapshotIndexes)
+	n.reads.RepeatRequests()
 	n.broadcastChangeLocked()
 }
 
@@ -137,7 +138,7 @@ func (n *node) deliverResponsesLocked(messages []*raftpb.Message) (outgoing []*r
 			if response.GetTo() == uint64(n.identity.Member) {
 				_ = n.raw.Step(response) // Fails only for a member that has since been removed.
 			} else {
-				outgoing = append(outgoing, n.tokens.addToken(response))
+				outgoing = append(outgoing, n.tokens.AddToken(response))
 			}
 		}
 	}

@@ -7,7 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/consensus/pending"
+	"github.com/tinmoor/coset/internal/consensus/recoveryplan"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -16,41 +17,20 @@ import (
 // maxSurveyedEntryCount bounds the search for the last command in the log.
 const maxSurveyedEntryCount = 64
 
-// surveyResponse describes a server's Raft state to an administrator.
-type surveyResponse struct {
-	probeResponse
-	// KnownIndex is that of the newest membership that the member has heard of.
-	KnownIndex uint64
-	CatalogID  uint64
-	// HistoryID is the CatalogID of the last recovery that may have lost commits, or zero.
-	HistoryID uint64
-	// Leader is the member itself or the leader that it has just heard from, or zero.
-	Leader quorum.MemberID
-	// LastCommandTime is zero if the end of the log holds no command.
-	LastCommandTime time.Time
-}
-
-// recoveryRequest describes the state in which a recovery ends.
-type recoveryRequest struct {
-	ClusterID uint64
-	// Applied has the survivors as its voters. Its HistoryID is zero if no commit can be lost.
-	Applied storage.Applied
-}
-
-func (h *Host) handleSurvey(_ context.Context, peer *identity.Peer, _ *struct{}) (*surveyResponse, error) {
+func (h *Host) handleSurvey(_ context.Context, peer *identity.Peer, _ *struct{}) (*recoveryplan.Survey, error) {
 	if err := peer.RequireAdministrator(); err != nil {
 		return nil, err
 	}
 	if n := h.current.Load(); n != nil {
 		return n.surveyState()
 	}
-	return new(surveyResponse), h.checkNotSuspended()
+	return new(recoveryplan.Survey), h.checkNotSuspended()
 }
 
-func (n *node) surveyState() (*surveyResponse, error) {
-	response := new(surveyResponse)
+func (n *node) surveyState() (*recoveryplan.Survey, error) {
+	response := new(recoveryplan.Survey)
 	return response, n.withLock(func() error {
-		response.probeResponse, response.KnownIndex = n.describeStateLocked(), n.knownMembership.Index
+		response.MemberState, response.KnownIndex = n.describeStateLocked(), n.knownMembership.Index
 		response.CatalogID, response.HistoryID = n.getCatalogIDLocked(), n.log.Applied.HistoryID
 		// A stored or fenced recovery closes the gate, but does not make the member's disk old.
 		response.IsOpen = response.IsOpen || n.isReplacedLocked() && n.gate.HasOpened() && !n.isRolledBackLocked() && !n.digests.isOutvoted
@@ -63,7 +43,7 @@ func (n *node) surveyState() (*surveyResponse, error) {
 			if err != nil {
 				return err
 			}
-			if _, command, ok := decodeProposal(entries[0]); ok && n.options.GetCommandTime != nil {
+			if _, command, ok := pending.DecodeProposal(entries[0]); ok && n.options.GetCommandTime != nil {
 				response.LastCommandTime = n.options.GetCommandTime(command)
 				break
 			}
@@ -72,7 +52,7 @@ func (n *node) surveyState() (*surveyResponse, error) {
 	})
 }
 
-func (h *Host) getSurvivor(peer *identity.Peer, request *recoveryRequest) (*node, error) {
+func (h *Host) getSurvivor(peer *identity.Peer, request *recoveryplan.Request) (*node, error) {
 	n, err := h.getNode()
 	if err = cmp.Or(peer.RequireAdministrator(), err); err != nil {
 		return nil, err
@@ -91,7 +71,7 @@ func (h *Host) getSurvivor(peer *identity.Peer, request *recoveryRequest) (*node
 
 // handleFence is the first step of a recovery. The member stops serving and ignores the missing voters, so that they
 // can commit nothing with it. The response has the final end of its log.
-func (h *Host) handleFence(ctx context.Context, peer *identity.Peer, request *recoveryRequest) (*surveyResponse, error) {
+func (h *Host) handleFence(ctx context.Context, peer *identity.Peer, request *recoveryplan.Request) (*recoveryplan.Survey, error) {
 	n, err := h.getSurvivor(peer, request)
 	if err != nil {
 		return nil, err
@@ -114,7 +94,7 @@ func (h *Host) handleFence(ctx context.Context, peer *identity.Peer, request *re
 
 // handleRebuild is the second step, on the survivor with the most up-to-date log. It applies that whole log and adopts
 // the new membership. Only it can then win an election, and the others get its state as a snapshot.
-func (h *Host) handleRebuild(_ context.Context, peer *identity.Peer, request *recoveryRequest) (*struct{}, error) {
+func (h *Host) handleRebuild(_ context.Context, peer *identity.Peer, request *recoveryplan.Request) (*struct{}, error) {
 	h.lifecycleLock.Lock()
 	defer h.lifecycleLock.Unlock()
 	n, err := h.getSurvivor(peer, request)
@@ -144,7 +124,7 @@ func (n *node) rebuildState(target storage.Applied, caller string) error {
 	batch := n.database.NewIndexedBatch()
 	var applyErr error
 	err := n.log.ScanEntries(n.log.Applied.Position.Index+1, n.log.Last.Index+1, func(entry *raftpb.Entry) bool {
-		if _, command, ok := decodeProposal(entry); ok {
+		if _, command, ok := pending.DecodeProposal(entry); ok {
 			_, applyErr = n.options.StateMachine.Apply(batch, entry.GetIndex(), command)
 		}
 		return applyErr == nil

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/consensus/recoveryplan"
 	"github.com/tinmoor/coset/internal/consensus/storage"
+	"github.com/tinmoor/coset/internal/consensus/timing"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
@@ -22,10 +24,13 @@ func (c *testCluster) listServerIDs(indexes ...int) (ids []topology.ServerID) {
 	return ids
 }
 
-// planRecovery runs on the host of server 0.
-func (c *testCluster) planRecovery() (*RecoveryPlan, error) {
-	client := c.network.NewClient(transport.ClientOptions{Credentials: c.identities.NewAdministratorCredentials()})
-	return PlanRecovery(context.Background(), client, c.newAdministratorTracker())
+// newAdministratorClient runs on the host of server 0.
+func (c *testCluster) newAdministratorClient() *transport.Client {
+	return c.network.NewClient(transport.ClientOptions{Credentials: c.identities.NewAdministratorCredentials()})
+}
+
+func (c *testCluster) planRecovery() (*recoveryplan.Plan, error) {
+	return recoveryplan.MakePlan(context.Background(), c.newAdministratorClient(), c.newAdministratorTracker())
 }
 
 func newThreshold(serverCount int) lineage.Threshold {
@@ -33,9 +38,9 @@ func newThreshold(serverCount int) lineage.Threshold {
 }
 
 // recoverCluster executes a recovery after the old leader has stepped down.
-func (c *testCluster) recoverCluster() *RecoveryPlan {
+func (c *testCluster) recoverCluster() *recoveryplan.Plan {
 	// A partition leaves gaps between heartbeats, which slow the leader's election timer.
-	time.Sleep(2 * maxSlowdown * electionTickCount * testTickInterval)
+	time.Sleep(2 * timing.MaxSlowdown * electionTickCount * testTickInterval)
 	plan, err := c.planRecovery()
 	require.NoError(c.test, err)
 	require.NoError(c.test, plan.Execute(context.Background(), newThreshold(0)))
@@ -127,7 +132,7 @@ func TestRecoveryEndsAnAmbiguousColdStart(t *testing.T) {
 		require.False(t, plan.IsLossless)
 		c.addVoters(10, 11, 12, 13)
 		c.requireValue("first", "1")
-		require.Greater(t, c.getStatus(0).Term, term+recoveryTermStep)
+		require.Greater(t, c.getStatus(0).Term, term+recoveryplan.TermStep)
 	})
 }
 
@@ -152,10 +157,10 @@ func TestRecoveryNeedsAnAdministratorAndNoLeader(t *testing.T) {
 		c := startCluster(t)
 		_, err := c.planRecovery()
 		require.ErrorContains(t, err, "leads the catalog")
-		request := &recoveryRequest{ClusterID: topology.InitialCatalogID, Applied: storage.Applied{Membership: c.getStatus(0).Membership}}
-		_, err = fenceEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, request)
+		request := &recoveryplan.Request{ClusterID: topology.InitialCatalogID, Applied: storage.Applied{Membership: c.getStatus(0).Membership}}
+		_, err = recoveryplan.FenceEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, request)
 		require.ErrorIs(t, err, errcode.ErrPermission)
-		_, err = rebuildEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, request)
+		_, err = recoveryplan.RebuildEndpoint.Call(context.Background(), c.servers[1].client, c.servers[0].id, request)
 		require.ErrorIs(t, err, errcode.ErrPermission)
 	})
 }
@@ -167,9 +172,9 @@ func TestSurvivorRefusesARecoveryWhoseLineageItLacks(t *testing.T) {
 		c.crash(5, 6, 7, 8, 9)
 		plan := c.recoverCluster()
 		c.write("key", "value")
-		plan.request.Applied.CatalogID = 0
-		plan.request.Applied.Membership.Index += topology.RecoveryIndexStep
-		_, err := fenceEndpoint.Call(context.Background(), plan.client, c.servers[0].id, &plan.request)
+		plan.Request.Applied.CatalogID = 0
+		plan.Request.Applied.Membership.Index += topology.RecoveryIndexStep
+		_, err := recoveryplan.FenceEndpoint.Call(context.Background(), c.newAdministratorClient(), c.servers[0].id, &plan.Request)
 		require.ErrorContains(t, err, "has not stored the lineage")
 	})
 }
@@ -182,7 +187,7 @@ func TestInterruptedLosslessRecoveryStaysLossless(t *testing.T) {
 		plan, err := c.planRecovery()
 		require.NoError(t, err)
 		require.ErrorContains(t, plan.Execute(t.Context(), newThreshold(len(c.servers))), "9 servers have stored the recovery")
-		_, err = fenceEndpoint.Call(t.Context(), plan.client, c.servers[0].id, &plan.request)
+		_, err = recoveryplan.FenceEndpoint.Call(t.Context(), c.newAdministratorClient(), c.servers[0].id, &plan.Request)
 		require.NoError(t, err)
 		require.True(t, c.recoverCluster().IsLossless)
 		c.write("key", "value")

@@ -20,21 +20,18 @@ import (
 // snapshotTimeoutFactor is the timeout of one snapshot request, in election timeouts.
 const snapshotTimeoutFactor = 120
 
-// snapshotRequest carries one chunk of a snapshot. Sequence 0 starts a transfer, and a request without a chunk ends it.
+// snapshotRequest carries one chunk of a snapshot.
 type snapshotRequest struct {
-	ClusterID  uint64
-	From, To   quorum.MemberID
-	Term       uint64
-	TransferID uint64
-	Sequence   int
-	Applied    storage.Applied
-	Chunk      []byte
+	ClusterID uint64
+	From, To  quorum.MemberID
+	Term      uint64
+	storage.SnapshotChunk
 }
 
 // startSnapshotLocked streams the state in the background, in place of Raft's MsgSnap.
 func (n *node) startSnapshotLocked(message *raftpb.Message) {
 	member := quorum.MemberID(message.GetTo())
-	n.retention.snapshotIndexes[member] = message.GetSnapshot().GetMetadata().GetIndex()
+	n.retention.SnapshotIndexes[member] = message.GetSnapshot().GetMetadata().GetIndex()
 	n.spawnLocked(func() error {
 		status := raft.SnapshotFinish
 		if err := n.sendSnapshot(member, message.GetTerm()); err != nil {
@@ -47,7 +44,7 @@ func (n *node) startSnapshotLocked(message *raftpb.Message) {
 				n.raw.ReportSnapshot(uint64(member), status)
 			}
 			if status == raft.SnapshotFailure {
-				delete(n.retention.snapshotIndexes, member)
+				delete(n.retention.SnapshotIndexes, member)
 			}
 			return nil
 		})
@@ -65,7 +62,8 @@ func (n *node) takeSnapshot() *pebble.Snapshot {
 func (n *node) sendSnapshot(member quorum.MemberID, term uint64) error {
 	snapshot := n.takeSnapshot()
 	defer snapshot.Close()
-	request := snapshotRequest{ClusterID: n.identity.ClusterID, From: n.identity.Member, To: member, Term: term, TransferID: rand.Uint64()}
+	request := snapshotRequest{ClusterID: n.identity.ClusterID, From: n.identity.Member, To: member, Term: term}
+	request.TransferID = rand.Uint64()
 	var err error
 	if request.Applied, err = storage.ReadApplied(snapshot); err != nil {
 		return err
@@ -122,15 +120,15 @@ func (h *Host) handleSnapshot(_ context.Context, peer *identity.Peer, request *s
 		return nil, err
 	}
 	return &struct{}{}, n.useDatabase(func() error {
-		return n.receiver.receiveChunk(request, func(transfer *incomingSnapshot) error { return n.offerSnapshot(transfer, message) })
+		return n.receiver.ReceiveChunk(n.ctx, &request.SnapshotChunk, func(transfer *storage.IncomingSnapshot) error { return n.offerSnapshot(transfer, message) })
 	})
 }
 
 // offerSnapshot passes a complete snapshot to Raft and, if Raft accepts it, waits until the appender has installed it.
-func (n *node) offerSnapshot(transfer *incomingSnapshot, message *raftpb.Message) error {
+func (n *node) offerSnapshot(transfer *storage.IncomingSnapshot, message *raftpb.Message) error {
 	var outgoing []*raftpb.Message
 	var isAccepted bool
-	message.Snapshot = transfer.applied.MakeSnapshot()
+	message.Snapshot = transfer.Applied.MakeSnapshot()
 	err := n.withLock(func() error {
 		previousIndex := n.restoredIndex
 		if err := n.raw.Step(message); err != nil {
@@ -147,21 +145,21 @@ func (n *node) offerSnapshot(transfer *incomingSnapshot, message *raftpb.Message
 	if err != nil || !isAccepted {
 		return err
 	}
-	return n.waitForChannel(n.ctx, transfer.installed)
+	return n.waitForChannel(n.ctx, transfer.Installed)
 }
 
 // installSnapshot runs on the appender.
 func (n *node) installSnapshot(hardState storage.HardState) error {
 	n.applyLock.Lock()
 	defer n.applyLock.Unlock()
-	var transfer *incomingSnapshot
+	var transfer *storage.IncomingSnapshot
 	if err := n.withLock(func() error { transfer, n.staged = n.staged, nil; return nil }); err != nil {
 		return err
 	}
-	position := transfer.applied.Position
+	position := transfer.Applied.Position
 	hardState.Commit = position.Index // Later entries of the same message are not durable yet.
-	state := storage.State{Applied: transfer.applied, HardState: hardState, Identity: n.identity, Truncated: position}
-	if err := transfer.builder.Ingest(n.database.DB, state); err != nil {
+	state := storage.State{Applied: transfer.Applied, HardState: hardState, Identity: n.identity, Truncated: position}
+	if err := transfer.Builder.Ingest(n.database.DB, state); err != nil {
 		return err
 	}
 	if err := n.options.StateMachine.Load(n.database.DB); err != nil {
@@ -170,10 +168,10 @@ func (n *node) installSnapshot(hardState storage.HardState) error {
 	n.logger.Info("catalog snapshot installed", "member", n.identity.Member, "index", position.Index)
 	return n.withLock(func() error {
 		n.log.RecordSnapshot(state)
-		n.conflicts.removeThrough(position.Index)
+		n.conflicts.RemoveThrough(position.Index)
 		n.learnMembershipLocked(state.Applied.Membership)
 		n.broadcastChangeLocked()
-		close(transfer.installed)
+		close(transfer.Installed)
 		return nil
 	})
 }

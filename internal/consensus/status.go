@@ -62,16 +62,16 @@ func (n *node) getStatus() (status Status) {
 }
 
 func (n *node) listProgressLocked() (list []Progress) {
-	timeout, ownDiskDelay := time.Duration(n.contacts.getSlowdown()*float64(n.getElectionTimeout())), n.getDiskDelay()
+	timeout, ownDiskDelay := time.Duration(n.contacts.GetSlowdown()*float64(n.getElectionTimeout())), n.getDiskDelay()
 	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		member := quorum.MemberID(id)
 		if member == n.identity.Member {
 			return
 		}
-		duration := min(n.contacts.getSilence(member), time.Since(n.leaderChangeTime))
+		duration := min(n.contacts.GetSilence(member), time.Since(n.leaderChangeTime))
 		if peer := n.peers.states[member]; peer != nil {
 			// The polls tell a new leader who was dead before the election.
-			duration = max(duration, min(n.contacts.getSilence(member), time.Since(peer.answerTime)))
+			duration = max(duration, min(n.contacts.GetSilence(member), time.Since(peer.answerTime)))
 			// A member whose disk blocks still answers heartbeats. One whose disk is merely slow still counts.
 			if diskLag := peer.report.DiskDelay - ownDiskDelay; diskLag > blockedDiskFactor*n.getElectionTimeout() {
 				duration = max(duration, diskLag)

@@ -40,8 +40,8 @@ func (t *Tracker) ApplyReplacements(ctx context.Context, client *transport.Clien
 	return len(replaced), nil
 }
 
-// acceptReplacements applies signed if canApplyWithoutCatalog permits that.
-func (t *Tracker) acceptReplacements(signed []byte) error {
+// AcceptReplacements applies an administrator's configuration on a server if it replaces a server and removes none.
+func (t *Tracker) AcceptReplacements(signed []byte) error {
 	current, signedCurrent := t.credentials.GetAppliedConfig()
 	if signedCurrent == nil {
 		return nil // This server learns the configuration from those that apply it.

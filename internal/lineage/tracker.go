@@ -64,8 +64,7 @@ func (s *State) AddChains(chains ...Chain) *State {
 type Tracker struct {
 	credentials *identity.Credentials
 	state       atomic.Pointer[State]
-	// changes wakes the flusher of a Store.
-	changes chan struct{}
+	changes     chan struct{}
 	// mutex serializes changes of state.
 	mutex sync.Mutex
 }
@@ -84,6 +83,9 @@ func (t *Tracker) GetState() *State {
 	}
 	return t.AddChains()
 }
+
+// GetChangeSignal returns the channel on which one receiver learns that the state has changed.
+func (t *Tracker) GetChangeSignal() <-chan struct{} { return t.changes }
 
 // AddChains keeps what is valid and new in chains, which may come from anyone, and returns the resulting state.
 func (t *Tracker) AddChains(chains ...Chain) *State {

@@ -22,6 +22,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/recoveryplan"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/lineage"
@@ -64,7 +65,7 @@ func waitForAllVoters(t *testing.T, cluster *clustertest.Cluster) {
 // recoverWithoutLineageQuorum is recover-catalog --confirm of the third release, which needs no minimum of servers.
 func recoverWithoutLineageQuorum(t *testing.T, administrator *session.Session) {
 	time.Sleep(5 * time.Second)
-	plan, err := consensus.PlanRecovery(t.Context(), administrator.Transport, administrator.Catalog.GetLineage())
+	plan, err := recoveryplan.MakePlan(t.Context(), administrator.Transport, administrator.Catalog.GetLineage())
 	require.NoError(t, err)
 	require.NoError(t, plan.Execute(t.Context(), func(int, int, bool) int { return 0 }))
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tinmoor/coset/internal/client/session"
-	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/backupfile"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -67,7 +67,7 @@ func Write(ctx context.Context, cluster *session.Session, destination io.Writer,
 	defer reader.Close()
 	go func() { writer.CloseWithError(cluster.Catalog.CopyBackup(ctx, started, writer, timeout)) }()
 	if err = json.NewEncoder(compressor).Encode(header); err == nil {
-		_, err = consensus.VerifyBackup(io.TeeReader(reader, compressor))
+		_, err = backupfile.Verify(io.TeeReader(reader, compressor))
 	}
 	if err == nil {
 		_, err = io.Copy(io.Discard, reader) // The result of the comparison follows the last byte.
@@ -115,7 +115,7 @@ func WriteRestoreFile(ctx context.Context, cluster *session.Session, destination
 			restore.ReplacedVoters = append(restore.ReplacedVoters, voter)
 		}
 	}
-	if err := consensus.WriteRestoreFile(destination, contents, restore.Voters, cluster.Catalog.GetLineage()); err != nil {
+	if err := backupfile.WriteRestoreFile(destination, contents, restore.Voters, cluster.Catalog.GetLineage()); err != nil {
 		return nil, err
 	}
 	// The checksum of the compressed stream, which also covers the header, is at its end.

@@ -9,7 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/atomicfile"
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/catalog/state"
-	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/backupfile"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 )
 
@@ -23,7 +23,7 @@ func ConvertBackup(sourcePath, outputPath string) error {
 	return atomicfile.WriteFrom(outputPath, 0o600, func(destination io.Writer) error {
 		return backup.Migrate(destination, source, func(output io.Writer, input io.Reader) error {
 			return convertState(input, outputPath, state.Conversion{}, func(reader pebble.Reader, position quorum.LogPosition) error {
-				return consensus.WriteState(output, reader, position)
+				return backupfile.WriteState(output, reader, position)
 			})
 		})
 	})

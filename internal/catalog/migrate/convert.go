@@ -14,7 +14,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/atomicfile"
 	"github.com/tinmoor/coset/internal/catalog/state"
-	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/backupfile"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/provision"
@@ -74,7 +74,7 @@ func Convert(options ConvertOptions) (sourceServer topology.ServerID, err error)
 				if err := writeHeader(destination, migrationKind, header); err != nil || !header.HasState {
 					return err
 				}
-				return consensus.WriteAnchoredState(destination, reader, position.Term, anchor)
+				return backupfile.WriteAnchoredState(destination, reader, position.Term, anchor)
 			})
 		})
 		if err != nil {

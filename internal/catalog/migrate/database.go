@@ -14,7 +14,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/codec"
-	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/backupfile"
+	"github.com/tinmoor/coset/internal/consensus/pending"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/topology"
@@ -80,7 +81,7 @@ func describeMember(database *pebble.DB) (*member, error) {
 
 // mayBeAcknowledged is false for an entry that nobody waits for: one that the next leader issues again, or a voter's report of reads.
 func mayBeAcknowledged(entry *raftpb.Entry) bool {
-	encoded, hasCommand := consensus.DecodeCommand(entry)
+	_, encoded, hasCommand := pending.DecodeProposal(entry)
 	if !hasCommand {
 		return entry.GetType() != raftpb.EntryNormal
 	}
@@ -111,7 +112,7 @@ func convertState(source io.Reader, outputPath string, conversion state.Conversi
 		return err
 	}
 	defer builder.Discard()
-	position, err := consensus.ReadState(source, builder.AddChunk)
+	position, err := backupfile.ReadState(source, builder.AddChunk)
 	if err == nil {
 		err = builder.Ingest(database, storage.State{})
 	}

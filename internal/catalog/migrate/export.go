@@ -13,6 +13,8 @@ import (
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/backupfile"
+	"github.com/tinmoor/coset/internal/consensus/lineagestore"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/share/store"
@@ -51,7 +53,7 @@ func (s *stoppedServer) writeExport(destination io.Writer) error {
 	if err == nil && name != "" {
 		err = readDatabase(s.files, s.getPath(name), func(database *pebble.DB, described *member) error {
 			header.Member = described
-			return errors.Join(writeHeader(destination, exportKind, header), consensus.WriteState(destination, database, described.Applied.Position))
+			return errors.Join(writeHeader(destination, exportKind, header), backupfile.WriteState(destination, database, described.Applied.Position))
 		})
 	}
 	if err != nil || header.Member != nil {
@@ -63,7 +65,7 @@ func (s *stoppedServer) writeExport(destination io.Writer) error {
 // readLineage treats a damaged file as a server does: the other servers have the same lineage.
 func (s *stoppedServer) readLineage() *topology.Lineage {
 	var chains []lineage.Chain
-	if contents, err := vfsfile.Read(s.files, s.getPath(lineage.FileName)); err != nil || codec.Unmarshal(contents, &chains) != nil {
+	if contents, err := vfsfile.Read(s.files, s.getPath(lineagestore.FileName)); err != nil || codec.Unmarshal(contents, &chains) != nil {
 		chains = nil
 	}
 	var highest *topology.Lineage

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/backupfile"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
@@ -96,7 +97,7 @@ func (s *stoppedServer) prepareNewCatalog(isVoter bool, restoreFile io.Reader) e
 		return vfsfile.SyncDirectory(s.files, s.path)
 	}
 	return vfsfile.ReplaceFrom(s.files, path, func(destination io.Writer) error {
-		_, err := consensus.VerifyBackup(io.TeeReader(restoreFile, destination))
+		_, err := backupfile.Verify(io.TeeReader(restoreFile, destination))
 		return err
 	})
 }

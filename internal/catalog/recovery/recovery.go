@@ -12,7 +12,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/session"
-	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/recoveryplan"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -49,7 +49,7 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 		_, err := fmt.Fprintf(options.Output, "The catalog is running, with the leader %s. Nothing needs to be recovered.\n", status.Leader)
 		return err
 	}
-	plan, err := consensus.PlanRecovery(ctx, cluster.Transport, cluster.Catalog.GetLineage())
+	plan, err := recoveryplan.MakePlan(ctx, cluster.Transport, cluster.Catalog.GetLineage())
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func RecoverCatalog(ctx context.Context, cluster *session.Session, options Optio
 // forge the catalog for as long as that link is valid.
 func signAddedVoters(ctx context.Context, cluster *session.Session) error {
 	for {
-		plan, err := consensus.PlanRecovery(ctx, cluster.Transport, cluster.Catalog.GetLineage())
+		plan, err := recoveryplan.MakePlan(ctx, cluster.Transport, cluster.Catalog.GetLineage())
 		if err == nil && len(plan.Survivors) > 1 {
 			return plan.Execute(ctx, plan.GetThreshold())
 		}
@@ -110,7 +110,7 @@ func PrepareRestore(ctx context.Context, cluster *session.Session, fenced []stri
 	} else if status != nil {
 		return errcode.New(errcode.Precondition, "the catalog is running, with the leader %s; a restore is only for the loss of its voters", status.Leader)
 	}
-	return consensus.CheckRestore(ctx, cluster.Transport, cluster.Catalog.GetLineage())
+	return recoveryplan.CheckRestore(ctx, cluster.Transport, cluster.Catalog.GetLineage())
 }
 
 // applyReplacements applies the client's configuration on the servers, unless the catalog runs or fenced is empty. fenced holds targets
@@ -147,7 +147,7 @@ func findRunningCatalog(ctx context.Context, cluster *session.Session) (*catalog
 	return status, err
 }
 
-func describePlan(plan *consensus.RecoveryPlan) string {
+func describePlan(plan *recoveryplan.Plan) string {
 	lastCommit := fmt.Sprintf("entry %d", plan.LastIndex)
 	if !plan.LastCommandTime.IsZero() {
 		lastCommit += " of " + plan.LastCommandTime.UTC().Format(time.RFC3339)

@@ -11,7 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/consensus/backupfile"
 	"github.com/tinmoor/coset/internal/identity"
 )
 
@@ -28,7 +28,7 @@ func TestOneLyingFollowerCannotWriteABackup(t *testing.T) {
 		}
 		outdated, err := copyBackup(c.admin)
 		require.NoError(t, err)
-		outdatedIndex, err := consensus.VerifyBackup(bytes.NewReader(outdated))
+		outdatedIndex, err := backupfile.Verify(bytes.NewReader(outdated))
 		require.NoError(t, err)
 		mock := c.startFalseFollower()
 		catalog.StartBackupEndpoint.Handle(mock, func(context.Context, *identity.Peer, *catalog.BackupRequest) (*catalog.Reply[catalog.BackupSession], error) {
@@ -45,7 +45,7 @@ func TestOneLyingFollowerCannotWriteABackup(t *testing.T) {
 				require.ErrorContains(t, err, "sent different backups")
 				return
 			}
-			index, err := consensus.VerifyBackup(bytes.NewReader(stream))
+			index, err := backupfile.Verify(bytes.NewReader(stream))
 			require.NoError(t, err)
 			require.Greater(t, index, outdatedIndex)
 		}

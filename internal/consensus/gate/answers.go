@@ -92,3 +92,14 @@ func findNewest(membership quorum.Membership, answers []Answer) (term uint64, la
 	}
 	return term, last
 }
+
+// MemberState describes a server's Raft state. It is the zero value if the server has none.
+type MemberState struct {
+	Answer
+	ClusterID    uint64
+	IsRolledBack bool
+	// IsRestartRecorded is false if the server does not know the member whose restart the probe announces.
+	IsRestartRecorded bool
+	// Membership is the applied membership.
+	Membership quorum.Membership
+}

@@ -4,6 +4,7 @@ package quorum
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/topology"
@@ -83,4 +84,9 @@ func hasMajority(voters, members []MemberID) bool {
 		}
 	}
 	return count >= GetSize(len(voters))
+}
+
+// ForgetOtherMembers deletes the values of the members outside membership.
+func ForgetOtherMembers[Value any](values map[MemberID]Value, membership Membership) {
+	maps.DeleteFunc(values, func(member MemberID, _ Value) bool { return !membership.HasMember(member) })
 }

@@ -1,114 +1,127 @@
 package storage
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
-	"runtime"
-	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/fdlimit"
 	"github.com/tinmoor/coset/internal/pebblefs"
+	"github.com/tinmoor/coset/internal/vfsfile"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
-// The block cache and the memtables are allocated as they fill, so a small state uses little memory.
 const (
-	// MaxMemTableSize is the memtable size on a disk that is not small.
-	MaxMemTableSize = 16 << 20
-	blockCacheSize  = 384 << 20
+	// StagingDirectoryName, inside the database directory, holds a snapshot during its transfer.
+	StagingDirectoryName = "staging"
+	// ScrubInterval and ScrubBytesPerSecond pace each pass over the whole database.
+	ScrubInterval       = 24 * time.Hour
+	ScrubBytesPerSecond = 32 << 20
 )
 
-// WrapFS returns the file system for a member's database on fs. onFailure receives each disk error, and must stop the member before it returns.
-func WrapFS(fs vfs.FS, onFailure func(error)) *pebblefs.FS {
-	// Pebble and the state machine do not always pass an errno on, so a refused permission or descriptor could be taken for damage.
-	// An unreadable sector is damage to one file, and no failure of the disk.
-	checkRead := func(name string, err error) error {
-		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
-			err = errcode.New(errcode.Corrupt, "file %s is unreadable: %w", name, err)
-		}
-		if IsDiskError(err) {
-			onFailure(err)
-		}
-		return err
-	}
-	return pebblefs.New(fs, pebblefs.Options{OnFailure: onFailure, CheckRead: checkRead})
+// Database is the Pebble database of a member, with its log and its state. DB is nil until Open has succeeded.
+type Database struct {
+	*pebble.DB
+	Directory string
+	// fs reports no failure to the member, unlike options.FS.
+	fs       vfs.FS
+	options  *pebble.Options
+	pebbleFS *pebblefs.FS
 }
 
-// NewPebbleOptions returns the options of a member's database. onFailure receives disk errors and corruption that
-// Pebble detects in the background.
-func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFailure func(error)) *pebble.Options {
-	options := &pebble.Options{
-		FS:                          fs,
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		Merger:                      counterMerger,
-		CacheSize:                   blockCacheSize,
-		MemTableSize:                MaxMemTableSize,
-		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       100,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		Logger:                      pebbleLogger{logger, onFailure},
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				logger.Warn("maintain the catalog database", "error", err)
-				if IsDiskError(err) {
-					onFailure(err)
+// NewDatabase does not open the database. It calls onFailure with each error that must stop the member.
+func NewDatabase(fs vfs.FS, directory string, memTableSize uint64, logger *slog.Logger, onFailure func(error)) *Database {
+	d := &Database{Directory: directory, fs: fs, pebbleFS: WrapFS(fs, onFailure)}
+	d.options = NewPebbleOptions(d.pebbleFS, logger, onFailure)
+	d.options.MemTableSize = memTableSize
+	return d
+}
+
+// Open opens or creates the database, and discards an unfinished snapshot.
+func (d *Database) Open() (err error) {
+	fs := d.fs
+	if err := fs.MkdirAll(d.Directory, 0o700); err != nil {
+		return err
+	}
+	// A lock that another process holds must not be mistaken for damage below.
+	lock, err := pebble.LockDirectory(d.Directory, fs)
+	if err != nil {
+		return err
+	}
+	stagingPath := fs.PathJoin(d.Directory, StagingDirectoryName)
+	if err := errors.Join(lock.Close(), vfsfile.SyncDirectory(fs, fs.PathDir(d.Directory)), fs.RemoveAll(stagingPath)); err != nil {
+		return err
+	}
+	d.DB, err = pebble.Open(d.Directory, d.options)
+	d.pebbleFS.MarkOpen()
+	return cmp.Or(d.pebbleFS.GetFailure(), ClassifyDamage(err))
+}
+
+// CloseDatabase turns the panic with which Close reports a leaked table reference into an error. Close has released the
+// directory's lock by then.
+func (d *Database) CloseDatabase() (err error) {
+	if d.DB == nil {
+		return nil
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("close the catalog database: %v", value)
+		}
+	}()
+	return d.Close()
+}
+
+// NewTableBuilder starts the tables of a snapshot or a restore.
+func (d *Database) NewTableBuilder() (*TableBuilder, error) {
+	return NewTableBuilder(d.options, d.fs.PathJoin(d.Directory, StagingDirectoryName))
+}
+
+// RunScrubber verifies the checksums of every table file, at the start and then daily. Pebble checks only what it
+// reads, so without this, damage could accumulate unnoticed on a quorum of voters. A damaged member rejoins.
+func (d *Database) RunScrubber(ctx context.Context) error {
+	for {
+		levels, err := d.SSTables()
+		if err != nil {
+			return err
+		}
+		for _, tables := range levels {
+			for _, table := range tables {
+				if err := d.verifyTable(ctx, table); err != nil {
+					return ClassifyDamage(err)
 				}
-			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				onFailure(errcode.New(errcode.Corrupt, "file %s: %w", info.Path, info.Details))
-			},
-		},
-	}
-	options.MaxOpenFiles = fdlimit.GetCacheCapacity(1000)
-	options.Experimental.FileCacheShards = 4
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.EnsureDefaults()
-	return options
-}
-
-// IsDiskError reports whether the operating system refused an operation, as opposed to a file being damaged or missing.
-func IsDiskError(err error) bool {
-	errno, ok := errors.AsType[syscall.Errno](err)
-	return ok && errno != syscall.ENOENT
-}
-
-type pebbleLogger struct {
-	logger    *slog.Logger
-	onFailure func(error)
-}
-
-func (l pebbleLogger) Infof(string, ...any) {}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Warn("catalog database error", "error", fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return: Pebble calls it when an fsync fails, and would then report the write as durable.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	err := fmt.Errorf(format, arguments...)
-	for _, argument := range arguments {
-		if cause, ok := argument.(error); ok {
-			err = errors.Join(errors.New("fatal database error"), cause)
+				if wait.Sleep(ctx, time.Duration(table.Size)*time.Second/ScrubBytesPerSecond) != nil {
+					return nil
+				}
+			}
+		}
+		if wait.Sleep(ctx, ScrubInterval) != nil {
+			return nil
 		}
 	}
-	l.onFailure(err)
-	runtime.Goexit()
 }
 
-// IsCorruption reports whether err means that the database is damaged.
-func IsCorruption(err error) bool {
-	return errors.Is(err, errcode.ErrCorrupt) || pebble.IsCorruptionError(err)
-}
-
-// ClassifyDamage marks an error from reading the database as corruption unless the disk or the configuration caused it.
-func ClassifyDamage(err error) error {
-	if err == nil || IsDiskError(err) || errors.Is(err, errcode.ErrConfig) {
+// verifyTable reads the file past the block cache.
+func (d *Database) verifyTable(ctx context.Context, table pebble.SSTableInfo) error {
+	file, err := d.options.FS.Open(d.fs.PathJoin(d.Directory, table.BackingSSTNum.String()+".sst"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // A compaction has replaced the table.
+	} else if err != nil {
 		return err
 	}
-	return errcode.New(errcode.Corrupt, "%w", err)
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, d.options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }

@@ -12,7 +12,11 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/raftadapter"
+	"github.com/tinmoor/coset/internal/wait"
 )
+
+// persistencePollInterval is the pause between two checks of ListUnconfirmedVoters.
+const persistencePollInterval = 5 * time.Millisecond
 
 // WaitForVoters returns nil once isSufficient accepts the voters that have answered no message sent since startTime. The caller's
 // proposal from startTime must have been applied. It fails unless this member leads. isSufficient must not call the Host.
@@ -31,8 +35,8 @@ func (h *Host) WaitForVoters(ctx context.Context, startTime time.Time, isSuffici
 			}
 			if len(silent) > 0 {
 				heartbeats = n.makeHeartbeatsLocked(startTime)
-				nextMessage = n.contacts.watchMember(slices.MinFunc(silent, func(a, b quorum.MemberID) int {
-					return cmp.Compare(n.contacts.getSilence(a), n.contacts.getSilence(b))
+				nextMessage = n.contacts.WatchMember(slices.MinFunc(silent, func(a, b quorum.MemberID) int {
+					return cmp.Compare(n.contacts.GetSilence(a), n.contacts.GetSilence(b))
 				}))
 			}
 			return n.checkLeaderLocked()
@@ -56,7 +60,7 @@ func (h *Host) WaitForVoters(ctx context.Context, startTime time.Time, isSuffici
 func (n *node) listSilentVotersLocked(startTime time.Time, index uint64) []quorum.MemberID {
 	membership := n.log.Applied.Membership
 	silent := slices.DeleteFunc(membership.ListMembers(), func(member quorum.MemberID) bool {
-		return member == n.identity.Member || !membership.HasVoter(member) || !n.contacts.last[member].echoedTime.Before(startTime)
+		return member == n.identity.Member || !membership.HasVoter(member) || n.contacts.HasEchoedSince(member, startTime)
 	})
 	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		silent = slices.DeleteFunc(silent, func(member quorum.MemberID) bool { return uint64(member) == id && progress.Match >= index })
@@ -67,11 +71,13 @@ func (n *node) listSilentVotersLocked(startTime time.Time, index uint64) []quoru
 // makeHeartbeatsLocked returns a heartbeat with a timestamp for each other member, unless it has done so since startTime and within
 // the last tick. A voter whose disk is slow answers it before it acknowledges the entry.
 func (n *node) makeHeartbeatsLocked(startTime time.Time) (heartbeats []*raftpb.Message) {
-	if lastTime := n.contacts.extraHeartbeatTime; !n.isLeader || !lastTime.Before(startTime) && time.Since(lastTime) < n.options.TickInterval {
+	if !n.isLeader {
 		return nil
 	}
-	n.contacts.extraHeartbeatTime = time.Now()
-	timestamp := n.contacts.extraHeartbeatTime.Sub(n.contacts.creationTime)
+	timestamp, isDue := n.contacts.StartHeartbeat(startTime, n.options.TickInterval)
+	if !isDue {
+		return nil
+	}
 	for _, member := range n.log.Applied.Membership.ListMembers() {
 		if member != n.identity.Member {
 			heartbeats = append(heartbeats, raftadapter.NewTimedHeartbeat(uint64(n.identity.Member), uint64(member), n.term, timestamp))
@@ -82,14 +88,40 @@ func (n *node) makeHeartbeatsLocked(startTime time.Time) (heartbeats []*raftpb.M
 
 // consumeTimestampLocked removes and records the timestamp that message echoes.
 func (n *node) consumeTimestampLocked(message *raftpb.Message) {
-	timestamp, isFound := raftadapter.TakeTimestamp(message)
-	if !isFound {
-		return
-	}
-	sender, sendTime := quorum.MemberID(message.GetFrom()), n.contacts.creationTime.Add(timestamp)
 	// A response of another term may echo a timestamp from before a restart.
-	if last := n.contacts.last[sender]; n.isLeader && message.GetTerm() == n.term && sendTime.After(last.echoedTime) {
-		last.echoedTime = sendTime
-		n.contacts.last[sender] = last
+	if timestamp, isFound := raftadapter.TakeTimestamp(message); isFound && n.isLeader && message.GetTerm() == n.term {
+		n.contacts.RecordEcho(quorum.MemberID(message.GetFrom()), timestamp)
 	}
+}
+
+// ListUnconfirmedVoters proposes command, which must change nothing, and returns the voters that have not stored it after timeout.
+// A voter whose disk blocks still answers heartbeats. The call does not wait for the voters that are already unresponsive.
+func (h *Host) ListUnconfirmedVoters(ctx context.Context, command []byte, timeout time.Duration) (unconfirmed []quorum.MemberID, err error) {
+	n, err := h.getNode()
+	if err != nil {
+		return nil, err
+	}
+	probeContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	index := n.getStatus().AppliedIndex + 1
+	if _, err := h.Propose(probeContext, command); err == nil {
+		index = n.getStatus().AppliedIndex
+	}
+	for isPending := true; isPending && err == nil; {
+		err = n.withLock(func() error {
+			membership := n.log.Applied.Membership
+			unconfirmed = slices.DeleteFunc(membership.ListMembers(), func(member quorum.MemberID) bool {
+				progress, _ := n.getProgressLocked(member)
+				return !membership.HasVoter(member) || progress.Match >= index
+			})
+			isPending = slices.Contains(unconfirmed, n.identity.Member) || slices.ContainsFunc(n.listProgressLocked(), func(progress Progress) bool {
+				return progress.IsResponsive && slices.Contains(unconfirmed, progress.Member)
+			})
+			return n.checkLeaderLocked()
+		})
+		if isPending = isPending && probeContext.Err() == nil; isPending {
+			_ = wait.Sleep(probeContext, persistencePollInterval) // One more poll follows the timeout.
+		}
+	}
+	return unconfirmed, err
 }

@@ -1,4 +1,5 @@
-package lineage
+// Package lineagestore is a server's side of package lineage: it stores what the server has learned, and answers exchanges.
+package lineagestore
 
 import (
 	"context"
@@ -14,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/vfsfile"
@@ -31,9 +33,10 @@ const (
 // storeRetryDelay is the pause after a failed write of those files.
 const storeRetryDelay = 5 * time.Second
 
-// StoreOptions configures a Store.
-type StoreOptions struct {
-	Tracker       *Tracker
+// Options configures a Store.
+type Options struct {
+	Self          topology.ServerID
+	Tracker       *lineage.Tracker
 	Client        *transport.Client
 	FS            vfs.FS
 	DataDirectory string
@@ -44,20 +47,22 @@ type StoreOptions struct {
 
 // Store keeps a server's lineage and arbiter record durable, and answers exchanges. It is safe for concurrent use.
 type Store struct {
-	options StoreOptions
+	options Options
 	// ctx ends when the server stops. No write starts afterwards.
 	ctx context.Context
+	// newArbiters wakes RunFlusher.
+	newArbiters chan struct{}
 	// writeLock serializes the writes of both files.
 	writeLock      wait.Mutex
-	storedState    atomic.Pointer[State]
+	storedState    atomic.Pointer[lineage.State]
 	storedArbiters atomic.Pointer[topology.Arbiters]
 }
 
-// OpenStore loads both files into options.Tracker and the Store. It treats a damaged file like an empty disk: the server learns
+// Open loads both files into options.Tracker and the Store. It treats a damaged file like an empty disk: the server learns
 // its contents again from the others.
-func OpenStore(ctx context.Context, options StoreOptions) (*Store, error) {
-	s := &Store{options: options, ctx: ctx}
-	chains, chainErr := loadFile[[]Chain](&options, FileName)
+func Open(ctx context.Context, options Options) (*Store, error) {
+	s := &Store{options: options, ctx: ctx, newArbiters: make(chan struct{}, 1)}
+	chains, chainErr := loadFile[[]lineage.Chain](&options, FileName)
 	arbiters, arbiterErr := loadFile[*topology.Arbiters](&options, ArbiterFileName)
 	if err := errors.Join(chainErr, arbiterErr); err != nil {
 		return nil, err
@@ -70,7 +75,7 @@ func OpenStore(ctx context.Context, options StoreOptions) (*Store, error) {
 }
 
 // loadFile fails only if permissions or descriptors keep it from opening a file that may be intact.
-func loadFile[Value any](options *StoreOptions, name string) (value Value, err error) {
+func loadFile[Value any](options *Options, name string) (value Value, err error) {
 	contents, err := vfsfile.Read(options.FS, options.FS.PathJoin(options.DataDirectory, name))
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
 		return value, err
@@ -127,7 +132,8 @@ func (s *Store) RunFlusher() {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-s.options.Tracker.changes:
+		case <-s.options.Tracker.GetChangeSignal():
+		case <-s.newArbiters:
 		}
 		for err := s.Flush(); err != nil && s.ctx.Err() == nil; err = s.Flush() {
 			s.options.Logger.Warn("cannot store the catalog's lineage", "error", err)
@@ -136,8 +142,8 @@ func (s *Store) RunFlusher() {
 	}
 }
 
-// HandleExchange serves ExchangeEndpoint. An answer means that this server has learned the asker's lineage, and has stored its recovery count.
-func (s *Store) HandleExchange(ctx context.Context, peer *identity.Peer, request *ExchangeRequest) (*ExchangeResponse, error) {
+// HandleExchange serves lineage.ExchangeEndpoint. An answer means that this server has learned the asker's lineage, and has stored its recovery count.
+func (s *Store) HandleExchange(ctx context.Context, peer *identity.Peer, request *lineage.ExchangeRequest) (*lineage.ExchangeResponse, error) {
 	tracker, requiredIndex := s.options.Tracker, uint64(0)
 	if request.SignedConfig != nil || request.Recovery != nil {
 		if err := s.acceptAdministratorRequest(peer, request); err != nil {
@@ -159,19 +165,19 @@ func (s *Store) HandleExchange(ctx context.Context, peer *identity.Peer, request
 	}
 	// The record is read after the asker's lineage is stored, and before this server's lineage is read. The proof needs that order.
 	stored := s.storedArbiters.Load()
-	response := &ExchangeResponse{Update: tracker.AnswerQuery(&request.Query), ArbiterIndex: stored.GetIndex()}
-	response.RevokedSerial = tracker.credentials.GetConfig().GetRevokedSerial(tracker.credentials.GetSelf().Server)
+	response := &lineage.ExchangeResponse{Update: tracker.AnswerQuery(&request.Query), ArbiterIndex: stored.GetIndex()}
+	response.RevokedSerial = tracker.GetState().Config.GetRevokedSerial(s.options.Self)
 	if request.KnownArbiterIndex != nil && stored.GetIndex() > *request.KnownArbiterIndex {
 		response.Arbiters = stored
 	}
 	if s.GetArbiters().GetIndex() > stored.GetIndex() {
-		wait.SendSignal(tracker.changes)
+		wait.SendSignal(s.newArbiters)
 	}
 	return response, nil
 }
 
 // acceptAdministratorRequest returns nil if the request's recovery, if any, is then the current lineage.
-func (s *Store) acceptAdministratorRequest(peer *identity.Peer, request *ExchangeRequest) error {
+func (s *Store) acceptAdministratorRequest(peer *identity.Peer, request *lineage.ExchangeRequest) error {
 	tracker := s.options.Tracker
 	if err := peer.RequireAdministrator(); err != nil {
 		return err
@@ -181,21 +187,21 @@ func (s *Store) acceptAdministratorRequest(peer *identity.Peer, request *Exchang
 		return errcode.New(errcode.Precondition, "the command of an earlier release does not count the catalog's arbiters; run it with this release")
 	}
 	if request.SignedConfig != nil {
-		if err := tracker.acceptReplacements(request.SignedConfig); err != nil {
+		if err := tracker.AcceptReplacements(request.SignedConfig); err != nil {
 			return err
 		}
 	}
 	if link := request.Recovery; link != nil {
-		if state := tracker.AddChains(Chain{*link}); state.HasConflict() || !state.Current.IsEqual(&link.Lineage) {
+		if state := tracker.AddChains(lineage.Chain{*link}); state.HasConflict() || !state.Current.IsEqual(&link.Lineage) {
 			return errcode.New(errcode.Stale, "%s knows another lineage than the one of this recovery (%s), or does not trust its signer",
-				tracker.credentials.GetSelf().Server, &link.Lineage)
+				s.options.Self, &link.Lineage)
 		}
 	}
 	return nil
 }
 
 // fetchLineage asks server for its lineage if query shows a higher one.
-func (s *Store) fetchLineage(ctx context.Context, server topology.ServerID, query *Query) error {
+func (s *Store) fetchLineage(ctx context.Context, server topology.ServerID, query *lineage.Query) error {
 	tracker := s.options.Tracker
 	if query.KnownLineage.GetIndex() <= tracker.GetState().Current.GetIndex() {
 		return nil
@@ -204,7 +210,7 @@ func (s *Store) fetchLineage(ctx context.Context, server topology.ServerID, quer
 	// A conflict or a later configuration may have voided that lineage, and the answer passes either on.
 	state := tracker.GetState()
 	if query.KnownLineage.GetIndex() > state.Current.GetIndex() && !state.HasConflict() && query.KnownConfigSerial >= state.Config.Serial {
-		return errcode.New(errcode.Unavailable, "%s cannot fetch or verify the lineage of %s (%s)", tracker.credentials.GetSelf().Server, server, query.KnownLineage)
+		return errcode.New(errcode.Unavailable, "%s cannot fetch or verify the lineage of %s (%s)", s.options.Self, server, query.KnownLineage)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package consensus
+package timing
 
 import (
 	"slices"
@@ -14,15 +14,15 @@ const (
 	slowSampleCount = 4
 )
 
-// latencyMeter measures a recurring disk operation. It is safe for concurrent use, with one operation at a time.
-type latencyMeter struct {
+// LatencyMeter measures a recurring disk operation. It is safe for concurrent use, with one operation at a time.
+type LatencyMeter struct {
 	mutex     sync.Mutex
 	startTime time.Time // zero between operations
 	recent    [3]time.Duration
 }
 
-// startOperation returns the function that ends the measurement.
-func (m *latencyMeter) startOperation() (finish func()) {
+// StartOperation returns the function that ends the measurement.
+func (m *LatencyMeter) StartOperation() (finish func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.startTime = time.Now()
@@ -33,9 +33,9 @@ func (m *latencyMeter) startOperation() (finish func()) {
 	}
 }
 
-// getDelay returns the shortest of the recent operations, or the age of the one in progress if that is longer.
+// GetDelay returns the shortest of the recent operations, or the age of the one in progress if that is longer.
 // A single slow operation therefore counts only while it lasts.
-func (m *latencyMeter) getDelay() time.Duration {
+func (m *LatencyMeter) GetDelay() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delay := slices.Min(m.recent[:])
@@ -45,26 +45,24 @@ func (m *latencyMeter) getDelay() time.Duration {
 	return delay
 }
 
-// slownessDetector judges one peer by its delays, relative to the other peers. A load that slows all of them, or the
+// SlownessDetector judges one peer by its delays, relative to the other peers. A load that slows all of them, or the
 // observer itself, marks none.
-type slownessDetector struct {
-	isSlow bool
-	// contraryCount counts the latest consecutive samples that contradict isSlow.
+type SlownessDetector struct {
+	IsSlow bool
+	// contraryCount counts the latest consecutive samples that contradict IsSlow.
 	contraryCount int
 }
 
-func isExcessiveDelay(delay time.Duration, allDelays []time.Duration) bool {
+// IsExcessiveDelay compares delay with the median of allDelays, which must not be empty.
+func IsExcessiveDelay(delay time.Duration, allDelays []time.Duration) bool {
 	return delay > slowDelayFactor*slices.Sorted(slices.Values(allDelays))[len(allDelays)/2]+slowDelayMargin
 }
 
-func (d *slownessDetector) addSample(delay time.Duration, allDelays []time.Duration) {
-	if isExcessive := isExcessiveDelay(delay, allDelays); isExcessive == d.isSlow {
+// AddSample judges the peer's latest delay.
+func (d *SlownessDetector) AddSample(delay time.Duration, allDelays []time.Duration) {
+	if isExcessive := IsExcessiveDelay(delay, allDelays); isExcessive == d.IsSlow {
 		d.contraryCount = 0
 	} else if d.contraryCount++; d.contraryCount == slowSampleCount {
-		*d = slownessDetector{isSlow: isExcessive}
+		*d = SlownessDetector{IsSlow: isExcessive}
 	}
-}
-
-func (n *node) getDiskDelay() time.Duration {
-	return max(n.appendMeter.getDelay(), n.applyMeter.getDelay())
 }

@@ -1,4 +1,4 @@
-package consensus
+package recoveryplan
 
 import (
 	"cmp"
@@ -21,12 +21,12 @@ import (
 
 const (
 	surveyTimeout = 3 * time.Second
-	// recoveryTermStep puts the terms after a recovery above any that a missing voter has seen.
-	recoveryTermStep = 1 << 32
+	// TermStep puts the terms after a recovery above any that a missing voter has seen.
+	TermStep = 1 << 32
 )
 
-// RecoveryPlan describes the recovery of a Raft cluster that has no leader from its surviving voters.
-type RecoveryPlan struct {
+// Plan describes the recovery of a Raft cluster that has no leader from its surviving voters.
+type Plan struct {
 	Survivors, Missing []topology.ServerID
 	// HasQuorum reports whether the survivors are a quorum, and only their restart gates keep them from serving.
 	HasQuorum bool
@@ -45,16 +45,17 @@ type RecoveryPlan struct {
 	// LastIndex and LastCommandTime describe the end of the most up-to-date log. The time is zero if it is unknown.
 	LastIndex       uint64
 	LastCommandTime time.Time
+	// Request is what Execute sends to the survivors.
+	Request Request
 
 	client  *transport.Client
 	tracker *lineage.Tracker
 	link    lineage.Link
-	request recoveryRequest
 }
 
-// PlanRecovery asks all servers for their state and changes nothing. client and tracker must have an administrator's
+// MakePlan asks all servers for their state and changes nothing. client and tracker must have an administrator's
 // certificate. It fails with errcode.ErrUnavailable if a leader exists.
-func PlanRecovery(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) (*RecoveryPlan, error) {
+func MakePlan(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) (*Plan, error) {
 	census, states, err := surveyCluster(ctx, client, tracker)
 	if err != nil {
 		return nil, err
@@ -69,7 +70,7 @@ func PlanRecovery(ctx context.Context, client *transport.Client, tracker *lineag
 				first.Member.GetServer(), state.Member.GetServer())
 		}
 	}
-	plan := &RecoveryPlan{client: client, tracker: tracker, Census: census}
+	plan := &Plan{client: client, tracker: tracker, Census: census}
 	return plan, plan.selectSurvivors(states, tracker.GetState())
 }
 
@@ -84,7 +85,7 @@ func CheckRestore(ctx context.Context, client *transport.Client, tracker *lineag
 }
 
 // GetThreshold returns the number of servers that the recovery needs, even a confirmed one.
-func (p *RecoveryPlan) GetThreshold() lineage.Threshold {
+func (p *Plan) GetThreshold() lineage.Threshold {
 	if p.GetLeaseDelay() > 0 {
 		return lineage.CountLeaseEndingQuorum
 	}
@@ -93,7 +94,7 @@ func (p *RecoveryPlan) GetThreshold() lineage.Threshold {
 
 // surveyCluster returns the servers that answer and the trusted states. It fails with errcode.ErrUnavailable if a leader exists.
 func surveyCluster(ctx context.Context, client *transport.Client, tracker *lineage.Tracker) (census *lineage.Census,
-	states []*surveyResponse, err error) {
+	states []*Survey, err error) {
 	var exchange sync.WaitGroup
 	config := tracker.GetState().Config
 	exchange.Go(func() { census = tracker.TakeAdministratorCensus(ctx, client) })
@@ -110,27 +111,27 @@ func surveyCluster(ctx context.Context, client *transport.Client, tracker *linea
 	states = selectTrustedStates(states, known)
 	// A catalog without two voters of its lineage runs, but nobody can follow it.
 	isFollowed := 1 < len(slices.DeleteFunc(slices.Clone(states),
-		func(state *surveyResponse) bool { return !known.Current.HasVoter(state.Member.GetServer()) }))
+		func(state *Survey) bool { return !known.Current.HasVoter(state.Member.GetServer()) }))
 	for _, state := range states {
 		// A follower does not learn that its leader has stepped down, so it counts only for a leader that does not answer.
-		hasHiddenLeader := state.Leader != 0 && !slices.ContainsFunc(states, func(other *surveyResponse) bool { return other.Member == state.Leader })
+		hasHiddenLeader := state.Leader != 0 && !slices.ContainsFunc(states, func(other *Survey) bool { return other.Member == state.Leader })
 		if (state.IsLeader || hasHiddenLeader) && isFollowed {
 			return nil, nil, errcode.New(errcode.Unavailable, "%s leads the catalog, as %s reports; check that it is reachable, and try again",
 				cmp.Or(state.Leader, state.Member).GetServer(), state.Member.GetServer())
 		}
 	}
 	// The other survivors could not reach an unapplied replacement, even one that has its predecessor's disk.
-	isReplacement := func(state *surveyResponse) bool {
+	isReplacement := func(state *Survey) bool {
 		return slices.Contains(census.Replacements, state.Member.GetServer())
 	}
 	return census, slices.DeleteFunc(states, isReplacement), nil
 }
 
 // surveyServers returns the states of the servers that run a member.
-func surveyServers(ctx context.Context, client *transport.Client, servers []topology.ServerID) (states []*surveyResponse) {
+func surveyServers(ctx context.Context, client *transport.Client, servers []topology.ServerID) (states []*Survey) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	surveyEndpoint.CallServers(ctx, client, servers, &struct{}{}, func(server topology.ServerID, state *surveyResponse, err error) bool {
+	SurveyEndpoint.CallServers(ctx, client, servers, &struct{}{}, func(server topology.ServerID, state *Survey, err error) bool {
 		if err == nil && state.Member != 0 && state.Member.GetServer() == server {
 			states = append(states, state)
 		}
@@ -141,22 +142,22 @@ func surveyServers(ctx context.Context, client *transport.Client, servers []topo
 
 // selectTrustedStates returns the states of the lineage's voters and of the members that they name. If none of those
 // voters has one, it returns all.
-func selectTrustedStates(states []*surveyResponse, known *lineage.State) []*surveyResponse {
-	isVoter := func(state *surveyResponse) bool { return known.Current.HasVoter(state.Member.GetServer()) }
+func selectTrustedStates(states []*Survey, known *lineage.State) []*Survey {
+	isVoter := func(state *Survey) bool { return known.Current.HasVoter(state.Member.GetServer()) }
 	if known.HasConflict() || !slices.ContainsFunc(states, isVoter) {
 		return states
 	}
-	return slices.DeleteFunc(slices.Clone(states), func(state *surveyResponse) bool {
-		return !isVoter(state) && !slices.ContainsFunc(states, func(voter *surveyResponse) bool {
+	return slices.DeleteFunc(slices.Clone(states), func(state *Survey) bool {
+		return !isVoter(state) && !slices.ContainsFunc(states, func(voter *Survey) bool {
 			return isVoter(voter) && voter.Membership.HasMember(state.Member)
 		})
 	})
 }
 
 // selectSurvivors completes the plan, and signs its lineage.
-func (p *RecoveryPlan) selectSurvivors(states []*surveyResponse, known *lineage.State) (err error) {
+func (p *Plan) selectSurvivors(states []*Survey, known *lineage.State) (err error) {
 	membership := slices.MaxFunc(states,
-		func(a, b *surveyResponse) int { return cmp.Compare(a.Membership.Index, b.Membership.Index) }).Membership
+		func(a, b *Survey) int { return cmp.Compare(a.Membership.Index, b.Membership.Index) }).Membership
 	source := selectSource(states)
 	var answers []gate.Answer
 	var survivors []quorum.MemberID
@@ -187,35 +188,35 @@ func (p *RecoveryPlan) selectSurvivors(states []*surveyResponse, known *lineage.
 		return err
 	}
 	index := p.link.Lineage.Index
-	p.request = recoveryRequest{ClusterID: source.ClusterID, Applied: storage.Applied{
-		Position:   quorum.LogPosition{Term: term + recoveryTermStep, Index: index},
+	p.Request = Request{ClusterID: source.ClusterID, Applied: storage.Applied{
+		Position:   quorum.LogPosition{Term: term + TermStep, Index: index},
 		Membership: quorum.Membership{Index: index, Voters: survivors}, CatalogID: p.link.Lineage.CatalogID,
 	}}
 	if !p.IsLossless {
-		p.request.Applied.HistoryID = p.link.Lineage.CatalogID
+		p.Request.Applied.HistoryID = p.link.Lineage.CatalogID
 	}
 	return nil
 }
 
 // selectSource returns the state with the most up-to-date log, which holds every commit that any of states holds.
-func selectSource(states []*surveyResponse) *surveyResponse {
-	return slices.MaxFunc(states, func(a, b *surveyResponse) int {
+func selectSource(states []*Survey) *Survey {
+	return slices.MaxFunc(states, func(a, b *Survey) int {
 		return cmp.Or(cmp.Compare(a.Last.Term, b.Last.Term), cmp.Compare(a.Last.Index, b.Last.Index))
 	})
 }
 
 // GetLeaseDelay returns the time for which Execute waits. The survivors of a lossless recovery leave the others no quorum.
-func (p *RecoveryPlan) GetLeaseDelay() time.Duration {
+func (p *Plan) GetLeaseDelay() time.Duration {
 	if p.IsLossless || p.HasQuorum && p.NewerLineage == nil {
 		return 0
 	}
-	return leaseExpiryDelay
+	return LeaseExpiryDelay
 }
 
 // Execute has the new lineage stored by the survivors and by threshold of the arbiters, which stops the old
 // catalog for good. If the missing voters may be a quorum, it waits for their leases. It then makes the survivors the only
 // voters. After an error it is safe to plan again.
-func (p *RecoveryPlan) Execute(ctx context.Context, threshold lineage.Threshold) error {
+func (p *Plan) Execute(ctx context.Context, threshold lineage.Threshold) error {
 	holders := p.tracker.TakeCensus(ctx, p.client, lineage.CensusOptions{Applied: p.Census.Applied, Recovery: &p.link})
 	lacksRecovery := func(survivor topology.ServerID) bool { return !slices.Contains(holders.Answered, survivor) }
 	if tally := holders.Count(threshold); !tally.IsSufficient() || slices.ContainsFunc(p.Survivors, lacksRecovery) {
@@ -225,9 +226,9 @@ func (p *RecoveryPlan) Execute(ctx context.Context, threshold lineage.Threshold)
 	if err := wait.Sleep(ctx, p.GetLeaseDelay()); err != nil {
 		return errcode.New(errcode.Unavailable, "wait for the leases of the missing voters; run the command again: %w", err)
 	}
-	var states []*surveyResponse
+	var states []*Survey
 	var errs []error
-	fenceEndpoint.CallServers(ctx, p.client, p.Survivors, &p.request, func(server topology.ServerID, state *surveyResponse, err error) bool {
+	FenceEndpoint.CallServers(ctx, p.client, p.Survivors, &p.Request, func(server topology.ServerID, state *Survey, err error) bool {
 		if err == nil && state.Member.GetServer() != server {
 			err = errcode.New(errcode.Invalid, "it answered as member %s", state.Member)
 		}
@@ -241,7 +242,7 @@ func (p *RecoveryPlan) Execute(ctx context.Context, threshold lineage.Threshold)
 		return errors.Join(errs...)
 	}
 	source := selectSource(states).Member.GetServer()
-	if _, err := rebuildEndpoint.Call(ctx, p.client, source, &p.request); err != nil {
+	if _, err := RebuildEndpoint.Call(ctx, p.client, source, &p.Request); err != nil {
 		return fmt.Errorf("rebuild the catalog on %s: %w", source, err)
 	}
 	return nil

@@ -1,4 +1,5 @@
-package consensus
+// Package timing measures the delays of a member's peers and of its disk. The member's mutex guards every value but a LatencyMeter.
+package timing
 
 import (
 	"time"
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// maxSlowdown bounds the factor by which late messages stretch the election timeout.
-	maxSlowdown = 6
+	// MaxSlowdown bounds the factor by which late messages stretch the election timeout.
+	MaxSlowdown = 6
 	// gapDecay, applied on every tick, halves the remembered gap in about 350 ticks.
 	gapDecay = 0.998
 )
@@ -26,16 +27,17 @@ type electionClock struct {
 
 // observeGap ignores a gap that no slowdown would cover: that is an outage, not jitter.
 func (c *electionClock) observeGap(gap float64) {
-	if gap < maxSlowdown {
+	if gap < MaxSlowdown {
 		c.peakGap = max(c.peakGap, gap)
 	}
 }
 
-func (c *electionClock) getSlowdown() float64 { return min(max(3*c.peakGap, 1), maxSlowdown) }
+// GetSlowdown returns the current factor of the election timeout.
+func (c *electionClock) GetSlowdown() float64 { return min(max(3*c.peakGap, 1), MaxSlowdown) }
 
-// advance runs on every tick, and reports whether Raft's timers advance too.
-func (c *electionClock) advance() bool {
-	c.credit += 1 / c.getSlowdown()
+// Advance runs on every tick, and reports whether Raft's timers advance too.
+func (c *electionClock) Advance() bool {
+	c.credit += 1 / c.GetSlowdown()
 	c.peakGap *= gapDecay
 	if c.credit < 1 {
 		return false
@@ -53,8 +55,8 @@ type contact struct {
 	echoedTime time.Time
 }
 
-// contactTable records the messages of the other members, and feeds the gaps between them to the election clock.
-type contactTable struct {
+// Contacts records the messages of the other members, and feeds the gaps between them to the election clock.
+type Contacts struct {
 	electionClock
 	last map[quorum.MemberID]contact
 	// probeTimes holds, for each member, when a heartbeat response was last allowed to cause a probe.
@@ -67,28 +69,29 @@ type contactTable struct {
 	watches map[quorum.MemberID]chan struct{}
 }
 
-func newContactTable() contactTable {
-	return contactTable{
+// NewContacts returns an empty table.
+func NewContacts() Contacts {
+	return Contacts{
 		creationTime: time.Now(), last: map[quorum.MemberID]contact{}, probeTimes: map[quorum.MemberID]time.Time{},
 		watches: map[quorum.MemberID]chan struct{}{},
 	}
 }
 
-// watchMember returns a channel that the next message of member closes.
-func (t *contactTable) watchMember(member quorum.MemberID) <-chan struct{} {
+// WatchMember returns a channel that the next message of member closes.
+func (t *Contacts) WatchMember(member quorum.MemberID) <-chan struct{} {
 	if t.watches[member] == nil {
 		t.watches[member] = make(chan struct{})
 	}
 	return t.watches[member]
 }
 
-// getSilence returns the time since the last message of member.
-func (t *contactTable) getSilence(member quorum.MemberID) time.Duration {
+// GetSilence returns the time since the last message of member.
+func (t *Contacts) GetSilence(member quorum.MemberID) time.Duration {
 	return time.Since(t.last[member].time)
 }
 
-// admitsProbe returns true at most once per interval for each member.
-func (t *contactTable) admitsProbe(member quorum.MemberID, interval time.Duration) bool {
+// AdmitsProbe returns true at most once per interval for each member.
+func (t *Contacts) AdmitsProbe(member quorum.MemberID, interval time.Duration) bool {
 	if time.Since(t.probeTimes[member]) < interval {
 		return false
 	}
@@ -96,7 +99,8 @@ func (t *contactTable) admitsProbe(member quorum.MemberID, interval time.Duratio
 	return true
 }
 
-func (t *contactTable) recordMessage(message *raftpb.Message, electionTimeout time.Duration) {
+// RecordMessage records the arrival of message.
+func (t *Contacts) RecordMessage(message *raftpb.Message, electionTimeout time.Duration) {
 	sender, current := quorum.MemberID(message.GetFrom()), contact{time: time.Now()}
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgApp, raftpb.MsgAppResp:
@@ -111,4 +115,33 @@ func (t *contactTable) recordMessage(message *raftpb.Message, electionTimeout ti
 		close(watch)
 		delete(t.watches, sender)
 	}
+}
+
+// HasEchoedSince reports whether member has echoed the timestamp of a heartbeat that was sent at or after startTime.
+func (t *Contacts) HasEchoedSince(member quorum.MemberID, startTime time.Time) bool {
+	return !t.last[member].echoedTime.Before(startTime)
+}
+
+// StartHeartbeat returns the timestamp for an extra heartbeat, unless one has been sent since startTime and within interval.
+func (t *Contacts) StartHeartbeat(startTime time.Time, interval time.Duration) (timestamp time.Duration, isDue bool) {
+	if !t.extraHeartbeatTime.Before(startTime) && time.Since(t.extraHeartbeatTime) < interval {
+		return 0, false
+	}
+	t.extraHeartbeatTime = time.Now()
+	return t.extraHeartbeatTime.Sub(t.creationTime), true
+}
+
+// RecordEcho records that member has echoed a timestamp of StartHeartbeat.
+func (t *Contacts) RecordEcho(member quorum.MemberID, timestamp time.Duration) {
+	if last, sendTime := t.last[member], t.creationTime.Add(timestamp); sendTime.After(last.echoedTime) {
+		last.echoedTime = sendTime
+		t.last[member] = last
+	}
+}
+
+// ForgetOtherMembers drops everything about the members outside membership.
+func (t *Contacts) ForgetOtherMembers(membership quorum.Membership) {
+	quorum.ForgetOtherMembers(t.last, membership)
+	quorum.ForgetOtherMembers(t.probeTimes, membership)
+	quorum.ForgetOtherMembers(t.watches, membership)
 }

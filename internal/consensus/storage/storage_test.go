@@ -1,0 +1,46 @@
+package storage
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+func TestLogIsKeptForAMemberAfterItsSnapshot(t *testing.T) {
+	retention := LogRetention{RetainedCount: 100, SnapshotIndexes: map[quorum.MemberID]uint64{2: 500}}
+	planTruncation := func(truncatedIndex, appliedIndex, matchIndex uint64) uint64 {
+		return retention.PlanTruncation(truncatedIndex, appliedIndex, func(quorum.MemberID) (tracker.Progress, bool) {
+			return tracker.Progress{Match: matchIndex}, true
+		})
+	}
+	require.Zero(t, planTruncation(0, 110, 0))
+	require.EqualValues(t, 500, planTruncation(0, 1000, 0))
+	require.EqualValues(t, 10_400, planTruncation(500, 10_500, 0), "the member is too far behind")
+	require.EqualValues(t, 900, planTruncation(500, 1000, 990))
+	require.Empty(t, retention.SnapshotIndexes)
+}
+
+func TestSnapshotReceiverTakesOnlyTheNextChunkOfTheLatestTransfer(t *testing.T) {
+	receiver := SnapshotReceiver{Database: NewDatabase(vfs.NewMem(), "catalog", MaxMemTableSize, slog.New(slog.DiscardHandler), func(error) {})}
+	var installedIDs []uint64
+	receiveChunk := func(transferID uint64, sequence int, chunk []byte) error {
+		return receiver.ReceiveChunk(t.Context(), &SnapshotChunk{TransferID: transferID, Sequence: sequence, Chunk: chunk}, func(transfer *IncomingSnapshot) error {
+			installedIDs = append(installedIDs, transfer.transferID)
+			return nil
+		})
+	}
+	chunk := AppendRecord(nil, []byte("key"), []byte("value"))
+	require.NoError(t, receiveChunk(1, 0, chunk))
+	require.NoError(t, receiveChunk(2, 0, chunk))
+	require.ErrorIs(t, receiveChunk(1, 1, nil), errcode.ErrStale)
+	require.ErrorIs(t, receiveChunk(2, 2, nil), errcode.ErrStale)
+	require.NoError(t, receiveChunk(2, 1, nil))
+	require.Equal(t, []uint64{2}, installedIDs)
+	require.Nil(t, receiver.transfer)
+}
