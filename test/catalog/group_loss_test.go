@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 )
 
@@ -26,11 +26,10 @@ func putBetweenLosses(t *testing.T, cluster *clustertest.Cluster, voters []strin
 	cluster.Kill(others[2][:len(leaderGroup)], others[4], others[6])
 }
 
-// expectCatalogOutage marks the lookup of "key" as expected to fail.
-func expectCatalogOutage(t *testing.T, cluster *clustertest.Cluster) {
+// requireCatalogOutage requires that the lookup of "key" is refused.
+func requireCatalogOutage(t *testing.T, cluster *clustertest.Cluster) {
 	_, err := clienttest.Open(t, cluster, coset.Options{Timeout: 15 * time.Second}).Stat(t.Context(), bucket, "key")
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
-	assert.ErrorIs(t, err, coset.ErrUnavailable)
+	require.ErrorIs(t, err, coset.ErrUnavailable)
 }
 
 func TestPutAfterASilentVoterLossSurvivesAGroupPlusTwoVoters(t *testing.T) {
@@ -40,16 +39,19 @@ func TestPutAfterASilentVoterLossSurvivesAGroupPlusTwoVoters(t *testing.T) {
 	})
 }
 
-func TestKnownBugPutAfterFailedVoterReplacementsNeedsARecovery(t *testing.T) {
+func TestRecoveryAfterFailedVoterReplacementsLosesNoPut(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
 		spares := slices.DeleteFunc(clustertest.FormatTargets(cluster.GetConfig().ListServers()...), func(name string) bool { return slices.Contains(voters, name) })
 		cluster.SetDiskFault(memdisk.Fault{PathContains: "/catalog/", Err: syscall.EACCES}, spares...)
 		putBetweenLosses(t, cluster, voters)
-		expectCatalogOutage(t, cluster)
+		requireCatalogOutage(t, cluster)
+		output, err := recoverCatalog(t, cluster, false)
+		require.NoError(t, err, output)
+		requireKey(t, cluster, "new")
 	})
 }
 
-func TestKnownBugColdStartWaitsForALostGroupPlusTwoVoters(t *testing.T) {
+func TestColdStartWithoutAGroupPlusTwoVotersNeedsAConfirmation(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
 		cluster.CutPower("all")
 		lost := cluster.ResolveTargets("g00", voters[2], voters[4])
@@ -58,7 +60,13 @@ func TestKnownBugColdStartWaitsForALostGroupPlusTwoVoters(t *testing.T) {
 				cluster.Launch(server.String())
 			}
 		}
-		expectCatalogOutage(t, cluster)
+		requireCatalogOutage(t, cluster)
+		_, err := recoverCatalog(t, cluster, false)
+		require.ErrorContains(t, err, "--confirm")
+		requireRecovery(t, cluster, true)
+		require.NoError(t, cluster.Session.Catalog.AcceptLostCommits(t.Context()))
+		_, err = cluster.Session.Catalog.Lookup(t.Context(), bucket, "key")
+		require.NoError(t, err)
 	})
 }
 

@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/lineage"
@@ -102,7 +100,7 @@ func TestIsolatedCoordinatorInTheLeadersGroupIsReplaced(t *testing.T) {
 }
 
 // With 5 groups the leader's group has a second voter, so the reports of its isolated coordinator succeed.
-func TestKnownBugIsolatedCoordinatorBesideTwoVotersDelaysRepair(t *testing.T) {
+func TestIsolatedCoordinatorBesideTwoVotersOnlyDelaysRepair(t *testing.T) {
 	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
 		f.putObjects("key")
 		f.WaitUntilHealthy()
@@ -114,8 +112,7 @@ func TestKnownBugIsolatedCoordinatorBesideTwoVotersDelaysRepair(t *testing.T) {
 		f.Wipe(wiped...)
 		f.Start(wiped...)
 		hasBothShares := func() bool { return f.countHeldShares(wiped...) == 2 }
-		isRebuilt := clustertest.PollUntil(30*time.Second, hasBothShares)
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isRebuilt) })
+		require.False(t, clustertest.PollUntil(30*time.Second, hasBothShares), "docs/consensus.md states this delay as a limit")
 		require.False(t, f.FetchReport().Healthy)
 		f.requireContents()
 		f.Kill(topology.ServerID{Group: group}.String())

@@ -84,7 +84,7 @@ func (r *Report) AdviseOnQuorum() string {
 	case len(r.Voters) == 0 && r.ServersUp < r.ServersTotal:
 		return "start the servers that are down, because no server knows the voters yet; if their disks are lost, " + recovery
 	case r.answerCount < r.lineageQuorumSize:
-		return "start the servers that are down; a cold start of the catalog needs half of all servers plus 8"
+		return "start the servers that are down; a cold start of the catalog needs half of the installed servers plus 8"
 	default:
 		return "no voter can be started; check the network between the voters and their logs, and if they have lost their state " +
 			"or wait for a confirmation, " + recovery

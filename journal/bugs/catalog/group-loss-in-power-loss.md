@@ -11,7 +11,7 @@ and the empty disks show which. A voter that deleted its state after its removal
 
 **The refusal that stays.** Take two histories of voters in groups A to E. In the first, all hold the last commit, and A, B1 and C1 are destroyed. In the second, the commit is on A, B1, C1 and D, the power
 fails, D is rolled back, and A, B1 and C1 are slow to start. The 6 voters that answer see the same in both, and the second is within the promise. Starting would lose its commit, so the gate refuses while a
-missing voter is silent. Starting those servers with empty disks ends the wait. `TestKnownBugColdStartWaitsForALostGroupPlusTwoVoters` shows it.
+missing voter is silent. Starting those servers with empty disks ends the wait. `TestColdStartWithoutAGroupPlusTwoVotersNeedsAConfirmation` shows it.
 
 A second reading confirmed the argument and its premise, that only voters record commits. The second history cannot be excluded by a larger write quorum: deletes must succeed at once while E, B2 and C2 are down, which leaves exactly those 6.
 The other servers could tell the histories apart only if 46 of them synced every such commit and every vote before it took effect. That is a second quorum beside Raft's, which would stop the catalog with 30 to 45 servers and add

@@ -12,7 +12,7 @@ Waiting for the next tick instead made `TestNoVoterDelaysPutsForLong` fail in 2 
 **Cost.** With 5 groups, a put on an idle cluster waits for the slowest of 10 voters instead of the sixth: at most one more round trip. A change of leader in that wait makes the client repeat the request.
 
 **What remains.** As documented, puts stop waiting after 15 s if a lossless recovery stays possible, after 5 failed replacements, and if no server has room for a voter.
-They are durable, and `recover-catalog` loses nothing. Waiting longer would break the promised bound on a put's delay. `TestKnownBugPutAfterFailedVoterReplacementsNeedsARecovery` shows it.
+They are durable, and `recover-catalog` loses nothing. Waiting longer would break the promised bound on a put's delay. `TestRecoveryAfterFailedVoterReplacementsLosesNoPut` shows it.
 A voter whose disk blocks also counts as live for 8 s, because a shorter limit would stop puts whenever a hard disk retries a sector.
 `status` once counted it too, and so broke the promise that the catalog works unaided after a loss "while `status` shows no missing voter".
 The leader now proposes an empty entry for each status, which counts only the voters that store it within 1 s: `TestStatusOmitsAVoterWhoseDiskHasJustBlocked`.

@@ -20,7 +20,7 @@ The plan ignored followers that had a leader. The survey reported a member that 
 **Cost.** The catalog refuses with fewer than 30 of 75 servers. A restore, and a recovery without a quorum, take 11 s longer. The leader sends one small request to every server every 2 s.
 The poll and the survey have new fields, which earlier releases ignore.
 
-**What remains.** The lease relies on the rate of the monotonic clock (`TestKnownBugQuorumWithStoppedClocksServesAfterRecovery`). Without a clock, every read would have to reach 30 servers. [Mutations](partitioned-quorum-acknowledges.md) need no clock, and [replacements of running servers](replacements-of-running-servers.md) defeat the count. The lease needs at most a majority of the active servers, or adding ten groups before starting them would stop the catalog. A recovery that
+**What remained,** until the [arbiter groups](../../decisions/arbiter-groups.md). The lease relied on the monotonic clock, which stops in a suspension (`TestSuspendedQuorumRefusesAfterRecovery`). Without a clock, every read would have to reach 30 servers. [Mutations](partitioned-quorum-acknowledges.md) need no clock, and [replacements of running servers](replacements-of-running-servers.md) defeat the count. The lease needs at most a majority of the active servers, or adding ten groups before starting them would stop the catalog. A recovery that
 relies on such groups could therefore [overlap with it](recovery-with-inactive-groups.md).
 
 **Tests.** `TestMinorityOfServersCanNeitherRecoverNorRestore`, `TestServersWithEmptyDisksCountForARecovery`, `TestPartitionedQuorumStopsBeforeItsSuccessorServes`,

@@ -13,4 +13,6 @@
 **Left.** The count is the former one if no voter answers, or if the one that decides runs an earlier release or has missed the drain. The restored voters' gate does not check it.
 A larger lease would close that, but then groups that were added and not started, or drained and stopped, would stop the catalog.
 
-**Tests.** `TestRecoveryRefusesWhileMissingServersCanHoldALease` and `TestRecoveryWithUnreportedGroupsFollowsTheEndOfTheLease`. `TestKnownBugRestoreWithUnreportedGroupsMakesTwoCatalogs` is expected to fail.
+**Second fix.** A replicated record of [arbiter groups](../../decisions/arbiter-groups.md) replaced both counts, and closed what was left. It also ended a stall: groups that were not installed had blocked a cold start.
+
+**Tests.** `TestRecoveryRefusesWhileMissingServersCanHoldALease`, `TestRecoveryWithUnreportedGroupsFollowsTheEndOfTheLease`, `TestRestoreWithUnreportedGroupsMakesNoSecondCatalog` and `TestUninstalledGroupsBlockNeitherAColdStartNorARecovery`.
