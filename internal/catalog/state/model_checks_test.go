@@ -168,7 +168,8 @@ func (m *model) checkSegments() {
 	for _, statement := range m.ClassifyShares(request) {
 		_, isRetained := m.retainedUntil[statement.ID]
 		isNeeded, placement := isRetained || slices.Contains(liveIDs, statement.ID), indexed[statement.ID]
-		require.Equal(m, []bool{isNeeded, isNeeded, isNeeded}, []bool{placement != nil, !m.declaredDead[statement.ID], statement.State != catalog.ShareDead})
+		isGone := statement.State == catalog.ShareDead || statement.State == catalog.ShareAbsent
+		require.Equal(m, []bool{isNeeded, isNeeded, isNeeded}, []bool{placement != nil, !m.declaredDead[statement.ID], !isGone})
 		if isNeeded && placement.HasGroup(clusterGroup) {
 			require.Equal(m, catalog.ShareLive, statement.State)
 		} else if isNeeded && placement.Successor == 0 {
