@@ -20,7 +20,7 @@ func TestStoreSearchFindsMutations(t *testing.T) {
 	}
 	for name, edits := range map[string][]overlay.Edit{
 		"index with lost commits is trusted": {
-			edit("load_index.go", "len(numbers) != 2 || numbers[0] != 0", "false"), edit("load_index.go", "numbers[1]", "numbers[len(numbers)-1]"),
+			edit("index/read.go", "len(numbers) != 2 || numbers[0] != 0", "false"), edit("index/read.go", "numbers[1]", "numbers[len(numbers)-1]"),
 		},
 		"old index is trusted": {edit("load_index.go", "hasStamps && stamps[number] != log.stamp", "false")},
 		"files of a missing log are removed": {
@@ -29,7 +29,7 @@ func TestStoreSearchFindsMutations(t *testing.T) {
 		},
 		"unlisted files are removed": {edit("reindex.go", "return s.reindexRecord(&found)", "return false, nil")},
 		"scan ends at an unreadable block": {
-			edit("scan.go", "maxUnreadableBlockCount = 256", "maxUnreadableBlockCount = 1"),
+			edit("log.go", "maxUnreadableBlockCount = 256", "maxUnreadableBlockCount = 1"),
 		},
 		"quarantine is not synced": {edit("quarantine.go", "file.SyncData(), ", "")},
 		"removal is not synced":    {edit("erase.go", "len(erased.files) > 0", "false")},
