@@ -50,7 +50,7 @@ var mutations = map[string]mutationCase{
 	}},
 	"restore-after-moves": {"restore", 10, `violation of (safety|liveness)`, []overlay.Edit{
 		mutation.NewEdit("catalog/service/controller.go", "c.service.runLocator(ctx)", "_ = ctx"),
-		mutation.NewEdit("catalog/state/statements.go", "|| v.isUnconfirmed(record)", ""),
+		mutation.NewEdit("catalog/state/statements.go", "case v.isUnconfirmed(record):", "case false:"),
 	}},
 	"cold-start-without-lineage": {"recovery-return", 5, `violation of safety`, []overlay.Edit{
 		mutation.NewEdit("consensus/lease.go", "if !n.options.skipsCensus {", "if false {"),
@@ -78,7 +78,8 @@ var mutations = map[string]mutationCase{
 		mutation.NewEdit("repair/scrub/progress_store.go", "p.readFile(contents); err", "fs.ErrNotExist; err"),
 	}},
 	"ticket-check": {"late-requests", 5, `not linearizable`, []overlay.Edit{
-		mutation.NewEdit("catalog/ordering/table.go", "if a.ticket.Sequence != 0 &&", "if false &&"),
+		mutation.NewEdit("catalog/ordering/table.go", "if a.ticket.LeadershipID != leadershipID ||", "if false && (a.ticket.LeadershipID != leadershipID ||"),
+		mutation.NewEdit("catalog/ordering/table.go", "(a.accesses, position) != nil {", "(a.accesses, position) != nil) {"),
 	}},
 	"purge-asks-no-server": {"purge", 5, `has a share of segment`, []overlay.Edit{
 		mutation.NewEdit("../purge.go", "if !p.isConfirmationCurrent {", "if false {"),
