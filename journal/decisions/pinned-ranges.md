@@ -92,6 +92,7 @@ A relay holds each client after its first bytes. The key is overwritten, the gat
 | s5cmd 2.3, Arrow 25, samtools 1.16 and 1.23.1 | 412, exit code 1 | Right bytes | Two versions, exit code 0 |
 | AWS CLI 2.9 and 2.36, boto3 1.26 and 1.43, rclone 1.60 and 1.73 | 412, the command fails | Right bytes | Not run |
 
+Arrow and boto3 1.26 were still refused after a pause of 16 minutes. Arrow receives an error into the range's buffer, so for a range of 10 bytes it reports only "Failed to flush response stream".
 With a token, zarr, Polars, `rclone mount` and s3fs-fuse read their own overwrites. On an idle local cluster, `coset gateway credentials` takes 10 to 30 ms. The first request of
 a new presigned URL took 1.0, 1.3 and 1.4 s, and the second 2 to 7 ms.
 
