@@ -108,7 +108,7 @@ func TestConstantProxyDelayIsNoClockOffset(t *testing.T) {
 
 func TestSlowClockDelaysOnlyTheNextChangeOfAKey(t *testing.T) {
 	runInVirtualTime(t, func(f *fixture) {
-		const clockLag = time.Minute
+		const clockLag = 10 * time.Second
 		first, second, other := f.signRequest("PUT", "key", nil), f.signRequest("PUT", "key", nil), f.signRequest("PUT", "other", nil)
 		time.Sleep(clockLag)
 		require.Equal(f, []int{http.StatusOK, http.StatusServiceUnavailable, http.StatusOK}, []int{first(false), second(false), other(false)})
