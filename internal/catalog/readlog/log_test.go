@@ -84,7 +84,11 @@ func newEntry(key string, isCopy bool) Entry {
 }
 
 func TestPowerLossAtAnyTimeKeepsEveryUncommittedEntry(t *testing.T) {
-	for seed := range uint64(10) {
+	seedCount := uint64(10)
+	if testing.Short() {
+		seedCount = 2
+	}
+	for seed := range seedCount {
 		synctest.Test(t, func(t *testing.T) {
 			v, random := newTestVoter(t), rand.New(rand.NewPCG(seed, 0))
 			var added []string
