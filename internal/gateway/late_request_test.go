@@ -207,6 +207,30 @@ func TestEveryLateAttemptOnOneConnectionIsRefused(t *testing.T) {
 	})
 }
 
+func TestLateDeleteDoesNotUndoAWriteThatChangedNothing(t *testing.T) {
+	runInVirtualTime(t, func(f *fixture) {
+		f.bucket = "archive"
+		f.requireStatus(http.StatusOK, "PUT", "", nil, "X-Amz-Coset-Write-Once", "true")
+		contents := map[string][]byte{"small": []byte("ACGT"), "large": generateBytes(1, 1<<20), "undeleted": nil}
+		var senders []func(bool) int
+		for key, data := range contents {
+			f.putObject(key, data)
+			senders = append(senders, f.signRequest("DELETE", key, nil))
+		}
+		time.Sleep(2 * time.Second)
+		f.putObject("small", contents["small"])
+		f.putObject("large", contents["large"])
+		info, err := f.client.Stat(f.Context(), f.bucket, "undeleted")
+		require.NoError(f, err)
+		_, err = f.client.Undelete(f.Context(), f.bucket, "undeleted", info.Version, coset.Conditions{})
+		require.NoError(f, err)
+		for _, send := range senders {
+			require.Equal(f, http.StatusServiceUnavailable, send(false))
+		}
+		f.requireStatus(http.StatusNoContent, "DELETE", "small", nil)
+	})
+}
+
 func TestSlowPutAfterDeleteSucceeds(t *testing.T) {
 	runInVirtualTime(t, func(f *fixture) {
 		f.putObject("key", nil)

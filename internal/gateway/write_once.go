@@ -109,11 +109,12 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 	if stored.hash.Sum64() != digest.hash.Sum64() {
 		return coset.ObjectInfo{}, errWriteOnce
 	}
-	return object.GetInfo(), nil
+	return object.GetInfo(), g.checkStillCurrent(r, object.GetInfo().Version)
 }
 
 // checkStillCurrent returns nil if version is current in the request's key, which is in a write-once bucket. It needs no read grant:
-// the catalog refuses this write in any case, and evaluates IfMatch before the write-once rule.
+// the catalog refuses this write in any case, and evaluates IfMatch before the write-once rule. It then records a change of the key,
+// so that no earlier delete can follow.
 func (g *Gateway) checkStillCurrent(r *request, version coset.VersionID) error {
 	_, err := g.client.Put(r.Context(), r.bucket, r.key, strings.NewReader(""), coset.PutOptions{Conditions: coset.Conditions{IfMatch: version}})
 	switch {

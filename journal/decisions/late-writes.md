@@ -35,7 +35,8 @@ leader's answer, at most 250 ms later. A slower query is repeated once, so that 
 | Purge tombstone, under the length and hash of the key or prefix | The last purge, also one that matched nothing | Permanent, as the purge markers are: one per distinct argument |
 
 `RecordedSince` is the position after which every change has its record. A request with a lower limit is refused. The end of the upgrade, a restore and the expiry of a tombstone raise it.
-A rewrite, the expiry of a kept version and the destruction of a noncurrent one are no changes. A delete that has no effect is never refused. One late key refuses a whole `DeleteObjects`, because clients repeat a 503 but not a failed key.
+A rewrite, the expiry of a kept version and the destruction of a noncurrent one are no changes. An acknowledged request that leaves the version in place is one: a repeated PUT in a write-once bucket, or an undelete of the current version.
+At first it was not, and a tester (a model) had a late DELETE remove such a key. A delete that has no effect is never refused. One late key refuses a whole `DeleteObjects`, because clients repeat a 503 but not a failed key.
 
 **A purge takes at least 1.1 s.** A signature in the second of the purge may be from before it, so it must be refused. `Purge` returns in a later second, and a PUT that follows it is then accepted.
 

@@ -49,6 +49,9 @@ func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previou
 	if !isRewrite(condition) {
 		if err == nil {
 			err = t.checkKeyUnchanged(bucket, key, previous)
+		} else if errcode.GetCode(err) == errcode.WriteOnce && condition.IfMatch != nil {
+			// This refusal is the only one that writes: a gateway acknowledges the repetition of a write with it.
+			t.renewCurrentVersion(bucket.Name, key, previous)
 		}
 		return err
 	}

@@ -106,6 +106,15 @@ func (t *transaction) recordWrittenVersion(bucket, key string, previous, object 
 	}
 }
 
+// renewCurrentVersion counts as a change of key for an acknowledged request that leaves current in place.
+func (t *transaction) renewCurrentVersion(bucket, key string, current *objectRecord) {
+	if t.hasFormat5() {
+		current.History = t.getKeyHistory(current)
+		current.ChangedAt = t.counters.Position
+		t.storeRecord(makeObjectKey(bucket, key), current)
+	}
+}
+
 // getKeyHistory adds that a lost history may have had other versions.
 func (v *View) getKeyHistory(object *objectRecord) catalog.KeyHistory {
 	history, restorePosition := object.History, v.getCounters().RestorePosition

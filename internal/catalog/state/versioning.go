@@ -150,6 +150,7 @@ func (t *transaction) undeleteVersion(request *catalog.UndeleteRequest) error {
 		if err := checkUndeleteCondition(bucket, request, current); err != nil {
 			return err
 		}
+		t.renewCurrentVersion(bucket.Name, request.Key, current)
 		t.result.Version = new(current.getSummary())
 		return nil
 	}
