@@ -27,6 +27,7 @@ Lookup p50 and p99 in ms, in virtual time: 10 voters, 40 clients, a round trip o
 | 30 ms | 52; 81 | 74; 90 |
 
 So a lookup pays one sync, and two at the peak, where each voter syncs without a pause. The model has no competing reads, which lengthen a hard disk's syncs.
-The lookup no longer runs on the connection's read loop. On a shared machine with a load average above 240, real processes served 2,660 lookups/s without a failure, before and after; the noise hid any difference.
+The lookup no longer runs on the connection's read loop. With real processes at 2,660 lookups/s and 400 commits/s, `test/benchmark/catalog` used 10% more CPU in all, in two pairs of runs (242 and 266 s; 207 and 228 s).
+The machine was shared, with a load average above 240, so its latencies say nothing: their p50 ranged from 18 ms to 5.6 s. No hard disk was measured.
 
 A voter whose disk blocks answers once the record is committed. One whose write fails answers from memory, because a cluster with full disks must serve reads.

@@ -84,6 +84,7 @@ func TestGroupIsRebuiltLowestMarginFirst(t *testing.T) {
 		require.Equal(t, catalog.RepairProgress{
 			Generations: progress.Generations, Surveys: map[topology.PlacementID]catalog.PlacementSurvey{1: {Sequence: f.lastSequence, MaxMissingCount: 5}},
 			IsSurveyComplete: true, DegradedSegmentCount: 3, RemainingBytes: 5 * (2*smallLength + largeLength), StallReason: "repair is paused",
+			Rebuild: &catalog.Rebuild{StartedAt: progress.Rebuild.StartedAt, TotalBytes: 5 * (2*smallLength + largeLength)},
 		}, progress)
 		require.Zero(t, f.CountRepairBytes(transport.CrossGroupLink))
 
