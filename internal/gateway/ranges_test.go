@@ -229,6 +229,7 @@ func checkRangesOfKeptVersions(f *fixture) {
 	require.NoError(f, f.client.ConfigureBucket(f.Context(), f.bucket, coset.BucketSettings{Versioning: new(coset.VersioningSuspended)}))
 	f.putObject("null", []byte("bbbb"))
 	reader.requireRange("null?versionId=null", "2-3", refused)
+	f.newSession().requireRange("null?versionId=null", "2-3", "bb")
 }
 
 func checkVersionRegions(f *fixture) {

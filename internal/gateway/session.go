@@ -41,9 +41,8 @@ func (r *request) addKeyHistory(conditions *coset.Conditions, copiedVersion cose
 // startRead precedes the lookup of a read in bucket. selectedVersion and etags are the request's version ID and validators.
 func (g *Gateway) startRead(r *request, bucket string, mayBePartial bool, selectedVersion coset.VersionID, etags ...string) (*readpin.Read, error) {
 	pin := readpin.Pin{
-		HasVersionID:     selectedVersion != coset.VersionID{} && selectedVersion != coset.NullVersion,
-		HasNullVersionID: selectedVersion == coset.NullVersion,
-		Region:           r.verified.GetRegion(), Session: r.session, PresignedAt: r.verified.GetPresignTime(),
+		HasVersionID: selectedVersion != coset.VersionID{} && selectedVersion != coset.NullVersion,
+		Region:       r.verified.GetRegion(), Session: r.session, PresignedAt: r.verified.GetPresignTime(),
 	}
 	for _, etag := range etags {
 		pin.Validators = append(pin.Validators, s3id.ParseETag[coset.VersionID](etag))

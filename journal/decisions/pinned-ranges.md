@@ -51,6 +51,7 @@ memory, so a restart or another gateway changes nothing.
 - **Undelete and promotion** count as a change, and end rule 5: the writer may have read the newer version meanwhile. An undelete of the last version and `coset rewrite` keep the bytes and the position.
 - **A copy of a key onto itself** inherits its source's history, because the bytes are the same and its commit is conditional on that source. So `chmod` or a new modification time
   ends no read. Nor does it count as the copier's own write: that would admit a stale reader to another client's bytes.
+- **The version ID `null`** names no version, and still selects a kept one while the key is deleted. Its lookup therefore reports the position of the write, not that of the delete.
 - **Restores.** Positions skip the lost history, and every lookup returns `OtherVersionUntil` ≥ the restore's position. So all earlier tokens and URLs are refused.
 - **Part copies** are refused at the part. Accepting them and checking at the completion that they cover one whole version would be sound for the bytes, but the
   upload's metadata, with rclone's MD5, comes from the client's earlier HEAD. The completion still refuses unnamed parts of two versions of one key, also in an unpinned bucket.
@@ -101,6 +102,7 @@ a new presigned URL took 1.0, 1.3 and 1.4 s, and the second 2 to 7 ms.
 | Case | Reason |
 |---|---|
 | A download that a new process resumes (`s3cmd get --continue`), or a file and its index | Each process, or open file, has its own pin. |
+| An overwrite by a thread or a forked worker of the reading process | It has the same token, so its requests equal those of "write, then read", which rule 5 must serve. |
 | Static keys, and an overwrite before the upgrade, in a history that a restore has lost, or whose tombstone has expired | The catalog has no record. Counting every such key as overwritten would end static keys. |
 | A presigned URL across gateways whose clocks differ by over 0.1 s, and an overwrite within that difference of its signature | Its only state is a time. |
 

@@ -44,6 +44,10 @@ func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, 
 	}
 	if request.Purpose&catalog.WithKeyHistory != 0 {
 		version.KeyHistory = v.getKeyHistory(object)
+		// NullVersion selects a kept version even while the key is deleted, until the next write replaces it.
+		if request.Version != nil && *request.Version == catalog.NullVersion && version.HasPredecessor {
+			version.OtherVersionUntil = max(version.OtherVersionUntil, object.ChangedAt)
+		}
 	} else if version.KeyHistory = (catalog.KeyHistory{}); version.Alias != nil {
 		version.Alias.KeyHistory = catalog.KeyHistory{}
 	}

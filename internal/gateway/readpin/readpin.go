@@ -25,7 +25,7 @@ type Catalog interface {
 // Pin is what a request shows about the version that its client expects.
 type Pin struct {
 	// HasVersionID is set if the request selects its version by an ID other than null.
-	HasVersionID, HasNullVersionID bool
+	HasVersionID bool
 	// Validators holds the version of each conditional header that has exactly one ETag.
 	Validators []coset.VersionID
 	// Region is the signing region.
@@ -105,12 +105,6 @@ func (r *Read) CheckRange(ctx context.Context, info coset.ObjectInfo) error {
 
 func (r *Read) isPinned(ctx context.Context, info coset.ObjectInfo) (bool, error) {
 	session := r.pin.Session
-	// In a versioned bucket, the ID null also selects an earlier version after it has ceased to be current.
-	if r.pin.HasNullVersionID && info.HasPredecessor {
-		if bucket, err := r.checker.catalog.StatBucket(ctx, info.Bucket); err != nil || bucket.Versioning != coset.Unversioned {
-			return false, err
-		}
-	}
 	switch {
 	case info.OtherVersionUntil <= session.Position:
 		return true, nil
@@ -128,7 +122,7 @@ func (r *Read) formatAdvice() string {
 		return "The key was overwritten after this URL was signed. Sign a new URL"
 	case r.pin.Session.Position != 0:
 		return "The key was overwritten after this process got its session token. " +
-			"Run the command again, or create a new client, with the settings that coset gateway prints or writes with --env-file"
+			"Run the command again, or create a new boto3.Session or Arrow filesystem, with the settings that coset gateway prints or writes with --env-file"
 	default:
 		return "The key was overwritten, and this range may continue a read of its earlier contents. " +
 			"Use the settings that coset gateway prints or writes with --env-file, or send If-Match"

@@ -16,5 +16,11 @@ echo six >"source/lane 1/a b+c.txt"
 s3cmd sync source/ s3://s3cmd/run/
 test "$(coset get "s3cmd/run/lane 1/a b+c.txt" -)" = six
 
+# A copy in parts of an overwritten key needs a session token.
+s3cmd put source/large.bin s3://s3cmd/run/
+sed '$a multipart_copy_chunk_size_mb = 5' "$S3CMD_CONFIG" >parts.s3cfg
+s3cmd --config parts.s3cfg cp s3://s3cmd/run/large.bin s3://s3cmd/parts
+coset get s3cmd/parts - | cmp - source/large.bin
+
 s3cmd del --recursive --force s3://s3cmd
 s3cmd rb s3://s3cmd

@@ -17,5 +17,6 @@ export HTS_S3_HOST={{quote .Address}} HTS_S3_ADDRESS_STYLE=path HTS_S3_S3CFG={{q
 unset RCLONE_CONFIG_COSET_ACCESS_KEY_ID RCLONE_CONFIG_COSET_SECRET_ACCESS_KEY
 export RCLONE_CONFIG_COSET_TYPE=s3 RCLONE_CONFIG_COSET_PROVIDER=Other RCLONE_CONFIG_COSET_ENV_AUTH=true RCLONE_CONFIG_COSET_ENDPOINT={{$url}}
 
-# s3cmd and s5cmd
+# s3cmd, which has no credential_process, and s5cmd
+s3cmd() (eval "$({{quote .Executable}} gateway credentials --shell)" && exec s3cmd --access_token="$AWS_SESSION_TOKEN" "$@")
 export S3CMD_CONFIG={{quote (print .Directory "/s3cmd.s3cfg")}} S3_ENDPOINT_URL={{$url}}
