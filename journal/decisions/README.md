@@ -1,6 +1,7 @@
 # Decisions
 
 - [Direct or forwarded aggregation](aggregation-shape.md)
+- [At most one catalog: arbiter groups and applied machines](arbiter-groups.md)
 - [Repair on a link that readers keep busy](busy-links.md)
 - [The catalog's lineage](catalog-lineage.md)
 - [Catalog requests: retries, lookups and moves](catalog-requests.md)
@@ -15,6 +16,7 @@
 - [Two rules that protect live shares](deletion-and-reports.md)
 - [One deletion queue, and what a purge confirms](deletion-queue.md)
 - [Erasing discarded disks by key rotation](disk-encryption.md)
+- [A model of hard disks below the system calls](disk-model.md)
 - [Failed, slow and full disks](disk-monitor.md)
 - [The entropy source](entropy.md)
 - [Repair on a link with a queue for each host](fair-links.md)
@@ -26,11 +28,16 @@
 - [Key pads in one direction](key-pads.md)
 - [Key relays](key-relays.md)
 - [Large files: the client's side](large-files.md)
+- [Late writes: the catalog refuses a mutation whose key has changed since it was sent](late-writes.md)
 - [The operate grant, and gateway keys that fail closed](least-privilege.md)
 - [Faults in a local cluster](local-cluster.md)
 - [A shorter manual](manual.md)
 - [When the source of a move erases its share](moved-shares.md)
+- [One set of formats for extents, repair, renewal, renames and grants](new-formats.md)
+- [One supported predecessor, and one offline migration](one-predecessor.md)
 - [Packed local repair](packed-local-repair.md)
+- [The client's token pins a download](pinned-ranges.md)
+- [Durable audit records without a leader](read-records.md)
 - [A range in one round trip](read-round-trips.md)
 - [The tail of range reads](read-tail.md)
 - [The CPU time of a rebuild](rebuild-cpu.md)
@@ -54,6 +61,7 @@
 - [Small files: what a request costs on the servers](small-files.md)
 - [A margin that is a lower bound](status-margin.md)
 - [What sync may reuse](sync-verification.md)
+- [Timers that an election or a restart reset](timers-across-elections.md)
 - [The transport](transport.md)
 - [One history for every point in time](undelete-aliases.md)
 - [Continuing a listing of versions after a delete](version-listing.md)
