@@ -1,4 +1,6 @@
 export CGO_ENABLED := 0
+# With one set of flags, all targets and the builds inside tests share their compiled packages.
+export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
@@ -21,15 +23,15 @@ RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),$(SLOW_RACE_P
 .PHONY: build demo test test-all test-arm64 race lint check-generated bench
 
 build:
-	go build -trimpath -o bin/coset -ldflags "-X github.com/tinmoor/coset/internal/buildinfo.commit=$$( \
+	go build -o bin/coset -ldflags "-X github.com/tinmoor/coset/internal/buildinfo.commit=$$( \
 		git describe --always --exclude '*' --abbrev=12 --dirty=-modified 2>/dev/null)" ./cmd/coset
 
 demo: build
-	go run -trimpath ./test/demo -coset bin/coset
+	go run ./test/demo -coset bin/coset
 
-# -trimpath reuses the packages that build has compiled, and lint runs go vet.
+# lint runs go vet.
 test:
-	go test -trimpath -vet=off -short -p $(SHORT_PARALLELISM) -timeout 30m ./...
+	go test -vet=off -short -p $(SHORT_PARALLELISM) -timeout 30m ./...
 
 test-all:
 	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(SLOW_PACKAGES) ./...

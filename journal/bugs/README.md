@@ -5,6 +5,7 @@
 - [An alias answered with another ID than its listing](catalog/alias-differs-from-listing.md)
 - [`admin check` reported a stored share as lacking after one failed probe](catalog/check-reports-share-after-one-failed-probe.md)
 - [A commit counted the acknowledgements of revoked servers](catalog/commit-counts-revoked-servers.md)
+- [Of two conflicting catalogs, one kept serving](catalog/conflicting-catalog-keeps-serving.md)
 - [A voter's crash lost its newest read records](catalog/crash-loses-read-records.md)
 - [A permission or descriptor error could discard a voter's database](catalog/discarded-voter-database.md)
 - [A query with a distant time missed a destroyed version](catalog/distant-time-overflows.md)
@@ -16,6 +17,7 @@
 - [Records of large grants blocked the audit log](catalog/large-audit-records.md)
 - [Late audit records made `--since` skip others](catalog/late-audit-records.md)
 - [A learner with a blocked disk kept a change of voters running for ever](catalog/learner-without-progress.md)
+- [Listings timed out for minutes on a saturated machine](catalog/listings-time-out-under-overload.md)
 - [A maintenance mark left the catalog without its margin](catalog/maintenance-mark-voters.md)
 - [Mutations ignored a condition, or acted on another target](catalog/mutation-ignores-limit.md)
 - [A new voter delayed the lookups that preferred it](catalog/new-voter-delays-lookups.md)
@@ -31,10 +33,11 @@
 - [A confirmed recovery in a partition discarded the other side's writes](catalog/recovery-in-a-partition.md)
 - [A recovery that counted inactive groups made two catalogs](catalog/recovery-with-inactive-groups.md)
 - [A removed voter made a lost quorum look like a partition](catalog/removed-voter-hides-lost-quorum.md)
-- [Replacements of servers that are only cut off make two catalogs (open)](catalog/replacements-of-running-servers.md)
+- [Replacements of servers that are only cut off made two catalogs](catalog/replacements-of-running-servers.md)
 - [One group on old disks ran a second catalog](catalog/second-catalog-from-old-disks.md)
 - [A shutdown in sequence moved every voter into one group](catalog/sequential-shutdown.md)
 - [A shorter retention ended an open read](catalog/shorter-retention-ends-read.md)
+- [Status called the margin unknown after an election](catalog/status-after-election.md)
 - [Voters with outdated certificates blocked a recovery and a restore](catalog/untrusted-voters-block-recovery.md)
 - [A paged listing of versions omitted one](catalog/version-listing-omits-version.md)
 
@@ -51,6 +54,7 @@
 - [set-grants on an outdated CA directory undid a revocation](certificates/outdated-ca-undoes-revocation.md)
 - [An outdated CA's own withdrawal certifies a withdrawn grant](certificates/outdated-withdrawal-certifies-withdrawn-grant.md)
 - [Peers without credentials could block certificate renewals](certificates/renewal-limit.md)
+- [The yearly renewal restored access that had ended](certificates/renewal-restores-ended-access.md)
 - [A restored CA directory could admit a revoked lab again](certificates/restored-ca-readmits-revoked-lab.md)
 - [The end of a CA rotation denied a valid lab](certificates/resumed-session-after-rotation.md)
 - [A revoked key was certified again](certificates/revoked-key-certified-again.md)
@@ -66,6 +70,7 @@
 - [A command that was blocked on a pipe ignored SIGTERM](cli/blocked-pipe-ignores-sigterm.md)
 - [Two runs of `sync` for one large file both failed](cli/concurrent-syncs-both-fail.md)
 - [A copy made a private file readable](cli/copy-drops-file-mode.md)
+- [A denied dry run blamed the catalog, or succeeded](cli/denied-dry-run-blames-the-catalog.md)
 - [A destroyed delete marker misled `undelete`](cli/destroyed-marker-blocks-undelete.md)
 - [Downloads replaced newer local files](cli/download-destroys-local-data.md)
 - [`get` to a descriptor link replaced the redirected file](cli/get-to-descriptor-link.md)
@@ -84,6 +89,7 @@
 - [A running `sync` stored the parts of a purged file](cli/sync-leaves-parts-of-purged-file.md)
 - [`sync` replaced an object that was committed during its upload](cli/sync-overwrites-newer-object.md)
 - [`sync` sealed the SHA-256 of no bytes for a file with a stated size of 0](cli/sync-seals-wrong-checksum.md)
+- [`sync` refused an unchanged large file](cli/sync-second-read-starts-at-the-end.md)
 - [`sync` called changed files unchanged](cli/sync-trusts-commit-time.md)
 - [`sync` uploaded a key whose purge had found nothing](cli/sync-uploads-purged-file.md)
 - [`put -r` and `sync` ran out of file descriptors](cli/tree-exceeds-descriptor-limit.md)
@@ -151,6 +157,7 @@
 - [Idle connections exceeded the gateway's memory limit](gateway/idle-connections-memory.md)
 - [A killed gateway confirmed a write behind a proxy](gateway/killed-gateway-confirms-write.md)
 - [A late mutation destroyed a newer write](gateway/late-mutation.md)
+- [A late PUT undid a confirmed purge](gateway/late-put-undoes-purge.md)
 - [An Arrow dataset joined two versions after a pause](gateway/listed-read-joins-versions.md)
 - [An Arrow data set returned a prefix of a new version](gateway/listed-size-truncates-read.md)
 - [A round trip garbled non-ASCII metadata](gateway/metadata-round-trip.md)
@@ -231,6 +238,7 @@
 - [A running group stayed down](repair/silent-group.md)
 - [A small memory_limit stopped the rebuild of a group](repair/small-memory-limit.md)
 - [A drain that relied on a split did not end](repair/split-overfills-fullest-disk.md)
+- [A restore or a concurrent command brought back a pause of repair](repair/stale-repair-settings.md)
 
 ## `restore`
 

@@ -12,3 +12,5 @@ pending changes [still need `apply-config`](refused-configuration-spreads.md). R
 **Cost.** The lineage exchange has a new field. Servers of an earlier release ignore it, and fetch the configuration from the others. Other changes in that configuration take effect with the addresses. One that also removes a group must be installed on the servers by hand.
 
 **Test.** `TestRecoveryAndRestoreWithReplacementsAtNewAddresses`
+
+Since the [arbiter groups](../../decisions/arbiter-groups.md), the command sends the configuration only with `--fenced`.
