@@ -100,10 +100,9 @@ func (g *Gateway) getObject(r *request) error {
 	return nil
 }
 
-// asksForRange reports whether the request may select less than a whole object, whatever its size.
+// asksForRange includes bytes=0-, with which a reader seeks back to the start of its open file.
 func (r *request) asksForRange() bool {
-	rangeText := r.Header.Get("Range")
-	return rangeText != "" && !strings.EqualFold(rangeText, "bytes=0-") || r.query.Has("partNumber")
+	return r.Header.Get("Range") != "" || r.query.Has("partNumber")
 }
 
 // checkPin follows the lookup of a GET. It also refuses a range beyond the end of a shorter version, because a client

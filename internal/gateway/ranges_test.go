@@ -76,7 +76,7 @@ func checkRangesWithStaticKeys(f *fixture) {
 		client.requireStatus(http.StatusOK, "HEAD", "key", nil)
 		client.requireStatus(http.StatusOK, "GET", "?prefix=key", nil)
 		client.requireContents("key", []byte("bbbb"))
-		for _, byteRange := range []string{"2-3", "0-1", "0-3", "0-99", "-2", "-99", "1-", "9-"} {
+		for _, byteRange := range []string{"2-3", "0-", "0-1", "0-3", "0-99", "-2", "-99", "1-", "9-"} {
 			client.requireRange("key", byteRange, refused)
 		}
 	}
@@ -95,7 +95,6 @@ func checkRangesWithStaticKeys(f *fixture) {
 
 	f.requireRange("key", "0-1", "bb", "If-Match", etag)
 	f.requireRange("key", "0-1", "bb", "If-Range", etag)
-	f.requireRange("key", "0-", "bbbb")
 	f.requireContents("key", []byte("bbbb"), "Range", "bytes=2-", "If-Range", `"other"`)
 	f.requireStatus(http.StatusPartialContent, "HEAD", "key", nil, "Range", "bytes=2-")
 }
@@ -116,6 +115,7 @@ func checkRangesWithTokens(f *fixture) {
 		client.requireStatus(http.StatusOK, "HEAD", "key", nil)
 		client.requireContents("key", []byte("bbbb"))
 		client.requireRange("key", "0-1", refused)
+		client.requireRange("key", "0-", refused)
 	}
 
 	// A process reads its own writes, on every gateway, and nobody else's.
@@ -315,7 +315,7 @@ func TestPresignedURLIsPinnedByItsTime(t *testing.T) {
 				f.requireOverwriteError(getRange("2-3"))
 				time.Sleep(5 * time.Second)
 				f.requireOverwriteError(getRange("2-3"))
-				require.Equal(f, "bbbb", string(getRange("0-").Body))
+				f.requireOverwriteError(getRange("0-"))
 			}
 		}
 	})

@@ -42,9 +42,9 @@ or a part copy with a range, only if one of these holds. Anything else gets 412.
 The first response may also be a HEAD, a listing or a whole GET: the proof needs only that it follows the token. No rule uses the gateway's
 memory, so a restart or another gateway changes nothing.
 
-- **Whole objects** need no pin: a GET without a range, `bytes=0-`, an `If-Range` that does not match, CopyObject and a part copy without a range.
+- **Whole objects** need no pin: a GET without a range, an `If-Range` that does not match, CopyObject and a part copy without a range.
 - **A closed range from 0 is guarded even if it covers the object.** Parallel ranges arrive in any order, so `bytes=0-8388607` of a shorter v2 can follow
-  the later ranges of v1. The same holds for a suffix range and for `partNumber=1`. A request with several ranges gets 501, as before.
+  the later ranges of v1. The same holds for a suffix range and for `partNumber=1`. `bytes=0-` was exempt at first, until a tester (a model) joined two versions with a seek back to the start. A request with several ranges gets 501, as before.
 - **412 precedes 416**, because a client may take 416 for the end of the file.
 - **A date is no validator.** Two versions can share a second, and the leaders' clocks are not ordered.
 - **Deletes.** A tombstone carries the position through a delete, a purge and the deletion of the bucket.
@@ -104,6 +104,7 @@ a new presigned URL took 1.0, 1.3 and 1.4 s, and the second 2 to 7 ms.
 | A download that a new process resumes (`s3cmd get --continue`), or a file and its index | Each process, or open file, has its own pin. |
 | An overwrite by a thread or a forked worker of the reading process | It has the same token, so its requests equal those of "write, then read", which rule 5 must serve. |
 | Static keys, and an overwrite before the upgrade, in a history that a restore has lost, or whose tombstone has expired | The catalog has no record. Counting every such key as overwritten would end static keys. |
+| A needless 412 for a presigned URL from before an outage of all voters | Positions lose the downtime, so the URL counts as that much older. |
 | A presigned URL across gateways whose clocks differ by over 0.1 s, and an overwrite within that difference of its signature | Its only state is a time. |
 
 ## Cost
