@@ -94,6 +94,7 @@ Seeds 1 to 20 were fixed before the first run. Each seed had its own virtual mac
 | 803e833 | 3 seeds at a time on 12 | Interrupted after 100 minutes. Seeds 1, 6, 11, 14, 16, 18 and 20 passed. Seeds 17 and 19, with 150 servers each, failed: for 3 minutes the test could not list or probe the segments within its 10 s. Their catalogs kept committing, and slow leaders handed over again and again. Overload is likely and not confirmed. |
 | 06e4197 | 2 seeds at a time on 32 | Only seeds 17 and 19. Seed 17 passed. Seed 19 failed in its last purge, which 30 of 150 servers did not confirm. See [its cause](../bugs/erasure/failed-log-creation-blocks-purge.md). |
 | 690b616 | 4 seeds at a time on 24 | 19 seeds and the sweeps passed. Seed 6 failed on a [slow scrub](../bugs/store/slow-scrub-of-damaged-store.md). Three mutations were caught, and [`restart-gate` was not](../bugs/tests/stale-quorum-fault-replaces-voters.md). |
+| 25ca459 | One seed at a time, on a saturated machine | Only seeds 6 and 17, which passed, after the fixes of the [slow scrub](../bugs/store/slow-scrub-of-damaged-store.md) and the [listings](../bugs/catalog/listings-time-out-under-overload.md). Seed 19 had passed with most of those fixes. |
 
 In the run of 0269c93, 5 to 20 s passed from deleting every key to 0 stored bytes.
 

@@ -22,7 +22,7 @@ func TestStoreSearchFindsMutations(t *testing.T) {
 		"index with lost commits is trusted": {
 			edit("index/read.go", "len(numbers) != 2 || numbers[0] != 0", "false"), edit("index/read.go", "numbers[1]", "numbers[len(numbers)-1]"),
 		},
-		"old index is trusted": {edit("load_index.go", "hasStamps && stamps[number] != log.stamp", "false")},
+		"old index is trusted": {edit("load_index.go", "hasStamps && stamps[number]", "false && stamps[number]")},
 		"files of a missing log are removed": {
 			edit("reindex.go", "found = *former", "return false, nil"),
 			edit("reindex.go", "current.fileNumber == fileNumber", "current.fileNumber == fileNumber && former == nil"),

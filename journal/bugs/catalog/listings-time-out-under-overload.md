@@ -22,7 +22,8 @@ The leader's two threads were always runnable, and 32% of its CPU time went to t
 | Visits that timed out | 2 | 0 |
 | Load average of the machine | 110 to 240 | 180 to 290 |
 
-Later in the second run, at a load average of about 340, 5 visits timed out, 4 of them in a row.
+The second run lacked the third fix. It passed, but later, at a load average of about 340, 7 of its 51 visits timed out, at one time 4 in a row.
+With all fixes, on the whole machine at load averages of 100 to 260, seeds 17 and 6 passed; 2 of 55 and 1 of 52 visits timed out.
 
 **Rejected.** Doubling the hedge delay within a call would cost 4.6 s when five voters freeze. A mean latency would let one slow voter raise it.
 
