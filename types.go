@@ -188,7 +188,7 @@ type Deletion struct {
 	Version VersionID
 	// MarkAbsentKey adds a delete marker in a versioned bucket even if the key does not exist, as S3 does.
 	MarkAbsentKey bool
-	// MayEndMove gives ErrInvalid, once, for a version that was written with Conditions.MayStartMove within the last hour.
+	// MayEndMove gives ErrInvalid once for each write of the key with Conditions.MayStartMove, until an hour after the last.
 	MayEndMove bool
 }
 

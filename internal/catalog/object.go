@@ -127,7 +127,7 @@ type DeleteTarget struct {
 	Version *Tag `cbor:",omitempty"`
 	// MarksAbsentKey adds a delete marker in a versioned bucket even if the key has no current version, as S3 does.
 	MarksAbsentKey bool `cbor:",omitempty"`
-	// MayEndMove gives DeleteWouldEndMove for the first such delete of a version that was recently written with Condition.MayStartMove.
+	// MayEndMove gives DeleteWouldEndMove once for each recent write of the key with Condition.MayStartMove.
 	MayEndMove bool `cbor:",omitempty"`
 }
 

@@ -23,8 +23,8 @@ type objectRecord struct {
 	// ChangedAt is the position at which the version last became current, or 0 before format 5.
 	ChangedAt catalog.Position
 	History   catalog.KeyHistory
-	// MayStartMove is that of the catalog.Condition of the write, until a delete has been refused for it.
-	MayStartMove bool
+	// PendingMoveCount counts the copies with catalog.Condition.MayStartMove for which no delete has been refused yet.
+	PendingMoveCount int
 }
 
 // objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
@@ -48,7 +48,7 @@ type versionedObject struct {
 	IsNull           bool                `cbor:"5,keyasint,omitempty"`
 	HasAmbiguousDate bool                `cbor:"6,keyasint,omitempty"`
 	ChangedAt        catalog.Position    `cbor:"7,keyasint,omitempty"`
-	MayStartMove     bool                `cbor:"8,keyasint,omitempty"`
+	PendingMoveCount int                 `cbor:"8,keyasint,omitempty"`
 	catalog.KeyHistory
 }
 
@@ -70,7 +70,7 @@ func (r *objectRecord) MarshalCBOR() ([]byte, error) {
 		return codec.Marshal(&r.objectFields), nil
 	}
 	return codec.Marshal(versionedObject{
-		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.MayStartMove, r.History,
+		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History,
 	}), nil
 }
 
@@ -83,6 +83,6 @@ func (r *objectRecord) UnmarshalCBOR(data []byte) error {
 	stored := versionedObject{Fields: &r.objectFields}
 	err := codec.Unmarshal(data, &stored)
 	r.RestoredAt, r.Aliases, r.WriteDuration, r.IsVersioned = stored.RestoredAt, stored.Aliases, stored.WriteDuration, !stored.IsNull
-	r.HasAmbiguousDate, r.ChangedAt, r.MayStartMove, r.History = stored.HasAmbiguousDate, stored.ChangedAt, stored.MayStartMove, stored.KeyHistory
+	r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History = stored.HasAmbiguousDate, stored.ChangedAt, stored.PendingMoveCount, stored.KeyHistory
 	return err
 }

@@ -150,7 +150,7 @@ func (t *transaction) replaceObject(bucket *bucketRecord, key string, previous, 
 	if !isRewrite(condition) {
 		object.ModifiedAt, object.IsVersioned = t.getChangeTime(bucket, key), bucket.Versioning == catalog.VersioningEnabled
 		t.setWriteDate(bucket, key, previous, object)
-		object.MayStartMove = condition.MayStartMove && t.hasFormat5()
+		t.recordSelfMove(previous, object, condition)
 		t.releaseNullVersion(bucket, key)
 		t.recordWrittenVersion(bucket.Name, key, previous, object, condition)
 		t.storeCurrentObject(bucket, key, object)

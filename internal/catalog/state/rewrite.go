@@ -65,7 +65,7 @@ func (t *transaction) checkReplacement(bucket *bucketRecord, key string, previou
 	}
 	object.Charges, object.ModifiedAt, object.WriteDuration = previous.Charges, previous.ModifiedAt, previous.WriteDuration
 	object.HasAmbiguousDate, object.ChangedAt, object.History = previous.HasAmbiguousDate, previous.ChangedAt, previous.History
-	object.MayStartMove = previous.MayStartMove
+	object.PendingMoveCount = previous.PendingMoveCount
 	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases
 	return nil
 }
