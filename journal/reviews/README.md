@@ -6,6 +6,7 @@
 - [Figures that left the manual](earlier-figures.md)
 - [The outcome of each documented exception and contradiction](exceptions-and-contradictions.md)
 - [The fault campaign](fault-campaign.md)
+- [Review of late writes and pinned ranges](gateway-rules-check.md)
 - [The cost of the defences against lying servers](integrity-costs.md)
 - [Check of the comparison of moved shares](move-check.md)
 - [What separate machines showed](multi-site.md)
