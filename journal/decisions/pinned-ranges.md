@@ -104,7 +104,7 @@ a new presigned URL took 1.0, 1.3 and 1.4 s, and the second 2 to 7 ms.
 | A download that a new process resumes (`s3cmd get --continue`), or a file and its index | Each process, or open file, has its own pin. |
 | An overwrite by a thread or a forked worker of the reading process | It has the same token, so its requests equal those of "write, then read", which rule 5 must serve. |
 | Static keys, and an overwrite before the upgrade, in a history that a restore has lost, or whose tombstone has expired | The catalog has no record. Counting every such key as overwritten would end static keys. |
-| A needless 412 for a presigned URL from before an outage of all voters | Positions lose the downtime, so the URL counts as that much older. |
+| A needless 412 for a presigned URL from before an outage of all voters | Positions lose the downtime, so the URL counts as that much older. A gateway keeps the positions of the URLs that it has served, which covers them until its restart. Adding the downtime by a wall clock would admit overwrites and late writes whenever that clock is wrong. |
 | A presigned URL across gateways whose clocks differ by over 0.1 s, and an overwrite within that difference of its signature | Its only state is a time. |
 
 ## Cost

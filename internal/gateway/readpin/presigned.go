@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -15,10 +16,28 @@ const (
 	maxPinDelay = 30 * time.Second
 	// positionPollInterval is a tenth of the longest time between two commands of the catalog.
 	positionPollInterval = 100 * time.Millisecond
+	optionalQueryTimeout = 500 * time.Millisecond
+	// pinPositionCount entries take about 1 MB.
+	pinPositionCount = 8192
 )
 
 // getPinTime returns the end of the second in which a URL was signed, so that the URL reads what its signer has just written.
 func getPinTime(presignedAt time.Time) time.Time { return presignedAt.Add(time.Second) }
+
+// isBeforeURL reports whether the catalog had reached position at the URL's pin time. Every result of GetPosition is a lower bound,
+// and one from after an outage of all voters is too low by its duration. So the highest one counts.
+func (c *Checker) isBeforeURL(ctx context.Context, position coset.Position, presignedAt time.Time) (bool, error) {
+	known, _ := c.pinPositions.Get(presignedAt.Unix())
+	if position <= known {
+		return true, nil
+	}
+	estimate, err := c.catalog.GetPosition(ctx, getPinTime(presignedAt))
+	if err != nil {
+		return false, err
+	}
+	c.pinPositions.Add(presignedAt.Unix(), max(known, estimate))
+	return position <= estimate, nil
+}
 
 // waitForPinTime returns once every change that counts as older than the URL is visible to a lookup.
 // Otherwise the URL could read one version, and then a range of its successor.

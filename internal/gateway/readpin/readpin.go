@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
@@ -41,10 +43,15 @@ type Checker struct {
 	catalog Catalog
 	// appliedUntil is a Unix time in nanoseconds for which isAppliedUntil has held. It only saves further queries.
 	appliedUntil atomic.Int64
+	// pinPositions holds an earlier result of GetPosition by a URL's Unix time. Without it, a range can only be refused.
+	pinPositions *lru.Cache[int64, coset.Position]
 }
 
 // NewChecker returns a Checker that asks catalog.
-func NewChecker(catalog Catalog) *Checker { return &Checker{catalog: catalog} }
+func NewChecker(catalog Catalog) *Checker {
+	pinPositions, _ := lru.New[int64, coset.Position](pinPositionCount) // Fails only for a size below 1.
+	return &Checker{catalog: catalog, pinPositions: pinPositions}
+}
 
 // Read is one request for the contents of a key.
 type Read struct {
@@ -83,6 +90,12 @@ func (r *Read) CheckWhole(ctx context.Context, info coset.ObjectInfo) error {
 	if _, hasRegionVersion := parseRegion(r.pin.Region); hasRegionVersion {
 		return r.CheckRange(ctx, info)
 	}
+	if !r.pin.PresignedAt.IsZero() && !r.pin.HasVersionID && r.historyErr == nil {
+		// This stores the URL's position, so that the download can be resumed after an outage. The response does not depend on it.
+		ctx, cancel := context.WithTimeout(ctx, optionalQueryTimeout)
+		defer cancel()
+		_, _ = r.isPinned(ctx, info)
+	}
 	return nil
 }
 
@@ -109,8 +122,7 @@ func (r *Read) isPinned(ctx context.Context, info coset.ObjectInfo) (bool, error
 	case info.OtherVersionUntil <= session.Position:
 		return true, nil
 	case !r.pin.PresignedAt.IsZero():
-		position, err := r.checker.catalog.GetPosition(ctx, getPinTime(r.pin.PresignedAt))
-		return err == nil && info.OtherVersionUntil <= position, err
+		return r.checker.isBeforeURL(ctx, info.OtherVersionUntil, r.pin.PresignedAt)
 	default:
 		return session.Position == 0 && !info.HasPredecessor || session.ID != 0 && session.ID == info.WriterSession, nil
 	}
