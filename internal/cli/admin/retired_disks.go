@@ -45,8 +45,15 @@ func newRetiredDisksCommand(flags *base.Flags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retired-disks [--confirm-destroyed ID...]",
 		Short: "List the disks that have left the cluster, or record their destruction",
-		Long: "List the disks that have left the cluster, with the most share indexes that they may hold of one file that still exists. " +
-			"A disk counts until its destruction is recorded.",
+		Long: `List the disks that have left the cluster, with the most share indexes that they may hold of one file that still exists.
+A disk counts until its destruction is recorded.
+
+The count assumes that a running server has erased the shares that moved away from it. It can be too high: it includes
+the files that were written during the server's outage or during a move. A disk that leaves after a restore of the catalog
+counts for all files until release-lost-shares, and then for the placements whose shares are not all located.
+
+The count omits disks that left before release 0.3.0, which are listed by ID only. After a restore it omits the disks that
+both joined and left after the backup. On a server before release 0.5.0, it can omit a disk that left before its group reported it.`,
 		RunE: base.RunWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
 			if isConfirmation != (len(arguments) > 0) {
 				return errcode.New(errcode.Invalid, "--confirm-destroyed and the IDs of the disks go together; without both, the command lists the IDs")

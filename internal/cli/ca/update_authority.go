@@ -7,7 +7,7 @@ import (
 )
 
 func newUpdateAuthorityCommand(flags *issuerFlags) *cobra.Command {
-	return flags.newChangeCommand("update-ca FILE [CERTIFICATE...]",
+	command := flags.newChangeCommand("update-ca FILE [CERTIFICATE...]",
 		"Bring a ca/ that was restored from a copy up to date with the cluster's signed configuration and with later certificates",
 		cobra.MinimumNArgs(1), func(issuer *provision.Issuer, arguments []string) error {
 			_, current, err := provision.ReadSignedConfig(arguments[0])
@@ -24,4 +24,10 @@ func newUpdateAuthorityCommand(flags *issuerFlags) *cobra.Command {
 			}
 			return issuer.AdoptPublished(arguments[0] + provision.PublishedSuffix)
 		})
+	command.Long = `Bring a ca/ that was restored from a copy up to date with FILE, from 'coset admin fetch-config'. The result has the
+cluster's groups and timing, and the revocations of both. Repeat any other change that was signed but never applied.
+A lab from which both sides have withdrawn a grant is revoked, and must be enrolled again; any earlier revocation of it
+can count as a withdrawal. The published certificates are restored from FILE.certificates. Give any others as CERTIFICATE.
+A copy from before 'rotate-ca begin' lacks the new CA's key.`
+	return command
 }
