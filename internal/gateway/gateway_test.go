@@ -63,6 +63,7 @@ func TestGateway(t *testing.T) {
 		"idle-connections": checkIdleConnectionsFitMemoryLimit, "browser-cache": checkBrowsersDoNotCache,
 		"computed-md5": checkComputedMD5, "prefix-copies": checkPrefixCopies, "self-move": checkMoveOntoItselfWithMetadata,
 		"unpinned-self-copy": checkUnpinnedPartCopiesOntoSource, "write-once-move": checkMoveOntoItselfInWriteOnceBucket,
+		"listed-metadata":     checkListedMetadata,
 		"claimed-md5":         checkClaimedMD5,
 		"running-request-log": checkLogHasRunningRequest,
 		"key-pairs":           checkKeyPairs, "client-habits": checkClientHabits,

@@ -40,6 +40,9 @@ type objectEntry struct {
 	Size         *int64
 	Owner        *owner
 	StorageClass string `xml:",omitempty"`
+	UserMetadata *listedMetadata
+	key          string
+	version      coset.VersionID // zero for the key's current version
 }
 
 func (r *request) parseListing() (listing, error) {
@@ -70,13 +73,15 @@ func (r *request) parseObjectListing(startAfter string) (result objectListing, o
 		return result, options, err
 	}
 	result.MaxKeys, err = parseCount("max-keys", r.query.Get("max-keys"), coset.MaxPageSize)
-	return result, coset.ListOptions{
-		Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"), StartAfter: startAfter, Limit: max(1, result.MaxKeys),
-	}, err
+	options = coset.ListOptions{Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"), StartAfter: startAfter, Limit: max(1, result.MaxKeys)}
+	if r.listsMetadata() {
+		options.Limit = min(options.Limit, maxMetadataPageSize)
+	}
+	return result, options, err
 }
 
 func (l *listing) newObjectEntry(info coset.ObjectInfo, entryOwner *owner) objectEntry {
-	entry := objectEntry{Key: l.encodeKey(info.Key), LastModified: formatTime(getLastModified(info)), Owner: entryOwner}
+	entry := objectEntry{Key: l.encodeKey(info.Key), LastModified: formatTime(getLastModified(info)), Owner: entryOwner, key: info.Key}
 	if !info.DeleteMarker {
 		entry.ETag, entry.Size, entry.StorageClass = s3id.FormatETag(info.Version), &info.Size, storageClass
 	}
@@ -100,10 +105,12 @@ func (g *Gateway) listPage(r *request, startAfter string, entryOwner *owner) (ob
 		result.addPrefix(prefix)
 	}
 	result.entries = make([]objectEntry, len(page.Objects))
+	entries := make([]*objectEntry, len(page.Objects))
 	for i, info := range page.Objects {
-		result.entries[i] = result.newObjectEntry(info, entryOwner)
+		result.entries[i], entries[i] = result.newObjectEntry(info, entryOwner), &result.entries[i]
 	}
-	return result, nil
+	err = g.addListedMetadata(r, &result.listing, entries)
+	return result, err
 }
 
 func (g *Gateway) listObjectsV1(r *request) error {
@@ -203,6 +210,15 @@ func (g *Gateway) listObjectVersions(r *request) error {
 	if result.MaxKeys > 0 {
 		result.addPage(page)
 	}
+	var entries []*objectEntry
+	for i := range result.Entries {
+		if entry := &result.Entries[i].objectEntry; entry.Size != nil {
+			entries = append(entries, entry)
+		}
+	}
+	if err := g.addListedMetadata(r, &result.listing, entries); err != nil {
+		return err
+	}
 	return r.writeResult("ListVersionsResult", result)
 }
 
@@ -216,7 +232,7 @@ func (l *versionListing) addPage(page coset.VersionPage) {
 			XMLName: xml.Name{Local: "Version"}, objectEntry: l.newObjectEntry(version.ObjectInfo, gatewayOwner),
 			VersionID: s3id.FormatVersionID(version.ObjectInfo), IsLatest: version.Latest,
 		}
-		if version.DeleteMarker {
+		if entry.version = version.Version; version.DeleteMarker {
 			entry.XMLName.Local = "DeleteMarker"
 		}
 		if l.Entries = append(l.Entries, entry); version.Version == page.NextStartAfterVersion {

@@ -160,6 +160,7 @@
 - [A late PUT undid a confirmed purge](gateway/late-put-undoes-purge.md)
 - [An Arrow dataset joined two versions after a pause](gateway/listed-read-joins-versions.md)
 - [An Arrow data set returned a prefix of a new version](gateway/listed-size-truncates-read.md)
+- [`mc find --metadata` found nothing, and exited with 0](gateway/listing-omits-metadata.md)
 - [A round trip garbled non-ASCII metadata](gateway/metadata-round-trip.md)
 - [A multipart copy lost rclone's MD5](gateway/multipart-copy-drops-md5.md)
 - [A multipart copy stored a mix or a prefix of its source](gateway/multipart-copy-joins-versions.md)

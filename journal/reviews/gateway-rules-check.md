@@ -33,3 +33,12 @@ The AWS CLI 2.9, boto3 1.26, s5cmd, rclone, s3cmd and Arrow completed 606 downlo
 ## Not covered
 
 Restores, upgrades, tombstone expiry, differing clocks, delayed bodies, TLS, write-only gateways, mounts and secrecy.
+
+## Outcome
+
+| Find | Outcome |
+|---|---|
+| `bytes=0-`, the repeated write-once PUT, overlapping moves, the version `null` | Fixed, each with a test |
+| s3cmd's copy | The settings define a shell function that gives s3cmd a token. A program that starts s3cmd directly still gets 412 |
+| A presigned URL after a full restart | Fixed for URLs that a running gateway has served. Others can get a needless 412 |
+| The forked worker | A limit in the manual: it shares the token that reads its own writes, as a thread does |
