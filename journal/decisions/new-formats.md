@@ -1,6 +1,6 @@
 # One set of formats for extents, repair, renewal, renames and grants
 
-This is a design on paper. Figures are computed unless they say otherwise. `docs/formats.md` describes what is built.
+This is a design on paper. Figures are computed unless they say otherwise. `docs/formats.md` describes what is built. [A check on paper](../reviews/new-formats-check.md) gives the reason for many of the rules.
 
 ## Problem
 
@@ -23,10 +23,10 @@ Each format may rise only once after 790e806, and seven features need something 
 | Store | 3 | 4 | a server's first record of format 4, which renames the marker before it |
 | Catalog | 4 | 5 | the end of the upgrade |
 | Signed configuration | 1 | 1, with optional fields that only an upgraded cluster may have | the same |
-| Wire | `coset/2` | `coset/2`, with new methods | |
+| Wire | `coset/2` | `coset/3`: the same frames, with new methods | |
 
 Until the upgrade ends, no new format is written, so a rollback needs no conversion. Afterwards a client of 790e806 still writes and reads format 2. The catalog refuses
-its lookup of a version with a manifest, and names the upgrade.
+its lookup of a version with a manifest or a renewed segment, and names the upgrade.
 
 ## Extents
 
@@ -39,93 +39,118 @@ its lookup of a version with a manifest, and names the upgrade.
 | Keep a segment per part, and pack the records | It fixes the catalog, but not the key job per part, the index entries or the syncs |
 | **Append pieces that are already in memory** | Chosen |
 
-A **piece** is up to 8 MiB of one part or stream. It is read into budgeted memory first, and gets its rows only then, so every assigned row is encoded and sent. A larger part has
-several pieces. A body that stalls while others wait for memory is flushed as a shorter piece. The MD5 is taken from the same buffers. Among waiting pieces, the lowest part number goes first.
+A **piece** is up to 8 MiB of one part or stream, and perhaps its trailer. It is read into budgeted memory first, and gets its rows only then, so every assigned row is encoded and sent. A larger part has
+several pieces. A body that stalls while others wait for memory is flushed as a shorter piece. Every piece but a part's last is whole rows, at least 6. The MD5 is taken from the same buffers. Among waiting pieces, the lowest part number goes first.
 An input that fits in one piece and is no part stays a single head segment, as today. Every other write uses extents, which replaces shares of unknown length.
 
 ### Share format 3
 
 - The ID's label is `coset segment ID v3`, and the descriptor's sixth element is 3. Write tokens, fingerprints, the key block and row proofs are those of format 2.
-- Every block has 1,024 bytes, so each prefix of rows is a valid share. A piece starts at a row, and its last row is padded inside the ciphertext: 0.1% for parts of 8 MiB, and at most 0.8% for 5 MiB.
+- Every block has 1,024 bytes, so each prefix of rows is a valid share. A piece starts at a row, and a part's last row is padded inside the ciphertext: 0.1% for parts of 8 MiB, and at most 0.8% for 5 MiB.
 - A part's trailer, with its S3 checksums, follows its bytes in its last piece.
-- Each piece has a random **salt** of 16 bytes. Its AES key is HKDF-SHA-256 of the extent's key, with that salt and the label `coset piece key v1`. The nonce is the row index, and the flag of the piece's last row.
-- The additional data hashes the extent's binding digest (ID, object key, upload, role), the part number, the piece's offset in the part, its first row and its length. A signed run lies within one piece.
+- Each attempt of a part has a random **salt** of 16 bytes. A piece's AES key is HKDF-SHA-256 of the extent's key, with that salt and the label `coset piece key v1`. The nonce is the row index, and the flag of the piece's last row.
+- The additional data, which the signatures cover too, hashes the label `coset piece binding v1`, the extent's binding digest (ID, object key, upload, role), the part number, the salt, the piece's offset in the part, its first row,
+  its data and trailer lengths, and whether it ends the part. A signed run lies within one piece, and every proof has 240 bytes.
+- A reader requires that a part's pieces have one salt, are contiguous from offset 0, and end with that flag.
 
 **No row index is encrypted twice under one key.** One counter in the writer's memory assigns rows. The writer keeps the encoded shares until they are acknowledged, and sends those same bytes again; it never encodes a row twice,
 which would also mix two codewords. The key is never stored or read back for writing. A repeated part takes new rows. A restart, another gateway, a lost write rule, a placement with a successor, or 16 GiB start another extent.
 
 **Why the salts.** With one AES key, every reader of the version could decrypt the rows of a part that was replaced, failed its checksum or was left out of the completion. Today those are separate segments, and are erased.
-A salt is in the catalog's part record while the part is live, and afterwards only in the manifest of a version that uses it. So a reader cannot open dead rows without a voter's help. They count as stored bytes, and are erased with the extent.
+A salt is in the catalog's part record while the part is live, and afterwards only in the manifest of a version that uses it. So a reader cannot open dead rows without a voter's help or a backup. They count against the quota, and are erased with the extent.
+`admin check` cannot authenticate them, so it names a share for them only if all 75 answer and at most 8 differ from a codeword.
 
 ### Acknowledgement
 
-1. The writer appends pieces to all 75 servers. A server answers after one `fdatasync` with its disk and its durable length.
+1. The writer appends pieces to all 75 servers. A server answers after one `fdatasync` with its disk and its durable length; before its first answer it also syncs the file's name and record. An error of a write or
+   a sync closes the share at its last synced length.
 2. The committed length is the largest one at which the servers that have reached it satisfy the write rule.
-3. One catalog entry, `ExtendUpload`, carries the extent, that length, the acknowledgements and all parts that end within it. The first one registers the extent, and needs an open upload epoch. Each one is refused like a commit if a disk
-   or the placement has changed. Each part keeps its own ticket.
-4. The writer then frees those pieces. If the entry is refused, it encodes them again into a new extent. So a stream survives a full placement and a rolling restart, within its memory limit.
+3. One catalog entry, `ExtendUpload`, carries the extent, that length, the acknowledgements and all parts that end within it. The first one registers the extent, and needs the descriptor's upload epoch to be open.
+   Each has its own request ID, in the current epoch, and is refused if a disk or the placement has changed. **A refusal has no effect on a registered extent**, and the length never falls. Each part has its own ticket and result, and
+   its pieces must lie within the committed lengths of this upload's extents.
+4. The writer then frees those pieces. If the entry is refused for a disk or the placement, it decodes them from its own shares and encodes them into a new extent. So a stream survives a full placement and a rolling restart, within its memory limit.
 
 Acknowledgements cover the whole prefix, so each entry shows the write rule for all earlier parts too. A server that falls behind by more than the writer can buffer leaves the extent, and repair extends its share.
 
-A part's ETag hashes its record: the number, and each piece's extent, rows, length and salt. The completion compares the client's ETags with the records, so it reads no share, and a catalog cannot substitute a part. If it does so in a listing of
-parts, the additional data makes the read fail. A stream has an upload without a metadata segment, which its first `ExtendUpload` creates.
+A part's ETag hashes its record: the number, the salt, and each piece's extent, rows and lengths. The completion compares the client's ETags with the records, so it reads no share, and a catalog cannot substitute a part. In a listing of
+parts it can name an earlier attempt of that part, as today; anything else makes the read fail.
+
+A stream has an upload without a metadata segment. Only the entry for its first bytes creates that, and it ends unless the writer renews it within the abandon timeout.
+
+**The commit of a version names each source and the length that it uses.** The catalog refuses it unless each is registered, that long, and held by this upload or by a current or kept version. After a restore, the leader must
+also have found its shares.
 
 ### Repair, moves and erasure of an open extent
 
 - A grown extent gets a new sequence in its placement's index, so coordinators see it again. A probe names a length, and its answer has the stored one. Repair fills the difference. A helper requires that its share covers the plan's ranges.
-- A share has a **verified length**. Bytes below it are never replaced. A client may append only while the whole share is verified. An append that overlaps stored bytes keeps the stored ones.
-- A placement with a successor refuses `ExtendUpload`, so a moving extent has a fixed length. A move names the lengths that it has copied, and the catalog compares them.
+- **A share never has two writers.** A client appends only to an open share, at its end, and closing is final. A share that repair creates is closed, and a target closes its share before it extends it. A coordinator leaves a share
+  alone while its writer still appends to it.
+- A share has a **verified length**. Bytes below it are never replaced. In a check, a range is verified only if it ends within that length, which rises only to the end of the checked ranges that adjoin it.
+- A placement with a successor refuses `ExtendUpload`, so a moving extent has a fixed length. The leader compares that with the verified lengths in its own probe. A source takes it from two voters, and compares that prefix with its successor.
 - **Nothing is truncated.** Rows beyond the committed length, at most one window, stay until the share is erased. Truncation would be a second way to erase, and after a restore it would destroy acknowledged rows.
+- After a restore, a share that exceeds the restored length counts as unknown until `release-lost-shares`: it blocks its bucket, a move's source keeps it, and its rows are not renewed.
 - An extent is dead when its upload ends and no version refers to it. The tombstone then refuses further appends.
 
 ## The manifest
 
-A head with a trailer of version 2 holds no file bytes. It seals the metadata and a **manifest**:
+A head with a trailer of version 2 holds no file bytes. It seals the metadata, the upload's ID and a **manifest**:
 
-    sources: [segment ID, binding digest]...
-    pieces:  [source, part number, first row or payload offset, data length, trailer length, salt or none]...
+    sources: [segment ID, binding digest in a copy only]...
+    parts:   [part number, salt or none, pieces: [source, first row or payload offset, data length, trailer length]...]...
 
-A source is an extent, or a stored part or plain version of format 1 or 2. So a reader has one path for all versions: old heads are converted to a manifest in memory. An entry takes about 28 bytes: 7 KB for 2 GB, and 280 KB for
-10,000 parts, so the new format needs no tree of pages. Stored trees stay readable.
+A source is an extent, or a stored part or plain version of format 1 or 2. So a reader has one path for all versions: old heads are converted to a manifest in memory. The reader computes the binding digests from the head's own key and upload,
+unless the head is a [copy](#names). A part of one piece takes about 28 bytes, which is 7 KB for 2 GB, but 5 TiB have 655,360 pieces. So a manifest above 32 KB is the head's payload, in pages of one row, and the trailer has each page's offset in the file.
+Rows are signed, so the pages need no tree. Stored trees stay readable.
 
 The catalog keeps a version's head, its **source list**, and a **layout hint** of at most 512 bytes: the order and lengths of the pieces, which servers see anyway. With the hint a reader fetches the head and the rows in one round trip,
-and it delivers nothing until the manifest agrees. The completion deletes the part records. A file of 1 GB then has two segments and about 0.7 KB of records, which is 1.4 GB per voter at 2 PB.
+and it delivers nothing until the manifest agrees. The completion deletes the part records. A file of 1 GB then has two segments and about 0.85 KB of records, which is 1.7 GB per voter at 2 PB. That assumes a hint of 150 bytes; full hints make it 2.4 GB.
 
 ## Store format 4
 
 | Change | Reason |
 |---|---|
-| A record has a key generation, a data generation, a verified length and an "open" flag | Extents and renewal |
-| The key block of a share with its own file is in its log record, and the file starts with row 0 | A batch reads or erases its key blocks in one run. Blocks are aligned to pages |
-| An extent has one record when it is created, and one with its length when it is closed: by its writer, after 10 idle minutes, or at a start | An append costs one flush, not two |
-| `keys-NUMBER`: the key blocks of one renewal batch, in slots of the segment ID, the generation, the key's dimension and shift, and the block | Renewal; see below |
+| A record has a data generation, a verified length and an "open" flag. Records and index entries are per segment ID and data generation | Extents, and two copies during a full renewal |
+| A record has a retention date and a legal hold | A restore must not undo a lock |
+| The key block of a share with its own file is in its log record. The file starts with a header of 4 KiB, which replaces the trailer and has the descriptor and the data generation | A batch reads or erases its key blocks in one run. Blocks are aligned to pages, and a file without a record is still indexed again |
+| An extent has one record when it is created, and one with its length when it is closed: by its writer, after 10 idle minutes, or at a start. Repair writes another after it has synced more rows | An append costs one flush, not two |
+| `keys-NUMBER`: the key blocks of one renewal batch, in slots of the segment ID, the generation and the block | Renewal; see below |
+| `revoked-grants`: their IDs, until their expiry | A restore must not undo a revocation |
 
-At a start, the server syncs each open extent and finds its length by the fingerprints of its last 16 MiB, which bounds the unsynced bytes. Zeros and stale blocks fail, because a fingerprint has a public term.
+A superseded record is zeroed once its successor is durable, because it has a copy of the key block. **An invalid key block is absent, and never condemns the rows**, in records of any format. A probe lists the generations
+of the key and of the rows separately, and repair rebuilds either alone.
+
+At a start, the server syncs each open extent and reads its last 16 MiB from the disk, which bounds the unsynced bytes. The share ends before the first wrong fingerprint. Zeros and stale blocks fail, because a fingerprint has a public term.
 The closing record is written only after that.
 
 Disk order needs no stored format. A probe can return each share's position, as the log or file number and the offset. The planner sorts by the positions of the helpers, and targets write in that order.
 
 ## Generations
 
-A generation is a count and a random attempt ID of 8 bytes; (0, 0) is the writer's. Key blocks and data blocks have one each. They stand beside the segment ID, so version IDs, tags and signatures do not change.
-For any other generation than the writer's, the fingerprint's `a` and `b` come from SHA-256 of the ID and the generation, so a repair that mixes two fails at its target. Plans name the generations.
+A generation is a count and a random attempt ID of 8 bytes; (0, 0) is the writer's. Key blocks and data blocks have one each, and the key's includes its dimension and shift. They stand beside the segment ID, so version IDs, tags and signatures do not change.
+For any other generation than the writer's, the fingerprint's `a` and `b` come from SHA-256 of the ID and the generation, so a repair that mixes two fails at its target. Plans name the generations, and a holder requires that the plan's
+generation and k are those of its block, which for a raised key differs from the descriptor's.
 
 - **A server holds at most two generations of a block, and reads do not depend on the catalog's.** A read returns the key blocks of both, each labelled, and the labels of the data. The client decodes from a generation of rank k,
   and authenticates as always. A restored catalog names generations that were erased long ago, and a lookup that decided would lose those files.
-- The catalog records a renewal per **batch**, a range of one placement's index: the current and the pending generation. A record per segment would be 250 million updates a week for today's parts. A move copies the generation into the segment's record.
-- After a restore the leader adopts the highest generation that satisfies the write rule, before any is abandoned or erased.
-- The first key renewal zeroes the block in the share's record. Later ones overwrite and remove a whole `keys-` file: 500,000 shares are 48 MB per server. The index stores a slot's position and never a block, because Pebble does not erase in place.
-  Erasing a share zeroes its slots too.
-- Open extents are not renewed.
+- A read of rows may name a generation, and otherwise gets the older one. Witnesses hash the generation that was fetched.
+- A holder stores a new block only after it has itself checked the added word. It refuses a third generation, and **never erases its only one**. It erases one of two only on two voters' statement, and after it has itself seen that the other satisfies the write rule.
+- The catalog records a renewal per **batch**, a range of one placement's index: the current and the pending generation. A record per segment would be 250 million updates a week for today's parts. A move copies the generation into the segment's record,
+  and so does a batch for each segment that it skips. A segment does not move while its batch has a pending generation, and a placement with a successor starts none.
+- After a restore the leader adopts the highest generation of rank k, before any is abandoned or erased.
+- The first key renewal zeroes the block in the share's record or file, and in its quarantined copies. Later ones overwrite and remove a `keys-` file: 500,000 shares are 48 MB per server. **Erasure is decided per slot.** The slots that are not superseded, such as those of
+  moved or skipped segments, are first copied to a synced file. The index stores a slot's position and never a block, because Pebble does not erase in place. Erasing a share zeroes its slots too.
+- An extent is renewed only after its upload has ended.
 
 ## Names
 
-**A copy is a new head.** The copier authenticates the source, and writes a head under the new key whose manifest has the same sources. That head is signed and bound to its name like any other, so the proof in `docs/integrity.md`
-holds unchanged. It seals binding digests and not the old key, so a recipient does not learn the old name. A rename is that commit and the delete in one entry. It sends about 100 KB.
+**A copy is a new head.** The copier authenticates the source, and writes a head under the new key whose manifest has the same sources, with their binding digests. That head is signed and bound to its name like any other, so the proof in `docs/integrity.md`
+holds. The digests hide the old name only as far as it cannot be guessed. A rename is that commit and the delete in one entry. It sends about 100 KB.
 
-- Copies share the source list. The table of **references** has one entry (source list, key, version) for each user, and the last one's end kills the segments. A purge names the others from it. A list without entries has its one original owner.
+- Such a head makes its readers open other keys' segments. So the writer in its descriptor has the mark `copy`, and servers accept that only from a client with the whole bucket's `read` grant. A copy under a prefix grant is encoded again.
+- Copies share the source list. The table of **references** has one entry (source list, key, version) for each user, including one in its retention, and the last one's end kills the segments. A list without entries has its one original owner, whose entry
+  the first copy adds. An ended reference stays under its key's hash until the list dies. So a purge names the other users, also after a rename.
 - A plain version holds its bytes and its metadata under one key. A copy that drops or changes metadata of such a source encodes it again, because a reader of the copy could open the old trailer.
-- **Tags** are a small segment with the role 3, bound to the key and the version ID. The version's record points to it, and a listing returns its ID, so `find` can keep a cache that is never stale.
+- **Tags** are a small segment with the role 3, bound to the key and the version ID. The version's record points to it, and a listing returns its ID, so `find` can keep a cache that is never stale. A copy seals them again, and commits both together.
 
 ### What a share server checks for a prefix grant
 
@@ -135,14 +160,20 @@ holds unchanged. It seals binding digests and not the old key, so a recipient do
 | The key's hash in the descriptor | It covers neither copies nor stored segments, so statements are needed anyway |
 | **Signed statements for the scope, and two voters for freshness** | Chosen |
 
-A **grant** is signed by the bucket's administrator: cluster, bucket and its creation, prefix, recipient, actions, expiry and a random ID. A **name statement** is signed by a client: cluster, bucket, key, and the hash of the head's
-and the sources' IDs. Each commit of format 5 stores one, in 64 bytes and a reference to the signer's certificate. The signer is the segments' writer, or has the bucket's `read` grant, or shows its own grant and the source's statement, to a depth of 4.
-`grant create` authenticates the older versions below its prefix, and signs theirs.
+A **grant** is signed by the bucket's administrator: cluster, bucket and its creation, prefix, recipient, actions, expiry and a nonce. Its ID is its hash. A **name statement** signs the cluster, the bucket, a key and segment IDs.
 
-The share server verifies both signatures itself. It also asks two voters whether the grant is unrevoked and the key still refers to the segment, and keeps a yes for 3 s from its question. So a lying catalog can delay a revocation until the signed
+| Statement | Signed by | Covers |
+|---|---|---|
+| Of the original name, stored with each segment's registration in 112 bytes | The segment's write key, which the descriptor's nonce authenticates and the writer drops | That segment, which may be a head, an extent or tags |
+| Of a copy, or of a version from an earlier release | A key whose certificate has the whole bucket's `read` grant at the time of the request; a renewal keeps the key | A hash tree of the segment IDs |
+
+`grant create` authenticates the versions below its prefix that lack a valid statement, and signs theirs. It must be repeated after such a signer's certificate has ended, and the recipient's error says so.
+
+The share server verifies both signatures itself. It also asks two voters whether the grant is unrevoked and the key still refers to the segment, and keeps a yes for 3 s from its question. So a lying catalog can delay a revocation, or the effect of a move out of the prefix, until the signed
 expiry, as it can serve an old version, but it cannot add a name or widen a prefix. Reads under a certificate's own grant do none of this.
 
-A client that writes under a grant puts the grant's ID in the descriptor's writer. Servers require that, and a reader then checks the key against that grant's prefix.
+A client that writes under a grant puts the grant's ID in the descriptor's writer. Servers require that, and a reader then checks the key against that grant's prefix. The hash authenticates the grant, and the catalog keeps it
+as long as a segment names it.
 
 ## Catalog format 5
 
@@ -158,7 +189,8 @@ A client that writes under a grant puts the grant's ID in the descriptor's write
 | A person in audit records | Sign-in |
 | A placement's substitutes by share index, or a slot's successor | A dead server. Write tokens name a server for each index already, so either design fits |
 
-Values are CBOR maps with optional fields, so these can land one at a time under one number. A restore must not undo a revocation or a lock: both leave a mark on the servers, as deletes do, which blocks the bucket.
+Values are CBOR maps with optional fields, so these can land one at a time under one number. A restore must not undo a revocation or a lock. So a revocation is acknowledged only once 39 servers have stored it, and a lock
+once the records of its head's and sources' shares that have it satisfy the write rule. The restored leader reads both back before it unblocks a bucket, and `release-lost-shares` keeps a locked share.
 
 ## Certificates
 
@@ -167,7 +199,14 @@ A server's next TLS key is a certificate for the same claims, signed by the prev
 
 ## Open, and to be settled before the code concerned
 
-- An intruder who kept a server's key can sign a successor too. The first recorded successor wins, and the other must raise an alert. That needs its own proof with renewal.
+- An intruder who kept a server's key can sign a successor too. The first recorded successor wins, and the other must raise an alert. That needs its own proof with renewal. Each peer must also store every server's newest key count, or a leader
+  that withholds the successor keeps the old key valid.
 - Servers of 790e806 do not know repair with lanes. If the old protocol is deleted, an upgrade must go by whole groups, local repair works on both sides, and global repair waits for new servers. The upgrade test must show that the rolling restart ends.
-- Pieces hold 8 MiB of the budget while they fill. Whether that costs the main job's mix is a measurement; smaller pieces change no format.
+- Pieces hold 8 MiB of the budget while they fill, and 14.5 MiB once encoded. One that arrives early must also stay until the file's MD5 has reached it. Whether that costs the main job's mix is a measurement; smaller pieces change no format.
+- An append also commits the file system's journal. At 2 seeks per flush, a client with 4 parts of 5 MiB in flight costs 95 seeks per GB, against the target of 40.
+- Key renewal of stored parts of 8 MiB costs 0.36% of a full pass and 3 GB of slots per server. Only extents meet the 0.1%.
+- A rename by a prefix recipient moves the data, and so does `aws s3 mv` of a large file, which copies in parts. The latter needs a part record that refers to a range of a version, and a table of part boundaries in the manifest. Its completion may share
+  the sources only if it uses all their bytes.
+- A client of 790e806 signs no name statement, so recipients cannot read its new versions until `grant create` is repeated.
+- Under a prefix grant, 54 servers ask two voters about each segment. For stored parts that is 13,000 questions per GB unless they ask per version.
 - An append may rewrite the 4 KiB sector that holds the previous acknowledged rows. The logs assume the same today.
