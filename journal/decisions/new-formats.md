@@ -133,7 +133,7 @@ generation and k are those of its block, which for a raised key differs from the
 - **A server holds at most two generations of a block, and reads do not depend on the catalog's.** A read returns the key blocks of both, each labelled, and the labels of the data. The client decodes from a generation of rank k,
   and authenticates as always. A restored catalog names generations that were erased long ago, and a lookup that decided would lose those files.
 - A read of rows may name a generation, and otherwise gets the older one. Witnesses hash the generation that was fetched.
-- A holder stores a new block only after it has itself checked the added word. It refuses a third generation, and **never erases its only one**. It erases one of two only on two voters' statement, and after it has itself seen that the other satisfies the write rule.
+- A holder stores a new block only from a repair, or after it has itself checked the added word. It refuses a third generation, and **never erases its only one**. It erases one of two only on two voters' statement, and after it has itself seen that another generation satisfies the write rule. That may be one that it lacks.
 - The catalog records a renewal per **batch**, a range of one placement's index: the current and the pending generation. A record per segment would be 250 million updates a week for today's parts. A move copies the generation into the segment's record,
   and so does a batch for each segment that it skips. A segment does not move while its batch has a pending generation, and a placement with a successor starts none.
 - After a restore the leader adopts the highest generation of rank k, before any is abandoned or erased.
@@ -160,7 +160,7 @@ holds. The digests hide the old name only as far as it cannot be guessed. A rena
 | The key's hash in the descriptor | It covers neither copies nor stored segments, so statements are needed anyway |
 | **Signed statements for the scope, and two voters for freshness** | Chosen |
 
-A **grant** is signed by the bucket's administrator: cluster, bucket and its creation, prefix, recipient, actions, expiry and a nonce. Its ID is its hash. A **name statement** signs the cluster, the bucket, a key and segment IDs.
+A **grant** is signed by the bucket's administrator: cluster, bucket and its creation, prefix, recipient, actions, expiry and a nonce. Its ID is its hash. A **name statement** signs the label `coset name statement v1`, the cluster, the bucket, a key and segment IDs.
 
 | Statement | Signed by | Covers |
 |---|---|---|
@@ -202,6 +202,7 @@ A server's next TLS key is a certificate for the same claims, signed by the prev
 - An intruder who kept a server's key can sign a successor too. The first recorded successor wins, and the other must raise an alert. That needs its own proof with renewal. Each peer must also store every server's newest key count, or a leader
   that withholds the successor keeps the old key valid.
 - Servers of 790e806 do not know repair with lanes. If the old protocol is deleted, an upgrade must go by whole groups, local repair works on both sides, and global repair waits for new servers. The upgrade test must show that the rolling restart ends.
+  [The proof of lanes](../reviews/lanes-proof.md) has the rules for plans, and shows that renewal needs the extractor.
 - Pieces hold 8 MiB of the budget while they fill, and 14.5 MiB once encoded. One that arrives early must also stay until the file's MD5 has reached it. Whether that costs the main job's mix is a measurement; smaller pieces change no format.
 - An append also commits the file system's journal. At 2 seeks per flush, a client with 4 parts of 5 MiB in flight costs 95 seeks per GB, against the target of 40.
 - Key renewal of stored parts of 8 MiB costs 0.36% of a full pass and 3 GB of slots per server. Only extents meet the 0.1%.
