@@ -13,7 +13,7 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 		return err
 	}
 	return runCatalog(ctx, c, func(ctx context.Context, name string) error {
-		return c.engine.Catalog.CreateBucket(ctx, name, options.WriteOnce)
+		return c.cluster.Catalog.CreateBucket(ctx, name, options.WriteOnce)
 	}, name)
 }
 
@@ -24,7 +24,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 		return err
 	}
 	c.knownBuckets.Delete(name)
-	return runCatalog(ctx, c, c.engine.Catalog.DeleteBucket, name)
+	return runCatalog(ctx, c, c.cluster.Catalog.DeleteBucket, name)
 }
 
 // StatBucket describes a bucket, or returns ErrBucketNotFound.
@@ -32,7 +32,7 @@ func (c *Client) StatBucket(ctx context.Context, name string) (BucketInfo, error
 	if err := catalog.ValidateBucketName(name); err != nil {
 		return BucketInfo{}, err
 	}
-	bucket, err := callCatalog(ctx, c, c.engine.Catalog.GetBucket, name)
+	bucket, err := callCatalog(ctx, c, c.cluster.Catalog.GetBucket, name)
 	if err != nil {
 		return BucketInfo{}, err
 	}
@@ -42,7 +42,7 @@ func (c *Client) StatBucket(ctx context.Context, name string) (BucketInfo, error
 // ListBuckets returns the buckets for which the client has a grant, in order of name.
 func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
 	buckets, err := callCatalog(ctx, c, func(ctx context.Context, _ struct{}) ([]catalog.Bucket, error) {
-		return c.engine.Catalog.ListBuckets(ctx)
+		return c.cluster.Catalog.ListBuckets(ctx)
 	}, struct{}{})
 	return convertSlice(buckets, newBucketInfo), err
 }

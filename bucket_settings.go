@@ -44,7 +44,7 @@ func (c *Client) ConfigureBucket(ctx context.Context, name string, settings Buck
 		rules := convertSlice(*settings.CORS, func(rule CORSRule) catalog.CORSRule { return catalog.CORSRule(rule) })
 		request.CORS = &catalog.CORSConfiguration{Rules: rules}
 	}
-	return runCatalog(ctx, c, c.engine.Catalog.ConfigureBucket, request)
+	return runCatalog(ctx, c, c.cluster.Catalog.ConfigureBucket, request)
 }
 
 // GetBucketCORS returns the CORS rules of a bucket.
@@ -53,11 +53,11 @@ func (c *Client) GetBucketCORS(ctx context.Context, name string) ([]CORSRule, er
 		return nil, err
 	}
 	// A gateway calls this for unsigned requests, which must not appear in the audit log as the lab's denials.
-	self := c.engine.Credentials.GetSelf()
+	self := c.cluster.Credentials.GetSelf()
 	if err := self.RequireGrant(self.CanRead(name) || self.CanWrite(name), "read or write", name); err != nil {
 		return nil, err
 	}
-	configuration, err := callCatalog(ctx, c, c.engine.Catalog.GetCORS, name)
+	configuration, err := callCatalog(ctx, c, c.cluster.Catalog.GetCORS, name)
 	if err != nil {
 		return nil, err
 	}

@@ -10,8 +10,10 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/client/upload"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -43,8 +45,13 @@ type Options struct {
 
 // Client is a connection to one cluster. It is safe for concurrent use.
 type Client struct {
-	engine   *transfer.Engine
-	versions *transfer.VersionCache
+	cluster    *session.Session
+	engine     *transfer.Engine
+	uploader   *upload.Uploader
+	downloader *download.Downloader
+	versions   *download.VersionCache
+	// catalogAdmission admits the catalog requests that start an operation.
+	catalogAdmission transfer.Admission
 	// knownBuckets holds the names of buckets that existed when last written to.
 	knownBuckets sync.Map
 	// writeOnlyUploads holds the metadata of the uploads that this client created without the read grant.
@@ -84,21 +91,23 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	writeOnlyUploads, _ := lru.New[Upload, Metadata](maxWriteOnlyUploadCount) // Fails only for a size below 1.
 	sentCompletions, _ := lru.New[partListHash, partListHash](maxSentCompletionCount)
 	engine := transfer.NewEngine(transfer.Options{
-		Session:     connections,
-		Entropy:     source,
-		Zone:        settings.Zone,
-		Timeout:     timeout,
+		Transport: connections.Transport, Timeout: timeout,
 		MemoryLimit: cmp.Or(options.MemoryLimit, int64(settings.MemoryLimit), DefaultMemoryLimit),
 	})
-	return &Client{engine: engine, versions: transfer.NewVersionCache(engine), writeOnlyUploads: writeOnlyUploads, sentCompletions: sentCompletions}, nil
+	downloader := download.NewDownloader(engine, connections, settings.Zone)
+	return &Client{
+		cluster: connections, engine: engine, downloader: downloader, uploader: upload.NewUploader(downloader, connections, source),
+		versions: download.NewVersionCache(downloader), catalogAdmission: transfer.NewAdmission(transfer.AdmissionSlotCount, timeout),
+		writeOnlyUploads: writeOnlyUploads, sentCompletions: sentCompletions,
+	}, nil
 }
 
 // Close waits briefly for the last shares of acknowledged writes, which saves the cluster from
 // repairing them, and closes every connection. End all operations first.
 func (c *Client) Close() error {
 	c.versions.Close()
-	c.engine.Drain()
-	c.engine.Close()
+	c.engine.Drain(c.cluster)
+	c.cluster.Close()
 	return nil
 }
 
@@ -106,14 +115,21 @@ func (c *Client) Close() error {
 func (c *Client) GetMemoryLimit() int64 { return c.engine.MemoryLimit }
 
 // GetCertificateExpiry returns when the client's certificate expires. The client installs a published renewal by itself.
-func (c *Client) GetCertificateExpiry() time.Time { return c.engine.Credentials.GetSelf().NotAfter }
+func (c *Client) GetCertificateExpiry() time.Time { return c.cluster.Credentials.GetSelf().NotAfter }
 
 // GetStatistics returns the client's counters.
-func (c *Client) GetStatistics() Statistics { return Statistics(c.engine.GetStatistics()) }
+func (c *Client) GetStatistics() Statistics {
+	reads, writes := c.downloader.GetStatistics(), c.uploader.GetStatistics()
+	return Statistics{
+		FetchedBytes: reads.FetchedBytes, HedgeCount: reads.HedgeCount, RecoveryCount: reads.RecoveryCount, UnverifiedCount: reads.UnverifiedCount,
+		SentBytes: writes.SentBytes, RetryCount: writes.RetryCount, DegradedCount: writes.DegradedCount,
+		BufferedBytes: c.engine.Budget.GetUsedBytes(), PeakBufferedBytes: c.engine.Budget.GetPeakBytes(),
+	}
+}
 
 // callCatalog runs one catalog request under the client's timeout.
 func callCatalog[Request, Result any](ctx context.Context, c *Client, call func(context.Context, Request) (Result, error), request Request) (result Result, err error) {
-	release, err := c.engine.CatalogAdmission.Acquire(ctx)
+	release, err := c.catalogAdmission.Acquire(ctx)
 	if err != nil {
 		return result, err
 	}

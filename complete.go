@@ -68,11 +68,11 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 	})
 	c.sentCompletions.Add(catalog.HashPartReferences(request.Parts), hashPartIDs(parts))
 	var summary *catalog.VersionSummary
-	err = c.writeSegment(ctx, transfer.WriteRequest{
+	err = c.writeSegment(ctx, writeRequest{
 		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RoleObject, 0), Input: bytes.NewReader(nil), MinDimension: options.rewriteDimension,
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
 			request.Head = written
-			summary, err = c.engine.Catalog.CompleteUpload(ctx, request)
+			summary, err = c.cluster.Catalog.CompleteUpload(ctx, request)
 			return err
 		},
 	}, transfer.NewHeadTrailer(metadata, records), nil)

@@ -54,7 +54,7 @@ func (c *Client) DeleteVersions(ctx context.Context, bucket string, deletions []
 	if len(request.Targets) == 0 {
 		return results, nil
 	}
-	outcomes, err := callCatalog(ctx, c, c.engine.Catalog.Delete, request)
+	outcomes, err := callCatalog(ctx, c, c.cluster.Catalog.Delete, request)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func (c *Client) lookUpVersion(ctx context.Context, request catalog.LookupReques
 	if err := validateName(request.Bucket, request.Key); err != nil {
 		return nil, err
 	}
-	return callCatalog(ctx, c, c.engine.Catalog.LookupVersion, request)
+	return callCatalog(ctx, c, c.cluster.Catalog.LookupVersion, request)
 }
 
 func newObjectInfo(bucket, key string, summary catalog.VersionSummary) ObjectInfo {
@@ -49,7 +49,7 @@ func (c *Client) List(ctx context.Context, bucket string, options ListOptions) (
 	if err != nil {
 		return ListPage{}, err
 	}
-	response, err := callCatalog(ctx, c, c.engine.Catalog.List, request)
+	response, err := callCatalog(ctx, c, c.cluster.Catalog.List, request)
 	if err != nil {
 		return ListPage{}, err
 	}

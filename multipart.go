@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -22,7 +23,7 @@ const (
 	maxWriteOnlyUploadCount = 4096
 )
 
-func (c *Client) canRead(bucket string) bool { return c.engine.Credentials.GetSelf().CanRead(bucket) }
+func (c *Client) canRead(bucket string) bool { return c.cluster.Credentials.GetSelf().CanRead(bucket) }
 
 type partSource struct {
 	upload Upload
@@ -55,10 +56,10 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, metadata 
 	// The ID starts with the time in microseconds, so that the uploads of one key are listed in the order of their creation.
 	binary.BigEndian.PutUint64(upload.ID[:], uint64(time.Now().UnixMicro())<<8)
 	rand.Read(upload.ID[uploadTimeSize:])
-	err := c.writeSegment(ctx, transfer.WriteRequest{
+	err := c.writeSegment(ctx, writeRequest{
 		Bucket: bucket, Binding: upload.newBinding(segment.RoleUploadMetadata, 0), Input: bytes.NewReader(nil),
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) error {
-			return c.engine.Catalog.CreateUpload(ctx, catalog.CreateUploadRequest{Key: key, Metadata: written})
+			return c.cluster.Catalog.CreateUpload(ctx, catalog.CreateUploadRequest{Key: key, Metadata: written})
 		},
 	}, transfer.Trailer{Metadata: metadata}, nil)
 	if err != nil {
@@ -77,11 +78,11 @@ func (c *Client) PutPart(ctx context.Context, upload Upload, number int, data io
 		return PartInfo{}, errcode.New(errcode.Invalid, "part number is %d; expected 1 to %d", number, MaxPartNumber)
 	}
 	var part *catalog.Part
-	err := c.writeSegment(ctx, transfer.WriteRequest{
+	err := c.writeSegment(ctx, writeRequest{
 		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RolePart, number), Input: data, SizeHint: options.SizeHint,
 		MinDimension: options.minDimension,
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
-			part, err = c.engine.Catalog.RegisterPart(ctx, catalog.RegisterPartRequest{Key: upload.Key, Part: written})
+			part, err = c.cluster.Catalog.RegisterPart(ctx, catalog.RegisterPartRequest{Key: upload.Key, Part: written})
 			return err
 		},
 	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata)
@@ -96,7 +97,7 @@ func (c *Client) AbortUpload(ctx context.Context, upload Upload) error {
 	if err := validateName(upload.Bucket, upload.Key); err != nil {
 		return err
 	}
-	err := runCatalog(ctx, c, c.engine.Catalog.AbortUpload, upload.toCatalog())
+	err := runCatalog(ctx, c, c.cluster.Catalog.AbortUpload, upload.toCatalog())
 	if err == nil {
 		c.writeOnlyUploads.Remove(upload)
 	}
@@ -108,7 +109,7 @@ func (c *Client) ListParts(ctx context.Context, upload Upload, startAfter, limit
 	if err := validatePage(upload.Bucket, limit); err != nil {
 		return PartPage{}, err
 	}
-	response, err := callCatalog(ctx, c, c.engine.Catalog.ListParts, catalog.ListPartsRequest{Upload: upload.toCatalog(), AfterPartNumber: startAfter, Limit: limit})
+	response, err := callCatalog(ctx, c, c.cluster.Catalog.ListParts, catalog.ListPartsRequest{Upload: upload.toCatalog(), AfterPartNumber: startAfter, Limit: limit})
 	if err != nil {
 		return PartPage{}, err
 	}
@@ -121,7 +122,7 @@ func (c *Client) ListUploads(ctx context.Context, bucket string, options ListUpl
 	if err := validatePage(bucket, options.Limit, options.Prefix, options.StartAfterKey); err != nil {
 		return UploadPage{}, err
 	}
-	response, err := callCatalog(ctx, c, c.engine.Catalog.ListUploads, catalog.ListUploadsRequest{
+	response, err := callCatalog(ctx, c, c.cluster.Catalog.ListUploads, catalog.ListUploadsRequest{
 		ListRequest: catalog.ListRequest{Bucket: bucket, Prefix: options.Prefix, StartAfter: options.StartAfterKey, Limit: options.Limit},
 		AfterUpload: toOptionalTag(options.StartAfterID),
 	})
@@ -138,7 +139,7 @@ func (c *Client) getUpload(ctx context.Context, upload Upload) (*catalog.Upload,
 	if err := validateName(upload.Bucket, upload.Key); err != nil {
 		return nil, err
 	}
-	return callCatalog(ctx, c, c.engine.Catalog.GetUpload, upload.toCatalog())
+	return callCatalog(ctx, c, c.cluster.Catalog.GetUpload, upload.toCatalog())
 }
 
 // ReadUploadMetadata returns the metadata that CreateUpload stored for an unfinished upload.
@@ -159,7 +160,7 @@ func (c *Client) ReadUploadMetadata(ctx context.Context, upload Upload) (Metadat
 		return nil, errcode.New(errcode.Permission, "upload %s was created by another process, and continuing it needs the read grant "+
 			"on bucket %q; start the upload again", upload.ID, upload.Bucket)
 	}
-	version, err := c.engine.OpenSegment(upload.Bucket, upload.newBinding(segment.RoleUploadMetadata, 0), record.Metadata)
+	version, err := c.downloader.OpenSegment(upload.Bucket, upload.newBinding(segment.RoleUploadMetadata, 0), record.Metadata)
 	if err != nil {
 		return nil, err
 	}
@@ -195,10 +196,10 @@ func (c *Client) HashPart(ctx context.Context, part PartInfo, state hash.Hash) e
 	return err
 }
 
-func (c *Client) openPart(part PartInfo) (*transfer.Version, error) {
+func (c *Client) openPart(part PartInfo) (*download.Version, error) {
 	if part.source == nil {
 		return nil, errcode.New(errcode.Invalid, "part %d was not returned by PutPart or ListParts", part.Number)
 	}
 	upload := part.source.upload
-	return c.engine.OpenSegment(upload.Bucket, upload.newBinding(segment.RolePart, part.source.record.PartNumber), part.source.record)
+	return c.downloader.OpenSegment(upload.Bucket, upload.newBinding(segment.RolePart, part.source.record.PartNumber), part.source.record)
 }

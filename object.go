@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -50,7 +50,7 @@ func (c *Client) OpenVersion(ctx context.Context, bucket, key string, options Lo
 // NewRangeReader for that range gets those bytes, but only if the lookup has returned the same version.
 func (c *Client) PinVersion(ctx context.Context, bucket, key string, options PinOptions) (*PinnedVersion, error) {
 	cached := c.versions.Find(bucket, key)
-	var prefetch *transfer.Reader
+	var prefetch *download.Reader
 	if cached.IsStable && !options.MetadataOnly && (options.Version == VersionID{} || options.Version == cached.Summary.ID) {
 		prefetch = options.startPrefetch(cached.Version, newObjectInfo(bucket, key, cached.Summary))
 	}
@@ -67,7 +67,7 @@ func (c *Client) PinVersion(ctx context.Context, bucket, key string, options Pin
 	return version, err
 }
 
-func (o PinOptions) startPrefetch(version *transfer.Version, lastSeen ObjectInfo) *transfer.Reader {
+func (o PinOptions) startPrefetch(version *download.Version, lastSeen ObjectInfo) *download.Reader {
 	offset, length := o.Offset, o.Length
 	if o.SelectPrefetch != nil {
 		offset, length = o.SelectPrefetch(lastSeen)
@@ -83,9 +83,9 @@ func (o PinOptions) startPrefetch(version *transfer.Version, lastSeen ObjectInfo
 
 // pinVersion makes the lookup. cached, which may be nil, is reused only if that returns its ID.
 func (c *Client) pinVersion(
-	ctx context.Context, bucket, key string, options LookupOptions, cached *transfer.Version, parts catalog.PartSelection,
+	ctx context.Context, bucket, key string, options LookupOptions, cached *download.Version, parts catalog.PartSelection,
 ) (*PinnedVersion, error) {
-	c.engine.Catalog.PrefetchMap()
+	c.cluster.Catalog.PrefetchMap()
 	if cached != nil && cached.HasCurrentParts(parts) {
 		parts.KnownVersion = new(cached.GetID())
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -25,7 +25,7 @@ type PinnedVersion struct {
 	ctx     context.Context
 	info    ObjectInfo
 	record  *catalog.Version
-	version *transfer.Version
+	version *download.Version
 	// isMetadataOnly means that the audit log has a stat for this version, so its contents must not be read.
 	isMetadataOnly bool
 
@@ -35,7 +35,7 @@ type PinnedVersion struct {
 	// renewedAt is the time of the lookup or of the last successful renewal. Only the function of renewal changes it.
 	renewedAt time.Time
 	// prefetch is what was fetched beside the lookup, until the first Reader takes it.
-	prefetch *transfer.Reader
+	prefetch *download.Reader
 }
 
 func (v *PinnedVersion) getRenewalInterval() time.Duration {
@@ -51,7 +51,7 @@ func (v *PinnedVersion) getCheckDelay() time.Duration {
 func (v *PinnedVersion) checkRetention() {
 	var err error
 	if v.getCheckDelay() <= 0 {
-		if err = runCatalog(v.ctx, v.client, v.client.engine.Catalog.ExtendRetention, v.record); err == nil {
+		if err = runCatalog(v.ctx, v.client, v.client.cluster.Catalog.ExtendRetention, v.record); err == nil {
 			v.renewedAt = time.Now()
 		}
 	}
@@ -117,14 +117,14 @@ func resolveLength(remainingBytes, length int64) (byteCount int64, isEager bool)
 	return min(length, remainingBytes), true
 }
 
-func (v *PinnedVersion) takePrefetch() (prefetch *transfer.Reader) {
+func (v *PinnedVersion) takePrefetch() (prefetch *download.Reader) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	prefetch, v.prefetch = v.prefetch, nil
 	return prefetch
 }
 
-func closePrefetch(prefetch *transfer.Reader) {
+func closePrefetch(prefetch *download.Reader) {
 	if prefetch != nil {
 		_ = prefetch.Close()
 	}

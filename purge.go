@@ -140,7 +140,7 @@ func (c *Client) ListUnconfirmedPurges(ctx context.Context, bucket, key string, 
 	keys := map[string]bool{}
 	for _, selection := range options.listSelections(bucket, key) {
 		for request := (catalog.ListPurgedRequest{Purge: selection}); ; {
-			page, err := callCatalog(ctx, c, c.engine.Catalog.ListPurged, request)
+			page, err := callCatalog(ctx, c, c.cluster.Catalog.ListPurged, request)
 			if err != nil {
 				return nil, err
 			}
@@ -162,7 +162,7 @@ func (c *Client) ListUnconfirmedPurges(ctx context.Context, bucket, key string, 
 // removeRecords repeats a pass of several steps until it finds nothing, because other clients can move a version behind its cursor.
 func (p *purge) removeRecords(ctx context.Context, request catalog.PurgeRequest) error {
 	for stepCount, removedCount := 1, 0; ; stepCount++ {
-		response, err := callCatalog(ctx, p.Client, p.engine.Catalog.Purge, request)
+		response, err := callCatalog(ctx, p.Client, p.cluster.Catalog.Purge, request)
 		if err != nil {
 			return err
 		}
@@ -184,7 +184,7 @@ func (p *purge) removeRecords(ctx context.Context, request catalog.PurgeRequest)
 func (p *purge) confirmSelection(ctx context.Context, selection catalog.PurgeRequest) error {
 	request := catalog.ListPurgedRequest{Purge: selection}
 	for progressTime := time.Now(); ; {
-		page, err := callCatalog(ctx, p.Client, p.engine.Catalog.ListPurged, request)
+		page, err := callCatalog(ctx, p.Client, p.cluster.Catalog.ListPurged, request)
 		switch {
 		case err != nil:
 		case len(page.Segments) > 0:
@@ -217,25 +217,25 @@ func (p *purge) confirmSegments(ctx context.Context, bucket string, segments []c
 	if err := p.waitUntilErased(ctx, bucket, ids); err != nil || len(p.failures) > 0 {
 		return err
 	}
-	return runCatalog(ctx, p.Client, p.engine.Catalog.ConfirmErasure, catalog.ConfirmErasureRequest{Bucket: bucket, Segments: segments})
+	return runCatalog(ctx, p.Client, p.cluster.Catalog.ConfirmErasure, catalog.ConfirmErasureRequest{Bucket: bucket, Segments: segments})
 }
 
 // waitUntilErased asks every configured server that has not failed before. One that confirms refuses any later share of ids.
 func (p *purge) waitUntilErased(ctx context.Context, bucket string, ids []segment.ID) error {
 	// The map brings the newest signed configuration, which lists the servers.
 	err := runCatalog(ctx, p.Client, func(ctx context.Context, _ struct{}) error {
-		_, err := p.engine.Catalog.RefreshMap(ctx)
+		_, err := p.cluster.Catalog.RefreshMap(ctx)
 		return err
 	}, struct{}{})
 	if err != nil {
 		return err
 	}
-	servers := p.engine.Credentials.GetConfig().ListServers()
+	servers := p.cluster.Credentials.GetConfig().ListServers()
 	p.record.ServerCount = len(servers)
 	servers = slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return p.failures[server] != nil })
 	request := &shareapi.CheckErasureRequest{Bucket: bucket, Segments: ids}
 	_, _ = rand.Read(request.Nonce[:]) // crypto/rand.Read never fails.
-	responses, failures := survey.WaitUntilErased(ctx, p.engine.Transport, servers, request, p.engine.Timeout)
+	responses, failures := survey.WaitUntilErased(ctx, p.cluster.Transport, servers, request, p.engine.Timeout)
 	maps.Copy(p.failures, failures)
 	p.record.QuarantinedShareCount, p.isConfirmationCurrent = 0, true
 	for _, response := range responses {
@@ -253,7 +253,7 @@ func (p *purge) finishRecord(ctx context.Context, bucket string) error {
 		}
 	}
 	retired, err := callCatalog(ctx, p.Client, func(ctx context.Context, _ struct{}) (*catalog.RetiredDisks, error) {
-		return p.engine.Catalog.ListRetiredDisks(ctx)
+		return p.cluster.Catalog.ListRetiredDisks(ctx)
 	}, struct{}{})
 	if err != nil {
 		return err
@@ -272,6 +272,6 @@ func (p *purge) finishRecord(ctx context.Context, bucket string) error {
 // shares. No key refers to them, so Purge does not erase them but waits for that. Usually they are erased within the cluster's retention.
 func (c *Client) GetFailedUploadRetention() time.Duration {
 	// The upload's epoch closes within two windows, and the next sweep then quarantines its shares.
-	timing := c.engine.Credentials.GetConfig().Timing
+	timing := c.cluster.Credentials.GetConfig().Timing
 	return 2*timing.UploadWindow + timing.SweepInterval + shareapi.QuarantineDuration
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/client/upload"
 	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
@@ -21,7 +22,7 @@ import (
 // servers that accepted it; the latter needs the bucket's read grant.
 func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, options PutOptions) (ObjectInfo, error) {
 	var summary *catalog.VersionSummary
-	err := c.writeSegment(ctx, transfer.WriteRequest{
+	err := c.writeSegment(ctx, writeRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: data, SizeHint: options.SizeHint,
 		MinDimension: options.rewriteDimension,
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
@@ -29,7 +30,7 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 			if !options.StartedAt.IsZero() {
 				request.WriteDuration = time.Since(options.StartedAt)
 			}
-			summary, err = c.engine.Catalog.Commit(ctx, request)
+			summary, err = c.cluster.Catalog.Commit(ctx, request)
 			return err
 		},
 	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata)
@@ -55,8 +56,11 @@ func toOptionalTag[ID VersionID | UploadID](id ID) *catalog.Tag {
 	return &tag
 }
 
+// writeRequest is for the methods whose parameter upload hides the package.
+type writeRequest = upload.WriteRequest
+
 // writeSegment checks a write before it sends any share, and seals trailer and the trailing metadata after the data.
-func (c *Client) writeSegment(ctx context.Context, request transfer.WriteRequest, trailer transfer.Trailer, getTrailingMetadata func() Metadata) error {
+func (c *Client) writeSegment(ctx context.Context, request writeRequest, trailer transfer.Trailer, getTrailingMetadata func() Metadata) error {
 	if _, err := mergeMetadata(trailer.Metadata, nil); err != nil {
 		return err
 	}
@@ -69,7 +73,7 @@ func (c *Client) writeSegment(ctx context.Context, request transfer.WriteRequest
 		}
 		return trailer, err
 	})
-	err := c.engine.WriteSegment(ctx, request)
+	err := c.uploader.WriteSegment(ctx, request)
 	if request.Binding.Role == segment.RoleObject {
 		// The next read would prefetch the old version in vain.
 		c.versions.Remove(request.Bucket, request.Binding.Key)
@@ -85,21 +89,21 @@ func (c *Client) checkWritable(ctx context.Context, bucket, key string) error {
 	if err := validateName(bucket, key); err != nil {
 		return err
 	}
-	if !c.engine.Credentials.GetSelf().CanWrite(bucket) {
+	if !c.cluster.Credentials.GetSelf().CanWrite(bucket) {
 		// The operator may have published a certificate with the grant. If the catalog cannot tell, the refusal stands.
 		renewalContext, cancel := context.WithTimeout(ctx, min(c.engine.Timeout, 2*time.Second))
-		_ = c.engine.Catalog.RenewCertificate(renewalContext)
+		_ = c.cluster.Catalog.RenewCertificate(renewalContext)
 		cancel()
 	}
-	self := c.engine.Credentials.GetSelf()
+	self := c.cluster.Credentials.GetSelf()
 	if err := self.RequireGrant(self.CanWrite(bucket), "write", bucket); err != nil {
-		c.engine.Catalog.ReportDenial(ctx, catalog.Access{Action: catalog.AuditWrite, Bucket: bucket, Key: key})
+		c.cluster.Catalog.ReportDenial(ctx, catalog.Access{Action: catalog.AuditWrite, Bucket: bucket, Key: key})
 		return err
 	}
 	if _, isKnown := c.knownBuckets.Load(bucket); isKnown {
 		return nil
 	}
-	c.engine.Catalog.PrefetchMap()
+	c.cluster.Catalog.PrefetchMap()
 	if _, err := c.StatBucket(ctx, bucket); err != nil {
 		return err
 	}

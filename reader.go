@@ -5,13 +5,13 @@ import (
 	"io"
 	"math"
 
-	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/client/download"
 )
 
 // Reader streams authenticated bytes of one version. It returns io.EOF only after the whole range.
 type Reader struct {
 	version *PinnedVersion
-	reader  *transfer.Reader
+	reader  *download.Reader
 	// ownsVersion makes Close close version too.
 	ownsVersion bool
 }

@@ -10,7 +10,7 @@ import (
 
 // GetRetention returns how long the cluster keeps a superseded version for the reads in progress.
 func (c *Client) GetRetention() time.Duration {
-	return c.engine.Credentials.GetConfig().Timing.Retention
+	return c.cluster.Credentials.GetConfig().Timing.Retention
 }
 
 // HasPromotionSince reports whether current became the current version of its key again after since, because a newer version
@@ -20,7 +20,7 @@ func (c *Client) HasPromotionSince(ctx context.Context, current ObjectInfo, sinc
 	if since.After(catalog.Timestamp(math.MaxInt64).ToTime()) {
 		return false, nil
 	}
-	return callCatalog(ctx, c, c.engine.Catalog.HasDestroyedVersion, catalog.DestroyedVersionQuery{
+	return callCatalog(ctx, c, c.cluster.Catalog.HasDestroyedVersion, catalog.DestroyedVersionQuery{
 		Bucket: current.Bucket, Key: current.Key, Time: max(catalog.NewTimestamp(since), catalog.NewTimestamp(current.ModifiedAt)), IncludesLaterTimes: true,
 	})
 }

@@ -42,7 +42,7 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 	})
 	conditions := Conditions{IfMatch: object.record.ID, rewriteDimension: slices.Max(dimensions)}
 	if options.ReducedOnly {
-		if conditions.rewriteDimension = c.engine.Credentials.GetConfig().Dimension; slices.Min(dimensions) == conditions.rewriteDimension {
+		if conditions.rewriteDimension = c.cluster.Credentials.GetConfig().Dimension; slices.Min(dimensions) == conditions.rewriteDimension {
 			return object.info, false, nil
 		}
 		// The audit log records a read only for the versions that are read.
@@ -61,7 +61,7 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 func (c *Client) rewriteObject(ctx context.Context, object *Object, conditions Conditions) (info ObjectInfo, err error) {
 	bucket, key, record := object.info.Bucket, object.info.Key, *object.record
 	record.Parts, record.Pages = object.version.ListParts(), nil
-	if object.version, err = c.engine.OpenVersion(bucket, key, &record); err != nil {
+	if object.version, err = c.downloader.OpenVersion(bucket, key, &record); err != nil {
 		return ObjectInfo{}, err
 	}
 	object.version.RequireVerification()
@@ -84,13 +84,13 @@ func (c *Client) checkRewritable(ctx context.Context, bucket, key string) error 
 	if err := c.checkWritable(ctx, bucket, key); err != nil {
 		return err
 	}
-	if !c.engine.Credentials.GetSelf().CanAdminister(bucket) {
+	if !c.cluster.Credentials.GetSelf().CanAdminister(bucket) {
 		info, err := c.StatBucket(ctx, bucket)
 		if err != nil {
 			return err
 		}
 		if info.WriteOnce || info.Versioning != Unversioned {
-			c.engine.Catalog.ReportDenial(ctx, catalog.Access{Action: catalog.AuditRewrite, Bucket: bucket, Key: key})
+			c.cluster.Catalog.ReportDenial(ctx, catalog.Access{Action: catalog.AuditRewrite, Bucket: bucket, Key: key})
 		}
 		if info.WriteOnce {
 			return errcode.New(errcode.WriteOnce, "bucket %q is write-once; a rewrite needs its admin grant", bucket)
@@ -161,7 +161,7 @@ func (c *Client) ListReduced(ctx context.Context, bucket, prefix string) iter.Se
 		for err := validatePage(bucket, 0, prefix); ; {
 			var page *catalog.ListResponse
 			if err == nil {
-				page, err = callCatalog(ctx, c, c.engine.Catalog.ListReduced, request)
+				page, err = callCatalog(ctx, c, c.cluster.Catalog.ListReduced, request)
 			}
 			if err != nil {
 				yield(ObjectInfo{}, err)

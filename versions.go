@@ -121,7 +121,7 @@ func (c *Client) ListVersions(ctx context.Context, bucket string, options ListVe
 	if selection.Position, err = catalog.ParseVersionPosition(options.Position); err != nil {
 		return VersionPage{}, err
 	}
-	response, err := callCatalog(ctx, c, c.engine.Catalog.ListVersions, selection)
+	response, err := callCatalog(ctx, c, c.cluster.Catalog.ListVersions, selection)
 	if err != nil {
 		return VersionPage{}, err
 	}
@@ -188,7 +188,7 @@ func (c *Client) undeleteVersion(ctx context.Context, request catalog.UndeleteRe
 	}
 	request.Version = *selector
 	c.versions.Remove(bucket, key)
-	summary, err := callCatalog(ctx, c, c.engine.Catalog.Undelete, request)
+	summary, err := callCatalog(ctx, c, c.cluster.Catalog.Undelete, request)
 	if err != nil {
 		return ObjectInfo{}, err
 	}
@@ -199,7 +199,7 @@ func (c *Client) undeleteVersion(ctx context.Context, request catalog.UndeleteRe
 // With isRecursive it also covers every key under key + "/", or the whole bucket if key is empty.
 func (c *Client) HasDestroyedVersion(ctx context.Context, bucket, key string, asOf time.Time, isRecursive bool) (bool, error) {
 	query := catalog.DestroyedVersionQuery{Bucket: bucket, Key: key, IsRecursive: isRecursive, Time: clampTimestamp(asOf)}
-	return callCatalog(ctx, c, c.engine.Catalog.HasDestroyedVersion, query)
+	return callCatalog(ctx, c, c.cluster.Catalog.HasDestroyedVersion, query)
 }
 
 // HasDestroyedVersionBetween is HasDestroyedVersion for one key, at any time from start up to, but not including, end.
@@ -208,7 +208,7 @@ func (c *Client) HasDestroyedVersionBetween(ctx context.Context, bucket, key str
 		return false, nil
 	}
 	query := catalog.DestroyedVersionQuery{Bucket: bucket, Key: key, Time: clampTimestamp(start), EndTime: clampTimestamp(end)}
-	return callCatalog(ctx, c, c.engine.Catalog.HasDestroyedVersion, query)
+	return callCatalog(ctx, c, c.cluster.Catalog.HasDestroyedVersion, query)
 }
 
 // clampTimestamp returns the timestamp that is nearest to t. Sub saturates where UnixNano overflows.
@@ -217,5 +217,5 @@ func clampTimestamp(t time.Time) catalog.Timestamp { return catalog.Timestamp(t.
 // TracksDestroyedVersionsSince reports whether HasDestroyedVersion knows every destruction from start on. Before the end of
 // an upgrade, it misses those by a write or delete in a suspended bucket.
 func (c *Client) TracksDestroyedVersionsSince(ctx context.Context, start time.Time) (bool, error) {
-	return callCatalog(ctx, c, c.engine.Catalog.HadFormat4At, start)
+	return callCatalog(ctx, c, c.cluster.Catalog.HadFormat4At, start)
 }

@@ -55,7 +55,7 @@ var mutants = map[string]mutant{
 			"w.outputs = appendShares(w.outputs[:0], outputs, s.dependent)")),
 	"a pad is never drawn beyond 1 MiB": newMutant("TestLargestJobs", unexplainedOrLeaked+`|stale bytes`, newEdit("internal/coding/entropy/buffers.go",
 		"err = source.Fill(buffers[0])", "err = source.Fill(buffers[0][:min(len(buffers[0]), 1<<20)])")),
-	"pooled buffers are sent after an error": newMutant("TestRealSizes", `stale bytes|plaintext in`, newEdit("internal/client/transfer/write_batch.go",
+	"pooled buffers are sent after an error": newMutant("TestRealSizes", `stale bytes|plaintext in`, newEdit("internal/client/upload/write_batch.go",
 		"\t\tb.attempt.abort(err)\n", "\t\ttime.AfterFunc(2*time.Second, func() { b.attempt.abort(err) })\n")),
 	"the gateway logs an MD5": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/put.go",
 		`r.setHeader("ETag"`, `g.options.Logger.Debug("stored", "md5", body.GetValue(checksum.MD5).Text)`+"\n"+`r.setHeader("ETag"`)),
@@ -82,8 +82,8 @@ var mutants = map[string]mutant{
 	"a report of a wrong share quotes the file": newMutant("TestCluster/other_bytes", `Should be empty`, slices.Concat(
 		newEdit("internal/share/shareapi/shareapi.go", "type ReportCorruptRequest struct{ Segment segment.ID }",
 			"type ReportCorruptRequest struct{ Segment segment.ID; Expected []byte }"),
-		newEdit("internal/client/transfer/segment_reader.go", "\t\ts.reportWrongShares(servers, wrong)\n", "\t\ts.reportWrongShares(servers, wrong)\n"+
-			"_ = shareapi.ReportCorrupt.Send(s.engine.Transport, servers[0], &shareapi.ReportCorruptRequest{Expected: spans[0].plaintext.Bytes[:8]})\n"))),
+		newEdit("internal/client/download/segment_reader.go", "\t\ts.reportWrongShares(servers, wrong)\n", "\t\ts.reportWrongShares(servers, wrong)\n"+
+			"_ = shareapi.ReportCorrupt.Send(s.downloader.Transport, servers[0], &shareapi.ReportCorruptRequest{Expected: spans[0].plaintext.Bytes[:8]})\n"))),
 }
 
 // TestMutants shows that the audit finds leaks. It builds the audit once with each mutant, and requires it to report the leak.

@@ -93,7 +93,7 @@ func TestImportsPointDownward(t *testing.T) {
 func TestPublicPackageLinksNoServerLibrary(t *testing.T) {
 	dependencies, err := exec.Command("go", "list", "-deps", modulePath).Output()
 	require.NoError(t, err)
-	require.Contains(t, string(dependencies), modulePath+"/internal/client/transfer")
+	require.Contains(t, string(dependencies), modulePath+"/internal/client/download")
 	require.NotContains(t, string(dependencies), "github.com/cockroachdb/pebble")
 	require.NotContains(t, string(dependencies), "go.etcd.io/raft")
 	require.NotContains(t, string(dependencies), modulePath+"/internal/devcluster")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
@@ -63,9 +64,9 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 	if err != nil {
 		return nil, err
 	}
-	engine := transfer.NewEngine(transfer.Options{Session: cluster, Zone: -1, Timeout: timeout, MemoryLimit: checkMemoryLimit})
-	defer engine.Drain()
-	version, err := engine.OpenVersion(request.Bucket, request.Key, record)
+	engine := transfer.NewEngine(transfer.Options{Transport: cluster.Transport, Timeout: timeout, MemoryLimit: checkMemoryLimit})
+	defer engine.Drain(cluster)
+	version, err := download.NewDownloader(engine, cluster, -1).OpenVersion(request.Bucket, request.Key, record)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +99,7 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 	}
 	// The servers have acted on the reports of wrong shares once the engine is idle. A finding that these calls miss is checked
 	// again later.
-	engine.Drain()
+	engine.Drain(cluster)
 	if clusterMap := cluster.Catalog.GetCachedMap(); clusterMap != nil {
 		scrub.ClearFindings(ctx, cluster.Transport, clusterMap, intact)
 		// Intact segments need this too: a check that is running can record their findings again.
@@ -109,7 +110,7 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 
 // verifyShares returns the shares of check that their servers have verified. It repeats a failed probe once, unless the map lists
 // the server as down. isUnreachable collects the servers that fail twice, so that each delays only one segment.
-func verifyShares(ctx context.Context, cluster *session.Session, check *transfer.SegmentCheck, timeout time.Duration,
+func verifyShares(ctx context.Context, cluster *session.Session, check *download.SegmentCheck, timeout time.Duration,
 	isUnreachable map[topology.ServerID]bool) mrlrc.ShareSet {
 	config, request := cluster.Credentials.GetConfig(), &shareapi.ProbeRequest{Segments: []segment.ID{check.ID}, Verify: true}
 	first := survey.ProbeServers(ctx, cluster.Transport, config, check.Servers, request, timeout)

@@ -8,13 +8,11 @@ import (
 )
 
 const (
-	// admissionSlotCount is well above the concurrency that saturates a cluster, and well below that at which
+	// AdmissionSlotCount is well above the concurrency that saturates a cluster, and well below that at which
 	// servers refuse one connection's requests.
-	admissionSlotCount = 768
+	AdmissionSlotCount = 768
 	// admissionLease frees the slot of an operation that waits for its input or for a failed server.
 	admissionLease = 3 * time.Second
-	// maxOvercommitBytes bounds the shares and the plaintext of a read's smallest batch.
-	maxOvercommitBytes = 400 << 10
 )
 
 // Admission bounds the operations of one kind that a client has in progress, and queues the others in order.
@@ -24,7 +22,8 @@ type Admission struct {
 	timeout time.Duration
 }
 
-func newAdmission(slotCount int64, timeout time.Duration) Admission {
+// NewAdmission returns an Admission of slotCount slots, for each of which an operation waits at most timeout.
+func NewAdmission(slotCount int64, timeout time.Duration) Admission {
 	return Admission{slots: make(chan struct{}, slotCount), timeout: timeout}
 }
 

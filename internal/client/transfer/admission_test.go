@@ -12,14 +12,14 @@ import (
 
 func TestAdmissionQueuesRefusesAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		admission := newAdmission(admissionSlotCount, admissionLease/3)
+		admission := NewAdmission(AdmissionSlotCount, admissionLease/3)
 		acquire := func() func() {
 			release, err := admission.Acquire(t.Context())
 			require.NoError(t, err)
 			return release
 		}
 		var releases []func()
-		for range admissionSlotCount {
+		for range AdmissionSlotCount {
 			releases = append(releases, acquire())
 		}
 		_, err := admission.Acquire(t.Context())

@@ -17,20 +17,21 @@ const (
 	penaltyFactor = 8
 )
 
-// operation separates the penalties of reads and writes: a server that lacks old shares can store new ones.
-type operation int
+// Operation separates the penalties of reads and writes: a server that lacks old shares can store new ones.
+type Operation int
 
+// The values of Operation.
 const (
-	readOperation operation = iota
-	writeOperation
+	ReadOperation Operation = iota
+	WriteOperation
 )
 
 // A write has fewer alternatives than a read, so it returns to a server sooner.
-var maxPenalties = [...]time.Duration{readOperation: time.Minute, writeOperation: penaltyFactor * minPenalty}
+var maxPenalties = [...]time.Duration{ReadOperation: time.Minute, WriteOperation: penaltyFactor * minPenalty}
 
-// healthTable holds the servers that answered late or wrongly, or refused. The transport knows the silent and the
+// HealthTable holds the servers that answered late or wrongly, or refused. The transport knows the silent and the
 // unreachable ones. Every penalty ends, so no server is avoided permanently. It is safe for concurrent use.
-type healthTable struct {
+type HealthTable struct {
 	penalties sync.Map // penaltyKey to penalty
 	// expiryTime is when the last of penalties is forgotten. It makes lookups free on a healthy cluster.
 	expiryTime atomic.Int64
@@ -38,7 +39,7 @@ type healthTable struct {
 
 type penaltyKey struct {
 	server    topology.ServerID
-	operation operation
+	operation Operation
 }
 
 type penalty struct{ endTime, duration time.Duration }
@@ -46,7 +47,7 @@ type penalty struct{ endTime, duration time.Duration }
 func (p penalty) getExpiryTime() time.Duration { return p.endTime + penaltyFactor*p.duration }
 
 // findPenalty returns the zero penalty if the last one is forgotten.
-func (h *healthTable) findPenalty(key penaltyKey, now time.Duration) penalty {
+func (h *HealthTable) findPenalty(key penaltyKey, now time.Duration) penalty {
 	if int64(now) < h.expiryTime.Load() {
 		if last, exists := h.penalties.Load(key); exists && now < last.(penalty).getExpiryTime() {
 			return last.(penalty)
@@ -55,39 +56,40 @@ func (h *healthTable) findPenalty(key penaltyKey, now time.Duration) penalty {
 	return penalty{}
 }
 
-func (h *healthTable) setPenalty(key penaltyKey, now, duration time.Duration) {
+func (h *HealthTable) setPenalty(key penaltyKey, now, duration time.Duration) {
 	next := penalty{endTime: now + duration, duration: duration}
 	h.penalties.Store(key, next)
-	raiseMaximum(&h.expiryTime, int64(next.getExpiryTime()))
+	wait.RaiseMaximum(&h.expiryTime, int64(next.getExpiryTime()))
 }
 
-func (h *healthTable) isAvoided(server topology.ServerID, operation operation, now time.Duration) bool {
+// IsAvoided reports whether server has a penalty for operation at now.
+func (h *HealthTable) IsAvoided(server topology.ServerID, operation Operation, now time.Duration) bool {
 	return now < h.findPenalty(penaltyKey{server, operation}, now).endTime
 }
 
-// recordFault starts the next penalty of server, unless one is in force.
-func (h *healthTable) recordFault(server topology.ServerID, operation operation) {
+// RecordFault starts the next penalty of server, unless one is in force.
+func (h *HealthTable) RecordFault(server topology.ServerID, operation Operation) {
 	key, now := penaltyKey{server, operation}, wait.GetMonotonicTime()
 	if last := h.findPenalty(key, now); now >= last.endTime {
 		h.setPenalty(key, now, min(max(minPenalty, penaltyFactor*last.duration), maxPenalties[operation]))
 	}
 }
 
-// recordSevereFault starts the longest penalty, after a wrong share or a write that server has held up.
-func (h *healthTable) recordSevereFault(server topology.ServerID, operation operation) {
+// RecordSevereFault starts the longest penalty, after a wrong share or a write that server has held up.
+func (h *HealthTable) RecordSevereFault(server topology.ServerID, operation Operation) {
 	h.setPenalty(penaltyKey{server, operation}, wait.GetMonotonicTime(), maxPenalties[operation])
 }
 
-// recordRead takes the result of a complete fetch from servers. A timely share makes its server's next penalty the shortest.
-func (h *healthTable) recordRead(servers []topology.ServerID, timely, faulty mrlrc.ShareSet) {
+// RecordRead takes the result of a complete fetch from servers. A timely share makes its server's next penalty the shortest.
+func (h *HealthTable) RecordRead(servers []topology.ServerID, timely, faulty mrlrc.ShareSet) {
 	now := wait.GetMonotonicTime()
 	for index := range timely.All() {
-		key := penaltyKey{servers[index], readOperation}
+		key := penaltyKey{servers[index], ReadOperation}
 		if last := h.findPenalty(key, now); last.duration != 0 && now >= last.endTime {
 			h.penalties.CompareAndDelete(key, last)
 		}
 	}
 	for index := range faulty.All() {
-		h.recordFault(servers[index], readOperation)
+		h.RecordFault(servers[index], ReadOperation)
 	}
 }

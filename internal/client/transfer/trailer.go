@@ -3,17 +3,18 @@ package transfer
 import (
 	"encoding/binary"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
 const (
 	trailerVersion = 1
-	// trailerAlignment hides the exact length of the metadata.
-	trailerAlignment  = 128
+	// TrailerAlignment hides the exact length of the metadata.
+	TrailerAlignment  = 128
 	trailerSuffixSize = 4
-	// maxTrailerLength bounds the length that a reader accepts from the catalog.
-	maxTrailerLength = 128 << 10
+	// MaxTrailerLength bounds the length that a reader accepts from the catalog.
+	MaxTrailerLength = 128 << 10
 )
 
 // Trailer is the sealed record that follows the file bytes of every segment:
@@ -25,7 +26,7 @@ const (
 type Trailer struct {
 	Version  int               `cbor:"1,keyasint"`
 	Metadata map[string]string `cbor:"2,keyasint,omitempty"`
-	// PartsHash is HashParts of the version's parts, in the head of a multipart version.
+	// PartsHash is catalog.HashParts of the version's parts, in the head of a multipart version.
 	PartsHash []byte `cbor:"3,keyasint,omitempty"`
 	// IsTruncated marks a segment that its writer ended early. It is never part of a version.
 	IsTruncated bool `cbor:"4,keyasint,omitempty"`
@@ -34,15 +35,16 @@ type Trailer struct {
 }
 
 func getTrailerLength(recordLength int) int {
-	return (recordLength + trailerSuffixSize + trailerAlignment - 1) / trailerAlignment * trailerAlignment
+	return (recordLength + trailerSuffixSize + TrailerAlignment - 1) / TrailerAlignment * TrailerAlignment
 }
 
-func encodeTrailer(trailer Trailer) ([]byte, error) {
+// EncodeTrailer returns the padded record, or errcode.ErrInvalid if it exceeds MaxTrailerLength.
+func EncodeTrailer(trailer Trailer) ([]byte, error) {
 	trailer.Version = trailerVersion
 	record := codec.Marshal(&trailer)
 	length := getTrailerLength(len(record))
-	if length > maxTrailerLength {
-		return nil, errcode.New(errcode.Invalid, "encoded metadata of %d bytes exceeds the limit of %d", length, maxTrailerLength)
+	if length > MaxTrailerLength {
+		return nil, errcode.New(errcode.Invalid, "encoded metadata of %d bytes exceeds the limit of %d", length, MaxTrailerLength)
 	}
 	encoded := make([]byte, length)
 	copy(encoded, record)
@@ -50,14 +52,14 @@ func encodeTrailer(trailer Trailer) ([]byte, error) {
 	return encoded, nil
 }
 
-// decodeTrailer parses the authenticated end of a payload, of the length that the catalog states.
-func decodeTrailer(encoded []byte) (Trailer, error) {
+// DecodeTrailer parses the authenticated end of a payload, of the length that the catalog states.
+func DecodeTrailer(encoded []byte) (Trailer, error) {
 	var trailer Trailer
-	if len(encoded) < trailerAlignment {
-		return trailer, errcode.New(errcode.Corrupt, "trailer of %d bytes is shorter than %d", len(encoded), trailerAlignment)
+	if len(encoded) < TrailerAlignment {
+		return trailer, errcode.New(errcode.Corrupt, "trailer of %d bytes is shorter than %d", len(encoded), TrailerAlignment)
 	}
 	recordLength := binary.LittleEndian.Uint32(encoded[len(encoded)-trailerSuffixSize:])
-	if recordLength > maxTrailerLength || getTrailerLength(int(recordLength)) != len(encoded) {
+	if recordLength > MaxTrailerLength || getTrailerLength(int(recordLength)) != len(encoded) {
 		return trailer, errcode.New(errcode.Corrupt, "the catalog's trailer length %d differs from the sealed one", len(encoded))
 	}
 	// The decoder's message could quote metadata, so it is not wrapped.
@@ -68,4 +70,13 @@ func decodeTrailer(encoded []byte) (Trailer, error) {
 		return Trailer{}, errcode.New(errcode.Invalid, "trailer format version %d is not supported: upgrade this client", trailer.Version)
 	}
 	return trailer, nil
+}
+
+// NewHeadTrailer returns the trailer that seals metadata and parts in the head of a multipart version.
+func NewHeadTrailer(metadata map[string]string, parts []catalog.SegmentRecord) Trailer {
+	trailer := Trailer{Metadata: metadata, PartsHash: catalog.HashParts(parts...)}
+	if len(parts) > catalog.PartsPerPage {
+		trailer.PartTreeHash = catalog.NewPartTree(catalog.SummarizeParts(parts)).Hash[:]
+	}
+	return trailer
 }

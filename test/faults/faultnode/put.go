@@ -13,8 +13,10 @@ import (
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
+	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/client/upload"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/config"
@@ -43,15 +45,14 @@ func runPut(configPath, bucket, key string, numbers []string) error {
 			os.Exit(hook.CrashExitCode)
 		}
 	}})
-	engine := transfer.NewEngine(transfer.Options{
-		Session: &session.Session{Credentials: credentials, Transport: connections, Catalog: catalogclient.NewClient(connections, credentials)},
-		Entropy: entropy.New(nil), Zone: -1, Timeout: 30 * time.Second, MemoryLimit: 64 << 20,
-	})
-	return engine.WriteSegment(context.Background(), transfer.WriteRequest{
+	cluster := &session.Session{Credentials: credentials, Transport: connections, Catalog: catalogclient.NewClient(connections, credentials)}
+	engine := transfer.NewEngine(transfer.Options{Transport: connections, Timeout: 30 * time.Second, MemoryLimit: 64 << 20})
+	uploader := upload.NewUploader(download.NewDownloader(engine, cluster, -1), cluster, entropy.New(nil))
+	return uploader.WriteSegment(context.Background(), upload.WriteRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: content.NewReader(),
 		GetTrailer: func() (transfer.Trailer, error) { return transfer.Trailer{}, nil },
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) error {
-			_, err := engine.Catalog.Commit(ctx, catalog.CommitRequest{Key: key, Head: written})
+			_, err := cluster.Catalog.Commit(ctx, catalog.CommitRequest{Key: key, Head: written})
 			return err
 		},
 	})

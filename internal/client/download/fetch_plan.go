@@ -1,0 +1,112 @@
+package download
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+)
+
+const (
+	// spareRank is the number of late servers that a fetch with spares tolerates without a further round trip.
+	spareRank = 3
+	// exhaustiveHedgeCount is the hedge that requests all remaining shares. Otherwise a fetch that lacks one share
+	// would wait for each paused server in turn.
+	exhaustiveHedgeCount = 3
+)
+
+// fetchPlan decides which shares a fetch requests, and when it ends. It does no I/O.
+type fetchPlan struct {
+	code *mrlrc.Code
+	zone int
+	// isExhaustive requests every share, and waits beyond rank k until the fetch is overdue.
+	isExhaustive bool
+	// usesSpares requests spare shares with the first ones.
+	usesSpares     bool
+	suspects, down mrlrc.ShareSet
+
+	requested, received, failed mrlrc.ShareSet
+	// retryable holds the failed shares that another request may get.
+	retryable mrlrc.ShareSet
+	// late holds the shares that were outstanding when the fetch was overdue.
+	late       mrlrc.ShareSet
+	hedgeCount int
+	// maxLatency is that of the slowest share received.
+	maxLatency time.Duration
+}
+
+func (p *fetchPlan) getPending() mrlrc.ShareSet {
+	return p.requested.Subtract(p.received).Subtract(p.failed)
+}
+
+func (p *fetchPlan) hasRank(shares mrlrc.ShareSet) bool {
+	dimension := p.code.GetDimension()
+	return shares.Count() >= dimension && p.code.GetShape().GetRank(shares) >= dimension
+}
+
+// hasHalfOfShares reports whether enough shares have arrived to show that the client's own link works.
+func (p *fetchPlan) hasHalfOfShares() bool { return 2*p.received.Count() >= p.code.GetDimension() }
+
+func (p *fetchPlan) isComplete(isOverdue bool) bool {
+	return p.hasRank(p.received) && (!p.isExhaustive || isOverdue || p.getPending().IsEmpty())
+}
+
+// canComplete reports whether rank k remains without the failed shares and the outstanding ones of unreachable servers.
+// With isLinkSlow, the client's own link may have caused the retryable failures, so those shares still count.
+func (p *fetchPlan) canComplete(unreachable mrlrc.ShareSet, isLinkSlow bool) bool {
+	remaining := p.code.GetShape().GetAllShares().Subtract(p.failed).Subtract(unreachable)
+	if isLinkSlow {
+		remaining = remaining.Union(p.retryable)
+	}
+	return p.hasRank(remaining)
+}
+
+// needsRetry reports whether the only requests left to make are repetitions of failed ones. They must not wait for the
+// outstanding calls, whose latency may be that of a whole dial.
+func (p *fetchPlan) needsRetry() bool {
+	return p.hedgeCount >= exhaustiveHedgeCount && !p.retryable.IsEmpty() && !p.hasRank(p.received)
+}
+
+// selectRequests returns the shares that make up rank k with those still expected, and marks them as requested.
+func (p *fetchPlan) selectRequests() mrlrc.ShareSet {
+	shape := p.code.GetShape()
+	additions := shape.GetAllShares().Subtract(p.requested)
+	if !p.isExhaustive && p.hedgeCount < exhaustiveHedgeCount {
+		expected := p.received.Union(p.getPending().Subtract(p.late))
+		order := slices.AppendSeq(make([]int, 0, shape.GetShareCount()), expected.All())
+		order = appendPreference(order, p.code, p.zone, additions, p.suspects.Union(p.late).Union(p.failed), p.down)
+		additions = shape.SelectIndependent(order, p.code.GetDimension()).Subtract(expected)
+		if p.usesSpares && p.requested.IsEmpty() {
+			additions = additions.Union(p.selectWithSpares(order))
+		}
+	}
+	p.requested = p.requested.Union(additions)
+	return additions
+}
+
+// selectWithSpares returns the first healthy shares of order that have spareRank more than rank k. While a group is down
+// there are no such shares. It then returns all healthy ones, because the last share of a group can replace any other of it.
+func (p *fetchPlan) selectWithSpares(order []int) mrlrc.ShareSet {
+	shape, rank := p.code.GetShape(), p.code.GetDimension()+spareRank
+	healthy := shape.GetAllShares().Subtract(p.suspects).Subtract(p.down)
+	if selected := shape.SelectIndependent(order, rank).Intersect(healthy); selected.Count() == rank {
+		return selected
+	}
+	return healthy
+}
+
+// selectHedges is selectRequests for a fetch that is overdue. It stops counting on the outstanding shares, unless they
+// are the majority, which points to the client's own link. If no other share is left, it repeats the retryable requests.
+func (p *fetchPlan) selectHedges() mrlrc.ShareSet {
+	unrequested := p.code.GetShape().GetAllShares().Subtract(p.requested)
+	if !p.hasHalfOfShares() && !p.hasRank(p.received.Union(unrequested).Union(p.retryable)) {
+		return mrlrc.ShareSet{}
+	}
+	p.late = p.late.Union(p.getPending())
+	p.hedgeCount++
+	additions := p.selectRequests()
+	if !p.hasRank(p.received.Union(additions.Subtract(p.down))) {
+		additions, p.failed, p.retryable = additions.Union(p.retryable), p.failed.Subtract(p.retryable), mrlrc.ShareSet{}
+	}
+	return additions
+}

@@ -1,0 +1,115 @@
+package download
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// maxSelectionCount limits the selections of former holders that a read tries. It covers two former groups in each of 5 zones,
+// or three in each of 2.
+const maxSelectionCount = 3 * 3 * 3 * 3 * 3
+
+var errOtherHolders = errcode.New(errcode.Unavailable, "the segment has shares outside the placement that the catalog names")
+
+// selectFormerHolders is called when no subset of the shares of servers is authentic. The source of a move keeps a share that
+// differs from its successor's, and either may be right. It returns errOtherHolders if there is another selection to try.
+func (s *openSegment) selectFormerHolders(ctx context.Context, servers []topology.ServerID) (err error) {
+	s.mutex.Lock()
+	placementServers, selections := s.placementServers, s.selections
+	isSearchDue := len(selections) == 0 && (s.selectionTime == 0 || wait.GetMonotonicTime()-s.selectionTime >= holderSearchInterval)
+	s.mutex.Unlock()
+	if isSearchDue && placementServers != nil {
+		if selections, err = s.listSelections(ctx, placementServers); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.Equal(s.servers, servers) {
+		return errOtherHolders
+	}
+	if isSearchDue || len(selections) > 0 {
+		s.selectionTime = wait.GetMonotonicTime()
+	}
+	if len(selections) == 0 {
+		return nil
+	}
+	s.foundHolders, s.selections, s.failedShares = selections[0], selections[1:], mrlrc.ShareSet{}
+	s.setServersLocked(s.placementServers)
+	return errOtherHolders
+}
+
+// listSelections returns the values of foundHolders to try. Each zone takes either its group of the placement, or one result
+// of listZoneSelections. The last selection is the placement.
+func (s *openSegment) listSelections(ctx context.Context, placementServers []topology.ServerID) ([]map[int]topology.ServerID, error) {
+	shape := s.code.GetShape()
+	formerGroups := make([][]map[int]topology.ServerID, shape.ZoneCount)
+	for _, query := range s.queryOtherGroups(placementServers, shape.GetAllShares()) {
+		if err := query.collectDigests(ctx, mrlrc.ShareSet{}, query.requested); err != nil {
+			return nil, err
+		}
+		holders, zone := map[int]topology.ServerID{}, 0
+		for index := range query.answered.Subtract(query.unverified).All() {
+			holders[index], zone = query.servers[index], shape.GetZone(index)
+		}
+		if len(holders) > 0 {
+			formerGroups[zone] = append(formerGroups[zone], holders)
+		}
+	}
+	selections := []map[int]topology.ServerID{{}}
+	for _, groups := range formerGroups {
+		var extended []map[int]topology.ServerID
+		for _, holders := range listZoneSelections(groups) {
+			for _, selection := range selections {
+				selection = maps.Clone(selection)
+				maps.Copy(selection, holders)
+				extended = append(extended, selection)
+			}
+		}
+		selections = append(extended, selections...)
+		selections = selections[:min(len(selections), maxSelectionCount)]
+	}
+	if len(selections) == 1 {
+		return nil, nil
+	}
+	return selections, nil
+}
+
+// listZoneSelections returns the distinct results of taking each index from its first holder, over all orders of groups. The
+// oldest holder of an index has the right share, but nothing records the order of the moves.
+func listZoneSelections(groups []map[int]topology.ServerID) []map[int]topology.ServerID {
+	selections := groups
+	for range len(groups) - 1 {
+		var extended []map[int]topology.ServerID
+		for _, selection := range selections {
+			for _, next := range extendSelection(selection, groups) {
+				isListed := slices.ContainsFunc(extended, func(other map[int]topology.ServerID) bool { return maps.Equal(other, next) })
+				if !isListed && len(extended) < maxSelectionCount {
+					extended = append(extended, next)
+				}
+			}
+		}
+		selections = extended
+	}
+	return selections
+}
+
+// extendSelection returns selection with the further indexes of each of groups that has some, or else selection alone.
+func extendSelection(selection map[int]topology.ServerID, groups []map[int]topology.ServerID) (extended []map[int]topology.ServerID) {
+	for _, holders := range groups {
+		next := maps.Clone(holders)
+		if maps.Copy(next, selection); len(next) > len(selection) {
+			extended = append(extended, next)
+		}
+	}
+	if extended == nil {
+		return append(extended, selection)
+	}
+	return extended
+}

@@ -1,0 +1,219 @@
+package download
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// These estimate the memory of a part's record, and of a segment with its decoder.
+const (
+	partRecordBytes  = 200
+	openSegmentBytes = 3000
+)
+
+// Version reads one version. It is safe for concurrent use.
+//
+// The catalog's record is not trusted. Tags and signatures bind each segment to its bucket, key, role, upload
+// and part number, and the head's trailer fixes the size and the list of parts. No byte and no end of
+// file reaches a caller before that trailer is verified.
+type Version struct {
+	downloader *Downloader
+	// head holds the file bytes if partCount is 0.
+	head      *openSegment
+	size      int64
+	partCount int
+	// The trailer must seal partsHash if the version was opened with all parts, or partTreeHash if with pages.
+	partsHash, partTreeHash []byte
+	// hasFailed is set after a failed read. The catalog's record may be the cause, so no later lookup reuses it.
+	hasFailed atomic.Bool
+
+	mutex       sync.Mutex
+	trailerLoad *trailerLoad // nil unless in progress or successful
+	// runs holds the known parts, in order.
+	runs                          []*partRun
+	knownPartCount, openPartCount int
+}
+
+type trailerLoad struct {
+	done    chan struct{}
+	trailer transfer.Trailer
+	err     error
+}
+
+// OpenSegment returns a Version that consists of one segment. It does no I/O.
+func (d *Downloader) OpenSegment(bucket string, binding segment.Binding, record catalog.SegmentRecord) (*Version, error) {
+	code, err := d.checkRecord(&record, bucket)
+	if err != nil {
+		return nil, err
+	}
+	return &Version{downloader: d, head: d.newOpenSegment(record, code, binding), size: record.DataLength}, nil
+}
+
+// OpenUnregisteredSegment is OpenSegment for a segment on servers that the catalog does not know. Its writer may have ended it early.
+func (d *Downloader) OpenUnregisteredSegment(bucket string, binding segment.Binding, record catalog.SegmentRecord, servers []topology.ServerID) (*Version, error) {
+	v, err := d.OpenSegment(bucket, binding, record)
+	if err != nil {
+		return nil, err
+	}
+	v.head.isUnregistered, v.head.servers = true, servers
+	return v, nil
+}
+
+// OpenVersion checks the catalog's answer to a lookup of bucket and key. It does no I/O.
+func (d *Downloader) OpenVersion(bucket, key string, record *catalog.Version) (*Version, error) {
+	v, err := d.OpenSegment(bucket, segment.Binding{Key: key, Upload: record.Head.Upload, Role: segment.RoleObject}, record.Head)
+	if err != nil {
+		return nil, err
+	}
+	isPaged := len(record.Pages) > 0 && len(record.Parts) == 0
+	if record.PartCount > catalog.MaxPartCount || !isPaged && len(record.Parts) != record.PartCount || isPaged && record.PartCount < 1 {
+		return nil, errcode.New(errcode.Corrupt, "the catalog returned %d parts for a version of %d", len(record.Parts), record.PartCount)
+	}
+	if v.partCount = record.PartCount; isPaged {
+		v.size = record.Size
+		err = v.addPages(record.Pages)
+	} else if v.partCount > 0 {
+		err = v.setAllParts(record.Parts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if record.Size != v.size || v.size < 0 || v.partCount > 0 && record.Head.DataLength != 0 || record.ID != v.GetID() {
+		return nil, errcode.New(errcode.Corrupt, "the catalog's size or ID of the version differs from its segments")
+	}
+	return v, nil
+}
+
+func (v *Version) setAllParts(parts []catalog.SegmentRecord) error {
+	run, err := v.newPartRun(0, 0, parts)
+	if err == nil {
+		v.runs, v.knownPartCount, v.size, v.partsHash = []*partRun{run}, len(parts), run.getEnd(), catalog.HashParts(parts...)
+	}
+	return err
+}
+
+// mergeRecord reports whether record, the answer to a later lookup, names v and asks for no part that v cannot take.
+// It then takes the record's placements and pages.
+func (v *Version) mergeRecord(record *catalog.Version) bool {
+	if record.ID != v.GetID() || record.Size != v.size || record.PartCount != v.partCount ||
+		len(record.Parts) > 0 && !v.HasAllParts() {
+		return false
+	}
+	v.head.setPlacement(record.Head.Placement)
+	v.mutex.Lock()
+	v.updatePlacementsLocked(0, record.Parts)
+	v.mutex.Unlock()
+	return v.addPages(record.Pages) == nil
+}
+
+// RequireVerification makes reads of format 1 wait, instead of delivering unverified bytes. Call it before the first read.
+func (v *Version) RequireVerification() { v.head.requiresVerification = true }
+
+// GetID returns the ID of the version.
+func (v *Version) GetID() catalog.Tag { return catalog.GetTag(v.head.id) }
+
+// GetSize returns the number of file bytes.
+func (v *Version) GetSize() int64 { return v.size }
+
+func (v *Version) estimateMemory() int64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.head.record.TrailerLength + int64(v.knownPartCount*partRecordBytes+(1+v.openPartCount)*openSegmentBytes)
+}
+
+// recordFailure takes the result of a read. The end of a caller's context is no failure.
+func (v *Version) recordFailure(err error) {
+	if err != nil && !isContextError(err) {
+		v.hasFailed.Store(true)
+	}
+}
+
+func isContextError(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+}
+
+// claimTrailer returns the load of the trailer. If isOwner is set, the caller must call readWithTrailer.
+func (v *Version) claimTrailer() (load *trailerLoad, isOwner bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if isOwner = v.trailerLoad == nil; isOwner {
+		v.trailerLoad = &trailerLoad{done: make(chan struct{})}
+	}
+	return v.trailerLoad, isOwner
+}
+
+// ReadTrailer returns the verified trailer. It fetches it once, or shares the first fetch of a Reader.
+func (v *Version) ReadTrailer(ctx context.Context) (transfer.Trailer, error) {
+	for {
+		load, isOwner := v.claimTrailer()
+		if isOwner {
+			_ = v.readWithTrailer(ctx, load, nil)
+		}
+		select {
+		case <-load.done:
+		case <-ctx.Done():
+			return transfer.Trailer{}, ctx.Err()
+		}
+		// The end of another caller's context is not this caller's failure.
+		if isOwner || !isContextError(load.err) {
+			return load.trailer, load.err
+		}
+	}
+}
+
+// readWithTrailer completes load. If data is not nil, it also reads that span of the head, in the same
+// round trip; the span may then grow to the end of the payload.
+func (v *Version) readWithTrailer(ctx context.Context, load *trailerLoad, data *rowSpan) error {
+	head := v.head
+	var last rowSpan
+	last.firstRow, last.rowCount = head.layout.GetRows(head.record.DataLength, head.record.TrailerLength)
+	spans := []rowSpan{last}
+	if data != nil && data.firstRow+data.rowCount >= last.firstRow {
+		spans[0] = *data
+		spans[0].rowCount = head.layout.GetRowCount() - data.firstRow
+	} else if data != nil {
+		spans = []rowSpan{*data, last}
+	}
+	load.err = head.readSpans(ctx, spans)
+	last = spans[len(spans)-1]
+	if load.err == nil {
+		load.trailer, load.err = v.verifyTrailer(last.plaintext.Bytes[len(last.plaintext.Bytes)-int(head.record.TrailerLength):])
+	}
+	if data != nil {
+		*data, spans = spans[0], spans[1:]
+	}
+	for _, span := range spans {
+		span.plaintext.Release()
+	}
+	if load.err != nil {
+		v.recordFailure(load.err)
+		v.mutex.Lock()
+		v.trailerLoad = nil
+		v.mutex.Unlock()
+	}
+	close(load.done)
+	return load.err
+}
+
+func (v *Version) verifyTrailer(encoded []byte) (transfer.Trailer, error) {
+	trailer, err := transfer.DecodeTrailer(encoded)
+	switch {
+	case err != nil:
+		return transfer.Trailer{}, err
+	case trailer.IsTruncated && !v.head.isUnregistered:
+		return transfer.Trailer{}, errcode.New(errcode.Corrupt, "the catalog returned a segment that its writer abandoned")
+	case v.HasAllParts() && !bytes.Equal(trailer.PartsHash, v.partsHash),
+		!v.HasAllParts() && !bytes.Equal(trailer.PartTreeHash, v.partTreeHash):
+		return transfer.Trailer{}, errcode.New(errcode.Corrupt, "the catalog's list of parts differs from the one that the writer sealed")
+	}
+	return trailer, nil
+}

@@ -1,0 +1,58 @@
+// Package upload writes segments to the servers of a placement.
+//
+// A write encodes batches of rows on all cores, and is ready to commit as soon as the write rule holds. It uses no goroutine
+// per server. Package writestate makes its decisions.
+package upload
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
+	"github.com/tinmoor/coset/internal/client/download"
+	"github.com/tinmoor/coset/internal/client/session"
+	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/coding/entropy"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// Uploader holds what the writes of one client share. It is safe for concurrent use.
+type Uploader struct {
+	*transfer.Engine
+	catalog     *catalogclient.Client
+	credentials *identity.Credentials
+	entropy     entropy.Source
+	// downloader reads a long stream back for a retry.
+	downloader *download.Downloader
+
+	writeGroups writeGroups
+	// mapRefreshTime is when mapRefresh last succeeded.
+	mapRefresh     singleflight.Group
+	mapRefreshTime atomic.Int64
+	// confirmedMap is the last result of mapRefresh, which also owns unwritableUntil.
+	confirmedMap    atomic.Pointer[topology.Map]
+	unwritableUntil map[topology.ServerID]time.Duration
+
+	sentBytes, retryCount, degradedCount atomic.Int64
+}
+
+// Statistics counts the work of an Uploader. Package coset documents the fields.
+type Statistics struct {
+	SentBytes, RetryCount, DegradedCount int64
+}
+
+// NewUploader returns an Uploader that shares the transfer.Engine of downloader. It does no I/O.
+func NewUploader(downloader *download.Downloader, cluster *session.Session, source entropy.Source) *Uploader {
+	return &Uploader{
+		Engine: downloader.Engine, catalog: cluster.Catalog, credentials: cluster.Credentials, entropy: source, downloader: downloader,
+		unwritableUntil: map[topology.ServerID]time.Duration{},
+	}
+}
+
+// GetStatistics returns the current counters.
+func (u *Uploader) GetStatistics() Statistics {
+	return Statistics{SentBytes: u.sentBytes.Load(), RetryCount: u.retryCount.Load(), DegradedCount: u.degradedCount.Load()}
+}

@@ -1,0 +1,182 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/memory"
+	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/client/upload/writestate"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// longWriteTime is the duration after which a stream checks its placement before it commits.
+const longWriteTime = time.Second
+
+// WriteRequest describes one segment to write.
+type WriteRequest struct {
+	Bucket  string
+	Binding segment.Binding
+	Input   io.Reader
+	// SizeHint is the expected length of Input, or 0 if unknown.
+	SizeHint int64
+	// MinDimension, unless 0, makes the write wait while servers are down, instead of using a lower dimension.
+	MinDimension int
+	// GetTrailer is called after the end of Input, once per attempt that reaches it.
+	GetTrailer func() (transfer.Trailer, error)
+	// Commit registers the segment. After errcode.ErrStale, the write starts again.
+	Commit func(context.Context, catalog.WrittenSegment) error
+}
+
+// WriteSegment encodes request.Input, stores its shares and commits them. It retries with a new ID,
+// key and randomness until the timeout passes without progress.
+//
+// A retry needs the input again. It seeks if it can, and otherwise replays a short stream from memory.
+// A long stream is replayed from the cluster: when the write rule can no longer hold, the segment is
+// ended on the remaining servers, never registered, and read back as the start of the next attempt.
+func (u *Uploader) WriteSegment(ctx context.Context, request WriteRequest) error {
+	in, err := newInput(request.Input, request.SizeHint, u.Budget)
+	if err != nil {
+		return err
+	}
+	defer in.release()
+	if err := in.bufferHead(ctx); err != nil {
+		return err
+	}
+	u.Budget.AddTransfer()
+	defer u.Budget.RemoveTransfer()
+	deadline := writestate.NewDeadline(u.Timeout, wait.GetMonotonicTime())
+	var backoff wait.Backoff
+	for retryCount := 0; ; retryCount++ {
+		a, err := u.runAttempt(ctx, in, &request, deadline, retryCount == 0 && in.sizeHint >= 0 && in.sizeHint <= maxGroupedSize)
+		if err == nil || errors.Is(err, errcode.ErrOutcomeUnknown) {
+			a.stopRenewals()
+			return err
+		}
+		if errors.Is(err, errcode.ErrNoSpace) && a.canUseOtherPlacement(retryCount) {
+			err = errcode.New(errcode.Unavailable, "%v", err)
+		}
+		if finalErr := u.findFinalError(ctx, in, deadline, err); finalErr != nil {
+			a.discard()
+			return finalErr
+		}
+		if a != nil {
+			u.retryCount.Add(1)
+			release, rewindErr := a.rewindInput(ctx, &request)
+			if rewindErr != nil {
+				return errcode.New(errcode.Unavailable, "nothing was stored: %v; %v, so send it again", err, rewindErr)
+			}
+			defer release()
+		}
+		if err := transfer.WaitBeforeRetry(ctx, &backoff, retryCount); err != nil {
+			return err
+		}
+	}
+}
+
+// findFinalError returns the error that ends a write whose attempt has failed with cause, or nil if it may retry.
+func (u *Uploader) findFinalError(ctx context.Context, in *input, deadline *writestate.Deadline, cause error) error {
+	switch {
+	case in.hasFailed.Load():
+		return cause
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case !errcode.IsRetryable(cause) || catalog.IsPermanentBlockError(cause):
+		return cause
+	case !deadline.AllowsRetry(wait.GetMonotonicTime()):
+		return transfer.NewTimeoutError(u.Timeout, fmt.Errorf("nothing was stored: %w", cause))
+	}
+	return nil
+}
+
+// runAttempt stores and commits the segment once. The attempt is nil if it has not used the input.
+func (u *Uploader) runAttempt(ctx context.Context, in *input, request *WriteRequest, deadline *writestate.Deadline, canGroup bool) (*attempt, error) {
+	startTime := wait.GetMonotonicTime()
+	target, err := u.selectGroupedTarget(ctx, canGroup)
+	if err != nil {
+		return nil, err
+	}
+	if target.dimension < request.MinDimension {
+		return nil, errcode.New(errcode.Unavailable, "servers are down, so a write would get dimension %d in place of %d; try again when they are back",
+			target.dimension, request.MinDimension)
+	}
+	a, err := u.newAttempt(target, request, in, deadline)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { u.Budget.ReleaseGranted(memory.ShareReservation, a.commitBytes) }()
+	if err = a.sendPayload(ctx, request.GetTrailer); err == nil {
+		err = a.waitUntilStored(ctx)
+	}
+	if a.finish(err == nil || !in.canRewind() && a.isReadable()); err != nil {
+		return a, err
+	}
+	err = a.commit(ctx, request, wait.GetMonotonicTime()-startTime > longWriteTime)
+	if errors.Is(err, errcode.ErrStale) && a.isPlacementReplaced(u.catalog.GetCachedMap()) {
+		deadline.RecordReplacement(wait.GetMonotonicTime())
+	}
+	if err == nil && canGroup {
+		u.writeGroups.recordLatency(wait.GetMonotonicTime() - startTime)
+	}
+	return a, err
+}
+
+// canUseOtherPlacement reports whether the input can be sent again, to a placement without the servers that have refused a.
+func (a *attempt) canUseOtherPlacement(retryCount int) bool {
+	if a == nil || a.input.hasFailed.Load() || !a.input.canRewind() {
+		return false
+	}
+	clusterMap := a.uploader.catalog.GetCachedMap()
+	other, err := a.uploader.findBestTarget(clusterMap)
+	return err == nil && !other.needsAvoidedServers && other.placement != a.placement && retryCount < len(clusterMap.Placements)
+}
+
+func (a *attempt) isPlacementReplaced(clusterMap *topology.Map) bool {
+	placement := clusterMap.FindPlacement(a.placement)
+	return placement == nil || placement.Successor != 0
+}
+
+func (a *attempt) commit(ctx context.Context, request *WriteRequest, isLong bool) error {
+	u := a.uploader
+	ctx, cancel := context.WithTimeoutCause(ctx, u.Timeout, transfer.ErrTimeout)
+	defer cancel()
+	// The catalog frees a segment that it refuses, and this may be the only copy of the stream.
+	if isLong && !a.input.canRewind() {
+		if clusterMap, err := u.catalog.RefreshMap(ctx); err == nil && a.isPlacementReplaced(clusterMap) {
+			return errcode.New(errcode.Stale, "placement %d was replaced during the write", a.placement)
+		}
+	}
+	err := request.Commit(ctx, a.getWrittenSegment())
+	if err == nil && a.dimension < a.config.Dimension {
+		u.degradedCount.Add(1)
+	}
+	return err
+}
+
+// rewindInput prepares the input for another attempt, and discards a once that is possible. The caller must call
+// release at the end of the write.
+func (a *attempt) rewindInput(ctx context.Context, request *WriteRequest) (release func(), err error) {
+	u, in := a.uploader, a.input
+	if in.canRewind() || !a.isReadable() || !u.credentials.GetSelf().CanRead(request.Bucket) {
+		a.discard()
+		return func() {}, in.rewind()
+	}
+	version, err := u.downloader.OpenUnregisteredSegment(request.Bucket, request.Binding, a.record, a.servers)
+	if err != nil {
+		a.discard()
+		return nil, err
+	}
+	reader := version.NewReader(ctx, 0, version.GetSize(), false)
+	in.restart(reader)
+	return func() {
+		_ = reader.Close() // It never fails.
+		a.discard()
+	}, nil
+}
