@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,7 +15,6 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/raftadapter"
 	"github.com/tinmoor/coset/internal/consensus/storage"
-	"github.com/tinmoor/coset/internal/consensus/timing"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -75,6 +75,10 @@ func TestGateFiltersMessages(t *testing.T) {
 }
 
 func TestDelayedHeartbeatResponsesCauseOneProbe(t *testing.T) {
+	synctest.Test(t, checkDelayedHeartbeatResponses)
+}
+
+func checkDelayedHeartbeatResponses(t *testing.T) {
 	const leader, replicating, probed = 1, 2, 3
 	storage := raft.NewMemoryStorage()
 	require.NoError(t, storage.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
@@ -100,6 +104,6 @@ func TestDelayedHeartbeatResponsesCauseOneProbe(t *testing.T) {
 		require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgHeartbeatResp, replicating)), "reads wait for these responses")
 	}
 	require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgAppResp, probed)))
-	n.contacts = timing.NewContacts()
+	time.Sleep(n.options.TickInterval)
 	require.False(t, n.repeatsProbeLocked(newResponse(raftpb.MsgHeartbeatResp, probed)), "a lost probe must be sent again")
 }

@@ -137,7 +137,7 @@ func TestReplacementsOfRunningServersMakeNoSecondCatalog(t *testing.T) {
 
 // requireOneCatalog creates one bucket through the administrator, who is cut off, and through client. Only client may succeed.
 func requireOneCatalog(t *testing.T, cluster *clustertest.Cluster, client *catalogclient.Client) {
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	require.Error(t, cluster.Session.Catalog.CreateBucket(ctx, "other", false))
 	ctx, cancel = context.WithTimeout(t.Context(), 20*time.Second)

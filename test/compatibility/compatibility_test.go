@@ -124,6 +124,10 @@ func checkFixture(t *testing.T, name string) {
 	}
 	require.NoError(t, cluster.Kill(t.Context(), "g00"))
 	checkContents(t, client, hasPages)
+
+	// A server erases shares only for a catalog that it accepts as its own.
+	require.NoError(t, cluster.Start(t.Context()))
+	current.requireSuccess("rm --purge --timeout 2m " + bucket + "/" + multipartKey)
 }
 
 // migrateWithCrashes kills the migration after increasing delays, until one run finishes.

@@ -3,6 +3,7 @@ package liars
 import (
 	"bytes"
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,6 +80,35 @@ func TestScrubReportsWrongZone(t *testing.T) {
 		f.waitForCompleteCheck(time.Minute, startedAt)
 		f.requireFindings(1)
 		f.correctFindings(1)
+	})
+}
+
+// No client can identify several wrong key blocks, so the file needs a rewrite.
+func TestScrubReportsWrongKeyBlocks(t *testing.T) {
+	runDefaultCodeFixture(t, func(f *fixture) {
+		zone := f.config.ListGroupServers(2)
+		for _, holder := range zone {
+			repairtest.PlantWrongShare(f.t, f.GetServer(holder).Store, f.entries[0].ID, 0)
+		}
+		var liars []topology.ServerID
+		for slot := range uint8(8) {
+			liars = append(liars, getServer(topology.GroupID(slot%2), slot))
+			repairtest.PlantWrongShare(f.t, f.GetServer(liars[slot]).Store, f.entries[2].ID, 0)
+		}
+		startedAt := time.Now()
+		f.startScrub()
+		f.waitForCompleteCheck(time.Minute, startedAt)
+		f.requireFindings(2)
+		findings, err := scrub.FetchFindings(f.t.Context(), f.Session.Transport)
+		require.NoError(f.t, err)
+		position := slices.IndexFunc(findings, func(finding scrub.Finding) bool { return finding.Segment == f.entries[2].ID })
+		require.ElementsMatch(f.t, liars, findings[position].Suspects)
+
+		files := f.checkReportedFiles()
+		require.Len(f.t, files, 2)
+		require.True(f.t, files[0].NeedsRewrite && files[1].NeedsRewrite)
+		require.Equal(f.t, shareCounts{wrongVerified: len(zone) + len(liars)}, f.countPlacementShares())
+		f.rewriteObjects()
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/admin/filecheck"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -217,12 +218,12 @@ func TestWrongSharesAreRecoveredAndReported(t *testing.T) {
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		data := generateData(1_300_000, 5)
 		// The offsets lie in the key block, the first row, a later batch and the last row.
-		offsets := []int{3, 100, 20_000, 31_000}
+		examples := []struct{ offset, liarCount int }{{3, 1}, {3, 3}, {100, 3}, {20_000, 3}, {31_000, 3}}
 		if testing.Short() {
-			offsets = offsets[:2]
+			examples = examples[:3]
 		}
-		for _, offset := range offsets {
-			client, key := openClient(t, cluster, coset.Options{}), fmt.Sprint("key", offset)
+		for position, example := range examples {
+			client, key, offset := openClient(t, cluster, coset.Options{}), fmt.Sprint("key", position), example.offset
 			putData(t, client, key, data)
 			cluster.WaitUntilHealthy()
 			descriptor := lookUpHead(t, cluster, key).Descriptor
@@ -230,11 +231,7 @@ func TestWrongSharesAreRecoveredAndReported(t *testing.T) {
 			code, err := cluster.Session.Credentials.GetConfig().GetCode(descriptor.Dimension)
 			require.NoError(t, err)
 			originals := map[*store.Store][]byte{}
-			liars := cluster.ResolveTargets("g00s00", "g01s05", "g02s07")
-			if offset < segment.KeyBlockSize {
-				liars = liars[:1] // Several differing key blocks may be the right ones.
-			}
-			for _, server := range liars {
+			for _, server := range cluster.ResolveTargets("g00s00", "g01s05", "g02s07")[:example.liarCount] {
 				shares := cluster.GetServer(server).Store
 				info, _ := shares.Stat(id)
 				share := make([]byte, info.Length)
@@ -248,6 +245,14 @@ func TestWrongSharesAreRecoveredAndReported(t *testing.T) {
 			}
 			requireObjectData(t, client, key, data)
 			require.Positive(t, client.GetStatistics().RecoveryCount)
+			if offset < segment.KeyBlockSize && example.liarCount > 1 {
+				// Several wrong key blocks cannot be identified, so only a rewrite replaces them.
+				report, err := filecheck.CheckFile(t.Context(), cluster.Session, bucket, key, time.Minute)
+				require.NoError(t, err)
+				require.True(t, report.NeedsRewrite)
+				require.Empty(t, report.Segments[0].Lacking)
+				continue
+			}
 			for shares, original := range originals {
 				require.Eventually(t, func() bool {
 					share := make([]byte, len(original))

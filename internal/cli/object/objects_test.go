@@ -14,10 +14,17 @@ import (
 	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/cli/clitest"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/localfs"
 )
 
 func TestObjectCommands(t *testing.T) {
-	clitest.RunCases(t, testFileCommands, testTreeCommands, testUnsafeKeys, testInterruptedPut, testCheckMD5, testCheckMD5Names)
+	// The downloads of these cases then write checkpoints.
+	lowerResumeSize := func(t *testing.T) {
+		previousSize := localfs.ResumeSize
+		t.Cleanup(func() { localfs.ResumeSize = previousSize })
+		localfs.ResumeSize = 100_000
+	}
+	clitest.RunCases(t, lowerResumeSize, testFileCommands, testTreeCommands, testUnsafeKeys, testInterruptedPut, testCheckMD5, testCheckMD5Names)
 }
 
 func TestBadObjectInput(t *testing.T) {

@@ -84,6 +84,27 @@ func TestEveryReleasedFormatOpens(t *testing.T) {
 	}
 }
 
+func TestConversionOfADamagedStoreKeepsTheIntactShares(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		damage    func(logPath, summaryPath string) error
+		lostSeeds []int
+	}{
+		"truncated summary": {damage: func(_, path string) error { return os.Truncate(path, 100) }},
+		"truncated log":     {func(path, _ string) error { return os.Truncate(path, fixtureInlineLength*5/2) }, []int{2, 3}},
+		"removed log":       {func(path, _ string) error { return os.Remove(path) }, []int{0, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := copyUnconvertedFixture(t, oldestFormatVersion)
+			require.NoError(t, testCase.damage(findFile(t, directory, "log-0000000001-*"), findFile(t, directory, summaryPrefix+"*")))
+			require.NoError(t, ConvertFormat(vfs.Default, directory))
+			store, err := Open(newOptions(vfs.Default, directory))
+			require.NoError(t, err)
+			defer store.Close()
+			requireFixtureShares(t, store, testCase.lostSeeds...)
+		})
+	}
+}
+
 func TestOpenLeavesTheFirstReleasesDirectoryUnchanged(t *testing.T) {
 	directory := copyUnconvertedFixture(t, oldestFormatVersion)
 	expected := takeSnapshot(t, vfs.Default, directory)
