@@ -125,9 +125,12 @@ func checkFixture(t *testing.T, name string) {
 	require.NoError(t, cluster.Kill(t.Context(), "g00"))
 	checkContents(t, client, hasPages)
 
-	// A server erases shares only for a catalog that it accepts as its own.
-	require.NoError(t, cluster.Start(t.Context()))
-	current.requireSuccess("rm --purge --timeout 2m " + bucket + "/" + multipartKey)
+	// A server erases shares only for a catalog that it accepts as its own. In the two oldest fixtures, deletedKey has begun a retention
+	// of an hour that names no key, so every purge in its bucket waits for it.
+	if name != unsignedFixture && name != "0.2.0-early" {
+		require.NoError(t, cluster.Start(t.Context()))
+		current.requireSuccess("rm --purge --timeout 2m " + bucket + "/" + multipartKey)
+	}
 }
 
 // migrateWithCrashes kills the migration after increasing delays, until one run finishes.

@@ -40,12 +40,13 @@ var episodes = map[string]episode{
 	"restore-return":   {(*simulation).runReturnAfterRestore, 1, 5, false},
 	"liars":            {(*simulation).runLiars, 4, 5, true},
 	"forged-plans":     {(*simulation).runForgedPlans, 1, 10, true},
-	"wrong-shares":     {(*simulation).runWrongShares, 2, 5, true},
+	"wrong-shares":     {(*simulation).runWrongKeyBlocks, 2, 5, true},
 	"purge":            {(*simulation).runPurge, 2, 5, true},
 	"late-requests":    {(*simulation).runLateRequests, 0, 5, false},
 	// An episode of weight 0 runs only by name.
 	"cold-start-delete":   {(*simulation).runColdStartAfterDelete, 0, 5, false},
 	"sequential-shutdown": {(*simulation).runSequentialShutdown, 0, 5, false},
+	"wrong-rows":          {(*simulation).runWrongRows, 0, 5, true},
 }
 
 // scenario is what a seed fixes before the run.

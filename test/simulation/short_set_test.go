@@ -23,6 +23,7 @@ var shortSet = [][]string{
 	{"late-requests"},
 	{"sequential-shutdown"},
 	{"purge"},
+	{"wrong-rows"},
 	{"restore-return"},
 }
 

@@ -23,9 +23,13 @@ type wrongShareCheck struct {
 	detectionTime time.Time
 }
 
-// runWrongShares gives a file wrong shares with valid fingerprints. Once the scrub has found them, status must count them as lost,
+func (s *simulation) runWrongKeyBlocks() { s.runWrongShares(0) }
+
+func (s *simulation) runWrongRows() { s.runWrongShares(segment.KeyBlockSize) }
+
+// runWrongShares gives a file shares that are wrong at offset, with valid fingerprints. Once the scrub has found them, status must count them as lost,
 // whichever servers restart, until coset admin check has replaced them, or the rewrite for which it asks.
-func (s *simulation) runWrongShares() {
+func (s *simulation) runWrongShares(offset int64) {
 	key := fmt.Sprint("scrubbed/", s.workload.lastValue.Add(1))
 	c := &wrongShareCheck{simulation: s, tracked: drawElement(s.random, s.putTrackedObject(key)), plantTime: time.Now()}
 	wrong := drawSubset(s.random, c.tracked.holders, 1+s.random.IntN(8))
@@ -35,10 +39,7 @@ func (s *simulation) runWrongShares() {
 	s.recordStep("plant wrong shares of segment %s on %v", c.tracked.id, wrong)
 	s.markReplaceable(c.tracked.id)
 	// The check names any wrong rows, but only a single wrong key block.
-	offset, mayNeedRewrite := int64(0), len(wrong) > 1
-	if len(wrong)%2 == 0 {
-		offset, mayNeedRewrite = segment.KeyBlockSize, false
-	}
+	mayNeedRewrite := offset < segment.KeyBlockSize && len(wrong) > 1
 	for _, id := range wrong {
 		repairtest.PlantWrongShare(s.test, s.GetServer(id).Store, c.tracked.id, offset)
 	}
