@@ -144,9 +144,11 @@ generation and k are those of its block, which for a raised key differs from the
 ## Names
 
 **A copy is a new head.** The copier authenticates the source, and writes a head under the new key whose manifest has the same sources, with their binding digests. That head is signed and bound to its name like any other, so the proof in `docs/integrity.md`
-holds. The digests hide the old name only as far as it cannot be guessed. A rename is that commit and the delete in one entry. It sends about 100 KB.
+holds. The digests hide the old name only as far as it cannot be guessed. A rename is that commit and the delete in one entry. It sends about 100 KB. [A second check](access.md#check-of-the-names) gives the reasons for the rules on grants.
 
-- Such a head makes its readers open other keys' segments. So the writer in its descriptor has the mark `copy`, and servers accept that only from a client with the whole bucket's `read` grant. A copy under a prefix grant is encoded again.
+- Such a head makes its readers open other keys' segments. So its descriptor has a seventh element, the **scope**: the SHA-256 of the key, and the root of a hash tree of the sources' IDs. The ID covers it under a label of its own, and clients
+  of 790e806 cannot decode it. A server stores the head only if its writer may read the whole bucket, or passes the check below for each source. A reader compares both hashes, and takes binding digests from no other manifest.
+- The catalog accepts a source of another version only from a client that may read that version. It refuses a prefix recipient's copy if a grant covers the destination but no statement of some source, and the client then encodes it again.
 - Copies share the source list. The table of **references** has one entry (source list, key, version) for each user, including one in its retention, and the last one's end kills the segments. A list without entries has its one original owner, whose entry
   the first copy adds. An ended reference stays under its key's hash until the list dies. So a purge names the other users, also after a rename.
 - A plain version holds its bytes and its metadata under one key. A copy that drops or changes metadata of such a source encodes it again, because a reader of the copy could open the old trailer.
@@ -160,20 +162,23 @@ holds. The digests hide the old name only as far as it cannot be guessed. A rena
 | The key's hash in the descriptor | It covers neither copies nor stored segments, so statements are needed anyway |
 | **Signed statements for the scope, and two voters for freshness** | Chosen |
 
-A **grant** is signed by the bucket's administrator: cluster, bucket and its creation, prefix, recipient, actions, expiry and a nonce. Its ID is its hash. A **name statement** signs the label `coset name statement v1`, the cluster, the bucket, a key and segment IDs.
+A **grant** is signed by the bucket's administrator: cluster, bucket and its creation, prefix, the recipient's public key, actions, expiry and a nonce. Its ID is its hash. It is valid only while the signer's key has a valid
+certificate with that `admin` grant. The prefix `A` covers the key `A` and those below `A/`, and never `AB`. A **name statement** signs the label `coset name statement v1`, the cluster, the bucket, a key and segment IDs.
 
 | Statement | Signed by | Covers |
 |---|---|---|
 | Of the original name, stored with each segment's registration in 112 bytes | The segment's write key, which the descriptor's nonce authenticates and the writer drops | That segment, which may be a head, an extent or tags |
 | Of a copy, or of a version from an earlier release | A key whose certificate has the whole bucket's `read` grant at the time of the request; a renewal keeps the key | A hash tree of the segment IDs |
 
-`grant create` authenticates the versions below its prefix that lack a valid statement, and signs theirs. It must be repeated after such a signer's certificate has ended, and the recipient's error says so.
+**A signer covers a source only after it has verified that source's statement for the key that it read, or has opened one of its rows under the head's binding.** A copier leaves the other sources out, unless a grant covers the destination.
+`grant create` signs for the versions below its prefix that lack a valid statement. It must be repeated after such a signer's certificate has ended, and the recipient's error says so.
 
-The share server verifies both signatures itself. It also asks two voters whether the grant is unrevoked and the key still refers to the segment, and keeps a yes for 3 s from its question. So a lying catalog can delay a revocation, or the effect of a move out of the prefix, until the signed
-expiry, as it can serve an old version, but it cannot add a name or widen a prefix. Reads under a certificate's own grant do none of this.
+The share server verifies both signatures itself, and that the statement's key is in the prefix. It refuses a grant in its own set of [revocations](access.md#revocation). It also asks two voters, once per version, whether the grant is in force
+and a key in the prefix refers to the segment, and keeps a yes for 3 s from its question. Only a current version counts, or an overwritten one during the retention for reads in progress. That key may differ from the statement's, so a rename
+inside the prefix needs no new statement. A lying catalog can thus expose a segment that once had a name in the prefix, but it cannot add a name or widen a prefix. Reads under a certificate's own grant do none of this.
 
-A client that writes under a grant puts the grant's ID in the descriptor's writer. Servers require that, and a reader then checks the key against that grant's prefix. The hash authenticates the grant, and the catalog keeps it
-as long as a segment names it.
+Every segment that is written under a grant has a scope, with an empty tree unless it is a copy. The request names the key, and the server requires that it has that hash and is in the prefix of a grant in force. A reader compares the hash,
+so it needs no grant, and the catalog may drop an expired one.
 
 ## Catalog format 5
 
@@ -194,8 +199,10 @@ once the records of its head's and sources' shares that have it satisfy the writ
 
 ## Certificates
 
-A chain may have one intermediate, whose claims limit the buckets and the actions that it may certify. Its revocations are a second signed document with its own serial, so the root key need not sign the configuration again.
-A server's next TLS key is a certificate for the same claims, signed by the previous key and recorded in the catalog.
+A chain has no intermediate, because every release takes a CA below the root for the root's successor. The signed configuration lists each [limited key](access.md#the-root-and-limited-keys) with the buckets, permissions and labs that
+it may certify. Its revocations are signed records that every server stores, so the root key need not sign the configuration again.
+
+Servers authenticate each other with [peer keys](access.md#servers-keys), each signed by the previous one. Every server stores the others' newest keys, and learns them at their configured addresses, not from the catalog.
 
 ## Open, and to be settled before the code concerned
 
