@@ -128,15 +128,18 @@ Disk order needs no stored format. A probe can return each share's position, as 
 
 A generation is a count and a random attempt ID of 8 bytes; (0, 0) is the writer's. Key blocks and data blocks have one each, and the key's includes its dimension and shift. They stand beside the segment ID, so version IDs, tags and signatures do not change.
 For any other generation than the writer's, the fingerprint's `a` and `b` come from SHA-256 of the ID and the generation, so a repair that mixes two fails at its target. Plans name the generations, and a holder requires that the plan's
-generation and k are those of its block, which for a raised key differs from the descriptor's.
+generation and k are those of its block, which for a raised key differs from the descriptor's. [The proof of renewal](../reviews/renewal-proof.md#rules) has each participant's rules.
 
-- **A server holds at most two generations of a block, and reads do not depend on the catalog's.** A read returns the key blocks of both, each labelled, and the labels of the data. The client decodes from a generation of rank k,
+- A renewed block also has a **run hash** of 32 bytes, over the runs that produced it. Blocks with different run hashes are different generations. A `keys-` file stores it once per run.
+- **Reads do not depend on the catalog's generation.** A read returns the key blocks of every generation that the server has, each labelled, and the labels of the data. The client decodes from a generation of rank k,
   and authenticates as always. A restored catalog names generations that were erased long ago, and a lookup that decided would lose those files.
-- A read of rows may name a generation, and otherwise gets the older one. Witnesses hash the generation that was fetched.
-- A holder stores a new block only from a repair, or after it has itself checked the added word. It refuses a third generation, and **never erases its only one**. It erases one of two only on two voters' statement, and after it has itself seen that another generation satisfies the write rule. That may be one that it lacks.
+- A read of rows may name a generation, and otherwise gets the oldest one. Witnesses hash the generation that was fetched.
+- A holder stores a new block only from a repair, or after it has itself checked the added word and the old blocks. Only a repair adds a third generation.
+- Each switch, abandonment or adoption is a numbered **decision** to keep one generation. A holder syncs the highest that two voters state, and acknowledges only that one. It erases another generation only after it has itself received
+  acknowledgements of that decision that satisfy the write rule. It **never erases its only one**, except as the source of a move.
 - The catalog records a renewal per **batch**, a range of one placement's index: the current and the pending generation. A record per segment would be 250 million updates a week for today's parts. A move copies the generation into the segment's record,
-  and so does a batch for each segment that it skips. A segment does not move while its batch has a pending generation, and a placement with a successor starts none.
-- After a restore the leader adopts the highest generation of rank k, before any is abandoned or erased.
+  and so does a batch for each segment that it skips. A segment does not move while its batch has a pending generation, and a placement with a successor starts none. A batch skips a segment with an open finding, or with a share on a live source.
+- After a restore the leader adopts the generation of the greatest verified rank, and among equals the newest, by a new decision.
 - The first key renewal zeroes the block in the share's record or file, and in its quarantined copies. Later ones overwrite and remove a `keys-` file: 500,000 shares are 48 MB per server. **Erasure is decided per slot.** The slots that are not superseded, such as those of
   moved or skipped segments, are first copied to a synced file. The index stores a slot's position and never a block, because Pebble does not erase in place. Erasing a share zeroes its slots too.
 - An extent is renewed only after its upload has ended.
