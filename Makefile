@@ -18,7 +18,7 @@ SLOW_RACE_PACKAGES := ./test/catalog ./internal/gateway ./test/library ./interna
 RACE_FLAGS := -race $(foreach package,mlkem edwards25519/... nistec/...,-gcflags=crypto/internal/fips140/$(package)=-race=false)
 # A cluster in one process needs 8 cores under the race detector. With fewer, it covers the packages that start none.
 RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),$(SLOW_RACE_PACKAGES) ./...,$(addprefix ./internal/, \
-	bench buffer catalog catalog/catalogclient client/memory client/transfer client/upload/writestate coding/entropy devcluster/netfault identity share/maintenance share/store transport wait))
+	bench buffer catalog catalog/catalogclient client/download/recovery client/memory client/transfer client/upload/writestate coding/entropy devcluster/netfault identity share/maintenance share/store transport wait))
 
 .PHONY: build demo test test-all test-arm64 race lint check-generated bench
 

@@ -82,7 +82,7 @@ var mutants = map[string]mutant{
 	"a report of a wrong share quotes the file": newMutant("TestCluster/other_bytes", `Should be empty`, slices.Concat(
 		newEdit("internal/share/shareapi/shareapi.go", "type ReportCorruptRequest struct{ Segment segment.ID }",
 			"type ReportCorruptRequest struct{ Segment segment.ID; Expected []byte }"),
-		newEdit("internal/client/download/segment_reader.go", "\t\ts.reportWrongShares(servers, wrong)\n", "\t\ts.reportWrongShares(servers, wrong)\n"+
+		newEdit("internal/client/download/segment_recovery.go", "\ts.reportWrongShares(servers, wrong)\n", "\ts.reportWrongShares(servers, wrong)\n"+
 			"_ = shareapi.ReportCorrupt.Send(s.downloader.Transport, servers[0], &shareapi.ReportCorruptRequest{Expected: spans[0].plaintext.Bytes[:8]})\n"))),
 }
 

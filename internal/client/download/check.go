@@ -3,6 +3,7 @@ package download
 import (
 	"context"
 
+	"github.com/tinmoor/coset/internal/client/download/recovery"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
@@ -48,7 +49,7 @@ func (v *Version) CheckShares(ctx context.Context) ([]SegmentCheck, error) {
 	var checks []SegmentCheck
 	for _, s := range v.listSegments() {
 		check, err := s.checkShares(ctx)
-		for count := 0; err == errOtherHolders && count < maxSelectionCount; count++ { //nolint:errorlint // errors.Is compares only the code.
+		for count := 0; recovery.HasSelectedOtherHolders(err) && count < recovery.MaxSelectionCount; count++ {
 			check, err = s.checkShares(ctx)
 		}
 		if err != nil {
@@ -67,20 +68,14 @@ func (s *openSegment) checkShares(ctx context.Context) (*SegmentCheck, error) {
 	check := &SegmentCheck{ID: s.id, Dimension: s.code.GetDimension(), Servers: servers}
 	for firstRow := int64(0); firstRow < s.layout.GetRowCount(); firstRow += checkRowCount {
 		spans := []rowSpan{{firstRow: firstRow, rowCount: min(checkRowCount, s.layout.GetRowCount()-firstRow)}}
-		err := s.tryReadSpans(ctx, servers, spans, true, newReadProgress(s))
+		err := s.tryRecoverSpans(ctx, servers, spans, newReadProgress(s))
 		spans[0].plaintext.Release()
 		if err != nil {
 			return nil, err
 		}
-		check.Failed, check.IsDisputed = check.Failed.Union(s.getFailedShares()), check.IsDisputed || spans[0].isDisputed
+		check.Failed, check.IsDisputed = check.Failed.Union(s.holders.GetFailedShares()), check.IsDisputed || spans[0].isDisputed
 		check.Unconfirmed = check.Unconfirmed.Union(s.code.GetShape().GetAllShares().Subtract(spans[0].confirmed))
 	}
-	check.HasFormerHolders = s.hasFoundHolders()
+	check.HasFormerHolders = s.holders.HasFoundHolders()
 	return check, nil
-}
-
-func (s *openSegment) hasFoundHolders() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.foundHolders) > 0
 }

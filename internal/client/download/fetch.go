@@ -79,6 +79,9 @@ func newFetch(s *openSegment, servers []topology.ServerID, ranges []shareapi.Ran
 	}
 	f.suspects, f.down = s.downloader.classifyServers(servers)
 	f.suspects = f.suspects.Union(s.getAvoidedShares())
+	if !s.record.Descriptor.IsSigned {
+		f.digestSources = newDigestQuery(s, servers, ranges)
+	}
 	return f
 }
 

@@ -87,7 +87,7 @@ func (v *Version) updatePlacementsLocked(position int, records []catalog.Segment
 	for index, record := range records {
 		run.records[first+index].Placement = record.Placement
 		if s := run.segments[first+index]; s != nil {
-			s.setPlacement(record.Placement)
+			s.holders.SetPlacement(record.Placement)
 		}
 	}
 	return true

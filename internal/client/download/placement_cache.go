@@ -51,9 +51,7 @@ func (d *Downloader) getPlacement(ctx context.Context, id topology.PlacementID, 
 // getDepartingShares returns the shares of the groups that the segment's placement is moving away from. Such a group
 // is lost, has returned empty or is being drained, and the map says so before the first wasted request.
 func (s *openSegment) getDepartingShares() (departing mrlrc.ShareSet) {
-	s.mutex.Lock()
-	placementID := s.placement
-	s.mutex.Unlock()
+	placementID, _ := s.holders.GetLocation()
 	clusterMap := s.downloader.catalog.GetCachedMap()
 	if clusterMap == nil {
 		return departing

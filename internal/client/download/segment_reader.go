@@ -1,12 +1,9 @@
 package download
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,8 +14,6 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/transport"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 // decodingChunkRows take about half a millisecond to decode, far more than waking a thread, and usually share a signature.
@@ -30,125 +25,72 @@ type rowSpan struct {
 	// isReadAhead is set if throughput matters more than the latency of this span.
 	isReadAhead bool
 	plaintext   *buffer.Buffer
-	// confirmed is set on the first span of a fetch with isRecovery, and holds the verified shares that it has compared.
+	// confirmed is set on the first span of a recovery, and holds the verified shares that it has compared.
 	confirmed mrlrc.ShareSet
 	// isDisputed is set with confirmed if some key blocks are wrong, and the fetch cannot tell which.
 	isDisputed bool
 }
 
 // readSpans fetches, decodes and authenticates spans in one round trip. It retries until the
-// engine's timeout passes without progress. The caller releases each span's plaintext, also after an error.
+// timeout passes without progress. The caller releases each span's plaintext, also after an error.
 func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 	release, err := s.downloader.readAdmission.Acquire(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	progress, isRecovery := newReadProgress(s), false
-	var backoff wait.Backoff
-	for attempt := 0; ; attempt++ {
-		// A refresh leaves time to try the known servers again if the catalog does not answer.
-		timeout := s.downloader.Timeout
-		if attempt > 0 {
-			timeout = min(timeout/4, 2*time.Second)
+	retry := readRetry{progress: newReadProgress(s)}
+	for {
+		servers, err := retry.resolveServers(ctx)
+		if err == nil {
+			if err = s.fetchSpans(ctx, servers, spans, retry.progress); errors.Is(err, errcode.ErrCorrupt) {
+				return s.recoverSpans(ctx, servers, spans, &retry)
+			}
 		}
-		servers, err := s.resolveServers(ctx, attempt > 0, timeout)
-		if err == nil && !isRecovery {
-			err = s.tryReadSpans(ctx, servers, spans, false, progress)
-			isRecovery = errors.Is(err, errcode.ErrCorrupt)
-		}
-		if servers != nil && isRecovery {
-			err = s.tryReadSpans(ctx, servers, spans, true, progress)
-		}
-		switch {
-		case err == nil:
-			s.progressTime.Store(int64(wait.GetMonotonicTime()))
-			return nil
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case !errcode.IsRetryable(err):
-			return err
-		case err == errOtherHolders && attempt < maxSelectionCount: //nolint:errorlint // errors.Is compares only the code.
-			// The search refuses a wrong selection of holders only after about a second, so the timeout applies to each.
-			progress.time = wait.GetMonotonicTime()
-			continue
-		case wait.GetMonotonicTime() > progress.getDeadline():
-			return transfer.NewTimeoutError(s.downloader.Timeout, err)
-		}
-		if err := transfer.WaitBeforeRetry(ctx, &backoff, attempt); err != nil {
+		if isDone, err := retry.finishAttempt(ctx, err); isDone {
 			return err
 		}
 	}
 }
 
-// tryReadSpans makes one fetch. With isRecovery it fetches every share and the key blocks, and decodes around wrong ones.
-// If that fails, it turns to the holders outside servers.
-func (s *openSegment) tryReadSpans(
-	ctx context.Context, servers []topology.ServerID, spans []rowSpan, isRecovery bool, progress *readProgress,
-) error {
-	return s.fetchSpans(ctx, servers, spans, isRecovery, progress, func(f *fetch, recoveryErr error) (err error) {
-		if s.tryMixedHolders(ctx, f, func(holders []topology.ServerID) bool {
-			err = s.fetchSpans(ctx, holders, spans, true, progress, nil)
-			return err == nil || err == errOtherHolders //nolint:errorlint // errors.Is compares only the code.
-		}) {
-			// The compared shares are not those of servers.
-			spans[0].confirmed = mrlrc.ShareSet{}
-			return err
-		}
-		return cmp.Or(s.selectFormerHolders(ctx, servers), recoveryErr)
-	})
-}
-
-// fetchSpans fills spans from servers alone. If no subset of a recovery is authentic, it returns the result of onUnauthentic, unless that is nil.
-func (s *openSegment) fetchSpans(
-	ctx context.Context, servers []topology.ServerID, spans []rowSpan, isRecovery bool, progress *readProgress,
-	onUnauthentic func(*fetch, error) error,
-) (err error) {
+// fetchSpans fills spans from shares of rank k, in one fetch. It returns errcode.ErrCorrupt if one of them is wrong.
+func (s *openSegment) fetchSpans(ctx context.Context, servers []topology.ServerID, spans []rowSpan, progress *readProgress) error {
 	decoder := s.decoder.Load()
-	if isRecovery {
-		decoder = nil
-	}
-	ranges := s.listRanges(spans, decoder == nil)
-	f := newFetch(s, servers, ranges, isRecovery)
+	f := newFetch(s, servers, s.listRanges(spans, decoder == nil), false)
 	defer f.release()
-	if !s.record.Descriptor.IsSigned {
-		f.digestSources = newDigestQuery(s, servers, ranges)
-	}
-	if err := f.run(ctx, !spans[0].isReadAhead, progress.getDeadline); err != nil {
-		progress.recordShares(f.received, f.responseTime)
-		return err
-	}
-	s.addFailedShares(f.refused)
-	shares := slices.Clone(f.bodies)
-	if decoder == nil {
-		if decoder, err = segment.NewDecoder(s.code, s.record.Descriptor, s.binding, s.layout.GetPayloadLength(), shares); err != nil {
-			return err
-		}
-		transfer.SkipShareBytes(shares, segment.KeyBlockSize)
-	}
-	wrong, err := s.decodeSpans(decoder, spans, shares, f)
-	if isRecovery && onUnauthentic != nil && errors.Is(err, errcode.ErrCorrupt) {
-		return onUnauthentic(f, err)
-	}
-	var wrongKeys, disputed mrlrc.ShareSet
-	if err == nil && isRecovery {
-		wrongKeys, disputed = decoder.CompareKeyBlocks(f.bodies, f.unverified)
-		wrong = wrong.Union(wrongKeys)
-	}
-	if disagreeing := wrong.Union(disputed); err == nil && f.digestSources != nil {
-		f.digestSources.unverified = f.unverified
-		err = s.verifyUnsigned(ctx, f.digestSources, f.bodies, f.received.Subtract(disagreeing), disagreeing)
-	}
+	decoder, shares, err := s.fetchRows(ctx, f, decoder, !spans[0].isReadAhead, progress)
 	if err != nil {
 		return err
 	}
-	if isRecovery {
-		s.decoder.Store(decoder)
-		s.reportWrongShares(servers, wrong)
-		spans[0].confirmed, spans[0].isDisputed = f.received.Subtract(f.unverified), !disputed.Subtract(wrong).IsEmpty()
+	if err := s.decodeSpans(spans, shares, func(span *rowSpan) error { return decodeInParallel(decoder, span, shares) }); err != nil {
+		return err
+	}
+	if f.digestSources != nil {
+		if err := s.verifyUnsigned(ctx, f, mrlrc.ShareSet{}); err != nil {
+			return err
+		}
 	}
 	s.decoder.CompareAndSwap(nil, decoder)
 	return nil
+}
+
+// fetchRows runs f, and returns the decoder and the rows of each share. If decoder is nil, f must start with the key block.
+func (s *openSegment) fetchRows(
+	ctx context.Context, f *fetch, decoder *segment.Decoder, isUrgent bool, progress *readProgress,
+) (_ *segment.Decoder, shares [][]byte, err error) {
+	if err := f.run(ctx, isUrgent, progress.getDeadline); err != nil {
+		progress.recordShares(f.received, f.responseTime)
+		return nil, nil, err
+	}
+	s.holders.AddFailedShares(f.refused)
+	shares = slices.Clone(f.bodies)
+	if decoder == nil {
+		if decoder, err = segment.NewDecoder(s.code, s.record.Descriptor, s.binding, s.layout.GetPayloadLength(), shares); err != nil {
+			return nil, nil, err
+		}
+		transfer.SkipShareBytes(shares, segment.KeyBlockSize)
+	}
+	return decoder, shares, nil
 }
 
 func (s *openSegment) listRanges(spans []rowSpan, includesKeyBlock bool) []shareapi.Range {
@@ -167,28 +109,21 @@ func (s *openSegment) listRanges(spans []rowSpan, includesKeyBlock bool) []share
 	return ranges
 }
 
-// decodeSpans fills spans from shares, the rows that f has fetched. After an exhaustive fetch it returns the wrong shares.
-func (s *openSegment) decodeSpans(decoder *segment.Decoder, spans []rowSpan, shares [][]byte, f *fetch) (wrong mrlrc.ShareSet, err error) {
+// decodeSpans allocates the plaintext of each of spans and calls decode, during which shares start at that span's first row.
+func (s *openSegment) decodeSpans(spans []rowSpan, shares [][]byte, decode func(*rowSpan) error) error {
 	for i := range spans {
 		span := &spans[i]
 		if span.plaintext == nil {
 			_, length := s.layout.GetPayloadRange(span.firstRow, span.rowCount)
 			span.plaintext = buffer.GetPlaintext(int(length))
 		}
-		if f.isExhaustive {
-			spanWrong, err := decoder.RecoverRows(span.plaintext.Bytes, shares, f.bodies, span.firstRow)
-			if err != nil {
-				return wrong, fmt.Errorf("no subset of %d shares is authentic, so the shares or the catalog's record are wrong: %w",
-					f.received.Count(), err)
-			}
-			wrong = wrong.Union(spanWrong)
-		} else if err := decodeInParallel(decoder, span, shares); err != nil {
-			return wrong, err
+		if err := decode(span); err != nil {
+			return err
 		}
 		_, length := s.layout.GetShareRange(span.firstRow, span.rowCount)
 		transfer.SkipShareBytes(shares, int(length))
 	}
-	return wrong, nil
+	return nil
 }
 
 // decodeInParallel decodes span in chunks that end at multiples of decodingChunkRows.
@@ -206,21 +141,4 @@ func decodeInParallel(decoder *segment.Decoder, span *rowSpan, shares [][]byte) 
 		row, rest = row+rowCount, rest[len(plaintext):]
 	}
 	return chunks.Wait()
-}
-
-// reportWrongShares avoids the shares that differ from an authenticated decode, and asks their
-// servers to drop them so that they are repaired.
-func (s *openSegment) reportWrongShares(servers []topology.ServerID, wrong mrlrc.ShareSet) {
-	d := s.downloader
-	d.recoveryCount.Add(1)
-	s.addFailedShares(wrong)
-	message := shareapi.ReportCorrupt.NewMessage(&shareapi.ReportCorruptRequest{Segment: s.id}, nil)
-	for index := range wrong.All() {
-		d.Health.RecordSevereFault(servers[index], transfer.ReadOperation)
-		d.StartBackgroundWork()
-		d.Transport.Go(context.Background(), servers[index], &transport.Call{Request: message, OnDone: func(call *transport.Call) {
-			call.Response.Body.Release()
-			d.FinishBackgroundWork()
-		}}, nil)
-	}
 }

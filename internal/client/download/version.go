@@ -64,7 +64,8 @@ func (d *Downloader) OpenUnregisteredSegment(bucket string, binding segment.Bind
 	if err != nil {
 		return nil, err
 	}
-	v.head.isUnregistered, v.head.servers = true, servers
+	v.head.isUnregistered = true
+	v.head.holders.SetServers(servers)
 	return v, nil
 }
 
@@ -108,7 +109,7 @@ func (v *Version) mergeRecord(record *catalog.Version) bool {
 		len(record.Parts) > 0 && !v.HasAllParts() {
 		return false
 	}
-	v.head.setPlacement(record.Head.Placement)
+	v.head.holders.SetPlacement(record.Head.Placement)
 	v.mutex.Lock()
 	v.updatePlacementsLocked(0, record.Parts)
 	v.mutex.Unlock()

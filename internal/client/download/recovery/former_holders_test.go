@@ -1,4 +1,4 @@
-package download
+package recovery
 
 import (
 	"math/rand/v2"

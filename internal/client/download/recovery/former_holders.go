@@ -1,4 +1,4 @@
-package download
+package recovery
 
 import (
 	"context"
@@ -6,59 +6,54 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// maxSelectionCount limits the selections of former holders that a read tries. It covers two former groups in each of 5 zones,
+// MaxSelectionCount limits the selections of former holders that a read tries. It covers two former groups in each of 5 zones,
 // or three in each of 2.
-const maxSelectionCount = 3 * 3 * 3 * 3 * 3
-
-var errOtherHolders = errcode.New(errcode.Unavailable, "the segment has shares outside the placement that the catalog names")
+const MaxSelectionCount = 3 * 3 * 3 * 3 * 3
 
 // selectFormerHolders is called when no subset of the shares of servers is authentic. The source of a move keeps a share that
 // differs from its successor's, and either may be right. It returns errOtherHolders if there is another selection to try.
-func (s *openSegment) selectFormerHolders(ctx context.Context, servers []topology.ServerID) (err error) {
-	s.mutex.Lock()
-	placementServers, selections := s.placementServers, s.selections
-	isSearchDue := len(selections) == 0 && (s.selectionTime == 0 || wait.GetMonotonicTime()-s.selectionTime >= holderSearchInterval)
-	s.mutex.Unlock()
+func (s *Search) selectFormerHolders(ctx context.Context, servers []topology.ServerID) (err error) {
+	h := s.Holders
+	h.mutex.Lock()
+	placementServers, selections := h.placementServers, h.selections
+	isSearchDue := len(selections) == 0 && (h.selectionTime == 0 || wait.GetMonotonicTime()-h.selectionTime >= holderSearchInterval)
+	h.mutex.Unlock()
 	if isSearchDue && placementServers != nil {
 		if selections, err = s.listSelections(ctx, placementServers); err != nil {
 			return err
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !slices.Equal(s.servers, servers) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !slices.Equal(h.servers, servers) {
 		return errOtherHolders
 	}
 	if isSearchDue || len(selections) > 0 {
-		s.selectionTime = wait.GetMonotonicTime()
+		h.selectionTime = wait.GetMonotonicTime()
 	}
 	if len(selections) == 0 {
 		return nil
 	}
-	s.foundHolders, s.selections, s.failedShares = selections[0], selections[1:], mrlrc.ShareSet{}
-	s.setServersLocked(s.placementServers)
+	h.foundHolders, h.selections, h.failedShares = selections[0], selections[1:], mrlrc.ShareSet{}
+	h.setServersLocked(h.placementServers)
 	return errOtherHolders
 }
 
 // listSelections returns the values of foundHolders to try. Each zone takes either its group of the placement, or one result
 // of listZoneSelections. The last selection is the placement.
-func (s *openSegment) listSelections(ctx context.Context, placementServers []topology.ServerID) ([]map[int]topology.ServerID, error) {
-	shape := s.code.GetShape()
+func (s *Search) listSelections(ctx context.Context, placementServers []topology.ServerID) ([]map[int]topology.ServerID, error) {
+	shape := s.Code.GetShape()
 	formerGroups := make([][]map[int]topology.ServerID, shape.ZoneCount)
-	for _, query := range s.queryOtherGroups(placementServers, shape.GetAllShares()) {
-		if err := query.collectDigests(ctx, mrlrc.ShareSet{}, query.requested); err != nil {
-			return nil, err
+	for answer := range s.queryOtherGroups(ctx, placementServers, shape.GetAllShares()) {
+		if answer.err != nil {
+			return nil, answer.err
 		}
-		holders, zone := map[int]topology.ServerID{}, 0
-		for index := range query.answered.Subtract(query.unverified).All() {
-			holders[index], zone = query.servers[index], shape.GetZone(index)
-		}
-		if len(holders) > 0 {
+		if holders := answer.getVerifiedHolders(); len(holders) > 0 {
+			zone := shape.GetZone(answer.holders.ListIndexes()[0])
 			formerGroups[zone] = append(formerGroups[zone], holders)
 		}
 	}
@@ -73,7 +68,7 @@ func (s *openSegment) listSelections(ctx context.Context, placementServers []top
 			}
 		}
 		selections = append(extended, selections...)
-		selections = selections[:min(len(selections), maxSelectionCount)]
+		selections = selections[:min(len(selections), MaxSelectionCount)]
 	}
 	if len(selections) == 1 {
 		return nil, nil
@@ -90,7 +85,7 @@ func listZoneSelections(groups []map[int]topology.ServerID) []map[int]topology.S
 		for _, selection := range selections {
 			for _, next := range extendSelection(selection, groups) {
 				isListed := slices.ContainsFunc(extended, func(other map[int]topology.ServerID) bool { return maps.Equal(other, next) })
-				if !isListed && len(extended) < maxSelectionCount {
+				if !isListed && len(extended) < MaxSelectionCount {
 					extended = append(extended, next)
 				}
 			}
