@@ -49,15 +49,7 @@ func (g Grants) Includes(other Grants) bool { return len(other.Subtract(g)) == 0
 // Change returns g with the permissions of added and without those of removed. It fails if g does not list one of removed,
 // or if another grant would still allow it.
 func (g Grants) Change(added, removed Grants) (Grants, error) {
-	changed := Grants{}
-	for bucket, permissions := range g {
-		if remaining := permissions &^ removed[bucket]; remaining != 0 {
-			changed[bucket] = remaining
-		}
-	}
-	for bucket, permissions := range added {
-		changed[bucket] |= permissions
-	}
+	changed := g.RemoveListed(removed).Union(added)
 	for bucket, permissions := range removed {
 		if grant := (Grants{bucket: permissions}); g[bucket]&permissions != permissions {
 			return nil, errcode.New(errcode.Invalid, "the grant %s cannot be removed, because the lab's grants are %s", grant, g)
@@ -79,14 +71,17 @@ func (g Grants) Union(other Grants) Grants {
 }
 
 // Restrict returns the permissions of g that other allows.
-func (g Grants) Restrict(other Grants) Grants {
-	allowed, difference := Grants{}, g.Subtract(other)
+func (g Grants) Restrict(other Grants) Grants { return g.RemoveListed(g.Subtract(other)) }
+
+// RemoveListed returns the permissions of g that other does not list. Unlike Subtract, it keeps those that other only implies.
+func (g Grants) RemoveListed(other Grants) Grants {
+	unlisted := Grants{}
 	for bucket, permissions := range g {
-		if remaining := permissions &^ difference[bucket]; remaining != 0 {
-			allowed[bucket] = remaining
+		if remaining := permissions &^ other[bucket]; remaining != 0 {
+			unlisted[bucket] = remaining
 		}
 	}
-	return allowed
+	return unlisted
 }
 
 // Subtract returns the permissions of g that other does not allow.

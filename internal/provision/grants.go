@@ -24,16 +24,22 @@ func (i *Issuer) ChangeGrants(entry ClientEntry, renewed identity.Grants) (*iden
 	previous, now := record.Peer, time.Now()
 	gained := entry.Grants.Subtract(previous.GetGrantsAt(now)).Union(renewed.Subtract(previous.Grants))
 	record.PreviousGrants, record.Grants, record.TimedGrants = previous.Grants, entry.Grants.Restrict(previous.Grants), nil
+	endsAt := now.Add(i.options.Lifetime).Truncate(time.Second)
 	if i.options.Lifetime == 0 {
 		record.Grants = record.Grants.Union(gained)
 	} else {
 		if err := i.checkTimedGrants(&previous, gained, renewed); err != nil {
 			return nil, err
 		}
-		record.TimedGrants = []identity.TimedGrant{{Grants: gained, EndsAt: now.Add(i.options.Lifetime).Truncate(time.Second)}}
+		record.TimedGrants = []identity.TimedGrant{{Grants: gained, EndsAt: endsAt}}
 	}
 	for _, timed := range previous.TimedGrants {
-		if timed.Grants = entry.Grants.Restrict(timed.Grants).Subtract(record.Grants.Union(gained)); len(timed.Grants) > 0 && timed.EndsAt.After(now) {
+		// A permission that gained implies but does not list keeps a later end.
+		timed.Grants = entry.Grants.Restrict(timed.Grants).Subtract(record.Grants).RemoveListed(gained)
+		if !timed.EndsAt.After(endsAt) {
+			timed.Grants = timed.Grants.Subtract(gained)
+		}
+		if len(timed.Grants) > 0 && timed.EndsAt.After(now) {
 			record.TimedGrants = append(record.TimedGrants, timed)
 		}
 	}

@@ -134,6 +134,21 @@ func TestAddedGrantEndsAndTheOthersStay(t *testing.T) {
 	})
 }
 
+func TestWiderTimedGrantKeepsNarrowerGrantThatEndsLater(t *testing.T) {
+	for _, arguments := range []string{"--add cohorts:admin", "--add *:read", "--grants own:read,cohorts:read+admin"} {
+		runWithAuthority(t, func(t *testing.T) {
+			runClusterCommand(t, base.ExitSuccess, "enrol lab --grants own:read")
+			runClusterCommand(t, base.ExitSuccess, "set-grants lab --add cohorts:read --lifetime 30d")
+			previous := readClaims(t, "lab")
+			require.Contains(t, runClusterCommand(t, base.ExitSuccess, "set-grants lab --lifetime 1d "+arguments), "loses: nothing")
+			require.False(t, isRevoked(t, previous), arguments)
+			peer := readClaims(t, "lab")
+			require.Equal(t, "cohorts:read,own:read", peer.GetGrantsAt(time.Now().Add(29*day)).String(), arguments)
+			require.Equal(t, "own:read", peer.GetGrantsAt(time.Now().Add(31*day)).String(), arguments)
+		})
+	}
+}
+
 func TestClusterThatGrowsTo20GroupsGetsTheTrunkGuarantee(t *testing.T) {
 	runWithAuthority(t, func(t *testing.T) {
 		writeInventory(t, 5, 14)
