@@ -75,6 +75,17 @@ func TestSyncRefusesEachKeyOfAPurgedPrefixUntilItIsWritten(t *testing.T) {
 	})
 }
 
+func TestIgnoredPurgesExcludeLaterPurges(t *testing.T) {
+	runSyncCases(t, func(t *testing.T) {
+		clitest.WriteFile(t, "run/p17", "ACGT", time.Unix(1, 0))
+		for _, limit := range []string{"3s", "30d", "2100-01-01", time.Now().Add(time.Hour).Format(time.RFC3339)} {
+			_, stderr := clitest.RunWithInput(t, base.ExitUsage, "", "sync", "--ignore-purges-until", limit, "./run", "genomes/run")
+			require.Contains(t, stderr, "later purges")
+		}
+		require.Empty(t, clitest.RunSuccessfully(t, "ls", "genomes/run"))
+	})
+}
+
 func TestPrefixPurgeBeforeFormat5CoversOnlyKnownKeys(t *testing.T) {
 	clitest.RunOnClusterWith(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
 		t.Chdir(t.TempDir())
@@ -82,10 +93,11 @@ func TestPrefixPurgeBeforeFormat5CoversOnlyKnownKeys(t *testing.T) {
 		clitest.RunSuccessfully(t, "sync", "./run", "genomes/run")
 		clitest.RunSuccessfully(t, "rm", "-r", "--purge", "genomes/run/p17")
 		clitest.WriteFile(t, "run/p17/new", "ACGT", time.Unix(1, 0))
-		stdout, _ := clitest.RunWithInput(t, base.ExitFailure, "", "sync", "--ignore-purges-until", "2100-01-01", "./run", "genomes/run")
+		limit := time.Now().Format(time.RFC3339Nano)
+		stdout, _ := clitest.RunWithInput(t, base.ExitFailure, "", "sync", "--ignore-purges-until", limit, "./run", "genomes/run")
 		require.Equal(t, "upload genomes/run/p17/new\n", stdout)
 		cluster.EndUpgrade()
 		clitest.RunWithInput(t, base.ExitFailure, "", "sync", "./run", "genomes/run")
-		clitest.RunSuccessfully(t, "sync", "--ignore-purges-until", "2100-01-01", "./run", "genomes/run")
+		clitest.RunSuccessfully(t, "sync", "--ignore-purges-until", limit, "./run", "genomes/run")
 	})
 }

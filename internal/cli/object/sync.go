@@ -36,7 +36,7 @@ func NewSyncCommand(flags *base.Flags) *cobra.Command {
 	set.BoolVarP(&s.SkipsNewer, "update", "u", false, "skip the files that are newer at the destination")
 	set.Var(&s.Excluded, "exclude", "ignore the files that match `PATTERN`, in the syntax of rclone; may be repeated")
 	set.Var((*minAgeFlag)(&s.MinAge), "min-age", "skip the files that were modified within `DURATION`, such as 15m or 2d, or after a date")
-	set.Var((*base.PastTime)(&s.IgnoresPurgesUntil), "ignore-purges-until", "also upload the files whose key or prefix was last purged before `TIME`, to reuse a prefix")
+	set.Var((*purgeLimitFlag)(&s.IgnoresPurgesUntil), "ignore-purges-until", "also upload the files whose key or prefix was last purged before `TIME`, a past date or timestamp")
 	return command
 }
 

@@ -22,6 +22,10 @@ the prefix's tombstone refuses every key under it that has had no version since.
 | A flag that ignores all purges | Rejected: in a scheduled job it would also ignore the next withdrawal |
 | A version of that key, or `--ignore-purges-until TIME` | Chosen. Without the flag, a purge of a whole bucket would end `sync` there for good. |
 
+**The limit.** A tester (a model) found that `--ignore-purges-until` took an age or a future date. With `3s`, an unchanged scheduled job uploaded a patient who was purged
+after its first run: the rejected flag of the table. It now takes only a fixed time in the past (`TestIgnoredPurgesExcludeLaterPurges`). Clamping a future time to the
+current one was rejected, because each run would clamp anew. A job that ignores the refusal works again once its date has passed; `sync` keeps no state that could detect that.
+
 A key that was written and deleted after the purge is refused again once its tombstone has expired. That is the safe side.
 
 **Tests.** `TestSyncRefusesKeyWhosePurgeFoundNothing`, `TestRecreatedBucketRemembersPurges`. `TestPurgedPrefixCoversForgottenKeys`, `TestSyncRefusesEachKeyOfAPurgedPrefixUntilItIsWritten`, `TestPrefixPurgeBeforeFormat5CoversOnlyKnownKeys`.
