@@ -49,7 +49,7 @@ func (c *Cluster) Start(targets ...string) {
 		clusterMap, err := c.Session.Catalog.RefreshMap(ctx)
 		for _, pending = range ids {
 			running := c.GetServer(pending)
-			if err != nil || running == nil || running.Catalog.GetCachedMap() == nil {
+			if err != nil || running == nil || !running.Monitor.IsDiskRegistered() {
 				return false
 			}
 			if status := clusterMap.GetServer(pending); !status.Up || status.Disk != running.Store.GetDiskID() {

@@ -1,5 +1,6 @@
 # Decisions
 
+- [Grants, people, locks and an offline root](access.md)
 - [Direct or forwarded aggregation](aggregation-shape.md)
 - [At most one catalog: arbiter groups and applied machines](arbiter-groups.md)
 - [Repair on a link that readers keep busy](busy-links.md)
@@ -12,6 +13,7 @@
 - [Client writes: stragglers, retries and memory](client-writes.md)
 - [Verifying repairs: the codeword check](codeword-check.md)
 - [One confirmed query](confirmed-query.md)
+- [A spare takes over a dead server's index](dead-servers.md)
 - [A throttle that yields only to its own delay](delay-controller.md)
 - [Two rules that protect live shares](deletion-and-reports.md)
 - [One deletion queue, and what a purge confirms](deletion-queue.md)

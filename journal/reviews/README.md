@@ -8,13 +8,17 @@
 - [The fault campaign](fault-campaign.md)
 - [Review of late writes and pinned ranges](gateway-rules-check.md)
 - [The cost of the defences against lying servers](integrity-costs.md)
+- [A second proof of repair with lanes](lanes-proof.md)
 - [Check of the comparison of moved shares](move-check.md)
 - [What separate machines showed](multi-site.md)
+- [Check of the design of the new formats](new-formats-check.md)
 - [Thirteenth promise check: the index, the deletion queue, the lineage and the upgrade](promise-check-2.md)
 - [Fourteenth promise check: grouped writes, kept shares, the gateway and full disks](promise-check-3.md)
 - [The independent promise check](promise-check.md)
 - [Check of the proofs](proof-check.md)
 - [Reads during a rebuild on a busy link](reads-during-rebuild.md)
 - [Check of the key relays](relay-check.md)
+- [A second proof of share renewal](renewal-proof.md)
 - [The gateway against ceph/s3-tests](s3-tests.md)
 - [Review of changed tests](test-review.md)
+- [Review of the upgrade, the migration and the arbiters](upgrade-and-arbiters-check.md)
