@@ -110,11 +110,10 @@ and it delivers nothing until the manifest agrees. The completion deletes the pa
 | Change | Reason |
 |---|---|
 | A record has a data generation, a verified length and an "open" flag. Records and index entries are per segment ID and data generation | Extents, and two copies during a full renewal |
-| A record has a retention date and a legal hold | A restore must not undo a lock |
+| Records of locks and of revoked grants; see [the design of access](access.md) | A restore must undo neither |
 | The key block of a share with its own file is in its log record. The file starts with a header of 4 KiB, which replaces the trailer and has the descriptor and the data generation | A batch reads or erases its key blocks in one run. Blocks are aligned to pages, and a file without a record is still indexed again |
 | An extent has one record when it is created, and one with its length when it is closed: by its writer, after 10 idle minutes, or at a start. Repair writes another after it has synced more rows | An append costs one flush, not two |
 | `keys-NUMBER`: the key blocks of one renewal batch, in slots of the segment ID, the generation and the block | Renewal; see below |
-| `revoked-grants`: their IDs, until their expiry | A restore must not undo a revocation |
 
 A superseded record is zeroed once its successor is durable, because it has a copy of the key block. **An invalid key block is absent, and never condemns the rows**, in records of any format. A probe lists the generations
 of the key and of the rows separately, and repair rebuilds either alone.
@@ -197,8 +196,7 @@ so it needs no grant, and the catalog may drop an expired one.
 | A person in audit records | Sign-in |
 | A placement's substitutes by share index, or a slot's successor | A dead server. Write tokens name a server for each index already, so either design fits |
 
-Values are CBOR maps with optional fields, so these can land one at a time under one number. A restore must not undo a revocation or a lock. So a revocation is acknowledged only once 39 servers have stored it, and a lock
-once the records of its head's and sources' shares that have it satisfy the write rule. The restored leader reads both back before it unblocks a bucket, and `release-lost-shares` keeps a locked share.
+Values are CBOR maps with optional fields, so these can land one at a time under one number. [The design of access](access.md) keeps revocations and locks across a restore.
 
 ## Certificates
 
@@ -208,6 +206,9 @@ it may certify. Its revocations are signed records that every server stores, so 
 Servers authenticate each other with [peer keys](access.md#servers-keys), each signed by the previous one. Every server stores the others' newest keys, and learns them at their configured addresses, not from the catalog.
 
 ## Open, and to be settled before the code concerned
+
+[Access](access.md), [dead servers](dead-servers.md) and [the proof of renewal](../reviews/renewal-proof.md) were written later, and take precedence on successor keys, renames, questions to voters,
+and the fields that a generation adds to the store's records.
 
 - An intruder who kept a server's key can sign a successor too. The first recorded successor wins, and the other must raise an alert. That needs its own proof with renewal. Each peer must also store every server's newest key count, or a leader
   that withholds the successor keeps the old key valid.
