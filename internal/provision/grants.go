@@ -9,19 +9,20 @@ import (
 
 // SetGrants gives a lab the grants of entry. One that the lab has only until a time keeps that end.
 func (i *Issuer) SetGrants(entry ClientEntry) error {
-	_, err := i.ChangeGrants(entry, nil)
+	_, err := i.ChangeGrants(entry, nil, time.Now())
 	return err
 }
 
 // ChangeGrants issues a certificate with the grants of entry, and with the lab's key and expiry. It returns the new claims.
 // The grants that the lab gains, and those of renewed, end after the options' Lifetime, if there is one. The others keep their end,
 // or their lack of one. If the lab loses a permission, or loses it earlier, its earlier certificates are revoked.
-func (i *Issuer) ChangeGrants(entry ClientEntry, renewed identity.Grants) (*identity.Peer, error) {
+// If entry derives from GetGrantsAt, now must be that instant, or a grant that has ended since would count as gained.
+func (i *Issuer) ChangeGrants(entry ClientEntry, renewed identity.Grants, now time.Time) (*identity.Peer, error) {
 	record, err := i.FindRecord(entry.Name)
 	if err != nil {
 		return nil, err
 	}
-	previous, now := record.Peer, time.Now()
+	previous := record.Peer
 	gained := entry.Grants.Subtract(previous.GetGrantsAt(now)).Union(renewed.Subtract(previous.Grants))
 	record.PreviousGrants, record.Grants, record.TimedGrants = previous.Grants, entry.Grants.Restrict(previous.Grants), nil
 	endsAt := now.Add(i.options.Lifetime).Truncate(time.Second)

@@ -67,9 +67,10 @@ func newSetGrantsCommand(flags *issuerFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			now := time.Now()
 			addedGrants, err := identity.ParseGrants(added)
 			if err == nil && !command.Flags().Changed("grants") {
-				grants, err = changeGrants(record.GetGrantsAt(time.Now()), addedGrants, removed)
+				grants, err = changeGrants(record.GetGrantsAt(now), addedGrants, removed)
 			}
 			if err != nil {
 				return err
@@ -78,7 +79,7 @@ func newSetGrantsCommand(flags *issuerFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			next, err := issuer.ChangeGrants(entry, addedGrants)
+			next, err := issuer.ChangeGrants(entry, addedGrants, now)
 			if err != nil {
 				return err
 			}

@@ -149,6 +149,22 @@ func TestWiderTimedGrantKeepsNarrowerGrantThatEndsLater(t *testing.T) {
 	}
 }
 
+func TestGrantThatEndsDuringAChangeIsNotGained(t *testing.T) {
+	runWithAuthority(t, func(t *testing.T) {
+		runClusterCommand(t, base.ExitSuccess, "enrol lab --grants own:read")
+		runClusterCommand(t, base.ExitSuccess, "set-grants lab --add cohorts:read --lifetime 1d")
+		issuer, err := provision.OpenIssuer("ca", provision.Options{})
+		require.NoError(t, err)
+		defer issuer.Close()
+		startedAt := time.Now()
+		entry := provision.ClientEntry{Name: "lab", Grants: readClaims(t, "lab").GetGrantsAt(startedAt)}
+		time.Sleep(2 * day)
+		peer, err := issuer.ChangeGrants(entry, nil, startedAt)
+		require.NoError(t, err)
+		require.Equal(t, "own:read", peer.GetGrantsAt(time.Now()).String())
+	})
+}
+
 func TestClusterThatGrowsTo20GroupsGetsTheTrunkGuarantee(t *testing.T) {
 	runWithAuthority(t, func(t *testing.T) {
 		writeInventory(t, 5, 14)
