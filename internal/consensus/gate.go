@@ -12,7 +12,6 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/raftadapter"
-	"github.com/tinmoor/coset/internal/consensus/recoveryplan"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
@@ -53,7 +52,8 @@ func (n *node) isLineageAheadOf(answers gateAnswers) bool {
 // disk, so unless the answers are conclusive, it waits two election timeouts for the remaining voters.
 func (n *node) passGate() error {
 	answers := gateAnswers{}
-	var coveredTime, arbiterQuorumTime time.Time
+	var coveredTime time.Time
+	var expiryWait leaseExpiryWait
 	var tally lineage.Tally
 	warningTime := time.Now().Add(gateWarningFactor * n.getElectionTimeout())
 	for {
@@ -69,16 +69,13 @@ func (n *node) passGate() error {
 		lastIndex := answers.findLastIndex()
 		if isFirstStart := n.isNewCatalog && lastIndex == 1; hasAnswers && !isFirstStart && !gate.HasOpenQuorum(membership, answers.list()) {
 			// The log of a restored catalog ends at a multiple of the step until its first election.
-			isRestored, threshold := lastIndex%topology.RecoveryIndexStep == 0, lineage.CountQuorum
-			if isRestored {
-				threshold = lineage.CountLeaseEndingQuorum
+			if lastIndex%topology.RecoveryIndexStep == 0 {
+				tally, hasAnswers = n.hasOutwaitedLeases(&expiryWait)
+			} else {
+				tally = n.takeCensus(lineage.CountQuorum)
+				hasAnswers = tally.IsSufficient()
 			}
-			tally = n.takeCensus(threshold)
-			if hasAnswers = tally.IsSufficient(); hasAnswers && arbiterQuorumTime.IsZero() {
-				arbiterQuorumTime = time.Now()
-			}
-			awaitsLeaseExpiry := isRestored && time.Since(arbiterQuorumTime) < recoveryplan.LeaseExpiryDelay
-			if !hasAnswers || awaitsLeaseExpiry || n.isLineageAheadOf(answers) {
+			if !hasAnswers || n.isLineageAheadOf(answers) {
 				hasAnswers, pause = false, n.getElectionTimeout()
 			}
 		}

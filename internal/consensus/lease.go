@@ -113,7 +113,7 @@ func (n *node) runLeaseRenewal() error {
 				"server_count", tally.AnswerCount, "required_server_count", tally.RequiredCount)
 		}
 		if hadLease = hasLease; isDue {
-			tally = n.takeCensus(lineage.CountLeaseSet)
+			tally = n.takeCensus(n.countLeaseSet)
 		}
 		if isDue && tally.IsSufficient() {
 			_ = n.withLock(func() error { // The next round reports a stopped member.
@@ -138,13 +138,49 @@ func (n *node) isFirstFollowerLocked() bool {
 	})
 }
 
+// countLeaseSet is the lineage.Threshold of a renewal. Before the lease has ended, unconfirmed servers count too, because a
+// recovery checks that its servers have not restarted until then.
+func (n *node) countLeaseSet(set lineage.ArbiterSet) int {
+	if n.withLock(n.checkLeaseLocked) == nil {
+		set.MaxUnconfirmedCount = 0
+	}
+	return lineage.CountLeaseSet(set)
+}
+
+// leaseExpiryWait is the progress of a restored member that waits for the leases of the previous catalog.
+type leaseExpiryWait struct {
+	// holders is the census that has stored the restore, and startTime its end.
+	holders   *lineage.Census
+	startTime time.Time
+}
+
+// hasOutwaitedLeases reports whether a quorum of the arbiters has held this restored member's lineage for
+// recoveryplan.LeaseExpiryDelay, without a restart. Each call advances progress by one census.
+func (n *node) hasOutwaitedLeases(progress *leaseExpiryWait) (tally lineage.Tally, isDone bool) {
+	isDue := !progress.startTime.IsZero() && time.Since(progress.startTime) >= recoveryplan.LeaseExpiryDelay
+	census, tally := n.runCensus(lineage.CountLeaseEndingQuorum, lineage.CensusOptions{Previous: progress.holders}, !progress.startTime.IsZero())
+	if !tally.IsSufficient() {
+		*progress = leaseExpiryWait{}
+	} else if progress.startTime.IsZero() {
+		*progress = leaseExpiryWait{census, time.Now()}
+	}
+	return tally, isDue && tally.IsSufficient()
+}
+
 // takeCensus exchanges lineages with all servers until threshold is reached, which extends the lease.
-func (n *node) takeCensus(threshold lineage.Threshold) (tally lineage.Tally) {
+func (n *node) takeCensus(threshold lineage.Threshold) lineage.Tally {
+	_, tally := n.runCensus(threshold, lineage.CensusOptions{}, true)
+	return tally
+}
+
+// runCensus is takeCensus with options. Unless stopsEarly, it waits for every server.
+func (n *node) runCensus(threshold lineage.Threshold, options lineage.CensusOptions, stopsEarly bool) (census *lineage.Census, tally lineage.Tally) {
 	startTime := n.options.getLeaseTime()
 	if !n.options.skipsCensus {
-		tally = n.options.Lineage.TakeCensus(n.ctx, n.options.Client, lineage.CensusOptions{
-			Arbiters: n.lineageStore.GetArbiters(), IsComplete: func(census *lineage.Census) bool { return census.Count(threshold).IsSufficient() },
-		}).Count(threshold)
+		options.Arbiters, options.GetLeaseAge = n.lineageStore.GetArbiters(), n.getLeaseAge
+		options.IsComplete = func(census *lineage.Census) bool { return stopsEarly && census.Count(threshold).IsSufficient() }
+		census = n.options.Lineage.TakeCensus(n.ctx, n.options.Client, options)
+		tally = census.Count(threshold)
 	}
 	if tally.IsSufficient() {
 		_ = n.withLock(func() error { // A member that has stopped serves nothing.
@@ -152,7 +188,18 @@ func (n *node) takeCensus(threshold lineage.Threshold) (tally lineage.Tally) {
 			return nil
 		})
 	}
-	return tally
+	return census, tally
+}
+
+// getLeaseAge returns the time since the start of the lease, or nil unless this member leads and serves.
+func (n *node) getLeaseAge() (age *time.Duration) {
+	_ = n.withLock(func() error { // A member that has stopped has no lease.
+		if remaining := n.getLeaseDurationLocked(); remaining > 0 && n.isLeader && n.checkGateLocked() == nil {
+			age = new(recoveryplan.LeaseDuration - remaining)
+		}
+		return nil
+	})
+	return age
 }
 
 // PlanArbiterChange returns the successor of the arbiter record of clusterMap, which this leader must then commit on the condition

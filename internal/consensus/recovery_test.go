@@ -34,7 +34,7 @@ func (c *testCluster) planRecovery() (*recoveryplan.Plan, error) {
 }
 
 func newThreshold(serverCount int) lineage.Threshold {
-	return func(int, int, bool) int { return serverCount }
+	return func(lineage.ArbiterSet) int { return serverCount }
 }
 
 // recoverCluster executes a recovery after the old leader has stepped down.

@@ -8,27 +8,36 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// Threshold returns the number of servers that must answer in a set of groupCount groups. hasRecord is false if no server
-// has an arbiter record, so that the set is all groups of the configuration.
-type Threshold func(groupCount, groupSize int, hasRecord bool) int
-
-// CountQuorum is the Threshold of a cold start, of a lossless recovery and of a change of the arbiters.
-func CountQuorum(groupCount, groupSize int, _ bool) int {
-	return topology.CountArbiterQuorum(groupCount, groupSize)
+// ArbiterSet describes one set of arbiter groups to a Threshold.
+type ArbiterSet struct {
+	GroupCount, GroupSize int
+	// HasRecord is false if no server has an arbiter record, so that the set is all groups of the configuration.
+	HasRecord bool
+	// MaxUnconfirmedCount is the largest number of answers of one group that may come from an old or empty disk.
+	MaxUnconfirmedCount int
 }
 
-// CountLeaseSet is the Threshold of a lease: the smallest set that intersects every quorum.
-func CountLeaseSet(groupCount, groupSize int, _ bool) int {
-	return groupCount*groupSize - topology.CountArbiterQuorum(groupCount, groupSize) + 1
+// Threshold returns the number of servers of a set that must answer.
+type Threshold func(ArbiterSet) int
+
+// CountQuorum is the Threshold of a cold start, of a lossless recovery and of a change of the arbiters.
+func CountQuorum(set ArbiterSet) int {
+	return topology.CountArbiterQuorum(set.GroupCount, set.GroupSize)
+}
+
+// CountLeaseSet is the Threshold of a lease: the smallest set that shares a server with every quorum, even if the unconfirmed
+// servers of any one group have forgotten a recovery.
+func CountLeaseSet(set ArbiterSet) int {
+	return set.GroupCount*set.GroupSize - CountQuorum(set) + 1 + set.MaxUnconfirmedCount
 }
 
 // CountLeaseEndingQuorum is the Threshold of a restore, and of a recovery that waits for the leases of missing voters.
 // Without a record their arbiters are unknown, so it intersects the lease set of the smallest set.
-func CountLeaseEndingQuorum(groupCount, groupSize int, hasRecord bool) int {
-	if hasRecord {
-		return topology.CountArbiterQuorum(groupCount, groupSize)
+func CountLeaseEndingQuorum(set ArbiterSet) int {
+	if set.HasRecord {
+		return CountQuorum(set)
 	}
-	return groupCount*groupSize - CountLeaseSet(topology.MinArbiterGroupCount, groupSize, true) + 1
+	return set.GroupCount*set.GroupSize - CountLeaseSet(ArbiterSet{GroupCount: topology.MinArbiterGroupCount, GroupSize: set.GroupSize}) + 1
 }
 
 // recordReporterCount is the number of servers that must report a record, so that no single server can forge one.
@@ -46,6 +55,9 @@ type Census struct {
 	recoveryCount uint64
 	// counts maps the index of a stored record and a group to the number of answers.
 	counts map[uint64]map[topology.GroupID]int
+	// unconfirmedCounts is the part of counts, by group, that is from unconfirmed servers.
+	unconfirmedCounts map[topology.GroupID]int
+	bootIDs           map[topology.ServerID]uint64
 	// reports holds the distinct records that are newer than own.
 	reports []recordReport
 }
@@ -57,12 +69,19 @@ type recordReport struct {
 
 // NewCensus returns an empty census of an asker whose newest record is own, which may be nil.
 func NewCensus(applied *topology.Config, own *topology.Arbiters, recoveryCount uint64) *Census {
-	return &Census{Applied: applied, own: own, recoveryCount: recoveryCount, counts: map[uint64]map[topology.GroupID]int{}}
+	return &Census{
+		Applied: applied, own: own, recoveryCount: recoveryCount,
+		counts: map[uint64]map[topology.GroupID]int{}, unconfirmedCounts: map[topology.GroupID]int{}, bootIDs: map[topology.ServerID]uint64{},
+	}
 }
 
-// AddAnswer counts server, whose stored record has storedIndex. record is that record, or nil unless it is newer than the asker's.
-func (c *Census) AddAnswer(server topology.ServerID, storedIndex uint64, record *topology.Arbiters) {
-	c.Answered = append(c.Answered, server)
+// AddAnswer counts the answer of server.
+func (c *Census) AddAnswer(server topology.ServerID, answer *ExchangeResponse) {
+	storedIndex, record := answer.ArbiterIndex, answer.Arbiters
+	c.Answered, c.bootIDs[server] = append(c.Answered, server), answer.BootID
+	if answer.IsUnconfirmed {
+		c.unconfirmedCounts[server.Group]++
+	}
 	if c.counts[storedIndex] == nil {
 		c.counts[storedIndex] = map[topology.GroupID]int{}
 	}
@@ -75,6 +94,12 @@ func (c *Census) AddAnswer(server topology.ServerID, storedIndex uint64, record 
 	} else if record.IsValid() {
 		c.reports = append(c.reports, recordReport{record, 1})
 	}
+}
+
+// hasRunOf reports whether server has answered c in the run with bootID.
+func (c *Census) hasRunOf(server topology.ServerID, bootID uint64) bool {
+	knownID, hasAnswered := c.bootIDs[server]
+	return hasAnswered && knownID == bootID
 }
 
 // Tally is the count of one set of arbiter groups.
@@ -115,7 +140,11 @@ func (c *Census) countUnder(record *topology.Arbiters, threshold Threshold, minS
 		func(storedIndex uint64) bool { return storedIndex < minStoredIndex || storedIndex > record.GetIndex() })
 	var tallies []Tally
 	for _, groups := range sets {
-		tally := Tally{Record: record, RequiredCount: threshold(len(groups), groupSize, record != nil), ServerCount: len(groups) * groupSize}
+		set := ArbiterSet{GroupCount: len(groups), GroupSize: groupSize, HasRecord: record != nil}
+		for _, group := range groups {
+			set.MaxUnconfirmedCount = max(set.MaxUnconfirmedCount, c.unconfirmedCounts[group])
+		}
+		tally := Tally{Record: record, RequiredCount: threshold(set), ServerCount: len(groups) * groupSize}
 		for _, storedIndex := range storedIndexes {
 			for _, group := range groups {
 				tally.AnswerCount += c.counts[storedIndex][group]

@@ -27,6 +27,7 @@ const (
 	skipsStability      defect = "the leader does not wait until its record is stored"
 	countsNewerRecords  defect = "a server with a newer record counts"
 	ignoresLaterCatalog defect = "the leader continues after it has heard of a later catalog"
+	trustsEmptyDisks    defect = "a server counts at once after its start"
 	keepsBackupRecord   defect = "a new catalog keeps the record of its backup"
 )
 
@@ -41,12 +42,15 @@ type model struct {
 	censuses []*modelCensus
 	// lastCatalog is the highest catalog whose recovery has reached a quorum.
 	lastCatalog, lastRecoveryCount uint64
-	changeCount                    int
+	// wipedGroup is the one group whose servers may lose their disks.
+	wipedGroup  int
+	changeCount int
 }
 
 type modelServer struct {
-	catalog uint64
-	record  *topology.Arbiters
+	catalog       uint64
+	record        *topology.Arbiters
+	isUnconfirmed bool
 }
 
 type modelCatalog struct {
@@ -73,6 +77,7 @@ func listGroupRange(first, count int) (groups []topology.GroupID) {
 
 func newModel(seed uint64, defect defect) *model {
 	m := &model{random: rand.New(rand.NewPCG(seed, 0)), defect: defect, config: new(topology.Config)}
+	m.wipedGroup = m.random.IntN(modelGroupCount)
 	m.config.Shape.GroupSize = modelGroupSize
 	for _, group := range listGroupRange(0, modelGroupCount) {
 		m.config.Groups = append(m.config.Groups, topology.Group{ID: group})
@@ -120,7 +125,25 @@ func (m *model) addAnswer(census *modelCensus, index int) {
 	} else if m.defect == skipsStability {
 		storedIndex = max(storedIndex, census.own.GetIndex())
 	}
-	census.AddAnswer(topology.ServerID{Group: topology.GroupID(index / modelGroupSize), Slot: uint8(index % modelGroupSize)}, storedIndex, record)
+	census.AddAnswer(topology.ServerID{Group: topology.GroupID(index / modelGroupSize), Slot: uint8(index % modelGroupSize)},
+		&lineage.ExchangeResponse{ArbiterIndex: storedIndex, Arbiters: record, IsUnconfirmed: m.servers[index].isUnconfirmed && m.defect != trustsEmptyDisks})
+}
+
+// confirmServers is a leader's lease after the timeout of all earlier censuses, followed by its next census.
+func (m *model) confirmServers(catalog *modelCatalog) {
+	m.censuses = nil
+	census := m.newCensus(catalog.id, catalog.records[len(catalog.records)-1])
+	for census.pending = m.drawReachableServers(); len(census.pending) > 0; {
+		m.deliverAnswer(census)
+	}
+	if census.knowsLater || !census.Count(lineage.CountLeaseSet).IsSufficient() {
+		return
+	}
+	for _, index := range m.drawReachableServers() {
+		if server := &m.servers[index]; server.record.GetIndex() >= census.own.Index {
+			server.catalog, server.isUnconfirmed = max(server.catalog, catalog.id), false
+		}
+	}
 }
 
 // hasTwoCatalogs reports whether any voter of a replaced catalog would get a lease from the servers that know no later catalog.
@@ -195,6 +218,10 @@ func (m *model) runStep() {
 		m.startChange(catalog)
 	case action < 33:
 		m.spreadMap(catalog)
+	case action < 35:
+		m.servers[m.wipedGroup*modelGroupSize+m.random.IntN(modelGroupSize)] = modelServer{isUnconfirmed: true}
+	case action < 36:
+		m.confirmServers(catalog)
 	case len(m.censuses) > 0:
 		index := m.random.IntN(len(m.censuses))
 		census := m.censuses[index]
@@ -231,7 +258,7 @@ func TestArbiterProtocolKeepsOneCatalog(t *testing.T) {
 }
 
 func TestModelFindsTwoCatalogsWithoutEachRule(t *testing.T) {
-	for _, defect := range []defect{skipsJointRecord, skipsStability, countsNewerRecords, ignoresLaterCatalog, keepsBackupRecord} {
+	for _, defect := range []defect{skipsJointRecord, skipsStability, countsNewerRecords, ignoresLaterCatalog, keepsBackupRecord, trustsEmptyDisks} {
 		t.Run(string(defect), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(10 * modelSeedCount) {

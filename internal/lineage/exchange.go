@@ -11,8 +11,8 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// exchangeTimeout is the time after which a silent server counts as down.
-const exchangeTimeout = 3 * time.Second
+// ExchangeTimeout is the time after which a silent server counts as down.
+const ExchangeTimeout = 3 * time.Second
 
 // Query says what the caller knows.
 type Query struct {
@@ -35,6 +35,8 @@ type ExchangeRequest struct {
 	SignedConfig []byte `cbor:",omitempty"`
 	// KnownArbiterIndex is the index of the asker's arbiter record. Only a census sets it, and release 0.4.0 takes none.
 	KnownArbiterIndex *uint64 `cbor:",omitempty"`
+	// LeaseAge is set by a leader with a lease. It is the time since the start of the census that gave that lease.
+	LeaseAge *time.Duration `cbor:",omitempty"`
 }
 
 // ExchangeResponse is a server's Update, and what a census needs to count the server.
@@ -43,6 +45,10 @@ type ExchangeResponse struct {
 	// ArbiterIndex is that of the server's durable record. Arbiters is the record, if it is newer than the asker's.
 	ArbiterIndex uint64             `cbor:",omitempty"`
 	Arbiters     *topology.Arbiters `cbor:",omitempty"`
+	// BootID tells this run of the server from others.
+	BootID uint64 `cbor:",omitempty"`
+	// IsUnconfirmed is set from the server's start until a leader has shown that the server's disk has forgotten no recovery.
+	IsUnconfirmed bool `cbor:",omitempty"`
 	// RevokedSerial is the server's own entry in the revocations of its newest configuration. A replacement raises it.
 	RevokedSerial uint64 `cbor:",omitempty"`
 }
@@ -97,7 +103,7 @@ func (t *Tracker) AskServers(ctx context.Context, client *transport.Client, serv
 // sendExchange applies the update of each answer and passes the answer to visit, until visit returns false.
 func (t *Tracker) sendExchange(ctx context.Context, client *transport.Client, servers []topology.ServerID, request *ExchangeRequest,
 	visit func(topology.ServerID, *ExchangeResponse) bool) {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ExchangeTimeout)
 	defer cancel()
 	ExchangeEndpoint.CallServers(ctx, client, servers, request, func(server topology.ServerID, response *ExchangeResponse, err error) bool {
 		if err != nil {

@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -15,6 +16,10 @@ type CensusOptions struct {
 	Applied *topology.Config
 	// IsComplete, if set, ends the census before every server has answered or timed out.
 	IsComplete func(*Census) bool
+	// Previous, if set, restricts the census to the servers that answered it and have not restarted since.
+	Previous *Census
+	// GetLeaseAge, if set, returns ExchangeRequest.LeaseAge.
+	GetLeaseAge func() *time.Duration
 	// Recovery, if set, is stored by each server before it answers.
 	Recovery *Link
 	// SignedConfig, if set, is offered to each server; see Tracker.ApplyReplacements.
@@ -31,14 +36,17 @@ func (t *Tracker) TakeCensus(ctx context.Context, client *transport.Client, opti
 			Query: t.NewQuery(), Recovery: options.Recovery, SignedConfig: options.SignedConfig,
 			KnownArbiterIndex: new(options.Arbiters.GetIndex()),
 		}
+		if options.GetLeaseAge != nil {
+			request.LeaseAge = options.GetLeaseAge()
+		}
 		t.sendExchange(ctx, client, basis.config.ListServers(), request, func(server topology.ServerID, response *ExchangeResponse) bool {
 			appliedAddress, isApplied := basis.applied.GetAddress(server)
 			switch address, _ := basis.config.GetAddress(server); {
 			case !isApplied:
 			case address != appliedAddress || response.RevokedSerial > basis.applied.GetRevokedSerial(server):
 				census.Replacements = append(census.Replacements, server)
-			default:
-				census.AddAnswer(server, response.ArbiterIndex, response.Arbiters)
+			case options.Previous == nil || options.Previous.hasRunOf(server, response.BootID):
+				census.AddAnswer(server, response)
 			}
 			return t.getCensusBasis(&options) == basis && (options.IsComplete == nil || !options.IsComplete(census))
 		})

@@ -57,18 +57,31 @@ func SelectNewerArbiters(a, b *Arbiters) *Arbiters {
 	return a
 }
 
-// SelectArbiterGroups returns the groups that are installed and not draining, or those of m.Arbiters if they are too few.
-// A group enters once all but ExtraLossCount of its servers have reported a disk. m.Arbiters must not be nil.
+// HasGroup reports whether group is in either set. It is false for nil.
+func (w *Arbiters) HasGroup(group GroupID) bool {
+	return w != nil && (slices.Contains(w.Groups, group) || slices.Contains(w.OutgoingGroups, group))
+}
+
+// SelectArbiterGroups returns the groups that are installed, in use and not draining, or those of m.Arbiters if they are too few.
+// A group is installed once all but ExtraLossCount of its servers have reported a disk. It is in use while it has a placement
+// or a running server. m.Arbiters must not be nil.
 func (m *Map) SelectArbiterGroups() (groups []GroupID) {
+	hasPlacement := map[GroupID]bool{}
+	for _, placement := range m.Placements {
+		for _, group := range placement.Groups {
+			hasPlacement[group] = true
+		}
+	}
 	for _, group := range m.Groups {
-		installedCount := 0
+		installedCount, isInUse := 0, hasPlacement[group.ID]
 		for _, server := range group.Servers {
-			if server.Disk != 0 {
+			if isInUse = isInUse || server.Up; server.Disk != 0 {
 				installedCount++
 			}
 		}
-		isInstalled := installedCount >= len(group.Servers)-ExtraLossCount || installedCount > 0 && slices.Contains(m.Arbiters.Groups, group.ID)
-		if isInstalled && group.State != GroupDraining {
+		isInstalled := installedCount >= len(group.Servers)-ExtraLossCount ||
+			installedCount > 0 && (hasPlacement[group.ID] || slices.Contains(m.Arbiters.Groups, group.ID))
+		if isInstalled && isInUse && group.State != GroupDraining {
 			groups = append(groups, group.ID)
 		}
 	}

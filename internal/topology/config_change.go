@@ -60,6 +60,8 @@ func (m *Map) CheckConfigChange(current, next *Config, mayRemoveUsedGroups bool)
 			return errcode.New(errcode.Precondition, "group %s is still in a placement; drain it before it is removed", group.ID)
 		case slices.ContainsFunc(m.Voters, func(voter ServerID) bool { return voter.Group == group.ID }):
 			return errcode.New(errcode.Precondition, "group %s still has a catalog voter; drain it and wait until the voter is replaced", group.ID)
+		case m.Arbiters.HasGroup(group.ID):
+			return errcode.New(errcode.Precondition, "group %s still counts for a cold start of the catalog; drain it and wait until the drain ends", group.ID)
 		}
 	}
 	return current.CheckSuccessor(next)

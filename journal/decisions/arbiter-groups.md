@@ -29,7 +29,7 @@ because each party counted something else. Four tests and one script showed it.
 A quorum intersects every lease set of S. Two quorums share more than one group.
 
 **The record.** `Map.Arbiters` holds a log index, a set of groups, and during a change the outgoing set too. Log indexes grow across recoveries, so they order all records.
-Each server stores the newest record of a map that two voters have confirmed, in `catalog-arbiters`. The first record has index 1 and all groups of the configuration.
+Each server stores the newest record of a map that two voters have confirmed, in `catalog-arbiters`. The first record has index 1. It names all groups of a new cluster, or the target T (below) at the end of an upgrade.
 
 **The census** (`lineage.Census`) is the one way to count. The asker exchanges lineages with all servers. Each first learns or stores the asker's lineage,
 then reads its stored record, and then its own lineage. The census *passes under a record r* if every set of r has enough answers that
@@ -38,7 +38,12 @@ then reads its stored record, and then its own lineage. The census *passes under
 2. come from a machine of the newest applied configuration that the asker or an answering server holds.
 
 r is the asker's own record, or a newer one that two servers report, and is of no later recovery than the asker's lineage.
-A lease needs a lease set. A cold start, a recovery and a restore need a quorum.
+A lease needs a lease set. Once it has ended, the unconfirmed servers of the group that has the most do not count. A cold start, a recovery and a restore need a quorum.
+
+**Confirmation.** A server that has just started may have an old or empty disk. It is *unconfirmed* until a leader shows it a lease whose census began at least 8 s after that start,
+and it has that leader's lineage and record. A recovery that it could have forgotten ended within 3 s of the start, so that census would have revealed it.
+A lease that has not ended counts unconfirmed servers too. That is sound because a recovery or restore takes a second census after its 11 s, which counts only servers that have run since the first:
+no old lease is renewed meanwhile, so it has ended before any of them can forget. A first fix lacked this, and a new cluster then lost its lease in a partition with 44 servers.
 
 **Changes.** The leader commits each record, on the condition that the previous one is still current.
 
@@ -48,8 +53,8 @@ A lease needs a lease set. A cold start, a recovery and a restore need a quorum.
 | S | S is *stable*, and a quorum of the target T answers | (S, T) |
 | (S, T) | (S, T) is stable | T |
 
-A record is stable once a quorum of each of its sets has reported it as stored, and none of them knew a later catalog. T holds the groups that are installed and not draining:
-a group enters once 13 of its servers have reported a disk. T never has fewer than 5 groups.
+A record is stable once a quorum of each of its sets has reported it as stored, and none of them knew a later catalog. T holds the groups that are installed, in use and not draining:
+13 servers have reported a disk, and the group has a placement or a running server. T never has fewer than 5 groups. A configuration cannot remove a group that the record names, and a drain waits until it does not.
 
 **Machines.** A server is an *unapplied replacement* if its address or its revoked serial differs from the applied configuration's. It counts for nothing.
 `apply-config` makes it count. Without a catalog, `recover-catalog --fenced SERVERS` or `restore-catalog --fenced SERVERS` does: the flag must name every server that the
@@ -62,7 +67,7 @@ administrator's configuration replaces, and states that their predecessors are o
 Assumptions:
 
 - **A1.** Each server ID has one machine that counts. That is condition 2, plus the administrator's statement for applied replacements (see the limits).
-- **A2.** A server keeps its stored lineage and record. Where two quorums meet, one group may lose them.
+- **A2.** A server keeps its stored lineage and record. The servers of one group may lose them in a restart. Two quorums share more than a group, and a lease leaves out what that group may have forgotten.
 - **A3.** Servers report the truth, clock rates differ by at most 10%, and Raft is safe within one catalog.
 
 Define the *common set* of a record: S for S, and T for (S, T). A record's copies and its successors contain its common set.
@@ -91,23 +96,35 @@ Two recoveries with one count meet at a server, which stores only the first. Two
 A lossless recovery does not wait, because its survivors leave the old voters no quorum. Mutations do not rely on the clock: each waits for every voter, or for a census that began after its proposal.
 
 `TestArbiterProtocolKeepsOneCatalog` in `internal/lineage` runs the real `Census` in a seeded model, with interleaved answers, partitions, restores from any record, and changes of the
-groups: 1,000 seeds, with about 6,300 changes and 2,000 recoveries. It asks whether any voter of a replaced catalog could get a lease from the servers that know no later one.
-With one of five rules removed, it finds two catalogs at seeds 1, 5, 10, 203 and 871. A first version drew the leases at random, and needed 65,792 seeds for the rarest.
+groups: 1,000 seeds, with about 6,100 changes and 1,900 recoveries, and empty disks in one group. It asks whether any voter of a replaced catalog could get a lease from the servers that know no later one.
+With any one of six rules removed, it finds two catalogs within 330 seeds. A first version drew the leases at random, and needed 65,792 seeds for the rarest.
 
 ## Without a record: the upgrade from 0.4.0
 
 At catalog format 4 no record exists, because 0.4.0 voters apply the same log. All groups of the configuration then count. A 0.4.0 voter's lease may need only a majority of its active servers,
 and no server can tell the command that number. So without a record, a restore and a recovery that waits for leases need **all but 29 servers**. That intersects every lease of any
 5 groups or more, and every 0.4.0 lease with at least 58 active servers. With 5 groups it is the same 46. The same rule holds if every answering server has an empty disk.
-The first record has the same set as the leases of new voters before it, so the step to format 5 needs no joint record. The proof starts once that record is stable.
+That also intersects the leases under the first record, so the step to format 5 needs no joint record. The proof starts once that record is stable, seconds later.
 
 Until the upgrade ends, the limits of 0.4.0 remain: uninstalled groups count for a cold start (and for the lease of new voters), and 0.4.0 voters count unapplied replacements. At format 5, servers refuse
 the recovery of a 0.4.0 command, which counts by the old rule.
+
+## What the review found
+
+An independent tester (a model) broke the first version in three ways, on process clusters.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| One server with an empty disk gave a replaced catalog its 30th answer | A2 assumed that no disk is lost where a lease set meets a quorum | Confirmation. Rejected: a lease of 45, which would stop the catalog while files of dimension 40 are readable |
+| After an upgrade with 4 uninstalled groups, no cold start ever succeeded | The first record named them, and could never become stable | It names the installed groups |
+| The same after 4 of 9 groups had died and were removed | Dead groups stayed arbiters, and could be removed while they were | They leave once rebuilt, and cannot be removed before |
 
 ## Limits
 
 - **An applied replacement is believed.** No protocol can check that a machine is off ([the argument](../bugs/catalog/replacements-of-running-servers.md)). Its predecessor is revoked on every server that has the configuration.
   So a wrong `apply-config` matters only if a quorum of the original machines never receives that configuration. The leader therefore renews its lease just before it proposes one. A wrong `--fenced` can make two catalogs.
 - A hypervisor that stops every clock of a quorum is undetectable. Restart such voters.
-- The arbiters change only while a quorum of both sets answers. Until then a drained group still counts.
+- The arbiters change only while a quorum of both sets answers. Until then a draining group still counts, and its drain says so.
+- With 30 to 44 arbiters, a lease that has ended may not return until more servers run.
+- A voter that is two records behind, and renews without a gap, counts a server that has forgotten the newer record. Lemma 1 has no margin for that, and the model leaves it out.
 - One lying server can only withhold its own answer. Two can report a false record of at least 5 groups, which matters only together with a partition and a confirmed recovery.

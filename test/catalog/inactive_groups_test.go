@@ -21,6 +21,9 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
+// confirmationDuration is the time after a start within which the leader confirms a server.
+const confirmationDuration = 15 * time.Second
+
 // addGroups applies a configuration with groupCount groups, and returns the new servers. It starts none.
 func addGroups(t *testing.T, cluster *clustertest.Cluster, groupCount int) []topology.ServerID {
 	extendedConfig := identitytest.NewConfig(groupCount)
@@ -126,5 +129,57 @@ func TestArbitersFollowInstalledAndDrainedGroups(t *testing.T) {
 		waitForArbiters(0, 1, 2, 3, 4, 5)
 		require.NoError(t, cluster.Session.Catalog.SetGroupState(t.Context(), 0, topology.GroupDraining))
 		waitForArbiters(1, 2, 3, 4, 5)
+	})
+}
+
+// The recovery is stored by exactly 46 servers, so the old side lacks one server for a lease.
+func TestServersWithEmptyDisksDoNotReviveAReplacedCatalog(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		time.Sleep(confirmationDuration)
+		lab := cluster.NewLab(clustertest.LabOptions{})
+		oldCatalog, oldSide := lab.OpenSession().Catalog, append(voters[:6:6], lab.Name)
+		for _, server := range cluster.ResolveTargets("g00", "g01") {
+			if len(oldSide) < 1+29 && !slices.Contains(voters, server.String()) {
+				oldSide = append(oldSide, server.String())
+			}
+		}
+		cluster.Partition(oldSide...)
+		requireRecovery(t, cluster, true)
+		wiped := []string{"g04s00", "g04s01", "g04s02"}
+		cluster.Wipe(wiped...)
+		cluster.Partition(append(oldSide, wiped...)...)
+		cluster.Launch(wiped...)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*confirmationDuration)
+		defer cancel()
+		_, err := oldCatalog.Lookup(ctx, bucket, "key")
+		require.ErrorIs(t, err, errcode.ErrUnavailable)
+	})
+}
+
+func TestEndOfTheUpgradeLeavesUninstalledGroupsOutOfTheArbiters(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		addGroups(t, cluster, 9)
+		cluster.EndUpgrade()
+		time.Sleep(5 * time.Second) // The servers store the first record.
+		cluster.Kill("all")
+		cluster.Launch("all")
+		requireKey(t, cluster, "old")
+	})
+}
+
+func TestDeadGroupLeavesTheArbitersBeforeItCanBeRemoved(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{GroupCount: 6}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		cluster.Kill("g05")
+		var clusterMap *topology.Map
+		cluster.WaitUntil(2*time.Minute, "the group is no arbiter", func() bool {
+			var err error
+			clusterMap, err = cluster.Session.Catalog.RefreshMap(t.Context())
+			return err == nil && !clusterMap.Arbiters.HasGroup(5) && !slices.ContainsFunc(clusterMap.Voters, func(voter topology.ServerID) bool { return voter.Group == 5 })
+		})
+		current, next, outdated := cluster.Identity.GetConfig(), cluster.Identity.GetConfig(), *clusterMap
+		next.Serial, next.Groups = next.Serial+1, next.Groups[:5]
+		require.NoError(t, clusterMap.CheckConfigChange(current, next, false))
+		outdated.Arbiters = &topology.Arbiters{Groups: next.ListGroupIDs(), OutgoingGroups: current.ListGroupIDs()}
+		require.ErrorContains(t, outdated.CheckConfigChange(current, next, false), "still counts for a cold start")
 	})
 }

@@ -67,7 +67,7 @@ func recoverWithoutLineageQuorum(t *testing.T, administrator *session.Session) {
 	time.Sleep(5 * time.Second)
 	plan, err := recoveryplan.MakePlan(t.Context(), administrator.Transport, administrator.Catalog.GetLineage())
 	require.NoError(t, err)
-	require.NoError(t, plan.Execute(t.Context(), func(int, int, bool) int { return 0 }))
+	require.NoError(t, plan.Execute(t.Context(), func(lineage.ArbiterSet) int { return 0 }))
 }
 
 // replaceVoters stops each of targets until it is no voter.

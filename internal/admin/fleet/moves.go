@@ -243,6 +243,10 @@ func (s *clusterState) describeDrain(group topology.GroupID) string {
 	if index := slices.IndexFunc(s.Map.Voters, func(voter topology.ServerID) bool { return voter.Group == group }); index >= 0 {
 		return fmt.Sprintf("server %s is a catalog voter", s.Map.Voters[index])
 	}
+	if arbiters := s.Map.Arbiters; arbiters.HasGroup(group) {
+		return fmt.Sprintf("group %s counts for a cold start of the catalog, which changes only while %d servers of the groups %v run "+
+			"(start lost ones with empty disks)", group, topology.CountArbiterQuorum(len(arbiters.Groups), s.config.Shape.GroupSize), arbiters.Groups)
+	}
 	return ""
 }
 

@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -71,8 +72,8 @@ func startCluster(t testing.TB, groupCount int, timing func(*topology.Timing)) *
 		if !slices.Contains(config.InitialVoters, id) {
 			c.stubs[id] = c.network.StartServer(transport.ServerOptions{Credentials: c.identities.NewServerCredentials(id)})
 			shareapi.MarkDelete.Handle(c.stubs[id], acknowledgeDeleteMark)
-			lineage.ExchangeEndpoint.Handle(c.stubs[id], func(context.Context, *identity.Peer, *lineage.ExchangeRequest) (*lineage.ExchangeResponse, error) {
-				return new(lineage.ExchangeResponse), nil
+			lineage.ExchangeEndpoint.Handle(c.stubs[id], func(_ context.Context, _ *identity.Peer, request *lineage.ExchangeRequest) (*lineage.ExchangeResponse, error) {
+				return &lineage.ExchangeResponse{ArbiterIndex: *cmp.Or(request.KnownArbiterIndex, new(uint64))}, nil
 			})
 		}
 	}

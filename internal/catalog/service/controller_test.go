@@ -92,7 +92,7 @@ func TestDrainedGroupCanBeRemovedEvenIfItHasTheLeader(t *testing.T) {
 		require.NoError(t, c.admin.SetGroupState(c.ctx, drained, topology.GroupDraining))
 		require.ErrorIs(t, c.admin.SetGroupState(c.ctx, other, topology.GroupDraining), errcode.ErrPrecondition)
 		c.waitForMap(func(clusterMap *topology.Map) bool {
-			return !hasVoterInGroup(clusterMap, drained) && countPlacements(clusterMap, drained) == 0
+			return !hasVoterInGroup(clusterMap, drained) && countPlacements(clusterMap, drained) == 0 && !clusterMap.Arbiters.HasGroup(drained)
 		})
 		require.NoError(t, c.admin.ApplyConfig(c.ctx, removal))
 		require.Nil(t, c.getStatus().Map.FindGroup(drained))

@@ -74,9 +74,12 @@ func (t *transaction) changeArbiters(change *ArbiterChange) error {
 	return nil
 }
 
-// addFirstArbiters makes all groups the arbiters, as they are without a record. Groups that are added later then do not count at once.
+// addFirstArbiters selects among all groups, because a record changes only while a quorum of its own groups answers.
+// A new cluster has no report yet, and gets all groups.
 func (t *transaction) addFirstArbiters() {
-	t.editCluster().Map.Arbiters = &topology.Arbiters{Index: topology.FirstArbiterIndex, Groups: t.config.ListGroupIDs()}
+	clusterMap := &t.editCluster().Map
+	clusterMap.Arbiters = &topology.Arbiters{Index: topology.FirstArbiterIndex, Groups: t.config.ListGroupIDs()}
+	clusterMap.Arbiters.Groups = clusterMap.SelectArbiterGroups()
 }
 
 func (t *transaction) updateServers(update *ServerUpdate) {

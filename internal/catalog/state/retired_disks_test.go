@@ -166,6 +166,9 @@ func TestRemovedGroupRetiresItsDisks(t *testing.T) {
 	m.moveAway(removed)
 	isRemoved := func(voter topology.ServerID) bool { return voter.Group == removed }
 	m.applyCommand(&Command{UpdateServers: &ServerUpdate{Voters: slices.DeleteFunc(slices.Clone(m.getMap().Voters), isRemoved)}})
+	arbiters := m.getMap().Arbiters
+	remaining := slices.DeleteFunc(slices.Clone(arbiters.Groups), func(group topology.GroupID) bool { return group == removed })
+	m.applyCommand(&Command{ChangeArbiters: &ArbiterChange{PreviousIndex: arbiters.Index, Next: topology.Arbiters{Groups: remaining}}})
 	require.Empty(t, m.ListRetiredDisks().Disks)
 	m.requireCode(errcode.OK, catalog.Mutation{ApplyConfig: &catalog.ApplyConfigRequest{Signed: m.identities.UpdateConfig(func(config *topology.Config) {
 		config.Groups = slices.Delete(slices.Clone(config.Groups), removed, removed+1)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -30,6 +31,10 @@ const (
 	ArbiterFileName = "catalog-arbiters"
 )
 
+// confirmationDelay covers the census of a recovery that this server answered just before it stopped, the transit of a leader's
+// request, and clock rates that differ by 10%.
+const confirmationDelay = 2*lineage.ExchangeTimeout + 2*time.Second
+
 // storeRetryDelay is the pause after a failed write of those files.
 const storeRetryDelay = 5 * time.Second
 
@@ -49,7 +54,11 @@ type Options struct {
 type Store struct {
 	options Options
 	// ctx ends when the server stops. No write starts afterwards.
-	ctx context.Context
+	ctx       context.Context
+	startTime time.Time
+	bootID    uint64
+	// isConfirmed is the opposite of lineage.ExchangeResponse.IsUnconfirmed.
+	isConfirmed atomic.Bool
 	// newArbiters wakes RunFlusher.
 	newArbiters chan struct{}
 	// writeLock serializes the writes of both files.
@@ -61,7 +70,7 @@ type Store struct {
 // Open loads both files into options.Tracker and the Store. It treats a damaged file like an empty disk: the server learns
 // its contents again from the others.
 func Open(ctx context.Context, options Options) (*Store, error) {
-	s := &Store{options: options, ctx: ctx, newArbiters: make(chan struct{}, 1)}
+	s := &Store{options: options, ctx: ctx, startTime: time.Now(), bootID: rand.Uint64(), newArbiters: make(chan struct{}, 1)}
 	chains, chainErr := loadFile[[]lineage.Chain](&options, FileName)
 	arbiters, arbiterErr := loadFile[*topology.Arbiters](&options, ArbiterFileName)
 	if err := errors.Join(chainErr, arbiterErr); err != nil {
@@ -165,8 +174,11 @@ func (s *Store) HandleExchange(ctx context.Context, peer *identity.Peer, request
 	}
 	// The record is read after the asker's lineage is stored, and before this server's lineage is read. The proof needs that order.
 	stored := s.storedArbiters.Load()
-	response := &lineage.ExchangeResponse{Update: tracker.AnswerQuery(&request.Query), ArbiterIndex: stored.GetIndex()}
-	response.RevokedSerial = tracker.GetState().Config.GetRevokedSerial(s.options.Self)
+	if s.isConfirmedBy(peer, request, stored) {
+		s.isConfirmed.Store(true)
+	}
+	response := &lineage.ExchangeResponse{IsUnconfirmed: !s.isConfirmed.Load(), Update: tracker.AnswerQuery(&request.Query), ArbiterIndex: stored.GetIndex()}
+	response.BootID, response.RevokedSerial = s.bootID, tracker.GetState().Config.GetRevokedSerial(s.options.Self)
 	if request.KnownArbiterIndex != nil && stored.GetIndex() > *request.KnownArbiterIndex {
 		response.Arbiters = stored
 	}
@@ -174,6 +186,14 @@ func (s *Store) HandleExchange(ctx context.Context, peer *identity.Peer, request
 		wait.SendSignal(s.newArbiters)
 	}
 	return response, nil
+}
+
+// isConfirmedBy reports whether request shows that an old or empty disk has cost this server nothing: the leader's lease is from a
+// census after the end of every recovery that this server could have forgotten, and the server has the leader's lineage and record.
+func (s *Store) isConfirmedBy(peer *identity.Peer, request *lineage.ExchangeRequest, stored *topology.Arbiters) bool {
+	return request.LeaseAge != nil && *request.LeaseAge >= 0 && time.Since(s.startTime)-confirmationDelay >= *request.LeaseAge &&
+		request.KnownArbiterIndex != nil && stored.GetIndex() >= *request.KnownArbiterIndex &&
+		peer.IsServer() && s.options.Tracker.GetState().Current.HasVoter(peer.Server)
 }
 
 // acceptAdministratorRequest returns nil if the request's recovery, if any, is then the current lineage.

@@ -213,6 +213,24 @@ func (p *Plan) GetLeaseDelay() time.Duration {
 	return LeaseExpiryDelay
 }
 
+// waitForLeases also checks that the holders of the recovery have kept it meanwhile, so that no lease can have been renewed.
+func (p *Plan) waitForLeases(ctx context.Context, holders *lineage.Census, threshold lineage.Threshold) error {
+	if p.GetLeaseDelay() == 0 {
+		return nil
+	}
+	if err := wait.Sleep(ctx, p.GetLeaseDelay()); err != nil {
+		return errcode.New(errcode.Unavailable, "wait for the leases of the missing voters; run the command again: %w", err)
+	}
+	tally := p.tracker.TakeCensus(ctx, p.client, lineage.CensusOptions{
+		Applied: p.Census.Applied, Previous: holders, IsComplete: func(census *lineage.Census) bool { return census.Count(threshold).IsSufficient() },
+	}).Count(threshold)
+	if !tally.IsSufficient() {
+		return errcode.New(errcode.Unavailable, "%d servers have kept running since they stored the recovery, and %d must; run the command again",
+			tally.AnswerCount, tally.RequiredCount)
+	}
+	return nil
+}
+
 // Execute has the new lineage stored by the survivors and by threshold of the arbiters, which stops the old
 // catalog for good. If the missing voters may be a quorum, it waits for their leases. It then makes the survivors the only
 // voters. After an error it is safe to plan again.
@@ -223,8 +241,8 @@ func (p *Plan) Execute(ctx context.Context, threshold lineage.Threshold) error {
 		return errcode.New(errcode.Unavailable, "%d servers have stored the recovery, which needs %d and every survivor; run the command again",
 			tally.AnswerCount, tally.RequiredCount)
 	}
-	if err := wait.Sleep(ctx, p.GetLeaseDelay()); err != nil {
-		return errcode.New(errcode.Unavailable, "wait for the leases of the missing voters; run the command again: %w", err)
+	if err := p.waitForLeases(ctx, holders, threshold); err != nil {
+		return err
 	}
 	var states []*Survey
 	var errs []error
